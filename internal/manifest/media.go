@@ -89,7 +89,8 @@ func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot) {
 	switch l.Form {
 	case Live:
 	case Event:
-		t.raw("#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-START:TIME-OFFSET=0\n")
+		// Start with the first segment. Some parsers take an offset of 0 for a missing one.
+		t.raw("#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-START:TIME-OFFSET=0.001\n")
 	case Recording:
 		t.raw("#EXT-X-PLAYLIST-TYPE:VOD\n")
 	}
