@@ -1,0 +1,43 @@
+package disk
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// SyncData makes a file's bytes durable, without waiting for its timestamps.
+func SyncData(f *os.File) error {
+	return pathError("fdatasync", f, func(fd int) error { return unix.Fdatasync(fd) })
+}
+
+// Allocate reserves a file's first size bytes. A file system that cannot do so allocates as it writes.
+func Allocate(f *os.File, size int64) error {
+	err := pathError("fallocate", f, func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// BypassCache asks that writes, which must then be block-aligned, go straight to the device.
+// It is advice: a file system that declines is slower, and as durable.
+func BypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+
+// NoReadAhead advises that the bytes after those read belong to someone else.
+func NoReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
+
+// A direct write pins every page that it covers, which is cheaper with huge ones.
+func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
+func pathError(op string, f *os.File, call func(fd int) error) error {
+	for {
+		switch err := call(int(f.Fd())); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return &os.PathError{Op: op, Path: f.Name(), Err: err}
+		}
+	}
+}
