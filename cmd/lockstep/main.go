@@ -1,0 +1,58 @@
+// Command lockstep runs and operates a Lockstep cluster.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands has one line for each subcommand. A subcommand's Run method may ask for a
+// context.Context, which ends on Ctrl-C or SIGTERM, and a *slog.Logger.
+type commands struct {
+	LogLevel slog.Level       `default:"info" env:"LOCKSTEP_LOG_LEVEL" help:"Least severe log line: debug, info, warn or error."`
+	LogJSON  bool             `name:"log-json" env:"LOCKSTEP_LOG_JSON" help:"Log one JSON object a line."`
+	Version  kong.VersionFlag `help:"Print the version."`
+}
+
+func main() {
+	var cli commands
+	parsed := kong.Parse(&cli,
+		kong.Name("lockstep"),
+		kong.Description("A live video origin: three sites encode, and every region serves the same manifest."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.ShortUsageOnError(),
+		kong.Vars{"version": version()})
+
+	log := cli.logger()
+	slog.SetDefault(log)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	parsed.BindTo(ctx, (*context.Context)(nil))
+	if err := parsed.Run(log); err != nil {
+		parsed.Errorf("%s", err)
+		os.Exit(1)
+	}
+}
+
+func (cli *commands) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: cli.LogLevel}
+	if cli.LogJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// version is the tag or commit that the Go tool stamped into the binary.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return "lockstep " + info.Main.Version
+	}
+	return "lockstep"
+}

@@ -1,0 +1,63 @@
+package config
+
+import (
+	"fmt"
+	"net"
+)
+
+// Node is what every process of a cluster has in common.
+type Node struct {
+	Name    string
+	Role    string // "source", "encoder", "store" or "packager", which is also the command that runs it
+	Place   string // site or region; empty for the source
+	Address string
+	Data    string // empty for a node that keeps nothing
+}
+
+// Host returns the host part of the node's address.
+func (n Node) Host() string {
+	host, _, _ := net.SplitHostPort(n.Address) // Parse has checked it
+	return host
+}
+
+// Nodes returns every node in an order that suits starting them: stores, packagers, encoders, source.
+func (c *Cluster) Nodes() []Node {
+	var all []Node
+	for _, site := range c.Sites {
+		for _, s := range site.Stores {
+			all = append(all, Node{s.Name, "store", site.Name, s.Address, s.Data})
+		}
+	}
+	for _, region := range c.Regions {
+		for _, p := range region.Packagers {
+			all = append(all, Node{p.Name, "packager", region.Name, p.Address, p.Data})
+		}
+	}
+	for _, site := range c.Sites {
+		for _, e := range site.Encoders {
+			all = append(all, Node{e.Name, "encoder", site.Name, e.Address, ""})
+		}
+	}
+	if c.Source != nil {
+		all = append(all, Node{c.Source.Name, "source", "", c.Source.Address, ""})
+	}
+	return all
+}
+
+// Node returns the node with that role and name, or an error that lists those there are.
+func (c *Cluster) Node(role, name string) (Node, error) {
+	var others []string
+	for _, n := range c.Nodes() {
+		if n.Role != role {
+			continue
+		}
+		if n.Name == name {
+			return n, nil
+		}
+		others = append(others, n.Name)
+	}
+	return Node{}, fmt.Errorf("the cluster file has no %s named %q; it has %v", role, name, others)
+}
+
+// IngestName returns the name of the credential for a site's external encoders.
+func IngestName(site string) string { return site + "-ingest" }

@@ -1,0 +1,165 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+)
+
+// rereadEvery is how stale a node's view of its credential files may be.
+const rereadEvery = time.Second
+
+// Credentials is one node's certificate and the authorities that it trusts. Renewed files take
+// effect at the next handshake. It is safe for concurrent use.
+type Credentials struct {
+	dir, name string
+
+	mu      sync.Mutex
+	loaded  *material
+	readAt  time.Time
+	refusal string // why the files were last refused, so that it is logged once
+	clients map[string]*http.Client
+}
+
+// material is one reading of the files. It is never changed.
+type material struct {
+	trustText, nodeText []byte
+	roots               *x509.CertPool
+	cert                tls.Certificate
+	feedKeys            map[string][]byte
+}
+
+// Load reads the named node's credentials from dir.
+func Load(dir, name string) (*Credentials, error) {
+	loaded, err := readMaterial(dir, name, nil)
+	if err != nil {
+		return nil, fmt.Errorf("credentials of %s (`lockstep certs issue` makes them): %w", name, err)
+	}
+	return &Credentials{dir: dir, name: name, loaded: loaded, readAt: time.Now(), clients: map[string]*http.Client{}}, nil
+}
+
+// readMaterial returns previous if the files have not changed since.
+func readMaterial(dir, name string, previous *material) (*material, error) {
+	trustText, err := os.ReadFile(TrustFile(dir))
+	if err != nil {
+		return nil, err
+	}
+	nodeText, err := os.ReadFile(NodeFile(dir, name))
+	if err != nil {
+		return nil, err
+	}
+	if previous != nil && bytes.Equal(trustText, previous.trustText) && bytes.Equal(nodeText, previous.nodeText) {
+		return previous, nil
+	}
+	m := &material{trustText: trustText, nodeText: nodeText, roots: x509.NewCertPool(), feedKeys: decodeFeedKeys(nodeText)}
+	if !m.roots.AppendCertsFromPEM(trustText) {
+		return nil, fmt.Errorf("%s holds no certificate", TrustFile(dir))
+	}
+	if m.cert, err = tls.X509KeyPair(nodeText, nodeText); err != nil {
+		return nil, fmt.Errorf("%s: %w", NodeFile(dir, name), err)
+	}
+	if holder := identityOf(m.cert.Leaf).Name; holder != name {
+		return nil, fmt.Errorf("%s was issued to %q", NodeFile(dir, name), holder)
+	}
+	if err := m.verify(m.cert.Leaf); err != nil {
+		return nil, fmt.Errorf("%s is not valid under %s: %w", NodeFile(dir, name), TrustFile(dir), err)
+	}
+	return m, nil
+}
+
+func (m *material) verify(cert *x509.Certificate) error {
+	_, err := cert.Verify(x509.VerifyOptions{Roots: m.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	return err
+}
+
+// current returns the newest good reading: a half-copied or wrong file never replaces a working one.
+func (c *Credentials) current() *material {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.readAt) < rereadEvery {
+		return c.loaded
+	}
+	c.readAt = time.Now()
+	switch m, err := readMaterial(c.dir, c.name, c.loaded); {
+	case err == nil:
+		c.loaded, c.refusal = m, ""
+	case err.Error() != c.refusal:
+		c.refusal = err.Error()
+		slog.Warn("keeping the previous credentials", "cause", err)
+	}
+	return c.loaded
+}
+
+// Identity returns who this node is.
+func (c *Credentials) Identity() Identity { return identityOf(c.current().cert.Leaf) }
+
+// Expires returns when this node's certificate stops being valid.
+func (c *Credentials) Expires() time.Time { return c.current().cert.Leaf.NotAfter }
+
+// FeedKey returns the key that authenticates the source's frames to one site, or nil if this node
+// has none. The source holds every site's key, and an encoder only that of its own site.
+func (c *Credentials) FeedKey(site string) []byte { return c.current().feedKeys[site] }
+
+// Verify reports whether the other end of a connection is trusted now. A long-lived connection
+// calls it from time to time, so that it does not outlive a retired authority.
+func (c *Credentials) Verify(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 {
+		return errors.New("the peer sent no certificate")
+	}
+	return c.current().verify(state.PeerCertificates[0])
+}
+
+// ServerTLS returns a configuration that admits only holders of this cluster's certificates.
+func (c *Credentials) ServerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS12, // some broadcast encoders have nothing newer
+		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.current().cert, nil },
+		ClientAuth:       tls.RequireAnyClientCert,
+		VerifyConnection: c.Verify,
+	}
+}
+
+// ClientTLS returns a configuration that talks only to the node with that name, at whatever address.
+func (c *Credentials) ClientTLS(peerName string) *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.current().cert, nil },
+		// The standard check has fixed roots and matches the host. VerifyConnection replaces it.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := c.Verify(state); err != nil {
+				return err
+			}
+			if got := PeerOf(&state).Name; got != peerName {
+				return fmt.Errorf("wanted %s at this address and found %s", peerName, got)
+			}
+			return nil
+		},
+	}
+}
+
+// Client returns the HTTP/1.1 client for one peer; every call for that peer shares its connections.
+// It has no overall time limit, so give each request a context.
+func (c *Credentials) Client(peerName string) *http.Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.clients[peerName] == nil {
+		c.clients[peerName] = &http.Client{Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+			TLSClientConfig:     c.ClientTLS(peerName),
+			TLSHandshakeTimeout: 5 * time.Second,
+			MaxIdleConnsPerHost: 4096, // every track of every channel turns idle at the same instant
+			IdleConnTimeout:     30 * time.Second,
+			DisableCompression:  true,
+		}}
+	}
+	return c.clients[peerName]
+}
