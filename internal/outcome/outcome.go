@@ -92,3 +92,9 @@ func (r Row) HasGap() bool {
 	}
 	return false
 }
+
+// Mark is a point in a channel's history, with all that later manifests need of what came before.
+type Mark struct {
+	Below timeline.Slot
+	Run   timeline.Slot // first slot of the gap-free run that ends at Below; it starts a DASH Period
+}

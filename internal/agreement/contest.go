@@ -1,0 +1,155 @@
+package agreement
+
+import (
+	"time"
+
+	"lockstep/internal/outcome"
+)
+
+// Contest is an undecided Slot with the timers that drive it. The timers are never stored.
+type Contest struct {
+	Slot
+
+	seen      [outcome.Sites]Record // the records at the last Step
+	changedAt time.Duration
+	offeredAt time.Duration // when the first offer became known
+	expired   bool
+	expiredAt time.Duration
+	failures  [outcome.Sites]failure
+}
+
+// Quiet returns how long the records have stood still.
+func (c *Contest) Quiet(now time.Duration) time.Duration { return now - c.changedAt }
+
+// Step makes every move that the scene calls for. If the site needs a peer's bytes to go on, it
+// returns them; the caller should then store them and Step again, or call FetchFailed.
+func (c *Contest) Step(sc *Scene) (Fetch, bool) {
+	c.Offer(sc.Held[0])
+	c.watch(sc)
+	c.advanceStage(sc)
+	c.join(sc)
+	for _, peer := range c.Others() {
+		if sc.Peers[peer].Live {
+			c.Promise(peer)
+		}
+	}
+	if c.shouldPrepare(sc) {
+		c.Prepare()
+	}
+	c.propose(sc)
+	c.watch(sc)
+	return c.nextFetch(sc)
+}
+
+func (c *Contest) watch(sc *Scene) {
+	if sc.Expired != c.expired {
+		c.expired, c.expiredAt = sc.Expired, sc.Now
+	}
+	if c.seen == c.Records {
+		return
+	}
+	if !c.seen[0].Offered() && !c.seen[1].Offered() && !c.seen[2].Offered() {
+		c.offeredAt = sc.Now
+	}
+	c.seen, c.changedAt = c.Records, sc.Now
+}
+
+func (c *Contest) join(sc *Scene) {
+	if b, v, ok := c.Joinable(); ok {
+		c.voteIfAble(sc, b, v)
+	}
+}
+
+func (c *Contest) propose(sc *Scene) {
+	if v, ok := c.plan(sc, true); ok {
+		c.voteIfAble(sc, c.Mine().Promised, v)
+	}
+}
+
+func (c *Contest) voteIfAble(sc *Scene, b Ballot, v outcome.Value) {
+	if !sc.Leased && (v.IsGap() || sc.holds(v)) {
+		c.Vote(b, v)
+	}
+}
+
+// plan returns a value that this site could see through a ballot of its own. With promised, only
+// peers that have promised its present ballot count.
+func (c *Contest) plan(sc *Scene, promised bool) (outcome.Value, bool) {
+	for _, peer := range c.Others() {
+		v, bound, ok := c.Proposal(peer)
+		if promised && !ok || !promised && !c.takesPart(sc, peer) {
+			continue
+		}
+		if !bound {
+			if v, ok = c.preferred(sc); ok || c.gapAgreed(sc) {
+				return v, true
+			}
+		} else if v.IsGap() || c.obtainable(sc, v) {
+			return v, true
+		}
+	}
+	return outcome.Value{}, false
+}
+
+// preferred returns the obtainable offer that is first in the order of sites. It waits a little for
+// a better site's offer, so that pictures do not flip between encoders with every race.
+func (c *Contest) preferred(sc *Scene) (outcome.Value, bool) {
+	for _, site := range sc.Order {
+		if v := c.Records[site].Offer; c.obtainable(sc, v) {
+			return v, true
+		}
+		if c.offerExpected(sc, site) {
+			break
+		}
+	}
+	return outcome.Value{}, false
+}
+
+// shouldPrepare starts a ballot at once on the one site that is next in line, and on any site once
+// the slot has stood still, later for each place in the order and for each round already spent.
+func (c *Contest) shouldPrepare(sc *Scene) bool {
+	mine := c.Mine()
+	if c.Leading() || mine.Promised == 0 && !c.differingOffers() && !c.gapAgreed(sc) {
+		return false
+	}
+	v, ok := c.plan(sc, false)
+	if !ok {
+		return false
+	}
+	_, joinable, open := c.Joinable()
+	open = open && (joinable.IsGap() || c.obtainable(sc, joinable))
+	underWay := mine.Promised > 0 && c.takesPart(sc, mine.Promised.Leader())
+	awaitsSecondVote := mine.Voted && mine.VotedIn == mine.Promised
+	if !open && !underWay && !awaitsSecondVote && c.firstInLine(sc, func(r Record) bool {
+		return r.Holds(v) || v.IsGap() && r.Stage >= NoCopy
+	}) {
+		return true
+	}
+	rank := 0
+	for sc.Order[rank] != c.Me {
+		rank++
+	}
+	wait := sc.stall() + time.Duration(rank)*sc.RepairAfter
+	return c.Quiet(sc.Now) > wait*time.Duration(min(max(mine.Promised.Round(), 1), 8))
+}
+
+// firstInLine reports whether this site is the best placed of those that take part and qualify.
+func (c *Contest) firstInLine(sc *Scene, qualifies func(Record) bool) bool {
+	for _, site := range sc.Order {
+		if c.takesPart(sc, site) && qualifies(c.Records[site]) {
+			return site == c.Me
+		}
+	}
+	return false
+}
+
+func (c *Contest) takesPart(sc *Scene, site outcome.Site) bool {
+	peer := sc.Peers[site]
+	return site == c.Me || peer.Live && !peer.Starting && c.Records[site].Stage != Abstains
+}
+
+// offerExpected reports whether a site's own copy is worth waiting for a little longer.
+func (c *Contest) offerExpected(sc *Scene, site outcome.Site) bool {
+	r := c.Records[site]
+	return c.takesPart(sc, site) && !r.Offered() && r.Stage == Waiting && sc.Now-c.offeredAt < sc.RepairAfter
+}

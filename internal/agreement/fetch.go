@@ -1,0 +1,118 @@
+package agreement
+
+import (
+	"time"
+
+	"lockstep/internal/outcome"
+)
+
+// retryFetchAfter spaces the attempts on one site.
+const retryFetchAfter = 100 * time.Millisecond
+
+// Fetch names bytes to get and the site to ask.
+type Fetch struct {
+	Value outcome.Value
+	From  outcome.Site
+}
+
+// failure sums a site's failed deliveries.
+type failure struct {
+	spent time.Duration
+	at    time.Duration
+}
+
+// FetchFailed records that an attempt which took the given time failed through the peer's fault.
+func (c *Contest) FetchFailed(from outcome.Site, took, now time.Duration) {
+	c.failures[from] = failure{spent: c.failures[from].spent + took + retryFetchAfter, at: now}
+}
+
+func (c *Contest) delivers(sc *Scene, site outcome.Site) bool {
+	return sc.Peers[site].Live && c.Records[site].Stage != Abstains && c.failures[site].spent < sc.patience()
+}
+
+// obtainable reports whether v is media that this site holds or can expect to get.
+func (c *Contest) obtainable(sc *Scene, v outcome.Value) bool {
+	return sc.holds(v) || c.suppliers(sc, v) > 0
+}
+
+func (c *Contest) suppliers(sc *Scene, v outcome.Value) (n int) {
+	for _, peer := range c.Others() {
+		if c.Records[peer].Holds(v) && c.delivers(sc, peer) {
+			n++
+		}
+	}
+	return n
+}
+
+// nextFetch moves bytes only when waiting will not do: the slot is heading for a value that one
+// site alone holds, and this site is the one best placed to be the second.
+func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
+	v := c.heading(sc)
+	if v.IsGap() || sc.holds(v) || c.ownCopyDue(sc) {
+		return Fetch{}, false
+	}
+	if c.Quiet(sc.Now) < sc.stall() && !c.Leading() {
+		if c.suppliers(sc, v) > 1 || !c.differingOffers() && c.matchExpected(sc) {
+			return Fetch{}, false
+		}
+		// A site that has said nothing may be steadily slow; one that has spoken is ready to fetch.
+		if !c.firstInLine(sc, func(r Record) bool { return !r.Holds(v) && (r != Record{} || r == c.Mine()) }) {
+			return Fetch{}, false
+		}
+	}
+	var best Fetch
+	for _, site := range sc.Order {
+		failed := c.failures[site]
+		if site == c.Me || !sc.Peers[site].Live || !c.Records[site].Holds(v) ||
+			failed.spent > 0 && sc.Now-failed.at < retryFetchAfter {
+			continue
+		}
+		if best.Value.IsGap() || failed.spent < c.failures[best.From].spent {
+			best = Fetch{v, site}
+		}
+	}
+	return best, !best.Value.IsGap()
+}
+
+// heading returns the value that the slot is most likely to be decided for. When nothing is
+// obtainable it returns something still worth trying, since a site that failed may recover.
+func (c *Contest) heading(sc *Scene) outcome.Value {
+	_, joinable, open := c.Joinable()
+	if open && (joinable.IsGap() || c.obtainable(sc, joinable)) {
+		return joinable
+	}
+	if v, ok := c.plan(sc, false); ok {
+		return v
+	}
+	if c.Quiet(sc.Now) < sc.stall() {
+		return outcome.Value{}
+	}
+	for _, peer := range c.Others() {
+		if v, bound := c.binding(peer); bound {
+			return v
+		}
+	}
+	for _, peer := range c.Others() {
+		if r := c.Records[peer]; r.Offered() && sc.Peers[peer].Live {
+			return r.Offer
+		}
+	}
+	return outcome.Value{}
+}
+
+// ownCopyDue reports whether this site's encoder may yet deliver. It goes by the site's own view of
+// the source, so a site that is steadily slow waits for its own copy, for up to a segment.
+func (c *Contest) ownCopyDue(sc *Scene) bool {
+	if c.Mine().Offered() || c.Mine().Stage != Waiting {
+		return false
+	}
+	if sc.Now-c.offeredAt > sc.Segment && sc.Late > -sc.Segment {
+		return false
+	}
+	return sc.Late <= sc.RepairAfter || sc.Arriving
+}
+
+func (c *Contest) matchExpected(sc *Scene) bool {
+	others := c.Others()
+	return c.offerExpected(sc, others[0]) || c.offerExpected(sc, others[1])
+}

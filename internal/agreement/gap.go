@@ -1,0 +1,62 @@
+package agreement
+
+import "lockstep/internal/outcome"
+
+// advanceStage says "no copy" on this site's own evidence alone, and gives up only when nothing
+// more can be expected of either peer.
+func (c *Contest) advanceStage(sc *Scene) {
+	if !sc.Held[0].IsGap() || !sc.Short && (!sc.Expired || sc.Arriving) {
+		return
+	}
+	stage, others := NoCopy, c.Others()
+	a, b := others[0], others[1]
+	if c.writtenOff(sc, a) && (c.empty(b) || c.writtenOff(sc, b)) || c.writtenOff(sc, b) && c.empty(a) {
+		stage = GivenUp
+	}
+	c.Hear(c.Me, Record{Stage: stage})
+}
+
+// gapAgreed needs the word of all three sites, or two that have each given up on the third by their
+// own judgement. So no site can force a gap alone, whatever its clock or its links.
+func (c *Contest) gapAgreed(sc *Scene) bool {
+	mine, others := c.Mine(), c.Others()
+	if mine.Stage < NoCopy {
+		return false
+	}
+	for _, r := range c.Records {
+		if c.obtainable(sc, r.Offer) {
+			return false
+		}
+	}
+	a, b := others[0], others[1]
+	return c.empty(a) && c.empty(b) ||
+		mine.Stage == GivenUp && (c.Records[a].Stage == GivenUp || c.Records[b].Stage == GivenUp)
+}
+
+// empty reports whether a site has said that it has nothing to give.
+func (c *Contest) empty(site outcome.Site) bool {
+	r := c.Records[site]
+	return r.Stage == Abstains || r.Stage >= NoCopy && !r.Offered()
+}
+
+// writtenOff reports whether a peer has had its time: it is silent, cannot deliver what it offered,
+// or talks but has nothing to say of this slot.
+func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
+	peer := sc.Peers[site]
+	switch {
+	case c.empty(site):
+		return false
+	case !peer.Live:
+		return peer.Silent >= LongPatience || sc.Expired && peer.Silent >= sc.patience()
+	case !sc.Expired:
+		return false
+	case c.Records[site].Offered():
+		return !c.delivers(sc, site)
+	case sc.Backlog:
+		return sc.Now-max(c.expiredAt, peer.BusyAt) >= LongPatience
+	case peer.Starting:
+		return sc.Now-c.expiredAt >= sc.Segment
+	default:
+		return sc.Now-c.expiredAt >= sc.Segment*3/4
+	}
+}

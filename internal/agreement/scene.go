@@ -1,0 +1,51 @@
+package agreement
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/outcome"
+)
+
+// LongPatience is how long a site must fail before it is presumed down, and before a slot older than
+// the live window does without it: that slot's only copy may be at a site that is still starting.
+const LongPatience = 10 * time.Second
+
+// Scene is everything outside the records that a site's next move depends on.
+type Scene struct {
+	Now         time.Duration // monotonic
+	Segment     time.Duration
+	RepairAfter time.Duration
+	Order       [outcome.Sites]outcome.Site // whose pictures to prefer
+	Peers       [outcome.Sites]Peer
+
+	Late     time.Duration // the source's time since the slot's end, as this site sees it
+	Expired  bool          // the deadline for this site's own copy has passed
+	Backlog  bool          // the slot is older than the live window
+	Short    bool          // this site's encoder finished the slot without a usable copy
+	Arriving bool          // this site's own copy is being uploaded or synced
+	Leased   bool          // a lease forbids voting just now
+
+	Held [outcome.Sites]outcome.Value // complete copies on this site's disk, oldest first; zero if unused
+}
+
+// Peer is how another site looks from here.
+type Peer struct {
+	Live     bool          // it talks, and hears us
+	Starting bool          // it is live, but may not vote yet
+	Silent   time.Duration // how long it has not been live while this site ran and had the other peer
+	BusyAt   time.Duration // when it last worked on this track's backlog
+}
+
+func (sc *Scene) holds(v outcome.Value) bool { return !v.IsGap() && slices.Contains(sc.Held[:], v) }
+
+// patience is how long a silent site, or one that fails to deliver, is waited for.
+func (sc *Scene) patience() time.Duration {
+	if sc.Backlog {
+		return LongPatience
+	}
+	return min(time.Second, sc.Segment/2)
+}
+
+// stall is how long nothing must happen before a site does what it had left to another.
+func (sc *Scene) stall() time.Duration { return max(2*sc.RepairAfter, min(time.Second, sc.Segment/2)) }

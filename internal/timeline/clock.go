@@ -1,0 +1,84 @@
+package timeline
+
+import "time"
+
+// Verdict is what a Clock makes of a timestamp.
+type Verdict uint8
+
+const (
+	// Credible is within a segment of the clock's now.
+	Credible Verdict = iota
+	// StartsRun is far from now, and follows no other such timestamp. Any earlier run is over.
+	StartsRun
+	// ExtendsRun is far from now, in a run that is still too short to believe.
+	ExtendsRun
+	// BorneOut completes a run: the clock has moved to it, and the whole run is credible.
+	BorneOut
+	// Wild is far from now and beyond the allowed skew from the host's clock.
+	Wild
+)
+
+// Clock is a site's "now" on one channel, as time since the channel's epoch: the newest credible
+// timestamp plus monotonic time since. Fill in the exported fields before use.
+type Clock struct {
+	Epoch   time.Time
+	Segment time.Duration
+	MaxSkew time.Duration
+	// A run is believed once it has RunLength rising timestamps that took RunTime to arrive.
+	RunLength int
+	RunTime   time.Duration
+	// Offset is source time less wall time. It is all there is to go by before the first timestamp.
+	Offset time.Duration
+
+	anchored bool
+	shift    time.Duration // source time less monotonic time
+	newest   time.Duration
+	run      struct {
+		length             int
+		began, shift, last time.Duration
+	}
+}
+
+// Anchored reports whether any timestamp has been believed.
+func (c *Clock) Anchored() bool { return c.anchored }
+
+// Now returns the source's time at the given instant.
+func (c *Clock) Now(at Instant) time.Duration {
+	if c.anchored {
+		return at.Mono + c.shift
+	}
+	return at.Wall.Sub(c.Epoch) + c.Offset
+}
+
+// Observe judges a timestamp that has just arrived, and follows it if it is the newest credible one.
+func (c *Clock) Observe(at Instant, t time.Duration) Verdict {
+	if near(t, c.Now(at), c.Segment) {
+		if !c.anchored || t > c.newest {
+			c.anchor(at, t)
+		}
+		return Credible
+	}
+	if !near(t, at.Wall.Sub(c.Epoch), c.MaxSkew) {
+		return Wild
+	}
+	run := &c.run
+	if run.length == 0 || !near(t-at.Mono, run.shift, c.Segment/2) {
+		run.length, run.began, run.shift, run.last = 1, at.Mono, t-at.Mono, t
+		return StartsRun
+	}
+	if t > run.last {
+		run.length, run.last = run.length+1, t
+	}
+	if run.length < c.RunLength || at.Mono-run.began < c.RunTime {
+		return ExtendsRun
+	}
+	c.anchor(at, run.last)
+	return BorneOut
+}
+
+func (c *Clock) anchor(at Instant, t time.Duration) {
+	c.anchored, c.shift, c.newest, c.run.length = true, t-at.Mono, t, 0
+	c.Offset = t - at.Wall.Sub(c.Epoch)
+}
+
+func near(t, to, within time.Duration) bool { return to-within <= t && t <= to+within }
