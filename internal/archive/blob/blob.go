@@ -1,0 +1,80 @@
+// Package blob keeps named, immutable byte strings: in a folder, in an S3 bucket, or, for reading
+// only, behind another region's packager. It knows nothing of what they hold.
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"lockstep/internal/config"
+)
+
+// Errors that every Store reports alike. Any other error means that the answer is not known.
+var (
+	ErrNotFound = errors.New("no such object")
+	ErrExists   = errors.New("the object exists")
+)
+
+// MaxList is the most keys that one List returns.
+const MaxList = 1000
+
+// Reader is the reading half of a Store. It is safe for concurrent use.
+type Reader interface {
+	// Get streams up to length bytes from offset: fewer, or none, if the object ends before.
+	Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
+
+	// List returns, in byte order, the first keys below the folder dir that sort after the key
+	// after. It returns fewer than limit only if there are no more.
+	List(ctx context.Context, dir, after string, limit int) ([]string, error)
+}
+
+// Store holds objects. An object appears whole or not at all, whenever its writer is killed.
+type Store interface {
+	Reader
+
+	// Put makes an object of size bytes durable, or returns ErrExists and changes nothing.
+	Put(ctx context.Context, key string, size int64, body io.Reader) error
+
+	// Replace is Put over whatever is there. Only a repair may use it.
+	Replace(ctx context.Context, key string, size int64, body io.Reader) error
+
+	// Settle makes durable an object that is visible, but whose writer may have died before its
+	// Put returned.
+	Settle(ctx context.Context, key string) error
+
+	// Delete removes an object. A missing one is no error.
+	Delete(ctx context.Context, key string) error
+
+	// Sweep removes what killed writers left behind.
+	Sweep(ctx context.Context) error
+}
+
+// Open returns a region's store. It does no I/O, so it works while the store is down.
+func Open(archive config.Archive) (Store, error) {
+	if archive.S3 != nil {
+		return NewS3(*archive.S3)
+	}
+	return NewFolder(archive.Dir), nil
+}
+
+// Read returns up to length bytes from offset.
+func Read(ctx context.Context, r Reader, key string, offset, length int64) ([]byte, error) {
+	body, err := r.Get(ctx, key, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = body.Close() }()
+	return io.ReadAll(io.LimitReader(body, length))
+}
+
+// checkKey keeps a key inside its store and away from the folder's own hidden files.
+func checkKey(key string) error {
+	if !fs.ValidPath(key) || strings.HasPrefix(key, ".") {
+		return fmt.Errorf("%q is not an object's name", key)
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package blob
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+const (
+	// partialDir holds files that are still being written. A file gets its real name by a hard
+	// link, which, unlike a rename, fails if the name is taken.
+	partialDir = ".partial"
+
+	// abandonedAfter is how long a partial file may lie untouched. A writer that is only stalled
+	// loses nothing by the sweep: its link fails, and it tries again.
+	abandonedAfter = 10 * time.Minute
+)
+
+// Folder is a Store in a local or shared folder. Several processes may use it at once.
+type Folder struct {
+	root   string
+	rooted *lru.Cache[string, struct{}] // folders whose own names are known to be synced
+}
+
+// NewFolder returns the store in root, which the first write creates.
+func NewFolder(root string) *Folder {
+	rooted, _ := lru.New[string, struct{}](1 << 15) // fails only for a size below 1
+	return &Folder{root: filepath.Clean(root), rooted: rooted}
+}
+
+func (f *Folder) path(key string) (string, error) {
+	return filepath.Join(f.root, filepath.FromSlash(key)), checkKey(key)
+}
+
+// Get implements Reader.
+func (f *Folder) Get(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	name, err := f.path(key)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", key, ErrNotFound)
+	} else if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, offset, length), file}, nil
+}
+
+// List implements Reader. It opens only the folders on the way to the keys that it returns.
+func (f *Folder) List(_ context.Context, dir, after string, limit int) ([]string, error) {
+	if err := checkKey(dir); err != nil {
+		return nil, err
+	}
+	return f.walk(nil, dir, after, min(limit, MaxList))
+}
+
+func (f *Folder) walk(keys []string, dir, after string, limit int) ([]string, error) {
+	entries, err := os.ReadDir(filepath.Join(f.root, filepath.FromSlash(dir)))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		if names[i] = dir + "/" + entry.Name(); entry.IsDir() {
+			names[i] += "/"
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		sub, isDir := strings.CutSuffix(name, "/")
+		switch {
+		case len(keys) >= limit:
+			return keys, nil
+		case !isDir && name > after:
+			keys = append(keys, name)
+		case isDir && (name > after || strings.HasPrefix(after, name)):
+			if keys, err = f.walk(keys, sub, after, limit); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return keys, nil
+}
+
+// Put implements Store.
+func (f *Folder) Put(ctx context.Context, key string, size int64, body io.Reader) error {
+	return f.write(ctx, key, size, body, os.Link)
+}
+
+// Replace implements Store.
+func (f *Folder) Replace(ctx context.Context, key string, size int64, body io.Reader) error {
+	return f.write(ctx, key, size, body, os.Rename)
+}
+
+func (f *Folder) write(ctx context.Context, key string, size int64, body io.Reader, publish func(from, to string) error) error {
+	name, err := f.path(key)
+	if err != nil {
+		return err
+	}
+	partial := filepath.Join(f.root, partialDir, rand.Text())
+	defer func() { _ = os.Remove(partial) }() // or else Sweep does
+	if err := f.inFolder(partial, func() error { return writeSynced(partial, size, body) }); err != nil {
+		return err
+	}
+	err = f.inFolder(name, func() error { return publish(partial, name) })
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s: %w", key, ErrExists)
+	} else if err != nil {
+		return err
+	}
+	return f.Settle(ctx, key)
+}
+
+// inFolder makes the folder that name lies in, if need be, and then calls create.
+func (f *Folder) inFolder(name string, create func() error) error {
+	dir := filepath.Dir(name)
+	if _, err := os.Stat(dir); err != nil {
+		f.rooted.Remove(dir)
+		if err := os.MkdirAll(dir, 0o750); err != nil {
+			return err
+		}
+	}
+	return create()
+}
+
+func writeSynced(name string, size int64, body io.Reader) error {
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+	if err != nil {
+		return err
+	}
+	n, err := io.Copy(file, body)
+	if err == nil && n != size {
+		err = fmt.Errorf("got %d bytes of an object of %d", n, size)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// Settle implements Store. A file is synced before it is named, so only names are left to sync:
+// its own, and those of the folders above it, the root's included.
+func (f *Folder) Settle(_ context.Context, key string) error {
+	name, err := f.path(key)
+	if err != nil {
+		return err
+	}
+	dir := filepath.Dir(name)
+	if err := syncFolder(dir); err != nil || f.rooted.Contains(dir) {
+		return err
+	}
+	for above := dir; above != filepath.Dir(f.root); {
+		above = filepath.Dir(above)
+		if err := syncFolder(above); err != nil {
+			return err
+		}
+	}
+	f.rooted.Add(dir, struct{}{})
+	return nil
+}
+
+func syncFolder(name string) error {
+	dir, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Delete implements Store. It also removes the folders that it empties.
+func (f *Folder) Delete(_ context.Context, key string) error {
+	name, err := f.path(key)
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for dir := path.Dir(key); dir != "."; dir = path.Dir(dir) {
+		if os.Remove(filepath.Join(f.root, filepath.FromSlash(dir))) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// Sweep implements Store.
+func (f *Folder) Sweep(context.Context) error {
+	dir := filepath.Join(f.root, partialDir)
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if info, gone := entry.Info(); gone == nil && time.Since(info.ModTime()) > abandonedAfter {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package object
+
+import (
+	"fmt"
+	"path"
+	"strconv"
+	"strings"
+
+	"lockstep/internal/config"
+	"lockstep/internal/timeline"
+)
+
+// MaxSlot is the highest slot that a name can hold.
+const MaxSlot timeline.Slot = 99_999_999_999_999
+
+// numbered spreads names over two levels of folders, so that no folder grows with a channel's age.
+func numbered(dir string, n int64) string {
+	digits := fmt.Sprintf("%014d", n)
+	return dir + "/" + digits[:7] + "/" + digits[7:10] + "/" + digits
+}
+
+func trackDir(ch *config.Channel, track int) string {
+	return ch.Name + "/tracks/" + ch.Tracks[track].Name
+}
+
+// InitKey names a track's init segment, which is stored as it is served.
+func InitKey(ch *config.Channel, track int) string { return trackDir(ch, track) + "/init.mp4" }
+
+// InitDigestKey names the init segment's digest, in hex.
+func InitDigestKey(ch *config.Channel, track int) string { return trackDir(ch, track) + "/init.xxh128" }
+
+// TrackKey names a track's object for the slots [from, to).
+func TrackKey(ch *config.Channel, track int, from, to timeline.Slot) string {
+	return fmt.Sprintf("%s+%d.m4s", numbered(trackDir(ch, track), from), to-from)
+}
+
+// Series is a set of objects that are each named for a slot and sort newest first. S3 lists only
+// upwards, so this makes "the newest" and "the last at or before this slot" one request each.
+type Series struct{ Dir, suffix string }
+
+// Indexes is a channel's indexes, each named for its first slot.
+func Indexes(ch *config.Channel) Series { return Series{ch.Name + "/index", ".idx"} }
+
+// Expiries is a channel's marks that say "retention has deleted the slots below this one".
+func Expiries(ch *config.Channel) Series { return Series{ch.Name + "/expired", ".mark"} }
+
+// Key names the object for a slot.
+func (s Series) Key(slot timeline.Slot) string { return numbered(s.Dir, MaxSlot-slot) + s.suffix }
+
+// After returns where a listing starts so that it holds the objects at or before slot.
+func (s Series) After(slot timeline.Slot) string {
+	if slot >= MaxSlot {
+		return ""
+	}
+	return s.Key(slot + 1)
+}
+
+// Slot is the inverse of Key. ok is false for anything else that lies in the folder.
+func (s Series) Slot(key string) (slot timeline.Slot, ok bool) {
+	n, err := strconv.ParseInt(strings.TrimSuffix(path.Base(key), s.suffix), 10, 64)
+	if err != nil || n < 0 || n > MaxSlot {
+		return 0, false
+	}
+	return MaxSlot - n, s.Key(MaxSlot-n) == key
+}
+
+// SpanStart returns the first slot of the span that slot lies in. Spans are anchored at the epoch,
+// so a channel's first one is usually partial.
+func SpanStart(ch *config.Channel, span int64, slot timeline.Slot) timeline.Slot {
+	return max(slot-slot%span, ch.First)
+}
+
+// SpanEnd returns the end of the count spans that begin with the one that slot lies in.
+func SpanEnd(ch *config.Channel, span int64, slot timeline.Slot, count int64) timeline.Slot {
+	return min(slot-slot%span+count*span, ch.End)
+}

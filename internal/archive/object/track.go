@@ -1,0 +1,155 @@
+package object
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+// Track is the layout of a track object: the index of that track alone, then its segments in order.
+type Track struct {
+	Header   []byte
+	Segments []Segment
+	Size     int64
+}
+
+// Segment is where one slot's bytes lie in a track object.
+type Segment struct {
+	outcome.Value
+	Slot   timeline.Slot
+	Offset int64
+}
+
+// Track lays out one track's object.
+func (x *Index) Track(track int) Track {
+	own := *x
+	own.Rows = make([]outcome.Row, len(x.Rows))
+	for i, row := range x.Rows {
+		own.Rows[i] = outcome.Row{From: row.From, To: row.To, Tracks: row.Tracks[track : track+1]}
+	}
+	own.Rows = Append(own.Rows[:0], own.Rows, x.From, x.To)
+
+	t := Track{Header: own.Encode()}
+	t.Size = int64(len(t.Header))
+	for _, row := range own.Rows {
+		if v := row.Tracks[0].Value; !v.IsGap() {
+			t.Segments = append(t.Segments, Segment{Value: v, Slot: row.From, Offset: t.Size})
+			t.Size += int64(v.Size)
+		}
+	}
+	return t
+}
+
+// Find returns a slot's segment, or false for a gap.
+func (t Track) Find(slot timeline.Slot) (Segment, bool) {
+	if i := slices.IndexFunc(t.Segments, func(s Segment) bool { return s.Slot == slot }); i >= 0 {
+		return t.Segments[i], true
+	}
+	return Segment{}, false
+}
+
+// Join rebuilds a span's index from the indexes at the start of its track objects.
+func Join(tracks []*Index) (*Index, error) {
+	x := *tracks[0]
+	if x.To-x.From > x.Span || x.Span > MaxIndexBytes/valueBytes {
+		return nil, fmt.Errorf("%w: a track object covers more than a span", ErrDamaged)
+	}
+	rows := make([]outcome.Row, x.To-x.From)
+	for i := range rows {
+		rows[i].From, rows[i].To = x.From+int64(i), x.From+int64(i)+1
+	}
+	for _, t := range tracks {
+		if t.Fingerprint != x.Fingerprint || t.Span != x.Span || t.From != x.From || t.To != x.To || t.Tracks() != 1 {
+			return nil, fmt.Errorf("%w: the track objects are of different spans", ErrDamaged)
+		}
+		for _, row := range t.Rows {
+			for n := row.From; n < row.To; n++ {
+				rows[n-x.From].Tracks = append(rows[n-x.From].Tracks, row.Tracks[0])
+			}
+		}
+	}
+	x.Rows = Append(nil, rows, x.From, x.To)
+	return &x, nil
+}
+
+// Check reports bytes that are not this segment's.
+func (s Segment) Check(b []byte) error {
+	if outcome.Of(b) != s.Value {
+		return fmt.Errorf("%w: slot %d does not match its digest", ErrDamaged, s.Slot)
+	}
+	return nil
+}
+
+// Take reads the segment's bytes from r and checks them.
+func (s Segment) Take(r io.Reader) ([]byte, error) {
+	b := make([]byte, s.Size)
+	n := 0
+	for n < len(b) {
+		more, err := r.Read(b[n:])
+		// Unlike io.ReadFull, tell an object that ends from a connection that breaks.
+		if n += more; errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return b, s.Check(b[:n])
+}
+
+// Body streams the object, holding one segment at a time. It gives out no byte of a segment that
+// it has not checked, so a write fails short rather than storing something wrong.
+func (t Track) Body(fetch func(Segment) ([]byte, error)) io.Reader {
+	return &body{ready: t.Header, rest: t.Segments, fetch: fetch}
+}
+
+type body struct {
+	ready []byte
+	rest  []Segment
+	fetch func(Segment) ([]byte, error)
+}
+
+func (b *body) fill() error {
+	if len(b.ready) > 0 {
+		return nil
+	}
+	if len(b.rest) == 0 {
+		return io.EOF
+	}
+	next, err := b.fetch(b.rest[0])
+	if err == nil {
+		err = b.rest[0].Check(next)
+	}
+	if err != nil {
+		// Not wrapped: a source's io.EOF must not pass for the end of the object.
+		return fmt.Errorf("slot %d: %s", b.rest[0].Slot, err.Error())
+	}
+	b.ready, b.rest = next, b.rest[1:]
+	return nil
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	if err := b.fill(); err != nil {
+		return 0, err
+	}
+	n := copy(p, b.ready)
+	b.ready = b.ready[n:]
+	return n, nil
+}
+
+// WriteTo lets io.Copy write each segment in one call, with no copy.
+func (b *body) WriteTo(w io.Writer) (total int64, err error) {
+	for err = b.fill(); err == nil; err = b.fill() {
+		n, err := w.Write(b.ready)
+		if total, b.ready = total+int64(n), b.ready[n:]; err != nil {
+			return total, err
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return total, nil
+	}
+	return total, err
+}

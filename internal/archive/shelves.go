@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/config"
+	"lockstep/internal/timeline"
+)
+
+const (
+	readTimeout = 5 * time.Second // for one index or segment from one shelf
+	avoidFor    = 10 * time.Second
+)
+
+// Credentials makes clients that prove who calls and check who answers.
+type Credentials interface {
+	Client(peer string) *http.Client
+}
+
+// shelves is the places that a read may be tried, best first. A region appears once for each of
+// its packagers.
+type shelves []*shelf
+
+// otherRegions returns a shelf for every packager outside the region.
+func otherRegions(cluster *config.Cluster, region string, creds Credentials) shelves {
+	var others shelves
+	for _, p := range cluster.Packagers() {
+		if p.Region != region {
+			others = append(others, &shelf{region: p.Region, Reader: blob.Remote{Client: creds.Client(p.Name), URL: "https://" + p.Address}})
+		}
+	}
+	// Each region leans on the one after it, so that none serves everybody.
+	if i := slices.IndexFunc(cluster.Packagers(), func(p config.Packager) bool { return p.Region == region }); i > 0 {
+		others = slices.Concat(others[i:], others[:i])
+	}
+	return others
+}
+
+// inOrder puts the shelves that lately failed last, so that an outage costs one timeout, not one
+// for each read.
+func (all shelves) inOrder() shelves {
+	var good, bad shelves
+	now := timeline.Mono()
+	for _, s := range all {
+		if time.Duration(s.avoided.Load()) > now {
+			bad = append(bad, s)
+		} else {
+			good = append(good, s)
+		}
+	}
+	return append(good, bad...)
+}
+
+// first returns the first good answer. It fails with ErrExpired or ErrNotArchived only if every
+// region answered; a region that could not answer may hold what is asked for.
+func first[T any](ctx context.Context, all shelves, read func(context.Context, *shelf) (T, error)) (T, error) {
+	var (
+		none     T
+		verdicts = map[string]error{} // by region
+		failures = map[string]error{}
+	)
+	for _, s := range all.inOrder() {
+		if verdicts[s.region] != nil {
+			continue
+		}
+		attempt, cancel := context.WithTimeout(ctx, readTimeout)
+		answer, err := read(attempt, s)
+		cancel()
+		switch {
+		case err == nil:
+			return answer, nil
+		case ctx.Err() != nil:
+			return none, ctx.Err()
+		case errors.Is(err, ErrExpired), errors.Is(err, blob.ErrNotFound):
+			verdicts[s.region] = err
+			delete(failures, s.region)
+		case errors.Is(err, object.ErrDamaged), errors.Is(err, errForeign):
+			failures[s.region] = err
+		default:
+			failures[s.region] = err
+			s.avoided.Store(int64(timeline.Mono() + avoidFor))
+		}
+	}
+	return none, summarise(verdicts, failures)
+}
+
+func summarise(verdicts, failures map[string]error) error {
+	if len(failures) > 0 {
+		var causes []string
+		for region, err := range failures {
+			causes = append(causes, region+": "+err.Error())
+		}
+		slices.Sort(causes)
+		return fmt.Errorf("no archive can be read (%s)", strings.Join(causes, "; "))
+	}
+	for _, err := range verdicts {
+		if errors.Is(err, ErrExpired) {
+			return ErrExpired
+		}
+	}
+	return ErrNotArchived
+}
