@@ -18,6 +18,8 @@ type commands struct {
 	LogLevel slog.Level       `default:"info" env:"LOCKSTEP_LOG_LEVEL" help:"Least severe log line: debug, info, warn or error."`
 	LogJSON  bool             `name:"log-json" env:"LOCKSTEP_LOG_JSON" help:"Log one JSON object a line."`
 	Version  kong.VersionFlag `help:"Print the version."`
+
+	Certs certsCmd `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
 }
 
 func main() {

@@ -3,6 +3,8 @@ package config
 import (
 	"fmt"
 	"net"
+
+	"lockstep/internal/outcome"
 )
 
 // Node is what every process of a cluster has in common.
@@ -61,3 +63,31 @@ func (c *Cluster) Node(role, name string) (Node, error) {
 
 // IngestName returns the name of the credential for a site's external encoders.
 func IngestName(site string) string { return site + "-ingest" }
+
+// ViewerAddress returns where viewers reach the packager: Viewers, with the packager's own host in
+// place of a wildcard.
+func (p Packager) ViewerAddress() string {
+	host, port, _ := net.SplitHostPort(p.Viewers) // Parse has checked it
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = Node{Address: p.Address}.Host()
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// ViewerURL returns the base URL of the packager's viewer paths.
+func (p Packager) ViewerURL() string {
+	if p.ViewerCert != "" {
+		return "https://" + p.ViewerAddress()
+	}
+	return "http://" + p.ViewerAddress()
+}
+
+// SiteNamed returns the site with that name.
+func (c *Cluster) SiteNamed(name string) (outcome.Site, bool) {
+	for i, site := range c.Sites {
+		if site.Name == name {
+			return outcome.Site(i), true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+
+	"lockstep/internal/config"
+	"lockstep/internal/pki"
+)
+
+type certsCmd struct {
+	clusterFlags
+
+	Issue           certsIssueCmd  `cmd:"" help:"Make the authority if there is none, and every certificate that is missing, wrong or within 90 days of its end."`
+	Renew           certsRenewCmd  `cmd:"" help:"Give nodes a new key and certificate."`
+	AddAuthority    certsAddCmd    `cmd:"" help:"Start a rotation: trust a second authority, which signs from now on."`
+	RetireAuthority certsRetireCmd `cmd:"" help:"End a rotation: trust only the newest authority."`
+}
+
+// change applies one step to the credentials folder and prints what the operator does next.
+func (c *certsCmd) change(step func(dir string, cluster *config.Cluster) error, next string) error {
+	cluster, err := c.load()
+	if err != nil {
+		return err
+	}
+	if err := step(cluster.Credentials, cluster); err != nil {
+		return err
+	}
+	fmt.Printf("%s is up to date. %s\n", cluster.Credentials, next)
+	return nil
+}
+
+type certsIssueCmd struct{}
+
+func (certsIssueCmd) Run(certs *certsCmd) error {
+	return certs.change(pki.Issue, "Each node needs ca.pem and its own <name>.pem; authority.pem stays here.")
+}
+
+type certsRenewCmd struct {
+	Names []string `arg:"" optional:"" help:"Whose certificates (default: everyone's)."`
+}
+
+func (c *certsRenewCmd) Run(certs *certsCmd) error {
+	renew := func(dir string, cluster *config.Cluster) error { return pki.Renew(dir, cluster, c.Names...) }
+	return certs.change(renew, "Copy each <name>.pem to its node, which picks it up without a restart.")
+}
+
+type certsAddCmd struct{}
+
+func (certsAddCmd) Run(certs *certsCmd) error {
+	add := func(dir string, _ *config.Cluster) error { return pki.AddAuthority(dir) }
+	return certs.change(add, "Copy ca.pem to every node, and only then run `lockstep certs renew`.")
+}
+
+type certsRetireCmd struct{}
+
+func (certsRetireCmd) Run(certs *certsCmd) error {
+	return certs.change(pki.RetireAuthority, "Once every node has its renewed <name>.pem, copy ca.pem to all of them.")
+}

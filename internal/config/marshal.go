@@ -1,0 +1,186 @@
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"go.yaml.in/yaml/v3"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+// Marshal returns a cluster file that Parse reads back as c, with a line for each node, track and
+// channel. Fields at their zero value are left out, so they come back as their defaults.
+func Marshal(c *Cluster) []byte {
+	root := block().set("version", Version).set("credentials", c.Credentials).set("window", c.Window).
+		set("max_source_skew", c.MaxSourceSkew).set("repair_after", c.RepairAfter.String()).
+		set("retention", c.Retention).set("archive_span", c.ArchiveSpan)
+	if c.Source != nil {
+		root.set("source", line().set("name", c.Source.Name).set("address", c.Source.Address).set("seed", c.Source.Seed))
+	}
+	var sites, regions []mapping
+	for i := range c.Sites {
+		sites = append(sites, marshalSite(c, i))
+	}
+	for _, region := range c.Regions {
+		regions = append(regions, marshalRegion(region))
+	}
+	ladders, channels := marshalChannels(c)
+	root.set("sites", sites).set("regions", regions).set("ladders", ladders).set("channels", channels)
+
+	var text bytes.Buffer
+	encoder := yaml.NewEncoder(&text)
+	encoder.SetIndent(2)
+	if err := encoder.Encode(root.Node); err != nil {
+		panic(err) // the tree is well formed and the writer is memory
+	}
+	return text.Bytes()
+}
+
+func marshalSite(c *Cluster, i int) mapping {
+	site := c.Sites[i]
+	m := block().set("name", site.Name).set("drain_from", site.DrainFrom)
+	if c.Source != nil {
+		in := c.Source.Inputs[i]
+		m.set("input", line().set("delay", in.Delay).set("jitter", in.Jitter).set("loss", in.Loss).set("duplicate", in.Duplicate).
+			set("reorder", in.Reorder).set("dropout", in.Dropout).set("dropout_every", in.DropoutEvery))
+	}
+	var encoders, stores []mapping
+	for _, e := range site.Encoders {
+		encoders = append(encoders, nodeLine(e.Name, e.Address, e.Listen).set("differ", e.Differ))
+	}
+	for _, s := range site.Stores {
+		stores = append(stores, nodeLine(s.Name, s.Address, s.Listen).set("data", s.Data).
+			set("max_disk", exactBytes(s.MaxDisk)).set("from", s.From).set("until", s.Until))
+	}
+	return m.set("encoders", encoders).set("stores", stores)
+}
+
+func marshalRegion(region Region) mapping {
+	archive := line().set("dir", region.Archive.Dir).set("retention", region.Archive.Retention)
+	if s3 := region.Archive.S3; s3 != nil {
+		archive.set("s3", line().set("endpoint", s3.Endpoint).set("region", s3.Region).set("bucket", s3.Bucket).set("prefix", s3.Prefix))
+	}
+	var packagers []mapping
+	for _, p := range region.Packagers {
+		packagers = append(packagers, nodeLine(p.Name, p.Address, p.Listen).set("viewers", p.Viewers).set("data", p.Data).
+			set("cache", exactBytes(p.Cache)).set("viewer_cert", p.ViewerCert).set("viewer_key", p.ViewerKey))
+	}
+	return block().set("name", region.Name).set("url", region.URL).set("archive", archive).set("packagers", packagers)
+}
+
+func nodeLine(name, address, listen string) mapping {
+	return line().set("name", name).set("address", address).set("listen", unless(listen, address))
+}
+
+// marshalChannels gives channels with equal tracks one ladder.
+func marshalChannels(c *Cluster) (ladders mapping, channels []mapping) {
+	ladders = block()
+	var distinct [][]Track
+	for _, ch := range c.Channels {
+		i := slices.IndexFunc(distinct, func(tracks []Track) bool { return slices.Equal(tracks, ch.Tracks) })
+		if i < 0 {
+			i, distinct = len(distinct), append(distinct, ch.Tracks)
+			ladders.set(fmt.Sprint("ladder-", i+1), marshalTracks(ch.Tracks))
+		}
+		channels = append(channels, marshalChannel(c, ch, fmt.Sprint("ladder-", i+1)))
+	}
+	return ladders, channels
+}
+
+func marshalTracks(tracks []Track) (lines []mapping) {
+	for _, t := range tracks {
+		lines = append(lines, line().set("name", t.Name).set("kind", t.Kind).set("rate", t.Grid.Rate).set("phase", t.Grid.Phase).
+			set("timescale", t.Grid.Timescale).set("bitrate", t.Bitrate).set("width", t.Width).set("height", t.Height))
+	}
+	return lines
+}
+
+func marshalChannel(c *Cluster, ch *Channel, ladder string) mapping {
+	start := func(n timeline.Slot) time.Time {
+		if n == Forever {
+			return time.Time{}
+		}
+		return ch.Start(max(n, 0))
+	}
+	m := line().set("name", ch.Name).set("ladder", ladder).set("start", start(ch.First)).set("end", start(ch.End)).
+		set("epoch", unless(ch.Epoch.UTC(), defaultEpoch)).set("segment", unless(ch.Segment, defaultSegment)).
+		set("offset", ch.Offset).set("external", ch.External).set("slate", ch.Slate)
+	if ch.Order != [outcome.Sites]outcome.Site{} && ch.Order != [outcome.Sites]outcome.Site{0, 1, 2} {
+		var order []mapping
+		for _, site := range ch.Order {
+			order = append(order, mapping{word(c.Sites[site].Name)})
+		}
+		m.set("order", order)
+	}
+	var distrust []mapping
+	for _, d := range ch.Distrust {
+		distrust = append(distrust, line().set("site", c.Sites[d.Site].Name).set("from", start(d.From)).set("until", start(d.To)))
+	}
+	return m.set("distrust", distrust)
+}
+
+// unless returns v, or the zero value if v is the default.
+func unless[T comparable](v, byDefault T) (shown T) {
+	if v != byDefault {
+		shown = v
+	}
+	return shown
+}
+
+func exactBytes(n int64) string {
+	if n == 0 {
+		return ""
+	}
+	short := humanize.IBytes(uint64(n))
+	if back, _ := humanize.ParseBytes(short); back == uint64(n) {
+		return short
+	}
+	return strconv.FormatInt(n, 10)
+}
+
+// mapping builds YAML in the order written.
+type mapping struct{ *yaml.Node }
+
+func block() mapping { return mapping{&yaml.Node{Kind: yaml.MappingNode}} }
+func line() mapping  { return mapping{&yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}} }
+
+func word(text string) *yaml.Node {
+	node := &yaml.Node{Kind: yaml.ScalarNode, Value: text}
+	if node.ShortTag() == "!!null" {
+		node.Style = yaml.DoubleQuotedStyle
+	}
+	return node
+}
+
+// set adds a key, unless its value is zero or empty.
+func (m mapping) set(key string, v any) mapping {
+	var node *yaml.Node
+	switch v := v.(type) {
+	case mapping:
+		node = v.Node
+	case []mapping:
+		node = &yaml.Node{Kind: yaml.SequenceNode}
+		for _, item := range v {
+			node.Content = append(node.Content, item.Node)
+		}
+	case time.Time:
+		node = word(unless(v.UTC().Format(time.RFC3339Nano), time.Time{}.Format(time.RFC3339Nano)))
+	case string:
+		node = word(v)
+	default:
+		node = word(fmt.Sprint(v))
+		if slices.Contains([]string{"0", "0s", "false"}, node.Value) {
+			return m
+		}
+	}
+	if node.Value != "" || len(node.Content) > 0 {
+		m.Content = append(m.Content, word(key), node)
+	}
+	return m
+}
