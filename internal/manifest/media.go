@@ -6,12 +6,6 @@ import (
 	"lockstep/internal/timeline"
 )
 
-// SlateFolder is the folder, inside a track's, of its slate's init.mp4 and {tfdt}.m4s.
-const SlateFolder = "slate/"
-
-// slateClass marks a slate: an HLS date range's class, and a DASH property's scheme.
-const slateClass = "urn:lockstep:slate:1"
-
 // skipTargets is the least distance from a playlist's end, in target durations, that HLS lets a
 // delta update skip.
 const skipTargets = 6
