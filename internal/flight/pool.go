@@ -1,0 +1,82 @@
+// Package flight runs slow work once for all who ask for it at the same time, within fixed bounds.
+// Callers wait by callback, so a waiting caller costs no goroutine.
+package flight
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// ErrShed says that work was refused or never started because too much was ahead of it.
+var ErrShed = errors.New("too many requests are waiting")
+
+// Limits bounds a Pool.
+type Limits struct {
+	Running int           // jobs at work at once
+	Jobs    int           // jobs at work or queued
+	Callers int           // callers waiting for them
+	Queued  time.Duration // how long a job may wait for its turn
+	Timeout time.Duration // how long it may then take
+}
+
+// Pool is one class of work. It is safe for concurrent use.
+type Pool[K comparable, V any] struct {
+	ctx    context.Context
+	limits Limits
+	turns  chan struct{}
+
+	mu      sync.Mutex
+	jobs    map[K][]func(V, error)
+	callers int
+}
+
+// NewPool returns a Pool whose work is cancelled when ctx ends.
+func NewPool[K comparable, V any](ctx context.Context, limits Limits) *Pool[K, V] {
+	return &Pool[K, V]{ctx: ctx, limits: limits, turns: make(chan struct{}, limits.Running), jobs: map[K][]func(V, error){}}
+}
+
+// Do calls done exactly once, with the result of work or of the job for key that is already under
+// way. It does not block. If the pool is full it calls done with ErrShed before it returns.
+func (p *Pool[K, V]) Do(key K, work func(context.Context) (V, error), done func(V, error)) {
+	p.mu.Lock()
+	waiting, started := p.jobs[key]
+	full := p.callers >= p.limits.Callers || !started && len(p.jobs) >= p.limits.Jobs
+	if !full {
+		p.jobs[key] = append(waiting, done)
+		p.callers++
+	}
+	p.mu.Unlock()
+	switch {
+	case full:
+		var none V
+		done(none, ErrShed)
+	case !started:
+		go p.finish(key, work)
+	}
+}
+
+func (p *Pool[K, V]) finish(key K, work func(context.Context) (V, error)) {
+	value, err := p.run(work)
+	p.mu.Lock()
+	waiting := p.jobs[key]
+	delete(p.jobs, key)
+	p.callers -= len(waiting)
+	p.mu.Unlock()
+	for _, done := range waiting {
+		done(value, err)
+	}
+}
+
+func (p *Pool[K, V]) run(work func(context.Context) (V, error)) (none V, _ error) {
+	select {
+	case p.turns <- struct{}{}:
+		defer func() { <-p.turns }()
+	case <-time.After(p.limits.Queued):
+		return none, ErrShed
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, p.limits.Timeout)
+	defer cancel()
+	return work(ctx)
+}

@@ -1,0 +1,131 @@
+// Package web is the HTTP that viewers speak. A Handler says what a URL stands for; this package
+// does the rest: parsing, HEAD, ranges, conditional requests, CORS and the limits on connections.
+//
+// There are two servers. Serve is an event loop for plain HTTP/1.1, in which a held request costs
+// no goroutine and no buffer. ServeStandard is net/http, for TLS and HTTP/2. Both answer through
+// Prepare, so they differ in nothing that a viewer can rely on.
+package web
+
+import (
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// Handler answers GET and HEAD requests.
+type Handler interface {
+	// Serve must not block, and must not keep r. It returns either the response or Later, and in
+	// that case calls later.Reply exactly once, from any goroutine and within a bounded time.
+	Serve(r *Request, later Replier) Response
+}
+
+// Replier takes the response to a held request. Reply does not block.
+type Replier interface{ Reply(Response) }
+
+// Request is what a Handler needs to know. Path and Query are as the viewer encoded them.
+type Request struct {
+	Path, Query []byte
+	Arrived     time.Duration // timeline.Mono, read after the request's last byte
+	SharedFor   time.Duration // a cache will give the answer to requests that arrive this much later
+	Gzip        bool          // the viewer accepts gzip
+	Busy        bool          // requests are queueing for the server
+	Conditions
+}
+
+// Conditions is the part of a request that shapes the reply once the response is known.
+type Conditions struct {
+	Method                               Method
+	Range, IfRange, IfMatch, IfNoneMatch string
+}
+
+// Method is a request's method.
+type Method uint8
+
+// The methods that are told apart.
+const (
+	Get Method = iota
+	Head
+	Options
+	Other
+)
+
+// Response is the whole of what a URL stands for. Its strings and Body must never change.
+type Response struct {
+	Status       int
+	Type         string
+	CacheControl string
+	ETag         string // strong, with its quotes; may be empty
+	Body         []byte
+	File         *os.File // if set, the same bytes as Body; its owner may close it at any time
+	Negotiated   bool     // Body depends on Accept-Encoding
+	Gzipped      bool
+}
+
+// Later is what a Handler returns for a request that it holds.
+var Later = Response{}
+
+// IsLater reports whether r is Later.
+func (r *Response) IsLater() bool { return r.Status == 0 }
+
+// Text returns a plain-text response that no cache may keep.
+func Text(status int, message string) Response {
+	return Response{Status: status, Type: "text/plain; charset=utf-8", CacheControl: "no-store", Body: []byte(message + "\n")}
+}
+
+// Limits bounds what viewers can take from a server.
+type Limits struct {
+	Connections int
+	Head        time.Duration // for a request's head to arrive
+	Idle        time.Duration // between requests
+	Stall       time.Duration // for a viewer to take more of a response
+	Unsent      int           // bytes of distinct bodies kept alive by slow viewers; event loop only
+}
+
+// DefaultLimits returns the limits for a process that may open that many files. It leaves some for
+// links, fetches and the archive.
+func DefaultLimits(openFiles int) Limits {
+	return Limits{
+		Connections: max(openFiles/2, openFiles-4096),
+		Head:        10 * time.Second, Idle: 75 * time.Second, Stall: 15 * time.Second,
+		Unsent: 1 << 30,
+	}
+}
+
+// Stats counts what a server has done.
+type Stats struct {
+	Connections atomic.Int64    // open now
+	Refused     atomic.Int64    // connections over the limit
+	Responses   [6]atomic.Int64 // by the status code's first digit
+	Bytes       atomic.Int64    // of bodies
+}
+
+// Server is the settings of either server.
+type Server struct {
+	Handler Handler
+	Limits  Limits
+	Stats   Stats
+}
+
+// admit counts a new connection, unless it is one too many.
+func (s *Server) admit() bool {
+	if s.Stats.Connections.Add(1) <= int64(s.Limits.Connections) {
+		return true
+	}
+	s.Stats.Connections.Add(-1)
+	s.Stats.Refused.Add(1)
+	return false
+}
+
+var notAllowed = Text(405, "only GET, HEAD and OPTIONS are served")
+
+// Dispatch answers the methods that need no Handler, and passes on the rest.
+func Dispatch(h Handler, r *Request, later Replier) Response {
+	switch r.Method {
+	case Options:
+		return Response{Status: 204}
+	case Other:
+		return notAllowed
+	default:
+		return h.Serve(r, later)
+	}
+}
