@@ -1,0 +1,37 @@
+package packager
+
+import (
+	"time"
+
+	"lockstep/internal/timeline"
+)
+
+// Status is a packager's account of itself.
+type Status struct {
+	Name      string          `json:"name"`
+	Region    string          `json:"region"`
+	Stores    []StoreStatus   `json:"stores"`
+	Channels  []ChannelStatus `json:"channels"`
+	Questions int64           `json:"questions"` // asked since the start
+}
+
+// StoreStatus is how a store looks from here.
+type StoreStatus struct {
+	Name      string        `json:"name"`
+	Site      string        `json:"site"`
+	Live      bool          `json:"live"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+}
+
+// ChannelStatus is one channel's live edge. Its times are by this host's clock.
+type ChannelStatus struct {
+	Name       string        `json:"name"`
+	Listed     bool          `json:"listed"` // there is an edge
+	Ended      bool          `json:"ended,omitempty"`
+	Edge       timeline.Slot `json:"edge"`
+	Lag        time.Duration `json:"lag_ns"`   // from the edge's end to its listing
+	Still      time.Duration `json:"still_ns"` // since the edge last moved, or was first due
+	Gaps       int           `json:"gaps"`     // slots of the live window with a gap on any track
+	Halted     bool          `json:"halted,omitempty"`
+	Mismatched []string      `json:"mismatched,omitempty"` // stores that configure it differently
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/timeline"
+)
+
+// Status is a store's account of itself.
+type Status struct {
+	Name        string          `json:"name"`
+	Site        string          `json:"site"`
+	Voting      bool            `json:"voting"`           // on every channel of its share
+	Reason      string          `json:"reason,omitempty"` // why not
+	Forgot      bool            `json:"forgot"`           // it lost its disk, and no peers have admitted it yet
+	Incarnation uint32          `json:"incarnation"`
+	Peers       []PeerStatus    `json:"peers"`
+	Channels    []ChannelStatus `json:"channels"`
+	Counters    Counters        `json:"counters"`
+}
+
+// PeerStatus is how a store of another site, or a packager, looks from here.
+type PeerStatus struct {
+	Name     string `json:"name"`
+	Role     string `json:"role"`
+	Place    string `json:"place"`
+	Live     bool   `json:"live"`
+	Starting bool   `json:"starting,omitempty"`
+}
+
+// ChannelStatus is one channel of the store's share.
+type ChannelStatus struct {
+	Name         string        `json:"name"`
+	Voting       bool          `json:"voting"`
+	Now          timeline.Slot `json:"now"`   // by this site's view of the source
+	Top          timeline.Slot `json:"top"`   // one past the newest slot decided on every track
+	Floor        timeline.Slot `json:"floor"` // slots below it are left to the archives
+	Open         int64         `json:"open"`  // undecided slots, summed over tracks
+	Unrepaired   int           `json:"unrepaired"`
+	SourceOffset time.Duration `json:"source_offset_ns"` // source time less this host's
+	Halted       string        `json:"halted,omitempty"`
+	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
+}
+
+// Counters are totals since the store started. Those of slots count each track.
+type Counters struct {
+	Media         int64 `json:"media"`   // slots decided for a segment
+	Gaps          int64 `json:"gaps"`    // slots decided for a gap
+	Ballots       int64 `json:"ballots"` // slots in which this store took part in a ballot above 0
+	Complete      int64 `json:"complete"`
+	Short         int64 `json:"short"`
+	Fetches       int64 `json:"fetches"`
+	FetchedBytes  int64 `json:"fetched_bytes"`
+	FailedFetches int64 `json:"failed_fetches"`
+	Corrupt       int64 `json:"corrupt"`
+	Writes        int64 `json:"writes"`
+	Checkpoints   int64 `json:"checkpoints"`
+}
+
+// SlotReport is what a store knows of one slot, in the ladder's order.
+type SlotReport struct {
+	Slot   timeline.Slot `json:"slot"`
+	Tracks []TrackReport `json:"tracks"`
+}
+
+// TrackReport is what this site's encoder delivered for one track's slot, and what became of it.
+type TrackReport struct {
+	Own     string   `json:"own"`   // "complete", "short", "distrusted" or "absent"
+	State   string   `json:"state"` // "open", "media", "gap" or "archived"
+	Digest  string   `json:"digest,omitempty"`
+	Size    uint32   `json:"size,omitempty"`
+	Holders []string `json:"holders,omitempty"` // sites known to hold the chosen bytes
+	Chosen  bool     `json:"chosen,omitempty"`  // this site's encoder made the chosen bytes
+	Held    bool     `json:"held,omitempty"`    // they are on this store's disk
+}
