@@ -44,11 +44,10 @@ type judge struct {
 
 // slotOf returns the slot that a fragment starts in.
 func slotOf(grid *timeline.Grid, f cmaf.Fragment) (timeline.Slot, error) {
-	const latest = 1 << 56 // far beyond any real time, and far from overflow
-	k, exact := grid.FrameAt(min(f.DecodeTime, latest))
+	k, exact := grid.FrameAt(f.DecodeTime)
 	switch {
-	case f.DecodeTime > latest || k < 0:
-		return 0, refuse(ErrMisaligned, "tfdt %d is not a time; expected ticks since the channel's epoch", f.DecodeTime)
+	case k < 0:
+		return 0, refuse(ErrMisaligned, "tfdt %d is before the first frame; expected ticks since the channel's epoch", f.DecodeTime)
 	case !exact:
 		return 0, refuse(ErrMisaligned, "tfdt %d lies between two frames; expected %d or %d at rate %s and timescale %d",
 			f.DecodeTime, grid.DecodeTime(k), grid.DecodeTime(k+1), grid.Rate, grid.Timescale)
