@@ -1,0 +1,190 @@
+package medialog
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"lockstep/internal/store"
+)
+
+const (
+	maxPiece = mib // the most that is copied into the ring with the lock held
+	patience = 5 * time.Second
+	// After a failed write, new copies are refused for this long before the disk is tried again.
+	failurePause = 500 * time.Millisecond
+)
+
+// ErrSlow means that the disk has fallen too far behind.
+var ErrSlow = errors.New("the store's disk is not keeping up")
+
+// Purpose says who may use the last of the disk.
+type Purpose int
+
+// A Repair is a copy fetched from a peer. It is still taken when Ingest is refused.
+const (
+	Ingest Purpose = iota
+	Repair
+)
+
+// Copy is a segment on its way into the log. One goroutine uses it, and must Close it.
+type Copy struct {
+	log      *Log
+	failures int
+	pinned   uint32
+	extents  []extent
+}
+
+// batch is the copies that share one sync.
+type batch struct {
+	done chan struct{}
+	err  error
+}
+
+// Begin starts a copy, or refuses it with ErrNoRoom or with the disk's recent failure.
+func (l *Log) Begin(purpose Purpose) (*Copy, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.refusal(purpose); err != nil {
+		return nil, err
+	}
+	c := &Copy{log: l, failures: l.failures}
+	c.pinned, _ = l.place(l.head)
+	l.pins[c.pinned]++
+	return c, nil
+}
+
+// Refusal returns why Begin would refuse a copy now, or nil.
+func (l *Log) Refusal(purpose Purpose) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.refusal(purpose)
+}
+
+func (l *Log) refusal(purpose Purpose) error {
+	if l.failure != nil && time.Since(l.failedAt) < failurePause {
+		return l.failure
+	}
+	return l.space.refusal(purpose)
+}
+
+// Append adds the next piece. It waits only if the disk is far behind.
+func (c *Copy) Append(piece []byte) error {
+	for len(piece) > 0 {
+		n := min(len(piece), maxPiece)
+		c.log.mu.Lock()
+		err := c.append(piece[:n])
+		c.log.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		piece = piece[n:]
+	}
+	return nil
+}
+
+func (c *Copy) append(piece []byte) error {
+	l := c.log
+	if err := c.awaitRoom(len(piece)); err != nil {
+		return err
+	}
+	for len(piece) > 0 {
+		n := min(int64(len(piece)), l.leftInFile(l.head))
+		file, offset := l.place(l.head)
+		if last := len(c.extents) - 1; last >= 0 && c.extents[last].file == file && c.extents[last].offset+c.extents[last].length == offset {
+			c.extents[last].length += uint32(n)
+		} else {
+			c.extents = append(c.extents, extent{file, offset, uint32(n)})
+		}
+		l.put(piece[:n])
+		piece = piece[n:]
+	}
+	if len(c.extents) > maxExtents {
+		return fmt.Errorf("a copy may arrive in at most %d pieces", maxExtents)
+	}
+	if l.head-l.written >= eagerWrite {
+		wake(l.wakeWriter)
+	}
+	return nil
+}
+
+// Commit returns once the copy is durable. Its files stay until Close, so the caller can tell the
+// core of the Location first.
+func (c *Copy) Commit() (store.Location, error) {
+	l := c.log
+	trailer := appendTrailer(make([]byte, 0, trailerHeader+extentSize*len(c.extents)), c.extents)
+
+	l.mu.Lock()
+	if err := c.awaitRoom(2 * len(trailer)); err != nil {
+		l.mu.Unlock()
+		return store.Location{}, err
+	}
+	if left := l.leftInFile(l.head); left < int64(len(trailer)) {
+		l.put(make([]byte, left))
+	}
+	var at store.Location
+	at.File, at.Offset = l.place(l.head)
+	if at.First = at.File; len(c.extents) > 0 {
+		at.First = c.extents[0].file
+	}
+	l.put(trailer)
+	if l.waiting == nil {
+		l.waiting = &batch{done: make(chan struct{})}
+		wake(l.wakeWriter)
+	}
+	b := l.waiting
+	l.mu.Unlock()
+
+	<-b.done
+	if b.err != nil {
+		return store.Location{}, b.err
+	}
+	return at, nil
+}
+
+// Close lets the copy's files go, unless the core names them in Release.
+func (c *Copy) Close() {
+	l := c.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pins[c.pinned]--; l.pins[c.pinned] == 0 {
+		delete(l.pins, c.pinned)
+	}
+}
+
+// awaitRoom returns, with the lock still held, once size bytes can be put in the ring. Unwritten
+// bytes take at most half of the ring, which leaves the writer room to pad.
+func (c *Copy) awaitRoom(size int) error {
+	l := c.log
+	var timeout <-chan time.Time
+	for {
+		switch {
+		case l.closed:
+			return ErrClosed
+		case l.failures != c.failures:
+			return l.failure
+		case l.head+int64(size)-l.written <= int64(len(l.ring)/2):
+			return nil
+		case timeout == nil:
+			timeout = time.After(patience)
+		}
+		moved := l.moved
+		l.mu.Unlock()
+		select {
+		case <-moved:
+			l.mu.Lock()
+		case <-timeout:
+			l.mu.Lock()
+			return ErrSlow
+		}
+	}
+}
+
+// put copies p to the head of the ring, which has room for it.
+func (l *Log) put(p []byte) {
+	for len(p) > 0 {
+		n := copy(l.ringFrom(l.head), p)
+		l.head += int64(n)
+		p = p[n:]
+	}
+}

@@ -1,0 +1,154 @@
+// Package medialog keeps copies of segments in append-only files.
+//
+// The log is one run of bytes, cut into files of equal size. Its newest bytes lie in a ring in
+// memory. Uploads append pieces to the ring as they arrive, interleaved, and one goroutine writes
+// the ring to disk directly. A finished copy appends a trailer that lists its pieces and waits for
+// the next sync, which it shares with every other copy that has finished. What has been written
+// stays in the ring until it is overwritten, and serves reads of recent copies.
+//
+// The log has no index and is never scanned. The store's core records each copy's Location and
+// Value, and a read is checked against the Value. All methods of a Log are goroutine-safe.
+package medialog
+
+import (
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"lockstep/internal/store/disk"
+)
+
+const (
+	mib = 1 << 20
+
+	minRing, maxRing = 32 * mib, 2048 * mib
+	minFile, maxFile = 16 * mib, 1024 * mib
+	ringSeconds      = 4  // of ingest: a slot, and time for the regions to fetch it
+	fileSeconds      = 10 // of ingest: how finely the log expires
+	filesOnSmallDisk = 32
+)
+
+// ErrClosed is the answer of a Log that has been closed.
+var ErrClosed = errors.New("the store is stopping")
+
+// Options say where a log lies and what it should expect.
+type Options struct {
+	Data    string // the store's data folder
+	Rate    int64  // bytes a second that are expected; it sizes the ring and the files
+	MaxDisk int64  // bytes that the data folder may take; 0 for the whole file system
+	Log     *slog.Logger
+
+	// Create opens a new file of the log. The default is CreateDirect.
+	Create func(path string, size int64) (File, error)
+}
+
+// Log is an open media log. A position counts bytes from the start of this run's first file.
+type Log struct {
+	options   Options
+	dir       string
+	firstFile uint32
+	fileSize  int64
+	ring      []byte // position p lies at p % len(ring)
+
+	wakeWriter, wakeKeeper, stop chan struct{}
+	workers                      sync.WaitGroup
+	ringUsers                    sync.RWMutex // shared by reads of the ring; Close takes it to unmap
+	measuring                    sync.Mutex   // keeps an old measurement from replacing a newer one
+
+	mu      sync.Mutex // never held across I/O
+	closed  bool
+	head    int64         // the next byte goes here
+	written int64         // the ring may be overwritten below this; a multiple of disk.Block
+	waiting *batch        // copies whose trailers no sync has taken up yet; nil if none
+	moved   chan struct{} // closed and replaced when written moves
+
+	failures int // a copy begun before the latest failure may have lost a piece
+	failure  error
+	failedAt time.Time
+
+	files  map[uint32]int64 // the size of each file on disk
+	pins   map[uint32]int   // open copies, by their first file
+	doomed map[uint32]bool
+	space  Space
+	stats  Stats
+}
+
+// Stats are totals since Open.
+type Stats struct {
+	Written, Syncs, Failures int64
+	RingReads, DiskReads     int64
+	FailedDeletes            int64
+}
+
+// Open starts a new file after any that the data folder has ever held.
+func Open(o Options) (*Log, error) {
+	if o.Create == nil {
+		o.Create = CreateDirect
+	}
+	l := &Log{
+		options: o, dir: filepath.Join(o.Data, "media"),
+		wakeWriter: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1), stop: make(chan struct{}),
+		moved: make(chan struct{}), files: map[uint32]int64{}, pins: map[uint32]int{}, doomed: map[uint32]bool{},
+	}
+	if err := disk.MakeDir(l.dir); err != nil {
+		return nil, err
+	}
+	marker, err := l.findFiles()
+	if err != nil {
+		return nil, err
+	}
+	capacity, _, err := disk.Space(l.dir)
+	if err != nil {
+		return nil, err
+	}
+	if o.MaxDisk > 0 {
+		capacity = min(capacity, o.MaxDisk)
+	}
+	l.fileSize = max(min(max(o.Rate*fileSeconds, minFile), maxFile, capacity/filesOnSmallDisk)/mib, 1) * mib
+	if l.ring, err = disk.Map(min(max(o.Rate*ringSeconds, minRing), maxRing) / mib * mib); err != nil {
+		return nil, err
+	}
+	l.measure()
+	l.workers.Go((&writer{Log: l, marker: marker}).run)
+	l.workers.Go(l.keepHouse)
+	return l, nil
+}
+
+// Close fails every copy that is not yet durable.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	close(l.stop)
+	l.workers.Wait()
+	l.ringUsers.Lock()
+	defer l.ringUsers.Unlock()
+	return disk.Unmap(l.ring)
+}
+
+// Stats returns the log's counters.
+func (l *Log) Stats() Stats {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.stats
+}
+
+// place returns the file and offset of a position.
+func (l *Log) place(position int64) (file, offset uint32) {
+	return l.firstFile + uint32(position/l.fileSize), uint32(position % l.fileSize)
+}
+
+// leftInFile returns how many bytes lie between a position and the end of its file.
+func (l *Log) leftInFile(position int64) int64 { return l.fileSize - position%l.fileSize }
+
+// ringFrom returns the ring from a position to where it wraps.
+func (l *Log) ringFrom(position int64) []byte { return l.ring[position%int64(len(l.ring)):] }
+
+func wake(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
