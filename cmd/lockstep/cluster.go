@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 
 	"lockstep/internal/config"
+	"lockstep/internal/local"
 	"lockstep/internal/pki"
 )
 
@@ -20,12 +20,7 @@ func (f *clusterFlags) path() string {
 	if f.Config != "" {
 		return f.Config
 	}
-	// `up --config` leaves a link to the user's file, whose relative paths start from where it lies.
-	path := filepath.Join(f.Dir, "cluster.yaml")
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		return target
-	}
-	return path
+	return local.FileIn(f.Dir)
 }
 
 func (f *clusterFlags) load() (*config.Cluster, error) {

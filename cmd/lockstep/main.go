@@ -19,6 +19,7 @@ type commands struct {
 	LogJSON  bool             `name:"log-json" env:"LOCKSTEP_LOG_JSON" help:"Log one JSON object a line."`
 	Version  kong.VersionFlag `help:"Print the version."`
 
+	Up    upCmd    `cmd:"" group:"Set up" help:"Run a source, three sites and four regions on this machine."`
 	Certs certsCmd `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
 }
 

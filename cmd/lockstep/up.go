@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"lockstep/internal/config"
+	"lockstep/internal/local"
+)
+
+// What `up` runs if it is told nothing: little enough for a laptop with two cores.
+const (
+	upChannels     = 4
+	upBitrateScale = 0.02
+	upPort         = 8000
+)
+
+// upCmd's flags are pointers where a resumed cluster must tell "not given" from the default.
+type upCmd struct {
+	Channels     *int     `xor:"channels" placeholder:"N" help:"How many channels to generate (default: 4)."`
+	BitrateScale *float64 `xor:"scale" placeholder:"X" help:"A channel is about 16 Mbit/s at 1 (default: 0.02)."`
+	Dir          string   `type:"path" default:"lockstep-data" help:"Where the cluster keeps everything. Run again on the same folder, it resumes."`
+	Port         *int     `placeholder:"P" help:"The console's port. Generated nodes take some of the next 199 (default: 8000)."`
+	Config       string   `xor:"channels,scale,differ" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
+	Differ       bool     `xor:"differ" help:"Give each site's encoders different bytes, as real encoders have."`
+}
+
+func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
+	folder, err := local.OpenFolder(u.Dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, folder.Close()) }()
+	cfg, err := u.settle(folder)
+	if err != nil {
+		return err
+	}
+	cluster, err := children(cfg, local.FileIn(folder.Dir), filepath.Join(folder.Dir, "logs"))
+	if err != nil {
+		return err
+	}
+	if err := cluster.Prepare(); err != nil {
+		return err
+	}
+	defer cluster.Processes.Stop()
+	if err := cluster.Processes.Start(); err != nil {
+		return err
+	}
+	fmt.Printf("Started %d processes in %s. Waiting for the first segments.\n", len(cluster.Processes), folder.Dir)
+	if err := cluster.AwaitLive(ctx); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	describe := func() error { return cluster.Describe().Write(folder.DescriptionFile()) }
+	if err := describe(); err != nil {
+		return err
+	}
+	printLive(cfg, folder.Dir)
+	return cluster.Processes.Follow(ctx, log, describe)
+}
+
+// children returns the cluster's nodes as processes of this same program.
+func children(cfg *config.Cluster, file, logs string) (*local.Cluster, error) {
+	self, err := os.Executable()
+	return local.New(cfg, local.Options{Binary: self, Logs: logs, File: local.OneFile(file)}), err
+}
+
+// settle returns the cluster to run: the user's, the folder's earlier one, or a new one.
+func (u *upCmd) settle(folder *local.Folder) (*config.Cluster, error) {
+	if u.Config != "" {
+		cfg, err := config.Load(u.Config)
+		if err != nil {
+			return nil, err
+		}
+		return cfg, folder.Use(u.Config)
+	}
+	cfg, err := config.Load(local.FileIn(folder.Dir))
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && !folder.Linked():
+		return u.generate(folder)
+	case err != nil:
+		return nil, err
+	}
+	if flag := u.contradiction(cfg); flag != "" {
+		return nil, fmt.Errorf("%s holds a cluster with another %s: leave that out to resume it, or give a new --dir", folder.Dir, flag)
+	}
+	if u.Port != nil && !folder.Linked() && *u.Port != local.PortOf(cfg) {
+		return folder.MovePorts(cfg, *u.Port)
+	}
+	return cfg, nil
+}
+
+func (u *upCmd) generate(folder *local.Folder) (*config.Cluster, error) {
+	channels := *cmp.Or(u.Channels, new(upChannels))
+	cfg, err := local.Generate(local.Plan{
+		Layout: local.Loopback(local.Size{}.For(channels)), Dir: folder.Dir, Port: *cmp.Or(u.Port, new(upPort)),
+		Channels: channels, BitrateScale: *cmp.Or(u.BitrateScale, new(upBitrateScale)), Start: time.Now().Add(local.StartLead),
+		Seed: rand.Uint64(), Differ: u.Differ,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return local.Save(local.FileIn(folder.Dir), cfg)
+}
+
+// contradiction names a flag that would have generated something other than cfg.
+func (u *upCmd) contradiction(cfg *config.Cluster) string {
+	generated := 0
+	for cfg.Channel(local.ChannelName(generated)) != nil {
+		generated++
+	}
+	switch first := cfg.Channel(local.ChannelName(0)); {
+	case u.Channels != nil && *u.Channels != generated:
+		return "--channels"
+	case u.BitrateScale != nil && first != nil &&
+		first.Tracks[0].Bitrate != local.ReferenceChannel(0, *u.BitrateScale, time.Now()).Tracks[0].Bitrate:
+		return "--bitrate-scale"
+	case u.Differ && len(cfg.Sites[0].Encoders) > 0 && !cfg.Sites[0].Encoders[0].Differ:
+		return "--differ"
+	}
+	return ""
+}
+
+func printLive(cfg *config.Cluster, dir string) {
+	fmt.Printf("\n%d channels are live in %d regions.\n", len(cfg.Channels), len(cfg.Regions))
+	if len(cfg.Channels) > 0 {
+		live := cfg.Regions[0].Packagers[0].ViewerURL() + "/live/" + cfg.Channels[0].Name
+		fmt.Printf("  HLS      %s/master.m3u8\n  DASH     %s/manifest.mpd\n", live, live)
+	}
+	var bits int64
+	for _, ch := range cfg.Channels {
+		for _, track := range ch.Tracks {
+			bits += track.Bitrate
+		}
+	}
+	fmt.Printf("  Status   lockstep status --dir %s\n", dir)
+	fmt.Printf("Each region's archive takes about %s an hour. Ctrl-C stops everything.\n", humanize.Bytes(uint64(bits/8*3600)))
+}

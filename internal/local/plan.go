@@ -1,0 +1,163 @@
+// Package local lays out a cluster with the reference load's channels, and runs nodes as child
+// processes. It is what `lockstep up`, `lockstep init`, drills and system tests share.
+package local
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+)
+
+const loopback = "127.0.0.1"
+
+// StartLead is how far ahead a new cluster on one machine should start its channels, so that its
+// nodes are up for the first frame and it does not begin with a gap.
+const StartLead = 3 * time.Second
+
+// Plan is the few choices from which Generate makes a whole cluster.
+type Plan struct {
+	Layout
+	Dir  string // gets certs/, data/<node>/ and archive/<region>/
+	Port int    // on each host, nodes take the ports after this one, which is left for a console
+
+	Channels     int
+	BitrateScale float64
+	Start        time.Time
+
+	Seed     uint64
+	Dropouts bool // the reference load's drop-outs of input, on top of its delays
+	Differ   bool // each site's encoders make different bytes
+
+	// Zero is the cluster file's default for each of these.
+	Retention, ArchiveRetention time.Duration
+	MaxDisk, Cache              int64
+}
+
+// Layout gives the host of every node. A host that is listed twice gets two nodes.
+type Layout struct {
+	Source  string
+	Sites   [outcome.Sites]SiteLayout
+	Regions []RegionLayout
+}
+
+// SiteLayout is the hosts of one site.
+type SiteLayout struct {
+	Name             string
+	Encoders, Stores []string
+}
+
+// RegionLayout is the hosts of one region.
+type RegionLayout struct {
+	Name      string
+	Packagers []string
+}
+
+// Size is how many nodes of each role a place has.
+type Size struct{ Encoders, Stores, Packagers int }
+
+// For fills in the counts that are 0 with ones that suit so many channels on one machine.
+func (s Size) For(channels int) Size {
+	oneFor := func(share, most int) int { return min(1+max(channels-1, 0)/share, most) }
+	return Size{cmp.Or(s.Encoders, oneFor(200, 24)), cmp.Or(s.Stores, oneFor(250, 24)), cmp.Or(s.Packagers, oneFor(2000, 4))}
+}
+
+// Loopback returns the reference load's three sites and four regions, all on this machine.
+func Loopback(size Size) Layout {
+	hosts := func(n int) []string { return slices.Repeat([]string{loopback}, max(n, 1)) }
+	layout := Layout{Source: loopback}
+	for i, name := range SiteNames {
+		layout.Sites[i] = SiteLayout{name, hosts(size.Encoders), hosts(size.Stores)}
+	}
+	for _, name := range RegionNames {
+		layout.Regions = append(layout.Regions, RegionLayout{name, hosts(size.Packagers)})
+	}
+	return layout
+}
+
+// Generate returns the plan's cluster, unchecked and with its defaults left at zero. The caller may
+// alter it; Save checks it and fills them in.
+func Generate(p Plan) (*config.Cluster, error) {
+	switch {
+	case p.Channels < 0 || p.Channels > config.MaxChannels:
+		return nil, fmt.Errorf("the number of channels must be from 0 to %d", config.MaxChannels)
+	case p.Channels > 0 && !(p.BitrateScale > 0 && p.BitrateScale <= 10):
+		return nil, errors.New("the bitrate scale must be above 0 and at most 10")
+	}
+	g := generator{p, map[string]int{}}
+	c := &config.Cluster{Credentials: filepath.Join(p.Dir, "certs"), RepairAfter: config.DefaultRepairAfter, Retention: p.Retention}
+	for _, region := range p.Regions {
+		c.Regions = append(c.Regions, g.region(region))
+	}
+	for i, site := range p.Sites {
+		c.Sites[i] = g.site(outcome.Site(i), site)
+	}
+	c.Source = &config.Source{Name: "source", Address: g.address(p.Source), Seed: p.Seed, Inputs: ReferenceInputs(p.Dropouts)}
+	for i := range p.Channels {
+		c.Channels = append(c.Channels, ReferenceChannel(i, p.BitrateScale, p.Start))
+	}
+	for host, taken := range g.taken {
+		if p.Port < 1 || taken >= Ports || p.Port+taken > 65535 {
+			return nil, fmt.Errorf("%s needs ports %d to %d; a host has at most %d, from 1 to 65535", host, p.Port, p.Port+taken, Ports)
+		}
+	}
+	return c, nil
+}
+
+type generator struct {
+	Plan
+	taken map[string]int // ports, on each host
+}
+
+func (g generator) address(host string) string {
+	g.taken[host]++
+	return net.JoinHostPort(host, strconv.Itoa(g.Port+g.taken[host]))
+}
+
+// listen keeps a loopback cluster off the network. Elsewhere a node listens on every interface,
+// since a host's own name often resolves to loopback there.
+func listen(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return ":" + port
+}
+
+func (g generator) site(index outcome.Site, layout SiteLayout) config.Site {
+	site := config.Site{Name: layout.Name}
+	for i, host := range layout.Stores {
+		name, address := fmt.Sprintf("%s-store-%d", site.Name, i+1), g.address(host)
+		site.Stores = append(site.Stores, config.Store{
+			Name: name, Site: index, Address: address, Listen: listen(address), Data: filepath.Join(g.Dir, "data", name), MaxDisk: g.MaxDisk,
+		})
+	}
+	for i, host := range layout.Encoders {
+		name, address := fmt.Sprintf("%s-encoder-%d", site.Name, i+1), g.address(host)
+		site.Encoders = append(site.Encoders, config.Encoder{Name: name, Address: address, Listen: listen(address), Differ: g.Differ})
+	}
+	return site
+}
+
+func (g generator) region(layout RegionLayout) config.Region {
+	region := config.Region{
+		Name:    layout.Name,
+		Archive: config.Archive{Dir: filepath.Join(g.Dir, "archive", layout.Name), Retention: g.ArchiveRetention},
+	}
+	for i, host := range layout.Packagers {
+		name, viewers, address := fmt.Sprintf("%s-packager-%d", region.Name, i+1), g.address(host), g.address(host)
+		region.URL = cmp.Or(region.URL, "http://"+viewers)
+		region.Packagers = append(region.Packagers, config.Packager{
+			Name: name, Region: region.Name, Viewers: listen(viewers), Address: address, Listen: listen(address),
+			Data: filepath.Join(g.Dir, "data", name), Cache: g.Cache,
+		})
+	}
+	return region
+}

@@ -1,0 +1,105 @@
+package local
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/config"
+)
+
+// startsSoon is how far ahead a channel may start and still be waited for.
+const startsSoon = time.Minute
+
+// AwaitLive returns once every store and packager listens, and every packager lists a segment of
+// each channel that the source is feeding. It fails if a process ends first, or ctx does.
+func (c *Cluster) AwaitLive(ctx context.Context) error {
+	// Viewers' certificates are for public names, and these are our own children.
+	client := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	defer client.CloseIdleConnections()
+
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range c.Processes.Of("packager") {
+		group.Go(func() error {
+			for _, ch := range c.Config.Channels {
+				url := fmt.Sprintf("%s/live/%s/%s/media.m3u8", p.URL, ch.Name, ch.Tracks[0].Name)
+				if err := c.retry(ctx, func() error { return listsMedia(ctx, client, url, ch) }); err != nil {
+					return err
+				}
+			}
+			return c.retry(ctx, func() error { return listens(p.Address) })
+		})
+	}
+	for _, p := range c.Processes.Of("store") {
+		group.Go(func() error { return c.retry(ctx, func() error { return listens(p.Address) }) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.Processes.Failure()
+}
+
+func (c *Cluster) retry(ctx context.Context, try func() error) error {
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if failure := c.Processes.Failure(); failure != nil {
+			return failure
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w while waiting for the cluster to publish: %w", ctx.Err(), err)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+func listens(address string) error {
+	conn, err := net.DialTimeout("tcp", address, time.Second)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+func listsMedia(ctx context.Context, client *http.Client, url string, ch *config.Channel) error {
+	if now := time.Now(); ch.External || ch.First > ch.SlotAt(now.Add(startsSoon)) || ch.End <= ch.SlotAt(now) {
+		return nil
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	answer, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK || !endsOnMedia(answer.Body) {
+		return fmt.Errorf("%s lists no segment yet (%s)", url, answer.Status)
+	}
+	return nil
+}
+
+// endsOnMedia looks at the newest entry, since a resumed cluster may first list its earlier life.
+func endsOnMedia(playlist io.Reader) (media bool) {
+	gap := false
+	for lines := bufio.NewScanner(playlist); lines.Scan(); {
+		if line := lines.Text(); line == "#EXT-X-GAP" {
+			gap = true
+		} else if line != "" && !strings.HasPrefix(line, "#") {
+			media, gap = !gap, false
+		}
+	}
+	return media
+}
