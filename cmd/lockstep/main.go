@@ -20,7 +20,9 @@ type commands struct {
 	Version  kong.VersionFlag `help:"Print the version."`
 
 	Up    upCmd    `cmd:"" group:"Set up" help:"Run a source, three sites and four regions on this machine."`
+	Init  initCmd  `cmd:"" group:"Set up" help:"Write a cluster file and certificates for lists of hosts."`
 	Certs certsCmd `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
+	Host  hostCmd  `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
 }
 
 func main() {

@@ -104,12 +104,16 @@ func (v value) ratio(unset timeline.Ratio) timeline.Ratio {
 	})
 }
 
-func (v value) bytes(unset int64) int64 {
-	return scalar(v, unset, "a size of at least 1MiB, such as 512MiB or 2TB", func(s string) (int64, bool) {
-		n, err := humanize.ParseBytes(s)
-		return int64(n), quantityPattern.MatchString(s) && err == nil && 1<<20 <= n && n <= 1<<53
-	})
+// BytesForm says what ParseBytes accepts.
+const BytesForm = "a size of at least 1MiB, such as 512MiB or 2TB"
+
+// ParseBytes reads a size as the cluster file writes it.
+func ParseBytes(s string) (int64, bool) {
+	n, err := humanize.ParseBytes(s)
+	return int64(n), quantityPattern.MatchString(s) && err == nil && 1<<20 <= n && n <= 1<<53
 }
+
+func (v value) bytes(unset int64) int64 { return scalar(v, unset, BytesForm, ParseBytes) }
 
 func (v value) bitrate() int64 {
 	return scalar(v.required(), 0, "bits a second, up to 200M, such as 128000, 128k or 7.5M", func(s string) (int64, bool) {

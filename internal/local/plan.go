@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"time"
 
@@ -41,47 +40,6 @@ type Plan struct {
 	MaxDisk, Cache              int64
 }
 
-// Layout gives the host of every node. A host that is listed twice gets two nodes.
-type Layout struct {
-	Source  string
-	Sites   [outcome.Sites]SiteLayout
-	Regions []RegionLayout
-}
-
-// SiteLayout is the hosts of one site.
-type SiteLayout struct {
-	Name             string
-	Encoders, Stores []string
-}
-
-// RegionLayout is the hosts of one region.
-type RegionLayout struct {
-	Name      string
-	Packagers []string
-}
-
-// Size is how many nodes of each role a place has.
-type Size struct{ Encoders, Stores, Packagers int }
-
-// For fills in the counts that are 0 with ones that suit so many channels on one machine.
-func (s Size) For(channels int) Size {
-	oneFor := func(share, most int) int { return min(1+max(channels-1, 0)/share, most) }
-	return Size{cmp.Or(s.Encoders, oneFor(200, 24)), cmp.Or(s.Stores, oneFor(250, 24)), cmp.Or(s.Packagers, oneFor(2000, 4))}
-}
-
-// Loopback returns the reference load's three sites and four regions, all on this machine.
-func Loopback(size Size) Layout {
-	hosts := func(n int) []string { return slices.Repeat([]string{loopback}, max(n, 1)) }
-	layout := Layout{Source: loopback}
-	for i, name := range SiteNames {
-		layout.Sites[i] = SiteLayout{name, hosts(size.Encoders), hosts(size.Stores)}
-	}
-	for _, name := range RegionNames {
-		layout.Regions = append(layout.Regions, RegionLayout{name, hosts(size.Packagers)})
-	}
-	return layout
-}
-
 // Generate returns the plan's cluster, unchecked and with its defaults left at zero. The caller may
 // alter it; Save checks it and fills them in.
 func Generate(p Plan) (*config.Cluster, error) {
@@ -99,9 +57,13 @@ func Generate(p Plan) (*config.Cluster, error) {
 	for i, site := range p.Sites {
 		c.Sites[i] = g.site(outcome.Site(i), site)
 	}
-	c.Source = &config.Source{Name: "source", Address: g.address(p.Source), Seed: p.Seed, Inputs: ReferenceInputs(p.Dropouts)}
+	if p.Source != "" {
+		c.Source = &config.Source{Name: "source", Address: g.address(p.Source), Seed: p.Seed, Inputs: ReferenceInputs(p.Dropouts)}
+	}
 	for i := range p.Channels {
-		c.Channels = append(c.Channels, ReferenceChannel(i, p.BitrateScale, p.Start))
+		ch := ReferenceChannel(i, p.BitrateScale, p.Start)
+		ch.External = c.Source == nil
+		c.Channels = append(c.Channels, ch)
 	}
 	for host, taken := range g.taken {
 		if p.Port < 1 || taken >= Ports || p.Port+taken > 65535 {

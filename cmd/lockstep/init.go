@@ -1,0 +1,85 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/local"
+	"lockstep/internal/pki"
+)
+
+type initCmd struct {
+	File string `arg:"" optional:"" type:"path" default:"cluster.yaml" help:"The cluster file to write. Certificates go in certs/ beside it."`
+
+	Stores    []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's stores. Give it three times. A host named twice gets two nodes. With no hosts at all, everything is on this machine."`
+	Packagers []string `sep:"none" group:"Hosts" placeholder:"REGION=HOST,..." help:"A region's packagers. Give it once for each region."`
+	Source    string   `group:"Hosts" placeholder:"HOST" help:"The simulated source. Leave it out if real encoders feed every channel."`
+	Encoders  []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's stand-in encoders (default with a source: one beside each store)."`
+	Port      int      `group:"Hosts" default:"7100" help:"Each host's nodes take the ports after this one."`
+	Data      string   `group:"Hosts" placeholder:"DIR" help:"Where each host keeps data/ and archive/ (default: beside its copy of the file)."`
+
+	Channels     int           `group:"Channels" default:"4" help:"How many channels of the reference mix to generate."`
+	BitrateScale float64       `group:"Channels" default:"1" help:"A channel is about 16 Mbit/s at 1."`
+	StartIn      time.Duration `group:"Channels" default:"1m" help:"When the channels start. Slots that pass before the nodes run are gaps."`
+	Dropouts     bool          `group:"Channels" help:"Add the reference load's drop-outs to each site's input."`
+	Differ       bool          `group:"Channels" help:"Give each site's stand-in encoders different bytes."`
+	Seed         uint64        `group:"Channels" placeholder:"N" help:"The source's seed (default: a fresh one)."`
+
+	Retention        time.Duration `group:"Storage" placeholder:"10m" help:"How long stores keep what two regions have archived."`
+	ArchiveRetention time.Duration `group:"Storage" placeholder:"TIME" help:"How long archives keep anything (default: for ever)."`
+	MaxDisk          byteSize      `group:"Storage" placeholder:"SIZE" help:"The most that a store keeps (default: its whole file system)."`
+	Cache            byteSize      `group:"Storage" placeholder:"1GiB" help:"A packager's memory for segments."`
+}
+
+func (c *initCmd) Run() error {
+	if _, err := os.Lstat(c.File); err == nil {
+		return fmt.Errorf("%s exists already", c.File)
+	}
+	layout, err := c.layout()
+	if err != nil {
+		return err
+	}
+	cluster, err := local.Generate(local.Plan{
+		Layout: layout, Dir: c.Data, Port: c.Port,
+		Channels: c.Channels, BitrateScale: c.BitrateScale, Start: time.Now().Add(c.StartIn),
+		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ,
+		Retention: c.Retention, ArchiveRetention: c.ArchiveRetention, MaxDisk: int64(c.MaxDisk), Cache: int64(c.Cache),
+	})
+	if err != nil {
+		return err
+	}
+	cluster.Credentials = "certs"
+	if cluster, err = local.Save(c.File, cluster); err != nil {
+		return err
+	}
+	if err := pki.Issue(cluster.Credentials, cluster); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s (%d nodes, %d channels) and %s.\n", c.File, len(cluster.Nodes()), len(cluster.Channels), cluster.Credentials)
+	fmt.Println("Give each host the file, certs/ca.pem and its nodes' certs/<name>.pem. There, run `lockstep host --format` once, and `lockstep host` ever after.")
+	return nil
+}
+
+func (c *initCmd) layout() (local.Layout, error) {
+	if len(c.Stores)+len(c.Packagers)+len(c.Encoders) == 0 && c.Source == "" {
+		return local.Loopback(local.Size{}.For(c.Channels)), nil
+	}
+	return local.ParseLayout(c.Source, c.Stores, c.Encoders, c.Packagers)
+}
+
+// byteSize is a flag such as 512MiB.
+type byteSize int64
+
+func (b *byteSize) UnmarshalText(text []byte) error {
+	n, ok := config.ParseBytes(string(text))
+	if !ok {
+		return errors.New("expected " + config.BytesForm)
+	}
+	*b = byteSize(n)
+	return nil
+}
