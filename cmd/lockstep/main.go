@@ -23,6 +23,9 @@ type commands struct {
 	Init  initCmd  `cmd:"" group:"Set up" help:"Write a cluster file and certificates for lists of hosts."`
 	Certs certsCmd `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
 	Host  hostCmd  `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
+
+	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
+	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
 }
 
 func main() {

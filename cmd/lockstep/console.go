@@ -1,0 +1,36 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+
+	"lockstep/internal/config"
+	"lockstep/internal/console"
+)
+
+type consoleCmd struct {
+	clusterFlags
+
+	Port uint16 `help:"The loopback port to listen on (default: a free one). From another machine, forward it with ssh -L."`
+}
+
+func (c *consoleCmd) Run(ctx context.Context, log *slog.Logger) error {
+	_, creds, err := c.operator()
+	if err != nil {
+		return err
+	}
+	live, err := config.Watch(ctx, c.path(), nil, log)
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(c.Port))))
+	if err != nil {
+		return err
+	}
+	page := console.New(console.Options{Config: live, Credentials: creds})
+	fmt.Println("Console:", page.URL(listener))
+	return page.Serve(ctx, listener)
+}

@@ -1,0 +1,105 @@
+// Package status asks every store and packager about itself, and sums the answers up for an
+// operator: the state of each site, region and channel, and what became of recent slots.
+package status
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"lockstep/internal/archive"
+	"lockstep/internal/config"
+	"lockstep/internal/packager"
+	"lockstep/internal/store"
+)
+
+const (
+	patience  = 2 * time.Second // for one node's answer
+	maxAnswer = 64 << 20
+)
+
+// Client asks a cluster's nodes.
+type Client struct {
+	Cluster *config.Cluster
+	HTTP    func(node string) *http.Client // with an operator's credential
+}
+
+// answer is what a node said, or why it said nothing.
+type answer[T any] struct {
+	said T
+	err  error
+}
+
+type packagerStatus struct {
+	packager.Status
+	Archive archive.Status `json:"archive"`
+}
+
+// answers is one round of questions, by node name.
+type answers struct {
+	stores    map[string]*answer[store.Status]
+	packagers map[string]*answer[packagerStatus]
+}
+
+// Report asks all nodes at once. A node that does not answer is a finding, not an error.
+func (c Client) Report(ctx context.Context) Report {
+	got := answers{map[string]*answer[store.Status]{}, map[string]*answer[packagerStatus]{}}
+	var all sync.WaitGroup
+	for _, node := range c.Cluster.Nodes() {
+		switch node.Role {
+		case "store":
+			got.stores[node.Name] = ask[store.Status](ctx, c, &all, node, "/status")
+		case "packager":
+			got.packagers[node.Name] = ask[packagerStatus](ctx, c, &all, node, "/status")
+		}
+	}
+	at := time.Now()
+	all.Wait()
+	return sumUp(c.Cluster, got, at)
+}
+
+// ask returns an answer that is filled in once all is done.
+func ask[T any](ctx context.Context, c Client, all *sync.WaitGroup, node config.Node, path string) *answer[T] {
+	a := new(answer[T])
+	all.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		a.err = plain(get(ctx, c.HTTP(node.Name), "https://"+node.Address+path, &a.said))
+	})
+	return a
+}
+
+func get(ctx context.Context, client *http.Client, address string, into any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 256))
+		return fmt.Errorf("it answered %s: %q", response.Status, bytes.TrimSpace(reason))
+	}
+	return json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(into)
+}
+
+// plain drops the method and URL from an error, which only repeat the node's name.
+func plain(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("no answer in %v", patience)
+	}
+	if wrapped, ok := errors.AsType[*url.Error](err); ok {
+		return wrapped.Err
+	}
+	return err
+}
