@@ -27,6 +27,7 @@ type Cluster struct {
 type Source struct {
 	Name    string
 	Address string // control endpoint, over mutual TLS
+	Listen  string // defaults to Address
 	Seed    uint64
 	Inputs  [outcome.Sites]Input
 }

@@ -21,7 +21,7 @@ func Marshal(c *Cluster) []byte {
 		set("max_source_skew", c.MaxSourceSkew).set("repair_after", c.RepairAfter.String()).
 		set("retention", c.Retention).set("archive_span", c.ArchiveSpan)
 	if c.Source != nil {
-		root.set("source", line().set("name", c.Source.Name).set("address", c.Source.Address).set("seed", c.Source.Seed))
+		root.set("source", nodeLine(c.Source.Name, c.Source.Address, c.Source.Listen).set("seed", c.Source.Seed))
 	}
 	var sites, regions []mapping
 	for i := range c.Sites {

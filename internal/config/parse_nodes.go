@@ -51,8 +51,10 @@ func (v value) dataFolder(address string) string {
 }
 
 func readSource(v value) *Source {
-	field := v.fields("name", "address", "seed")
-	return &Source{Name: field("name").nodeName(), Address: field("address").uniqueAddress("TCP"), Seed: field("seed").seed()}
+	field := v.fields("name", "address", "listen", "seed")
+	s := &Source{Name: field("name").nodeName(), Address: field("address").uniqueAddress("TCP"), Seed: field("seed").seed()}
+	s.Listen = field("listen").address(s.Address, true)
+	return s
 }
 
 func readInput(v value) Input {

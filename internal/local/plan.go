@@ -58,7 +58,8 @@ func Generate(p Plan) (*config.Cluster, error) {
 		c.Sites[i] = g.site(outcome.Site(i), site)
 	}
 	if p.Source != "" {
-		c.Source = &config.Source{Name: "source", Address: g.address(p.Source), Seed: p.Seed, Inputs: ReferenceInputs(p.Dropouts)}
+		address := g.address(p.Source)
+		c.Source = &config.Source{Name: "source", Address: address, Listen: listen(address), Seed: p.Seed, Inputs: ReferenceInputs(p.Dropouts)}
 	}
 	for i := range p.Channels {
 		ch := ReferenceChannel(i, p.BitrateScale, p.Start)

@@ -60,7 +60,7 @@ func shiftPorts(c *config.Cluster, by int) {
 		}
 	}
 	if c.Source != nil {
-		shift(&c.Source.Address)
+		shift(&c.Source.Address, &c.Source.Listen)
 	}
 	for _, site := range c.Sites {
 		for i := range site.Encoders {
