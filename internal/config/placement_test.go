@@ -1,0 +1,43 @@
+package config
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestJoiningStoreTakesItsShareAndNothingElseMoves(t *testing.T) {
+	const channels = 2000
+	c := mustParse(t, string(manyChannels(t, channels)))
+	joins := time.Date(2030, 6, 1, 18, 0, 1, 0, time.UTC)
+	for i := range 2 {
+		c.Sites[0].Stores = append(c.Sites[0].Stores, Store{Name: fmt.Sprint("old-", i)})
+	}
+	c.Sites[0].Stores = append(c.Sites[0].Stores, Store{Name: "new", From: joins})
+
+	moved := 0
+	for _, ch := range c.Channels {
+		switch ts := c.Tenures(0, ch); {
+		case ts[0].From != Always || ts[len(ts)-1].To != Forever || ts[0].Store == "new":
+			t.Fatalf("%s: %v", ch.Name, ts)
+		case len(ts) == 1:
+		case len(ts) == 2 && ts[1].Store == "new" && ts[0].To == ts[1].From && ch.Start(ts[1].From).Equal(joins.Add(time.Second)):
+			moved++
+		default:
+			t.Fatalf("%s: %v", ch.Name, ts)
+		}
+	}
+	if moved < channels/5 || moved > channels*3/10 {
+		t.Errorf("%d of %d channels moved to the fourth store", moved, len(c.Channels))
+	}
+}
+
+func TestDrainedSiteIsTheLastChoiceFromItsSlotOn(t *testing.T) {
+	c := mustParse(t, example(t))
+	c.Sites[0].DrainFrom = time.Date(2030, 6, 1, 18, 0, 0, 0, time.UTC)
+	ch := c.Channels[0]
+	n := ch.SlotFrom(c.Sites[0].DrainFrom)
+	if got := fmt.Sprintf("%d %d", c.Preference(ch, n-1), c.Preference(ch, n)); got != "[0 1 2] [1 2 0]" {
+		t.Error(got)
+	}
+}
