@@ -19,10 +19,11 @@ type commands struct {
 	LogJSON  bool             `name:"log-json" env:"LOCKSTEP_LOG_JSON" help:"Log one JSON object a line."`
 	Version  kong.VersionFlag `help:"Print the version."`
 
-	Up    upCmd    `cmd:"" group:"Set up" help:"Run a source, three sites and four regions on this machine."`
-	Init  initCmd  `cmd:"" group:"Set up" help:"Write a cluster file and certificates for lists of hosts."`
-	Certs certsCmd `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
-	Host  hostCmd  `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
+	Up       upCmd       `cmd:"" group:"Set up" help:"Run a source, three sites and four regions on this machine."`
+	Init     initCmd     `cmd:"" group:"Set up" help:"Write a cluster file and certificates for lists of hosts."`
+	Validate validateCmd `cmd:"" group:"Set up" help:"Check a cluster file, or a change to one."`
+	Certs    certsCmd    `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
+	Host     hostCmd     `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
 
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`

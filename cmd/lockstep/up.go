@@ -8,14 +8,19 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/config"
+	"lockstep/internal/console"
 	"lockstep/internal/local"
+	"lockstep/internal/pki"
 )
 
 // What `up` runs if it is told nothing: little enough for a laptop with two cores.
@@ -45,6 +50,12 @@ func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
+	// This comes first, so that a second cluster on the same ports fails before it starts any node.
+	listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(u.consolePort(folder, cfg))))
+	if err != nil {
+		return fmt.Errorf("%w; choose other ports with --port", err)
+	}
+	defer listener.Close()
 	cluster, err := children(cfg, local.FileIn(folder.Dir), filepath.Join(folder.Dir, "logs"))
 	if err != nil {
 		return err
@@ -62,12 +73,41 @@ func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	} else if err != nil {
 		return err
 	}
-	describe := func() error { return cluster.Describe().Write(folder.DescriptionFile()) }
+	return present(ctx, folder, cluster, listener, log)
+}
+
+// consolePort returns 0, for any free port, where the user's own file chose the nodes' ports.
+func (u *upCmd) consolePort(folder *local.Folder, cfg *config.Cluster) int {
+	if u.Config != "" || folder.Linked() {
+		return *cmp.Or(u.Port, new(0))
+	}
+	return local.PortOf(cfg)
+}
+
+// present serves the console and keeps cluster.json true, until ctx ends.
+func present(ctx context.Context, folder *local.Folder, cluster *local.Cluster, listener net.Listener, log *slog.Logger) error {
+	operator, err := pki.Load(cluster.Config.Credentials, pki.OperatorName)
+	if err != nil {
+		return err
+	}
+	live, err := config.Watch(ctx, local.FileIn(folder.Dir), nil, log)
+	if err != nil {
+		return err
+	}
+	page := console.New(console.Options{Config: live, Credentials: operator, Sites: local.Places{Processes: cluster.Processes}})
+	describe := func() error {
+		description := cluster.Describe()
+		description.Console = page.URL(listener)
+		return description.Write(folder.DescriptionFile())
+	}
 	if err := describe(); err != nil {
 		return err
 	}
-	printLive(cfg, folder.Dir)
-	return cluster.Processes.Follow(ctx, log, describe)
+	printLive(cluster.Config, folder.Dir, page.URL(listener))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return page.Serve(ctx, listener) })
+	group.Go(func() error { return cluster.Processes.Follow(ctx, log, describe) })
+	return group.Wait()
 }
 
 // children returns the cluster's nodes as processes of this same program.
@@ -132,8 +172,8 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 	return ""
 }
 
-func printLive(cfg *config.Cluster, dir string) {
-	fmt.Printf("\n%d channels are live in %d regions.\n", len(cfg.Channels), len(cfg.Regions))
+func printLive(cfg *config.Cluster, dir, consoleURL string) {
+	fmt.Printf("\n%d channels are live in %d regions.\n  Console  %s\n", len(cfg.Channels), len(cfg.Regions), consoleURL)
 	if len(cfg.Channels) > 0 {
 		live := cfg.Regions[0].Packagers[0].ViewerURL() + "/live/" + cfg.Channels[0].Name
 		fmt.Printf("  HLS      %s/master.m3u8\n  DASH     %s/manifest.mpd\n", live, live)

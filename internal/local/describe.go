@@ -72,11 +72,11 @@ func (c *Cluster) Describe() Description {
 	return d
 }
 
-// Write replaces the file at path in one step.
+// Write replaces the file at path in one step. It is private, since the console's address is a credential.
 func (d Description) Write(path string) error {
 	text, err := json.MarshalIndent(d, "", "  ")
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(text, '\n'), 0o644)
+	return renameio.WriteFile(path, append(text, '\n'), 0o600)
 }
