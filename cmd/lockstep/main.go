@@ -27,6 +27,9 @@ type commands struct {
 
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
+
+	Check checkCmd `cmd:"" group:"Test" help:"Watch a running cluster as viewers would, and judge the five promises."`
+	Judge judgeCmd `cmd:"" group:"Test" help:"Judge the records of one or more observers together."`
 }
 
 func main() {

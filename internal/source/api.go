@@ -83,6 +83,7 @@ type ClockChange struct {
 // frame's own time. Every frame that was due in [Started, Through] and is in no Range was sent to
 // every site, to arrive within that site's delay and jitter. A Range may grow in a later Record.
 type Record struct {
+	Now     time.Time     `json:"now"` // the host's clock as it answers, for observers on other hosts
 	Started time.Time     `json:"started"`
 	Through time.Time     `json:"through"`
 	Ranges  []Range       `json:"ranges"`

@@ -1,0 +1,174 @@
+package judge
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// rounding is how far a length or date in a manifest's text may be from the exact value.
+const rounding = time.Millisecond
+
+// judgeEntries checks that each entry is its slot's, and that no slot was ever listed in two ways.
+func (t *track) judgeEntries() {
+	dash := map[int64]Entry{}
+	for _, p := range t.playlists {
+		t.report.Seen.Manifests += p.RepeatedAnswers
+		t.report.Seen.Bodies += p.RepeatedReads
+		t.report.Seen.Refused += p.Refused
+		for _, flaw := range p.Flaws {
+			t.blame(Malformed, InitSlot, "%s", flaw)
+		}
+		seen := t.entries
+		if p.DASH {
+			seen = dash
+		}
+		for _, e := range p.Entries {
+			if old, ok := seen[e.Slot]; ok && old != e {
+				t.blame(Different, e.Slot, "listed as %+v and as %+v", old, e)
+			} else {
+				seen[e.Slot] = e
+			}
+			if !p.DASH || !e.Gap {
+				t.judgeBounds(e)
+			}
+		}
+	}
+	for _, e := range t.entries {
+		t.report.Seen.Slots++
+		if e.Gap {
+			t.report.Seen.Gaps++
+		}
+	}
+}
+
+func (t *track) judgeBounds(e Entry) {
+	switch want := t.grid.Bounds(e.Slot); {
+	case e.Slot < t.channel.First || e.Slot >= t.channel.End:
+		t.blame(WrongLength, e.Slot, "listed, though the channel's slots are %d to %d", t.channel.First, t.channel.End-1)
+	case e.Name != want.Name:
+		t.blame(WrongLength, e.Slot, "named %d, not %d", e.Name, want.Name)
+	case (e.Length - want.Length).Abs() > rounding:
+		t.blame(WrongLength, e.Slot, "listed as %v long, not %v", e.Length, want.Length)
+	case e.Date != 0 && time.Duration(e.Date-want.Date).Abs() > rounding:
+		t.blame(WrongLength, e.Slot, "dated %v from its first frame", time.Duration(e.Date-want.Date))
+	case e.Target != 0 && e.Length.Round(time.Second) > time.Duration(e.Target)*time.Second:
+		t.blame(WrongLength, e.Slot, "%v long, over the target duration of %d s", e.Length, e.Target)
+	}
+}
+
+// judgeOrder checks promise 3 for every viewer that could have existed: an answer may not be older
+// than any that had arrived, from any region, before its request was sent.
+func (t *track) judgeOrder() {
+	type edition struct {
+		dash   bool
+		number int64
+	}
+	editions := map[edition]Answer{}
+	for _, p := range t.playlists {
+		live := t.answered(p.Answers)
+		t.judgeForward(live, true)
+		for _, a := range live {
+			if old, ok := editions[edition{p.DASH, a.Edition}]; ok && old.Hash != a.Hash {
+				t.blame(Different, a.Last, "%s and %s gave different manifests for one edge", t.origin(old.Origin), t.origin(a.Origin))
+			}
+			editions[edition{p.DASH, a.Edition}] = a
+			if oldest := max(a.Last-t.record.Cluster.Window+1, t.channel.First); !p.DASH && a.First > oldest {
+				t.blame(Backwards, oldest, "%s dropped it from a window that ends at %d", t.origin(a.Origin), a.Last)
+			}
+		}
+		t.judgeRewinds(p)
+	}
+}
+
+// answered counts the requests and returns those that succeeded.
+func (t *track) answered(all []Answer) []Answer {
+	good := slices.DeleteFunc(slices.Clone(all), func(a Answer) bool { return a.Status != http.StatusOK })
+	t.report.Seen.Manifests += len(good)
+	t.report.Seen.Refused += len(all) - len(good)
+	return good
+}
+
+func (t *track) judgeForward(answers []Answer, oldEndToo bool) {
+	arrived := slices.SortedFunc(slices.Values(answers), func(a, b Answer) int { return cmp.Compare(a.Got, b.Got) })
+	slices.SortFunc(answers, func(a, b Answer) int { return cmp.Compare(a.Sent, b.Sent) })
+	var newest *Answer
+	for _, a := range answers {
+		for ; len(arrived) > 0 && arrived[0].Got < a.Sent; arrived = arrived[1:] {
+			if newest == nil || arrived[0].Edition > newest.Edition {
+				newest = &arrived[0]
+			}
+		}
+		if newest == nil {
+			continue
+		}
+		lists := a.First <= a.Last && newest.First <= newest.Last
+		if a.Edition < newest.Edition || lists && (a.Last < newest.Last || oldEndToo && a.First < newest.First) {
+			t.blame(Backwards, newest.Last, "%s listed %d to %d, though asked %v after %s had listed %d to %d", t.origin(a.Origin),
+				a.First, a.Last, time.Duration(a.Sent-newest.Got), t.origin(newest.Origin), newest.First, newest.Last)
+		}
+	}
+}
+
+// judgeRewinds checks that the append-only form and recordings drop nothing.
+func (t *track) judgeRewinds(p *Playlist) {
+	var open []Answer
+	for _, r := range p.Rewinds {
+		switch {
+		case r.Status != http.StatusOK && r.Final:
+			t.blame(Unfetchable, r.From, "at the end %s answered %d for the recording of %d to %d", t.origin(r.Origin), r.Status, r.From, r.To)
+		case r.Status != http.StatusOK:
+		case r.First > r.From:
+			t.blame(Backwards, r.From, "asked to start here, %s started at %d", t.origin(r.Origin), r.First)
+		case r.To != Endless && r.Last < r.To:
+			t.blame(Backwards, r.To, "asked to end here, %s ended at %d", t.origin(r.Origin), r.Last)
+		}
+		if r.To == Endless {
+			open = append(open, r.Answer)
+		}
+	}
+	t.judgeForward(t.answered(open), false)
+}
+
+// judgeDASH checks the MPD against HLS. An MPD may leave a slot out only if some track has a gap in
+// it, and must hold every other slot that is due.
+func (t *track) judgeDASH(ladder []*track) {
+	whole := func(slot int64) bool {
+		return !slices.ContainsFunc(ladder, func(o *track) bool { e, ok := o.entries[slot]; return !ok || e.Gap })
+	}
+	slots := slices.Sorted(maps.Keys(t.entries))
+	for _, p := range t.playlists {
+		if !p.DASH {
+			continue
+		}
+		for _, e := range p.Entries {
+			if hls, ok := t.entries[e.Slot]; ok && hls.Gap && !e.Gap && !t.channel.Slate {
+				t.blame(Different, e.Slot, "a gap in HLS, but media in DASH")
+			} else if e.Gap && whole(e.Slot) {
+				t.blame(Different, e.Slot, "media in HLS, but left out of DASH")
+			}
+		}
+		for _, a := range p.Answers {
+			if a.Status != http.StatusOK {
+				continue
+			}
+			if next := t.grid.SlotAt(a.Edition + Time(rounding)); next < t.channel.End && t.due(next, int(a.Origin)) < a.Sent {
+				t.blame(Late, next, "%s gave an MPD from before its end at %.3f s", t.origin(a.Origin), t.since(a.Sent))
+			}
+			if a.Last < a.First {
+				continue
+			}
+			next, _ := slices.BinarySearch(slots, a.Last+1)
+			for _, slot := range slots[next:] {
+				if t.due(slot, int(a.Origin)) >= a.Sent {
+					break
+				}
+				if whole(slot) {
+					t.blame(Late, slot, "not in the MPD of %s at %.3f s", t.origin(a.Origin), t.since(a.Sent))
+				}
+			}
+		}
+	}
+}

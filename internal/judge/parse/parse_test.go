@@ -1,0 +1,89 @@
+package parse
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"lockstep/internal/judge"
+)
+
+func read(t testing.TB, path string) []byte {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
+const (
+	playlistFile = "../../manifest/testdata/live.m3u8"
+	mpdFile      = "../../manifest/testdata/live.mpd"
+	mediaFile    = "../../cmaf/testdata/ffmpeg-h264.mp4"
+)
+
+func slotAt(track string, tick int64) (int64, bool) {
+	timescale, ok := map[string]int64{"720p": 60000, "360p": 30000, "audio": 48000}[track]
+	return tick / max(2*timescale, 1), ok
+}
+
+func TestHLSAndDASHOfOneWindowAgree(t *testing.T) {
+	hls, err := HLS(read(t, playlistFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := judge.Entry{
+		Slot: 899000004, Name: 107880000480252, Length: 2002 * time.Millisecond, Target: 2, Gap: true,
+		Date: time.Date(2026, 12, 23, 4, 26, 48, 4e6, time.UTC).UnixNano(),
+	}
+	if len(hls) != 10 || hls[2] != want {
+		t.Fatalf("got %+v", hls)
+	}
+	_, tracks, err := DASH(read(t, mpdFile), slotAt)
+	if err != nil || len(tracks["720p"]) != len(hls) {
+		t.Fatalf("got %+v, %v", tracks, err)
+	}
+	for i, e := range tracks["720p"] {
+		if e.Slot != hls[i].Slot || e.Gap != hls[i].Gap || !e.Gap && (e.Name != hls[i].Name || (e.Length-hls[i].Length).Abs() > time.Microsecond) {
+			t.Errorf("DASH has %+v where HLS has %+v", e, hls[i])
+		}
+	}
+}
+
+func TestASegmentOfFFmpegIsSoundUntilItIsCut(t *testing.T) {
+	file := read(t, mediaFile)
+	start := bytes.Index(file, []byte("moof")) - 4
+	init := ParseInit(file[:start])
+	if shape := Segment(file[start:], init); init.Timescale == 0 || !shape.Sound || shape.Samples == 0 || shape.Shortest != shape.Longest {
+		t.Fatalf("got %+v and %+v", init, shape)
+	}
+	if shape := Segment(file[start:len(file)-1], init); shape.Sound {
+		t.Errorf("a segment without its last byte gave %+v", shape)
+	}
+}
+
+func FuzzManifests(f *testing.F) {
+	f.Add(read(f, playlistFile))
+	f.Add(read(f, mpdFile))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if entries, err := HLS(text); err == nil && len(entries) == 0 {
+			t.Error("a playlist with no entry parsed")
+		}
+		_, tracks, _ := DASH(text, slotAt)
+		for _, entries := range tracks {
+			if n := len(entries) - 1; n >= 0 && entries[n].Slot-entries[0].Slot != int64(n) {
+				t.Errorf("slots are missing from %+v", entries)
+			}
+		}
+	})
+}
+
+func FuzzSegment(f *testing.F) {
+	f.Add(read(f, mediaFile))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if shape := Segment(body, ParseInit(body)); shape.Sound && (shape.Samples <= 0 || shape.Shortest > shape.Longest) {
+			t.Errorf("sound, but %+v", shape)
+		}
+	})
+}

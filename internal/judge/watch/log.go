@@ -1,0 +1,222 @@
+package watch
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/judge"
+	"lockstep/internal/judge/parse"
+)
+
+const (
+	flawsKept    = 4
+	mpdKeptEvery = judge.Time(500 * time.Millisecond)
+	parsedLimit  = 8 // manifests whose parse is remembered; regions send the same bytes
+)
+
+// listing is what a manifest that has been parsed lists.
+type listing struct{ first, last, edition int64 }
+
+// log gathers one judge.Playlist from all of this process's viewers.
+type log struct {
+	path string // of the track's folder
+
+	grid     *judge.Grid
+	followed []int // origins
+
+	mu       sync.Mutex
+	playlist judge.Playlist        // what has not been written out
+	entries  map[int64]judge.Entry // the latest word on each recent slot
+	first    int64                 // the oldest slot of the first live answer
+	parsed   map[uint64]listing
+	bodies   map[int64]uint64 // the hash last recorded for a slot
+	newest   judge.Answer
+	kept     judge.Time // when the last answer that was kept was asked for
+	init     parse.Init
+}
+
+func newLog(c *judge.Cluster, channel, track int, dash bool) *log {
+	ch := &c.Channels[channel]
+	return &log{
+		path:     "/live/" + ch.Name + "/" + ch.Tracks[track].Name + "/",
+		playlist: judge.Playlist{Track: track, DASH: dash},
+		grid:     judge.NewGrid(ch, &ch.Tracks[track]),
+		entries:  map[int64]judge.Entry{}, parsed: map[uint64]listing{}, bodies: map[int64]uint64{},
+	}
+}
+
+func answerOf(r reply, origin int) judge.Answer {
+	return judge.Answer{Sent: r.sent, Got: r.got, Last: -1, Hash: xxh3.Hash(r.body), Origin: int16(origin), Status: r.status}
+}
+
+// live records an answer to a request for the live playlist. It also returns the entries that nobody
+// had seen before, unless this is the first answer of all.
+func (l *log) live(r reply, origin int, follower bool) (a judge.Answer, fresh []judge.Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	known, started := len(l.playlist.Entries), l.newest.Status != 0
+	a = l.read(r, origin)
+	a.Follower = follower
+	l.add(a)
+	if !started {
+		l.first = a.First
+		return a, nil
+	}
+	return a, l.playlist.Entries[known:]
+}
+
+// rewind records an answer to a request with a start.
+func (l *log) rewind(r reply, origin int, from, to int64, final bool) judge.Answer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	a := l.read(r, origin)
+	l.playlist.Rewinds = append(l.playlist.Rewinds, judge.Rewind{Answer: a, From: from, To: to, Final: final})
+	return a
+}
+
+// dash records one track's part of an MPD.
+func (l *log) dash(a judge.Answer, entries []judge.Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(entries) > 0 {
+		a.First, a.Last = entries[0].Slot, entries[len(entries)-1].Slot
+	}
+	l.enter(entries)
+	l.add(a)
+}
+
+// read parses an HLS answer. One that does not parse counts as no answer.
+func (l *log) read(r reply, origin int) judge.Answer {
+	a := answerOf(r, origin)
+	if a.Status != http.StatusOK {
+		return a
+	}
+	listed, ok := l.parsed[a.Hash]
+	if !ok {
+		entries, err := parse.HLS(r.body)
+		if err != nil {
+			l.flaw(err)
+			a.Status = 0
+			return a
+		}
+		last := entries[len(entries)-1].Slot
+		listed = listing{entries[0].Slot, last, last}
+		if len(l.parsed) == parsedLimit {
+			clear(l.parsed)
+		}
+		l.parsed[a.Hash] = listed
+		l.enter(entries)
+	}
+	a.First, a.Last, a.Edition = listed.first, listed.last, listed.edition
+	return a
+}
+
+func (l *log) flaw(err error) {
+	if len(l.playlist.Flaws) < flawsKept {
+		l.playlist.Flaws = append(l.playlist.Flaws, err.Error())
+	}
+}
+
+func (l *log) enter(entries []judge.Entry) {
+	for _, e := range entries {
+		if old, ok := l.entries[e.Slot]; !ok || old != e {
+			l.entries[e.Slot] = e
+			l.playlist.Entries = append(l.playlist.Entries, e)
+		}
+	}
+}
+
+// add keeps an answer unless it repeats the newest so far, which can neither be a step back nor time
+// a slot. The judge times an MPD by when it was asked for, so some repeats of those are kept.
+func (l *log) add(a judge.Answer) {
+	switch {
+	case a.Status != http.StatusOK:
+		l.playlist.Refused++
+		return
+	case !a.Follower && a.Hash == l.newest.Hash && (!l.playlist.DASH || a.Sent < l.kept+mpdKeptEvery):
+		l.playlist.RepeatedAnswers++
+		return
+	case a.Edition > l.newest.Edition || l.newest.Status == 0:
+		l.newest = a
+	}
+	l.kept = a.Sent
+	l.playlist.Answers = append(l.playlist.Answers, a)
+}
+
+// drain hands over what has been gathered, or nil if there is nothing, and forgets the slots that
+// lie more than keep behind the edge.
+func (l *log) drain(keep int64) *judge.Playlist {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.entries, func(slot int64, _ judge.Entry) bool { return slot < l.newest.Last-keep })
+	maps.DeleteFunc(l.bodies, func(slot int64, _ uint64) bool { return slot < l.newest.Last-keep })
+	clear(l.parsed) // or a manifest that came again would not bring its entries back
+	p := l.playlist
+	l.playlist = judge.Playlist{Track: p.Track, DASH: p.DASH}
+	p.Followed = l.followed
+	if len(p.Followed)+len(p.Answers)+len(p.Rewinds)+len(p.Reads)+len(p.Flaws)+p.RepeatedAnswers+p.RepeatedReads+p.Refused == 0 {
+		return nil
+	}
+	return &p
+}
+
+// entry returns what was listed for a slot.
+func (l *log) entry(slot int64) (judge.Entry, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e, ok := l.entries[slot]
+	return e, ok
+}
+
+// edge returns the newest live answer.
+func (l *log) edge() judge.Answer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.newest
+}
+
+func readOf(r reply, slot int64, place int, purpose judge.Purpose) judge.Read {
+	return judge.Read{
+		Slot: slot, Sent: r.sent, Got: r.got, Hash: xxh3.Hash(r.body), Size: int32(len(r.body)),
+		Status: r.status, Place: int16(place), Purpose: purpose,
+	}
+}
+
+// body records what an origin served for a slot. Only the first of equal bodies is parsed and kept.
+func (l *log) body(read judge.Read, body []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if read.Status == http.StatusOK {
+		if hash, ok := l.bodies[read.Slot]; ok && hash == read.Hash {
+			l.playlist.RepeatedReads++
+			return
+		}
+		l.bodies[read.Slot] = read.Hash
+		if read.Slot == judge.InitSlot {
+			l.init = parse.ParseInit(body)
+			read.Shape.Timescale = l.init.Timescale
+		} else {
+			read.Shape = parse.Segment(body, l.init)
+		}
+	}
+	l.playlist.Reads = append(l.playlist.Reads, read)
+}
+
+func (l *log) copies(reads []judge.Read) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.playlist.Reads = append(l.playlist.Reads, reads...)
+}
+
+func (l *log) hasInit() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.init.Timescale != 0
+}
+
+func (l *log) segmentPath(e judge.Entry) string { return fmt.Sprintf("%s%d.m4s", l.path, e.Name) }
