@@ -59,7 +59,7 @@ func onlyDocument(text []byte) (*yaml.Node, error) {
 	if err := decoder.Decode(&first); errors.Is(err, io.EOF) {
 		return nil, Mistakes{{1, "the file is empty; `lockstep init` writes one to start from"}}
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("this is not valid YAML (is there a tab, or an unquoted `: `?): %w", err)
 	}
 	if err := decoder.Decode(&second); err == nil {
 		return nil, Mistakes{{second.Line, "a second YAML document starts here; a cluster file has one"}}

@@ -154,6 +154,9 @@ func readChannelTracks(ch *Channel, v value, ladders map[string][]rung) []Track 
 }
 
 func (v value) site(c *Cluster) outcome.Site {
+	if slices.ContainsFunc(c.Sites[:], func(site Site) bool { return site.Name == "" }) {
+		return 0 // the mistake is in the list of sites, and is reported there
+	}
 	expected := "one of the sites " + c.Sites[0].Name + ", " + c.Sites[1].Name + " and " + c.Sites[2].Name
 	return scalar(v.required(), 0, expected, c.SiteNamed)
 }
@@ -164,9 +167,8 @@ func readOrder(c *Cluster, v value) [outcome.Sites]outcome.Site {
 		return order
 	}
 	var seen outcome.SiteSet
-	before := len(v.r.mistakes)
 	for i, item := range v.list(outcome.Sites, outcome.Sites) {
-		if order[i] = item.site(c); seen.Has(order[i]) && len(v.r.mistakes) == before {
+		if order[i] = item.site(c); seen.Has(order[i]) && !v.r.failed() {
 			item.failf("names %s twice", c.Sites[order[i]].Name)
 		}
 		seen = seen.With(order[i])

@@ -88,7 +88,7 @@ func (v value) duration(unset, least, most time.Duration) time.Duration {
 func (v value) time(unset time.Time) time.Time {
 	const expected = "a time with its zone, such as 2030-06-01T18:00:00Z, in the years 1950 to 2200"
 	return scalar(v, unset, expected, func(s string) (time.Time, bool) {
-		t, err := time.Parse(time.RFC3339, s)
+		t, err := time.Parse(time.RFC3339, strings.Replace(s, " ", "T", 1)) // as `date --rfc-3339` writes it
 		return t.UTC(), err == nil && 1950 <= t.UTC().Year() && t.UTC().Year() <= 2200
 	})
 }
