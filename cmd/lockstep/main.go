@@ -25,6 +25,10 @@ type commands struct {
 	Certs    certsCmd    `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
 	Host     hostCmd     `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
 
+	Source  sourceCmd  `cmd:"" group:"Nodes" help:"Run the simulator of contribution feeds."`
+	Encoder encoderCmd `cmd:"" group:"Nodes" help:"Run a stand-in encoder."`
+
+	Drop    dropCmd    `cmd:"" group:"Operate" help:"Make the running source withhold frames from some sites."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
 

@@ -76,7 +76,7 @@ func (t *track) start(c *cut, now time.Duration) {
 		lane = backlog
 	}
 	again := c.tried || lane == backlog
-	if again && (t.retrying || now < t.retryAt) || !c.closed && !r.store.roomToStream() || !r.store.admit(r, lane) {
+	if again && (!c.closed || t.retrying || now < t.retryAt) || !c.closed && !r.store.roomToStream() || !r.store.admit(r, lane) {
 		return
 	}
 	u := t.begin(r, lane)
@@ -114,9 +114,9 @@ func (e *Encoder) Answered(u *Upload, status int, message string, now timeline.I
 	if c := u.cut; u.Init {
 		r.sendingInit, r.hasInit = false, accepted || r.hasInit && status == NoAnswer
 	} else {
-		hopeless := status == http.StatusBadRequest || status == http.StatusUnsupportedMediaType
-		c.upload, c.tried = nil, !accepted
-		c.taken = accepted && u.ended && u.whole == c.complete() || hopeless && u.ended
+		c.upload, c.tried = nil, u.ended && !accepted
+		c.taken = u.ended && accepted && u.whole == c.complete()
+		c.ready, c.stride = 0, len(c.tokens) // after a broken stream, it goes whole
 		r.hasInit = r.hasInit && status != http.StatusPreconditionFailed
 	}
 	if !accepted {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -29,16 +30,21 @@ const (
 	MaxFrames = (MaxDatagram - headerSize - tagSize) / frameSize
 )
 
-// Codec writes and reads the datagrams of one key. It is not safe for concurrent use.
+// Codec writes and reads one site's datagrams. It is not safe for concurrent use.
 type Codec struct {
-	mac hash.Hash
-	sum [sha256.Size]byte
+	currentKey func() []byte
+	key        []byte
+	mac        hash.Hash
+	sum        [sha256.Size]byte
 }
 
-// NewCodec returns a codec that authenticates with key.
-func NewCodec(key []byte) *Codec { return &Codec{mac: hmac.New(sha256.New, key)} }
+// NewCodec returns a codec that asks for the key before each datagram, since it may be renewed.
+func NewCodec(key func() []byte) *Codec { return &Codec{currentKey: key} }
 
 func (c *Codec) tag(b []byte) []byte {
+	if key := c.currentKey(); c.mac == nil || !bytes.Equal(key, c.key) {
+		c.key, c.mac = key, hmac.New(sha256.New, key)
+	}
 	c.mac.Reset()
 	c.mac.Write(b)
 	return c.mac.Sum(c.sum[:0])[:tagSize]
@@ -67,7 +73,7 @@ func (c *Codec) Parse(dst []Frame, datagram []byte) ([]Frame, error) {
 		return dst, fmt.Errorf("feed version %d; this build reads version %d", datagram[len(magic)], version)
 	case len(datagram) > MaxDatagram || (tagAt-headerSize)%frameSize != 0:
 		return dst, fmt.Errorf("a feed datagram cannot be %d bytes long", len(datagram))
-	case !hmac.Equal(datagram[tagAt:], c.tag(datagram[:tagAt])):
+	case !hmac.Equal(datagram[tagAt:], c.tag(datagram[:tagAt])) || len(c.key) == 0:
 		return dst, errors.New("the datagram was not made with this cluster's feed key")
 	}
 	frames := dst

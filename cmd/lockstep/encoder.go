@@ -1,0 +1,14 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"lockstep/internal/encoder/encodernode"
+)
+
+type encoderCmd struct{ nodeFlags }
+
+func (c *encoderCmd) Run(ctx context.Context, log *slog.Logger) error {
+	return c.run(ctx, log, "encoder", encodernode.Run)
+}

@@ -1,0 +1,14 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"lockstep/internal/source/sourcenode"
+)
+
+type sourceCmd struct{ nodeFlags }
+
+func (c *sourceCmd) Run(ctx context.Context, log *slog.Logger) error {
+	return c.run(ctx, log, "source", sourcenode.Run)
+}

@@ -1,0 +1,142 @@
+package encodernode
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/encoder"
+	"lockstep/internal/pki"
+)
+
+// maxDials bounds the handshakes under way. Every track ends its slot at the same instant, and most
+// are served sooner by a connection that falls free than by a thousand handshakes at once.
+const maxDials = 16
+
+// pool is the connections to one store. A connection carries one request at a time, and has no
+// goroutine while it is idle.
+type pool struct {
+	store string
+	live  *config.Live
+	tls   *tls.Config
+	idle  chan *conn
+	dials chan struct{}
+}
+
+type conn struct {
+	*tls.Conn
+	socket  *corked
+	answers *bufio.Reader
+	host    string
+}
+
+// corked lets several TLS records leave in one system call.
+type corked struct {
+	net.Conn
+	held *[]byte // nil unless it is corked
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	if c.held == nil {
+		return c.Conn.Write(p)
+	}
+	*c.held = append(*c.held, p...)
+	return len(p), nil
+}
+
+func newPool(store string, live *config.Live, creds *pki.Credentials) *pool {
+	p := &pool{
+		store: store, live: live, tls: creds.ClientTLS(store),
+		idle: make(chan *conn, encoder.MaxUploads), dials: make(chan struct{}, maxDials),
+	}
+	p.tls.DynamicRecordSizingDisabled = true
+	p.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	return p
+}
+
+// upload returns the store's status and message, or encoder.NoAnswer and the cause.
+func (p *pool) upload(ctx context.Context, r *request) (status int, message string) {
+	for {
+		c, reused, err := p.get(ctx, r.patience())
+		if err != nil {
+			return encoder.NoAnswer, err.Error()
+		}
+		a, err := r.roundTrip(ctx, c)
+		if err == nil && a.reusable && ctx.Err() == nil {
+			p.put(c)
+		} else {
+			c.socket.Close()
+		}
+		switch {
+		case err == nil:
+			return a.status, a.message
+		case !reused || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded):
+			return encoder.NoAnswer, err.Error()
+		}
+		// The store may have closed the connection while it was idle, or have restarted since.
+	}
+}
+
+func (p *pool) get(ctx context.Context, patience time.Duration) (c *conn, reused bool, err error) {
+	select {
+	case c := <-p.idle:
+		return c, true, nil
+	default:
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	select {
+	case c := <-p.idle:
+		return c, true, nil
+	case p.dials <- struct{}{}:
+		defer func() { <-p.dials }()
+		c, err := p.dial(ctx)
+		return c, false, err
+	case <-ctx.Done():
+		return nil, false, errors.New("no connection could be made in time")
+	}
+}
+
+func (p *pool) dial(ctx context.Context) (*conn, error) {
+	store, err := p.live.Current().Node("store", p.store)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", store.Address)
+	if err != nil {
+		return nil, err
+	}
+	const answerSize = 512
+	c := &conn{socket: &corked{Conn: socket}, host: store.Address}
+	c.Conn = tls.Client(c.socket, p.tls)
+	c.answers = bufio.NewReaderSize(c.Conn, answerSize)
+	if err := c.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (p *pool) put(c *conn) {
+	select {
+	case p.idle <- c:
+	default:
+		c.socket.Close()
+	}
+}
+
+func (p *pool) close() {
+	for {
+		select {
+		case c := <-p.idle:
+			c.socket.Close()
+		default:
+			return
+		}
+	}
+}
