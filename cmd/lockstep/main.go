@@ -34,6 +34,9 @@ type commands struct {
 
 	Check checkCmd `cmd:"" group:"Test" help:"Watch a running cluster as viewers would, and judge the five promises."`
 	Judge judgeCmd `cmd:"" group:"Test" help:"Judge the records of one or more observers together."`
+
+	Clip    clipCmd    `cmd:"" group:"Recordings" help:"Export a range of a channel as one MP4 file."`
+	Archive archiveCmd `cmd:"" group:"Recordings" help:"Verify and repair the regions' archives."`
 }
 
 func main() {

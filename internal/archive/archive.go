@@ -18,6 +18,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/config"
@@ -46,6 +47,7 @@ type Archive struct {
 	packager string
 	span     int64 // fixed for the life of the process
 	live     Live
+	creds    Credentials
 	log      *slog.Logger
 
 	store   blob.Store
@@ -53,10 +55,13 @@ type Archive struct {
 	others  atomic.Pointer[shelves]
 	indexes *lru.Cache[cacheKey, cachedIndex]
 
+	turns  *semaphore.Weighted
+	pace   *pace
 	counts counts
 
 	mu         sync.Mutex
-	channels   map[string]*recorder
+	channels   map[string]*recorder     // replaced, never changed
+	newest     time.Time                // the end of the newest slot archived on any channel
 	complained map[string]time.Duration // when each message was last logged
 }
 
@@ -81,17 +86,17 @@ func newOn(store blob.Store, cfg *config.Live, packager string, live Live, creds
 		return nil, err
 	}
 	a := &Archive{
-		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, log: log,
+		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, log: log,
 		store: store, own: &shelf{Reader: store, region: region.Name}, indexes: indexes,
-		channels: map[string]*recorder{}, complained: map[string]time.Duration{},
+		turns: semaphore.NewWeighted(turnBudget), pace: newPace(), complained: map[string]time.Duration{},
 	}
-	follow := func(c *config.Cluster) {
-		others := otherRegions(c, region.Name, creds)
-		a.others.Store(&others)
-	}
-	follow(cluster)
-	cfg.OnChange(follow)
+	a.meetRegions(cluster)
 	return a, nil
+}
+
+func (a *Archive) meetRegions(cluster *config.Cluster) {
+	others := otherRegions(cluster, a.own.region, a.packager, a.creds)
+	a.others.Store(&others)
 }
 
 func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {

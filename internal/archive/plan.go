@@ -13,22 +13,17 @@ import (
 // decided returns the outcomes of [from, to), or false if they are not all known.
 type decided func(from, to timeline.Slot) ([]outcome.Row, bool)
 
-// plan returns the index that follows last (nil at the channel's start), or nil while the outcomes
-// do not settle it.
+// plan returns the index that starts at from, or nil while the outcomes do not settle it. last is
+// the index before it, if there is one.
 //
 // A span with any media gets an index of its own. Spans of nothing but gaps share indexes of 1, 2,
 // 4, ... spans, cut short where media resumes. That keeps a month of gaps to 16 objects, and since
 // it depends on outcomes alone, a region that watched the gaps go by and one that catches up later
 // write the same objects.
-func plan(ch *config.Channel, span int64, last *object.Index, rows decided) (*object.Index, error) {
-	from, gapSpans := ch.First, int64(1)
-	if last != nil {
-		if from = last.To; last.Blank() {
-			gapSpans = 2 * ((last.To - last.From + span - 1) / span)
-		}
-	}
-	if from >= ch.End {
-		return nil, nil
+func plan(ch *config.Channel, span int64, from timeline.Slot, last *object.Index, rows decided) (*object.Index, error) {
+	gapSpans := int64(1)
+	if last != nil && last.To == from && last.Blank() {
+		gapSpans = 2 * ((last.To - last.From + span - 1) / span)
 	}
 	x := &object.Index{Fingerprint: ch.Fingerprint(), Span: span, From: from, To: object.SpanEnd(ch, span, from, 1)}
 	known, ok := rows(x.From, x.To)

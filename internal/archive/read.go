@@ -130,7 +130,7 @@ func readAnywhere[T any](ctx context.Context, a *Archive, read func(context.Cont
 			a.counts.remoteReads.Add(1)
 		case errors.Is(err, object.ErrDamaged) && s == a.own:
 			a.counts.damaged.Add(1)
-			a.complain("an object is damaged; run lockstep archive verify --repair", err)
+			a.complain("an object is damaged; run lockstep archive repair", err)
 		}
 		return answer, err
 	})

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
-	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
@@ -16,22 +16,23 @@ import (
 // recorder extends one channel's chain of indexes. Every packager runs one for every channel. They
 // differ only in how long they wait before they write, and two that write at once do no harm.
 type recorder struct {
-	archive *Archive
+	archive  *Archive
+	assigned atomic.Pointer[assignment] // nil once the channel has left the configuration
 
-	// Used only by the one turn that is running.
+	// Used only by the recorder's own goroutine.
 	head       *object.Index // the newest index in this region; nil if there is none
+	givenUp    timeline.Slot // an operator has abandoned the slots below
 	resumed    bool          // head has been read from the archive
 	readySince time.Duration // when the next index was first seen to be settled; 0 if it is not
 	movedAt    time.Duration // when head last changed, or other regions were last asked
 	leading    bool          // it wrote head itself and has not been idle since
+	wroteHead  bool
+	paced      float64       // its part of the load that sets the pace
 	hasInit    map[int]bool  // tracks whose init segment is known to be archived
 	expiredAt  time.Duration // when retention last finished
 	failures   int
 
-	// Guarded by archive.mu.
-	busy   bool
-	due    time.Duration
-	status ChannelStatus
+	status ChannelStatus // guarded by archive.mu
 }
 
 // turn does the next piece of work, and reports whether more is waiting.
@@ -46,7 +47,7 @@ func (r *recorder) turn(ctx context.Context, ch *config.Channel, place placing) 
 		return false, nil
 	}
 	live := r.archive.live
-	x, err := plan(ch, r.archive.span, r.head, func(from, to timeline.Slot) ([]outcome.Row, bool) { return live.Rows(ch, from, to) })
+	x, err := plan(ch, r.archive.span, from, r.head, func(from, to timeline.Slot) ([]outcome.Row, bool) { return live.Rows(ch, from, to) })
 	if err != nil {
 		return false, err
 	}
@@ -67,6 +68,9 @@ func (r *recorder) turn(ctx context.Context, ch *config.Channel, place placing) 
 		return changed, err
 	}
 	if x == nil {
+		if moved, err := r.skipUnwanted(ctx, ch, place.retention); moved || err != nil {
+			return moved, err
+		}
 		if x, err = r.borrow(ctx, ch, from); err != nil && !freed {
 			return false, nil
 		} else if err != nil {
@@ -93,12 +97,12 @@ func (r *recorder) hasWaited(ch *config.Channel, x *object.Index, place placing,
 	return overdue
 }
 
-// below returns the end of the chain.
+// below returns where the chain goes on.
 func (r *recorder) below(ch *config.Channel) timeline.Slot {
 	if r.head == nil {
-		return ch.First
+		return max(ch.First, r.givenUp)
 	}
-	return r.head.To
+	return max(r.head.To, r.givenUp)
 }
 
 // refresh reads the end of the chain, with one listing however old the channel is.
@@ -115,14 +119,16 @@ func (r *recorder) refresh(ctx context.Context, ch *config.Channel) (changed boo
 	}
 	var head *object.Index
 	if found {
-		if head, err = a.own.indexAt(ctx, ch, from); err != nil {
+		if head, err = a.own.indexAt(ctx, ch, from); errors.Is(err, object.ErrDamaged) {
+			return false, fmt.Errorf("%w; run lockstep archive repair", err)
+		} else if err != nil {
 			return false, err
 		}
 		if err = errors.Join(r.checkSpan(head), a.store.Settle(ctx, object.Indexes(ch).Key(from))); err != nil {
 			return false, err
 		}
 	}
-	if head == nil || head.To < r.below(ch) {
+	if head == nil || r.head != nil && head.To < r.head.To {
 		r.hasInit = nil
 	}
 	r.advance(ch, head, false)
@@ -138,51 +144,11 @@ func (r *recorder) checkSpan(x *object.Index) error {
 
 // advance takes head, which must be durable, as the end of the chain, and tells the stores.
 func (r *recorder) advance(ch *config.Channel, head *object.Index, leading bool) {
-	r.head, r.resumed, r.leading = head, true, leading
+	r.head, r.resumed, r.leading, r.wroteHead = head, true, leading, leading
 	r.readySince, r.movedAt = 0, timeline.Mono()
 	if head != nil {
 		r.archive.live.Archived(ch, head.To)
 	}
-}
-
-// borrow returns another region's index at from. If the stores have freed it and every other
-// region's retention has deleted it, waiting cannot help, so the chain goes on at the oldest index
-// that is left.
-func (r *recorder) borrow(ctx context.Context, ch *config.Channel, from timeline.Slot) (*object.Index, error) {
-	a := r.archive
-	read := func(from timeline.Slot) (*object.Index, error) {
-		return first(ctx, *a.others.Load(), func(ctx context.Context, s *shelf) (*object.Index, error) {
-			if oldest, err := s.oldest(ctx, ch); err != nil {
-				return nil, err
-			} else if from < oldest {
-				return nil, ErrExpired // even if the index is still there: its objects are going
-			}
-			x, err := s.indexAt(ctx, ch, from)
-			if err != nil {
-				return nil, err
-			}
-			return x, r.checkSpan(x)
-		})
-	}
-	x, err := read(from)
-	if !errors.Is(err, ErrExpired) || from >= a.live.Floor(ch) {
-		return x, err
-	}
-	resume := config.Forever
-	_, _ = first(ctx, *a.others.Load(), func(ctx context.Context, s *shelf) (any, error) { // visits every region
-		oldest, err := s.oldest(ctx, ch)
-		if err != nil {
-			return nil, err
-		}
-		if oldest > from {
-			resume = min(resume, oldest)
-		}
-		return nil, blob.ErrNotFound
-	})
-	if resume == config.Forever {
-		return nil, err
-	}
-	return read(resume)
 }
 
 // write archives the slots of x. The index goes last, so it never refers to what is not there.
@@ -205,7 +171,7 @@ func (r *recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 	from := r.below(ch)
 	if r.head == nil && x.From > from {
 		// A new archive simply starts where the others' history does.
-		if err := a.markExpired(ctx, ch, x.From); err != nil {
+		if err := markExpired(ctx, a.store, ch, x.From); err != nil {
 			return err
 		}
 	}

@@ -48,16 +48,10 @@ func (r *recorder) expire(ctx context.Context, ch *config.Channel, place placing
 func (a *Archive) present() time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var newest time.Time
-	for _, r := range a.channels {
-		if r.status.Until.After(newest) {
-			newest = r.status.Until
-		}
-	}
-	if now := time.Now(); now.Before(newest) {
+	if now := time.Now(); now.Before(a.newest) {
 		return now
 	}
-	return newest
+	return a.newest
 }
 
 // deleteBelow deletes a batch of the spans that end at or before cutoff. It first marks them as
@@ -77,7 +71,7 @@ func (a *Archive) deleteBelow(ctx context.Context, ch *config.Channel, cutoff, h
 	if err != nil || len(expired) == 0 {
 		return true, err
 	}
-	if err := a.markExpired(ctx, ch, mark); err != nil {
+	if err := markExpired(ctx, a.store, ch, mark); err != nil {
 		return true, err
 	}
 	var failed error
@@ -104,19 +98,19 @@ func (a *Archive) deleteSpan(ctx context.Context, ch *config.Channel, from timel
 }
 
 // markExpired records that this archive no longer holds the slots below the given one.
-func (a *Archive) markExpired(ctx context.Context, ch *config.Channel, below timeline.Slot) error {
+func markExpired(ctx context.Context, store blob.Store, ch *config.Channel, below timeline.Slot) error {
 	marks := object.Expiries(ch)
 	// Empty, so that a disk with no free block can still take it.
-	if err := writeSmall(ctx, a.store.Put, marks.Key(below), nil); errors.Is(err, blob.ErrExists) {
-		if err := a.store.Settle(ctx, marks.Key(below)); err != nil {
+	if err := writeSmall(ctx, store.Put, marks.Key(below), nil); errors.Is(err, blob.ErrExists) {
+		if err := store.Settle(ctx, marks.Key(below)); err != nil {
 			return err
 		}
 	} else if err != nil {
 		return err
 	}
-	older, err := a.own.list(ctx, marks, below-1, expireBatch)
+	older, err := (&shelf{Reader: store}).list(ctx, marks, below-1, expireBatch)
 	for _, slot := range older {
-		err = errors.Join(err, a.store.Delete(ctx, marks.Key(slot)))
+		err = errors.Join(err, store.Delete(ctx, marks.Key(slot)))
 	}
 	return err
 }

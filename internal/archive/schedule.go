@@ -3,7 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -13,15 +13,16 @@ import (
 )
 
 const (
-	// maxTurns bounds memory: a turn holds one segment at a time. It is enough for 400 channels
-	// from stores that are 50 ms away.
-	maxTurns = 64
+	// turnBudget bounds memory: a turn holds one segment and one write buffer. It allows 130 turns
+	// on a 16 Mbit/s ladder, enough for 400 such channels from stores that are 80 ms away.
+	turnBudget    = 256 << 20
+	minTurnWeight = 1 << 20
 
-	tickEvery   = 20 * time.Millisecond
-	lookEvery   = 500 * time.Millisecond
-	maxBackoff  = 5 * time.Second
-	minTakeover = 3 * time.Second
-	sweepEvery  = 5 * time.Minute
+	maxLookEvery = 3 * time.Second
+	minBackoff   = 500 * time.Millisecond
+	maxBackoff   = 5 * time.Second
+	minTakeover  = 3 * time.Second
+	sweepEvery   = 5 * time.Minute
 )
 
 // placing is one packager's part in recording one channel.
@@ -57,100 +58,144 @@ func (a *Archive) place(region config.Region, ch *config.Channel) placing {
 
 // Run records every channel until ctx ends. Failures are retried for ever and shown in Status.
 func (a *Archive) Run(ctx context.Context) {
+	changed := make(chan struct{}, 1)
+	a.config.OnChange(func(*config.Cluster) {
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
+	})
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { a.sweep(ctx) })
-
-	turns := make(chan struct{}, maxTurns)
-	ticker := time.NewTicker(tickEvery)
-	defer ticker.Stop()
-	var cluster *config.Cluster
 	for {
-		if current := a.config.Current(); current != cluster {
-			cluster = current
-			a.follow(cluster)
-		}
-		region, _ := regionOf(cluster, a.packager)
-		for _, ch := range cluster.Channels {
-			r := a.claim(ch)
-			if r == nil {
-				continue
-			}
-			select {
-			case turns <- struct{}{}:
-			case <-ctx.Done():
-				return
-			}
-			running.Go(func() {
-				defer func() { <-turns }()
-				a.runTurn(ctx, r, ch, a.place(region, ch))
-			})
+		for _, r := range a.follow(a.config.Current()) {
+			running.Go(func() { r.run(ctx) })
 		}
 		select {
-		case <-ticker.C:
+		case <-changed:
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// follow keeps one recorder for each configured channel.
-func (a *Archive) follow(cluster *config.Cluster) {
+// assignment is what the configuration asks of a recorder.
+type assignment struct {
+	ch    *config.Channel
+	place placing
+}
+
+// follow takes up a configuration, and returns the recorders of its new channels.
+func (a *Archive) follow(cluster *config.Cluster) (added []*recorder) {
+	a.meetRegions(cluster)
+	region, _ := regionOf(cluster, a.packager)
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	old := maps.Clone(a.channels)
-	clear(a.channels)
+	old := a.channels
+	a.mu.Unlock()
+
+	channels := make(map[string]*recorder, len(cluster.Channels))
 	for _, ch := range cluster.Channels {
-		if a.channels[ch.Name] = old[ch.Name]; old[ch.Name] == nil {
-			a.channels[ch.Name] = &recorder{archive: a, status: ChannelStatus{Channel: ch.Name}}
+		r := old[ch.Name]
+		if r == nil {
+			r = &recorder{archive: a, status: ChannelStatus{Channel: ch.Name}}
+			added = append(added, r)
+		}
+		r.assigned.Store(&assignment{ch, a.place(region, ch)})
+		channels[ch.Name] = r
+	}
+	for name, r := range old {
+		if channels[name] == nil {
+			r.assigned.Store(nil)
 		}
 	}
-}
-
-// claim returns the channel's recorder if its turn is due.
-func (a *Archive) claim(ch *config.Channel) *recorder {
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	r := a.channels[ch.Name]
-	if r.busy || timeline.Mono() < r.due {
-		return nil
-	}
-	r.busy = true
-	return r
+	a.channels = channels
+	a.mu.Unlock()
+	return added
 }
 
-func (a *Archive) runTurn(ctx context.Context, r *recorder, ch *config.Channel, place placing) {
-	more, err := r.turn(ctx, ch, place)
-	// Also after a failure: deleting may be what makes room for the write.
-	r.expire(ctx, ch, place)
-
-	now := timeline.Mono()
-	due := now + min(lookEvery, ch.Duration())
-	status := ChannelStatus{Channel: ch.Name, Owner: place.owner, Resumed: r.resumed, Below: r.below(ch)}
-	if r.readySince != 0 {
-		status.waitingSince = r.readySince
-		if writeAt := r.readySince + place.wait; writeAt > now {
-			due = min(due, writeAt)
+// run takes the channel's turns until it leaves the configuration.
+func (r *recorder) run(ctx context.Context) {
+	defer r.archive.pace.claim(&r.paced, 0)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return
 		}
+		job := r.assigned.Load()
+		if job == nil {
+			return
+		}
+		weight := turnWeight(job.ch)
+		if r.archive.turns.Acquire(ctx, weight) != nil {
+			return
+		}
+		more, err := r.turn(ctx, job.ch, job.place)
+		// Also after a failure: deleting may be what makes room for the write.
+		r.expire(ctx, job.ch, job.place)
+		r.archive.turns.Release(weight)
+		if ctx.Err() != nil {
+			return
+		}
+		r.report(job, err)
+		timer.Reset(r.pause(job, more, err))
 	}
-	switch {
-	case err != nil && ctx.Err() == nil:
+}
+
+// turnWeight is the size of the channel's largest segment.
+func turnWeight(ch *config.Channel) int64 {
+	weight := int64(minTurnWeight)
+	for _, t := range ch.Tracks {
+		weight = max(weight, int64(float64(t.Bitrate)/8*ch.Duration().Seconds()))
+	}
+	return min(weight, turnBudget)
+}
+
+// pause returns how long the recorder rests after a turn.
+func (r *recorder) pause(job *assignment, more bool, err error) time.Duration {
+	if err != nil {
 		r.failures++
-		due = now + min(lookEvery<<min(r.failures-1, 8), maxBackoff)
-		status.Error = err.Error()
-		a.counts.failures.Add(1)
-		a.complain("recording failed and is retried", fmt.Errorf("%s: %w", ch.Name, err))
-	case more:
-		r.failures, due = 0, now
-	default:
-		r.failures = 0
+		backoff := min(minBackoff<<min(r.failures-1, 8), maxBackoff)
+		return backoff/2 + rand.N(backoff/2) // so that channels do not all come back at once
 	}
+	r.failures = 0
+	if more {
+		return 0
+	}
+	look := min(job.ch.Segment.Times(r.archive.span)/10, maxLookEvery)
+	if left := r.readySince + job.place.wait - timeline.Mono(); r.readySince != 0 && left > 0 {
+		return min(look, left)
+	}
+	return look
+}
+
+func (r *recorder) report(job *assignment, err error) {
+	a, ch := r.archive, job.ch
+	status := ChannelStatus{Channel: ch.Name, Owner: job.place.owner, Resumed: r.resumed, Below: r.below(ch), waitingSince: r.readySince}
 	if r.head != nil {
 		status.Until = ch.Start(r.head.To).UTC()
 	}
+	if err != nil {
+		status.Error = err.Error()
+		a.counts.failures.Add(1)
+		a.complain("recording failed and is retried", fmt.Errorf("%s: %w", ch.Name, err))
+	}
+	load := 0.0
+	if job.place.owner || r.wroteHead {
+		load = float64(len(ch.Tracks)) / ch.Duration().Seconds()
+	}
+	a.pace.claim(&r.paced, load)
+
 	a.mu.Lock()
-	r.busy, r.due, r.status = false, due, status
-	a.mu.Unlock()
+	defer a.mu.Unlock()
+	r.status = status
+	if status.Until.After(a.newest) {
+		a.newest = status.Until
+	}
 }
 
 func (a *Archive) sweep(ctx context.Context) {

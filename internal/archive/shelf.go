@@ -104,6 +104,39 @@ func (s *shelf) indexOver(ctx context.Context, ch *config.Channel, slot, guess t
 	return x, s.explain(ctx, ch, slot, err)
 }
 
+// indexFrom reads the index that starts at from. Regions that began their chains at different
+// slots may have cut a run of gaps differently, so it also takes the rest of such a run.
+func (s *shelf) indexFrom(ctx context.Context, ch *config.Channel, from timeline.Slot) (*object.Index, error) {
+	x, err := s.indexOver(ctx, ch, from, from)
+	if err != nil || x.From == from {
+		return x, err
+	}
+	if !x.Blank() {
+		return nil, fmt.Errorf("%w: slot %d is inside a span of %d slots", errForeign, from, x.Span)
+	}
+	rest := *x
+	rest.From, rest.Rows = from, object.Append(nil, x.Rows, from, x.To)
+	return &rest, nil
+}
+
+// following returns the first slot of the oldest index after the given slot. newest is known to be
+// one. Listings run from new to old, so it bisects.
+func (s *shelf) following(ctx context.Context, ch *config.Channel, after, newest timeline.Slot) (timeline.Slot, error) {
+	for none := after; newest-none > 1; {
+		middle := none + (newest-none)/2
+		from, found, err := s.last(ctx, object.Indexes(ch), middle)
+		if err != nil {
+			return 0, err
+		}
+		if found && from > after {
+			newest = from
+		} else {
+			none = middle
+		}
+	}
+	return newest, nil
+}
+
 // explain turns "not found" into ErrExpired where retention is the cause.
 func (s *shelf) explain(ctx context.Context, ch *config.Channel, slot timeline.Slot, err error) error {
 	if !errors.Is(err, blob.ErrNotFound) {
@@ -136,7 +169,7 @@ func (s *shelf) segment(ctx context.Context, ch *config.Channel, x *object.Index
 
 // init reads a track's init segment.
 func (s *shelf) init(ctx context.Context, ch *config.Channel, track int) ([]byte, error) {
-	digest, err := blob.Read(ctx, s, object.InitDigestKey(ch, track), 0, 64)
+	digest, err := s.initDigest(ctx, ch, track)
 	if err != nil {
 		return nil, err
 	}
@@ -145,8 +178,21 @@ func (s *shelf) init(ctx context.Context, ch *config.Channel, track int) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	if outcome.Of(b).Digest.String() != strings.TrimSpace(string(digest)) {
+	if outcome.Of(b).Digest != digest {
 		return nil, fmt.Errorf("%s: %w: it does not match its digest", key, object.ErrDamaged)
 	}
 	return b, nil
+}
+
+func (s *shelf) initDigest(ctx context.Context, ch *config.Channel, track int) (outcome.Digest, error) {
+	key := object.InitDigestKey(ch, track)
+	text, err := blob.Read(ctx, s, key, 0, 64)
+	if err != nil {
+		return outcome.Digest{}, err
+	}
+	digest, err := outcome.ParseDigest(strings.TrimSpace(string(text)))
+	if err != nil {
+		return digest, fmt.Errorf("%s: %w: %w", key, object.ErrDamaged, err)
+	}
+	return digest, nil
 }

@@ -29,17 +29,17 @@ type Credentials interface {
 // its packagers.
 type shelves []*shelf
 
-// otherRegions returns a shelf for every packager outside the region.
-func otherRegions(cluster *config.Cluster, region string, creds Credentials) shelves {
+// otherRegions returns a shelf for every packager outside the region. Each region leans on the one
+// after it, and each of its packagers on a different one there, so that none serves everybody.
+func otherRegions(cluster *config.Cluster, region, reader string, creds Credentials) shelves {
+	at := slices.IndexFunc(cluster.Regions, func(r config.Region) bool { return r.Name == region })
+	seat := max(slices.IndexFunc(cluster.Regions[at].Packagers, func(p config.Packager) bool { return p.Name == reader }), 0)
 	var others shelves
-	for _, p := range cluster.Packagers() {
-		if p.Region != region {
-			others = append(others, &shelf{region: p.Region, Reader: blob.Remote{Client: creds.Client(p.Name), URL: "https://" + p.Address}})
+	for _, other := range slices.Concat(cluster.Regions[at+1:], cluster.Regions[:at]) {
+		for i := range other.Packagers {
+			p := other.Packagers[(seat+i)%len(other.Packagers)]
+			others = append(others, &shelf{region: other.Name, Reader: blob.Remote{Client: creds.Client(p.Name), URL: "https://" + p.Address}})
 		}
-	}
-	// Each region leans on the one after it, so that none serves everybody.
-	if i := slices.IndexFunc(cluster.Packagers(), func(p config.Packager) bool { return p.Region == region }); i > 0 {
-		others = slices.Concat(others[i:], others[:i])
 	}
 	return others
 }

@@ -100,6 +100,9 @@ func (a *Archive) ensureTrack(ctx context.Context, ch *config.Channel, x *object
 		defer copied.close()
 		fromStores := x.From >= a.live.Floor(ch)
 		return writeTrack(ctx, a.store.Put, key, t, func(ctx context.Context, seg object.Segment) ([]byte, error) {
+			if err := a.pace.wait(ctx); err != nil {
+				return nil, err
+			}
 			var storeErr error
 			if fromStores {
 				b, err := a.live.Segment(ctx, ch, track, seg.Slot, a.choice(ch, track, seg))

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"lockstep/internal/store/disk"
 )
 
 const (
@@ -138,21 +140,6 @@ func (f *Folder) inFolder(name string, create func() error) error {
 	return create()
 }
 
-func writeSynced(name string, size int64, body io.Reader) error {
-	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
-	if err != nil {
-		return err
-	}
-	n, err := io.Copy(file, body)
-	if err == nil && n != size {
-		err = fmt.Errorf("got %d bytes of an object of %d", n, size)
-	}
-	if err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
-}
-
 // Settle implements Store. A file is synced before it is named, so only names are left to sync:
 // its own, and those of the folders above it, the root's included.
 func (f *Folder) Settle(_ context.Context, key string) error {
@@ -161,25 +148,17 @@ func (f *Folder) Settle(_ context.Context, key string) error {
 		return err
 	}
 	dir := filepath.Dir(name)
-	if err := syncFolder(dir); err != nil || f.rooted.Contains(dir) {
+	if err := disk.SyncDir(dir); err != nil || f.rooted.Contains(dir) {
 		return err
 	}
 	for above := dir; above != filepath.Dir(f.root); {
 		above = filepath.Dir(above)
-		if err := syncFolder(above); err != nil {
+		if err := disk.SyncDir(above); err != nil {
 			return err
 		}
 	}
 	f.rooted.Add(dir, struct{}{})
 	return nil
-}
-
-func syncFolder(name string) error {
-	dir, err := os.Open(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Delete implements Store. It also removes the folders that it empties.

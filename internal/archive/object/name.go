@@ -31,7 +31,7 @@ func InitDigestKey(ch *config.Channel, track int) string { return trackDir(ch, t
 
 // TrackKey names a track's object for the slots [from, to).
 func TrackKey(ch *config.Channel, track int, from, to timeline.Slot) string {
-	return fmt.Sprintf("%s+%d.m4s", numbered(trackDir(ch, track), from), to-from)
+	return fmt.Sprintf("%s_%d.m4s", numbered(trackDir(ch, track), from), to-from)
 }
 
 // Series is a set of objects that are each named for a slot and sort newest first. S3 lists only

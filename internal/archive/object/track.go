@@ -17,6 +17,9 @@ type Track struct {
 	Size     int64
 }
 
+// MaxHeaderBytes returns the most that the index at the start of a track object can take.
+func MaxHeaderBytes(span int64) int64 { return int64(encodedSize(int(span), 1)) }
+
 // Segment is where one slot's bytes lie in a track object.
 type Segment struct {
 	outcome.Value
@@ -138,18 +141,4 @@ func (b *body) Read(p []byte) (int, error) {
 	n := copy(p, b.ready)
 	b.ready = b.ready[n:]
 	return n, nil
-}
-
-// WriteTo lets io.Copy write each segment in one call, with no copy.
-func (b *body) WriteTo(w io.Writer) (total int64, err error) {
-	for err = b.fill(); err == nil; err = b.fill() {
-		n, err := w.Write(b.ready)
-		if total, b.ready = total+int64(n), b.ready[n:]; err != nil {
-			return total, err
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return total, nil
-	}
-	return total, err
 }

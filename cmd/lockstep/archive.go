@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/archive"
+	"lockstep/internal/config"
+)
+
+// verifyAtOnce is how many channels are read at a time.
+const verifyAtOnce = 4
+
+type archiveCmd struct {
+	clusterFlags
+	Region   []string `help:"Which regions' archives (default: all). A folder must be reachable from this machine."`
+	Channels []string `name:"channel" help:"Which channels (default: all)."`
+
+	Verify  archiveVerifyCmd  `cmd:"" help:"Read every byte and report what is missing or damaged. It writes nothing."`
+	Repair  archiveRepairCmd  `cmd:"" help:"Verify, and rewrite what is missing or damaged from other regions or the stores."`
+	Abandon archiveAbandonCmd `cmd:"" help:"Let recording go on past slots that no store and no region has any more."`
+}
+
+// pick returns the regions and channels that the flags name.
+func (c *archiveCmd) pick(cluster *config.Cluster) ([]config.Region, []*config.Channel, error) {
+	regions, badRegion := named("region", c.Region, cluster.Regions, func(r config.Region) string { return r.Name })
+	channels, badChannel := named("channel", c.Channels, cluster.Channels, func(ch *config.Channel) string { return ch.Name })
+	return regions, channels, errors.Join(badRegion, badChannel)
+}
+
+func named[T any](kind string, names []string, all []T, nameOf func(T) string) ([]T, error) {
+	if len(names) == 0 {
+		return all, nil
+	}
+	var picked []T
+	for _, name := range names {
+		i := slices.IndexFunc(all, func(t T) bool { return nameOf(t) == name })
+		if i < 0 {
+			return nil, fmt.Errorf("the cluster file has no %s named %q", kind, name)
+		}
+		picked = append(picked, all[i])
+	}
+	return picked, nil
+}
+
+type auditFlags struct {
+	JSON bool `help:"Print one JSON object for each region and channel."`
+}
+
+type archiveVerifyCmd struct{ auditFlags }
+
+func (c *archiveVerifyCmd) Run(ctx context.Context, of *archiveCmd) error {
+	return c.audit(ctx, of, false)
+}
+
+type archiveRepairCmd struct{ auditFlags }
+
+func (c *archiveRepairCmd) Run(ctx context.Context, of *archiveCmd) error {
+	return c.audit(ctx, of, true)
+}
+
+func (f *auditFlags) audit(ctx context.Context, of *archiveCmd, repair bool) error {
+	cluster, creds, err := of.operator()
+	if err != nil {
+		return err
+	}
+	regions, channels, err := of.pick(cluster)
+	if err != nil {
+		return err
+	}
+	var (
+		mu     sync.Mutex
+		broken int
+	)
+	audits, ctx := errgroup.WithContext(ctx)
+	audits.SetLimit(verifyAtOnce)
+	for _, region := range regions {
+		verifier, err := archive.NewVerifier(cluster, region, creds, repair)
+		if err != nil {
+			return fmt.Errorf("%s: %w", region.Name, err)
+		}
+		for _, ch := range channels {
+			audits.Go(func() error {
+				report, err := verifier.Verify(ctx, ch)
+				if err != nil {
+					return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				broken += report.Broken()
+				if f.JSON {
+					return json.NewEncoder(os.Stdout).Encode(report)
+				}
+				printAudit(ch, report)
+				return nil
+			})
+		}
+	}
+	switch err := audits.Wait(); {
+	case err != nil || broken == 0:
+		return err
+	case repair:
+		return fmt.Errorf("objects that could not be repaired: %d", broken)
+	}
+	return fmt.Errorf("objects missing or damaged: %d; run lockstep archive repair", broken)
+}
+
+func printAudit(ch *config.Channel, r archive.Report) {
+	if r.From == r.To {
+		fmt.Printf("%s %s: nothing is recorded\n", r.Region, r.Channel)
+		return
+	}
+	fmt.Printf("%s %s: %s to %s, %d objects, %s, %d slots with a gap\n", r.Region, r.Channel,
+		ch.Start(r.From).UTC().Format(time.RFC3339), ch.Start(r.To).UTC().Format(time.RFC3339),
+		r.Objects, humanize.IBytes(uint64(r.Bytes)), r.GapSlots)
+	for _, f := range r.Findings {
+		switch {
+		case f.Repaired:
+			fmt.Printf("  repaired %s (%s)\n", f.Key, f.Problem)
+		case f.Obstacle != "":
+			fmt.Printf("  BROKEN %s (%s); cannot repair it: %s\n", f.Key, f.Problem, f.Obstacle)
+		default:
+			fmt.Printf("  BROKEN %s (%s)\n", f.Key, f.Problem)
+		}
+	}
+}
+
+type archiveAbandonCmd struct {
+	Before time.Time `required:"" placeholder:"TIME" help:"Give up the unrecorded slots before this time (RFC 3339)."`
+}
+
+func (c *archiveAbandonCmd) Run(ctx context.Context, of *archiveCmd) error {
+	if len(of.Region) == 0 || len(of.Channels) == 0 {
+		return errors.New("name what to give up with --region and --channel")
+	}
+	cluster, err := of.load()
+	if err != nil {
+		return err
+	}
+	regions, channels, err := of.pick(cluster)
+	if err != nil {
+		return err
+	}
+	for _, region := range regions {
+		for _, ch := range channels {
+			switch abandoned, err := archive.Abandon(ctx, cluster, region, ch, c.Before); {
+			case err != nil:
+				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
+			case abandoned:
+				fmt.Printf("%s %s: recording goes on from %s\n", region.Name, ch.Name, c.Before.Format(time.RFC3339))
+			default:
+				fmt.Printf("%s %s: nothing to give up; it is recorded that far\n", region.Name, ch.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/google/renameio/v2"
+
+	"lockstep/internal/clip"
+)
+
+const clipTime = "2006-01-02T15:04:05.000Z07:00"
+
+type clipCmd struct {
+	clusterFlags
+	Origin  string    `placeholder:"URL" help:"A packager or a cache before one (default: the cluster's first packager)."`
+	Channel string    `required:"" help:"The channel."`
+	Start   time.Time `required:"" placeholder:"TIME" help:"RFC 3339. The clip holds the whole slots that overlap the range."`
+	End     time.Time `required:"" placeholder:"TIME" help:"RFC 3339."`
+	Video   string    `placeholder:"TRACK" help:"The video track (default: the highest bitrate)."`
+	Audio   string    `placeholder:"TRACK" help:"The audio track (default: the first)."`
+	Output  string    `short:"o" required:"" type:"path" placeholder:"FILE" help:"The MP4 file to write. It appears only once it is whole."`
+	Force   bool      `help:"Replace the file if it exists."`
+}
+
+func (c *clipCmd) Run(ctx context.Context) error {
+	origin, err := c.origin()
+	if err != nil {
+		return err
+	}
+	if info, err := os.Stat(c.Output); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not an ordinary file", c.Output)
+	} else if err == nil && !c.Force {
+		return fmt.Errorf("%s exists; give --force to replace it", c.Output)
+	}
+	file, err := renameio.NewPendingFile(c.Output, renameio.WithPermissions(0o666))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // does nothing once the file has its name
+
+	out := bufio.NewWriterSize(file, 1<<20)
+	result, err := clip.Export(ctx, clip.Request{
+		Origin: origin, Channel: c.Channel, Start: c.Start, End: c.End, Video: c.Video, Audio: c.Audio, Progress: clipProgress(),
+	}, out)
+	if err != nil {
+		return err
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	fmt.Printf("%s: %s from %s to %s, %s\n", c.Output, strings.Join(result.Tracks, " and "),
+		result.Start.UTC().Format(clipTime), result.End.UTC().Format(clipTime), humanize.IBytes(uint64(result.Bytes)))
+	printGaps(result)
+	return nil
+}
+
+func (c *clipCmd) origin() (*url.URL, error) {
+	if c.Origin == "" {
+		cluster, err := c.load()
+		if err != nil {
+			return nil, fmt.Errorf("%w, or --origin", err)
+		}
+		c.Origin = cluster.Packagers()[0].ViewerURL()
+	}
+	origin, err := url.Parse(c.Origin)
+	if err != nil || origin.Scheme != "http" && origin.Scheme != "https" || origin.Host == "" {
+		return nil, errors.New("--origin must be a URL such as http://127.0.0.1:8040")
+	}
+	return origin, nil
+}
+
+// clipProgress prints a line about once a second, which suits a terminal and a log alike.
+func clipProgress() func(done, slots int, bytes int64) {
+	var last time.Time
+	return func(done, slots int, bytes int64) {
+		if done == slots || time.Since(last) >= time.Second {
+			last = time.Now()
+			fmt.Fprintf(os.Stderr, "%3d%%  %d of %d slots, %s\n", 100*done/slots, done, slots, humanize.IBytes(uint64(bytes)))
+		}
+	}
+}
+
+func printGaps(result clip.Result) {
+	if len(result.Gaps) == 0 {
+		fmt.Println("no gaps")
+	}
+	for _, gap := range result.Gaps {
+		where := fmt.Sprintf("at %s in the clip", gap.Start.Sub(result.Start).Round(time.Millisecond))
+		if gap.Start.Before(result.Start) {
+			where = "before the clip's first frame"
+		} else if !gap.Start.Before(result.End) {
+			where = "after the clip's last frame"
+		}
+		fmt.Printf("gap in %s: %s from %s, %s\n", gap.Track, gap.End.Sub(gap.Start).Round(time.Millisecond), gap.Start.UTC().Format(clipTime), where)
+	}
+}

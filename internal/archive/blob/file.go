@@ -1,0 +1,66 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"unsafe"
+
+	"lockstep/internal/store/disk"
+)
+
+const (
+	// directFrom is the size from which a file bypasses the page cache. Hardly any of an archive is
+	// ever read, and filling the cache with it costs more than the write itself.
+	directFrom = 256 << 10
+	chunkBytes = 1 << 20
+)
+
+var chunks = sync.Pool{New: func() any {
+	b := make([]byte, chunkBytes+disk.Block)
+	skip := -uintptr(unsafe.Pointer(unsafe.SliceData(b))) % disk.Block
+	return (*[chunkBytes]byte)(b[skip:])
+}}
+
+// writeSynced creates a file of exactly size bytes, durable but for its name.
+func writeSynced(name string, size int64, body io.Reader) error {
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+	if err != nil {
+		return err
+	}
+	if err = fill(file, size, body); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+func fill(file *os.File, size int64, body io.Reader) error {
+	direct := size >= directFrom
+	if direct {
+		// A full disk then refuses at once, before any segment is fetched for it.
+		if err := disk.Allocate(file, disk.RoundUp(size)); err != nil {
+			return err
+		}
+		disk.BypassCache(file)
+	}
+	chunk := chunks.Get().(*[chunkBytes]byte)
+	defer chunks.Put(chunk)
+	for left := size; left > 0; left -= chunkBytes {
+		n := min(left, chunkBytes)
+		if _, err := io.ReadFull(body, chunk[:n]); err != nil {
+			return fmt.Errorf("reading an object of %d bytes: %w", size, err)
+		}
+		if direct {
+			n = disk.RoundUp(n)
+		}
+		if _, err := file.Write(chunk[:n]); err != nil {
+			return err
+		}
+	}
+	if direct {
+		return file.Truncate(size)
+	}
+	return nil
+}
