@@ -67,7 +67,8 @@ func (r *recorder) turn(ctx context.Context, ch *config.Channel, place placing) 
 	if changed, err := r.refresh(ctx, ch); changed || err != nil {
 		return changed, err
 	}
-	if x == nil {
+	borrowing := x == nil
+	if borrowing {
 		if moved, err := r.skipUnwanted(ctx, ch, place.retention); moved || err != nil {
 			return moved, err
 		}
@@ -77,7 +78,10 @@ func (r *recorder) turn(ctx context.Context, ch *config.Channel, place placing) 
 			return false, fmt.Errorf("the stores have freed slot %d: %w", from, err)
 		}
 	}
-	return true, r.write(ctx, ch, x)
+	if err = r.write(ctx, ch, x); err == nil && borrowing {
+		r.movedAt -= place.patience // the other region may have more: ask again at once
+	}
+	return true, err
 }
 
 // hasWaited reports whether it is this packager's time to write x, which is nil if the stores have

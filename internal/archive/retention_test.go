@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/archive/object"
+)
+
+const testRetention = 6 * spanTime
+
+// expectRetained checks that a region holds its retention's worth, and no object from long before.
+func (w *world) expectRetained(region string) Report {
+	w.t.Helper()
+	r := w.verify(region, false)
+	if age := time.Since(w.ch.Start(r.From)); age < testRetention || age > testRetention+6*spanTime || len(r.Findings) > 0 {
+		w.t.Fatalf("%s goes back %s: %+v", region, age, r)
+	}
+	// Besides what was verified there are two digests of init segments and one mark.
+	if files := w.files(region); int64(len(files)) != r.Objects+3 {
+		w.t.Fatalf("%s has %d files for %d objects", region, len(files), r.Objects)
+	}
+	return r
+}
+
+func TestRetentionDeletesOldSpansAndRetriesAcrossARestart(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("a").Archive.Retention = testRetention
+		w.inject(func(_, op, key string) error {
+			if op == "delete" && strings.Contains(key, "audio") {
+				return errInjected
+			}
+			return nil
+		})
+		p := w.start("b1", "c1", "a1")
+		w.run(50 * spanTime)
+		if p.counts.failedDeletes.Load() == 0 || w.now()-w.below("a") > 3*testSpan {
+			w.t.Fatal("deletes should have failed, and recording gone on")
+		}
+		w.stop("a1")
+		w.inject(nil)
+		p = w.start("a1")
+		w.run(4 * spanTime)
+		w.expectRetained("a")
+
+		if r := w.verify("b", false); r.From != w.ch.First {
+			w.t.Errorf("a region with no retention has deleted: %+v", r)
+		}
+		if _, err := p.Rows(w.t.Context(), w.ch, w.ch.First, w.ch.First+1); err != nil {
+			w.t.Errorf("what another region keeps longer cannot be read: %v", err)
+		}
+	})
+}
+
+func TestWhatEveryRegionHasDeletedIsExpiredAndANewRegionStartsAfterIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
+		w.start("a1", "b1")
+		w.run(20 * spanTime)
+		oldest := w.expectRetained("a").From
+		p := w.start("c1")
+		w.run(3 * spanTime)
+		if r := w.verify("c", false); r.From > oldest+3*testSpan || w.now()-r.To > 3*testSpan || len(r.Findings) > 0 {
+			w.t.Errorf("the others start at slot %d, and the new region has %+v", oldest, r)
+		}
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.ch.First); !errors.Is(err, ErrExpired) {
+			w.t.Errorf("an expired slot gave %v", err)
+		}
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.now()); !errors.Is(err, ErrNotArchived) {
+			w.t.Errorf("a live slot gave %v", err)
+		}
+	})
+}
+
+func TestARegionDoesNotCopyWhatItsRetentionWouldDelete(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("c").Archive.Retention = testRetention
+		w.start("a1", "b1", "c1")
+		w.run(3 * spanTime)
+		w.stop("c1")
+		w.run(50 * spanTime)
+		p := w.start("c1")
+		w.run(5 * spanTime)
+		if w.expectRetained("c"); p.counts.objects.Load() > 15*3 {
+			w.t.Errorf("it wrote %d objects", p.counts.objects.Load())
+		}
+	})
+}
+
+func TestAClockThatJumpsAheadDeletesNothingEarly(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("a").Archive.Retention = testRetention
+		w.endAfter(4)
+		w.start("a1")
+		w.run(100 * spanTime) // no channel bears the clock out
+		w.expectWhole("a")
+	})
+}
+
+func TestAnEndedChannelLosesItsMediaAndIsNotRecordedAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("a").Archive.Retention = testRetention
+		w.endAfter(4)
+		p := w.start("a1")
+		w.run(20 * spanTime)
+		p.mu.Lock()
+		p.newest = time.Now() // as a channel that runs on would set it
+		p.mu.Unlock()
+		w.run(4 * spanTime)
+		w.stop("a1")
+		w.start("a1")
+		w.run(4 * spanTime)
+		last := object.Indexes(w.ch).Key(object.SpanStart(w.ch, testSpan, w.ch.End-1))
+		for key := range w.files("a") {
+			if strings.HasSuffix(key, ".m4s") || strings.HasSuffix(key, ".idx") && key != last {
+				w.t.Errorf("%s is left", key)
+			}
+		}
+	})
+}
