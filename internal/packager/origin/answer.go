@@ -71,8 +71,14 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 
 // lease returns the Cache-Control for an answer that depends on the edge. No cache that obeys it
 // keeps the answer past the moment when another region could publish a newer one.
+//
+// The exception is the playlist that ends with the very slot that a blocking reload asked for. Its
+// URL is one that no viewer asks for once it has seen that slot, so caches may keep it, as HLS expects.
 func (c *channel) lease(s *state, q *request) string {
-	if q.shared || c.segment <= time.Second+cacheSlack {
+	if q.blocking && q.slot == s.Edge {
+		return leased[min(max(int(c.segment/time.Second), 1), len(leased)-1)]
+	}
+	if q.sharedFor > 0 || c.segment <= time.Second+cacheSlack {
 		// A sharing cache passes the answer on late; and a lease lasts a segment at most.
 		return revalidate
 	}

@@ -21,6 +21,7 @@ const (
 	segmentReach = 1
 
 	askAgainAfter = 500 * time.Millisecond
+	cutOffWait    = 500 * time.Millisecond // replaces staleSegments once that has run out in vain
 	maxHeld       = 1 << 20
 
 	// historyAfter is the age from which a slot is looked for in the archive even with no View.
@@ -40,6 +41,7 @@ type channel struct {
 	mu      sync.Mutex
 	waiters []waiter
 	removed bool
+	doubted *time.Duration // the FreshUntil that a request last waited in vain to see move
 }
 
 // state is a View with what is derived from it. It never changes.
@@ -99,7 +101,7 @@ func (c *channel) standing(s *state, q *request) standing {
 	switch {
 	case s.Halted || c.isFinal(s, q):
 		return ready
-	case q.cover > s.FreshUntil:
+	case q.cover() > s.FreshUntil:
 		return stale
 	case !s.listed():
 		return ready
@@ -160,7 +162,7 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 	}
 	o.Stats.Held.Add(1)
 	c.waiters = append(c.waiters, waiter{*q, later})
-	c.due.Store(sooner(c.due.Load(), c.nextReview(q, why, o.options.Now().Mono)))
+	c.due.Store(sooner(c.due.Load(), c.nextReview(s, q, why, o.options.Now().Mono)))
 	c.mu.Unlock()
 
 	// publish stores the state and then reads due, so one of the two sees the other.
@@ -173,23 +175,29 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 	return web.Later
 }
 
-func (c *channel) deadline(q *request, why standing) time.Duration {
-	if why == stale {
-		return q.cover + staleSegments*c.segment
+// deadline returns when a waiter fails. A region that has proved to be cut off says so quickly, so
+// that only its first viewers wait two segments before they move on.
+func (c *channel) deadline(s *state, q *request, why standing) time.Duration {
+	switch {
+	case why != stale:
+		return q.cover() + c.patience
+	case c.doubted != nil && *c.doubted == s.FreshUntil:
+		return q.arrived + cutOffWait
 	}
-	return q.cover + c.patience
+	return q.cover() + staleSegments*c.segment
 }
 
 // nextReview returns when a waiter needs attention if no View comes. A question covers only what
 // arrived before it, so for an answer that a cache will share it is asked again at the cover's end.
-func (c *channel) nextReview(q *request, why standing, now time.Duration) time.Duration {
+func (c *channel) nextReview(s *state, q *request, why standing, now time.Duration) time.Duration {
+	deadline := c.deadline(s, q, why)
 	switch {
 	case why != stale:
-		return c.deadline(q, why)
-	case q.cover > now:
-		return q.cover
+		return deadline
+	case q.cover() > now:
+		return min(deadline, q.cover())
 	}
-	return min(c.deadline(q, why), now+askAgainAfter)
+	return min(deadline, now+askAgainAfter)
 }
 
 func sooner(due int64, at time.Duration) int64 {
@@ -222,14 +230,17 @@ func (c *channel) review() {
 	)
 	for i := range c.waiters {
 		w := &c.waiters[i]
-		if why := c.standing(s, &w.request); why == ready || now >= c.deadline(&w.request, why) {
+		if why := c.standing(s, &w.request); why == ready || now >= c.deadline(s, &w.request, why) {
+			if why == stale {
+				c.doubted = new(s.FreshUntil)
+			}
 			if done == nil {
 				done = make([]waiter, 0, len(c.waiters)-i)
 			}
 			done = append(done, *w)
 		} else {
-			ask = ask || why == stale && w.cover <= now
-			due = sooner(due, c.nextReview(&w.request, why, now))
+			ask = ask || why == stale && w.cover() <= now
+			due = sooner(due, c.nextReview(s, &w.request, why, now))
 			kept = append(kept, *w)
 		}
 	}

@@ -39,7 +39,7 @@ type Options struct {
 	Cluster *config.Cluster
 	Core    Core
 	Shelf   *segments.Shelf
-	Metrics func() []byte           // the page at /metrics; it may block
+	Metrics func() []byte           // the page at /metrics, or nil if it is not public; it may block
 	Now     func() timeline.Instant // timeline.Now, outside tests
 }
 
@@ -124,7 +124,7 @@ func (o *Origin) Serve(r *web.Request, later web.Replier) web.Response {
 		return noChannel
 	}
 	s := c.state.Load()
-	q := request{cover: r.Arrived, gzip: r.Gzip, busy: r.Busy}
+	q := request{arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy}
 	if refusal := q.parse(s.Channel, rest, r); refusal != nil {
 		return *refusal
 	}

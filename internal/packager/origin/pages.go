@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"lockstep/internal/flight"
@@ -24,6 +23,8 @@ func newPages(ctx context.Context) pages {
 	})
 }
 
+var noMetrics = web.Text(http.StatusForbidden, "metrics need an operator's certificate, at the packager's other address")
+
 // page answers the paths outside /live/.
 func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 	var build func() web.Response
@@ -35,6 +36,9 @@ func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 	case "/healthz":
 		build = o.Health
 	case "/metrics":
+		if o.options.Metrics == nil {
+			return noMetrics
+		}
 		build = func() web.Response {
 			return web.Response{Status: http.StatusOK, Type: "text/plain; version=0.0.4; charset=utf-8", CacheControl: "no-store", Body: o.options.Metrics()}
 		}
@@ -50,14 +54,15 @@ func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 	return web.Later
 }
 
-// Health is the answer to /healthz. It fails while any channel is stalled.
+// Health is the answer to /healthz. It fails while any channel is stalled. Anyone may ask, so it
+// names none.
 func (o *Origin) Health() web.Response {
 	stalled := o.Stalled()
 	if len(stalled) == 0 {
 		return web.Text(http.StatusOK, "ok")
 	}
-	return web.Text(http.StatusServiceUnavailable, fmt.Sprintf("the live edge has stopped on %d of %d channels, such as %s",
-		len(stalled), len(*o.channels.Load()), strings.Join(stalled[:min(len(stalled), 5)], ", ")))
+	return web.Text(http.StatusServiceUnavailable, fmt.Sprintf("the live edge has stopped on %d of %d channels",
+		len(stalled), len(*o.channels.Load())))
 }
 
 // Stalled returns the sorted names of the channels that are halted, or are on air with an edge that

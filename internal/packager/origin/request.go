@@ -29,14 +29,15 @@ const (
 
 // request is a viewer's request for something of one channel, parsed. It holds none of its bytes.
 type request struct {
-	cover time.Duration // a View must be fresh until then, if the answer depends on the edge
+	arrived, sharedFor time.Duration
+
 	slot  timeline.Slot // the segment's, or _HLS_msn if blocking
 	shift *shift        // nil for a live manifest
 	track int32
 	kind  kind
 
 	slate, blocking, skip bool
-	gzip, busy, shared    bool
+	gzip, busy            bool
 }
 
 // shift is the range that ?start= and ?end= ask for.
@@ -44,6 +45,9 @@ type shift struct {
 	from, to timeline.Slot // to is config.Forever without ?end=
 	query    string        // in one spelling, for the URLs of other manifests
 }
+
+// cover returns until when a View must be fresh, if the answer depends on the edge.
+func (q *request) cover() time.Duration { return q.arrived + q.sharedFor }
 
 func (q *request) form() manifest.Form {
 	switch {
@@ -102,8 +106,7 @@ func (q *request) parse(ch *config.Channel, path []byte, r *web.Request) *web.Re
 		}
 		q.kind = media
 	}
-	q.cover += r.SharedFor
-	q.shared = r.SharedFor > 0
+	q.sharedFor = r.SharedFor
 	if len(r.Query) == 0 {
 		return nil
 	}

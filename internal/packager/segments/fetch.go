@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
 )
 
 const (
@@ -174,7 +173,7 @@ func (r *race) get(ctx context.Context, a *attempt) ([]byte, error) {
 // a hedge every few seconds instead of one for each segment.
 type suspects struct {
 	mu    sync.Mutex
-	until map[suspicion]time.Duration
+	until map[suspicion]time.Time
 }
 
 // suspicion keeps the priorities apart: a store that sheds rewinds still serves live reads.
@@ -187,19 +186,19 @@ func (s *suspects) add(store string, low bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.until == nil {
-		s.until = map[suspicion]time.Duration{}
+		s.until = map[suspicion]time.Time{}
 	}
-	s.until[suspicion{store, low}] = timeline.Mono() + suspectFor
+	s.until[suspicion{store, low}] = time.Now().Add(suspectFor)
 }
 
 // last returns holders with the suspects moved to the end.
 func (s *suspects) last(holders []Holder, low bool) []Holder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := timeline.Mono()
+	now := time.Now()
 	var trusted, suspect []Holder
 	for _, h := range holders {
-		if now < s.until[suspicion{h.Name, false}] || now < s.until[suspicion{h.Name, low}] {
+		if now.Before(s.until[suspicion{h.Name, false}]) || now.Before(s.until[suspicion{h.Name, low}]) {
 			suspect = append(suspect, h)
 		} else {
 			trusted = append(trusted, h)

@@ -19,13 +19,8 @@ import (
 	"lockstep/internal/weighted"
 )
 
-const (
-	// entryBytes is charged for each cached segment on top of its own bytes.
-	entryBytes = 384
-
-	// recorderReads is how many reads the archive may have under way.
-	recorderReads = 64
-)
+// entryBytes is charged for each cached segment on top of its own bytes.
+const entryBytes = 384
 
 var (
 	liveLimits   = flight.Limits{Running: 512, Jobs: 32 << 10, Callers: 1 << 20, Queued: 2 * time.Second, Timeout: 5 * time.Second}
@@ -74,7 +69,6 @@ type Shelf struct {
 	sources      Sources
 	live, rewind class
 	mirrors      *weighted.LRU[*Segment, *Segment]
-	recorder     chan struct{}
 	suspects     suspects
 }
 
@@ -87,11 +81,10 @@ type class struct {
 // NewShelf returns a Shelf that keeps up to cacheBytes in memory and works until ctx ends.
 func NewShelf(ctx context.Context, sources Sources, cacheBytes int64) *Shelf {
 	s := &Shelf{
-		sources:  sources,
-		live:     class{weighted.New[key, *Segment](0, nil), flight.NewPool[key, *Segment](ctx, liveLimits)},
-		rewind:   class{weighted.New[key, *Segment](0, nil), flight.NewPool[key, *Segment](ctx, rewindLimits)},
-		mirrors:  weighted.New[*Segment](0, (*Segment).dropMirror),
-		recorder: make(chan struct{}, recorderReads),
+		sources: sources,
+		live:    class{weighted.New[key, *Segment](0, nil), flight.NewPool[key, *Segment](ctx, liveLimits)},
+		rewind:  class{weighted.New[key, *Segment](0, nil), flight.NewPool[key, *Segment](ctx, rewindLimits)},
+		mirrors: weighted.New[*Segment](0, (*Segment).dropMirror),
 	}
 	s.Resize(cacheBytes)
 	context.AfterFunc(ctx, func() { s.Resize(0) })
@@ -143,17 +136,11 @@ func (s *Shelf) Rewind(ref Ref, done func(*Segment, error)) {
 	})
 }
 
-// Record returns a segment for the archive to record. It waits its turn and is never shed. It
-// leaves nothing in memory, since the archive reads each segment once.
+// Record returns a segment for the archive to record. The archive bounds its own reads, so none is
+// shed. It leaves nothing in memory, since the archive reads each segment once.
 func (s *Shelf) Record(ctx context.Context, ref Ref, choice outcome.Choice) ([]byte, error) {
 	if segment := s.cached(ref.key()); segment != nil {
 		return segment.Bytes, nil
-	}
-	select {
-	case s.recorder <- struct{}{}:
-		defer func() { <-s.recorder }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, rewindLimits.Timeout)
 	defer cancel()

@@ -4,16 +4,10 @@ import (
 	"bytes"
 	"net/http"
 	"strings"
-	"time"
 )
 
-const (
-	// MaxHead is the most bytes in a request line and its headers.
-	MaxHead = 16 << 10
-
-	// maxSharedFor caps the Lockstep-Shared-For header.
-	maxSharedFor = 2 * time.Second
-)
+// MaxHead is the most bytes in a request line and its headers.
+const MaxHead = 16 << 10
 
 // Parsed is what Parse found out besides the Request.
 type Parsed struct {
@@ -176,42 +170,6 @@ func (p *parser) header(line []byte) *Response {
 		p.request.take(name, value)
 	}
 	return nil
-}
-
-// take notes a header that does not concern the connection.
-func (r *Request) take(name, value []byte) {
-	switch {
-	case is(name, "accept-encoding"):
-		r.Gzip = r.Gzip || acceptsGzip(value)
-	case is(name, "range"):
-		r.Range = join(r.Range, value)
-	case is(name, "if-range"):
-		r.IfRange = join(r.IfRange, value)
-	case is(name, "if-match"):
-		r.IfMatch = join(r.IfMatch, value)
-	case is(name, "if-none-match"):
-		r.IfNoneMatch = join(r.IfNoneMatch, value)
-	case is(name, "lockstep-shared-for"):
-		ms, _ := Number(value)
-		r.SharedFor = max(r.SharedFor, time.Duration(min(int64(ms), maxSharedFor.Milliseconds()))*time.Millisecond)
-	}
-}
-
-func join(list string, more []byte) string {
-	if list == "" {
-		return string(more)
-	}
-	return list + "," + string(more)
-}
-
-// acceptsGzip reports whether an Accept-Encoding list names gzip with a weight above zero.
-func acceptsGzip(list []byte) bool {
-	for item := range bytes.SplitSeq(list, []byte{','}) {
-		if coding, weight, weighted := bytes.Cut(item, []byte{';'}); is(trim(coding), "gzip") {
-			return !weighted || bytes.ContainsAny(weight, "123456789")
-		}
-	}
-	return false
 }
 
 // cutToken splits b after a token that ends at the separator.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const methods = "GET, HEAD, OPTIONS"
@@ -165,3 +166,6 @@ func (y *Reply) AppendHead(b []byte, date []byte, connection string) []byte {
 	}
 	return append(b, "\r\n\r\n"...)
 }
+
+// AppendDate appends the present time as the Date header has it.
+func AppendDate(b []byte) []byte { return time.Now().UTC().AppendFormat(b, http.TimeFormat) }

@@ -65,8 +65,7 @@ type awaited chan Response
 
 func (a awaited) Reply(r Response) { a <- r }
 
-// ServeHTTP answers one request for net/http.
-func (s *Server) ServeHTTP(w http.ResponseWriter, in *http.Request) {
+func requestOf(in *http.Request) Request {
 	r := Request{Path: []byte(in.URL.EscapedPath()), Query: []byte(in.URL.RawQuery), Arrived: timeline.Mono()}
 	r.Method = methodNamed(in.Method)
 	for name, values := range in.Header {
@@ -74,6 +73,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 			r.take([]byte(name), []byte(value))
 		}
 	}
+	return r
+}
+
+// ServeHTTP answers one request for net/http.
+func (s *Server) ServeHTTP(w http.ResponseWriter, in *http.Request) {
+	r := requestOf(in)
 	control := http.NewResponseController(w)
 	if in.ContentLength != 0 {
 		// No path takes a body, so do not wait for one.

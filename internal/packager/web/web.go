@@ -7,10 +7,15 @@
 package web
 
 import (
+	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+const maxConnections = 1 << 20
 
 // Handler answers GET and HEAD requests.
 type Handler interface {
@@ -81,14 +86,17 @@ type Limits struct {
 	Unsent      int           // bytes of distinct bodies kept alive by slow viewers; event loop only
 }
 
-// DefaultLimits returns the limits for a process that may open that many files. It leaves some for
-// links, fetches and the archive.
-func DefaultLimits(openFiles int) Limits {
+// DefaultLimits returns the limits that suit this process. Of the files that it may open, it leaves
+// some for links, fetches and the archive.
+func DefaultLimits() (Limits, error) {
+	var files unix.Rlimit
+	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
+	openFiles := int(min(files.Cur, maxConnections))
 	return Limits{
 		Connections: max(openFiles/2, openFiles-4096),
 		Head:        10 * time.Second, Idle: 75 * time.Second, Stall: 15 * time.Second,
 		Unsent: 1 << 30,
-	}
+	}, err
 }
 
 // Stats counts what a server has done.
@@ -116,15 +124,17 @@ func (s *Server) admit() bool {
 	return false
 }
 
-var notAllowed = Text(405, "only GET, HEAD and OPTIONS are served")
+var notAllowed = Text(http.StatusMethodNotAllowed, "only GET, HEAD and OPTIONS are served")
 
 // Dispatch answers the methods that need no Handler, and passes on the rest.
 func Dispatch(h Handler, r *Request, later Replier) Response {
-	switch r.Method {
-	case Options:
-		return Response{Status: 204}
-	case Other:
+	switch {
+	case r.Method == Options:
+		return Response{Status: http.StatusNoContent}
+	case r.Method == Other:
 		return notAllowed
+	case r.SharedFor == badlyShared:
+		return badPeriod
 	default:
 		return h.Serve(r, later)
 	}

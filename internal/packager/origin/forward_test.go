@@ -1,0 +1,244 @@
+package origin_test
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/packager/web"
+	"lockstep/internal/timeline"
+)
+
+const ms = time.Millisecond
+
+func TestNothingThatDependsOnTheEdgeComesFromAStaleView(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, 0)
+		r.pass(ms)
+		start := "?start=" + r.timeOf(r.edge-50)
+		var calls []*call
+		for _, target := range []string{
+			playlist, reload(r.edge), reload(r.edge + 3), master, mpd, playlist + start, mpd + start,
+			playlist + start + "&end=" + r.timeOf(r.edge+3), r.segmentPath(r.edge + 3),
+		} {
+			calls = append(calls, r.get(target).held())
+		}
+		if r.asks.Load() == 0 {
+			r.Fatal("the stores were not asked")
+		}
+		r.publish(1, -time.Second) // newer, but another region may still be ahead
+		for _, c := range calls {
+			c.held()
+		}
+		r.publish(2, 0)
+		r.pass(30 * ms)
+		for _, c := range calls {
+			c.is(200)
+		}
+		calls[0].endsAt(r.edge)
+		calls[1].endsAt(r.edge)
+		equal(t, "requests held", r.origin.Stats.Held.Load(), 0)
+	})
+}
+
+func TestALeaseNeedsNoQuestion(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, time.Second)
+		r.pass(time.Second)
+		r.send(playlist).endsAt(r.edge)
+		r.pass(1)
+		r.send(playlist).held()
+	})
+}
+
+func TestACutOffRegionFailsAfterTwoSegments(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, -1)
+		c := r.send(playlist)
+		r.pass(3990 * ms)
+		c.held()
+		if r.asks.Load() < 4 {
+			r.Errorf("a lost question must be asked again, but there were %d", r.asks.Load())
+		}
+		r.pass(20 * ms)
+		equal(t, "Cache-Control", c.is(503).CacheControl, "no-store")
+		r.get(r.segmentPath(r.edge)).is(200) // what is decided needs no confirming
+
+		c = r.send(playlist)
+		r.pass(510 * ms)
+		c.is(503) // later viewers are sent on quickly
+
+		r.publish(0, -time.Second) // a sign of life restores its patience
+		c = r.send(playlist)
+		r.pass(3 * time.Second)
+		r.publish(4, 0)
+		c.endsAt(r.edge)
+	})
+}
+
+func TestBlockingReload(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, time.Hour)
+		edge := r.edge
+		r.send(reload(edge - 5)).endsAt(edge)
+		r.send(reload(edge + 3)).is(400)
+		next, afterNext := r.send(reload(edge+1)).held(), r.send(reload(edge+2)+"&_HLS_part=0").held()
+		r.pass(2 * time.Second)
+		r.publish(1, time.Hour)
+		next.endsAt(edge + 1)
+		afterNext.held()
+		r.pass(4010 * ms)
+		afterNext.is(503) // after three target durations
+	})
+}
+
+func TestManyHeldReloadsCostOneRendering(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, time.Second)
+		calls := make([]*call, 1000)
+		for i := range calls {
+			calls[i] = r.send(reload(r.edge + 1))
+		}
+		r.publish(1, 0)
+		for _, c := range calls {
+			c.endsAt(r.edge)
+		}
+		equal(t, "renderings", r.origin.Stats.Rendered.Load(), 1)
+	})
+}
+
+func TestAnAnswerThatACacheSharesIsFreshUntilItsPeriodEnds(t *testing.T) {
+	shared := func(r *web.Request) { r.SharedFor = time.Second }
+	simulate(t, func(r *rig) {
+		r.publish(0, time.Second)
+		r.send(playlist, shared).endsAt(r.edge)
+		r.pass(ms)
+		c := r.send(playlist, shared).held()
+		asked := r.asks.Load()
+		r.pass(1010 * ms)
+		if c.held(); r.asks.Load() == asked {
+			r.Fatal("without leases, only a question at the period's end can cover it")
+		}
+		r.publish(1, 0)
+		c.endsAt(r.edge)
+		equal(t, "Cache-Control", c.is(200).CacheControl, "no-cache")
+	})
+}
+
+func TestNoCacheMayKeepAManifestPastItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, newChannel(6))
+		r.publish(0, 5*time.Second)
+		for _, want := range []string{"max-age=3,", "max-age=2,", "max-age=1,", "no-cache", "no-cache"} {
+			for target, status := range map[string]int{playlist: 200, reload(r.edge - 1): 200, mpd: 200, r.segmentPath(r.edge + 5): 404} {
+				if got := r.send(target).is(status).CacheControl; !strings.Contains(got, want) {
+					t.Fatalf("%s: Cache-Control is %q, want %q", target, got, want)
+				}
+			}
+			equal(t, "a blocking reload's Cache-Control", r.send(reload(r.edge)).is(200).CacheControl, "public, max-age=6, must-revalidate")
+			r.pass(time.Second)
+		}
+	})
+}
+
+// Regions learn of slots late and at random, and confirm their freshness late too. Viewers hop.
+func TestAViewerWhoHopsRegionsOnlyMovesForward(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ch := newChannel(2)
+		regions := []*rig{newRig(t, ch), newRig(t, ch), newRig(t, ch)}
+		first, began := regions[0].edge, time.Now()
+		decidedAt := func(at time.Time) timeline.Slot { return first + int64(at.Sub(began)/(2*time.Second)) }
+		const length = 2 * time.Minute
+		var running sync.WaitGroup
+		for i, r := range regions {
+			running.Go(func() {
+				random := rand.New(rand.NewPCG(1, uint64(i)))
+				for time.Since(began) < length+10*time.Second {
+					asked := time.Now()
+					time.Sleep(time.Duration(random.IntN(1500)) * ms)
+					r.edge = max(r.edge, decidedAt(asked.Add(time.Duration(random.Int64N(int64(time.Since(asked)+1))))))
+					r.origin.Publish(r.view(-time.Since(asked)))
+					r.origin.Sweep()
+				}
+			})
+		}
+		for i := range 20 {
+			running.Go(func() {
+				random := rand.New(rand.NewPCG(2, uint64(i)))
+				var seen timeline.Slot
+				for time.Since(began) < length {
+					c := regions[random.IntN(len(regions))].send(playlist)
+					for time.Sleep(ms); c.response.Load() == nil; {
+						time.Sleep(10 * ms)
+					}
+					_, to := c.listed()
+					if to < seen {
+						t.Errorf("a viewer went from slot %d back to %d", seen, to)
+					}
+					seen = to
+				}
+				if seen < first+55 {
+					t.Errorf("a viewer saw only %d slots", seen-first)
+				}
+			})
+		}
+		running.Wait()
+	})
+}
+
+func TestAnEndedChannelBlocksNothing(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, time.Hour)
+		waiting := r.send(reload(r.edge + 1)).held()
+		ended := *r.ch
+		ended.End = r.edge + 1
+		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{&ended}})
+		synctest.Wait()
+		waiting.has("#EXT-X-ENDLIST")
+		r.send(reload(r.edge + 9)).has("#EXT-X-ENDLIST")
+		r.pass(time.Minute)
+		r.get("/healthz").is(200)
+	})
+}
+
+func TestARemovedChannelLetsItsViewersGo(t *testing.T) {
+	simulate(t, func(r *rig) {
+		waiting := r.send(playlist).held()
+		r.origin.Reconfigure(&config.Cluster{})
+		waiting.is(404)
+		r.send(playlist).is(404)
+		equal(t, "requests held", r.origin.Stats.Held.Load(), 0)
+	})
+}
+
+func TestAHaltedChannelServesNothing(t *testing.T) {
+	simulate(t, func(r *rig) {
+		view := r.view(time.Hour)
+		view.Halted = true
+		r.origin.Publish(view)
+		for _, target := range []string{playlist, r.segmentPath(r.edge), "/healthz"} {
+			r.get(target).is(503)
+		}
+	})
+}
+
+func TestHealthFollowsTheLiveEdge(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.get("/healthz").is(503)
+		r.publish(0, 0)
+		r.pass(5900 * ms)
+		r.publish(0, 0) // a lease is no progress
+		r.get("/healthz").is(200)
+		r.pass(200 * ms)
+		if body := string(r.get("/healthz").is(503).Body); strings.Contains(body, "news") {
+			r.Errorf("a stranger was told a channel's name: %s", body)
+		}
+		r.publish(3, 0)
+		r.get("/healthz").is(200)
+		r.get("/metrics").is(403)
+	})
+}

@@ -1,0 +1,307 @@
+package origin_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/packager"
+	"lockstep/internal/packager/origin"
+	"lockstep/internal/packager/segments"
+	"lockstep/internal/packager/web"
+	"lockstep/internal/picture"
+	"lockstep/internal/timeline"
+)
+
+const (
+	window                 = 10
+	age      timeline.Slot = 100_000 // slots before the test starts
+	playlist               = "/live/news/360p/media.m3u8"
+	mpd                    = "/live/news/manifest.mpd"
+	master                 = "/live/news/master.m3u8"
+)
+
+// rig is an Origin and its Shelf on a simulated clock. The rig itself plays the core, the stores and
+// the archive.
+type rig struct {
+	*testing.T
+	origin  *origin.Origin
+	ch      *config.Channel
+	inits   [][]byte
+	started time.Time
+	edge    timeline.Slot // of the last View; the first test slot is ch.First+age
+
+	asks, storeReads, archiveReads, rowsRead atomic.Int64
+
+	mu      sync.Mutex
+	gaps    map[timeline.Slot]bool
+	floor   timeline.Slot // the stores have freed what lies below
+	expired timeline.Slot // and so has the archive
+	stuck   chan struct{} // if set, reads of the archive wait for it
+}
+
+func newChannel(segmentSeconds int64) *config.Channel {
+	ch := &config.Channel{Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(segmentSeconds, 1), End: config.Forever}
+	ch.First = ch.SlotAt(time.Now()) - 1 - age
+	video, _ := timeline.NewGrid(ch.Segment, timeline.NewRatio(30000, 1001), timeline.Ratio{}, 0)
+	audio, _ := timeline.NewGrid(ch.Segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)
+	ch.Tracks = []config.Track{
+		{Name: "360p", Kind: config.Video, Grid: video, Bitrate: 100_000, Width: 640, Height: 360},
+		{Name: "audio", Kind: config.Audio, Grid: audio, Bitrate: 32_000},
+	}
+	return ch
+}
+
+// simulate runs a test on a simulated clock, with a channel of 2 s segments and no View yet.
+func simulate(t *testing.T, test func(*rig)) {
+	synctest.Test(t, func(t *testing.T) { test(newRig(t, newChannel(2))) })
+}
+
+func newRig(t *testing.T, ch *config.Channel) *rig {
+	r := &rig{T: t, ch: ch, started: time.Now(), edge: ch.First + age, gaps: map[timeline.Slot]bool{}}
+	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
+	r.origin = origin.New(t.Context(), origin.Options{
+		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Shelf: segments.NewShelf(t.Context(), r, 1<<20), Now: r.now,
+	})
+	return r
+}
+
+func (r *rig) now() timeline.Instant {
+	return timeline.Instant{Mono: time.Second + time.Since(r.started), Wall: time.Now()}
+}
+
+// pass lets time go by.
+func (r *rig) pass(d time.Duration) {
+	const sweepEvery = 10 * time.Millisecond
+	for ; d > 0; d -= sweepEvery {
+		time.Sleep(min(d, sweepEvery))
+		r.origin.Sweep()
+	}
+	synctest.Wait()
+}
+
+func (r *rig) view(lease time.Duration) packager.View {
+	from := max(r.ch.First, r.edge+1-window)
+	return packager.View{
+		Channel: r.ch, Edge: r.edge, Rows: r.rows(from, r.edge+1), Inits: r.inits,
+		Run: r.ch.First, RunKnown: true, FreshUntil: r.now().Mono + lease,
+	}
+}
+
+// publish moves the edge on by some slots, with a View that is fresh for so long from now.
+func (r *rig) publish(slots timeline.Slot, lease time.Duration) {
+	r.edge += slots
+	r.origin.Publish(r.view(lease))
+	synctest.Wait()
+}
+
+func segmentBytes(track int, n timeline.Slot) []byte {
+	return fmt.Appendf(nil, "track %d slot %d", track, n)
+}
+
+func (r *rig) choice(track int, n timeline.Slot) outcome.Choice {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.gaps[n] {
+		return outcome.Choice{}
+	}
+	return outcome.Choice{Value: outcome.Of(segmentBytes(track, n))}
+}
+
+func (r *rig) rows(from, to timeline.Slot) (rows []outcome.Row) {
+	for n := from; n < to; n++ {
+		rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: []outcome.Choice{r.choice(0, n), r.choice(1, n)}})
+	}
+	return rows
+}
+
+func (r *rig) Ask(string) { r.asks.Add(1) }
+
+func (r *rig) readArchive(ctx context.Context, n timeline.Slot) error {
+	if r.stuck != nil {
+		select {
+		case <-r.stuck:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if n < r.expired {
+		return origin.ErrExpired
+	}
+	return nil
+}
+
+func (r *rig) Rows(ctx context.Context, _ *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
+	r.rowsRead.Add(to - from)
+	return r.rows(from, to), r.readArchive(ctx, from)
+}
+
+func (r *rig) ArchivedInit(_ context.Context, _ *config.Channel, track int) ([]byte, error) {
+	return r.inits[track], nil
+}
+
+func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {
+	return r.choice(ref.Track, ref.Slot), ref.Slot >= r.floor
+}
+
+func (r *rig) Holders(segments.Ref, outcome.Choice) []segments.Holder {
+	client := &http.Client{Transport: r}
+	return []segments.Holder{{Name: "ashford-store-1", URL: "https://store", Live: client, Low: client}}
+}
+
+// RoundTrip is the store, 20 ms away.
+func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
+	r.storeReads.Add(1)
+	time.Sleep(20 * time.Millisecond)
+	parts := strings.Split(strings.TrimSuffix(request.URL.Path, ".m4s"), "/")
+	track := r.ch.Track(parts[3])
+	name, _ := strconv.ParseInt(parts[4], 10, 64)
+	n, _ := r.ch.Tracks[track].Grid.SlotNamed(name)
+	if n < r.floor {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(segmentBytes(track, n)))}, nil
+}
+
+func (r *rig) Archived(ctx context.Context, ref segments.Ref) ([]byte, error) {
+	r.archiveReads.Add(1)
+	if ref.Slot >= r.floor {
+		return nil, errors.New("not archived at ashford")
+	}
+	if err := r.readArchive(ctx, ref.Slot); err != nil || r.choice(ref.Track, ref.Slot).IsGap() {
+		return nil, err
+	}
+	return segmentBytes(ref.Track, ref.Slot), nil
+}
+
+func (r *rig) segmentPath(n timeline.Slot) string {
+	return fmt.Sprintf("/live/news/360p/%d.m4s", r.ch.Tracks[0].Grid.Name(n))
+}
+
+func (r *rig) timeOf(n timeline.Slot) string { return r.ch.Start(n).UTC().Format(time.RFC3339) }
+
+func reload(n timeline.Slot) string { return fmt.Sprint(playlist, "?_HLS_msn=", n) }
+
+// call is one viewer's request.
+type call struct {
+	*rig
+	target   string
+	response atomic.Pointer[web.Response]
+}
+
+func (c *call) Reply(response web.Response) {
+	if c.response.Swap(&response) != nil {
+		c.Errorf("%s was answered twice", c.target)
+	}
+}
+
+func gzipped(r *web.Request) { r.Gzip = true }
+func busy(r *web.Request)    { r.Busy = true }
+
+func (r *rig) send(target string, edits ...func(*web.Request)) *call {
+	path, query, _ := strings.Cut(target, "?")
+	request := web.Request{Path: []byte(path), Query: []byte(query), Arrived: r.now().Mono}
+	for _, edit := range edits {
+		edit(&request)
+	}
+	c := &call{rig: r, target: target}
+	if response := r.origin.Serve(&request, c); !response.IsLater() {
+		c.Reply(response)
+	}
+	return c
+}
+
+// get sends a request, and gives the store time to answer.
+func (r *rig) get(target string, edits ...func(*web.Request)) *call {
+	c := r.send(target, edits...)
+	if synctest.Wait(); c.response.Load() == nil {
+		r.pass(30 * time.Millisecond)
+	}
+	return c
+}
+
+func (c *call) held() *call {
+	c.Helper()
+	if synctest.Wait(); c.response.Load() != nil {
+		c.Fatalf("%s was not held: %d %.80q", c.target, c.response.Load().Status, c.response.Load().Body)
+	}
+	return c
+}
+
+// is checks the status and returns the response, with its body decoded.
+func (c *call) is(status int) web.Response {
+	c.Helper()
+	if c.response.Load() == nil {
+		c.Fatalf("%s is still held, want %d", c.target, status)
+	}
+	response := *c.response.Load()
+	if response.Status != status {
+		c.Fatalf("%s: got %d %.80q, want %d", c.target, response.Status, response.Body, status)
+	}
+	if response.Gzipped {
+		reader, err := gzip.NewReader(bytes.NewReader(response.Body))
+		if err == nil {
+			response.Body, err = io.ReadAll(reader)
+		}
+		if err != nil {
+			c.Fatalf("%s: %v", c.target, err)
+		}
+	}
+	return response
+}
+
+func (c *call) has(parts ...string) {
+	c.Helper()
+	for _, part := range parts {
+		if body := c.is(http.StatusOK).Body; !bytes.Contains(body, []byte(part)) {
+			c.Fatalf("%s lacks %q:\n%.2000s", c.target, part, body)
+		}
+	}
+}
+
+var sequenceTags = regexp.MustCompile(`(?:MEDIA-SEQUENCE:|SKIPPED-SEGMENTS=)(\d+)`)
+
+// listed returns the slots [from, to) that a playlist spells out.
+func (c *call) listed() (from, to timeline.Slot) {
+	c.Helper()
+	body := c.is(http.StatusOK).Body
+	for _, match := range sequenceTags.FindAllSubmatch(body, -1) {
+		n, _ := strconv.ParseInt(string(match[1]), 10, 64)
+		from += n
+	}
+	return from, from + int64(bytes.Count(body, []byte("#EXTINF")))
+}
+
+func (c *call) lists(from, to timeline.Slot) {
+	c.Helper()
+	if gotFrom, gotTo := c.listed(); gotFrom != from || gotTo != to {
+		c.Fatalf("%s lists [%d, %d), want [%d, %d)", c.target, gotFrom, gotTo, from, to)
+	}
+}
+
+func (c *call) endsAt(edge timeline.Slot) {
+	c.Helper()
+	c.lists(edge+1-window, edge+1)
+}
+
+func equal[T comparable](t testing.TB, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}

@@ -1,0 +1,241 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lockstep/internal/timeline"
+)
+
+const (
+	maxEvents  = 4096
+	sweepEvery = 250 * time.Millisecond
+
+	// busyTurn is the average length of a turn from which a loop counts as behind.
+	busyTurn = 50 * time.Millisecond
+
+	// yieldAfter is the longest that a loop keeps its processor from the rest of the packager.
+	yieldAfter = 2 * time.Millisecond
+
+	// slowResponse is how long a response may take before it can be cut off to free memory.
+	slowResponse = time.Second
+
+	wakeEvent = -1 // stands in an event for the mailbox
+)
+
+// loop serves its share of the connections from one goroutine. Only post may be called from others.
+type loop struct {
+	server  *Server
+	backlog *backlog
+	epollFD int
+	epoll   *os.File // the runtime's own poller watches it, so an idle loop holds no thread
+	wakeFD  int
+
+	conns []*conn // by the number in their events
+	free  []int32 // unused numbers
+	again []*conn // those that stopped to let others have a turn
+
+	// Shared by all connections: one keeps bytes of its own only while it is part-way through.
+	in, out []byte
+	request Request
+	reply   Reply
+	date    []byte
+
+	now, yielded, swept time.Duration
+	turn                time.Duration // moving average
+	responses           [6]int64      // not yet added to the server's Stats
+	bytes               int64
+
+	mu      sync.Mutex
+	mailbox []letter
+	closed  bool
+}
+
+// letter is a new connection, or the response to a held request.
+type letter struct {
+	accepted int
+	to       *conn
+	response Response
+}
+
+func newLoop(s *Server, b *backlog) (*loop, error) {
+	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	wakeFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	err = errors.Join(err, unix.SetNonblock(epollFD, true),
+		unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, wakeFD, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: wakeEvent}))
+	l := &loop{
+		server: s, backlog: b, epollFD: epollFD, epoll: os.NewFile(uintptr(epollFD), "epoll"), wakeFD: wakeFD,
+		in: make([]byte, MaxHead), out: make([]byte, 0, 2*inlineBody),
+	}
+	if err != nil {
+		l.close()
+	}
+	return l, err
+}
+
+// post hands the loop a letter.
+func (l *loop) post(m letter) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	if l.mailbox = append(l.mailbox, m); len(l.mailbox) == 1 {
+		// Each write is an edge, so the counter is never read; it would take centuries to fill.
+		_, _ = unix.Write(l.wakeFD, binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1))
+	}
+}
+
+func (l *loop) run(ctx context.Context) error {
+	raw, err := l.epoll.SyscallConn()
+	if err != nil {
+		return err
+	}
+	events := make([]unix.EpollEvent, maxEvents)
+	for ctx.Err() == nil {
+		l.sweep()
+		if err := l.epoll.SetReadDeadline(time.Now().Add(sweepEvery)); err != nil {
+			return err
+		}
+		err := raw.Read(func(uintptr) bool {
+			l.yielded = timeline.Mono()
+			for l.now = l.yielded; l.now-l.swept < sweepEvery; {
+				ready := poll(l.epollFD, events)
+				if len(ready) == 0 && len(l.again) == 0 {
+					l.turn = 0
+					return false
+				}
+				l.takeTurn(ready)
+			}
+			return true
+		})
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *loop) takeTurn(ready []unix.EpollEvent) {
+	began := l.now
+	postponed := l.again
+	l.again = nil
+	for _, event := range ready {
+		if event.Fd == wakeEvent {
+			l.readMail()
+		} else if c := l.conns[event.Fd]; c != nil {
+			// The event may be that of the number's last owner; then c finds nothing to do.
+			c.readable = c.readable || event.Events&^unix.EPOLLOUT != 0
+			c.hungUp = c.hungUp || event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+			c.advance()
+			l.yield()
+		}
+	}
+	for _, c := range postponed {
+		c.postponed = false
+		c.advance()
+		l.yield()
+	}
+	l.now = timeline.Mono()
+	l.turn += (l.now - began - l.turn) / 4
+
+	stats := &l.server.Stats
+	for class, n := range l.responses {
+		if n > 0 {
+			stats.Responses[class].Add(n)
+		}
+	}
+	stats.Bytes.Add(l.bytes)
+	l.responses, l.bytes = [6]int64{}, 0
+}
+
+// yield lets the goroutines that follow the stores run, however busy every loop is.
+func (l *loop) yield() {
+	if l.now-l.yielded > yieldAfter {
+		runtime.Gosched()
+		l.now = timeline.Mono()
+		l.yielded = l.now
+	}
+}
+
+func (l *loop) readMail() {
+	l.mu.Lock()
+	mail := l.mailbox
+	l.mailbox = nil
+	l.mu.Unlock()
+	for i := range mail {
+		if m := &mail[i]; m.to == nil {
+			l.adopt(m.accepted)
+		} else if m.to.phase == held {
+			m.to.respond(&m.to.conditions, &m.response)
+			m.to.advance()
+			l.yield()
+		}
+	}
+}
+
+func (l *loop) adopt(fd int) {
+	c := &conn{loop: l, fd: fd, number: int32(len(l.conns)), since: l.now, fresh: true}
+	if last := len(l.free) - 1; last >= 0 {
+		c.number, l.free = l.free[last], l.free[:last]
+		l.conns[c.number] = c
+	} else {
+		l.conns = append(l.conns, c)
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: c.number}
+	if unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, fd, &event) != nil {
+		c.close()
+	}
+}
+
+// sweep closes the connections that are out of time, and the slowest if too many bodies are unsent.
+func (l *loop) sweep() {
+	l.now = timeline.Mono()
+	l.swept, l.date = l.now, AppendDate(l.date[:0])
+	var slow []*conn
+	for _, c := range l.conns {
+		switch {
+		case c == nil:
+		case c.overdue():
+			c.close()
+		case c.phase == writing:
+			slow = append(slow, c)
+		}
+	}
+	if !l.backlog.over() {
+		return
+	}
+	slices.SortFunc(slow, func(a, b *conn) int { return cmp.Compare(a.unsent.began, b.unsent.began) })
+	for _, c := range slow {
+		if l.now-c.unsent.began > slowResponse && l.backlog.over() {
+			c.close()
+		}
+	}
+}
+
+// close ends every connection. run and the accepting of connections must have ended.
+func (l *loop) close() {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	l.readMail()
+	for _, c := range l.conns {
+		if c != nil {
+			c.close()
+		}
+	}
+	_ = l.epoll.Close()
+	_ = unix.Close(l.wakeFD)
+}

@@ -1,0 +1,76 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// Serve serves plain HTTP/1.1 until ctx ends, with one event loop for each processor. It closes
+// listener.
+func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
+	file, err := listener.File() // a listener's own RawConn cannot wait for a connection
+	if err := errors.Join(err, listener.Close()); err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	unsent := &backlog{limit: s.Limits.Unsent, readers: map[*byte]int{}}
+	loops := make([]*loop, runtime.GOMAXPROCS(0))
+	for i := range loops {
+		if loops[i], err = newLoop(s, unsent); err != nil {
+			return err
+		}
+		defer loops[i].close()
+	}
+
+	group, running := errgroup.WithContext(ctx)
+	for _, l := range loops {
+		group.Go(func() error { return l.run(running) })
+	}
+	context.AfterFunc(running, func() { _ = file.SetDeadline(time.Now()) })
+	group.Go(func() error {
+		turn := 0
+		return raw.Read(func(listening uintptr) bool {
+			for running.Err() == nil {
+				switch fd, _, err := unix.Accept4(int(listening), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC); {
+				case errors.Is(err, unix.EAGAIN):
+					return false
+				case errors.Is(err, unix.ECONNABORTED), errors.Is(err, unix.EINTR):
+				case err != nil: // out of files or memory, which passes
+					time.Sleep(10 * time.Millisecond)
+				case s.admit():
+					_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+					turn++
+					loops[turn%len(loops)].post(letter{accepted: fd})
+				default:
+					refuse(fd)
+				}
+			}
+			return true
+		})
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+var tooManyConnections = Text(http.StatusServiceUnavailable, "this packager has reached its limit of connections")
+
+// refuse says why a connection is being closed, if the viewer is listening.
+func refuse(fd int) {
+	var reply Reply
+	reply.Prepare(&Conditions{}, &tooManyConnections)
+	_, _ = send(fd, append(reply.AppendHead(nil, AppendDate(nil), "close"), reply.Body...), 0)
+	_ = unix.Close(fd)
+}
