@@ -41,6 +41,11 @@ func Parse(text []byte, dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	return ParseTree(root, dir)
+}
+
+// ParseTree is Parse for a cluster file that is put together from parts of other YAML files.
+func ParseTree(root *yaml.Node, dir string) (*Cluster, error) {
 	r := &reader{dir: dir, claims: map[claim]int{}}
 	c := readCluster(r.value("cluster", root))
 	if r.failed() {

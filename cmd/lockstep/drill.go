@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/drill"
+	"lockstep/internal/drill/scenario"
+)
+
+type drillCmd struct {
+	verdictFlags
+	observerFlags
+
+	Scenario string   `arg:"" type:"existingfile" help:"The scenario's YAML file."`
+	Seed     uint64   `help:"Replaces the scenario's seed."`
+	Set      []string `sep:"none" placeholder:"KEY=VALUE" help:"Replaces a value of the scenario, such as channels=40 or cluster.repair_after=1s."`
+	Dir      string   `xor:"where" type:"path" help:"An empty folder that keeps the cluster's files (default: a temporary one)."`
+	Config   string   `xor:"where" type:"existingfile" placeholder:"FILE" help:"Use the running cluster of this cluster file. Faults of nodes and links are then left to you."`
+	Start    moment   `placeholder:"TIME" help:"When the scenario's clock starts, in RFC 3339 or Unix seconds, so that several machines can agree."`
+}
+
+// moment is a time given in RFC 3339 or as Unix seconds.
+type moment time.Time
+
+func (m *moment) UnmarshalText(text []byte) error {
+	if seconds, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		*m = moment(time.Unix(seconds, 0))
+		return nil
+	}
+	return (*time.Time)(m).UnmarshalText(text)
+}
+
+func (c *drillCmd) Run(ctx context.Context) error {
+	if c.Seed != 0 {
+		c.Set = append(c.Set, fmt.Sprint("seed=", c.Seed))
+	}
+	s, err := scenario.Load(c.Scenario, c.Set...)
+	if err != nil {
+		return err
+	}
+	if c.Config == "" && c.Shard.Of > 1 {
+		return errors.New("--shard needs --config")
+	}
+	record, err := c.createRecord()
+	if err != nil {
+		return err
+	}
+	defer record.Close()
+	report, err := c.play(ctx, &drill.Drill{Scenario: s, Record: record, Progress: os.Stderr, Shard: c.Shard, Start: time.Time(c.Start)})
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Scenario, err)
+	}
+	if err := c.deliver(report); err != nil || ctx.Err() == nil {
+		return err
+	}
+	return errors.New("the drill was stopped before its end")
+}
+
+func (c *drillCmd) play(ctx context.Context, d *drill.Drill) (*drill.Report, error) {
+	if c.Config != "" {
+		cluster, err := config.Load(c.Config)
+		if err != nil {
+			return nil, err
+		}
+		return d.RunAgainst(ctx, cluster)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return d.RunHere(ctx, self, c.Dir)
+}

@@ -1,0 +1,136 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"lockstep/internal/drill/relay"
+	"lockstep/internal/drill/scenario"
+	"lockstep/internal/judge"
+	"lockstep/internal/judge/watch"
+	"lockstep/internal/source"
+)
+
+const (
+	// aftermath is how long a fault's window runs on after the fault.
+	aftermath     = 10 * time.Second
+	sourceTimeout = 5 * time.Second
+
+	// A link counts as healthy up to this much added delay, each way, and this much loss.
+	healthyDelay = 250 * time.Millisecond
+	healthyLoss  = 0.02
+)
+
+// director carries out a timetable, and writes down what was out of order when.
+type director struct {
+	stage    *stage // nil if the nodes are on other machines
+	target   *watch.Target
+	start    time.Time
+	progress io.Writer
+	fail     func(error)
+
+	mu     sync.Mutex
+	faults judge.Faults
+}
+
+func now() time.Time { return time.Unix(0, watch.Now()) }
+
+// sleep reports whether ctx is still live afterwards.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (d *director) await(ctx context.Context, at time.Duration) bool {
+	return sleep(ctx, time.Until(d.start.Add(at)))
+}
+
+// run returns once every step that began has been undone. When ctx ends, that is at once.
+func (d *director) run(ctx context.Context, steps []scenario.Step) {
+	var all sync.WaitGroup
+	for _, step := range steps {
+		all.Go(func() { d.perform(ctx, step) })
+		if d.stage != nil {
+			for _, node := range step.Nodes {
+				all.Go(func() { d.hitNode(ctx, step, d.stage.actors[node.Name]) })
+			}
+		}
+	}
+	all.Wait()
+}
+
+// perform announces a step, and does it if it is to links or input.
+func (d *director) perform(ctx context.Context, step scenario.Step) {
+	if !d.await(ctx, step.At) {
+		return
+	}
+	outside := d.stage == nil && step.Do.Subject() != scenario.Input
+	d.mu.Lock()
+	if outside {
+		fmt.Fprintf(d.progress, "%7.1f s  left to you: %v\n", step.At.Seconds(), step)
+	} else {
+		fmt.Fprintf(d.progress, "%7.1f s  %v\n", step.At.Seconds(), step)
+		d.faults.Windows = append(d.faults.Windows, judge.Window{From: now(), To: now().Add(step.For + aftermath)})
+	}
+	d.mu.Unlock()
+	switch {
+	case outside:
+	case step.Do.Subject() == scenario.Paths:
+		d.hitPaths(ctx, step)
+	case step.Do.Subject() == scenario.Input:
+		d.hitInput(ctx, step)
+	}
+}
+
+func (d *director) hitPaths(ctx context.Context, step scenario.Step) {
+	from := now()
+	trouble := relay.Trouble{Cut: step.Do == scenario.Cut, Delay: step.By, Loss: step.Loss, Rate: step.Mbit * 1e6 / 8}
+	var ends []func()
+	for _, path := range step.Paths {
+		ends = append(ends, d.stage.paths[path].Add(trouble))
+	}
+	d.await(ctx, step.At+step.For)
+	for i, path := range step.Paths {
+		ends[i]()
+		if trouble.Cut || trouble.Delay > healthyDelay || trouble.Loss > healthyLoss || trouble.Rate > 0 {
+			d.note(from, judge.Outage{Part: judge.Link, Place: path.From, Peer: path.To})
+		}
+	}
+}
+
+// hitInput notes no outage: the source's own record says what each site missed.
+func (d *director) hitInput(ctx context.Context, step scenario.Step) {
+	fault := source.Fault{
+		Action: source.Action(step.Do), Sites: step.Sites, Channels: step.Channels, Kind: step.Kind, For: step.For, By: step.By, PPM: step.PPM,
+	}
+	if step.Do == scenario.Drift && step.For > 0 {
+		fault.For = 0
+		d.inject(ctx, step, fault)
+		d.await(ctx, step.At+step.For)
+		fault.PPM = 0
+	}
+	d.inject(ctx, step, fault)
+}
+
+func (d *director) inject(ctx context.Context, step scenario.Step, fault source.Fault) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sourceTimeout)
+	defer cancel()
+	if _, err := d.target.Source.Inject(ctx, fault); err != nil {
+		d.fail(fmt.Errorf("could not %v at %v: %w", step, step.At, err))
+	}
+}
+
+// note records an outage that ends now.
+func (d *director) note(from time.Time, o judge.Outage) {
+	if o.Window = (judge.Window{From: from, To: now()}); o.Part != "" {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.faults.Outages = append(d.faults.Outages, o)
+	}
+}
