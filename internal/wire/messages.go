@@ -34,7 +34,6 @@ var blanks = [...]func() Message{
 	10: func() Message { return new(Archived) },
 	11: func() Message { return new(Question) },
 	12: func() Message { return new(Answer) },
-	13: func() Message { return new(Recall) },
 }
 
 func (k kind) blank() Message {
@@ -96,22 +95,26 @@ func (*Floor) kind() kind            { return 4 }
 func (m *Floor) code(c *codec.Coder) { codec.Mark(c, &m.Mark) }
 
 // Claim asks a peer to deal with the sender alone, for its site, on the slots [From, To).
-type Claim struct{ From, To timeline.Slot }
+type Claim struct {
+	From, To timeline.Slot
+	Nonce    uint64 // so that an answer to an earlier Claim is never taken for this one's
+}
 
-func (*Claim) kind() kind            { return 5 }
-func (m *Claim) code(c *codec.Coder) { codec.Range(c, &m.From, &m.To) }
+func (*Claim) kind() kind { return 5 }
+func (m *Claim) code(c *codec.Coder) {
+	codec.Range(c, &m.From, &m.To)
+	codec.Fixed(c, &m.Nonce)
+}
 
-// Admit grants a Claim by that incarnation. The peer holds nothing binding at or above Clear.
+// Admit grants a Claim. The peer holds nothing binding at or above Clear.
 type Admit struct {
 	Claim
-	Incarnation uint32
-	Clear       timeline.Slot
+	Clear timeline.Slot
 }
 
 func (*Admit) kind() kind { return 6 }
 func (m *Admit) code(c *codec.Coder) {
 	m.Claim.code(c)
-	codec.Uint(c, &m.Incarnation)
 	codec.Int(c, &m.Clear)
 }
 
@@ -133,7 +136,7 @@ func (m *Row) code(c *codec.Coder) {
 	})
 }
 
-// Want asks a store for its floor, and for rows from the start of [From, To) or else its newest.
+// Want asks a node for its floor, and for rows from the start of [From, To) or else its newest.
 type Want struct {
 	From, To timeline.Slot
 	Newest   bool
@@ -180,6 +183,7 @@ type Answer struct {
 	Clear  []timeline.Slot
 	Slot   timeline.Slot
 	Leases [2]time.Duration
+	Until  timeline.Slot // where the store's last tenure ends, by its own configuration
 }
 
 func (*Answer) kind() kind { return 12 }
@@ -190,10 +194,5 @@ func (m *Answer) code(c *codec.Coder) {
 	codec.Int(c, &m.Slot)
 	codec.Int(c, &m.Leases[0])
 	codec.Int(c, &m.Leases[1])
+	codec.Int(c, &m.Until)
 }
-
-// Recall asks a packager for all it knows of a channel, for a store that an operator is recovering.
-type Recall struct{}
-
-func (*Recall) kind() kind        { return 13 }
-func (*Recall) code(*codec.Coder) {}

@@ -1,0 +1,174 @@
+// Package packager follows the stores' outcomes, and finds out when its live edge is safe to show.
+//
+// A Packager is a state machine. It starts no goroutine, reads no clock and does no I/O: its host
+// calls it under one lock, and it acts through Env. It casts no votes and keeps nothing that the
+// stores and archives could not give it again.
+package packager
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+const (
+	// TickEvery is how often the host calls Tick.
+	TickEvery = 20 * time.Millisecond
+	// choresEvery is how often each channel's timers are looked at.
+	choresEvery = 100 * time.Millisecond
+	// never is a monotonic time long before any other.
+	never = -1000 * time.Hour
+)
+
+// Env is the world outside a Packager. No method may block, or call the Packager before it returns.
+type Env interface {
+	// Send hands an envelope to a store. It may be lost.
+	Send(to string, envelope []byte)
+	Publish(View)
+}
+
+// Options is what a Packager starts from.
+type Options struct {
+	Cluster   *config.Cluster
+	Name      string
+	Env       Env
+	Witnesses []byte // what Witnesses returned in an earlier run, if anything
+	Boot      uint64 // random
+	NoLeases  bool   // ask the question for every request; for measuring what leases save
+	Log       *slog.Logger
+}
+
+// Packager is one origin's knowledge of every channel.
+type Packager struct {
+	env     Env
+	log     *slog.Logger
+	name    string
+	boot    uint64
+	leases  bool
+	cluster *config.Cluster
+	now     timeline.Instant
+
+	// Each map has a list beside it, so that every walk is in a repeatable order.
+	stores      map[string]*store
+	storeList   []*store
+	channels    map[uint64]*channel
+	channelList []*channel
+
+	changed   []*channel // their Views are to be published
+	asking    []*channel // a question is due
+	choresAt  time.Duration
+	questions int64
+}
+
+// New returns a Packager that knows no outcome yet.
+func New(o Options, now timeline.Instant) *Packager {
+	p := &Packager{
+		env: o.Env, log: o.Log, name: o.Name, boot: o.Boot, leases: !o.NoLeases,
+		now: now, stores: map[string]*store{},
+	}
+	p.Reconfigure(o.Cluster, now)
+	p.loadWitnesses(o.Witnesses)
+	return p
+}
+
+// Reconfigure adopts a new cluster file.
+func (p *Packager) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
+	p.advance(now)
+	p.cluster = cluster
+	p.meetStores()
+	before := p.channels
+	p.channels, p.channelList = make(map[uint64]*channel, len(cluster.Channels)), nil
+	for _, cfg := range cluster.Channels {
+		ch := before[cfg.ID()]
+		if ch == nil || ch.topic.Fingerprint != cfg.Fingerprint() {
+			ch = p.newChannel(cfg)
+		}
+		ch.configure(cfg)
+		p.channels[ch.topic.ID], p.channelList = ch, append(p.channelList, ch)
+	}
+}
+
+// Tick runs the timers.
+func (p *Packager) Tick(now timeline.Instant) {
+	p.advance(now)
+	if p.now.Mono >= p.choresAt {
+		p.choresAt = p.now.Mono + choresEvery
+		for _, ch := range p.channelList {
+			ch.catchUp()
+			ch.reportArchived()
+			ch.renewLeases()
+		}
+	}
+	p.Flush(now)
+	for _, s := range p.storeList {
+		if p.since(s.sentAt) >= heartbeatEvery {
+			p.send(s, nil)
+		}
+	}
+}
+
+// Flush publishes the Views that have changed, and sends what has gathered.
+func (p *Packager) Flush(now timeline.Instant) {
+	p.advance(now)
+	for _, ch := range p.changed {
+		ch.publish()
+	}
+	p.changed = p.changed[:0]
+	p.askQuestions()
+	for _, s := range p.storeList {
+		for _, body := range s.out.Take() {
+			p.send(s, body)
+		}
+	}
+}
+
+// Receive takes an envelope from a store.
+func (p *Packager) Receive(from string, envelope []byte, now timeline.Instant) error {
+	p.advance(now)
+	s := p.stores[from]
+	if s == nil {
+		return fmt.Errorf("%s is not a store", from)
+	}
+	header, items, err := wire.Open(envelope)
+	if err != nil {
+		return err
+	}
+	if !p.hearHeader(s, header) {
+		return nil
+	}
+	for _, item := range items {
+		if ch := p.channels[item.ID]; ch != nil && item.Fingerprint == ch.topic.Fingerprint {
+			ch.hear(s, item.Message)
+		} else if ch != nil {
+			ch.refuse(s)
+		}
+	}
+	return nil
+}
+
+func (ch *channel) hear(s *store, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Row:
+		ch.hearRow(m.Row)
+	case *wire.Init:
+		ch.hearInit(m)
+	case *wire.Floor:
+		ch.raiseFloor(m.Mark)
+	case *wire.Answer:
+		ch.hearAnswer(m)
+	case *wire.Want:
+		ch.hearWant(s, m)
+	}
+}
+
+func (p *Packager) advance(now timeline.Instant) {
+	if now.Mono >= p.now.Mono {
+		p.now = now
+	}
+}
+
+func (p *Packager) since(t time.Duration) time.Duration { return p.now.Mono - t }

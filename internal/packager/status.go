@@ -1,0 +1,50 @@
+package packager
+
+import (
+	"maps"
+	"slices"
+
+	"lockstep/internal/timeline"
+)
+
+// Status describes the packager, the stores as it sees them, and each channel's live edge.
+func (p *Packager) Status(now timeline.Instant) Status {
+	p.advance(now)
+	status := Status{Name: p.name, Questions: p.questions}
+	for _, node := range p.cluster.Packagers() {
+		if node.Name == p.name {
+			status.Region = node.Region
+		}
+	}
+	for _, s := range p.storeList {
+		status.Stores = append(status.Stores, StoreStatus{s.name, p.cluster.Sites[s.site].Name, p.live(s), s.roundTrip})
+	}
+	for _, ch := range p.channelList {
+		status.Channels = append(status.Channels, ch.status())
+	}
+	return status
+}
+
+func (ch *channel) status() ChannelStatus {
+	p, v := ch.p, &ch.view
+	status := ChannelStatus{
+		Name: ch.cfg.Name, Listed: len(v.Rows) > 0, Ended: v.Edge+1 >= ch.cfg.End, Edge: v.Edge,
+		Still: p.since(ch.listedAt.Mono), Halted: v.Halted,
+	}
+	if status.Listed {
+		status.Lag = ch.listedAt.Wall.Sub(ch.cfg.Start(v.Edge + 1))
+	} else {
+		status.Still = max(0, min(status.Still, p.now.Wall.Sub(ch.cfg.Start(ch.cfg.First+1))))
+	}
+	for _, row := range v.Rows {
+		if row.HasGap() {
+			status.Gaps++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(ch.mismatched)) {
+		if p.since(ch.mismatched[name]) < mismatchLasts {
+			status.Mismatched = append(status.Mismatched, name)
+		}
+	}
+	return status
+}

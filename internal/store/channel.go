@@ -1,0 +1,155 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/span"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+// choresEvery is how often a channel with no open slot is looked at.
+const choresEvery = 100 * time.Millisecond
+
+// channel is a store's state for one channel, whether or not it has a share in it.
+type channel struct {
+	s               *Store
+	id, fingerprint uint64
+	cfg             *config.Channel // nil while the cluster file lacks it, or has it differently
+	misfit          bool            // the cluster file has it differently from the disk
+	halted          string
+	tracks          []*track
+	mismatched      map[string]time.Duration
+
+	seats  []seat
+	grants span.Map[timeline.Slot]         // for the slots that it speaks for: where its votes begin
+	fences [outcome.Sites]span.Map[uint64] // the store that it deals with, for each other site
+
+	segment     time.Duration
+	clock       timeline.Clock
+	savedOffset time.Duration
+	doubtAt     time.Duration // when an upload last disagreed with a clock that has no anchor
+	opened      timeline.Slot // every slot of its seats below this is open or decided
+	leases      []lease
+
+	floor    outcome.Mark
+	archived []outcome.Mark // those above the floor that two regions have passed, in order
+	regions  map[string]outcome.Mark
+	missed   outcome.SiteSet // sites presumed down, whose copies are being made up for
+
+	busy              bool // some slot may be open
+	choresAt, askedAt time.Duration
+	unrepaired        int
+}
+
+func (s *Store) channel(id uint64) *channel {
+	ch := s.channels[id]
+	if ch == nil {
+		ch = &channel{s: s, id: id, doubtAt: never, askedAt: never, busy: true}
+		s.channels[id], s.channelList = ch, append(s.channelList, ch)
+	}
+	return ch
+}
+
+func (ch *channel) active() bool { return ch.cfg != nil && ch.halted == "" }
+
+func (ch *channel) track(i uint8) *track {
+	if int(i) >= len(ch.tracks) {
+		return nil
+	}
+	return ch.tracks[i]
+}
+
+func (ch *channel) grow(tracks int) {
+	for len(ch.tracks) < tracks {
+		ch.tracks = append(ch.tracks, &track{ch: ch, index: uint8(len(ch.tracks))})
+	}
+}
+
+func (ch *channel) configure(cfg *config.Channel) {
+	s, fingerprint := ch.s, cfg.Fingerprint()
+	isNew := ch.fingerprint == 0
+	if !isNew && ch.fingerprint != fingerprint && !ch.wipe() {
+		ch.misfit = true
+		s.log.Error("a channel is halted: the cluster file gives it another timeline or ladder than this disk has", "channel", cfg.Name)
+		return
+	}
+	ch.cfg, ch.fingerprint, ch.segment = cfg, fingerprint, cfg.Duration()
+	ch.grow(len(cfg.Tracks))
+	c := &ch.clock
+	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.segment, s.cluster.MaxSourceSkew
+	c.RunLength, c.RunTime = 2, ch.segment/2
+	if ch.floor.Below <= cfg.First {
+		ch.floor = outcome.Mark{Below: cfg.First, Run: cfg.First}
+	}
+	ch.opened = ch.floor.Below
+	ch.takeSeats()
+	// Only a store that has forgotten something can have voted on a channel that its disk lacks.
+	if isNew && (s.history.Now.Incarnation == 0 || !s.forgot && ch.slot() < cfg.First) {
+		ch.grantAll()
+	}
+	ch.save()
+}
+
+// wipe drops what was done under a mistaken configuration, unless some of it was voted or decided.
+func (ch *channel) wipe() bool {
+	for _, t := range ch.tracks {
+		if len(t.ledger) > 0 || t.inits.decided != nil || t.reach(func(r *run) bool { return r.Mine().Voted }) > wire.InitSlot {
+			return false
+		}
+	}
+	for _, t := range ch.tracks {
+		t.closeRuns(wire.InitSlot, config.Forever, outcome.Value{})
+	}
+	*ch = channel{s: ch.s, id: ch.id, doubtAt: never, askedAt: never}
+	ch.s.commits.checkpointDue = true
+	return true
+}
+
+func (ch *channel) tick() {
+	if ch.s.now.Mono >= ch.choresAt {
+		ch.choresAt = ch.s.now.Mono + choresEvery
+		ch.chores()
+	}
+	if ch.busy && ch.active() {
+		ch.busy = false
+		for _, t := range ch.tracks {
+			t.tick()
+			ch.busy = ch.busy || len(t.open) > 0
+		}
+	}
+}
+
+func (ch *channel) chores() {
+	ch.moveFloor()
+	if !ch.active() || !ch.hasSeat() {
+		return
+	}
+	ch.openExpired()
+	ch.watchHolders()
+	if ch.s.since(ch.askedAt) >= resendEvery {
+		ch.askedAt = ch.s.now.Mono
+		ch.claim()
+		ch.askForInits()
+	}
+	if (ch.clock.Offset - ch.savedOffset).Abs() > ch.segment/4 {
+		ch.save()
+	}
+}
+
+// tell queues a message, which leaves once everything before it is durable.
+func (ch *channel) tell(p *peer, m wire.Message) {
+	if p != nil && p.present {
+		p.next.Add(wire.Topic{ID: ch.id, Fingerprint: ch.fingerprint}, m)
+	}
+}
+
+func (ch *channel) halt(why string) {
+	if ch.halted == "" {
+		ch.halted = why
+		ch.save()
+		ch.s.log.Error("a channel is halted", "channel", ch.cfg.Name, "because", why)
+	}
+}

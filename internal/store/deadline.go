@@ -1,0 +1,80 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/agreement"
+	"lockstep/internal/timeline"
+)
+
+const (
+	// After a start or a pause, nothing expires until encoders have had resendGrace to resend. Slots
+	// from before then wait as long as overdue uploads keep coming, but at most maxResendGrace.
+	resendGrace    = time.Second
+	maxResendGrace = 30 * time.Second
+)
+
+// now returns the source's time, as this site sees it.
+func (ch *channel) now() time.Duration { return ch.clock.Now(ch.s.now) }
+
+func (ch *channel) slotAt(t time.Duration) timeline.Slot { return ch.cfg.Segment.Into(t) }
+
+func (ch *channel) slot() timeline.Slot { return ch.slotAt(ch.now()) }
+
+// late returns how long ago slot n ended.
+func (ch *channel) late(n timeline.Slot) time.Duration { return ch.now() - ch.cfg.Segment.Times(n+1) }
+
+// deadline is how late a site's own copy may be.
+func (ch *channel) deadline() time.Duration { return ch.segment * 3 / 2 }
+
+// horizon returns the first slot that is too far ahead to take part in.
+func (ch *channel) horizon() timeline.Slot { return min(ch.slot()+2, ch.cfg.End) }
+
+// liveFrom returns the first slot that a live manifest may be waiting for.
+func (ch *channel) liveFrom() timeline.Slot { return ch.slot() - ch.s.cluster.Window - 1 }
+
+// expired reports whether this site has stopped expecting a copy of a slot that is so late.
+func (ch *channel) expired(late time.Duration) bool {
+	s := ch.s
+	running := s.since(s.resumedAt)
+	resending := late+ch.segment > running && running < maxResendGrace && s.since(s.lateAt) < resendGrace
+	return late > ch.deadline() && running > resendGrace && !resending && s.since(ch.doubtAt) > ch.deadline()
+}
+
+// openExpired starts a run for every overdue slot that has none. The run finds out what the peers
+// decided, or leads to a gap.
+func (ch *channel) openExpired() {
+	due := min(ch.slotAt(ch.now()-ch.deadline()), ch.cfg.End)
+	if due < ch.opened-1 {
+		ch.turnBack(max(due, ch.floor.Below))
+	}
+	from := max(ch.opened, ch.floor.Below)
+	if due <= from {
+		return
+	}
+	ch.opened = due
+	for _, t := range ch.tracks {
+		for _, seat := range ch.seats {
+			if seat.mine {
+				t.openHoles(max(from, seat.from), min(due, seat.to))
+			}
+		}
+		t.mergeBacklog()
+	}
+}
+
+// turnBack takes back "no copy" for slots that expired only because the clock ran ahead.
+func (ch *channel) turnBack(to timeline.Slot) {
+	if to >= ch.opened {
+		return
+	}
+	ch.opened = to
+	for _, t := range ch.tracks {
+		t.open.Split(to)
+		for i := t.open.Search(to); i < len(t.open); i++ {
+			if r := &t.open[i].Val; r.own != ownShort && r.Mine().Stage != agreement.Abstains {
+				r.Records[r.Me].Stage = agreement.Waiting
+			}
+		}
+	}
+}

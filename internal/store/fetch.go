@@ -1,0 +1,94 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/agreement"
+	"lockstep/internal/outcome"
+	"lockstep/internal/span"
+	"lockstep/internal/timeline"
+)
+
+// maxFetches is how many fetches each lane may have under way.
+var maxFetches = [lanes]int{liveLane: 1024, backlogLane: 128, repairLane: 64}
+
+// fetches is the fetches under way, and the decided slots whose bytes are still to be fetched.
+type fetches struct {
+	running   [lanes]int
+	repairs   []repair // newest last, and taken first: those are the least likely to be archived
+	retries   []repair
+	retriedAt time.Duration
+	rounds    int // of retries; each starts with the other peer
+}
+
+// Fetched says that a fetch has succeeded, and where its bytes are durable.
+func (s *Store) Fetched(f Fetch, at Location, now timeline.Instant) {
+	s.counters.FetchedBytes += int64(f.Value.Size)
+	if t, _ := s.endFetch(f, now); t != nil {
+		t.keep(f.Slot, Copy{f.Value, at}, false)
+	}
+	s.startRepairs()
+}
+
+// FetchFailed ends a fetch. Only failures that are the peer's fault count towards doing without it.
+func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
+	s.counters.FailedFetches++
+	t, r := s.endFetch(f, now)
+	switch {
+	case t != nil && f.lane == repairLane:
+		t.ch.unrepaired++
+		s.fetches.retries = append(s.fetches.retries, repair{t, f.Slot})
+	case r != nil && peersFault:
+		r.FetchFailed(f.site, s.since(max(f.began, s.resumedAt)), s.now.Mono)
+	case r != nil:
+		r.stepAt = s.now.Mono + maxStepGap
+	}
+}
+
+// fetch gets bytes for an open slot. If its lane is full, a later step asks again.
+func (t *track) fetch(r *span.Span[run], wanted agreement.Fetch, backlog bool) {
+	lane := liveLane
+	if backlog {
+		lane = backlogLane
+	}
+	if !r.Val.fetching && t.ch.s.fetches.running[lane] < maxFetches[lane] {
+		r.Val.fetching = true
+		t.startFetch(r.From, wanted.Value, t.ch.seatAt(r.From).peers[wanted.From], lane)
+	}
+}
+
+func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *peer, lane lane) {
+	s := t.ch.s
+	s.fetches.running[lane]++
+	s.counters.Fetches++
+	s.env.Fetch(Fetch{
+		Ref: Ref{t.ch.cfg, int(t.index), n}, Value: v, From: from.name, Background: lane != liveLane,
+		site: from.site, lane: lane, began: s.now.Mono,
+	})
+}
+
+// endFetch returns the fetch's track unless it is halted or gone, and its run if that is still open.
+func (s *Store) endFetch(f Fetch, now timeline.Instant) (*track, *run) {
+	s.advance(now)
+	s.fetches.running[f.lane]--
+	ch := s.channels[f.Channel.ID()]
+	if f.Track >= len(ch.tracks) {
+		return nil, nil
+	}
+	t := ch.tracks[f.Track]
+	if f.lane == repairLane {
+		ch.unrepaired--
+	}
+	r := t.open.At(f.Slot)
+	if r != nil {
+		r.Val.fetching = false
+	}
+	switch {
+	case !ch.active():
+		return nil, nil
+	case r == nil:
+		return t, nil
+	default:
+		return t, &r.Val
+	}
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"fmt"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+// entry is a decided slot, or a range of gaps.
+type entry struct {
+	outcome.Choice
+	held bool
+	own  own
+	at   Location // if held
+	file uint32   // the ledger file that has this entry's latest record
+}
+
+// decide takes an outcome that this store has counted itself, and tells its peers. It reports false
+// for an init segment whose bytes have not come yet.
+func (t *track) decide(from, to timeline.Slot, choice outcome.Choice) bool {
+	if from == wire.InitSlot {
+		return t.decideInit(choice.Value)
+	}
+	t.learn(from, to, choice)
+	for _, p := range t.ch.seatAt(from).peers {
+		t.ch.tell(p, &wire.Outcome{Track: t.index, From: from, To: to, Choice: choice})
+	}
+	return true
+}
+
+// learn enters an outcome for those slots of [from, to) that are this store's.
+func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
+	ch := t.ch
+	from = max(from, ch.floor.Below)
+	for _, e := range t.ledger.Within(from, to) {
+		if e.Val.Value != choice.Value {
+			ch.halt(fmt.Sprintf("slot %d of track %s has two outcomes", max(from, e.From), ch.cfg.Tracks[t.index].Name))
+			return
+		}
+	}
+	for {
+		start, end := t.ledger.Hole(from, to)
+		if start >= end {
+			return
+		}
+		seat := ch.seatAt(start)
+		if from = min(end, seat.to); seat.mine {
+			t.enter(start, from, choice)
+		}
+	}
+}
+
+func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
+	s := t.ch.s
+	kept, delivered := t.closeRuns(from, to, choice.Value)
+	e := entry{Choice: choice, own: delivered}
+	if !kept.IsGap() {
+		e.hold(kept.At, s.site)
+	}
+	t.put(from, to, e)
+	t.clear = max(t.clear, to)
+	if choice.IsGap() {
+		s.counters.Gaps += to - from
+	} else {
+		s.counters.Media++
+	}
+	if t.needs(&e) {
+		t.queueRepair(from)
+	}
+	// A catch-up comes in helpings, so ask for the next one without waiting for the resend.
+	if next := t.open.At(to); next != nil && next.To > to+1 {
+		next.Val.sentAt, next.Val.stepAt = never, never
+	}
+	s.recovery.learnedAt = s.now.Mono
+	t.ch.announce(from, to)
+}
+
+func (e *entry) hold(at Location, site outcome.Site) {
+	e.held, e.at, e.Holders = true, at, e.Holders.With(site)
+}
+
+// put adds or replaces an entry, in memory and in the log.
+func (t *track) put(from, to timeline.Slot, e entry) {
+	s := t.ch.s
+	if old := t.ledger.At(from); old != nil {
+		count(s.files.ledgers, old.Val.file, from-to)
+	}
+	e.file = s.commits.ledgerNumber
+	count(s.files.ledgers, e.file, to-from)
+	t.set(from, to, e)
+	t.saveEntry(from, to, e)
+}
+
+func (t *track) set(from, to timeline.Slot, e entry) {
+	if last := len(t.ledger) - 1; e.IsGap() && last >= 0 && t.ledger[last].To == from && t.ledger[last].Val == e {
+		t.ledger[last].To = to
+		return
+	}
+	t.ledger.Set(from, to, e)
+}
+
+// takeStock derives, after a start, what the log does not record.
+func (t *track) takeStock() {
+	for i := range t.ledger {
+		if t.needs(&t.ledger[i].Val) {
+			t.queueRepair(t.ledger[i].From)
+		}
+	}
+	t.clear = t.reach(func(r *run) bool { return r.Mine().Voted })
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+// mismatchLasts is how long a node is reported for a message with the wrong fingerprint.
+const mismatchLasts = 10 * time.Second
+
+// Receive takes an envelope from a store of another site, or from a packager.
+func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) error {
+	s.advance(now)
+	p := s.peers[from]
+	if p == nil || !p.present {
+		return fmt.Errorf("%s is neither a packager nor a store of another site", from)
+	}
+	header, items, err := wire.Open(envelope)
+	if err != nil {
+		return err
+	}
+	if !s.hearHeader(p, header) {
+		return nil
+	}
+	if !p.isStore {
+		s.beat(p, heartbeatEvery/2)
+	}
+	for _, item := range items {
+		switch ch := s.channels[item.ID]; {
+		case ch == nil || !ch.active():
+		case item.Fingerprint != ch.fingerprint:
+			ch.refuse(p)
+		case p.isStore:
+			ch.hearStore(p, item.Message)
+		default:
+			ch.hearPackager(p, item.Message)
+		}
+	}
+	return nil
+}
+
+func (ch *channel) hearStore(p *peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Part:
+		if t := ch.track(m.Track); t != nil {
+			t.hearPart(p, m)
+		}
+	case *wire.Outcome:
+		if t := ch.track(m.Track); t != nil {
+			t.learn(m.From, m.To, m.Choice)
+		}
+	case *wire.Claim:
+		ch.hearClaim(p, m)
+	case *wire.Admit:
+		ch.hearAdmit(p, m)
+	case *wire.Unseated:
+		ch.hearUnseated(p, m.Slot)
+	case *wire.Question:
+		ch.answer(p, *m)
+	case *wire.Answer:
+		if asker := ch.s.peers[m.For]; asker != nil && !asker.isStore && m.Store == p.name {
+			ch.tell(asker, m)
+		}
+	case *wire.Want:
+		ch.hearWant(p, m)
+	default:
+		ch.hearFact(message)
+	}
+}
+
+func (ch *channel) hearPackager(p *peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Question:
+		ch.hearQuestion(p, *m)
+	case *wire.Want:
+		ch.hearWant(p, m)
+	case *wire.Archived:
+		ch.hearArchived(p.place, m.Mark)
+		ch.tell(p, &wire.Floor{Mark: ch.floor})
+	default:
+		// A packager's word on outcomes counts only when an operator has asked for it.
+		if ch.s.recovery.running {
+			ch.hearFact(message)
+		}
+	}
+}
+
+// hearFact takes what a Want is answered with.
+func (ch *channel) hearFact(message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Floor:
+		ch.raiseFloor(m.Mark)
+	case *wire.Init:
+		if t := ch.track(m.Track); t != nil {
+			t.hearInit(m)
+		}
+	case *wire.Row:
+		for i, choice := range m.Tracks[:min(len(m.Tracks), len(ch.tracks))] {
+			ch.tracks[i].learn(m.From, m.To, choice)
+		}
+	}
+}
+
+func (ch *channel) refuse(p *peer) {
+	if ch.mismatched == nil {
+		ch.mismatched = map[string]time.Duration{}
+	}
+	ch.mismatched[p.name] = ch.s.now.Mono
+	if ch.s.since(p.warnedAt) >= mismatchLasts {
+		p.warnedAt = ch.s.now.Mono
+		ch.s.log.Warn("refusing a node that has another timeline or ladder for a channel", "peer", p.name, "channel", ch.cfg.Name)
+	}
+}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/agreement"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+// recoverAfter is how long nobody must have had anything to add before a recovery ends.
+const recoverAfter = 3 * time.Second
+
+// recovery is an operator's order to vote again without both peers' word.
+type recovery struct {
+	running            bool
+	learnedAt, askedAt time.Duration
+}
+
+// Recover adopts every outcome that a peer or packager in reach knows, and then votes on all the
+// rest. An outcome that only a node out of reach knows may then be decided differently.
+func (s *Store) Recover(now timeline.Instant) {
+	s.advance(now)
+	s.recovery = recovery{running: true, learnedAt: s.now.Mono, askedAt: never}
+	s.log.Warn("recovering: adopting what the nodes in reach know")
+}
+
+func (s *Store) tickRecovery() {
+	r := &s.recovery
+	if !r.running {
+		return
+	}
+	done, ask := s.since(max(r.learnedAt, s.resumedAt)) >= recoverAfter, s.since(r.askedAt) >= resendEvery
+	for _, ch := range s.channelList {
+		switch {
+		case !ch.active() || !ch.hasSeat():
+		case done:
+			ch.voteOnAll()
+		case ask:
+			ch.recall()
+			r.askedAt = s.now.Mono
+		}
+	}
+	if done {
+		r.running, s.forgot, s.vouched = false, false, true
+		s.saveSelf()
+		s.log.Warn("recovered: this store votes again")
+	}
+}
+
+// recall asks the packagers about every slot that is undecided here.
+func (ch *channel) recall() {
+	ask := func(from, to timeline.Slot) {
+		ch.tellPackagers(&wire.Want{From: from, To: to, Inits: !ch.initsDecided()})
+	}
+	ask(ch.top(), ch.top()+wire.MaxRows)
+	for i, t := range ch.tracks {
+		for _, r := range t.open[:min(len(t.open), wire.MaxRows)] {
+			if i == 0 || ch.tracks[0].open.At(r.From) == nil {
+				ask(r.From, r.To)
+			}
+		}
+	}
+}
+
+func (ch *channel) voteOnAll() {
+	ch.grants = nil
+	ch.grantAll()
+	ch.save()
+	for _, t := range ch.tracks {
+		for i := range t.open {
+			if r := &t.open[i].Val; r.Mine().Stage == agreement.Abstains {
+				r.Records[r.Me].Stage = agreement.Waiting
+			}
+		}
+	}
+}

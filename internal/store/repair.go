@@ -1,0 +1,92 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/agreement"
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+const retryRepairsEvery = time.Second
+
+// repair is a decided slot whose bytes this store may need.
+type repair struct {
+	t    *track
+	slot timeline.Slot
+}
+
+// needs reports whether a segment would be at fewer than two sites without this store: its site was
+// counted as a holder, or another holder is presumed down.
+func (t *track) needs(e *entry) bool {
+	return !e.IsGap() && !e.held && e.Holders&t.ch.missed.With(t.ch.s.site) != 0
+}
+
+func (t *track) queueRepair(n timeline.Slot) {
+	t.ch.unrepaired++
+	t.ch.s.fetches.repairs = append(t.ch.s.fetches.repairs, repair{t, n})
+}
+
+// watchHolders makes up for a site once it is presumed down.
+func (ch *channel) watchHolders() {
+	missed := outcome.SiteSet(0)
+	for site, look := range ch.looks(ch.slot()) {
+		if look.Silent >= agreement.LongPatience || !look.Live && ch.missed.Has(outcome.Site(site)) {
+			missed = missed.With(outcome.Site(site))
+		}
+	}
+	news := missed &^ ch.missed
+	if ch.missed = missed; news == 0 {
+		return
+	}
+	for _, t := range ch.tracks {
+		for _, e := range t.ledger[t.ledger.Search(ch.archivedBelow()):] {
+			if t.needs(&e.Val) && !e.Val.Holders.Has(ch.s.site) {
+				t.queueRepair(e.From)
+			}
+		}
+	}
+}
+
+func (s *Store) tickRepairs() {
+	if f := &s.fetches; s.since(f.retriedAt) >= retryRepairsEvery && len(f.retries) > 0 {
+		f.repairs, f.retries = append(f.retries, f.repairs...), nil
+		f.retriedAt, f.rounds = s.now.Mono, f.rounds+1
+	}
+	s.startRepairs()
+}
+
+func (s *Store) startRepairs() {
+	f := &s.fetches
+	for len(f.repairs) > 0 && f.running[repairLane] < maxFetches[repairLane] {
+		next := f.repairs[len(f.repairs)-1]
+		f.repairs = f.repairs[:len(f.repairs)-1]
+		t, e := next.t, next.t.ledger.At(next.slot)
+		if e == nil || !t.needs(&e.Val) || !e.Val.Holders.Has(s.site) && next.slot < t.ch.archivedBelow() {
+			t.ch.unrepaired--
+		} else if from := t.supplier(next.slot, e.Val.Holders); from != nil {
+			t.startFetch(next.slot, e.Val.Value, from, repairLane)
+		} else {
+			f.retries = append(f.retries, next)
+		}
+	}
+}
+
+// supplier returns a live peer to fetch from. Holders is only a hint, so retries ask each in turn.
+func (t *track) supplier(n timeline.Slot, holders outcome.SiteSet) *peer {
+	s := t.ch.s
+	if !t.ch.active() {
+		return nil
+	}
+	peers := t.ch.seatAt(n).peers
+	first, second := peers[(s.site+1)%outcome.Sites], peers[(s.site+2)%outcome.Sites]
+	if first != nil && !holders.Has(first.site) != (s.fetches.rounds%4 == 3) {
+		first, second = second, first
+	}
+	for _, p := range []*peer{first, second} {
+		if s.live(p) {
+			return p
+		}
+	}
+	return nil
+}

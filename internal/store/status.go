@@ -1,0 +1,121 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+const misfitReason = "the cluster file gives it another timeline or ladder than this disk has"
+
+// MaxSlotReports is the most slots that one call of Slots describes.
+const MaxSlotReports = 1000
+
+// Status describes the store and each channel that it has a share in.
+func (s *Store) Status(now timeline.Instant) Status {
+	s.advance(now)
+	status := Status{
+		Name: s.name, Site: s.cluster.Sites[s.site].Name,
+		Forgot: s.forgot, Incarnation: s.history.Now.Incarnation, Counters: s.counters,
+	}
+	for _, p := range s.peerList {
+		role := "packager"
+		if p.isStore {
+			role = "store"
+		}
+		if p.present {
+			status.Peers = append(status.Peers, PeerStatus{p.name, role, p.place, s.live(p), p.starting})
+		}
+	}
+	for _, cfg := range s.cluster.Channels {
+		if ch := s.channels[cfg.ID()]; ch.misfit {
+			status.Channels = append(status.Channels, ChannelStatus{Name: cfg.Name, Halted: misfitReason})
+		} else if ch.hasSeat() {
+			status.Channels = append(status.Channels, ch.status())
+		}
+	}
+	switch {
+	case s.recovery.running:
+		status.Reason = "it is recovering"
+	case !s.vouched:
+		status.Reason = "no store of another site has confirmed yet that its disk is current"
+	case !s.started():
+		status.Reason = "it is waiting for the leases of its last run to end"
+	case slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return ch.Halted != "" }):
+		status.Reason = "a channel is halted"
+	case slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return !ch.Voting }):
+		status.Reason = "it is waiting for both other sites to admit it"
+	default:
+		status.Voting = true
+	}
+	return status
+}
+
+func (ch *channel) status() ChannelStatus {
+	status := ChannelStatus{
+		Name: ch.cfg.Name, Now: ch.slot(), Top: ch.top(), Floor: ch.floor.Below,
+		Unrepaired: ch.unrepaired, SourceOffset: ch.clock.Offset, Halted: ch.halted,
+	}
+	status.Voting = ch.active() && ch.s.started() && !slices.ContainsFunc(ch.seats, func(s seat) bool {
+		return s.mine && s.to > status.Now && !ch.granted(s.from, s.to)
+	})
+	for _, t := range ch.tracks {
+		for i := range t.open {
+			status.Open += t.open[i].To - t.open[i].From
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(ch.mismatched)) {
+		if ch.s.since(ch.mismatched[name]) < mismatchLasts {
+			status.Mismatched = append(status.Mismatched, name)
+		}
+	}
+	return status
+}
+
+// Slots describes those of the slots [from, to) that are this store's.
+func (s *Store) Slots(cfg *config.Channel, from, to timeline.Slot) []SlotReport {
+	ch := s.channels[cfg.ID()]
+	if ch == nil || ch.cfg == nil {
+		return nil
+	}
+	var reports []SlotReport
+	from = max(from, ch.cfg.First)
+	for n := from; n < min(to, ch.cfg.End) && n-from < MaxSlotReports; n++ {
+		if !ch.seatAt(n).mine {
+			continue
+		}
+		report := SlotReport{Slot: n}
+		for _, t := range ch.tracks {
+			report.Tracks = append(report.Tracks, t.report(n))
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func (t *track) report(n timeline.Slot) TrackReport {
+	s, report, delivered := t.ch.s, TrackReport{State: "open"}, ownAbsent
+	if r := t.open.At(n); r != nil {
+		delivered = r.Val.own
+	} else if sp := t.ledger.At(n); sp != nil && sp.Val.IsGap() {
+		delivered, report.State = sp.Val.own, "gap"
+	} else if sp != nil {
+		e := sp.Val
+		delivered, report = e.own, TrackReport{State: "media", Digest: e.Digest.String(), Size: e.Size, Held: e.held}
+		for site := range outcome.Site(outcome.Sites) {
+			if e.Holders.Has(site) {
+				report.Holders = append(report.Holders, s.cluster.Sites[site].Name)
+			}
+		}
+	} else if n < t.ch.floor.Below {
+		report.State = "archived"
+	}
+	report.Own, report.Chosen = [...]string{"absent", "short", "complete", "complete"}[delivered], delivered == ownChosen
+	if !t.ch.cfg.Trusts(s.site, n) {
+		report.Own = "distrusted"
+	}
+	return report
+}

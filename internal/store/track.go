@@ -1,0 +1,157 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/agreement"
+	"lockstep/internal/outcome"
+	"lockstep/internal/span"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+// track is one rendition's slots. A slot is in open or in ledger, never both.
+type track struct {
+	ch    *channel
+	index uint8
+
+	open   span.Map[run]
+	ledger span.Map[entry]
+	inits  inits
+	clear  timeline.Slot // it has voted on, and learned, nothing from here on
+
+	uploads [4]upload                    // by slot number, modulo their count
+	busyAt  [outcome.Sites]time.Duration // when each peer last spoke of the backlog
+}
+
+// run is undecided slots that all stand alike. Only a run of one slot has copies or offers.
+type run struct {
+	agreement.Contest
+	copies   [outcome.Sites]Copy // oldest first
+	own      own
+	ownValue outcome.Value
+
+	fetching       bool
+	stepAt, sentAt time.Duration
+}
+
+// own is what this site's encoder delivered for a slot.
+type own uint8
+
+const (
+	ownAbsent own = iota
+	ownShort
+	ownComplete
+	ownChosen
+)
+
+// upload is the last sign of life from a copy on its way in.
+type upload struct {
+	slot timeline.Slot
+	at   time.Duration
+}
+
+func (t *track) upload(n timeline.Slot) *upload { return &t.uploads[n&3] }
+
+func (t *track) newRun() run {
+	t.ch.busy = true
+	return run{Contest: agreement.Contest{Slot: agreement.Slot{Me: t.ch.s.site}}, sentAt: t.ch.s.now.Mono}
+}
+
+// runAt returns a run that starts at the undecided slot n and ends by limit, making or splitting one
+// as needed. Its slots share a seat and a role, and a live slot is always alone.
+func (t *track) runAt(n, limit timeline.Slot) *span.Span[run] {
+	if limit > n+1 {
+		_, roleEnd := t.ch.roleAt(n)
+		limit = max(n+1, min(limit, t.ch.seatAt(n).to, roleEnd, t.ch.liveFrom()))
+	}
+	if t.open.At(n) == nil {
+		_, limit = t.open.Hole(n, limit)
+		_, limit = t.ledger.Hole(n, limit)
+		t.open.Set(n, limit, t.newRun())
+	}
+	t.open.Split(n)
+	if t.open.At(n).To > limit {
+		t.open.Split(limit)
+	}
+	return t.open.At(n)
+}
+
+// openHoles makes runs for the slots of [from, to) that are neither decided nor open.
+func (t *track) openHoles(from, to timeline.Slot) {
+	for from < to {
+		start, end := t.ledger.Hole(from, to)
+		for start < end {
+			r := t.runAt(start, end)
+			r.Val.sentAt, start = never, r.To
+		}
+		from = end
+	}
+}
+
+// mergeBacklog joins runs that stand alike as they leave the live window.
+func (t *track) mergeBacklog() {
+	last := t.open.Search(t.ch.liveFrom()) - 1
+	for i := last; i > max(0, last-3); i-- {
+		a, b := &t.open[i-1], &t.open[i]
+		offered := a.Val.Records[0].Offered() || a.Val.Records[1].Offered() || a.Val.Records[2].Offered()
+		if a.To == b.From && a.From != wire.InitSlot && a.Val.Records == b.Val.Records && !offered && !a.Val.hasMedia() && !b.Val.hasMedia() {
+			t.open.Set(a.From, b.To, a.Val)
+		}
+	}
+}
+
+func (r *run) hasMedia() bool {
+	return !r.copies[0].IsGap() || !r.Records[0].Vote.IsGap() || !r.Records[1].Vote.IsGap() || !r.Records[2].Vote.IsGap()
+}
+
+// closeRuns drops the runs of [from, to) and frees their copies, but for one of the value kept.
+// It returns that copy, and what the site's encoder delivered.
+func (t *track) closeRuns(from, to timeline.Slot, keep outcome.Value) (kept Copy, delivered own) {
+	runs := t.open.Within(from, to)
+	for i := range runs {
+		r := &runs[i].Val
+		if to == from+1 {
+			delivered = r.own
+			if delivered == ownComplete && r.ownValue == keep {
+				delivered = ownChosen
+			}
+		}
+		for _, c := range r.copies {
+			switch {
+			case c.IsGap() || runs[i].From == wire.InitSlot:
+			case c.Value == keep:
+				kept = c
+			default:
+				t.ch.s.free(c.At)
+			}
+		}
+	}
+	t.open.Delete(from, to)
+	return kept, delivered
+}
+
+// reach returns one past the highest slot that is decided, or is in a run that counts.
+func (t *track) reach(counts func(*run) bool) timeline.Slot {
+	reach := wire.InitSlot
+	if t.inits.decided != nil {
+		reach++
+	}
+	if len(t.ledger) > 0 {
+		reach = t.ledger[len(t.ledger)-1].To
+	}
+	for i := len(t.open) - 1; i >= 0 && t.open[i].To > reach; i-- {
+		if counts(&t.open[i].Val) {
+			return t.open[i].To
+		}
+	}
+	return reach
+}
+
+// disown clears the site's own record in every run.
+func (t *track) disown() {
+	for i := range t.open {
+		r := &t.open[i].Val
+		r.Records[r.Me] = agreement.Record{}
+	}
+}

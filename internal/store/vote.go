@@ -1,0 +1,193 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/agreement"
+	"lockstep/internal/span"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+const (
+	// backlogRuns is how many of a track's runs below the live window are worked on at once.
+	backlogRuns = 16
+	// maxStepGap is the longest that an open run in play goes without a step.
+	maxStepGap = 100 * time.Millisecond
+)
+
+// tick steps the live runs and the oldest of the backlog.
+func (t *track) tick() {
+	if len(t.open) == 0 {
+		return
+	}
+	ch := t.ch
+	live, horizon := max(ch.liveFrom(), 0), max(ch.horizon(), 0)
+	for _, seat := range ch.seats {
+		if seat.mine {
+			t.stepDue(max(seat.from, live), min(seat.to, horizon), int(horizon-live))
+			t.stepDue(seat.from, min(seat.to, live, horizon), backlogRuns)
+		}
+	}
+}
+
+func (t *track) stepDue(from, to timeline.Slot, most int) {
+	for ; most > 0 && t.ch.active(); most-- {
+		i := t.open.Search(from)
+		if i == len(t.open) || max(from, t.open[i].From) >= to {
+			return
+		}
+		r := &t.open[i]
+		if t.ch.s.now.Mono < r.Val.stepAt {
+			from = r.To
+			continue
+		}
+		r = t.runAt(max(from, r.From), min(r.To, to))
+		from = r.To
+		t.step(r)
+	}
+}
+
+// hearPart answers for the slots that are decided, and takes the peer's record for the rest.
+func (t *track) hearPart(p *peer, m *wire.Part) {
+	ch := t.ch
+	from, to := max(m.From, ch.floor.Below), min(m.To, ch.horizon())
+	switch {
+	case m.From == wire.InitSlot && t.inits.decided != nil:
+		t.tellInit(p)
+		return
+	case m.From == wire.InitSlot:
+		from, to = wire.InitSlot, wire.InitSlot+1
+	case m.From < ch.floor.Below:
+		ch.tell(p, &wire.Floor{Mark: ch.floor})
+	}
+	backlog := from != wire.InitSlot && from < ch.liveFrom()
+	if backlog && m.Record != (agreement.Record{}) {
+		t.busyAt[p.site] = ch.s.now.Mono
+	}
+	for budget := wire.MaxRows; from < to && budget > 0 && ch.active(); {
+		if e := t.ledger.At(from); e == nil {
+			from, budget = t.hearRecord(p, from, to, m.Record), budget-wire.MaxRows/backlogRuns
+		} else if backlog && p.next.Crowded() {
+			return
+		} else {
+			end := min(e.To, to)
+			ch.tell(p, &wire.Outcome{Track: t.index, From: from, To: end, Choice: e.Val.Choice})
+			from, budget = end, budget-1
+		}
+	}
+}
+
+// hearRecord takes a peer's record for some undecided slots from n on, and returns where it stopped.
+func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Record) timeline.Slot {
+	ch := t.ch
+	seat := ch.seatAt(n)
+	seated, fenceEnd := ch.dealsWith(p, n)
+	if !seat.mine || !seated || record == (agreement.Record{}) {
+		if ch.grants.At(n) != nil && !seated && record != (agreement.Record{}) {
+			ch.tell(p, &wire.Unseated{Slot: n})
+		}
+		_, end := t.ledger.Hole(n, min(limit, seat.to, fenceEnd))
+		return end
+	}
+	r := t.runAt(n, min(limit, fenceEnd))
+	end, known := r.To, &r.Val.Records[p.site]
+	if known.Stage == agreement.Abstains {
+		known.Stage = record.Stage // an operator has recovered the peer, or it still abstains
+	}
+	r.Val.Hear(p.site, record)
+	t.step(r)
+	return end
+}
+
+// step makes the site's moves in a run, and then records and tells them. The run may be gone after.
+func (t *track) step(sp *span.Span[run]) {
+	ch, s, r := t.ch, t.ch.s, &sp.Val
+	before := r.Mine()
+	role, _ := ch.roleAt(sp.From)
+	switch role {
+	case voter:
+		t.contest(sp)
+	case abstainer:
+		r.Hear(r.Me, agreement.Record{Stage: agreement.Abstains})
+	case learner:
+	}
+	mine := r.Mine()
+	if mine.Promised > 0 && before.Promised == 0 {
+		s.counters.Ballots += sp.To - sp.From
+	}
+	if mine.Voted {
+		t.clear = max(t.clear, sp.To)
+	}
+	if choice, ok := r.Decided(); ok && t.decide(sp.From, sp.To, choice) {
+		return
+	}
+	changed := mine != before
+	if changed && mine.Binding() {
+		t.saveRun(sp)
+	}
+	r.stepAt = s.now.Mono + min(r.Quiet(s.now.Mono)/8, maxStepGap)
+	if changed || s.since(r.sentAt) >= resendEvery {
+		if role == learner {
+			mine = agreement.Record{}
+		}
+		r.sentAt = s.now.Mono
+		t.tellPart(sp, mine, changed)
+	}
+}
+
+func (t *track) contest(sp *span.Span[run]) {
+	scene := t.scene(sp)
+	wanted, ok := sp.Val.Step(&scene)
+	switch {
+	case !ok:
+	case sp.From != wire.InitSlot:
+		t.fetch(sp, wanted, scene.Backlog)
+	case t.adoptInit(sp, wanted.Value):
+		t.contest(sp)
+	}
+}
+
+func (t *track) scene(sp *span.Span[run]) agreement.Scene {
+	ch, s, r, last := t.ch, t.ch.s, &sp.Val, sp.To-1
+	scene := agreement.Scene{
+		Now: s.now.Mono, Segment: ch.segment, RepairAfter: s.cluster.RepairAfter,
+		Order: s.cluster.Preference(ch.cfg, last), Peers: ch.looks(sp.From),
+	}
+	for site := range scene.Peers {
+		scene.Peers[site].BusyAt, scene.Held[site] = t.busyAt[site], r.copies[site].Value
+	}
+	if sp.From == wire.InitSlot {
+		return scene
+	}
+	upload := t.upload(last)
+	scene.Late = ch.late(last)
+	scene.Expired, scene.Backlog = ch.expired(scene.Late), last < ch.liveFrom()
+	// A copy may be ruled out long before its slot ends, but no gap is published early.
+	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && scene.Late > -ch.segment/4
+	scene.Arriving = upload.slot == last && s.since(upload.at) < ch.segment/2
+	scene.Leased = ch.leased(last)
+	return scene
+}
+
+// tellPart sends the site's record to the stores that speak for the other sites. A store that does
+// not may not count it, so it is only asked for the outcome.
+func (t *track) tellPart(sp *span.Span[run], mine agreement.Record, news bool) {
+	for _, p := range t.ch.seatAt(sp.From).peers {
+		if p == nil || !news && !t.ch.s.live(p) {
+			continue
+		}
+		if sp.From == wire.InitSlot {
+			t.tellInit(p)
+		}
+		for from := sp.From; from < sp.To; {
+			seated, end := t.ch.dealsWith(p, from)
+			part := wire.Part{Track: t.index, From: from, To: min(end, sp.To)}
+			if seated {
+				part.Record = mine
+			}
+			t.ch.tell(p, &part)
+			from = part.To
+		}
+	}
+}
