@@ -27,10 +27,12 @@ type commands struct {
 
 	Source  sourceCmd  `cmd:"" group:"Nodes" help:"Run the simulator of contribution feeds."`
 	Encoder encoderCmd `cmd:"" group:"Nodes" help:"Run a stand-in encoder."`
+	Store   storeCmd   `cmd:"" group:"Nodes" help:"Run a store: a site's copies and its vote."`
 
 	Drop    dropCmd    `cmd:"" group:"Operate" help:"Make the running source withhold frames from some sites."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
+	Recover recoverCmd `cmd:"" group:"Operate" help:"Let stores that lost their disks vote without the word of both other sites."`
 
 	Check checkCmd `cmd:"" group:"Test" help:"Watch a running cluster as viewers would, and judge the five promises."`
 	Drill drillCmd `cmd:"" group:"Test" help:"Run a cluster under a scenario of load and faults, and judge every promise."`

@@ -135,6 +135,13 @@ func (l *Log) Stats() Stats {
 	return l.stats
 }
 
+// Behind reports whether the disk is slower than the copies that arrive.
+func (l *Log) Behind() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.head-l.written > int64(len(l.ring)/8)
+}
+
 // place returns the file and offset of a position.
 func (l *Log) place(position int64) (file, offset uint32) {
 	return l.firstFile + uint32(position/l.fileSize), uint32(position % l.fileSize)

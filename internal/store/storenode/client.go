@@ -1,0 +1,53 @@
+package storenode
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"lockstep/internal/config"
+	"lockstep/internal/pki"
+)
+
+// Client is an operator's view of one store.
+type Client struct {
+	config.Store
+	http *http.Client
+}
+
+// NewClient needs an operator's credential.
+func NewClient(creds *pki.Credentials, s config.Store) Client { return Client{s, creds.Client(s.Name)} }
+
+// Status asks how the store is.
+func (c Client) Status(ctx context.Context) (Status, error) {
+	return c.call(ctx, http.MethodGet, "/status")
+}
+
+// Recover tells a store that forgot to stop waiting for the witnesses that it cannot reach.
+func (c Client) Recover(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodPost, "/recover")
+	return err
+}
+
+func (c Client) call(ctx context.Context, method, path string) (s Status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address+path, nil)
+	if err != nil {
+		return s, err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return s, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		return s, fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(why)))
+	}
+	err = json.NewDecoder(response.Body).Decode(&s)
+	return s, err
+}

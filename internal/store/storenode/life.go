@@ -1,0 +1,67 @@
+package storenode
+
+import (
+	"context"
+	"time"
+
+	"lockstep/internal/store"
+	"lockstep/internal/store/statelog"
+	"lockstep/internal/timeline"
+)
+
+// life is one core, from its Open until a write of its votes log fails or the store stops. It is
+// that core's Env. Work begun in one life is never reported to the next.
+type life struct {
+	*voter
+	core   *store.Store
+	disk   *statelog.Log
+	writes chan store.Write // the core has one under way at most
+
+	ctx context.Context // ends, under the voter's lock, with the reason
+	end context.CancelCauseFunc
+}
+
+// do calls the core, unless its life is over.
+func (l *life) do(call func(core *store.Store, now timeline.Instant) error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() != nil {
+		return context.Cause(l.ctx)
+	}
+	return call(l.core, timeline.Now())
+}
+
+// tell is do for news that a core whose life is over has no use for. A flush follows shortly.
+func (l *life) tell(call func(core *store.Store, now timeline.Instant)) {
+	_ = l.do(func(core *store.Store, now timeline.Instant) error { call(core, now); return nil })
+	wake(l.unflushed)
+}
+
+// read asks the core a question. It works after the life is over too, so that saved segments are
+// served while the votes log is failing.
+func (l *life) read(ask func(core *store.Store, now timeline.Instant)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ask(l.core, timeline.Now())
+}
+
+// awaitSync returns once all that the core has been told is durable.
+func (l *life) awaitSync() error {
+	synced := make(chan struct{})
+	l.tell(func(core *store.Store, _ timeline.Instant) { core.AfterSync(func() { close(synced) }) })
+	timeout := time.NewTimer(syncPatience)
+	defer timeout.Stop()
+	select {
+	case <-synced:
+		return nil
+	case <-l.ctx.Done():
+		return context.Cause(l.ctx)
+	case <-timeout.C:
+		return errSlowVotes
+	}
+}
+
+func (l *life) Send(to string, envelope []byte) { l.node.mesh.Send(to, envelope) }
+func (l *life) Write(w store.Write)             { l.writes <- w }
+func (l *life) Fetch(f store.Fetch)             { l.node.fetches.Go(func() { l.node.fetch(l, f) }) }
+func (l *life) Release(inUse map[uint32]bool)   { l.node.media.Release(inUse) }

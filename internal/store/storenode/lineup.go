@@ -1,0 +1,108 @@
+package storenode
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"lockstep/internal/cmaf"
+	"lockstep/internal/config"
+)
+
+// lineup is one version of the cluster file, indexed for requests. It is never changed.
+type lineup struct {
+	cluster  *config.Cluster
+	self     config.Store
+	stores   map[string]config.Store
+	channels map[string]channel
+}
+
+type channel struct {
+	*config.Channel
+	intakes []intake // by track; shared with earlier lineups
+}
+
+// intake is what the uploads to one track share.
+type intake struct {
+	uploads atomic.Int32
+	init    atomic.Pointer[parsedInit]
+}
+
+type parsedInit struct {
+	segment []byte
+	cmaf.Init
+}
+
+// newLineup keeps the previous self if the store has left the cluster file.
+func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
+	l := &lineup{cluster: cluster, self: previous.self, stores: map[string]config.Store{}, channels: map[string]channel{}}
+	for _, s := range cluster.Stores() {
+		if l.stores[s.Name] = s; s.Name == name {
+			l.self = s
+		}
+	}
+	for _, ch := range cluster.Channels {
+		intakes := previous.channels[ch.Name].intakes
+		if len(intakes) != len(ch.Tracks) {
+			intakes = make([]intake, len(ch.Tracks))
+		}
+		l.channels[ch.Name] = channel{ch, intakes}
+	}
+	return l
+}
+
+func (l *lineup) site() string { return l.cluster.Sites[l.self.Site].Name }
+
+// dialed returns the addresses of the stores at the sites after this one.
+func (l *lineup) dialed() map[string]string {
+	peers := map[string]string{}
+	for name, s := range l.stores {
+		if s.Site > l.self.Site {
+			peers[name] = s.Address
+		}
+	}
+	return peers
+}
+
+// rate returns the bytes a second of every channel that this store has, had or will have.
+func (l *lineup) rate() (bytes int64) {
+	mine := func(t config.Tenure) bool { return t.Store == l.self.Name }
+	for _, ch := range l.cluster.Channels {
+		if slices.ContainsFunc(l.cluster.Tenures(l.self.Site, ch), mine) {
+			for _, track := range ch.Tracks {
+				bytes += track.Bitrate / 8
+			}
+		}
+	}
+	return bytes
+}
+
+// channelOf returns the channel that a request's path names.
+func (l *lineup) channelOf(r *http.Request) (channel, error) {
+	ch, ok := l.channels[r.PathValue("channel")]
+	if !ok {
+		return ch, refuse(http.StatusNotFound, "the cluster file has no channel %.80q", r.PathValue("channel"))
+	}
+	return ch, nil
+}
+
+// trackOf returns the channel and track that a request's path names.
+func (l *lineup) trackOf(r *http.Request) (channel, int, error) {
+	ch, err := l.channelOf(r)
+	if err != nil {
+		return ch, 0, err
+	}
+	if track := ch.Track(r.PathValue("track")); track >= 0 {
+		return ch, track, nil
+	}
+	var names []string
+	for _, t := range ch.Tracks {
+		names = append(names, t.Name)
+	}
+	return ch, 0, refuse(http.StatusNotFound, "channel %s has no track %.80q; expected one of %v", ch.Name, r.PathValue("track"), names)
+}
+
+// segmentSize returns how many bytes a slot of the track takes at its configured bitrate.
+func segmentSize(ch *config.Channel, track int) int64 {
+	return ch.Tracks[track].Bitrate / 8 * ch.Duration().Milliseconds() / 1000
+}

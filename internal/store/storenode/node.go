@@ -1,0 +1,170 @@
+// Package storenode is the process around a store's core: its server, links, disks and clock.
+//
+// Media goes from an upload or a fetch into the media log, and the core hears of a copy only once
+// it is durable. The core's own records go to the votes log, which has its own file and goroutine.
+package storenode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"lockstep/internal/config"
+	"lockstep/internal/link"
+	"lockstep/internal/pki"
+	"lockstep/internal/store"
+	"lockstep/internal/store/disk"
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/statelog"
+	"lockstep/internal/timeline"
+)
+
+// Options change how a store starts. The zero Options are an ordinary start.
+type Options struct {
+	Restored bool // the operator says that the disk may be old
+
+	// These replace the real disks when set.
+	state       statelog.FS
+	createMedia func(path string, size int64) (medialog.File, error)
+}
+
+type node struct {
+	name   string
+	config *config.Live
+	lineup atomic.Pointer[lineup]
+	creds  *pki.Credentials
+	log    *slog.Logger
+
+	mesh  *link.Mesh
+	media *medialog.Log
+	voter *voter
+	reads *reads
+
+	fetches     sync.WaitGroup
+	connections atomic.Int64
+	complaints  complaints
+	metrics     *metrics
+}
+
+// Run is the named store until ctx ends.
+func Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
+	return Options{}.Run(ctx, cfg, name, log)
+}
+
+// Run is the named store until ctx ends.
+func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
+	n := &node{name: name, config: cfg, log: log, reads: newReads(), complaints: complaints{log: log, kinds: map[string]complaint{}}}
+	changed := make(chan struct{}, 1)
+	cfg.OnChange(func(*config.Cluster) { wake(changed) })
+	if err := n.identify(cfg.Current()); err != nil {
+		return err
+	}
+	self := n.lineup.Load().self
+
+	lock, err := disk.Lock(self.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	listener, err := net.Listen("tcp", self.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	n.media, err = medialog.Open(medialog.Options{Data: self.Data, Rate: n.lineup.Load().rate(), MaxDisk: self.MaxDisk, Log: log, Create: o.createMedia})
+	if err != nil {
+		return fmt.Errorf("opening the media log: %w", err)
+	}
+	defer n.media.Close()
+	n.mesh = link.New(n.creds, name, n.receive, log)
+	defer n.mesh.Close()
+	n.metrics = newMetrics(n)
+
+	if o.state == nil {
+		o.state = statelog.Dir(stateDir(self.Data))
+		if err := disk.MakeDir(stateDir(self.Data)); err != nil {
+			return err
+		}
+	}
+	n.voter = newVoter(n, o.state, o.Restored)
+	if err := n.voter.open(); err != nil {
+		return err
+	}
+	return n.run(ctx, listener, changed)
+}
+
+// identify finds this store in the cluster file and loads its certificate.
+func (n *node) identify(cluster *config.Cluster) error {
+	self, err := cluster.Node("store", n.name)
+	if err != nil {
+		return err
+	}
+	n.lineup.Store(newLineup(cluster, n.name, &lineup{}))
+	if n.creds, err = pki.Load(cluster.Credentials, n.name); err != nil {
+		return err
+	}
+	if id := n.creds.Identity(); id.Role != pki.Store || id.Place != self.Place {
+		return fmt.Errorf("the certificate of %s is for a %s at %q; expected a store at %s", n.name, id.Role, id.Place, self.Place)
+	}
+	return nil
+}
+
+func (n *node) run(ctx context.Context, listener net.Listener, changed <-chan struct{}) error {
+	ctx, stop := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer n.fetches.Wait()
+	defer workers.Wait()
+	defer stop()
+	workers.Go(func() { n.voter.keepTime(ctx) })
+	workers.Go(func() { n.voter.keepWriting(ctx) })
+
+	server := n.newServer()
+	defer server.Close()
+	failed := make(chan error, 1)
+	workers.Go(func() { failed <- n.serve(server, listener) })
+	n.mesh.Dial(n.lineup.Load().dialed())
+	n.log.Info("store started", "address", listener.Addr().String())
+
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-failed:
+			return err
+		case <-changed:
+			n.reconfigure(n.config.Current())
+		}
+	}
+}
+
+func (n *node) reconfigure(cluster *config.Cluster) {
+	next := newLineup(cluster, n.name, n.lineup.Load())
+	n.voter.reconfigure(next)
+	n.media.SetMaxDisk(next.self.MaxDisk)
+	n.mesh.Dial(next.dialed())
+}
+
+func (n *node) receive(from string, envelope []byte) {
+	err := n.voter.current().do(func(core *store.Store, now timeline.Instant) error {
+		defer core.Flush(now)
+		return core.Receive(from, envelope, now)
+	})
+	if err != nil && !errors.Is(err, errVotesLog) {
+		n.complaints.add("refused a message", "from", from, "error", err)
+	}
+}
+
+func stateDir(data string) string { return filepath.Join(data, "state") }
+
+func wake(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,155 @@
+package storenode
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sys/unix"
+
+	"lockstep/internal/link"
+	"lockstep/internal/pki"
+	"lockstep/internal/store/ingest"
+	"lockstep/internal/timeline"
+)
+
+const (
+	maxConnections = 65536
+	spareFiles     = 2048 // descriptors kept for the logs and for fetches
+	maxHeaderBytes = 8 << 10
+	headerTimeout  = 5 * time.Second // also bounds the TLS handshake
+	idleTimeout    = 2 * time.Minute
+	replyTimeout   = 10 * time.Second
+	minReplyRate   = 256 << 10 // bytes a second, on top of replyTimeout
+	reverifyEvery  = 30 * time.Second
+	drainTimeout   = time.Second
+)
+
+func (n *node) routes() http.Handler {
+	mux := http.NewServeMux()
+	allow := func(pattern string, handler http.HandlerFunc, roles ...pki.Role) {
+		mux.Handle(pattern, pki.Allow(handler, roles...))
+	}
+	// Encoders differ on where they put a manifest, so one may stand where a track's name would.
+	allow("/ingest/{channel}/{track}", n.serveIngest, pki.Encoder, pki.Operator)
+	allow("/ingest/{channel}/{track}/{name...}", n.serveIngest, pki.Encoder, pki.Operator)
+	allow("GET /copies/{channel}/{track}/{name}", n.serveCopy, pki.Store, pki.Packager, pki.Operator)
+	allow("GET /copies/{channel}/{track}/init.mp4", n.serveInit, pki.Store, pki.Packager, pki.Operator)
+	allow("GET /status", n.serveStatus, pki.Operator, pki.Packager)
+	allow("GET /slots/{channel}", n.serveSlots, pki.Operator, pki.Packager)
+	allow("POST /recover", n.serveRecover, pki.Operator)
+	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Operator)
+	mux.HandleFunc("GET /healthz", n.serveHealth)
+	mux.Handle(link.Path, n.mesh)
+	return mux
+}
+
+// connectionLimit is as many connections as leave the store enough descriptors for its files.
+func connectionLimit() (int, error) {
+	var files unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
+		return 0, err
+	}
+	limit := int(min(files.Cur, maxConnections+spareFiles))
+	return max(limit-spareFiles, limit/2), nil
+}
+
+// serve answers requests until the server is closed.
+func (n *node) serve(server *http.Server, listener net.Listener) error {
+	limit, err := connectionLimit()
+	if err != nil {
+		return err
+	}
+	return server.Serve(tls.NewListener(netutil.LimitListener(listener, limit), n.creds.ServerTLS()))
+}
+
+func (n *node) newServer() *http.Server {
+	return &http.Server{
+		Handler: n.reverified(n.routes()),
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, verifiedKey{}, new(timeline.Mono()))
+		},
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				n.connections.Add(1)
+			case http.StateClosed, http.StateHijacked:
+				n.connections.Add(-1)
+			default:
+			}
+		},
+	}
+}
+
+// verifiedKey finds, in a connection's context, when its certificate was last checked.
+type verifiedKey struct{}
+
+// reverified keeps a busy connection from outliving its certificate, or a retired authority.
+func (n *node) reverified(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		verified := r.Context().Value(verifiedKey{}).(*time.Duration)
+		if now := timeline.Mono(); now-*verified > reverifyEvery {
+			if n.creds.Verify(*r.TLS) != nil {
+				panic(http.ErrAbortHandler) // the peer connects again, with the certificate that it has now
+			}
+			*verified = now
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// refusal is an error with the HTTP status that reports it.
+type refusal struct {
+	status int
+	error
+}
+
+func refuse(status int, format string, args ...any) error {
+	return refusal{status, fmt.Errorf(format, args...)}
+}
+
+// fail answers with a refusal's status, or 503 for any other error, and returns that status.
+func fail(w http.ResponseWriter, r *http.Request, err error) int {
+	status := http.StatusServiceUnavailable
+	if refused, ok := errors.AsType[refusal](err); ok {
+		status = refused.status
+	}
+	reply(w, r, status, err.Error())
+	return status
+}
+
+// reply answers at once, even while a body is still arriving, and then reads on for a moment: a
+// connection closed with bytes unread is reset, and the sender might never see the answer.
+func reply(w http.ResponseWriter, r *http.Request, status int, text string) {
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
+	if status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	_ = control.SetWriteDeadline(time.Now().Add(replyTimeout))
+	w.WriteHeader(status)
+	_, _ = io.WriteString(w, text+"\n")
+	_ = control.Flush()
+	if r.ContentLength == 0 {
+		return
+	}
+	_ = control.SetReadDeadline(time.Now().Add(drainTimeout))
+	if _, err := io.CopyN(io.Discard, r.Body, ingest.MaxCopy); err != io.EOF { //nolint:errorlint // EOF is never wrapped
+		panic(http.ErrAbortHandler) // closes the connection
+	}
+}
