@@ -92,6 +92,7 @@ func run(create func(string, int64) (medialog.File, error), chunks int) (result 
 	noise := make([]byte, sizes[0])
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 
+	time.Sleep(segment) // a store, too, starts before its first upload
 	start, cpuBefore := time.Now(), cpu()
 	lags := make([]time.Duration, len(sizes)**slots)
 	var uploads errgroup.Group

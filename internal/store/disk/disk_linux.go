@@ -41,3 +41,6 @@ func pathError(op string, f *os.File, call func(fd int) error) error {
 		}
 	}
 }
+
+// Populate advises that mapped memory will soon be written, so that it is faulted in now.
+func Populate(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }

@@ -17,3 +17,6 @@ func BypassCache(*os.File) {}
 func NoReadAhead(*os.File) {}
 
 func preferHugePages([]byte) {}
+
+// Populate is advice that only Linux takes.
+func Populate([]byte) {}

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -113,7 +114,20 @@ func Open(o Options) (*Log, error) {
 	l.measure()
 	l.workers.Go((&writer{Log: l, marker: marker}).run)
 	l.workers.Go(l.keepHouse)
+	l.workers.Go(l.populateRing)
 	return l, nil
+}
+
+// populateRing runs ahead of the first lap, whose page faults would be taken with the lock held.
+func (l *Log) populateRing() {
+	for part := range slices.Chunk(l.ring, 4*mib) {
+		select {
+		case <-l.stop:
+			return
+		default:
+			disk.Populate(part)
+		}
+	}
 }
 
 // Close fails every copy that is not yet durable.
