@@ -23,6 +23,7 @@ type commands struct {
 	Init     initCmd     `cmd:"" group:"Set up" help:"Write a cluster file and certificates for lists of hosts."`
 	Validate validateCmd `cmd:"" group:"Set up" help:"Check a cluster file, or a change to one."`
 	Certs    certsCmd    `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
+	Format   formatCmd   `cmd:"" group:"Set up" help:"Ready the data folder of a new store."`
 	Host     hostCmd     `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
 
 	Source  sourceCmd  `cmd:"" group:"Nodes" help:"Run the simulator of contribution feeds."`

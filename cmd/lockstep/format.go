@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+
+	"lockstep/internal/config"
+	"lockstep/internal/store/storenode"
+)
+
+type formatCmd struct {
+	Config string `required:"" type:"path" placeholder:"FILE" help:"The cluster file."`
+	Name   string `required:"" help:"The store's name in the cluster file."`
+}
+
+func (formatCmd) Help() string {
+	return "Format a store once, when its name is first used. Never format the replacement for a lost disk: " +
+		"a store that starts on an empty folder knows that it forgot its votes, and a formatted one does not."
+}
+
+func (c *formatCmd) Run() error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	store, err := cluster.Node("store", c.Name)
+	if err != nil {
+		return err
+	}
+	if err := storenode.Format(store.Data); err != nil {
+		return err
+	}
+	fmt.Printf("Formatted %s for %s.\n", store.Data, store.Name)
+	return nil
+}
