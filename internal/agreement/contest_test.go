@@ -1,0 +1,94 @@
+package agreement
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/outcome"
+)
+
+const (
+	segment = 2 * time.Second
+	step    = 20 * time.Millisecond
+)
+
+// site is what a test says of one site; the zero site is up, and its encoder delivers nothing.
+type site struct {
+	copy              outcome.Value
+	short, down, mute bool // a mute site offers, but its bytes cannot be fetched
+}
+
+// settle runs one slot from its end, with a step for each message and fetch, until a site decides.
+func settle(sites [outcome.Sites]site) (v outcome.Value, took time.Duration, fetches int, ok bool) {
+	var contests [outcome.Sites]Contest
+	var scenes [outcome.Sites]Scene
+	for i, s := range sites {
+		contests[i].Me = outcome.Site(i)
+		scenes[i] = Scene{Segment: segment, RepairAfter: 250 * time.Millisecond, Order: [...]outcome.Site{0, 1, 2}, Short: s.short}
+		scenes[i].Held[0] = s.copy
+	}
+	for ; took < 10*segment; took += step {
+		sent := contests
+		for i := range contests {
+			if sites[i].down {
+				continue
+			}
+			c, sc := &contests[i], &scenes[i]
+			sc.Now, sc.Late, sc.Expired = time.Hour+took, took, took > segment*3/2
+			for _, peer := range c.Others() {
+				if sc.Peers[peer].Silent = took; !sites[peer].down {
+					sc.Peers[peer] = Peer{Live: true}
+					c.Hear(peer, sent[peer].Mine())
+				}
+			}
+			if choice, ok := c.Decided(); ok {
+				return choice.Value, took, fetches, true
+			}
+			switch fetch, wanted := c.Step(sc); {
+			case !wanted:
+			case sites[fetch.From].mute:
+				c.FetchFailed(fetch.From, step, sc.Now)
+			case sc.Held[0].IsGap():
+				sc.Held[0], fetches = fetch.Value, fetches+1
+			default:
+				sc.Held[1], fetches = fetch.Value, fetches+1
+			}
+		}
+	}
+	return gap, took, fetches, false
+}
+
+func TestContestEndsInTimeAndMovesNoNeedlessBytes(t *testing.T) {
+	z := outcome.Of([]byte("z"))
+	const soon = 10 * step
+	for name, c := range map[string]struct {
+		sites     [outcome.Sites]site
+		want      outcome.Value
+		fetches   int
+		from, til time.Duration
+	}{
+		"all match":                    {[...]site{{copy: x}, {copy: x}, {copy: x}}, x, 0, 0, soon},
+		"two match, one is down":       {[...]site{{down: true}, {copy: x}, {copy: x}}, x, 0, 0, soon},
+		"two match, one is short":      {[...]site{{short: true}, {copy: x}, {copy: x}}, x, 0, 0, soon},
+		"one copy":                     {[...]site{{short: true}, {short: true}, {copy: x}}, x, 1, 0, soon},
+		"all differ":                   {[...]site{{copy: x}, {copy: y}, {copy: z}}, x, 1, 0, soon},
+		"two differ, the best is down": {[...]site{{down: true}, {copy: y}, {copy: z}}, y, 1, 0, soon},
+		"all short":                    {[...]site{{short: true}, {short: true}, {short: true}}, gap, 0, 0, soon},
+		"a silent source":              {[...]site{{}, {}, {}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
+		"two short, one is down":       {[...]site{{short: true}, {down: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
+		"the only copy is not served":  {[...]site{{copy: x, mute: true}, {short: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
+	} {
+		v, took, fetches, ok := settle(c.sites)
+		if !ok || v != c.want || fetches != c.fetches || took < c.from || took > c.til {
+			t.Errorf("%s: decided %t, for %v, after %v and %d fetches", name, ok, v, took, fetches)
+		}
+	}
+}
+
+func TestOneSiteAloneDecidesNothing(t *testing.T) {
+	for _, alone := range []site{{copy: x}, {short: true}, {}} {
+		if v, _, _, ok := settle([...]site{alone, {down: true}, {down: true}}); ok {
+			t.Errorf("%+v decided for %v", alone, v)
+		}
+	}
+}
