@@ -86,9 +86,10 @@ func (ch *channel) configure(cfg *config.Channel) {
 	}
 	ch.opened = ch.floor.Below
 	ch.takeSeats()
-	// Only a store that has forgotten something can have voted on a channel that its disk lacks.
-	if isNew && (s.history.Now.Incarnation == 0 || !s.forgot && ch.slot() < cfg.First) {
-		ch.grantAll()
+	// Only a store that has forgotten something can have voted on a channel that its disk lacks. A
+	// later tenure is always claimed, since the store before it may not know of the move.
+	if isNew && (s.history.Now.Incarnation == 0 || !s.forgot && ch.slot() < cfg.First) && ch.seats[0].mine {
+		ch.grant(wire.InitSlot, ch.seats[0].until, wire.InitSlot)
 	}
 	ch.save()
 }

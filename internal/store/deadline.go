@@ -30,8 +30,9 @@ func (ch *channel) deadline() time.Duration { return ch.segment * 3 / 2 }
 // horizon returns the first slot that is too far ahead to take part in.
 func (ch *channel) horizon() timeline.Slot { return min(ch.slot()+2, ch.cfg.End) }
 
-// liveFrom returns the first slot that a live manifest may be waiting for.
-func (ch *channel) liveFrom() timeline.Slot { return ch.slot() - ch.s.cluster.Window - 1 }
+// liveFrom returns the first slot that a live manifest may be waiting for: the start of the
+// window of an edge that trails by all three segments.
+func (ch *channel) liveFrom() timeline.Slot { return ch.slot() - ch.s.cluster.Window - 3 }
 
 // expired reports whether this site has stopped expecting a copy of a slot that is so late.
 func (ch *channel) expired(late time.Duration) bool {

@@ -75,6 +75,5 @@ func (ch *channel) raiseFloor(mark outcome.Mark) {
 		}
 		t.ledger.Delete(0, mark.Below)
 	}
-	s.recovery.learnedAt = s.now.Mono
 	ch.save()
 }

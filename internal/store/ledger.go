@@ -73,7 +73,9 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	if next := t.open.At(to); next != nil && next.To > to+1 {
 		next.Val.sentAt, next.Val.stepAt = never, never
 	}
-	s.recovery.learnedAt = s.now.Mono
+	if s.recovery.running && t.ch.late(from) > s.since(s.recovery.beganAt) {
+		s.recovery.learnedAt = s.now.Mono // later slots do not count: the other sites may be publishing
+	}
 	t.ch.announce(from, to)
 }
 

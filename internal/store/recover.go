@@ -13,15 +13,15 @@ const recoverAfter = 3 * time.Second
 
 // recovery is an operator's order to vote again without both peers' word.
 type recovery struct {
-	running            bool
-	learnedAt, askedAt time.Duration
+	running                     bool
+	beganAt, learnedAt, askedAt time.Duration
 }
 
 // Recover adopts every outcome that a peer or packager in reach knows, and then votes on all the
 // rest. An outcome that only a node out of reach knows may then be decided differently.
 func (s *Store) Recover(now timeline.Instant) {
 	s.advance(now)
-	s.recovery = recovery{running: true, learnedAt: s.now.Mono, askedAt: never}
+	s.recovery = recovery{running: true, beganAt: s.now.Mono, learnedAt: s.now.Mono, askedAt: never}
 	s.log.Warn("recovering: adopting what the nodes in reach know")
 }
 
@@ -65,7 +65,11 @@ func (ch *channel) recall() {
 
 func (ch *channel) voteOnAll() {
 	ch.grants = nil
-	ch.grantAll()
+	for _, seat := range ch.seats {
+		if seat.mine {
+			ch.grant(seat.from, seat.to, seat.from)
+		}
+	}
 	ch.save()
 	for _, t := range ch.tracks {
 		for i := range t.open {

@@ -125,15 +125,6 @@ func (ch *channel) grant(from, to, votesFrom timeline.Slot) {
 	}
 }
 
-// grantAll takes every seat of this store's without asking.
-func (ch *channel) grantAll() {
-	for _, seat := range ch.seats {
-		if seat.mine {
-			ch.grant(seat.from, seat.to, seat.from)
-		}
-	}
-}
-
 // looks returns how the peers of slot n look.
 func (ch *channel) looks(n timeline.Slot) (looks [outcome.Sites]agreement.Peer) {
 	s, peers := ch.s, &ch.seatAt(n).peers
