@@ -88,9 +88,9 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 
 	if o.state == nil {
 		o.state = statelog.Dir(stateDir(self.Data))
-		if err := disk.MakeDir(stateDir(self.Data)); err != nil {
-			return err
-		}
+	}
+	if err := disk.MakeDir(stateDir(self.Data)); err != nil {
+		return err
 	}
 	n.voter = newVoter(n, o.state, o.Restored)
 	if err := n.voter.open(); err != nil {
