@@ -25,7 +25,7 @@ const (
 type Listing struct {
 	Channel *config.Channel
 	Inits   [][]byte      // decided init segments, in ladder order
-	Rows    []outcome.Row // consecutive and not empty; Master does not read them
+	Rows    []outcome.Row // consecutive and not empty; Master reads only a live window's
 	Form    Form
 
 	// Run is the slot after the last one below Rows[0].From that has a gap on any track, or the

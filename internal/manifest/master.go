@@ -24,6 +24,7 @@ func Master(l Listing) []byte {
 
 	t := newText(256 * int64(len(l.Channel.Tracks)*(1+len(l.Backups))))
 	t.raw("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n")
+	t.startBack(&l)
 	for group, base := range append([]string{""}, l.Backups...) {
 		for _, i := range audio {
 			t.rendition(&l, i, group, base, i == audio[0])
@@ -31,6 +32,11 @@ func Master(l Listing) []byte {
 		for _, i := range video {
 			track := &l.Channel.Tracks[i]
 			t.variant(track, track.Bitrate+audioBitrate, append([]string{l.describe(i).Codec}, audioCodecs...))
+			if track.Kind == config.Video && !l.Channel.External {
+				// Unless told, Shaka looks for captions in a segment, and gives up if that one is a gap.
+				// Other encoders' pictures may carry some.
+				t.raw(",CLOSED-CAPTIONS=NONE")
+			}
 			if len(audio) > 0 {
 				t.raw(`,AUDIO="audio-`).number(int64(group)).raw(`"`)
 			}

@@ -39,6 +39,7 @@ func Media(l Listing, track int, skip bool) []byte {
 	t := newText(320 + 96*(l.to()-listFrom))
 	t.mediaHeader(&l, target, listFrom)
 	folder := ""
+	opening, steer := l.openingSlot()
 	for _, row := range l.Rows {
 		lost := row.Tracks[track].IsGap()
 		flagged := ch.Slate && row.HasGap()
@@ -46,6 +47,9 @@ func Media(l Listing, track int, skip bool) []byte {
 			continue
 		}
 		for n := row.From; n < row.To; n++ {
+			if steer && n == max(opening, listFrom) {
+				t.startAt(ch, opening-l.from())
+			}
 			if flagged {
 				t.slateRange(ch, row, n) // a delta update keeps date ranges
 			}
@@ -83,8 +87,7 @@ func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot) {
 	switch l.Form {
 	case Live:
 	case Event:
-		// Start with the first segment. Some parsers take an offset of 0 for a missing one.
-		t.raw("#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-START:TIME-OFFSET=0.001\n")
+		t.raw("#EXT-X-PLAYLIST-TYPE:EVENT\n")
 	case Recording:
 		t.raw("#EXT-X-PLAYLIST-TYPE:VOD\n")
 	}

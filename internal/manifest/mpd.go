@@ -21,7 +21,7 @@ func MPD(l Listing) []byte {
 	all := periods(&l)
 	if len(all) == 0 {
 		// The schema wants a Period. This one is empty, and is where media may come next.
-		all = []period{{start: l.to(), from: l.to(), to: l.to(), closed: l.finished()}}
+		all = []period{{start: l.to(), from: l.to(), to: l.to()}}
 	}
 	inits := make([]cmaf.Init, len(ch.Tracks))
 	for i := range inits {
@@ -42,12 +42,13 @@ func MPD(l Listing) []byte {
 	t.mpdHeader(&l, length)
 	t.backups(&l)
 	var played int64
-	for _, p := range all {
+	for i, p := range all {
 		position := p.start
 		if l.Form == Recording {
 			position = played
 		}
-		t.periodElement(ch, inits, p, position)
+		// The last Period stays open during a gap: dash.js ends for good at the end of a sole Period.
+		t.periodElement(ch, inits, p, position, i < len(all)-1 || l.finished())
 		played += p.to - p.from
 	}
 	if l.Form != Recording {
@@ -99,10 +100,10 @@ func (t *text) backups(l *Listing) {
 }
 
 // periodElement writes a Period that starts position slots into the presentation.
-func (t *text) periodElement(ch *config.Channel, inits []cmaf.Init, p period, position int64) {
+func (t *text) periodElement(ch *config.Channel, inits []cmaf.Init, p period, position int64, closed bool) {
 	start := ch.Segment.Times(position)
 	t.raw(`<Period id="`).number(p.start).raw(`" start="`).period(start)
-	if p.closed {
+	if closed {
 		t.raw(`" duration="`).period(ch.Segment.Times(position+p.to-p.start) - start)
 	}
 	t.raw("\">\n")

@@ -14,7 +14,6 @@ type period struct {
 	start    timeline.Slot // its id and start; below from once its first slots have left the window
 	from, to timeline.Slot // the slots listed
 	tracks   []outcome.Choice
-	closed   bool // nothing will be added to it
 }
 
 // periods cuts a listing at its gaps. A Period's start must never change, and Run is all that is
@@ -33,7 +32,7 @@ func periods(l *Listing) []period {
 		}
 		if !grows {
 			for n := row.From; n < row.To; n++ {
-				all = append(all, period{start: n, from: n, to: n + 1, tracks: row.Tracks, closed: true})
+				all = append(all, period{start: n, from: n, to: n + 1, tracks: row.Tracks})
 			}
 			continue
 		}
@@ -42,9 +41,6 @@ func periods(l *Listing) []period {
 			p.start = l.Run
 		}
 		all = append(all, p)
-	}
-	for i := range all {
-		all[i].closed = all[i].closed || all[i].to < l.to() || l.finished()
 	}
 	return all
 }

@@ -9,11 +9,11 @@ const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 
 let watching = { channel: "", origin: "", stop: new AbortController() };
 
-form.onsubmit = (event) => {
+form.addEventListener("submit", (event) => {
   event.preventDefault();
   const fields = new URLSearchParams([...new FormData(form)].map(([name, value]) => [name, String(value)]));
   dropInput(watching.channel, fields).catch((error) => notify("Cannot drop input", error));
-};
+});
 
 /** @param {string} channel @param {string} origin */
 function watch(channel, origin) {
@@ -44,11 +44,16 @@ export function showChannel(report, channel) {
 
   form.hidden = !report.running;
   const makeBox = (/** @type {{name: string}} */ { name }) =>
-    element("label", {}, element("input", { type: "checkbox", name: "site", value: name, checked: name === report.sites[0].name }), name);
+    element("label", {}, checkbox(name, name === report.sites[0].name), name);
   reconcile(byID("drop-sites"), report.sites, (site) => site.name, makeBox, () => {});
 }
 
 /** @param {import("./api.js").ClusterNode} node */
 function rank(node) {
   return (node.state === "down" ? 2 : 0) + (node.viewers === watching.origin ? 0 : 1);
+}
+
+/** @param {string} site @param {boolean} checked @returns {Node} */
+function checkbox(site, checked) {
+  return Object.assign(document.createElement("input"), { type: "checkbox", name: "site", value: site, checked });
 }
