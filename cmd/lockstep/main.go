@@ -26,9 +26,10 @@ type commands struct {
 	Format   formatCmd   `cmd:"" group:"Set up" help:"Ready the data folder of a new store."`
 	Host     hostCmd     `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
 
-	Source  sourceCmd  `cmd:"" group:"Nodes" help:"Run the simulator of contribution feeds."`
-	Encoder encoderCmd `cmd:"" group:"Nodes" help:"Run a stand-in encoder."`
-	Store   storeCmd   `cmd:"" group:"Nodes" help:"Run a store: a site's copies and its vote."`
+	Source   sourceCmd   `cmd:"" group:"Nodes" help:"Run the simulator of contribution feeds."`
+	Encoder  encoderCmd  `cmd:"" group:"Nodes" help:"Run a stand-in encoder."`
+	Store    storeCmd    `cmd:"" group:"Nodes" help:"Run a store: a site's copies and its vote."`
+	Packager packagerCmd `cmd:"" group:"Nodes" help:"Run a packager: the origin for a region's viewers."`
 
 	Drop    dropCmd    `cmd:"" group:"Operate" help:"Make the running source withhold frames from some sites."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`

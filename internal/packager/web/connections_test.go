@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net/http"
 	"runtime"
 	"strings"
 	"testing"
@@ -187,7 +188,7 @@ func TestConnectionsOverTheLimitAreRefused(t *testing.T) {
 		}
 		must(r, first.conn.Close())
 		r.awaitConnections(1)
-		if got := r.dial().ask("GET", "/small"); got.StatusCode != 200 || r.server.Stats.Refused.Load() != 1 {
+		if got := r.dial().ask("GET", "/small"); got.StatusCode != http.StatusOK || r.server.Stats.Refused.Load() != 1 {
 			r.Errorf("got %d after %d refusals", got.StatusCode, r.server.Stats.Refused.Load())
 		}
 	})

@@ -1,0 +1,59 @@
+package packagernode
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// rereadCertificateEvery is how soon a renewed certificate for viewers is in use.
+const rereadCertificateEvery = 5 * time.Second
+
+func (n *node) serveViewers(ctx context.Context, listener *net.TCPListener) error {
+	switch {
+	case n.options.Serve != nil:
+		return n.options.Serve(ctx, n.viewers, listener)
+	case n.self.ViewerCert == "":
+		return n.viewers.ServeStandard(ctx, listener, nil)
+	}
+	secure, err := n.viewerTLS(ctx)
+	if err != nil {
+		return err
+	}
+	return n.viewers.ServeStandard(ctx, listener, secure)
+}
+
+// viewerTLS follows the certificate's files until ctx ends. A pair that does not load, as in the
+// middle of a renewal, leaves the last one in use.
+func (n *node) viewerTLS(ctx context.Context) (*tls.Config, error) {
+	var current atomic.Pointer[tls.Certificate]
+	load := func() error {
+		pair, err := tls.LoadX509KeyPair(n.self.ViewerCert, n.self.ViewerKey)
+		if err != nil {
+			return fmt.Errorf("viewer_cert and viewer_key: %w", err)
+		}
+		current.Store(&pair)
+		return nil
+	}
+	if err := load(); err != nil {
+		return nil, err
+	}
+	failing := false
+	go every(ctx, rereadCertificateEvery, func() {
+		err := load()
+		if err != nil && !failing {
+			n.log.Warn("keeping the previous certificate for viewers", "error", err)
+		}
+		failing = err != nil
+	})
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
+	}, nil
+}
+
+// isLoopback reports whether only this machine can reach a listener.
+func isLoopback(address net.Addr) bool { return address.(*net.TCPAddr).IP.IsLoopback() }
