@@ -153,7 +153,7 @@ func (s *stampedConn) Read(p []byte) (n int, err error) {
 	var controlBytes int
 	if closed := s.raw.Read(func(fd uintptr) bool {
 		n, controlBytes, _, _, err = unix.Recvmsg(int(fd), p, s.control[:], 0)
-		return err != unix.EAGAIN //nolint:errorlint // a bare errno
+		return err != unix.EAGAIN
 	}); closed != nil {
 		return 0, closed
 	}

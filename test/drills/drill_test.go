@@ -1,0 +1,87 @@
+//go:build system
+
+// Package drills runs `lockstep check` and a sample of the scenarios on real processes.
+package drills
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep/internal/drill"
+	"lockstep/internal/judge"
+	"lockstep/test/rig"
+)
+
+func scenario(t *testing.T, name string) string {
+	return filepath.Join(rig.Root(t), "scenarios", name+".yaml")
+}
+
+// Each scenario must be clean, and its report must show that the faults took hold.
+func TestScenarios(t *testing.T) {
+	t.Parallel()
+	paused := func(r drill.Report) bool { return r.PausedSeconds > 10 && r.Lag.Excused.Worst > 10_000 }
+	repaired := func(r drill.Report) bool { return r.Cost.MediaBetweenSites > 0 }
+	for name, tookHold := range map[string]func(drill.Report) bool{
+		"kill-sites":         func(r drill.Report) bool { return r.Lag.WindowMedia.Count > 0 && r.PausedSeconds == 0 },
+		"two-down-one-back":  paused,
+		"partition-whole":    paused,
+		"partition-partial":  repaired,
+		"empty-disk":         repaired,
+		"old-disk":           repaired,
+		"input-lost":         func(r drill.Report) bool { return r.Seen.Gaps > 0 && repaired(r) },
+		"differing-encoders": func(r drill.Report) bool { return r.Cost.MediaBetweenSites > r.PublishedBytes/2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := filepath.Join(t.TempDir(), "report.json")
+			output, err := rig.Lockstep(t, "drill", scenario(t, name), "--set", "channels=4", "--report", file)
+			t.Log(output)
+			rig.Must(t, err)
+			var report drill.Report
+			if readJSON(t, file, &report); !tookHold(report) || report.Seen.Saved == 0 {
+				t.Error("the report does not show the scenario's faults")
+			}
+		})
+	}
+}
+
+func TestObserversShareAClusterThatIsBrokenFromOutside(t *testing.T) {
+	t.Parallel()
+	const channels, shards = 4, 2
+	c, dir := rig.Start(t, rig.Options{Channels: channels}), t.TempDir()
+	start := time.Now().Add(3 * time.Second).Truncate(time.Second)
+	var records []string
+	var observers sync.WaitGroup
+	for i := range shards {
+		record := filepath.Join(dir, fmt.Sprint(i, ".rec"))
+		records = append(records, record)
+		observers.Go(func() {
+			output, err := rig.Lockstep(t, "drill", scenario(t, "input-lost"), "--config", c.File, "--set", "duration=25s",
+				"--start", fmt.Sprint(start.Unix()), "--shard", fmt.Sprintf("%d/%d", i+1, shards), "--record", record)
+			if err != nil {
+				t.Errorf("%v:\n%s", err, output)
+			}
+		})
+	}
+	time.Sleep(time.Until(start.Add(10 * time.Second)))
+	killed := time.Now()
+	c.Processes.At("ashford").Kill()
+	time.Sleep(5 * time.Second)
+	rig.Must(t, c.Processes.Start())
+	observers.Wait()
+
+	faults, file := filepath.Join(dir, "faults.yaml"), filepath.Join(dir, "report.json")
+	window := fmt.Sprintf("{from: %s, to: %s}", killed.Format(time.RFC3339), killed.Add(15*time.Second).Format(time.RFC3339))
+	rig.Must(t, os.WriteFile(faults, []byte("complete: true\nwindows: ["+window+"]"), 0o644))
+	output, err := rig.Lockstep(t, append([]string{"judge", "--faults", faults, "--report", file}, records...)...)
+	t.Log(output)
+	rig.Must(t, err)
+	var report judge.Report
+	if readJSON(t, file, &report); report.Seen.Playlists != channels*6*4 || report.Seen.Gaps == 0 || report.Lag.WindowMedia.Count == 0 || len(report.Faults.Outages) == 0 {
+		t.Error("the merged report lacks playlists, the source's gaps or the loss of the site")
+	}
+}
