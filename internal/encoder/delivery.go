@@ -132,8 +132,12 @@ func (e *Encoder) Answered(u *Upload, status int, message string, now timeline.I
 func (t *track) fail(u *Upload, status int, message string, now time.Duration) {
 	kind := Unreachable
 	if status != NoAnswer {
-		kind, t.retryAt = Refused, now+t.backoff
-		t.backoff = min(max(firstRetry, 2*t.backoff), t.channel.clock.Segment)
+		longest := t.channel.clock.Segment
+		if u.Init {
+			longest /= 4 // it is small, and live segments wait for it
+		}
+		kind, t.retryAt = Refused, now+min(t.backoff, longest)
+		t.backoff = min(max(firstRetry, 2*t.backoff), longest)
 	} else if !u.Init {
 		t.retryAt = now + firstRetry
 	}

@@ -94,7 +94,14 @@ func listen(ctx context.Context, address string) (*net.UDPConn, error) {
 func (n *node) reconfigure() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.core.Reconfigure(n.live.Current())
+	cluster := n.live.Current()
+	n.core.Reconfigure(cluster)
+	for store, p := range n.pools {
+		if _, err := cluster.Node("store", store); err != nil {
+			p.close()
+			delete(n.pools, store)
+		}
+	}
 }
 
 func (n *node) tick(ctx context.Context) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"os"
 	"time"
@@ -17,6 +18,10 @@ import (
 // maxDials bounds the handshakes under way. Every track ends its slot at the same instant, and most
 // are served sooner by a connection that falls free than by a thousand handshakes at once.
 const maxDials = 16
+
+// minLife is how long a connection is used before it is replaced, so that renewed certificates
+// take effect. Each gets up to as much again, so that they do not all end at once.
+const minLife = 10 * time.Minute
 
 // pool is the connections to one store. A connection carries one request at a time, and has no
 // goroutine while it is idle.
@@ -33,6 +38,7 @@ type conn struct {
 	socket  *corked
 	answers *bufio.Reader
 	host    string
+	expires time.Time
 }
 
 // corked lets several TLS records leave in one system call.
@@ -67,7 +73,7 @@ func (p *pool) upload(ctx context.Context, r *request) (status int, message stri
 			return encoder.NoAnswer, err.Error()
 		}
 		a, err := r.roundTrip(ctx, c)
-		if err == nil && a.reusable && ctx.Err() == nil {
+		if err == nil && a.reusable && ctx.Err() == nil && time.Now().Before(c.expires) {
 			p.put(c)
 		} else {
 			c.socket.Close()
@@ -112,7 +118,7 @@ func (p *pool) dial(ctx context.Context) (*conn, error) {
 		return nil, err
 	}
 	const answerSize = 512
-	c := &conn{socket: &corked{Conn: socket}, host: store.Address}
+	c := &conn{socket: &corked{Conn: socket}, host: store.Address, expires: time.Now().Add(minLife + rand.N(minLife))}
 	c.Conn = tls.Client(c.socket, p.tls)
 	c.answers = bufio.NewReaderSize(c.Conn, answerSize)
 	if err := c.HandshakeContext(ctx); err != nil {
