@@ -80,7 +80,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.grow(len(cfg.Tracks))
 	c := &ch.clock
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.segment, s.cluster.MaxSourceSkew
-	c.RunLength, c.RunTime = 2, ch.segment/2
+	c.RunLength, c.RunTime, c.Hold = 2, ch.segment/2, ch.segment*5/4
 	if ch.floor.Below <= cfg.First {
 		ch.floor = outcome.Mark{Below: cfg.First, Run: cfg.First}
 	}
