@@ -36,8 +36,9 @@ type upCmd struct {
 	BitrateScale *float64 `xor:"scale" placeholder:"X" help:"A channel is about 16 Mbit/s at 1 (default: 0.02)."`
 	Dir          string   `type:"path" default:"lockstep-data" help:"Where the cluster keeps everything. Run again on the same folder, it resumes."`
 	Port         *int     `placeholder:"P" help:"The console's port. Generated nodes take some of the next 199 (default: 8000)."`
-	Config       string   `xor:"channels,scale,differ" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
+	Config       string   `xor:"channels,scale,differ,backups" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
 	Differ       bool     `xor:"differ" help:"Give each site's encoders different bytes, as real encoders have."`
+	Backups      bool     `xor:"backups" help:"List every region in the manifests, so that players fail over. ffmpeg then needs -http_persistent 0."`
 }
 
 func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
@@ -151,6 +152,11 @@ func (u *upCmd) generate(folder *local.Folder) (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i := range cfg.Regions {
+		if !u.Backups {
+			cfg.Regions[i].URL = ""
+		}
+	}
 	return local.Save(local.FileIn(folder.Dir), cfg)
 }
 
@@ -168,6 +174,8 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 		return "--bitrate-scale"
 	case u.Differ && len(cfg.Sites[0].Encoders) > 0 && !cfg.Sites[0].Encoders[0].Differ:
 		return "--differ"
+	case u.Backups && cfg.Regions[0].URL == "":
+		return "--backups"
 	}
 	return ""
 }
