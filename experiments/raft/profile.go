@@ -18,7 +18,7 @@ const slotLength = 2 * time.Second
 // Round trips of the reference load, in milliseconds: between sites, and from each region to the sites.
 var (
 	siteTrips   = [outcome.Sites][outcome.Sites]time.Duration{{0, 20, 60}, {20, 0, 50}, {60, 50, 0}}
-	regionTrips = [][outcome.Sites]time.Duration{{10, 30, 80}, {30, 10, 80}, {80, 50, 10}, {45, 80, 10}}
+	regionTrips = [][outcome.Sites]time.Duration{{10, 45, 80}, {45, 10, 80}, {80, 45, 10}, {10, 80, 45}}
 )
 
 // input is what reaches the sites' encoders: a pure function of the seed, which the judge knows too.

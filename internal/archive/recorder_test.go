@@ -23,12 +23,12 @@ func TestARegionsPackagersShareTheWorkAndTakeOver(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.endAfter(12)
 		owner := w.start(config.Rendezvous(w.ch.Name, []string{"a1", "a2"}))
-		deputy := w.start(map[string]string{"a1": "a2", "a2": "a1"}[owner.Archive.packager])
+		deputy := w.start(map[string]string{"a1": "a2", "a2": "a1"}[owner.name])
 		w.run(6 * spanTime)
 		if owner.fetched.Load() == 0 || deputy.fetched.Load() != 0 {
 			w.t.Fatalf("the owner fetched %d segments and its deputy %d", owner.fetched.Load(), deputy.fetched.Load())
 		}
-		w.stop(owner.Archive.packager)
+		w.stop(owner.name)
 		for range 9 {
 			if w.run(spanTime); w.now()-w.below("a") > 3*testSpan {
 				w.t.Fatalf("with the owner dead the archive is %d slots behind", w.now()-w.below("a"))

@@ -144,6 +144,7 @@ func (w *world) region(name string) *config.Region { return &w.cluster.Regions[n
 type packager struct {
 	*Archive
 	w       *world
+	name    string
 	region  string
 	end     func()
 	cutOff  atomic.Bool // from the stores
@@ -154,7 +155,7 @@ type packager struct {
 func (w *world) start(names ...string) *packager {
 	var p *packager
 	for _, name := range names {
-		p = &packager{w: w, region: name[:1]}
+		p = &packager{w: w, name: name, region: name[:1]}
 		var err error
 		store := faulty{blob.NewFolder(w.region(name).Archive.Dir), p}
 		p.Archive, err = newOn(store, config.Fixed(w.cluster), name, stores{p}, w, slog.New(slog.DiscardHandler))

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/config"
 	"lockstep/test/rig"
 )
 
@@ -214,5 +216,14 @@ func TestAProxysNotFoundIsNotAMissingObject(t *testing.T) {
 	defer server.Close()
 	if _, err := (blob.Remote{Client: server.Client(), URL: server.URL}).Get(t.Context(), "a", 0, 1); err == nil || errors.Is(err, blob.ErrNotFound) {
 		t.Error(err)
+	}
+}
+
+func TestAnS3ArchiveThatCannotWorkIsRefused(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	for bucket, cause := range map[string]string{"recordings": "AWS_ACCESS_KEY_ID", "recordings--usw2-az1--x-s3": "directory bucket"} {
+		if _, err := blob.NewS3(config.S3{Endpoint: "http://127.0.0.1:1", Bucket: bucket}); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: %v", bucket, err)
+		}
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"lockstep/internal/config"
 	"lockstep/internal/local"
 	"lockstep/internal/pki"
+	"lockstep/internal/store"
 	"lockstep/internal/timeline"
 	"lockstep/test/rig"
 )
@@ -96,19 +97,19 @@ func (r *recording) packagers(region int) local.Processes {
 	return r.Processes.At(r.Config.Regions[region].Name)
 }
 
-func (r *recording) store(t *testing.T, region int) blob.Store {
-	store, err := blob.Open(r.Config.Regions[region].Archive)
+func (r *recording) backend(t *testing.T, region int) blob.Store {
+	backend, err := blob.Open(r.Config.Regions[region].Archive)
 	rig.Must(t, err)
-	return store
+	return backend
 }
 
 // archived reports whether a region's newest index reaches a slot.
 func (r *recording) archived(t *testing.T, region int, ch *config.Channel, below timeline.Slot) error {
-	keys, err := r.store(t, region).List(t.Context(), object.Indexes(ch).Dir, "", 1)
+	keys, err := r.backend(t, region).List(t.Context(), object.Indexes(ch).Dir, "", 1)
 	if err != nil || len(keys) == 0 {
 		return errors.Join(fmt.Errorf("region %d has no index of %s", region, ch.Name), err)
 	}
-	b, err := blob.Read(t.Context(), r.store(t, region), keys[0], 0, object.MaxIndexBytes)
+	b, err := blob.Read(t.Context(), r.backend(t, region), keys[0], 0, object.MaxIndexBytes)
 	if err != nil {
 		return err
 	}
@@ -201,14 +202,18 @@ func (r *recording) disturbObjectStore(t *testing.T) {
 	r.s3.misbehave(nil)
 }
 
-// awaitFreed returns once no store has a slot that was media.
+// awaitFreed returns once every store has freed the slots up to n.
 func (r *recording) awaitFreed(t *testing.T, ch *config.Channel, n timeline.Slot) {
 	operator := r.Credentials(pki.OperatorName)
-	for _, store := range r.Config.Stores() {
-		url := fmt.Sprintf("https://%s/copies/%s/%s/%d.m4s", store.Address, ch.Name, ch.Tracks[0].Name, ch.Tracks[0].Grid.Name(n))
+	for _, node := range r.Config.Stores() {
 		rig.Eventually(t, time.Minute, func() error {
-			if status, _, err := rig.Get(t, operator.Client(store.Name), url); status != http.StatusNotFound || time.Since(ch.Start(n)) < r.Config.Retention {
-				return errors.Join(fmt.Errorf("%s answers %d", url, status), err)
+			var status store.Status
+			_, body, err := rig.Get(t, operator.Client(node.Name), "https://"+node.Address+"/status")
+			if err = errors.Join(err, json.Unmarshal(body, &status)); err != nil {
+				return err
+			}
+			if !slices.ContainsFunc(status.Channels, func(c store.ChannelStatus) bool { return c.Name == ch.Name && c.Floor > n }) {
+				return fmt.Errorf("%s still keeps slot %d: %+v", node.Name, n, status.Channels)
 			}
 			return nil
 		})
@@ -217,14 +222,14 @@ func (r *recording) awaitFreed(t *testing.T, ch *config.Channel, n timeline.Slot
 
 // objects returns all that a region holds.
 func (r *recording) objects(t *testing.T, region int) map[string][]byte {
-	store, objects := r.store(t, region), map[string][]byte{}
+	held, objects := r.backend(t, region), map[string][]byte{}
 	for _, ch := range r.Config.Channels {
-		keys, err := store.List(t.Context(), ch.Name, "", blob.MaxList)
+		keys, err := held.List(t.Context(), ch.Name, "", blob.MaxList)
 		if rig.Must(t, err); len(keys) == blob.MaxList {
 			t.Fatal("the run was too long for one listing")
 		}
 		for _, key := range keys {
-			objects[key], err = blob.Read(t.Context(), store, key, 0, 1<<30)
+			objects[key], err = blob.Read(t.Context(), held, key, 0, 1<<30)
 			rig.Must(t, err)
 		}
 	}
@@ -281,8 +286,8 @@ func (r *recording) testRepair(t *testing.T) {
 	rotten := slices.Clone(whole[flipped])
 	rotten[len(rotten)/2] ^= 1
 	rig.Must(t, os.WriteFile(filepath.Join(region.Archive.Dir, flipped), rotten, 0o600))
-	rig.Must(t, r.store(t, crashing).Delete(t.Context(), object.Indexes(ch).Key(from+span)))
-	rig.Must(t, r.store(t, inS3).Delete(t.Context(), object.InitKey(ch, 1)))
+	rig.Must(t, r.backend(t, crashing).Delete(t.Context(), object.Indexes(ch).Key(from+span)))
+	rig.Must(t, r.backend(t, inS3).Delete(t.Context(), object.InitKey(ch, 1)))
 
 	recorded := listing{}
 	rig.Must(t, recorded.read(t, trackURL(region.Packagers[1].ViewerURL(), ch, 0), rangeQuery(ch, ch.First, ch.End)))

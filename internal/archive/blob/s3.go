@@ -31,6 +31,9 @@ func NewS3(where config.S3) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the archive's S3 endpoint: %w", err)
 	}
+	if strings.HasSuffix(where.Bucket, "--x-s3") {
+		return nil, fmt.Errorf("%s is a directory bucket, which does not list in order; an archive needs a general purpose bucket", where.Bucket)
+	}
 	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	if id == "" || secret == "" {
 		return nil, errors.New("an archive in S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
