@@ -1,0 +1,178 @@
+//go:build system
+
+// Package disks fills the disks of real stores.
+package disks
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/pki"
+	"lockstep/internal/store/storenode"
+	"lockstep/internal/timeline"
+	"lockstep/test/rig"
+	"lockstep/test/sample"
+)
+
+type cluster struct {
+	*rig.Cluster
+	t     *testing.T
+	creds *pki.Credentials
+}
+
+func newCluster(t *testing.T, options rig.Options) cluster {
+	t.Parallel()
+	c := rig.New(t, options)
+	return cluster{c, t, c.Credentials(pki.OperatorName)}
+}
+
+func (c cluster) channel() *config.Channel { return c.Config.Channels[0] }
+func (c cluster) now() timeline.Slot       { return c.channel().SlotAt(time.Now()) }
+
+func (c cluster) segmentPath(slot timeline.Slot) string {
+	track := c.channel().Tracks[0]
+	return fmt.Sprintf("/%s/%s/%d.m4s", c.channel().Name, track.Name, track.Grid.Name(slot))
+}
+
+// copyAt returns a store's copy of the first track, or nil.
+func (c cluster) copyAt(s config.Store, slot timeline.Slot) []byte {
+	status, body, err := rig.Get(c.t, c.creds.Client(s.Name), "https://"+s.Address+"/copies"+c.segmentPath(slot))
+	if err != nil || status != http.StatusOK {
+		return nil
+	}
+	return body
+}
+
+// awaitHealth waits until a store's /healthz has that status and text.
+func (c cluster) awaitHealth(s config.Store, want int, says string) {
+	c.t.Helper()
+	rig.Eventually(c.t, 90*time.Second, func() error {
+		status, body, err := rig.Get(c.t, c.creds.Client(s.Name), "https://"+s.Address+"/healthz")
+		if err != nil || status != want || !strings.Contains(string(body), says) {
+			return fmt.Errorf("%s answers %d %q, %w", s.Name, status, body, err)
+		}
+		return nil
+	})
+}
+
+// awaitServed waits until every region serves a slot, with the given bytes unless they are nil.
+func (c cluster) awaitServed(slot timeline.Slot, want []byte) {
+	c.t.Helper()
+	for region := range c.Config.Regions {
+		rig.Eventually(c.t, 30*time.Second, func() error {
+			status, body, err := rig.Get(c.t, http.DefaultClient, c.Viewers(region)+"/live"+c.segmentPath(slot))
+			if err != nil || status != http.StatusOK || want != nil && !bytes.Equal(body, want) {
+				return fmt.Errorf("region %d answers slot %d with %d and %d bytes, %w", region, slot, status, len(body), err)
+			}
+			return nil
+		})
+	}
+}
+
+// With no region archiving, a store may free nothing, and must refuse.
+func TestStoresFillWhileNoRegionArchives(t *testing.T) {
+	c := newCluster(t, rig.Options{BitrateScale: 0.75, Edit: func(c *config.Cluster) {
+		c.Window, c.ArchiveSpan = 3, 2
+		for i := range c.Sites {
+			c.Sites[i].Stores[0].MaxDisk = 64 << 20
+		}
+	}})
+	rig.Must(t, c.Processes.Start())
+	c.AwaitLive()
+	c.Processes.Of("packager").Kill()
+	from, stores := c.now(), c.Config.Stores()
+
+	for _, s := range stores {
+		c.awaitHealth(s, http.StatusServiceUnavailable, "max_disk of 64 MiB")
+	}
+	full := c.now()
+	time.Sleep(time.Until(c.channel().Start(full + 1).Add(time.Second)))
+	upload := sample.Segment{Track: &c.channel().Tracks[0], Slot: full + 1}.Bytes()
+	url := "https://" + stores[0].Address + "/ingest" + c.segmentPath(full+1)
+	response, err := c.creds.Client(stores[0].Name).Post(url, "video/mp4", bytes.NewReader(upload))
+	rig.Must(t, err)
+	if response.Body.Close(); response.StatusCode != http.StatusInsufficientStorage {
+		t.Errorf("a full store answers an upload with %s", response.Status)
+	}
+
+	// A crash on a full disk loses nothing either.
+	time.Sleep(time.Until(c.channel().Start(full + 5)))
+	c.Processes.Of("store").Kill()
+	rig.Must(t, c.Processes.Of("store").Start())
+	saved := map[timeline.Slot][]byte{}
+	for _, s := range stores {
+		c.awaitHealth(s, http.StatusServiceUnavailable, "nearly full")
+		for slot := from; slot < full-1; slot++ {
+			if saved[slot] = c.copyAt(s, slot); saved[slot] == nil {
+				t.Fatalf("%s has lost slot %d, of %d to %d", s.Name, slot, from, full)
+			}
+		}
+	}
+	if len(saved) < 8 {
+		t.Fatalf("only %d slots fitted", len(saved))
+	}
+
+	rig.Must(t, c.Processes.Of("packager").Start())
+	for _, s := range stores {
+		c.awaitHealth(s, http.StatusOK, "ok")
+	}
+	c.awaitServed(c.now()+2, nil)
+	if c.copyAt(stores[0], from) != nil {
+		t.Error("the oldest slot was not freed")
+	}
+	for slot, segment := range saved {
+		c.awaitServed(slot, segment)
+	}
+}
+
+// Another program takes every byte of one store's file system, and later gives it back.
+func TestFileSystemIsFilledBySomethingElse(t *testing.T) {
+	small := t.TempDir()
+	if err := syscall.Mount("tmpfs", small, "tmpfs", 0, "size=256m"); err != nil {
+		t.Skip("this needs the right to mount a file system:", err)
+	}
+	t.Cleanup(func() { rig.Must(t, syscall.Unmount(small, 0)) })
+	c := newCluster(t, rig.Options{BitrateScale: 0.75, Edit: func(c *config.Cluster) {
+		c.Sites[0].Stores[0].Data = filepath.Join(small, "store")
+	}})
+	rig.Must(t, c.Processes.Start())
+	c.AwaitLive()
+	s, first := c.Config.Stores()[0], c.now()
+	c.awaitServed(first+1, nil)
+	saved := c.copyAt(s, first)
+
+	filler := filepath.Join(small, "filler")
+	if err := os.WriteFile(filler, make([]byte, 256<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("filling the disk: %v", err)
+	}
+	c.awaitHealth(s, http.StatusServiceUnavailable, "nearly full")
+	c.Processes.Named(s.Name).Kill()
+	_ = os.WriteFile(filler+"2", make([]byte, 64<<20), 0o600) // whatever has come free
+	rig.Must(t, c.Processes.Named(s.Name).Start())
+	c.awaitHealth(s, http.StatusServiceUnavailable, "no space left")
+	if saved == nil || !bytes.Equal(c.copyAt(s, first), saved) {
+		t.Fatal("a saved segment is not served from the full disk")
+	}
+	c.awaitServed(c.now()+1, nil)
+
+	rig.Must(t, errors.Join(os.Remove(filler), os.Remove(filler+"2")))
+	c.awaitHealth(s, http.StatusOK, "ok")
+	status, err := storenode.NewClient(c.creds, s).Status(t.Context())
+	if err != nil || status.Forgot {
+		t.Fatalf("%+v, %v", status, err)
+	}
+	c.Processes.At(c.Config.Sites[1].Name).Kill() // so that nothing is published without the store
+	last := c.now() + 2
+	for slot := first; slot <= last; slot++ {
+		c.awaitServed(slot, nil)
+	}
+}
