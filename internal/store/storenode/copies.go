@@ -57,7 +57,7 @@ func (n *node) sendCopy(w http.ResponseWriter, r *http.Request, p priority) erro
 		return err
 	}
 
-	n.sendSegment(w, ref.Channel.Tracks[ref.Track].Kind, segment)
+	n.sendSegment(w, r, ref.Channel.Tracks[ref.Track].Kind, segment)
 	return nil
 }
 
@@ -74,15 +74,22 @@ func (n *node) serveInit(w http.ResponseWriter, r *http.Request) {
 		fail(w, r, refuse(http.StatusNotFound, "this store knows of no decided init segment for the track"))
 		return
 	}
-	n.sendSegment(w, ch.Tracks[track].Kind, segment)
+	n.sendSegment(w, r, ch.Tracks[track].Kind, segment)
 }
 
-func (n *node) sendSegment(w http.ResponseWriter, kind config.Kind, segment []byte) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(replyTimeout + time.Duration(len(segment))*time.Second/minReplyRate))
+func (n *node) sendSegment(w http.ResponseWriter, r *http.Request, kind config.Kind, segment []byte) {
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(replyTimeout + time.Duration(len(segment))*time.Second/minReplyRate))
 	w.Header().Set("Content-Type", string(kind)+"/mp4")
 	w.Header().Set("Content-Length", strconv.Itoa(len(segment)))
-	sent, _ := w.Write(segment) // a reader that has left needs no answer
-	n.metrics.served.Add(float64(sent))
+	err := connectionOf(r).Gather(func() error {
+		_, err := w.Write(segment)
+		return errors.Join(err, control.Flush())
+	})
+	if err != nil {
+		panic(http.ErrAbortHandler) // closes the connection
+	}
+	n.metrics.served.Add(float64(len(segment)))
 }
 
 func (n *node) findCopy(r *http.Request) (ref store.Ref, c store.Copy, err error) {

@@ -110,7 +110,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("disk_free_bytes", "Room left, on the file system or under max_disk.", s.Disk.Free)
 	gauge("disk_filling", "1 if archived segments are freed ahead of their retention.", one(s.Disk.Filling))
 	gauge("disk_refusing", "1 if new copies are refused.", one(s.Disk.Refusal != ""))
-	gauge("connections", "Open connections, other than links.", c.connections.Load())
+	gauge("connections", "Open connections from other nodes.", c.listener.Open())
 	emit(prometheus.GaugeValue, "lockstep_config_refused", "1 if the cluster file on disk is not the one in use.", float64(one(s.ConfigRefusal != "")), nil)
 	emit(prometheus.GaugeValue, "lockstep_certificate_expiry_timestamp_seconds", "When this node's certificate ends.", float64(s.CertificateExpires.Unix()), nil)
 	emit(prometheus.GaugeValue, metricPrefix+"source_offset_max_seconds", "Largest distance between a source and this host's clock.", offset.Seconds(), nil)

@@ -6,10 +6,10 @@ package storenode
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/config"
 	"lockstep/internal/link"
 	"lockstep/internal/pki"
+	"lockstep/internal/socket"
 	"lockstep/internal/store"
 	"lockstep/internal/store/disk"
 	"lockstep/internal/store/medialog"
@@ -40,15 +41,15 @@ type node struct {
 	creds  *pki.Credentials
 	log    *slog.Logger
 
-	mesh  *link.Mesh
-	media *medialog.Log
-	voter *voter
-	reads *reads
+	listener *socket.Listener
+	mesh     *link.Mesh
+	media    *medialog.Log
+	voter    *voter
+	reads    *reads
 
-	fetches     sync.WaitGroup
-	connections atomic.Int64
-	complaints  complaints
-	metrics     *metrics
+	fetches    sync.WaitGroup
+	complaints complaints
+	metrics    *metrics
 }
 
 // Run is the named store until ctx ends.
@@ -71,11 +72,10 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 		return err
 	}
 	defer lock.Close()
-	listener, err := net.Listen("tcp", self.Listen)
-	if err != nil {
+	if n.listener, err = listen(self.Listen); err != nil {
 		return err
 	}
-	defer listener.Close()
+	defer n.listener.Close()
 
 	n.media, err = medialog.Open(medialog.Options{Data: self.Data, Rate: n.lineup.Load().rate(), MaxDisk: self.MaxDisk, Log: log, Create: o.createMedia})
 	if err != nil {
@@ -96,7 +96,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	if err := n.voter.open(); err != nil {
 		return err
 	}
-	return n.run(ctx, listener, changed)
+	return n.run(ctx, changed)
 }
 
 // identify finds this store in the cluster file and loads its certificate.
@@ -115,7 +115,7 @@ func (n *node) identify(cluster *config.Cluster) error {
 	return nil
 }
 
-func (n *node) run(ctx context.Context, listener net.Listener, changed <-chan struct{}) error {
+func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	ctx, stop := context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	defer n.fetches.Wait()
@@ -127,9 +127,9 @@ func (n *node) run(ctx context.Context, listener net.Listener, changed <-chan st
 	server := n.newServer()
 	defer server.Close()
 	failed := make(chan error, 1)
-	workers.Go(func() { failed <- n.serve(server, listener) })
+	workers.Go(func() { failed <- server.Serve(tls.NewListener(n.listener, n.creds.ServerTLS())) })
 	n.mesh.Dial(n.lineup.Load().dialed())
-	n.log.Info("store started", "address", listener.Addr().String())
+	n.log.Info("store started", "address", n.listener.Addr().String())
 
 	for {
 		select {

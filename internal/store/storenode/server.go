@@ -12,11 +12,11 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 
 	"lockstep/internal/link"
 	"lockstep/internal/pki"
+	"lockstep/internal/socket"
 	"lockstep/internal/store/ingest"
 	"lockstep/internal/timeline"
 )
@@ -52,59 +52,49 @@ func (n *node) routes() http.Handler {
 	return mux
 }
 
-// connectionLimit is as many connections as leave the store enough descriptors for its files.
-func connectionLimit() (int, error) {
+// listen takes as many connections as leave the store enough descriptors for its files.
+func listen(address string) (*socket.Listener, error) {
 	var files unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
-		return 0, err
+		return nil, err
 	}
 	limit := int(min(files.Cur, maxConnections+spareFiles))
-	return max(limit-spareFiles, limit/2), nil
-}
-
-// serve answers requests until the server is closed.
-func (n *node) serve(server *http.Server, listener net.Listener) error {
-	limit, err := connectionLimit()
-	if err != nil {
-		return err
-	}
-	return server.Serve(tls.NewListener(netutil.LimitListener(listener, limit), n.creds.ServerTLS()))
+	return socket.Listen(address, max(limit-spareFiles, limit/2))
 }
 
 func (n *node) newServer() *http.Server {
 	return &http.Server{
-		Handler: n.reverified(n.routes()),
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, verifiedKey{}, new(timeline.Mono()))
-		},
+		Handler:           n.reverified(n.routes()),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				n.connections.Add(1)
-			case http.StateClosed, http.StateHijacked:
-				n.connections.Add(-1)
-			default:
-			}
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, &connection{c.(*tls.Conn).NetConn().(*socket.Conn), timeline.Mono()})
 		},
 	}
 }
 
-// verifiedKey finds, in a connection's context, when its certificate was last checked.
-type verifiedKey struct{}
+// connection is what the requests on one connection share.
+type connection struct {
+	*socket.Conn
+	verifiedAt time.Duration
+}
+
+type connectionKey struct{}
+
+func connectionOf(r *http.Request) *connection {
+	return r.Context().Value(connectionKey{}).(*connection)
+}
 
 // reverified keeps a busy connection from outliving its certificate, or a retired authority.
 func (n *node) reverified(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		verified := r.Context().Value(verifiedKey{}).(*time.Duration)
-		if now := timeline.Mono(); now-*verified > reverifyEvery {
+		if c, now := connectionOf(r), timeline.Mono(); now-c.verifiedAt > reverifyEvery {
 			if n.creds.Verify(*r.TLS) != nil {
 				panic(http.ErrAbortHandler) // the peer connects again, with the certificate that it has now
 			}
-			*verified = now
+			c.verifiedAt = now
 		}
 		next.ServeHTTP(w, r)
 	})
