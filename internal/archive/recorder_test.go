@@ -151,25 +151,6 @@ func TestStartingCostsTheSameHoweverOldTheChannelIs(t *testing.T) {
 	})
 }
 
-func TestABacklogIsClearedAtABoundedPace(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.gap = func(int, timeline.Slot) bool { return false }
-		p := w.start("a1")
-		w.run(0)
-		began := time.Now()
-		for range 3 * minPace {
-			w.must(p.pace.wait(w.t.Context()))
-		}
-		if took := time.Since(began); took < 2900*time.Millisecond || took > 3100*time.Millisecond {
-			w.t.Errorf("three seconds' worth of segments took %s", took)
-		}
-		var share float64
-		if p.pace.claim(&share, 1000); p.pace.limiter.Limit() < 1000*catchUpFactor {
-			w.t.Errorf("a load of 1000 segments a second gets a pace of %v", p.pace.limiter.Limit())
-		}
-	})
-}
-
 func TestAnObjectThatDiffersIsNeverReplacedOrClaimed(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.endAfter(3)

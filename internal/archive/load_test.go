@@ -1,0 +1,157 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+// distant is stores, and an object store, that take a round trip to answer. It keeps only indexes.
+type distant struct {
+	blob.Store
+	trip time.Duration
+
+	mu             sync.Mutex
+	indexes        map[string][]byte
+	newest         map[string]string // by channel
+	perSecond      map[int64]int     // segments fetched
+	fetching, most int
+	down           bool
+}
+
+var tiny = []byte("segment")
+
+func (d *distant) Rows(ch *config.Channel, from, to timeline.Slot) (rows []outcome.Row, ok bool) {
+	if to > ch.SlotAt(time.Now()) {
+		return nil, false
+	}
+	for choices := slices.Repeat([]outcome.Choice{{Value: outcome.Of(tiny)}}, len(ch.Tracks)); from < to; from++ {
+		rows = append(rows, outcome.Row{From: from, To: from + 1, Tracks: choices})
+	}
+	return rows, true
+}
+
+func (*distant) Floor(ch *config.Channel) timeline.Slot { return ch.First }
+func (*distant) Inits(ch *config.Channel) [][]byte {
+	return slices.Repeat([][]byte{tiny}, len(ch.Tracks))
+}
+func (*distant) Archived(*config.Channel, timeline.Slot) {}
+func (*distant) Settle(context.Context, string) error    { return nil }
+func (*distant) Sweep(context.Context) error             { return nil }
+
+func (d *distant) Segment(context.Context, *config.Channel, int, timeline.Slot, outcome.Choice) ([]byte, error) {
+	d.mu.Lock()
+	d.perSecond[time.Now().Unix()]++
+	d.fetching++
+	d.most = max(d.most, d.fetching)
+	d.mu.Unlock()
+	time.Sleep(d.trip)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.fetching--
+	return tiny, nil
+}
+
+func (d *distant) answer(f func() error) error {
+	time.Sleep(20 * time.Millisecond)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.down {
+		return errInjected
+	}
+	return f()
+}
+
+func (d *distant) Get(_ context.Context, key string, _, _ int64) (body io.ReadCloser, err error) {
+	err = d.answer(func() error {
+		if body = io.NopCloser(bytes.NewReader(d.indexes[key])); d.indexes[key] == nil {
+			return blob.ErrNotFound
+		}
+		return nil
+	})
+	return body, err
+}
+
+func (d *distant) List(_ context.Context, dir, _ string, _ int) (keys []string, err error) {
+	err = d.answer(func() error {
+		if key := d.newest[path.Dir(dir)]; strings.HasPrefix(key, dir) {
+			keys = []string{key}
+		}
+		return nil
+	})
+	return keys, err
+}
+
+func (d *distant) Put(_ context.Context, key string, _ int64, body io.Reader) error {
+	b, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	return d.answer(func() error {
+		if channel, _, isIndex := strings.Cut(key, "/index/"); isIndex {
+			d.indexes[key], d.newest[channel] = b, key
+		}
+		return nil
+	})
+}
+
+// One packager records the reference load's 1,200 segments a second, on a fake clock.
+func TestTheReferenceLoadIsRecordedEvenlyWithinBounds(t *testing.T) {
+	for _, load := range []struct {
+		trip, outage time.Duration
+		peak         int // segments in one second
+	}{
+		{80 * time.Millisecond, 0, 2 * 1200},
+		{10 * time.Millisecond, 2 * time.Minute, catchUpFactor*1200 + paceBurst},
+	} {
+		inWorld(t, func(w *world) {
+			w.cluster.ArchiveSpan, w.cluster.Channels = config.DefaultArchiveSpan, nil
+			w.cluster.Regions[0].Packagers = w.cluster.Regions[0].Packagers[:1]
+			for i := range 400 {
+				ch := testChannel(fmt.Sprint("ch", i), time.Now())
+				ch.Tracks = slices.Repeat([]config.Track{{Name: "video", Bitrate: 7_500_000}}, 6)
+				w.cluster.Channels = append(w.cluster.Channels, ch)
+			}
+			d := &distant{trip: load.trip, down: true, indexes: map[string][]byte{}, newest: map[string]string{}, perSecond: map[int64]int{}}
+			a, err := newOn(d, config.Fixed(w.cluster), "a1", d, w, slog.New(slog.DiscardHandler))
+			w.must(err)
+			ctx, cancel := context.WithCancel(w.t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { a.Run(ctx) })
+			w.run(load.outage)
+			d.mu.Lock()
+			d.down = false
+			d.mu.Unlock()
+			w.run(2*time.Minute + 50*time.Second)
+			cancel()
+			running.Wait()
+
+			for _, ch := range a.Status().Channels {
+				if behind := time.Since(ch.Until); behind > 2*time.Minute+5*time.Second {
+					w.t.Fatalf("%+v: %s is %s behind", load, ch.Channel, behind)
+				}
+			}
+			for _, fetched := range d.perSecond {
+				if fetched > load.peak {
+					w.t.Fatalf("%+v: %d segments were fetched in one second", load, fetched)
+				}
+			}
+			if held := d.most * 7_500_000 / 4; held > turnBudget {
+				w.t.Errorf("%+v: %d bytes were held at once", load, held)
+			}
+		})
+	}
+}
