@@ -15,6 +15,7 @@ const (
 	forever       = "public, max-age=31536000, immutable"
 	recordingLife = "public, max-age=3600" // its slots are final, but the list of backup regions is not
 	revalidate    = "no-cache"
+	masterSeconds = 10
 
 	// cacheSlack is how much longer than max-age a cache may keep an answer. nginx counts whole
 	// seconds of its clock, which adds up to one, and the answer takes time to reach it.
@@ -75,6 +76,9 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 // The exception is the playlist that ends with the very slot that a blocking reload asked for. Its
 // URL is one that no viewer asks for once it has seen that slot, so caches may keep it, as HLS expects.
 func (c *channel) lease(s *state, q *request) string {
+	if q.kind == master {
+		return leased[masterSeconds] // it lists no slot
+	}
 	if q.blocking && q.slot == s.Edge {
 		return leased[min(max(int(c.segment/time.Second), 1), len(leased)-1)]
 	}

@@ -184,7 +184,7 @@ func (c *channel) deadline(s *state, q *request, why standing) time.Duration {
 	case c.doubted != nil && *c.doubted == s.FreshUntil:
 		return q.arrived + cutOffWait
 	}
-	return q.cover() + staleSegments*c.segment
+	return max(q.arrived+staleSegments*c.segment, q.cover()+c.segment)
 }
 
 // nextReview returns when a waiter needs attention if no View comes. A question covers only what

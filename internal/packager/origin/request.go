@@ -106,7 +106,9 @@ func (q *request) parse(ch *config.Channel, path []byte, r *web.Request) *web.Re
 		}
 		q.kind = media
 	}
-	q.sharedFor = r.SharedFor
+	if q.kind != master {
+		q.sharedFor = r.SharedFor
+	}
 	if len(r.Query) == 0 {
 		return nil
 	}

@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	maxPeriodSeconds = 10
-	badlyShared      = time.Duration(1<<63 - 1) // SharedFor, if the header made no sense
+	maxSharedFor = 10 * time.Second
+	badlyShared  = maxSharedFor + 1 // SharedFor, if the header made no sense
 )
 
-var badPeriod = Text(http.StatusBadRequest, "Lockstep-Period must be 1 to 10 seconds, as in 2;now=1799106692.123")
+var badPeriod = Text(http.StatusBadRequest, "Lockstep-Period must be two times within 10 s, as in 1799106692.123-1799106693.699")
 
 // take notes a header that does not concern the connection.
 func (r *Request) take(name, value []byte) {
@@ -48,23 +48,23 @@ func acceptsGzip(list []byte) bool {
 	return false
 }
 
-// restOfPeriod reads "2;now=1799106692.123". With it a cache says that it cuts its own clock into
-// periods of so many seconds, and gives one answer to all the requests of a period. The result is how
-// much of the period was left when this request came. The cache's clock need not be right.
+// restOfPeriod reads "1799106692.123-1799106693.699". With it a cache says that it got this request
+// in the first millisecond, by its own clock, and will give the answer to all that it gets up to the
+// end of the second. Only the difference matters, so the cache's clock need not be right.
 func restOfPeriod(value []byte) time.Duration {
-	periodText, clock, timed := bytes.Cut(value, []byte(";now="))
-	period, ok := Number(periodText)
-	if !ok || period < 1 || period > maxPeriodSeconds {
+	fromText, lastText, _ := bytes.Cut(value, []byte{'-'})
+	from, hasFrom := milliseconds(fromText)
+	last, hasLast := milliseconds(lastText)
+	if !hasFrom || !hasLast || last < from || last-from >= maxSharedFor.Milliseconds() {
 		return badlyShared
 	}
-	if !timed {
-		return time.Duration(period) * time.Second
-	}
-	secondsText, millisText, _ := bytes.Cut(clock, []byte{'.'})
-	seconds, hasSeconds := Number(secondsText)
-	millis, hasMillis := Number(millisText)
-	if !hasSeconds || !hasMillis || len(millisText) != 3 {
-		return badlyShared
-	}
-	return time.Duration(period-seconds%period)*time.Second - time.Duration(millis)*time.Millisecond
+	return time.Duration(last+1-from) * time.Millisecond
+}
+
+// milliseconds reads seconds with three decimals.
+func milliseconds(text []byte) (int64, bool) {
+	whole, fraction, _ := bytes.Cut(text, []byte{'.'})
+	seconds, hasSeconds := Number(whole)
+	millis, hasMillis := Number(fraction)
+	return 1000*int64(seconds) + int64(millis), hasSeconds && hasMillis && len(whole) <= 12 && len(fraction) == 3
 }

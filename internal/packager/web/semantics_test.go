@@ -10,7 +10,7 @@ import (
 
 // One connection carries every case, so a wrong length or a stray body breaks the next.
 func TestMethodsRangesAndConditions(t *testing.T) {
-	const badPeriod = "Lockstep-Period must be 1 to 10 seconds, as in 2;now=1799106692.123\n"
+	const badPeriod = "Lockstep-Period must be two times within 10 s, as in 1799106692.123-1799106693.699\n"
 	type fields = map[string]string
 	cases := []struct {
 		line, headers string
@@ -50,11 +50,10 @@ func TestMethodsRangesAndConditions(t *testing.T) {
 
 		{"GET /echo?a=b%20c", "Accept-Encoding: br, GZIP;q=0.5", 200, "a=b%20c gzip=true shared=0s", fields{"Vary": "Accept-Encoding"}},
 		{"GET /echo", "Accept-Encoding: gzip;q=0.000, br", 200, " gzip=false shared=0s", nil},
-		{"GET /echo", "Lockstep-Period: 2;now=1799106693.250", 200, " gzip=false shared=750ms", nil},
-		{"GET /echo", "Lockstep-Period: 2;now=1799106692.000", 200, " gzip=false shared=2s", nil},
-		{"GET /echo", "Lockstep-Period: 1", 200, " gzip=false shared=1s", nil},
-		{"GET /echo", "Lockstep-Period: 11", 400, badPeriod, nil},
-		{"GET /echo", "Lockstep-Period: 2;now=soon", 400, badPeriod, nil},
+		{"GET /echo", "Lockstep-Period: 1799106692.950-1799106693.699", 200, " gzip=false shared=750ms", nil},
+		{"GET /echo", "Lockstep-Period: 5.000-15.000", 400, badPeriod, nil},
+		{"GET /echo", "Lockstep-Period: 5.000-4.999", 400, badPeriod, nil},
+		{"GET /echo", "Lockstep-Period: 5.000-", 400, badPeriod, nil},
 		{"GET /echo", `If-None-Match: "tag"`, 304, "", fields{"Vary": "Accept-Encoding"}},
 
 		{"OPTIONS /small", "Origin: https://player.example|Access-Control-Request-Method: GET", 204, "",
