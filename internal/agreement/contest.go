@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -10,31 +11,33 @@ import (
 type Contest struct {
 	Slot
 
-	seen      [outcome.Sites]Record // the records at the last Step
-	changedAt time.Duration
-	offeredAt time.Duration // when the first offer became known
-	expired   bool
-	expiredAt time.Duration
-	failures  [outcome.Sites]failure
+	seen       [outcome.Sites]Record // the records at the last Step
+	changedAt  time.Duration
+	offeredAt  time.Duration // when the first offer became known
+	expired    bool
+	expiredAt  time.Duration
+	prepared   int // how many ballots this site has started
+	deliveries [outcome.Sites]delivery
 }
 
 // Quiet returns how long the records have stood still.
 func (c *Contest) Quiet(now time.Duration) time.Duration { return now - c.changedAt }
 
 // Step makes every move that the scene calls for. If the site needs a peer's bytes to go on, it
-// returns them; the caller should then store them and Step again, or call FetchFailed.
+// returns them; the caller reports its attempt with FetchBegan and FetchEnded.
 func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	c.Offer(sc.Held[0])
 	c.watch(sc)
 	c.advanceStage(sc)
 	c.join(sc)
 	for _, peer := range c.Others() {
-		if sc.Peers[peer].Live {
+		if sc.Peers[peer].Live && !c.failing(sc, peer) {
 			c.Promise(peer)
 		}
 	}
 	if c.shouldPrepare(sc) {
 		c.Prepare()
+		c.prepared++
 	}
 	c.propose(sc)
 	c.watch(sc)
@@ -44,6 +47,11 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 func (c *Contest) watch(sc *Scene) {
 	if sc.Expired != c.expired {
 		c.expired, c.expiredAt = sc.Expired, sc.Now
+	}
+	for _, peer := range c.Others() {
+		if !sc.Peers[c.third(peer)].Live {
+			c.deliveries[peer].wasted = 0
+		}
 	}
 	if c.seen == c.Records {
 		return
@@ -105,8 +113,9 @@ func (c *Contest) preferred(sc *Scene) (outcome.Value, bool) {
 	return outcome.Value{}, false
 }
 
-// shouldPrepare starts a ballot at once on the one site that is next in line, and on any site once
-// the slot has stood still, later for each place in the order and for each round already spent.
+// shouldPrepare starts the first ballot at once on the one site that is next in line. Any other
+// waits until the slot has stood still: later for each place in line and each ballot already tried,
+// and sooner if the present leader is no use from here.
 func (c *Contest) shouldPrepare(sc *Scene) bool {
 	mine := c.Mine()
 	if c.Leading() || mine.Promised == 0 && !c.differingOffers() && !c.gapAgreed(sc) {
@@ -118,19 +127,26 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 	}
 	_, joinable, open := c.Joinable()
 	open = open && (joinable.IsGap() || c.obtainable(sc, joinable))
-	underWay := mine.Promised > 0 && c.takesPart(sc, mine.Promised.Leader())
-	awaitsSecondVote := mine.Voted && mine.VotedIn == mine.Promised
-	if !open && !underWay && !awaitsSecondVote && c.firstInLine(sc, func(r Record) bool {
-		return r.Holds(v) || v.IsGap() && r.Stage >= NoCopy
-	}) {
-		return true
+	wait := sc.stall()
+	if v.IsGap() {
+		wait /= 4 // nobody is fetching, and a gap is late already
 	}
-	rank := 0
-	for sc.Order[rank] != c.Me {
-		rank++
+	switch {
+	case open:
+	case mine.Promised == 0 && !mine.Voted:
+		if c.firstInLine(sc, func(r Record) bool { return r.Holds(v) || v.IsGap() && r.Stage >= NoCopy }) {
+			return true
+		}
+	case mine.Promised > 0 && !c.takesPart(sc, mine.Promised.Leader()):
+		// Not at once: a leader that only the third site hears may be about to succeed.
+		wait /= 2
 	}
-	wait := sc.stall() + time.Duration(rank)*sc.RepairAfter
-	return c.Quiet(sc.Now) > wait*time.Duration(min(max(mine.Promised.Round(), 1), 8))
+	for _, site := range sc.Order[:slices.Index(sc.Order[:], c.Me)] {
+		if c.takesPart(sc, site) {
+			wait += sc.RepairAfter
+		}
+	}
+	return c.Quiet(sc.Now) > wait*time.Duration(min(max(c.prepared, 1), 4))
 }
 
 // firstInLine reports whether this site is the best placed of those that take part and qualify.
@@ -144,8 +160,7 @@ func (c *Contest) firstInLine(sc *Scene, qualifies func(Record) bool) bool {
 }
 
 func (c *Contest) takesPart(sc *Scene, site outcome.Site) bool {
-	peer := sc.Peers[site]
-	return site == c.Me || peer.Live && !peer.Starting && c.Records[site].Stage != Abstains
+	return site == c.Me || !sc.Peers[site].Starting && c.delivers(sc, site)
 }
 
 // offerExpected reports whether a site's own copy is worth waiting for a little longer.

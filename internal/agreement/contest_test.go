@@ -47,7 +47,7 @@ func settle(sites [outcome.Sites]site) (v outcome.Value, took time.Duration, fet
 			switch fetch, wanted := c.Step(sc); {
 			case !wanted:
 			case sites[fetch.From].mute:
-				c.FetchFailed(fetch.From, step, sc.Now)
+				c.FetchEnded(fetch.From, step, sc.Now)
 			case sc.Held[0].IsGap():
 				sc.Held[0], fetches = fetch.Value, fetches+1
 			default:

@@ -15,19 +15,38 @@ type Fetch struct {
 	From  outcome.Site
 }
 
-// failure sums a site's failed deliveries.
-type failure struct {
-	spent time.Duration
-	at    time.Duration
+// delivery is how fetching from one site has gone.
+type delivery struct {
+	running bool
+	at      time.Duration // when the last attempt began or ended
+	wasted  time.Duration // on attempts that failed through the site's fault
 }
 
-// FetchFailed records that an attempt which took the given time failed through the peer's fault.
-func (c *Contest) FetchFailed(from outcome.Site, took, now time.Duration) {
-	c.failures[from] = failure{spent: c.failures[from].spent + took + retryFetchAfter, at: now}
+// FetchBegan records an attempt. Step asks for no other from that site until it has ended.
+func (c *Contest) FetchBegan(from outcome.Site, now time.Duration) {
+	c.deliveries[from].running, c.deliveries[from].at = true, now
+}
+
+// FetchEnded records the end of an attempt, and how long it took if it failed through the peer's fault.
+func (c *Contest) FetchEnded(from outcome.Site, wasted, now time.Duration) {
+	c.deliveries[from] = delivery{at: now, wasted: c.deliveries[from].wasted + wasted}
+	if wasted > 0 {
+		c.deliveries[from].wasted += retryFetchAfter
+	}
+}
+
+// failing reports whether a site has used up this one's patience, counting an attempt under way.
+// That holds only while the third site is live: until then the fault may be here.
+func (c *Contest) failing(sc *Scene, site outcome.Site) bool {
+	d := c.deliveries[site]
+	if d.running {
+		d.wasted += sc.Now - d.at
+	}
+	return d.wasted >= sc.patience() && sc.Peers[c.third(site)].Live
 }
 
 func (c *Contest) delivers(sc *Scene, site outcome.Site) bool {
-	return sc.Peers[site].Live && c.Records[site].Stage != Abstains && c.failures[site].spent < sc.patience()
+	return sc.Peers[site].Live && c.Records[site].Stage != Abstains && !c.failing(sc, site)
 }
 
 // obtainable reports whether v is media that this site holds or can expect to get.
@@ -51,7 +70,8 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 	if v.IsGap() || sc.holds(v) || c.ownCopyDue(sc) {
 		return Fetch{}, false
 	}
-	if c.Quiet(sc.Now) < sc.stall() && !c.Leading() {
+	// A second round shows that leaving things to the best placed site has not worked.
+	if c.Quiet(sc.Now) < sc.stall() && !c.Leading() && c.Mine().Promised.Round() < 2 {
 		if c.suppliers(sc, v) > 1 || !c.differingOffers() && c.matchExpected(sc) {
 			return Fetch{}, false
 		}
@@ -62,12 +82,12 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 	}
 	var best Fetch
 	for _, site := range sc.Order {
-		failed := c.failures[site]
-		if site == c.Me || !sc.Peers[site].Live || !c.Records[site].Holds(v) ||
-			failed.spent > 0 && sc.Now-failed.at < retryFetchAfter {
-			continue
-		}
-		if best.Value.IsGap() || failed.spent < c.failures[best.From].spent {
+		switch d := c.deliveries[site]; {
+		case site == c.Me || !sc.Peers[site].Live || !c.Records[site].Holds(v):
+		case d.running && !c.failing(sc, site):
+			return Fetch{}, false
+		case d.running || d.at != 0 && sc.Now-d.at < retryFetchAfter:
+		case best.Value.IsGap() || d.wasted < c.deliveries[best.From].wasted:
 			best = Fetch{v, site}
 		}
 	}

@@ -19,6 +19,9 @@ func (s *Slot) Others() [2]outcome.Site {
 	return [2]outcome.Site{(s.Me + 1) % outcome.Sites, (s.Me + 2) % outcome.Sites}
 }
 
+// third returns the site that is neither this one nor the given peer.
+func (s *Slot) third(peer outcome.Site) outcome.Site { return 0 + 1 + 2 - s.Me - peer }
+
 // Hear takes a peer's record.
 func (s *Slot) Hear(from outcome.Site, r Record) { s.Records[from] = s.Records[from].Merge(r) }
 

@@ -29,6 +29,7 @@ type channel struct {
 
 	segment     time.Duration
 	clock       timeline.Clock
+	newest      frame // since the last tick
 	savedOffset time.Duration
 	doubtAt     time.Duration // when an upload last disagreed with a clock that has no anchor
 	opened      timeline.Slot // every slot of its seats below this is open or decided
@@ -36,6 +37,7 @@ type channel struct {
 
 	floor    outcome.Mark
 	archived []outcome.Mark // those above the floor that two regions have passed, in order
+	namedAt  time.Duration  // when the cluster file last had the channel
 	regions  map[string]outcome.Mark
 	missed   outcome.SiteSet // sites presumed down, whose copies are being made up for
 
@@ -47,7 +49,7 @@ type channel struct {
 func (s *Store) channel(id uint64) *channel {
 	ch := s.channels[id]
 	if ch == nil {
-		ch = &channel{s: s, id: id, doubtAt: never, askedAt: never, busy: true}
+		ch = &channel{s: s, id: id, doubtAt: never, askedAt: never, namedAt: s.now.Mono, busy: true}
 		s.channels[id], s.channelList = ch, append(s.channelList, ch)
 	}
 	return ch
@@ -80,7 +82,8 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.grow(len(cfg.Tracks))
 	c := &ch.clock
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.segment, s.cluster.MaxSourceSkew
-	c.RunLength, c.RunTime, c.Hold = 2, ch.segment/2, ch.segment*5/4
+	// A short copy comes well after its last frame, and must not put the deadline off.
+	c.RunLength, c.RunTime, c.Damping = 2, ch.segment/2, 16
 	if ch.floor.Below <= cfg.First {
 		ch.floor = outcome.Mark{Below: cfg.First, Run: cfg.First}
 	}
@@ -110,6 +113,7 @@ func (ch *channel) wipe() bool {
 }
 
 func (ch *channel) tick() {
+	ch.followSource()
 	if ch.s.now.Mono >= ch.choresAt {
 		ch.choresAt = ch.s.now.Mono + choresEvery
 		ch.chores()

@@ -86,7 +86,7 @@ func (s *Store) nextWrite() Write {
 		c.logged += len(c.next.records) + blockSize
 		return Write{Records: c.next.records}
 	}
-	checkpoint := &Checkpoint{Number: c.ledgerNumber, Ledger: c.ledger, Keep: s.files.ledgersInUse()}
+	checkpoint := &Checkpoint{Number: c.ledgerNumber, Ledger: s.appendFingerprints(c.ledger), Keep: s.files.ledgersInUse()}
 	c.ledger, c.ledgerNumber = nil, c.ledgerNumber+1
 	snapshot := s.snapshot()
 	c.checkpointDue, c.logged, c.limit = false, 0, checkpointAfter+2*len(snapshot)

@@ -58,13 +58,8 @@ func (s *Store) Progress(ref Ref, mediaTime time.Duration, now timeline.Instant)
 	if upload := t.upload(ref.Slot); upload.slot == ref.Slot {
 		upload.at = s.now.Mono
 	}
-	switch ch := t.ch; ch.clock.Observe(s.now, mediaTime) {
-	case timeline.StartsRun, timeline.ExtendsRun:
-		if !ch.clock.Anchored() && s.since(s.startedAt) < maxResendGrace {
-			ch.doubtAt = s.now.Mono
-		}
-	default:
-		ch.doubtAt = never
+	if newest := &t.ch.newest; mediaTime > newest.time {
+		*newest = frame{mediaTime, s.now}
 	}
 }
 

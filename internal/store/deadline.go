@@ -14,6 +14,29 @@ const (
 	maxResendGrace = 30 * time.Second
 )
 
+// frame is the source's time in an upload, and when it came.
+type frame struct {
+	time time.Duration
+	at   timeline.Instant
+}
+
+// followSource shows the clock the newest frame since the last tick. Frames that came with it, such
+// as the start of a segment that was sent whole, would make the source seem to jump about.
+func (ch *channel) followSource() {
+	newest := ch.newest
+	if ch.newest.time = 0; newest.time == 0 {
+		return
+	}
+	switch ch.clock.Observe(newest.at, newest.time) {
+	case timeline.StartsRun, timeline.ExtendsRun:
+		if !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
+			ch.doubtAt = newest.at.Mono
+		}
+	default:
+		ch.doubtAt = never
+	}
+}
+
 // now returns the source's time, as this site sees it.
 func (ch *channel) now() time.Duration { return ch.clock.Now(ch.s.now) }
 

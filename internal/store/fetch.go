@@ -24,7 +24,7 @@ type fetches struct {
 // Fetched says that a fetch has succeeded, and where its bytes are durable.
 func (s *Store) Fetched(f Fetch, at Location, now timeline.Instant) {
 	s.counters.FetchedBytes += int64(f.Value.Size)
-	if t, _ := s.endFetch(f, now); t != nil {
+	if t := s.endFetch(f, false, now); t != nil {
 		t.keep(f.Slot, Copy{f.Value, at}, false)
 	}
 	s.startRepairs()
@@ -33,15 +33,9 @@ func (s *Store) Fetched(f Fetch, at Location, now timeline.Instant) {
 // FetchFailed ends a fetch. Only failures that are the peer's fault count towards doing without it.
 func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 	s.counters.FailedFetches++
-	t, r := s.endFetch(f, now)
-	switch {
-	case t != nil && f.lane == repairLane:
+	if t := s.endFetch(f, peersFault, now); t != nil && f.lane == repairLane {
 		t.ch.unrepaired++
 		s.fetches.retries = append(s.fetches.retries, repair{t, f.Slot})
-	case r != nil && peersFault:
-		r.FetchFailed(f.site, s.since(max(f.began, s.resumedAt)), s.now.Mono)
-	case r != nil:
-		r.stepAt = s.now.Mono + maxStepGap
 	}
 }
 
@@ -51,8 +45,8 @@ func (t *track) fetch(r *span.Span[run], wanted agreement.Fetch, backlog bool) {
 	if backlog {
 		lane = backlogLane
 	}
-	if !r.Val.fetching && t.ch.s.fetches.running[lane] < maxFetches[lane] {
-		r.Val.fetching = true
+	if s := t.ch.s; s.fetches.running[lane] < maxFetches[lane] {
+		r.Val.FetchBegan(wanted.From, s.now.Mono)
 		t.startFetch(r.From, wanted.Value, t.ch.seatAt(r.From).peers[wanted.From], lane)
 	}
 }
@@ -67,28 +61,27 @@ func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *peer, lane la
 	})
 }
 
-// endFetch returns the fetch's track unless it is halted or gone, and its run if that is still open.
-func (s *Store) endFetch(f Fetch, now timeline.Instant) (*track, *run) {
+// endFetch returns the fetch's track, unless it is halted or gone.
+func (s *Store) endFetch(f Fetch, peersFault bool, now timeline.Instant) *track {
 	s.advance(now)
 	s.fetches.running[f.lane]--
 	ch := s.channels[f.Channel.ID()]
 	if f.Track >= len(ch.tracks) {
-		return nil, nil
+		return nil
 	}
 	t := ch.tracks[f.Track]
 	if f.lane == repairLane {
 		ch.unrepaired--
 	}
-	r := t.open.At(f.Slot)
-	if r != nil {
-		r.Val.fetching = false
+	if r := t.open.At(f.Slot); r != nil {
+		var wasted time.Duration
+		if peersFault {
+			wasted = s.since(max(f.began, s.resumedAt))
+		}
+		r.Val.FetchEnded(f.site, wasted, s.now.Mono)
 	}
-	switch {
-	case !ch.active():
-		return nil, nil
-	case r == nil:
-		return t, nil
-	default:
-		return t, &r.Val
+	if !ch.active() {
+		return nil
 	}
+	return t
 }

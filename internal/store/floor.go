@@ -38,10 +38,14 @@ func (ch *channel) archivedBelow() timeline.Slot {
 // moveFloor frees what is archived and older than the retention. Two live windows always stay, so
 // that a packager can start from the stores alone.
 func (ch *channel) moveFloor() {
-	if len(ch.archived) == 0 {
+	s, limit := ch.s, ch.archivedBelow()
+	if ch.cfg != nil || ch.misfit {
+		ch.namedAt = s.now.Mono
+	}
+	// A channel may be missing from this store's file by mistake, and still be live everywhere else.
+	if len(ch.archived) == 0 || ch.cfg == nil && s.since(ch.namedAt) <= s.cluster.Retention {
 		return
 	}
-	s, limit := ch.s, ch.archivedBelow()
 	if ch.cfg != nil {
 		limit = max(limit, ch.top()) - 2*s.cluster.Window
 		if !s.pressure {

@@ -43,8 +43,7 @@ func (ch *channel) hearQuestion(p *peer, q wire.Question) {
 	}
 }
 
-// answer says how far this store has voted. Slots that it may have forgotten, or has no grant for,
-// count as voted on.
+// answer says how far this store has voted. Slots that it may have forgotten count as voted on.
 func (ch *channel) answer(p *peer, q wire.Question) {
 	a := wire.Answer{Question: q, Store: ch.s.name}
 	unknown := ch.floor.Below
@@ -52,7 +51,7 @@ func (ch *channel) answer(p *peer, q wire.Question) {
 		if !seat.mine {
 			continue
 		}
-		if a.Until = seat.to; !ch.granted(seat.from, seat.to) {
+		if a.Until = seat.to; !ch.granted(seat.from, seat.to) && ch.s.history.Now.Incarnation > 0 {
 			unknown = max(unknown, seat.to)
 		}
 	}

@@ -67,6 +67,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.peer(name).stamp.Code(c)
 		case channelRecord:
 			s.readChannel(c).code(c)
+		case fingerprintRecord:
+			codec.Fixed(c, &s.readChannel(c).fingerprint)
 		case initsRecord:
 			t := s.readTrack(c)
 			if t.inits.code(c); t.inits.decided != nil {

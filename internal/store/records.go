@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"lockstep/internal/codec"
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
@@ -20,6 +22,7 @@ const (
 	initsRecord
 	runRecord
 	entryRecord
+	fingerprintRecord
 )
 
 // maxRanges bounds the lists of grants, fences and marks in a record.
@@ -50,6 +53,19 @@ func (t *track) saveEntry(from, to timeline.Slot, e entry) {
 	codeEntry(&c, &from, &to, &e)
 	commits.ledger = append(commits.ledger, c.Buf[len(commits.next.records):]...)
 	commits.next.records = c.Buf
+}
+
+// appendFingerprints names the timelines of a ledger's entries, for a disk that loses its snapshot.
+func (s *Store) appendFingerprints(ledger []byte) []byte {
+	c := codec.Coder{Buf: ledger}
+	for _, ch := range s.channelList {
+		if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 }) {
+			c.Buf = append(c.Buf, fingerprintRecord)
+			codec.Fixed(&c, &ch.id)
+			codec.Fixed(&c, &ch.fingerprint)
+		}
+	}
+	return c.Buf
 }
 
 // snapshot returns records for everything but the ledger.

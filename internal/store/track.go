@@ -31,7 +31,6 @@ type run struct {
 	own      own
 	ownValue outcome.Value
 
-	fetching       bool
 	stepAt, sentAt time.Duration
 }
 

@@ -1,9 +1,6 @@
 package timeline
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Verdict is what a Clock makes of a timestamp.
 type Verdict uint8
@@ -30,17 +27,15 @@ type Clock struct {
 	// A run is believed once it has RunLength rising timestamps that took RunTime to arrive.
 	RunLength int
 	RunTime   time.Duration
-	// Hold is how long timestamps must all be behind the clock before it follows them back. It is
-	// for frames that arrive in batches, where only the last of a batch tells the time.
-	Hold time.Duration
+	// Damping, unless 0, lets a credible timestamp turn the clock back by at most 1/Damping of the
+	// time that it adds. It is for timestamps that may have been held up on their way.
+	Damping int64
 	// Offset is source time less wall time. It is all there is to go by before the first timestamp.
 	Offset time.Duration
 
 	anchored bool
 	shift    time.Duration // source time less monotonic time
 	newest   time.Duration
-	setAt    time.Duration // when shift was last set
-	behind   time.Duration // the highest shift seen since
 	run      struct {
 		length             int
 		began, shift, last time.Duration
@@ -61,10 +56,11 @@ func (c *Clock) Now(at Instant) time.Duration {
 // Observe judges a timestamp that has just arrived, and follows it if it is the newest credible one.
 func (c *Clock) Observe(at Instant, t time.Duration) Verdict {
 	if near(t, c.Now(at), c.Segment) {
-		if !c.anchored {
+		if c.anchored && t > c.newest && c.Damping > 0 {
+			c.anchor(at, max(t, c.Now(at)-min(t-c.newest, c.Segment)/time.Duration(c.Damping)))
+			c.newest = t
+		} else if !c.anchored || t > c.newest {
 			c.anchor(at, t)
-		} else if t > c.newest {
-			c.follow(at, t)
 		}
 		return Credible
 	}
@@ -87,20 +83,8 @@ func (c *Clock) Observe(at Instant, t time.Duration) Verdict {
 }
 
 func (c *Clock) anchor(at Instant, t time.Duration) {
-	c.anchored, c.newest, c.run.length = true, t, 0
-	c.set(at, t-at.Mono)
-}
-
-func (c *Clock) follow(at Instant, t time.Duration) {
-	c.newest, c.run.length, c.behind = t, 0, max(c.behind, t-at.Mono)
-	if c.behind >= c.shift || at.Mono-c.setAt >= c.Hold {
-		c.set(at, c.behind)
-	}
-}
-
-func (c *Clock) set(at Instant, shift time.Duration) {
-	c.shift, c.setAt, c.behind = shift, at.Mono, math.MinInt64
-	c.Offset = c.Now(at) - at.Wall.Sub(c.Epoch)
+	c.anchored, c.shift, c.newest, c.run.length = true, t-at.Mono, t, 0
+	c.Offset = t - at.Wall.Sub(c.Epoch)
 }
 
 func near(t, to, within time.Duration) bool { return to-within <= t && t <= to+within }

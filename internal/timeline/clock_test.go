@@ -93,15 +93,15 @@ func TestClockIsNotMovedBy(t *testing.T) {
 	}
 }
 
-func TestClockWithAHoldGoesByTheLastFrameOfEachBatch(t *testing.T) {
+func TestClockWithDampingGoesByTheLastFrameOfEachBatch(t *testing.T) {
 	c := newClock()
-	c.Hold = c.Segment * 5 / 4
+	c.Damping = 16
 	const slower = 10 * time.Millisecond // with each segment
 	for n := range time.Duration(50) {
 		mono, delay := n*c.Segment, n*slower
 		for _, before := range []time.Duration{1500 * time.Millisecond, 0} {
 			c.Observe(at(mono), today+mono-delay-before)
-			if off := c.Now(at(mono)) - (today + mono - delay); n > 0 && (off < 0 || off > 3*slower) {
+			if off := c.Now(at(mono)) - (today + mono - delay); n > 0 && (off < -c.Segment/16 || off > 3*slower || before == 0 && off != 0) {
 				t.Fatalf("in batch %d the clock is %s ahead of the source", n, off)
 			}
 		}
