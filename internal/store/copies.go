@@ -91,6 +91,10 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 	}
 	s.counters.Short++
 	*t.upload(ref.Slot) = upload{}
+	// A short copy waits for its missing frames, so its last frame is no sign that the source is behind.
+	if ch := t.ch; ch.newest.time < ch.now() && ch.slotAt(ch.newest.time) == ref.Slot {
+		ch.newest = frame{}
+	}
 	if e := t.ledger.At(ref.Slot); e != nil && e.To == e.From+1 && e.Val.own == ownAbsent {
 		e.Val.own = ownShort
 	} else if r := t.undecided(ref.Slot); r != nil {

@@ -24,11 +24,15 @@ type frame struct {
 // as the start of a segment that was sent whole, would make the source seem to jump about.
 func (ch *channel) followSource() {
 	newest := ch.newest
-	if ch.newest.time = 0; newest.time == 0 {
+	ch.newest = frame{}
+	// While a jump is in doubt its copies are refused and sent again, which must not break the run.
+	if newest.time == 0 || newest.time <= ch.doubted.time && newest.at.Mono-ch.doubted.at.Mono < ch.deadline() {
 		return
 	}
+	ch.doubted = frame{}
 	switch ch.clock.Observe(newest.at, newest.time) {
 	case timeline.StartsRun, timeline.ExtendsRun:
+		ch.doubted = newest
 		if !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
 			ch.doubtAt = newest.at.Mono
 		}
@@ -55,7 +59,9 @@ func (ch *channel) horizon() timeline.Slot { return min(ch.slot()+2, ch.cfg.End)
 
 // liveFrom returns the first slot that a live manifest may be waiting for: the start of the
 // window of an edge that trails by all three segments.
-func (ch *channel) liveFrom() timeline.Slot { return ch.slot() - ch.s.cluster.Window - 3 }
+func (ch *channel) liveFrom() timeline.Slot {
+	return min(ch.slot()-3, ch.cfg.End) - ch.s.cluster.Window
+}
 
 // expired reports whether this site has stopped expecting a copy of a slot that is so late.
 func (ch *channel) expired(late time.Duration) bool {
