@@ -1,0 +1,54 @@
+package audience
+
+import (
+	"testing"
+	"time"
+)
+
+// show records 4 s at 25 frames a second. edit may change each picture, or leave it out.
+func show(edit func(i int64, p *Picture) (shown bool)) Experience {
+	var r Record
+	for i := range int64(100) {
+		p := Picture{At: 40 * i, Number: (barCodes - 50 + i) % barCodes, Time: float64(i) / 25, Decoded: i}
+		if edit(i, &p) {
+			r.Pictures = append(r.Pictures, p)
+		}
+		r.Playhead = append(r.Playhead, Playhead{p.At, p.Time})
+	}
+	return r.Judge(25)
+}
+
+func TestJudgeSeesEachKindOfFault(t *testing.T) {
+	const frame = 40 * time.Millisecond
+	for name, c := range map[string]struct {
+		edit func(i int64, p *Picture) bool
+		want Experience
+	}{
+		"a busy screen": {
+			func(i int64, _ *Picture) bool { return i != 60 },
+			Experience{Frozen: 2 * frame},
+		},
+		"frames cut from a segment": {
+			func(i int64, p *Picture) bool { p.Decoded -= 9 * min(1, i/60); return i < 60 || i > 68 },
+			Experience{Frozen: 10 * frame, Missing: 9},
+		},
+		"a repeated second": {
+			func(i int64, p *Picture) bool { p.Number -= 25 * min(1, i/80); return true },
+			Experience{Frozen: frame, Slipped: 25, Missing: -25},
+		},
+		"a leap": {
+			func(i int64, p *Picture) bool { p.Time += float64(i / 75); p.Number += 25 * (i / 75); return true },
+			Experience{Frozen: frame, Jumped: time.Second + frame, Missing: 25},
+		},
+		"a stall": {
+			func(i int64, p *Picture) bool { p.Time = min(p.Time, 3); return i <= 75 },
+			Experience{Frozen: 24 * frame, Stall: 24 * frame},
+		},
+	} {
+		got := show(c.edit)
+		got.Jumped = got.Jumped.Round(time.Millisecond)
+		if c.want.Played, c.want.Startup = true, 5*frame; got != c.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package audience
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/manifest"
+	"lockstep/internal/outcome"
+	"lockstep/internal/picture"
+	"lockstep/internal/timeline"
+)
+
+// Script is an origin whose gaps are fixed beforehand. It serves the product's manifests and
+// pictures with no cluster behind them, so that a viewer can be put at an exact distance from a gap.
+type Script struct {
+	Channel *config.Channel
+	Regions int                          // how many the manifests list as backups
+	Rewrite func(manifest []byte) []byte // if set, changes each manifest: for experiments
+
+	gap     Gap
+	from    timeline.Slot // the gap's first slot
+	backups []string
+}
+
+const (
+	publishLag    = 300 * time.Millisecond
+	recordedSlots = 4 // after the gap
+)
+
+// Rate is the frames a second of the video in NewChannel.
+const Rate = 30000.0 / 1001
+
+// AllTracks is every track of NewChannel.
+var AllTracks = []int{0, 1, 2}
+
+// NewChannel returns a channel with two small video tracks and one audio track.
+func NewChannel() *config.Channel {
+	segment := timeline.NewRatio(2, 1)
+	video, _ := timeline.NewGrid(segment, timeline.NewRatio(30000, 1001), timeline.Ratio{}, 0)
+	audio, _ := timeline.NewGrid(segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)
+	return &config.Channel{
+		Name: "news", Epoch: time.Unix(0, 0), Segment: segment, End: config.Forever,
+		Tracks: []config.Track{
+			{Name: "360p", Kind: config.Video, Grid: video, Bitrate: 300_000, Width: 640, Height: 360},
+			{Name: "234p", Kind: config.Video, Grid: video, Bitrate: 100_000, Width: 416, Height: 234},
+			{Name: "audio", Kind: config.Audio, Grid: audio, Bitrate: 32_000},
+		},
+	}
+}
+
+// edge returns the newest slot that is listed now.
+func (s *Script) edge() timeline.Slot { return s.Channel.SlotAt(time.Now().Add(-publishLag)) - 1 }
+
+func (s *Script) row(n timeline.Slot) outcome.Row {
+	row := outcome.Row{From: n, To: n + 1, Tracks: make([]outcome.Choice, len(s.Channel.Tracks))}
+	for i := range row.Tracks {
+		row.Tracks[i].Size = 1
+	}
+	if s.from <= n && n < s.from+s.gap.Slots {
+		for _, i := range s.gap.Tracks {
+			row.Tracks[i].Size = 0
+		}
+	}
+	return row
+}
+
+func (s *Script) listing() manifest.Listing {
+	l := manifest.Listing{Channel: s.Channel, Backups: s.backups, Form: s.gap.Form}
+	from, to := s.from, s.edge()+1
+	switch l.Form {
+	case manifest.Live:
+		from = to - config.DefaultWindow
+	case manifest.Recording:
+		to = s.from + s.gap.Slots + recordedSlots
+	case manifest.Event:
+	}
+	for n := from; n < to; n++ {
+		l.Rows = append(l.Rows, s.row(n))
+	}
+	if s.from < from {
+		l.Run = min(s.from+s.gap.Slots, from)
+	}
+	for i := range s.Channel.Tracks {
+		l.Inits = append(l.Inits, picture.Init(s.Channel, i))
+	}
+	return l
+}
+
+func (s *Script) serve(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Cache-Control", "no-store")
+	body := s.answer(r)
+	if body == nil {
+		w.WriteHeader(http.StatusGone)
+	}
+	if s.Rewrite != nil && !strings.HasSuffix(r.URL.Path, ".m4s") && !strings.HasSuffix(r.URL.Path, ".mp4") {
+		body = s.Rewrite(body)
+	}
+	_, _ = w.Write(body) // a player may hang up
+}
+
+func (s *Script) answer(r *http.Request) []byte {
+	ch := s.Channel
+	path := strings.TrimPrefix(r.URL.Path, "/live/"+ch.Name+"/")
+	name, file, _ := strings.Cut(path, "/")
+	track := ch.Track(name)
+	switch {
+	case path == "/time":
+		return time.Now().UTC().AppendFormat(nil, "2006-01-02T15:04:05.000Z")
+	case path == "master.m3u8":
+		return manifest.Master(s.listing())
+	case path == "manifest.mpd":
+		return manifest.MPD(s.listing())
+	case track < 0:
+		return nil
+	case file == "media.m3u8":
+		if wanted, err := strconv.ParseInt(r.FormValue("_HLS_msn"), 10, 64); err == nil {
+			time.Sleep(time.Until(ch.Start(min(wanted, s.edge()+2) + 1).Add(publishLag)))
+		}
+		return manifest.Media(s.listing(), track, r.FormValue("_HLS_skip") != "")
+	case strings.HasSuffix(file, "init.mp4"):
+		return picture.Init(ch, track)
+	}
+	file, slate := strings.CutPrefix(file, manifest.SlateFolder)
+	decodeTime, _ := strconv.ParseInt(strings.TrimSuffix(file, ".m4s"), 10, 64)
+	n, ok := ch.Tracks[track].Grid.SlotNamed(decodeTime)
+	if !ok || n > s.edge() || slate != s.row(n).Tracks[track].IsGap() {
+		return nil
+	}
+	if slate {
+		return manifest.Slate(ch, track, n)
+	}
+	return picture.Segment(ch, track, n, 1, 0)
+}

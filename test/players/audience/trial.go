@@ -1,0 +1,56 @@
+package audience
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+
+	"lockstep/internal/manifest"
+	"lockstep/internal/timeline"
+)
+
+// Gap is a trial's gap, placed against the live edge at the moment when the viewer joins.
+type Gap struct {
+	Ahead  int64 // slots from the newest listed one to the gap's first; 0 or less to join on it or after it
+	Slots  int64
+	Tracks []int
+	Form   manifest.Form // Event and Recording start on the gap's first slot
+}
+
+// Across plays a Script from now until a slot's worth of pictures from after the gap has been on
+// the screen, or until ctx ends. It reports whether the viewer got that far.
+func (b *Browser) Across(ctx context.Context, p Player, s *Script, gap Gap) (r Record, crossed bool, err error) {
+	// The gap is placed at the viewer's first request, however long its page took to load.
+	var edge timeline.Slot
+	join := sync.OnceFunc(func() {
+		edge = s.edge()
+		s.gap, s.from = gap, edge+gap.Ahead
+	})
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		join()
+		s.serve(w, r)
+	})
+	for range s.Regions {
+		backup := httptest.NewServer(handler)
+		defer backup.Close()
+		s.backups = append(s.backups, backup.URL)
+	}
+	origin := httptest.NewServer(handler)
+	defer origin.Close()
+
+	v, err := b.Watch(p, origin.URL+"/live/"+s.Channel.Name+"/")
+	if err != nil {
+		return Record{}, false, err
+	}
+	if v.UntilPlaying(ctx) == nil {
+		join()
+		after := s.from + gap.Slots
+		if gap.Form == manifest.Live {
+			after = max(after, edge)
+		}
+		crossed = v.UntilFrame(ctx, s.Channel.Tracks[0].Grid.FirstFrame(after+2)) == nil
+	}
+	r, err = v.Stop()
+	return r, crossed, err
+}

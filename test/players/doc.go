@@ -1,0 +1,2 @@
+// Package players tests real players, and the console, in Chromium. Run npm ci here first.
+package players

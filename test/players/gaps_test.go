@@ -1,0 +1,67 @@
+//go:build system
+
+package players
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep/internal/manifest"
+	"lockstep/test/players/audience"
+)
+
+// TestGaps puts every player at an exact distance from a gap. experiments/gapsignals measures more cases.
+func TestGaps(t *testing.T) {
+	t.Parallel()
+	all := audience.AllTracks
+	defaults := audience.Players
+	withAdvice := []audience.Player{advised(audience.HLSJS), advised(audience.ShakaHLS), advised(audience.DashJS), advised(audience.ShakaDASH)}
+	browser := launch(t)
+	for _, round := range [][]trial{
+		{
+			{"across three slots", audience.Gap{Ahead: 2, Slots: 3, Tracks: all}, []audience.Player{audience.HLSJS, withAdvice[1], audience.DashJS, audience.ShakaDASH}},
+			{"across a gap in the sound", audience.Gap{Ahead: 2, Slots: 1, Tracks: []int{2}}, defaults},
+			{"joining where players start", audience.Gap{Ahead: -2, Slots: 1, Tracks: all}, defaults},
+			{"a gap at the window's start", audience.Gap{Ahead: -9, Slots: 3, Tracks: all}, defaults},
+		},
+		{
+			{"across eight slots", audience.Gap{Ahead: 2, Slots: 8, Tracks: all}, defaults},
+			{"joining during a gap", audience.Gap{Ahead: -6, Slots: 8, Tracks: all}, defaults[:2]},
+			{"joining a silent channel", audience.Gap{Ahead: -14, Slots: 16, Tracks: all}, withAdvice},
+			{"a start-over that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Event}, defaults},
+			{"a recording that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Recording}, defaults},
+		},
+	} {
+		var playing sync.WaitGroup
+		for _, trial := range round {
+			for _, p := range trial.players {
+				playing.Go(func() { trial.run(t, browser, p) })
+			}
+		}
+		playing.Wait()
+	}
+}
+
+type trial struct {
+	name    string
+	gap     audience.Gap
+	players []audience.Player
+}
+
+func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player) {
+	ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
+	defer cancel()
+	script := &audience.Script{Channel: audience.NewChannel(), Regions: 4}
+	record, crossed, err := browser.Across(ctx, p, script, c.gap)
+	e := record.Judge(audience.Rate)
+	t.Logf("%-34s %-18s %v", c.name, p.Name, e)
+	if err == nil {
+		err = crosses(e, script.Channel.Segment.Times(c.gap.Slots))
+	}
+	if err != nil || !crossed {
+		t.Errorf("%s, %s: got past the gap: %v; %v\n%s", c.name, p.Name, crossed, err, strings.Join(record.Log, "\n"))
+	}
+}

@@ -1,0 +1,156 @@
+//go:build system
+
+package players
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/local"
+	"lockstep/internal/timeline"
+	"lockstep/test/players/audience"
+	"lockstep/test/rig"
+)
+
+const (
+	// A busy machine can hold a picture, or the playhead, this long with no fault of the stream's.
+	hiccup = 250 * time.Millisecond
+	// A decoder runs up to this many frames ahead of the screen.
+	decoderQueue = 5
+)
+
+func launch(t *testing.T) *audience.Browser {
+	t.Helper()
+	browser, err := audience.Launch(".")
+	rig.Must(t, err)
+	t.Cleanup(func() { rig.Must(t, browser.Close()) })
+	return browser
+}
+
+func advised(p audience.Player) audience.Player {
+	p.Name, p.Advised = p.Name+"-advised", true
+	return p
+}
+
+// house is a real cluster with one channel, and a viewer for each player.
+type house struct {
+	*rig.Cluster
+	t       *testing.T
+	channel *config.Channel
+	players []audience.Player
+	viewers []*audience.Viewer
+}
+
+// open starts the cluster. Its channel runs at 30000/1001, and every rendition has room for the bar code.
+func open(t *testing.T, slate bool) *house {
+	t.Helper()
+	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
+		ch := local.ReferenceChannel(1, 0.02, c.Channels[0].Start(c.Channels[0].First))
+		ch.Tracks, ch.Slate = ch.Tracks[2:], slate
+		ch.Tracks[2].Name, ch.Tracks[2].Width, ch.Tracks[2].Height = "234p", 416, 234
+		c.Channels[0] = ch
+	}})
+	return &house{Cluster: c, t: t, channel: c.Config.Channels[0]}
+}
+
+// awaitSlots waits until the first region lists the channel's first n slots.
+func (h *house) awaitSlots(n int64) {
+	h.t.Helper()
+	track := h.channel.Tracks[0]
+	rig.Eventually(h.t, time.Minute, func() error {
+		_, playlist, err := rig.Get(h.t, http.DefaultClient, h.folder(h.Viewers(0))+track.Name+"/media.m3u8")
+		if err == nil && !strings.Contains(string(playlist), fmt.Sprint(track.Grid.Name(h.channel.First+n-1))) {
+			return errors.New("the channel is too young")
+		}
+		return err
+	})
+}
+
+func (h *house) folder(base string) string { return base + "/live/" + h.channel.Name + "/" }
+
+// seat returns once each of the players shows the channel.
+func (h *house) seat(base string, players ...audience.Player) {
+	h.t.Helper()
+	browser := launch(h.t)
+	for _, p := range players {
+		v, err := browser.Watch(p, h.folder(base))
+		rig.Must(h.t, err)
+		h.players, h.viewers = append(h.players, p), append(h.viewers, v)
+	}
+	h.each(func(ctx context.Context, v *audience.Viewer) error { return v.UntilPlaying(ctx) })
+}
+
+func (h *house) now() timeline.Slot { return h.channel.SlotAt(time.Now()) }
+
+// watchThrough returns once every player has shown all of slot n.
+func (h *house) watchThrough(n timeline.Slot) {
+	h.t.Helper()
+	frame := h.channel.Tracks[0].Grid.FirstFrame(n + 1)
+	h.each(func(ctx context.Context, v *audience.Viewer) error { return v.UntilFrame(ctx, frame) })
+}
+
+func (h *house) each(wait func(context.Context, *audience.Viewer) error) {
+	h.t.Helper()
+	ctx, cancel := context.WithTimeout(h.t.Context(), time.Minute)
+	defer cancel()
+	for i, v := range h.viewers {
+		if err := wait(ctx, v); err != nil {
+			h.t.Errorf("%s: %v", h.players[i].Name, err)
+		}
+	}
+}
+
+// leave closes the players and judges what each showed.
+func (h *house) leave(judge func(audience.Player, audience.Experience) error) {
+	h.t.Helper()
+	for i, v := range h.viewers {
+		record, err := v.Stop()
+		rig.Must(h.t, err)
+		p, e := h.players[i], record.Judge(audience.Rate)
+		h.t.Logf("%-18s %v", p.Name, e)
+		if err := judge(p, e); err != nil {
+			h.t.Errorf("%s: %v\n%s", p.Name, err, strings.Join(record.Log, "\n"))
+		}
+	}
+}
+
+// drop withholds the channel's frames, from the middle of a slot on, and returns that slot.
+func (h *house) drop(length time.Duration, sites ...string) timeline.Slot {
+	h.t.Helper()
+	n := h.now() + 1
+	time.Sleep(time.Until(h.channel.Start(n).Add(h.channel.Duration() / 4)))
+	h.Run("drop", "--channel", h.channel.Name, "--sites", strings.Join(sites, ","), "--for", length.String())
+	return n
+}
+
+// seamless is what a viewer must get whenever there is no gap.
+func seamless(_ audience.Player, e audience.Experience) error {
+	switch {
+	case !e.Played:
+		return errors.New("it never played")
+	case e.Waits > 0:
+		return fmt.Errorf("it ran out of media %d times, and stalled for %v", e.Waits, e.Stall)
+	case e.Jumped > 0 || e.Slipped > 0 || e.Missing > decoderQueue || e.Missing < -decoderQueue:
+		return errors.New("it skipped or repeated frames")
+	}
+	return nil
+}
+
+// crosses allows a stall of a gap's length, and no skip but the gap itself.
+func crosses(e audience.Experience, gap time.Duration) error {
+	switch {
+	case !e.Played:
+		return errors.New("it never played")
+	case e.Stall > gap+4*hiccup:
+		return fmt.Errorf("it stalled for %v at a gap of %v", e.Stall, gap)
+	case e.Jumped > gap+2*hiccup || e.Slipped > 0:
+		return fmt.Errorf("it skipped more than the gap of %v", gap)
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+// Plays one stream and records what a viewer sees: the number in each picture, and when.
+import { advised } from "./advised.js";
+import { players } from "./players.js";
+
+/**
+ * @typedef {object} Picture
+ * @property {number} at     milliseconds of Unix time
+ * @property {number} number the bar code: the low 24 bits of the frame's index, or -1 if there is none
+ * @property {number} time   the picture's time on the player's timeline, in seconds
+ * @property {number} height
+ * @property {number} decoded frames that have left the decoder, whether shown or dropped
+ * @typedef {{at: number, time: number}} Playhead
+ * @typedef {{started: number, pictures: Picture[], playhead: Playhead[], waits: number[], log: string[]}} Record
+ */
+
+const BLOCK = 16;
+const BITS = 24;
+
+const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+const strip = /** @type {OffscreenCanvasRenderingContext2D} */ (
+  new OffscreenCanvas((BITS + 2) * BLOCK, 1).getContext("2d", { willReadFrequently: true })
+);
+
+/** @type {Record} */
+const record = { started: Date.now(), pictures: [], playhead: [], waits: [], log: [] };
+Object.assign(globalThis, { record });
+
+/** @param {string} line */
+const log = (line) => void record.log.push(`${((Date.now() - record.started) / 1000).toFixed(1)} s: ${line}`);
+
+/** Reads the top row of blocks: a dark guard, then the bits. @param {VideoFrame} frame */
+function barCode(frame) {
+  const { width } = strip.canvas;
+  strip.drawImage(frame, 0, BLOCK / 2, width, 1, 0, 0, width, 1);
+  const { data } = strip.getImageData(0, 0, width, 1);
+  const level = (/** @type {number} */ block) => data[4 * (block * BLOCK + BLOCK / 2) + 1];
+  let number = 0;
+  for (let bit = 1; bit <= BITS; bit++) {
+    number = 2 * number + (level(bit) > 128 ? 1 : 0);
+  }
+  return level(0) < 100 ? number : -1;
+}
+
+function onPicture() {
+  video.requestVideoFrameCallback(onPicture);
+  if (video.readyState < video.HAVE_CURRENT_DATA) return;
+  // A VideoFrame ties the pixels to their time; the element may move on while it is read.
+  const frame = new VideoFrame(video);
+  const decoded = video.getVideoPlaybackQuality().totalVideoFrames;
+  record.pictures.push({ at: Date.now(), number: barCode(frame), time: frame.timestamp / 1e6, height: frame.displayHeight, decoded });
+  frame.close();
+}
+
+video.autoplay = true;
+video.requestVideoFrameCallback(onPicture);
+for (const name of ["waiting", "seeking", "playing", "ended", "error"]) {
+  video.addEventListener(name, () => log(`${name} at ${video.currentTime.toFixed(3)}`));
+}
+video.addEventListener("waiting", () => record.waits.push(Date.now()));
+setInterval(() => record.playhead.push({ at: Date.now(), time: video.currentTime }), 50);
+
+const query = new URLSearchParams(location.search);
+const [library, url] = [query.get("player") ?? "", query.get("url") ?? ""];
+
+/** @param {object} player */
+function setup(player) {
+  if (query.get("advised") === "true") advised[library](player, video, url);
+  new Function("player", "video", query.get("setup") ?? "")(player, video);
+}
+
+players[library](video, url, log, setup).catch((e) => log(`cannot start: ${e.code ?? e}`));
