@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// loop is the only source of time and order. Events at one instant run in the order they were made.
+type loop struct {
+	now    time.Duration // true time since the run began
+	events []event       // a binary heap, by hand: container/heap's boxing would dominate a run
+	made   uint64
+}
+
+type event struct {
+	at    time.Duration
+	order uint64
+	owner *process // nil for an event of the world itself
+	life  int
+	run   func()
+}
+
+func (e *event) before(o *event) bool { return e.at < o.at || e.at == o.at && e.order < o.order }
+
+// after runs f in d, whatever has died meanwhile.
+func (l *loop) after(d time.Duration, f func()) { l.push(event{at: l.now + d, run: f}) }
+
+func (l *loop) push(e event) {
+	l.made++
+	e.order, e.at = l.made, max(e.at, l.now)
+	l.events = append(l.events, e)
+	i := len(l.events) - 1
+	for ; i > 0 && e.before(&l.events[(i-1)/2]); i = (i - 1) / 2 {
+		l.events[i] = l.events[(i-1)/2]
+	}
+	l.events[i] = e
+}
+
+func (l *loop) pop() event {
+	first, n := l.events[0], len(l.events)-1
+	last := l.events[n]
+	l.events[n] = event{}
+	l.events = l.events[:n]
+	for i := 0; n > 0; {
+		child := 2*i + 1
+		if child+1 < n && l.events[child+1].before(&l.events[child]) {
+			child++
+		}
+		if child >= n || last.before(&l.events[child]) {
+			l.events[i] = last
+			break
+		}
+		l.events[i], i = l.events[child], child
+	}
+	return first
+}
+
+// runFor runs the events of the next d.
+func (l *loop) runFor(d time.Duration) {
+	end := l.now + max(d, 0)
+	for len(l.events) > 0 && l.events[0].at <= end {
+		e := l.pop()
+		l.now = e.at
+		if e.owner == nil {
+			e.run()
+		} else {
+			e.owner.handle(e)
+		}
+	}
+	l.now = end
+}
+
+// dice is a seeded source of choices.
+type dice struct{ *rand.Rand }
+
+func newDice(seed, stream uint64) dice { return dice{rand.New(rand.NewPCG(seed, stream))} }
+
+func (d dice) chance(p float64) bool { return p > 0 && d.Float64() < p }
+
+// between is uniform over [lo, hi].
+func (d dice) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(d.Int64N(int64(hi-lo)+1))
+}
+
+// skewed lies in [lo, hi], and mostly near lo.
+func (d dice) skewed(lo, hi time.Duration) time.Duration { return d.between(lo, d.between(lo, hi)) }
+
+func pick[T any](d dice, from ...T) T { return from[d.IntN(len(from))] }

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/packager"
+	"lockstep/internal/timeline"
+)
+
+// packagerNode hosts the production packager, with a viewer and a recorder for each channel.
+type packagerNode struct {
+	*process
+	region    *region
+	core      *packager.Packager
+	witnesses []byte
+	views     map[*channel]*packager.View
+	waiting   map[*channel]*visit
+}
+
+// region is an archive, which never fails to keep what it has taken.
+type region struct {
+	place    int
+	archived map[*channel]timeline.Slot
+	outages  int
+}
+
+func (r *region) below(ch *channel) timeline.Slot { return max(r.archived[ch], ch.First) }
+
+// visit is a request for a manifest that waits for a fresh View.
+type visit struct {
+	arrived time.Duration // by the packager's clock
+	owed    bool          // the region has been entitled to publish ever since
+}
+
+func (w *world) newPackager(r *region, name string) {
+	p := &packagerNode{process: w.newProcess(name, r.place), region: r}
+	p.node = p
+	w.packagers = append(w.packagers, p)
+}
+
+func (p *packagerNode) boot() {
+	p.views, p.waiting = map[*channel]*packager.View{}, map[*channel]*visit{}
+	p.core = packager.New(packager.Options{
+		Cluster: p.settings(), Name: p.name, Env: p, Witnesses: p.witnesses,
+		Boot: p.dice.Uint64() | 1, NoLeases: !p.leases, Log: p.log.With("node", p.name),
+	}, p.instant())
+	p.every(max(p.tick, packager.TickEvery), func() { p.core.Tick(p.instant()) })
+	p.every(time.Second, func() { p.witnesses = p.core.Witnesses() })
+	p.every(500*ms, func() {
+		for _, ch := range p.channels {
+			p.record(ch)
+			if p.waiting[ch] != nil {
+				p.core.Ask(ch.Name, p.instant())
+			}
+		}
+		p.core.Flush(p.instant())
+	})
+	p.browse()
+}
+
+func (p *packagerNode) die() { p.views, p.waiting = nil, nil }
+
+func (p *packagerNode) reload() { p.core.Reconfigure(p.settings(), p.instant()) }
+
+func (p *packagerNode) receive(from string, envelope []byte) {
+	now := p.instant()
+	if err := p.core.Receive(from, envelope, now); err != nil {
+		p.tracef("%s refuses an envelope from %s: %v", p.name, from, err)
+	}
+	p.core.Flush(now)
+}
+
+// Publish implements packager.Env.
+func (p *packagerNode) Publish(v packager.View) {
+	ch := p.channel(v.Channel.ID())
+	p.tracef("%s publishes %s edge %d of %d rows, fresh for %v", p.name, ch.Name, v.Edge, len(v.Rows), v.FreshUntil-p.mono())
+	p.checkView(ch, &v)
+	if visit := p.waiting[ch]; visit != nil && visit.arrived <= v.FreshUntil {
+		p.mark("viewer answered")
+		delete(p.waiting, ch)
+	}
+	p.views[ch] = &v
+}
+
+// browse sends requests at random, as package origin would pass them on.
+func (p *packagerNode) browse() {
+	p.later(p.dice.between(0, p.asking), p.browse)
+	ch := pick(p.dice, p.channels...)
+	v := p.views[ch]
+	switch {
+	case v == nil:
+	case p.mono() <= v.FreshUntil:
+		p.mark("viewer answered under a lease")
+		p.checkFetchable(ch, v)
+	case p.waiting[ch] == nil:
+		p.waiting[ch] = &visit{arrived: p.mono(), owed: true}
+		p.core.Ask(ch.Name, p.instant())
+		p.core.Flush(p.instant())
+		p.checkFetchable(ch, v)
+	}
+}
+
+// fetch tries the stores that the core names.
+func (p *packagerNode) fetch(ch *channel, track int, slot timeline.Slot, choice outcome.Choice) bool {
+	for _, name := range p.core.Holders(p.file.Channel(ch.Name), slot, choice, p.instant()) {
+		if s := p.processes[name].node.(*storeNode); p.net.open(p.place, s.place) && s.serves(ch, track, slot, choice.Value) {
+			return true
+		}
+	}
+	return false
+}
+
+// record extends the region's archive as package archive does: span by span, from the stores or else
+// from another region.
+func (p *packagerNode) record(ch *channel) {
+	r, cfg := p.region, p.file.Channel(ch.Name)
+	if r.outages > 0 || cfg == nil {
+		return
+	}
+	for range 20 {
+		if to, ok := p.nextSpan(ch); ok {
+			r.archived[ch] = to
+		} else {
+			break
+		}
+	}
+	if r.below(ch) < p.core.Floor(cfg) {
+		for _, other := range p.regions {
+			if other.outages == 0 && other.below(ch) > r.below(ch) && p.net.open(r.place, other.place) {
+				p.mark("archive filled from another region")
+				r.archived[ch] = other.below(ch)
+			}
+		}
+	}
+	if r.below(ch) > ch.First {
+		p.core.Archived(cfg, r.below(ch))
+	}
+}
+
+// nextSpan returns the end of the next span, or of a run of spans with no media, if it can be written.
+func (p *packagerNode) nextSpan(ch *channel) (to timeline.Slot, ok bool) {
+	cfg, from, span := p.file.Channel(ch.Name), p.region.below(ch), p.cluster.ArchiveSpan
+	for length := span; from < cfg.End; length *= 2 {
+		end := min((from+length)/span*span, cfg.End)
+		rows, known := p.core.Rows(cfg, from, end)
+		if !known || end == to {
+			break
+		}
+		blank := true
+		for _, row := range rows {
+			p.checkRow(ch, row)
+			for track, choice := range row.Tracks {
+				if blank = blank && choice.IsGap(); !choice.IsGap() && (ok || !p.fetch(ch, track, row.From, choice)) {
+					return to, ok
+				}
+			}
+		}
+		if to, ok = end, true; !blank {
+			break
+		}
+	}
+	return to, ok
+}

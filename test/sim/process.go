@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/timeline"
+)
+
+// node is a role's host code, as far as its process needs to know it.
+type node interface {
+	boot()   // builds the core from the disk
+	die()    // loses what was in memory
+	reload() // takes up the host's cluster file
+	receive(from string, envelope []byte)
+}
+
+// process is one node on a host of its own, which can be killed, paused and given a wrong clock.
+type process struct {
+	*world
+	node  node
+	name  string
+	place int // sites first, then regions
+
+	file      *config.Cluster // the host's copy of the cluster file
+	staleFile int             // faults that keep a newer one from it
+	wrongFile func(*config.Cluster)
+
+	up      bool
+	kills   int // faults that keep it down
+	pauses  int
+	life    int // counts starts; an event made for one life never reaches the next
+	born    time.Duration
+	held    []event // what fell due during a pause
+	healthy spell
+
+	wallError time.Duration
+	monoPPM   time.Duration // how much too fast the monotonic clock runs
+}
+
+func (p *process) mono() time.Duration {
+	age := p.now - p.born
+	return age + age/1e6*p.monoPPM
+}
+
+func (p *process) instant() timeline.Instant {
+	return timeline.Instant{Mono: p.mono(), Wall: p.began.Add(p.now + p.wallError)}
+}
+
+func (p *process) running() bool { return p.up && p.pauses == 0 }
+
+// settings returns the cluster file as the node reads it.
+func (p *process) settings() *config.Cluster {
+	if p.wrongFile != nil {
+		return edited(p.file, p.wrongFile)
+	}
+	return p.file
+}
+
+func (p *process) refreshFile() {
+	if p.staleFile == 0 && p.file != p.cluster {
+		p.file = p.cluster
+		p.later(0, p.node.reload)
+	}
+}
+
+// later runs f in d, unless this life ends first.
+func (p *process) later(d time.Duration, f func()) {
+	p.push(event{at: p.now + d, owner: p, life: p.life, run: f})
+}
+
+// every runs f each period, for this life.
+func (p *process) every(period time.Duration, f func()) {
+	var again func()
+	again = func() {
+		p.later(period, again)
+		f()
+	}
+	p.later(p.dice.between(0, period), again)
+}
+
+func (p *process) handle(e event) {
+	switch {
+	case !p.up || e.life != p.life:
+	case p.pauses > 0:
+		p.held = append(p.held, e)
+	default:
+		e.run()
+	}
+}
+
+func (p *process) start() {
+	if p.up || p.kills > 0 {
+		return
+	}
+	p.tracef("%s starts", p.name)
+	p.up, p.born = true, p.now
+	p.life++
+	p.node.boot()
+}
+
+// crash ends this life. The caller sees to the next.
+func (p *process) crash() {
+	if !p.up {
+		return
+	}
+	p.tracef("%s dies", p.name)
+	p.up, p.held = false, nil
+	p.node.die()
+	p.observe()
+}
+
+func (p *process) kill() (undo func()) {
+	p.kills++
+	p.crash()
+	return func() {
+		p.kills--
+		p.after(p.dice.between(0, 100*ms), p.start)
+	}
+}
+
+// pause holds every event, and delivers them in order afterwards.
+func (p *process) pause() (undo func()) {
+	p.tracef("%s pauses", p.name)
+	p.pauses++
+	return func() {
+		if p.pauses--; p.pauses > 0 {
+			return
+		}
+		for _, e := range p.held {
+			e.at = p.now
+			p.push(e)
+		}
+		p.held = nil
+	}
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/outcome"
+)
+
+// disaster leaves fewer than two sites that remember, so that publishing waits for an operator's
+// `lockstep recover`. Every node that knows an outcome is within reach, so none may change.
+func (w *world) disaster() {
+	w.runFor(w.dice.between(8*time.Second, 20*time.Second))
+	a := w.anySite()
+	b := (a + 1 + outcome.Site(w.dice.IntN(2))) % outcome.Sites
+	lost, back := w.processesAt(int(a))[1:], nothing
+	if w.dice.chance(0.5) {
+		w.mark("recover: two sites forgot")
+		lost = append(lost, w.processesAt(int(b))[1:]...)
+	} else {
+		w.mark("recover: one site forgot while another is down")
+		back = each(w.processesAt(int(b)), (*process).kill)
+		w.runFor(4 * w.segment())
+	}
+	w.amnesia = true
+	for _, p := range lost {
+		p.kill()()
+		w.tracef("FAULT %s loses its disk", p.name)
+		p.node.(*storeNode).wipe()
+		p.node.(*storeNode).unseatFrom(w.now + time.Hour)
+	}
+	w.runFor(w.dice.between(time.Second, 20*time.Second))
+	for _, p := range lost {
+		w.tracef("the operator recovers %s", p.name)
+		p.node.(*storeNode).core.Recover(p.instant())
+		w.runFor(w.dice.between(0, 2*time.Second))
+	}
+	w.runFor(2 * w.grace())
+	for _, p := range lost {
+		p.node.(*storeNode).seated.on = true
+	}
+	w.runFor(3 * w.segment())
+	back()
+	if !w.lostForGood() {
+		w.awaitRecovery()
+	}
+}
+
+// lostForGood reports whether both copies of some listed segment are gone.
+func (w *world) lostForGood() bool {
+	for _, ch := range w.channels {
+		for _, fates := range ch.fates {
+			for _, s := range fates.Within(ch.First, w.liveSlot(ch)) {
+				if f := &s.Val; f.announced && !f.value.IsGap() && f.intactAt(false) == 0 && s.From >= w.freeable(ch) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// recoverForgetful is the operator's answer to slots from which two sites abstain: a store lost its
+// disk while another site's new store was still to be admitted.
+func (w *world) recoverForgetful() {
+	open := slices.ContainsFunc(w.channels, func(ch *channel) bool { return ch.undecided(ch.settled, min(w.liveSlot(ch)-5, ch.End)) != "" })
+	for _, s := range w.stores {
+		if s.era > 0 && (open || !s.core.Status(s.instant()).Voting) {
+			w.mark("recover: a loss during a move")
+			w.amnesia = true
+			s.core.Recover(s.instant())
+		}
+	}
+}

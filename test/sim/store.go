@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/encoder"
+	"lockstep/internal/outcome"
+	"lockstep/internal/store"
+	"lockstep/internal/store/statelog"
+	"lockstep/internal/timeline"
+)
+
+// storeNode hosts the production store and its votes log.
+type storeNode struct {
+	*process
+	site   outcome.Site
+	core   *store.Store
+	loaded *config.Cluster // what the core was last given
+
+	votes     *folder
+	votesLog  *statelog.Log
+	pending   *store.Write // started, and not yet on the disk
+	media     mediaLog
+	disk      diskFaults
+	slowUntil time.Duration // when the last slow write ends
+	requests  []*request
+
+	memory
+	misled bool  // its clocks alone would not tell it the source's time
+	timely spell // not misled
+	seated spell // it has had the chance to be admitted since it last forgot or took over a channel
+	unseat time.Duration
+}
+
+// diskFaults stack, as those of a route do.
+type diskFaults struct {
+	slowVotes, slowMedia   time.Duration
+	votesFail, mediaFails  int
+	full, fullForFetchings int
+}
+
+func (w *world) newStore(c config.Store) *storeNode {
+	s := &storeNode{process: w.newProcess(c.Name, int(c.Site)), site: c.Site, votes: newFolder()}
+	s.node, s.misled = s, w.source.shift != 0
+	s.seated.set(true, -time.Hour)
+	s.floors, s.heard = map[*channel]timeline.Slot{}, map[*process]hearing{}
+	log, _, err := statelog.Open(s.votes)
+	if err != nil || log.Write(store.Format()) != nil {
+		panic("a new folder cannot be formatted")
+	}
+	w.stores = append(w.stores, s)
+	return s
+}
+
+func (s *storeNode) boot() {
+	log, saved, err := statelog.Open(s.votes)
+	if err != nil {
+		s.failf("store does not start", "%s: %v", s.name, err)
+	}
+	if saved.Damaged && !s.suspect {
+		s.failf("a crash counts as damage", "%s: %v", s.name, log.Damage())
+	}
+	s.votesLog, s.loaded = log, s.settings()
+	s.media.open()
+	s.core, err = store.Open(store.Options{
+		Cluster: s.loaded, Name: s.name, Env: s, Saved: saved, Boot: s.dice.Uint64() | 1,
+		Restored: s.mustDeclare(saved), Log: s.log.With("node", s.name),
+	}, s.instant())
+	if err != nil {
+		s.failf("store does not start", "%s: %v", s.name, err)
+	}
+	s.core.Flush(s.instant())
+	s.every(s.tick, func() {
+		s.core.SetPressure(s.disk.full > 0)
+		s.core.Tick(s.instant())
+	})
+}
+
+// die stops a write at any step.
+func (s *storeNode) die() {
+	if s.pending != nil {
+		s.votes.failIn = s.dice.IntN(12)
+		_ = s.votesLog.Write(*s.pending)
+		s.votes.failIn, s.pending = -1, nil
+	}
+	for _, r := range slices.Clone(s.requests) {
+		r.answer(encoder.NoAnswer)
+	}
+	s.requests = nil
+}
+
+func (s *storeNode) reload() {
+	s.loaded = s.settings()
+	s.core.Reconfigure(s.loaded, s.instant())
+	s.core.Flush(s.instant())
+}
+
+func (s *storeNode) receive(from string, envelope []byte) {
+	now := s.instant()
+	if err := s.core.Receive(from, envelope, now); err != nil {
+		s.tracef("%s refuses an envelope from %s: %v", s.name, from, err)
+	}
+	s.core.Flush(now)
+}
+
+func (s *storeNode) syncTime(slower time.Duration) time.Duration {
+	took := s.dice.skewed(ms/2, s.sync) + s.dice.between(0, slower)
+	if slower > 0 {
+		s.slowUntil = max(s.slowUntil, s.now+took)
+	}
+	return took
+}
+
+// Write implements store.Env.
+func (s *storeNode) Write(w store.Write) {
+	if s.pending != nil {
+		s.failf("two writes at once", "%s", s.name)
+	}
+	s.pending, s.untold = &w, s.untold+1
+	took := s.syncTime(s.disk.slowVotes)
+	s.later(took*3/4, func() {
+		if s.disk.votesFail > 0 && s.dice.chance(0.5) {
+			s.crash()
+			s.after(500*ms, s.start)
+			return
+		}
+		if err := s.votesLog.Write(w); err != nil {
+			s.failf("write refused", "%s: %v", s.name, err)
+		}
+		if s.pending = nil; w.Checkpoint != nil && s.now-s.born > 5*time.Second {
+			s.mark("checkpoint while running")
+		}
+		s.declared = false
+		s.later(took/4, func() { s.core.Synced(s.instant()) })
+	})
+}
+
+// Fetch implements store.Env.
+func (s *storeNode) Fetch(f store.Fetch) {
+	patience := time.Second
+	if f.Background {
+		patience *= 5
+	}
+	s.tracef("%s fetches %s %d/%d from %s", s.name, f.Channel.Name, f.Track, f.Slot, f.From)
+	fail := func(in time.Duration, peersFault bool) {
+		s.later(in, func() {
+			s.tracef("%s fails to fetch %d/%d", s.name, f.Track, f.Slot)
+			s.core.FetchFailed(f, peersFault, s.instant())
+			s.core.Flush(s.instant())
+		})
+	}
+	if s.disk.fullForFetchings+s.disk.mediaFails > 0 {
+		fail(ms, false)
+		return
+	}
+	peer := s.processes[f.From].node.(*storeNode)
+	took := s.exchange(s.place, peer.place) + s.dice.between(0, peer.disk.slowMedia)
+	if took > patience || !s.net.open(s.place, peer.place) || peer.pauses > 0 {
+		fail(patience, true)
+		return
+	}
+	s.later(took/2, func() {
+		if !peer.serves(s.channel(f.Channel.ID()), f.Track, f.Slot, f.Value) {
+			fail(took/2, true)
+			return
+		}
+		s.later(took/2, func() {
+			s.writeMedia(f.Ref, f.Value, func(held *heldCopy, done func()) {
+				s.mark("fetch")
+				s.core.Fetched(f, held.At, s.instant())
+				done()
+				s.core.Flush(s.instant())
+			})
+		})
+	})
+}

@@ -1,0 +1,180 @@
+// Package sim runs the production cores of encoder, store and packager on a simulated clock, network
+// and disk. A seed picks the cluster and the faults, and replays the run exactly.
+//
+// The files that start with "check" judge the run. They go by what crosses the network, what lies on
+// the disks and what packagers publish, never by a core's own account of itself.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/wire"
+)
+
+// Result is the end of one run.
+type Result struct {
+	Violation *Violation     // nil if the run was clean
+	Digest    uint64         // of every envelope and its time
+	Elapsed   time.Duration  // simulated
+	Marks     map[string]int // what the run reached: faults, rare paths and checks that were in force
+}
+
+// Violation is a broken promise.
+type Violation struct {
+	Kind, Detail string
+	At           time.Duration
+}
+
+func (v *Violation) String() string { return fmt.Sprintf("%s at %v: %s", v.Kind, v.At, v.Detail) }
+
+type world struct {
+	loop
+	dice  dice
+	trace io.Writer // nil for none
+	log   *slog.Logger
+
+	began   time.Time       // true time at the start
+	cluster *config.Cluster // the operator's newest file
+	net     network
+	habits
+
+	source    source
+	processes map[string]*process
+	sites     [outcome.Sites]*site
+	stores    []*storeNode
+	packagers []*packagerNode
+	regions   []*region
+	channels  []*channel
+
+	faults    []*activeFault
+	unlucky   outcome.Site // the one site that may lose data in this round
+	links     [][]spell    // between places
+	twoForgot bool         // two sites have waited for admission at once
+	amnesia   bool         // a vote that nobody heard of may have been lost unnoticed
+
+	digest uint64
+	marks  map[string]int
+}
+
+// site is what the nodes of one site have in common.
+type site struct {
+	index   outcome.Site
+	encoder *encoderNode
+	input   input
+	fed     spell // its encoder runs as configured, gets every frame, and reaches the stores
+}
+
+// Run plays one seed. With a trace, it writes every event there.
+func Run(seed uint64, trace io.Writer) Result {
+	return play(seed, trace, func(w *world) {
+		w.build(w.drawCluster())
+		if w.dice.chance(0.02) {
+			w.disaster()
+			return
+		}
+		for range pick(w.dice, 1, 1, 1, 1, 1, 1, 1, 2) {
+			w.round(w.drawMenu())
+		}
+	})
+}
+
+func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
+	w := &world{dice: newDice(seed, 0), trace: trace, processes: map[string]*process{}, marks: map[string]int{}}
+	if w.log = slog.New(slog.DiscardHandler); trace != nil {
+		w.log = slog.New(slog.NewTextHandler(trace, nil))
+	}
+	defer func() {
+		result = Result{Digest: w.digest, Elapsed: w.now, Marks: w.marks}
+		switch cause := recover().(type) {
+		case nil, excused:
+		case *Violation:
+			result.Violation = cause
+		default:
+			result.Violation = &Violation{"panic", fmt.Sprintf("%v\n%s", cause, debug.Stack()), w.now}
+		}
+	}()
+	script(w)
+	return result
+}
+
+// round is faults anywhere, then faults at one site only, then none.
+func (w *world) round(menu []fault) {
+	w.unlucky = w.anySite()
+	w.runFor(w.dice.between(0, 4*time.Second))
+	w.disturb(menu, w.dice.skewed(4*time.Second, 40*time.Second), nil)
+
+	third := w.anySite()
+	if w.forgetful(w.unlucky) {
+		third = w.unlucky
+	}
+	w.tracef("two sites heal; site %d is the third", third)
+	w.heal(func(f *activeFault) bool { return !f.local || f.site != third })
+	w.disturb(menu, w.grace()+2*w.segment(), &third)
+
+	w.tracef("everything heals")
+	w.heal(func(*activeFault) bool { return true })
+	w.awaitRecovery()
+}
+
+func (w *world) anySite() outcome.Site { return outcome.Site(w.dice.IntN(outcome.Sites)) }
+
+func (w *world) failf(kind, format string, args ...any) {
+	panic(&Violation{kind, fmt.Sprintf(format, args...), w.now})
+}
+
+// excused ends a run that has reached a case which the design does not cover.
+type excused struct{}
+
+func (w *world) mark(what string) { w.marks[what]++ }
+
+func (w *world) fold(envelope []byte) { w.digest = xxh3.HashSeed(envelope, w.digest+uint64(w.now)) }
+
+func (w *world) tracef(format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%9.3f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) traceItems(from, to string, items []wire.Item, lost bool) {
+	for _, item := range items {
+		w.tracef("%s > %s%s %s %s", from, to, map[bool]string{true: " (lost)"}[lost], w.channel(item.ID).Name, describe(item.Message))
+	}
+}
+
+func describe(m wire.Message) string {
+	switch m := m.(type) {
+	case *wire.Part:
+		r := m.Record
+		text := fmt.Sprintf("Part %d/%d+%d offer %s stage %d promised %d.%d", m.Track, m.From, m.To-m.From, short(r.Offer), r.Stage, r.Promised.Round(), r.Promised.Leader())
+		if r.Voted {
+			text += fmt.Sprintf(" voted %s in %d.%d", short(r.Vote), r.VotedIn.Round(), r.VotedIn.Leader())
+		}
+		return text
+	case *wire.Outcome:
+		return fmt.Sprintf("Outcome %d/%d+%d %s at %03b", m.Track, m.From, m.To-m.From, short(m.Choice.Value), m.Choice.Holders)
+	case *wire.Row:
+		text := fmt.Sprintf("Row %d+%d", m.From, m.To-m.From)
+		for _, c := range m.Tracks {
+			text += " " + short(c.Value)
+		}
+		return text
+	case *wire.Init:
+		return fmt.Sprintf("Init %d decided %t %s", m.Track, m.Decided, short(outcome.Of(m.Bytes)))
+	}
+	return fmt.Sprintf("%T %+v", m, m)
+}
+
+func short(v outcome.Value) string {
+	if v.IsGap() {
+		return "-"
+	}
+	return v.Digest.String()[:4]
+}
