@@ -1,9 +1,11 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 )
 
 // judgeReads checks the bytes: one body for each URL, of the right shape, saved at two sites.
@@ -38,7 +40,8 @@ func (t *track) judgeServed(slot int64) (body *Read) {
 			if t.mayFail(r) {
 				t.report.Seen.Refused++
 			} else {
-				t.blame(Unfetchable, slot, "%s answered %d at %.3f s, asked at %.3f s", t.origin(r.Place), r.Status, t.since(r.Got), t.since(r.Sent))
+				t.blame(Unfetchable, slot, "%s, asked at %.3f s, gave at %.3f s: %s",
+					t.origin(r.Place), t.since(r.Sent), t.since(r.Got), cmp.Or(r.Cause, strconv.Itoa(int(r.Status))))
 			}
 		case body == nil:
 			body = &r

@@ -128,8 +128,9 @@ type Read struct {
 	Sent, Got Time
 	Hash      uint64
 	Size      int32
-	Status    int16 // 0 if no whole answer came
-	Place     int16 // an index into Sites if Copy is set, else into Origins
+	Status    int16  // 0 if no whole answer came
+	Cause     string // why not
+	Place     int16  // an index into Sites if Copy is set, else into Origins
 	Copy      bool
 	Purpose   Purpose
 	Shape     Shape

@@ -239,7 +239,7 @@ func (v *viewer) stall(ctx context.Context) {
 	for ; ctx.Err() == nil; pause(ctx, lasts*v.ch.segment) {
 		v.client.close()
 		e, listed := v.log.entry(v.log.edge().Last)
-		if listed && v.client.dial(ctx) == nil {
+		if listed && v.client.dial(ctx, time.Now().Add(requestTimeout)) == nil {
 			for range requests {
 				_ = v.client.send(v.log.segmentPath(e))
 			}

@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
 	idleBuffer  = 32 << 10
 	largestBody = 256 << 20
 )
@@ -31,7 +30,8 @@ func Now() judge.Time { return started.UnixNano() + int64(time.Since(started)) }
 // reply is one answer. Its body is valid until the client's next request.
 type reply struct {
 	sent, got judge.Time
-	status    int16 // 0 if no whole answer came
+	status    int16  // 0 if no whole answer came
+	cause     string // why not
 	body      []byte
 }
 
@@ -58,7 +58,7 @@ func (c *client) get(ctx context.Context, path string, timeout time.Duration) re
 	}
 	if err != nil {
 		c.close()
-		r.got = Now()
+		r.got, r.cause = Now(), err.Error()
 		return r
 	}
 	r.status, r.got, r.body = int16(status), max(r.sent, c.socket.arrived), c.body.Bytes()
@@ -67,7 +67,7 @@ func (c *client) get(ctx context.Context, path string, timeout time.Duration) re
 
 func (c *client) exchange(ctx context.Context, path string, deadline time.Time) (status int, err error) {
 	if c.conn == nil {
-		if err := c.dial(ctx); err != nil {
+		if err := c.dial(ctx, deadline); err != nil {
 			return 0, err
 		}
 	}
@@ -95,8 +95,8 @@ func (c *client) send(path string) error {
 	return err
 }
 
-func (c *client) dial(ctx context.Context) error {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+func (c *client) dial(ctx context.Context, deadline time.Time) error {
+	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1}
 	conn, err := dialer.DialContext(ctx, "tcp", c.origin.Address)
 	if err != nil {
 		return err

@@ -183,7 +183,7 @@ func (l *log) edge() judge.Answer {
 func readOf(r reply, slot int64, place int, purpose judge.Purpose) judge.Read {
 	return judge.Read{
 		Slot: slot, Sent: r.sent, Got: r.got, Hash: xxh3.Hash(r.body), Size: int32(len(r.body)),
-		Status: r.status, Place: int16(place), Purpose: purpose,
+		Status: r.status, Cause: r.cause, Place: int16(place), Purpose: purpose,
 	}
 }
 

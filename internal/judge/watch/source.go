@@ -20,9 +20,9 @@ const (
 
 // account is the source's record, pieced together over all the lives of its process.
 type account struct {
-	lives  []source.Record        // without their ranges
-	ranges map[source.Range]int64 // from each range, with its To left out, to its To
-	holes  []judge.Window         // periods for which the source had forgotten its ranges
+	lives  []source.Record               // without their ranges
+	ranges map[source.Range]source.Range // each as it grows, by what does not change
+	holes  []judge.Window                // periods for which the source had forgotten its ranges
 }
 
 // clockAhead returns how far this host's clock is ahead of the source's, from the quickest of several
@@ -66,12 +66,13 @@ func (w *Watcher) followSource(ctx context.Context) {
 
 func (a *account) add(record source.Record, since time.Time) {
 	if a.ranges == nil {
-		a.ranges = map[source.Range]int64{}
+		a.ranges = map[source.Range]source.Range{}
 	}
 	for _, r := range record.Ranges {
-		to := r.To
-		r.To, r.By = 0, 0
-		a.ranges[r] = max(a.ranges[r], to)
+		key := r
+		key.To, key.By = 0, 0
+		r.To, r.By = max(r.To, a.ranges[key].To), max(r.By, a.ranges[key].By)
+		a.ranges[key] = r
 	}
 	if record.Forgotten.After(since) {
 		a.holes = append(a.holes, judge.Window{From: since, To: record.Forgotten})
@@ -115,15 +116,20 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 		}
 	}
 	wentBack := a.wentBack()
-	for r, to := range a.ranges {
+	for _, r := range a.ranges {
 		ch, site := named[r.Channel], slices.Index(sites, r.Site)
 		if ch == nil || site < 0 {
 			continue
 		}
 		if track := ch.track(r.Track); track >= 0 {
 			grid := ch.hls[track].grid
+			to := grid.FrameTime(r.To)
+			if r.By > ch.segment {
+				// Until the last of these has come, the frames that overtake them look like wild timestamps.
+				to += judge.Time(r.By)
+			}
 			s.Losses = append(s.Losses, judge.Loss{
-				Site: site, Channel: ch.Name, Track: r.Track, From: grid.FrameTime(r.From), To: grid.FrameTime(to),
+				Site: site, Channel: ch.Name, Track: r.Track, From: grid.FrameTime(r.From), To: to,
 				Doubtful: r.Fate == source.Delayed || wentBack[ch.Name],
 			})
 		}
