@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"lockstep/internal/config"
 	"lockstep/internal/outcome"
 )
 
@@ -52,7 +53,7 @@ func (v *viewer) checkSegment(path string, body []byte) error {
 
 // channelCost measures a packager that records every track, with one viewer for each channel.
 func (b *bench) channelCost(ctx context.Context) error {
-	return b.onStage(ctx, setting{channels: b.channels, scale: smallScale / 5}, func(s *stage) error {
+	return b.onStage(ctx, setting{channels: b.channels, scale: b.scale, edit: func(c *config.Cluster) { c.ArchiveSpan = b.span }}, func(s *stage) error {
 		var playlists []*playlist
 		for _, p := range newGuide(s.Config.Channels).playlists {
 			if p.track == &p.ch.Tracks[0] {

@@ -21,6 +21,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"lockstep/internal/config"
 )
 
 type benchCase struct {
@@ -42,6 +44,8 @@ var cases = []benchCase{
 type bench struct {
 	rounds, channels int
 	length           time.Duration
+	scale            float64
+	span             int64
 	seed             uint64
 	dir, profiles    string
 
@@ -65,6 +69,8 @@ func main() {
 	var b bench
 	flag.IntVar(&b.rounds, "rounds", 3, "times that each figure is measured")
 	flag.IntVar(&b.channels, "channels", 400, "channels, in the cases playlists, leases and channels")
+	flag.Float64Var(&b.scale, "bitrate-scale", 0.002, "in the case channels")
+	flag.Int64Var(&b.span, "archive-span", config.DefaultArchiveSpan, "slots in a round of the case channels")
 	flag.DurationVar(&b.length, "length", 6*time.Second, "of one measurement; a whole number of segments")
 	flag.Uint64Var(&b.seed, "seed", rand.Uint64(), "for the source and the viewers")
 	flag.StringVar(&b.dir, "dir", "/dev/shm", "where to keep the cluster's data")

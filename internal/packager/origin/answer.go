@@ -1,12 +1,10 @@
 package origin
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
-	"lockstep/internal/flight"
 	"lockstep/internal/manifest"
 	"lockstep/internal/packager/web"
 )
@@ -32,12 +30,10 @@ var leased = func() (values [31]string) {
 }()
 
 var (
-	halted     = web.Text(http.StatusServiceUnavailable, "the channel is halted: two different outcomes were seen for one slot")
-	offAir     = web.Text(http.StatusNotFound, "the channel is not on air")
-	notYet     = web.Text(http.StatusNotFound, "no region has published that yet")
-	tooFar     = web.Text(http.StatusBadRequest, "_HLS_msn is more than two segments past the live edge")
-	expired    = web.Text(http.StatusGone, "the archive no longer keeps that")
-	unreadable = web.Text(http.StatusServiceUnavailable, "neither the stores nor an archive could deliver that; try again")
+	halted = web.Text(http.StatusServiceUnavailable, "the channel is halted: two different outcomes were seen for one slot")
+	offAir = web.Text(http.StatusNotFound, "the channel is not on air")
+	notYet = web.Text(http.StatusNotFound, "no region has published that yet")
+	tooFar = web.Text(http.StatusBadRequest, "_HLS_msn is more than two segments past the live edge")
 )
 
 // answer responds to a request that is ready in state s: s is fresh for it, or it is final.
@@ -88,15 +84,4 @@ func (c *channel) lease(s *state, q *request) string {
 	}
 	seconds := int((s.FreshUntil - c.origin.options.Now().Mono - cacheSlack) / time.Second)
 	return leased[min(max(seconds, 0), len(leased)-1)]
-}
-
-// failure explains why something decided could not be read. It names no store or site.
-func failure(err error) web.Response {
-	switch {
-	case errors.Is(err, flight.ErrShed):
-		return overloaded
-	case errors.Is(err, ErrExpired):
-		return expired
-	}
-	return unreadable
 }

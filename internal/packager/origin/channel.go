@@ -151,8 +151,7 @@ func (c *channel) isPast(s *state, n timeline.Slot) bool {
 func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 	o := c.origin
 	if o.Stats.Held.Load() >= maxHeld {
-		o.Stats.Shed.Add(1)
-		return overloaded
+		return o.shed(later)
 	}
 	why := c.standing(s, q)
 	c.mu.Lock()
@@ -266,7 +265,6 @@ func (c *channel) review() {
 }
 
 var (
-	overloaded  = web.Text(http.StatusServiceUnavailable, "too many requests are waiting; try again")
 	unconfirmed = web.Text(http.StatusServiceUnavailable, "this region cannot confirm that it is up to date; try another")
 	paused      = web.Text(http.StatusServiceUnavailable, "the slot has not been published yet")
 )

@@ -48,8 +48,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	behind := s.Edge - q.slot
 	live := s.listed() && behind < min(int64(len(s.Rows)), liveSlots)
 	if !live && q.busy {
-		c.origin.Stats.Shed.Add(1)
-		return overloaded
+		return c.origin.shed(later)
 	}
 	slate := q.slate
 	if found := shelf.Cached(ref, live); found != nil {
@@ -57,7 +56,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	}
 	done := func(found *segments.Segment, err error) {
 		if err != nil {
-			later.Reply(failure(err))
+			c.origin.fail(later, err)
 		} else if response := c.segmentResponse(ref, found, slate, later); !response.IsLater() {
 			later.Reply(response)
 		}

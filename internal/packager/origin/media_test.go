@@ -114,8 +114,9 @@ func TestAStormOfRewindsIsShedAndLiveIsNot(t *testing.T) {
 		}
 		r.get(r.segmentPath(r.edge), busy).isSegment(r.edge)
 		r.send(playlist, busy).endsAt(r.edge)
-		r.send(r.segmentPath(r.edge-50), busy).is(503)
-		r.pass(2100 * ms)
+		storm = append(storm, r.send(r.segmentPath(r.edge-50), busy).held()) // a refusal takes its time
+		r.pass(2600 * ms)
+		storm[len(storm)-1].is(503)
 		shed := 0
 		for _, c := range storm {
 			if c.response.Load() != nil {

@@ -47,7 +47,7 @@ type Options struct {
 type Stats struct {
 	Held     atomic.Int64 // requests waiting now, for freshness or for a slot
 	Stale    atomic.Int64 // requests that failed because freshness could not be confirmed
-	Shed     atomic.Int64 // requests refused for lack of room, other than by the Shelf
+	Shed     atomic.Int64 // requests refused for lack of room
 	Rendered atomic.Int64 // manifests
 }
 

@@ -47,9 +47,10 @@ func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 	}
 	o.pages.Do(string(r.Path), func(context.Context) (web.Response, error) { return build(), nil }, func(response web.Response, err error) {
 		if err != nil {
-			response = failure(err)
+			o.fail(later, err)
+		} else {
+			later.Reply(response)
 		}
-		later.Reply(response)
 	})
 	return web.Later
 }

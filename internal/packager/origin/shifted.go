@@ -79,7 +79,7 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 		return b, err
 	}, func(b body, err error) {
 		if err != nil {
-			later.Reply(failure(err))
+			c.origin.fail(later, err)
 		} else {
 			later.Reply(respond(&b))
 		}
@@ -105,8 +105,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		}
 	}
 	if q.busy && !q.blocking && !q.skip {
-		c.origin.Stats.Shed.Add(1)
-		return overloaded
+		return c.origin.shed(later)
 	}
 	return c.made(r, later, func(ctx context.Context) (body, error) {
 		l := manifest.Listing{Channel: s.Channel, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}

@@ -119,7 +119,7 @@ func (m *metrics) collectViewers(s samples) {
 	s.counter("packager_sent_bytes_total", "Bytes of bodies for viewers.", web.Bytes.Load())
 	s.gauge("packager_held_requests", "Requests waiting for a slot or for freshness.", float64(origin.Held.Load()))
 	s.counter("packager_unconfirmed_requests_total", "Requests refused because freshness could not be confirmed.", origin.Stale.Load())
-	s.counter("packager_shed_requests_total", "Requests refused under load.", origin.Shed.Load()+shelf.Shed.Load())
+	s.counter("packager_shed_requests_total", "Requests refused under load.", origin.Shed.Load())
 	s.counter("packager_rendered_manifests_total", "Manifests rendered.", origin.Rendered.Load())
 	s.gauge("packager_cache_bytes", "Segments kept in memory.", float64(m.node.shelf.Used()))
 	s.counter("packager_fetched_segments_total", "Segments fetched.", shelf.FromStores.Load(), "from", "store")

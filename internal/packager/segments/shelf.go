@@ -59,7 +59,7 @@ type Stats struct {
 	Bytes                   atomic.Int64 // from stores
 	Hedged                  atomic.Int64 // times a second holder was asked because one was slow
 	Corrupt                 atomic.Int64 // copies that did not match their digest
-	Failed, Shed            atomic.Int64 // viewers' requests
+	Failed                  atomic.Int64 // viewers' requests
 }
 
 // Shelf is a packager's segments. It is safe for concurrent use.
@@ -159,9 +159,7 @@ func (s *Shelf) load(c *class, ref Ref, done func(*Segment, error), get func(con
 		}
 		return segment, err
 	}, func(segment *Segment, err error) {
-		if errors.Is(err, flight.ErrShed) {
-			s.Stats.Shed.Add(1)
-		} else if err != nil {
+		if err != nil && !errors.Is(err, flight.ErrShed) {
 			s.Stats.Failed.Add(1)
 		}
 		done(segment, err)

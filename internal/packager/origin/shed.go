@@ -1,0 +1,47 @@
+package origin
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"lockstep/internal/flight"
+	"lockstep/internal/packager/web"
+)
+
+// shedDelay is how long a refusal for overload is held back. A viewer that ignores Retry-After would
+// otherwise ask again at once, and the refusals themselves would use up the server.
+const shedDelay = 500 * time.Millisecond
+
+var (
+	overloaded = web.Text(http.StatusServiceUnavailable, "too many requests are waiting; try again")
+	expired    = web.Text(http.StatusGone, "the archive no longer keeps that")
+	unreadable = web.Text(http.StatusServiceUnavailable, "neither the stores nor an archive could deliver that; try again")
+)
+
+// shed refuses a request for lack of room. It always returns web.Later.
+func (o *Origin) shed(later web.Replier) web.Response {
+	o.Stats.Shed.Add(1)
+	refuse := func() {
+		o.Stats.Held.Add(-1)
+		later.Reply(overloaded)
+	}
+	if o.Stats.Held.Add(1) > maxHeld/2 { // the other half is for requests that will be answered
+		refuse()
+	} else {
+		time.AfterFunc(shedDelay, refuse)
+	}
+	return web.Later
+}
+
+// fail explains why something decided could not be read. It names no store or site.
+func (o *Origin) fail(later web.Replier, err error) {
+	switch {
+	case errors.Is(err, flight.ErrShed):
+		o.shed(later)
+	case errors.Is(err, ErrExpired):
+		later.Reply(expired)
+	default:
+		later.Reply(unreadable)
+	}
+}
