@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -260,4 +261,25 @@ func BenchmarkSecond(b *testing.B) {
 			s.Advance(now)
 		}
 	}
+}
+
+// FuzzInject gives the source whatever the control endpoint can decode.
+func FuzzInject(f *testing.F) {
+	f.Add(`{"action":"late","sites":["ashford"],"channels":["ch001"],"kind":"video","for":300000000,"by":600000000000}`)
+	f.Add(`{"action":"jump","by":-2592000000000000}`)
+	f.Add(`{"action":"wild","by":2592000000000000}`)
+	f.Add(`{"action":"drift","ppm":500000}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		var fault source.Fault
+		if json.Unmarshal([]byte(body), &fault) != nil {
+			return
+		}
+		b := newBench(t, [outcome.Sites]config.Input{}, 0)
+		_, err := b.Inject(fault, start)
+		b.run(100 * ms)
+		// Six frames are due. A fault can hasten them by half and double them, and a refused one does nothing.
+		if got := len(b.got[0]); got > 20 || err != nil && got != 6 {
+			t.Errorf("%d frames after %+v, %v", got, fault, err)
+		}
+	})
 }
