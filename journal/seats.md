@@ -1,0 +1,45 @@
+# One mechanism for forgetting and for moving a channel
+
+## The problem
+
+Paxos breaks if a voter loses a vote. The starting design has two separate protocols for this: a store that forgot
+announces a new incarnation, and a channel moves between a site's stores by a handover that the old owner and both
+peers sync.
+
+## Options
+
+| | Against |
+|---|---|
+| The two protocols | Their crossings (the old owner is dead, the new one forgets in mid-move) each need an answer. A dead store could never be replaced by one of another name, since it cannot sync a handover. |
+| Trust the cluster file | One stale file gives a site two voters. |
+| One claim, admitted by both peers | A move needs both other sites up when it is announced. |
+
+Both cases ask the same thing: may this process speak for its site on these slots, and from where is that safe? So a
+store *claims* a range. Each peer moves its *fence* to it, durably, and answers with the highest slot for which it holds
+anything binding. The claimant votes only above both answers. Every vote of its predecessor needed a peer's offer or
+promise, so all of them lie below. The old owner is not asked.
+
+Three things came out of working through the cases:
+
+- A fence must stop what is *sent* as well as what is heard. An old owner that hears one peer's vote can add its own and
+  announce an outcome that its successor knows nothing of.
+- Below its first vote a store says "I abstain", or its peers would wait out their patience on each of those slots.
+- Two sites that add a store in one change would each wait for the other's new store to be admitted first. A claim
+  whose first stretch is not over yet therefore takes the whole tenure.
+
+## Knowing that a disk is old
+
+A counter alone is not enough: a restored disk counts up again, and passes the witness's figure. A stamp is therefore
+(incarnation, random boot id, position), and a store keeps where each of its last 256 starts ended. A witness moves on
+to a new boot id only after the store has said that it checked that witness's very stamp. Without that, the first
+heartbeat of a restored store would overwrite the evidence against it.
+
+A starting store waits 2 s before it acts. That was needed anyway, for the leases of its last life, and is ample for
+every witness in reach to be heard.
+
+## Init segments
+
+They are decided like slots, but travel with the votes and live in the votes log: they are under a kilobyte, and never
+expire, so in the media log each would pin a file for ever. A store does not offer a peer's init segment as soon as it
+hears it. It gives its own encoder a segment's time first. Otherwise the first site to start would win, even with the
+wrong settings, and the two correct encoders would be refused for good.
