@@ -38,6 +38,7 @@ type ChannelStatus struct {
 	Open         int64         `json:"open"`  // undecided slots, summed over tracks
 	Unrepaired   int           `json:"unrepaired"`
 	SourceOffset time.Duration `json:"source_offset_ns"` // source time less this host's
+	Unfed        bool          `json:"unfed,omitempty"`  // on some track, this site has had no complete copy of late
 	Halted       string        `json:"halted,omitempty"`
 	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
 }

@@ -11,6 +11,8 @@ import (
 
 const misfitReason = "the cluster file gives it another timeline or ladder than this disk has"
 
+const unfedSlots = 4
+
 // MaxSlotReports is the most slots that one call of Slots describes.
 const MaxSlotReports = 1000
 
@@ -66,6 +68,7 @@ func (ch *channel) status() ChannelStatus {
 		for i := range t.open {
 			status.Open += t.open[i].To - t.open[i].From
 		}
+		status.Unfed = status.Unfed || t.unfed(status.Now)
 	}
 	for _, name := range slices.Sorted(maps.Keys(ch.mismatched)) {
 		if ch.s.since(ch.mismatched[name]) < mismatchLasts {
@@ -73,6 +76,19 @@ func (ch *channel) status() ChannelStatus {
 		}
 	}
 	return status
+}
+
+// unfed reports whether the last unfedSlots slots before now were all due from this site's encoder,
+// and none came complete.
+func (t *track) unfed(now timeline.Slot) bool {
+	for n := now - unfedSlots; n < now; n++ {
+		r, sp := t.open.At(n), t.ledger.At(n)
+		due := t.ch.cfg.First <= n && n < t.ch.cfg.End && t.ch.seatAt(n).mine && t.ch.cfg.Trusts(t.ch.s.site, n)
+		if !due || r != nil && r.Val.own >= ownComplete || sp != nil && sp.Val.own >= ownComplete {
+			return false
+		}
+	}
+	return true
 }
 
 // Slots describes those of the slots [from, to) that are this store's.

@@ -88,11 +88,12 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 
 	s := c.status()
-	var halted, mismatched, open, unrepaired int64
+	var halted, mismatched, unfed, open, unrepaired int64
 	var offset time.Duration
 	for _, ch := range s.Channels {
 		halted += one(ch.Halted != "")
 		mismatched += one(len(ch.Mismatched) > 0)
+		unfed += one(ch.Unfed)
 		open += ch.Open
 		unrepaired += int64(ch.Unrepaired)
 		offset = max(offset, ch.SourceOffset.Abs())
@@ -104,6 +105,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("channels_stalled", "Channels whose live edge has stopped.", int64(len(s.Stalled)))
 	gauge("channels_halted", "Channels halted because a slot had two outcomes.", halted)
 	gauge("channels_mismatched", "Channels that another node configures differently.", mismatched)
+	gauge("channels_unfed", "Channels for which this site's encoders deliver no complete copies.", unfed)
 	gauge("open_slots", "Undecided slots, summed over tracks.", open)
 	gauge("unrepaired_copies", "Decided segments that this store has yet to fetch.", unrepaired)
 	gauge("disk_used_bytes", "Size of the data folder.", s.Disk.Used)
