@@ -29,7 +29,9 @@ var variants = []variant{
 	{name: "shipped"},
 	{name: "advised", advised: true},
 	{name: "slate", slate: true},
-	{name: "no-backups", alone: true},
+	{name: "alone", alone: true},
+	{name: "alone-advised", alone: true, advised: true},
+	{name: "alone-no-start", alone: true, players: "hls", rewrite: replace(`#EXT-X-START:.*\n`, "")},
 
 	{name: "no-start", players: "hls", rewrite: replace(`#EXT-X-START:.*\n`, "")},
 	{name: "captions-unsaid", players: "hls", rewrite: replace(`,CLOSED-CAPTIONS=NONE`, "")},

@@ -14,10 +14,9 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/archive"
 	"lockstep/internal/config"
-	"lockstep/internal/packager"
-	"lockstep/internal/store"
+	"lockstep/internal/packager/packagernode"
+	"lockstep/internal/store/storenode"
 )
 
 const (
@@ -37,27 +36,22 @@ type answer[T any] struct {
 	err  error
 }
 
-type packagerStatus struct {
-	packager.Status
-	Archive archive.Status `json:"archive"`
-}
-
 // answers is one round of questions, by node name.
 type answers struct {
-	stores    map[string]*answer[store.Status]
-	packagers map[string]*answer[packagerStatus]
+	stores    map[string]*answer[storenode.Status]
+	packagers map[string]*answer[packagernode.Status]
 }
 
 // Report asks all nodes at once. A node that does not answer is a finding, not an error.
 func (c Client) Report(ctx context.Context) Report {
-	got := answers{map[string]*answer[store.Status]{}, map[string]*answer[packagerStatus]{}}
+	got := answers{map[string]*answer[storenode.Status]{}, map[string]*answer[packagernode.Status]{}}
 	var all sync.WaitGroup
 	for _, node := range c.Cluster.Nodes() {
 		switch node.Role {
 		case "store":
-			got.stores[node.Name] = ask[store.Status](ctx, c, &all, node, "/status")
+			got.stores[node.Name] = ask[storenode.Status](ctx, c, &all, node, "/status")
 		case "packager":
-			got.packagers[node.Name] = ask[packagerStatus](ctx, c, &all, node, "/status")
+			got.packagers[node.Name] = ask[packagernode.Status](ctx, c, &all, node, "/status")
 		}
 	}
 	at := time.Now()

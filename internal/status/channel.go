@@ -18,11 +18,12 @@ const maxTrail = 3
 type Channel struct {
 	Name string `json:"name"`
 	Health
-	Live   timeline.Slot  `json:"live"`   // the slot that the source is in
-	Edge   *timeline.Slot `json:"edge"`   // the newest slot that any region lists; null before the first
-	LagMS  int64          `json:"lag_ms"` // in the slowest region; it grows while the edge stands still
-	Gaps   int            `json:"gaps"`   // slots of the live window with a gap on any track
-	Voting []string       `json:"voting"` // sites
+	Live   timeline.Slot  `json:"live"`            // the slot that the source is in
+	Edge   *timeline.Slot `json:"edge"`            // the newest slot that any region lists; null before the first
+	LagMS  int64          `json:"lag_ms"`          // in the slowest region; it grows while the edge stands still
+	Gaps   int            `json:"gaps"`            // slots of the live window with a gap on any track
+	Voting []string       `json:"voting"`          // sites
+	Unfed  []string       `json:"unfed,omitempty"` // sites whose encoders deliver no complete copies of it
 }
 
 // vote and listing are what one store and one packager say of a channel.
@@ -80,6 +81,8 @@ func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.
 		c.Health = Health{Starting, "its first slot starts at " + ch.Start(ch.First).UTC().Format(time.RFC3339)}
 	case len(c.Voting) < outcome.Sites:
 		c.worsen(Degraded, "%d of %d sites vote", len(c.Voting), outcome.Sites)
+	case len(c.Unfed) > 0:
+		c.worsen(Degraded, "no complete copies at %s", list(c.Unfed))
 	}
 	return c
 }
@@ -87,6 +90,9 @@ func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.
 func (c *Channel) addVote(v vote) {
 	if v.Voting && !slices.Contains(c.Voting, v.site) {
 		c.Voting = append(c.Voting, v.site)
+	}
+	if v.Unfed {
+		c.Unfed = append(c.Unfed, v.site)
 	}
 	if v.Halted != "" {
 		c.worsen(Halted, "%s: %s", v.site, v.Halted)
@@ -110,7 +116,7 @@ func (c *Channel) addListing(ch *config.Channel, l listing, live timeline.Slot) 
 		return
 	}
 	if c.Gaps = max(c.Gaps, l.Gaps); l.Gaps > 0 {
-		c.worsen(Gap, "%s of the live window with a gap", count(l.Gaps, "slot"))
+		c.worsen(Gap, "%s in the live window", count(l.Gaps, "gap"))
 	}
 	c.LagMS = max(c.LagMS, (l.Lag + max(0, l.Still-ch.Duration())).Milliseconds())
 	switch behind := live - 1 - l.Edge; {

@@ -59,7 +59,7 @@ func sumUp(c *config.Cluster, got answers, at time.Time) Report {
 		r.Sites = append(r.Sites, sitePlace(site, got, at))
 	}
 	for _, region := range c.Regions {
-		r.Regions = append(r.Regions, regionPlace(region, got))
+		r.Regions = append(r.Regions, regionPlace(region, got, at))
 	}
 	r.Health = r.overall()
 	return r

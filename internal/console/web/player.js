@@ -5,6 +5,7 @@ import { sleep } from "./dom.js";
 const START_BACK = 2;
 /** Seconds behind the newest picture at which the player gives up and jumps forwards. */
 const MAX_BEHIND = 10;
+const SCREEN_WIDTH = 540;
 
 /** @typedef {{slot: number, url: URL, init: URL, gap: boolean}} Segment */
 
@@ -15,13 +16,14 @@ async function get(url, signal) {
   return response;
 }
 
-/** Returns the lowest rendition. @param {URL} master @param {AbortSignal} signal */
+/** Returns the rendition that is nearest to the screen's size. @param {URL} master @param {AbortSignal} signal */
 async function pickVariant(master, signal) {
   const text = await (await get(master, signal)).text();
-  const variants = [...text.matchAll(/^#EXT-X-STREAM-INF:BANDWIDTH=(\d+).*CODECS="([^",]+).*\n([^:\n]+)$/gm)];
-  const [lowest] = variants.sort((a, b) => Number(a[1]) - Number(b[1]));
-  if (!lowest) throw new Error("the playlist has no rendition");
-  return { codec: lowest[2], playlist: new URL(lowest[3], master) };
+  const variants = [...text.matchAll(/^#EXT-X-STREAM-INF:.*CODECS="([^",]+)(?:.*RESOLUTION=(\d+))?.*\n([^:\n]+)$/gm)];
+  const misfit = (/** @type {string[]} */ variant) => Math.abs(Number(variant[2] ?? 0) - SCREEN_WIDTH);
+  const [nearest] = variants.sort((a, b) => misfit(a) - misfit(b));
+  if (!nearest) throw new Error("the playlist has no rendition");
+  return { codec: nearest[1], playlist: new URL(nearest[3], master) };
 }
 
 /** @param {string} text @param {URL} base @returns {Segment[]} */

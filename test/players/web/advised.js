@@ -2,17 +2,22 @@
 
 const PATIENCE_MS = 8000;
 
-/** No player starts on a window that holds nothing but gaps, or tries again by itself.
- * @param {HTMLVideoElement} video @param {() => void} reload */
-function untilStarted(video, reload) {
-  const timer = setInterval(reload, PATIENCE_MS);
-  video.addEventListener("loadeddata", () => clearInterval(timer));
+/** Calls act whenever the playhead has stood for ms, for want of media.
+ * @param {HTMLVideoElement} video @param {number} ms @param {() => void} act */
+function whenStuck(video, ms, act) {
+  let at = video.currentTime;
+  setInterval(() => {
+    if (video.currentTime === at && video.readyState < video.HAVE_FUTURE_DATA) act();
+    at = video.currentTime;
+  }, ms);
 }
 
 /** @type {Record<string, (player: any, video: HTMLVideoElement, url: string) => void>} */
 export const advised = {
   hlsjs(player, video, url) {
-    untilStarted(video, () => {
+    // It outlasts any gap, but does not start on a window that holds nothing else.
+    whenStuck(video, PATIENCE_MS, () => {
+      if (video.played.length > 0) return;
       player.detachMedia();
       player.loadSource(url);
       player.attachMedia(video);
@@ -33,11 +38,7 @@ export const advised = {
       return request;
     });
     // It does not outlast a gap that is longer than the window.
-    let at = video.currentTime;
-    setInterval(() => {
-      if (video.currentTime === at && video.readyState < video.HAVE_FUTURE_DATA) player.attachSource(url);
-      at = video.currentTime;
-    }, PATIENCE_MS);
+    whenStuck(video, PATIENCE_MS, () => player.attachSource(url));
   },
   shaka(player, video, url) {
     const retryParameters = { maxAttempts: 4, baseDelay: 250 };
@@ -45,6 +46,8 @@ export const advised = {
       streaming: { retryParameters, maxDisabledTime: 1 },
       manifest: { retryParameters, hls: { disableClosedCaptionsDetection: true } },
     });
-    untilStarted(video, () => player.load(url).catch(() => {}));
+    // In HLS it stops fetching at a gap that ends the playlist.
+    whenStuck(video, 1000, () => player.retryStreaming());
+    whenStuck(video, PATIENCE_MS, () => player.load(url).catch(() => {}));
   },
 };
