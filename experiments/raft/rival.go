@@ -98,7 +98,7 @@ func (*rival) PutInit(*config.Channel, int, []byte, timeline.Instant) error { re
 func (*rival) Begin(store.Ref, timeline.Instant) (bool, error)              { return true, nil }
 func (*rival) Progress(store.Ref, time.Duration, timeline.Instant)          {}
 
-func (r *rival) Complete(ref store.Ref, c store.Copy, now timeline.Instant) error {
+func (r *rival) Complete(ref store.Ref, c store.Copy, _ []byte, now timeline.Instant) error {
 	r.report(ref, c.Value, now)
 	return nil
 }

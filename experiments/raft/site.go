@@ -33,7 +33,7 @@ type decider interface {
 	PutInit(*config.Channel, int, []byte, timeline.Instant) error
 	Begin(store.Ref, timeline.Instant) (bool, error)
 	Progress(store.Ref, time.Duration, timeline.Instant)
-	Complete(store.Ref, store.Copy, timeline.Instant) error
+	Complete(store.Ref, store.Copy, []byte, timeline.Instant) error
 	Short(store.Ref, timeline.Instant)
 	Fetched(store.Fetch, store.Location, timeline.Instant)
 	FetchFailed(store.Fetch, bool, timeline.Instant)
@@ -270,7 +270,7 @@ func (h *host) finish(uploads []upload, n timeline.Slot, in input, now timeline.
 			if ref := (store.Ref{Channel: u.ch, Track: track, Slot: n}); u.short {
 				h.decider.Short(ref, now)
 			} else {
-				must(h.decider.Complete(ref, store.Copy{Value: in.segment(u.ch, track, n)}, now))
+				must(h.decider.Complete(ref, store.Copy{Value: in.segment(u.ch, track, n)}, []byte(ref.Channel.Tracks[ref.Track].Name), now))
 			}
 		}
 	}

@@ -28,6 +28,7 @@ func (c *Contest) Quiet(now time.Duration) time.Duration { return now - c.change
 func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	c.Offer(sc.Held[0])
 	c.watch(sc)
+	c.forgive(sc)
 	c.advanceStage(sc)
 	c.join(sc)
 	for _, peer := range c.Others() {
@@ -47,11 +48,6 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 func (c *Contest) watch(sc *Scene) {
 	if sc.Expired != c.expired {
 		c.expired, c.expiredAt = sc.Expired, sc.Now
-	}
-	for _, peer := range c.Others() {
-		if !sc.Peers[c.third(peer)].Live {
-			c.deliveries[peer].wasted = 0
-		}
 	}
 	if c.seen == c.Records {
 		return
@@ -85,7 +81,7 @@ func (c *Contest) voteIfAble(sc *Scene, b Ballot, v outcome.Value) {
 func (c *Contest) plan(sc *Scene, promised bool) (outcome.Value, bool) {
 	for _, peer := range c.Others() {
 		v, bound, ok := c.Proposal(peer)
-		if promised && !ok || !promised && !c.takesPart(sc, peer) {
+		if promised && !ok || !promised && !c.mayVote(sc, peer) {
 			continue
 		}
 		if !bound {
@@ -159,8 +155,14 @@ func (c *Contest) firstInLine(sc *Scene, qualifies func(Record) bool) bool {
 	return false
 }
 
+func (c *Contest) mayVote(sc *Scene, site outcome.Site) bool {
+	peer := sc.Peers[site]
+	return site == c.Me || peer.Live && !peer.Starting && c.Records[site].Stage != Abstains
+}
+
+// takesPart reports whether a site can be left to lead or to fetch.
 func (c *Contest) takesPart(sc *Scene, site outcome.Site) bool {
-	return site == c.Me || !sc.Peers[site].Starting && c.delivers(sc, site)
+	return c.mayVote(sc, site) && (site == c.Me || !c.failing(sc, site))
 }
 
 // offerExpected reports whether a site's own copy is worth waiting for a little longer.

@@ -27,11 +27,21 @@ func (c *Contest) FetchBegan(from outcome.Site, now time.Duration) {
 	c.deliveries[from].running, c.deliveries[from].at = true, now
 }
 
-// FetchEnded records the end of an attempt, and how long it took if it failed through the peer's fault.
+// FetchEnded records the end of an attempt, and how long it took if it failed through the peer's
+// fault. Any other end clears the peer's name.
 func (c *Contest) FetchEnded(from outcome.Site, wasted, now time.Duration) {
-	c.deliveries[from] = delivery{at: now, wasted: c.deliveries[from].wasted + wasted}
 	if wasted > 0 {
-		c.deliveries[from].wasted += retryFetchAfter
+		wasted += c.deliveries[from].wasted + retryFetchAfter
+	}
+	c.deliveries[from] = delivery{at: now, wasted: wasted}
+}
+
+// forgive drops failures that are old, or that may be this site's own fault.
+func (c *Contest) forgive(sc *Scene) {
+	for _, peer := range c.Others() {
+		if d := &c.deliveries[peer]; !sc.Peers[c.third(peer)].Live || !d.running && sc.Now-d.at > 3*sc.patience() {
+			d.wasted = 0
+		}
 	}
 }
 
@@ -70,8 +80,9 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 	if v.IsGap() || sc.holds(v) || c.ownCopyDue(sc) {
 		return Fetch{}, false
 	}
-	// A second round shows that leaving things to the best placed site has not worked.
-	if c.Quiet(sc.Now) < sc.stall() && !c.Leading() && c.Mine().Promised.Round() < 2 {
+	// Leaving it to the best placed site has failed if there is a second round, or no time to lose.
+	urgent := c.Leading() || c.Mine().Promised.Round() > 1 || sc.Expired && !sc.Backlog
+	if c.Quiet(sc.Now) < sc.stall() && !urgent {
 		if c.suppliers(sc, v) > 1 || !c.differingOffers() && c.matchExpected(sc) {
 			return Fetch{}, false
 		}

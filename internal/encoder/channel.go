@@ -105,7 +105,7 @@ func (ch *channel) follow(jump time.Duration, now timeline.Instant) {
 	if jump < 0 {
 		// The source repeats itself, and the store's clock can follow only if the encoder does too.
 		for _, t := range ch.tracks {
-			t.forget(func(c *cut) bool { return c.slot >= ch.current && c.complete() && c.taken })
+			t.forget(func(c *cut) bool { return c.taken && (c.slot > ch.current || c.slot == ch.current && c.complete()) })
 		}
 		for i := range ch.streams {
 			ch.streams[i].newest = 0

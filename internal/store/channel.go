@@ -32,7 +32,7 @@ type channel struct {
 	newest      frame // since the last tick
 	doubted     frame // the last that the clock was shown, if it did not believe it
 	savedOffset time.Duration
-	doubtAt     time.Duration // when an upload last disagreed with a clock that has no anchor
+	doubtAt     time.Duration // when an upload last disagreed with the clock, in a way that may yet be borne out
 	opened      timeline.Slot // every slot of its seats below this is open or decided
 	leases      []lease
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -63,17 +64,18 @@ func (s *Store) Progress(ref Ref, mediaTime time.Duration, now timeline.Instant)
 	}
 }
 
-// Complete takes this site's copy of a slot, which must be durable.
-func (s *Store) Complete(ref Ref, c Copy, now timeline.Instant) error {
+// Complete takes this site's copy of a slot, which must be durable, and the init segment that it was
+// read with: the encoder may have sent another since.
+func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) error {
 	s.advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	switch {
 	case err != nil:
 		return err
-	case !t.inits.usable():
-		return ErrWrongInit
 	case t.inits.decided == nil:
 		return ErrInitPending
+	case !bytes.Equal(init, t.inits.decided):
+		return ErrWrongInit
 	case ref.Slot >= t.ch.horizon() && ref.Slot < t.ch.cfg.End:
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until more uploads bear that out", ErrOutOfTime, ref.Slot, t.ch.slot())
 	}

@@ -29,11 +29,13 @@ func (ch *channel) followSource() {
 	if newest.time == 0 || newest.time <= ch.doubted.time && newest.at.Mono-ch.doubted.at.Mono < ch.deadline() {
 		return
 	}
+	// Rising times that are not borne out yet may be a source that went back, or a host clock that is wrong.
+	rising := ch.doubted.time != 0 && newest.time > ch.doubted.time && newest.time < ch.now()
 	ch.doubted = frame{}
 	switch ch.clock.Observe(newest.at, newest.time) {
 	case timeline.StartsRun, timeline.ExtendsRun:
 		ch.doubted = newest
-		if !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
+		if rising || !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
 			ch.doubtAt = newest.at.Mono
 		}
 	default:

@@ -414,6 +414,12 @@ var operatorFaults = []fault{
 			return nil
 		}
 		w.addChannel(ch)
+		for _, s := range w.stores {
+			s.misled = s.misled || s.wallError != 0 || w.source.shift != 0
+			if s.era > 0 {
+				s.unseatFrom(w.now) // it cannot know that it never voted on the channel
+			}
+		}
 		return nothing
 	}},
 	// These two bind every host, so an operator first sees that each can take the file.

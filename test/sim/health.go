@@ -56,7 +56,9 @@ func (w *world) observe() {
 	for _, s := range w.stores {
 		s.healthy.set(s.fit() && s.disk == diskFaults{} && w.now >= s.slowUntil, w.now)
 		allWell = allWell && s.healthy.lasted(w.now, w.admission())
-		s.misled = s.misled || w.sites[s.site].input.late > 0
+		// A store cannot tell uploads that are held up from a source that is behind.
+		at := w.sites[s.site]
+		s.misled = s.misled || at.input.late > 0 || at.encoder.pauses > 0 || !w.links[s.place][s.place].on
 		if calm := w.grace(); s.misled && w.sites[s.site].fed.lasted(w.now, calm) && w.source.flawless.lasted(w.now, calm) && s.healthy.lasted(w.now, calm) && w.feeds(s) {
 			s.misled = false
 		}
@@ -79,7 +81,7 @@ func (w *world) feeds(s *storeNode) bool {
 	for _, ch := range w.channels {
 		n := w.liveSlot(ch)
 		for _, t := range ch.tenures[s.site] {
-			if t.Store == s.name && t.To > n && (n < max(ch.First, t.From)+3 || n >= ch.End) || !w.hasUsualInits(ch) {
+			if t.Store == s.name && (n < max(ch.First, t.From)+3 || n >= min(ch.End, t.To)) || !w.hasUsualInits(ch) {
 				return false
 			}
 		}

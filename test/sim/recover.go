@@ -65,7 +65,7 @@ func (w *world) lostForGood() bool {
 func (w *world) recoverForgetful() {
 	open := slices.ContainsFunc(w.channels, func(ch *channel) bool { return ch.undecided(ch.settled, min(w.liveSlot(ch)-5, ch.End)) != "" })
 	for _, s := range w.stores {
-		if s.era > 0 && (open || !s.core.Status(s.instant()).Voting) {
+		if s.site == w.unlucky && (open || !s.core.Status(s.instant()).Voting) {
 			w.mark("recover: a loss during a move")
 			w.amnesia = true
 			s.core.Recover(s.instant())

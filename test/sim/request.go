@@ -24,6 +24,7 @@ type request struct {
 
 	inspector *ingest.Inspector
 	ref       store.Ref
+	init      []byte
 	part      encoder.Part // the latest
 	keep      bool
 	refused   error
@@ -115,7 +116,8 @@ func (r *request) PutInit(segment []byte, _ cmaf.Init) error {
 
 // Init implements ingest.Sink.
 func (r *request) Init() (cmaf.Init, bool) {
-	in, err := cmaf.ParseInit(r.to.core.Init(r.ref.Channel, r.ref.Track))
+	r.init = r.to.core.Init(r.ref.Channel, r.ref.Track)
+	in, err := cmaf.ParseInit(r.init)
 	return in, err == nil
 }
 
@@ -164,7 +166,7 @@ func (r *request) End(c ingest.Copy) error {
 func (r *request) complete(held *heldCopy, done func(), waited time.Duration) {
 	const again = 50 * ms
 	s := r.to
-	err := s.core.Complete(r.ref, held.Copy, s.instant())
+	err := s.core.Complete(r.ref, held.Copy, r.init, s.instant())
 	early := errors.Is(err, store.ErrInitPending) || errors.Is(err, store.ErrOutOfTime)
 	if early && waited < r.ref.Channel.Duration()/2 {
 		s.later(again, func() { r.complete(held, done, waited+again) })

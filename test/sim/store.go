@@ -27,6 +27,8 @@ type storeNode struct {
 	slowUntil time.Duration // when the last slow write ends
 	requests  []*request
 
+	traced time.Duration // its view of the source, when last traced
+
 	memory
 	misled bool  // its clocks alone would not tell it the source's time
 	timely spell // not misled
@@ -74,8 +76,19 @@ func (s *storeNode) boot() {
 	s.core.Flush(s.instant())
 	s.every(s.tick, func() {
 		s.core.SetPressure(s.disk.full > 0)
-		s.core.Tick(s.instant())
+		if s.core.Tick(s.instant()); s.trace != nil {
+			s.traceClock()
+		}
 	})
+}
+
+func (s *storeNode) traceClock() {
+	if channels := s.core.Status(s.instant()).Channels; len(channels) > 0 {
+		if ahead := channels[0].SourceOffset + s.wallError - (s.sourceTime() - s.now); (ahead - s.traced).Abs() > 400*ms {
+			s.traced = ahead
+			s.tracef("%s is ahead of the source by %v", s.name, ahead.Round(ms))
+		}
+	}
 }
 
 // die stops a write at any step.

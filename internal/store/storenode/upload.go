@@ -35,8 +35,9 @@ type upload struct {
 	intake  *intake
 	control *http.ResponseController
 	ref     store.Ref
-	life    *life // the last one that was told something; nil if none was
-	stream  bool  // the body began with an init segment
+	life    *life  // the last one that was told something; nil if none was
+	init    []byte // the init segment that the body is read with
+	stream  bool   // the body began with an init segment
 
 	stager      stager // its Copy is nil if the bytes are not being kept
 	size, limit int64
@@ -59,7 +60,7 @@ func (u *upload) extendDeadline() { _ = u.control.SetReadDeadline(time.Now().Add
 
 // PutInit implements ingest.Sink.
 func (u *upload) PutInit(segment []byte, _ cmaf.Init) error {
-	u.life, u.stream = u.node.voter.current(), true
+	u.life, u.stream, u.init = u.node.voter.current(), true, segment
 	u.extendDeadline()
 	return u.life.do(func(core *store.Store, now timeline.Instant) error {
 		return core.PutInit(u.ref.Channel, u.ref.Track, segment, now)
@@ -70,6 +71,7 @@ func (u *upload) PutInit(segment []byte, _ cmaf.Init) error {
 func (u *upload) Init() (cmaf.Init, bool) {
 	var segment []byte
 	u.node.voter.current().read(func(core *store.Store, _ timeline.Instant) { segment = core.Init(u.ref.Channel, u.ref.Track) })
+	u.init = segment
 	if known := u.intake.init.Load(); known != nil && bytes.Equal(known.segment, segment) {
 		return known.Init, true
 	}
@@ -165,7 +167,7 @@ func (u *upload) End(c ingest.Copy) error {
 func (u *upload) complete(c store.Copy) error {
 	defer wake(u.node.voter.unflushed)
 	for waited := time.Duration(0); ; waited += recheckEvery {
-		err := u.life.do(func(core *store.Store, now timeline.Instant) error { return core.Complete(u.ref, c, now) })
+		err := u.life.do(func(core *store.Store, now timeline.Instant) error { return core.Complete(u.ref, c, u.init, now) })
 		switch early := errors.Is(err, store.ErrInitPending) || errors.Is(err, store.ErrOutOfTime); {
 		case early && waited < u.ref.Channel.Duration()/2:
 			time.Sleep(recheckEvery)
