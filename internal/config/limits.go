@@ -26,6 +26,7 @@ const (
 	MaxNodesPerPlace = 256 // of each role
 	MaxBitrate       = 200e6
 	MaxFrameRate     = 400
+	MaxS3Object      = 4e9 // bytes at a track's bitrate; S3 takes 5 GB in one request
 	MinSegment       = 200 * time.Millisecond
 	MaxSegment       = 30 * time.Second
 

@@ -105,6 +105,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 			field("end").failf("must be at least one slot after start")
 		}
 		ch.Tracks = readChannelTracks(ch, field("ladder"), ladders)
+		checkFitsS3(c, ch, entry)
 		for _, item := range field("distrust").list(0, MaxDistrusts) {
 			ch.Distrust = append(ch.Distrust, readDistrust(c, ch, item))
 		}
@@ -117,6 +118,18 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 			entry.failf("%s has nothing to feed it: add `external: true`, or a source", ch.Name)
 		}
 		c.Channels = append(c.Channels, ch)
+	}
+}
+
+func checkFitsS3(c *Cluster, ch *Channel, where value) {
+	if !slices.ContainsFunc(c.Regions, func(r Region) bool { return r.Archive.S3 != nil }) {
+		return
+	}
+	for _, t := range ch.Tracks {
+		if size := t.Bitrate / 8 * int64(ch.Segment.Times(c.ArchiveSpan)/time.Second); size > MaxS3Object {
+			where.failf("%s/%s would make archive objects of %.1f GB, and the limit for S3 is %g GB: lower archive_span",
+				ch.Name, t.Name, float64(size)/1e9, MaxS3Object/1e9)
+		}
 	}
 }
 

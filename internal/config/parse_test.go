@@ -143,6 +143,14 @@ func TestSitesMayNotChangeStoresTogether(t *testing.T) {
 	}
 }
 
+func TestObjectsMustFitS3(t *testing.T) {
+	large := strings.NewReplacer("archive_span: 30", "archive_span: 1000", "bitrate: 300k", "bitrate: 20M")
+	mustParse(t, large.Replace(example(t)))
+	if _, err := Parse([]byte(large.Replace(everyOption(t))), "/"); err == nil || !strings.Contains(err.Error(), "news/720p would make archive objects of 5.0 GB") {
+		t.Error(err)
+	}
+}
+
 func manyChannels(t testing.TB, n int) []byte {
 	text := []byte(example(t))
 	for i := range n {

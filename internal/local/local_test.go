@@ -119,11 +119,11 @@ func TestProcessReportsItsEndAndStartsAgain(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNewestEntryCountsAsLive(t *testing.T) {
-	const media, gap = "#EXTINF:2,\n1.m4s\n", "#EXT-X-GAP\n#EXTINF:2,\n2.m4s\n"
-	for playlist, want := range map[string]bool{"#EXTM3U\n": false, media + gap: false, gap + media: true} {
-		if endsOnMedia(strings.NewReader(playlist)) != want {
-			t.Errorf("%q is not %v", playlist, want)
+func TestGapsDoNotCountAsLive(t *testing.T) {
+	const head, media, gap = "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:70\n", "#EXTINF:2,\n1.m4s\n", "#EXT-X-GAP\n#EXTINF:2,\n2.m4s\n"
+	for playlist, want := range map[string]int64{head: -1, head + gap: -1, head + media + gap: 70, head + media + gap + media: 72} {
+		if got := newestMedia(strings.NewReader(playlist)); got != want {
+			t.Errorf("%q gives %d", playlist, got)
 		}
 	}
 }

@@ -8,30 +8,33 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/config"
+	"lockstep/internal/timeline"
 )
 
 // startsSoon is how far ahead a channel may start and still be waited for.
 const startsSoon = time.Minute
 
-// AwaitLive returns once every store and packager listens, and every packager lists a segment of
+// AwaitLive returns once every store and packager listens, and every packager lists a new segment of
 // each channel that the source is feeding. It fails if a process ends first, or ctx does.
 func (c *Cluster) AwaitLive(ctx context.Context) error {
 	// Viewers' certificates are for public names, and these are our own children.
 	client := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	defer client.CloseIdleConnections()
 
+	began := time.Now() // a resumed cluster first lists its earlier life
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range c.Processes.Of("packager") {
 		group.Go(func() error {
 			for _, ch := range c.Config.Channels {
 				url := fmt.Sprintf("%s/live/%s/%s/media.m3u8", p.URL, ch.Name, ch.Tracks[0].Name)
-				if err := c.retry(ctx, func() error { return listsMedia(ctx, client, url, ch) }); err != nil {
+				if err := c.retry(ctx, func() error { return listsMedia(ctx, client, url, ch, began) }); err != nil {
 					return err
 				}
 			}
@@ -72,7 +75,7 @@ func listens(address string) error {
 	return conn.Close()
 }
 
-func listsMedia(ctx context.Context, client *http.Client, url string, ch *config.Channel) error {
+func listsMedia(ctx context.Context, client *http.Client, url string, ch *config.Channel, since time.Time) error {
 	if now := time.Now(); ch.External || ch.First > ch.SlotAt(now.Add(startsSoon)) || ch.End <= ch.SlotAt(now) {
 		return nil
 	}
@@ -85,21 +88,27 @@ func listsMedia(ctx context.Context, client *http.Client, url string, ch *config
 		return err
 	}
 	defer answer.Body.Close()
-	if answer.StatusCode != http.StatusOK || !endsOnMedia(answer.Body) {
-		return fmt.Errorf("%s lists no segment yet (%s)", url, answer.Status)
+	if answer.StatusCode != http.StatusOK || newestMedia(answer.Body) < ch.SlotAt(since) {
+		return fmt.Errorf("%s lists no new segment yet (%s)", url, answer.Status)
 	}
 	return nil
 }
 
-// endsOnMedia looks at the newest entry, since a resumed cluster may first list its earlier life.
-func endsOnMedia(playlist io.Reader) (media bool) {
-	gap := false
+// newestMedia returns the newest slot that a playlist lists with a segment, or -1.
+func newestMedia(playlist io.Reader) timeline.Slot {
+	newest, slot, gap := timeline.Slot(-1), timeline.Slot(0), false
 	for lines := bufio.NewScanner(playlist); lines.Scan(); {
-		if line := lines.Text(); line == "#EXT-X-GAP" {
+		line := lines.Text()
+		if number, ok := strings.CutPrefix(line, "#EXT-X-MEDIA-SEQUENCE:"); ok {
+			slot, _ = strconv.ParseInt(number, 10, 64) // our own packager wrote it
+		} else if line == "#EXT-X-GAP" {
 			gap = true
 		} else if line != "" && !strings.HasPrefix(line, "#") {
-			media, gap = !gap, false
+			if !gap {
+				newest = slot
+			}
+			slot, gap = slot+1, false
 		}
 	}
-	return media
+	return newest
 }

@@ -160,7 +160,13 @@ func TestPackagerIsReplaced(t *testing.T) {
 	time.Sleep(c.Config.Retention)
 	expectNoGap(t, verdict())
 
-	for _, ch := range c.Config.Channels { // the oldest slots have left the stores by now
+	for _, ch := range c.Config.Channels {
+		rig.Eventually(t, 20*time.Second, func() error {
+			if state := c.slot(0, ch, ch.First+1)[0].State; state != "archived" {
+				return fmt.Errorf("the stores still have the oldest slots of %s, as %s", ch.Name, state)
+			}
+			return nil
+		})
 		for _, entry := range listed(t, c.Viewers(0), ch, "audio", ch.First+1, ch.First+8) {
 			mustFetch(t, http.DefaultClient, trackURL(c.Viewers(0), ch, "audio")+entry.uri)
 		}

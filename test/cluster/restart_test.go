@@ -23,14 +23,17 @@ func TestRestartedEncodersRejoinWithinASegment(t *testing.T) {
 	c := operate(t, rig.Start(t, rig.Options{Channels: *channels, BitrateScale: 0.05}))
 	site := outcome.Site(rand.IntN(outcome.Sites))
 	encoders := c.Processes.At(local.SiteNames[site]).Of("encoder")
+	time.Sleep(rand.N(2 * time.Second))
 	encoders.Kill()
-	time.Sleep(2*time.Second + rand.N(2*time.Second))
+	// They restart at the worst moment: exactly one segment before a slot.
+	first := c.Config.Channels[0]
+	from := first.SlotFrom(time.Now()) + 2
+	to := from + 3
+	time.Sleep(time.Until(first.Start(from - 1)))
 	restarted := time.Now()
 	rig.Must(t, encoders.Start())
 
-	first := c.Config.Channels[0]
-	from := first.SlotFrom(restarted.Add(first.Duration()))
-	to := from + 3
+	time.Sleep(time.Until(first.Start(to + 1))) // the other two may decide before its last upload ends
 	compared, earlier := 0, 0
 	for _, ch := range c.Config.Channels {
 		for i, track := range ch.Tracks {
@@ -49,7 +52,7 @@ func TestRestartedEncodersRejoinWithinASegment(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("%s restarted %s before slot %d: %d segments are its own and the others' bytes; %d tracks also made the slot before",
+	t.Logf("%s restarted %s before slot %d: %d segments compared; %d tracks also made the slot before",
 		local.SiteNames[site], first.Start(from).Sub(restarted).Round(time.Millisecond), from, compared, earlier)
 }
 
@@ -57,12 +60,9 @@ func TestRestartedEncodersRejoinWithinASegment(t *testing.T) {
 func (o operator) expectOwnCopy(site outcome.Site, channel string, track int, slot int64, name string) {
 	ch := o.Config.Channel(channel)
 	path := fmt.Sprintf("/copies/%s/%s/%s", channel, ch.Tracks[track].Name, name)
-	rig.Eventually(o.t, 3*time.Second, func() error { // the other two may have decided before its upload ended
-		if report := o.slot(site, ch, slot)[track]; report.Own != "complete" || !report.Chosen {
-			return fmt.Errorf("%s at the restarted site: %+v", path, report)
-		}
-		return nil
-	})
+	if report := o.slot(site, ch, slot)[track]; report.Own != "complete" || !report.Chosen {
+		o.t.Errorf("%s at the restarted site: %+v", path, report)
+	}
 	own := o.mustGet(o.voter(site, ch, slot), path)
 	for other := range outcome.Site(outcome.Sites) {
 		if !bytes.Equal(own, o.mustGet(o.voter(other, ch, slot), path)) {

@@ -25,6 +25,8 @@ const (
 	// sendEvery trades a little delay for fuller datagrams.
 	sendEvery      = 2 * time.Millisecond
 	maxConnections = 256
+	maxHeadBytes   = 8 << 10
+	headTimeout    = 5 * time.Second // also bounds the TLS handshake
 	requestTimeout = 30 * time.Second
 )
 
@@ -64,6 +66,7 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	}
 	server := &http.Server{
 		Handler: n.routes(log), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout,
+		MaxHeaderBytes: maxHeadBytes, ReadHeaderTimeout: headTimeout,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 
