@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,28 +20,19 @@ const (
 	slowAfter   = time.Second
 	lowPatience = 3
 
-	suspectFor = 5 * time.Second        // a holder that failed or was overtaken is asked last
 	retryAfter = 100 * time.Millisecond // between rounds in which every holder failed
 )
 
 // errNotHeld is a store's word that it lacks the copy, as opposed to a failure to deliver it.
 var errNotHeld = errors.New("it does not hold the segment")
 
-// Holder is a store that may have a segment. Its two clients must not share connections, so that
-// no live read queues behind a low-priority one.
-type Holder struct {
-	Name      string
-	URL       string // scheme and address
-	Live, Low *http.Client
-}
-
 // fetch gets a choice's bytes from the stores. It tries until ctx ends or all of them lack the copy.
 func (s *Shelf) fetch(ctx context.Context, ref Ref, choice outcome.Choice, low bool) ([]byte, error) {
-	path := fmt.Sprintf("/copies/%s/%s/%d.m4s?digest=%s", ref.Channel.Name, ref.Channel.Tracks[ref.Track].Name,
-		ref.Channel.Tracks[ref.Track].Grid.Name(ref.Slot), choice.Digest)
+	path := fmt.Sprintf("/copies/%s/%s/%d.m4s?digest=%s&size=%d", ref.Channel.Name, ref.Channel.Tracks[ref.Track].Name,
+		ref.Channel.Tracks[ref.Track].Grid.Name(ref.Slot), choice.Digest, choice.Size)
 	for pause := retryAfter; ; pause *= 2 {
 		r := race{shelf: s, path: path, want: choice.Value, low: low}
-		body, err := r.run(ctx, s.suspects.last(s.sources.Holders(ref, choice), low))
+		body, err := r.run(ctx, s.sources.Holders(ref, choice))
 		if err == nil {
 			s.Stats.FromStores.Add(1)
 			s.Stats.Bytes.Add(int64(len(body)))
@@ -59,18 +49,20 @@ func (s *Shelf) fetch(ctx context.Context, ref Ref, choice outcome.Choice, low b
 	}
 }
 
-// race is one round of asking. Each holder starts when the one before has failed or proved slow,
+// race is one round of asking. Each route starts when the one before has failed or proved slow,
 // and the first verified copy wins.
 type race struct {
 	shelf    *Shelf
 	path     string
 	want     outcome.Value
 	low      bool
-	failures int // other than errNotHeld
+	routes   []route  // not yet tried
+	lacking  []string // stores that have said errNotHeld
+	failures int      // other than that
 }
 
 type attempt struct {
-	holder    Holder
+	route
 	answering atomic.Bool // the head of its response has come
 	body      []byte
 	err       error
@@ -84,19 +76,23 @@ func (r *race) run(ctx context.Context, holders []Holder) ([]byte, error) {
 		patience = lowPatience
 	}
 	var (
-		finished = make(chan *attempt, len(holders))
+		finished = make(chan *attempt, len(holders)*len(holders))
 		running  []*attempt // oldest first
 		slowAt   time.Time
 		timer    = time.NewTimer(time.Hour)
 		err      = errNotHeld
 	)
 	defer timer.Stop()
+	for _, h := range holders {
+		r.routes = append(r.routes, route{h, h.Name})
+	}
 	askNext := func() {
-		if len(holders) == 0 {
+		if len(r.routes) == 0 {
 			return
 		}
-		a := &attempt{holder: holders[0]}
-		holders, running = holders[1:], append(running, a)
+		i := r.shelf.suspects.best(r.routes, r.low)
+		a := &attempt{route: r.routes[i]}
+		r.routes, running = slices.Delete(r.routes, i, i+1), append(running, a)
 		slowAt = time.Now().Add(patience * slowAfter)
 		timer.Reset(patience * hedgeAfter)
 		go func() {
@@ -109,7 +105,7 @@ func (r *race) run(ctx context.Context, holders []Holder) ([]byte, error) {
 		case <-timer.C:
 			if left := time.Until(slowAt); left > 0 && running[len(running)-1].answering.Load() {
 				timer.Reset(left)
-			} else if len(holders) > 0 {
+			} else if len(r.routes) > 0 {
 				r.shelf.Stats.Hedged.Add(1)
 				askNext()
 			}
@@ -117,14 +113,16 @@ func (r *race) run(ctx context.Context, holders []Holder) ([]byte, error) {
 			i := slices.Index(running, a)
 			if a.err == nil {
 				for _, overtaken := range running[:i] {
-					r.shelf.suspects.add(overtaken.holder.Name, r.low)
+					r.shelf.suspects.add(overtaken.route, r.low)
 				}
 				return a.body, nil
 			}
-			if running = slices.Delete(running, i, i+1); !errors.Is(a.err, errNotHeld) {
+			if running = slices.Delete(running, i, i+1); errors.Is(a.err, errNotHeld) {
+				r.noteLack(a.route, holders)
+			} else {
 				r.failures++
-				r.shelf.suspects.add(a.holder.Name, r.low)
-				err = fmt.Errorf("%s: %w", a.holder.Name, a.err)
+				r.shelf.suspects.add(a.route, r.low)
+				err = fmt.Errorf("%s: %w", a.via.Name, a.err)
 			}
 			askNext()
 		}
@@ -132,14 +130,26 @@ func (r *race) run(ctx context.Context, holders []Holder) ([]byte, error) {
 	return nil, err
 }
 
+// noteLack drops the routes to a store that has no copy. If it said so itself it is within reach,
+// so it may relay the others' copies.
+func (r *race) noteLack(asked route, holders []Holder) {
+	r.lacking = append(r.lacking, asked.from)
+	if !asked.relayed() {
+		for _, h := range holders {
+			r.routes = append(r.routes, route{asked.via, h.Name})
+		}
+	}
+	r.routes = slices.DeleteFunc(r.routes, func(next route) bool { return slices.Contains(r.lacking, next.from) })
+}
+
 func (r *race) get(ctx context.Context, a *attempt) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.holder.URL+r.path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.url(r.path), nil)
 	if err != nil {
 		return nil, err
 	}
-	client := a.holder.Live
+	client := a.via.Live
 	if r.low {
-		client = a.holder.Low
+		client = a.via.Low
 		request.Header.Set("Lockstep-Priority", "low")
 	}
 	response, err := client.Do(request)
@@ -167,42 +177,4 @@ func (r *race) get(ctx context.Context, a *attempt) ([]byte, error) {
 		return nil, errors.New("its copy does not match the decided digest")
 	}
 	return body, nil
-}
-
-// suspects remembers which stores have just let a read down, so that one dead or paused store costs
-// a hedge every few seconds instead of one for each segment.
-type suspects struct {
-	mu    sync.Mutex
-	until map[suspicion]time.Time
-}
-
-// suspicion keeps the priorities apart: a store that sheds rewinds still serves live reads.
-type suspicion struct {
-	store string
-	low   bool
-}
-
-func (s *suspects) add(store string, low bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.until == nil {
-		s.until = map[suspicion]time.Time{}
-	}
-	s.until[suspicion{store, low}] = time.Now().Add(suspectFor)
-}
-
-// last returns holders with the suspects moved to the end.
-func (s *suspects) last(holders []Holder, low bool) []Holder {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
-	var trusted, suspect []Holder
-	for _, h := range holders {
-		if now.Before(s.until[suspicion{h.Name, false}]) || now.Before(s.until[suspicion{h.Name, low}]) {
-			suspect = append(suspect, h)
-		} else {
-			trusted = append(trusted, h)
-		}
-	}
-	return append(trusted, suspect...)
 }

@@ -2,6 +2,7 @@ package segments_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,6 +37,7 @@ type store struct {
 	after      time.Duration
 	status     int
 	body       []byte
+	peers      map[string]*store // those that it can relay
 	reads, low atomic.Int64
 }
 
@@ -47,6 +49,10 @@ func (s *store) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if r.URL.Query().Get("digest") != choice.Digest.String() {
 		return nil, errors.New("the read does not name its digest")
+	}
+	if relayed, ok := strings.CutPrefix(r.URL.Path, "/relay/"); ok {
+		name, _, _ := strings.Cut(relayed, "/")
+		s = cmp.Or(s.peers[name], &store{status: http.StatusBadGateway})
 	}
 	select {
 	case <-time.After(s.after):
@@ -146,6 +152,14 @@ func TestAPausedStoreCostsOneHedge(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		r.stores[0].after = 10 * ms
 		r.liveTakes(3, 10*ms)
+	})
+}
+
+func TestTheOnlyStoreInReachRelaysACopyThatItLacks(t *testing.T) {
+	inReach := &store{after: 10 * ms, status: 404, peers: map[string]*store{"sss": good(60 * ms)}}
+	simulate(t, []*store{inReach, good(never), good(never)}, func(r *rig) {
+		r.liveTakes(1, 10*ms+2*250*ms+60*ms)
+		r.liveTakes(2, 10*ms+60*ms)
 	})
 }
 

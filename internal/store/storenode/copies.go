@@ -21,12 +21,16 @@ import (
 // priorityHeader is "low" on a read that no live viewer or undecided slot waits for.
 const priorityHeader = "Lockstep-Priority"
 
+func priorityOf(r *http.Request) priority {
+	if r.Header.Get(priorityHeader) == "low" {
+		return low
+	}
+	return live
+}
+
 // serveCopy answers with this store's own copy, verified.
 func (n *node) serveCopy(w http.ResponseWriter, r *http.Request) {
-	p := live
-	if r.Header.Get(priorityHeader) == "low" {
-		p = low
-	}
+	p := priorityOf(r)
 	if err := n.sendCopy(w, r, p); err != nil {
 		n.metrics.reads[p].add(fail(w, r, err))
 		return
