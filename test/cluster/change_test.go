@@ -270,3 +270,42 @@ func TestChangeOfATimelineIsRefused(t *testing.T) {
 	c.awaitRefusal("")
 	expectNoGap(t, verdict())
 }
+
+func TestSiteThatGotAChangeTooLateTakesItOnRestarting(t *testing.T) {
+	t.Parallel()
+	c := operate(t, rig.New(t, rig.Options{}))
+	late, own := c.Processes.At("coralline"), c.File+".coralline"
+	deliver := func() {
+		_, err := local.Save(own, c.Config)
+		rig.Must(t, err)
+	}
+	deliver()
+	for _, p := range late {
+		p.Argv[slices.Index(p.Argv, c.File)] = own
+	}
+	rig.Must(t, c.Processes.Start())
+	c.AwaitLive()
+
+	added := local.ReferenceChannel(1, 0.02, soon())
+	c.Change(func(next *config.Cluster) { next.Channels = append(next.Channels, added) })
+	verdict := c.Watch(c.Config)
+	down := judge.Window{From: time.Now()}
+	time.Sleep(time.Until(added.Start(added.First + 2)))
+	deliver()
+	rig.Eventually(t, 5*time.Second, func() error {
+		if output, _ := rig.Lockstep(t, "status", "--dir", c.Dir); !strings.Contains(output, "must take effect at least") {
+			return fmt.Errorf("status does not show the refusal:\n%s", output)
+		}
+		return nil
+	})
+	late.Stop()
+	rig.Must(t, late.Start())
+	down.To = time.Now()
+	time.Sleep(6 * time.Second)
+
+	// With another site down, every slot of both channels needs the late one's votes.
+	killed := judge.Window{From: time.Now(), To: time.Now().Add(time.Hour)}
+	c.Processes.At("ashford").Kill()
+	time.Sleep(10 * time.Second)
+	expectNoGap(t, verdict(judge.Outage{Window: down, Part: judge.Store, Place: "coralline"}, judge.Outage{Window: killed, Part: judge.Store, Place: "ashford"}))
+}
