@@ -68,7 +68,9 @@ func (s *stage) stepsBack(bases ...string) (back int64, slots timeline.Slot) {
 
 func TestViewersOnlyMoveForward(t *testing.T) {
 	s := newStage(t, 150*time.Millisecond)
-	back, slots := s.stepsBack(s.shipped(0, 1).url, s.shipped(1, 2).url, s.cluster.Viewers(0))
+	inner := s.shipped(1, 2)
+	outer := s.shippedBefore(strings.TrimPrefix(inner.url, "http://"), s.packager(2).Viewers)
+	back, slots := s.stepsBack(s.shipped(0, 1).url, inner.url, outer.url, s.cluster.Viewers(0))
 	if back > 0 || slots < 7 {
 		t.Errorf("%d answers went backwards, over %d slots", back, slots)
 	}
@@ -195,7 +197,7 @@ func TestHTTPThroughTheCache(t *testing.T) {
 	}{
 		{"GET", s.playlist, "Accept-Encoding: br, gzip", 200, "Content-Encoding: gzip"},
 		{"GET", s.playlist, "Accept-Encoding: gzip;q=0", 200, "Content-Encoding: "},
-		{"GET", s.playlist + "?new", "Lockstep-Period: nonsense", 200, "Cache-Control: no-cache"},
+		{"GET", s.playlist, "Lockstep-Period: nonsense", 400, "Cache-Control: no-store"},
 		{"HEAD", s.playlist, "Origin: https://player.example", 200, "Access-Control-Allow-Origin: *"},
 		{"OPTIONS", s.playlist, "Origin: https://player.example", 204, "Access-Control-Allow-Headers: *"},
 		{"GET", s.segment(edge), "Range: bytes=0-9", 206, "Content-Length: 10"},

@@ -68,8 +68,12 @@ type cache struct{ url, log string }
 
 // shipped starts the shipped configuration in front of one region, with another as its backup.
 func (s *stage) shipped(region, backup int) cache {
+	return s.shippedBefore(s.packager(region).Viewers, s.packager(backup).Viewers)
+}
+
+func (s *stage) shippedBefore(upstream, backup string) cache {
 	return s.start(func(listen string) string {
-		text, err := nginx.Shipped(rig.Root(s), listen, s.packager(region).Viewers, s.packager(backup).Viewers)
+		text, err := nginx.Shipped(rig.Root(s), listen, upstream, backup)
 		rig.Must(s, err)
 		return "log_format origin '$request_uri $upstream_addr';\n" + strings.Replace(text, "access_log off;", "access_log requests origin;", 1)
 	})

@@ -33,6 +33,7 @@ type channel struct {
 	origin            *Origin
 	name              string
 	segment, patience time.Duration
+	reloadLife        string // Cache-Control
 
 	state        atomic.Pointer[state]
 	due          atomic.Int64 // when to review the waiters without news, by timeline.Mono; 0 if there are none

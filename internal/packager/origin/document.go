@@ -46,10 +46,10 @@ func (c *channel) live(s *state, q *request) web.Response {
 		})
 	})
 	if !q.gzip {
-		return q.manifest(&d.plain, c.lease(s, q))
+		return q.manifest(&d.plain, c.life(s, q))
 	}
 	d.deflated.Do(func() { d.gzipped = d.plain.compress() })
-	return q.manifest(&d.gzipped, c.lease(s, q))
+	return q.manifest(&d.gzipped, c.life(s, q))
 }
 
 func (c *channel) render(q *request, l manifest.Listing) body {

@@ -129,18 +129,17 @@ func TestAnAnswerThatACacheSharesIsFreshUntilItsPeriodEnds(t *testing.T) {
 	})
 }
 
-func TestNoCacheMayKeepAManifestPastItsLease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, newChannel(6))
-		r.publish(0, 5*time.Second)
-		for _, want := range []string{"max-age=3,", "max-age=2,", "max-age=1,", "no-cache", "no-cache"} {
-			for target, status := range map[string]int{playlist: 200, reload(r.edge - 1): 200, mpd: 200, r.segmentPath(r.edge + 5): 404} {
-				if got := r.send(target).is(status).CacheControl; !strings.Contains(got, want) {
-					t.Fatalf("%s: Cache-Control is %q, want %q", target, got, want)
-				}
-			}
-			equal(t, "a blocking reload's Cache-Control", r.send(reload(r.edge)).is(200).CacheControl, "public, max-age=6, must-revalidate")
-			r.pass(time.Second)
+func TestCachesMayKeepOnlyWhatCannotSendAViewerBack(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, 2*time.Second)
+		for target, want := range map[string]string{
+			playlist: "no-cache", mpd: "no-cache", playlist + "?start=" + r.timeOf(r.edge): "no-cache",
+			reload(r.edge - 1): "public, max-age=2, must-revalidate",
+			reload(0):          "no-cache",
+			reload(r.edge):     "public, max-age=2, must-revalidate",
+			master:             "public, max-age=10, must-revalidate",
+		} {
+			equal(t, target, r.get(target).is(200).CacheControl, want)
 		}
 	})
 }
@@ -148,7 +147,7 @@ func TestNoCacheMayKeepAManifestPastItsLease(t *testing.T) {
 // Regions learn of slots late and at random, and confirm their freshness late too. Viewers hop.
 func TestAViewerWhoHopsRegionsOnlyMovesForward(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ch := newChannel(2)
+		ch := newChannel()
 		regions := []*rig{newRig(t, ch), newRig(t, ch), newRig(t, ch)}
 		first, began := regions[0].edge, time.Now()
 		decidedAt := func(at time.Time) timeline.Slot { return first + int64(at.Sub(began)/(2*time.Second)) }

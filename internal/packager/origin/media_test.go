@@ -55,7 +55,7 @@ func TestAGapIsListedAndGone(t *testing.T) {
 
 func TestASlateIsOnlyWhereThereIsAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ch := newChannel(2)
+		ch := newChannel()
 		ch.Slate = true
 		r := newRig(t, ch)
 		r.gaps[r.edge] = true
@@ -73,7 +73,7 @@ func TestAnEarlyRequestIsHeldOrGetsA404ThatNoCacheKeeps(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.publish(0, 2*time.Second)
 		next := r.send(r.segmentPath(r.edge + 1)).held()
-		equal(t, "Cache-Control", r.send(r.segmentPath(r.edge+2)).is(404).CacheControl, "no-cache")
+		equal(t, "Cache-Control", r.send(r.segmentPath(r.edge+2)).is(404).CacheControl, "no-store")
 		r.pass(2 * time.Second)
 		r.publish(1, 0)
 		r.pass(30 * ms)

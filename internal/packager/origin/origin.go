@@ -8,6 +8,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -80,7 +81,9 @@ func (o *Origin) Reconfigure(cluster *config.Cluster) {
 		c, view := before[ch.Name], packager.View{FreshUntil: -1}
 		if c == nil || c.state.Load().Channel.Fingerprint() != ch.Fingerprint() {
 			c = &channel{origin: o, name: ch.Name, segment: ch.Duration()}
-			c.patience = holdTargets * time.Duration(manifest.TargetDuration(ch)) * time.Second
+			target := manifest.TargetDuration(ch)
+			c.patience = holdTargets * time.Duration(target) * time.Second
+			c.reloadLife = fmt.Sprintf("public, max-age=%d, must-revalidate", target)
 		} else {
 			view = c.state.Load().View
 		}

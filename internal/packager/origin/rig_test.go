@@ -55,8 +55,8 @@ type rig struct {
 	stuck   chan struct{} // if set, reads of the archive wait for it
 }
 
-func newChannel(segmentSeconds int64) *config.Channel {
-	ch := &config.Channel{Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(segmentSeconds, 1), End: config.Forever}
+func newChannel() *config.Channel {
+	ch := &config.Channel{Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever}
 	ch.First = ch.SlotAt(time.Now()) - 1 - age
 	video, _ := timeline.NewGrid(ch.Segment, timeline.NewRatio(30000, 1001), timeline.Ratio{}, 0)
 	audio, _ := timeline.NewGrid(ch.Segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)
@@ -69,7 +69,7 @@ func newChannel(segmentSeconds int64) *config.Channel {
 
 // simulate runs a test on a simulated clock, with a channel of 2 s segments and no View yet.
 func simulate(t *testing.T, test func(*rig)) {
-	synctest.Test(t, func(t *testing.T) { test(newRig(t, newChannel(2))) })
+	synctest.Test(t, func(t *testing.T) { test(newRig(t, newChannel())) })
 }
 
 func newRig(t *testing.T, ch *config.Channel) *rig {

@@ -123,7 +123,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		if r.form == manifest.Recording {
 			return q.manifest(b, recordingLife)
 		}
-		return q.manifest(b, c.lease(s, &q))
+		return q.manifest(b, c.life(s, &q))
 	})
 }
 

@@ -108,6 +108,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	n.creds, credsErr = pki.Load(cluster.Credentials, n.self.Name)
 	n.viewers = &web.Server{}
 	n.viewers.Limits, limitsErr = web.DefaultLimits()
+	n.viewers.Limits.Unsent += int(n.self.Cache) // the cache's own segments cost nothing more to send
 	if err := errors.Join(credsErr, limitsErr); err != nil {
 		return err
 	}
