@@ -39,6 +39,7 @@ type channel struct {
 	floor    outcome.Mark
 	archived []outcome.Mark // those above the floor that two regions have passed, in order
 	namedAt  time.Duration  // when the cluster file last had the channel
+	recalled outcome.Mark   // the highest floor that a packager gave in a recovery
 	regions  map[string]outcome.Mark
 	missed   outcome.SiteSet // sites presumed down, whose copies are being made up for
 

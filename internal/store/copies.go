@@ -37,12 +37,14 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	}
 	if e := t.ledger.At(n); e != nil {
-		return !e.Val.IsGap() && !e.Val.held, nil
+		// The bytes are of use only to a store that lacks them, or to tell what its own encoder made.
+		return !e.Val.IsGap() && (!e.Val.held || e.Val.own == ownAbsent), nil
 	}
 	if r := t.open.At(n); r != nil && r.Val.own == ownComplete {
 		return false, nil
 	}
-	*t.upload(n) = upload{n, s.now.Mono}
+	last := t.upload(n)
+	*last = upload{n, s.now.Mono, last.slot == n && last.early}
 	if ch.late(n) > ch.deadline() {
 		s.lateAt = s.now.Mono
 	}
@@ -57,7 +59,9 @@ func (s *Store) Progress(ref Ref, mediaTime time.Duration, now timeline.Instant)
 		return
 	}
 	if upload := t.upload(ref.Slot); upload.slot == ref.Slot {
-		upload.at = s.now.Mono
+		if upload.at = s.now.Mono; upload.early {
+			return
+		}
 	}
 	if newest := &t.ch.newest; mediaTime > newest.time {
 		*newest = frame{mediaTime, s.now}
@@ -77,6 +81,7 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	case !bytes.Equal(init, t.inits.decided):
 		return ErrWrongInit
 	case ref.Slot >= t.ch.horizon() && ref.Slot < t.ch.cfg.End:
+		*t.upload(ref.Slot) = upload{ref.Slot, s.now.Mono, true}
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until more uploads bear that out", ErrOutOfTime, ref.Slot, t.ch.slot())
 	}
 	s.counters.Complete++

@@ -25,7 +25,7 @@ type frame struct {
 func (ch *channel) followSource() {
 	newest := ch.newest
 	ch.newest = frame{}
-	// While a jump is in doubt its copies are refused and sent again, which must not break the run.
+	// An older copy that is sent again must not break the run that bears out a jump.
 	if newest.time == 0 || newest.time <= ch.doubted.time && newest.at.Mono-ch.doubted.at.Mono < ch.deadline() {
 		return
 	}
@@ -105,7 +105,7 @@ func (ch *channel) turnBack(to timeline.Slot) {
 		t.open.Split(to)
 		for i := t.open.Search(to); i < len(t.open); i++ {
 			if r := &t.open[i].Val; r.own != ownShort && r.Mine().Stage != agreement.Abstains {
-				r.Records[r.Me].Stage = agreement.Waiting
+				r.Records[r.Me].Stage, r.sentAt = agreement.Waiting, never
 			}
 		}
 	}

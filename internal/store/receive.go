@@ -83,7 +83,7 @@ func (ch *channel) hearPackager(p *peer, message wire.Message) {
 	default:
 		// A packager's word on outcomes counts only when an operator has asked for it.
 		if ch.s.recovery.running {
-			ch.hearFact(message)
+			ch.hearRecalled(message)
 		}
 	}
 }

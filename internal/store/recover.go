@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/agreement"
@@ -63,7 +64,20 @@ func (ch *channel) recall() {
 	}
 }
 
+// hearRecalled takes a packager's answer. Its floor may rest on one archive alone, so it is kept for
+// the end, in case no node knows the outcomes below it.
+func (ch *channel) hearRecalled(message wire.Message) {
+	if floor, ok := message.(*wire.Floor); !ok {
+		ch.hearFact(message)
+	} else if floor.Below > ch.recalled.Below {
+		ch.recalled = floor.Mark
+	}
+}
+
 func (ch *channel) voteOnAll() {
+	if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.open.Within(0, ch.recalled.Below)) > 0 }) {
+		ch.raiseFloor(ch.recalled)
+	}
 	ch.grants = nil
 	for _, seat := range ch.seats {
 		if seat.mine {

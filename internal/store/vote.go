@@ -83,19 +83,19 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	ch := t.ch
 	seat := ch.seatAt(n)
 	seated, fenceEnd := ch.dealsWith(p, n)
-	if !seat.mine || !seated || record == (agreement.Record{}) {
-		if ch.grants.At(n) != nil && !seated && record != (agreement.Record{}) {
+	blank := record == agreement.Record{}
+	if open := t.open.At(n); !seat.mine || !seated || blank && (open == nil || open.Val.Records[p.site].Stage == agreement.Waiting) {
+		if ch.grants.At(n) != nil && !seated && !blank {
 			ch.tell(p, &wire.Unseated{Slot: n})
 		}
 		_, end := t.ledger.Hole(n, min(limit, seat.to, fenceEnd))
 		return end
 	}
 	r := t.runAt(n, min(limit, fenceEnd))
-	end, known := r.To, &r.Val.Records[p.site]
-	if known.Stage == agreement.Abstains {
-		known.Stage = record.Stage // an operator has recovered the peer, or it still abstains
-	}
+	end := r.To
 	r.Val.Hear(p.site, record)
+	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
+	r.Val.Records[p.site].Stage = record.Stage
 	t.step(r)
 	return end
 }

@@ -189,7 +189,7 @@ func (ch *channel) undecided(from, to timeline.Slot) string {
 // them, so once a segment is archived, a copy that nobody has read counts.
 func (f *fate) intactAt(archived bool) (sites outcome.SiteSet) {
 	for _, c := range f.copies {
-		if c.Value == f.value && (!c.ruined || c.hidden && archived) && !c.released {
+		if c.Value == f.value && (!c.ruined || c.hidden && archived) && !c.released && (!c.disowned || c.known()) {
 			sites = sites.With(c.at.site)
 		}
 	}

@@ -145,9 +145,6 @@ func (w *world) checkReleased(c *heldCopy) {
 // checkFrames compares a copy that was judged complete with promise 1, worked out in big rationals.
 func (r *request) checkFrames(c ingest.Copy) {
 	ch := r.to.channel(r.ref.Channel.ID())
-	if r.upload.Channel.Epoch != ch.Epoch {
-		return
-	}
 	rat := func(r timeline.Ratio) *big.Rat { return big.NewRat(r.Num, r.Den) }
 	grid := ch.Tracks[r.ref.Track].Grid
 	firstFrame := func(n timeline.Slot) int64 {

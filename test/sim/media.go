@@ -41,6 +41,12 @@ type heldCopy struct {
 
 func (c *heldCopy) intact() bool { return !c.released && !c.ruined && !c.disowned }
 
+// known reports whether the store can find the copy.
+func (c *heldCopy) known() bool {
+	found, _ := c.at.core.Lookup(store.Ref{Channel: c.ch.Channel, Track: c.track, Slot: c.slot}, c.Digest)
+	return found == c.Copy
+}
+
 func (m *mediaLog) open() {
 	m.numbers++
 	m.file, m.pinned = m.numbers, nil

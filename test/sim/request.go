@@ -148,9 +148,7 @@ func (r *request) End(c ingest.Copy) error {
 	if c.Verdict == ingest.Complete && r.keep {
 		r.checkFrames(c)
 		s.writeMedia(r.ref, c.Value, func(held *heldCopy, done func()) {
-			if r.upload.Channel.Epoch == held.ch.Epoch {
-				held.init = held.ch.initOf(held.track, r.retuned)
-			}
+			held.init = held.ch.initOf(held.track, r.retuned)
 			r.complete(held, done, 0)
 		})
 		return nil
