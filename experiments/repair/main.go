@@ -23,17 +23,23 @@ import (
 	"lockstep/internal/drill"
 )
 
-// The product waits by the site's own view of the source. Its rival, "timer", waits a fixed time from
-// the first offer that it hears of, and is the product with this one function replaced.
-const (
-	ruleFile  = "internal/agreement/fetch.go"
-	ruleStart = "func (c *Contest) ownCopyDue(sc *Scene) bool {"
-	timerRule = ruleStart + "\nreturn !c.Mine().Offered() && c.Mine().Stage == Waiting && sc.Now-c.offeredAt < sc.RepairAfter\n"
-)
+// A change replaces one piece of the product's source.
+type change struct{ file, old, new string }
 
-var policies = []struct{ rule, repairAfter string }{
-	{"timer", "0s"}, {"timer", "250ms"}, {"product", "50ms"}, {"product", "250ms"}, {"product", "1s"},
-}
+const ownCopyDue = "func (c *Contest) ownCopyDue(sc *Scene) bool {"
+
+// The product waits by the site's own view of the source. "timer" waits a fixed time from the first
+// offer that it hears of. "unleased" does so with no leases, since a slow site's hold its vote back.
+var (
+	timer = change{"internal/agreement/fetch.go", ownCopyDue,
+		ownCopyDue + "\nreturn !c.Mine().Offered() && c.Mine().Stage == Waiting && sc.Now-c.offeredAt < sc.RepairAfter\n"}
+	noLeases = change{"internal/packager/packager.go", "!o.NoLeases", "false"}
+
+	rules    = map[string][]change{"product": nil, "timer": {timer}, "unleased": {timer, noLeases}}
+	policies = []struct{ rule, repairAfter string }{
+		{"unleased", "0s"}, {"unleased", "250ms"}, {"timer", "250ms"}, {"product", "50ms"}, {"product", "250ms"}, {"product", "1s"},
+	}
+)
 
 const (
 	ashfordDown   = "faults=[{at: 0s, do: kill, to: ashford, for: 36s}]"
@@ -70,8 +76,10 @@ func run(chosen []string, parallel int) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if err := build(dir); err != nil {
-		return err
+	for rule, changes := range rules {
+		if err := build(filepath.Join(dir, rule), changes); err != nil {
+			return err
+		}
 	}
 	seed := 1 + rand.Uint32N(1<<31)
 	rows := make([]string, len(chosen)*len(policies))
@@ -97,26 +105,31 @@ func run(chosen []string, parallel int) error {
 	return err
 }
 
-// build leaves the programs "product" and "timer" in dir.
-func build(dir string) error {
-	source, err := os.ReadFile(ruleFile)
-	if err != nil {
-		return fmt.Errorf("run this from the top of the checkout: %w", err)
-	}
-	if !bytes.Contains(source, []byte(ruleStart)) {
-		return fmt.Errorf("%s no longer has the rule that this experiment replaces", ruleFile)
-	}
-	rival, overlay := filepath.Join(dir, "fetch.go"), filepath.Join(dir, "overlay.json")
-	if err := os.WriteFile(rival, bytes.Replace(source, []byte(ruleStart), []byte(timerRule), 1), 0o644); err != nil {
-		return err
-	}
-	if err := os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, ruleFile, rival), 0o644); err != nil {
-		return err
-	}
-	for name, overlay := range map[string]string{"product": "", "timer": overlay} {
-		if output, err := exec.Command("go", "build", "-overlay="+overlay, "-o", filepath.Join(dir, name), "./cmd/lockstep").CombinedOutput(); err != nil {
-			return fmt.Errorf("building %s: %w: %s", name, err, output)
+// build makes the product with some changes.
+func build(program string, changes []change) error {
+	replace := map[string]string{}
+	for i, c := range changes {
+		source, err := os.ReadFile(c.file)
+		if err != nil {
+			return fmt.Errorf("run this from the top of the checkout: %w", err)
 		}
+		if !bytes.Contains(source, []byte(c.old)) {
+			return fmt.Errorf("%s no longer has %q, which this experiment replaces", c.file, c.old)
+		}
+		replace[c.file] = fmt.Sprint(program, i, ".go")
+		if err := os.WriteFile(replace[c.file], bytes.Replace(source, []byte(c.old), []byte(c.new), 1), 0o644); err != nil {
+			return err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(program+".json", overlay, 0o644); err != nil {
+		return err
+	}
+	if output, err := exec.Command("go", "build", "-overlay", program+".json", "-o", program, "./cmd/lockstep").CombinedOutput(); err != nil {
+		return fmt.Errorf("building %s: %w: %s", filepath.Base(program), err, output)
 	}
 	return nil
 }
