@@ -34,6 +34,7 @@ type commands struct {
 	Drop    dropCmd    `cmd:"" group:"Operate" help:"Make the running source withhold frames from some sites."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
+	Targets targetsCmd `cmd:"" group:"Operate" help:"Print the stores and packagers as Prometheus targets."`
 	Recover recoverCmd `cmd:"" group:"Operate" help:"Let stores that lost their disks vote without the word of both other sites."`
 
 	Check checkCmd `cmd:"" group:"Test" help:"Watch a running cluster as viewers would, and judge the five promises."`

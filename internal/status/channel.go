@@ -33,7 +33,8 @@ type (
 		store.ChannelStatus
 	}
 	listing struct {
-		node string
+		node    string
+		stalled bool // it fails the packager's /healthz
 		packager.ChannelStatus
 	}
 )
@@ -46,8 +47,10 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		}
 	}
 	for _, p := range c.Packagers() {
-		for _, ch := range got.packagers[p.Name].said.Channels {
-			listings[ch.Name] = append(listings[ch.Name], listing{p.Name, ch})
+		said := got.packagers[p.Name].said
+		for _, ch := range said.Channels {
+			_, stalled := slices.BinarySearch(said.Stalled, ch.Name)
+			listings[ch.Name] = append(listings[ch.Name], listing{p.Name, stalled, ch})
 		}
 	}
 	all := make([]Channel, len(c.Channels))
@@ -120,7 +123,7 @@ func (c *Channel) addListing(ch *config.Channel, l listing, live timeline.Slot) 
 	}
 	c.LagMS = max(c.LagMS, (l.Lag + max(0, l.Still-ch.Duration())).Milliseconds())
 	switch behind := live - 1 - l.Edge; {
-	case l.Still > (maxTrail+1)*ch.Duration():
+	case l.stalled:
 		c.worsen(Late, "%s has listed nothing for %v", l.node, l.Still.Round(time.Second))
 	case l.Listed && behind > maxTrail:
 		c.worsen(Late, "%s is %s behind", l.node, count(behind, "segment"))

@@ -1,9 +1,11 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/config"
+	"lockstep/internal/store"
 )
 
 const certificateNotice = 30 * 24 * time.Hour
@@ -36,6 +38,8 @@ func sitePlace(site config.Site, got answers, at time.Time) Place {
 			node.worsen(Degraded, "cannot write its votes: %s", a.said.Disk.VotesFailure)
 		case a.said.Forgot:
 			node.worsen(Degraded, "lost its disk: %s", a.said.Reason)
+		case slices.ContainsFunc(a.said.Channels, func(ch store.ChannelStatus) bool { return ch.Halted != "" }):
+			node.worsen(Degraded, "%s", a.said.Reason)
 		case !a.said.Voting:
 			node.worsen(Starting, "%s", a.said.Reason)
 		}

@@ -19,7 +19,7 @@ const (
 	Starting State = "starting" // nothing is due yet, or a store does not vote yet
 	Degraded State = "degraded" // viewers notice nothing, but redundancy is reduced
 	Gap      State = "gap"      // the live window has a gap
-	Late     State = "late"     // the live edge trails by more than three segments
+	Late     State = "late"     // the live edge has stopped, or trails by more than three segments
 	Halted   State = "halted"   // two outcomes were seen for one slot
 	Down     State = "down"     // no answer
 )

@@ -84,7 +84,7 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) { g.packagers["south-1"].said.Channels[0].Gaps = 2 }, Gap, "2 gaps in the live window"},
 		{func(g answers) { g.packagers["south-1"].said.Channels[0].Edge -= 3 }, OK, "on time"},
 		{func(g answers) { g.packagers["south-1"].said.Channels[0].Edge -= 4 }, Late, "south-1 is 4 segments behind"},
-		{func(g answers) { g.packagers["south-1"].said.Channels[0].Still = time.Minute }, Late, "south-1 has listed nothing for 1m0s"},
+		{func(g answers) { g.packagers["south-1"].said.Stalled = []string{"ch001"} }, Late, "south-1 has listed nothing for 1s"},
 		{func(g answers) { g.stores["c-1"].said.Channels[0].Halted = "two outcomes" }, Halted, "c: two outcomes"},
 		{func(g answers) {
 			for name := range g.packagers {

@@ -1,0 +1,167 @@
+# docs/runbook.md has a section for each alert. `page` needs someone now; `warn` can wait for the morning.
+groups:
+  - name: lockstep-viewers
+    rules:
+      - alert: LockstepEdgeStalled
+        expr: lockstep_packager_stalled_channels > 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: 'The live edge of {{ $value }} channels has stopped at {{ $labels.instance }}.'
+      - alert: LockstepChannelHalted
+        expr: lockstep_store_channels_halted > 0 or lockstep_packager_halted_channels > 0
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} has halted {{ $value }} channels.'
+      - alert: LockstepGaps
+        expr: max by (job) (increase(lockstep_packager_gap_slots_total[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'About {{ $value | printf "%.0f" }} slots were published with a gap in 5 minutes.'
+      - alert: LockstepSegmentsUnavailable
+        expr: increase(lockstep_packager_failed_segment_requests_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} could not deliver segments that it lists.'
+      - alert: LockstepViewersRefused
+        expr: |
+          sum without (code) (rate(lockstep_packager_responses_total{code="5xx"}[2m]))
+            > 0.01 * sum without (code) (rate(lockstep_packager_responses_total[2m]))
+          or rate(lockstep_packager_refused_connections_total[2m]) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} turns viewers away.'
+      - alert: LockstepLagHigh
+        expr: histogram_quantile(0.99, rate(lockstep_packager_lag_seconds_bucket[2m])) > 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: '1% of slots take over {{ $value | humanizeDuration }} to be listed at {{ $labels.instance }}.'
+
+  - name: lockstep-redundancy
+    rules:
+      - alert: LockstepNodeDown
+        expr: up{job="lockstep"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} at {{ $labels.place }} does not answer.'
+      - alert: LockstepUnmonitored
+        expr: absent(up{job="lockstep"})
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: 'Prometheus has no Lockstep node to scrape.'
+      - alert: LockstepStoreNotVoting
+        expr: lockstep_store_voting == 0 unless lockstep_store_forgot == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} runs but does not vote on all its channels.'
+      - alert: LockstepStoreForgot
+        expr: lockstep_store_forgot == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} lost its disk, and the other sites have not admitted it.'
+      - alert: LockstepSiteUnfed
+        expr: sum by (job, place) (lockstep_store_channels_unfed) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: 'The encoders at {{ $labels.place }} deliver no complete copies of {{ $value }} channels.'
+      - alert: LockstepLinkDown
+        expr: |
+          (
+            lockstep_store_peer_up{role="store"} == 0
+            or label_replace(lockstep_packager_store_up == 0, "peer", "$1", "store", "(.*)")
+          )
+          unless on (peer) label_replace(up{job="lockstep"} == 0, "peer", "$1", "instance", "(.*)")
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} does not hear {{ $labels.peer }}, which is running.'
+      - alert: LockstepCopiesUnrepaired
+        expr: lockstep_store_unrepaired_copies > 0
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} has yet to fetch {{ $value }} decided segments.'
+      - alert: LockstepUploadsRefused
+        expr: rate(lockstep_store_uploads_total{code=~"4..", code!="412"}[2m]) > 0
+        for: 3m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} keeps answering uploads with {{ $labels.code }}.'
+
+  - name: lockstep-storage
+    rules:
+      - alert: LockstepDiskFailing
+        expr: lockstep_store_disk_refusing == 1 or increase(lockstep_store_write_failures_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} is full or fails writes.'
+      - alert: LockstepDiskFilling
+        expr: lockstep_store_disk_filling == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} is short of room, and frees segments early.'
+      - alert: LockstepDiskSlow
+        expr: histogram_quantile(0.99, rate(lockstep_store_votes_sync_seconds_bucket[2m])) > 0.256
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: '1% of syncs at {{ $labels.instance }} take over {{ $value | humanizeDuration }}.'
+      - alert: LockstepCorruption
+        expr: |
+          increase(lockstep_store_corrupt_copies_total[1h]) > 0
+          or increase(lockstep_packager_corrupt_fetches_total[1h]) > 0
+          or increase(lockstep_archive_damaged_reads_total[1h]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} read bytes that failed their digest.'
+      - alert: LockstepDeletesFailing
+        expr: increase(lockstep_store_failed_deletes_total[15m]) > 0 or increase(lockstep_archive_failed_deletes_total[15m]) > 0
+        for: 30m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} cannot delete what has expired.'
+      - alert: LockstepArchiveBehind
+        expr: lockstep_archive_failing_channels > 0 or lockstep_archive_waiting_seconds > 300
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} is not recording everything.'
+      - alert: LockstepArchiveMissedSlots
+        expr: increase(lockstep_archive_missed_slots_total[1h]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: 'The archive of {{ $labels.place }} lacks slots that are now deleted everywhere.'
+
+  - name: lockstep-upkeep
+    rules:
+      - alert: LockstepConfigRefused
+        expr: lockstep_config_refused == 1
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} refused the cluster file, and runs on an earlier one.'
+      - alert: LockstepConfigMismatch
+        expr: lockstep_store_channels_mismatched > 0 or lockstep_packager_mismatched_channels > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} and another node configure {{ $value }} channels differently.'
+      - alert: LockstepClockSkew
+        expr: lockstep_store_source_offset_max_seconds > 30
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: 'A source is {{ $value | humanizeDuration }} from the clock of {{ $labels.instance }}.'
+      - alert: LockstepCertificateExpiring
+        expr: lockstep_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: 'The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}.'
