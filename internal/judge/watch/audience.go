@@ -235,13 +235,13 @@ func (v *viewer) storm(ctx context.Context, storm Storm) {
 
 // stall asks for more than a socket holds and reads none of it, on a new connection each time.
 func (v *viewer) stall(ctx context.Context) {
-	const requests, lasts = 64, 15
+	const requests, lasts = 1000, 15
 	for ; ctx.Err() == nil; pause(ctx, lasts*v.ch.segment) {
 		v.client.close()
 		e, listed := v.log.entry(v.log.edge().Last)
 		if listed && v.client.dial(ctx, time.Now().Add(requestTimeout)) == nil {
-			for range requests {
-				_ = v.client.send(v.log.segmentPath(e))
+			_ = v.client.conn.SetDeadline(time.Now().Add(v.ch.segment))
+			for sent := 0; sent < requests && v.client.send(v.log.segmentPath(e)) == nil; sent++ {
 			}
 		}
 	}
