@@ -29,11 +29,10 @@ func main() {
 	flag.BoolVar(&options.NoLeases, "no-leases", false, "ask the stores for every request")
 	flag.Parse()
 
-	options.Serve = func(ctx context.Context, s *web.Server, listener *net.TCPListener) error {
-		if *standard {
+	if *standard {
+		options.Serve = func(ctx context.Context, s *web.Server, listener *net.TCPListener) error {
 			return s.ServeStandard(ctx, listener, nil)
 		}
-		return s.Serve(ctx, listener)
 	}
 	if *profiler != "" {
 		go func() { log.Fatal(http.ListenAndServe(*profiler, nil)) }()

@@ -12,6 +12,7 @@ const (
 	forever       = "public, max-age=31536000, immutable"
 	recordingLife = "public, max-age=3600" // its slots are final, but the list of backup regions is not
 	briefly       = "public, max-age=10, must-revalidate"
+	oneSecond     = "public, max-age=1, must-revalidate"
 	revalidate    = "no-cache"
 )
 
@@ -56,8 +57,10 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 // a slot of the window: its answer lists that slot, and no viewer who has seen a later one asks for it.
 func (c *channel) life(s *state, q *request) string {
 	switch {
-	case q.kind == master || s.ended():
+	case s.ended(), q.kind == master && q.shift != nil:
 		return briefly
+	case q.kind == master:
+		return oneSecond // it lists no slot, and its start offset allows for being one behind
 	case q.blocking && q.slot >= s.Rows[0].From:
 		return c.reloadLife
 	}

@@ -137,7 +137,7 @@ func TestCachesMayKeepOnlyWhatCannotSendAViewerBack(t *testing.T) {
 			reload(r.edge - 1): "public, max-age=2, must-revalidate",
 			reload(0):          "no-cache",
 			reload(r.edge):     "public, max-age=2, must-revalidate",
-			master:             "public, max-age=10, must-revalidate",
+			master:             "public, max-age=1, must-revalidate",
 		} {
 			equal(t, target, r.get(target).is(200).CacheControl, want)
 		}

@@ -17,7 +17,7 @@ func (n *node) serveViewers(ctx context.Context, listener *net.TCPListener) erro
 	case n.options.Serve != nil:
 		return n.options.Serve(ctx, n.viewers, listener)
 	case n.self.ViewerCert == "":
-		return n.viewers.ServeStandard(ctx, listener, nil)
+		return n.viewers.Serve(ctx, listener)
 	}
 	secure, err := n.viewerTLS(ctx)
 	if err != nil {
