@@ -132,6 +132,11 @@ func (v *Viewer) UntilFrame(ctx context.Context, k int64) error {
 	return v.Until(ctx, fmt.Sprintf("record.pictures.slice(-1).some(p => p.number >= 0 && (p.number - %d) << 8 >= 0)", k%barCodes))
 }
 
+// UntilPastSlate waits until a slate has come and gone, and other pictures have followed for a while.
+func (v *Viewer) UntilPastSlate(ctx context.Context) error {
+	return v.Until(ctx, fmt.Sprintf("((last) => last >= 0 && last < record.pictures.length - 60)(record.pictures.findLastIndex(p => p.number == %d))", slate))
+}
+
 // Stop closes the page and returns what it showed.
 func (v *Viewer) Stop() (Record, error) {
 	var r Record

@@ -9,6 +9,9 @@ import (
 // barCodes is how many numbers a picture's bar code can show.
 const barCodes = 1 << 24
 
+// slate is the Number of a plain grey picture.
+const slate = -2
+
 // Record is what one page showed. Times of day are in milliseconds, a player's own in seconds.
 type Record struct {
 	Started  int64
@@ -24,7 +27,7 @@ type Playhead struct {
 	Time float64
 }
 
-// Picture is one frame that reached the screen. Number is its bar code, or -1 if it has none.
+// Picture is one frame that reached the screen. Number is its bar code, or negative if it has none.
 type Picture struct {
 	At, Number int64
 	Time       float64
@@ -43,7 +46,7 @@ type Experience struct {
 	Jumped  time.Duration // in all, by which the playhead leapt forwards or back
 	Slipped int64         // frames by which the pictures' numbers left their times: skipped or repeated
 	Missing int64         // frames that the numbers passed and the decoder never saw, give or take its queue
-	Slates  int           // pictures with no number
+	Slates  int           // pictures that are plain grey
 }
 
 func (e Experience) String() string {
@@ -75,8 +78,10 @@ func (r Record) Judge(rate float64) Experience {
 	for _, p := range r.Pictures[warmUp+1:] {
 		e.Frozen = max(e.Frozen, milliseconds(p.At-last.At))
 		last = p
-		if p.Number < 0 {
+		if p.Number == slate {
 			e.Slates++
+		}
+		if p.Number < 0 {
 			continue
 		}
 		if numbered.Number >= 0 {

@@ -5,7 +5,7 @@ import { players } from "./players.js";
 /**
  * @typedef {object} Picture
  * @property {number} at     milliseconds of Unix time
- * @property {number} number the bar code: the low 24 bits of the frame's index, or -1 if there is none
+ * @property {number} number the bar code: the low 24 bits of the frame's index, or FOREIGN or SLATE
  * @property {number} time   the picture's time on the player's timeline, in seconds
  * @property {number} height
  * @property {number} decoded frames that have left the decoder, whether shown or dropped
@@ -15,6 +15,8 @@ import { players } from "./players.js";
 
 const BLOCK = 16;
 const BITS = 24;
+const FOREIGN = -1;
+const SLATE = -2;
 
 const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 const strip = /** @type {OffscreenCanvasRenderingContext2D} */ (
@@ -38,7 +40,8 @@ function barCode(frame) {
   for (let bit = 1; bit <= BITS; bit++) {
     number = 2 * number + (level(bit) > 128 ? 1 : 0);
   }
-  return level(0) < 100 ? number : -1;
+  if (data.every((value, i) => i % 4 === 3 || Math.abs(value - 128) < 8)) return SLATE;
+  return level(0) < 100 ? number : FOREIGN;
 }
 
 function onPicture() {
