@@ -15,9 +15,7 @@ const rounding = time.Millisecond
 func (t *track) judgeEntries() {
 	dash := map[int64]Entry{}
 	for _, p := range t.playlists {
-		t.report.Seen.Manifests += p.RepeatedAnswers
-		t.report.Seen.Bodies += p.RepeatedReads
-		t.report.Seen.Refused += p.Refused
+		t.count(p)
 		for _, flaw := range p.Flaws {
 			t.blame(Malformed, InitSlot, "%s", flaw)
 		}
@@ -68,7 +66,7 @@ func (t *track) judgeOrder() {
 	}
 	editions := map[edition]Answer{}
 	for _, p := range t.playlists {
-		live := t.answered(p.Answers)
+		live := answered(p.Answers)
 		t.judgeForward(live, true)
 		for _, a := range live {
 			if old, ok := editions[edition{p.DASH, a.Edition}]; ok && old.Hash != a.Hash {
@@ -83,12 +81,24 @@ func (t *track) judgeOrder() {
 	}
 }
 
-// answered counts the requests and returns those that succeeded.
-func (t *track) answered(all []Answer) []Answer {
-	good := slices.DeleteFunc(slices.Clone(all), func(a Answer) bool { return a.Status != http.StatusOK })
-	t.report.Seen.Manifests += len(good)
-	t.report.Seen.Refused += len(all) - len(good)
-	return good
+// count adds up a playlist's requests. One MPD is in the playlist of every track, and counts once.
+func (t *track) count(p *Playlist) {
+	if seen := &t.report.Seen; !p.DASH || p.Track == 0 {
+		seen.Manifests += len(answered(p.Answers)) + p.RepeatedAnswers
+		seen.Bodies += p.RepeatedReads
+		seen.Refused += p.Refused
+	}
+	for _, r := range p.Rewinds {
+		if r.Status == http.StatusOK {
+			t.report.Seen.Manifests++
+		} else {
+			t.report.Seen.Refused++
+		}
+	}
+}
+
+func answered(all []Answer) []Answer {
+	return slices.DeleteFunc(slices.Clone(all), func(a Answer) bool { return a.Status != http.StatusOK })
 }
 
 func (t *track) judgeForward(answers []Answer, oldEndToo bool) {
@@ -129,7 +139,7 @@ func (t *track) judgeRewinds(p *Playlist) {
 			open = append(open, r.Answer)
 		}
 	}
-	t.judgeForward(t.answered(open), false)
+	t.judgeForward(answered(open), false)
 }
 
 // judgeDASH checks the MPD against HLS. An MPD may leave a slot out only if some track has a gap in

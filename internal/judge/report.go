@@ -113,8 +113,8 @@ func (r *Report) String() string {
 	line("Watched %d playlists of %d channels for %.0f s: %d slots, %d of them gaps.", seen.Playlists, r.Channels, r.Seconds, seen.Slots, seen.Gaps)
 	line("Sampled %.3g%% of playlists, %.3g%% of their bodies, hops on %.3g%% of slots; read %.3g%% again at the end.",
 		100*s.Playlists, 100*s.Bodies, 100*s.Hops, 100*s.Reread)
-	line("Read %d manifests and %d bodies; %d requests were refused. Found at two sites %d times, could not tell %d times.",
-		seen.Manifests, seen.Bodies, seen.Refused, seen.Saved, seen.SavedUnknown)
+	line("Read %d manifests (%.0f a second) and %d bodies; %d requests were refused. Found at two sites %d times, could not tell %d times.",
+		seen.Manifests, float64(seen.Manifests)/r.Seconds, seen.Bodies, seen.Refused, seen.Saved, seen.SavedUnknown)
 	if !r.SourceKnown {
 		line("The source gave no record, so a gap counts as avoidable only if a store shows a copy.")
 	}

@@ -15,8 +15,9 @@ import (
 // clusterKeys are the keys of the cluster file that a scenario may set.
 var clusterKeys = []string{"window", "max_source_skew", "repair_after", "retention", "archive_span", "ladders", "channels"}
 
-// Generate returns the scenario's cluster on this machine. Its channels begin at start.
+// Generate returns the scenario's cluster on this machine. Its channels begin at start, less their age.
 func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Cluster, error) {
+	start = start.Add(-s.Age)
 	generated, err := local.Generate(local.Plan{
 		Layout: local.Loopback(s.Nodes.For(s.Channels)), Dir: dir, Port: port,
 		Channels: s.Channels, BitrateScale: s.BitrateScale, Start: start, Seed: s.Seed, Dropouts: s.Dropouts, Differ: s.Differ,

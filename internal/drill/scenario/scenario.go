@@ -30,6 +30,7 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 
 	Channels         int           `yaml:"channels"` // of the reference load
+	Age              time.Duration `yaml:"age"`      // how long before the cluster its channels began
 	BitrateScale     float64       `yaml:"bitrate_scale"`
 	Nodes            local.Size    `yaml:"nodes"`
 	Differ           bool          `yaml:"differ"`
@@ -92,6 +93,8 @@ func (s *Scenario) check() error {
 	switch v := s.Viewers; {
 	case s.Duration < time.Second || s.Duration > maxDuration:
 		return errors.New("duration: give a time from 1s to 720h")
+	case s.Age < 0 || s.Age > maxDuration:
+		return errors.New("age: give a time from 0s to 720h")
 	case s.Channels == 0 && s.Cluster["channels"].Kind == 0:
 		return errors.New("there is no channel: set channels, or list some under cluster")
 	case s.Nodes.Encoders < 0 || s.Nodes.Stores < 0 || s.Nodes.Packagers < 0 || max(s.Nodes.Encoders, s.Nodes.Stores, s.Nodes.Packagers) > local.Ports:

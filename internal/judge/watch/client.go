@@ -32,6 +32,7 @@ type reply struct {
 	sent, got judge.Time
 	status    int16  // 0 if no whole answer came
 	cause     string // why not
+	abandoned bool   // the watch ended first
 	body      []byte
 }
 
@@ -58,7 +59,7 @@ func (c *client) get(ctx context.Context, path string, timeout time.Duration) re
 	}
 	if err != nil {
 		c.close()
-		r.got, r.cause = Now(), err.Error()
+		r.got, r.cause, r.abandoned = Now(), err.Error(), ctx.Err() != nil
 		return r
 	}
 	r.status, r.got, r.body = int16(status), max(r.sent, c.socket.arrived), c.body.Bytes()
@@ -124,6 +125,7 @@ func (c *client) shrink() {
 func (c *client) close() {
 	if c.conn != nil {
 		c.release()
+		_ = c.socket.SetLinger(0) // or viewers who hop leave every local port in TIME_WAIT
 		_ = c.socket.Close()
 		c.conn = nil
 	}

@@ -63,7 +63,9 @@ func (ch *channel) mpdPath() string { return "/live/" + ch.Name + "/manifest.mpd
 func (ch *channel) heardMPD(r reply, origin int) {
 	a := answerOf(r, origin)
 	if a.Status != http.StatusOK {
-		ch.dash[0].dash(a, nil)
+		if !r.abandoned {
+			ch.dash[0].dash(a, nil)
+		}
 		return
 	}
 	first := ch.dash[0]

@@ -61,8 +61,9 @@ func (l *log) live(r reply, origin int, follower bool) (a judge.Answer, fresh []
 	defer l.mu.Unlock()
 	known, started := len(l.playlist.Entries), l.newest.Status != 0
 	a = l.read(r, origin)
-	a.Follower = follower
-	l.add(a)
+	if a.Follower = follower; !r.abandoned {
+		l.add(a)
+	}
 	if !started {
 		l.first = a.First
 		return a, nil
@@ -75,7 +76,9 @@ func (l *log) rewind(r reply, origin int, from, to int64, final bool) judge.Answ
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	a := l.read(r, origin)
-	l.playlist.Rewinds = append(l.playlist.Rewinds, judge.Rewind{Answer: a, From: from, To: to, Final: final})
+	if !r.abandoned {
+		l.playlist.Rewinds = append(l.playlist.Rewinds, judge.Rewind{Answer: a, From: from, To: to, Final: final})
+	}
 	return a
 }
 

@@ -203,9 +203,6 @@ func (w *Watcher) follow(ctx context.Context, ch *channel, l *log, origin int) {
 	pause(ctx, rand.N(retryAfter)) // or the origin's listen queue overflows
 	for next := int64(0); ctx.Err() == nil && next < ch.End; {
 		r := c.get(ctx, l.path+playlistName(next), ch.holdLimit())
-		if ctx.Err() != nil && r.status != http.StatusOK {
-			return
-		}
 		a := w.heard(ctx, ch, l, r, origin, true)
 		if a.Status != http.StatusOK {
 			if next == 0 {
