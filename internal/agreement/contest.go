@@ -124,9 +124,6 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 	_, joinable, open := c.Joinable()
 	open = open && (joinable.IsGap() || c.obtainable(sc, joinable))
 	wait := sc.stall()
-	if v.IsGap() {
-		wait /= 4 // nobody is fetching, and a gap is late already
-	}
 	switch {
 	case open:
 	case mine.Promised == 0 && !mine.Voted:
@@ -141,6 +138,9 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 		if c.takesPart(sc, site) {
 			wait += sc.RepairAfter
 		}
+	}
+	if v.IsGap() {
+		wait /= 4 // nobody is fetching, and a gap is late already
 	}
 	return c.Quiet(sc.Now) > wait*time.Duration(min(max(c.prepared, 1), 4))
 }

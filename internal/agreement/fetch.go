@@ -83,7 +83,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 	// Leaving it to the best placed site has failed if there is a second round, or no time to lose.
 	urgent := c.Leading() || c.Mine().Promised.Round() > 1 || sc.Expired && !sc.Backlog
 	if c.Quiet(sc.Now) < sc.stall() && !urgent {
-		if c.suppliers(sc, v) > 1 || !c.differingOffers() && c.matchExpected(sc) {
+		if c.suppliers(sc, v) > 1 && c.Quiet(sc.Now) < sc.RepairAfter || !c.differingOffers() && c.matchExpected(sc) {
 			return Fetch{}, false
 		}
 		// A site that has said nothing may be steadily slow; one that has spoken is ready to fetch.

@@ -17,7 +17,8 @@ func (c *Contest) advanceStage(sc *Scene) {
 }
 
 // gapAgreed needs the word of all three sites, or two that have each given up on the third by their
-// own judgement. So no site can force a gap alone, whatever its clock or its links.
+// own judgement. So no site can force a gap alone, whatever its clock or its links, unless one of
+// its peers abstains and has no word to give.
 func (c *Contest) gapAgreed(sc *Scene) bool {
 	mine, others := c.Mine(), c.Others()
 	if mine.Stage < NoCopy {
@@ -29,8 +30,7 @@ func (c *Contest) gapAgreed(sc *Scene) bool {
 		}
 	}
 	a, b := others[0], others[1]
-	return c.empty(a) && c.empty(b) ||
-		mine.Stage == GivenUp && (c.Records[a].Stage == GivenUp || c.Records[b].Stage == GivenUp)
+	return c.empty(a) && c.empty(b) || mine.Stage == GivenUp && max(c.Records[a].Stage, c.Records[b].Stage) >= GivenUp
 }
 
 // empty reports whether a site has said that it has nothing to give.

@@ -17,6 +17,8 @@ const (
 	// For watchedFor after a request had to wait, leases are renewed when renewWithin is left.
 	watchedFor  = 10 * time.Second
 	renewWithin = 300 * time.Millisecond
+	// relayAfter is longer than any usual round trip.
+	relayAfter = 250 * time.Millisecond
 	// maxPending bounds a store's answers that wait for the edge to move.
 	maxPending = 16
 )
@@ -65,6 +67,9 @@ func (p *Packager) askQuestions() {
 		if p.since(ch.freshness.askedAt) < minQuestionGap {
 			return false
 		}
+		// A store may be in reach and still give no answer, so a question that failed is relayed too.
+		last := ch.freshness.askedAt
+		failed := ch.view.FreshUntil < last && p.since(last) >= relayAfter && p.since(last) < watchedFor
 		ch.freshness.asking, ch.freshness.askedAt = false, p.now.Mono
 		voters := ch.voters(ch.view.Edge + 1)
 		var lacking outcome.SiteSet
@@ -74,7 +79,7 @@ func (p *Packager) askQuestions() {
 			}
 		}
 		twoLacking := lacking&(lacking-1) != 0
-		question := wire.Question{Boot: p.boot, Asked: p.now.Mono, Lease: p.leases, Relay: twoLacking}
+		question := wire.Question{Boot: p.boot, Asked: p.now.Mono, Lease: p.leases, Relay: twoLacking || failed}
 		for _, s := range voters {
 			ch.tell(s, &question)
 		}

@@ -29,10 +29,10 @@ type channel struct {
 
 	segment     time.Duration
 	clock       timeline.Clock
-	newest      frame // since the last tick
-	doubted     frame // the last that the clock was shown, if it did not believe it
+	newest      frame   // since the last tick
+	doubted     []frame // far from the clock, since the last that was not
 	savedOffset time.Duration
-	doubtAt     time.Duration // when an upload last disagreed with the clock, in a way that may yet be borne out
+	doubtAt     time.Duration // when an upload last disagreed with a clock that has no anchor
 	opened      timeline.Slot // every slot of its seats below this is open or decided
 	leases      []lease
 
@@ -84,8 +84,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.grow(len(cfg.Tracks))
 	c := &ch.clock
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.segment, s.cluster.MaxSourceSkew
-	// An upload that was held up must not put the deadline off.
-	c.RunLength, c.RunTime, c.Damping = 2, ch.segment/2, 16
+	c.Damping = clockDamping
 	if ch.floor.Below <= cfg.First {
 		ch.floor = outcome.Mark{Below: cfg.First, Run: cfg.First}
 	}

@@ -43,8 +43,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	if r := t.open.At(n); r != nil && r.Val.own == ownComplete {
 		return false, nil
 	}
-	last := t.upload(n)
-	*last = upload{n, s.now.Mono, last.slot == n && last.early}
+	*t.upload(n) = upload{n, s.now.Mono}
 	if ch.late(n) > ch.deadline() {
 		s.lateAt = s.now.Mono
 	}
@@ -59,12 +58,10 @@ func (s *Store) Progress(ref Ref, mediaTime time.Duration, now timeline.Instant)
 		return
 	}
 	if upload := t.upload(ref.Slot); upload.slot == ref.Slot {
-		if upload.at = s.now.Mono; upload.early {
-			return
-		}
+		upload.at = s.now.Mono
 	}
 	if newest := &t.ch.newest; mediaTime > newest.time {
-		*newest = frame{mediaTime, s.now}
+		*newest = frame{time: mediaTime, at: s.now}
 	}
 }
 
@@ -81,7 +78,6 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	case !bytes.Equal(init, t.inits.decided):
 		return ErrWrongInit
 	case ref.Slot >= t.ch.horizon() && ref.Slot < t.ch.cfg.End:
-		*t.upload(ref.Slot) = upload{ref.Slot, s.now.Mono, true}
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until more uploads bear that out", ErrOutOfTime, ref.Slot, t.ch.slot())
 	}
 	s.counters.Complete++
@@ -98,9 +94,8 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 	}
 	s.counters.Short++
 	*t.upload(ref.Slot) = upload{}
-	// A short copy waits for its missing frames, so its last frame is no sign that the source is behind.
-	if ch := t.ch; ch.newest.time < ch.now() && ch.slotAt(ch.newest.time) == ref.Slot {
-		ch.newest = frame{}
+	if ch := t.ch; ch.slotAt(ch.newest.time) == ref.Slot {
+		ch.newest.short = true
 	}
 	if e := t.ledger.At(ref.Slot); e != nil && e.To == e.From+1 && e.Val.own == ownAbsent {
 		e.Val.own = ownShort

@@ -14,35 +14,6 @@ const (
 	maxResendGrace = 30 * time.Second
 )
 
-// frame is the source's time in an upload, and when it came.
-type frame struct {
-	time time.Duration
-	at   timeline.Instant
-}
-
-// followSource shows the clock the newest frame since the last tick. Frames that came with it, such
-// as the start of a segment that was sent whole, would make the source seem to jump about.
-func (ch *channel) followSource() {
-	newest := ch.newest
-	ch.newest = frame{}
-	// An older copy that is sent again must not break the run that bears out a jump.
-	if newest.time == 0 || newest.time <= ch.doubted.time && newest.at.Mono-ch.doubted.at.Mono < ch.deadline() {
-		return
-	}
-	// Rising times that are not borne out yet may be a source that went back, or a host clock that is wrong.
-	rising := ch.doubted.time != 0 && newest.time > ch.doubted.time && newest.time < ch.now()
-	ch.doubted = frame{}
-	switch ch.clock.Observe(newest.at, newest.time) {
-	case timeline.StartsRun, timeline.ExtendsRun:
-		ch.doubted = newest
-		if rising || !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
-			ch.doubtAt = newest.at.Mono
-		}
-	default:
-		ch.doubtAt = never
-	}
-}
-
 // now returns the source's time, as this site sees it.
 func (ch *channel) now() time.Duration { return ch.clock.Now(ch.s.now) }
 

@@ -70,7 +70,7 @@ func (ch *channel) answer(p *peer, q wire.Question) {
 	margin := min(leaseMargin, ch.segment/4)
 	a.Slot = ch.slotAt(ch.now() + margin)
 	for i := range a.Leases {
-		if n := a.Slot + int64(i); q.Lease {
+		if n := a.Slot + int64(i); q.Lease && !ch.mayHaveJumped() {
 			a.Leases[i] = ch.lease(n, min(-ch.late(n)-margin, ch.segment, maxLease))
 		}
 	}

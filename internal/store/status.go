@@ -29,7 +29,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 			role = "store"
 		}
 		if p.present {
-			status.Peers = append(status.Peers, PeerStatus{p.name, role, p.place, s.live(p), p.starting})
+			status.Peers = append(status.Peers, PeerStatus{p.name, role, p.place, s.live(p) || !p.isStore && s.since(p.heardAt) < echoWithin, p.starting})
 		}
 	}
 	for _, cfg := range s.cluster.Channels {

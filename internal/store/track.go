@@ -20,7 +20,7 @@ type track struct {
 	inits  inits
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
-	uploads [16]upload                   // by slot number, modulo their count
+	uploads [4]upload                    // by slot number, modulo their count
 	busyAt  [outcome.Sites]time.Duration // when each peer last spoke of the backlog
 }
 
@@ -46,12 +46,11 @@ const (
 
 // upload is the last sign of life from a copy on its way in.
 type upload struct {
-	slot  timeline.Slot
-	at    time.Duration
-	early bool // it was refused as too far ahead, so its next upload is a resend and tells no time
+	slot timeline.Slot
+	at   time.Duration
 }
 
-func (t *track) upload(n timeline.Slot) *upload { return &t.uploads[n&15] }
+func (t *track) upload(n timeline.Slot) *upload { return &t.uploads[n&3] }
 
 func (t *track) newRun() run {
 	t.ch.busy = true

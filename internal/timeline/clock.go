@@ -53,19 +53,29 @@ func (c *Clock) Now(at Instant) time.Duration {
 	return at.Wall.Sub(c.Epoch) + c.Offset
 }
 
-// Observe judges a timestamp that has just arrived, and follows it if it is the newest credible one.
-func (c *Clock) Observe(at Instant, t time.Duration) Verdict {
-	if near(t, c.Now(at), c.Segment) {
-		if c.anchored && t > c.newest && c.Damping > 0 {
-			c.anchor(at, max(t, c.Now(at)-min(t-c.newest, c.Segment)/time.Duration(c.Damping)))
-			c.newest = t
-		} else if !c.anchored || t > c.newest {
-			c.anchor(at, t)
-		}
-		return Credible
-	}
-	if !near(t, at.Wall.Sub(c.Epoch), c.MaxSkew) {
+// Follow judges a timestamp that has just arrived, and follows it if it is the newest credible one.
+// It keeps no run: every timestamp in doubt is StartsRun.
+func (c *Clock) Follow(at Instant, t time.Duration) Verdict {
+	now := c.Now(at)
+	switch {
+	case !near(t, now, c.Segment) && !near(t, at.Wall.Sub(c.Epoch), c.MaxSkew):
 		return Wild
+	case !near(t, now, c.Segment):
+		return StartsRun
+	case c.anchored && t <= c.newest:
+	case c.Damping > 0:
+		c.Anchor(at, max(t, now-min(t-c.newest, c.Segment)/time.Duration(c.Damping)))
+		c.newest = t
+	default:
+		c.Anchor(at, t)
+	}
+	return Credible
+}
+
+// Observe is Follow, and also moves the clock to a run of timestamps that bear each other out.
+func (c *Clock) Observe(at Instant, t time.Duration) Verdict {
+	if verdict := c.Follow(at, t); verdict != StartsRun {
+		return verdict
 	}
 	run := &c.run
 	if run.length == 0 || !near(t-at.Mono, run.shift, c.Segment/2) {
@@ -78,11 +88,12 @@ func (c *Clock) Observe(at Instant, t time.Duration) Verdict {
 	if run.length < c.RunLength || at.Mono-run.began < c.RunTime {
 		return ExtendsRun
 	}
-	c.anchor(at, run.last)
+	c.Anchor(at, run.last)
 	return BorneOut
 }
 
-func (c *Clock) anchor(at Instant, t time.Duration) {
+// Anchor believes a timestamp, however far it is from now.
+func (c *Clock) Anchor(at Instant, t time.Duration) {
 	c.anchored, c.shift, c.newest, c.run.length = true, t-at.Mono, t, 0
 	c.Offset = t - at.Wall.Sub(c.Epoch)
 }

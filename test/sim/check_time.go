@@ -139,7 +139,8 @@ func (w *world) unrecovered(ch *channel, below timeline.Slot) string {
 	}
 	for track, fates := range ch.fates {
 		for _, s := range fates.Within(ch.settled, below) {
-			if sites := s.Val.intactAt(s.From < w.archivedBelow(ch)); !s.Val.value.IsGap() && !several(sites) && s.From >= w.freeable(ch) {
+			if sites := s.Val.intactAt(s.From < w.archivedBelow(ch)); !s.Val.value.IsGap() && !several(sites) && s.From >= w.freeable(ch) &&
+				(sites != 0 || s.From >= w.archivedBelow(ch)) { // with no copy left to heal from, the archives have it
 				return fmt.Sprintf("%s %d/%d is at sites %03b", ch.Name, track, s.From, sites)
 			}
 		}

@@ -1,0 +1,61 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/timeline"
+)
+
+const (
+	// clockDamping keeps an upload that was held up from putting the deadline off.
+	clockDamping = 16
+	maxDoubted   = 16
+)
+
+// frame is the source's time in an upload, and when it came.
+type frame struct {
+	time  time.Duration // 0 for none
+	at    timeline.Instant
+	short bool
+}
+
+// followSource shows the clock the newest frame since the last tick. Frames that came with it, such
+// as the start of a segment that was sent whole, would make the source seem to jump about.
+//
+// A jump is believed once two frames agree on it. They need not be neighbours: copies that are sent
+// again come in between, and may lie on either side.
+func (ch *channel) followSource() {
+	f := ch.newest
+	if ch.newest = (frame{}); f.time == 0 {
+		return
+	}
+	// A short copy waits for its missing frames, so it cannot show alone that the source is behind.
+	heldUp := f.short && f.time < ch.clock.Now(f.at)
+	verdict := timeline.StartsRun
+	if !heldUp {
+		verdict = ch.clock.Follow(f.at, f.time)
+	}
+	if !heldUp && verdict == timeline.StartsRun && slices.ContainsFunc(ch.doubted, func(earlier frame) bool {
+		passed, added := f.at.Mono-earlier.at.Mono, f.time-earlier.time
+		return passed >= ch.segment/2 && passed <= 2*ch.deadline() && (added-passed).Abs() <= ch.segment/4
+	}) {
+		ch.clock.Anchor(f.at, f.time)
+		verdict = timeline.BorneOut
+	}
+	switch verdict {
+	case timeline.StartsRun:
+		ch.doubted = append(ch.doubted[max(0, len(ch.doubted)-maxDoubted+1):], f)
+		if !heldUp && !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
+			ch.doubtAt = f.at.Mono
+		}
+	case timeline.Credible, timeline.BorneOut:
+		ch.doubted, ch.doubtAt = ch.doubted[:0], never
+	default:
+	}
+}
+
+// mayHaveJumped reports whether an upload has lately been far ahead of the clock.
+func (ch *channel) mayHaveJumped() bool {
+	return slices.ContainsFunc(ch.doubted, func(f frame) bool { return f.time > ch.now() && ch.s.since(f.at.Mono) < ch.deadline() })
+}
