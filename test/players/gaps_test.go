@@ -28,7 +28,9 @@ func TestGaps(t *testing.T) {
 			{"a gap at the window's start", audience.Gap{Ahead: -9, Slots: 3, Tracks: all}, defaults},
 		},
 		{
-			{"across six slots", audience.Gap{Ahead: 2, Slots: 6, Tracks: all}, defaults},
+			// dash.js is reliable only while the Period before the gap is well inside the window.
+			{"across six slots", audience.Gap{Ahead: 2, Slots: 6, Tracks: all}, []audience.Player{audience.DashJS}},
+			{"across eight slots", audience.Gap{Ahead: 2, Slots: 8, Tracks: all}, []audience.Player{audience.HLSJS, audience.ShakaHLS, audience.ShakaDASH}},
 			{"joining during a gap", audience.Gap{Ahead: -6, Slots: 8, Tracks: all}, defaults[:2]},
 			{"joining a silent channel", audience.Gap{Ahead: -14, Slots: 16, Tracks: all}, withAdvice},
 			{"a start-over that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Event}, defaults},
