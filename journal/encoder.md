@@ -48,6 +48,11 @@ So doubted frames are held for four segments, and when the clock jumps, those wh
 monotonic clock agrees with the new one are taken (`TestAPathThatIsSlowForAWhileLosesNothing`). Taking
 every held frame would let a stray one put its token in a good slot.
 
+Pausing a real encoder process for 3.5 s showed a second case. The frames had waited in its socket, but
+the oldest were over a segment behind, and a burst takes no time, so no run bore them out and two slots
+were short. An old frame that directly follows its stream's newest is now used, and moves no clock
+(`TestAPausedEncoderUsesTheFramesThatWaited`).
+
 After a jump backwards the encoder sends the repeated slots again. It would be cheaper to ignore them
 as duplicates, but the store's clock is driven by uploads alone: it would run on and expire slots that
 the source has yet to reach.

@@ -83,6 +83,11 @@ func (ch *channel) receive(f feed.Frame, now timeline.Instant) {
 	case timeline.Credible:
 		ch.accept(a, now.Mono)
 	case timeline.StartsRun, timeline.ExtendsRun:
+		if gap := a.time - ch.streams[a.stream].newest; a.time < before && gap.Abs() <= ch.patience() {
+			// Old, but the next in line: it waited in the socket while this process could not run.
+			ch.accept(a, now.Mono)
+			return
+		}
 		if len(ch.doubted) == maxDoubted {
 			ch.disbelieve(1, now)
 		}

@@ -141,6 +141,22 @@ func TestAStalledSourceLosesNothing(t *testing.T) {
 	w.expect("C", "C", "C")
 }
 
+func TestAPausedEncoderUsesTheFramesThatWaited(t *testing.T) {
+	w := newWorld(t, start, nil)
+	w.run(2500 * ms)
+	paused := w.encoder
+	w.encoder = nil
+	w.run(6500 * ms)
+	w.encoder = paused
+	paused.Tick(w.instant())
+	paused.Receive(w.unread, w.instant())
+	w.run(8*segment + 200*ms)
+	w.expect("C", "SC", "C", "C", "C", "C", "C", "C")
+	if got := paused.Count(encoder.Wild); got > 0 {
+		t.Errorf("%d frames were called wild", got)
+	}
+}
+
 func TestAPathThatIsSlowForAWhileLosesNothing(t *testing.T) {
 	w := newWorld(t, start, nil)
 	w.run(segment)

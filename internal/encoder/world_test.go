@@ -40,6 +40,7 @@ type world struct {
 	skew    time.Duration // of the encoder's host
 	source  *source.Source
 	encoder *encoder.Encoder
+	unread  []feed.Frame // sent while there was no encoder
 	log     bytes.Buffer
 
 	refuse   func(*encoder.Upload) (status int, refused bool)
@@ -77,6 +78,8 @@ func newWorld(t *testing.T, at time.Time, edit func(*config.Cluster)) *world {
 	w.source = source.New(c, func(_ outcome.Site, _ string, frames []feed.Frame) {
 		if w.encoder != nil {
 			w.encoder.Receive(frames, w.instant())
+		} else {
+			w.unread = append(w.unread, frames...)
 		}
 	}, at)
 	w.restart()
