@@ -1,0 +1,33 @@
+# Drills on real processes
+
+## Links without root
+
+| Option | |
+|---|---|
+| Network namespaces and netem | Real packet loss, but it needs root and kernel modules, and operators should be able to run a drill on a laptop. |
+| Hooks in the product's dialer | Test code in the product, and it would miss any connection that was made another way. |
+| A TCP relay on every path, and a cluster file for each node | Chosen. Nodes know each other by certificate, so they need no change. |
+
+These were weighed, not measured. A relay cannot drop a packet, so it does what the application would see: a lost packet holds
+up all behind it for a retransmission timeout, and a cut holds bytes until it heals. A refused connection would have been
+simpler, but it tells the caller at once, which a partition never does. The relays also count the bytes between sites,
+apart from the product's own counter.
+
+A failing disk is a file size limit of 0, set on the running process. A full one is `max_disk`. Power loss, slow disks and
+wrong host clocks are beyond one machine without root, and are left to the simulator and to separate machines.
+
+## What the drills found
+
+The simulator had the same cores, so it is worth noting which bugs needed real processes, or a fault that it did not yet have.
+
+| Scenario | Seen | Cause | Fix |
+|---|---|---|---|
+| The very first run | No bad slot, but a median lag of 1,423 ms | A small segment is uploaded whole, so its first fragment arrives 1.5 s after its time. "Each newer frame re-anchors the clock, even backwards" set the store's clock back, and a lease granted by that clock held the next vote. | The store goes by the newest frame of a batch, and turns back slowly. Median 127 ms. |
+| `kill-sites`, `differing-encoders` | 1.5 to 1.7 s for one slot after each restart | The same, for the first timestamp after a start, which was believed outright | The first is damped too. |
+| `partition-partial` | 39 slots `unfetchable` | A region that reaches one site lists a slot by the relayed question. If that site missed the frames, the bytes are only where the region cannot reach. The design relays the question, and forgot the bytes. | A store passes a peer's copy on when asked. |
+| `source-jump` | 492 bad slots, then 96, then 78 | Stores see only a few timestamps a segment. Short copies and resends broke the run that bears a jump out. After a jump back of 15 s, every later slot was a gap. | Any two uploads that agree bear it out. |
+| `differing-encoders` | 2 to 8 slots `unsaved` | For a moment after listing, a site that had voted for a peer's copy but not yet heard the outcome showed its own under `/copies`. The bytes were there, but nobody outside could tell. | It shows the copy that it voted for. |
+
+One alarm was false. `kill-sites` moves about 30% of the published bytes between sites, against a target of 2%. That is
+the rule that keeps every segment at two sites: what was decided during one site's outage is at two sites only, and the next
+outage takes one of them. One site loss in the reference load moves 0.5%.
