@@ -3,6 +3,7 @@ package storenode
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -22,6 +23,12 @@ import (
 	"lockstep/internal/timeline"
 	"lockstep/test/sample"
 )
+
+// The tests mostly wait for slots and leases, so more can run at once than there are cores.
+func TestMain(m *testing.M) {
+	must(0, flag.Set("test.parallel", "12"))
+	m.Run()
+}
 
 // cluster is three real stores in this process, with no encoder or packager. Its channel has one
 // track. A store's clock follows the uploads, so a test sends one slot after another without waiting.
