@@ -52,12 +52,12 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	}
 	slate := q.slate
 	if found := shelf.Cached(ref, live); found != nil {
-		return c.segmentResponse(ref, found, slate, later)
+		return c.segmentResponse(ref, found, slate, live, later)
 	}
 	done := func(found *segments.Segment, err error) {
 		if err != nil {
 			c.origin.fail(later, err)
-		} else if response := c.segmentResponse(ref, found, slate, later); !response.IsLater() {
+		} else if response := c.segmentResponse(ref, found, slate, live, later); !response.IsLater() {
 			later.Reply(response)
 		}
 	}
@@ -70,7 +70,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 }
 
 // segmentResponse serves media under a segment's URL, and a slate only under a gap's slate URL.
-func (c *channel) segmentResponse(ref segments.Ref, found *segments.Segment, slate bool, later web.Replier) web.Response {
+func (c *channel) segmentResponse(ref segments.Ref, found *segments.Segment, slate, live bool, later web.Replier) web.Response {
 	track := &ref.Channel.Tracks[ref.Track]
 	switch {
 	case found.IsGap() && slate:
@@ -85,6 +85,6 @@ func (c *channel) segmentResponse(ref segments.Ref, found *segments.Segment, sla
 		return noSlate
 	}
 	response := mediaResponse(track, body{found.Bytes, found.ETag})
-	response.File = found.Mirror()
+	response.File, response.Low = found.Mirror(), !live
 	return response
 }

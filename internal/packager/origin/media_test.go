@@ -104,6 +104,19 @@ func TestAPackagerThatReachesNoStoreServesTheArchive(t *testing.T) {
 	})
 }
 
+func TestOnlyRewindsHaveLowPriority(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, time.Hour)
+		startOver := playlist + "?start=" + r.timeOf(r.edge-100)
+		for target, low := range map[string]bool{
+			playlist: false, r.segmentPath(r.edge - window + 1): false, startOver + "&_HLS_skip=YES": false,
+			startOver: true, r.segmentPath(r.edge - window): true,
+		} {
+			equal(t, target, r.get(target).is(200).Low, low)
+		}
+	})
+}
+
 func TestAStormOfRewindsIsShedAndLiveIsNot(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.floor, r.stuck = r.edge-100, make(chan struct{})

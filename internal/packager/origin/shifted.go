@@ -104,7 +104,8 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 			r.backups = &s.backups[0]
 		}
 	}
-	if q.busy && !q.blocking && !q.skip {
+	low := !q.blocking && !q.skip // those follow the live edge
+	if q.busy && low {
 		return c.origin.shed(later)
 	}
 	return c.made(r, later, func(ctx context.Context) (body, error) {
@@ -120,10 +121,11 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		}
 		return b, nil
 	}, func(b *body) web.Response {
-		if r.form == manifest.Recording {
-			return q.manifest(b, recordingLife)
+		response := q.manifest(b, recordingLife)
+		if response.Low = low; r.form != manifest.Recording {
+			response.CacheControl = c.life(s, &q)
 		}
-		return q.manifest(b, c.life(s, &q))
+		return response
 	})
 }
 

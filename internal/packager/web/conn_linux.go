@@ -29,7 +29,7 @@ type phase uint8
 
 const (
 	reading   phase = iota // the next request
-	held                   // by the Handler; nothing is read meanwhile, so responses keep their order
+	held                   // by the Handler, or deferred; nothing is read meanwhile, so responses keep their order
 	writing                // what the socket had no room for
 	lingering              // after the last response
 	closed
@@ -45,6 +45,7 @@ type conn struct {
 	readable  bool // since the last edge, no read has emptied the socket
 	hungUp    bool // the end of the input is in the socket, and gets no edge of its own
 	postponed bool // it is in loop.again
+	waiting   bool // it is in loop.deferred, to send more
 	fresh     bool // it has not sent a request yet
 
 	since      time.Duration // when the present wait began
@@ -63,6 +64,7 @@ type unsent struct {
 	file     *os.File
 	from, to int
 	began    time.Duration
+	low      bool
 }
 
 func (u *unsent) sent() bool { return len(u.head) == 0 && u.from == u.to }
@@ -147,9 +149,13 @@ func (c *conn) serve(input []byte) (rest []byte) {
 	}
 	c.fresh = false
 	r.Arrived, r.Busy = l.now, l.turn > busyTurn
-	if response := Dispatch(l.server.Handler, r, c); response.IsLater() {
+	switch response := Dispatch(l.server.Handler, r, c); {
+	case response.IsLater():
 		c.phase, c.conditions = held, r.Conditions
-	} else {
+	case response.Low:
+		c.phase, c.conditions = held, r.Conditions
+		l.deliver(c, &response)
+	default:
 		c.respond(&r.Conditions, &response)
 	}
 	if parsed.Length == len(input) {
@@ -181,7 +187,7 @@ func (c *conn) respond(conditions *Conditions, response *Response) {
 		return
 	}
 	c.phase = writing
-	c.unsent = &unsent{head: bytes.Clone(u.head), whole: u.whole, file: u.file, from: u.from, to: u.to, began: u.began, copied: len(u.head)}
+	c.unsent = &unsent{head: bytes.Clone(u.head), whole: u.whole, file: u.file, from: u.from, to: u.to, began: u.began, copied: len(u.head), low: response.Low}
 	l.backlog.add(c.unsent)
 }
 

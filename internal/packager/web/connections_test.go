@@ -220,3 +220,33 @@ func TestSlowViewersKeepBoundedMemory(t *testing.T) {
 	}
 	r.eventually("two of four distinct bodies are let go", func() bool { return r.server.Stats.Connections.Load() <= 2 })
 }
+
+func TestALowResponseGivesWayToOthers(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only the event loop has priorities")
+	}
+	t.Parallel()
+	r := start(t, eventLoop, nil)
+	const backlog = 1000 // requests for each loop
+	r.work.Store(int64(10 * time.Millisecond))
+	rewinding := r.dial()
+	live := make([]*viewer, runtime.GOMAXPROCS(0))
+	for i := range live {
+		live[i] = r.dial()
+		live[i].send(strings.Repeat(request("GET", "/slow"), backlog))
+	}
+	for _, v := range live {
+		v.expect(200, small)
+	}
+	if got := rewinding.ask("GET", "/low"); got.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("a busy server answered %d", got.StatusCode)
+	}
+	r.work.Store(0)
+	for _, v := range live {
+		for range backlog - 1 {
+			v.expect(200, small)
+		}
+	}
+	rewinding.send(request("GET", "/low"))
+	rewinding.expect(200, large)
+}

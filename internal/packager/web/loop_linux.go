@@ -44,6 +44,9 @@ type loop struct {
 	free  []int32 // unused numbers
 	again []*conn // those that stopped to let others have a turn
 
+	deferred  []deferred // oldest first
+	restUntil time.Duration
+
 	// Shared by all connections: one keeps bytes of its own only while it is part-way through.
 	in, out []byte
 	request Request
@@ -105,27 +108,41 @@ func (l *loop) run(ctx context.Context) error {
 	}
 	events := make([]unix.EpollEvent, maxEvents)
 	for ctx.Err() == nil {
-		l.sweep()
-		if err := l.epoll.SetReadDeadline(time.Now().Add(sweepEvery)); err != nil {
-			return err
+		if l.now = timeline.Mono(); l.now-l.swept >= sweepEvery || l.date == nil {
+			l.sweep()
 		}
-		err := raw.Read(func(uintptr) bool {
-			l.yielded = timeline.Mono()
-			for l.now = l.yielded; l.now-l.swept < sweepEvery; {
-				ready := poll(l.epollFD, events)
-				if len(ready) == 0 && len(l.again) == 0 {
-					l.turn = 0
-					return false
-				}
-				l.takeTurn(ready)
-			}
-			return true
-		})
+		l.wakeAt(l.swept + sweepEvery)
+		err := raw.Read(func(uintptr) bool { return l.work(events) })
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
 	}
 	return nil
+}
+
+// work runs until it is time to sweep, and then returns true, or until there is nothing to do.
+func (l *loop) work(events []unix.EpollEvent) bool {
+	l.yielded = timeline.Mono()
+	for l.now = l.yielded; l.now-l.swept < sweepEvery; {
+		if ready := poll(l.epollFD, events); len(ready) > 0 || len(l.again) > 0 {
+			l.takeTurn(ready)
+			continue
+		}
+		switch l.turn = 0; {
+		case len(l.deferred) == 0:
+			return false
+		case l.now < l.restUntil:
+			l.wakeAt(l.restUntil)
+			return false
+		}
+		l.serveDeferred()
+	}
+	return true
+}
+
+// wakeAt ends the wait for events at a time by timeline.Mono.
+func (l *loop) wakeAt(at time.Duration) {
+	_ = l.epoll.SetReadDeadline(time.Now().Add(at - l.now)) // Read reports what could be wrong with the file
 }
 
 func (l *loop) takeTurn(ready []unix.EpollEvent) {
@@ -139,18 +156,20 @@ func (l *loop) takeTurn(ready []unix.EpollEvent) {
 			// The event may be that of the number's last owner; then c finds nothing to do.
 			c.readable = c.readable || event.Events&^unix.EPOLLOUT != 0
 			c.hungUp = c.hungUp || event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
-			c.advance()
-			l.yield()
+			l.resume(c)
 		}
 	}
 	for _, c := range postponed {
 		c.postponed = false
-		c.advance()
-		l.yield()
+		l.resume(c)
 	}
 	l.now = timeline.Mono()
 	l.turn += (l.now - began - l.turn) / 4
+	l.report()
+}
 
+// report adds to the server's Stats.
+func (l *loop) report() {
 	stats := &l.server.Stats
 	for class, n := range l.responses {
 		if n > 0 {
@@ -179,9 +198,7 @@ func (l *loop) readMail() {
 		if m := &mail[i]; m.to == nil {
 			l.adopt(m.accepted)
 		} else if m.to.phase == held {
-			m.to.respond(&m.to.conditions, &m.response)
-			m.to.advance()
-			l.yield()
+			l.deliver(m.to, &m.response)
 		}
 	}
 }
@@ -202,8 +219,8 @@ func (l *loop) adopt(fd int) {
 
 // sweep closes the connections that are out of time, and the slowest if too many bodies are unsent.
 func (l *loop) sweep() {
-	l.now = timeline.Mono()
 	l.swept, l.date = l.now, AppendDate(l.date[:0])
+	l.expireDeferred()
 	var slow []*conn
 	for _, c := range l.conns {
 		switch {

@@ -39,6 +39,7 @@ func ok(body []byte) web.Response {
 type site struct {
 	file, closedFile atomic.Pointer[os.File]
 	held             chan web.Replier
+	work             atomic.Int64 // how long /slow takes
 }
 
 func (s *site) Serve(r *web.Request, later web.Replier) web.Response {
@@ -47,6 +48,11 @@ func (s *site) Serve(r *web.Request, later web.Replier) web.Response {
 	case "/small":
 		return ok(small)
 	case "/large":
+	case "/low":
+		response.Low = true
+	case "/slow":
+		time.Sleep(time.Duration(s.work.Load()))
+		return ok(small)
 	case "/copy":
 		response.Body = bytes.Clone(large)
 	case "/file":

@@ -88,7 +88,7 @@ func TestLargeBodiesArriveWhole(t *testing.T) {
 	eachServer(t, nil, func(r *rig) {
 		r.openFiles()
 		v := r.dial()
-		for _, path := range []string{"/large", "/file", "/closed-file"} {
+		for _, path := range []string{"/large", "/low", "/file", "/closed-file"} {
 			v.send(request("GET", path) + request("GET", path, "Range: bytes=1000001-9000000"))
 			v.expect(200, large)
 			v.expect(206, large[1000001:9000001])

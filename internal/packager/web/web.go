@@ -64,6 +64,7 @@ type Response struct {
 	File         *os.File // if set, the same bytes as Body; its owner may close it at any time
 	Negotiated   bool     // Body depends on Accept-Encoding
 	Gzipped      bool
+	Low          bool // the event loop sends it in its spare time, or answers 503 if it has none
 }
 
 // Later is what a Handler returns for a request that it holds.
