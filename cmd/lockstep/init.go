@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"lockstep/internal/config"
@@ -62,6 +63,12 @@ func (c *initCmd) Run() error {
 	}
 	fmt.Printf("Wrote %s (%d nodes, %d channels) and %s.\n", c.File, len(cluster.Nodes()), len(cluster.Channels), cluster.Credentials)
 	fmt.Println("Give each host the file, certs/ca.pem and its nodes' certs/<name>.pem. There, run `lockstep host --format` once, and `lockstep host` ever after.")
+	for _, region := range layout.Regions {
+		if hosts := slices.Compact(slices.Sorted(slices.Values(region.Packagers))); len(hosts) > 1 {
+			fmt.Printf("%s has packagers on %d hosts. Mount one shared folder as its archive on all of them, or give it `s3` in the file; "+
+				"or else each host records every channel.\n", region.Name, len(hosts))
+		}
+	}
 	return nil
 }
 

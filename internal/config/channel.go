@@ -82,6 +82,19 @@ func (ch *Channel) Track(name string) int {
 // Duration returns the length of a slot, to a nanosecond.
 func (ch *Channel) Duration() time.Duration { return ch.Segment.Times(1) }
 
+// TargetDuration returns the channel's HLS target duration in seconds: its longest segment on any
+// track, rounded to the nearest.
+func (ch *Channel) TargetDuration() int64 {
+	target := int64(1)
+	for i := range ch.Tracks {
+		g := &ch.Tracks[i].Grid
+		perFrame := g.Segment.Den * g.Rate.Den
+		ticks := (g.Segment.Num*g.Rate.Num + perFrame - 1) / perFrame * g.FrameTicks
+		target = max(target, (2*ticks+g.Timescale)/(2*g.Timescale))
+	}
+	return target
+}
+
 // Start returns when slot n starts.
 func (ch *Channel) Start(n timeline.Slot) time.Time { return ch.Epoch.Add(ch.Segment.Times(n)) }
 

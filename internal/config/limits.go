@@ -30,6 +30,9 @@ const (
 	MinSegment       = 200 * time.Millisecond
 	MaxSegment       = 30 * time.Second
 
+	// MinWindow is in slots. Apple asks for six, and a DASH player is told to stay five behind live.
+	MinWindow = 6
+
 	// StoreChangeSpacing keeps two sites from moving channels at once: a site that is handing over
 	// may be briefly unable to vote, and two such sites would stop publishing.
 	StoreChangeSpacing = 30 * time.Second

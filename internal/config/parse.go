@@ -83,7 +83,7 @@ func readCluster(root value) *Cluster {
 	}
 	c := &Cluster{
 		Credentials:   field("credentials").path(),
-		Window:        field("window").integer(DefaultWindow, 3, 1000),
+		Window:        field("window").integer(DefaultWindow, MinWindow, 1000),
 		MaxSourceSkew: field("max_source_skew").duration(DefaultMaxSourceSkew, time.Second, time.Hour),
 		RepairAfter:   field("repair_after").duration(DefaultRepairAfter, 0, 10*time.Second),
 		ArchiveSpan:   field("archive_span").integer(DefaultArchiveSpan, 1, 1000),

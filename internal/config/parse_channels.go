@@ -105,6 +105,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 			field("end").failf("must be at least one slot after start")
 		}
 		ch.Tracks = readChannelTracks(ch, field("ladder"), ladders)
+		checkWindow(c, ch, field("segment"))
 		checkFitsS3(c, ch, entry)
 		for _, item := range field("distrust").list(0, MaxDistrusts) {
 			ch.Distrust = append(ch.Distrust, readDistrust(c, ch, item))
@@ -118,6 +119,18 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 			entry.failf("%s has nothing to feed it: add `external: true`, or a source", ch.Name)
 		}
 		c.Channels = append(c.Channels, ch)
+	}
+}
+
+// checkWindow demands the three target durations that HLS wants in a live playlist. One slot is
+// added, since a run of segments may be a frame shorter than its slots.
+func checkWindow(c *Cluster, ch *Channel, where value) {
+	if where.r.failed() {
+		return // the tracks may have no grid
+	}
+	least := time.Duration(3*ch.TargetDuration()) * time.Second
+	if slots := ch.SlotFrom(ch.Epoch.Add(least)) + 1; c.Window < slots {
+		where.failf("HLS needs a live window of over %s, so segments this short need a window of %d slots or more", least, slots)
 	}
 }
 

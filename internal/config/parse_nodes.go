@@ -210,7 +210,10 @@ func readArchive(v value) Archive {
 		s3 := field("s3").fields("endpoint", "region", "bucket", "prefix")
 		archive.S3 = &S3{
 			Endpoint: s3("endpoint").required().url(), Region: s3("region").text(),
-			Bucket: s3("bucket").required().text(), Prefix: s3("prefix").text(),
+			Bucket: s3("bucket").required().text(), Prefix: strings.Trim(s3("prefix").text(), "/"),
+		}
+		if strings.Count(archive.S3.Endpoint, "/") > len("//") {
+			s3("endpoint").failf("takes no path; give the bucket and the prefix by themselves")
 		}
 	}
 	if field("dir").present() == field("s3").present() {

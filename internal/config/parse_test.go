@@ -109,6 +109,9 @@ func TestMistakeNamesItsLineAndCause(t *testing.T) {
 		{"start: 2026-01-01T00:00:00Z", "start: 2026-01-01 00:00", "with its zone"},
 		{"# end: 2030-06-01T20:00:00Z", "end: 2025-06-01T20:00:00Z", "after start"},
 		{"segment: 2 ", "segment: 2000 ", "in seconds"},
+		{"segment: 2 ", "segment: 0.3 ", "a window of 11 slots"},
+		{"window: 10", "window: 5", "from 6 to 1000"},
+		{"{dir: archive/south, ", `{s3: {endpoint: "https://s3.example.net/media", bucket: b}, `, "takes no path"},
 		{"slate: false", "slate: maybe", "true or false"},
 		{"[ashford, brennan-point, coralline]", "[ashford, ashford, coralline]", "twice"},
 		{"[ashford, brennan-point, coralline]", "[ashford, brennan, coralline]", "one of the sites"},
@@ -127,6 +130,17 @@ func TestMistakeNamesItsLineAndCause(t *testing.T) {
 		line := fmt.Sprintf("line %d: ", strings.Count(before, "\n")+1)
 		if err == nil || !strings.HasPrefix(err.Error(), line) || !strings.Contains(err.Error(), test.cause) || strings.Contains(err.Error(), "\n") {
 			t.Errorf("%q: got %v, want only %s…%s", test.wrong, err, line, test.cause)
+		}
+	}
+}
+
+// Stores free a segment once two regions have archived it, so two names for one place would lose data.
+func TestRegionsMayNotShareABucketHoweverItIsSpelled(t *testing.T) {
+	const s3 = `s3: {endpoint: "https://s3.example.net%s", bucket: b, prefix: %q}`
+	for prefix, allowed := range map[string]bool{"live": false, "live/": false, "/live": false, "live-2": true} {
+		text := strings.NewReplacer("dir: archive/north", fmt.Sprintf(s3, "", "live"), "dir: archive/south", fmt.Sprintf(s3, "/", prefix)).Replace(example(t))
+		if _, err := Parse([]byte(text), "/"); (err == nil) != allowed || !allowed && !strings.Contains(err.Error(), "already used") {
+			t.Errorf("prefix %q: %v", prefix, err)
 		}
 	}
 }

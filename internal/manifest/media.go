@@ -10,25 +10,12 @@ import (
 // delta update skip.
 const skipTargets = 6
 
-// TargetDuration returns the channel's HLS target duration in seconds: its longest segment on any
-// track, rounded to the nearest.
-func TargetDuration(ch *config.Channel) int64 {
-	target := int64(1)
-	for i := range ch.Tracks {
-		g := &ch.Tracks[i].Grid
-		perFrame := g.Segment.Den * g.Rate.Den
-		ticks := (g.Segment.Num*g.Rate.Num + perFrame - 1) / perFrame * g.FrameTicks
-		target = max(target, (2*ticks+g.Timescale)/(2*g.Timescale))
-	}
-	return target
-}
-
 // Media renders one track's HLS media playlist. With skip it is a delta update (_HLS_skip=YES).
 // The media sequence is the slot number, so every slot is listed, gaps included.
 func Media(l Listing, track int, skip bool) []byte {
 	ch := l.Channel
 	g := &ch.Tracks[track].Grid
-	target := TargetDuration(ch)
+	target := ch.TargetDuration()
 	listFrom := l.from()
 	if skip && !l.finished() {
 		// Slots below the one that holds this frame end more than skipTargets before the last.

@@ -20,7 +20,7 @@ func (l *Listing) startSlot() (n timeline.Slot, steer bool) {
 	if l.Form != Live || len(l.Rows) == 0 || l.Ended || ch.Slate {
 		return 0, false
 	}
-	usual := ch.SlotAt(ch.Start(l.to()).Add(-time.Duration(holdBackTargets*TargetDuration(ch)) * time.Second))
+	usual := ch.SlotAt(ch.Start(l.to()).Add(-time.Duration(holdBackTargets*ch.TargetDuration()) * time.Second))
 	if !l.lost(usual-1) && !l.lost(usual) && !l.lost(usual+1) {
 		return 0, false
 	}

@@ -81,7 +81,7 @@ func (o *Origin) Reconfigure(cluster *config.Cluster) {
 		c, view := before[ch.Name], packager.View{FreshUntil: -1}
 		if c == nil || c.state.Load().Channel.Fingerprint() != ch.Fingerprint() {
 			c = &channel{origin: o, name: ch.Name, segment: ch.Duration()}
-			target := manifest.TargetDuration(ch)
+			target := ch.TargetDuration()
 			c.patience = holdTargets * time.Duration(target) * time.Second
 			c.reloadLife = fmt.Sprintf("public, max-age=%d, must-revalidate", target)
 		} else {
