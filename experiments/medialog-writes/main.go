@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 	"lockstep/internal/store/medialog"
 )
 

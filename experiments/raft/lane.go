@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"lockstep/internal/config"
+	"lockstep/internal/disk"
 	"lockstep/internal/drill/relay"
 	"lockstep/internal/local"
 	"lockstep/internal/outcome"
 	"lockstep/internal/pki"
 	"lockstep/internal/store"
-	"lockstep/internal/store/disk"
 	"lockstep/internal/store/statelog"
 )
 

@@ -19,11 +19,11 @@ import (
 	"time"
 
 	"lockstep/internal/config"
+	"lockstep/internal/disk"
 	"lockstep/internal/link"
 	"lockstep/internal/outcome"
 	"lockstep/internal/pki"
 	"lockstep/internal/store"
-	"lockstep/internal/store/disk"
 	"lockstep/internal/store/statelog"
 	"lockstep/internal/timeline"
 )

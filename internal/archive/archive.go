@@ -22,6 +22,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/config"
+	"lockstep/internal/monitor"
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
 )
@@ -43,12 +44,12 @@ type Live interface {
 
 // Archive is one packager's access to its region's archive. It is safe for concurrent use.
 type Archive struct {
-	config   *config.Live
-	packager string
-	span     int64 // fixed for the life of the process
-	live     Live
-	creds    Credentials
-	log      *slog.Logger
+	config     *config.Live
+	packager   string
+	span       int64 // fixed for the life of the process
+	live       Live
+	creds      Credentials
+	complaints *monitor.Complaints
 
 	store   blob.Store
 	own     *shelf
@@ -59,10 +60,9 @@ type Archive struct {
 	pace   *pace
 	counts counts
 
-	mu         sync.Mutex
-	channels   map[string]*recorder     // replaced, never changed
-	newest     time.Time                // the end of the newest slot archived on any channel
-	complained map[string]time.Duration // when each message was last logged
+	mu       sync.Mutex
+	channels map[string]*recorder // replaced, never changed
+	newest   time.Time            // the end of the newest slot archived on any channel
 }
 
 // New returns a packager's archive. It does no I/O, so a packager starts while its archive is down.
@@ -86,9 +86,9 @@ func newOn(store blob.Store, cfg *config.Live, packager string, live Live, creds
 		return nil, err
 	}
 	a := &Archive{
-		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, log: log,
+		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, complaints: monitor.NewComplaints(log),
 		store: store, own: &shelf{Reader: store, region: region.Name}, indexes: indexes,
-		turns: semaphore.NewWeighted(turnBudget), pace: newPace(), complained: map[string]time.Duration{},
+		turns: semaphore.NewWeighted(turnBudget), pace: newPace(),
 	}
 	a.meetRegions(cluster)
 	return a, nil
@@ -111,17 +111,6 @@ func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {
 // Handler serves this region's objects to other regions, under /archive/. It checks no credential.
 func (a *Archive) Handler() http.Handler { return blob.Handler(a.store) }
 
-// complain logs each message at most every ten seconds, however many channels have the trouble.
 func (a *Archive) complain(message string, err error) {
-	now := timeline.Mono()
-	a.mu.Lock()
-	last, seen := a.complained[message]
-	quiet := seen && now-last < 10*time.Second
-	if !quiet {
-		a.complained[message] = now
-	}
-	a.mu.Unlock()
-	if !quiet {
-		a.log.Warn("archive: "+message, "error", err)
-	}
+	a.complaints.Add("archive: "+message, "error", err)
 }

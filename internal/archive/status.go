@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lockstep/internal/monitor"
 	"lockstep/internal/timeline"
 )
 
@@ -62,15 +63,10 @@ func (a *Archive) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByC
 
 // Collect implements prometheus.Collector. No metric has a label.
 func (a *Archive) Collect(out chan<- prometheus.Metric) {
-	send := func(kind prometheus.ValueType, name, help string, value float64) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("lockstep_archive_"+name, help, nil, nil), kind, value)
-	}
-	count := func(name, help string, n *atomic.Uint64) {
-		send(prometheus.CounterValue, name+"_total", help, float64(n.Load()))
-	}
-	status := a.Status()
-	send(prometheus.GaugeValue, "failing_channels", "Channels whose last try to record failed.", float64(status.Failing))
-	send(prometheus.GaugeValue, "waiting_seconds", "The longest that a settled span has gone unwritten.", status.Waiting)
+	status, s := a.Status(), monitor.SamplesOf("archive", out)
+	count := func(name, help string, n *atomic.Uint64) { s.Counter(name+"_total", help, int64(n.Load())) }
+	s.Gauge("failing_channels", "Channels whose last try to record failed.", float64(status.Failing))
+	s.Gauge("waiting_seconds", "The longest that a settled span has gone unwritten.", status.Waiting)
 	count("objects", "Objects written.", &a.counts.objects)
 	count("written_bytes", "Bytes of track objects written.", &a.counts.bytes)
 	count("copied_bytes", "Bytes recorded from another region and not from a store.", &a.counts.copiedBytes)

@@ -1,14 +1,14 @@
 package source
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"time"
+
+	"lockstep/internal/mtls"
 )
 
 // Client calls a running source's control endpoint.
@@ -35,18 +35,8 @@ func (c Client) Record(ctx context.Context, since time.Time) (Record, error) {
 }
 
 func (c Client) call(ctx context.Context, method, path string, body []byte, answer any) error {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address+path, bytes.NewReader(body))
-	if err != nil {
-		return err
+	if err := mtls.Call(ctx, c.HTTP, method, "https://"+c.Address+path, body, answer); err != nil {
+		return fmt.Errorf("asking the source: %w", err)
 	}
-	response, err := c.HTTP.Do(request)
-	if err != nil {
-		return fmt.Errorf("reaching the source: %w", err)
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-		return fmt.Errorf("the source answered %s: %s", response.Status, bytes.TrimSpace(reason))
-	}
-	return json.NewDecoder(response.Body).Decode(answer)
+	return nil
 }

@@ -3,26 +3,21 @@
 package status
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"sync"
 	"time"
 
 	"lockstep/internal/config"
+	"lockstep/internal/mtls"
 	"lockstep/internal/packager/packagernode"
 	"lockstep/internal/store/storenode"
 )
 
-const (
-	patience  = 2 * time.Second // for one node's answer
-	maxAnswer = 64 << 20
-)
+const patience = 2 * time.Second // for one node's answer
 
 // Client asks a cluster's nodes.
 type Client struct {
@@ -65,26 +60,9 @@ func ask[T any](ctx context.Context, c Client, all *sync.WaitGroup, node config.
 	all.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		a.err = plain(get(ctx, c.HTTP(node.Name), "https://"+node.Address+path, &a.said))
+		a.err = plain(mtls.Call(ctx, c.HTTP(node.Name), http.MethodGet, "https://"+node.Address+path, nil, &a.said))
 	})
 	return a
-}
-
-func get(ctx context.Context, client *http.Client, address string, into any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
-	if err != nil {
-		return err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 256))
-		return fmt.Errorf("it answered %s: %q", response.Status, bytes.TrimSpace(reason))
-	}
-	return json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(into)
 }
 
 // plain drops the method and URL from an error, which only repeat the node's name.

@@ -1,6 +1,9 @@
 package timeline
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Instant is one reading of a host's two clocks. State machines are handed one with every event.
 type Instant struct {
@@ -17,4 +20,18 @@ func Mono() time.Duration { return time.Since(started) }
 func Now() Instant {
 	t := time.Now()
 	return Instant{Mono: t.Sub(started), Wall: t.Round(0)}
+}
+
+// Every calls f at each interval until ctx ends.
+func Every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			f()
+		}
+	}
 }

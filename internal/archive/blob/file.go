@@ -8,7 +8,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 )
 
 const (

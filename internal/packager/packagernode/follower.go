@@ -8,8 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"lockstep/internal/monitor"
 	"lockstep/internal/packager"
 	"lockstep/internal/timeline"
 )
@@ -20,9 +19,8 @@ const askSpacing = 2 * time.Millisecond
 
 // follower makes the core safe for concurrent use, and gives it its ticks.
 type follower struct {
-	log      *slog.Logger
-	refused  atomic.Int64 // envelopes
-	complain rate.Sometimes
+	refused    atomic.Int64 // envelopes
+	complaints *monitor.Complaints
 
 	mu   sync.Mutex
 	core *packager.Packager
@@ -35,8 +33,7 @@ type follower struct {
 
 func newFollower(log *slog.Logger) *follower {
 	return &follower{
-		log: log, complain: rate.Sometimes{Interval: 10 * time.Second},
-		asked: map[string]struct{}{}, wake: make(chan struct{}, 1),
+		complaints: monitor.NewComplaints(log), asked: map[string]struct{}{}, wake: make(chan struct{}, 1),
 	}
 }
 
@@ -60,8 +57,8 @@ func (f *follower) receive(from string, envelope []byte) {
 		core.Flush(now)
 	})
 	if err != nil {
-		total := f.refused.Add(1)
-		f.complain.Do(func() { f.log.Warn("refused a store's message", "store", from, "error", err, "refused_in_all", total) })
+		f.refused.Add(1)
+		f.complaints.Add("refused a store's message", "store", from, "error", err)
 	}
 }
 

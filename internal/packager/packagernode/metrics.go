@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/common/expfmt"
 
+	"lockstep/internal/monitor"
 	"lockstep/internal/packager"
 	"lockstep/internal/timeline"
 )
@@ -74,84 +75,57 @@ func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	m.collectChannels(samples(out))
-	m.collectViewers(samples(out))
-	n, s := m.node, samples(out)
-	s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate stops being valid.", float64(n.creds.Expires().Unix()))
-	s.gauge("config_refused", "1 while the cluster file on disk is not the one in use.", one(n.config.Refusal() != nil))
+	s := monitor.SamplesOf("packager", out)
+	s.Node(m.node.config.Refusal() != nil, m.node.creds.Expires())
+	m.collectChannels(s)
+	m.collectViewers(s)
 }
 
-func (m *metrics) collectChannels(s samples) {
+func (m *metrics) collectChannels(s monitor.Samples) {
 	n := m.node
 	status := n.follower.status()
 	var halted, mismatched, gapped float64
 	var still time.Duration
 	for _, ch := range status.Channels {
-		halted += one(ch.Halted)
-		mismatched += one(len(ch.Mismatched) > 0)
-		gapped += one(ch.Gaps > 0)
+		halted += monitor.One(ch.Halted)
+		mismatched += monitor.One(len(ch.Mismatched) > 0)
+		gapped += monitor.One(ch.Gaps > 0)
 		if !ch.Ended {
 			still = max(still, ch.Still)
 		}
 	}
-	s.gauge("packager_channels", "Channels configured.", float64(len(status.Channels)))
-	s.gauge("packager_stalled_channels", "Channels on air whose live edge has stopped.", float64(len(n.origin.Stalled())))
-	s.gauge("packager_halted_channels", "Channels halted because a slot had two outcomes.", halted)
-	s.gauge("packager_mismatched_channels", "Channels that some store configures differently.", mismatched)
-	s.gauge("packager_gapped_channels", "Channels with a gap in the live window.", gapped)
-	s.gauge("packager_edge_still_seconds", "The longest that a live edge has not moved.", still.Seconds())
-	s.counter("packager_questions_total", "Freshness questions asked.", status.Questions)
-	s.counter("packager_refused_messages_total", "Messages from stores that were refused.", n.follower.refused.Load())
+	s.Gauge("channels", "Channels configured.", float64(len(status.Channels)))
+	s.Gauge("stalled_channels", "Channels on air whose live edge has stopped.", float64(len(n.origin.Stalled())))
+	s.Gauge("halted_channels", "Channels halted because a slot had two outcomes.", halted)
+	s.Gauge("mismatched_channels", "Channels that some store configures differently.", mismatched)
+	s.Gauge("gapped_channels", "Channels with a gap in the live window.", gapped)
+	s.Gauge("edge_still_seconds", "The longest that a live edge has not moved.", still.Seconds())
+	s.Counter("questions_total", "Freshness questions asked.", status.Questions)
+	s.Counter("refused_messages_total", "Messages from stores that were refused.", n.follower.refused.Load())
 	for _, store := range status.Stores {
-		s.gauge("packager_store_up", "1 if the store is being heard.", one(store.Live), "store", store.Name, "site", store.Site)
-		s.gauge("packager_store_round_trip_seconds", "Round trip to the store.", store.RoundTrip.Seconds(), "store", store.Name, "site", store.Site)
+		s.Gauge("store_up", "1 if the store is being heard.", monitor.One(store.Live), "store", store.Name, "site", store.Site)
+		s.Gauge("store_round_trip_seconds", "Round trip to the store.", store.RoundTrip.Seconds(), "store", store.Name, "site", store.Site)
 	}
 }
 
-func (m *metrics) collectViewers(s samples) {
+func (m *metrics) collectViewers(s monitor.Samples) {
 	web, origin, shelf := &m.node.viewers.Stats, &m.node.origin.Stats, &m.node.shelf.Stats
-	s.gauge("packager_connections", "Viewers' open connections.", float64(web.Connections.Load()))
-	s.gauge("packager_connection_limit", "The most connections that viewers may open.", float64(m.node.viewers.Limits.Connections))
-	s.counter("packager_refused_connections_total", "Connections over the limit.", web.Refused.Load())
+	s.Gauge("connections", "Viewers' open connections.", float64(web.Connections.Load()))
+	s.Gauge("connection_limit", "The most connections that viewers may open.", float64(m.node.viewers.Limits.Connections))
+	s.Counter("refused_connections_total", "Connections over the limit.", web.Refused.Load())
 	for class := 2; class < len(web.Responses); class++ {
-		s.counter("packager_responses_total", "Responses to viewers.", web.Responses[class].Load(), "code", strconv.Itoa(class)+"xx")
+		s.Counter("responses_total", "Responses to viewers.", web.Responses[class].Load(), "code", strconv.Itoa(class)+"xx")
 	}
-	s.counter("packager_sent_bytes_total", "Bytes of bodies for viewers.", web.Bytes.Load())
-	s.gauge("packager_held_requests", "Requests waiting for a slot or for freshness.", float64(origin.Held.Load()))
-	s.counter("packager_unconfirmed_requests_total", "Requests refused because freshness could not be confirmed.", origin.Stale.Load())
-	s.counter("packager_shed_requests_total", "Requests refused under load.", origin.Shed.Load())
-	s.counter("packager_rendered_manifests_total", "Manifests rendered.", origin.Rendered.Load())
-	s.gauge("packager_cache_bytes", "Segments kept in memory.", float64(m.node.shelf.Used()))
-	s.counter("packager_fetched_segments_total", "Segments fetched.", shelf.FromStores.Load(), "from", "store")
-	s.counter("packager_fetched_segments_total", "Segments fetched.", shelf.FromArchive.Load(), "from", "archive")
-	s.counter("packager_fetched_bytes_total", "Bytes of segments fetched from stores.", shelf.Bytes.Load())
-	s.counter("packager_hedged_fetches_total", "Times a second store was asked because one was slow.", shelf.Hedged.Load())
-	s.counter("packager_corrupt_fetches_total", "Copies that did not match their digest.", shelf.Corrupt.Load())
-	s.counter("packager_failed_segment_requests_total", "Requests for a listed segment that nobody delivered.", shelf.Failed.Load())
-}
-
-// samples takes one scrape's values. Labels alternate between names and values.
-type samples chan<- prometheus.Metric
-
-func (s samples) gauge(name, help string, value float64, labels ...string) {
-	s.send(prometheus.GaugeValue, name, help, value, labels)
-}
-
-func (s samples) counter(name, help string, value int64, labels ...string) {
-	s.send(prometheus.CounterValue, name, help, float64(value), labels)
-}
-
-func (s samples) send(kind prometheus.ValueType, name, help string, value float64, labels []string) {
-	constant := prometheus.Labels{}
-	for i := 0; i < len(labels); i += 2 {
-		constant[labels[i]] = labels[i+1]
-	}
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("lockstep_"+name, help, nil, constant), kind, value)
-}
-
-func one(is bool) float64 {
-	if is {
-		return 1
-	}
-	return 0
+	s.Counter("sent_bytes_total", "Bytes of bodies for viewers.", web.Bytes.Load())
+	s.Gauge("held_requests", "Requests waiting for a slot or for freshness.", float64(origin.Held.Load()))
+	s.Counter("unconfirmed_requests_total", "Requests refused because freshness could not be confirmed.", origin.Stale.Load())
+	s.Counter("shed_requests_total", "Requests refused under load.", origin.Shed.Load())
+	s.Counter("rendered_manifests_total", "Manifests rendered.", origin.Rendered.Load())
+	s.Gauge("cache_bytes", "Segments kept in memory.", float64(m.node.shelf.Used()))
+	s.Counter("fetched_segments_total", "Segments fetched.", shelf.FromStores.Load(), "from", "store")
+	s.Counter("fetched_segments_total", "Segments fetched.", shelf.FromArchive.Load(), "from", "archive")
+	s.Counter("fetched_bytes_total", "Bytes of segments fetched from stores.", shelf.Bytes.Load())
+	s.Counter("hedged_fetches_total", "Times a second store was asked because one was slow.", shelf.Hedged.Load())
+	s.Counter("corrupt_fetches_total", "Copies that did not match their digest.", shelf.Corrupt.Load())
+	s.Counter("failed_segment_requests_total", "Requests for a listed segment that nobody delivered.", shelf.Failed.Load())
 }

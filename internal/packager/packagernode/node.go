@@ -94,7 +94,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	background := func(run func(context.Context)) { group.Go(func() error { run(ctx); return nil }) }
 	background(n.follower.run)
 	background(n.archive.Run)
-	background(func(ctx context.Context) { every(ctx, sweepEvery, n.origin.Sweep) })
+	background(func(ctx context.Context) { timeline.Every(ctx, sweepEvery, n.origin.Sweep) })
 	background(func(ctx context.Context) { witnesses.keep(ctx, n.follower.witnesses) })
 	group.Go(func() error { return n.servePrivate(ctx, private) })
 	group.Go(func() error { return n.serveViewers(ctx, public.(*net.TCPListener)) })
@@ -165,18 +165,4 @@ func packagerNamed(cluster *config.Cluster, name string) (config.Packager, bool)
 		return all[i], true
 	}
 	return config.Packager{}, false
-}
-
-// every calls f at each interval until ctx ends.
-func every(ctx context.Context, interval time.Duration, f func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			f()
-		}
-	}
 }

@@ -2,10 +2,6 @@ package packagernode
 
 import (
 	"context"
-	"crypto/tls"
-	"encoding/json"
-	"errors"
-	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -13,16 +9,14 @@ import (
 	"golang.org/x/net/netutil"
 
 	"lockstep/internal/archive"
+	"lockstep/internal/mtls"
 	"lockstep/internal/packager"
 	"lockstep/internal/pki"
 )
 
 const (
 	privateConnections = 1024
-	privateHeadBytes   = 8 << 10
-	privateHeadTimeout = 5 * time.Second // also bounds the TLS handshake
 	privateTimeout     = 5 * time.Minute // for a whole archive object to be read
-	privateIdleTimeout = time.Minute
 )
 
 // Status is the answer to GET /status.
@@ -60,24 +54,13 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /archive/", pki.Allow(n.archive.Handler(), pki.Packager, pki.Operator))
 	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Operator))
-	mux.Handle("GET /status", pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(n.status()) // the reader has gone
-	}), pki.Operator))
+	mux.Handle("GET /status", pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Operator))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		health := n.origin.Health()
 		w.Header().Set("Content-Type", health.Type)
 		w.WriteHeader(health.Status)
 		_, _ = w.Write(health.Body)
 	})
-	server := &http.Server{
-		Handler: mux, MaxHeaderBytes: privateHeadBytes, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: privateHeadTimeout, ReadTimeout: privateTimeout, WriteTimeout: privateTimeout, IdleTimeout: privateIdleTimeout,
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err := server.Serve(tls.NewListener(netutil.LimitListener(listener, privateConnections), n.creds.ServerTLS()))
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
+	server := mtls.Server{Credentials: n.creds, Handler: mux, Log: n.log, Timeout: privateTimeout}
+	return server.Serve(ctx, netutil.LimitListener(listener, privateConnections))
 }

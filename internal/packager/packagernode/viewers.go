@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"lockstep/internal/timeline"
 )
 
 // rereadCertificateEvery is how soon a renewed certificate for viewers is in use.
@@ -42,7 +44,7 @@ func (n *node) viewerTLS(ctx context.Context) (*tls.Config, error) {
 		return nil, err
 	}
 	failing := false
-	go every(ctx, rereadCertificateEvery, func() {
+	go timeline.Every(ctx, rereadCertificateEvery, func() {
 		err := load()
 		if err != nil && !failing {
 			n.log.Warn("keeping the previous certificate for viewers", "error", err)

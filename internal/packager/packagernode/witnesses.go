@@ -11,8 +11,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"lockstep/internal/monitor"
+	"lockstep/internal/timeline"
+
 	"github.com/google/renameio/v2"
-	"golang.org/x/time/rate"
 )
 
 const saveEvery = time.Second
@@ -39,18 +41,18 @@ func openWitnessFile(dir string, log *slog.Logger) (*witnessFile, error) {
 
 // keep saves the stamps until ctx ends, and once more then. A failing disk stops nothing else.
 func (w *witnessFile) keep(ctx context.Context, stamps func() []byte) {
-	complain := rate.Sometimes{Interval: time.Minute}
+	complaints := monitor.NewComplaints(w.log)
 	save := func() {
 		latest := stamps()
 		if bytes.Equal(latest, w.saved) {
 			return
 		}
 		if err := renameio.WriteFile(w.path, latest, 0o640, renameio.WithTempDir(filepath.Dir(w.path))); err != nil {
-			complain.Do(func() { w.log.Warn("cannot save the stores' stamps", "error", err) })
+			complaints.Add("cannot save the stores' stamps", "error", err)
 			return
 		}
 		w.saved = latest
 	}
-	every(ctx, saveEvery, save)
+	timeline.Every(ctx, saveEvery, save)
 	save()
 }

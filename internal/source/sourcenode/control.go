@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"lockstep/internal/mtls"
 	"lockstep/internal/pki"
 	"lockstep/internal/source"
 )
@@ -33,7 +34,7 @@ func (n *node) serveFault(w http.ResponseWriter, r *http.Request, log *slog.Logg
 		return
 	}
 	log.Info("started a fault", "action", f.Action, "sites", f.Sites, "channels", len(f.Channels), "for", f.For, "by", f.By)
-	reply(w, applied)
+	mtls.Reply(w, applied)
 }
 
 func (n *node) serveRecord(w http.ResponseWriter, r *http.Request) {
@@ -47,10 +48,5 @@ func (n *node) serveRecord(w http.ResponseWriter, r *http.Request) {
 	var record source.Record
 	n.do(func(time.Time) { record = n.core.Record(since) })
 	record.Now = time.Now()
-	reply(w, record)
-}
-
-func reply(w http.ResponseWriter, value any) {
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(value) // only a broken connection can fail it
+	mtls.Reply(w, record)
 }

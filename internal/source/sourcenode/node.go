@@ -4,29 +4,25 @@ package sourcenode
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
-	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/config"
+	"lockstep/internal/mtls"
 	"lockstep/internal/pki"
 	"lockstep/internal/source"
+	"lockstep/internal/timeline"
 )
 
 const (
 	// sendEvery trades a little delay for fuller datagrams.
 	sendEvery      = 2 * time.Millisecond
 	maxConnections = 256
-	maxHeadBytes   = 8 << 10
-	headTimeout    = 5 * time.Second // also bounds the TLS handshake
 	requestTimeout = 30 * time.Second
 )
 
@@ -64,41 +60,20 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	if live.OnChange(reconfigure); live.Current() != cluster {
 		reconfigure(nil)
 	}
-	server := &http.Server{
-		Handler: n.routes(log), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout,
-		MaxHeaderBytes: maxHeadBytes, ReadHeaderTimeout: headTimeout,
-		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-	}
 
 	log.Info("source is running", "control", listener.Addr())
-	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, func() { server.Close() })
-	group.Go(func() error { return every(ctx, sendEvery, func() { n.do(n.core.Advance) }) })
-	group.Go(func() error { return every(ctx, resolveEvery, func() { out.resolve(live.Current()) }) })
-	group.Go(func() error {
-		return server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), creds.ServerTLS()))
-	})
-	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	ctx, stop := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stop()
+	workers.Go(func() { timeline.Every(ctx, sendEvery, func() { n.do(n.core.Advance) }) })
+	workers.Go(func() { timeline.Every(ctx, resolveEvery, func() { out.resolve(live.Current()) }) })
+	server := mtls.Server{Credentials: creds, Handler: n.routes(log), Log: log, Timeout: requestTimeout}
+	return server.Serve(ctx, netutil.LimitListener(listener, maxConnections))
 }
 
 func (n *node) do(f func(now time.Time)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f(time.Now())
-}
-
-func every(ctx context.Context, period time.Duration, f func()) error {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			f()
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }

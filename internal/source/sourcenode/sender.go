@@ -7,25 +7,20 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"lockstep/internal/config"
 	"lockstep/internal/feed"
+	"lockstep/internal/monitor"
 	"lockstep/internal/outcome"
 	"lockstep/internal/pki"
 )
 
-const (
-	resolveEvery  = 5 * time.Second
-	complainEvery = 10 * time.Second
-)
+const resolveEvery = 5 * time.Second
 
 // sender puts frames into datagrams. Its socket is not connected, so an encoder that is down is no error.
 type sender struct {
 	socket     *net.UDPConn
 	creds      *pki.Credentials
-	log        *slog.Logger
-	complaints rate.Sometimes
+	complaints *monitor.Complaints
 	targets    sync.Map // an encoder's name to its *target
 	datagram   []byte
 }
@@ -37,7 +32,7 @@ type target struct {
 
 func newSender(creds *pki.Credentials, log *slog.Logger) (*sender, error) {
 	socket, err := net.ListenUDP("udp", nil)
-	return &sender{socket: socket, creds: creds, log: log, complaints: rate.Sometimes{Interval: complainEvery}}, err
+	return &sender{socket: socket, creds: creds, complaints: monitor.NewComplaints(log)}, err
 }
 
 // resolve looks up the encoders' addresses. One that cannot be found keeps its last.
@@ -68,5 +63,5 @@ func (s *sender) send(_ outcome.Site, encoder string, frames []feed.Frame) {
 }
 
 func (s *sender) complain(encoder string, cause error) {
-	s.complaints.Do(func() { s.log.Warn("frames cannot be sent", "encoder", encoder, "cause", cause) })
+	s.complaints.Add("frames cannot be sent", "encoder", encoder, "cause", cause)
 }

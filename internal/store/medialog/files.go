@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 )
 
 const (

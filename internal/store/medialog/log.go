@@ -18,7 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 )
 
 const (

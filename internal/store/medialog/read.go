@@ -7,9 +7,9 @@ import (
 	"os"
 	"syscall"
 
+	"lockstep/internal/disk"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store"
-	"lockstep/internal/store/disk"
 )
 
 // ErrCorrupt means that the disk does not hold the bytes asked for: they are damaged, or their

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 )
 
 // ErrNoRoom means that a copy was refused because the disk is nearly full.

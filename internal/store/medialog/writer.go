@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 )
 
 const (

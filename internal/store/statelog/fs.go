@@ -4,7 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"lockstep/internal/store/disk"
+	"lockstep/internal/disk"
 )
 
 // FS is one flat folder. A change to its names is durable only after SyncDir.

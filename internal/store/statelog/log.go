@@ -17,8 +17,8 @@ import (
 	"errors"
 	"slices"
 
+	"lockstep/internal/disk"
 	"lockstep/internal/store"
-	"lockstep/internal/store/disk"
 )
 
 // growth is how much room the votes file reserves at a time.

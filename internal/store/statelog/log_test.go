@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"lockstep/internal/disk"
 	"lockstep/internal/store"
-	"lockstep/internal/store/disk"
 )
 
 func batch(text string, size int) []byte { return bytes.Repeat([]byte(text), size) }

@@ -2,13 +2,10 @@ package storenode
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
-	"io"
 	"net/http"
-	"strings"
 
 	"lockstep/internal/config"
+	"lockstep/internal/mtls"
 	"lockstep/internal/pki"
 )
 
@@ -35,19 +32,6 @@ func (c Client) Recover(ctx context.Context) error {
 func (c Client) call(ctx context.Context, method, path string) (s Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address+path, nil)
-	if err != nil {
-		return s, err
-	}
-	response, err := c.http.Do(request)
-	if err != nil {
-		return s, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		return s, fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(why)))
-	}
-	err = json.NewDecoder(response.Body).Decode(&s)
+	err = mtls.Call(ctx, c.http, method, "https://"+c.Address+path, nil, &s)
 	return s, err
 }

@@ -11,8 +11,10 @@ import (
 	"github.com/panjf2000/gnet/v2/pkg/pool/byteslice"
 
 	"lockstep/internal/config"
+	"lockstep/internal/mtls"
 	"lockstep/internal/outcome"
 	"lockstep/internal/pki"
+	"lockstep/internal/socket"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/timeline"
@@ -53,7 +55,7 @@ func (n *node) sendCopy(w http.ResponseWriter, r *http.Request, p priority) erro
 
 	err = n.readCopy(r.Context(), segment, c, p)
 	if errors.Is(err, medialog.ErrCorrupt) {
-		n.complaints.add("found a damaged copy; fetching it again", "path", r.URL.Path, "error", err)
+		n.complaints.Add("found a damaged copy; fetching it again", "path", r.URL.Path, "error", err)
 		n.voter.current().tell(func(core *store.Store, now timeline.Instant) { core.Corrupt(ref, c, now) })
 		return refusal{http.StatusNotFound, err}
 	}
@@ -86,7 +88,7 @@ func (n *node) sendSegment(w http.ResponseWriter, r *http.Request, kind config.K
 	_ = control.SetWriteDeadline(time.Now().Add(replyTimeout + time.Duration(len(segment))*time.Second/minReplyRate))
 	w.Header().Set("Content-Type", string(kind)+"/mp4")
 	w.Header().Set("Content-Length", strconv.Itoa(len(segment)))
-	err := connectionOf(r).Gather(func() error {
+	err := mtls.Accepted(r).(*socket.Conn).Gather(func() error {
 		_, err := w.Write(segment)
 		return errors.Join(err, control.Flush())
 	})

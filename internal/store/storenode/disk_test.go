@@ -163,7 +163,7 @@ func TestHealthFailsWhenTheLiveEdgeStops(t *testing.T) {
 func TestDataFolderHasOneUser(t *testing.T) {
 	c := startCluster(t)
 	s := c.sites[0]
-	if err := Run(t.Context(), c.config, s.Name, slog.Default()); err == nil || !strings.Contains(err.Error(), "another store is using") {
+	if err := (Options{}).Run(t.Context(), c.config, s.Name, slog.Default()); err == nil || !strings.Contains(err.Error(), "another store is using") {
 		t.Fatalf("a second store got %v", err)
 	}
 	s.stop()

@@ -37,7 +37,7 @@ func (n *node) fetch(l *life, f store.Fetch) {
 		at, err = n.download(l.ctx, f, s)
 	}
 	if err != nil && l.ctx.Err() == nil && !errors.Is(err, errNotHeld) {
-		n.complaints.add("a fetch failed", "from", f.From, "channel", f.Channel.Name, "slot", f.Slot, "error", err)
+		n.complaints.Add("a fetch failed", "from", f.From, "channel", f.Channel.Name, "slot", f.Slot, "error", err)
 	}
 	_, own := errors.AsType[ownFault](err)
 	l.tell(func(core *store.Store, now timeline.Instant) {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 
+	"lockstep/internal/disk"
 	"lockstep/internal/store"
-	"lockstep/internal/store/disk"
 	"lockstep/internal/store/statelog"
 )
 

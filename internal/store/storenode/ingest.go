@@ -34,7 +34,7 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 	n.metrics.uploads.add(status)
 	switch {
 	case err != nil:
-		n.complaints.add("refused an upload: "+http.StatusText(status), "path", r.URL.Path, "from", pki.Peer(r).Name, "error", err)
+		n.complaints.Add("refused an upload: "+http.StatusText(status), "path", r.URL.Path, "from", pki.Peer(r).Name, "error", err)
 		reply(w, r, status, err.Error())
 	case note != "":
 		reply(w, r, status, note)

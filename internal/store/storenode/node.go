@@ -6,7 +6,6 @@ package storenode
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,11 +14,13 @@ import (
 	"sync/atomic"
 
 	"lockstep/internal/config"
+	"lockstep/internal/disk"
 	"lockstep/internal/link"
+	"lockstep/internal/monitor"
+	"lockstep/internal/mtls"
 	"lockstep/internal/pki"
 	"lockstep/internal/socket"
 	"lockstep/internal/store"
-	"lockstep/internal/store/disk"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/statelog"
 	"lockstep/internal/timeline"
@@ -48,18 +49,13 @@ type node struct {
 	reads    *reads
 
 	fetches    sync.WaitGroup
-	complaints complaints
+	complaints *monitor.Complaints
 	metrics    *metrics
 }
 
 // Run is the named store until ctx ends.
-func Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
-	return Options{}.Run(ctx, cfg, name, log)
-}
-
-// Run is the named store until ctx ends.
 func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
-	n := &node{name: name, config: cfg, log: log, reads: newReads(), complaints: complaints{log: log, kinds: map[string]complaint{}}}
+	n := &node{name: name, config: cfg, log: log, reads: newReads(), complaints: monitor.NewComplaints(log)}
 	changed := make(chan struct{}, 1)
 	cfg.OnChange(func(*config.Cluster) { wake(changed) })
 	if err := n.identify(cfg.Current()); err != nil {
@@ -124,10 +120,9 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.voter.keepTime(ctx) })
 	workers.Go(func() { n.voter.keepWriting(ctx) })
 
-	server := n.newServer()
-	defer server.Close()
+	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log}
 	failed := make(chan error, 1)
-	workers.Go(func() { failed <- server.Serve(tls.NewListener(n.listener, n.creds.ServerTLS())) })
+	workers.Go(func() { failed <- server.Serve(ctx, n.listener) })
 	n.mesh.Dial(n.lineup.Load().dialed())
 	n.log.Info("store started", "address", n.listener.Addr().String())
 
@@ -156,7 +151,7 @@ func (n *node) receive(from string, envelope []byte) {
 		return core.Receive(from, envelope, now)
 	})
 	if err != nil && !errors.Is(err, errVotesLog) {
-		n.complaints.add("refused a message", "from", from, "error", err)
+		n.complaints.Add("refused a message", "from", from, "error", err)
 	}
 }
 

@@ -1,13 +1,9 @@
 package storenode
 
 import (
-	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -18,18 +14,13 @@ import (
 	"lockstep/internal/pki"
 	"lockstep/internal/socket"
 	"lockstep/internal/store/ingest"
-	"lockstep/internal/timeline"
 )
 
 const (
 	maxConnections = 65536
 	spareFiles     = 2048 // descriptors kept for the logs and for fetches
-	maxHeaderBytes = 8 << 10
-	headerTimeout  = 5 * time.Second // also bounds the TLS handshake
-	idleTimeout    = 2 * time.Minute
 	replyTimeout   = 10 * time.Second
 	minReplyRate   = 256 << 10 // bytes a second, on top of replyTimeout
-	reverifyEvery  = 30 * time.Second
 	drainTimeout   = time.Second
 )
 
@@ -61,44 +52,6 @@ func listen(address string) (*socket.Listener, error) {
 	}
 	limit := int(min(files.Cur, maxConnections+spareFiles))
 	return socket.Listen(address, max(limit-spareFiles, limit/2))
-}
-
-func (n *node) newServer() *http.Server {
-	return &http.Server{
-		Handler:           n.reverified(n.routes()),
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, &connection{c.(*tls.Conn).NetConn().(*socket.Conn), timeline.Mono()})
-		},
-	}
-}
-
-// connection is what the requests on one connection share.
-type connection struct {
-	*socket.Conn
-	verifiedAt time.Duration
-}
-
-type connectionKey struct{}
-
-func connectionOf(r *http.Request) *connection {
-	return r.Context().Value(connectionKey{}).(*connection)
-}
-
-// reverified keeps a busy connection from outliving its certificate, or a retired authority.
-func (n *node) reverified(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c, now := connectionOf(r), timeline.Mono(); now-c.verifiedAt > reverifyEvery {
-			if n.creds.Verify(*r.TLS) != nil {
-				panic(http.ErrAbortHandler) // the peer connects again, with the certificate that it has now
-			}
-			c.verifiedAt = now
-		}
-		next.ServeHTTP(w, r)
-	})
 }
 
 // refusal is an error with the HTTP status that reports it.

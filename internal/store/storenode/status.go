@@ -1,13 +1,13 @@
 package storenode
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
+	"lockstep/internal/mtls"
 	"lockstep/internal/pki"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
@@ -84,7 +84,7 @@ func message(err error) string {
 	return err.Error()
 }
 
-func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) { sendJSON(w, n.status()) }
+func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }
 
 func (n *node) serveHealth(w http.ResponseWriter, r *http.Request) {
 	if problems := n.status().Problems; len(problems) > 0 {
@@ -110,7 +110,7 @@ func (n *node) serveSlots(w http.ResponseWriter, r *http.Request) {
 	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
 		reports = append(reports, core.Slots(ch.Channel, timeline.Slot(from), timeline.Slot(to))...)
 	})
-	sendJSON(w, reports)
+	mtls.Reply(w, reports)
 }
 
 // serveRecover answers with the store's Status once the order is durable.
@@ -122,11 +122,5 @@ func (n *node) serveRecover(w http.ResponseWriter, r *http.Request) {
 		fail(w, r, err)
 		return
 	}
-	sendJSON(w, n.status())
-}
-
-func sendJSON(w http.ResponseWriter, v any) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(replyTimeout))
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(v) // a reader that has left needs no answer
+	mtls.Reply(w, n.status())
 }

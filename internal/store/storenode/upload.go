@@ -187,7 +187,7 @@ func (u *upload) complete(c store.Copy) error {
 // complain logs a refusal that no answer will carry soon.
 func (u *upload) complain() {
 	if u.stream && u.refused != nil {
-		u.node.complaints.add("dropped a slot of a stream", "channel", u.ref.Channel.Name, "slot", u.ref.Slot, "error", u.refused)
+		u.node.complaints.Add("dropped a slot of a stream", "channel", u.ref.Channel.Name, "slot", u.ref.Slot, "error", u.refused)
 	}
 }
 

@@ -137,7 +137,7 @@ func (v *voter) keepWriting(ctx context.Context) {
 			failure := err
 			v.failure.Store(&failure)
 			v.node.metrics.votesFailures.Inc()
-			v.node.complaints.add("not voting until the votes log can be written", "error", err)
+			v.node.complaints.Add("not voting until the votes log can be written", "error", err)
 			select {
 			case <-ctx.Done():
 				return

@@ -1,4 +1,4 @@
-// Package disk is the few system calls that a store's logs need beyond package os.
+// Package disk is the few system calls that a store's logs and an archive's files need beyond package os.
 package disk
 
 import (
