@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -24,6 +25,14 @@ func SyncDir(path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// WriteFile replaces a small file in one step, durably. renameio alone leaves the new name unsynced.
+func WriteFile(path string, content []byte, mode os.FileMode) error {
+	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
 }
 
 // MakeDir creates a folder and its missing parents, durably.

@@ -9,10 +9,10 @@ import (
 	"os/exec"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/config"
+	"lockstep/internal/disk"
 	"lockstep/internal/pki"
 )
 
@@ -30,7 +30,7 @@ func Save(path string, c *config.Cluster) (*config.Cluster, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return nil, err
 	}
-	return c, renameio.WriteFile(path, text, 0o644)
+	return c, disk.WriteFile(path, text, 0o644)
 }
 
 // Prepare readies a cluster that lies wholly on this machine: it issues any missing certificates

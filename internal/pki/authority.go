@@ -14,7 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"lockstep/internal/disk"
 )
 
 const (
@@ -145,8 +145,8 @@ func (a *authority) write(dir string) error {
 		private = append(private, text...)
 		public = append(public, encodeBlock(certificateBlock, s.cert.Raw)...)
 	}
-	if err := renameio.WriteFile(authorityFile(dir), private, 0o600); err != nil {
+	if err := disk.WriteFile(authorityFile(dir), private, 0o600); err != nil {
 		return err
 	}
-	return renameio.WriteFile(TrustFile(dir), public, 0o644)
+	return disk.WriteFile(TrustFile(dir), public, 0o644)
 }

@@ -9,9 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"lockstep/internal/config"
+	"lockstep/internal/disk"
 )
 
 const (
@@ -153,5 +152,5 @@ func (a *authority) issue(dir string, h holder) error {
 	for _, site := range h.feeds {
 		text = append(text, encodeFeedKey(a.feedSecret, site)...)
 	}
-	return renameio.WriteFile(NodeFile(dir, h.Name), text, 0o600)
+	return disk.WriteFile(NodeFile(dir, h.Name), text, 0o600)
 }

@@ -11,10 +11,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"lockstep/internal/disk"
 	"lockstep/internal/monitor"
 	"lockstep/internal/timeline"
-
-	"github.com/google/renameio/v2"
 )
 
 const saveEvery = time.Second
@@ -47,7 +46,7 @@ func (w *witnessFile) keep(ctx context.Context, stamps func() []byte) {
 		if bytes.Equal(latest, w.saved) {
 			return
 		}
-		if err := renameio.WriteFile(w.path, latest, 0o640, renameio.WithTempDir(filepath.Dir(w.path))); err != nil {
+		if err := disk.WriteFile(w.path, latest, 0o640); err != nil {
 			complaints.Add("cannot save the stores' stamps", "error", err)
 			return
 		}
