@@ -1,3 +1,6 @@
+// The race detector of Go 1.26 fails its own internal check on this many fake timers.
+//go:build !race
+
 package archive
 
 import (

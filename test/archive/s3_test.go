@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -59,8 +60,17 @@ func startSeaweed(t *testing.T) *seaweed {
 	}
 	server := exec.CommandContext(t.Context(), "weed", args...)
 	server.Dir, server.SysProcAttr = dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	rig.Must(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() })
+	server.Env = append(os.Environ(), "TMPDIR="+dir) // for its logs
+	started, ended := make(chan error), make(chan struct{})
+	go func() {
+		// Pdeathsig comes when the thread that forked ends, which another goroutine may make it do.
+		runtime.LockOSThread()
+		defer close(ended)
+		started <- server.Start()
+		_ = server.Wait() // it is killed when the test ends
+	}()
+	rig.Must(t, <-started)
+	t.Cleanup(func() { <-ended })
 
 	direct := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", port)}
 	proxy := httputil.NewSingleHostReverseProxy(direct)
