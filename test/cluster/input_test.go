@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -99,4 +100,31 @@ func TestDeadSourceGivesGapsOnTimeAndTheChannelResumesOnItsNumber(t *testing.T) 
 	verdict := c.Watch(c.Config) // checks names and numbers with its own arithmetic
 	time.Sleep(3 * ch.Duration())
 	verdict()
+}
+
+func TestPausedEncodersUseTheFramesThatWaited(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, rig.Options{Channels: 4})
+	signal := func(s syscall.Signal) {
+		for _, encoder := range c.Processes.Of("encoder") {
+			encoder.Signal(s)
+		}
+	}
+	// Every site's are paused, so that no peer's copy hides a short one. The oldest frames are then over
+	// a segment old, and their slot is still short of its deadline.
+	first := c.Config.Channels[0]
+	from := first.SlotFrom(time.Now()) + 1
+	time.Sleep(time.Until(first.Start(from)))
+	signal(syscall.SIGSTOP)
+	time.Sleep(3500 * time.Millisecond)
+	signal(syscall.SIGCONT)
+	for _, ch := range c.Config.Channels {
+		for _, track := range ch.Tracks {
+			for slot, entry := range listed(t, c.Viewers(0), ch, track.Name, from, from+4) {
+				if entry.gap {
+					t.Errorf("slot %d of %s/%s is a gap; the pause began with slot %d", slot, ch.Name, track.Name, from)
+				}
+			}
+		}
+	}
 }
