@@ -115,6 +115,28 @@ func TestTracksFromFFmpeg(t *testing.T) {
 	}
 }
 
+// ffmpeg's sample entries say two channels for all of these, and a rate of 0 for 96 kHz.
+func TestChannelsAndRateComeFromTheCodecsOwnBox(t *testing.T) {
+	for _, c := range []struct {
+		file, codec    string
+		channels, rate int
+	}{
+		{"aac-mono", "mp4a.40.2", 1, 48000},
+		{"aac-71", "mp4a.40.2", 8, 48000},
+		{"aac-96k", "mp4a.40.2", 2, 96000},
+		{"ac3-51", "ac-3", 6, 48000},
+		{"eac3-51", "ec-3", 6, 48000},
+	} {
+		init, err := os.ReadFile("testdata/ffmpeg-" + c.file + ".init")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if in, err := ParseInit(init); err != nil || in.Codec != c.codec || in.Channels != c.channels || in.SampleRate != c.rate {
+			t.Errorf("%s: got %+v, %v", c.file, in, err)
+		}
+	}
+}
+
 func TestRunsWithTheirOwnDurations(t *testing.T) {
 	var w writer
 	w.box("moof", func() {

@@ -72,3 +72,19 @@ func (r *reader) afterDates() uint32 {
 	r.time(version)
 	return r.u32()
 }
+
+// bitReader takes fields that are not whole bytes.
+type bitReader struct {
+	r    *reader
+	held uint64
+	left int // unread bits at the low end of held
+}
+
+// read returns the next n bits, for n up to 31.
+func (b *bitReader) read(n int) int {
+	for ; b.left < n; b.left += 8 {
+		b.held = b.held<<8 | uint64(b.r.u8())
+	}
+	b.left -= n
+	return int(b.held >> b.left & (1<<n - 1))
+}
