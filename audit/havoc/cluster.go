@@ -1,0 +1,127 @@
+package havoc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Plan describes a cluster on this machine.
+type Plan struct {
+	Binary, Dir    string
+	Port, Channels int
+	Scale          float64
+	Retention      time.Duration
+	Differ         bool
+	Seed           uint64
+}
+
+// process is a node, as cluster.json gives it. A fault holds its lock.
+type process struct {
+	sync.Mutex
+	Name, Role, Place, Data, Log string
+	PID                          int
+	Argv                         []string
+}
+
+// Cluster is a running `lockstep up`.
+type Cluster struct {
+	Plan
+	Config    string
+	up        *exec.Cmd
+	Processes []*process
+}
+
+// Up starts a cluster in a new folder, and waits until it publishes.
+func Up(ctx context.Context, p Plan) (*Cluster, error) {
+	if err := os.Mkdir(p.Dir, 0o750); err != nil {
+		return nil, err
+	}
+	c := &Cluster{Plan: p, Config: filepath.Join(p.Dir, "plan.yaml")}
+	output, err := exec.CommandContext(ctx, p.Binary, "init", c.Config, "--port", strconv.Itoa(p.Port+1), "--channels", strconv.Itoa(p.Channels),
+		"--bitrate-scale", fmt.Sprint(p.Scale), "--retention", p.Retention.String(), "--differ="+strconv.FormatBool(p.Differ),
+		"--seed", fmt.Sprint(p.Seed), "--start-in", "5s", "--cache", "64MiB").CombinedOutput()
+	if err != nil {
+		return nil, fmt.Errorf("lockstep init: %w: %s", err, output)
+	}
+	c.up, err = start(filepath.Join(p.Dir, "up.log"), p.Binary, "up", "--config", c.Config, "--dir", p.Dir, "--port", strconv.Itoa(p.Port))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for running(c.up.Process.Pid) && wait(ctx, 100*time.Millisecond) {
+		if text, err := os.ReadFile(filepath.Join(p.Dir, "cluster.json")); err == nil {
+			var described struct{ Processes []*process }
+			if err := json.Unmarshal(text, &described); err != nil {
+				return nil, errors.Join(err, c.Stop())
+			}
+			c.Processes = described.Processes
+			return c, nil
+		}
+	}
+	output, _ = os.ReadFile(filepath.Join(p.Dir, "up.log"))
+	return nil, errors.Join(fmt.Errorf("lockstep up wrote no cluster.json: %s", output), c.Stop())
+}
+
+// Stop ends every node. It reports those that had ended by themselves.
+func (c *Cluster) Stop() (err error) {
+	for _, p := range c.Processes {
+		if !running(p.PID) {
+			err = errors.Join(err, fmt.Errorf("%s ended unasked; see %s", p.Name, p.Log))
+		}
+		p.kill()
+	}
+	_ = c.up.Process.Signal(syscall.SIGTERM) // it may have ended with its last node
+	_ = c.up.Wait()
+	return err
+}
+
+func start(log string, argv ...string) (*exec.Cmd, error) {
+	output, err := os.OpenFile(log, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o640)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	command := exec.Command(argv[0], argv[1:]...)
+	command.Stdout, command.Stderr = output, output
+	return command, command.Start()
+}
+
+// running reports whether a process has a thread left, and so may still hold its files and ports.
+func running(pid int) bool {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+	return len(threads) > 1 || err == nil
+}
+
+func (p *process) signal(s syscall.Signal) {
+	if running(p.PID) {
+		_ = syscall.Kill(p.PID, s) // Stop reports a node that has gone
+	}
+}
+
+func (p *process) kill() {
+	p.signal(syscall.SIGKILL)
+	for running(p.PID) {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func (p *process) restart() error {
+	command, err := start(p.Log, p.Argv...)
+	if err != nil {
+		return err
+	}
+	p.PID = command.Process.Pid
+	go command.Wait() //nolint:errcheck // Stop reports a node that has gone.
+	return nil
+}

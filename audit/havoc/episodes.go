@@ -1,0 +1,121 @@
+package havoc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/audit/layout"
+	"lockstep/audit/record"
+)
+
+// calm follows each episode. It is longer than promise 5's bound, so that a slow recovery shows as late.
+const calm = 10 * time.Second
+
+// episodes take the three sites in a drawn order. Each harms the disks of one site at most.
+var episodes = map[string]func(s *stage, a, b, c string){
+	"calm": func(*stage, string, string, string) {},
+	"kill-site": func(s *stage, a, b, _ string) {
+		s.after(0, s.kill(s.between(9, 16)), s.at(a)...)
+		s.dropAfter(s.between(0, 6), time.Second, b)
+	},
+	"pause-site": func(s *stage, a, b, _ string) {
+		s.after(0, s.pause(s.between(8, 14)), s.at(a)...)
+		s.dropAfter(s.between(0, 6), time.Second, b)
+	},
+	"two-sites": func(s *stage, a, b, _ string) {
+		s.after(0, s.kill(s.between(24, 30)), s.at(a)...)
+		s.after(s.between(0, 3), s.kill(s.between(22, 36)), s.at(b)...)
+	},
+	"pause-two-stores": func(s *stage, a, b, c string) {
+		s.after(0, s.pause(s.between(5, 10)), s.at(a, layout.Store)...)
+		s.after(s.between(0, 3), s.pause(s.between(5, 10)), s.at(b, layout.Store)...)
+		s.dropAfter(s.between(0, 4), time.Second, c)
+	},
+	"everything": func(s *stage, a, b, _ string) {
+		s.dropAfter(0, 2*time.Second, a, b)
+		moment := s.between(2, 4)
+		for _, p := range s.processes {
+			s.after(moment, s.kill(s.between(2, 5)), p)
+		}
+	},
+	"empty-disk": func(s *stage, a, b, _ string) {
+		s.dropAfter(0, 2*time.Second, b)
+		s.after(s.between(2, 4), s.emptyDisk(s.between(0, 2)), s.at(a, layout.Store)...)
+		s.after(s.between(3, 10), s.kill(s.between(2, 9)), s.at(b)...)
+	},
+	"old-disk": func(s *stage, a, b, _ string) {
+		s.after(0, s.oldDisk(s.between(4, 8)), s.at(a, layout.Store)...)
+		s.after(s.between(3, 9), s.pause(s.between(2, 6)), s.at(b, layout.Store)...)
+	},
+	"corrupt": func(s *stage, a, _, _ string) {
+		s.after(0, s.corrupt, s.at(a, layout.Store)...)
+		s.after(s.between(0, 2), s.emptyDisk(time.Second), s.at(shuffled(s.random, s.Cluster.Regions)[0])...)
+	},
+	"rejoin": func(s *stage, a, b, c string) {
+		s.after(0, s.kill(time.Second), s.at(a, layout.Encoder)...)
+		s.dropAfter(2*time.Second, 6*time.Second, b, c)
+	},
+	"lone-copy": func(s *stage, a, b, c string) {
+		s.dropAfter(0, 6*time.Second, b, c)
+		s.after(s.between(3, 5), s.kill(s.between(0, 5)), s.at(a, layout.Store)...)
+	},
+	"flap": func(s *stage, a, b, c string) {
+		for range 8 {
+			stores := s.at(shuffled(s.random, []string{a, b, c})[0], layout.Store)
+			s.after(s.between(0, 10), s.kill(s.between(0, 1)), shuffled(s.random, stores)[0])
+		}
+	},
+}
+
+// Episodes names them all.
+func Episodes() []string { return slices.Sorted(maps.Keys(episodes)) }
+
+func (s *stage) between(low, high float64) time.Duration {
+	return time.Duration((low + s.random.Float64()*(high-low)) * float64(time.Second))
+}
+
+// at lists a place's processes, of any role or of those given.
+func (s *stage) at(place string, roles ...string) []*process {
+	return slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool {
+		return p.Place != place || len(roles) > 0 && !slices.Contains(roles, p.Role)
+	})
+}
+
+// Play runs the named episodes in an order that the seed draws. Drop-outs go on throughout, and in each episode a
+// region is also killed or paused.
+func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Cluster, note func(record.Fault)) (err error) {
+	dropper := Dropper{Binary: c.Binary, Config: c.Config, Cluster: cluster, Note: note}
+	ctx, stop := context.WithCancel(ctx)
+	var background errgroup.Group
+	background.Go(func() error { return dropper.Run(ctx, c.Seed) })
+	defer func() {
+		stop()
+		err = errors.Join(err, background.Wait())
+	}()
+	random := rand.New(rand.NewPCG(c.Seed, 2))
+	wait(ctx, calm/2)
+	for _, name := range shuffled(random, names) {
+		episode, ok := episodes[name]
+		if !ok {
+			return fmt.Errorf("no episode %q among %v", name, Episodes())
+		}
+		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, random: random}
+		sites, region := shuffled(random, cluster.Sites), shuffled(random, cluster.Regions)[0]
+		slog.Info("episode", "name", name, "sites", sites, "region", region)
+		episode(s, sites[0], sites[1], sites[2])
+		s.after(s.between(0, 5), shuffled(random, []fault{s.kill(s.between(0, 4)), s.pause(s.between(1, 5))})[0], s.at(region)...)
+		if err := s.group.Wait(); err != nil {
+			return err
+		}
+		wait(ctx, calm)
+	}
+	return ctx.Err()
+}

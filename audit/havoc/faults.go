@@ -1,0 +1,133 @@
+package havoc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/audit/record"
+)
+
+// stage runs the overlapping faults of one episode.
+type stage struct {
+	Dropper
+	ctx       context.Context
+	processes []*process
+	random    *rand.Rand
+	group     errgroup.Group
+}
+
+type fault func(*process) error
+
+// after does a fault to each process once a delay has passed, and any earlier fault of that process has ended.
+func (s *stage) after(delay time.Duration, do fault, processes ...*process) {
+	for _, p := range processes {
+		s.group.Go(func() error {
+			if !wait(s.ctx, delay) {
+				return nil
+			}
+			p.Lock()
+			defer p.Unlock()
+			if !running(p.PID) {
+				return fmt.Errorf("%s ended unasked; see %s", p.Name, p.Log)
+			}
+			return do(p)
+		})
+	}
+}
+
+func (s *stage) note(kind string, p *process, from time.Time) {
+	s.Note(record.Fault{Kind: kind, Nodes: []string{p.Name}, From: from, To: time.Now()})
+}
+
+func (s *stage) pause(length time.Duration) fault {
+	return func(p *process) error {
+		defer s.note(record.Pause, p, time.Now())
+		p.signal(syscall.SIGSTOP)
+		wait(s.ctx, length)
+		p.signal(syscall.SIGCONT)
+		return nil
+	}
+}
+
+// down kills a process, does something to its data, and starts it again.
+func (s *stage) down(kind string, p *process, length time.Duration, meanwhile func() error) error {
+	defer s.note(kind, p, time.Now())
+	p.kill()
+	err := meanwhile()
+	wait(s.ctx, length)
+	return errors.Join(err, p.restart())
+}
+
+func (s *stage) kill(length time.Duration) fault {
+	return func(p *process) error { return s.down(record.Kill, p, length, func() error { return nil }) }
+}
+
+func (s *stage) emptyDisk(length time.Duration) fault {
+	return func(p *process) error {
+		return s.down(record.EmptyDisk, p, length, func() error { return os.RemoveAll(p.Data) })
+	}
+}
+
+// oldDisk puts back a copy of the data that is so old, and does not tell the node.
+func (s *stage) oldDisk(age time.Duration) fault {
+	return func(p *process) error {
+		backup := p.Data + ".backup"
+		if err := s.down(record.Kill, p, 0, func() error { return os.CopyFS(backup, os.DirFS(p.Data)) }); err != nil {
+			return err
+		}
+		wait(s.ctx, age)
+		return s.down(record.OldDisk, p, 0, func() error { return errors.Join(os.RemoveAll(p.Data), os.Rename(backup, p.Data)) })
+	}
+}
+
+// corrupt flips a bit in every 32 KiB of a running store's media.
+func (s *stage) corrupt(p *process) error {
+	defer s.note(record.Corrupt, p, time.Now())
+	paths, err := filepath.Glob(filepath.Join(p.Data, "media", "*"))
+	for _, path := range paths {
+		if damage := flipBits(path); !errors.Is(damage, os.ErrNotExist) {
+			err = errors.Join(err, damage)
+		}
+	}
+	return err
+}
+
+func flipBits(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var one [1]byte
+	for at := int64(1000); ; at += 32 << 10 {
+		if n, _ := file.ReadAt(one[:], at); n == 0 {
+			return nil
+		}
+		if one[0] == 0 {
+			continue // perhaps not written yet
+		}
+		one[0] ^= 0x10
+		if _, err := file.WriteAt(one[:], at); err != nil {
+			return err
+		}
+	}
+}
+
+// dropAfter withholds frames of a tenth of the channels once a delay has passed.
+func (s *stage) dropAfter(delay, length time.Duration, sites ...string) {
+	channels := s.someChannels(s.random, max(2, len(s.Cluster.Channels)/10))
+	s.group.Go(func() error {
+		if !wait(s.ctx, delay) {
+			return nil
+		}
+		return s.drop(sites, channels, length)
+	})
+}

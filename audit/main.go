@@ -1,0 +1,132 @@
+// Audit records what a Lockstep cluster's clients send and get, and judges the record against the promises.
+// It shares no code with the product.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"go.yaml.in/yaml/v3"
+
+	"lockstep/audit/havoc"
+	"lockstep/audit/layout"
+	"lockstep/audit/record"
+	"lockstep/audit/verdict"
+	"lockstep/audit/watch"
+)
+
+type sampling struct {
+	Seed    uint64  `default:"1" help:"Fixes the faults and the viewers' channels."`
+	Bodies  float64 `default:"0.02" help:"Share of segments to read from regions and sites."`
+	Viewers int     `default:"60" help:"Viewers that change region on every request."`
+}
+
+func (s sampling) options(config, out string) watch.Options {
+	return watch.Options{Config: config, Out: out, Seed: s.Seed, Bodies: s.Bodies, Viewers: s.Viewers}
+}
+
+type localCommand struct {
+	sampling
+	Lockstep     string        `required:"" type:"existingfile" help:"The product's binary."`
+	Dir          string        `required:"" type:"path" help:"A new folder for the cluster and the record."`
+	Port         int           `default:"9000" help:"The first of 200 free ports."`
+	Channels     int           `default:"400"`
+	BitrateScale float64       `default:"0.005"`
+	Retention    time.Duration `default:"40s" help:"How long stores keep what is archived."`
+	Differ       bool          `help:"Give each site's encoders different bytes."`
+	Episodes     []string      `default:"${episodes}" help:"The faults to make (default: ${default})."`
+}
+
+func (c *localCommand) Run(ctx context.Context) error {
+	cluster, err := havoc.Up(ctx, havoc.Plan{
+		Binary: c.Lockstep, Dir: c.Dir, Port: c.Port, Channels: c.Channels,
+		Scale: c.BitrateScale, Retention: c.Retention, Differ: c.Differ, Seed: c.Seed,
+	})
+	if err != nil {
+		return err
+	}
+	out := filepath.Join(c.Dir, "audit.rec")
+	err = watch.Run(ctx, c.options(cluster.Config, out), func(ctx context.Context, l *layout.Cluster, note func(record.Fault)) error {
+		return cluster.Play(ctx, c.Episodes, l, note)
+	})
+	if err := errors.Join(err, cluster.Stop()); err != nil {
+		return err
+	}
+	return (&judgeCommand{Record: out, Examples: 5}).Run()
+}
+
+type recordCommand struct {
+	sampling
+	Config   string        `required:"" type:"existingfile" help:"The cluster file. Its credentials folder needs ca.pem and operator.pem."`
+	Out      string        `required:"" help:"The record to write."`
+	For      time.Duration `default:"10m"`
+	Lockstep string        `type:"existingfile" help:"The product's binary. If given, it makes drop-outs, which are recorded."`
+}
+
+func (c *recordCommand) Run(ctx context.Context) error {
+	return watch.Run(ctx, c.options(c.Config, c.Out), func(ctx context.Context, l *layout.Cluster, note func(record.Fault)) error {
+		ctx, cancel := context.WithTimeout(ctx, c.For)
+		defer cancel()
+		if c.Lockstep == "" {
+			<-ctx.Done()
+			return nil
+		}
+		return havoc.Dropper{Binary: c.Lockstep, Config: c.Config, Cluster: l, Note: note}.Run(ctx, c.Seed)
+	})
+}
+
+type judgeCommand struct {
+	Record   string `arg:"" type:"existingfile"`
+	Faults   string `type:"existingfile" help:"A YAML list of the faults that the record does not hold."`
+	Examples int    `default:"5" help:"How many of each kind of finding to print."`
+}
+
+func (c *judgeCommand) Run() error {
+	r, err := record.Read(c.Record)
+	if err != nil {
+		return err
+	}
+	if c.Faults != "" {
+		file, err := os.Open(c.Faults)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		decoder := yaml.NewDecoder(file)
+		decoder.KnownFields(true)
+		var faults []record.Fault
+		if err := decoder.Decode(&faults); err != nil {
+			return fmt.Errorf("%s: %w", c.Faults, err)
+		}
+		r.Faults = append(r.Faults, faults...)
+	}
+	report, err := verdict.Judge(r)
+	if err != nil {
+		return err
+	}
+	report.Print(os.Stdout, c.Examples)
+	if broken := report.Broken(); len(broken) > 0 {
+		return fmt.Errorf("checks failed: %v", broken)
+	}
+	return nil
+}
+
+func main() {
+	var commands struct {
+		Local  localCommand  `cmd:"" help:"Start a cluster on this machine, make faults, record and judge."`
+		Record recordCommand `cmd:"" help:"Record a running cluster."`
+		Judge  judgeCommand  `cmd:"" help:"Judge a record."`
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)), kong.Vars{"episodes": strings.Join(havoc.Episodes(), ",")})
+	command.FatalIfErrorf(command.Run())
+}

@@ -1,0 +1,130 @@
+// Package record is what an audit's clients sent and got, and the file that keeps it. It judges nothing.
+package record
+
+import "time"
+
+// Millis counts milliseconds from a record's start, on the observer's monotonic clock.
+type Millis int32
+
+// Exchange is one request. Its span is rounded outwards, so that rounding never puts two requests in order.
+type Exchange struct {
+	Node, Channel, Track int32
+	Sent, Took           Millis
+	Status               int32  // 0 if there was no answer
+	Hash                 uint64 // of the body
+	Problem              string // an error, a refusal's text, or why the body did not parse
+}
+
+// Got is when the answer had arrived.
+func (e Exchange) Got() Millis { return e.Sent + e.Took }
+
+// Form is how a manifest was asked for.
+type Form uint8
+
+// The forms.
+const (
+	Plain    Form = iota
+	Blocking      // _HLS_msn=To
+	Event         // start= in slot From
+	Finished      // start= in slot From, end= at the end of slot To
+)
+
+// Manifest is a request for a media playlist or an MPD. Its entries are recorded apart.
+type Manifest struct {
+	Exchange
+	DASH, Follower bool // a follower stays with one playlist in one region
+	Form           Form
+	From, To       int64
+	First, Last    int64  // the slots that it lists
+	Type           string // "", "EVENT" or "VOD"
+}
+
+// Entry is what a manifest said of a slot. Each distinct entry is recorded once.
+type Entry struct {
+	Channel, Track int32
+	Slot           int64
+	DASH, Gap      bool
+	Name           int64
+	Length         int64 // microseconds in HLS, ticks in DASH
+	Date           int64 // Unix milliseconds, in HLS
+}
+
+// Sighting is the first time that an entry was seen.
+type Sighting struct {
+	Entry
+	At Millis
+}
+
+// Init stands for the init segment in Body.Slot.
+const Init = -1
+
+// Body is a read of a segment from a packager, or of a copy from a store.
+type Body struct {
+	Exchange
+	Slot    int64
+	Round   int32 // the reads of one segment at one time share it
+	Fresh   bool  // made as soon as a live manifest listed the segment
+	Retried bool  // it was refused, and was sent again
+	Shape   Shape
+}
+
+// Shape is what a segment's boxes say.
+type Shape struct {
+	Start, Samples, Shortest, Longest int64
+	Broken, NoKeyframe, Filler        bool // Broken: its fragments do not follow each other
+}
+
+// Return is the moment that a store or packager answered after it had not.
+type Return struct {
+	Node int32
+	At   Millis
+}
+
+// Load is the state of the observer's machine in one second.
+type Load struct {
+	At       Millis
+	Runnable int32  // the most threads that wanted a core
+	Stall    Millis // the most that one of the observer's timers was late
+}
+
+// Kinds of fault.
+const (
+	Kill       = "kill"
+	Pause      = "pause"
+	PowerLoss  = "power-loss"
+	EmptyDisk  = "empty-disk"
+	OldDisk    = "old-disk"
+	Corrupt    = "corrupt"
+	Partition  = "partition"
+	Drop       = "drop"
+	FailedDrop = "failed-drop" // it may have withheld frames, or none
+)
+
+// Fault is something that was done to the cluster. Nodes and Sides name nodes, places or hosts.
+type Fault struct {
+	Kind     string
+	Nodes    []string
+	Sides    [][]string
+	Channels []string // of a drop
+	From, To time.Time
+}
+
+// Record is a whole observation, or one block of its file.
+type Record struct {
+	Cluster   []byte // the cluster file
+	Start     time.Time
+	Cores     int
+	End       Millis // when the followers stopped
+	Manifests []Manifest
+	Sightings []Sighting
+	Bodies    []Body
+	Returns   []Return
+	Loads     []Load
+	Faults    []Fault
+}
+
+// At converts a time to the record's clock.
+func (r *Record) At(t time.Time) Millis { return Millis(t.Sub(r.Start).Milliseconds()) }
+
+// Time converts the record's clock to a time.
+func (r *Record) Time(at Millis) time.Time { return r.Start.Add(time.Duration(at) * time.Millisecond) }

@@ -1,0 +1,117 @@
+package verdict
+
+import (
+	"fmt"
+	"net/http"
+
+	"lockstep/audit/record"
+)
+
+// repair is how long all three sites must have been in touch before every segment is expected at two again.
+const repair = 15_000
+
+// bodies checks promise 2, and promise 1 on the bytes.
+func (j *judge) bodies() {
+	published := map[key]record.Body{}
+	copies := map[int32][]record.Body{}
+	for _, b := range j.Bodies {
+		k := key{b.Channel, b.Track, b.Slot}
+		if b.Status == http.StatusOK && b.Slot != record.Init {
+			cut := j.cut(k)
+			want := record.Shape{Start: cut.Name, Samples: cut.Frames, Shortest: cut.FrameTicks, Longest: cut.FrameTicks}
+			j.require(b.Shape == want && b.Problem == "", WrongSegment, k, b.Got(), func() string {
+				return fmt.Sprintf("%s: %+v is not %+v", j.answer(b.Exchange), b.Shape, want)
+			})
+		}
+		switch {
+		case j.site(b.Node) >= 0:
+			copies[b.Round] = append(copies[b.Round], b)
+		case j.listed[k].Gap:
+			j.require(b.Status == http.StatusGone || j.mayRefuse(b), GapServed, k, b.Got(), func() string { return j.answer(b.Exchange) })
+		default:
+			j.require(b.Status == http.StatusOK || j.mayRefuse(b), Unfetchable, k, b.Got(), func() string { return j.answer(b.Exchange) })
+			if first, ok := published[k]; ok && b.Status == http.StatusOK {
+				j.require(first.Hash == b.Hash, TwoBodies, k, b.Got(), func() string {
+					return fmt.Sprintf("%s gave %x and %s gave %x", j.cluster.Nodes[first.Node].Name, first.Hash, j.cluster.Nodes[b.Node].Name, b.Hash)
+				})
+			} else if b.Status == http.StatusOK {
+				published[k] = b
+			}
+			if b.Status == http.StatusOK && j.freed(copies[b.Round]) {
+				j.report.Counts["segments read after every store had freed them"]++
+			}
+		}
+	}
+	for _, round := range copies {
+		k := key{round[0].Channel, round[0].Track, round[0].Slot}
+		if body, ok := published[k]; ok && len(round) == 3 {
+			j.saved(k, body.Hash, round)
+		}
+	}
+	j.require(j.report.Tried[Unsaved] > 0, Unobserved, key{}, j.End, func() string { return "no segment was read from all three sites" })
+}
+
+func (j *judge) freed(round []record.Body) bool {
+	for _, b := range round {
+		if b.Status != http.StatusNotFound {
+			return false
+		}
+	}
+	return len(round) == 3
+}
+
+// mayRefuse reports whether a read may go unanswered for now. Nothing excuses a denial such as 404.
+func (j *judge) mayRefuse(b record.Body) bool {
+	if b.Status != 0 && b.Status != http.StatusServiceUnavailable {
+		return false
+	}
+	if b.Retried || !j.inService(b.Exchange) {
+		return true
+	}
+	if b.Sent > j.End || b.Slot == record.Init {
+		return false
+	}
+	start, _ := j.slotSpan(b.Channel, b.Slot)
+	lost := 0
+	for site, stores := range j.stores[b.Channel] {
+		if !j.linked(stores, stores, b.Sent, b.Got()) || j.harmed(b.Channel, site, start, b.Got()) {
+			lost++
+		}
+	}
+	return lost >= 2
+}
+
+// saved counts the sites that showed the published bytes, and those that may have had them: one that did not answer,
+// or whose disk was harmed since the slot began.
+func (j *judge) saved(k key, hash uint64, round []record.Body) {
+	start, _ := j.slotSpan(k.channel, k.slot)
+	var shown, possible int
+	var at record.Millis
+	for _, b := range round {
+		at = max(at, b.Got())
+		switch {
+		case b.Status == http.StatusOK && b.Hash == hash:
+			shown++
+		case b.Status != http.StatusOK && b.Status != http.StatusNotFound,
+			b.Fresh && j.harmed(k.channel, j.site(b.Node), start, b.Got()),
+			touchAny(j.corrupted, j.stores[k.channel][j.site(b.Node)], start, b.Got()):
+			possible++
+		}
+	}
+	check := Unsaved
+	if !round[0].Fresh {
+		check = Unrepaired
+		if int64(at-start) >= j.cluster.Retention.Milliseconds() || !j.allInTouch(k.channel, at-repair, at) {
+			return
+		}
+	} else if shown >= 2 {
+		j.report.Counts["segments shown by two sites as soon as listed"]++
+	}
+	j.require(shown+possible >= 2, check, k, at, func() string {
+		text := fmt.Sprintf("%d ms after its start, %d sites have it", at-start, shown)
+		for _, b := range round {
+			text += "; " + j.answer(b.Exchange)
+		}
+		return text
+	})
+}

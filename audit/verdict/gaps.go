@@ -1,0 +1,92 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lockstep/audit/layout"
+	"lockstep/audit/record"
+)
+
+const (
+	// dropMargin covers the rounding of the time that `lockstep drop` prints.
+	dropMargin = 2 * time.Millisecond
+	// delivery is how long after a slot's end a healthy site may take to have its copy on disk.
+	delivery = 1500
+	// silence is how long two sites must have missed the third before they may decide a gap without it.
+	silence = 1000
+)
+
+// gaps checks promise 4 and its converse on every slot.
+func (j *judge) gaps() {
+	for k, s := range j.listed {
+		start, _ := j.slotSpan(k.channel, k.slot)
+		if start < 0 {
+			continue // the faults before the record are not known
+		}
+		if !s.Gap {
+			j.report.Counts["segments listed"]++
+			j.media(k, s.At)
+			continue
+		}
+		j.report.Counts["gaps listed"]++
+		var owners []string
+		for site, name := range j.cluster.Sites {
+			if j.kept(k, site, s.At) && !j.missed(k, site, s.At) {
+				owners = append(owners, name)
+			}
+		}
+		j.require(owners == nil, AvoidableGap, k, s.At, func() string { return fmt.Sprint("a gap, though these had every frame and were in reach: ", owners) })
+	}
+}
+
+func (j *judge) media(k key, at record.Millis) {
+	starved := 0
+	for site := range j.cluster.Sites {
+		if j.dropped(k, site, -dropMargin, record.Drop) {
+			starved++
+		}
+	}
+	if starved == 2 {
+		j.report.Counts["segments whose frames reached one site only"]++
+	}
+	j.require(starved < 3, Invented, k, at, func() string { return "media, though every site missed some of its frames" })
+}
+
+// dropped reports whether a drop, made wider by the margin, withheld one of a slot's frames from a site.
+func (j *judge) dropped(k key, site int, margin time.Duration, kinds ...string) bool {
+	ch := j.cluster.Channels[k.channel]
+	near := j.cut(k).Start
+	return slices.ContainsFunc(j.drops[ch.Name], func(f record.Fault) bool {
+		return f.From.Before(near.Add(time.Minute)) && f.To.After(near.Add(-time.Second)) &&
+			slices.Contains(kinds, f.Kind) && slices.Contains(f.Nodes, j.cluster.Sites[site]) &&
+			ch.Tracks[k.track].HasFrameIn(k.slot, f.From.Add(-margin), f.To.Add(margin))
+	})
+}
+
+// kept reports whether a site must have had a complete copy until a moment. An encoder gets one segment to rejoin.
+func (j *judge) kept(k key, site int, until record.Millis) bool {
+	start, end := j.slotSpan(k.channel, k.slot)
+	from, to := start-j.segment(k.channel), end+delivery
+	encoders := j.cluster.At(j.cluster.Sites[site], layout.Encoder)
+	return !j.dropped(k, site, dropMargin, record.Drop, record.FailedDrop) &&
+		j.linked(j.cluster.At("", layout.Source), encoders, from, to) &&
+		j.linked(encoders, j.stores[k.channel][site], from, to) &&
+		!j.harmed(k.channel, site, from, until)
+}
+
+// missed reports whether, between a slot's end and a moment, the other two sites were in touch for a second in which
+// a site was out of their reach.
+func (j *judge) missed(k key, site int, until record.Millis) bool {
+	_, end := j.slotSpan(k.channel, k.slot)
+	s := j.stores[k.channel]
+	me, a, b := s[site], s[(site+1)%3], s[(site+2)%3]
+	var run record.Millis
+	for t := end; t < until && run < silence; t += tick {
+		if run += tick; !j.linked(a, b, t, t) || j.linked(me, a, t-tick, t+tick) && j.linked(me, b, t-tick, t+tick) {
+			run = 0
+		}
+	}
+	return run >= silence
+}

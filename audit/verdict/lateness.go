@@ -1,0 +1,70 @@
+package verdict
+
+import (
+	"fmt"
+
+	"lockstep/audit/record"
+)
+
+// lateness checks promise 5 for each follower of a channel. A slot is late if, after its end, the packager owed the
+// promise for over three segments on end and had not listed it.
+func (j *judge) lateness(channel int32, all []*record.Manifest) {
+	type follower struct{ node, track int32 }
+	ch := j.cluster.Channels[channel]
+	first := max(ch.First, ch.SlotAt(j.Start)+1)
+	var ends []record.Millis // of the slots from first on
+	for slot := first; j.At(ch.Start(slot+1)) <= j.End; slot++ {
+		ends = append(ends, j.At(ch.Start(slot+1)))
+	}
+	listedAt := map[follower][]record.Millis{}
+	for _, m := range all {
+		if !m.Follower {
+			continue
+		}
+		f := follower{m.Node, m.Track}
+		times := listedAt[f]
+		for parsed(m) && len(times) < len(ends) && first+int64(len(times)) <= m.Last {
+			times = append(times, m.Got())
+		}
+		listedAt[f] = times
+	}
+	regions := map[string]bool{}
+	bound := 3 * j.segment(channel)
+	for f, times := range listedAt {
+		name := j.cluster.Nodes[f.node].Name
+		regions[j.cluster.Nodes[f.node].Place] = true
+		for i, end := range ends {
+			at := j.End
+			if i < len(times) {
+				at = times[i]
+			}
+			var waited record.Millis
+			for t := at; t > end; {
+				run := j.owedFor(channel, f.node, t)
+				waited = max(waited, min(run, t-end))
+				t -= max(run, tick)
+			}
+			j.require(waited <= bound, Late, key{channel, f.track, first + int64(i)}, at, func() string {
+				return fmt.Sprintf("%s took %d ms, of which %d on end with two healthy sites", name, at-end, waited)
+			})
+			if i < len(times) {
+				j.noteLag(key{channel, f.track, first + int64(i)}, end, at, waited)
+			}
+		}
+	}
+	j.require(len(regions) == len(j.cluster.Regions), Unobserved, key{channel: channel}, j.End, func() string { return "a region was not followed" })
+}
+
+func (j *judge) noteLag(k key, end, at, waited record.Millis) {
+	kind := lagHealthy
+	switch {
+	case waited < at-end:
+		j.report.Lags[lagResuming] = append(j.report.Lags[lagResuming], Lag{at, waited})
+		return
+	case j.listed[k].Gap:
+		kind = lagGap
+	case !j.allInTouch(k.channel, end, at):
+		kind = lagSiteDown
+	}
+	j.report.Lags[kind] = append(j.report.Lags[kind], Lag{at, at - end})
+}

@@ -1,0 +1,79 @@
+package verdict
+
+import (
+	"fmt"
+	"net/http"
+	"sort"
+
+	"lockstep/audit/record"
+)
+
+func parsed(m *record.Manifest) bool { return m.Status == http.StatusOK && m.Problem == "" }
+
+// manifests checks promise 3 on a channel's answers, given in the order of their arrival. Any viewer may have got one
+// answer and then sent the next request, so every answer must be as new as all that arrived before it was asked for.
+func (j *judge) manifests(channel int32, all []*record.Manifest) {
+	type rendering struct {
+		track       int32
+		dash        bool
+		kind        string
+		first, last int64
+	}
+	hashes := map[rendering]uint64{}
+	var newest []*record.Manifest // each has a higher edge than the one before
+	for _, m := range all {
+		k := key{channel, m.Track, m.Last}
+		j.require(parsed(m) || !j.inService(m.Exchange), Refused, key{channel, m.Track, m.To}, m.Got(), func() string { return j.describe(m) })
+		if m.Status != http.StatusOK {
+			continue
+		}
+		j.require(parsed(m), Malformed, k, m.Got(), func() string { return j.describe(m) })
+		if !parsed(m) {
+			continue
+		}
+		j.require(j.rightRange(m), WrongRange, k, m.Got(), func() string { return j.describe(m) })
+		same := rendering{m.Track, m.DASH, m.Type, m.First, m.Last}
+		if hash, ok := hashes[same]; ok {
+			j.require(hash == m.Hash, TwoManifests, k, m.Got(), func() string { return j.describe(m) })
+		}
+		hashes[same] = m.Hash
+		if m.Form == record.Finished {
+			continue
+		}
+		if n := sort.Search(len(newest), func(i int) bool { return newest[i].Got() > m.Sent }); n > 0 {
+			j.require(m.Last >= newest[n-1].Last, Backwards, k, m.Got(), func() string {
+				return fmt.Sprintf("%s; %d ms before it was asked, %s", j.describe(m), m.Sent-newest[n-1].Got(), j.describe(newest[n-1]))
+			})
+		}
+		if len(newest) == 0 || m.Last > newest[len(newest)-1].Last {
+			newest = append(newest, m)
+		}
+	}
+	j.require(len(newest) > 1, Unobserved, key{channel: channel}, j.End, func() string { return "its edge never moved" })
+	if len(newest) == 0 {
+		return
+	}
+	for slot := newest[0].Last; slot <= newest[len(newest)-1].Last; slot++ {
+		for track := range j.cluster.Channels[channel].Tracks {
+			k := key{channel, int32(track), slot}
+			_, ok := j.listed[k]
+			j.require(ok, Unfilled, k, j.End, func() string { return "no playlist or recording had it" })
+		}
+	}
+}
+
+func (j *judge) rightRange(m *record.Manifest) bool {
+	first := j.cluster.Channels[m.Channel].First
+	switch m.Form {
+	case record.Event:
+		return m.Type == "EVENT" && m.First == max(first, m.From)
+	case record.Finished:
+		return m.Type == "VOD" && m.First == max(first, m.From) && m.Last == m.To
+	}
+	return m.Type == "" && m.First == max(first, m.Last+1-j.cluster.Window) && m.Last >= m.To
+}
+
+func (j *judge) describe(m *record.Manifest) string {
+	form := [...]string{"plain", "blocking", "start=", "recording"}[m.Form]
+	return fmt.Sprintf("%s (%s, DASH %t, asked %d..%d, listed %d..%d)", j.answer(m.Exchange), form, m.DASH, m.From, m.To, m.First, m.Last)
+}

@@ -1,0 +1,134 @@
+// Package verdict checks a record against the promises.
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"lockstep/audit/layout"
+	"lockstep/audit/record"
+)
+
+// Check names a way of breaking a promise. The audit's README defines each.
+type Check string
+
+// The checks.
+const (
+	WrongCut     Check = "wrong-cut"
+	WrongSegment Check = "wrong-segment"
+	Unsaved      Check = "unsaved"
+	Unrepaired   Check = "unrepaired"
+	TwoBodies    Check = "two-bodies"
+	Unfetchable  Check = "unfetchable"
+	Backwards    Check = "backwards"
+	Rewritten    Check = "rewritten"
+	WrongRange   Check = "wrong-range"
+	TwoManifests Check = "two-manifests"
+	AvoidableGap Check = "avoidable-gap"
+	Invented     Check = "invented"
+	GapServed    Check = "gap-served"
+	Late         Check = "late"
+	Refused      Check = "refused"
+	Unfilled     Check = "unfilled"
+	Malformed    Check = "malformed"
+	Unobserved   Check = "unobserved"
+	// HiddenInDASH is behaviour that the manual describes and the design does not allow. It is reported apart.
+	HiddenInDASH Check = "hidden-in-dash"
+)
+
+// key names a slot of a track.
+type key struct {
+	channel, track int32
+	slot           int64
+}
+
+type judge struct {
+	*world
+	report *Report
+	listed map[key]record.Sighting // the first HLS entry
+	cuts   map[key]layout.Cut
+	duties map[[2]int32][]record.Millis
+	last   record.Millis // the end of the last request
+}
+
+// Judge checks a record, whose list of faults must be complete.
+func Judge(r *record.Record) (*Report, error) {
+	cluster, err := layout.Parse(r.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	w, err := newWorld(r, cluster)
+	if err != nil {
+		return nil, err
+	}
+	j := &judge{
+		world: w, report: newReport(r, cluster), last: r.End,
+		listed: map[key]record.Sighting{}, cuts: map[key]layout.Cut{}, duties: map[[2]int32][]record.Millis{},
+	}
+	byChannel := make([][]*record.Manifest, len(cluster.Channels))
+	for i := range r.Manifests {
+		m := &r.Manifests[i]
+		byChannel[m.Channel] = append(byChannel[m.Channel], m)
+		j.last = max(j.last, m.Got())
+	}
+	for _, b := range r.Bodies {
+		j.last = max(j.last, b.Got())
+	}
+	j.entries()
+	for channel, manifests := range byChannel {
+		slices.SortFunc(manifests, func(a, b *record.Manifest) int { return cmp.Compare(a.Got(), b.Got()) })
+		j.manifests(int32(channel), manifests)
+		j.lateness(int32(channel), manifests)
+	}
+	j.gaps()
+	j.bodies()
+	return j.report, nil
+}
+
+func (j *judge) cut(k key) layout.Cut {
+	cut, ok := j.cuts[k]
+	if !ok {
+		cut = j.cluster.Channels[k.channel].Tracks[k.track].Cut(k.slot)
+		j.cuts[k] = cut
+	}
+	return cut
+}
+
+// slotSpan is when a slot starts and ends at the source.
+func (j *judge) slotSpan(channel int32, slot int64) (start, end record.Millis) {
+	ch := j.cluster.Channels[channel]
+	return j.At(ch.Start(slot)), j.At(ch.Start(slot + 1))
+}
+
+func (j *judge) segment(channel int32) record.Millis {
+	return record.Millis(j.cluster.Channels[channel].Segment().Milliseconds())
+}
+
+// owedFor is how long, at a moment, a packager had owed a channel promise 5 without a break.
+func (j *judge) owedFor(channel, packager int32, at record.Millis) record.Millis {
+	pair := [2]int32{channel, packager}
+	if j.duties[pair] == nil {
+		j.duties[pair] = j.duty(channel, packager, j.last)
+	}
+	return j.duties[pair][min(max(at, 0), j.last)/tick]
+}
+
+// inService reports whether a packager owed promise 5 from three segments before a request until its answer.
+func (j *judge) inService(e record.Exchange) bool {
+	return j.owedFor(e.Channel, e.Node, e.Got()) > e.Took+3*j.segment(e.Channel)
+}
+
+// require counts one use of a check, and a finding if it does not hold.
+func (j *judge) require(holds bool, check Check, k key, at record.Millis, describe func() string) {
+	j.report.Tried[check]++
+	if !holds {
+		ch := j.cluster.Channels[k.channel]
+		text := fmt.Sprintf("%s/%s slot %d: %s", ch.Name, ch.Tracks[k.track].Name, k.slot, describe())
+		j.report.Findings[check] = append(j.report.Findings[check], Finding{at, text})
+	}
+}
+
+func (j *judge) answer(e record.Exchange) string {
+	return fmt.Sprintf("%s answered %d after %d ms %s", j.cluster.Nodes[e.Node].Name, e.Status, e.Took, e.Problem)
+}

@@ -1,0 +1,182 @@
+package verdict
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/audit/record"
+)
+
+// Nodes 0, 2 and 4 are the stores, and 6 and 7 the packagers. Slot N is from 2N s to 2N+2 s.
+const clusterFile = `
+window: 3
+source: {name: source}
+sites:
+  - {name: a, stores: [{name: a-store}], encoders: [{name: a-encoder}]}
+  - {name: b, stores: [{name: b-store}], encoders: [{name: b-encoder}]}
+  - {name: c, stores: [{name: c-store}], encoders: [{name: c-encoder}]}
+regions: [{name: north, packagers: [{name: n}]}, {name: south, packagers: [{name: s}]}]
+ladders: {l: [{name: v, kind: video, rate: 25, timescale: 25000}, {name: s, kind: audio, rate: 25, timescale: 25000}]}
+channels: [{name: ch, ladder: l, start: "1970-01-01T00:00:00Z"}]
+`
+
+const slots, north, south = 20, 6, 7
+
+type story struct{ *record.Record }
+
+// flawless lists every slot 300 ms after its end, and reads slot 5 at once (round 1) and later (round 2).
+func flawless() story {
+	s := story{&record.Record{Cluster: []byte(clusterFile), Start: time.Unix(0, 0), End: slots*2000 + 500}}
+	for slot := range int64(slots) {
+		at := record.Millis(slot*2000 + 2300)
+		for track := range int32(2) {
+			e := record.Entry{Track: track, Slot: slot, Name: slot * 50000, Length: 2e6, Date: slot * 2000}
+			s.Sightings = append(s.Sightings, record.Sighting{Entry: e, At: at})
+		}
+		for _, node := range []int32{north, south} {
+			e := record.Exchange{Node: node, Sent: at - 1990, Took: 1990, Status: 200, Hash: uint64(slot)}
+			s.Manifests = append(s.Manifests, record.Manifest{Exchange: e, Follower: true, Form: record.Blocking, To: slot, First: max(0, slot-2), Last: slot})
+		}
+	}
+	for i, at := range []record.Millis{12310, 39000} {
+		for _, node := range []int32{0, 2, 4, north, south} {
+			s.Bodies = append(s.Bodies, record.Body{
+				Exchange: record.Exchange{Node: node, Sent: at, Took: 5, Status: 200, Hash: 77},
+				Slot:     5, Round: int32(i + 1), Fresh: i == 0,
+				Shape: record.Shape{Start: 250000, Samples: 50, Shortest: 1000, Longest: 1000},
+			})
+		}
+	}
+	return s
+}
+
+func (s story) fault(kind string, from, to int64, nodes ...string) {
+	s.Faults = append(s.Faults, record.Fault{Kind: kind, Nodes: nodes, Channels: []string{"ch"}, From: time.UnixMilli(from), To: time.UnixMilli(to)})
+}
+
+func (s story) cut(from, to int64, sides ...[]string) {
+	s.Faults = append(s.Faults, record.Fault{Kind: record.Partition, Sides: sides, From: time.UnixMilli(from), To: time.UnixMilli(to)})
+}
+
+// gap makes the video of slot 8, from 16 s to 18 s, a gap that is listed at a moment.
+func (s story) gap(at record.Millis) { s.Sightings[16].Gap, s.Sightings[16].At = true, at }
+
+// stall has south list nothing from slot 8, which ends at 18 s, until a moment.
+func (s story) stall(until record.Millis) {
+	s.Manifests = slices.DeleteFunc(s.Manifests, func(m record.Manifest) bool { return m.Node == south && m.Last >= 8 && m.Sent < until })
+	last := int64(until-2300) / 2000
+	s.poll(until-1, last)
+	s.Manifests[len(s.Manifests)-1].Follower = true
+}
+
+func (s story) poll(at record.Millis, last int64) {
+	e := record.Exchange{Node: south, Sent: at, Took: 1, Status: 200, Hash: uint64(last)}
+	s.Manifests = append(s.Manifests, record.Manifest{Exchange: e, First: last - 2, Last: last})
+}
+
+func (s story) dash(e record.Entry) {
+	e.DASH = true
+	s.Sightings = append(s.Sightings, record.Sighting{Entry: e})
+}
+
+func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
+	const none = Check("")
+	for _, c := range []struct {
+		name   string
+		want   Check
+		change func(story)
+	}{
+		{"flawless", none, func(story) {}},
+		{"name a tick off", WrongCut, func(s story) { s.Sightings[6].Name++ }},
+		{"length a microsecond off", WrongCut, func(s story) { s.Sightings[6].Length++ }},
+		{"date off", WrongCut, func(s story) { s.Sightings[6].Date-- }},
+		{"DASH length off", WrongCut, func(s story) { s.dash(record.Entry{Slot: 1, Name: 50000, Length: 49000}) }},
+		{"a frame short", WrongSegment, func(s story) { s.Bodies[3].Shape.Samples-- }},
+		{"no keyframe", WrongSegment, func(s story) { s.Bodies[3].Shape.NoKeyframe = true }},
+		{"at two sites", none, func(s story) { s.Bodies[0].Status = 404 }},
+		{"at one site", Unsaved, func(s story) { s.Bodies[0].Status, s.Bodies[1].Status = 404, 404 }},
+		{"other bytes at two sites", Unsaved, func(s story) { s.Bodies[0].Hash, s.Bodies[1].Hash = 1, 1 }},
+		{"at one site, and a disk was lost", none, func(s story) {
+			s.Bodies[0].Status, s.Bodies[1].Status = 404, 404
+			s.fault(record.EmptyDisk, 12200, 12250, "a-store")
+		}},
+		{"a lost disk is not refilled", Unrepaired, func(s story) {
+			s.Bodies[5].Status, s.Bodies[6].Status = 404, 404
+			s.fault(record.EmptyDisk, 14000, 15000, "a-store")
+		}},
+		{"another body later", TwoBodies, func(s story) { s.Bodies[9].Hash++ }},
+		{"denied, even in an outage", Unfetchable, func(s story) { s.Bodies[9].Status = 404; s.fault(record.Kill, 38000, 40000, "a", "b") }},
+		{"refused with one site down", Unfetchable, func(s story) { s.Bodies[9].Status = 503; s.fault(record.Kill, 38000, 40000, "a") }},
+		{"refused with two down", none, func(s story) { s.Bodies[9].Status = 503; s.fault(record.Kill, 38000, 40000, "a", "b") }},
+		{"older than an earlier answer", Backwards, func(s story) { s.poll(12300, 4) }},
+		{"older than a concurrent answer", none, func(s story) { s.poll(12299, 4) }},
+		{"media becomes a gap", Rewritten, func(s story) { s.Sightings = append(s.Sightings, s.Sightings[6]); s.Sightings[2*slots].Gap = true }},
+		{"DASH drops a segment", Rewritten, func(s story) { s.dash(record.Entry{Slot: 3, Gap: true}) }},
+		{"DASH drops audio with the video", HiddenInDASH, func(s story) {
+			s.gap(18300)
+			s.fault(record.FailedDrop, 16500, 16800, "a", "b", "c")
+			s.dash(record.Entry{Track: 1, Slot: 8, Gap: true})
+		}},
+		{"window drops early", WrongRange, func(s story) { s.Manifests[20].First++ }},
+		{"append-only form drops", WrongRange, func(s story) { m := &s.Manifests[20]; m.Form, m.Type, m.From = record.Event, "EVENT", 2 }},
+		{"regions render apart", TwoManifests, func(s story) { s.Manifests[20].Hash++ }},
+		{"gap for no reason", AvoidableGap, func(s story) { s.gap(18300) }},
+		{"gap with one site fed", AvoidableGap, func(s story) { s.gap(18300); s.fault(record.FailedDrop, 16500, 16800, "a", "b") }},
+		{"gap with the fed site dead", none, func(s story) {
+			s.gap(21000)
+			s.fault(record.Drop, 16500, 16800, "a", "b")
+			s.fault(record.Kill, 17000, 30000, "c")
+		}},
+		{"gap after all paused, though a site kept it", AvoidableGap, func(s story) { s.gap(30000); s.fault(record.Kill, 19600, 29000, "everything") }},
+		{"gap since an encoder is slow to rejoin", AvoidableGap, func(s story) {
+			s.gap(18300)
+			s.fault(record.Drop, 16500, 16800, "a", "b")
+			s.fault(record.Kill, 10000, 13900, "c-encoder")
+		}},
+		{"media with no site fed", Invented, func(s story) { s.fault(record.Drop, 16500, 16800, "a", "b", "c") }},
+		{"a gap has a body", GapServed, func(s story) {
+			s.gap(18300)
+			s.fault(record.Kill, 16000, 17000, "source")
+			s.Bodies[9].Slot, s.Bodies[9].Shape.Start = 8, 400000
+		}},
+		{"three segments behind", none, func(s story) { s.stall(24000) }},
+		{"a millisecond more", Late, func(s story) { s.stall(24001) }},
+		{"late with one site down", Late, func(s story) { s.stall(25000); s.fault(record.Kill, 17000, 30000, "a") }},
+		{"paused with two sites down", none, func(s story) { s.stall(30000); s.fault(record.Kill, 17000, 29000, "a", "b") }},
+		{"slow to resume", Late, func(s story) { s.stall(36000); s.fault(record.Kill, 17000, 29000, "a", "b") }},
+		{"late in reach of one site", Late, func(s story) { s.stall(30000); s.cut(17000, 29000, []string{"south"}, []string{"a", "b"}) }},
+		{"paused in reach of none", none, func(s story) { s.stall(30000); s.cut(17000, 29000, []string{"south"}, []string{"a", "b", "c"}) }},
+		{"paused with one site wiped and one down", none, func(s story) {
+			s.stall(30000)
+			s.fault(record.EmptyDisk, 17000, 18000, "a-store")
+			s.fault(record.Kill, 17000, 29000, "b")
+		}},
+		{"refused in good health", Refused, func(s story) { s.Manifests[20].Status = 503 }},
+		{"a hole", Unfilled, func(s story) { s.Sightings = slices.Delete(s.Sightings, 6, 7) }},
+		{"unreadable", Malformed, func(s story) { s.Manifests[0].Problem = "no #EXTM3U" }},
+		{"nothing seen", Unobserved, func(s story) { s.Manifests = nil }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := flawless()
+			c.change(s)
+			report, err := Judge(s.Record)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if c.want == none && len(report.Findings) != 0 || c.want != none && (len(report.Findings) != 1 || report.Findings[c.want] == nil) {
+				t.Errorf("want only %q; got %v", c.want, report.Findings)
+			}
+		})
+	}
+}
+
+func TestMistakenFaultsAreRefused(t *testing.T) {
+	for _, f := range [][2]string{{"explode", "a"}, {record.Kill, "nowhere"}} {
+		s := flawless()
+		s.fault(f[0], 1, 2, f[1])
+		if _, err := Judge(s.Record); err == nil {
+			t.Errorf("%v was accepted", f)
+		}
+	}
+}

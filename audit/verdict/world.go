@@ -1,0 +1,199 @@
+package verdict
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"lockstep/audit/layout"
+	"lockstep/audit/record"
+)
+
+const (
+	tick = 100 // the step, in milliseconds, at which states are looked at
+	// longestStart bounds how long after its start a node that has not answered yet still counts as down.
+	longestStart = 10_000
+	// admission is how long a store that forgot may take to be admitted, once it and both peers are in touch.
+	admission = 2000
+)
+
+type span struct{ from, to record.Millis }
+
+type spans []span
+
+func (s spans) touch(from, to record.Millis) bool {
+	return slices.ContainsFunc(s, func(s span) bool { return s.from <= to && from <= s.to })
+}
+
+type partition struct {
+	span
+	side map[int]int
+}
+
+// world is what the faults did to each node. It rests on the list of faults, never on what nodes say of themselves.
+type world struct {
+	*record.Record
+	cluster    *layout.Cluster
+	down       []spans // by node: dead or paused
+	forgot     []spans // by node: back with an empty or old disk
+	corrupted  []spans
+	partitions []partition
+	drops      map[string][]record.Fault // by channel
+	stores     [][3][]int                // by channel and site: the one that showed a copy, or else all
+}
+
+func newWorld(r *record.Record, c *layout.Cluster) (*world, error) {
+	w := &world{
+		Record: r, cluster: c, drops: map[string][]record.Fault{}, stores: make([][3][]int, len(c.Channels)),
+		down: make([]spans, len(c.Nodes)), forgot: make([]spans, len(c.Nodes)), corrupted: make([]spans, len(c.Nodes)),
+	}
+	for _, f := range r.Faults {
+		if err := w.add(f); err != nil {
+			return nil, fmt.Errorf("fault %q at %v: %w", f.Kind, f.From, err)
+		}
+	}
+	for channel := range w.stores {
+		for site, name := range c.Sites {
+			w.stores[channel][site] = c.At(name, layout.Store)
+		}
+	}
+	for _, b := range r.Bodies {
+		if site := w.site(b.Node); site >= 0 && b.Status == http.StatusOK {
+			w.stores[b.Channel][site] = []int{int(b.Node)}
+		}
+	}
+	return w, nil
+}
+
+// site is -1 for a node that is at none.
+func (w *world) site(node int32) int {
+	return slices.Index(w.cluster.Sites, w.cluster.Nodes[node].Place)
+}
+
+func (w *world) named(names []string) (nodes []int, err error) {
+	for _, name := range names {
+		found := w.cluster.Named(name)
+		if len(found) == 0 {
+			return nil, fmt.Errorf("no node, place or host %q", name)
+		}
+		nodes = append(nodes, found...)
+	}
+	return nodes, nil
+}
+
+func (w *world) add(f record.Fault) error {
+	if f.From.IsZero() || f.To.Before(f.From) {
+		return fmt.Errorf("it ends at %v", f.To)
+	}
+	during := span{w.At(f.From), w.At(f.To) + 1}
+	nodes, err := w.named(f.Nodes)
+	if err != nil {
+		return err
+	}
+	switch f.Kind {
+	case record.Drop, record.FailedDrop:
+		for _, name := range f.Channels {
+			w.drops[name] = append(w.drops[name], f)
+		}
+	case record.Partition:
+		p := partition{during, map[int]int{}}
+		for side, names := range f.Sides {
+			if nodes, err = w.named(names); err != nil {
+				return err
+			}
+			for _, node := range nodes {
+				p.side[node] = side + 1
+			}
+		}
+		w.partitions = append(w.partitions, p)
+	case record.Corrupt:
+		for _, node := range nodes {
+			w.corrupted[node] = append(w.corrupted[node], during)
+		}
+	case record.Kill, record.Pause, record.PowerLoss, record.EmptyDisk, record.OldDisk:
+		for _, node := range nodes {
+			away := during
+			if f.Kind != record.Pause {
+				away.to = w.answered(node, during.to)
+			}
+			w.down[node] = append(w.down[node], away)
+			if f.Kind == record.EmptyDisk || f.Kind == record.OldDisk {
+				w.forgot[node] = append(w.forgot[node], away)
+			}
+		}
+	default:
+		return fmt.Errorf("no such kind")
+	}
+	return nil
+}
+
+// answered is when a node that was started first answered.
+func (w *world) answered(node int, started record.Millis) record.Millis {
+	for _, r := range w.Returns {
+		if int(r.Node) == node && r.At >= started && r.At <= started+longestStart {
+			return r.At
+		}
+	}
+	return started
+}
+
+func touchAny(byNode []spans, nodes []int, from, to record.Millis) bool {
+	return slices.ContainsFunc(nodes, func(node int) bool { return byNode[node].touch(from, to) })
+}
+
+// linked reports whether two groups of nodes ran, with no partition between them, all through [from, to].
+func (w *world) linked(these, those []int, from, to record.Millis) bool {
+	if touchAny(w.down, these, from, to) || touchAny(w.down, those, from, to) {
+		return false
+	}
+	for _, p := range w.partitions {
+		if p.from > to || p.to < from {
+			continue
+		}
+		for _, a := range these {
+			for _, b := range those {
+				if p.side[a] != 0 && p.side[b] != 0 && p.side[a] != p.side[b] {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+// harmed reports whether a site's disk lost or spoilt anything of a channel in [from, to].
+func (w *world) harmed(channel int32, site int, from, to record.Millis) bool {
+	stores := w.stores[channel][site]
+	return touchAny(w.forgot, stores, from, to) || touchAny(w.corrupted, stores, from, to)
+}
+
+// allInTouch reports whether a channel's three stores could all talk all through [from, to].
+func (w *world) allInTouch(channel int32, from, to record.Millis) bool {
+	s := w.stores[channel]
+	return w.linked(s[0], s[1], from, to) && w.linked(s[0], s[2], from, to) && w.linked(s[1], s[2], from, to)
+}
+
+// duty gives, for each tick, how long a packager has owed a channel promise 5 without a break: it runs, two sites are
+// healthy and in touch, and it reaches one of them. A store that forgot is not healthy until both peers admit it.
+func (w *world) duty(channel, packager int32, until record.Millis) []record.Millis {
+	s, me := w.stores[channel], []int{int(packager)}
+	lasted := make([]record.Millis, until/tick+1)
+	var waiting [3]bool
+	var run record.Millis
+	for i := range lasted {
+		from, to := record.Millis(i*tick), record.Millis(i*tick+tick)
+		for site := range waiting {
+			waiting[site] = touchAny(w.forgot, s[site], from, to) || waiting[site] && !w.allInTouch(channel, from-admission, to)
+		}
+		owed := false
+		for a := range waiting {
+			b := (a + 1) % 3
+			owed = owed || !waiting[a] && !waiting[b] && w.linked(s[a], s[b], from, to) && (w.linked(me, s[a], from, to) || w.linked(me, s[b], from, to))
+		}
+		if run += tick; !owed {
+			run = 0
+		}
+		lasted[i] = run
+	}
+	return lasted
+}

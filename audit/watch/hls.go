@@ -1,0 +1,65 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockstep/audit/record"
+)
+
+// listing is a parsed manifest.
+type listing struct {
+	first, last int64
+	kind        string
+	entries     []record.Entry
+}
+
+func parseHLS(body []byte, track int32) (listing, error) {
+	text, ok := strings.CutPrefix(string(body), "#EXTM3U\n")
+	if !ok {
+		return listing{}, errors.New("no #EXTM3U")
+	}
+	var l listing
+	var ended bool
+	next := record.Entry{Track: track}
+	for line := range strings.Lines(text) {
+		line = strings.TrimSpace(line)
+		tag, value, _ := strings.Cut(line, ":")
+		var err error
+		switch {
+		case tag == "#EXT-X-MEDIA-SEQUENCE":
+			l.first, err = strconv.ParseInt(value, 10, 64)
+		case tag == "#EXT-X-PLAYLIST-TYPE":
+			l.kind = value
+		case tag == "#EXT-X-ENDLIST":
+			ended = true
+		case tag == "#EXT-X-GAP":
+			next.Gap = true
+		case tag == "#EXT-X-PROGRAM-DATE-TIME":
+			var date time.Time
+			date, err = time.Parse(time.RFC3339Nano, value)
+			next.Date = date.UnixMilli()
+		case tag == "#EXTINF":
+			var seconds float64
+			seconds, err = strconv.ParseFloat(strings.TrimSuffix(value, ","), 64)
+			next.Length = int64(math.Round(seconds * 1e6))
+		case line != "" && line[0] != '#':
+			next.Name, err = strconv.ParseInt(strings.TrimSuffix(line, ".m4s"), 10, 64)
+			next.Slot = l.first + int64(len(l.entries))
+			l.entries = append(l.entries, next)
+			next = record.Entry{Track: track}
+		}
+		if err != nil {
+			return listing{}, fmt.Errorf("line %q: %w", line, err)
+		}
+	}
+	if ended != (l.kind == "VOD") {
+		return listing{}, fmt.Errorf("type %q, but EXT-X-ENDLIST is %t", l.kind, ended)
+	}
+	l.last = l.first + int64(len(l.entries)) - 1
+	return l, nil
+}

@@ -1,0 +1,139 @@
+// Package watch plays viewers and an operator against a running cluster, and records what they send and get.
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/audit/layout"
+	"lockstep/audit/record"
+)
+
+// Each follower has a socket, and a read may have three. With the idle ones, they stay under 18,000.
+const (
+	mostFollowers = 12000
+	mostHops      = 1000
+	mostReads     = 400
+	mostRereads   = 16
+	idlePerNode   = 100
+)
+
+// Options say what to watch.
+type Options struct {
+	Config  string // the cluster file
+	Out     string // the record's file
+	Seed    uint64
+	Bodies  float64 // the share of segments to read
+	Viewers int     // viewers that change region on every request
+}
+
+// Activity is the part of a run during which the cluster is watched. It notes the faults that it makes.
+type Activity func(ctx context.Context, cluster *layout.Cluster, note func(record.Fault)) error
+
+type watcher struct {
+	Options
+	cluster           *layout.Cluster
+	head              record.Record
+	out               *record.Writer
+	followers, others *http.Client
+	packagers         [][]int // by region
+	channels          []channelState
+	tasks             sync.WaitGroup
+	hops, reads       errgroup.Group
+	rounds            atomic.Int32
+
+	mu      sync.Mutex
+	sampled []sample
+}
+
+// Run records while the activity lasts, and then reads the whole of the run again as recordings and segments.
+func Run(ctx context.Context, o Options, activity Activity) error {
+	w, err := newWatcher(o)
+	if err != nil {
+		return err
+	}
+	defer w.followers.CloseIdleConnections()
+	defer w.others.CloseIdleConnections()
+	live, stop := context.WithCancel(ctx)
+	defer stop()
+	w.startViewers(live)
+	w.tasks.Go(func() { w.measureLoad(live) })
+	w.tasks.Go(func() { w.rereadAsItAges(live) })
+	for i, node := range w.cluster.Nodes {
+		if node.Role == layout.Store || node.Role == layout.Packager {
+			w.tasks.Go(func() { w.probe(live, int32(i)) })
+		}
+	}
+	var writeErr error
+	w.tasks.Go(func() {
+		for writeErr == nil && sleep(live, 10*time.Second) {
+			writeErr = w.out.Flush()
+		}
+	})
+	err = activity(live, w.cluster, func(f record.Fault) {
+		w.out.Add(func(r *record.Record) { r.Faults = append(r.Faults, f) })
+	})
+	w.out.Add(func(r *record.Record) { r.End = w.now() })
+	stop()
+	w.tasks.Wait()
+	err = errors.Join(err, w.hops.Wait(), w.reads.Wait())
+	if err == nil {
+		err = errors.Join(w.readRecordings(ctx), w.rereadAtEnd(ctx))
+	}
+	return errors.Join(err, writeErr, w.out.Close())
+}
+
+func newWatcher(o Options) (*watcher, error) {
+	text, err := os.ReadFile(o.Config)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := layout.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", o.Config, err)
+	}
+	certs := cluster.Credentials
+	if !filepath.IsAbs(certs) {
+		certs = filepath.Join(filepath.Dir(o.Config), certs)
+	}
+	credential, err := operator(certs)
+	if err != nil {
+		return nil, err
+	}
+	w := &watcher{
+		Options:   o,
+		cluster:   cluster,
+		head:      record.Record{Cluster: text, Start: time.Now(), Cores: runtime.NumCPU()},
+		followers: newClient(nil, mostFollowers, false),
+		others:    newClient(credential, idlePerNode, true),
+		channels:  make([]channelState, len(cluster.Channels)),
+	}
+	w.hops.SetLimit(mostHops)
+	w.reads.SetLimit(mostReads)
+	for _, region := range cluster.Regions {
+		w.packagers = append(w.packagers, cluster.At(region, layout.Packager))
+	}
+	w.out, err = record.Create(o.Out, w.head)
+	return w, err
+}
+
+// packager is the one that serves a channel in a region, which is counted round.
+func (w *watcher) packager(region int, channel int32) int32 {
+	nodes := w.packagers[region%len(w.packagers)]
+	return int32(nodes[int(channel)%len(nodes)])
+}
+
+func (w *watcher) anyPackager(channel int32) int32 {
+	return w.packager(rand.N(len(w.packagers)), channel)
+}
