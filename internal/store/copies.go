@@ -105,8 +105,8 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 	}
 }
 
-// Lookup finds a copy by its digest. With a zero digest it finds the decided copy, or while there
-// is no decision the first.
+// Lookup finds a copy by its digest. With a zero digest it finds the decided copy, or while this
+// store knows of no decision, the one that it voted for or else the first.
 func (s *Store) Lookup(ref Ref, want outcome.Digest) (Copy, bool) {
 	t, _ := s.trackOf(ref.Channel, ref.Track)
 	if t == nil || ref.Slot < 0 {
@@ -116,7 +116,9 @@ func (s *Store) Lookup(ref Ref, want outcome.Digest) (Copy, bool) {
 	if e := t.ledger.At(ref.Slot); e != nil && e.Val.held {
 		copies[0] = Copy{e.Val.Value, e.Val.at}
 	} else if r := t.open.At(ref.Slot); r != nil {
-		copies = r.Val.copies
+		if copies = r.Val.copies; want == (outcome.Digest{}) {
+			want = r.Val.Mine().Vote.Digest // a peer may have announced it already
+		}
 	}
 	for _, c := range copies {
 		if !c.IsGap() && (want == outcome.Digest{} || want == c.Digest) {

@@ -187,10 +187,10 @@ func (ch *channel) undecided(from, to timeline.Slot) string {
 }
 
 // intactAt returns the sites that hold the chosen bytes. Stores find bad bytes only by reading
-// them, so once a segment is archived, a copy that nobody has read counts.
+// them, so once a segment is archived, a bad copy counts until its store knows better.
 func (f *fate) intactAt(archived bool) (sites outcome.SiteSet) {
 	for _, c := range f.copies {
-		if c.Value == f.value && (!c.ruined || c.hidden && archived) && !c.released && (!c.disowned || c.known()) {
+		if c.Value == f.value && (c.intact() || !c.released && (!c.ruined || archived) && c.known()) {
 			sites = sites.With(c.at.site)
 		}
 	}

@@ -20,13 +20,14 @@ type habits struct {
 	minPart int
 	leases  bool
 	asking  time.Duration // the longest that a viewer waits between requests
+	cunning float64       // the share of faults that wait for a bad moment
 }
 
 func (w *world) drawCluster() *config.Cluster {
 	d := w.dice
 	w.habits = habits{
 		sync: pick(d, ms, 5*ms, 30*ms), tick: pick(d, 20*ms, 40*ms, 50*ms), minPart: pick(d, 400, 1<<20),
-		leases: d.chance(0.8), asking: pick(d, 300*ms, 2*time.Second, 6*time.Second),
+		leases: d.chance(0.8), asking: pick(d, 300*ms, 2*time.Second, 6*time.Second), cunning: pick(d, 0, 0.5, 1),
 	}
 	// Any date up to 2100, and often just before the timestamps wrap.
 	since := d.between(0, 130*365*24*time.Hour)

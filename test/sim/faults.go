@@ -27,23 +27,21 @@ type activeFault struct {
 
 var faults = slices.Concat(processFaults, networkFaults, diskFaultKinds, clockFaults, inputFaults, operatorFaults)
 
-// drawMenu picks a few kinds for a round, so that over many seeds each is seen alone and with any other.
-func (w *world) drawMenu() (menu []fault) {
-	for range pick(w.dice, 1, 2, 3, 4, 6, 10, 40) {
-		menu = append(menu, pick(w.dice, faults...))
-	}
-	return menu
-}
-
 // disturb starts faults for a while, at one site only if one is given.
 func (w *world) disturb(menu []fault, d time.Duration, only *outcome.Site) {
 	gap := pick(w.dice, time.Second, 3*time.Second, 8*time.Second)
 	for end := w.now + d; w.now < end; w.runFor(min(w.dice.between(0, gap), end-w.now)) {
 		f := &activeFault{fault: pick(w.dice, menu...), site: w.anySite()}
+		if w.dice.chance(0.3) {
+			f.site = w.unlucky
+		}
 		if only != nil {
 			if f.site = *only; !f.local {
 				continue
 			}
+		}
+		if w.dice.chance(w.cunning) {
+			w.awaitMoment(f.site, pick(w.dice, moments...))
 		}
 		if f.undo = f.begin(w, f.site); f.undo == nil {
 			continue
@@ -119,6 +117,10 @@ const dayOfOutage = "a day's outage"
 
 var processFaults = []fault{
 	{"kill a store", true, func(w *world, site outcome.Site) func() { return w.storeAt(site).kill() }},
+	{"restart a store", true, func(w *world, site outcome.Site) func() {
+		w.storeAt(site).kill()()
+		return nothing
+	}},
 	{"kill an encoder", true, func(w *world, site outcome.Site) func() { return w.sites[site].encoder.kill() }},
 	{"kill a site", true, func(w *world, site outcome.Site) func() { return each(w.processesAt(int(site)), (*process).kill) }},
 	{"kill a packager", false, func(w *world, _ outcome.Site) func() { return w.anyPackager().kill() }},
@@ -136,9 +138,8 @@ var processFaults = []fault{
 	{"power cut at a site", true, func(w *world, site outcome.Site) func() { return each(w.processesAt(int(site)), (*process).cutPower) }},
 	{"power cut in mid-write", true, func(w *world, site outcome.Site) func() {
 		s := w.storeAt(site)
-		for end := w.now + 2*time.Second; s.pending == nil && w.now < end; {
-			w.runFor(ms / 4)
-		}
+		s.writing = false
+		w.runUntil(2*time.Second, &s.writing)
 		return s.cutPower()
 	}},
 	{"power cut at two sites", false, func(w *world, site outcome.Site) func() {
@@ -183,6 +184,11 @@ func (w *world) harm(place int, out, in bool, share float64, do func(*route) fun
 
 func cut(r *route) func() { return add(&r.cuts, 1) }
 
+func (w *world) splitOthers(site outcome.Site) (undo func()) {
+	a, b := (site+1)%outcome.Sites, (site+2)%outcome.Sites
+	return together(cut(&w.net[a][b]), cut(&w.net[b][a]))
+}
+
 func (w *world) degrade(r *route) func() {
 	return together(add(&r.slower, pick(w.dice, 0, 100*ms, time.Second, 4*time.Second)), add(&r.loss, pick(w.dice, 0, 5, 30, 70)), add(&r.repeat, 10))
 }
@@ -190,6 +196,7 @@ func (w *world) degrade(r *route) func() {
 var networkFaults = []fault{
 	{"cut off a site", true, func(w *world, site outcome.Site) func() { return w.harm(int(site), true, true, 1, cut) }},
 	{"partial partition", true, func(w *world, site outcome.Site) func() { return w.harm(int(site), true, true, 0.5, cut) }},
+	{"split two other sites", false, (*world).splitOthers},
 	{"one-way partition", true, func(w *world, site outcome.Site) func() {
 		out := w.dice.chance(0.5)
 		return w.harm(int(site), out, !out, pick(w.dice, 0.5, 1), cut)
@@ -249,6 +256,17 @@ var diskFaultKinds = []fault{
 		defer s.wipe()
 		return s.kill()
 	}),
+	{"empty disk at the only site that both others hear", false, func(w *world, _ outcome.Site) func() {
+		undo := w.splitOthers(w.unlucky)
+		w.observe()
+		w.runFor(w.segment())
+		w.awaitMoment(w.unlucky, isOutcome)
+		s := w.storeAt(w.unlucky)
+		s.kill()()
+		s.wipe()
+		w.runFor(w.grace())
+		return undo
+	}},
 	destroying("old disk", func(s *storeNode) func() {
 		b := s.backUp()
 		s.runFor(s.dice.skewed(0, 8*time.Second))
@@ -266,7 +284,7 @@ var diskFaultKinds = []fault{
 		s.unseatFrom(s.now)
 		for _, c := range s.media.copies {
 			if c.intact() && s.dice.chance(0.5) {
-				c.ruined, c.hidden = true, true
+				c.ruined = true
 			}
 		}
 		return nothing

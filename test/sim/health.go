@@ -110,7 +110,7 @@ func (w *world) wellFor(ch *channel, site outcome.Site, from, to timeline.Slot, 
 			continue
 		}
 		// A store whose turn is still to come need only be able to say that it has not voted.
-		if s := w.processes[t.Store].node.(*storeNode); !s.healthy.lasted(w.now, d) || t.From <= w.liveSlot(ch)+1 && (!s.timely.lasted(w.now, d) || !s.seated.on) || s.era > 0 && !s.seated.on {
+		if s := w.processes[t.Store].node.(*storeNode); !s.healthy.lasted(w.now, d) || t.From <= max(from, w.liveSlot(ch)+1) && (!s.timely.lasted(w.now, d) || !s.seated.on) || s.era > 0 && !s.seated.on {
 			return false
 		}
 	}

@@ -58,7 +58,10 @@ func (l *loop) pop() event {
 }
 
 // runFor runs the events of the next d.
-func (l *loop) runFor(d time.Duration) {
+func (l *loop) runFor(d time.Duration) { l.runUntil(d, new(bool)) }
+
+// runUntil runs events for d, or until one has set done.
+func (l *loop) runUntil(d time.Duration, done *bool) {
 	end := l.now + max(d, 0)
 	for len(l.events) > 0 && l.events[0].at <= end {
 		e := l.pop()
@@ -67,6 +70,9 @@ func (l *loop) runFor(d time.Duration) {
 			e.run()
 		} else {
 			e.owner.handle(e)
+		}
+		if *done {
+			return
 		}
 	}
 	l.now = end

@@ -31,7 +31,6 @@ type heldCopy struct {
 
 	released bool // the store deleted it
 	ruined   bool // a fault did, or changed its bytes
-	hidden   bool // the bytes changed, and no read has shown that yet
 	disowned bool // a fault took the store's record of it
 
 	init    outcome.Value // the init segment that it was made for; zero if it was fetched
@@ -108,9 +107,6 @@ func (s *storeNode) serves(ch *channel, track int, slot timeline.Slot, v outcome
 	i := slices.IndexFunc(s.media.copies, func(c *heldCopy) bool { return c.Copy == want })
 	if i >= 0 && !s.media.copies[i].ruined {
 		return want.Value == v
-	}
-	if i >= 0 {
-		s.media.copies[i].hidden = false
 	}
 	s.tracef("%s finds %d/%d corrupt", s.name, track, slot)
 	s.mark("corrupt copy found")

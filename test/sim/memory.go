@@ -116,7 +116,7 @@ func (s *storeNode) unseatFrom(t time.Duration) {
 func (s *storeNode) wipe() {
 	s.lose(0)
 	for _, c := range s.media.copies {
-		c.ruined, c.hidden = true, false
+		c.ruined = true
 	}
 	s.votes, s.media = newFolder(), mediaLog{offset: s.media.offset}
 }

@@ -48,7 +48,7 @@ func (w *world) transit(from, to int) time.Duration {
 	return r.delay + w.dice.skewed(0, r.slower)
 }
 
-// Send is the cores' way to a peer. An envelope outlives its sender, but not its receiver.
+// Send is the cores' way to a peer. An envelope on its way may outlive its sender or its link.
 func (p *process) Send(to string, envelope []byte) {
 	header, items, err := wire.Open(envelope)
 	if err != nil {
@@ -58,6 +58,7 @@ func (p *process) Send(to string, envelope []byte) {
 	peer := p.processes[to]
 	if s, ok := p.node.(*storeNode); ok {
 		s.checkSaid(peer.place, header, items)
+		s.ambush.watch(s.site, items)
 	}
 	r := &p.net[p.place][peer.place]
 	lost := !peer.up || r.cuts > 0 || p.dice.chance(float64(r.loss)/100)
@@ -67,13 +68,19 @@ func (p *process) Send(to string, envelope []byte) {
 	if lost {
 		return
 	}
-	deliver := func() { peer.node.receive(p.name, envelope) }
+	life := p.life
+	deliver := func() {
+		if (r.cuts > 0 || !p.up || p.life != life) && p.dice.chance(0.5) {
+			return
+		}
+		if s, ok := p.node.(*storeNode); ok && p.life == life {
+			s.noteWitness(peer, header)
+		}
+		peer.node.receive(p.name, envelope)
+	}
 	peer.later(p.transit(p.place, peer.place), deliver)
 	if p.dice.chance(float64(r.repeat) / 100) {
 		peer.later(p.dice.skewed(0, 5*time.Second), deliver)
-	}
-	if s, ok := p.node.(*storeNode); ok {
-		s.noteWitness(peer, header)
 	}
 }
 

@@ -14,8 +14,10 @@ import (
 	"time"
 )
 
+const sample = 600
+
 var (
-	seeds  = flag.Uint64("seeds", 400, "how many seeds to run")
+	seeds  = flag.Uint64("seeds", sample, "how many seeds to run")
 	first  = flag.Uint64("first", 1, "the first seed")
 	most   = flag.Int("most", 20, "stop after so many violations")
 	length = flag.Duration("length", 20*time.Minute, "how much time the long run covers")
@@ -59,6 +61,17 @@ func TestSeeds(t *testing.T) {
 	t.Logf("%d seeds, %v simulated, %d violations", ran, elapsed.Round(time.Second), found.Load())
 	for _, mark := range slices.Sorted(maps.Keys(reached)) {
 		t.Logf("%8d seeds: %s", reached[mark], mark)
+	}
+	// A run that never gets to a fault or a check proves nothing about it.
+	wanted := []string{"gap judged", "lag judged with a site down", "viewer answered under a lease", "copy freed", "floor", "torn write",
+		"corrupt copy found", "old disk left to its witnesses", "recover: two sites forgot", "recovered"}
+	for _, f := range faults {
+		wanted = append(wanted, "fault: "+f.name)
+	}
+	for _, mark := range wanted {
+		if reached[mark] == 0 && ran >= sample {
+			t.Errorf("no seed reached %q", mark)
+		}
 	}
 }
 

@@ -22,6 +22,7 @@ type storeNode struct {
 	votes     *folder
 	votesLog  *statelog.Log
 	pending   *store.Write // started, and not yet on the disk
+	writing   bool         // set by each write, for a fault that waits for one
 	media     mediaLog
 	disk      diskFaults
 	slowUntil time.Duration // when the last slow write ends
@@ -131,7 +132,7 @@ func (s *storeNode) Write(w store.Write) {
 	if s.pending != nil {
 		s.failf("two writes at once", "%s", s.name)
 	}
-	s.pending, s.untold = &w, s.untold+1
+	s.pending, s.writing, s.untold = &w, true, s.untold+1
 	took := s.syncTime(s.disk.slowVotes)
 	s.later(took*3/4, func() {
 		if s.disk.votesFail > 0 && s.dice.chance(0.5) {

@@ -54,6 +54,7 @@ type world struct {
 	regions   []*region
 	channels  []*channel
 
+	ambush    ambush
 	faults    []*activeFault
 	unlucky   outcome.Site // the one site that may lose data in this round
 	links     [][]spell    // between places
@@ -108,7 +109,7 @@ func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
 // round is faults anywhere, then faults at one site only, then none.
 func (w *world) round(menu []fault) {
 	w.unlucky = w.anySite()
-	w.runFor(w.dice.between(0, 4*time.Second))
+	w.runFor(w.dice.skewed(0, 6*time.Second))
 	w.disturb(menu, w.dice.skewed(4*time.Second, 40*time.Second), nil)
 
 	third := w.anySite()

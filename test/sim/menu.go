@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/wire"
+)
+
+// themes are faults that are dangerous together, and that chance alone would seldom combine.
+var themes = [][]string{
+	{"empty disk", "old disk", "split two other sites", "one-way partition", "input lost"},
+	{"empty disk at the only site that both others hear", "frames lost, reordered and doubled"},
+	{"power cut at a site", "split two other sites", "one-way partition", "slow disk", "input lost at two sites or all"},
+	{"input late at two sites or all", "restart a store", "source jumps"},
+	{"move to another store", "host misses a new file", "partial partition", "kill a store", "empty disk"},
+	{"archive down", "every disk full", "cut off a site", "kill a region, with its disks", "old disk"},
+	{"encoder with other settings", "restart a store"},
+}
+
+// drawMenu picks a few kinds for a round, so that over many seeds each is seen alone and with any other.
+func (w *world) drawMenu() (menu []fault) {
+	if w.dice.chance(0.3) {
+		for _, name := range pick(w.dice, themes...) {
+			menu = append(menu, faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })])
+		}
+		return menu
+	}
+	for range pick(w.dice, 1, 2, 3, 4, 6, 10, 40) {
+		menu = append(menu, pick(w.dice, faults...))
+	}
+	return menu
+}
+
+// ambush waits for a site's store to say something whose loss would matter.
+type ambush struct {
+	site   outcome.Site
+	moment func(wire.Message) bool // nil while no fault waits
+	sprung bool
+}
+
+var moments = []func(wire.Message) bool{
+	func(m wire.Message) bool { part, ok := m.(*wire.Part); return ok && part.Record.Binding() },
+	func(m wire.Message) bool { part, ok := m.(*wire.Part); return ok && part.Record.Voted },
+	isOutcome,
+	func(m wire.Message) bool {
+		answer, ok := m.(*wire.Answer)
+		return ok && answer.Leases[0] > time.Second/2
+	},
+	func(m wire.Message) bool { _, ok := m.(*wire.Admit); return ok },
+}
+
+func isOutcome(m wire.Message) bool { _, ok := m.(*wire.Outcome); return ok }
+
+func (a *ambush) watch(site outcome.Site, items []wire.Item) {
+	if a.moment != nil && site == a.site {
+		a.sprung = a.sprung || slices.ContainsFunc(items, func(item wire.Item) bool { return a.moment(item.Message) })
+	}
+}
+
+// awaitMoment runs until a bad moment for a fault at the site, or for a segment at most.
+func (w *world) awaitMoment(site outcome.Site, moment func(wire.Message) bool) {
+	w.ambush = ambush{site: site, moment: moment}
+	w.runUntil(w.segment(), &w.ambush.sprung)
+	w.ambush = ambush{}
+}
