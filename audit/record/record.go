@@ -33,6 +33,7 @@ const (
 type Manifest struct {
 	Exchange
 	DASH, Follower bool // a follower stays with one playlist in one region
+	Retried        bool // it was shed, and was sent again
 	Form           Form
 	From, To       int64
 	First, Last    int64  // the slots that it lists

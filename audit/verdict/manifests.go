@@ -23,7 +23,7 @@ func (j *judge) manifests(channel int32, all []*record.Manifest) {
 	var newest []*record.Manifest // each has a higher edge than the one before
 	for _, m := range all {
 		k := key{channel, m.Track, m.Last}
-		j.require(parsed(m) || !j.inService(m.Exchange), Refused, key{channel, m.Track, m.To}, m.Got(), func() string { return j.describe(m) })
+		j.require(m.Status == http.StatusOK || j.mayTurnAway(m), Refused, key{channel, m.Track, m.To}, m.Got(), func() string { return j.describe(m) })
 		if m.Status != http.StatusOK {
 			continue
 		}
@@ -60,6 +60,24 @@ func (j *judge) manifests(channel int32, all []*record.Manifest) {
 			j.require(ok, Unfilled, k, j.End, func() string { return "no playlist or recording had it" })
 		}
 	}
+}
+
+// mayTurnAway reports whether a request may go unanswered. Besides an outage, a rewind may be shed once, and HLS has a
+// blocking reload give up after three target durations, which can be before its slot is late.
+func (j *judge) mayTurnAway(m *record.Manifest) bool {
+	if !j.inService(m.Exchange) {
+		return true
+	}
+	if m.Status != http.StatusServiceUnavailable {
+		return false
+	}
+	j.report.Counts["manifests that got a 503 from a packager in service"]++
+	if m.Form != record.Blocking {
+		return m.Retried
+	}
+	_, end := j.slotSpan(m.Channel, m.To)
+	bound := 3 * j.segment(m.Channel)
+	return m.Took >= bound && m.Got() <= end+bound
 }
 
 func (j *judge) rightRange(m *record.Manifest) bool {

@@ -61,6 +61,10 @@ func (w *watcher) follow(ctx context.Context, e record.Exchange) {
 				w.keep(ctx, m)
 				previous = m
 			}
+			if m.Status != http.StatusOK && m.Took > 1000 {
+				m = record.Manifest{Exchange: e, Follower: true} // at once, or the wait would count as lag
+				continue
+			}
 			if m.Status != http.StatusOK || m.Problem != "" || m.Last < m.To {
 				break
 			}
@@ -88,8 +92,19 @@ func (w *watcher) askAnyhow(ctx context.Context, channel int32) {
 	if !m.DASH {
 		m.Track = int32(rand.N(len(w.cluster.Channels[channel].Tracks)))
 	}
-	w.ask(ctx, w.others, &m)
-	w.keep(ctx, m)
+	w.insist(ctx, m)
+}
+
+// insist gives a rewind, which a busy packager may shed, a second try.
+func (w *watcher) insist(ctx context.Context, m record.Manifest) {
+	first := m
+	w.ask(ctx, w.others, &first)
+	first.Retried = first.Status == http.StatusServiceUnavailable && m.Form >= record.Event
+	w.keep(ctx, first)
+	if first.Retried && sleep(ctx, time.Second) {
+		w.ask(ctx, w.others, &m)
+		w.keep(ctx, m)
+	}
 }
 
 // readRecordings asks for every track's whole run, which shows the slots that a pause kept out of the live window.
@@ -101,9 +116,7 @@ func (w *watcher) readRecordings(ctx context.Context) error {
 		for i := 0; i <= len(ch.Tracks) && edge != 0; i++ {
 			group.Go(func() error {
 				e := record.Exchange{Node: w.packager(c+i, int32(c)), Channel: int32(c), Track: int32(i % len(ch.Tracks))}
-				m := record.Manifest{Exchange: e, DASH: i == len(ch.Tracks), Form: record.Finished, From: oldest, To: edge}
-				w.ask(ctx, w.others, &m)
-				w.keep(ctx, m)
+				w.insist(ctx, record.Manifest{Exchange: e, DASH: i == len(ch.Tracks), Form: record.Finished, From: oldest, To: edge})
 				return ctx.Err()
 			})
 		}
