@@ -32,7 +32,7 @@ func preview(t *testing.T, c *rig.Cluster, edit func(*config.Cluster)) *config.C
 }
 
 // shortMemory lets a test outlast the stores' retention.
-func shortMemory(c *config.Cluster) { c.Window, c.ArchiveSpan, c.Retention = 3, 2, 12*time.Second }
+func shortMemory(c *config.Cluster) { c.Window, c.ArchiveSpan, c.Retention = 6, 2, 24*time.Second }
 
 // awaitRefusal waits until every running store and packager has refused the file for that cause, or
 // with no cause has taken it.

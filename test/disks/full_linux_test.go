@@ -81,7 +81,7 @@ func (c cluster) awaitServed(slot timeline.Slot, want []byte) {
 // With no region archiving, a store may free nothing, and must refuse.
 func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 	c := newCluster(t, rig.Options{BitrateScale: 0.75, Edit: func(c *config.Cluster) {
-		c.Window, c.ArchiveSpan = 3, 2
+		c.Window, c.ArchiveSpan = config.MinWindow, 2
 		for i := range c.Sites {
 			c.Sites[i].Stores[0].MaxDisk = 64 << 20
 		}

@@ -205,10 +205,11 @@ func (v *viewer) receive(method string) answer {
 	v.Helper()
 	response, err := http.ReadResponse(v.in, &http.Request{Method: method})
 	must(v, err)
-	body, err := io.ReadAll(response.Body)
+	body := bytes.NewBuffer(make([]byte, 0, max(response.ContentLength, 0)+bytes.MinRead)) // growing is slow under -race
+	_, err = body.ReadFrom(response.Body)
 	must(v, err)
 	must(v, response.Body.Close())
-	return answer{response, body}
+	return answer{response, body.Bytes()}
 }
 
 func (v *viewer) ask(method, target string, headers ...string) answer {
