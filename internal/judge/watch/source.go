@@ -124,10 +124,6 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 		if track := ch.track(r.Track); track >= 0 {
 			grid := ch.hls[track].grid
 			to := grid.FrameTime(r.To)
-			if r.By > ch.segment {
-				// Until the last of these has come, the frames that overtake them look like wild timestamps.
-				to += judge.Time(r.By)
-			}
 			s.Losses = append(s.Losses, judge.Loss{
 				Site: site, Channel: ch.Name, Track: r.Track, From: grid.FrameTime(r.From), To: to,
 				Doubtful: r.Fate == source.Delayed || wentBack[ch.Name],
