@@ -11,7 +11,8 @@
 These were weighed, not measured. A relay cannot drop a packet, so it does what the application would see: a lost packet holds
 up all behind it for a retransmission timeout, and a cut holds bytes until it heals. A refused connection would have been
 simpler, but it tells the caller at once, which a partition never does. The relays also count the bytes between sites,
-apart from the product's own counter.
+apart from the product's own counter. They ran inside the drill at first. At 400 channels, the fetches after a long pause and
+9,600 followers then passed one process's 20,000 open files, so the relays got a process of their own.
 
 A failing disk is a file size limit of 0, set on the running process. A full one is `max_disk`. Power loss, slow disks and
 wrong host clocks are beyond one machine without root, and are left to the simulator and to separate machines.

@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/config"
 	"lockstep/internal/drill"
+	"lockstep/internal/drill/relay"
 	"lockstep/internal/drill/scenario"
 )
 
@@ -76,3 +77,8 @@ func (c *drillCmd) play(ctx context.Context, d *drill.Drill) (*drill.Report, err
 	}
 	return d.RunHere(ctx, self, c.Dir)
 }
+
+// relayCmd is the child process that carries a drill's links.
+type relayCmd struct{}
+
+func (relayCmd) Run() error { return relay.Serve() }

@@ -40,6 +40,7 @@ type commands struct {
 	Check checkCmd `cmd:"" group:"Test" help:"Watch a running cluster as viewers would, and judge the five promises."`
 	Drill drillCmd `cmd:"" group:"Test" help:"Run a cluster under a scenario of load and faults, and judge every promise."`
 	Judge judgeCmd `cmd:"" group:"Test" help:"Judge the records of one or more observers together."`
+	Relay relayCmd `cmd:"" hidden:""`
 
 	Clip    clipCmd    `cmd:"" group:"Recordings" help:"Export a range of a channel as one MP4 file."`
 	Archive archiveCmd `cmd:"" group:"Recordings" help:"Verify and repair the regions' archives."`

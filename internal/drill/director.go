@@ -91,13 +91,15 @@ func (d *director) perform(ctx context.Context, step scenario.Step) {
 func (d *director) hitPaths(ctx context.Context, step scenario.Step) {
 	from := now()
 	trouble := relay.Trouble{Cut: step.Do == scenario.Cut, Delay: step.By, Loss: step.Loss, Rate: step.Mbit * 1e6 / 8}
-	var ends []func()
+	var ends []func() error
 	for _, path := range step.Paths {
-		ends = append(ends, d.stage.paths[path].Add(trouble))
+		end, err := d.stage.network.Add(path.String(), trouble)
+		ends = append(ends, end)
+		d.fail(err)
 	}
 	d.await(ctx, step.At+step.For)
 	for i, path := range step.Paths {
-		ends[i]()
+		d.fail(ends[i]())
 		if trouble.Cut || trouble.Delay > healthyDelay || trouble.Loss > healthyLoss || trouble.Rate > 0 {
 			d.note(from, judge.Outage{Part: judge.Link, Place: path.From, Peer: path.To})
 		}

@@ -15,6 +15,7 @@ import (
 
 	"lockstep/internal/config"
 	"lockstep/internal/drill/cost"
+	"lockstep/internal/drill/relay"
 	"lockstep/internal/drill/scenario"
 	"lockstep/internal/judge"
 	"lockstep/internal/judge/watch"
@@ -62,10 +63,13 @@ func (d *Drill) RunHere(ctx context.Context, binary, dir string) (report *Report
 	if err != nil {
 		return nil, err
 	}
-	relaying, closeRelays := context.WithCancel(context.WithoutCancel(ctx))
-	defer closeRelays()
-	st := &stage{dir: dir, fail: d.fail}
-	if err := st.build(relaying, d.Scenario, c, binary); err != nil {
+	network, err := relay.Start(binary, "relay")
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	st := &stage{dir: dir, network: network, fail: d.fail}
+	if err := st.build(d.Scenario, c, binary); err != nil {
 		return nil, err
 	}
 	defer st.Processes.Kill()
@@ -169,6 +173,9 @@ func (d *Drill) measure(ctx context.Context, c *config.Cluster, creds *pki.Crede
 		if probe.Metrics != "" || probe.Pid != nil {
 			probes = append(probes, probe)
 		}
+	}
+	if st != nil {
+		probes = append(probes, cost.Probe{Name: "relays", Role: "drill", Pid: st.network.Pid})
 	}
 	meter := cost.Start(ctx, append(probes, cost.Probe{Name: "drill", Role: "drill", Pid: os.Getpid}))
 	before := st.betweenSites()

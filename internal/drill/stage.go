@@ -20,15 +20,15 @@ const startTimeout = 2 * time.Minute
 // the nodes of other places have the addresses of relays.
 type stage struct {
 	*local.Cluster
-	dir    string
-	paths  map[scenario.Path]*relay.Path
-	relays map[string]map[string]string // by the caller's place and the callee's name
-	actors map[string]*actor
-	fail   func(error)
+	dir     string
+	network *relay.Network
+	relays  map[string]map[string]string // by the caller's place and the callee's name
+	actors  map[string]*actor
+	fail    func(error)
 }
 
-// build writes the files and opens the relays, which last until ctx ends. It starts no node.
-func (st *stage) build(ctx context.Context, s *scenario.Scenario, c *config.Cluster, binary string) error {
+// build writes the files and opens the relays. It starts no node.
+func (st *stage) build(s *scenario.Scenario, c *config.Cluster, binary string) error {
 	delays, err := s.Delays(c)
 	if err != nil {
 		return err
@@ -36,16 +36,17 @@ func (st *stage) build(ctx context.Context, s *scenario.Scenario, c *config.Clus
 	if c, err = local.Save(local.FileIn(st.dir), c); err != nil {
 		return err
 	}
-	st.paths, st.relays, st.actors = map[scenario.Path]*relay.Path{}, map[string]map[string]string{}, map[string]*actor{}
+	st.relays, st.actors = map[string]map[string]string{}, map[string]*actor{}
 	st.Cluster = local.New(c, local.Options{Binary: binary, Logs: filepath.Join(st.dir, "logs"), File: st.fileOf})
 	for path, delay := range delays {
-		st.paths[path] = relay.NewPath(delay, s.Seed+config.NameID(path.From+">"+path.To))
 		st.relays[path.From] = map[string]string{}
+		if err := st.network.NewPath(path.String(), delay, s.Seed+config.NameID(path.String())); err != nil {
+			return err
+		}
 	}
-	for path, out := range st.paths {
+	for path := range delays {
 		for _, callee := range st.Processes.At(path.To).Where(func(n config.Node) bool { return n.Role != "encoder" }) {
-			back := st.paths[scenario.Path{From: path.To, To: path.From}]
-			if st.relays[path.From][callee.Name], err = relay.Listen(ctx, callee.Address, out, back); err != nil {
+			if st.relays[path.From][callee.Name], err = st.network.Listen(callee.Address, path.String(), path.Back().String()); err != nil {
 				return err
 			}
 		}
@@ -116,10 +117,13 @@ func (st *stage) betweenSites() (total int64) {
 	if st == nil {
 		return 0
 	}
-	for path, p := range st.paths {
-		_, from := st.Config.SiteNamed(path.From)
-		if _, to := st.Config.SiteNamed(path.To); from && to {
-			total += p.Carried()
+	for _, from := range st.Config.Sites {
+		for _, to := range st.Config.Sites {
+			if from.Name != to.Name {
+				carried, err := st.network.Carried(scenario.Path{From: from.Name, To: to.Name}.String())
+				total += carried
+				st.fail(err)
+			}
 		}
 	}
 	return total

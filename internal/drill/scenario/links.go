@@ -20,6 +20,11 @@ type Link struct {
 // Path is one direction between two places.
 type Path struct{ From, To string }
 
+func (p Path) String() string { return p.From + ">" + p.To }
+
+// Back returns the other direction.
+func (p Path) Back() Path { return Path{p.To, p.From} }
+
 // The reference load's round trips, in milliseconds: from each site to the sites and then the regions.
 var (
 	referenceTrips = [][]time.Duration{

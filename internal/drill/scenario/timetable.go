@@ -63,7 +63,7 @@ func (c cast) step(f Fault, at time.Duration) (step Step, err error) {
 	case Paths:
 		if step.Paths, err = c.paths(f.To, f.From); !f.OneWay {
 			for _, path := range step.Paths {
-				if back := (Path{path.To, path.From}); !slices.Contains(step.Paths, back) {
+				if back := path.Back(); !slices.Contains(step.Paths, back) {
 					step.Paths = append(step.Paths, back)
 				}
 			}
@@ -84,7 +84,7 @@ func (s Step) String() string {
 	}
 	for _, path := range s.Paths {
 		if s.OneWay {
-			hit = append(hit, path.From+">"+path.To)
+			hit = append(hit, path.String())
 		} else if path.From < path.To {
 			hit = append(hit, path.From+"<>"+path.To)
 		}

@@ -82,13 +82,18 @@ func (c *client) exchange(ctx context.Context, path string, deadline time.Time) 
 	if err != nil {
 		return 0, err
 	}
-	c.body.Reset()
-	c.body.Grow(int(min(max(response.ContentLength, 0), largestBody)) + bytes.MinRead)
-	_, err = c.body.ReadFrom(io.LimitReader(response.Body, largestBody))
+	err = readBody(&c.body, response)
 	if _ = response.Body.Close(); response.Close {
 		c.close()
 	}
 	return response.StatusCode, err
+}
+
+func readBody(into *bytes.Buffer, response *http.Response) error {
+	into.Reset()
+	into.Grow(int(min(max(response.ContentLength, 0), largestBody)) + bytes.MinRead)
+	_, err := into.ReadFrom(io.LimitReader(response.Body, largestBody))
+	return err
 }
 
 func (c *client) send(path string) error {
@@ -115,7 +120,7 @@ func (c *client) dial(ctx context.Context, deadline time.Time) error {
 	return nil
 }
 
-// shrink gives up a buffer that a segment has grown, since most viewers sit idle most of the time.
+// shrink gives up a buffer that a segment has grown, since most clients sit idle most of the time.
 func (c *client) shrink() {
 	if c.body.Cap() > idleBuffer {
 		c.body = bytes.Buffer{}
@@ -192,6 +197,7 @@ func (p pool) get(ctx context.Context, path string, use func(reply)) {
 		if r := c.get(ctx, path, requestTimeout); ctx.Err() == nil {
 			use(r)
 		}
+		c.shrink()
 		p <- c
 	case <-time.After(requestTimeout):
 	case <-ctx.Done():

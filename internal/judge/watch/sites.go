@@ -3,7 +3,6 @@ package watch
 import (
 	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -20,15 +19,12 @@ const (
 
 // site reads copies from one site's stores.
 type site struct {
-	stores  []*Store
-	buffers chan *bytes.Buffer // bounds the requests in flight
+	stores []*Store
+	places chan struct{} // bounds the requests in flight
 }
 
 func newSite(t *Target, position int) *site {
-	s := &site{buffers: make(chan *bytes.Buffer, poolSize)}
-	for range poolSize {
-		s.buffers <- new(bytes.Buffer)
-	}
+	s := &site{places: make(chan struct{}, poolSize)}
 	for i := range t.Stores {
 		if t.Stores[i].Site == position {
 			s.stores = append(s.stores, &t.Stores[i])
@@ -48,9 +44,9 @@ func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.E
 		asking.Go(func() {
 			r := reply{sent: Now(), got: Now()}
 			select {
-			case buffer := <-s.buffers:
-				defer func() { s.buffers <- buffer }()
-				r = s.read(ctx, ch.Name, path, buffer)
+			case s.places <- struct{}{}:
+				r = s.read(ctx, ch.Name, path, new(bytes.Buffer))
+				<-s.places
 			case <-ctx.Done():
 			}
 			reads[position] = readOf(r, e.Slot, position, purpose)
@@ -81,7 +77,6 @@ func (s *site) read(ctx context.Context, channel, path string, buffer *bytes.Buf
 
 // get returns the status, or 0 if no whole answer came.
 func (s *Store) get(ctx context.Context, path string, body *bytes.Buffer) int16 {
-	body.Reset()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.URL+path, nil)
 	if err != nil {
 		return 0
@@ -91,7 +86,7 @@ func (s *Store) get(ctx context.Context, path string, body *bytes.Buffer) int16 
 		return 0
 	}
 	defer func() { _ = response.Body.Close() }()
-	if _, err := body.ReadFrom(io.LimitReader(response.Body, largestBody)); err != nil {
+	if err := readBody(body, response); err != nil {
 		return 0
 	}
 	return int16(response.StatusCode)
