@@ -37,7 +37,8 @@ say "ignore this period". A product's own `/healthz` excuses nothing: any answer
 The judge was wrong once. With two sites' input 5 s late for 6 s, it blamed two gaps in slots just after the delay ended,
 whose frames had come on time. But they came interleaved with the late ones, 5 s ahead of the encoder's clock, which is
 exactly what a run of wild timestamps looks like, and another scenario demands that those be ignored. Frames that overtake
-one that is over a segment late now count as doubtful. Its first counts were wrong too: one MPD counted once for each of its
+one that is over a segment late were excused for a while. That was the wrong side to change: the design says to keep a run's
+frames, the encoder and store now do, and with the excuse taken out again seven runs blamed no gap. Its first counts were wrong too: one MPD counted once for each of its
 six tracks, which turned 27,000 requests a second into 39,000.
 
 ## Does it catch things?
