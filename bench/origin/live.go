@@ -53,6 +53,8 @@ func (v *viewer) checkSegment(path string, body []byte) error {
 
 // channelCost measures a packager that records every track, with one viewer for each channel.
 func (b *bench) channelCost(ctx context.Context) error {
+	defer func(cluster cpus) { b.cluster = cluster }(b.cluster)
+	b.cluster.to = b.viewers.to // these viewers need little, and thousands of channels need much
 	return b.onStage(ctx, setting{channels: b.channels, scale: b.scale, edit: func(c *config.Cluster) { c.ArchiveSpan = b.span }}, func(s *stage) error {
 		var playlists []*playlist
 		for _, p := range newGuide(s.Config.Channels).playlists {

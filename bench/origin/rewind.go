@@ -23,65 +23,85 @@ const (
 	matchLength  = 6 * time.Hour
 )
 
-// rewind sets viewers who miss every cache against those of the live edge. They read old segments at
-// random, from the stores and the archive, and start a six-hour match over from any of its slots.
+// storm is a kind of rewinding crowd.
+type storm struct {
+	name    string
+	viewers int
+	replay  bool
+}
+
+var storms = []storm{
+	{"no rewinds", 0, false},
+	// They read old segments at random, from the stores and the archive, and one in ten starts a
+	// six-hour match over from any of its slots.
+	{"scattered", stormViewers, false},
+	// They all watch one goal again, so every request finds its segment in memory.
+	{"one replay", stormViewers, true},
+}
+
+// rewind measures the viewers of the live edge during each storm.
 func (b *bench) rewind(ctx context.Context) error {
 	set := setting{channels: 40, scale: 0.25, age: matchLength, edit: func(c *config.Cluster) {
 		c.Window, c.Retention, c.ArchiveSpan = 6, 24*time.Second, 5
 		c.Regions[0].Packagers[0].Cache = 128 << 20
 	}}
 	return b.onStage(ctx, set, func(s *stage) error {
-		g := newGuide(s.Config.Channels)
 		media := s.Config.Channels[0].SlotAt(time.Now()) + 1 // the slots before may be gaps
-		if err := sleep(ctx, s.Config.Retention); err != nil {
-			return err
+		err := sleep(ctx, s.Config.Retention)
+		for i := 0; err == nil && i < b.rounds*len(storms); i++ {
+			err = s.weather(ctx, storms[i%len(storms)], media)
 		}
-		for range b.rounds {
-			for _, viewers := range []int{0, stormViewers} {
-				var storm errgroup.Group
-				var served, shed atomic.Int64
-				length := 2 * s.length
-				end := time.Now().Add(length)
-				storm.Go(func() error {
-					return s.crowd(ctx, s.self.Viewers, viewers, func(v *viewer) error {
-						for time.Now().Before(end) {
-							if ok, err := s.rewindOnce(v, g.playlists[v.IntN(len(g.playlists))], media); err != nil {
-								return err
-							} else if ok {
-								served.Add(1)
-							} else {
-								shed.Add(1)
-								time.Sleep(stormPause)
-							}
-						}
-						return nil
-					})
-				})
-				var seen *liveViewers
-				name := fmt.Sprint(viewers, " rewinding")
-				_, err := s.spent(ctx, s.packager, name, func() (err error) {
-					seen, err = s.followLive(ctx, g.playlists, length)
-					return err
-				})
-				if err := errors.Join(err, storm.Wait()); err != nil {
-					return err
-				}
-				s.results.add(name, figure{"live lag p50 ms", seen.lag.ms(.5)}, figure{"worst", seen.lag.ms(1)},
-					figure{"live segment p50 ms", seen.fetch.ms(.5)}, figure{"slowest", seen.fetch.ms(1)},
-					figure{"rewinds/s", float64(served.Load()) / length.Seconds()}, figure{"shed/s", float64(shed.Load()) / length.Seconds()})
-			}
-		}
-		return nil
+		return err
 	})
 }
 
+func (s *stage) weather(ctx context.Context, st storm, media timeline.Slot) error {
+	g, length := newGuide(s.Config.Channels), 2*s.length
+	var (
+		rewinding    errgroup.Group
+		served, shed atomic.Int64
+		end          = time.Now().Add(length)
+	)
+	rewinding.Go(func() error {
+		return s.crowd(ctx, s.self.Viewers, st.viewers, func(v *viewer) error {
+			for time.Now().Before(end) {
+				p := g.playlists[v.IntN(len(g.playlists))]
+				before := p.ch.SlotAt(time.Now()) - s.Config.Window - 2
+				if st.replay {
+					p, before = g.playlists[v.IntN(len(p.ch.Tracks))], media+3
+				}
+				if ok, err := p.rewindOnce(v, media, before, !st.replay && v.number%10 == 0); err != nil {
+					return err
+				} else if ok {
+					served.Add(1)
+				} else {
+					shed.Add(1)
+					time.Sleep(stormPause)
+				}
+			}
+			return nil
+		})
+	})
+	var seen *liveViewers
+	_, err := s.spent(ctx, s.packager, st.name, func() (err error) {
+		seen, err = s.followLive(ctx, g.playlists, length)
+		return err
+	})
+	if err := errors.Join(err, rewinding.Wait()); err != nil {
+		return err
+	}
+	s.results.add(st.name, figure{"live lag p50 ms", seen.lag.ms(.5)}, figure{"worst", seen.lag.ms(1)},
+		figure{"live segment p50 ms", seen.fetch.ms(.5)}, figure{"slowest", seen.fetch.ms(1)},
+		figure{"rewinds/s", float64(served.Load()) / length.Seconds()}, figure{"shed/s", float64(shed.Load()) / length.Seconds()})
+	return nil
+}
+
 // rewindOnce reports whether a request was served. The only other right answer is 503.
-func (s *stage) rewindOnce(v *viewer, p *playlist, media timeline.Slot) (served bool, err error) {
-	behind := p.ch.SlotAt(time.Now()) - s.Config.Window - 2
-	target, startsOver := p.segment(media+v.Int64N(behind-media)), v.number%10 == 0
+func (p *playlist) rewindOnce(v *viewer, from, before timeline.Slot, startsOver bool) (served bool, err error) {
+	target := p.segment(from + v.Int64N(before-from))
 	if startsOver {
 		v.headers = "Accept-Encoding: gzip\r\n"
-		target = p.path + "?start=" + p.ch.Start(p.ch.First+v.Int64N(behind-p.ch.First)).UTC().Format(time.RFC3339)
+		target = p.path + "?start=" + p.ch.Start(p.ch.First+v.Int64N(before-p.ch.First)).UTC().Format(time.RFC3339)
 	}
 	status, body, err := v.request(target)
 	switch {
