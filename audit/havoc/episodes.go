@@ -19,7 +19,7 @@ import (
 // calm follows each episode. It is longer than promise 5's bound, so that a slow recovery shows as late.
 const calm = 10 * time.Second
 
-// episodes take the three sites in a drawn order. Each harms the disks of one site at most.
+// episodes take the three sites in a drawn order.
 var episodes = map[string]func(s *stage, a, b, c string){
 	"calm": func(*stage, string, string, string) {},
 	"kill-site": func(s *stage, a, b, _ string) {
@@ -67,6 +67,36 @@ var episodes = map[string]func(s *stage, a, b, c string){
 		s.dropAfter(0, 6*time.Second, b, c)
 		s.after(s.between(3, 5), s.kill(s.between(0, 5)), s.at(a, layout.Store)...)
 	},
+	"crash-loop": func(s *stage, a, b, c string) {
+		s.again(14*time.Second, s.between(0.3, 1.2), s.kill(s.between(0, 0.5)), s.at(a, layout.Store)...)
+		s.dropAfter(time.Second, 3*time.Second, b, c)
+		s.dropAfter(time.Second, 3*time.Second, a, b, c)
+	},
+	"stutter": func(s *stage, a, b, c string) {
+		s.again(14*time.Second, s.between(0.01, 0.05), s.pause(s.between(0.5, 1.5)), s.at(a)...)
+		s.dropAfter(time.Second, 3*time.Second, b, c)
+		s.dropAfter(time.Second, 3*time.Second, a, b, c)
+	},
+	"unfed": func(s *stage, a, b, c string) {
+		s.after(0, s.kill(s.between(10, 12)), s.at(a)...)
+		s.after(s.between(0, 2), s.pause(s.between(6, 10)), s.at(b, layout.Encoder)...)
+		s.dropAfter(s.between(2, 5), time.Second, c)
+	},
+	"source": func(s *stage, a, _, _ string) {
+		s.after(0, s.pause(s.between(3, 9)), s.at("", layout.Source)...)
+		s.after(s.between(0, 6), s.kill(s.between(2, 8)), s.at(a)...)
+	},
+	"archives": func(s *stage, _, _, _ string) {
+		regions := shuffled(s.random, s.Cluster.Regions)
+		s.group.Go(func() error { return s.loseArchive(regions[0]) })
+		s.after(0, s.emptyDisk(time.Second), s.at(regions[1])...)
+	},
+	"two-disks": func(s *stage, a, b, _ string) {
+		s.loseAndRecover(slices.Concat(s.at(a, layout.Store), s.at(b, layout.Store)))
+	},
+	"all-disks": func(s *stage, a, b, c string) {
+		s.loseAndRecover(slices.Concat(s.at(a, layout.Store), s.at(b, layout.Store), s.at(c, layout.Store)))
+	},
 	"flap": func(s *stage, a, b, c string) {
 		for range 8 {
 			stores := s.at(shuffled(s.random, []string{a, b, c})[0], layout.Store)
@@ -75,8 +105,10 @@ var episodes = map[string]func(s *stage, a, b, c string){
 	},
 }
 
-// Episodes names them all.
-func Episodes() []string { return slices.Sorted(maps.Keys(episodes)) }
+// Episodes names those that the cluster should survive with no loss and no operator.
+func Episodes() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(episodes)), func(name string) bool { return name == "two-disks" || name == "all-disks" })
+}
 
 func (s *stage) between(low, high float64) time.Duration {
 	return time.Duration((low + s.random.Float64()*(high-low)) * float64(time.Second))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -41,6 +42,16 @@ func (s *stage) after(delay time.Duration, do fault, processes ...*process) {
 			return do(p)
 		})
 	}
+}
+
+// again repeats a fault for a time, with a rest after each.
+func (s *stage) again(length, rest time.Duration, do fault, processes ...*process) {
+	s.after(0, func(p *process) (err error) {
+		for end := time.Now().Add(length); err == nil && time.Now().Before(end) && wait(s.ctx, rest); {
+			err = do(p)
+		}
+		return err
+	}, processes...)
 }
 
 func (s *stage) note(kind string, p *process, from time.Time) {
@@ -129,5 +140,34 @@ func (s *stage) dropAfter(delay, length time.Duration, sites ...string) {
 			return nil
 		}
 		return s.drop(sites, channels, length)
+	})
+}
+
+// loseArchive takes a region's archive away as it runs, and leaves an empty folder. It is not noted, since it excuses nothing.
+func (s *stage) loseArchive(region string) error {
+	dir := filepath.Join(filepath.Dir(s.Config), "archive", region)
+	channels, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	lost, err := os.MkdirTemp(filepath.Dir(s.Config), "lost")
+	if err != nil {
+		return err
+	}
+	for _, channel := range channels {
+		err = errors.Join(err, os.Rename(filepath.Join(dir, channel.Name()), filepath.Join(lost, channel.Name())))
+	}
+	return err
+}
+
+// loseAndRecover empties stores at once, and then does what the runbook says.
+func (s *stage) loseAndRecover(stores []*process) {
+	s.after(0, s.emptyDisk(time.Second), stores...)
+	s.group.Go(func() error {
+		wait(s.ctx, 3*time.Second)
+		if output, err := exec.Command(s.Binary, "recover", "--config", s.Config, "--yes").CombinedOutput(); err != nil {
+			return fmt.Errorf("lockstep recover: %w: %s", err, output)
+		}
+		return nil
 	})
 }

@@ -66,7 +66,7 @@ func (j *judge) manifests(channel int32, all []*record.Manifest) {
 // blocking reload give up after three target durations, which can be before its slot is late.
 func (j *judge) mayTurnAway(m *record.Manifest) bool {
 	if !j.inService(m.Exchange) {
-		return true
+		return m.Status == 0 || m.Status == http.StatusServiceUnavailable // every request is for something that exists
 	}
 	if m.Status != http.StatusServiceUnavailable {
 		return false
