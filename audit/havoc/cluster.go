@@ -37,6 +37,7 @@ type Cluster struct {
 	Plan
 	Config    string
 	up        *exec.Cmd
+	network   *network
 	Processes []*process
 }
 
@@ -45,7 +46,7 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 	if err := os.Mkdir(p.Dir, 0o750); err != nil {
 		return nil, err
 	}
-	c := &Cluster{Plan: p, Config: filepath.Join(p.Dir, "plan.yaml")}
+	c := &Cluster{Plan: p, Config: filepath.Join(p.Dir, "plan.yaml"), network: &network{cuts: map[[2]string]int{}}}
 	output, err := exec.CommandContext(ctx, p.Binary, "init", c.Config, "--port", strconv.Itoa(p.Port+1), "--channels", strconv.Itoa(p.Channels),
 		"--bitrate-scale", fmt.Sprint(p.Scale), "--retention", p.Retention.String(), "--differ="+strconv.FormatBool(p.Differ),
 		"--seed", fmt.Sprint(p.Seed), "--start-in", "5s", "--cache", "64MiB").CombinedOutput()
@@ -56,15 +57,19 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	starting, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for running(c.up.Process.Pid) && wait(ctx, 100*time.Millisecond) {
+	for running(c.up.Process.Pid) && wait(starting, 100*time.Millisecond) {
 		if text, err := os.ReadFile(filepath.Join(p.Dir, "cluster.json")); err == nil {
 			var described struct{ Processes []*process }
 			if err := json.Unmarshal(text, &described); err != nil {
 				return nil, errors.Join(err, c.Stop())
 			}
 			c.Processes = described.Processes
+			if err := c.rewire(ctx); err != nil {
+				return nil, errors.Join(err, c.Stop())
+			}
+			wait(ctx, calm/2)
 			return c, nil
 		}
 	}
@@ -82,6 +87,7 @@ func (c *Cluster) Stop() (err error) {
 	}
 	_ = c.up.Process.Signal(syscall.SIGTERM) // it may have ended with its last node
 	_ = c.up.Wait()
+	c.network.close()
 	return err
 }
 

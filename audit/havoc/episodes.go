@@ -97,6 +97,34 @@ var episodes = map[string]func(s *stage, a, b, c string){
 	"all-disks": func(s *stage, a, b, c string) {
 		s.loseAndRecover(slices.Concat(s.at(a, layout.Store), s.at(b, layout.Store), s.at(c, layout.Store)))
 	},
+	"split": func(s *stage, a, b, c string) {
+		regions := shuffled(s.random, s.Cluster.Regions)
+		s.cutAfter(0, s.between(9, 14), false, []string{a, regions[0]}, append(regions[1:], b, c))
+		s.dropAfter(s.between(0, 5), time.Second, b, c)
+		s.dropAfter(s.between(0, 5), time.Second, b)
+	},
+	"cut-pair": func(s *stage, a, b, c string) {
+		s.cutAfter(0, s.between(10, 14), s.random.IntN(2) == 0, []string{a}, []string{b})
+		s.dropAfter(s.between(0, 5), time.Second, b, c)
+		s.dropAfter(s.between(0, 5), time.Second, a, c)
+	},
+	"one-way": func(s *stage, a, b, c string) {
+		sides := shuffled(s.random, [][]string{{a}, {b, c}})
+		s.cutAfter(0, s.between(10, 14), true, sides[0], sides[1])
+		s.dropAfter(s.between(0, 5), time.Second, b, c)
+		s.dropAfter(s.between(0, 5), time.Second, b)
+	},
+	"far-region": func(s *stage, a, b, c string) {
+		s.cutAfter(0, s.between(12, 16), false, shuffled(s.random, s.Cluster.Regions)[:2], []string{a, b})
+		s.after(s.between(0, 5), s.kill(s.between(5, 10)), s.at(a)...)
+		s.dropAfter(s.between(0, 5), 3*time.Second, c)
+	},
+	"churn": func(s *stage, _, _, _ string) {
+		for range 10 {
+			places := shuffled(s.random, slices.Concat(s.Cluster.Sites, s.Cluster.Regions))
+			s.cutAfter(s.between(0, 10), s.between(0.2, 4), s.random.IntN(2) == 0, places[:2], places[2:5])
+		}
+	},
 	"flap": func(s *stage, a, b, c string) {
 		for range 8 {
 			stores := s.at(shuffled(s.random, []string{a, b, c})[0], layout.Store)
@@ -139,7 +167,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Clus
 		if !ok {
 			return fmt.Errorf("no episode %q among %v", name, Episodes())
 		}
-		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, random: random}
+		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, network: c.network, random: random}
 		sites, region := shuffled(random, cluster.Sites), shuffled(random, cluster.Regions)[0]
 		slog.Info("episode", "name", name, "sites", sites, "region", region)
 		episode(s, sites[0], sites[1], sites[2])

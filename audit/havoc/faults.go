@@ -21,6 +21,7 @@ type stage struct {
 	Dropper
 	ctx       context.Context
 	processes []*process
+	network   *network
 	random    *rand.Rand
 	group     errgroup.Group
 }
@@ -140,6 +141,25 @@ func (s *stage) dropAfter(delay, length time.Duration, sites ...string) {
 			return nil
 		}
 		return s.drop(sites, channels, length)
+	})
+}
+
+// cutAfter holds the bytes between two groups of places, or only those from the first, once a delay has passed.
+func (s *stage) cutAfter(delay, length time.Duration, oneWay bool, these, those []string) {
+	s.group.Go(func() error {
+		wait(s.ctx, delay)
+		from := time.Now()
+		change := func(by int) {
+			s.network.cut(these, those, by)
+			if !oneWay {
+				s.network.cut(those, these, by)
+			}
+		}
+		change(1)
+		wait(s.ctx, length)
+		change(-1)
+		s.Note(record.Fault{Kind: record.Partition, Sides: [][]string{these, those}, From: from, To: time.Now()})
+		return nil
 	})
 }
 

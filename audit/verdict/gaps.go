@@ -21,7 +21,7 @@ const (
 // gaps checks promise 4 and its converse on every slot.
 func (j *judge) gaps() {
 	for k, s := range j.listed {
-		start, _ := j.slotSpan(k.channel, k.slot)
+		start, end := j.slotSpan(k.channel, k.slot)
 		if start < 0 {
 			continue // the faults before the record are not known
 		}
@@ -33,7 +33,13 @@ func (j *judge) gaps() {
 		j.report.Counts["gaps listed"]++
 		var owners []string
 		for site, name := range j.cluster.Sites {
-			if j.kept(k, site, s.At) && !j.missed(k, site, s.At) {
+			switch {
+			case !j.kept(k, site, s.At):
+			case j.missed(k, site, s.At):
+				j.require(s.At >= end+3*j.segment(k.channel)/2, EarlyGap, k, s.At, func() string {
+					return fmt.Sprintf("a gap %d ms after its end, while %s, which had every frame, was out of reach", s.At-end, name)
+				})
+			default:
 				owners = append(owners, name)
 			}
 		}
@@ -76,15 +82,15 @@ func (j *judge) kept(k key, site int, until record.Millis) bool {
 		!j.harmed(k.channel, site, from, until)
 }
 
-// missed reports whether, between a slot's end and a moment, the other two sites were in touch for a second in which
-// a site was out of their reach.
+// missed reports whether, from just before a slot's end until a moment, the other two sites were in touch for a second in which
+// neither could reach a site.
 func (j *judge) missed(k key, site int, until record.Millis) bool {
 	_, end := j.slotSpan(k.channel, k.slot)
 	s := j.stores[k.channel]
 	me, a, b := s[site], s[(site+1)%3], s[(site+2)%3]
 	var run record.Millis
-	for t := end; t < until && run < silence; t += tick {
-		if run += tick; !j.linked(a, b, t, t) || j.linked(me, a, t-tick, t+tick) && j.linked(me, b, t-tick, t+tick) {
+	for t := end - silence; t < until && run < silence; t += tick {
+		if run += tick; !j.linked(a, b, t, t) || j.linked(me, a, t-tick, t+tick) || j.linked(me, b, t-tick, t+tick) {
 			run = 0
 		}
 	}

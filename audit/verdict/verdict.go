@@ -26,6 +26,7 @@ const (
 	WrongRange   Check = "wrong-range"
 	TwoManifests Check = "two-manifests"
 	AvoidableGap Check = "avoidable-gap"
+	EarlyGap     Check = "early-gap"
 	Invented     Check = "invented"
 	GapServed    Check = "gap-served"
 	Late         Check = "late"

@@ -128,6 +128,11 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 			s.fault(record.Drop, 16500, 16800, "a", "b")
 			s.fault(record.Kill, 17000, 30000, "c")
 		}},
+		{"gap before the deadline", EarlyGap, func(s story) {
+			s.gap(20900)
+			s.fault(record.Drop, 16500, 16800, "a", "b")
+			s.cut(5000, 30000, []string{"c"}, []string{"a", "b"})
+		}},
 		{"gap after all paused, though a site kept it", AvoidableGap, func(s story) { s.gap(30000); s.fault(record.Kill, 19600, 29000, "everything") }},
 		{"gap since an encoder is slow to rejoin", AvoidableGap, func(s story) {
 			s.gap(18300)
@@ -152,6 +157,7 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 			s.fault(record.EmptyDisk, 17000, 18000, "a-store")
 			s.fault(record.Kill, 17000, 29000, "b")
 		}},
+		{"denied a manifest, even in an outage", Refused, func(s story) { s.Manifests[20].Status = 404; s.fault(record.Kill, 20000, 23000, "a", "b") }},
 		{"refused in good health", Refused, func(s story) { s.Manifests[20].Status = 503 }},
 		{"a hole", Unfilled, func(s story) { s.Sightings = slices.Delete(s.Sightings, 6, 7) }},
 		{"unreadable", Malformed, func(s story) { s.Manifests[0].Problem = "no #EXTM3U" }},
