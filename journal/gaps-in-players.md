@@ -98,6 +98,21 @@ Stall in seconds, three runs each, with the advised settings in brackets where t
 The slate removes every case, also between ffmpeg's pictures, where players must change the init segment and back with no
 discontinuity. It is opt-in because a client that ignores the flag cannot tell it from the programme.
 
+## The moment of joining
+
+`TestGaps` failed in 2 runs of 7, and we first blamed the busy machine. It was the moment at which a page happened to
+finish loading: players poll in step with their first request. With `-into` fixing that moment, 12 runs each (slots are
+published 0.3 s into the next):
+
+| Joins this far into a slot | 0.1 s | 0.5 s | 0.9 s | 1.3 s | 1.7 s |
+|---|---|---|---|---|---|
+| dash.js stalls at a 6 s gap | 1.1 to 6.8 s | 5.9 to 6.0 s | 5.9 to 6.0 s | 5.9 to 6.0 s | 6.3 to 6.8 s |
+| Shaka, joining during a gap in HLS, skips more than the gap | 0 | 0 | 0 | 0 | 2 |
+
+Left to chance, dash.js stalled for over 7 s in 1 run of 36, and Shaka skipped up to a slot more in 3 of 15: its playhead
+starts in the second oldest slot, and the window can overtake it. `availabilityWindowOverride` made that 1 in 48, but a
+worse one, so it is not advised. The test now joins at 0.8 s with the same limits, and the docs give the worse case.
+
 ## Backup regions
 
 We expected `BaseURL` and `Location` to be enough. Killing the viewers' region showed that both HLS players move on with no

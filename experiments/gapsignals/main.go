@@ -46,7 +46,12 @@ func main() {
 	parallel := flag.Int("parallel", 8, "trials at a time")
 	repeat := flag.Int("repeat", 1, "runs of each trial")
 	verbose := flag.Bool("v", false, "print each player's events")
+	into := flag.Duration("into", 0, "how far into a slot viewers join (default: at any time)")
 	flag.Parse()
+	for name, gap := range gaps {
+		gap.Into = *into
+		gaps[name] = gap
+	}
 	if err := run(regexp.MustCompile(*only), *parallel, *repeat, *verbose); err != nil {
 		log.Fatal(err)
 	}

@@ -13,6 +13,10 @@ import (
 	"lockstep/test/players/audience"
 )
 
+// joinAt is how far into a slot viewers join. A viewer who joins just before a slot is published polls at the
+// worst time, and fares worse by up to a slot: see docs/players.md.
+const joinAt = 800 * time.Millisecond
+
 // TestGaps puts every player at an exact distance from a gap. experiments/gapsignals measures more cases.
 func TestGaps(t *testing.T) {
 	t.Parallel()
@@ -57,6 +61,7 @@ func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player) {
 	ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
 	defer cancel()
 	script := &audience.Script{Channel: audience.NewChannel(), Regions: 4}
+	c.gap.Into = joinAt
 	record, crossed, err := browser.Across(ctx, p, script, c.gap)
 	e := record.Judge(audience.Rate)
 	t.Logf("%-34s %-18s %v", c.name, p.Name, e)

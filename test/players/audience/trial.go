@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"time"
 
 	"lockstep/internal/manifest"
 	"lockstep/internal/timeline"
@@ -16,6 +17,9 @@ type Gap struct {
 	Slots  int64
 	Tracks []int
 	Form   manifest.Form // Event and Recording start on the gap's first slot
+	// Into is how far into a slot the viewer joins; 0 for whenever its page has loaded. Players poll
+	// in step with their first request, so this decides how soon they hear of each slot.
+	Into time.Duration
 }
 
 // Across plays a Script from now until a slot's worth of pictures from after the gap has been on
@@ -24,6 +28,9 @@ func (b *Browser) Across(ctx context.Context, p Player, s *Script, gap Gap) (r R
 	// The gap is placed at the viewer's first request, however long its page took to load.
 	var edge timeline.Slot
 	join := sync.OnceFunc(func() {
+		if gap.Into > 0 {
+			time.Sleep(time.Until(s.Channel.Start(s.Channel.SlotFrom(time.Now().Add(-gap.Into))).Add(gap.Into)))
+		}
 		edge = s.edge()
 		s.gap, s.from = gap, edge+gap.Ahead
 	})
