@@ -99,8 +99,8 @@ That is harsh on heartbeats. Elections are summed over 144 s of steady state. `v
   50 ms election.
 - **"Raft costs an extra round trip."** Among three sites, a follower that has synced the leader's entry
   knows that it is committed.
-- **"Voting has the better worst case."** In the slot of the kill it was slower, 695 to 755 ms against
-  344 to 566. We traced one such slot: Ashford offered and died, Coralline matched it, and Brennan
+- **"Voting has the better worst case."** With Ashford killed its worst slot took 695 to 755 ms, against
+  344 to 566 for `heir` led from A or B at 100 ms or less. We traced one, in the slot of the kill: Ashford offered and died, Coralline matched it, and Brennan
   Point's copy was short. A vote needs the bytes, so Brennan Point had to fetch, and it first waited
   500 ms to be sure that Ashford would not vote. Raft needs two holders and two voters, but not the same two.
 
@@ -113,7 +113,7 @@ first second.
 
 No Raft setting was good everywhere. At 100 ms or less `heir` ties on clean links, but on lossy ones
 it deposes a healthy leader every 2 to 3 s, and single slots reach 1.2 to 3.1 s. At 300 ms it is quiet,
-and about 600 ms when the leader dies in a burst, which is over the 500 ms target. Voting's median
+and about 600 ms when the leader dies in a burst, which is over the 500 ms target. On clean links voting's median
 p99.9 was 246 to 362 ms whichever site died, and its worst slot in any run was 858 ms. On lossy links
 it too came close to or passed 500 ms.
 

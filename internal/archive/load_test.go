@@ -10,9 +10,11 @@ import (
 	"io"
 	"log/slog"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -111,6 +113,48 @@ func (d *distant) Put(_ context.Context, key string, _ int64, body io.Reader) er
 	})
 }
 
+// newLoaded returns a region's only packager, with channels of six tracks that start now.
+func newLoaded(t testing.TB, channels int, bitrate int64, trip time.Duration) (*Archive, *distant) {
+	cluster := &config.Cluster{ArchiveSpan: config.DefaultArchiveSpan, Regions: []config.Region{{Name: "a", Packagers: []config.Packager{{Name: "a1"}}}}}
+	for i := range channels {
+		ch := testChannel(fmt.Sprint("ch", i), time.Now())
+		ch.Tracks = slices.Repeat([]config.Track{{Name: "video", Bitrate: bitrate}}, 6)
+		cluster.Channels = append(cluster.Channels, ch)
+	}
+	d := &distant{trip: trip, indexes: map[string][]byte{}, newest: map[string]string{}, perSecond: map[int64]int{}}
+	a, err := newOn(d, config.Fixed(cluster), "a1", d, nil, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return a, d
+}
+
+// BenchmarkRecorder measures all but the moving of bytes, over one span of real time after two others.
+func BenchmarkRecorder(b *testing.B) {
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			b.Fatal(err)
+		}
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	for _, channels := range []int{400, 4000} {
+		b.Run(fmt.Sprint(channels), func(b *testing.B) {
+			a, _ := newLoaded(b, channels, 100_000, 10*time.Millisecond)
+			go a.Run(b.Context())
+			time.Sleep(2 * time.Minute)
+			cpu, objects := used(), a.counts.objects.Load()
+			time.Sleep(time.Minute)
+			b.ReportMetric((used()-cpu).Seconds()*1000/60, "millicores")
+			b.ReportMetric(float64(a.counts.objects.Load()-objects)/float64(7*channels), "of-real-time")
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			b.ReportMetric(float64(memory.HeapAlloc+memory.StackInuse)/(1<<20), "MiB")
+		})
+	}
+}
+
 // One packager records the reference load's 1,200 segments a second, on a fake clock.
 func TestTheReferenceLoadIsRecordedEvenlyWithinBounds(t *testing.T) {
 	for _, load := range []struct {
@@ -121,16 +165,8 @@ func TestTheReferenceLoadIsRecordedEvenlyWithinBounds(t *testing.T) {
 		{10 * time.Millisecond, 2 * time.Minute, catchUpFactor*1200 + paceBurst},
 	} {
 		inWorld(t, func(w *world) {
-			w.cluster.ArchiveSpan, w.cluster.Channels = config.DefaultArchiveSpan, nil
-			w.cluster.Regions[0].Packagers = w.cluster.Regions[0].Packagers[:1]
-			for i := range 400 {
-				ch := testChannel(fmt.Sprint("ch", i), time.Now())
-				ch.Tracks = slices.Repeat([]config.Track{{Name: "video", Bitrate: 7_500_000}}, 6)
-				w.cluster.Channels = append(w.cluster.Channels, ch)
-			}
-			d := &distant{trip: load.trip, down: true, indexes: map[string][]byte{}, newest: map[string]string{}, perSecond: map[int64]int{}}
-			a, err := newOn(d, config.Fixed(w.cluster), "a1", d, w, slog.New(slog.DiscardHandler))
-			w.must(err)
+			a, d := newLoaded(w.t, 400, 7_500_000, load.trip)
+			d.down = true
 			ctx, cancel := context.WithCancel(w.t.Context())
 			var running sync.WaitGroup
 			running.Go(func() { a.Run(ctx) })

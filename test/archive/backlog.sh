@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures live lag while every region clears an archive backlog at once. No archive can be written
-# for the first 24 s. Arguments go to `lockstep drill`, such as: --set channels=40 --set bitrate_scale=1
+# for about 24 s. Arguments go to `lockstep drill`, such as: --set channels=40 --set bitrate_scale=1
 set -euo pipefail
 lockstep=${LOCKSTEP:-lockstep}
 dir=$(mktemp -d)
