@@ -11,7 +11,7 @@ written last, and only after the one before it. The newest index alone then prov
 |---|---|---|
 | Size of an object | 30 slots of one track: 47 objects a second at 400 channels | One for each segment is 1,200 a second, with two syncs each. One for all tracks would not play. |
 | Where to resume | Indexes are named 99999999999999 − slot. S3 lists only upwards, so the newest comes first: one listing and one read. A test counts those two calls at 3 and at 63 spans. | A "head" object must be replaced, so a slow writer can move it back. A full listing grows with age. |
-| Who writes | The first by rendezvous hashing; each of the others half a span later, if the work is still undone | Leases need a clock and compare-and-swap. Two writers make the same bytes, so a race only wastes work. |
+| Who writes | The first by rendezvous hashing; the next only if the first is dead or stuck ([why](archive-load.md)) | Leases need a clock and compare-and-swap. Two writers make the same bytes, so a race is safe. |
 | Long silences | Spans of only gaps share indexes of 1, 2, 4, … spans | One for each span is 525,600 objects for a channel that was configured to start a year ago. One for each run "as found" would differ between a region that watched it and one that caught up. |
 | Index in the track object | A `free` box at the front | At the end, a reader needs the size first. With none, a lost index could not be rebuilt. |
 | Upload to S3 | One streamed PUT, retried from the top | Multipart leaves parts behind when its writer dies, and buffers each part. The cost is S3's 5 GB limit. |

@@ -19,6 +19,18 @@ With no bytes to move (`go test ./internal/archive -run xxx -bench Recorder -cpu
 32-core AMD EPYC), one packager keeps up with 400 channels on 70 millicores and 9 MiB, and with 4,000 on
 315 millicores and 72 MiB. That includes the stand-in stores.
 
+## Takeover made an overload permanent
+
+We had thought that a needless takeover only wastes a little work. On separate machines at real size,
+with eight packagers on one slow SeaweedFS, it did worse. Once an owner was half a span late, the
+others joined in one by one and wrote the same objects, so the slow server got several times the load
+and never recovered. Our tests had made the archive slow, but never slower for being used more.
+
+Lateness cannot tell a dead owner from a slow archive, so a packager now asks. If nobody before it in
+line answers, it takes over. If one does, it waits for five spans of standstill, and takes over only if its
+own channels are being written in time, which shows that the trouble is the owner's alone. Those who
+wait also list the archive less often. A test makes every write take four spans, and demands a single writer.
+
 ## Direct or buffered writes
 
 `go test ./test/archive -run xxx -bench WriteSpan -benchtime 60x -count 3 -cpu 4`, on the same machine's

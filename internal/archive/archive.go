@@ -56,13 +56,16 @@ type Archive struct {
 	others  atomic.Pointer[shelves]
 	indexes *lru.Cache[cacheKey, cachedIndex]
 
+	colleagues sync.Map // *colleague by name
+
 	turns  *semaphore.Weighted
 	pace   *pace
 	counts counts
 
-	mu       sync.Mutex
-	channels map[string]*recorder // replaced, never changed
-	newest   time.Time            // the end of the newest slot archived on any channel
+	mu         sync.Mutex
+	channels   map[string]*recorder // replaced, never changed
+	troubledAt time.Duration        // when a turn on a channel of its own last failed or was slow
+	newest     time.Time            // the end of the newest slot archived on any channel
 }
 
 // New returns a packager's archive. It does no I/O, so a packager starts while its archive is down.
@@ -109,7 +112,12 @@ func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {
 }
 
 // Handler serves this region's objects to other regions, under /archive/. It checks no credential.
-func (a *Archive) Handler() http.Handler { return blob.Handler(a.store) }
+func (a *Archive) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", blob.Handler(a.store))
+	mux.HandleFunc("GET "+alivePath, answerAlive)
+	return mux
+}
 
 func (a *Archive) complain(message string, err error) {
 	a.complaints.Add("archive: "+message, "error", err)

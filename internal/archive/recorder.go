@@ -16,8 +16,9 @@ import (
 // recorder extends one channel's chain of indexes. Every packager runs one for every channel. They
 // differ only in how long they wait before they write, and two that write at once do no harm.
 type recorder struct {
-	archive  *Archive
-	assigned atomic.Pointer[assignment] // nil once the channel has left the configuration
+	archive   *Archive
+	assigned  atomic.Pointer[assignment] // nil once the channel has left the configuration
+	turnBegan atomic.Int64               // timeline.Mono, from when a turn is queued until it ends; else 0
 
 	// Used only by the recorder's own goroutine.
 	head       *object.Index // the newest index in this region; nil if there is none
@@ -25,6 +26,8 @@ type recorder struct {
 	resumed    bool          // head has been read from the archive
 	readySince time.Duration // when the next index was first seen to be settled; 0 if it is not
 	movedAt    time.Duration // when head last changed, or other regions were last asked
+	headAt     time.Duration // when head last changed
+	deferUntil time.Duration // it has left the next index to another packager until then
 	leading    bool          // it wrote head itself and has not been idle since
 	wroteHead  bool
 	paced      float64       // its part of the load that sets the pace
@@ -43,7 +46,7 @@ func (r *recorder) turn(ctx context.Context, ch *config.Channel, place placing) 
 		}
 	}
 	now, from := timeline.Mono(), r.below(ch)
-	if from >= ch.End {
+	if from >= ch.End || now < r.deferUntil {
 		return false, nil
 	}
 	live := r.archive.live
@@ -66,6 +69,10 @@ func (r *recorder) turn(ctx context.Context, ch *config.Channel, place placing) 
 	// The archive is the truth: another packager may have moved on, or the disk may be a new one.
 	if changed, err := r.refresh(ctx, ch); changed || err != nil {
 		return changed, err
+	}
+	if !place.owner && !r.mayTakeOver(ctx, ch, place) {
+		r.leading, r.deferUntil = false, now+place.wait
+		return false, nil
 	}
 	borrowing := x == nil
 	if borrowing {
@@ -149,7 +156,7 @@ func (r *recorder) checkSpan(x *object.Index) error {
 // advance takes head, which must be durable, as the end of the chain, and tells the stores.
 func (r *recorder) advance(ch *config.Channel, head *object.Index, leading bool) {
 	r.head, r.resumed, r.leading, r.wroteHead = head, true, leading, leading
-	r.readySince, r.movedAt = 0, timeline.Mono()
+	r.readySince, r.movedAt, r.headAt = 0, timeline.Mono(), timeline.Mono()
 	if head != nil {
 		r.archive.live.Archived(ch, head.To)
 	}

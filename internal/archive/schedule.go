@@ -28,32 +28,34 @@ const (
 // placing is one packager's part in recording one channel.
 type placing struct {
 	owner     bool
-	wait      time.Duration // from a span being settled to writing it
-	patience  time.Duration // with nothing settled, before other regions are asked
+	before    []config.Packager // who would write it sooner
+	wait      time.Duration     // from a span being settled to writing it
+	patience  time.Duration     // with nothing settled, before other regions are asked
 	retention time.Duration
 }
 
 // place ranks the region's configured packagers for a channel by rendezvous hashing. The owner
 // waits for the channel's own share of a span, which spreads a region's writes evenly over time.
 // Each of the others waits half a span more than the one before, and then finds the work done,
-// unless those before it are dead or stuck.
+// or else considers taking it over.
 func (a *Archive) place(region config.Region, ch *config.Channel) placing {
 	var names []string
 	for _, p := range region.Packagers {
 		names = append(names, p.Name)
 	}
-	rank := 0
-	for ; len(names) > 0; rank++ {
+	var before []config.Packager
+	for len(names) > 0 {
 		best := config.Rendezvous(ch.Name, names)
 		if best == a.packager {
 			break
 		}
+		before = append(before, region.Packagers[slices.IndexFunc(region.Packagers, func(p config.Packager) bool { return p.Name == best })])
 		names = slices.DeleteFunc(names, func(name string) bool { return name == best })
 	}
 	span := ch.Segment.Times(a.span)
 	share := time.Duration(config.NameID(region.Name+"\x00"+ch.Name) % uint64(span*3/4+1))
-	wait := share + time.Duration(rank)*max(span/2, minTakeover)
-	return placing{owner: rank == 0, wait: wait, patience: wait + 2*span + minTakeover, retention: region.Archive.Retention}
+	wait := share + time.Duration(len(before))*max(span/2, minTakeover)
+	return placing{owner: len(before) == 0, before: before, wait: wait, patience: wait + 2*span + minTakeover, retention: region.Archive.Retention}
 }
 
 // Run records every channel until ctx ends. Failures are retried for ever and shown in Status.
@@ -131,6 +133,7 @@ func (r *recorder) run(ctx context.Context) {
 			return
 		}
 		weight := turnWeight(job.ch)
+		r.turnBegan.Store(int64(timeline.Mono()))
 		if r.archive.turns.Acquire(ctx, weight) != nil {
 			return
 		}
@@ -159,7 +162,11 @@ func turnWeight(ch *config.Channel) int64 {
 func (r *recorder) pause(job *assignment, more bool, err error) time.Duration {
 	if err != nil {
 		r.failures++
-		backoff := min(minBackoff<<min(r.failures-1, 8), maxBackoff)
+		longest := maxBackoff
+		if !job.place.owner && !r.wroteHead { // all who only look on would add to an overload
+			longest = max(longest, job.ch.Segment.Times(r.archive.span))
+		}
+		backoff := min(minBackoff<<min(r.failures-1, 8), longest)
 		return backoff/2 + rand.N(backoff/2) // so that channels do not all come back at once
 	}
 	r.failures = 0
@@ -193,6 +200,10 @@ func (r *recorder) report(job *assignment, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r.status = status
+	now := timeline.Mono()
+	if took := now - time.Duration(r.turnBegan.Swap(0)); job.place.owner && (err != nil || took > ch.Segment.Times(a.span)) {
+		a.troubledAt = now
+	}
 	if status.Until.After(a.newest) {
 		a.newest = status.Until
 	}

@@ -147,6 +147,7 @@ type packager struct {
 	name    string
 	region  string
 	end     func()
+	broken  atomic.Bool // its own writes fail
 	cutOff  atomic.Bool // from the stores
 	fetched atomic.Int64
 	calls   atomic.Int64 // to its own archive
@@ -222,6 +223,9 @@ func (s stores) Segment(ctx context.Context, _ *config.Channel, track int, n tim
 // Archived checks the claim before the stores act on it.
 func (s stores) Archived(ch *config.Channel, below timeline.Slot) {
 	w := s.w
+	if ch.Name != w.ch.Name {
+		return
+	}
 	own := &shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
 	for n := max(below-testSpan, ch.First); n < below; n++ {
 		for track := range ch.Tracks {
@@ -288,6 +292,8 @@ func (f faulty) Put(ctx context.Context, key string, size int64, body io.Reader)
 	f.p.calls.Add(1)
 	if err := f.p.trouble("put", key); err != nil {
 		return err
+	} else if f.p.broken.Load() {
+		return errInjected
 	}
 	if err := f.Store.Put(ctx, key, size, body); err != nil {
 		return err

@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockstep/internal/config"
+)
+
+// startPair starts region a: the owner of the world's channel, and its deputy, which owns a twin of it.
+func (w *world) startPair() (owner, deputy *packager) {
+	names := []string{"a1", "a2"}
+	first := config.Rendezvous(w.ch.Name, names)
+	twin := *w.ch
+	for i := 0; config.Rendezvous(twin.Name, names) == first; i++ {
+		twin.Name = fmt.Sprint("twin", i)
+	}
+	w.keep, w.cluster.Channels = true, append(w.cluster.Channels, &twin)
+	return w.start(first), w.start(map[string]string{"a1": "a2", "a2": "a1"}[first])
+}
+
+func TestASlowArchiveGetsNoSecondWriter(t *testing.T) {
+	for _, fails := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.endAfter(8)
+			var writing, most atomic.Int32
+			w.inject(func(_, op, key string) error {
+				if op != "put" {
+					return nil
+				}
+				if strings.HasPrefix(key, w.ch.Name) {
+					most.Store(max(most.Load(), writing.Add(1)))
+					defer writing.Add(-1)
+				}
+				if time.Sleep(4 * spanTime); fails {
+					return errInjected
+				}
+				return nil
+			})
+			w.startPair()
+			if w.run(40 * spanTime); most.Load() != 1 {
+				w.t.Errorf("%d packagers wrote the channel at once", most.Load())
+			}
+			w.inject(nil)
+			w.run(10 * spanTime)
+			w.expectWhole("a")
+		})
+	}
+}
+
+func TestAnOwnerThatAnswersButCannotWriteIsRelieved(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(20)
+		owner, _ := w.startPair()
+		owner.broken.Store(true)
+		for range 30 {
+			if w.run(spanTime); w.now()-max(w.below("a"), w.ch.First) > (stuckSpans+5)*testSpan {
+				w.t.Fatalf("the archive is at slot %d of %d", w.below("a"), w.now())
+			}
+		}
+		w.expectWhole("a")
+	})
+}
