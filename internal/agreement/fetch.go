@@ -36,10 +36,11 @@ func (c *Contest) FetchEnded(from outcome.Site, wasted, now time.Duration) {
 	c.deliveries[from] = delivery{at: now, wasted: wasted}
 }
 
-// forgive drops failures that are old, or that may be this site's own fault.
+// forgive drops failures that are old, or that may be this site's own fault. The backlog is in
+// no hurry, so there a site that has been away starts afresh.
 func (c *Contest) forgive(sc *Scene) {
 	for _, peer := range c.Others() {
-		if d := &c.deliveries[peer]; !sc.Peers[c.third(peer)].Live || !d.running && sc.Now-d.at > 3*sc.patience() {
+		if d := &c.deliveries[peer]; !sc.Peers[c.third(peer)].Live || sc.Backlog && !sc.Peers[peer].Live || !d.running && sc.Now-d.at > 3*sc.patience() {
 			d.wasted = 0
 		}
 	}

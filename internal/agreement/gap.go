@@ -5,7 +5,11 @@ import "lockstep/internal/outcome"
 // advanceStage says "no copy" on this site's own evidence alone, and gives up only when nothing
 // more can be expected of either peer.
 func (c *Contest) advanceStage(sc *Scene) {
-	if !sc.Held[0].IsGap() || !sc.Short && (!sc.Expired || sc.Arriving) {
+	if !sc.Held[0].IsGap() {
+		return
+	}
+	if !sc.Short && (!sc.Expired || sc.Arriving) {
+		c.Records[c.Me].Stage = Waiting // again, if its clock had run ahead
 		return
 	}
 	stage, others := NoCopy, c.Others()

@@ -30,7 +30,13 @@ const (
 type freshness struct {
 	neededAt, askedAt time.Duration
 	asking            bool
-	stores            map[string]*testimony
+	stores            map[deponent]*testimony
+}
+
+// deponent is a store before or after its peers have admitted it.
+type deponent struct {
+	name       string
+	unadmitted bool
 }
 
 // testimony is what one store's answers show.
@@ -97,16 +103,16 @@ func (ch *channel) hearAnswer(a *wire.Answer) {
 	if a.Slot+int64(len(a.Leases)) >= a.Until && a.Until != config.Forever && ch.tenures[s.site].At(a.Until).Store == s.name {
 		return
 	}
-	t := f.stores[s.name]
+	t := f.stores[deponent{s.name, a.Unadmitted}]
 	if t == nil {
 		t = new(testimony)
 		for i := range t.clearUntil {
 			t.clearUntil[i] = never
 		}
 		if f.stores == nil {
-			f.stores = map[string]*testimony{}
+			f.stores = map[deponent]*testimony{}
 		}
-		f.stores[s.name] = t
+		f.stores[deponent{s.name, a.Unadmitted}] = t
 	}
 	t.pending = slices.DeleteFunc(t.pending, func(old *wire.Answer) bool {
 		return old.Asked <= a.Asked && old.Slot == a.Slot && slices.Equal(old.Clear, a.Clear) && (a.Leases[1] > 0 || old.Leases[1] == 0)
@@ -131,10 +137,15 @@ func (ch *channel) freshUntil() time.Duration {
 			if tenure.To <= next {
 				continue
 			}
-			t := ch.freshness.stores[tenure.Store]
+			t := ch.freshness.stores[deponent{name: tenure.Store}]
+			var early *testimony // counts only beside that of the store before it
+			if tenure.From > next {
+				early = ch.freshness.stores[deponent{tenure.Store, true}]
+			}
 			t.apply(next)
+			early.apply(next)
 			for i := range ch.cfg.Tracks {
-				sites[i][site] = min(sites[i][site], t.until(i))
+				sites[i][site] = min(sites[i][site], max(t.until(i), early.until(i)))
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/agreement"
 	"lockstep/internal/timeline"
 )
 
@@ -36,11 +35,12 @@ func (ch *channel) liveFrom() timeline.Slot {
 	return min(ch.slot()-3, ch.cfg.End) - ch.s.cluster.Window
 }
 
-// expired reports whether this site has stopped expecting a copy of a slot that is so late.
-func (ch *channel) expired(late time.Duration) bool {
+// expired reports whether this site has stopped expecting a copy of a slot that is so late. One
+// that was closed short is not sent again.
+func (ch *channel) expired(late time.Duration, short bool) bool {
 	s := ch.s
 	running := s.since(s.resumedAt)
-	resending := late+ch.segment > running && running < maxResendGrace && s.since(s.lateAt) < resendGrace
+	resending := !short && late+ch.segment > running && running < maxResendGrace && s.since(s.lateAt) < resendGrace
 	return late > ch.deadline() && running > resendGrace && !resending && s.since(ch.doubtAt) > ch.deadline()
 }
 
@@ -48,9 +48,6 @@ func (ch *channel) expired(late time.Duration) bool {
 // decided, or leads to a gap.
 func (ch *channel) openExpired() {
 	due := min(ch.slotAt(ch.now()-ch.deadline()), ch.cfg.End)
-	if due < ch.opened-1 {
-		ch.turnBack(max(due, ch.floor.Below))
-	}
 	from := max(ch.opened, ch.floor.Below)
 	if due <= from {
 		return
@@ -63,21 +60,5 @@ func (ch *channel) openExpired() {
 			}
 		}
 		t.mergeBacklog()
-	}
-}
-
-// turnBack takes back "no copy" for slots that expired only because the clock ran ahead.
-func (ch *channel) turnBack(to timeline.Slot) {
-	if to >= ch.opened {
-		return
-	}
-	ch.opened = to
-	for _, t := range ch.tracks {
-		t.open.Split(to)
-		for i := t.open.Search(to); i < len(t.open); i++ {
-			if r := &t.open[i].Val; r.own != ownShort && r.Mine().Stage != agreement.Abstains {
-				r.Records[r.Me].Stage, r.sentAt = agreement.Waiting, never
-			}
-		}
 	}
 }

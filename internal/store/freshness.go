@@ -51,8 +51,12 @@ func (ch *channel) answer(p *peer, q wire.Question) {
 		if !seat.mine {
 			continue
 		}
-		if a.Until = seat.to; !ch.granted(seat.from, seat.to) && ch.s.history.Now.Incarnation > 0 {
+		switch a.Until = seat.to; {
+		case ch.granted(seat.from, seat.to):
+		case ch.s.history.Now.Incarnation > 0:
 			unknown = max(unknown, seat.to)
+		default:
+			a.Unadmitted = true
 		}
 	}
 	if !ch.s.started() || !ch.hasSeat() || unknown == config.Forever {

@@ -78,6 +78,7 @@ func (s *Store) replay(records []byte, file uint32) error {
 			t := s.readTrack(c)
 			r := span.Span[run]{Val: t.newRun()}
 			codeRun(c, &r)
+			c.Check(len(t.ledger.Within(r.From, r.To)) == 0, "a slot is open after it was decided")
 			t.open.Set(r.From, r.To, r.Val)
 		case entryRecord:
 			s.readTrack(c).replayEntry(c, file)

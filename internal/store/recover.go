@@ -49,10 +49,14 @@ func (s *Store) tickRecovery() {
 	}
 }
 
-// recall asks the packagers about every slot that is undecided here.
+// recall asks every node in reach about every slot that is undecided here.
 func (ch *channel) recall() {
 	ask := func(from, to timeline.Slot) {
-		ch.tellPackagers(&wire.Want{From: from, To: to, Inits: !ch.initsDecided()})
+		for _, p := range ch.s.peerList {
+			if ch.s.since(p.heardAt) < echoWithin {
+				ch.tell(p, &wire.Want{From: from, To: to, Inits: !ch.initsDecided()})
+			}
+		}
 	}
 	ask(ch.top(), ch.top()+wire.MaxRows)
 	for i, t := range ch.tracks {

@@ -184,6 +184,8 @@ type Answer struct {
 	Slot   timeline.Slot
 	Leases [2]time.Duration
 	Until  timeline.Slot // where the store's last tenure ends, by its own configuration
+	// Unadmitted says that its predecessor may still be voting in its place.
+	Unadmitted bool
 }
 
 func (*Answer) kind() kind { return 12 }
@@ -195,4 +197,5 @@ func (m *Answer) code(c *codec.Coder) {
 	codec.Int(c, &m.Leases[0])
 	codec.Int(c, &m.Leases[1])
 	codec.Int(c, &m.Until)
+	codec.Bool(c, &m.Unadmitted)
 }

@@ -44,7 +44,7 @@ var golden = []struct {
 	{&Want{From: 7, To: 70, Inits: true}, "0911000000000000002200000000000000000e3f01"},
 	{&Archived{outcome.Mark{Below: 900, Run: 30}}, "0a11000000000000002200000000000000880e3c"},
 	{&question, "0b11000000000000002200000000000000050000000000000080a8d6b9070100056e6f727468"},
-	{&Answer{Question: question, Store: "ashford", Clear: []int64{7, 8}, Slot: 8, Leases: [2]time.Duration{1, 2}, Until: 99}, "0c11000000000000002200000000000000050000000000000080a8d6b9070100056e6f72746807617368666f7264020e10100204c601"},
+	{&Answer{Question: question, Store: "ashford", Clear: []int64{7, 8}, Slot: 8, Leases: [2]time.Duration{1, 2}, Until: 99, Unadmitted: true}, "0c11000000000000002200000000000000050000000000000080a8d6b9070100056e6f72746807617368666f7264020e10100204c60101"},
 }
 
 func TestVersionOneKeepsItsBytes(t *testing.T) {

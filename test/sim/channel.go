@@ -37,6 +37,7 @@ type fate struct {
 
 	chosen, announced bool
 	value             outcome.Value
+	listed            bool // announced in a whole row, as packagers need it
 	gapVoted          bool
 }
 

@@ -124,7 +124,7 @@ func (p *packagerNode) checkFetchable(ch *channel, v *packager.View) {
 			continue
 		}
 		for _, c := range ch.fate(track, row.From).copies {
-			if c.Value == choice.Value && c.intact() && choice.Holders.Has(c.at.site) && c.at.healthy.lasted(p.now, time.Second) &&
+			if c.Value == choice.Value && c.intact() && c.known() && choice.Holders.Has(c.at.site) && c.at.healthy.lasted(p.now, time.Second) &&
 				p.healthy.on && p.net.open(p.place, c.at.place) {
 				p.failf("unfetchable", "%s cannot get %s %d/%d, which %s holds", p.name, ch.Name, track, row.From, c.at.name)
 			}

@@ -31,6 +31,7 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 		case *wire.Row:
 			for track, choice := range m.Tracks {
 				s.checkOutcome(ch, track, m.From, m.To, choice.Value)
+				ch.update(track, m.From, m.To, func(f *fate, _, _ timeline.Slot) { f.listed = true })
 			}
 		case *wire.Init:
 			if m.Decided {
@@ -88,6 +89,9 @@ func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to tim
 // checkOutcome judges an announcement, which any packager would list.
 func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot, v outcome.Value) {
 	ch.update(track, from, to, func(f *fate, from, to timeline.Slot) {
+		if s.recovered && !f.listed && from != wire.InitSlot && f.value != v {
+			f.announced = false // recover keeps what a packager could have listed, and no more
+		}
 		if (f.announced || f.chosen && !s.amnesia) && f.value != v {
 			s.failf("two outcomes", "%s %d/%d: %s announces %s after %s", ch.Name, track, from, s.name, short(v), short(f.value))
 		}

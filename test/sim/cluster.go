@@ -37,7 +37,7 @@ func (w *world) drawCluster() *config.Cluster {
 	w.began = time.Unix(0, 0).Add(max(since, time.Hour))
 
 	c := &config.Cluster{
-		Window: pick[int64](d, 3, 5, 10), MaxSourceSkew: config.DefaultMaxSourceSkew,
+		Window: pick[int64](d, 3, 6, 10), MaxSourceSkew: config.DefaultMaxSourceSkew,
 		RepairAfter: pick(d, 100*ms, config.DefaultRepairAfter, config.DefaultRepairAfter), ArchiveSpan: pick[int64](d, 2, 5),
 	}
 	differ := pick(d, 0, 0, 0.3, 1)

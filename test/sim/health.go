@@ -23,7 +23,7 @@ func (s *spell) set(on bool, now time.Duration) {
 func (s spell) lasted(now, d time.Duration) bool { return s.on && now-s.since >= d }
 
 // grace is how long publishing may take to come back once a second site has.
-func (w *world) grace() time.Duration { return 5 * time.Second }
+const grace = 5 * time.Second
 
 // watch judges the run's timing ten times a second.
 func (w *world) watch() {
@@ -50,7 +50,7 @@ func (w *world) observe() {
 	}
 	for _, s := range w.sites {
 		e := s.encoder
-		s.fed.set(e.fit() && !e.retuned && s.input.sound() && w.links[e.place][e.place].on, w.now)
+		s.fed.set(e.fit() && !e.retuned && s.input.sound() && w.now >= s.lateUntil && w.links[e.place][e.place].on, w.now)
 	}
 	allWell := allLinked && !w.twoForgot
 	for _, s := range w.stores {
@@ -58,8 +58,8 @@ func (w *world) observe() {
 		allWell = allWell && s.healthy.lasted(w.now, w.admission())
 		// A store cannot tell uploads that are held up from a source that is behind.
 		at := w.sites[s.site]
-		s.misled = s.misled || at.input.late > 0 || at.encoder.pauses > 0 || !w.links[s.place][s.place].on
-		if calm := w.grace(); s.misled && w.sites[s.site].fed.lasted(w.now, calm) && w.source.flawless.lasted(w.now, calm) && s.healthy.lasted(w.now, calm) && w.feeds(s) {
+		s.misled = s.misled || at.input.late > 0 || at.encoder.pauses > 0 || !w.links[s.place][s.place].on || w.now < s.slowUntil
+		if s.misled && w.sites[s.site].fed.lasted(w.now, grace) && w.source.flawless.lasted(w.now, grace) && s.healthy.lasted(w.now, grace) && w.feeds(s) {
 			s.misled = false
 		}
 		s.timely.set(!s.misled, w.now)
@@ -91,7 +91,7 @@ func (w *world) feeds(s *storeNode) bool {
 
 // admission is how long all three sites must be well before one that forgot counts again: the peers
 // admit it, and decide the slots that it abstains from.
-func (w *world) admission() time.Duration { return w.grace() + w.segment() }
+func (w *world) admission() time.Duration { return grace + w.segment() }
 
 // forgetful reports whether a site has a store that must yet be admitted.
 func (w *world) forgetful(site outcome.Site) bool {

@@ -14,7 +14,7 @@ var themes = [][]string{
 	{"empty disk at the only site that both others hear", "frames lost, reordered and doubled"},
 	{"power cut at a site", "split two other sites", "one-way partition", "slow disk", "input lost at two sites or all"},
 	{"input late at two sites or all", "restart a store", "source jumps"},
-	{"move to another store", "host misses a new file", "partial partition", "kill a store", "empty disk"},
+	{"move to another store", "move that two sites miss", "host misses a new file", "partial partition", "kill a store", "empty disk"},
 	{"archive down", "every disk full", "cut off a site", "kill a region, with its disks", "old disk"},
 	{"encoder with other settings", "restart a store"},
 }

@@ -123,6 +123,7 @@ func (p *process) kill() (undo func()) {
 func (p *process) pause() (undo func()) {
 	p.tracef("%s pauses", p.name)
 	p.pauses++
+	p.observe()
 	return func() {
 		if p.pauses--; p.pauses > 0 {
 			return

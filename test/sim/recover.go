@@ -22,6 +22,10 @@ func (w *world) disaster() {
 		back = each(w.processesAt(int(b)), (*process).kill)
 		w.runFor(4 * w.segment())
 	}
+	// What they last said must arrive: an outcome that nobody heard is one that recover cannot keep.
+	resume := each(lost, (*process).pause)
+	w.runFor(100 * ms)
+	resume()
 	w.amnesia = true
 	for _, p := range lost {
 		p.kill()()
@@ -35,7 +39,7 @@ func (w *world) disaster() {
 		p.node.(*storeNode).core.Recover(p.instant())
 		w.runFor(w.dice.between(0, 2*time.Second))
 	}
-	w.runFor(2 * w.grace())
+	w.runFor(2 * grace)
 	for _, p := range lost {
 		p.node.(*storeNode).seated.on = true
 	}
@@ -67,7 +71,7 @@ func (w *world) recoverForgetful() {
 	for _, s := range w.stores {
 		if s.site == w.unlucky && (open || !s.core.Status(s.instant()).Voting) {
 			w.mark("recover: a loss during a move")
-			w.amnesia = true
+			w.amnesia, w.recovered = true, true
 			s.core.Recover(s.instant())
 		}
 	}

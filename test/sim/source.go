@@ -70,6 +70,9 @@ func (w *world) send(f feed.Frame) {
 		if !e.up || in.dropped[f.Stream] > 0 || w.dice.chance(float64(in.loss)/100) {
 			continue
 		}
+		if in.late > 0 {
+			s.lateUntil = w.now + in.late
+		}
 		deliver := func() { e.core.Receive(frames, e.instant()) }
 		e.later(in.delay+in.late+w.dice.between(0, 20*ms+in.jitter), deliver)
 		if w.dice.chance(float64(in.double) / 100) {

@@ -59,6 +59,7 @@ type world struct {
 	unlucky   outcome.Site // the one site that may lose data in this round
 	links     [][]spell    // between places
 	twoForgot bool         // two sites have waited for admission at once
+	recovered bool         // an operator has run recover after a loss during a move
 	amnesia   bool         // a vote that nobody heard of may have been lost unnoticed
 
 	digest uint64
@@ -67,10 +68,11 @@ type world struct {
 
 // site is what the nodes of one site have in common.
 type site struct {
-	index   outcome.Site
-	encoder *encoderNode
-	input   input
-	fed     spell // its encoder runs as configured, gets every frame, and reaches the stores
+	index     outcome.Site
+	encoder   *encoderNode
+	input     input
+	lateUntil time.Duration // when the last frame that was held up arrives
+	fed       spell         // its encoder runs as configured, gets every frame, and reaches the stores
 }
 
 // Run plays one seed. With a trace, it writes every event there.
@@ -118,7 +120,7 @@ func (w *world) round(menu []fault) {
 	}
 	w.tracef("two sites heal; site %d is the third", third)
 	w.heal(func(f *activeFault) bool { return !f.local || f.site != third })
-	w.disturb(menu, w.grace()+2*w.segment(), &third)
+	w.disturb(menu, grace+2*w.segment(), &third)
 
 	w.tracef("everything heals")
 	w.heal(func(*activeFault) bool { return true })

@@ -27,8 +27,8 @@ type memory struct {
 
 // hearing is the last stamp that was sent to a witness with nothing in its way.
 type hearing struct {
-	position  uint64
-	life, era int
+	position uint64
+	life     int
 }
 
 // backup is a copy of a store's disk.

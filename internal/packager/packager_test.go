@@ -1,0 +1,118 @@
+package packager
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+	"lockstep/internal/witness"
+)
+
+// rig is a packager whose stores a test speaks for. Faults are the business of test/sim.
+type rig struct {
+	*Packager
+	cfg  *config.Channel
+	view View
+}
+
+var start = timeline.Instant{Mono: time.Second, Wall: time.Unix(204, 0)}
+
+func newRig(witnesses []byte) *rig {
+	r := &rig{cfg: &config.Channel{
+		Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), First: 100, End: config.Forever, Tracks: []config.Track{{Name: "v"}},
+	}}
+	cluster := &config.Cluster{Channels: []*config.Channel{r.cfg}, Window: 6}
+	for i, name := range []string{"a", "b", "c"} {
+		cluster.Sites[i].Stores = []config.Store{{Name: name, Site: outcome.Site(i)}}
+	}
+	r.Packager = New(Options{Cluster: cluster, Name: "p", Env: r, Witnesses: witnesses, Boot: 7, Log: slog.New(slog.DiscardHandler)}, start)
+	return r
+}
+
+func (r *rig) Send(string, []byte) {}
+func (r *rig) Publish(v View)      { r.view = v }
+
+func (r *rig) body(m wire.Message) []byte {
+	return wire.Append(nil, wire.Topic{ID: r.cfg.ID(), Fingerprint: r.cfg.Fingerprint()}, m)
+}
+
+func (r *rig) hear(from string, body []byte) {
+	_ = r.Receive(from, wire.Seal(wire.Header{Mine: witness.Stamp{Boot: 1, Position: 9}, Echo: start.Mono}, body), start)
+	r.Tick(start)
+}
+
+func gaps(from, to timeline.Slot) *wire.Row {
+	return &wire.Row{Row: outcome.Row{From: from, To: to, Tracks: make([]outcome.Choice, 1)}}
+}
+
+func answer(store string, clearFrom timeline.Slot) *wire.Answer {
+	return &wire.Answer{Question: wire.Question{Boot: 7, Asked: start.Mono}, Store: store, Clear: []timeline.Slot{clearFrom}, Until: config.Forever}
+}
+
+func TestAViewIsFreshOnceItsEdgeReachesTwoSitesVotes(t *testing.T) {
+	r := newRig(nil)
+	for i, step := range []struct {
+		from    string
+		message wire.Message
+		fresh   bool
+	}{
+		{"a", gaps(100, 101), false},
+		{"a", answer("a", 101), false},
+		{"b", answer("b", 102), false},
+		{"b", gaps(101, 102), true},
+	} {
+		if r.hear(step.from, r.body(step.message)); (r.view.FreshUntil >= start.Mono) != step.fresh {
+			t.Fatalf("after step %d the view is %+v", i, r.view)
+		}
+	}
+}
+
+func TestTwoOutcomesHaltTheChannel(t *testing.T) {
+	r := newRig(nil)
+	r.hear("a", r.body(gaps(100, 102)))
+	other := gaps(101, 102)
+	other.Tracks[0].Value = outcome.Of([]byte("x"))
+	if r.hear("b", r.body(other)); !r.view.Halted || r.view.Rows[1].Tracks[0].Value != (outcome.Value{}) {
+		t.Fatalf("the view is %+v", r.view)
+	}
+}
+
+// FuzzReceive demands that no messages give a view that a manifest could not be made from.
+func FuzzReceive(f *testing.F) {
+	r := newRig(nil)
+	for _, m := range []wire.Message{
+		gaps(100, 200), answer("a", 101), &wire.Floor{Mark: outcome.Mark{Below: 103, Run: 100}},
+		&wire.Init{Decided: true, Bytes: []byte("moov")}, &wire.Want{From: 100, To: 200, Inits: true},
+	} {
+		f.Add(append(r.body(gaps(100, 105)), r.body(m)...))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		r := newRig(nil)
+		r.hear("a", body)
+		for i, row := range r.view.Rows {
+			if n := r.view.Edge + 1 - int64(len(r.view.Rows)-i); row.From != n || row.To != n+1 || n < r.cfg.First || i >= 6 || len(row.Tracks) != 1 {
+				t.Fatalf("the view is %+v", r.view)
+			}
+		}
+	})
+}
+
+func FuzzWitnesses(f *testing.F) {
+	r := newRig(nil)
+	r.hear("b", nil)
+	if back := newRig(r.Witnesses()); back.stores["b"].stamp.Position != 9 {
+		f.Fatalf("the stamp came back as %+v", back.stores["b"].stamp)
+	}
+	f.Add(r.Witnesses())
+	f.Fuzz(func(t *testing.T, saved []byte) {
+		once := newRig(saved).Witnesses()
+		if twice := newRig(once).Witnesses(); !bytes.Equal(once, twice) {
+			t.Fatalf("%x came back as %x", once, twice)
+		}
+	})
+}

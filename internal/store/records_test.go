@@ -1,0 +1,170 @@
+package store
+
+import (
+	"bytes"
+	"encoding/hex"
+	"flag"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/wire"
+)
+
+var update = flag.Bool("update", false, "write the records of this build to testdata, for a new version of the format")
+
+// The file has a line of hex for a ledger, one for a snapshot and one for the writes after it.
+const goldenPath = "testdata/records-v1.hex"
+
+// busyTrio leaves store a with a record of every kind: a segment of its own in a ledger, then a
+// fetched one, a gap, and an offer that no peer has answered.
+func busyTrio(tb testing.TB) (*trio, *host) {
+	r := newTrio(tb)
+	a := r.hosts[0]
+	r.deliver(100, "x", "x", "x")
+	r.run(10 * TickEvery)
+	a.mustOpen()
+	r.run(startDelay)
+	r.deliver(101, "", "y", "")
+	r.deliver(102, "", "", "")
+	r.deliver(103, "z")
+	a.Flush(r.now)
+	return r, a
+}
+
+func goldenDisk(tb testing.TB) (lines [][]byte) {
+	text, err := os.ReadFile(goldenPath)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	for line := range strings.FieldsSeq(string(text)) {
+		records, err := hex.DecodeString(line)
+		if err != nil {
+			tb.Fatal(err)
+		}
+		lines = append(lines, records)
+	}
+	return lines
+}
+
+func diskOf(ledger, snapshot, writes []byte) Saved {
+	return Saved{Ledgers: []Ledger{{2, ledger}}, Batches: [][]byte{snapshot, writes}}
+}
+
+func TestADiskOfVersionOneIsRead(t *testing.T) {
+	r, a := busyTrio(t)
+	if *update {
+		var text []byte
+		for _, records := range [][]byte{a.saved.Ledgers[0].Records, a.saved.Batches[0], slices.Concat(a.saved.Batches[1:]...)} {
+			text = append(hex.AppendEncode(text, records), '\n')
+		}
+		r.check(os.WriteFile(goldenPath, text, 0o600))
+	}
+	golden := goldenDisk(t)
+	x, y, z := outcome.Of([]byte("x")), outcome.Of([]byte("y")), outcome.Of([]byte("z"))
+	for name, saved := range map[string]Saved{"version 1": diskOf(golden[0], golden[1], golden[2]), "this build": a.saved} {
+		a.saved = saved
+		a.mustOpen()
+		var got []string
+		for _, slot := range a.Slots(r.ch, 100, 104) {
+			got = append(got, slot.Tracks[0].Own+" "+slot.Tracks[0].State)
+		}
+		if want := []string{"complete media", "short media", "short gap", "complete open"}; !slices.Equal(got, want) {
+			t.Errorf("%s: slots are %q, want %q", name, got, want)
+		}
+		for n, want := range map[int64]Copy{100: {x, Location{1, 2, 100}}, 101: {y, Location{3, 3, 101}}, 103: {z, Location{1, 2, 103}}} {
+			if got, _ := a.Lookup(Ref{r.ch, 0, n}, outcome.Digest{}); got != want {
+				t.Errorf("%s: the copy of slot %d is %+v, want %+v", name, n, got, want)
+			}
+		}
+		ch := a.channels[r.ch.ID()]
+		if ch.tracks[0].open.At(103).Val.Mine().Offer != z || !bytes.Equal(a.DecidedInit(r.ch, 0), initSegment) || !ch.granted(100, 200) || a.peers["b"].stamp.Position == 0 {
+			t.Errorf("%s: the offer, the init segment, the grant or a peer's stamp is lost", name)
+		}
+	}
+}
+
+// Reading alone would not notice a change that an earlier build could not read back.
+func TestVersionOneIsWrittenAsItWasRead(t *testing.T) {
+	_, a := busyTrio(t)
+	golden := goldenDisk(t)
+	s := &Store{name: "a", peers: map[string]*peer{}, channels: map[uint64]*channel{}}
+	a.check(s.replay(golden[1], 0))
+	if got := s.snapshot(); !bytes.Equal(got, golden[1]) {
+		t.Errorf("the snapshot is written as %x", got)
+	}
+	s.commits.ledgerNumber = 0
+	a.check(s.replay(golden[0], 2))
+	track := s.channelList[0].tracks[0]
+	track.saveEntry(100, 101, track.ledger[0].Val)
+	if got := s.appendFingerprints(s.commits.ledger); !bytes.Equal(got, golden[0]) {
+		t.Errorf("the ledger is written as %x", got)
+	}
+}
+
+func TestADiskThatIsNotThisStoresIsRefused(t *testing.T) {
+	r, a := busyTrio(t)
+	for cause, saved := range map[string]Saved{
+		"store b's":       r.hosts[1].saved,
+		"version 2":       {Batches: [][]byte{{selfRecord, 2}}},
+		"kind is unknown": {Batches: [][]byte{Format().Records, {99}}},
+	} {
+		a.saved = saved
+		if err := a.open(); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("want an error with %q, got %v", cause, err)
+		}
+	}
+}
+
+// FuzzOpen demands that whatever a store accepts from its disk, it can run on and write back.
+func FuzzOpen(f *testing.F) {
+	golden := goldenDisk(f)
+	f.Add(golden[0], golden[1], golden[2])
+	f.Fuzz(func(t *testing.T, ledger, snapshot, writes []byte) {
+		r := newTrio(t)
+		a := r.hosts[0]
+		if a.saved = diskOf(ledger, snapshot, writes); a.open() != nil {
+			return
+		}
+		r.hosts = r.hosts[:1]
+		r.run(200 * time.Millisecond)
+		states := func() (all []string) {
+			for _, slot := range a.Slots(r.ch, 100, 104) {
+				all = append(all, slot.Tracks[0].State+slot.Tracks[0].Digest)
+			}
+			return all
+		}
+		before := states()
+		if a.mustOpen(); !reflect.DeepEqual(states(), before) {
+			t.Fatalf("slots were %q, and are %q after a restart", before, states())
+		}
+	})
+}
+
+// FuzzReceive sends a running store any messages under a header that it believes. It may halt the
+// channel, but must not crash, hang, or write what it cannot read.
+func FuzzReceive(f *testing.F) {
+	r, _ := busyTrio(f)
+	for _, envelope := range r.sent {
+		if header, items, _ := wire.Open(envelope); len(items) > 0 {
+			f.Add(envelope[len(wire.Seal(header, nil)):], false)
+		}
+	}
+	topic := wire.Topic{ID: r.ch.ID(), Fingerprint: r.ch.Fingerprint()}
+	mark := outcome.Mark{Below: 101, Run: 100}
+	for _, m := range []wire.Message{&wire.Question{Lease: true, Relay: true}, &wire.Want{From: 1, To: 200}, &wire.Archived{Mark: mark}, &wire.Floor{Mark: mark}, &wire.Claim{From: -1, To: 200}} {
+		f.Add(wire.Append(nil, topic, m), true)
+		f.Add(wire.Append(nil, topic, m), false)
+	}
+	f.Fuzz(func(t *testing.T, body []byte, fromPackager bool) {
+		r, a := busyTrio(t)
+		header, _, _ := wire.Open(r.sent[len(r.sent)-1])
+		_ = a.Receive(map[bool]string{true: "p", false: "b"}[fromPackager], wire.Seal(header, body), r.now)
+		r.run(500 * time.Millisecond)
+		a.mustOpen()
+	})
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+// trio is three stores with a perfect network and disk. Faults are the business of test/sim.
+type trio struct {
+	tb      testing.TB
+	cluster *config.Cluster
+	ch      *config.Channel
+	now     timeline.Instant
+	hosts   []*host
+	queue   []func()
+	sent    [][]byte // every envelope from b to a
+}
+
+type host struct {
+	*trio
+	*Store
+	name  string
+	saved Saved
+}
+
+var initSegment = []byte("moov")
+
+func newTrio(tb testing.TB) *trio {
+	grid, err := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	r := &trio{tb: tb, now: timeline.Instant{Wall: time.Unix(196, 0)}}
+	r.ch = &config.Channel{
+		Name: "news", Epoch: time.Unix(0, 0), Segment: grid.Segment, First: 100, End: config.Forever,
+		Order: [...]outcome.Site{0, 1, 2}, Tracks: []config.Track{{Name: "v", Kind: config.Video, Grid: grid}},
+	}
+	r.cluster = &config.Cluster{
+		Channels: []*config.Channel{r.ch}, Regions: []config.Region{{Name: "north", Packagers: []config.Packager{{Name: "p", Region: "north"}}}},
+		Window: 6, MaxSourceSkew: config.DefaultMaxSourceSkew, RepairAfter: config.DefaultRepairAfter, Retention: config.DefaultRetention,
+	}
+	for i, name := range []string{"a", "b", "c"} {
+		r.cluster.Sites[i] = config.Site{Name: name, Stores: []config.Store{{Name: name, Site: outcome.Site(i)}}}
+		r.hosts = append(r.hosts, &host{trio: r, name: name, saved: Saved{Batches: [][]byte{Format().Records}}})
+	}
+	for _, h := range r.hosts {
+		h.mustOpen()
+		h.check(h.PutInit(r.ch, 0, initSegment, r.now))
+	}
+	return r
+}
+
+func (r *trio) check(err error) {
+	r.tb.Helper()
+	if err != nil {
+		r.tb.Fatal(err)
+	}
+}
+
+func (h *host) open() (err error) {
+	h.Store, err = Open(Options{
+		Cluster: h.trio.cluster, Name: h.name, Env: h, Saved: h.saved, Boot: uint64(h.trio.now.Wall.Unix()), Log: slog.New(slog.DiscardHandler),
+	}, h.trio.now)
+	return err
+}
+
+func (h *host) mustOpen() { h.check(h.open()) }
+
+func (r *trio) run(d time.Duration) {
+	for end := r.now.Mono + d; r.now.Mono < end; {
+		r.now = timeline.Instant{Mono: r.now.Mono + TickEvery, Wall: r.now.Wall.Add(TickEvery)}
+		for _, h := range r.hosts {
+			h.Tick(r.now)
+		}
+		for ; len(r.queue) > 0; r.queue = r.queue[1:] {
+			r.queue[0]()
+		}
+	}
+}
+
+// deliver runs to the end of slot n, and gives each site its copy, or a short one for "".
+func (r *trio) deliver(n timeline.Slot, copies ...string) {
+	r.run(r.ch.Start(n + 1).Sub(r.now.Wall))
+	for i, bytes := range copies {
+		if h, ref := r.hosts[i], (Ref{r.ch, 0, n}); bytes == "" {
+			h.Short(ref, r.now)
+		} else {
+			r.check(h.Complete(ref, Copy{outcome.Of([]byte(bytes)), Location{1, 2, uint32(n)}}, initSegment, r.now))
+		}
+	}
+}
+
+func (h *host) Send(to string, envelope []byte) {
+	if h.name == "b" && to == "a" {
+		h.sent = append(h.sent, envelope)
+	}
+	for _, peer := range h.hosts {
+		if peer.name == to {
+			h.queue = append(h.queue, func() { h.check(peer.Receive(h.name, envelope, h.trio.now)) })
+		}
+	}
+}
+
+func (h *host) Write(w Write) {
+	if c := w.Checkpoint; c != nil {
+		kept := slices.DeleteFunc(h.saved.Ledgers, func(l Ledger) bool { return !slices.Contains(c.Keep, l.Number) })
+		h.saved = Saved{Ledgers: append(kept, Ledger{c.Number, c.Ledger})}
+	}
+	h.saved.Batches = append(h.saved.Batches, w.Records)
+	h.queue = append(h.queue, func() { h.Synced(h.trio.now) })
+}
+
+func (h *host) Fetch(f Fetch) {
+	h.queue = append(h.queue, func() { h.Fetched(f, Location{3, 3, uint32(f.Slot)}, h.trio.now) })
+}
+
+func (*host) Release(map[uint32]bool) {}

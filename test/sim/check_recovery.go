@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+// awaitRecovery runs a healed cluster until nothing is left of its faults.
+func (w *world) awaitRecovery() {
+	patience := time.Minute + w.cluster.Retention
+	var targets []timeline.Slot
+	for _, ch := range w.channels {
+		targets = append(targets, min(w.liveSlot(ch), ch.End))
+	}
+	for began := w.now; ; {
+		w.runFor(time.Second)
+		var lacking string
+		for i, target := range targets {
+			if lacking == "" {
+				lacking = w.unrecovered(w.channels[i], target)
+			}
+		}
+		if lacking == "" {
+			w.mark("recovered")
+			w.twoForgot = false
+			return
+		}
+		if w.twoForgot && w.now-began == 20*time.Second {
+			w.recoverForgetful()
+		}
+		if w.now-began > patience {
+			w.failf("no recovery", "%v after the last fault, %s", patience, lacking)
+		}
+	}
+}
+
+// unrecovered describes the first thing that is not yet as it should be below a slot.
+func (w *world) unrecovered(ch *channel, below timeline.Slot) string {
+	if open := ch.undecided(ch.settled, below); open != "" {
+		return open
+	}
+	for track, fates := range ch.fates {
+		for _, s := range fates.Within(ch.settled, below) {
+			if sites := s.Val.intactAt(s.From < w.archivedBelow(ch)); !s.Val.value.IsGap() && !several(sites) && s.From >= w.freeable(ch) &&
+				(sites != 0 || s.From >= w.archivedBelow(ch)) { // with no copy left to heal from, the archives have it
+				return fmt.Sprintf("%s %d/%d is at sites %03b", ch.Name, track, s.From, sites)
+			}
+		}
+	}
+	for i, r := range w.regions {
+		if span := w.cluster.ArchiveSpan; r.below(ch) < below/span*span {
+			return fmt.Sprintf("region %d has archived %s only below %d", i, ch.Name, r.below(ch))
+		}
+	}
+	for _, p := range w.packagers {
+		if v := p.views[ch]; below > ch.First && (edgeOf(v) < below-1 || !v.RunKnown) {
+			return fmt.Sprintf("%s has no whole view of %s up to %d", p.name, ch.Name, below)
+		}
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		s := w.voter(ch, site, w.liveSlot(ch))
+		if status := s.core.Status(s.instant()); !status.Voting {
+			return fmt.Sprintf("%s does not vote: %s", s.name, status.Reason)
+		}
+	}
+	for _, s := range w.stores {
+		for _, c := range s.media.copies {
+			// An ended channel keeps its last windows, and with them any file that it shares.
+			if c.ch == ch && !c.ruined && c.At.File != s.media.file && w.channels[0].End == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) {
+				return fmt.Sprintf("%s has not freed %s %d/%d", s.name, ch.Name, c.track, c.slot)
+			}
+		}
+	}
+	return ""
+}
+
+// undecided names a slot of [from, to) that no store has announced, if there is one.
+func (ch *channel) undecided(from, to timeline.Slot) string {
+	for track, fates := range ch.fates {
+		n := from
+		for n < to && ch.fate(track, n).announced {
+			n = fates.At(n).To
+		}
+		if n < to {
+			return fmt.Sprintf("%s %d/%d is undecided", ch.Name, track, n)
+		}
+	}
+	return ""
+}
+
+// intactAt returns the sites that hold the chosen bytes. Stores find bad bytes only by reading
+// them, so once a segment is archived, a bad copy counts until its store knows better.
+func (f *fate) intactAt(archived bool) (sites outcome.SiteSet) {
+	for _, c := range f.copies {
+		if c.Value == f.value && (c.intact() || !c.released && (!c.ruined || archived) && c.known()) {
+			sites = sites.With(c.at.site)
+		}
+	}
+	return sites
+}
+
+// freeable returns the slot below which stores may leave segments to the archives.
+func (w *world) freeable(ch *channel) timeline.Slot {
+	floor := ch.First
+	for _, s := range w.stores {
+		floor = max(floor, s.floors[ch])
+	}
+	return floor
+}
