@@ -59,7 +59,7 @@ func (t *track) saveEntry(from, to timeline.Slot, e entry) {
 func (s *Store) appendFingerprints(ledger []byte) []byte {
 	c := codec.Coder{Buf: ledger}
 	for _, ch := range s.channelList {
-		if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 }) {
+		if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 || t.inits.decided != nil }) {
 			c.Buf = append(c.Buf, fingerprintRecord)
 			codec.Fixed(&c, &ch.id)
 			codec.Fixed(&c, &ch.fingerprint)
