@@ -20,6 +20,10 @@ type dropCmd struct {
 }
 
 func (c *dropCmd) Run(ctx context.Context) error {
+	// To the source an empty list means all, and an unset shell variable gives one.
+	if len(c.Sites) == 0 || len(c.Channel) == 0 {
+		return errors.New("--sites and --channel must each name at least one")
+	}
 	cluster, creds, err := c.operator()
 	if err != nil {
 		return err

@@ -62,6 +62,16 @@ func TestDropGivesAGapOnlyInTheSlotsThatEverySiteLost(t *testing.T) {
 	}
 }
 
+func TestDropRefusesAnEmptyList(t *testing.T) {
+	t.Parallel()
+	for _, lists := range [][2]string{{"", "ch001"}, {"ashford", ""}} {
+		output, err := rig.Lockstep(t, "drop", "--dir", t.TempDir(), "--sites", lists[0], "--channel", lists[1])
+		if err == nil || !strings.Contains(output, "at least one") {
+			t.Errorf("%q: %v\n%s", lists, err, output)
+		}
+	}
+}
+
 // slotsHit returns the slots of a track from which the source withheld a frame from any site.
 func slotsHit(record source.Record, ch *config.Channel, track config.Track) map[int64]bool {
 	grid := judge.NewGrid(
