@@ -110,9 +110,13 @@ func (s *stores) await(ctx context.Context, clients []storenode.Client, done fun
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for _, client := range clients {
+		var last storenode.Status
 		for status, err := client.Status(ctx); err != nil || !done(status); status, err = client.Status(ctx) {
+			if err == nil {
+				last = status
+			}
 			if err := errors.Join(ctx.Err(), s.processes.Failure()); err != nil {
-				return fmt.Errorf("waiting for %s: %w", client.Name, err)
+				return fmt.Errorf("waiting for %s, last heard with %q and %+v: %w", client.Name, last.Problems, last.Counters, err)
 			}
 			time.Sleep(20 * time.Millisecond)
 		}
