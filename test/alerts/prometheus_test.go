@@ -108,7 +108,11 @@ func TestRealFaultsRaiseTheirAlerts(t *testing.T) {
 
 	c.Processes.At("brennan-point").Kill()
 	p.await("EdgeStalled", "Gaps", "NodeDown")
-	if report, err := rig.Lockstep(t, "status", "--dir", c.Dir); err == nil || !strings.HasPrefix(report, "LATE: ashford is down; brennan-point is down; 2 channels late") {
-		t.Errorf("status ended with %v and said:\n%s", err, report)
-	}
+	// The alert needs only one channel. The other may have got a slot further, as it had no gap to decide.
+	rig.Eventually(t, 2*c.Config.Channels[0].Duration(), func() error {
+		if report, err := rig.Lockstep(t, "status", "--dir", c.Dir); err == nil || !strings.HasPrefix(report, "LATE: ashford is down; brennan-point is down; 2 channels late") {
+			return fmt.Errorf("status ended with %w and said:\n%s", err, report)
+		}
+		return nil
+	})
 }
