@@ -65,8 +65,8 @@ func (c *initCmd) Run() error {
 	fmt.Println("Give each host the file, certs/ca.pem and its nodes' certs/<name>.pem. There, run `lockstep host --format` once, and `lockstep host` ever after.")
 	for _, region := range layout.Regions {
 		if hosts := slices.Compact(slices.Sorted(slices.Values(region.Packagers))); len(hosts) > 1 {
-			fmt.Printf("%s has packagers on %d hosts. Mount one shared folder as its archive on all of them, or give it `s3` in the file; "+
-				"or else each host records every channel.\n", region.Name, len(hosts))
+			fmt.Printf("%s has packagers on %d hosts, so it needs a shared archive. "+
+				"Mount one folder as its archive on all of them, or give it `s3` in the file.\n", region.Name, len(hosts))
 		}
 	}
 	return nil

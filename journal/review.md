@@ -1,0 +1,44 @@
+# Reading the code against what it relies on
+
+A model that wrote none of the code read the nodes, manifests, disk logs, archive and configuration against the HLS, DASH
+and CMAF ingest texts, S3's rules and the libraries' own documentation. It did not read the agreement's core, which the
+model and the simulator check.
+
+## Wrong answers
+
+| Finding | How it was known | Fix |
+|---|---|---|
+| Manifests called every audio track stereo, and gave 96 kHz as a rate of 0 | An MP4 sample entry's channel count is a template field. ffmpeg 5.1 wrote 2 in all seven files tried, mono to 7.1. Every test had used the stand-in's stereo. | Read the AAC, AC-3 or E-AC-3 box. `TestChannelsAndRateComeFromTheCodecsOwnBox` |
+| Two regions could share one place in a bucket, as `live` and `live/` | The check compared the prefixes as written, and the S3 client trimmed them. Stores would have freed a segment that was kept once. | The parser trims. `TestRegionsMayNotShareABucketHoweverItIsSpelled` |
+| An S3 endpoint's path was dropped without a word | Only its host was passed on | Refused |
+| A window could be shorter than HLS allows | `window: 3` lasts 5.97 s at 30000/1001, under three target durations. So did the default with segments under 1/3 s. Below 6 slots, the MPD's suggested delay pointed at the window's start or before it. | At least 6 slots, and over three target durations for each channel |
+| `drop --channel ''` withheld frames from every channel, and printed nothing | Running it with bad input. To the source an empty list means all. | Refused. `TestDropRefusesAnEmptyList` |
+| Keys and cluster files were replaced atomically, but not durably | renameio's README says that it does not promise durability | `disk.WriteFile` syncs the folder |
+| A retired authority's certificate went on working at packagers and the source, on a connection that stayed busy | Three nodes each had their own server, and only the store's checked again | One `mtls.Server`. `TestABusyConnectionDoesNotOutliveItsAuthority` |
+
+One guess was wrong. Reusing a removed channel's name looked like a way to get two bodies at one URL, and a check for it
+was half written. Stores already halt such a channel, from the fingerprint on their disk.
+
+Left as it is: leases are timed by Linux's monotonic clock, which stands still while a host is suspended. The clock that
+does not would cost a system call for each request.
+
+## Written twice
+
+Comparing lines found only import lists. The copies were alike in purpose and not in text, and showed only on reading:
+three servers, three JSON clients, three JSON replies, five quiet logs and three ways to emit a metric. They are now
+`internal/mtls` and `internal/monitor`. A search for unreachable functions found none but five that only tests,
+benchmarks and the simulator call.
+
+Left alone: the judge has its own parsers and arithmetic on purpose, and each benchmark reads the kernel's accounts in a
+few lines of a library.
+
+## Tests that were wrong
+
+| Test | Fault | Fix |
+|---|---|---|
+| The judge | It excused gaps among frames that had been delivered | The excuse is gone; see [judge.md](judge.md) |
+| `TestGaps` | It depended on the moment at which a page loaded | See [gaps-in-players.md](gaps-in-players.md#the-moment-of-joining) |
+| `TestRealFaultsRaiseTheirAlerts` | It waited for an alert that one channel raises, and then expected two to be late | It waits for both |
+
+Pausing real encoders had shown a fault that was then fixed and tested only on a fake clock. It is now
+`TestPausedEncodersUseTheFramesThatWaited`, and passes.
