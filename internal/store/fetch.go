@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/span"
 	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
 )
 
 // maxFetches is how many fetches each lane may have under way.
@@ -48,6 +49,16 @@ func (t *track) fetch(r *span.Span[run], wanted agreement.Fetch, backlog bool) {
 	if s := t.ch.s; s.fetches.running[lane] < maxFetches[lane] {
 		r.Val.FetchBegan(wanted.From, s.now.Mono)
 		t.startFetch(r.From, wanted.Value, t.ch.seatAt(r.From).peers[wanted.From], lane)
+	}
+}
+
+// fetchAhead makes use of the wait after a start.
+func (t *track) fetchAhead(r *span.Span[run]) {
+	if ch := t.ch; ch.s.vouched && ch.grants.At(r.From) != nil && r.From != wire.InitSlot {
+		scene := t.scene(r)
+		if wanted, ok := r.Val.FetchAhead(&scene); ok {
+			t.fetch(r, wanted, false)
+		}
 	}
 }
 

@@ -111,6 +111,7 @@ func (t *track) step(sp *span.Span[run]) {
 	case abstainer:
 		r.Hear(r.Me, agreement.Record{Stage: agreement.Abstains})
 	case learner:
+		t.fetchAhead(sp)
 	}
 	mine := r.Mine()
 	if mine.Promised > 0 && before.Promised == 0 {
