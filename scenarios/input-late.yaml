@@ -1,5 +1,5 @@
 about: Frames come late or twice, at one, two and all sites, over paths that reorder and lose some.
-duration: 60s
+duration: 75s
 channels: 10
 inputs:
   ashford: {delay: 40ms, jitter: 60ms, reorder: 0.05, duplicate: 0.05}
@@ -10,3 +10,4 @@ faults:
   - {at: 28s, do: late, by: 1s, for: 6s}
   - {at: 39s, do: double, to: any-site, for: 4s}
   - {at: 45s, do: double, by: 2500ms, for: 6s}
+  - {at: 56s, do: late, to: [any-site, any-site], by: 2s, for: 8s}   # the most at which a site is still healthy

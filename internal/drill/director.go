@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
+	"lockstep/internal/config"
 	"lockstep/internal/drill/relay"
 	"lockstep/internal/drill/scenario"
 	"lockstep/internal/judge"
@@ -27,6 +29,7 @@ const (
 // director carries out a timetable, and writes down what was out of order when.
 type director struct {
 	stage    *stage // nil if the nodes are on other machines
+	cluster  *config.Cluster
 	target   *watch.Target
 	start    time.Time
 	progress io.Writer
@@ -106,7 +109,7 @@ func (d *director) hitPaths(ctx context.Context, step scenario.Step) {
 	}
 }
 
-// hitInput notes no outage: the source's own record says what each site missed.
+// hitInput leaves it to the source's own record to say what each site missed.
 func (d *director) hitInput(ctx context.Context, step scenario.Step) {
 	fault := source.Fault{
 		Action: source.Action(step.Do), Sites: step.Sites, Channels: step.Channels, Kind: step.Kind, For: step.For, By: step.By, PPM: step.PPM,
@@ -117,7 +120,26 @@ func (d *director) hitInput(ctx context.Context, step scenario.Step) {
 		d.await(ctx, step.At+step.For)
 		fault.PPM = 0
 	}
-	d.inject(ctx, step, fault)
+	from := now()
+	if d.inject(ctx, step, fault); step.Do == scenario.Late {
+		d.await(ctx, step.At+step.For+step.By)
+		d.noteLateSites(from, step)
+	}
+}
+
+// noteLateSites counts a site as unhealthy on the channels whose input is over a segment late. Its
+// deadlines follow that input, so it cannot take part in a slot in time.
+func (d *director) noteLateSites(from time.Time, step scenario.Step) {
+	among := func(names []string, name string) bool { return len(names) == 0 || slices.Contains(names, name) }
+	hit := map[string]bool{}
+	for _, ch := range d.cluster.Channels {
+		hit[ch.Name] = among(step.Channels, ch.Name) && step.By > ch.Duration()
+	}
+	for _, site := range d.cluster.Sites {
+		if among(step.Sites, site.Name) {
+			d.note(from, d.target.ShareOutage(site.Name, judge.Store, func(channel string) bool { return hit[channel] }))
+		}
+	}
 }
 
 func (d *director) inject(ctx context.Context, step scenario.Step, fault source.Fault) {

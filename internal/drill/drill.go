@@ -119,7 +119,7 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	if err != nil {
 		return nil, err
 	}
-	direction := &director{stage: st, target: target, start: d.Start, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
+	direction := &director{stage: st, cluster: c, target: target, start: d.Start, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
 	if d.Start.IsZero() {
 		direction.start = time.Now().Truncate(beat).Add(beat)
 	} else if late := time.Since(d.Start); late > beat {

@@ -105,10 +105,10 @@ func (d *director) outageOf(n config.Node, part judge.Part) judge.Outage {
 	case "store":
 		return d.target.StoreOutage(n.Name, part)
 	case "encoder":
-		site, _ := d.stage.Config.SiteNamed(n.Place)
+		site, _ := d.cluster.SiteNamed(n.Place)
 		cuts := map[string]bool{}
-		for _, ch := range d.stage.Config.Channels {
-			cuts[ch.Name] = d.stage.Config.EncoderOf(site, ch) == n.Name
+		for _, ch := range d.cluster.Channels {
+			cuts[ch.Name] = d.cluster.EncoderOf(site, ch) == n.Name
 		}
 		return d.target.ShareOutage(n.Place, judge.Encoder, func(channel string) bool { return cuts[channel] })
 	case "packager":
