@@ -92,6 +92,12 @@ func (p *Packager) Holders(cfg *config.Channel, n timeline.Slot, choice outcome.
 		}
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(cost(a), cost(b)) })
+	// A store that heard of a move too late may have voted past the end of its tenure.
+	for _, tenures := range ch.tenures {
+		if t := tenures.At(n); t.From != config.Always && tenures.At(t.From-1).Store != "" {
+			names = append(names, tenures.At(t.From-1).Store)
+		}
+	}
 	return names
 }
 

@@ -31,6 +31,7 @@ type run struct {
 	own      own
 	ownValue outcome.Value
 
+	heardIn        [outcome.Sites]uint32 // the incarnation that each peer's record is from
 	stepAt, sentAt time.Duration
 }
 

@@ -93,6 +93,10 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	}
 	r := t.runAt(n, min(limit, fenceEnd))
 	end := r.To
+	// A peer that forgot takes part again only after a recovery, and then has none of what it once named.
+	if heardIn := &r.Val.heardIn[p.site]; *heardIn != p.stamp.Incarnation && !blank && record.Stage != agreement.Abstains {
+		*heardIn, r.Val.Records[p.site] = p.stamp.Incarnation, agreement.Record{}
+	}
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
 	r.Val.Records[p.site].Stage = record.Stage

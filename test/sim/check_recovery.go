@@ -69,8 +69,8 @@ func (w *world) unrecovered(ch *channel, below timeline.Slot) string {
 	}
 	for _, s := range w.stores {
 		for _, c := range s.media.copies {
-			// An ended channel keeps its last windows, and with them any file that it shares.
-			if c.ch == ch && !c.ruined && c.At.File != s.media.file && w.channels[0].End == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) {
+			// Retention goes by the store's clock. An ended channel keeps its last windows, and any file that it shares.
+			if c.ch == ch && !c.ruined && !s.misled && c.At.File != s.media.file && w.channels[0].End == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) {
 				return fmt.Sprintf("%s has not freed %s %d/%d", s.name, ch.Name, c.track, c.slot)
 			}
 		}

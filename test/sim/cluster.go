@@ -112,7 +112,7 @@ func must[T any](v T, err error) T {
 func (w *world) build(c *config.Cluster) {
 	w.cluster = c
 	w.tracef("%+v window %d repair %v retention %v span %d", w.habits, c.Window, c.RepairAfter, c.Retention, c.ArchiveSpan)
-	w.net = newNetwork(outcome.Sites+len(c.Regions), w.dice)
+	w.net = newNetwork(outcome.Sites+len(c.Regions), pick(w.dice, 40*ms, 40*ms, 40*ms, c.Channels[0].Duration()/16), w.dice)
 	for range w.net {
 		w.links = append(w.links, make([]spell, len(w.net)))
 	}

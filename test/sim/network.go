@@ -18,12 +18,12 @@ type route struct {
 // network joins the places. It is worse than the real links, which keep order and never repeat.
 type network [][]route
 
-func newNetwork(places int, d dice) network {
+func newNetwork(places int, farthest time.Duration, d dice) network {
 	n := make(network, places)
 	for a := range n {
 		n[a] = make([]route, places)
 		for b := range a {
-			delay := d.between(ms, 40*ms)
+			delay := d.between(ms, farthest)
 			n[a][b].delay, n[b][a].delay = delay, delay
 		}
 		n[a][a].delay = ms / 4
