@@ -100,13 +100,12 @@ func (ch *channel) receive(f feed.Frame, now timeline.Instant) {
 	}
 }
 
-// follow takes in the doubted frames that agree with the clock, which has just jumped.
+// follow adjusts to a jump of the clock.
 func (ch *channel) follow(jump time.Duration, now timeline.Instant) {
 	if alarms := &ch.encoder.alarms; alarms.raise(Jumped, 1) {
 		alarms.describe(Jumped, "channel", ch.cfg.Name, "by", jump, "ahead_of_host", ch.clock.Offset)
 	}
-	sourceNow := ch.clock.Now(now)
-	ch.current = ch.cfg.Segment.Into(sourceNow)
+	ch.current = ch.cfg.Segment.Into(ch.clock.Now(now))
 	if jump < 0 {
 		// The source repeats itself, and the store's clock can follow only if the encoder does too.
 		for _, t := range ch.tracks {
@@ -116,6 +115,12 @@ func (ch *channel) follow(jump time.Duration, now timeline.Instant) {
 			ch.streams[i].newest = 0
 		}
 	}
+	ch.believe(now)
+}
+
+// believe takes in the doubted frames that agree with the clock.
+func (ch *channel) believe(now timeline.Instant) {
+	sourceNow := ch.clock.Now(now)
 	ch.doubted = slices.DeleteFunc(ch.doubted, func(a arrival) bool {
 		agrees := (a.time - a.at - (sourceNow - now.Mono)).Abs() <= ch.clock.Segment/2
 		if agrees {
@@ -177,6 +182,7 @@ func (ch *channel) tick(now timeline.Instant) {
 	const fade = 1024 // ticks; a half-life of 35 s
 	ch.disorder -= ch.disorder / fade
 
+	ch.believe(now) // a credible frame may have moved the clock by almost a segment, with no jump
 	stale := 0
 	for stale < len(ch.doubted) && now.Mono-ch.doubted[stale].at > doubtSegments*ch.clock.Segment {
 		stale++

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/local"
 	"lockstep/internal/picture"
 	"lockstep/internal/source"
+	"lockstep/internal/store/ingest"
 	"lockstep/internal/timeline"
 )
 
@@ -163,6 +164,20 @@ func TestAPathThatIsSlowForAWhileLosesNothing(t *testing.T) {
 	w.inject(source.Fault{Action: source.Late, For: 3 * segment, By: 3 * time.Second})
 	w.run(7*segment + 200*ms)
 	w.expect("C", "C", "C", "C", "C", "C", "C")
+}
+
+func TestFramesOnTimeAfterADelayOfAboutASegmentAreKept(t *testing.T) {
+	for by := segment - 2*jitter; by <= segment+2*jitter; by += 2 * ms {
+		w := newWorld(t, start, nil)
+		w.run(segment)
+		w.inject(source.Fault{Action: source.Late, By: by, For: 3 * segment})
+		w.run(7*segment + 200*ms)
+		for track := range w.ch.Tracks {
+			if copies := w.taken(track, 4); len(copies) == 0 || copies[len(copies)-1].verdict != ingest.Complete {
+				t.Errorf("after a delay of %v, track %d has no complete copy of the first slot that came on time", by, track)
+			}
+		}
+	}
 }
 
 func TestWildTimestampsAreLostAndReported(t *testing.T) {
