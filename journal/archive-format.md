@@ -40,3 +40,11 @@ says so, until `lockstep archive abandon`. It skips only what marks show that re
 down, packagers restarted) with stores that free at the earliest moment. Each claim to the stores is
 checked against the folder as it is made. All ended with three identical, complete archives.
 `test/archive` does the like with real processes, SIGKILL in mid-write and SeaweedFS.
+
+**One lost segment stopped a channel for ever.** A review emptied both disks that held a listed
+segment. No region could finish that span, so stores never freed the channel again, and `abandon` could
+only give up the whole history. Recording the slot as a gap would rewrite a published manifest. Instead
+`lockstep archive salvage` writes the object with a `free` box of the segment's size in its place: the
+index stays true, offsets hold, and the packagers adopt the object as they would a colleague's. We
+rejected a mark that lets packagers skip whatever they fail to fetch, since a store that is merely
+restarting would then cost real segments. The command acts only if every store and region answers.

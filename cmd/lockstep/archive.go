@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive"
+	"lockstep/internal/archive/object"
 	"lockstep/internal/config"
 )
 
@@ -27,7 +28,8 @@ type archiveCmd struct {
 
 	Verify  archiveVerifyCmd  `cmd:"" help:"Read every byte and report what is missing or damaged. It writes nothing."`
 	Repair  archiveRepairCmd  `cmd:"" help:"Verify, and rewrite what is missing or damaged from other regions or the stores."`
-	Abandon archiveAbandonCmd `cmd:"" help:"Let recording go on past slots that no store and no region has any more."`
+	Salvage archiveSalvageCmd `cmd:"" help:"Let recording go on past listed segments whose every copy is lost."`
+	Abandon archiveAbandonCmd `cmd:"" help:"Give up a region's history before a time, when the stores have freed slots that no region has."`
 }
 
 // pick returns the regions and channels that the flags name.
@@ -122,6 +124,9 @@ func printAudit(ch *config.Channel, r archive.Report) {
 	fmt.Printf("%s %s: %s to %s, %d objects, %s, %d slots with a gap\n", r.Region, r.Channel,
 		ch.Start(r.From).UTC().Format(time.RFC3339), ch.Start(r.To).UTC().Format(time.RFC3339),
 		r.Objects, humanize.IBytes(uint64(r.Bytes)), r.GapSlots)
+	if r.Lost > 0 {
+		fmt.Printf("  segments given up as lost: %d\n", r.Lost)
+	}
 	for _, f := range r.Findings {
 		switch {
 		case f.Repaired:
@@ -132,6 +137,47 @@ func printAudit(ch *config.Channel, r archive.Report) {
 			fmt.Printf("  BROKEN %s (%s)\n", f.Key, f.Problem)
 		}
 	}
+}
+
+type archiveSalvageCmd struct {
+	Yes bool `help:"Give the lost segments up. Without it they are only listed."`
+}
+
+func (c *archiveSalvageCmd) Run(ctx context.Context, of *archiveCmd) error {
+	cluster, creds, err := of.operator()
+	if err != nil {
+		return err
+	}
+	regions, channels, err := of.pick(cluster)
+	if err != nil {
+		return err
+	}
+	lost := 0
+	for _, region := range regions {
+		verifier, err := archive.NewVerifier(cluster, region, creds, c.Yes)
+		if err != nil {
+			return fmt.Errorf("%s: %w", region.Name, err)
+		}
+		for _, ch := range channels {
+			losses, err := verifier.Salvage(ctx, ch)
+			for _, l := range losses {
+				lost++
+				fmt.Printf("%s %s: lost %s of slot %d, at %s\n", region.Name, ch.Name, ch.Tracks[l.Track].Name, l.Slot, ch.Start(l.Slot).UTC().Format(time.RFC3339))
+			}
+			if err != nil {
+				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
+			}
+		}
+	}
+	switch {
+	case lost == 0:
+		fmt.Println("No lost segment stops recording.")
+	case c.Yes:
+		fmt.Println("They are given up, and recording goes on.")
+	default:
+		fmt.Println("Nothing was changed. If no disk with them can come back, run this again with --yes.")
+	}
+	return nil
 }
 
 type archiveAbandonCmd struct {
@@ -152,13 +198,16 @@ func (c *archiveAbandonCmd) Run(ctx context.Context, of *archiveCmd) error {
 	}
 	for _, region := range regions {
 		for _, ch := range channels {
+			// Stores free whole spans, so that is where recording can go on.
+			from := ch.Start(object.SpanStart(ch, cluster.ArchiveSpan, ch.SlotAt(c.Before))).UTC().Format(time.RFC3339)
 			switch abandoned, err := archive.Abandon(ctx, cluster, region, ch, c.Before); {
 			case err != nil:
 				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
 			case abandoned:
-				fmt.Printf("%s %s: recording goes on from %s\n", region.Name, ch.Name, c.Before.Format(time.RFC3339))
+				fmt.Printf("%s %s: recording goes on from %s\n", region.Name, ch.Name, from)
 			default:
-				fmt.Printf("%s %s: nothing to give up; it is recorded that far\n", region.Name, ch.Name)
+				return fmt.Errorf("%s %s is recorded up to %s, where that time's span starts; "+
+					"if a lost segment stops it there, run lockstep archive salvage", region.Name, ch.Name, from)
 			}
 		}
 	}

@@ -65,8 +65,8 @@ func (r *recorder) skipUnwanted(ctx context.Context, ch *config.Channel, retenti
 }
 
 // Abandon tells a region's packagers to stop waiting for a channel's slots before a time, when
-// neither the stores nor any archive has them. It deletes nothing. It reports false, and does
-// nothing, if the region has recorded that far.
+// neither the stores nor any archive has them. It deletes nothing. The time is rounded down to a
+// span's start. It reports false, and does nothing, if the region has recorded that far.
 func Abandon(ctx context.Context, cluster *config.Cluster, region config.Region, ch *config.Channel, before time.Time) (bool, error) {
 	if before.After(time.Now()) {
 		return false, fmt.Errorf("%s is in the future", before.Format(time.RFC3339))

@@ -43,19 +43,27 @@ func (a *audit) recoverIndex(ctx context.Context, from timeline.Slot) (*object.I
 func (a *audit) repairTrack(ctx context.Context, x *object.Index, track int) error {
 	key := object.TrackKey(a.ch, track, x.From, x.To)
 	return writeTrack(ctx, a.store.Replace, key, x.Track(track), func(ctx context.Context, seg object.Segment) ([]byte, error) {
-		b, err := first(ctx, append(shelves{a.own}, a.others...), func(ctx context.Context, s *shelf) ([]byte, error) {
-			return s.segment(ctx, a.ch, x, track, seg)
-		})
-		if err == nil {
-			return b, nil
-		}
-		name := fmt.Sprintf("%d.m4s", a.ch.Tracks[track].Grid.Name(seg.Slot))
-		b, storeErr := a.fromStores(ctx, track, name, seg.Digest, int64(seg.Size))
-		if storeErr != nil {
-			return nil, fmt.Errorf("%w; %w", err, storeErr)
-		}
-		return b, nil
+		return a.fromAnywhere(ctx, x, track, seg)
 	})
+}
+
+func (a *audit) fromArchives(ctx context.Context, x *object.Index, track int, seg object.Segment) ([]byte, error) {
+	return first(ctx, append(shelves{a.own}, a.others...), func(ctx context.Context, s *shelf) ([]byte, error) {
+		return s.segment(ctx, a.ch, x, track, seg)
+	})
+}
+
+func (a *audit) fromAnywhere(ctx context.Context, x *object.Index, track int, seg object.Segment) ([]byte, error) {
+	b, err := a.fromArchives(ctx, x, track, seg)
+	if err == nil {
+		return b, nil
+	}
+	name := fmt.Sprintf("%d.m4s", a.ch.Tracks[track].Grid.Name(seg.Slot))
+	b, storeErr := a.fromStores(ctx, track, name, seg.Digest, int64(seg.Size))
+	if storeErr != nil {
+		return nil, fmt.Errorf("%w; %w", err, storeErr)
+	}
+	return b, nil
 }
 
 // repairInit rewrites an init segment and its digest from another region, or else from a store.

@@ -182,7 +182,10 @@ func (r *recorder) pause(job *assignment, more bool, err error) time.Duration {
 
 func (r *recorder) report(job *assignment, err error) {
 	a, ch := r.archive, job.ch
-	status := ChannelStatus{Channel: ch.Name, Owner: job.place.owner, Resumed: r.resumed, Below: r.below(ch), waitingSince: r.readySince}
+	status := ChannelStatus{Channel: ch.Name, Owner: job.place.owner, Resumed: r.resumed, Below: r.below(ch)}
+	if r.readySince != 0 {
+		status.dueAt = r.readySince + job.place.wait
+	}
 	if r.head != nil {
 		status.Until = ch.Start(r.head.To).UTC()
 	}

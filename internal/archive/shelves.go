@@ -59,8 +59,8 @@ func (all shelves) inOrder() shelves {
 	return append(good, bad...)
 }
 
-// first returns the first good answer. It fails with ErrExpired or ErrNotArchived only if every
-// region answered; a region that could not answer may hold what is asked for.
+// first returns the first good answer. It fails with ErrExpired, ErrNotArchived or object.ErrLost
+// only if every region answered; one that could not may hold what is asked for.
 func first[T any](ctx context.Context, all shelves, read func(context.Context, *shelf) (T, error)) (T, error) {
 	var (
 		none     T
@@ -79,7 +79,7 @@ func first[T any](ctx context.Context, all shelves, read func(context.Context, *
 			return answer, nil
 		case ctx.Err() != nil:
 			return none, ctx.Err()
-		case errors.Is(err, ErrExpired), errors.Is(err, blob.ErrNotFound):
+		case errors.Is(err, ErrExpired), errors.Is(err, blob.ErrNotFound), errors.Is(err, object.ErrLost):
 			verdicts[s.region] = err
 			delete(failures, s.region)
 		case errors.Is(err, object.ErrDamaged), errors.Is(err, errForeign):
@@ -101,9 +101,11 @@ func summarise(verdicts, failures map[string]error) error {
 		slices.Sort(causes)
 		return fmt.Errorf("no archive can be read (%s)", strings.Join(causes, "; "))
 	}
-	for _, err := range verdicts {
-		if errors.Is(err, ErrExpired) {
-			return ErrExpired
+	for _, verdict := range []error{object.ErrLost, ErrExpired} {
+		for _, err := range verdicts {
+			if errors.Is(err, verdict) {
+				return verdict
+			}
 		}
 	}
 	return ErrNotArchived

@@ -16,7 +16,7 @@ import (
 type Status struct {
 	Region   string          `json:"region"`
 	Failing  int             `json:"failing"`         // channels whose last try failed
-	Waiting  float64         `json:"waiting_seconds"` // the longest that a settled span has gone unwritten
+	Waiting  float64         `json:"waiting_seconds"` // the longest that a span is overdue
 	Channels []ChannelStatus `json:"channels"`
 }
 
@@ -29,7 +29,7 @@ type ChannelStatus struct {
 	Until   time.Time     `json:"until,omitzero"` // when slot Below starts
 	Error   string        `json:"error,omitempty"`
 
-	waitingSince time.Duration
+	dueAt time.Duration // when this packager was to write the next span; 0 if there is none
 }
 
 // Status returns the state of every channel, by name.
@@ -45,8 +45,8 @@ func (a *Archive) Status() Status {
 		if ch.Error != "" {
 			status.Failing++
 		}
-		if ch.waitingSince != 0 {
-			status.Waiting = max(status.Waiting, (timeline.Mono() - ch.waitingSince).Seconds())
+		if ch.dueAt != 0 {
+			status.Waiting = max(status.Waiting, (timeline.Mono() - ch.dueAt).Seconds())
 		}
 	}
 	return status
@@ -66,7 +66,7 @@ func (a *Archive) Collect(out chan<- prometheus.Metric) {
 	status, s := a.Status(), monitor.SamplesOf("archive", out)
 	count := func(name, help string, n *atomic.Uint64) { s.Counter(name+"_total", help, int64(n.Load())) }
 	s.Gauge("failing_channels", "Channels whose last try to record failed.", float64(status.Failing))
-	s.Gauge("waiting_seconds", "The longest that a settled span has gone unwritten.", status.Waiting)
+	s.Gauge("waiting_seconds", "The longest that a span is overdue.", status.Waiting)
 	count("objects", "Objects written.", &a.counts.objects)
 	count("written_bytes", "Bytes of track objects written.", &a.counts.bytes)
 	count("copied_bytes", "Bytes recorded from another region and not from a store.", &a.counts.copiedBytes)

@@ -64,3 +64,18 @@ func TestAnOwnerThatAnswersButCannotWriteIsRelieved(t *testing.T) {
 		w.expectWhole("a")
 	})
 }
+
+func TestNothingIsOverdueInAHealthyRegion(t *testing.T) {
+	inWorld(t, func(w *world) {
+		owner, deputy := w.startPair()
+		for range 60 {
+			if w.run(time.Second); max(owner.Status().Waiting, deputy.Status().Waiting) > 1 {
+				w.t.Fatalf("%+v\n%+v", owner.Status(), deputy.Status())
+			}
+		}
+		w.inject(func(string, string, string) error { return errInjected })
+		if w.run(5 * spanTime); owner.Status().Waiting < (3 * spanTime).Seconds() {
+			w.t.Errorf("with the archive down: %+v", owner.Status())
+		}
+	})
+}

@@ -29,6 +29,7 @@ type Report struct {
 	From     timeline.Slot `json:"from"` // the archive claims the slots [From, To)
 	To       timeline.Slot `json:"to"`
 	GapSlots int64         `json:"gap_slots"` // with a gap on any track
+	Lost     int64         `json:"lost"`      // segments that were given up
 	Objects  int64         `json:"objects"`
 	Bytes    int64         `json:"bytes"`
 	Findings []Finding     `json:"findings"`
@@ -165,7 +166,9 @@ func (a *audit) readTrack(ctx context.Context, key string, t object.Track) error
 		return fmt.Errorf("%w: its own index differs from the span's", object.ErrDamaged)
 	}
 	for _, seg := range t.Segments {
-		if _, err := seg.Take(body); err != nil {
+		if _, err := seg.Take(body); errors.Is(err, object.ErrLost) {
+			a.Lost++
+		} else if err != nil {
 			return err
 		}
 	}

@@ -112,7 +112,10 @@ func (a *Archive) ensureTrack(ctx context.Context, ch *config.Channel, x *object
 			}
 			b, err := copied.next(ctx, seg)
 			if err != nil {
-				return nil, errors.Join(storeErr, err)
+				if storeErr != nil {
+					err = fmt.Errorf("%w; %w (if its stores' disks are lost, see lockstep archive salvage)", storeErr, err)
+				}
+				return nil, err
 			}
 			fromStores = false
 			a.counts.copiedBytes.Add(uint64(len(b)))

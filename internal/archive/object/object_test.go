@@ -165,3 +165,18 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestALostSegmentBecomesAFillerOfItsSize(t *testing.T) {
+	track := indexOf(7, "x").Track(0)
+	b, err := io.ReadAll(track.Body(func(Segment) ([]byte, error) { return nil, ErrLost }))
+	filler := b[len(track.Header):]
+	if err != nil || string(filler) != "\x00\x00\x00\x11freeLOST\x00\x00\x00\x00\x00" {
+		t.Fatalf("got %q, %v", filler, err)
+	}
+	if err := track.Segments[0].Check(filler); !errors.Is(err, ErrLost) {
+		t.Error(err)
+	}
+	if filler[len(filler)-1]++; !errors.Is(track.Segments[0].Check(filler), ErrDamaged) {
+		t.Error("a damaged filler passes")
+	}
+}

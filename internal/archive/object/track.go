@@ -1,6 +1,8 @@
 package object
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -79,12 +81,25 @@ func Join(tracks []*Index) (*Index, error) {
 	return &x, nil
 }
 
+// ErrLost marks a segment that an operator has given up. A filler holds its place.
+var ErrLost = errors.New("the segment was lost before it was archived")
+
+// filler is a "free" box of the segment's size, so offsets stay true and players skip it.
+func (s Segment) filler() []byte {
+	b := make([]byte, s.Size)
+	copy(b, append(binary.BigEndian.AppendUint32(nil, s.Size), "freeLOST"...))
+	return b
+}
+
 // Check reports bytes that are not this segment's.
 func (s Segment) Check(b []byte) error {
-	if outcome.Of(b) != s.Value {
-		return fmt.Errorf("%w: slot %d does not match its digest", ErrDamaged, s.Slot)
+	switch {
+	case outcome.Of(b) == s.Value:
+		return nil
+	case bytes.Equal(b, s.filler()):
+		return fmt.Errorf("slot %d: %w", s.Slot, ErrLost)
 	}
-	return nil
+	return fmt.Errorf("%w: slot %d does not match its digest", ErrDamaged, s.Slot)
 }
 
 // Take reads the segment's bytes from r and checks them.
@@ -104,7 +119,8 @@ func (s Segment) Take(r io.Reader) ([]byte, error) {
 }
 
 // Body streams the object, holding one segment at a time. It gives out no byte of a segment that
-// it has not checked, so a write fails short rather than storing something wrong.
+// it has not checked, so a write fails short rather than storing something wrong. Where fetch
+// returns ErrLost it gives a filler.
 func (t Track) Body(fetch func(Segment) ([]byte, error)) io.Reader {
 	return &body{ready: t.Header, rest: t.Segments, fetch: fetch}
 }
@@ -123,7 +139,9 @@ func (b *body) fill() error {
 		return io.EOF
 	}
 	next, err := b.fetch(b.rest[0])
-	if err == nil {
+	if errors.Is(err, ErrLost) {
+		next, err = b.rest[0].filler(), nil
+	} else if err == nil {
 		err = b.rest[0].Check(next)
 	}
 	if err != nil {
