@@ -7,8 +7,12 @@ import (
 	"lockstep/audit/record"
 )
 
-// repair is how long all three sites must have been in touch before every segment is expected at two again.
-const repair = 15_000
+const (
+	// repair is how long all three sites must have been in touch before every segment is expected at two again.
+	repair = 15_000
+	// archiving is how long after its start a segment may be on the stores alone: a span, and three quarters of one.
+	archiving = 105_000
+)
 
 // bodies checks promise 2, and promise 1 on the bytes.
 func (j *judge) bodies() {
@@ -68,17 +72,25 @@ func (j *judge) mayRefuse(b record.Body) bool {
 	if b.Retried || !j.inService(b.Exchange) {
 		return true
 	}
-	if b.Sent > j.End || b.Slot == record.Init {
+	if b.Slot == record.Init {
 		return false
 	}
 	start, _ := j.slotSpan(b.Channel, b.Slot)
-	lost := 0
+	var harmed, lost, away int
 	for site, stores := range j.stores[b.Channel] {
-		if !j.linked(stores, stores, b.Sent, b.Got()) || j.harmed(b.Channel, site, start, b.Got()) {
+		switch {
+		case j.harmed(b.Channel, site, start, min(b.Got(), start+archiving)):
 			lost++
+		case j.harmed(b.Channel, site, start, b.Got()):
+			harmed++
+		case !j.linked(stores, stores, b.Sent, b.Got()):
+			away++
 		}
 	}
-	return lost >= 2
+	if lost >= 2 {
+		j.report.Counts["reads refused after two sites' disks were harmed before the archive had the segment"]++
+	}
+	return lost >= 2 || away > 0 && away+lost+harmed >= 2
 }
 
 // saved counts the sites that showed the published bytes, and those that may have had them: one that did not answer,

@@ -16,6 +16,9 @@ const (
 	delivery = 1500
 	// silence is how long two sites must have missed the third before they may decide a gap without it.
 	silence = 1000
+	// givenUp is the silence after which, the manual says, they no longer wait for the deadline. It is 10 s, less the
+	// time between two heartbeats.
+	givenUp = 9000
 )
 
 // gaps checks promise 4 and its converse on every slot.
@@ -35,8 +38,8 @@ func (j *judge) gaps() {
 		for site, name := range j.cluster.Sites {
 			switch {
 			case !j.kept(k, site, s.At):
-			case j.missed(k, site, s.At):
-				j.require(s.At >= end+3*j.segment(k.channel)/2, EarlyGap, k, s.At, func() string {
+			case j.missed(k, site, silence, s.At):
+				j.require(s.At >= end+3*j.segment(k.channel)/2 || j.missed(k, site, givenUp, s.At), EarlyGap, k, s.At, func() string {
 					return fmt.Sprintf("a gap %d ms after its end, while %s, which had every frame, was out of reach", s.At-end, name)
 				})
 			default:
@@ -82,17 +85,20 @@ func (j *judge) kept(k key, site int, until record.Millis) bool {
 		!j.harmed(k.channel, site, from, until)
 }
 
-// missed reports whether, from just before a slot's end until a moment, the other two sites were in touch for a second in which
-// neither could reach a site.
-func (j *judge) missed(k key, site int, until record.Millis) bool {
+// missed reports whether the other two sites had been unable to reach a site for so long, at some time between a slot's
+// end and a moment. They must have been in touch themselves for the last second of it.
+func (j *judge) missed(k key, site int, length, until record.Millis) bool {
 	_, end := j.slotSpan(k.channel, k.slot)
 	s := j.stores[k.channel]
 	me, a, b := s[site], s[(site+1)%3], s[(site+2)%3]
 	var run record.Millis
-	for t := end - silence; t < until && run < silence; t += tick {
-		if run += tick; !j.linked(a, b, t, t) || j.linked(me, a, t-tick, t+tick) || j.linked(me, b, t-tick, t+tick) {
+	for t := end - length; t < until; t += tick {
+		if run += tick; j.linked(me, a, t-tick, t+tick) || j.linked(me, b, t-tick, t+tick) {
 			run = 0
 		}
+		if run >= length && j.linked(a, b, t+tick-silence, t) {
+			return true
+		}
 	}
-	return run >= silence
+	return false
 }

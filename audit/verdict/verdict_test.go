@@ -109,6 +109,8 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"denied, even in an outage", Unfetchable, func(s story) { s.Bodies[9].Status = 404; s.fault(record.Kill, 38000, 40000, "a", "b") }},
 		{"refused with one site down", Unfetchable, func(s story) { s.Bodies[9].Status = 503; s.fault(record.Kill, 38000, 40000, "a") }},
 		{"refused with two down", none, func(s story) { s.Bodies[9].Status = 503; s.fault(record.Kill, 38000, 40000, "a", "b") }},
+		{"lost with one disk", Unfetchable, func(s story) { s.Bodies[9].Status = 503; s.fault(record.EmptyDisk, 13000, 14000, "a") }},
+		{"lost with two disks", none, func(s story) { s.Bodies[9].Status = 503; s.fault(record.Corrupt, 13000, 14000, "a", "b") }},
 		{"older than an earlier answer", Backwards, func(s story) { s.poll(12300, 4) }},
 		{"older than a concurrent answer", none, func(s story) { s.poll(12299, 4) }},
 		{"media becomes a gap", Rewritten, func(s story) { s.Sightings = append(s.Sightings, s.Sightings[6]); s.Sightings[2*slots].Gap = true }},
@@ -131,7 +133,7 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"gap before the deadline", EarlyGap, func(s story) {
 			s.gap(20900)
 			s.fault(record.Drop, 16500, 16800, "a", "b")
-			s.cut(5000, 30000, []string{"c"}, []string{"a", "b"})
+			s.cut(15000, 30000, []string{"c"}, []string{"a", "b"})
 		}},
 		{"gap after all paused, though a site kept it", AvoidableGap, func(s story) { s.gap(30000); s.fault(record.Kill, 19600, 29000, "everything") }},
 		{"gap since an encoder is slow to rejoin", AvoidableGap, func(s story) {

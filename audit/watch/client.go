@@ -79,7 +79,7 @@ func (w *watcher) get(ctx context.Context, client *http.Client, e *record.Exchan
 		e.Hash = xxh3.Hash(body)
 		return body
 	case status != http.StatusGone && node.Role != layout.Store:
-		e.Problem = strings.TrimSpace(string(body[:min(len(body), longestCause)]))
+		e.Problem = strings.Join(strings.Fields(string(body[:min(len(body), longestCause)])), " ")
 	}
 	return nil
 }
