@@ -113,6 +113,10 @@ Left to chance, dash.js stalled for over 7 s in 1 run of 36, and Shaka skipped u
 starts in the second oldest slot, and the window can overtake it. `availabilityWindowOverride` made that 1 in 48, but a
 worse one, so it is not advised. The test now joins at 0.8 s with the same limits, and the docs give the worse case.
 
+One failure is not explained. With the machine at twice its cores' load, hls.js met a gap in the sound, switched through
+the five audio groups in 0.1 s, raised `internalException` and never played again. 148 more trials did not repeat it. The
+trial stays as it is, the players' log now has each error's message, and CI runs the browsers with nothing beside them.
+
 ## Backup regions
 
 We expected `BaseURL` and `Location` to be enough. Killing the viewers' region showed that both HLS players move on with no

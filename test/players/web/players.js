@@ -19,7 +19,7 @@ export const players = {
     /** @type {typeof import("hls.js").default} */
     const Hls = (await load("hls.js/dist/hls.min.js")).Hls;
     const hls = new Hls();
-    hls.on(Hls.Events.ERROR, (_, e) => log(`${e.fatal ? "fatal " : ""}${e.details} ${e.url ?? ""}`));
+    hls.on(Hls.Events.ERROR, (_, e) => log(`${e.fatal ? "fatal " : ""}${e.details}: ${e.error.message} ${e.url ?? e.frag?.url ?? ""}`));
     setup(hls);
     hls.loadSource(url);
     hls.attachMedia(video);
