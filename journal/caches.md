@@ -11,7 +11,7 @@ requests too. To see how much, we put nginx in front with an ordinary one-second
 
 | | Origin requests for a polled manifest | Why not |
 |---|---|---|
-| `max-age` from what is left of the lease | Every poll | Our first build. A lease is under 2 s, and nginx keeps `max-age=1` for up to 2, so the arithmetic always gave `no-cache`. We deleted it. |
+| `max-age` from what is left of the lease | Every poll | Our first build. A lease is under 2 s, and nginx keeps `max-age=1` for up to 2, so the arithmetic always gave `no-cache`. Polls are now simply `no-cache`. |
 | An absolute expiry, holding requests once the lease is too short | One a slot, on paper | Not built. nginx's cache lock covers only entries that do not exist yet, so while an expired one is held every viewer goes to the origin. Its remedy, `proxy_cache_use_stale`, is the fault itself. |
 | A period of the cache's clock in the key, and the period's end in the request | One a period | Chosen |
 
@@ -25,18 +25,23 @@ choice: a lease ends 150 ms before its slot, so it would never reach the period'
 the next slot. One-second periods would double the origin's load and still hold half the polls; we ran neither. The shipped cut is 0.3 s before
 the slot's end: one request waits from there to the slot's arrival, and its answer serves the next 1.4 s at once.
 nginx has no arithmetic to carry a digit, so there is one more cut every 10 s. Measured over ten slots with 100 viewers:
-13 origin requests for each polled manifest, and exactly one for each segment and each blocking reload.
+13 origin requests for each polled manifest, and one for each segment.
 
 Without leases the same configuration is as safe, but each period's answer comes at its end
 ([leases.md](leases.md)).
 
 ## Blocking reloads
 
-HLS expects caches to keep these, and it is safe: the answer to `_HLS_msn=N` lists N, and a viewer who has seen N asks
-for more. At first we allowed it only when the answer ended exactly at N. The failover test showed the price. The backup
-region's answer was past N, so nginx could not keep it, and let the waiting viewers through its lock one at a time,
-500 ms apart: 10.0 s for the last of ten. With any slot of the window cacheable it was 6.5 to 7.0 s, of which 6 s is the
-hold that HLS prescribes.
+HLS expects caches to keep these, and for players it is safe: the answer to `_HLS_msn=N` lists N, and a player that has
+seen N asks for more. We went through three rules.
+
+1. Cacheable for a segment if the answer ends exactly at N. In the failover test the backup region's answer was past N, so
+   nginx could not keep it, and let the waiting viewers through its lock one at a time, 500 ms apart: 10.0 s for the last of ten.
+2. Cacheable for any slot of the window. Failover took 6.5 to 7.0 s, of which 6 s is the hold that HLS prescribes. But the
+   audit had viewers ask for slots that they had passed, and 44 of 25,116 answers went back. The promise is to viewers, not
+   only to well-behaved players.
+3. Now nginx gives them periods, like polls. We had feared an origin request for each period, but players all ask just after
+   the slot before, so they fall in one. For other caches the answer has `max-age=1`, and only if the lease covers that.
 
 ## Failing over
 

@@ -54,6 +54,8 @@ func (s *stage) stepsBack(bases ...string) (back int64, slots timeline.Slot) {
 			url = s.cluster.Viewers(3) + s.reload(before+1)
 		case 1, 2, 3:
 			url = bases[rand.N(len(bases))] + s.reload(before+1)
+		case 4, 5, 6, 7: // no player asks for a slot that it has passed, but a viewer may
+			url = bases[rand.N(len(bases))] + s.reload(before-1)
 		}
 		edge, err := s.edge(url)
 		mu.Lock()
@@ -105,14 +107,21 @@ func TestTheOriginSeesAboutOneRequestForEachObjectAndSlot(t *testing.T) {
 
 	counts, all := s.originRequests(c)
 	t.Logf("of %d requests, the origin saw %v", all, counts)
+	reloads := 0
 	for target, n := range counts {
-		limit := 1 // for a segment or a blocking reload, whose URL is new for each slot
-		if slices.Contains(polled, target) {
+		limit := 1
+		switch {
+		case slices.Contains(polled, target):
 			limit = slots*6/5 + 2 // six periods in five slots, and one more at each end of the run
+		case strings.Contains(target, "_HLS_msn"):
+			limit, reloads = 3, reloads+n // one for each period in which a viewer joins the wait
 		}
 		if n > limit {
 			t.Errorf("%s reached the origin %d times, want at most %d", target, n, limit)
 		}
+	}
+	if reloads > slots*3/2 {
+		t.Errorf("%d blocking reloads reached the origin in %d slots", reloads, slots)
 	}
 	if len(counts) < 2*slots || all < 10*viewers {
 		t.Errorf("only %d requests for %d objects were made", all, len(counts))
@@ -203,7 +212,7 @@ func TestHTTPThroughTheCache(t *testing.T) {
 		{"GET", s.segment(edge), "Range: bytes=0-9", 206, "Content-Length: 10"},
 		{"GET", s.segment(edge), "If-None-Match: *", 304, "Cache-Control: public, max-age=31536000, immutable"},
 		{"GET", "/metrics", "Accept: */*", 404, "Access-Control-Allow-Origin: "},
-		{"GET", "/polled", "Accept: */*", 404, "Access-Control-Allow-Origin: "},
+		{"GET", "/shared", "Accept: */*", 404, "Access-Control-Allow-Origin: "},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), test.method, c.url+test.target, nil)
 		rig.Must(t, err)

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/http"
+	"time"
 
 	"lockstep/internal/manifest"
 	"lockstep/internal/packager/web"
@@ -15,6 +16,9 @@ const (
 	oneSecond     = "public, max-age=1, must-revalidate"
 	revalidate    = "no-cache"
 )
+
+// cacheTransit allows for an answer's way to a cache.
+const cacheTransit = 250 * time.Millisecond
 
 var (
 	halted = web.Text(http.StatusServiceUnavailable, "the channel is halted: two different outcomes were seen for one slot")
@@ -53,16 +57,16 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 //
 // No cache may keep one past the moment when another region could publish a newer. That is at most a
 // lease away, and a cache that counts whole seconds can overrun max-age=1 by another, so the rule is
-// no-cache; a cache that wants better sends Lockstep-Period. The exception is a blocking reload for
-// a slot of the window: its answer lists that slot, and no viewer who has seen a later one asks for it.
+// no-cache; a cache that wants better sends Lockstep-Period. A blocking reload gets max-age=1 if the
+// lease has room for it. An overrun then matters only to a viewer who asks for a slot that it has passed.
 func (c *channel) life(s *state, q *request) string {
 	switch {
 	case s.ended(), q.kind == master && q.shift != nil:
 		return briefly
 	case q.kind == master:
 		return oneSecond // it lists no slot, and its start offset allows for being one behind
-	case q.blocking && q.slot >= s.Rows[0].From:
-		return c.reloadLife
+	case q.blocking && q.sharedFor == 0 && s.FreshUntil-c.origin.options.Now().Mono > time.Second+cacheTransit:
+		return oneSecond
 	}
 	return revalidate
 }

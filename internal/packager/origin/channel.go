@@ -33,7 +33,6 @@ type channel struct {
 	origin            *Origin
 	name              string
 	segment, patience time.Duration
-	reloadLife        string // Cache-Control
 
 	state        atomic.Pointer[state]
 	due          atomic.Int64 // when to review the waiters without news, by timeline.Mono; 0 if there are none
@@ -162,6 +161,7 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 	}
 	o.Stats.Held.Add(1)
 	c.waiters = append(c.waiters, waiter{*q, later})
+	first := len(c.waiters) == 1
 	c.due.Store(sooner(c.due.Load(), c.nextReview(s, q, why, o.options.Now().Mono)))
 	c.mu.Unlock()
 
@@ -169,7 +169,7 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 	if c.state.Load() != s {
 		c.reviewSoon()
 	}
-	if why == stale {
+	if why == stale || first { // the core renews leases only for channels that are asked for
 		o.options.Core.Ask(c.name)
 	}
 	return web.Later
@@ -180,7 +180,7 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 func (c *channel) deadline(s *state, q *request, why standing) time.Duration {
 	switch {
 	case why != stale:
-		return q.cover() + c.patience
+		return q.arrived + c.patience
 	case c.doubted != nil && *c.doubted == s.FreshUntil:
 		return q.arrived + cutOffWait
 	}

@@ -134,13 +134,13 @@ func TestCachesMayKeepOnlyWhatCannotSendAViewerBack(t *testing.T) {
 		r.publish(0, 2*time.Second)
 		for target, want := range map[string]string{
 			playlist: "no-cache", mpd: "no-cache", playlist + "?start=" + r.timeOf(r.edge): "no-cache",
-			reload(r.edge - 1): "public, max-age=2, must-revalidate",
-			reload(0):          "no-cache",
-			reload(r.edge):     "public, max-age=2, must-revalidate",
-			master:             "public, max-age=1, must-revalidate",
+			reload(r.edge): "public, max-age=1, must-revalidate",
+			master:         "public, max-age=1, must-revalidate",
 		} {
 			equal(t, target, r.get(target).is(200).CacheControl, want)
 		}
+		r.pass(800 * ms)
+		equal(t, "near the lease's end", r.get(reload(r.edge)).is(200).CacheControl, "no-cache")
 	})
 }
 

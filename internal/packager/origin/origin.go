@@ -8,7 +8,6 @@ package origin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -83,7 +82,6 @@ func (o *Origin) Reconfigure(cluster *config.Cluster) {
 			c = &channel{origin: o, name: ch.Name, segment: ch.Duration()}
 			target := ch.TargetDuration()
 			c.patience = holdTargets * time.Duration(target) * time.Second
-			c.reloadLife = fmt.Sprintf("public, max-age=%d, must-revalidate", target)
 		} else {
 			view = c.state.Load().View
 		}
