@@ -53,8 +53,9 @@ func (v *viewer) checkSegment(path string, body []byte) error {
 
 // channelCost measures a packager that records every track, with one viewer for each channel.
 func (b *bench) channelCost(ctx context.Context) error {
-	defer func(cluster cpus) { b.cluster = cluster }(b.cluster)
-	b.cluster.to = b.viewers.to // these viewers need little, and thousands of channels need much
+	// These viewers need little, and thousands of channels need much.
+	defer func(server, cluster cpus) { b.server, b.cluster = server, cluster }(b.server, b.cluster)
+	b.server.to, b.cluster.to = 2*b.server.to, b.viewers.to
 	return b.onStage(ctx, setting{channels: b.channels, scale: b.scale, edit: func(c *config.Cluster) { c.ArchiveSpan = b.span }}, func(s *stage) error {
 		var playlists []*playlist
 		for _, p := range newGuide(s.Config.Channels).playlists {

@@ -85,7 +85,7 @@ func (b *bench) onStage(ctx context.Context, set setting, use func(*stage) error
 }
 
 func (s *stage) layOut(set setting) error {
-	layout := local.Loopback(local.Size{Packagers: 1}.For(set.channels))
+	layout := local.Loopback(local.Size{Encoders: 1 + set.channels/1001, Stores: 1 + set.channels/1001, Packagers: 1})
 	layout.Regions = layout.Regions[:1]
 	c, err := local.Generate(local.Plan{
 		Layout: layout, Dir: s.dir, Port: s.port, Seed: s.seed, Channels: set.channels, BitrateScale: set.scale,
