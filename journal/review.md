@@ -1,8 +1,8 @@
 # Reading the code against what it relies on
 
 A model that wrote none of the code read the nodes, manifests, disk logs, archive and configuration against the HLS, DASH
-and CMAF ingest texts, S3's rules and the libraries' own documentation. It did not read the agreement's core, which the
-model and the simulator check.
+and CMAF ingest texts, S3's rules and the libraries' own documentation. One reading of the store's and
+packager's cores found nothing; the model and the simulator are the evidence there.
 
 ## Wrong answers
 
