@@ -43,3 +43,10 @@ They are decided like slots, but travel with the votes and live in the votes log
 expire, so in the media log each would pin a file for ever. A store does not offer a peer's init segment as soon as it
 hears it. It gives its own encoder a segment's time first. Otherwise the first site to start would win, even with the
 wrong settings, and the two correct encoders would be refused for good.
+
+## What the audit found
+
+A store came back empty while a second site was down. Its encoder made a slot whole, and the third site lost 300 ms of
+it. Once admitted, the store abstained from that slot, and the other two rightly agreed that *they* had no copy: a gap,
+with the segment on a healthy disk. It cannot offer the copy, since it may have offered another before it forgot. So it
+lends it: the digest travels beside "I abstain", counts for nothing, and a peer that has no copy fetches it and makes the offer.

@@ -10,6 +10,7 @@ import (
 // Contest is an undecided Slot with the timers that drive it. The timers are never stored.
 type Contest struct {
 	Slot
+	Lent [outcome.Sites]outcome.Value // copies at sites that abstain, and so cannot offer them
 
 	seen       [outcome.Sites]Record // the records at the last Step
 	changedAt  time.Duration

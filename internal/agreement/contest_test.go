@@ -16,6 +16,7 @@ const (
 type site struct {
 	copy              outcome.Value
 	short, down, mute bool // a mute site offers, but its bytes cannot be fetched
+	forgot            bool // it abstains, and can only lend its copy
 }
 
 // settle runs one slot from its end, with a step for each message and fetch, until a site decides.
@@ -25,12 +26,14 @@ func settle(sites [outcome.Sites]site) (v outcome.Value, took time.Duration, fet
 	for i, s := range sites {
 		contests[i].Me = outcome.Site(i)
 		scenes[i] = Scene{Segment: segment, RepairAfter: 250 * time.Millisecond, Order: [...]outcome.Site{0, 1, 2}, Short: s.short}
-		scenes[i].Held[0] = s.copy
+		if scenes[i].Held[0] = s.copy; s.forgot {
+			contests[i].Records[i].Stage = Abstains
+		}
 	}
 	for ; took < 10*segment; took += step {
 		sent := contests
 		for i := range contests {
-			if sites[i].down {
+			if sites[i].down || sites[i].forgot {
 				continue
 			}
 			c, sc := &contests[i], &scenes[i]
@@ -39,6 +42,9 @@ func settle(sites [outcome.Sites]site) (v outcome.Value, took time.Duration, fet
 				if sc.Peers[peer].Silent = took; !sites[peer].down {
 					sc.Peers[peer] = Peer{Live: true}
 					c.Hear(peer, sent[peer].Mine())
+				}
+				if sites[peer].forgot {
+					c.Lent[peer] = sites[peer].copy
 				}
 			}
 			if choice, ok := c.Decided(); ok {
@@ -67,16 +73,18 @@ func TestContestEndsInTimeAndMovesNoNeedlessBytes(t *testing.T) {
 		fetches   int
 		from, til time.Duration
 	}{
-		"all match":                    {[...]site{{copy: x}, {copy: x}, {copy: x}}, x, 0, 0, soon},
-		"two match, one is down":       {[...]site{{down: true}, {copy: x}, {copy: x}}, x, 0, 0, soon},
-		"two match, one is short":      {[...]site{{short: true}, {copy: x}, {copy: x}}, x, 0, 0, soon},
-		"one copy":                     {[...]site{{short: true}, {short: true}, {copy: x}}, x, 1, 0, soon},
-		"all differ":                   {[...]site{{copy: x}, {copy: y}, {copy: z}}, x, 1, 0, soon},
-		"two differ, the best is down": {[...]site{{down: true}, {copy: y}, {copy: z}}, y, 1, 0, soon},
-		"all short":                    {[...]site{{short: true}, {short: true}, {short: true}}, gap, 0, 0, soon},
-		"a silent source":              {[...]site{{}, {}, {}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
-		"two short, one is down":       {[...]site{{short: true}, {down: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
-		"the only copy is not served":  {[...]site{{copy: x, mute: true}, {short: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
+		"all match":                       {[...]site{{copy: x}, {copy: x}, {copy: x}}, x, 0, 0, soon},
+		"two match, one is down":          {[...]site{{down: true}, {copy: x}, {copy: x}}, x, 0, 0, soon},
+		"two match, one is short":         {[...]site{{short: true}, {copy: x}, {copy: x}}, x, 0, 0, soon},
+		"one copy":                        {[...]site{{short: true}, {short: true}, {copy: x}}, x, 1, 0, soon},
+		"all differ":                      {[...]site{{copy: x}, {copy: y}, {copy: z}}, x, 1, 0, soon},
+		"two differ, the best is down":    {[...]site{{down: true}, {copy: y}, {copy: z}}, y, 1, 0, soon},
+		"one copy, at a site that forgot": {[...]site{{short: true}, {short: true}, {copy: x, forgot: true}}, x, 2, 0, soon},
+		"a lent copy is not served":       {[...]site{{short: true}, {short: true}, {copy: x, forgot: true, mute: true}}, gap, 0, 0, segment},
+		"all short":                       {[...]site{{short: true}, {short: true}, {short: true}}, gap, 0, 0, soon},
+		"a silent source":                 {[...]site{{}, {}, {}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
+		"two short, one is down":          {[...]site{{short: true}, {down: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
+		"the only copy is not served":     {[...]site{{copy: x, mute: true}, {short: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
 	} {
 		v, took, fetches, ok := settle(c.sites)
 		if !ok || v != c.want || fetches != c.fetches || took < c.from || took > c.til {

@@ -22,6 +22,11 @@ type delivery struct {
 	wasted  time.Duration // on attempts that failed through the site's fault
 }
 
+// idle reports whether another attempt may begin.
+func (d delivery) idle(now time.Duration) bool {
+	return !d.running && (d.at == 0 || now-d.at >= retryFetchAfter)
+}
+
 // FetchBegan records an attempt. Step asks for no other from that site until it has ended.
 func (c *Contest) FetchBegan(from outcome.Site, now time.Duration) {
 	c.deliveries[from].running, c.deliveries[from].at = true, now
@@ -60,6 +65,16 @@ func (c *Contest) delivers(sc *Scene, site outcome.Site) bool {
 	return sc.Peers[site].Live && c.Records[site].Stage != Abstains && !c.failing(sc, site)
 }
 
+// lender returns a peer that abstains but can deliver a copy. Whoever fetches it offers it as its own.
+func (c *Contest) lender(sc *Scene) (outcome.Site, bool) {
+	for _, peer := range c.Others() {
+		if !c.Lent[peer].IsGap() && sc.Peers[peer].Live && !c.failing(sc, peer) {
+			return peer, true
+		}
+	}
+	return 0, false
+}
+
 // obtainable reports whether v is media that this site holds or can expect to get.
 func (c *Contest) obtainable(sc *Scene, v outcome.Value) bool {
 	return sc.holds(v) || c.suppliers(sc, v) > 0
@@ -78,6 +93,9 @@ func (c *Contest) suppliers(sc *Scene, v outcome.Value) (n int) {
 // site alone holds, and this site is the one best placed to be the second.
 func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 	v := c.heading(sc)
+	if site, ok := c.lender(sc); ok && v.IsGap() && sc.Held[0].IsGap() && c.Mine().Stage >= NoCopy {
+		return Fetch{c.Lent[site], site}, c.deliveries[site].idle(sc.Now)
+	}
 	if v.IsGap() || sc.holds(v) || c.ownCopyDue(sc) {
 		return Fetch{}, false
 	}
@@ -98,7 +116,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 		case site == c.Me || !sc.Peers[site].Live || !c.Records[site].Holds(v):
 		case d.running && !c.failing(sc, site):
 			return Fetch{}, false
-		case d.running || d.at != 0 && sc.Now-d.at < retryFetchAfter:
+		case !d.idle(sc.Now):
 		case best.Value.IsGap() || d.wasted < c.deliveries[best.From].wasted:
 			best = Fetch{v, site}
 		}

@@ -25,7 +25,7 @@ func (c *Contest) advanceStage(sc *Scene) {
 // its peers abstains and has no word to give.
 func (c *Contest) gapAgreed(sc *Scene) bool {
 	mine, others := c.Mine(), c.Others()
-	if mine.Stage < NoCopy {
+	if _, lent := c.lender(sc); lent || mine.Stage < NoCopy {
 		return false
 	}
 	for _, r := range c.Records {

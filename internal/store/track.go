@@ -95,7 +95,7 @@ func (t *track) mergeBacklog() {
 	for i := last; i > max(0, last-3); i-- {
 		a, b := &t.open[i-1], &t.open[i]
 		offered := a.Val.Records[0].Offered() || a.Val.Records[1].Offered() || a.Val.Records[2].Offered()
-		if a.To == b.From && a.From != wire.InitSlot && a.Val.Records == b.Val.Records && !offered && !a.Val.hasMedia() && !b.Val.hasMedia() {
+		if a.To == b.From && a.From != wire.InitSlot && a.Val.Records == b.Val.Records && a.Val.Lent == b.Val.Lent && !offered && !a.Val.hasMedia() && !b.Val.hasMedia() {
 			t.open.Set(a.From, b.To, a.Val)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/agreement"
+	"lockstep/internal/outcome"
 	"lockstep/internal/span"
 	"lockstep/internal/timeline"
 	"lockstep/internal/wire"
@@ -97,6 +98,10 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	if heardIn := &r.Val.heardIn[p.site]; *heardIn != p.stamp.Incarnation && !blank && record.Stage != agreement.Abstains {
 		*heardIn, r.Val.Records[p.site] = p.stamp.Incarnation, agreement.Record{}
 	}
+	if r.Val.Lent[p.site] = (outcome.Value{}); record.Stage == agreement.Abstains {
+		// It may have offered something else before it forgot, so this must not count as its offer.
+		r.Val.Lent[p.site], record.Offer = record.Offer, outcome.Value{}
+	}
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
 	r.Val.Records[p.site].Stage = record.Stage
@@ -133,8 +138,12 @@ func (t *track) step(sp *span.Span[run]) {
 	}
 	r.stepAt = s.now.Mono + min(r.Quiet(s.now.Mono)/8, maxStepGap)
 	if changed || s.since(r.sentAt) >= resendEvery {
-		if role == learner {
+		switch role {
+		case learner:
 			mine = agreement.Record{}
+		case abstainer:
+			mine.Offer = r.copies[0].Value
+		case voter:
 		}
 		r.sentAt = s.now.Mono
 		t.tellPart(sp, mine, changed)
