@@ -50,5 +50,5 @@ attacker, but only authenticated encoders supply bytes, and one of those can alr
 
 We assumed that each fragment's timestamp tells the time. A segment that is uploaded whole shows its first fragment
 1.5 s late. That set the store's clock back, a lease granted by that clock held the next vote, and the first drill had a
-median lag of 1,423 ms. The clock now follows timestamps backwards only when all of them, for over a segment, are
-behind it. The same drill then gave 127 ms.
+median lag of 1,423 ms. Following timestamps backwards only when all of them, for over a segment, were
+behind the clock gave 127 ms in the same drill. That was not the end of it: see [simulator.md](simulator.md).

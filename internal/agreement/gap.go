@@ -58,6 +58,8 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 		return !c.delivers(sc, site)
 	case sc.Backlog:
 		return sc.Now-max(c.expiredAt, peer.BusyAt) >= LongPatience
+	case peer.Silent >= startPatience:
+		return true
 	case peer.Starting && sc.Late > 3*sc.Segment:
 		// Publishing has paused anyway, and the peer may be about to offer what it kept.
 		return sc.Now-c.expiredAt >= sc.Segment

@@ -11,6 +11,9 @@ import (
 // the live window does without it: that slot's only copy may be at a site that is still starting.
 const LongPatience = 10 * time.Second
 
+// startPatience is how long a site may take to start before live slots stop waiting for it.
+const startPatience = 3500 * time.Millisecond
+
 // Scene is everything outside the records that a site's next move depends on.
 type Scene struct {
 	Now         time.Duration // monotonic
@@ -33,7 +36,7 @@ type Scene struct {
 type Peer struct {
 	Live     bool          // it talks, and hears us
 	Starting bool          // it is live, but may not vote yet
-	Silent   time.Duration // how long it has not been live while this site ran and had the other peer
+	Silent   time.Duration // how long it has been starting or not live, while this site ran and had the other peer
 	BusyAt   time.Duration // when it last worked on this track's backlog
 }
 

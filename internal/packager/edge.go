@@ -15,12 +15,16 @@ func (ch *channel) touch() {
 func (ch *channel) publish() {
 	ch.changed = false
 	if v := &ch.view; !v.Halted {
+		edge := v.Edge
 		ch.moveEdge()
 		if !v.RunKnown && len(v.Rows) > 0 {
 			ch.run, v.RunKnown = ch.markAt(ch.run, v.Rows[0].From)
 			v.Run = ch.run.Run
 		}
 		v.FreshUntil = max(v.FreshUntil, ch.freshUntil())
+		if v.Edge > edge && v.FreshUntil < ch.freshness.neededAt && ch.p.since(ch.freshness.neededAt) < watchedFor {
+			ch.ask() // the slot after the new edge may be one that no region has
+		}
 	}
 	ch.p.env.Publish(ch.view)
 }

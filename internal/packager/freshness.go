@@ -27,6 +27,7 @@ const (
 //
 // A newer edge needs a slot above ours that is decided on every track, and so two sites' votes on
 // each. There was none at a given time if, for any one track, two sites had cast no such vote.
+// Nor was there while two had left out the very next slot, which every newer window would need.
 type freshness struct {
 	neededAt, askedAt time.Duration
 	asking            bool
@@ -42,7 +43,8 @@ type deponent struct {
 // testimony is what one store's answers show.
 type testimony struct {
 	clearUntil [config.MaxTracks]time.Duration // until then it had no vote above the edge
-	pending    []*wire.Answer                  // these will show more once the edge has moved
+	latest     *wire.Answer
+	pending    []*wire.Answer // these will show more once the edge has moved
 }
 
 // Ask says that a request, which has arrived by now, is waiting for a fresher View.
@@ -85,7 +87,7 @@ func (p *Packager) askQuestions() {
 			}
 		}
 		twoLacking := lacking&(lacking-1) != 0
-		question := wire.Question{Boot: p.boot, Asked: p.now.Mono, Lease: p.leases, Relay: twoLacking || failed}
+		question := wire.Question{Boot: p.boot, Asked: p.now.Mono, Next: ch.view.Edge + 1, Lease: p.leases, Relay: twoLacking || failed}
 		for _, s := range voters {
 			ch.tell(s, &question)
 		}
@@ -118,6 +120,7 @@ func (ch *channel) hearAnswer(a *wire.Answer) {
 		return old.Asked <= a.Asked && old.Slot == a.Slot && slices.Equal(old.Clear, a.Clear) && (a.Leases[1] > 0 || old.Leases[1] == 0)
 	})
 	t.pending = append(t.pending[max(0, len(t.pending)-maxPending+1):], a)
+	t.latest = a
 	ch.wants.hinted = max(ch.wants.hinted, slices.Min(a.Clear))
 	ch.touch()
 }
@@ -145,7 +148,7 @@ func (ch *channel) freshUntil() time.Duration {
 			t.apply(next)
 			early.apply(next)
 			for i := range ch.cfg.Tracks {
-				sites[i][site] = min(sites[i][site], max(t.until(i), early.until(i)))
+				sites[i][site] = min(sites[i][site], max(t.until(i, next), early.until(i, next)))
 			}
 		}
 	}
@@ -157,9 +160,12 @@ func (ch *channel) freshUntil() time.Duration {
 	return best
 }
 
-func (t *testimony) until(track int) time.Duration {
+func (t *testimony) until(track int, next timeline.Slot) time.Duration {
 	if t == nil {
 		return never
+	}
+	if a := t.latest; a.Next == next && a.Holes&(1<<track) != 0 {
+		return max(t.clearUntil[track], a.Asked)
 	}
 	return t.clearUntil[track]
 }

@@ -116,3 +116,18 @@ func FuzzWitnesses(f *testing.F) {
 		}
 	})
 }
+
+func TestVotesBeyondASlotThatTwoSitesLeftOutHoldUpNobody(t *testing.T) {
+	for _, next := range []timeline.Slot{100, 101} {
+		r := newRig(nil)
+		r.hear("a", r.body(gaps(100, 101)))
+		for _, store := range []string{"a", "b"} {
+			a := answer(store, 103)
+			a.Next, a.Holes = next, 1
+			r.hear(store, r.body(a))
+		}
+		if fresh := r.view.FreshUntil >= start.Mono; fresh != (next == 101) {
+			t.Errorf("with edge 100 and a hole at %d, fresh is %t", next, fresh)
+		}
+	}
+}

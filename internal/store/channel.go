@@ -130,7 +130,11 @@ func (ch *channel) tick() {
 
 func (ch *channel) chores() {
 	ch.moveFloor()
-	if !ch.active() || !ch.hasSeat() {
+	if !ch.active() {
+		return
+	}
+	if !ch.hasSeat() {
+		ch.askForFloor()
 		return
 	}
 	ch.openExpired()

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
+	"lockstep/internal/config"
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
 )
 
 // archivesNeeded is how many regions must have archived a slot before stores free it.
@@ -58,6 +61,19 @@ func (ch *channel) moveFloor() {
 	}
 	if passed > 0 {
 		ch.raiseFloor(ch.archived[passed-1])
+	}
+}
+
+// askForFloor lets a store free what it took under an earlier cluster file. Packagers report their
+// archives only to stores that have a seat.
+func (ch *channel) askForFloor() {
+	const every = 10 * time.Second
+	if ch.s.since(ch.askedAt) < every || !slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger)+len(t.open.Within(0, config.Forever)) > 0 }) {
+		return
+	}
+	ch.askedAt = ch.s.now.Mono
+	for _, p := range ch.seatAt(ch.slot()).peers {
+		ch.tell(p, &wire.Want{From: wire.InitSlot, To: wire.InitSlot + 1})
 	}
 }
 

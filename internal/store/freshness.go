@@ -70,6 +70,10 @@ func (ch *channel) answer(p *peer, q wire.Question) {
 	a.Clear = make([]timeline.Slot, len(ch.tracks))
 	for i, t := range ch.tracks {
 		a.Clear[i] = max(unknown, t.clear)
+		r := t.open.At(q.Next)
+		if q.Next >= unknown && a.Clear[i]-ch.s.cluster.Window <= q.Next && t.ledger.At(q.Next) == nil && (r == nil || !r.Val.Mine().Voted) {
+			a.Holes |= 1 << i
+		}
 	}
 	margin := min(leaseMargin, ch.segment/4)
 	a.Slot = ch.slotAt(ch.now() + margin)

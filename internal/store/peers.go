@@ -36,6 +36,7 @@ type peer struct {
 	heardAt, sentAt, warnedAt time.Duration
 	echo                      time.Duration // the peer's clock in its last envelope
 	liveSince, liveUntil      time.Duration
+	readyAt                   time.Duration // when it was last live and able to vote
 
 	next    wire.Outbox // waits for the next write
 	writing [][]byte    // waits for the write under way
@@ -44,7 +45,7 @@ type peer struct {
 func (s *Store) peer(name string) *peer {
 	p := s.peers[name]
 	if p == nil {
-		p = &peer{name: name, id: config.NameID(name), heardAt: never, sentAt: never, warnedAt: never, liveUntil: never}
+		p = &peer{name: name, id: config.NameID(name), heardAt: never, sentAt: never, warnedAt: never, liveUntil: never, readyAt: never}
 		s.peers[name], s.peerList = p, append(s.peerList, p)
 	}
 	return p
@@ -70,20 +71,17 @@ func (s *Store) meetPeers() {
 
 func (s *Store) live(p *peer) bool { return p != nil && s.now.Mono <= p.liveUntil }
 
-// look returns how p looks. Its silence counts only while this store runs and has the other site,
-// since until then the fault may be here.
+// look returns how p looks. A store that starts again and again is no better than a silent one.
+// Silence counts only while this store runs and has the other site, since until then the fault may be here.
 func (s *Store) look(p, other *peer) agreement.Peer {
-	switch {
-	case s.live(p):
-		return agreement.Peer{Live: true, Starting: p.starting}
-	case !s.live(other):
-		return agreement.Peer{}
-	}
-	heardAt := never
+	look, readyAt := agreement.Peer{}, never
 	if p != nil {
-		heardAt = p.liveUntil - heardWithin
+		look.Live, look.Starting, readyAt = s.live(p), s.live(p) && p.starting, p.readyAt
 	}
-	return agreement.Peer{Silent: s.since(max(heardAt, other.liveSince, s.resumedAt))}
+	if s.live(other) && (!look.Live || look.Starting) {
+		look.Silent = s.since(max(readyAt, other.liveSince, s.resumedAt))
+	}
+	return look
 }
 
 // hearHeader reports whether the rest of the envelope may be believed.
@@ -104,7 +102,9 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 		if !s.live(p) {
 			p.liveSince = s.now.Mono
 		}
-		p.liveUntil = s.now.Mono + heardWithin
+		if p.liveUntil = s.now.Mono + heardWithin; !p.starting {
+			p.readyAt = s.now.Mono
+		}
 	}
 	return true
 }

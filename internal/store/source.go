@@ -31,7 +31,7 @@ func (ch *channel) followSource() {
 		return
 	}
 	// A short copy waits for its missing frames, so it cannot show alone that the source is behind.
-	heldUp := f.short && f.time < ch.clock.Now(f.at)
+	heldUp := f.short && f.time < ch.clock.Now(f.at)-ch.segment/4
 	verdict := timeline.StartsRun
 	if !heldUp {
 		verdict = ch.clock.Follow(f.at, f.time)

@@ -161,6 +161,7 @@ func (m *Archived) code(c *codec.Coder) { codec.Mark(c, &m.Mark) }
 type Question struct {
 	Boot  uint64        // random for each start of the packager
 	Asked time.Duration // the packager's monotonic clock
+	Next  timeline.Slot // the first slot above its edge
 	Lease bool
 	Relay bool   // the packager reaches too few sites: ask the others for it
 	For   string // the packager, when a store asks for it
@@ -170,6 +171,7 @@ func (*Question) kind() kind { return 11 }
 func (m *Question) code(c *codec.Coder) {
 	codec.Fixed(c, &m.Boot)
 	codec.Int(c, &m.Asked)
+	codec.Int(c, &m.Next)
 	codec.Bool(c, &m.Lease)
 	codec.Bool(c, &m.Relay)
 	codec.Bytes(c, &m.For)
@@ -184,6 +186,8 @@ type Answer struct {
 	Slot   timeline.Slot
 	Leases [2]time.Duration
 	Until  timeline.Slot // where the store's last tenure ends, by its own configuration
+	// Holes has a bit for each track on which it has voted neither on Next nor a whole window above.
+	Holes uint32
 	// Unadmitted says that its predecessor may still be voting in its place.
 	Unadmitted bool
 }
@@ -197,5 +201,6 @@ func (m *Answer) code(c *codec.Coder) {
 	codec.Int(c, &m.Leases[0])
 	codec.Int(c, &m.Leases[1])
 	codec.Int(c, &m.Until)
+	codec.Uint(c, &m.Holes)
 	codec.Bool(c, &m.Unadmitted)
 }

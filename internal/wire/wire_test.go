@@ -23,7 +23,7 @@ var (
 		Checked: witness.Stamp{Incarnation: 7, Boot: 8, Position: 9},
 		Sent:    time.Second, Echo: time.Millisecond, Starting: true,
 	}
-	question = Question{Boot: 5, Asked: time.Second, Lease: true, For: "north"}
+	question = Question{Boot: 5, Asked: time.Second, Next: 7, Lease: true, For: "north"}
 )
 
 // The bytes of version 1. A build that changes them cannot talk to the one before it.
@@ -43,8 +43,8 @@ var golden = []struct {
 	{&Row{outcome.Row{From: 7, To: 8, Tracks: []outcome.Choice{{Value: media, Holders: 3}, {}}}}, "08110000000000000022000000000000000e0102ac02d00000000000000000000000000000df030000"},
 	{&Want{From: 7, To: 70, Inits: true}, "0911000000000000002200000000000000000e3f01"},
 	{&Archived{outcome.Mark{Below: 900, Run: 30}}, "0a11000000000000002200000000000000880e3c"},
-	{&question, "0b11000000000000002200000000000000050000000000000080a8d6b9070100056e6f727468"},
-	{&Answer{Question: question, Store: "ashford", Clear: []int64{7, 8}, Slot: 8, Leases: [2]time.Duration{1, 2}, Until: 99, Unadmitted: true}, "0c11000000000000002200000000000000050000000000000080a8d6b9070100056e6f72746807617368666f7264020e10100204c60101"},
+	{&question, "0b11000000000000002200000000000000050000000000000080a8d6b9070e0100056e6f727468"},
+	{&Answer{Question: question, Store: "ashford", Clear: []int64{7, 8}, Slot: 8, Leases: [2]time.Duration{1, 2}, Until: 99, Holes: 2, Unadmitted: true}, "0c11000000000000002200000000000000050000000000000080a8d6b9070e0100056e6f72746807617368666f7264020e10100204c6010201"},
 }
 
 func TestVersionOneKeepsItsBytes(t *testing.T) {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
 )
@@ -37,6 +39,10 @@ func (w *world) checkLag(ch *channel) {
 		if visit := p.waiting[ch]; visit != nil {
 			// A request waits for slots that have been voted on, and a source that went back holds those up.
 			visit.owed = visit.owed && owed && w.sourceTime() > w.source.highest
+			if visit.owed && visit.edge < due && due >= ch.First && p.mono()-visit.arrived > time.Second {
+				w.failf("late for a viewer", "%s holds a request for %s from edge %d, and the source is in %d; %s",
+					p.name, ch.Name, visit.edge, n, ch.undecided(max(ch.First, visit.edge+1), n))
+			}
 			if p.mono()-visit.arrived <= 2*ch.Duration() {
 				continue
 			}

@@ -26,6 +26,18 @@ var processFaults = []fault{
 		w.storeAt(site).kill()()
 		return nothing
 	}},
+	{"crash loop", true, func(w *world, site outcome.Site) func() {
+		s, period, ended := w.storeAt(site), w.dice.between(300*ms, 3*time.Second), false
+		var again func()
+		again = func() {
+			if !ended {
+				w.after(period/5, s.kill())
+				w.after(period, again)
+			}
+		}
+		again()
+		return func() { ended = true }
+	}},
 	{"kill an encoder", true, func(w *world, site outcome.Site) func() { return w.sites[site].encoder.kill() }},
 	{"kill a site", true, func(w *world, site outcome.Site) func() { return each(w.processesAt(int(site)), (*process).kill) }},
 	{"kill a packager", false, func(w *world, _ outcome.Site) func() { return w.anyPackager().kill() }},

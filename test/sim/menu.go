@@ -16,6 +16,7 @@ var themes = [][]string{
 	{"input late at two sites or all", "restart a store", "source jumps"},
 	{"move to another store", "move that two sites miss", "host misses a new file", "partial partition", "kill a store", "empty disk"},
 	{"archive down", "every disk full", "cut off a site", "kill a region, with its disks", "old disk"},
+	{"crash loop", "input lost at two sites or all"},
 	{"encoder with other settings", "restart a store"},
 }
 

@@ -30,6 +30,7 @@ func (r *region) below(ch *channel) timeline.Slot { return max(r.archived[ch], c
 // visit is a request for a manifest that waits for a fresh View.
 type visit struct {
 	arrived time.Duration // by the packager's clock
+	edge    timeline.Slot // the newest that it can have seen
 	owed    bool          // the region has been entitled to publish ever since
 }
 
@@ -94,7 +95,7 @@ func (p *packagerNode) browse() {
 		p.mark("viewer answered under a lease")
 		p.checkFetchable(ch, v)
 	case p.waiting[ch] == nil:
-		p.waiting[ch] = &visit{arrived: p.mono(), owed: true}
+		p.waiting[ch] = &visit{arrived: p.mono(), edge: edgeOf(v), owed: true}
 		p.core.Ask(ch.Name, p.instant())
 		p.core.Flush(p.instant())
 		p.checkFetchable(ch, v)

@@ -52,6 +52,8 @@ var bugs = []bug{
 		"if !s.history.Contains(h.Yours) {", "if h.Yours.Incarnation > s.history.Now.Incarnation {"},
 	{"an answer leaves out undecided votes", "store/vote.go",
 		"	if mine.Voted {\n		t.clear", "	if mine.Voted && false {\n		t.clear"},
+	{"a request waits for votes beyond an undecided slot", "store/freshness.go",
+		"a.Holes |= 1 << i", "a.Holes = 0"},
 	{"one site's answer makes a view fresh", "packager/freshness.go",
 		"times[outcome.Sites-2]", "times[outcome.Sites-1]"},
 	{"a window may have holes", "packager/edge.go",

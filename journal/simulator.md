@@ -1,0 +1,97 @@
+# The simulator, and the holes that it found
+
+## The problem
+
+The agreement had been searched for one slot's safety. Nothing had tested liveness, clocks, forgetting, moves, floors
+or freshness together, and a drill with real processes plays one schedule a minute.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What runs | Whole nodes on a fake runtime; the pure cores | The cores, with the real upload parser and votes log. A seed of 30 simulated seconds costs about 16 ms of one core. The price: the hosts' glue is written a second time, and only drills test the real one. |
+| Frames | Tokens only; real CMAF | Real CMAF at 16x16 and 10 frames a second, at rates such as 10000/1001 that keep the awkward arithmetic. The long run uses 30000/1001. |
+| What judges | The cores' status; the wire | The wire and the disks. Every envelope is parsed as it is sent, so a vote that is taken back is caught before it has led to two outcomes. |
+| Viewers | Some who hop at random; a bound | A bound: no View may be fresh at a time when a later edge was listed anywhere. It covers every viewer, and finds a wrong quorum at seed 1. |
+| When promise 5 is owed | After healing; always | Whenever the faults in force leave two sites healthy for 5 s. Nearly every hole below needed a third site that half works. |
+
+The cores had never run when the first 5,000 seeds were played, and 160 failed. Some of those were the simulator's own
+mistakes, such as time that ran backwards after a nested wait.
+
+## Holes in safety
+
+| What a seed showed | Why | Fix |
+|---|---|---|
+| A copy listed under another encoder's init segment (3 seeds in 50,000) | The copy waited for the init's decision. Meanwhile the encoder restarted with the right settings, and the store checked the newest init. | `Complete` takes the init that the copy was read with. |
+| A new store acted on a moved channel unadmitted | A formatted disk trusted the cluster file for every tenure. It showed as a stall; with a stale peer it is two voters for a site. | Only a channel's first tenure is taken on trust. |
+| The floor passed the live window, on every store | A store with a wrong epoch counted the channel as removed and freed all that was archived. Floors spread. | A channel must be absent for the whole retention first. |
+| Wrong DASH Period after `recover` | The store adopted a packager's floor, which rested on one archive, though a peer knew the outcomes. | That floor is used last, and only for slots that nobody knows. |
+| An outcome changed by `recover` | It was known only to the store before a move, which was not asked. | Every node in reach is asked. |
+| An avoidable gap after a clock step | "No copy" only grew, so peers remembered it from a clock that had run ahead. | A stage is worked out afresh at each step, and peers keep the latest. It binds no vote. |
+| An old site's copy lost to a gap | Failed fetches from before its restart still counted. | In the backlog a site that was away starts afresh. |
+
+One of our fixes opened a hole. To keep a planned move from turning viewers away, an unadmitted store was allowed to
+answer the freshness question. If two stores miss the move, they go on deciding while it says "no votes". We found that
+by reasoning; a fault written for it did not, in 35,000 seeds. Such an answer now counts only beside its predecessor's.
+
+## Holes in promise 5
+
+| What a seed showed | Why | Fix |
+|---|---|---|
+| Ballot 89 after a few seconds | Two leaders heard each other only through the third site, and each outbid a ballot whose leader was "not live" at once. The design's stagger assumes that proposers hear each other. | Only the first ballot starts at once. From round 2, everyone fetches. |
+| A site whose bytes could not be fetched kept the lead | It was first in the order, and its prepares reset the others' timers. | A site that fails to deliver is not promised to, and a fetch under way counts as failing. |
+| Then two sites ignored each other for good | That fix never forgave. | Success or time forgives, and such a site still counts as an acceptor. |
+| The window never completed | Its oldest slots had become backlog, with 10 s of patience. An edge may trail by three slots, and a channel may have ended. | The live range covers both. |
+| Gaps took over three segments | 1.5 for the deadline, 1 for a third site that talks, 0.5 for a first in line that did nothing. | 0.5 for the third site, and a quarter of the wait for a gap's ballot. |
+| Viewers got 503 with two sites healthy | The question was relayed only if two stores looked dead. A lossy or misconfigured one looks alive. | A question that failed is relayed. |
+| `recover` never ended | It waited for silence, and live outcomes kept coming. | Only older slots count. |
+| A slot stuck after `recover` | Peers held the forgotten record and tried to fetch what it named. | A record from a new incarnation replaces the old. |
+
+## A store's clock took five tries
+
+The design gives a store the encoder's clock: follow each newer frame, and believe a jump after a run. But a store sees
+uploads, not frames.
+
+1. A segment sent whole shows a first frame 2 s late and a last on time, so no run ever formed. The clock now sees only
+   the newest frame of each tick.
+2. A short copy is closed up to a segment after its last frame. It dragged the clock back, and the deadline with it. We
+   damped steps back to 1/16. Then two late short copies in a row bore out a jump, so we ignored them.
+3. Copies that were refused during a jump were sent again and broke the run. We skipped those that did not advance.
+4. After a jump back, the resent copies were *ahead*, and now hid the live ones. We marked refused slots.
+5. After a restart the marks were gone. Each patch had assumed that a run is consecutive. The store now keeps its last
+   16 doubted frames and believes any two that lie on one line. That replaced 3 and 4.
+
+What remains cannot be fixed at one site: uploads that are steadily late look like a source that is behind. Such a site
+is not healthy in the sense of promise 5, and the simulator excuses it for the time.
+
+## What the simulator missed
+
+- **A wiped site that votes on old slots passed 50,000 seeds.** It needs a disk lost in the 20 ms after a decision, that
+  message lost too, and the other two sites apart. Faults that wait for a message, and take envelopes in flight with
+  them, found it at seed 29,561. A fault that sets the whole scene finds it within 400. Without the bugs put in on
+  purpose we would have trusted the clean run.
+- **A viewer held behind an undecided slot.** The audit's crash loop gave 6.2 to 6.5 s. The edge was on time, which was
+  all that we checked; but a request waited for the highest *voted* slot, past a gap still to be decided. An answer now
+  also says whether the store has left out the very next slot, which every newer window needs. A store that keeps
+  restarting also counts as silent. The same audit run then had a worst gap of 4.2 s, and the simulator checks waiting
+  viewers.
+- **One subtle bug is still not found:** counting that "left out" answer for a later edge passed 50,000 seeds. A unit
+  test guards it.
+
+Changing the code changes what a seed does, so an old seed that passes proves little. We went by the count of failures
+in fresh seeds: 160 in 5,000, then 16 in 50,000, then 6 in 100,000, and a few more each time that the faults got sharper.
+
+## The model
+
+`test/model` stores states exactly and searches breadth first. A round adds three ballots to ballot 0.
+
+| Rounds | Digests | Disks lost | Leases | States |
+|---|---|---|---|---|
+| 1 | 2 | 1 | no | 17,870,793 |
+| 1 | 1 | 2 | no | 17,208,614 |
+| 1 | 1 | 0 | yes | 1,830,678 |
+| 0 | 2 | 3 | yes | 2,031,882 |
+
+All have the floor and the freshness question, and none has a violation. Together with four smaller bounds they took 12
+minutes and 6.3 GiB. Leases with both higher ballots and lost disks were not searched. Moves, and the "left out" answer,
+which is about two slots, are left to the simulator.
