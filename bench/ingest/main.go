@@ -32,6 +32,7 @@ var (
 	sites    = flag.Int("sites", 3, "sites to run; 2 leaves one down")
 	cores    = flag.String("cores", "4", "GOMAXPROCS of each store")
 	restart  = flag.Bool("restart", false, "at the end, kill a store three times, and time how soon it votes again")
+	outage   = flag.Duration("outage", 0, "at the end, pause two stores for so long, and time how soon the live edge is back")
 	binary   = flag.String("binary", "", "the lockstep program; by default it is built from this checkout")
 	seed     = flag.Uint64("seed", rand.Uint64(), "seed of the segments' sizes and bytes")
 

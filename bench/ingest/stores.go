@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lockstep/internal/config"
@@ -59,6 +60,9 @@ func runStores(ctx context.Context) (err error) {
 		if err := s.crash(ctx); err != nil {
 			return err
 		}
+	}
+	if *outage > 0 {
+		return s.pause(ctx)
 	}
 	return s.verify(ctx)
 }
@@ -118,7 +122,7 @@ func (s *stores) await(ctx context.Context, clients []storenode.Client, done fun
 			if err := errors.Join(ctx.Err(), s.processes.Failure()); err != nil {
 				return fmt.Errorf("waiting for %s, last heard with %q and %+v: %w", client.Name, last.Problems, last.Counters, err)
 			}
-			time.Sleep(20 * time.Millisecond)
+			time.Sleep(max(20*time.Millisecond, time.Duration(*channels)*50*time.Microsecond)) // a Status takes the core's lock
 		}
 	}
 	return nil
@@ -152,6 +156,24 @@ func (s *stores) crash(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("%s votes %d ms after its start\n", s.clients[0].Name, time.Since(began).Milliseconds())
+	return nil
+}
+
+// pause leaves one store alone. Nothing is uploaded, so every slot from now on needs a ballot for a gap.
+func (s *stores) pause(ctx context.Context) error {
+	signal := func(signal os.Signal) {
+		for _, p := range s.processes[1:] {
+			p.Signal(signal)
+		}
+	}
+	signal(syscall.SIGSTOP)
+	time.Sleep(*outage)
+	signal(syscall.SIGCONT)
+	began := time.Now()
+	if err := s.await(ctx, s.clients, func(status storenode.Status) bool { return len(status.Stalled) == 0 }); err != nil {
+		return err
+	}
+	fmt.Printf("the live edge is back on every channel after %.1f s\n", time.Since(began).Seconds())
 	return nil
 }
 
