@@ -119,13 +119,6 @@ func (ch *channel) tick() {
 		ch.choresAt = ch.s.now.Mono + choresEvery
 		ch.chores()
 	}
-	if ch.busy && ch.active() {
-		ch.busy = false
-		for _, t := range ch.tracks {
-			t.tick()
-			ch.busy = ch.busy || len(t.open) > 0
-		}
-	}
 }
 
 func (ch *channel) chores() {

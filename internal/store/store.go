@@ -48,6 +48,8 @@ type Store struct {
 	channels    map[uint64]*channel
 	channelList []*channel
 
+	turn int // where in channelList the next sweep starts
+
 	commits  commits
 	files    files
 	fetches  fetches
@@ -110,6 +112,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	for _, ch := range s.channelList {
 		ch.tick()
 	}
+	s.sweep()
 	s.tickRecovery()
 	s.tickRepairs()
 	s.releaseFiles()

@@ -17,38 +17,6 @@ const (
 	maxStepGap = 100 * time.Millisecond
 )
 
-// tick steps the live runs and the oldest of the backlog.
-func (t *track) tick() {
-	if len(t.open) == 0 {
-		return
-	}
-	ch := t.ch
-	live, horizon := max(ch.liveFrom(), 0), max(ch.horizon(), 0)
-	for _, seat := range ch.seats {
-		if seat.mine {
-			t.stepDue(max(seat.from, live), min(seat.to, horizon), int(horizon-live))
-			t.stepDue(seat.from, min(seat.to, live, horizon), backlogRuns)
-		}
-	}
-}
-
-func (t *track) stepDue(from, to timeline.Slot, most int) {
-	for ; most > 0 && t.ch.active(); most-- {
-		i := t.open.Search(from)
-		if i == len(t.open) || max(from, t.open[i].From) >= to {
-			return
-		}
-		r := &t.open[i]
-		if t.ch.s.now.Mono < r.Val.stepAt {
-			from = r.To
-			continue
-		}
-		r = t.runAt(max(from, r.From), min(r.To, to))
-		from = r.To
-		t.step(r)
-	}
-}
-
 // hearPart answers for the slots that are decided, and takes the peer's record for the rest.
 func (t *track) hearPart(p *peer, m *wire.Part) {
 	ch := t.ch
