@@ -21,20 +21,21 @@ import (
 )
 
 var (
-	dir      = flag.String("dir", os.TempDir(), "a folder on the disk to use")
-	channels = flag.Int("channels", 400, "channels of six tracks")
-	slots    = flag.Int64("slots", 20, "slots to measure, after two of warm-up")
-	size     = flag.Int("size", 0, "bytes in every segment, at 25 frames a second; 0 for the reference ladder and rates")
-	scale    = flag.Float64("scale", 0.05, "bitrate scale of the reference ladder")
-	clients  = flag.Int("clients", 64, "connections to each receiver; with -chunks, one for each track")
-	live     = flag.Bool("live", false, "send each slot at its time, not as fast as possible")
-	chunks   = flag.Int("chunks", 1, "stream each segment in so many chunks; more than 1 implies -live")
-	sites    = flag.Int("sites", 3, "sites to run; 2 leaves one down")
-	cores    = flag.String("cores", "4", "GOMAXPROCS of each store")
-	restart  = flag.Bool("restart", false, "at the end, kill a store three times, and time how soon it votes again")
-	outage   = flag.Duration("outage", 0, "at the end, pause two stores for so long, and time how soon the live edge is back")
-	binary   = flag.String("binary", "", "the lockstep program; by default it is built from this checkout")
-	seed     = flag.Uint64("seed", rand.Uint64(), "seed of the segments' sizes and bytes")
+	dir       = flag.String("dir", os.TempDir(), "a folder on the disk to use")
+	othersDir = flag.String("others-dir", "", "a folder for all stores but the first, if one disk cannot carry them; by default -dir")
+	channels  = flag.Int("channels", 400, "channels of six tracks")
+	slots     = flag.Int64("slots", 20, "slots to measure, after two of warm-up")
+	size      = flag.Int("size", 0, "bytes in every segment, at 25 frames a second; 0 for the reference ladder and rates")
+	scale     = flag.Float64("scale", 0.05, "bitrate scale of the reference ladder")
+	clients   = flag.Int("clients", 64, "connections to each receiver; with -chunks, one for each track")
+	live      = flag.Bool("live", false, "send each slot at its time, not as fast as possible")
+	chunks    = flag.Int("chunks", 1, "stream each segment in so many chunks; more than 1 implies -live")
+	sites     = flag.Int("sites", 3, "sites to run; 2 leaves one down")
+	cores     = flag.String("cores", "4", "GOMAXPROCS of each store")
+	restart   = flag.Bool("restart", false, "at the end, kill a store three times, and time how soon it votes again")
+	outage    = flag.Duration("outage", 0, "at the end, pause two stores for so long, and time how soon the live edge is back")
+	binary    = flag.String("binary", "", "the lockstep program; by default it is built from this checkout")
+	seed      = flag.Uint64("seed", rand.Uint64(), "seed of the segments' sizes and bytes")
 
 	peer     = flag.String("peer", "", "measure the receiver at this URL in place of the stores")
 	peerCert = flag.String("peer-cert", "", "its certificate")
@@ -76,9 +77,7 @@ func measure(ctx context.Context, l *load, settle func(slots int64) error) error
 	if err := l.send(ctx, warmUp, warmUp+*slots); err != nil {
 		return err
 	}
-	if err := settle(warmUp + *slots); err != nil {
-		return err
-	}
+	settleErr := settle(warmUp + *slots)
 	took := time.Since(began).Seconds()
 	after, err := usageOf(l.receivers)
 	if err != nil {
@@ -92,5 +91,5 @@ func measure(ctx context.Context, l *load, settle func(slots int64) error) error
 		fmt.Printf("%-22s %6.0f segments/s per core, %.2f Gbit/s per core, %.2f cores, %.3f written per byte, %d MiB at most\n",
 			r.name, segments/cpu, bytes*8e-9/cpu, cpu/took, float64(after[i].written-before[i].written)/bytes, after[i].peakMemory>>20)
 	}
-	return nil
+	return settleErr
 }

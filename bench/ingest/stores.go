@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,12 +39,17 @@ func runStores(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(folder)) }()
+	others, err := os.MkdirTemp(cmp.Or(*othersDir, *dir), "bench-ingest")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(others)) }()
 	port, reservation, err := local.ReservePorts()
 	if err != nil {
 		return err
 	}
 	defer reservation.Close()
-	cluster, err := prepare(ctx, folder, port)
+	cluster, err := prepare(ctx, folder, others, port)
 	if err != nil {
 		return err
 	}
@@ -67,7 +73,7 @@ func runStores(ctx context.Context) (err error) {
 	return s.verify(ctx)
 }
 
-func prepare(ctx context.Context, folder string, port int) (*local.Cluster, error) {
+func prepare(ctx context.Context, folder, others string, port int) (*local.Cluster, error) {
 	if *binary == "" {
 		*binary = filepath.Join(folder, "lockstep")
 		if out, err := exec.CommandContext(ctx, "go", "build", "-o", *binary, "lockstep/cmd/lockstep").CombinedOutput(); err != nil {
@@ -79,6 +85,9 @@ func prepare(ctx context.Context, folder string, port int) (*local.Cluster, erro
 	cfg, err := local.Generate(local.Plan{Layout: layout, Dir: folder, Port: port})
 	if err != nil {
 		return nil, err
+	}
+	for _, site := range cfg.Sites[1:] {
+		site.Stores[0].Data = filepath.Join(others, site.Name)
 	}
 	cfg.Channels = makeChannels()
 	// Flat out, the frames' times run ahead of the host's clock.
