@@ -1,0 +1,54 @@
+# What separate machines showed
+
+One machine hides the network, real power loss, and anything that depends on having many nodes. These are the runs on
+virtual machines, the failed ones included. Their traffic goes through tunnels that use the machines' own cores.
+The figures that stand are in [docs/performance.md](../docs/performance.md).
+
+## Power loss and partitions
+
+400 channels for 640 s, with 30 faults drawn at random: 18 power losses (three of all sites at once) and 12 partitions.
+No bad slot, and a fifth of all listed segments read again at the end were unchanged. The only gaps were the 7 slots in which
+no encoder had power. It passed at the first try, which we put down to the simulator having come first.
+
+## Real size, first try: failed
+
+8 stores and 15 encoders a site, 8 packagers a region, SeaweedFS as each region's archive, 150 s.
+
+- The observers that made the manifest load also read segments, 3 Gbit/s each, and timed out. They reported 231 bad
+  slots. That was our setting: a floor on sampled bodies, meant for small clusters.
+- The object store had put a bucket's volumes on only some of its machines, and fell behind. A channel's owner was then
+  late, so the next packager in line wrote the same object, and then the next. **Takeover multiplied the load on a store
+  that was already too slow**, and no region recovered. One machine could not have shown this. A packager now takes over
+  only from one that is dead, or alone in trouble ([archive-load.md](archive-load.md)).
+
+## Real size, second try: no bad slot, and a long tail
+
+With Ashford down the median lag was 288 ms and p99 439 ms, but p99.9 was 1,290 ms and the worst 1,709. About 0.8% of
+slots then need a repair, since a drop-out at either remaining site leaves one copy.
+
+We guessed at the disk, or at archive traffic in the way. It was TCP. Between two stores 50 ms apart, one 1.8 MB
+segment took:
+
+| Connection | Three tries, ms |
+|---|---|
+| New | 713, 1,194, 1,318, of which 117 to 138 was TCP and TLS set-up |
+| The same one again | 120, 238, 258 |
+| A third time | 104, 195, 198 |
+
+Matching encoders send no media between sites, so the connections that a repair needs are cold exactly when it needs them.
+
+## 4,000 channels on 102 machines, restarted in turn
+
+The first run had 62 avoidable gaps, all in one slot and at all three sites alike. The tunnel device of the source's
+machine, which carried 60,000 datagrams a second, had counted 78,184 dropped packets. We had not read that counter
+beforehand, so we ran again with the same build and load, reading it before and after. It did not move, and there were no gaps.
+
+In that second run one segment read, of some 200,000, got a 503 from a packager in the moment that it was being stopped.
+The restart took 0.2 s, too short for the judge's probes to notice, so the judge counted a bad slot until it was told of that restart.
+
+## The soak, first try
+
+Memory, goroutines, files and disk were level over the hour, but the run failed. When the dead site came back after 50
+minutes, one of its two stores could not listen: on that machine its port lay in the range for outgoing connections, and
+one had taken it. The judge took the site to be back, and counted 10 avoidable gaps; the seven channels that it named
+were all that store's. The soak now runs where the ranges do not overlap.
