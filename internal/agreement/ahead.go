@@ -8,9 +8,7 @@ func (c *Contest) FetchAhead(sc *Scene) (Fetch, bool) {
 		return Fetch{}, false
 	}
 	for _, peer := range c.Others() {
-		d := c.deliveries[peer]
-		idle := !d.running && (d.at == 0 || sc.Now-d.at >= retryFetchAfter)
-		if idle && c.Records[peer].Offered() && sc.Peers[peer].Live && !sc.Peers[c.third(peer)].Live {
+		if c.deliveries[peer].idle(sc.Now) && c.Records[peer].Offered() && sc.Peers[peer].Live && !sc.Peers[c.third(peer)].Live {
 			return Fetch{c.Records[peer].Offer, peer}, true
 		}
 	}

@@ -70,9 +70,11 @@ func (s *Store) Progress(ref Ref, mediaTime time.Duration, now timeline.Instant)
 func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) error {
 	s.advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	t.ch.followSource() // the copy's own frames may bring its slot within the horizon
+	switch {
 	case t.inits.decided == nil:
 		return ErrInitPending
 	case !bytes.Equal(init, t.inits.decided):
