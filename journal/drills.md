@@ -28,7 +28,29 @@ The simulator had the same cores, so it is worth noting which bugs needed real p
 | `partition-partial` | 39 slots `unfetchable` | A region that reaches one site lists a slot by the relayed question. If that site missed the frames, the bytes are only where the region cannot reach. The design relays the question, and forgot the bytes. | A store passes a peer's copy on when asked. |
 | `source-jump` | 492 bad slots, then 96, then 78 | Stores see only a few timestamps a segment. Short copies and resends broke the run that bears a jump out. After a jump back of 15 s, every later slot was a gap. | Any two uploads that agree bear it out. |
 | `differing-encoders` | 2 to 8 slots `unsaved` | For a moment after listing, a site that had voted for a peer's copy but not yet heard the outcome showed its own under `/copies`. The bytes were there, but nobody outside could tell. | It shows the copy that it voted for. |
+| `input-late` | 6 slots `avoidable-gap` | When a delay of about one segment ended, the first frames on time were doubted. A later one was just credible and moved the clock with no jump, so nothing took the first ones in. | Doubted frames are taken whenever the clock agrees with them. |
+| `two-down-one-back` at 400 channels | 21,705 slots `late`; none at 10 channels | See below. | |
 
-One alarm was false. `kill-sites` moves about 30% of the published bytes between sites, against a target of 2%. That is
+## Coming back from a pause
+
+The live edge needs a whole window decided. If the site that returns made no copies meanwhile, that is 13 slots of 2,400 tracks
+to fetch, and it began only after its 2 s wait for old leases. Fetching is not voting, so it now fetches during the wait.
+
+Seconds from the site's start to the last playlist's listing, at 400 channels and a bitrate scale of 0.02. The limit is 5.
+The machine's 32 cores were shared and overloaded (load average 50 to 105), so these show a direction and no more.
+
+| | Runs |
+|---|---|
+| Fetch after the wait | 6.0, 10.0, over 13; one earlier run met the limit |
+| Fetch during the wait | 3.9 |
+| The same, and at most 1,280 connections to a peer | 8.6 |
+
+We had guessed that TLS handshakes were the cause, since the relays held 6,000 connections. The cap did not help, and the
+count rose. Probably a fetch that waits for a connection runs out its second of silence, and each one that is given up costs a
+new handshake. At real size the window is 21 GB, which no likely link moves in 5 s. That limit stands.
+
+## A false alarm
+
+`kill-sites` moves about 30% of the published bytes between sites, against a target of 2%. That is
 the rule that keeps every segment at two sites: what was decided during one site's outage is at two sites only, and the next
 outage takes one of them. One site loss in the reference load moves 0.5%.

@@ -34,12 +34,16 @@ machines take their clock from the source, by the quickest of 16 round trips.
 The drill writes down which part was out of order, and the judge works out from that who was healthy. A scenario cannot
 say "ignore this period". A product's own `/healthz` excuses nothing: any answer counts as reachable.
 
-The judge was wrong once. With two sites' input 5 s late for 6 s, it blamed two gaps in slots just after the delay ended,
-whose frames had come on time. But they came interleaved with the late ones, 5 s ahead of the encoder's clock, which is
-exactly what a run of wild timestamps looks like, and another scenario demands that those be ignored. Frames that overtake
-one that is over a segment late were excused for a while. That was the wrong side to change: the design says to keep a run's
-frames, the encoder and store now do, and with the excuse taken out again seven runs blamed no gap. Its first counts were wrong too: one MPD counted once for each of its
-six tracks, which turned 27,000 requests a second into 39,000.
+We excused too much once. With two sites' input 5 s late for 6 s, the judge blamed two gaps just after the delay ended. Their
+frames had come on time, but interleaved with the late ones, which looks like a run of wild timestamps, so we called them
+doubtful. That was wrong: the encoder could keep such frames, and now does. The excuse was removed in review, and the strict
+judge then found a second bug of the same kind.
+
+One excuse stayed. Two sites whose input was 5 s late listed a slot after 6.1 s. Their deadlines follow their input, and no
+bound can hold for every delay, so a site is healthy only with input at most one segment late. The scenario now also holds two
+sites at exactly that limit.
+
+The first counts were wrong too: one MPD counted once for each of its six tracks, and overstated the requests a second.
 
 ## Does it catch things?
 
