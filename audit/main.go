@@ -120,6 +120,7 @@ func (c *judgeCommand) Run() error {
 }
 
 func main() {
+	havoc.ServeRelays()
 	var commands struct {
 		Local  localCommand  `cmd:"" help:"Start a cluster on this machine, make faults, record and judge."`
 		Record recordCommand `cmd:"" help:"Record a running cluster."`

@@ -10,9 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/audit/havoc"
 	"lockstep/audit/record"
 	"lockstep/audit/verdict"
 )
+
+func TestMain(m *testing.M) {
+	havoc.ServeRelays()
+	m.Run()
+}
 
 // freePorts finds a run of ports below those that the system and the other tests hand out.
 func freePorts(t *testing.T) int {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/rpc"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,7 +38,7 @@ type Cluster struct {
 	Plan
 	Config    string
 	up        *exec.Cmd
-	network   *network
+	relays    *rpc.Client
 	Processes []*process
 }
 
@@ -46,12 +47,15 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 	if err := os.Mkdir(p.Dir, 0o750); err != nil {
 		return nil, err
 	}
-	c := &Cluster{Plan: p, Config: filepath.Join(p.Dir, "plan.yaml"), network: &network{cuts: map[[2]string]int{}}}
+	c := &Cluster{Plan: p, Config: filepath.Join(p.Dir, "plan.yaml")}
 	output, err := exec.CommandContext(ctx, p.Binary, "init", c.Config, "--port", strconv.Itoa(p.Port+1), "--channels", strconv.Itoa(p.Channels),
 		"--bitrate-scale", fmt.Sprint(p.Scale), "--retention", p.Retention.String(), "--differ="+strconv.FormatBool(p.Differ),
 		"--seed", fmt.Sprint(p.Seed), "--start-in", "5s", "--cache", "64MiB").CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("lockstep init: %w: %s", err, output)
+	}
+	if c.relays, err = startRelays(); err != nil {
+		return nil, err
 	}
 	c.up, err = start(filepath.Join(p.Dir, "up.log"), p.Binary, "up", "--config", c.Config, "--dir", p.Dir, "--port", strconv.Itoa(p.Port))
 	if err != nil {
@@ -66,7 +70,7 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 				return nil, errors.Join(err, c.Stop())
 			}
 			c.Processes = described.Processes
-			if err := c.rewire(ctx); err != nil {
+			if err := c.rewire(); err != nil {
 				return nil, errors.Join(err, c.Stop())
 			}
 			wait(ctx, calm/2)
@@ -87,8 +91,7 @@ func (c *Cluster) Stop() (err error) {
 	}
 	_ = c.up.Process.Signal(syscall.SIGTERM) // it may have ended with its last node
 	_ = c.up.Wait()
-	c.network.close()
-	return err
+	return errors.Join(err, c.relays.Close())
 }
 
 func start(log string, argv ...string) (*exec.Cmd, error) {

@@ -46,6 +46,14 @@ var episodes = map[string]func(s *stage, a, b, c string){
 			s.after(moment, s.kill(s.between(2, 5)), p)
 		}
 	},
+	"all-stores": func(s *stage, a, b, c string) {
+		length := s.between(8, 26)
+		for _, site := range []string{a, b, c} {
+			s.after(0, s.kill(length+s.between(0, 1)), s.at(site, layout.Store)...)
+		}
+		s.dropAfter(length-s.between(1, 7), time.Second, a, b, c)
+		s.dropAfter(length-s.between(1, 7), time.Second, a, b)
+	},
 	"empty-disk": func(s *stage, a, b, _ string) {
 		s.dropAfter(0, 2*time.Second, b)
 		s.after(s.between(2, 4), s.emptyDisk(s.between(0, 2)), s.at(a, layout.Store)...)
@@ -167,7 +175,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Clus
 		if !ok {
 			return fmt.Errorf("no episode %q among %v", name, Episodes())
 		}
-		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, network: c.network, random: random}
+		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, random: random}
 		sites, region := shuffled(random, cluster.Sites), shuffled(random, cluster.Regions)[0]
 		slog.Info("episode", "name", name, "sites", sites, "region", region)
 		episode(s, sites[0], sites[1], sites[2])

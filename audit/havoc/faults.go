@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/rpc"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,7 +22,7 @@ type stage struct {
 	Dropper
 	ctx       context.Context
 	processes []*process
-	network   *network
+	relays    *rpc.Client
 	random    *rand.Rand
 	group     errgroup.Group
 }
@@ -149,17 +150,18 @@ func (s *stage) cutAfter(delay, length time.Duration, oneWay bool, these, those 
 	s.group.Go(func() error {
 		wait(s.ctx, delay)
 		from := time.Now()
-		change := func(by int) {
-			s.network.cut(these, those, by)
+		change := func(by int) error {
+			err := s.relays.Call("Relays.Cut", Cut{these, those, by}, new(bool))
 			if !oneWay {
-				s.network.cut(those, these, by)
+				err = errors.Join(err, s.relays.Call("Relays.Cut", Cut{those, these, by}, new(bool)))
 			}
+			return err
 		}
-		change(1)
+		err := change(1)
 		wait(s.ctx, length)
-		change(-1)
+		err = errors.Join(err, change(-1))
 		s.Note(record.Fault{Kind: record.Partition, Sides: [][]string{these, those}, From: from, To: time.Now()})
-		return nil
+		return err
 	})
 }
 

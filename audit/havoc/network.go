@@ -1,26 +1,15 @@
 package havoc
 
 import (
-	"context"
 	"errors"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"sync"
 	"time"
 
 	"lockstep/audit/layout"
 )
-
-// network relays every connection between two places, with the reference load's round trips. A cut holds bytes, as
-// TCP does while its packets are lost.
-type network struct {
-	listeners []net.Listener
-	mu        sync.Mutex
-	cuts      map[[2]string]int // by the places that bytes go from and to
-}
 
 // roundTrip gives the reference load's round trip from a place to a node's.
 func roundTrip(c *layout.Cluster, from, to string) time.Duration {
@@ -35,7 +24,7 @@ func roundTrip(c *layout.Cluster, from, to string) time.Duration {
 }
 
 // rewire restarts each store and packager on a cluster file of its own, in which other places have relays' addresses.
-func (c *Cluster) rewire(ctx context.Context) error {
+func (c *Cluster) rewire() error {
 	text, err := os.ReadFile(c.Config)
 	if err != nil {
 		return err
@@ -50,9 +39,11 @@ func (c *Cluster) rewire(ctx context.Context) error {
 			if n.Place == place || n.Role != layout.Store && (n.Role != layout.Packager || slices.Contains(cluster.Sites, place)) {
 				continue
 			}
-			if relays[n.Address], err = c.network.relay(ctx, place, n, roundTrip(cluster, place, n.Place)/2); err != nil {
+			var address string
+			if err := c.relays.Call("Relays.Open", Link{place, n, roundTrip(cluster, place, n.Place) / 2}, &address); err != nil {
 				return err
 			}
+			relays[n.Address] = address
 		}
 		own := regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllFunc(text, func(address []byte) []byte {
 			if relay, ok := relays[string(address)]; ok {
@@ -76,80 +67,4 @@ func (c *Cluster) rewire(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (n *network) relay(ctx context.Context, from string, to layout.Node, delay time.Duration) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	n.listeners = append(n.listeners, listener)
-	go func() {
-		for {
-			near, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			far, err := net.Dial("tcp", to.Address)
-			if err != nil {
-				near.Close()
-				continue
-			}
-			go n.carry(ctx, near, far, [2]string{from, to.Place}, delay)
-			go n.carry(ctx, far, near, [2]string{to.Place, from}, delay)
-		}
-	}()
-	return listener.Addr().String(), nil
-}
-
-// carry copies one direction. Its end, too, waits for a cut to heal.
-func (n *network) carry(ctx context.Context, from, to net.Conn, path [2]string, delay time.Duration) {
-	type packet struct {
-		due  time.Time
-		data []byte
-	}
-	packets := make(chan packet, 256)
-	go func() {
-		defer close(packets)
-		buffer := make([]byte, 32<<10)
-		for {
-			size, err := from.Read(buffer)
-			packets <- packet{time.Now().Add(delay), slices.Clone(buffer[:size])}
-			if err != nil {
-				return
-			}
-		}
-	}()
-	defer to.Close()
-	for p := range packets {
-		time.Sleep(time.Until(p.due))
-		for n.isCut(path) && wait(ctx, 20*time.Millisecond) {
-		}
-		if _, err := to.Write(p.data); err != nil {
-			from.Close()
-		}
-	}
-}
-
-func (n *network) isCut(path [2]string) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.cuts[path] > 0
-}
-
-// cut adds one cut, or with -1 heals one, for the bytes that go from some places to others.
-func (n *network) cut(from, to []string, change int) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, a := range from {
-		for _, b := range to {
-			n.cuts[[2]string{a, b}] += change
-		}
-	}
-}
-
-func (n *network) close() {
-	for _, listener := range n.listeners {
-		listener.Close()
-	}
 }

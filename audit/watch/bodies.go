@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lockstep/audit/layout"
 	"lockstep/audit/record"
 )
@@ -75,18 +73,14 @@ func (w *watcher) rereadAsItAges(ctx context.Context) {
 	readers.Wait()
 }
 
-// rereadAtEnd reads from the remaining region, by when the stores have freed the older segments.
-func (w *watcher) rereadAtEnd(ctx context.Context) error {
-	var group errgroup.Group
-	group.SetLimit(mostRereads)
+// rereads ask the remaining region at the end, by when the stores have freed the older segments.
+func (w *watcher) rereads(ctx context.Context) (jobs []func()) {
 	order := rand.Perm(len(w.sampled))
 	for _, i := range order[:min(len(order), rereadsAtEnd)] {
-		group.Go(func() error {
-			w.read(ctx, w.sampled[i], false, triesAtEnd, 3)
-			return ctx.Err()
-		})
+		s := w.sampled[i]
+		jobs = append(jobs, func() { w.read(ctx, s, false, triesAtEnd, 3) })
 	}
-	return group.Wait()
+	return jobs
 }
 
 // read asks every site for its copy, and then regions for the segment. Regions count from the one that listed it.

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lockstep/audit/record"
 )
 
@@ -107,24 +105,17 @@ func (w *watcher) insist(ctx context.Context, m record.Manifest) {
 	}
 }
 
-// readRecordings asks for every track's whole run, which shows the slots that a pause kept out of the live window.
-func (w *watcher) readRecordings(ctx context.Context) error {
-	var group errgroup.Group
-	group.SetLimit(mostRereads)
+// recordings ask for every track's whole run, which shows the slots that a pause kept out of the live window.
+func (w *watcher) recordings(ctx context.Context) (jobs []func()) {
 	for c, ch := range w.cluster.Channels {
 		oldest, edge := w.seen(int32(c))
 		for i := 0; i <= len(ch.Tracks) && edge != 0; i++ {
-			group.Go(func() error {
-				e := record.Exchange{Node: w.packager(c+i, int32(c)), Channel: int32(c), Track: int32(i % len(ch.Tracks))}
-				w.insist(ctx, record.Manifest{Exchange: e, DASH: i == len(ch.Tracks), Form: record.Finished, From: oldest, To: edge})
-				return ctx.Err()
-			})
+			e := record.Exchange{Node: w.packager(c+i, int32(c)), Channel: int32(c), Track: int32(i % len(ch.Tracks))}
+			m := record.Manifest{Exchange: e, DASH: i == len(ch.Tracks), Form: record.Finished, From: oldest, To: edge}
+			jobs = append(jobs, func() { w.insist(ctx, m) })
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return w.reads.Wait()
+	return jobs
 }
 
 // keep records an answer, unless the end of the run cut it off.

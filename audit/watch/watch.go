@@ -29,6 +29,8 @@ const (
 	idlePerNode   = 100
 )
 
+const lastPhase = 30 * time.Second
+
 // Options say what to watch.
 type Options struct {
 	Config  string // the cluster file
@@ -89,9 +91,24 @@ func Run(ctx context.Context, o Options, activity Activity) error {
 	w.tasks.Wait()
 	err = errors.Join(err, w.hops.Wait(), w.reads.Wait())
 	if err == nil {
-		err = errors.Join(w.readRecordings(ctx), w.rereadAtEnd(ctx))
+		w.atEnd(ctx, w.recordings(ctx))
+		err = w.reads.Wait()
+		w.atEnd(ctx, w.rereads(ctx))
 	}
 	return errors.Join(err, writeErr, w.out.Close())
+}
+
+// atEnd runs jobs a few at a time. It starts none after lastPhase, which only a cluster that refuses them reaches.
+func (w *watcher) atEnd(ctx context.Context, jobs []func()) {
+	var running sync.WaitGroup
+	turns, deadline := make(chan struct{}, mostRereads), time.Now().Add(lastPhase)
+	for _, job := range jobs {
+		if turns <- struct{}{}; ctx.Err() != nil || time.Now().After(deadline) {
+			break
+		}
+		running.Go(func() { job(); <-turns })
+	}
+	running.Wait()
 }
 
 func newWatcher(o Options) (*watcher, error) {
