@@ -8,7 +8,7 @@ import (
 
 func TestTicksShareOutABacklog(t *testing.T) {
 	r := newTrio(t)
-	const channels, most = 2000, sweepEffort/stepEffort + 50 // a tick finishes the channel that it is in
+	const channels, most = 2500, sweepEffort/stepEffort + 50 // a tick finishes the channel that it is in
 	for i := range channels {
 		ch := *r.ch
 		ch.Name = fmt.Sprint("more", i)
