@@ -81,8 +81,10 @@ func (t track) path(name any) string {
 	return fmt.Sprintf("/%s/%s/%v.cmf%c", t.channel.Name, t.Name, name, t.Kind[0])
 }
 
-// sendInits goes one track at a time, since not every receiver can take new tracks at once.
+// sendInits returns when the first slot starts. A peer gets one track at a time, since not every
+// receiver can take new tracks at once.
 func (l *load) sendInits(ctx context.Context) error {
+	defer func() { time.Sleep(time.Until(l.channels[0].Start(l.first()))) }()
 	workers := *clients
 	if *peer != "" {
 		workers = 1

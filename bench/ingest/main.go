@@ -21,21 +21,20 @@ import (
 )
 
 var (
-	dir       = flag.String("dir", os.TempDir(), "a folder on the disk to use")
-	othersDir = flag.String("others-dir", "", "a folder for all stores but the first, if one disk cannot carry them; by default -dir")
-	channels  = flag.Int("channels", 400, "channels of six tracks")
-	slots     = flag.Int64("slots", 20, "slots to measure, after two of warm-up")
-	size      = flag.Int("size", 0, "bytes in every segment, at 25 frames a second; 0 for the reference ladder and rates")
-	scale     = flag.Float64("scale", 0.05, "bitrate scale of the reference ladder")
-	clients   = flag.Int("clients", 64, "connections to each receiver; with -chunks, one for each track")
-	live      = flag.Bool("live", false, "send each slot at its time, not as fast as possible")
-	chunks    = flag.Int("chunks", 1, "stream each segment in so many chunks; more than 1 implies -live")
-	sites     = flag.Int("sites", 3, "sites to run; 2 leaves one down")
-	cores     = flag.String("cores", "4", "GOMAXPROCS of each store")
-	restart   = flag.Bool("restart", false, "at the end, kill a store three times, and time how soon it votes again")
-	outage    = flag.Duration("outage", 0, "at the end, pause two stores for so long, and time how soon the live edge is back")
-	binary    = flag.String("binary", "", "the lockstep program; by default it is built from this checkout")
-	seed      = flag.Uint64("seed", rand.Uint64(), "seed of the segments' sizes and bytes")
+	dir      = flag.String("dir", os.TempDir(), "a folder on the disk to use")
+	channels = flag.Int("channels", 400, "channels of six tracks")
+	slots    = flag.Int64("slots", 20, "slots to measure, after two of warm-up")
+	size     = flag.Int("size", 0, "bytes in every segment, at 25 frames a second; 0 for the reference ladder and rates")
+	scale    = flag.Float64("scale", 0.05, "bitrate scale of the reference ladder")
+	clients  = flag.Int("clients", 64, "connections to each receiver; with -chunks, one for each track")
+	live     = flag.Bool("live", false, "send each slot at its time, not as fast as possible")
+	chunks   = flag.Int("chunks", 1, "stream each segment in so many chunks; more than 1 implies -live")
+	sites    = flag.Int("sites", 3, "sites to run; 2 leaves one down, and 1 decides nothing but has the disk to itself")
+	cores    = flag.String("cores", "4", "GOMAXPROCS of each store")
+	restart  = flag.Bool("restart", false, "at the end, kill a store three times, and time how soon it votes again")
+	outage   = flag.Duration("outage", 0, "at the end, pause two stores for so long, and time how soon the live edge is back")
+	binary   = flag.String("binary", "", "the lockstep program; by default it is built from this checkout")
+	seed     = flag.Uint64("seed", rand.Uint64(), "seed of the segments' sizes and bytes")
 
 	peer     = flag.String("peer", "", "measure the receiver at this URL in place of the stores")
 	peerCert = flag.String("peer-cert", "", "its certificate")
@@ -58,13 +57,9 @@ func main() {
 	}
 }
 
-// measure sends the whole load and prints what each receiver spent on it. settle returns when the
+// measure sends the segments and prints what each receiver spent on it. settle returns when the
 // receivers have finished with that many slots.
 func measure(ctx context.Context, l *load, settle func(slots int64) error) error {
-	if err := l.sendInits(ctx); err != nil {
-		return err
-	}
-	time.Sleep(time.Until(l.channels[0].Start(l.first())))
 	if err := l.send(ctx, 0, warmUp); err != nil {
 		return err
 	}

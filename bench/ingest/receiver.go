@@ -41,6 +41,7 @@ func (r receiver) do(ctx context.Context, method, url string, body io.Reader) ([
 	if err != nil {
 		return nil, err
 	}
+	request.Header["Idempotency-Key"] = nil // resend if the receiver has just closed an unused connection
 	response, err := r.client.Do(request)
 	if err != nil {
 		return nil, err
@@ -82,5 +83,9 @@ func runPeer(ctx context.Context) error {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(cert)
 	client := newClient(&tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13})
-	return measure(ctx, newLoad(makeChannels(), []receiver{{"peer", *peer, *peerPid, client}}), func(int64) error { return nil })
+	l := newLoad(makeChannels(), []receiver{{"peer", *peer, *peerPid, client}})
+	if err := l.sendInits(ctx); err != nil {
+		return err
+	}
+	return measure(ctx, l, func(int64) error { return nil })
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,21 +38,16 @@ func runStores(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(folder)) }()
-	others, err := os.MkdirTemp(cmp.Or(*othersDir, *dir), "bench-ingest")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(others)) }()
 	port, reservation, err := local.ReservePorts()
 	if err != nil {
 		return err
 	}
 	defer reservation.Close()
-	cluster, err := prepare(ctx, folder, others, port)
+	cluster, err := prepare(ctx, folder, port)
 	if err != nil {
 		return err
 	}
-	s := &stores{processes: cluster.Processes.Of("store")[:*sites]}
+	s := &stores{processes: cluster.Processes.Of("store")[:max(*sites, 2)]}
 	defer s.processes.Kill()
 	if err := s.start(ctx, cluster.Config); err != nil {
 		return err
@@ -73,7 +67,7 @@ func runStores(ctx context.Context) (err error) {
 	return s.verify(ctx)
 }
 
-func prepare(ctx context.Context, folder, others string, port int) (*local.Cluster, error) {
+func prepare(ctx context.Context, folder string, port int) (*local.Cluster, error) {
 	if *binary == "" {
 		*binary = filepath.Join(folder, "lockstep")
 		if out, err := exec.CommandContext(ctx, "go", "build", "-o", *binary, "lockstep/cmd/lockstep").CombinedOutput(); err != nil {
@@ -85,9 +79,6 @@ func prepare(ctx context.Context, folder, others string, port int) (*local.Clust
 	cfg, err := local.Generate(local.Plan{Layout: layout, Dir: folder, Port: port})
 	if err != nil {
 		return nil, err
-	}
-	for _, site := range cfg.Sites[1:] {
-		site.Stores[0].Data = filepath.Join(others, site.Name)
 	}
 	cfg.Channels = makeChannels()
 	// Flat out, the frames' times run ahead of the host's clock.
@@ -109,12 +100,18 @@ func (s *stores) start(ctx context.Context, cfg *config.Cluster) error {
 		return err
 	}
 	var receivers []receiver
-	for i, store := range cfg.Stores()[:*sites] {
+	for i, store := range cfg.Stores()[:len(s.processes)] {
 		receivers = append(receivers, receiver{store.Name, "https://" + store.Address + "/ingest", s.processes[i].Pid(), newClient(creds.ClientTLS(store.Name))})
 		s.clients = append(s.clients, storenode.NewClient(creds, store))
 	}
 	s.load = newLoad(cfg.Channels, receivers)
-	return s.await(ctx, s.clients, voting)
+	if err := errors.Join(s.await(ctx, s.clients, voting), s.sendInits(ctx)); err != nil {
+		return err
+	}
+	// A second store was needed to decide the init segments.
+	s.processes[*sites:].Kill()
+	s.processes, s.clients, s.receivers = s.processes[:*sites], s.clients[:*sites], s.receivers[:*sites]
+	return nil
 }
 
 func voting(status storenode.Status) bool { return status.Voting }
@@ -139,6 +136,9 @@ func (s *stores) await(ctx context.Context, clients []storenode.Client, done fun
 
 // settle returns once every store knows that each slot was decided for media.
 func (s *stores) settle(ctx context.Context, slots int64) error {
+	if *sites == 1 {
+		return nil
+	}
 	var gaps, fetches int64
 	err := s.await(ctx, s.clients, func(status storenode.Status) bool {
 		if status.Counters.Media+status.Counters.Gaps < slots*int64(len(s.tracks)) ||
