@@ -18,27 +18,37 @@ import (
 	"lockstep/internal/timeline"
 )
 
-// startsSoon is how far ahead a channel may start and still be waited for.
-const startsSoon = time.Minute
+const (
+	// startsSoon is how far ahead a channel may start and still be waited for.
+	startsSoon = time.Minute
+	// askedAtOnce is how many channels a packager is asked for at a time. Each answer takes it a
+	// round trip to the stores.
+	askedAtOnce = 64
+)
 
 // AwaitLive returns once every store and packager listens, and every packager lists a new segment of
 // each channel that the source is feeding. It fails if a process ends first, or ctx does.
 func (c *Cluster) AwaitLive(ctx context.Context) error {
 	// Viewers' certificates are for public names, and these are our own children.
-	client := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	client := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, MaxIdleConnsPerHost: askedAtOnce,
+	}}
 	defer client.CloseIdleConnections()
 
 	began := time.Now() // a resumed cluster first lists its earlier life
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range c.Processes.Of("packager") {
 		group.Go(func() error {
+			asks, ctx := errgroup.WithContext(ctx)
+			asks.SetLimit(askedAtOnce)
+			asks.Go(func() error { return c.retry(ctx, func() error { return listens(p.Address) }) })
 			for _, ch := range c.Config.Channels {
 				url := fmt.Sprintf("%s/live/%s/%s/media.m3u8", p.URL, ch.Name, ch.Tracks[0].Name)
-				if err := c.retry(ctx, func() error { return listsMedia(ctx, client, url, ch, began) }); err != nil {
-					return err
-				}
+				asks.Go(func() error {
+					return c.retry(ctx, func() error { return listsMedia(ctx, client, url, ch, began) })
+				})
 			}
-			return c.retry(ctx, func() error { return listens(p.Address) })
+			return asks.Wait()
 		})
 	}
 	for _, p := range c.Processes.Of("store") {
