@@ -14,6 +14,7 @@ const allowedSegments = 3
 type lags struct {
 	media, gaps             histogram // while promise 5 applied
 	windowMedia, windowGaps histogram // those of them in a fault window
+	steadyMedia             histogram // media in no fault window
 	excused                 histogram
 	bySecond                map[int64]*second
 }
@@ -97,6 +98,8 @@ func (t *track) timeSlot(slot int64, a Answer) {
 	all.add(lag)
 	if t.windows.touches(end, a.Got) {
 		window.add(lag)
+	} else if !t.entries[slot].Gap {
+		l.steadyMedia.add(lag)
 	}
 	t.report.WorstPlaylist.consider(lag, t, a, slot)
 }
@@ -108,7 +111,7 @@ func (w *Worst) consider(d time.Duration, t *track, a Answer, slot int64) {
 }
 
 func (l *lags) summarise(r *Report, start Time) {
-	r.Lag = Lags{l.media.spread(), l.gaps.spread(), l.windowMedia.spread(), l.windowGaps.spread(), l.excused.spread()}
+	r.Lag = Lags{l.media.spread(), l.gaps.spread(), l.windowMedia.spread(), l.windowGaps.spread(), l.steadyMedia.spread(), l.excused.spread()}
 	for _, at := range slices.Sorted(maps.Keys(l.bySecond)) {
 		s := l.bySecond[at]
 		r.Series = append(r.Series, Point{millis(time.Duration(at*1e9-start)) / 1e3, s.media.spread(), s.gaps.spread()})

@@ -44,7 +44,8 @@ type Lags struct {
 	Gaps        Spread `json:"gaps"`
 	WindowMedia Spread `json:"fault_window_media"`
 	WindowGaps  Spread `json:"fault_window_gaps"`
-	Excused     Spread `json:"excused"` // promise 5 did not apply, so they are in none of the above
+	SteadyMedia Spread `json:"steady_media"` // outside the fault windows
+	Excused     Spread `json:"excused"`      // promise 5 did not apply, so they are in none of the above
 }
 
 // Spread describes a set of lags, in milliseconds.
