@@ -22,7 +22,8 @@ type drillCmd struct {
 	Seed     uint64   `help:"Replaces the scenario's seed."`
 	Set      []string `sep:"none" placeholder:"KEY=VALUE" help:"Replaces a value of the scenario, such as channels=40 or cluster.repair_after=1s."`
 	Dir      string   `xor:"where" type:"path" help:"An empty folder that keeps the cluster's files (default: a temporary one)."`
-	Config   string   `xor:"where" type:"existingfile" placeholder:"FILE" help:"Use the running cluster of this cluster file. Faults of nodes and links are then left to you."`
+	Config   string   `xor:"where,build" type:"existingfile" placeholder:"FILE" help:"Use the running cluster of this cluster file. Faults of nodes and links are then left to you."`
+	Binary   string   `xor:"build" type:"existingfile" placeholder:"FILE" help:"Run the nodes from this build of lockstep, to compare builds under one judge."`
 	Start    moment   `placeholder:"TIME" help:"When the scenario's clock starts, in RFC 3339 or Unix seconds, so that several machines can agree."`
 }
 
@@ -53,7 +54,7 @@ func (c *drillCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer record.Close()
-	report, err := c.play(ctx, &drill.Drill{Scenario: s, Record: record, Progress: os.Stderr, Shard: c.Shard, Start: time.Time(c.Start)})
+	report, err := c.play(ctx, &drill.Drill{Scenario: s, Record: record, Progress: os.Stderr, Shard: c.Shard, Start: time.Time(c.Start), Binary: c.Binary})
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Scenario, err)
 	}

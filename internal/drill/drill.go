@@ -3,6 +3,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ type Drill struct {
 	Progress io.Writer
 	Shard    watch.Shard
 	Start    time.Time // when the scenario's clock starts; zero for as soon as possible
+	Binary   string    // the build that a local cluster's nodes run; "" for the drill's own
 
 	mu       sync.Mutex
 	failures []string
@@ -69,7 +71,7 @@ func (d *Drill) RunHere(ctx context.Context, binary, dir string) (report *Report
 	}
 	defer network.Close()
 	st := &stage{dir: dir, network: network, fail: d.fail}
-	if err := st.build(d.Scenario, c, binary); err != nil {
+	if err := st.build(d.Scenario, c, cmp.Or(d.Binary, binary)); err != nil {
 		return nil, err
 	}
 	defer st.Processes.Kill()

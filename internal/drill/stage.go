@@ -44,7 +44,11 @@ func (st *stage) build(s *scenario.Scenario, c *config.Cluster, binary string) e
 			return err
 		}
 	}
-	for path := range delays {
+	breaksLinks := slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.Subject() == scenario.Paths })
+	for path, delay := range delays {
+		if delay == 0 && !breaksLinks {
+			continue // a relay would only take processor time from the nodes
+		}
 		for _, callee := range st.Processes.At(path.To).Where(func(n config.Node) bool { return n.Role != "encoder" }) {
 			if st.relays[path.From][callee.Name], err = st.network.Listen(callee.Address, path.String(), path.Back().String()); err != nil {
 				return err
