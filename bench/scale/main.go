@@ -2,7 +2,7 @@
 // run is a drill with a fresh seed, and the same viewers and sampling for each channel. It needs Linux.
 //
 //	TMPDIR=/dev/shm go run ./bench/scale
-//	go run ./bench/scale -channels 400 -scenario scenarios/northwind.yaml -- --binary old/lockstep
+//	go run ./bench/scale -channels 400 -viewers 5 -scenario scenarios/northwind.yaml -- --binary old/lockstep
 //
 // Arguments after the flags go to lockstep drill.
 package main
@@ -31,7 +31,7 @@ var (
 	sizes    = flag.String("channels", "400,4000", "the sizes to run; costs are compared with the first")
 	runs     = flag.Int("runs", 3, "runs at each size")
 	scenario = flag.String("scenario", "scenarios/scale.yaml", "the drill")
-	viewers  = flag.Int("viewers", 5, "viewers for each channel")
+	viewers  = flag.Int("viewers", 1, "viewers for each channel; each takes one of the drill's open files")
 	perStore = flag.Int("per-store", 1000, "the most channels for a store or an encoder; a packager gets twice as many")
 	warmUp   = flag.Duration("warm-up", 30*time.Second, "cores are not counted before this, while the archives start")
 )
