@@ -131,8 +131,11 @@ func (c *Contest) heading(sc *Scene) outcome.Value {
 	if open && (joinable.IsGap() || c.obtainable(sc, joinable)) {
 		return joinable
 	}
-	if v, ok := c.plan(sc, false); ok {
-		return v
+	// A promise in hand goes before one that a live peer might give.
+	for _, promised := range [...]bool{true, false} {
+		if v, ok := c.plan(sc, promised); ok {
+			return v
+		}
 	}
 	if c.Quiet(sc.Now) < sc.stall() {
 		return outcome.Value{}

@@ -26,6 +26,7 @@ type channel struct {
 
 	fates   []span.Map[fate] // for each track
 	edges   []edge           // each rise of the newest slot listed anywhere
+	freed   timeline.Slot    // a store has let go of an archived segment just below, so its floor has been here
 	settled timeline.Slot    // every slot below has been found decided, archived and saved
 }
 

@@ -13,11 +13,12 @@ import (
 
 // memory follows what a store's disk has lost, and who could tell.
 type memory struct {
-	era    int                        // counts losses
-	floors map[*channel]timeline.Slot // that it has announced in this era
-	stamp  witness.Stamp              // the last that it sent
-	untold uint64                     // writes begun since it was first sent
-	heard  map[*process]hearing
+	era       int                        // counts losses
+	floors    map[*channel]timeline.Slot // that it has announced in this era
+	flooredAt time.Duration              // when one last rose; what leaves with it for another peer may be older
+	stamp     witness.Stamp              // the last that it sent
+	untold    uint64                     // writes begun since it was first sent
+	heard     map[*process]hearing
 
 	suspect  bool   // the disk has lost something, and the store has not yet said that it forgot
 	kept     uint64 // the position up to which a suspect disk is known to be whole

@@ -105,7 +105,7 @@ func (f *fate) intactAt(archived bool) (sites outcome.SiteSet) {
 
 // freeable returns the slot below which stores may leave segments to the archives.
 func (w *world) freeable(ch *channel) timeline.Slot {
-	floor := ch.First
+	floor := max(ch.First, ch.freed)
 	for _, s := range w.stores {
 		floor = max(floor, s.floors[ch])
 	}

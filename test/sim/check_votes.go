@@ -22,7 +22,7 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 		}
 		switch m := item.Message.(type) {
 		case *wire.Part:
-			if m.Record.Binding() && m.From != wire.InitSlot && m.From < s.floors[ch] {
+			if m.Record.Binding() && m.From != wire.InitSlot && m.From < s.floors[ch] && s.now > s.flooredAt {
 				s.failf("vote below the floor", "%s on slot %d, with floor %d", s.name, m.From, s.floors[ch])
 			}
 			ch.update(int(m.Track), m.From, m.To, func(f *fate, from, to timeline.Slot) { s.checkRecord(hearer, ch, int(m.Track), from, to, f, m.Record) })
@@ -41,9 +41,9 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 			if archived := s.archivedBelow(ch); m.Below > archived {
 				s.failf("floor above the archives", "%s has floor %d; two regions have archived below %d", s.name, m.Below, archived)
 			}
-			if m.Below > ch.First {
+			if m.Below > max(ch.First, s.floors[ch]) {
 				s.mark("floor")
-				s.floors[ch] = max(s.floors[ch], m.Below)
+				s.floors[ch], s.flooredAt = m.Below, s.now
 			}
 		}
 	}
@@ -141,6 +141,9 @@ func (w *world) checkSaved(ch *channel, track int, n timeline.Slot, f *fate) {
 func (w *world) checkReleased(c *heldCopy) {
 	w.mark("copy freed")
 	f := c.ch.fate(c.track, c.slot)
+	if f.value == c.Value && !c.ruined && !c.disowned && c.slot < w.archivedBelow(c.ch) {
+		c.ch.freed = max(c.ch.freed, c.slot+1)
+	}
 	if f.announced && f.value == c.Value && c.slot >= w.archivedBelow(c.ch) && !several(f.savedAt(c.Value)) {
 		w.failf("freed too soon", "%s deletes %s %d/%d, which two regions have not archived", c.at.name, c.ch.Name, c.track, c.slot)
 	}

@@ -132,7 +132,7 @@ func (w *world) build(c *config.Cluster) {
 	for _, ch := range c.Channels {
 		w.addChannel(ch)
 	}
-	w.source.ppm = pick(w.dice, 0, 0, 300*time.Duration(1), -300)
+	w.source.ppm = pick[time.Duration](w.dice, 0, 0, 300, -300)
 	w.watch()
 }
 

@@ -27,7 +27,7 @@ var diskFaultKinds = []fault{
 	}},
 	{"full disk", true, func(w *world, site outcome.Site) func() {
 		d := &w.storeAt(site).disk
-		return together(add(&d.full, 1), add(&d.fullForFetchings, w.dice.IntN(2)))
+		return together(add(&d.full, 1), add(&d.noRoomToFetch, w.dice.IntN(2)))
 	}},
 	{"every disk full", false, func(w *world, _ outcome.Site) func() {
 		return each(w.stores, func(s *storeNode) func() { return add(&s.disk.full, 1) })

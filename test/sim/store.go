@@ -39,9 +39,9 @@ type storeNode struct {
 
 // diskFaults stack, as those of a route do.
 type diskFaults struct {
-	slowVotes, slowMedia   time.Duration
-	votesFail, mediaFails  int
-	full, fullForFetchings int
+	slowVotes, slowMedia  time.Duration
+	votesFail, mediaFails int
+	full, noRoomToFetch   int
 }
 
 func (w *world) newStore(c config.Store) *storeNode {
@@ -165,7 +165,7 @@ func (s *storeNode) Fetch(f store.Fetch) {
 			s.core.Flush(s.instant())
 		})
 	}
-	if s.disk.fullForFetchings+s.disk.mediaFails > 0 {
+	if s.disk.noRoomToFetch+s.disk.mediaFails > 0 {
 		fail(ms, false)
 		return
 	}
