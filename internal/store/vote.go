@@ -61,7 +61,7 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 		return end
 	}
 	r := t.runAt(n, min(limit, fenceEnd))
-	end := r.To
+	end, before := r.To, r.Val.Records[p.site]
 	// A peer that forgot takes part again only after a recovery, and then has none of what it once named.
 	if heardIn := &r.Val.heardIn[p.site]; *heardIn != p.stamp.Incarnation && !blank && record.Stage != agreement.Abstains {
 		*heardIn, r.Val.Records[p.site] = p.stamp.Incarnation, agreement.Record{}
@@ -73,7 +73,10 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
 	r.Val.Records[p.site].Stage = record.Stage
-	t.step(r)
+	// After an outage most messages are repeats. The sweep reaches every live run, but not every old one.
+	if r.Val.Records[p.site] != before || n < ch.liveFrom() {
+		t.step(r)
+	}
 	return end
 }
 
