@@ -34,7 +34,9 @@ far worse when the page cache must be filled from memory that the virtual machin
 which is our reading of the first run; on a busy machine they were 1.3 to 4.8 s in three runs of three.
 
 Direct writes give up the page cache, so the ring stays on as the cache for live reads: 4 s of
-ingest, 2 GiB at most, outside Go's heap.
+ingest, 2 GiB at most, outside Go's heap. One store alone, taking 400 real-size channels for three
+slots, peaked at 2,568, 2,803 and 2,707 MiB on about one core (`go run ./bench/ingest -scale 1 -chunks 8
+-slots 1 -sites 1`). That fills the ring, but leaves out the regions' reads and a retention's outcomes.
 
 ## What went wrong
 
