@@ -111,6 +111,12 @@ var episodes = map[string]func(s *stage, a, b, c string){
 		s.dropAfter(s.between(0, 5), time.Second, b, c)
 		s.dropAfter(s.between(0, 5), time.Second, b)
 	},
+	"islands": func(s *stage, a, b, c string) {
+		length := s.between(5, 13)
+		s.cutAfter(0, length, false, []string{a}, []string{b})
+		s.cutAfter(0, length+s.between(0, 0.6), false, []string{c}, []string{a, b})
+		s.dropAfter(s.between(0, 2), time.Second, a, b)
+	},
 	"cut-pair": func(s *stage, a, b, c string) {
 		s.cutAfter(0, s.between(10, 14), s.random.IntN(2) == 0, []string{a}, []string{b})
 		s.dropAfter(s.between(0, 5), time.Second, b, c)

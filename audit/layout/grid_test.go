@@ -46,6 +46,14 @@ func TestFirstSlotStartsAtOrAfterTheStart(t *testing.T) {
 	}
 }
 
+func TestViewersOnEveryInterfaceAreReachedAtTheNodesHost(t *testing.T) {
+	var c Cluster
+	c.add(Packager, "north", Node{Address: "n1:7102", Viewers: ":7101"}, Node{Address: "n2:7102", Viewers: "cache:80"})
+	if a, b := c.Nodes[0].Viewers, c.Nodes[1].Viewers; a != "n1:7101" || b != "cache:80" {
+		t.Errorf("got %s and %s", a, b)
+	}
+}
+
 func TestHasFrameIn(t *testing.T) {
 	track := channel(t, "2", trackFile{Rate: "25", Timescale: 25000}).Tracks[0]
 	for _, c := range []struct {

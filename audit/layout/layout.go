@@ -94,6 +94,10 @@ func Parse(text []byte) (*Cluster, error) {
 func (c *Cluster) add(role, place string, nodes ...Node) {
 	for _, n := range nodes {
 		n.Role, n.Place = role, place
+		if host, port, err := net.SplitHostPort(n.Viewers); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+			host, _, _ = net.SplitHostPort(n.Address)
+			n.Viewers = net.JoinHostPort(host, port)
+		}
 		c.Nodes = append(c.Nodes, n)
 	}
 }

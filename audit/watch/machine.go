@@ -6,8 +6,23 @@ import (
 	"os"
 	"time"
 
+	"lockstep/audit/layout"
 	"lockstep/audit/record"
 )
+
+// reachAll fails unless every store and packager answers, so that a wrong address does not waste a run.
+func (w *watcher) reachAll(ctx context.Context) error {
+	for i, node := range w.cluster.Nodes {
+		if node.Role != layout.Store && node.Role != layout.Packager {
+			continue
+		}
+		e := record.Exchange{Node: int32(i)}
+		if w.get(ctx, w.others, &e, "/healthz"); e.Status == 0 {
+			return fmt.Errorf("%s does not answer:%s", node.Name, e.Problem)
+		}
+	}
+	return nil
+}
 
 // probe notes each time that a node answers, with any status, after it did not.
 func (w *watcher) probe(ctx context.Context, node int32) {

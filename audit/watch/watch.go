@@ -67,6 +67,9 @@ func Run(ctx context.Context, o Options, activity Activity) error {
 	}
 	defer w.followers.CloseIdleConnections()
 	defer w.others.CloseIdleConnections()
+	if err := w.reachAll(ctx); err != nil {
+		return errors.Join(err, w.out.Close())
+	}
 	live, stop := context.WithCancel(ctx)
 	defer stop()
 	w.startViewers(live)
