@@ -44,6 +44,7 @@ by reasoning; a fault written for it did not, in 35,000 seeds. Such an answer no
 | The window never completed | Its oldest slots had become backlog, with 10 s of patience. An edge may trail by three slots, and a channel may have ended. | The live range covers both. |
 | Gaps took over three segments | 1.5 for the deadline, 1 for a third site that talks, 0.5 for a first in line that did nothing. | 0.5 for the third site, and a quarter of the wait for a gap's ballot. |
 | Viewers got 503 with two sites healthy | The question was relayed only if two stores looked dead. A lossy or misconfigured one looks alive. | A question that failed is relayed. |
+| A leader did not fetch what its one promise bound it to | It planned with a peer that talks but does not hear. | A promise in hand goes first. |
 | `recover` never ended | It waited for silence, and live outcomes kept coming. | Only older slots count. |
 | A slot stuck after `recover` | Peers held the forgotten record and tried to fetch what it named. | A record from a new incarnation replaces the old. |
 
@@ -80,6 +81,17 @@ is not healthy in the sense of promise 5, and the simulator excuses it for the t
 
 Changing the code changes what a seed does, so an old seed that passes proves little. We went by the count of failures
 in fresh seeds: 160 in 5,000, then 16 in 50,000, then 6 in 100,000, and a few more each time that the faults got sharper.
+
+## Where it stands
+
+At 2cff1a7, seeds 1 to 100,000 are clean, and so are 100,000 fresh ones from 7,000,001. In 43 of the latter the run ended
+early, in the one case that the design excuses. Each of the 26 bugs is found, the slowest at seed 4,127. The ten-day run
+was clean at cc4e517: 864,019 segments, 10 wraps and 446 rounds of faults, in 6 minutes.
+
+**One known seed fails: 5,075,389**, with 1 s segments. Seconds after a restart, an overdue upload makes a store wait
+again for older slots that it had let expire, and publishing comes back more than 5 s after the second site. Ending that
+wait for good after the first quiet second would cure it. But at 400 channels encoders may take longer than that to
+reconnect, and the cure would then turn resent media into gaps. We kept the media, and left the check as it is.
 
 ## The model
 
