@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/pki"
@@ -20,7 +21,7 @@ const (
 	reverifyEvery = 30 * time.Second
 )
 
-// Server answers holders of the cluster's certificates, in HTTP/1.1.
+// Server answers holders of the cluster's certificates, in HTTP/1.1 unless they are Multiplexed.
 type Server struct {
 	Credentials *pki.Credentials
 	Handler     http.Handler
@@ -35,7 +36,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		ReadHeaderTimeout: headTimeout, IdleTimeout: idleTimeout, ReadTimeout: s.Timeout, WriteTimeout: s.Timeout,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, &connection{c.(*tls.Conn).NetConn(), time.Now()})
+			return context.WithValue(ctx, connectionKey{}, &connection{accepted: c.(*tls.Conn).NetConn(), opened: time.Now()})
 		},
 	}
 	defer server.Close()
@@ -48,11 +49,12 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // serveVerified keeps a busy connection from outliving its certificate, or a retired authority.
 func (s Server) serveVerified(w http.ResponseWriter, r *http.Request) {
-	if c := connectionOf(r); time.Since(c.verifiedAt) > reverifyEvery {
+	if c := connectionOf(r); time.Since(c.opened) > time.Duration(c.verifiedAt.Load())+reverifyEvery {
 		if s.Credentials.Verify(*r.TLS) != nil {
-			panic(http.ErrAbortHandler) // the peer connects again, with the certificate that it has now
+			_ = c.accepted.Close() // the peer connects again, with the certificate that it has now
+			panic(http.ErrAbortHandler)
 		}
-		c.verifiedAt = time.Now()
+		c.verifiedAt.Store(int64(time.Since(c.opened)))
 	}
 	s.Handler.ServeHTTP(w, r)
 }
@@ -60,7 +62,8 @@ func (s Server) serveVerified(w http.ResponseWriter, r *http.Request) {
 // connection is what the requests on one connection share.
 type connection struct {
 	accepted   net.Conn
-	verifiedAt time.Time
+	opened     time.Time
+	verifiedAt atomic.Int64 // since opened
 }
 
 type connectionKey struct{}

@@ -14,6 +14,10 @@ import (
 	"time"
 )
 
+// multiplexedName is the server name by which a client asks for HTTP/2. Others are not offered it:
+// an upload wants a connection of its own.
+const multiplexedName = "multiplexed.lockstep.invalid"
+
 // rereadEvery is how stale a node's view of its credential files may be.
 const rereadEvery = time.Second
 
@@ -119,12 +123,21 @@ func (c *Credentials) Verify(state tls.ConnectionState) error {
 
 // ServerTLS returns a configuration that admits only holders of this cluster's certificates.
 func (c *Credentials) ServerTLS() *tls.Config {
-	return &tls.Config{
+	plain := &tls.Config{
 		MinVersion:       tls.VersionTLS12, // some broadcast encoders have nothing newer
 		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.current().cert, nil },
 		ClientAuth:       tls.RequireAnyClientCert,
 		VerifyConnection: c.Verify,
 	}
+	multiplexed := plain.Clone()
+	multiplexed.NextProtos = []string{"h2"}
+	plain.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == multiplexedName {
+			return multiplexed, nil
+		}
+		return plain, nil
+	}
+	return plain
 }
 
 // ClientTLS returns a configuration that talks only to the node with that name, at whatever address.
@@ -152,14 +165,26 @@ func (c *Credentials) Client(peerName string) *http.Client {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.clients[peerName] == nil {
-		c.clients[peerName] = &http.Client{Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-			TLSClientConfig:     c.ClientTLS(peerName),
-			TLSHandshakeTimeout: 5 * time.Second,
-			MaxIdleConnsPerHost: 4096, // every track of every channel turns idle at the same instant
-			IdleConnTimeout:     30 * time.Second,
-			DisableCompression:  true,
-		}}
+		c.clients[peerName] = &http.Client{Transport: c.transport(peerName)}
 	}
 	return c.clients[peerName]
+}
+
+// Multiplexed returns a new client whose requests to the peer all share one HTTP/2 connection.
+func (c *Credentials) Multiplexed(peerName string) *http.Client {
+	t := c.transport(peerName)
+	t.TLSClientConfig.ServerName, t.ForceAttemptHTTP2 = multiplexedName, true
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 3 * time.Second}
+	return &http.Client{Transport: t}
+}
+
+func (c *Credentials) transport(peerName string) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		TLSClientConfig:     c.ClientTLS(peerName),
+		TLSHandshakeTimeout: 5 * time.Second,
+		MaxIdleConnsPerHost: 4096, // every track of every channel turns idle at the same instant
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}
 }

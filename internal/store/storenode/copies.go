@@ -88,10 +88,16 @@ func (n *node) sendSegment(w http.ResponseWriter, r *http.Request, kind config.K
 	_ = control.SetWriteDeadline(time.Now().Add(replyTimeout + time.Duration(len(segment))*time.Second/minReplyRate))
 	w.Header().Set("Content-Type", string(kind)+"/mp4")
 	w.Header().Set("Content-Length", strconv.Itoa(len(segment)))
-	err := mtls.Accepted(r).(*socket.Conn).Gather(func() error {
+	write := func() error {
 		_, err := w.Write(segment)
 		return errors.Join(err, control.Flush())
-	})
+	}
+	var err error
+	if r.ProtoMajor == 1 {
+		err = mtls.Accepted(r).(*socket.Conn).Gather(write)
+	} else {
+		err = write() // other requests share the connection
+	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // closes the connection
 	}

@@ -59,7 +59,12 @@ func (n *node) download(ctx context.Context, f store.Fetch, s *stager) (at store
 	watchdog := time.AfterFunc(silence, cancel)
 	defer watchdog.Stop()
 
-	body, err := n.request(ctx, f)
+	client := n.creds.Client(f.From)
+	if line := n.lineTo(f.From); !f.Background && line.take() {
+		client = line.client
+		defer func() { line.leave(err != nil && !errors.Is(err, errNotHeld)) }()
+	}
+	body, err := n.request(ctx, client, f)
 	if err != nil {
 		return at, err
 	}
@@ -90,7 +95,7 @@ func (n *node) download(ctx context.Context, f store.Fetch, s *stager) (at store
 }
 
 // request returns a body of the expected length.
-func (n *node) request(ctx context.Context, f store.Fetch) (io.ReadCloser, error) {
+func (n *node) request(ctx context.Context, client *http.Client, f store.Fetch) (io.ReadCloser, error) {
 	peer, known := n.lineup.Load().stores[f.From]
 	if !known {
 		return nil, errNotHeld
@@ -104,7 +109,7 @@ func (n *node) request(ctx context.Context, f store.Fetch) (io.ReadCloser, error
 	if f.Background {
 		request.Header.Set(priorityHeader, "low")
 	}
-	response, err := n.creds.Client(f.From).Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
 	}

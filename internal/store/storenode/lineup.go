@@ -15,6 +15,7 @@ type lineup struct {
 	self     config.Store
 	stores   map[string]config.Store
 	channels map[string]channel
+	slotSize int64 // of the largest channel, in bytes
 }
 
 type channel struct {
@@ -47,6 +48,11 @@ func newLineup(cluster *config.Cluster, name string, previous *lineup) *lineup {
 			intakes = make([]intake, len(ch.Tracks))
 		}
 		l.channels[ch.Name] = channel{ch, intakes}
+		var size int64
+		for track := range ch.Tracks {
+			size += segmentSize(ch, track)
+		}
+		l.slotSize = max(l.slotSize, size)
 	}
 	return l
 }

@@ -47,6 +47,7 @@ type node struct {
 	media    *medialog.Log
 	voter    *voter
 	reads    *reads
+	lines    lines
 
 	fetches    sync.WaitGroup
 	complaints *monitor.Complaints
@@ -119,6 +120,7 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	defer stop()
 	workers.Go(func() { n.voter.keepTime(ctx) })
 	workers.Go(func() { n.voter.keepWriting(ctx) })
+	workers.Go(func() { n.keepLines(ctx) })
 
 	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log}
 	failed := make(chan error, 1)
