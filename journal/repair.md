@@ -76,8 +76,10 @@ leaves Brennan Point with a Coralline that is a second slower. `differ` gives ev
 - With differing encoders no rule avoids moving one copy of everything. The rest, up to 60% more under `product`, is a third site that fetches too,
   which happened more on a busier machine.
 
-## Left open
+## Two misses
 
-In `slow+down`, `product` at 250 ms moves 18 to 24%. Two earlier runs of the same row moved 0.9 and 1.3%. In between, a store's
-clock was made to turn back slowly from its start, by 125 ms a segment, so we take this for the first seven slots of an 18-slot run,
-in which the slow site still thinks its copies overdue. We have not confirmed that with a longer run.
+With a site down, 250 ms moved 1.0, 1.4 and 2.4%: one round of three was over the target, on the overloaded machine.
+
+In `slow+down`, it moves 18 to 24%, where two earlier runs moved 0.9 and 1.3%. In between, a store's clock was made to turn back
+slowly from its start, by 125 ms a segment, so a slow site thinks its copies overdue for a while. In a run of 90 s, that site fetched
+27 MiB in the first 11 s and no more after.
