@@ -112,9 +112,9 @@ var episodes = map[string]func(s *stage, a, b, c string){
 		s.dropAfter(s.between(0, 5), time.Second, b)
 	},
 	"islands": func(s *stage, a, b, c string) {
-		length := s.between(5, 13)
+		length := s.between(8, 14)
 		s.cutAfter(0, length, false, []string{a}, []string{b})
-		s.cutAfter(0, length+s.between(0, 0.6), false, []string{c}, []string{a, b})
+		s.cutAfter(0, length+s.between(0.3, 0.8), false, []string{c}, []string{a, b})
 		s.dropAfter(s.between(0, 2), time.Second, a, b)
 	},
 	"cut-pair": func(s *stage, a, b, c string) {
