@@ -8,7 +8,7 @@ The figures that stand are in [docs/performance.md](../docs/performance.md).
 
 400 channels for 640 s, with 30 faults drawn at random: 18 power losses (three of all sites at once) and 12 partitions.
 No bad slot, and a fifth of all listed segments read again at the end were unchanged. The only gaps were the 7 slots in which
-no encoder had power. It passed at the first try, which we put down to the simulator having come first.
+no encoder had power.
 
 ## Real size, first try: failed
 
@@ -37,9 +37,20 @@ segment took:
 
 Matching encoders send no media between sites, so the connections that a repair needs are cold exactly when it needs them.
 
+| Option | Against |
+|---|---|
+| Keep a pool of ordinary connections warm | A repair takes six, and any of them may get the largest track. Warming them all costs six times the bytes. |
+| Start the fetch in mid-slot, from the peer's unfinished upload | A second way to read a copy, and no help when the drop-out ends the slot. |
+| Set the socket's receive buffer | It turns off the kernel's tuning, and is capped at 208 KB on a default host. |
+| One HTTP/2 connection to each peer, warmed once with padding | Two slots of padding for each pair of stores at each start. A stuck one could make a good peer look bad, so it is used only within 1.5 s of answering a probe. |
+
+Only the last was built (`storenode/lines.go`). In the next run at real size p99.9 over the whole run fell from about
+1,100 to 665 ms, and the worst slot from 1,709 to 1,084. The encoders had also moved onto the stores' machines. These hosts use BBR.
+Under a congestion control that shrinks an idle connection's window, set `net.ipv4.tcp_slow_start_after_idle=0`.
+
 ## 4,000 channels on 102 machines, restarted in turn
 
-The first run had 62 avoidable gaps, all in one slot and at all three sites alike. The tunnel device of the source's
+In the first run the observers reported 62 avoidable gaps, all in one slot and at all three sites alike. The tunnel device of the source's
 machine, which carried 60,000 datagrams a second, had counted 78,184 dropped packets. We had not read that counter
 beforehand, so we ran again with the same build and load, reading it before and after. It did not move, and there were no gaps.
 
@@ -52,3 +63,13 @@ Memory, goroutines, files and disk were level over the hour, but the run failed.
 minutes, one of its two stores could not listen: on that machine its port lay in the range for outgoing connections, and
 one had taken it. The judge took the site to be back, and counted 10 avoidable gaps; the seven channels that it named
 were all that store's. The soak now runs where the ranges do not overlap.
+
+## A gap after a three-way partition
+
+The audit's run on separate machines found a gap, listed 0.4 s after a partition healed, for a slot that Coralline held.
+A peer that is live but says nothing of a slot is given up on half a segment after the slot expires. That slot had
+expired during the partition, so Coralline was given up on the moment that it was heard again, before its offer was
+resent. Our first guess, and the auditor's, was that the partition had counted as its silence; that timer was already
+right. The wait now runs from when the peer came back, if that was within a second of the other peer, so that a
+flapping link buys no time. The same partitions on one machine gave 12 avoidable gaps before the change and none after.
+The simulator had missed it because it asks no site to deliver within a few seconds of being healed.

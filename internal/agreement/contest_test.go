@@ -100,3 +100,20 @@ func TestOneSiteAloneDecidesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatHasJustComeBackGetsTimeToSpeak(t *testing.T) {
+	c := Contest{}
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Short: true, Expired: true}
+	c.Step(&sc)
+
+	sc.Now += 5 * segment // the slot expired long ago, in a partition
+	healed := sc.Now
+	sc.Peers[1], sc.Peers[2] = Peer{Live: true, Since: healed}, Peer{Live: true, Since: healed}
+	c.Hear(1, Record{Stage: NoCopy})
+	for c.Step(&sc); c.Mine().Stage != GivenUp && sc.Now < healed+segment; c.Step(&sc) {
+		sc.Now += step
+	}
+	if waited := sc.Now - healed; waited != segment/2 {
+		t.Errorf("gave up on a peer %v after it came back, not %v", waited, segment/2)
+	}
+}

@@ -47,6 +47,7 @@ func (c *Contest) empty(site outcome.Site) bool {
 // or talks but has nothing to say of this slot.
 func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	peer := sc.Peers[site]
+	dueAt := max(c.expiredAt, peer.Since) // from then it could have spoken
 	switch {
 	case c.empty(site):
 		return false
@@ -57,13 +58,13 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	case c.Records[site].Offered():
 		return !c.delivers(sc, site)
 	case sc.Backlog:
-		return sc.Now-max(c.expiredAt, peer.BusyAt) >= LongPatience
+		return sc.Now-max(dueAt, peer.BusyAt) >= LongPatience
 	case peer.Silent >= startPatience:
 		return true
 	case peer.Starting && sc.Late > 3*sc.Segment:
 		// Publishing has paused anyway, and the peer may be about to offer what it kept.
-		return sc.Now-c.expiredAt >= sc.Segment
+		return sc.Now-dueAt >= sc.Segment
 	default:
-		return sc.Now-c.expiredAt >= sc.Segment/2
+		return sc.Now-dueAt >= sc.Segment/2
 	}
 }

@@ -37,6 +37,7 @@ type Peer struct {
 	Live     bool          // it talks, and hears us
 	Starting bool          // it is live, but may not vote yet
 	Silent   time.Duration // how long it has been starting or not live, while this site ran and had the other peer
+	Since    time.Duration // when it came within reach, or soon after the other peer did if that is earlier
 	BusyAt   time.Duration // when it last worked on this track's backlog
 }
 

@@ -14,8 +14,9 @@ import (
 const (
 	heartbeatEvery = 100 * time.Millisecond
 	// A store is live if it was heard within heardWithin and had heard us within echoWithin.
-	heardWithin = 500 * time.Millisecond
-	echoWithin  = 2 * time.Second
+	heardWithin  = 500 * time.Millisecond
+	echoWithin   = 2 * time.Second
+	rejoinSpread = time.Second
 	// stuckAfter is how long a write may take before the store falls silent, so peers do without it.
 	stuckAfter = 2 * time.Second
 )
@@ -77,6 +78,11 @@ func (s *Store) look(p, other *peer) agreement.Peer {
 	look, readyAt := agreement.Peer{}, never
 	if p != nil {
 		look.Live, look.Starting, readyAt = s.live(p), s.live(p) && p.starting, p.readyAt
+		look.Since = p.liveSince
+	}
+	if s.live(other) {
+		// Links come back one by one after a partition. Later than that, a flapping one buys no time.
+		look.Since = min(look.Since, other.liveSince+rejoinSpread)
 	}
 	if s.live(other) && (!look.Live || look.Starting) {
 		look.Silent = s.since(max(readyAt, other.liveSince, s.resumedAt))
