@@ -117,6 +117,11 @@ One failure is not explained. With the machine at twice its cores' load, hls.js 
 the five audio groups in 0.1 s, raised `internalException` and never played again. 148 more trials did not repeat it. The
 trial stays as it is, the players' log now has each error's message, and CI runs the browsers with nothing beside them.
 
+Shaka with the advised settings then stalled 14 s at a 6 s gap. That one could be provoked: it stalled for 7 s or more in 2
+trials of 72 with 24 pages on 32 busy cores, and in 12 of 36 with 12 pages on 2 cores. `maxDisabledTime` of 4 or 30 did no
+better (13 and 11 of 36). It tries all ten variants at a gap, so our guess is that a starved page is not through them in time.
+The test had been crowding itself, with up to 22 pages beside nine other tests. It now runs alone, with a page for every four cores.
+
 ## Backup regions
 
 We expected `BaseURL` and `Location` to be enough. Killing the viewers' region showed that both HLS players move on with no

@@ -4,10 +4,12 @@ package players
 
 import (
 	"context"
+	"runtime"
 	"strings"
-	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/manifest"
 	"lockstep/test/players/audience"
@@ -18,37 +20,34 @@ import (
 const joinAt = 800 * time.Millisecond
 
 // TestGaps puts every player at an exact distance from a gap. experiments/gapsignals measures more cases.
+//
+// At a gap the HLS players race through their variants, and one that is short of a processor loses
+// that race. So no other test runs meanwhile, and each page has a few cores.
 func TestGaps(t *testing.T) {
-	t.Parallel()
 	all := audience.AllTracks
 	defaults := audience.Players
 	withAdvice := []audience.Player{advised(audience.HLSJS), advised(audience.ShakaHLS), advised(audience.DashJS), advised(audience.ShakaDASH)}
 	browser := launch(t)
-	for _, round := range [][]trial{
-		{
-			{"across three slots", audience.Gap{Ahead: 2, Slots: 3, Tracks: all}, []audience.Player{audience.HLSJS, withAdvice[1], audience.DashJS, audience.ShakaDASH}},
-			{"across a gap in the sound", audience.Gap{Ahead: 2, Slots: 1, Tracks: []int{2}}, defaults},
-			{"joining where players start", audience.Gap{Ahead: -2, Slots: 1, Tracks: all}, defaults},
-			{"a gap at the window's start", audience.Gap{Ahead: -9, Slots: 3, Tracks: all}, defaults},
-		},
-		{
-			// dash.js is reliable only while the Period before the gap is well inside the window.
-			{"across six slots", audience.Gap{Ahead: 2, Slots: 6, Tracks: all}, []audience.Player{audience.DashJS}},
-			{"across eight slots", audience.Gap{Ahead: 2, Slots: 8, Tracks: all}, []audience.Player{audience.HLSJS, audience.ShakaHLS, audience.ShakaDASH}},
-			{"joining during a gap", audience.Gap{Ahead: -6, Slots: 8, Tracks: all}, defaults[:2]},
-			{"joining a silent channel", audience.Gap{Ahead: -14, Slots: 16, Tracks: all}, withAdvice},
-			{"a start-over that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Event}, defaults},
-			{"a recording that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Recording}, defaults},
-		},
+	var playing errgroup.Group
+	playing.SetLimit(max(2, runtime.NumCPU()/4))
+	for _, trial := range []trial{
+		{"across three slots", audience.Gap{Ahead: 2, Slots: 3, Tracks: all}, []audience.Player{audience.HLSJS, withAdvice[1], audience.DashJS, audience.ShakaDASH}},
+		{"across a gap in the sound", audience.Gap{Ahead: 2, Slots: 1, Tracks: []int{2}}, defaults},
+		{"joining where players start", audience.Gap{Ahead: -2, Slots: 1, Tracks: all}, defaults},
+		{"a gap at the window's start", audience.Gap{Ahead: -9, Slots: 3, Tracks: all}, defaults},
+		// dash.js is reliable only while the Period before the gap is well inside the window.
+		{"across six slots", audience.Gap{Ahead: 2, Slots: 6, Tracks: all}, []audience.Player{audience.DashJS}},
+		{"across eight slots", audience.Gap{Ahead: 2, Slots: 8, Tracks: all}, []audience.Player{audience.HLSJS, audience.ShakaHLS, audience.ShakaDASH}},
+		{"joining during a gap", audience.Gap{Ahead: -6, Slots: 8, Tracks: all}, defaults[:2]},
+		{"joining a silent channel", audience.Gap{Ahead: -14, Slots: 16, Tracks: all}, withAdvice},
+		{"a start-over that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Event}, defaults},
+		{"a recording that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Recording}, defaults},
 	} {
-		var playing sync.WaitGroup
-		for _, trial := range round {
-			for _, p := range trial.players {
-				playing.Go(func() { trial.run(t, browser, p) })
-			}
+		for _, p := range trial.players {
+			playing.Go(func() error { trial.run(t, browser, p); return nil })
 		}
-		playing.Wait()
 	}
+	_ = playing.Wait() // trials report to t
 }
 
 type trial struct {
