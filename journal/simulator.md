@@ -60,7 +60,8 @@ uploads, not frames.
 3. Copies that were refused during a jump were sent again and broke the run. We skipped those that did not advance.
 4. After a jump back, the resent copies were *ahead*, and now hid the live ones. We marked refused slots.
 5. After a restart the marks were gone. Each patch had assumed that a run is consecutive. The store now keeps its last
-   16 doubted frames and believes any two that lie on one line. That replaced 3 and 4.
+   16 doubted frames and believes any two that lie on one line. That replaced 3 and 4. Two retries can still lie on
+   one line by chance, so a frame that is ahead and agrees with the host's clock is believed at once.
 
 What remains cannot be fixed at one site: uploads that are steadily late look like a source that is behind. Such a site
 is not healthy in the sense of promise 5, and the simulator excuses it for the time.

@@ -36,10 +36,7 @@ func (ch *channel) followSource() {
 	if !heldUp {
 		verdict = ch.clock.Follow(f.at, f.time)
 	}
-	if !heldUp && verdict == timeline.StartsRun && slices.ContainsFunc(ch.doubted, func(earlier frame) bool {
-		passed, added := f.at.Mono-earlier.at.Mono, f.time-earlier.time
-		return passed >= ch.segment/2 && passed <= 2*ch.deadline() && (added-passed).Abs() <= ch.segment/4
-	}) {
+	if !heldUp && verdict == timeline.StartsRun && ch.bearsOut(f) {
 		ch.clock.Anchor(f.at, f.time)
 		verdict = timeline.BorneOut
 	}
@@ -53,6 +50,17 @@ func (ch *channel) followSource() {
 		ch.doubted, ch.doubtAt = ch.doubted[:0], never
 	default:
 	}
+}
+
+// bearsOut reports whether an earlier frame in doubt agrees with f. For a step forward the host's
+// clock will do: retries can put the clock back by mistake, but no frame comes early.
+func (ch *channel) bearsOut(f frame) bool {
+	agree := func(a, b time.Duration) bool { return (a - b).Abs() <= ch.segment/4 }
+	return f.time > ch.clock.Now(f.at) && agree(f.time, f.at.Wall.Sub(ch.clock.Epoch)) ||
+		slices.ContainsFunc(ch.doubted, func(earlier frame) bool {
+			passed := f.at.Mono - earlier.at.Mono
+			return passed >= ch.segment/2 && passed <= 2*ch.deadline() && agree(f.time-earlier.time, passed)
+		})
 }
 
 // mayHaveJumped reports whether an upload has lately been far ahead of the clock.
