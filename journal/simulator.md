@@ -89,7 +89,7 @@ At 2cff1a7, seeds 1 to 100,000 are clean, and so are 100,000 fresh ones from 7,0
 early, in the one case that the design excuses. Each of the 26 bugs is found, the slowest at seed 4,127. The ten-day run
 was clean at cc4e517: 864,019 segments, 10 wraps and 446 rounds of faults, in 6 minutes.
 
-**One known seed fails: 5,075,389**, with 1 s segments. Seconds after a restart, an overdue upload makes a store wait
+**One known failure is not cured.** Seed 5,075,389 shows it at 2cff1a7, with 1 s segments. Seconds after a restart, an overdue upload makes a store wait
 again for older slots that it had let expire, and publishing comes back more than 5 s after the second site. Ending that
 wait for good after the first quiet second would cure it. But at 400 channels encoders may take longer than that to
 reconnect, and the cure would then turn resent media into gaps. We kept the media, and left the check as it is.
