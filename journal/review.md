@@ -30,14 +30,15 @@ three servers, three JSON clients, three JSON replies, five quiet logs and three
 benchmarks and the simulator call.
 
 Left alone: the judge has its own parsers and arithmetic on purpose, and each benchmark reads the kernel's accounts in a
-few lines of a library.
+few lines of a library. Still written twice: the stand-in encoder's `corked` does what `socket.Conn.Gather` does. It lies
+on the measured path, so merging them needs a benchmark.
 
 ## Tests that were wrong
 
 | Test | Fault | Fix |
 |---|---|---|
 | The judge | It excused gaps among frames that had been delivered | The excuse is gone; see [judge.md](judge.md) |
-| `TestGaps` | It depended on the moment at which a page loaded | See [gaps-in-players.md](gaps-in-players.md#the-moment-of-joining) |
+| `TestGaps` | It depended on the moment at which a page loaded, and starved its own pages | See [gaps-in-players.md](gaps-in-players.md#the-moment-of-joining) |
 | `TestRealFaultsRaiseTheirAlerts` | It waited for an alert that one channel raises, and then expected two to be late | It waits for both |
 
 Pausing real encoders had shown a fault that was then fixed and tested only on a fake clock. It is now
