@@ -1,6 +1,7 @@
 package havoc
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -107,9 +108,9 @@ func start(log string, argv ...string) (*exec.Cmd, error) {
 
 // running reports whether a process has a thread left, and so may still hold its files and ports.
 func running(pid int) bool {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
-	return len(threads) > 1 || err == nil
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	ended := bytes.Contains(status, []byte("State:\tZ")) && bytes.Contains(status, []byte("Threads:\t1\n"))
+	return err == nil && !ended
 }
 
 func (p *process) signal(s syscall.Signal) {
