@@ -73,3 +73,11 @@ resent. Our first guess, and the auditor's, was that the partition had counted a
 right. The wait now runs from when the peer came back, if that was within a second of the other peer, so that a
 flapping link buys no time. The same partitions on one machine gave 12 avoidable gaps before the change and none after.
 The simulator had missed it because it asks no site to deliver within a few seconds of being healed.
+
+## The last audit, and what it left
+
+On the final code, 610 s with eight power losses, eight partitions, a pause and an empty disk gave no avoidable gap, and nothing
+late, rewritten or unsaved when listed. One of 2,979 segments was still at one site 27 s after its other holder came
+back empty. Our reading is that it was in the queue: a refilling store fetches everything that it had voted for, about
+100,000 segments here, and cannot tell the few that have one copy from the many that a third site also holds. By the end its queue was
+empty. Asking the third site first would shorten that exposure, and is not built.

@@ -92,7 +92,8 @@ was clean at cc4e517: 864,019 segments, 10 wraps and 446 rounds of faults, in 6 
 **One known failure is not cured.** Seed 5,075,389 shows it at 2cff1a7, with 1 s segments. Seconds after a restart, an overdue upload makes a store wait
 again for older slots that it had let expire, and publishing comes back more than 5 s after the second site. Ending that
 wait for good after the first quiet second would cure it. But at 400 channels encoders may take longer than that to
-reconnect, and the cure would then turn resent media into gaps. We kept the media, and left the check as it is.
+reconnect, and the cure would then turn resent media into gaps. We kept the media, and left the check as it is. Of 100,000 fresh seeds from
+31,000,001 at 0f5fd34, one fails in the same way: 31,014,295, in which all three sites crash in loops, with 2 s segments.
 
 ## The model
 
