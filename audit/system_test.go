@@ -48,7 +48,7 @@ func TestSmallAudit(t *testing.T) {
 		sampling: sampling{Seed: uint64(time.Now().UnixNano()), Bodies: 0.3, Viewers: 40},
 		Lockstep: binary, Dir: filepath.Join(t.TempDir(), "cluster"), Port: freePorts(t),
 		Channels: 8, BitrateScale: 0.01, Retention: 40 * time.Second,
-		Episodes: []string{"kill-site", "empty-disk", "everything"},
+		Episodes: []string{"kill-site", "empty-disk", "everything", "corrupt"},
 	}
 	t.Log("seed", run.Seed)
 	if err := run.Run(t.Context()); err != nil {
