@@ -3,7 +3,6 @@ package packager
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
@@ -12,16 +11,13 @@ import (
 	"lockstep/internal/wire"
 )
 
-// mismatchLasts is how long a store is reported for a message with the wrong fingerprint.
-const mismatchLasts = 10 * time.Second
-
 // channel is what a packager knows of one channel.
 type channel struct {
 	p          *Packager
 	cfg        *config.Channel
 	topic      wire.Topic
 	tenures    [outcome.Sites]config.Tenures
-	mismatched map[string]time.Duration
+	mismatched wire.Mismatches
 
 	rows  span.Map[[]outcome.Choice] // a row's choices never change, so Views share them
 	floor outcome.Mark
@@ -156,11 +152,8 @@ func (ch *channel) halt(why string, args ...any) {
 }
 
 func (ch *channel) refuse(s *store) {
-	if ch.mismatched == nil {
-		ch.mismatched = map[string]time.Duration{}
-	}
-	ch.mismatched[s.name] = ch.p.now.Mono
-	if ch.p.since(s.warnedAt) >= mismatchLasts {
+	ch.mismatched.Note(s.name, ch.p.now.Mono)
+	if ch.p.since(s.warnedAt) >= wire.MismatchLasts {
 		s.warnedAt = ch.p.now.Mono
 		ch.p.log.Warn("refusing a store that has another timeline or ladder for a channel", "store", s.name, "channel", ch.cfg.Name)
 	}

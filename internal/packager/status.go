@@ -1,9 +1,6 @@
 package packager
 
 import (
-	"maps"
-	"slices"
-
 	"lockstep/internal/timeline"
 )
 
@@ -41,10 +38,6 @@ func (ch *channel) status() ChannelStatus {
 			status.Gaps++
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(ch.mismatched)) {
-		if p.since(ch.mismatched[name]) < mismatchLasts {
-			status.Mismatched = append(status.Mismatched, name)
-		}
-	}
+	status.Mismatched = ch.mismatched.Recent(p.now.Mono)
 	return status
 }

@@ -21,7 +21,7 @@ type channel struct {
 	misfit          bool            // the cluster file has it differently from the disk
 	halted          string
 	tracks          []*track
-	mismatched      map[string]time.Duration
+	mismatched      wire.Mismatches
 
 	seats  []seat
 	grants span.Map[timeline.Slot]         // for the slots that it speaks for: where its votes begin
@@ -77,7 +77,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 	isNew := ch.fingerprint == 0
 	if !isNew && ch.fingerprint != fingerprint && !ch.wipe() {
 		ch.misfit = true
-		s.log.Error("a channel is halted: the cluster file gives it another timeline or ladder than this disk has", "channel", cfg.Name)
+		s.log.Error("a channel is halted: "+misfitReason, "channel", cfg.Name)
 		return
 	}
 	ch.cfg, ch.fingerprint, ch.segment = cfg, fingerprint, cfg.Duration()

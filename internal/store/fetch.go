@@ -19,7 +19,7 @@ type fetches struct {
 	repairs   []repair // newest last, and taken first: those are the least likely to be archived
 	retries   []repair
 	retriedAt time.Duration
-	rounds    int // of retries; each starts with the other peer
+	rounds    int // of retries; every fourth asks the peers in the other order
 }
 
 // Fetched says that a fetch has succeeded, and where its bytes are durable.

@@ -13,9 +13,12 @@ import (
 
 const (
 	heartbeatEvery = 100 * time.Millisecond
+	// A packager needs fewer, since its own are answered at once, so that it can time them.
+	packagerHeartbeatEvery = 3 * heartbeatEvery
 	// A store is live if it was heard within heardWithin and had heard us within echoWithin.
-	heardWithin  = 500 * time.Millisecond
-	echoWithin   = 2 * time.Second
+	heardWithin = 500 * time.Millisecond
+	echoWithin  = 2 * time.Second
+	// rejoinSpread is how far apart links may come back after a partition.
 	rejoinSpread = time.Second
 	// stuckAfter is how long a write may take before the store falls silent, so peers do without it.
 	stuckAfter = 2 * time.Second
@@ -83,9 +86,9 @@ func (s *Store) look(p, other *peer) agreement.Peer {
 	if s.live(other) {
 		// Links come back one by one after a partition. Later than that, a flapping one buys no time.
 		look.Since = min(look.Since, other.liveSince+rejoinSpread)
-	}
-	if s.live(other) && (!look.Live || look.Starting) {
-		look.Silent = s.since(max(readyAt, other.liveSince, s.resumedAt))
+		if !look.Live || look.Starting {
+			look.Silent = s.since(max(readyAt, other.liveSince, s.resumedAt))
+		}
 	}
 	return look
 }
@@ -117,9 +120,6 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 
 // beat sends an empty envelope if nothing has gone to p for the given time.
 func (s *Store) beat(p *peer, every time.Duration) {
-	if !p.isStore && every == heartbeatEvery {
-		every *= 3 // a packager's own heartbeats are answered at once, so that it can time them
-	}
 	stuck := s.commits.writing != nil && s.since(s.commits.beganAt) > stuckAfter
 	if p.present && !stuck && s.since(p.sentAt) >= every {
 		s.send(p, nil)

@@ -2,14 +2,10 @@ package store
 
 import (
 	"fmt"
-	"time"
 
 	"lockstep/internal/timeline"
 	"lockstep/internal/wire"
 )
-
-// mismatchLasts is how long a node is reported for a message with the wrong fingerprint.
-const mismatchLasts = 10 * time.Second
 
 // Receive takes an envelope from a store of another site, or from a packager.
 func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) error {
@@ -105,11 +101,8 @@ func (ch *channel) hearFact(message wire.Message) {
 }
 
 func (ch *channel) refuse(p *peer) {
-	if ch.mismatched == nil {
-		ch.mismatched = map[string]time.Duration{}
-	}
-	ch.mismatched[p.name] = ch.s.now.Mono
-	if ch.s.since(p.warnedAt) >= mismatchLasts {
+	ch.mismatched.Note(p.name, ch.s.now.Mono)
+	if ch.s.since(p.warnedAt) >= wire.MismatchLasts {
 		p.warnedAt = ch.s.now.Mono
 		ch.s.log.Warn("refusing a node that has another timeline or ladder for a channel", "peer", p.name, "channel", ch.cfg.Name)
 	}

@@ -72,7 +72,7 @@ func (s *Store) startRepairs() {
 	}
 }
 
-// supplier returns a live peer to fetch from. Holders is only a hint, so retries ask each in turn.
+// supplier returns a live peer to fetch from. Holders is only a hint, so some retries go against it.
 func (t *track) supplier(n timeline.Slot, holders outcome.SiteSet) *peer {
 	s := t.ch.s
 	if !t.ch.active() {

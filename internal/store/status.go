@@ -1,7 +1,6 @@
 package store
 
 import (
-	"maps"
 	"slices"
 
 	"lockstep/internal/config"
@@ -70,11 +69,7 @@ func (ch *channel) status() ChannelStatus {
 		}
 		status.Unfed = status.Unfed || t.unfed(status.Now)
 	}
-	for _, name := range slices.Sorted(maps.Keys(ch.mismatched)) {
-		if ch.s.since(ch.mismatched[name]) < mismatchLasts {
-			status.Mismatched = append(status.Mismatched, name)
-		}
-	}
+	status.Mismatched = ch.mismatched.Recent(ch.s.now.Mono)
 	return status
 }
 

@@ -119,7 +119,11 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.planCheckpoint()
 	s.Flush(now)
 	for _, p := range s.peerList {
-		s.beat(p, heartbeatEvery)
+		if p.isStore {
+			s.beat(p, heartbeatEvery)
+		} else {
+			s.beat(p, packagerHeartbeatEvery)
+		}
 	}
 }
 
