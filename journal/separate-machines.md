@@ -81,3 +81,10 @@ late, rewritten or unsaved when listed. One of 2,979 segments was still at one s
 back empty. Our reading is that it was in the queue: a refilling store fetches everything that it had voted for, about
 100,000 segments here, and cannot tell the few that have one copy from the many that a third site also holds. By the end its queue was
 empty. Asking the third site first would shorten that exposure, and is not built.
+
+## The soak, second try
+
+No bad slot. The report's peaks for each third showed the stores' disk rising by 2% a time, and we had not kept that run's
+series to say why. The first soak's series has the same rising peaks, but its five-minute means went, for one store, 637,
+634, 631, 639, 641, 647, 651, 639, 595, 573 and 573 MiB. So disk use does not only grow. We do not know what causes
+the creep or the fall, and a longer soak would be needed to see whether they repeat.
