@@ -33,6 +33,7 @@ type channel struct {
 	doubted     []frame // far from the clock, since the last that was not
 	savedOffset time.Duration
 	doubtAt     time.Duration // when an upload last disagreed with a clock that has no anchor
+	doubtBy     time.Duration // the least that such an upload was behind it
 	opened      timeline.Slot // every slot of its seats below this is open or decided
 	leases      []lease
 

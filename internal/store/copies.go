@@ -36,6 +36,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	case !ch.cfg.Trusts(s.site, n):
 		return false, nil
 	}
+	t.noteUpload(n)
 	if e := t.ledger.At(n); e != nil {
 		// The bytes are of use only to a store that lacks them, or to tell what its own encoder made.
 		return !e.Val.IsGap() && (!e.Val.held || e.Val.own == ownAbsent), nil
@@ -44,9 +45,6 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	}
 	*t.upload(n) = upload{n, s.now.Mono}
-	if ch.late(n) > ch.deadline() {
-		s.lateAt = s.now.Mono
-	}
 	return true, nil
 }
 

@@ -6,13 +6,6 @@ import (
 	"lockstep/internal/timeline"
 )
 
-const (
-	// After a start or a pause, nothing expires until encoders have had resendGrace to resend. Slots
-	// from before then wait as long as overdue uploads keep coming, but at most maxResendGrace.
-	resendGrace    = time.Second
-	maxResendGrace = 30 * time.Second
-)
-
 // now returns the source's time, as this site sees it.
 func (ch *channel) now() time.Duration { return ch.clock.Now(ch.s.now) }
 
@@ -37,11 +30,12 @@ func (ch *channel) liveFrom() timeline.Slot {
 
 // expired reports whether this site has stopped expecting a copy of a slot that is so late. One
 // that was closed short is not sent again.
-func (ch *channel) expired(late time.Duration, short bool) bool {
-	s := ch.s
-	running := s.since(s.resumedAt)
-	resending := !short && late+ch.segment > running && running < maxResendGrace && s.since(s.lateAt) < resendGrace
-	return late > ch.deadline() && running > resendGrace && !resending && s.since(ch.doubtAt) > ch.deadline()
+func (t *track) expired(late time.Duration, short bool) bool {
+	ch, s := t.ch, t.ch.s
+	if s.since(s.resumedAt) <= resendGrace || !short && ch.missedSlot(late) && t.resending() {
+		return false
+	}
+	return late-ch.mayBeAhead() > ch.deadline()
 }
 
 // openExpired starts a run for every overdue slot that has none. The run finds out what the peers

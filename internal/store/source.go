@@ -44,12 +44,30 @@ func (ch *channel) followSource() {
 	case timeline.StartsRun:
 		ch.doubted = append(ch.doubted[max(0, len(ch.doubted)-maxDoubted+1):], f)
 		if !heldUp && !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
-			ch.doubtAt = f.at.Mono
+			ch.doubt(f)
 		}
 	case timeline.Credible, timeline.BorneOut:
 		ch.doubted, ch.doubtAt = ch.doubted[:0], never
 	default:
 	}
+}
+
+// doubt notes a frame that disagrees with a clock that has no anchor. It may be live, or sent again.
+func (ch *channel) doubt(f frame) {
+	behind := max(ch.clock.Now(f.at)-f.time, 0)
+	if ch.s.since(ch.doubtAt) <= ch.deadline() {
+		behind = min(behind, ch.doubtBy)
+	}
+	ch.doubtAt, ch.doubtBy = f.at.Mono, behind
+}
+
+// mayBeAhead returns how far a clock in doubt may be ahead of the source. No frame comes early, so
+// the source has at least got as far as the newest.
+func (ch *channel) mayBeAhead() time.Duration {
+	if ch.s.since(ch.doubtAt) > ch.deadline() {
+		return 0
+	}
+	return ch.doubtBy
 }
 
 // bearsOut reports whether an earlier frame in doubt agrees with f. For a step forward the host's

@@ -34,7 +34,7 @@ type Store struct {
 	now       timeline.Instant
 	startedAt time.Duration
 	resumedAt time.Duration // the start, or the end of the last pause
-	lateAt    time.Duration // when an encoder last began to upload an overdue slot
+	resent    resend
 
 	history witness.History
 	forgot  bool // no peers have admitted this incarnation yet
@@ -67,7 +67,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	s := &Store{
 		env: o.Env, log: o.Log, name: o.Name, site: stores[i].Site,
-		now: now, startedAt: now.Mono, resumedAt: now.Mono, lateAt: never, nonce: o.Boot,
+		now: now, startedAt: now.Mono, resumedAt: now.Mono, resent: resend{at: never}, nonce: o.Boot,
 		peers: map[string]*peer{}, channels: map[uint64]*channel{},
 		files: files{media: map[uint32]int{}, ledgers: map[uint32]int64{}},
 	}
@@ -132,7 +132,7 @@ func (s *Store) SetPressure(filling bool) { s.pressure = filling }
 
 func (s *Store) advance(now timeline.Instant) {
 	if now.Mono-s.now.Mono > pauseGap {
-		s.resumedAt = now.Mono
+		s.resumedAt, s.resent = now.Mono, resend{at: never}
 	}
 	if now.Mono >= s.now.Mono {
 		s.now = now

@@ -20,6 +20,7 @@ type track struct {
 	inits  inits
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
+	resent  resend
 	uploads [4]upload                    // by slot number, modulo their count
 	busyAt  [outcome.Sites]time.Duration // when each peer last spoke of the backlog
 }
