@@ -15,8 +15,8 @@ type Contest struct {
 	seen       [outcome.Sites]Record // the records at the last Step
 	changedAt  time.Duration
 	offeredAt  time.Duration // when the first offer became known
-	expired    bool
-	expiredAt  time.Duration
+	overdue    bool
+	overdueAt  time.Duration
 	prepared   int // how many ballots this site has started
 	deliveries [outcome.Sites]delivery
 }
@@ -47,8 +47,8 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 }
 
 func (c *Contest) watch(sc *Scene) {
-	if sc.Expired != c.expired {
-		c.expired, c.expiredAt = sc.Expired, sc.Now
+	if sc.Overdue != c.overdue {
+		c.overdue, c.overdueAt = sc.Overdue, sc.Now
 	}
 	if c.seen == c.Records {
 		return

@@ -38,6 +38,7 @@ func settle(sites [outcome.Sites]site) (v outcome.Value, took time.Duration, fet
 			}
 			c, sc := &contests[i], &scenes[i]
 			sc.Now, sc.Late, sc.Expired = time.Hour+took, took, took > segment*3/2
+			sc.Overdue = sc.Expired
 			for _, peer := range c.Others() {
 				if sc.Peers[peer].Silent = took; !sites[peer].down {
 					sc.Peers[peer] = Peer{Live: true}
@@ -103,7 +104,7 @@ func TestOneSiteAloneDecidesNothing(t *testing.T) {
 
 func TestAPeerThatHasJustComeBackGetsTimeToSpeak(t *testing.T) {
 	c := Contest{}
-	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Short: true, Expired: true}
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Short: true, Overdue: true, Expired: true}
 	c.Step(&sc)
 
 	sc.Now += 5 * segment // the slot expired long ago, in a partition

@@ -47,7 +47,7 @@ func (c *Contest) empty(site outcome.Site) bool {
 // or talks but has nothing to say of this slot.
 func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	peer := sc.Peers[site]
-	dueAt := max(c.expiredAt, peer.Since) // from then it could have spoken
+	dueAt := max(c.overdueAt, peer.Since) // from then it could have spoken
 	switch {
 	case c.empty(site):
 		return false

@@ -23,7 +23,8 @@ type Scene struct {
 	Peers       [outcome.Sites]Peer
 
 	Late     time.Duration // the source's time since the slot's end, as this site sees it
-	Expired  bool          // the deadline for this site's own copy has passed
+	Overdue  bool          // the deadline has passed; the wait for a peer's word runs from then
+	Expired  bool          // it is overdue, and this site expects no copy from its encoder
 	Backlog  bool          // the slot is older than the live window
 	Short    bool          // this site's encoder finished the slot without a usable copy
 	Arriving bool          // this site's own copy is being uploaded or synced

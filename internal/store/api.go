@@ -110,7 +110,8 @@ type Fetch struct {
 type lane uint8
 
 const (
-	liveLane lane = iota
+	liveLane    lane = iota
+	catchUpLane      // slots of the live window that a pause has left undecided
 	backlogLane
 	repairLane
 	lanes

@@ -182,7 +182,7 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 			}
 		}
 		if e := sp.Val; e.Value == c.Value && !e.held {
-			e.hold(c.At, s.site)
+			t.hold(n, &e, c.At)
 			s.files.countMedia(c.At, 1)
 			t.put(n, n+1, e)
 		}

@@ -28,14 +28,13 @@ func (ch *channel) liveFrom() timeline.Slot {
 	return min(ch.slot()-3, ch.cfg.End) - ch.s.cluster.Window
 }
 
-// expired reports whether this site has stopped expecting a copy of a slot that is so late. One
-// that was closed short is not sent again.
-func (t *track) expired(late time.Duration, short bool) bool {
+// expiry reports whether a slot that is so late is overdue, and whether this site has also stopped
+// expecting a copy of it. One that was closed short is not sent again.
+func (t *track) expiry(late time.Duration, short bool) (overdue, expired bool) {
 	ch, s := t.ch, t.ch.s
-	if s.since(s.resumedAt) <= resendGrace || !short && ch.missedSlot(late) && t.resending() {
-		return false
-	}
-	return late-ch.mayBeAhead() > ch.deadline()
+	overdue = late > ch.deadline() && s.since(s.resumedAt) > resendGrace
+	awaited := !short && ch.missedSlot(late) && t.resending()
+	return overdue, overdue && !awaited && late-ch.mayBeAhead() > ch.deadline()
 }
 
 // openExpired starts a run for every overdue slot that has none. The run finds out what the peers

@@ -10,16 +10,18 @@ import (
 	"lockstep/internal/wire"
 )
 
-// maxFetches is how many fetches each lane may have under way.
-var maxFetches = [lanes]int{liveLane: 1024, backlogLane: 128, repairLane: 64}
-
-// fetches is the fetches under way, and the decided slots whose bytes are still to be fetched.
+// fetches is the fetches under way, and the slots whose bytes are still to be fetched.
 type fetches struct {
-	running   [lanes]int
-	repairs   []repair // newest last, and taken first: those are the least likely to be archived
+	flows   [lanes][outcome.Sites]flow
+	waiting [outcome.Sites]turns
+	called  *peer // a run is having its turn with this peer
+
+	// Decided slots, newest last. Those are taken first, since they are the least likely to be archived.
+	repairs   []repair
+	spares    []repair // safe without this store, so they wait until no other repair does
 	retries   []repair
 	retriedAt time.Duration
-	rounds    int // of retries; every fourth asks the peers in the other order
+	rounds    int // of retries
 }
 
 // Fetched says that a fetch has succeeded, and where its bytes are durable.
@@ -28,6 +30,7 @@ func (s *Store) Fetched(f Fetch, at Location, now timeline.Instant) {
 	if t := s.endFetch(f, false, now); t != nil {
 		t.keep(f.Slot, Copy{f.Value, at}, false)
 	}
+	s.callTurns()
 	s.startRepairs()
 }
 
@@ -42,13 +45,17 @@ func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 
 // fetch gets bytes for an open slot. If its lane is full, a later step asks again.
 func (t *track) fetch(r *span.Span[run], wanted agreement.Fetch, backlog bool) {
-	lane := liveLane
-	if backlog {
+	ch, s := t.ch, t.ch.s
+	from, lane := ch.seatAt(r.From).peers[wanted.From], liveLane
+	// A slot is fetched at once if it is on time, and began after the two stores were well in touch.
+	if late := ch.late(r.From); backlog {
 		lane = backlogLane
+	} else if late > ch.deadline() || late+2*ch.segment > s.since(max(from.liveSince, s.resumedAt)) {
+		lane = catchUpLane
 	}
-	if s := t.ch.s; s.fetches.running[lane] < maxFetches[lane] {
+	if lane == catchUpLane && t.takeTurn(r, from) || lane != catchUpLane && s.fetches.hasRoom(lane, from) {
 		r.Val.FetchBegan(wanted.From, s.now.Mono)
-		t.startFetch(r.From, wanted.Value, t.ch.seatAt(r.From).peers[wanted.From], lane)
+		t.startFetch(r.From, wanted.Value, from, lane)
 	}
 }
 
@@ -64,10 +71,10 @@ func (t *track) fetchAhead(r *span.Span[run]) {
 
 func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *peer, lane lane) {
 	s := t.ch.s
-	s.fetches.running[lane]++
+	s.fetches.flows[lane][from.site].begin(int64(v.Size))
 	s.counters.Fetches++
 	s.env.Fetch(Fetch{
-		Ref: Ref{t.ch.cfg, int(t.index), n}, Value: v, From: from.name, Background: lane != liveLane,
+		Ref: Ref{t.ch.cfg, int(t.index), n}, Value: v, From: from.name, Background: lane > catchUpLane,
 		site: from.site, lane: lane, began: s.now.Mono,
 	})
 }
@@ -75,7 +82,7 @@ func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *peer, lane la
 // endFetch returns the fetch's track, unless it is halted or gone.
 func (s *Store) endFetch(f Fetch, peersFault bool, now timeline.Instant) *track {
 	s.advance(now)
-	s.fetches.running[f.lane]--
+	s.fetches.flows[f.lane][f.site].end(int64(f.Value.Size), s.since(f.began))
 	ch := s.channels[f.Channel.ID()]
 	if f.Track >= len(ch.tracks) {
 		return nil

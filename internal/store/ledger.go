@@ -11,10 +11,28 @@ import (
 // entry is a decided slot, or a range of gaps.
 type entry struct {
 	outcome.Choice
-	held bool
-	own  own
-	at   Location // if held
-	file uint32   // the ledger file that has this entry's latest record
+	held  bool
+	own   own
+	shown outcome.SiteSet // peers that have said since that they hold the bytes; not stored
+	at    Location        // if held
+	file  uint32          // the ledger file that has this entry's latest record
+}
+
+// sites returns those that are known to hold the bytes. Holders alone often leaves out the slowest.
+func (e *entry) sites() outcome.SiteSet { return e.Holders | e.shown }
+
+// hearOutcome learns an outcome from a peer, and notes whether that peer has the bytes.
+func (t *track) hearOutcome(p *peer, m *wire.Outcome) {
+	t.learn(m.From, m.To, m.Choice)
+	if e := t.ledger.At(m.From); e != nil && e.Val.Value == m.Choice.Value && m.Choice.Holders.Has(p.site) {
+		e.Val.shown = e.Val.shown.With(p.site)
+	}
+}
+
+func (t *track) tellOutcome(from, to timeline.Slot, choice outcome.Choice) {
+	for _, p := range t.ch.seatAt(from).peers {
+		t.ch.tell(p, &wire.Outcome{Track: t.index, From: from, To: to, Choice: choice})
+	}
 }
 
 // decide takes an outcome that this store has counted itself, and tells its peers. It reports false
@@ -24,9 +42,7 @@ func (t *track) decide(from, to timeline.Slot, choice outcome.Choice) bool {
 		return t.decideInit(choice.Value)
 	}
 	t.learn(from, to, choice)
-	for _, p := range t.ch.seatAt(from).peers {
-		t.ch.tell(p, &wire.Outcome{Track: t.index, From: from, To: to, Choice: choice})
-	}
+	t.tellOutcome(from, to, choice)
 	return true
 }
 
@@ -57,7 +73,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	kept, delivered := t.closeRuns(from, to, choice.Value)
 	e := entry{Choice: choice, own: delivered}
 	if !kept.IsGap() {
-		e.hold(kept.At, s.site)
+		t.hold(from, &e, kept.At)
 	}
 	t.put(from, to, e)
 	t.clear = max(t.clear, to)
@@ -79,8 +95,13 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	t.ch.announce(from, to)
 }
 
-func (e *entry) hold(at Location, site outcome.Site) {
-	e.held, e.at, e.Holders = true, at, e.Holders.With(site)
+// hold notes that this store has slot n's bytes, and tells its peers unless the outcome says so.
+func (t *track) hold(n timeline.Slot, e *entry, at Location) {
+	e.held, e.at = true, at
+	if site := t.ch.s.site; !e.Holders.Has(site) {
+		e.Holders = e.Holders.With(site)
+		t.tellOutcome(n, n+1, e.Choice)
+	}
 }
 
 // put adds or replaces an entry, in memory and in the log.

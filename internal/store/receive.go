@@ -46,7 +46,7 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		}
 	case *wire.Outcome:
 		if t := ch.track(m.Track); t != nil {
-			t.learn(m.From, m.To, m.Choice)
+			t.hearOutcome(p, m)
 		}
 	case *wire.Claim:
 		ch.hearClaim(p, m)

@@ -39,6 +39,9 @@ func (ch *channel) watchHolders() {
 	if ch.missed = missed; news == 0 {
 		return
 	}
+	if f := &ch.s.fetches; len(f.spares) > 0 {
+		f.repairs, f.spares = append(f.spares, f.repairs...), nil // some are safe no longer
+	}
 	for _, t := range ch.tracks {
 		for _, e := range t.ledger[t.ledger.Search(ch.archivedBelow()):] {
 			if t.needs(&e.Val) && !e.Val.Holders.Has(ch.s.site) {
@@ -56,31 +59,52 @@ func (s *Store) tickRepairs() {
 	s.startRepairs()
 }
 
+// startRepairs restores the segments that may be at one site only, and then the rest.
 func (s *Store) startRepairs() {
 	f := &s.fetches
-	for len(f.repairs) > 0 && f.running[repairLane] < maxFetches[repairLane] {
-		next := f.repairs[len(f.repairs)-1]
-		f.repairs = f.repairs[:len(f.repairs)-1]
+	for len(f.repairs)+len(f.spares) > 0 {
+		queue := &f.repairs
+		if len(f.repairs) == 0 {
+			queue = &f.spares
+		}
+		next := (*queue)[len(*queue)-1]
 		t, e := next.t, next.t.ledger.At(next.slot)
-		if e == nil || !t.needs(&e.Val) || !e.Val.Holders.Has(s.site) && next.slot < t.ch.archivedBelow() {
+		archived := next.slot < t.ch.archivedBelow()
+		if e == nil || !t.needs(&e.Val) || !e.Val.Holders.Has(s.site) && archived {
 			t.ch.unrepaired--
-		} else if from := t.supplier(next.slot, e.Val.Holders); from != nil {
+		} else if queue == &f.repairs && (archived || t.safeElsewhere(&e.Val)) {
+			f.spares = append(f.spares, next)
+		} else if from := t.supplier(next.slot, &e.Val); from == nil {
+			f.retries = append(f.retries, next)
+		} else if f.hasRoom(repairLane, from) {
 			t.startFetch(next.slot, e.Val.Value, from, repairLane)
 		} else {
-			f.retries = append(f.retries, next)
+			return
 		}
+		*queue = (*queue)[:len(*queue)-1]
 	}
 }
 
-// supplier returns a live peer to fetch from. Holders is only a hint, so some retries go against it.
-func (t *track) supplier(n timeline.Slot, holders outcome.SiteSet) *peer {
+// safeElsewhere reports whether both other sites are known to hold a segment, and neither is presumed down.
+func (t *track) safeElsewhere(e *entry) bool {
+	return (e.sites() &^ t.ch.missed).With(t.ch.s.site) == 1<<outcome.Sites-1
+}
+
+// supplier returns a live peer to fetch from, if there is one.
+func (t *track) supplier(n timeline.Slot, e *entry) *peer {
 	s := t.ch.s
 	if !t.ch.active() {
 		return nil
 	}
+	// Who holds a segment is only a hint, so every fourth round of retries goes against it.
+	const contraryEvery = 4
+	contrary := s.fetches.rounds%contraryEvery == contraryEvery-1
 	peers := t.ch.seatAt(n).peers
 	first, second := peers[(s.site+1)%outcome.Sites], peers[(s.site+2)%outcome.Sites]
-	if first != nil && !holders.Has(first.site) != (s.fetches.rounds%4 == 3) {
+	if !e.sites().Has((s.site + 1) % outcome.Sites) {
+		first, second = second, first
+	}
+	if contrary {
 		first, second = second, first
 	}
 	for _, p := range []*peer{first, second} {

@@ -36,6 +36,9 @@ func (ch *channel) followSource() {
 	if !heldUp {
 		verdict = ch.clock.Follow(f.at, f.time)
 	}
+	if verdict == timeline.StartsRun && ch.repeats(f) {
+		return
+	}
 	if !heldUp && verdict == timeline.StartsRun && ch.bearsOut(f) {
 		ch.clock.Anchor(f.at, f.time)
 		verdict = timeline.BorneOut
@@ -56,6 +59,9 @@ func (ch *channel) followSource() {
 func (ch *channel) doubt(f frame) {
 	behind := max(ch.clock.Now(f.at)-f.time, 0)
 	if ch.s.since(ch.doubtAt) <= ch.deadline() {
+		if behind > ch.doubtBy+ch.segment/4 {
+			return // further behind than an earlier one, so it is being sent again
+		}
 		behind = min(behind, ch.doubtBy)
 	}
 	ch.doubtAt, ch.doubtBy = f.at.Mono, behind
@@ -73,13 +79,24 @@ func (ch *channel) mayBeAhead() time.Duration {
 // bearsOut reports whether an earlier frame in doubt agrees with f. For a step forward the host's
 // clock will do: retries can put the clock back by mistake, but no frame comes early.
 func (ch *channel) bearsOut(f frame) bool {
-	agree := func(a, b time.Duration) bool { return (a - b).Abs() <= ch.segment/4 }
-	return f.time > ch.clock.Now(f.at) && agree(f.time, f.at.Wall.Sub(ch.clock.Epoch)) ||
-		slices.ContainsFunc(ch.doubted, func(earlier frame) bool {
-			passed := f.at.Mono - earlier.at.Mono
-			return passed >= ch.segment/2 && passed <= 2*ch.deadline() && agree(f.time-earlier.time, passed)
-		})
+	return f.time > ch.clock.Now(f.at) && ch.agree(f.time, f.at.Wall.Sub(ch.clock.Epoch)) ||
+		ch.follows(f, ch.agree)
 }
+
+// repeats reports whether f shows again the time of an earlier frame in doubt, as a retry does.
+func (ch *channel) repeats(f frame) bool {
+	return f.time < ch.clock.Now(f.at) && ch.follows(f, func(advanced, _ time.Duration) bool { return ch.agree(advanced, 0) })
+}
+
+// follows reports whether f fits some frame in doubt that came a while before it.
+func (ch *channel) follows(f frame, fits func(advanced, passed time.Duration) bool) bool {
+	return slices.ContainsFunc(ch.doubted, func(earlier frame) bool {
+		passed := f.at.Mono - earlier.at.Mono
+		return passed >= ch.segment/2 && passed <= 2*ch.deadline() && fits(f.time-earlier.time, passed)
+	})
+}
+
+func (ch *channel) agree(a, b time.Duration) bool { return (a - b).Abs() <= ch.segment/4 }
 
 // mayHaveJumped reports whether an upload has lately been far ahead of the clock.
 func (ch *channel) mayHaveJumped() bool {

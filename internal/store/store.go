@@ -114,6 +114,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	}
 	s.sweep()
 	s.tickRecovery()
+	s.callTurns()
 	s.tickRepairs()
 	s.releaseFiles()
 	s.planCheckpoint()

@@ -34,6 +34,7 @@ type run struct {
 
 	heardIn        [outcome.Sites]uint32 // the incarnation that each peer's record is from
 	stepAt, sentAt time.Duration
+	queued         outcome.SiteSet // whose bytes it waits its turn for
 }
 
 // own is what this site's encoder delivered for a slot.

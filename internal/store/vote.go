@@ -147,7 +147,8 @@ func (t *track) scene(sp *span.Span[run]) agreement.Scene {
 	}
 	upload := t.upload(last)
 	scene.Late = ch.late(last)
-	scene.Expired, scene.Backlog = t.expired(scene.Late, r.own == ownShort), last < ch.liveFrom()
+	scene.Overdue, scene.Expired = t.expiry(scene.Late, r.own == ownShort)
+	scene.Backlog = last < ch.liveFrom()
 	// A copy may be ruled out long before its slot ends, but no gap is published early.
 	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && scene.Late > -ch.segment/4
 	scene.Arriving = upload.slot == last && s.since(upload.at) < ch.segment/2

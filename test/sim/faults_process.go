@@ -26,6 +26,7 @@ var processFaults = []fault{
 		w.storeAt(site).kill()()
 		return nothing
 	}},
+	{"kill every store", false, func(w *world, _ outcome.Site) func() { return each(w.stores, (*storeNode).kill) }},
 	{"crash loop", true, func(w *world, site outcome.Site) func() {
 		s, period, ended := w.storeAt(site), w.dice.between(300*ms, 3*time.Second), false
 		var again func()

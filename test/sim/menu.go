@@ -17,6 +17,7 @@ var themes = [][]string{
 	{"move to another store", "move that two sites miss", "host misses a new file", "partial partition", "kill a store", "empty disk"},
 	{"archive down", "every disk full", "cut off a site", "kill a region, with its disks", "old disk"},
 	{"crash loop", "input lost at two sites or all"},
+	{"kill every store", "crash loop", "kill an encoder", "input lost at two sites or all", "end a channel"},
 	{"encoder with other settings", "restart a store"},
 }
 

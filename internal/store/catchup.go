@@ -1,0 +1,80 @@
+package store
+
+import (
+	"cmp"
+	"container/heap"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/span"
+	"lockstep/internal/timeline"
+)
+
+// turn is an open slot's place in the queue for one site's bytes.
+type turn struct {
+	t     *track
+	slot  timeline.Slot
+	from  *peer
+	began time.Time // the slot did, roughly, by this host's clock
+	rank  uint64    // among channels
+}
+
+// turns is a heap with the newest slots on top, and each open run in it at most once. An edge needs
+// a whole window. The newest slots stay in it longest, and the oldest may leave before their turn.
+type turns []turn
+
+func (q turns) Len() int      { return len(q) }
+func (q turns) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *turns) Push(x any)   { *q = append(*q, x.(turn)) }
+
+func (q turns) Less(i, j int) bool {
+	return cmp.Or(q[j].began.Compare(q[i].began), cmp.Compare(q[i].rank, q[j].rank)) < 0
+}
+
+func (q *turns) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// takeTurn reports whether a run may fetch in the catch-up lane now. If not, it is stepped when it may.
+func (t *track) takeTurn(r *span.Span[run], from *peer) bool {
+	ch, f := t.ch, &t.ch.s.fetches
+	queue := &f.waiting[from.site]
+	if (len(*queue) == 0 || f.called == from) && f.hasRoom(catchUpLane, from) {
+		return true
+	}
+	if !r.Val.queued.Has(from.site) {
+		// When both other sites fetch from one, they start at opposite ends, so that few slots go twice.
+		rank := ch.id
+		if ch.s.site == (from.site+1)%outcome.Sites {
+			rank = ^rank
+		}
+		r.Val.queued = r.Val.queued.With(from.site)
+		heap.Push(queue, turn{t, r.From, from, ch.cfg.Start(r.From).Add(-ch.clock.Offset.Round(ch.segment)), rank})
+	}
+	return false
+}
+
+// callTurns steps the runs that are next in line. One that no longer needs the bytes fetches nothing.
+func (s *Store) callTurns() {
+	f := &s.fetches
+	for site := range f.waiting {
+		for queue := &f.waiting[site]; len(*queue) > 0; {
+			next := (*queue)[0]
+			r := next.t.open.At(next.slot)
+			if r != nil && !f.hasRoom(catchUpLane, next.from) {
+				break
+			}
+			if heap.Pop(queue); r == nil {
+				continue
+			}
+			r.Val.queued &^= outcome.SiteSet(0).With(next.from.site)
+			if next.t.ch.active() {
+				f.called = next.from
+				next.t.step(r)
+				f.called = nil
+			}
+		}
+	}
+}
