@@ -118,3 +118,19 @@ func TestAPeerThatHasJustComeBackGetsTimeToSpeak(t *testing.T) {
 		t.Errorf("gave up on a peer %v after it came back, not %v", waited, segment/2)
 	}
 }
+
+func TestPrefetchedBytesAreTakenAtOnceButOnlyIfOffered(t *testing.T) {
+	for _, c := range []struct {
+		prefetched, offered outcome.Value
+		taken               bool
+	}{{x, x, true}, {y, x, false}, {x, gap, false}, {gap, x, false}} {
+		var contest Contest
+		sc := Scene{Now: time.Hour, Segment: segment, RepairAfter: 250 * time.Millisecond, Order: [...]outcome.Site{0, 1, 2}, Arriving: true}
+		sc.Peers[1].Live = true
+		contest.Hear(1, Record{Offer: c.offered})
+		contest.Prefetched(1, c.prefetched)
+		if fetch, taken := contest.Step(&sc); taken != c.taken || taken && fetch != (Fetch{x, 1}) {
+			t.Errorf("%+v: got %+v, %t", c, fetch, taken)
+		}
+	}
+}

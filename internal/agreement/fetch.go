@@ -20,6 +20,7 @@ type delivery struct {
 	running bool
 	at      time.Duration // when the last attempt began or ended
 	wasted  time.Duration // on attempts that failed through the site's fault
+	atHand  outcome.Value // a copy of the site's whose bytes are here already
 }
 
 // idle reports whether another attempt may begin.
@@ -31,6 +32,10 @@ func (d delivery) idle(now time.Duration) bool {
 func (c *Contest) FetchBegan(from outcome.Site, now time.Duration) {
 	c.deliveries[from].running, c.deliveries[from].at = true, now
 }
+
+// Prefetched records that a fetch of v from that site would move no bytes, so nothing is gained by
+// waiting for this site's own copy.
+func (c *Contest) Prefetched(from outcome.Site, v outcome.Value) { c.deliveries[from].atHand = v }
 
 // FetchEnded records the end of an attempt, and how long it took if it failed through the peer's
 // fault. Any other end clears the peer's name.
@@ -92,6 +97,11 @@ func (c *Contest) suppliers(sc *Scene, v outcome.Value) (n int) {
 // nextFetch moves bytes only when waiting will not do: the slot is heading for a value that one
 // site alone holds, and this site is the one best placed to be the second.
 func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
+	for _, peer := range c.Others() {
+		if d := c.deliveries[peer]; c.Records[peer].Holds(d.atHand) && sc.Held[0].IsGap() && d.idle(sc.Now) {
+			return Fetch{d.atHand, peer}, true
+		}
+	}
 	v := c.heading(sc)
 	if site, ok := c.lender(sc); ok && v.IsGap() && sc.Held[0].IsGap() && c.Mine().Stage >= NoCopy {
 		return Fetch{c.Lent[site], site}, c.deliveries[site].idle(sc.Now)

@@ -66,6 +66,12 @@ func (h *Hasher) Add(p []byte) {
 	h.size += uint32(len(p))
 }
 
+// Write is Add for an io.Writer.
+func (h *Hasher) Write(p []byte) (int, error) {
+	h.Add(p)
+	return len(p), nil
+}
+
 // Value returns the Value of the pieces so far.
 func (h *Hasher) Value() Value { return Value{Digest: h.hash.Sum128().Bytes(), Size: h.size} }
 

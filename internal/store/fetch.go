@@ -26,7 +26,6 @@ type fetches struct {
 
 // Fetched says that a fetch has succeeded, and where its bytes are durable.
 func (s *Store) Fetched(f Fetch, at Location, now timeline.Instant) {
-	s.counters.FetchedBytes += int64(f.Value.Size)
 	if t := s.endFetch(f, false, now); t != nil {
 		t.keep(f.Slot, Copy{f.Value, at}, false)
 	}

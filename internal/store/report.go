@@ -51,7 +51,7 @@ type Counters struct {
 	Complete      int64 `json:"complete"`
 	Short         int64 `json:"short"`
 	Fetches       int64 `json:"fetches"`
-	FetchedBytes  int64 `json:"fetched_bytes"`
+	FetchedBytes  int64 `json:"fetched_bytes"` // the host counts these
 	FailedFetches int64 `json:"failed_fetches"`
 	Corrupt       int64 `json:"corrupt"`
 	Writes        int64 `json:"writes"`

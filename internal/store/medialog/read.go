@@ -27,15 +27,7 @@ func (l *Log) ReadRecent(segment []byte, at store.Location, want outcome.Value) 
 	l.mu.Unlock()
 
 	// Appends go on meanwhile, and may overwrite the oldest bytes. The digest then differs.
-	read := func(p []byte, file, offset uint32) error {
-		position := (int64(file)-int64(l.firstFile))*l.fileSize + int64(offset)
-		if position < max(0, head-int64(len(l.ring))) || position+int64(len(p)) > head {
-			return errNotInRing
-		}
-		n := copy(p, l.ringFrom(position))
-		copy(p[n:], l.ring)
-		return nil
-	}
+	read := func(p []byte, file, offset uint32) error { return l.readRing(p, file, offset, head) }
 	if closed || gather(segment, at.File, at.Offset, read) != nil || outcome.Of(segment) != want {
 		return false
 	}
@@ -43,6 +35,16 @@ func (l *Log) ReadRecent(segment []byte, at store.Location, want outcome.Value) 
 	l.stats.RingReads++
 	l.mu.Unlock()
 	return true
+}
+
+func (l *Log) readRing(p []byte, file, offset uint32, head int64) error {
+	position := (int64(file)-int64(l.firstFile))*l.fileSize + int64(offset)
+	if position < max(0, head-int64(len(l.ring))) || position+int64(len(p)) > head {
+		return errNotInRing
+	}
+	n := copy(p, l.ringFrom(position))
+	copy(p[n:], l.ring)
+	return nil
 }
 
 // Read fills segment, which has the Value's size, from the disk, and verifies it.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/panjf2000/gnet/v2/pkg/pool/byteslice"
@@ -105,15 +104,8 @@ func (n *node) sendSegment(w http.ResponseWriter, r *http.Request, kind config.K
 }
 
 func (n *node) findCopy(r *http.Request) (ref store.Ref, c store.Copy, err error) {
-	ch, track, err := n.lineup.Load().trackOf(r)
-	if err != nil {
+	if ref, _, err = n.lineup.Load().slotOf(r); err != nil {
 		return ref, c, err
-	}
-	name, isSegment := strings.CutSuffix(r.PathValue("name"), ".m4s")
-	tfdt, err := strconv.ParseUint(name, 10, 53)
-	slot, named := ch.Tracks[track].Grid.SlotNamed(int64(tfdt))
-	if !isSegment || err != nil || !named {
-		return ref, c, refuse(http.StatusNotFound, "no segment is named %.80q; expected {tfdt}.m4s, with the tfdt of a slot's first frame", r.PathValue("name"))
 	}
 	var want outcome.Digest
 	if text := r.URL.Query().Get("digest"); text != "" {
@@ -121,11 +113,10 @@ func (n *node) findCopy(r *http.Request) (ref store.Ref, c store.Copy, err error
 			return ref, c, refusal{http.StatusBadRequest, err}
 		}
 	}
-	ref = store.Ref{Channel: ch.Channel, Track: track, Slot: slot}
 	var held bool
 	n.voter.current().read(func(core *store.Store, _ timeline.Instant) { c, held = core.Lookup(ref, want) })
 	if !held {
-		return ref, c, refuse(http.StatusNotFound, "this store holds no such copy of slot %d", slot)
+		return ref, c, refuse(http.StatusNotFound, "this store holds no such copy of slot %d", ref.Slot)
 	}
 	return ref, c, nil
 }

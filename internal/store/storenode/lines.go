@@ -66,6 +66,15 @@ func (n *node) lineTo(peer string) *line {
 	return l.(*line)
 }
 
+// clientFor returns the peer's line if that is wanted and has room, or else an ordinary client.
+// The caller ends its use with leave.
+func (n *node) clientFor(peer string, wantLine bool) (client *http.Client, leave func(failed bool)) {
+	if l := n.lineTo(peer); wantLine && l.take() {
+		return l.client, l.leave
+	}
+	return n.creds.Client(peer), func(bool) {}
+}
+
 func (l *line) probe(ctx context.Context, address string, slotSize int64, warming *sync.Mutex) {
 	if !l.probing.TryLock() {
 		return

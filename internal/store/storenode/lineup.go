@@ -3,10 +3,13 @@ package storenode
 import (
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"lockstep/internal/cmaf"
 	"lockstep/internal/config"
+	"lockstep/internal/store"
 )
 
 // lineup is one version of the cluster file, indexed for requests. It is never changed.
@@ -27,6 +30,8 @@ type channel struct {
 type intake struct {
 	uploads atomic.Int32
 	init    atomic.Pointer[parsedInit]
+	drafts  drafts
+	lookout lookout
 }
 
 type parsedInit struct {
@@ -106,6 +111,29 @@ func (l *lineup) trackOf(r *http.Request) (channel, int, error) {
 		names = append(names, t.Name)
 	}
 	return ch, 0, refuse(http.StatusNotFound, "channel %s has no track %.80q; expected one of %v", ch.Name, r.PathValue("track"), names)
+}
+
+// slotOf returns the track's slot that a request's path names.
+func (l *lineup) slotOf(r *http.Request) (store.Ref, *intake, error) {
+	ch, track, err := l.trackOf(r)
+	if err != nil {
+		return store.Ref{}, nil, err
+	}
+	name, isSegment := strings.CutSuffix(r.PathValue("name"), ".m4s")
+	tfdt, err := strconv.ParseUint(name, 10, 53)
+	slot, named := ch.Tracks[track].Grid.SlotNamed(int64(tfdt))
+	if !isSegment || err != nil || !named {
+		return store.Ref{}, nil, refuse(http.StatusNotFound, "no segment is named %.80q; expected {tfdt}.m4s, with the tfdt of a slot's first frame", r.PathValue("name"))
+	}
+	return store.Ref{Channel: ch.Channel, Track: track, Slot: slot}, &ch.intakes[track], nil
+}
+
+// intakeOf returns nil if the track has left the cluster file.
+func (l *lineup) intakeOf(ref store.Ref) *intake {
+	if intakes := l.channels[ref.Channel.Name].intakes; ref.Track < len(intakes) {
+		return &intakes[ref.Track]
+	}
+	return nil
 }
 
 // segmentSize returns how many bytes a slot of the track takes at its configured bitrate.

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"lockstep/internal/config"
 	"lockstep/internal/disk"
 	"lockstep/internal/link"
@@ -50,13 +52,15 @@ type node struct {
 	lines    lines
 
 	fetches    sync.WaitGroup
+	fetched    atomic.Int64        // bytes
+	stalls     *semaphore.Weighted // prefetches under way for stalled uploads
 	complaints *monitor.Complaints
 	metrics    *metrics
 }
 
 // Run is the named store until ctx ends.
 func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
-	n := &node{name: name, config: cfg, log: log, reads: newReads(), complaints: monitor.NewComplaints(log)}
+	n := &node{name: name, config: cfg, log: log, reads: newReads(), stalls: semaphore.NewWeighted(maxStalls), complaints: monitor.NewComplaints(log)}
 	changed := make(chan struct{}, 1)
 	cfg.OnChange(func(*config.Cluster) { wake(changed) })
 	if err := n.identify(cfg.Current()); err != nil {

@@ -18,8 +18,9 @@ func pieceSize(segment int64) int { return int(min(max(segment/4, minPiece), max
 // stager gathers a copy's bytes into pieces. It holds memory only while it holds bytes.
 type stager struct {
 	*medialog.Copy
-	size  int
-	piece []byte
+	size     int
+	piece    []byte
+	appended int64
 }
 
 func (s *stager) Write(p []byte) (int, error) {
@@ -56,7 +57,11 @@ func (s *stager) flush(atLeast int) error {
 		return nil
 	}
 	defer s.drop()
-	return s.Append(s.piece)
+	if err := s.Append(s.piece); err != nil {
+		return err
+	}
+	s.appended += int64(len(s.piece))
+	return nil
 }
 
 func (s *stager) drop() {

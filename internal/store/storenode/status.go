@@ -49,6 +49,7 @@ func (n *node) status() Status {
 		ConfigRefusal: message(n.config.Refusal()), CertificateExpires: n.creds.Expires(),
 	}
 	n.voter.current().read(func(core *store.Store, now timeline.Instant) { s.Status = core.Status(now) })
+	s.Counters.FetchedBytes = n.fetched.Load()
 	if s.Disk.VotesFailure != "" {
 		s.Voting, s.Reason = false, s.Disk.VotesFailure
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/cmaf"
+	"lockstep/internal/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/ingest"
 	"lockstep/internal/store/medialog"
@@ -26,6 +27,10 @@ const (
 	oversize, minCopyLimit = 10, 8 << 20
 )
 
+func copyLimit(ch *config.Channel, track int) int64 {
+	return max(oversize*segmentSize(ch, track), minCopyLimit)
+}
+
 // upload takes what the Inspector finds in one request to the media log and the core.
 //
 // When the store cannot keep a copy, the upload goes on and the answer says so at its end: the
@@ -40,7 +45,9 @@ type upload struct {
 	stream  bool   // the body began with an init segment
 
 	stager      stager // its Copy is nil if the bytes are not being kept
+	draft       *draft // set while the stager has a Copy
 	size, limit int64
+	paced       int64 // the size at the last Progress
 	refused     error // why the current copy is not kept
 
 	mediaTime, reported time.Duration
@@ -87,9 +94,8 @@ func (u *upload) Begin(slot timeline.Slot) error {
 	if u.stream {
 		u.extendDeadline()
 	}
-	expected := segmentSize(u.ref.Channel, u.ref.Track)
 	u.life, u.ref.Slot, u.reportAt = u.node.voter.current(), slot, 0
-	u.size, u.limit = 0, max(oversize*expected, minCopyLimit)
+	u.size, u.paced, u.limit = 0, 0, copyLimit(u.ref.Channel, u.ref.Track)
 
 	var keep bool
 	u.refused = u.life.do(func(core *store.Store, now timeline.Instant) (err error) {
@@ -100,8 +106,10 @@ func (u *upload) Begin(slot timeline.Slot) error {
 		return u.refused
 	}
 	if u.refused == nil && keep {
-		u.stager.size = pieceSize(expected)
-		u.stager.Copy, u.refused = u.node.media.Begin(medialog.Ingest)
+		u.stager = stager{size: pieceSize(segmentSize(u.ref.Channel, u.ref.Track))}
+		if u.stager.Copy, u.refused = u.node.media.Begin(medialog.Ingest); u.refused == nil {
+			u.draft = u.intake.drafts.begin(slot, u.stager.Copy)
+		}
 	}
 	return nil
 }
@@ -125,7 +133,11 @@ func (u *upload) Progress(mediaTime time.Duration) error {
 		u.report()
 	}
 	if u.stager.Copy != nil {
-		u.check(u.stager.pause())
+		u.publish(u.stager.pause(), growing)
+	}
+	if u.size > u.paced {
+		u.paced = u.size
+		u.intake.lookout.advance(u.node, u.ref, mediaTime)
 	}
 	return nil
 }
@@ -146,6 +158,10 @@ func (u *upload) End(c ingest.Copy) error {
 	defer u.release()
 	u.report()
 	u.node.metrics.ingested.Add(float64(u.size))
+	u.intake.lookout.end(u.node, u.ref, c)
+	if c.Verdict == ingest.Complete && u.stager.Copy != nil {
+		u.publish(u.stager.flush(1), complete) // a peer that is reading it syncs at the same time
+	}
 	if c.Verdict == ingest.Complete && u.stager.Copy != nil {
 		at, err := u.stager.commit()
 		if u.check(err); err == nil {
@@ -199,8 +215,16 @@ func (u *upload) check(err error) {
 	}
 }
 
+// publish lets peers read what a flush has put in the log, if it succeeded.
+func (u *upload) publish(flushErr error, state draftState) {
+	if u.check(flushErr); flushErr == nil {
+		u.intake.drafts.update(u.draft, u.stager.appended, state)
+	}
+}
+
 func (u *upload) release() {
 	if u.stager.Copy != nil {
+		u.intake.drafts.update(u.draft, u.stager.appended, abandoned)
 		u.stager.close()
 		u.stager.Copy = nil
 	}
