@@ -29,6 +29,8 @@ var gaps = map[string]audience.Gap{
 	"one-video":   {Ahead: 2, Slots: 1, Tracks: []int{0}},
 	"all-video":   {Ahead: 2, Slots: 1, Tracks: []int{0, 1}},
 	"audio":       {Ahead: 2, Slots: 1, Tracks: []int{2}},
+	"audio-4":     {Ahead: 2, Slots: 4, Tracks: []int{2}},
+	"all-video-4": {Ahead: 2, Slots: 4, Tracks: []int{0, 1}},
 	"join-newest": {Ahead: 0, Slots: 1, Tracks: audience.AllTracks},
 	"join-2-back": {Ahead: -2, Slots: 1, Tracks: audience.AllTracks},
 	"join-3-back": {Ahead: -3, Slots: 1, Tracks: audience.AllTracks},
@@ -39,6 +41,15 @@ var gaps = map[string]audience.Gap{
 	"join-silent": {Ahead: -14, Slots: 17, Tracks: audience.AllTracks},
 	"start-over":  {Ahead: -12, Slots: 2, Tracks: audience.AllTracks, Form: manifest.Event},
 	"recording":   {Ahead: -12, Slots: 2, Tracks: audience.AllTracks, Form: manifest.Recording},
+
+	"audio-15":        {Ahead: 2, Slots: 15, Tracks: []int{2}},
+	"all-video-15":    {Ahead: 2, Slots: 15, Tracks: []int{0, 1}},
+	"join-no-audio":   {Ahead: -6, Slots: 8, Tracks: []int{2}},
+	"join-no-video":   {Ahead: -6, Slots: 8, Tracks: []int{0, 1}},
+	"recorded-whole":  {Ahead: -12, Slots: 3, Lead: 2, Tracks: audience.AllTracks, Form: manifest.Recording},
+	"recorded-audio":  {Ahead: -12, Slots: 3, Lead: 2, Tracks: []int{2}, Form: manifest.Recording},
+	"recorded-video":  {Ahead: -12, Slots: 3, Lead: 2, Tracks: []int{0, 1}, Form: manifest.Recording},
+	"recorded-to-end": {Ahead: -12, Slots: 3, Lead: 2, Last: true, Tracks: audience.AllTracks, Form: manifest.Recording},
 }
 
 func main() {

@@ -1,14 +1,6 @@
 package main
 
-import (
-	"fmt"
-	"regexp"
-	"strconv"
-	"strings"
-	"time"
-
-	"lockstep/test/players/audience"
-)
+import "regexp"
 
 // variant is one way to write a gap, or to set a player up for it.
 type variant struct {
@@ -41,11 +33,17 @@ var variants = []variant{
 
 	{name: "delay-6", players: "dash", rewrite: replace(`Delay="PT10S"`, `Delay="PT6S"`)},
 	{name: "no-duration", players: "dash", rewrite: replace(` duration="[^"]*"`, "")},
-	{name: "no-period", players: "dash", rewrite: replace(emptyPeriod, "")},
-	{name: "closed", players: "dash", rewrite: closeLast},
-	{name: "closed-zero-first", players: "dash", rewrite: closeWith(`<Period id="none" start="PT0S" duration="PT0S"/>`, "")},
-	{name: "closed-early-first", players: "dash", rewrite: closeWith(`<Period id="next"/>`, "")},
-	{name: "closed-empty-last", players: "dash", rewrite: closeWith("", `<Period id="next"/>`)},
+	{name: "gone", players: "dash", rewrite: replace(`gap/`, "")},
+	{name: "empty-timeline", players: "dash", rewrite: replace(`(</FailoverContent>\n<SegmentTimeline>).*</`, "$1</")},
+	{name: "no-set", players: "dash", rewrite: chain(keepPeriods(1), dropGapSets)},
+	{name: "jump", players: "dash", rewrite: jumpTimelines},
+	{name: "offer-lost", players: "dash", rewrite: replace(`</AdaptationSet>\n<AdaptationSet .*\n<EssentialProperty.*\n`, "")},
+	{name: "skip-slot", players: "dash", rewrite: skipSlot},
+	{name: "no-period", players: "dash", rewrite: chain(skipSlot, replace(emptyPeriod, ""))},
+	{name: "closed", players: "dash", rewrite: chain(skipSlot, closeLast)},
+	{name: "closed-zero-first", players: "dash", rewrite: chain(skipSlot, closeWith(`<Period id="none" start="PT0S" duration="PT0S"/>`, ""))},
+	{name: "closed-early-first", players: "dash", rewrite: chain(skipSlot, closeWith(`<Period id="next"/>`, ""))},
+	{name: "closed-empty-last", players: "dash", rewrite: chain(skipSlot, closeWith("", `<Period id="next"/>`))},
 
 	{name: "call-play", players: `hls\.js`, setup: `player.on("hlsManifestParsed", () => video.play())`},
 	{name: "on-boundary", players: `hls\.js`, setup: `player.config.startOnSegmentBoundary = true`},
@@ -58,38 +56,11 @@ func replace(pattern, with string) func(string) string {
 	return func(manifest string) string { return expression.ReplaceAllString(manifest, with) }
 }
 
-var (
-	publishTime = regexp.MustCompile(`publishTime="([^"]*)"`)
-	lastPeriod  = regexp.MustCompile(`(?s)^(.*<Period id="(\d+)" start="[^"]*")>\n<Adapt.*?<SegmentTimeline>(.*?)</SegmentTimeline>`)
-	timelineRun = regexp.MustCompile(`<S(?: t="(\d+)")? d="(\d+)"(?: r="(\d+)")?`)
-)
-
-// closeLast gives a live MPD's last Period a duration as soon as a gap follows it.
-func closeLast(mpd string) string {
-	last, published := lastPeriod.FindStringSubmatch(mpd), publishTime.FindStringSubmatch(mpd)
-	if last == nil || published == nil {
-		return mpd
-	}
-	number := func(digits string) int64 { n, _ := strconv.ParseInt(digits, 10, 64); return n }
-	var ticks int64
-	for _, run := range timelineRun.FindAllStringSubmatch(last[3], -1) {
-		ticks += number(run[1]) + number(run[2])*(1+number(run[3]))
-	}
-	ch := audience.NewChannel()
-	end, _ := ch.Tracks[0].Grid.SlotNamed(ticks)
-	if at, _ := time.Parse(time.RFC3339, published[1]); end == ch.SlotAt(at) {
-		return mpd
-	}
-	return fmt.Sprintf(`%s duration="PT%.0fS"%s`, last[1], ch.Segment.Times(end-number(last[2])).Seconds(), mpd[len(last[1]):])
-}
-
-// closeWith is closeLast, with a placeholder before or after so that the Period is not alone.
-func closeWith(before, after string) func(string) string {
-	return func(mpd string) string {
-		closed := closeLast(mpd)
-		if closed == mpd {
-			return mpd
+func chain(rewrites ...func(string) string) func(string) string {
+	return func(manifest string) string {
+		for _, rewrite := range rewrites {
+			manifest = rewrite(manifest)
 		}
-		return strings.Replace(strings.Replace(closed, "<Period ", before+"<Period ", 1), "<UTCTiming", after+"<UTCTiming", 1)
+		return manifest
 	}
 }

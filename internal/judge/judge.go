@@ -112,9 +112,7 @@ func (tr *trial) judgeChannel(ch *Channel, playlists []*Playlist, source *Source
 		t.judgeLag()
 		t.judgeReads(ch.Tracks[i].Timescale)
 		t.judgeGaps()
-	}
-	for _, t := range tracks {
-		t.judgeDASH(tracks)
+		t.judgeDASH()
 		tr.report.BadSlots += len(t.blamed)
 	}
 }

@@ -84,7 +84,7 @@ func (s *scene) copyAt(site int16) *Read {
 
 // gap lists the victim as a gap that nobody holds.
 func (s *scene) gap() {
-	entryOf(&s.hls).Gap, *entryOf(&s.dash) = true, Entry{Slot: victim, Gap: true}
+	entryOf(&s.hls).Gap, entryOf(&s.dash).Gap = true, true
 	s.served(0).Status, s.served(1).Status, s.copyAt(0).Status, s.copyAt(1).Status = 410, 410, 404, 404
 }
 
@@ -113,7 +113,7 @@ func (s *scene) stall(lasts Time) {
 func (s *scene) file(t testing.TB) []byte {
 	var file bytes.Buffer
 	w := NewWriter(&file)
-	early, late := s.hls, Playlist{Answers: s.hls.Answers[len(s.hls.Answers)/2:]}
+	early, late := s.hls, Playlist{Track: s.hls.Track, Answers: s.hls.Answers[len(s.hls.Answers)/2:]}
 	early.Answers = s.hls.Answers[:len(s.hls.Answers)/2]
 	w.Add(0, []*Playlist{&early, &s.dash})
 	w.Add(0, []*Playlist{&late})
@@ -170,6 +170,16 @@ func TestEachViolationIsCaught(t *testing.T) {
 		}},
 		{"a gap that serves media", Different, func(s *scene) { s.gap(); s.withhold(0, 1, 2); s.served(1).Status = 200 }},
 		{"a hole in DASH alone", Different, func(s *scene) { *entryOf(&s.dash) = Entry{Slot: victim, Gap: true} }},
+		{"a gap in DASH alone", Different, func(s *scene) { entryOf(&s.dash).Gap = true }},
+		{"a gap that DASH lists as media", Different, func(s *scene) { s.gap(); s.withhold(0, 1, 2); entryOf(&s.dash).Gap = false }},
+		{"a gap that DASH skips and does not mark", Different, func(s *scene) {
+			s.gap()
+			s.withhold(0, 1, 2)
+			*entryOf(&s.dash) = Entry{Slot: victim, Gap: true}
+		}},
+		{"an MPD without its oldest segment", Different, func(s *scene) { s.dash.Answers[len(s.dash.Answers)-1].First++ }},
+		{"an MPD without its newest segment", Different, func(s *scene) { s.dash.Answers[victim-firstSlot].Last-- }},
+		{"an MPD without the track", Different, func(s *scene) { a := &s.dash.Answers[victim-firstSlot]; a.First, a.Last = 0, -1 }},
 		{"not found", Unfetchable, func(s *scene) { s.served(1).Status = 404 }},
 		{"not found, though the region is cut off", Unfetchable, func(s *scene) { s.served(1).Status = 404; s.outage(9000*ms, Packager, "south", "") }},
 		{"refused with no fault", Unfetchable, func(s *scene) { s.served(1).Status = 503 }},
@@ -213,6 +223,25 @@ func TestEachViolationIsCaught(t *testing.T) {
 				t.Errorf("want only %s, got:\n%v", c.want, report)
 			}
 		})
+	}
+}
+
+func TestAGapOnOneTrackDoesNotExcuseHidingAnother(t *testing.T) {
+	lost, hidden := healthy(), healthy()
+	lost.gap()
+	lost.withhold(0, 1, 2)
+	for i := range lost.Source.Losses {
+		lost.Source.Losses[i].Track = "720p"
+	}
+	ch := &lost.Cluster.Channels[0]
+	ch.Tracks = append(ch.Tracks, Track{"360p", "30000/1001", "0", 30000})
+	hidden.Record, hidden.hls.Track, hidden.dash.Track = lost.Record, 1, 1
+	if report := verdictOn(t, lost, hidden); !report.Clean() {
+		t.Fatalf("with the other track listed:\n%v", report)
+	}
+	*entryOf(&hidden.dash) = Entry{Slot: victim, Gap: true}
+	if report := verdictOn(t, lost, hidden); report.BadSlots != 1 || report.Examples[0].Playlist != "news/360p" {
+		t.Errorf("with the other track left out:\n%v", report)
 	}
 }
 

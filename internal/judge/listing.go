@@ -2,7 +2,6 @@ package judge
 
 import (
 	"cmp"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -29,7 +28,7 @@ func (t *track) judgeEntries() {
 			} else {
 				seen[e.Slot] = e
 			}
-			if !p.DASH || !e.Gap {
+			if !p.DASH || !e.leftOut() {
 				t.judgeBounds(e)
 			}
 		}
@@ -140,45 +139,4 @@ func (t *track) judgeRewinds(p *Playlist) {
 		}
 	}
 	t.judgeForward(answered(open), false)
-}
-
-// judgeDASH checks the MPD against HLS. An MPD may leave a slot out only if some track has a gap in
-// it, and must hold every other slot that is due.
-func (t *track) judgeDASH(ladder []*track) {
-	whole := func(slot int64) bool {
-		return !slices.ContainsFunc(ladder, func(o *track) bool { e, ok := o.entries[slot]; return !ok || e.Gap })
-	}
-	slots := slices.Sorted(maps.Keys(t.entries))
-	for _, p := range t.playlists {
-		if !p.DASH {
-			continue
-		}
-		for _, e := range p.Entries {
-			if hls, ok := t.entries[e.Slot]; ok && hls.Gap && !e.Gap && !t.channel.Slate {
-				t.blame(Different, e.Slot, "a gap in HLS, but media in DASH")
-			} else if e.Gap && whole(e.Slot) {
-				t.blame(Different, e.Slot, "media in HLS, but left out of DASH")
-			}
-		}
-		for _, a := range p.Answers {
-			if a.Status != http.StatusOK {
-				continue
-			}
-			if next := t.grid.SlotAt(a.Edition + Time(rounding)); next < t.channel.End && t.due(next, int(a.Origin)) < a.Sent {
-				t.blame(Late, next, "%s gave an MPD from before its end at %.3f s", t.origin(a.Origin), t.since(a.Sent))
-			}
-			if a.Last < a.First {
-				continue
-			}
-			next, _ := slices.BinarySearch(slots, a.Last+1)
-			for _, slot := range slots[next:] {
-				if t.due(slot, int(a.Origin)) >= a.Sent {
-					break
-				}
-				if whole(slot) {
-					t.blame(Late, slot, "not in the MPD of %s at %.3f s", t.origin(a.Origin), t.since(a.Sent))
-				}
-			}
-		}
-	}
 }

@@ -109,6 +109,9 @@ type Entry struct {
 	Gap    bool
 }
 
+// leftOut reports whether the entry only stands for a slot that an MPD skips.
+func (e Entry) leftOut() bool { return e.Gap && e.Length == 0 }
+
 // Purpose is why a segment was read.
 type Purpose uint8
 

@@ -46,6 +46,7 @@ func TestGolden(t *testing.T) {
 		"ended.mpd":           MPD(ended),
 		"slate.m3u8":          Media(slate, 1, false),
 		"slate.mpd":           MPD(slate),
+		"one-kind.mpd":        MPD(history{ch, []int{0, 4, 4, 3, 5}}.whole(Recording)),
 		"silent.mpd":          MPD(h.listing(Live, today+4, today+6, false)),
 	} {
 		path := filepath.Join("testdata", name)

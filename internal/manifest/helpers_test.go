@@ -96,6 +96,6 @@ func drawHistory(t *rapid.T) history {
 	ch.First = rapid.Int64Range(0, 900_000_000).Draw(t, "first")
 	ch.Slate = rapid.Bool().Draw(t, "slate")
 	ch.External = rapid.Bool().Draw(t, "external")
-	gap := rapid.SampledFrom([]int{0, 0, 0, 0, 0, 0, 7, 7, 7, 1, 2, 3, 4})
+	gap := rapid.SampledFrom([]int{0, 0, 0, 0, 0, 0, 7, 7, 7, 1, 2, 3, 4, 5, 6})
 	return history{ch, rapid.SliceOfN(gap, 1, 40).Draw(t, "gaps")}
 }

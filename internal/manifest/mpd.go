@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"strconv"
 	"time"
 
 	"lockstep/internal/cmaf"
@@ -8,48 +9,32 @@ import (
 	"lockstep/internal/timeline"
 )
 
-// kinds is the order of the AdaptationSets; a set's id is its position here.
+// kinds is the order of the AdaptationSets. A set's id is its position here; the sets that hold
+// only a kind's lost renditions come after.
 var kinds = [...]config.Kind{config.Video, config.Audio}
 
 // delaySlots is how far behind live a DASH player should stay: a segment's own length, the three
 // that publishing may trail by, and one update period.
 const delaySlots = 5
 
-// MPD renders the DASH manifest.
+// MPD renders the DASH manifest. Like HLS it lists every slot of every track, and marks the gaps.
 func MPD(l Listing) []byte {
 	ch := l.Channel
 	all := periods(&l)
-	if len(all) == 0 {
-		// The schema wants a Period. This one is empty, and is where media may come next.
-		all = []period{{start: l.to(), from: l.to(), to: l.to()}}
-	}
-	inits := make([]cmaf.Init, len(ch.Tracks))
-	for i := range inits {
-		inits[i] = l.describe(i)
-	}
+	inits := describeAll(&l)
 
-	// A recording plays its Periods back to back; the other forms keep to the epoch's timeline.
-	length := ch.Segment.Times(l.to())
+	// A recording starts at zero; the other forms keep to the epoch's timeline.
+	var zero timeline.Slot
 	if l.Form == Recording {
-		var slots int64
-		for _, p := range all {
-			slots += p.to - p.from
-		}
-		length = ch.Segment.Times(slots)
+		zero = l.from()
 	}
 
-	t := newText(1024 + 300*int64(len(l.Backups)+len(all)*len(ch.Tracks)) + 24*min(l.to()-l.from(), 1<<16))
-	t.mpdHeader(&l, length)
+	t := newText(1024 + 512*int64(len(l.Backups)+len(all)*len(ch.Tracks)) + 24*min(l.to()-l.from(), 1<<16))
+	t.mpdHeader(&l, ch.Segment.Times(l.to()-zero))
 	t.backups(&l)
-	var played int64
 	for i, p := range all {
-		position := p.start
-		if l.Form == Recording {
-			position = played
-		}
-		// The last Period stays open during a gap: dash.js ends for good at the end of a sole Period.
-		t.periodElement(ch, inits, p, position, i < len(all)-1 || l.finished())
-		played += p.to - p.from
+		// The last Period stays open: it may grow, and dash.js ends for good at the end of a sole Period.
+		t.periodElement(ch, inits, p, p.start-zero, i < len(all)-1 || l.finished())
 	}
 	if l.Form != Recording {
 		for _, base := range append([]string{""}, l.Backups...) {
@@ -100,7 +85,7 @@ func (t *text) backups(l *Listing) {
 }
 
 // periodElement writes a Period that starts position slots into the presentation.
-func (t *text) periodElement(ch *config.Channel, inits []cmaf.Init, p period, position int64, closed bool) {
+func (t *text) periodElement(ch *config.Channel, inits descriptions, p period, position int64, closed bool) {
 	start := ch.Segment.Times(position)
 	t.raw(`<Period id="`).number(p.start).raw(`" start="`).period(start)
 	if closed {
@@ -108,26 +93,41 @@ func (t *text) periodElement(ch *config.Channel, inits []cmaf.Init, p period, po
 	}
 	t.raw("\">\n")
 	for id, kind := range kinds {
-		opened := false
-		for i, choice := range p.tracks {
-			if ch.Tracks[i].Kind != kind || choice.IsGap() && !ch.Slate {
-				continue
+		// Players need a set of each kind in every Period, but must not pick a gap while there is media.
+		aside := !ch.Slate && hasMedia(ch, p.tracks, kind)
+		var offered, withheld []int
+		for _, i := range tracksOf(ch, kind) {
+			if aside && p.tracks[i].IsGap() {
+				withheld = append(withheld, i)
+			} else {
+				offered = append(offered, i)
 			}
-			if !opened {
-				t.raw(`<AdaptationSet id="`).number(int64(id)).raw(`" contentType="`).raw(string(kind))
-				t.raw(`" mimeType="`).raw(string(kind)).raw("/mp4\" startWithSAP=\"1\">\n")
-				opened = true
-			}
-			t.representation(ch, &ch.Tracks[i], &inits[i], p, choice.IsGap())
 		}
-		if opened {
-			t.raw("</AdaptationSet>\n")
-		}
+		t.adaptationSet(ch, inits, p, id, offered, "")
+		t.adaptationSet(ch, inits, p, len(kinds)+id, withheld, `<EssentialProperty schemeIdUri="`+gapScheme+"\"/>\n")
 	}
 	t.raw("</Period>\n")
 }
 
-func (t *text) representation(ch *config.Channel, track *config.Track, init *cmaf.Init, p period, slate bool) {
+// adaptationSet writes tracks of one kind, if there are any.
+func (t *text) adaptationSet(ch *config.Channel, inits descriptions, p period, id int, tracks []int, property string) {
+	if len(tracks) == 0 {
+		return
+	}
+	kind := string(ch.Tracks[tracks[0]].Kind)
+	t.raw(`<AdaptationSet id="`).number(int64(id)).raw(`" contentType="`).raw(kind)
+	t.raw(`" mimeType="`).raw(kind).raw("/mp4\" startWithSAP=\"1\">\n").raw(property)
+	for _, i := range tracks {
+		if p.tracks[i].IsGap() {
+			t.representation(ch, &ch.Tracks[i], &inits.gap[i], p, true)
+		} else {
+			t.representation(ch, &ch.Tracks[i], &inits.media[i], p, false)
+		}
+	}
+	t.raw("</AdaptationSet>\n")
+}
+
+func (t *text) representation(ch *config.Channel, track *config.Track, init *cmaf.Init, p period, gap bool) {
 	g := &track.Grid
 	t.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(peakBitrate(track.Bitrate))
 	if init.Codec != "" {
@@ -142,16 +142,24 @@ func (t *text) representation(ch *config.Channel, track *config.Track, init *cma
 		t.number(int64(init.Channels)).raw("\"/>\n")
 	}
 	var initFolder, mediaFolder string
-	if slate {
+	switch {
+	case gap && ch.Slate:
 		t.raw(`<SupplementalProperty schemeIdUri="` + slateClass + "\"/>\n")
 		if mediaFolder = SlateFolder; ch.External {
 			initFolder = SlateFolder
 		}
+	case gap:
+		initFolder, mediaFolder = GapFolder, GapFolder
 	}
 	offset := timeline.NewRatio(1, g.Timescale).Into(ch.Segment.Times(p.start))
 	t.raw(`<SegmentTemplate timescale="`).number(g.Timescale).raw(`" presentationTimeOffset="`).number(offset)
 	t.raw(`" initialization="$RepresentationID$/`).raw(initFolder)
 	t.raw(`init.mp4" media="$RepresentationID$/`).raw(mediaFolder).raw("$Time$.m4s\">\n")
+	if gap {
+		// With no d it lasts to the Period's end, so it stays as it is while the Period grows.
+		t.raw(`<FailoverContent valid="`).raw(strconv.FormatBool(ch.Slate))
+		t.raw(`"><FCS t="`).number(g.Name(p.from)).raw("\"/></FailoverContent>\n")
+	}
 	t.segmentTimeline(g, p.from, p.to)
 	t.raw("</SegmentTemplate>\n</Representation>\n")
 }

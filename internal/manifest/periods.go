@@ -8,25 +8,21 @@ import (
 	"lockstep/internal/timeline"
 )
 
-// period is a DASH Period: slots in which each track either has every segment or has none. So no
-// timeline has a jump in it, which dash.js would not cross.
+// period is a DASH Period: slots in which each track either has every segment or has none, since
+// a Representation has one template for all its URLs.
 type period struct {
 	start    timeline.Slot // its id and start; below from once its first slots have left the window
 	from, to timeline.Slot // the slots listed
 	tracks   []outcome.Choice
 }
 
-// periods cuts a listing at its gaps. A Period's start must never change, and Run is all that is
-// known of the slots that have left a live window: so there, each slot with a gap stands alone.
+// periods cuts a listing at its gaps, and leaves no slot out. A Period's start must never change, and Run
+// is all that is known of the slots that have left a live window: so there, each slot with a gap stands alone.
 func periods(l *Listing) []period {
 	var all []period
 	for i, row := range l.Rows {
-		whole := !row.HasGap()
-		if !whole && !l.Channel.Slate && !playable(l.Channel, row) {
-			continue
-		}
-		grows := whole || l.Form != Live
-		if last := len(all) - 1; grows && last >= 0 && all[last].to == row.From && sameGaps(all[last].tracks, row.Tracks) {
+		grows := !row.HasGap() || l.Form != Live
+		if last := len(all) - 1; grows && last >= 0 && sameGaps(all[last].tracks, row.Tracks) {
 			all[last].to = row.To
 			continue
 		}
@@ -45,16 +41,14 @@ func periods(l *Listing) []period {
 	return all
 }
 
-// playable reports whether a row has a segment of each kind in the ladder. Browsers cannot play a
-// Period that lacks sound or pictures between two that have both.
-func playable(ch *config.Channel, row outcome.Row) bool {
-	var wanted, found [2]bool
-	for i, choice := range row.Tracks {
-		kind := slices.Index(kinds[:], ch.Tracks[i].Kind)
-		wanted[kind] = true
-		found[kind] = found[kind] || !choice.IsGap()
+// hasMedia reports whether any track of a kind has a segment.
+func hasMedia(ch *config.Channel, choices []outcome.Choice, kind config.Kind) bool {
+	for i, choice := range choices {
+		if ch.Tracks[i].Kind == kind && !choice.IsGap() {
+			return true
+		}
 	}
-	return wanted == found
+	return false
 }
 
 func sameGaps(a, b []outcome.Choice) bool {

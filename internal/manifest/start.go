@@ -51,6 +51,11 @@ func (l *Listing) lost(n timeline.Slot) bool {
 	return i >= 0 && !playable(l.Channel, l.Rows[i])
 }
 
+// playable reports whether a row has a segment of each kind in the ladder.
+func playable(ch *config.Channel, row outcome.Row) bool {
+	return !slices.ContainsFunc(ch.Tracks, func(t config.Track) bool { return !hasMedia(ch, row.Tracks, t.Kind) })
+}
+
 // startBack writes where to start in a live window, counted back from its end.
 func (t *text) startBack(l *Listing) {
 	if n, steer := l.startSlot(); steer {

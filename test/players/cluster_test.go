@@ -66,25 +66,22 @@ func TestAChangeOfRegionOnEveryRequestIsInvisible(t *testing.T) {
 
 func TestPlayersLeaveADeadRegionByThemselves(t *testing.T) {
 	t.Parallel()
-	h := open(t, false)
-	h.awaitSlots(settled)
-	// The first region is the hard case: it is also the first backup.
-	h.seat(h.Viewers(0), audience.HLSJS, audience.ShakaHLS, advised(audience.ShakaHLS), advised(audience.DashJS), advised(audience.ShakaDASH))
-	h.watchThrough(h.now() - 2)
-	h.Processes.At(h.Config.Regions[0].Name).Kill()
-	h.watchThrough(h.now() + 4)
-	h.leave(seamless)
-}
-
-func TestShakaLeavesAnyOtherRegionWithItsDefaults(t *testing.T) {
-	t.Parallel()
-	h := open(t, false)
-	h.awaitSlots(settled)
-	h.seat(h.Viewers(2), audience.ShakaDASH)
-	h.watchThrough(h.now() - 2)
-	h.Processes.At(h.Config.Regions[2].Name).Kill()
-	h.watchThrough(h.now() + 4)
-	h.leave(seamless)
+	for region, players := range map[int][]audience.Player{
+		// The first region is the hard case: it is also the first backup. Shaka leaves any other with its defaults.
+		0: {audience.HLSJS, audience.ShakaHLS, advised(audience.ShakaHLS), advised(audience.DashJS), advised(audience.ShakaDASH)},
+		2: {audience.ShakaDASH},
+	} {
+		t.Run(local.RegionNames[region], func(t *testing.T) {
+			t.Parallel()
+			h := open(t, false)
+			h.awaitSlots(settled)
+			h.seat(h.Viewers(region), players...)
+			h.watchThrough(h.now() - 2)
+			h.Processes.At(h.Config.Regions[region].Name).Kill()
+			h.watchThrough(h.now() + 4)
+			h.leave(seamless)
+		})
+	}
 }
 
 func TestPlayersCrossARealGap(t *testing.T) {
@@ -94,12 +91,7 @@ func TestPlayersCrossARealGap(t *testing.T) {
 	h.seat(h.Viewers(0), audience.Players...)
 	lost := h.drop(300*time.Millisecond, local.SiteNames[:]...)
 	h.watchThrough(lost + 2)
-	h.leave(func(_ audience.Player, e audience.Experience) error {
-		if e.Jumped < h.channel.Duration()-hiccup {
-			return errors.New("it met no gap")
-		}
-		return crosses(e, h.channel.Duration())
-	})
+	h.leave(h.crossed(1))
 }
 
 func TestTheSlateFillsAGap(t *testing.T) {

@@ -5,6 +5,7 @@ package players
 import (
 	"context"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,19 +28,24 @@ func TestGaps(t *testing.T) {
 	all := audience.AllTracks
 	defaults := audience.Players
 	withAdvice := []audience.Player{advised(audience.HLSJS), advised(audience.ShakaHLS), advised(audience.DashJS), advised(audience.ShakaDASH)}
+	dash, sound, pictures := defaults[2:], []int{2}, []int{0, 1}
 	browser := launch(t)
 	var playing errgroup.Group
 	playing.SetLimit(max(2, runtime.NumCPU()/4))
 	for _, trial := range []trial{
 		{"across three slots", audience.Gap{Ahead: 2, Slots: 3, Tracks: all}, []audience.Player{audience.HLSJS, withAdvice[1], audience.DashJS, audience.ShakaDASH}},
-		{"across a gap in the sound", audience.Gap{Ahead: 2, Slots: 1, Tracks: []int{2}}, defaults},
+		{"across a gap in the sound", audience.Gap{Ahead: 2, Slots: 1, Tracks: sound}, defaults},
+		{"across a gap in the pictures", audience.Gap{Ahead: 2, Slots: 1, Tracks: pictures}, dash},
+		{"across a gap in one rendition", audience.Gap{Ahead: 2, Slots: 1, Tracks: []int{0}}, dash},
+		{"across more than the window", audience.Gap{Ahead: 2, Slots: 15, Tracks: all}, dash},
+		{"a recording with no sound for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 2, Tracks: sound, Form: manifest.Recording}, dash},
+		{"a recording with no pictures for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 2, Tracks: pictures, Form: manifest.Recording}, dash},
 		{"joining where players start", audience.Gap{Ahead: -2, Slots: 1, Tracks: all}, defaults},
 		{"a gap at the window's start", audience.Gap{Ahead: -9, Slots: 3, Tracks: all}, defaults},
-		// dash.js is reliable only while the Period before the gap is well inside the window.
 		{"across six slots", audience.Gap{Ahead: 2, Slots: 6, Tracks: all}, []audience.Player{audience.DashJS}},
 		{"across eight slots", audience.Gap{Ahead: 2, Slots: 8, Tracks: all}, []audience.Player{audience.HLSJS, audience.ShakaHLS, audience.ShakaDASH}},
-		{"joining during a gap", audience.Gap{Ahead: -6, Slots: 8, Tracks: all}, defaults[:2]},
-		{"joining a silent channel", audience.Gap{Ahead: -14, Slots: 16, Tracks: all}, withAdvice},
+		{"joining during a gap", audience.Gap{Ahead: -6, Slots: 8, Tracks: all}, defaults},
+		{"joining a silent channel", audience.Gap{Ahead: -14, Slots: 16, Tracks: all}, slices.Concat(withAdvice, dash)},
 		{"a start-over that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Event}, defaults},
 		{"a recording that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Recording}, defaults},
 	} {

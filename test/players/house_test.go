@@ -142,6 +142,16 @@ func seamless(_ audience.Player, e audience.Experience) error {
 	return nil
 }
 
+// crossed demands that a viewer met a gap, and crossed it as one of at most so many slots.
+func (h *house) crossed(slots int64) func(audience.Player, audience.Experience) error {
+	return func(_ audience.Player, e audience.Experience) error {
+		if e.Jumped < h.channel.Duration()-hiccup {
+			return errors.New("it met no gap")
+		}
+		return crosses(e, h.channel.Segment.Times(slots))
+	}
+}
+
 // crosses allows a stall of a gap's length, and no skip but the gap itself.
 func crosses(e audience.Experience, gap time.Duration) error {
 	switch {

@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,22 +14,29 @@ import (
 // mostSlots bounds the slots that one live MPD may span.
 const mostSlots = 1 << 16
 
+// segmentURL is the template that gives the URLs which HLS lists.
+const segmentURL = "$RepresentationID$/$Time$.m4s"
+
 type mpd struct {
 	XMLName   xml.Name  `xml:"MPD"`
 	Available time.Time `xml:"availabilityStartTime,attr"`
 	Published time.Time `xml:"publishTime,attr"`
 	Periods   []struct {
-		Start           string           `xml:"start,attr"`
-		Representations []representation `xml:"AdaptationSet>Representation"`
+		Start string `xml:"start,attr"`
+		Sets  []struct {
+			Essential       []struct{}       `xml:"EssentialProperty"`
+			Representations []representation `xml:"Representation"`
+		} `xml:"AdaptationSet"`
 	} `xml:"Period"`
 }
 
 type representation struct {
 	ID       string `xml:"id,attr"`
 	Template struct {
-		Timescale int64  `xml:"timescale,attr"`
-		Offset    int64  `xml:"presentationTimeOffset,attr"`
-		Media     string `xml:"media,attr"`
+		Timescale int64      `xml:"timescale,attr"`
+		Offset    int64      `xml:"presentationTimeOffset,attr"`
+		Media     string     `xml:"media,attr"`
+		Failovers []failover `xml:"FailoverContent>FCS"`
 		Runs      []struct {
 			Time     *int64 `xml:"t,attr"`
 			Duration uint32 `xml:"d,attr"`
@@ -37,8 +45,14 @@ type representation struct {
 	} `xml:"SegmentTemplate"`
 }
 
+// failover marks a stretch of a timeline as a gap. With no duration it lasts to the Period's end.
+type failover struct {
+	Time     int64  `xml:"t,attr"`
+	Duration *int64 `xml:"d,attr"`
+}
+
 // DASH returns a live MPD's publish time and each track's entries. A slot that a track skips between
-// two that it has becomes a gap. slotAt gives the slot of a track's decode time, if there is such a track.
+// two that it has gets an entry of no length. slotAt gives the slot of a track's decode time, if there is such a track.
 func DASH(text []byte, slotAt func(track string, tick int64) (int64, bool)) (judge.Time, map[string][]judge.Entry, error) {
 	var doc mpd
 	if err := xml.Unmarshal(text, &doc); err != nil {
@@ -53,9 +67,14 @@ func DASH(text []byte, slotAt func(track string, tick int64) (int64, bool)) (jud
 		if err != nil {
 			return 0, nil, fmt.Errorf("start of a Period: %w", err)
 		}
-		for _, r := range period.Representations {
-			if tracks[r.ID], err = r.extend(tracks[r.ID], doc.Available.Add(start).UnixNano(), slotAt); err != nil {
-				return 0, nil, fmt.Errorf("representation %.40q: %w", r.ID, err)
+		for _, set := range period.Sets {
+			for _, r := range set.Representations {
+				if len(set.Essential) > 0 && len(r.Template.Failovers) == 0 {
+					continue // players skip such a set, so media in it is not on offer
+				}
+				if tracks[r.ID], err = r.extend(tracks[r.ID], doc.Available.Add(start).UnixNano(), slotAt); err != nil {
+					return 0, nil, fmt.Errorf("representation %.40q: %w", r.ID, err)
+				}
 			}
 		}
 	}
@@ -77,7 +96,12 @@ func (r *representation) extend(entries []judge.Entry, start judge.Time, slotAt 
 		length := int64(run.Duration)
 		for range int(run.Repeat) + 1 {
 			slot, ok := slotAt(r.ID, tick+length/2)
+			gap := slices.ContainsFunc(r.Template.Failovers, func(f failover) bool {
+				return f.Time <= tick && (f.Duration == nil || tick-f.Time < *f.Duration)
+			})
 			switch {
+			case !gap && r.Template.Media != segmentURL:
+				return nil, fmt.Errorf("no gap is marked, but segments are at %.60q", r.Template.Media)
 			case !ok:
 				return nil, errors.New("no such track")
 			case len(entries) > 0 && slot <= entries[len(entries)-1].Slot:
@@ -90,7 +114,7 @@ func (r *representation) extend(entries []judge.Entry, start judge.Time, slotAt 
 			}
 			entries = append(entries, judge.Entry{
 				Slot: slot, Name: tick, Length: time.Duration(nanos(length)), Date: start + nanos(tick-r.Template.Offset),
-				Group: start, Gap: strings.Contains(r.Template.Media, "/slate/"),
+				Group: start, Gap: gap,
 			})
 			tick += length
 		}

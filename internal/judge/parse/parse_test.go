@@ -3,6 +3,7 @@ package parse
 import (
 	"bytes"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -45,9 +46,25 @@ func TestHLSAndDASHOfOneWindowAgree(t *testing.T) {
 		t.Fatalf("got %+v, %v", tracks, err)
 	}
 	for i, e := range tracks["720p"] {
-		if e.Slot != hls[i].Slot || e.Gap != hls[i].Gap || !e.Gap && (e.Name != hls[i].Name || (e.Length-hls[i].Length).Abs() > time.Microsecond) {
+		if e.Slot != hls[i].Slot || e.Gap != hls[i].Gap || e.Name != hls[i].Name || (e.Length-hls[i].Length).Abs() > time.Microsecond {
 			t.Errorf("DASH has %+v where HLS has %+v", e, hls[i])
 		}
+	}
+}
+
+func TestWhatAnMPDHidesHasNoLength(t *testing.T) {
+	const slot, position = `(?s)(<Period id="899000008".*?)`, 6
+	for name, edit := range map[string][2]string{
+		"a Period that is left out": {`(?s)<Period id="899000008".*?</Period>`, ""},
+		"a set that players skip":   {slot + `(<Representation id="360p")`, `$1<EssentialProperty schemeIdUri="urn:x"/>$2`},
+	} {
+		_, tracks, err := DASH(regexp.MustCompile(edit[0]).ReplaceAll(read(t, mpdFile), []byte(edit[1])), slotAt)
+		if err != nil || tracks["360p"][position] != (judge.Entry{Slot: 899000008, Gap: true}) {
+			t.Errorf("%s: got %+v, %v", name, tracks["360p"], err)
+		}
+	}
+	if _, _, err := DASH(regexp.MustCompile(`<FailoverContent.*`).ReplaceAll(read(t, mpdFile), nil), slotAt); err == nil {
+		t.Error("gaps with no mark parsed")
 	}
 }
 

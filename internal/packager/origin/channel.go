@@ -129,7 +129,7 @@ func (c *channel) standing(s *state, q *request) standing {
 func (c *channel) isFinal(s *state, q *request) bool {
 	switch {
 	case q.kind == initSegment:
-		return q.slate || s.hasInits()
+		return q.standIn != noStandIn || s.hasInits()
 	case q.kind == segment:
 		return c.isPast(s, q.slot)
 	case q.form() == manifest.Recording:

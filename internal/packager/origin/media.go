@@ -19,6 +19,8 @@ var gap = func() web.Response {
 	return r
 }()
 
+var missing = newBody([]byte(manifest.MissingContent))
+
 func mediaResponse(track *config.Track, b body) web.Response {
 	contentType := "video/mp4"
 	if track.Kind == config.Audio {
@@ -30,7 +32,7 @@ func mediaResponse(track *config.Track, b body) web.Response {
 func (c *channel) initSegment(s *state, q *request, later web.Replier) web.Response {
 	ch, track := s.Channel, int(q.track)
 	switch {
-	case q.slate:
+	case q.standIn != noStandIn:
 		return mediaResponse(&ch.Tracks[track], newBody(manifest.SlateInit(ch, track)))
 	case s.hasInits():
 		return mediaResponse(&ch.Tracks[track], newBody(s.Inits[track]))
@@ -50,14 +52,14 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	if !live && q.busy {
 		return c.origin.shed(later)
 	}
-	slate := q.slate
+	wanted := q.standIn
 	if found := shelf.Cached(ref, live); found != nil {
-		return c.segmentResponse(ref, found, slate, live, later)
+		return c.segmentResponse(ref, found, wanted, live, later)
 	}
 	done := func(found *segments.Segment, err error) {
 		if err != nil {
 			c.origin.fail(later, err)
-		} else if response := c.segmentResponse(ref, found, slate, live, later); !response.IsLater() {
+		} else if response := c.segmentResponse(ref, found, wanted, live, later); !response.IsLater() {
 			later.Reply(response)
 		}
 	}
@@ -69,11 +71,15 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	return web.Later
 }
 
-// segmentResponse serves media under a segment's URL, and a slate only under a gap's slate URL.
-func (c *channel) segmentResponse(ref segments.Ref, found *segments.Segment, slate, live bool, later web.Replier) web.Response {
+// segmentResponse serves media under a segment's URL, and a stand-in only for a gap.
+func (c *channel) segmentResponse(ref segments.Ref, found *segments.Segment, wanted standIn, live bool, later web.Replier) web.Response {
 	track := &ref.Channel.Tracks[ref.Track]
 	switch {
-	case found.IsGap() && slate:
+	case !found.IsGap() && wanted != noStandIn:
+		return noGap
+	case wanted == missingContent:
+		return mediaResponse(track, missing)
+	case wanted == slate:
 		return c.made(recipe{kind: segment, track: int32(ref.Track), from: ref.Slot}, later,
 			func(context.Context) (body, error) {
 				return newBody(manifest.Slate(ref.Channel, ref.Track, ref.Slot)), nil
@@ -81,8 +87,6 @@ func (c *channel) segmentResponse(ref segments.Ref, found *segments.Segment, sla
 			func(b *body) web.Response { return mediaResponse(track, *b) })
 	case found.IsGap():
 		return gap
-	case slate:
-		return noSlate
 	}
 	response := mediaResponse(track, body{found.Bytes, found.ETag})
 	response.File, response.Low = found.Mirror(), !live

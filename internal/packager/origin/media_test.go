@@ -2,12 +2,15 @@ package origin_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"path"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/cmaf"
 	"lockstep/internal/picture"
 	"lockstep/internal/timeline"
 )
@@ -66,6 +69,22 @@ func TestASlateIsOnlyWhereThereIsAGap(t *testing.T) {
 		}
 		r.get(r.segmentPath(r.edge)).is(410)
 		r.get(slatePath(r.edge - 1)).is(404)
+	})
+}
+
+func TestMissingContentIsOnlyWhereThereIsAGap(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.gaps[r.edge] = true
+		r.publish(0, time.Hour)
+		gapPath := func(n timeline.Slot) string { return strings.Replace(r.segmentPath(n), "360p/", "360p/gap/", 1) }
+		got := r.get(gapPath(r.edge)).is(200).Body
+		if !cmaf.HasBrand(got, "miss") || int(binary.BigEndian.Uint32(got)) != len(got) {
+			t.Errorf("%q is not one styp box with the brand miss", got)
+		}
+		r.get(path.Dir(gapPath(r.edge)) + "/init.mp4").is(200)
+		r.get(r.segmentPath(r.edge)).is(410)
+		r.get(gapPath(r.edge - 1)).is(404)
+		r.send(gapPath(r.edge + 2)).is(404)
 	})
 }
 

@@ -27,6 +27,15 @@ const (
 	segment
 )
 
+// standIn is what a path asks for in place of a gap's segment.
+type standIn uint8
+
+const (
+	noStandIn standIn = iota
+	slate
+	missingContent
+)
+
 // request is a viewer's request for something of one channel, parsed. It holds none of its bytes.
 type request struct {
 	arrived, sharedFor time.Duration
@@ -36,8 +45,10 @@ type request struct {
 	track int32
 	kind  kind
 
-	slate, blocking, skip bool
-	gzip, busy            bool
+	standIn standIn
+
+	blocking, skip bool
+	gzip, busy     bool
 }
 
 // shift is the range that ?start= and ?end= ask for.
@@ -64,6 +75,7 @@ var (
 	noTrack     = web.Text(http.StatusNotFound, "no such track")
 	noName      = web.Text(http.StatusNotFound, "no segment of this track starts at that time")
 	noSlate     = web.Text(http.StatusNotFound, "there is no slate here")
+	noGap       = web.Text(http.StatusNotFound, "this slot is not a gap")
 	noSlots     = web.Text(http.StatusNotFound, "the channel has no slot in that range")
 	badSequence = web.Text(http.StatusBadRequest, "_HLS_msn must be a number, and _HLS_part needs it")
 	badRange    = web.Text(http.StatusBadRequest, "end needs a start that is before it")
@@ -116,8 +128,12 @@ func (q *request) parse(ch *config.Channel, path []byte, r *web.Request) *web.Re
 }
 
 func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
-	if file, q.slate = bytes.CutPrefix(file, []byte(manifest.SlateFolder)); q.slate && !ch.Slate {
-		return &noSlate
+	if rest, ok := bytes.CutPrefix(file, []byte(manifest.SlateFolder)); ok {
+		if file, q.standIn = rest, slate; !ch.Slate {
+			return &noSlate
+		}
+	} else if rest, ok := bytes.CutPrefix(file, []byte(manifest.GapFolder)); ok {
+		file, q.standIn = rest, missingContent
 	}
 	if string(file) == "init.mp4" {
 		q.kind = initSegment

@@ -3,6 +3,7 @@ package audience
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -23,8 +24,9 @@ type Record struct {
 
 // Playhead is one reading of the player's position.
 type Playhead struct {
-	At   int64
-	Time float64
+	At    int64
+	Time  float64
+	Sound int64 // bytes of audio decoded so far
 }
 
 // Picture is one frame that reached the screen. Number is its bar code, or negative if it has none.
@@ -107,6 +109,14 @@ func (r Record) Judge(rate float64) Experience {
 		}
 	}
 	return e
+}
+
+// endsWithSound reports whether audio was decoded in the Record's last second.
+func (r Record) endsWithSound() bool {
+	return slices.ContainsFunc(r.Playhead, func(p Playhead) bool {
+		last := r.Playhead[len(r.Playhead)-1]
+		return last.At-p.At <= 1000 && p.Sound < last.Sound
+	})
 }
 
 // FramesBetween returns how many frames lie from one bar code, or frame index, to another.

@@ -13,7 +13,7 @@ func show(edit func(i int64, p *Picture) (shown bool)) Experience {
 		if edit(i, &p) {
 			r.Pictures = append(r.Pictures, p)
 		}
-		r.Playhead = append(r.Playhead, Playhead{p.At, p.Time})
+		r.Playhead = append(r.Playhead, Playhead{At: p.At, Time: p.Time})
 	}
 	return r.Judge(25)
 }
@@ -49,6 +49,18 @@ func TestJudgeSeesEachKindOfFault(t *testing.T) {
 		got.Jumped = got.Jumped.Round(time.Millisecond)
 		if c.want.Played, c.want.Startup = true, 5*frame; got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestSoundMustLastToTheEnd(t *testing.T) {
+	for stops, want := range map[int64]bool{0: false, 2000: false, 4000: true} {
+		var r Record
+		for at := int64(0); at <= 4000; at += 50 {
+			r.Playhead = append(r.Playhead, Playhead{At: at, Sound: min(at, stops)})
+		}
+		if r.endsWithSound() != want {
+			t.Errorf("sound that stops at %d ms of 4000: got %v", stops, !want)
 		}
 	}
 }

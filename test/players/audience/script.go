@@ -69,12 +69,14 @@ func (s *Script) row(n timeline.Slot) outcome.Row {
 
 func (s *Script) listing() manifest.Listing {
 	l := manifest.Listing{Channel: s.Channel, Backups: s.backups, Form: s.gap.Form}
-	from, to := s.from, s.edge()+1
+	from, to := s.from-s.gap.Lead, s.edge()+1
 	switch l.Form {
 	case manifest.Live:
 		from = to - config.DefaultWindow
 	case manifest.Recording:
-		to = s.from + s.gap.Slots + recordedSlots
+		if to = s.from + s.gap.Slots; !s.gap.Last {
+			to += recordedSlots
+		}
 	case manifest.Event:
 	}
 	for n := from; n < to; n++ {
@@ -125,10 +127,14 @@ func (s *Script) answer(r *http.Request) []byte {
 		return picture.Init(ch, track)
 	}
 	file, slate := strings.CutPrefix(file, manifest.SlateFolder)
+	file, missing := strings.CutPrefix(file, manifest.GapFolder)
 	decodeTime, _ := strconv.ParseInt(strings.TrimSuffix(file, ".m4s"), 10, 64)
 	n, ok := ch.Tracks[track].Grid.SlotNamed(decodeTime)
-	if !ok || n > s.edge() || slate != s.row(n).Tracks[track].IsGap() {
+	if !ok || n > s.edge() || (slate || missing) != s.row(n).Tracks[track].IsGap() {
 		return nil
+	}
+	if missing {
+		return []byte(manifest.MissingContent)
 	}
 	if slate {
 		return manifest.Slate(ch, track, n)

@@ -16,14 +16,17 @@ type Gap struct {
 	Ahead  int64 // slots from the newest listed one to the gap's first; 0 or less to join on it or after it
 	Slots  int64
 	Tracks []int
-	Form   manifest.Form // Event and Recording start on the gap's first slot
+	Form   manifest.Form // Event and Recording start Lead slots before the gap
+	Lead   int64
+	Last   bool // a Recording ends with the gap
 	// Into is how far into a slot the viewer joins; 0 for whenever its page has loaded. Players poll
 	// in step with their first request, so this decides how soon they hear of each slot.
 	Into time.Duration
 }
 
 // Across plays a Script from now until a slot's worth of pictures from after the gap has been on
-// the screen, or until ctx ends. It reports whether the viewer got that far.
+// the screen, or until ctx ends. It reports whether the viewer got that far, and has sound there.
+// Where the gap ends a recording, it reports whether the player came to the end.
 func (b *Browser) Across(ctx context.Context, p Player, s *Script, gap Gap) (r Record, crossed bool, err error) {
 	// The gap is placed at the viewer's first request, however long its page took to load.
 	var edge timeline.Slot
@@ -50,7 +53,11 @@ func (b *Browser) Across(ctx context.Context, p Player, s *Script, gap Gap) (r R
 	if err != nil {
 		return Record{}, false, err
 	}
-	if v.UntilPlaying(ctx) == nil {
+	switch {
+	case v.UntilPlaying(ctx) != nil:
+	case gap.Last:
+		crossed = v.Until(ctx, `document.querySelector("video").ended`) == nil
+	default:
 		join()
 		after := s.from + gap.Slots
 		if gap.Form == manifest.Live {
@@ -59,5 +66,5 @@ func (b *Browser) Across(ctx context.Context, p Player, s *Script, gap Gap) (r R
 		crossed = v.UntilFrame(ctx, s.Channel.Tracks[0].Grid.FirstFrame(after+2)) == nil
 	}
 	r, err = v.Stop()
-	return r, crossed, err
+	return r, crossed && (gap.Last || r.endsWithSound()), err
 }

@@ -9,7 +9,7 @@ import { players } from "./players.js";
  * @property {number} time   the picture's time on the player's timeline, in seconds
  * @property {number} height
  * @property {number} decoded frames that have left the decoder, whether shown or dropped
- * @typedef {{at: number, time: number}} Playhead
+ * @typedef {{at: number, time: number, sound: number}} Playhead
  * @typedef {{started: number, pictures: Picture[], playhead: Playhead[], waits: number[], log: string[]}} Record
  */
 
@@ -60,7 +60,8 @@ for (const name of ["waiting", "seeking", "playing", "ended", "error"]) {
   video.addEventListener(name, () => log(`${name} at ${video.currentTime.toFixed(3)}`));
 }
 video.addEventListener("waiting", () => record.waits.push(Date.now()));
-setInterval(() => record.playhead.push({ at: Date.now(), time: video.currentTime }), 50);
+const sound = () => Reflect.get(video, "webkitAudioDecodedByteCount");
+setInterval(() => record.playhead.push({ at: Date.now(), time: video.currentTime, sound: sound() }), 50);
 
 const query = new URLSearchParams(location.search);
 const [library, url] = [query.get("player") ?? "", query.get("url") ?? ""];

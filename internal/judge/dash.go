@@ -1,0 +1,57 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+)
+
+// judgeDASH checks the MPD against HLS. It must list every slot of its window, as media or as a
+// marked gap just as HLS does, and hold every slot that is due.
+func (t *track) judgeDASH() {
+	slots := slices.Sorted(maps.Keys(t.entries))
+	for _, p := range t.playlists {
+		if !p.DASH {
+			continue
+		}
+		for _, e := range p.Entries {
+			t.compare(e)
+		}
+		for _, a := range answered(p.Answers) {
+			t.judgeMPD(a, slots)
+		}
+	}
+}
+
+// compare checks what an MPD says of a slot against what HLS says.
+func (t *track) compare(dash Entry) {
+	switch hls, known := t.entries[dash.Slot]; {
+	case dash.leftOut() && known && !hls.Gap:
+		t.blame(Different, dash.Slot, "media in HLS, but left out of DASH")
+	case dash.leftOut():
+		t.blame(Different, dash.Slot, "left out of DASH, with no gap marked")
+	case known && hls.Gap && !dash.Gap:
+		t.blame(Different, dash.Slot, "a gap in HLS, but media in DASH")
+	case known && !hls.Gap && dash.Gap:
+		t.blame(Different, dash.Slot, "media in HLS, but a gap in DASH")
+	}
+}
+
+// judgeMPD checks both ends of one MPD. slots are those that HLS listed, in order.
+func (t *track) judgeMPD(a Answer, slots []int64) {
+	next := t.grid.SlotAt(a.Edition + Time(rounding))
+	if next < t.channel.End && t.due(next, int(a.Origin)) < a.Sent {
+		t.blame(Late, next, "%s gave an MPD from before its end at %.3f s", t.origin(a.Origin), t.since(a.Sent))
+	}
+	oldest, _ := slices.BinarySearch(slots, next-t.record.Cluster.Window)
+	for _, slot := range slots[oldest:] {
+		switch {
+		case a.First <= slot && slot <= a.Last:
+		case slot < next:
+			t.compare(Entry{Slot: slot, Gap: true})
+		case t.due(slot, int(a.Origin)) < a.Sent:
+			t.blame(Late, slot, "not in the MPD of %s at %.3f s", t.origin(a.Origin), t.since(a.Sent))
+		default:
+			return
+		}
+	}
+}
