@@ -42,14 +42,20 @@ var gaps = map[string]audience.Gap{
 	"start-over":  {Ahead: -12, Slots: 2, Tracks: audience.AllTracks, Form: manifest.Event},
 	"recording":   {Ahead: -12, Slots: 2, Tracks: audience.AllTracks, Form: manifest.Recording},
 
-	"audio-15":        {Ahead: 2, Slots: 15, Tracks: []int{2}},
-	"all-video-15":    {Ahead: 2, Slots: 15, Tracks: []int{0, 1}},
-	"join-no-audio":   {Ahead: -6, Slots: 8, Tracks: []int{2}},
-	"join-no-video":   {Ahead: -6, Slots: 8, Tracks: []int{0, 1}},
-	"recorded-whole":  {Ahead: -12, Slots: 3, Lead: 2, Tracks: audience.AllTracks, Form: manifest.Recording},
-	"recorded-audio":  {Ahead: -12, Slots: 3, Lead: 2, Tracks: []int{2}, Form: manifest.Recording},
-	"recorded-video":  {Ahead: -12, Slots: 3, Lead: 2, Tracks: []int{0, 1}, Form: manifest.Recording},
-	"recorded-to-end": {Ahead: -12, Slots: 3, Lead: 2, Last: true, Tracks: audience.AllTracks, Form: manifest.Recording},
+	"audio-15":          {Ahead: 2, Slots: 15, Tracks: []int{2}},
+	"all-video-15":      {Ahead: 2, Slots: 15, Tracks: []int{0, 1}},
+	"join-no-audio":     {Ahead: -6, Slots: 8, Tracks: []int{2}},
+	"join-no-video":     {Ahead: -6, Slots: 8, Tracks: []int{0, 1}},
+	"recorded-whole":    {Ahead: -12, Slots: 3, Lead: 6, Tracks: audience.AllTracks, Form: manifest.Recording},
+	"recorded-audio":    {Ahead: -12, Slots: 3, Lead: 6, Tracks: []int{2}, Form: manifest.Recording},
+	"recorded-video":    {Ahead: -12, Slots: 3, Lead: 6, Tracks: []int{0, 1}, Form: manifest.Recording},
+	"recorded-60":       {Ahead: -70, Slots: 60, Lead: 6, Tracks: audience.AllTracks, Form: manifest.Recording},
+	"recorded-audio-60": {Ahead: -70, Slots: 60, Lead: 6, Tracks: []int{2}, Form: manifest.Recording},
+	"recorded-video-60": {Ahead: -70, Slots: 60, Lead: 6, Tracks: []int{0, 1}, Form: manifest.Recording},
+	"start-over-60":     {Ahead: -57, Slots: 60, Lead: 2, Tracks: audience.AllTracks, Form: manifest.Event},
+	"recorded-audio-5":  {Ahead: -14, Slots: 5, Lead: 6, Tracks: []int{2}, Form: manifest.Recording},
+	"recorded-video-5":  {Ahead: -14, Slots: 5, Lead: 6, Tracks: []int{0, 1}, Form: manifest.Recording},
+	"recorded-to-end":   {Ahead: -12, Slots: 3, Lead: 6, Last: true, Tracks: audience.AllTracks, Form: manifest.Recording},
 }
 
 func main() {

@@ -38,8 +38,10 @@ func TestGaps(t *testing.T) {
 		{"across a gap in the pictures", audience.Gap{Ahead: 2, Slots: 1, Tracks: pictures}, dash},
 		{"across a gap in one rendition", audience.Gap{Ahead: 2, Slots: 1, Tracks: []int{0}}, dash},
 		{"across more than the window", audience.Gap{Ahead: 2, Slots: 15, Tracks: all}, dash},
-		{"a recording with no sound for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 2, Tracks: sound, Form: manifest.Recording}, dash},
-		{"a recording with no pictures for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 2, Tracks: pictures, Form: manifest.Recording}, dash},
+		{"a recording with no sound for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: sound, Form: manifest.Recording}, dash},
+		{"a recording with no pictures for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: pictures, Form: manifest.Recording}, dash},
+		{"a recording with no sound for minutes", audience.Gap{Ahead: -70, Slots: 60, Lead: 6, Tracks: sound, Form: manifest.Recording}, withAdvice[2:]},
+		{"a recording with no pictures for minutes", audience.Gap{Ahead: -70, Slots: 60, Lead: 6, Tracks: pictures, Form: manifest.Recording}, withAdvice[2:]},
 		{"joining where players start", audience.Gap{Ahead: -2, Slots: 1, Tracks: all}, defaults},
 		{"a gap at the window's start", audience.Gap{Ahead: -9, Slots: 3, Tracks: all}, defaults},
 		{"across six slots", audience.Gap{Ahead: 2, Slots: 6, Tracks: all}, []audience.Player{audience.DashJS}},
@@ -69,7 +71,7 @@ func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player) {
 	c.gap.Into = joinAt
 	record, crossed, err := browser.Across(ctx, p, script, c.gap)
 	e := record.Judge(audience.Rate)
-	t.Logf("%-34s %-18s %v", c.name, p.Name, e)
+	t.Logf("%-42s %-18s %v", c.name, p.Name, e)
 	if err == nil {
 		err = crosses(e, script.Channel.Segment.Times(c.gap.Slots))
 	}

@@ -1,6 +1,8 @@
 // The settings that docs/players.md advises.
 
 const PATIENCE_MS = 8000;
+/** Tracks begin and end up to a frame from a Period's edge. */
+const MARGIN_S = 0.1;
 
 /** Calls act whenever the playhead has stood for ms, for want of media.
  * @param {HTMLVideoElement} video @param {number} ms @param {() => void} act */
@@ -10,6 +12,19 @@ function whenStuck(video, ms, act) {
     if (video.currentTime === at && video.readyState < video.HAVE_FUTURE_DATA) act();
     at = video.currentTime;
   }, ms);
+}
+
+/** Seeks past a DASH Period that lacks sound or pictures. Players fill their buffers with the other kind, and then wait.
+ * @param {HTMLVideoElement} video @param {string} url of the MPD */
+async function skipGap(video, url) {
+  const mpd = new DOMParser().parseFromString(await (await fetch(url)).text(), "text/xml");
+  const periods = [...mpd.querySelectorAll("Period")].map((period) => ({
+    start: parseFloat(period.getAttribute("start")?.slice("PT".length) ?? ""),
+    lost: period.querySelector('AdaptationSet:not(:has(> EssentialProperty)) FailoverContent[valid="false"]'),
+  }));
+  const ahead = periods.filter((_, i) => !(periods[i + 1]?.start <= video.currentTime + MARGIN_S));
+  const next = ahead.find((period) => !period.lost);
+  if (next && next !== ahead[0]) video.currentTime = next.start + MARGIN_S;
 }
 
 /** @type {Record<string, (player: any, video: HTMLVideoElement, url: string) => void>} */
@@ -37,8 +52,7 @@ export const advised = {
       if (failed && next) request.url = request.url.replace(failed, next);
       return request;
     });
-    // It does not outlast a gap that is longer than the window.
-    whenStuck(video, PATIENCE_MS, () => player.attachSource(url));
+    whenStuck(video, 1000, () => skipGap(video, url).catch(() => {}));
   },
   shaka(player, video, url) {
     const retryParameters = { maxAttempts: 4, baseDelay: 250 };
@@ -46,6 +60,7 @@ export const advised = {
       streaming: { retryParameters, maxDisabledTime: 1 },
       manifest: { retryParameters, hls: { disableClosedCaptionsDetection: true } },
     });
+    if (new URL(url).pathname.endsWith(".mpd")) return whenStuck(video, 1000, () => skipGap(video, url).catch(() => {}));
     // In HLS it stops fetching at a gap that ends the playlist.
     whenStuck(video, 1000, () => player.retryStreaming());
     whenStuck(video, PATIENCE_MS, () => player.load(url).catch(() => {}));
