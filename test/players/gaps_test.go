@@ -37,9 +37,6 @@ func TestGaps(t *testing.T) {
 		{"across a gap in the sound", audience.Gap{Ahead: 2, Slots: 1, Tracks: sound}, defaults},
 		{"across a gap in the pictures", audience.Gap{Ahead: 2, Slots: 1, Tracks: pictures}, dash},
 		{"across a gap in one rendition", audience.Gap{Ahead: 2, Slots: 1, Tracks: []int{0}}, dash},
-		{"across more than the window", audience.Gap{Ahead: 2, Slots: 15, Tracks: all}, dash},
-		{"a recording with no sound for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: sound, Form: manifest.Recording}, dash},
-		{"a recording with no pictures for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: pictures, Form: manifest.Recording}, dash},
 		{"a recording with no sound for minutes", audience.Gap{Ahead: -70, Slots: 60, Lead: 6, Tracks: sound, Form: manifest.Recording}, withAdvice[2:]},
 		{"a recording with no pictures for minutes", audience.Gap{Ahead: -70, Slots: 60, Lead: 6, Tracks: pictures, Form: manifest.Recording}, withAdvice[2:]},
 		{"joining where players start", audience.Gap{Ahead: -2, Slots: 1, Tracks: all}, defaults},
@@ -52,7 +49,19 @@ func TestGaps(t *testing.T) {
 		{"a recording that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Recording}, defaults},
 	} {
 		for _, p := range trial.players {
-			playing.Go(func() error { trial.run(t, browser, p); return nil })
+			playing.Go(func() error { trial.run(t, browser, p, 0); return nil })
+		}
+	}
+	// Shaka may lose up to a slot more. In a recording it jumps half a second before a gap, and once the
+	// window has overtaken it, it moves in steps of its own.
+	spareSlots := map[audience.Player]int64{audience.ShakaDASH: 1}
+	for _, trial := range []trial{
+		{"across more than the window", audience.Gap{Ahead: 2, Slots: 15, Tracks: all}, dash},
+		{"a recording with no sound for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: sound, Form: manifest.Recording}, dash},
+		{"a recording with no pictures for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: pictures, Form: manifest.Recording}, dash},
+	} {
+		for _, p := range trial.players {
+			playing.Go(func() error { trial.run(t, browser, p, spareSlots[p]); return nil })
 		}
 	}
 	_ = playing.Wait() // trials report to t
@@ -64,7 +73,7 @@ type trial struct {
 	players []audience.Player
 }
 
-func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player) {
+func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player, spareSlots int64) {
 	ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
 	defer cancel()
 	script := &audience.Script{Channel: audience.NewChannel(), Regions: 4}
@@ -73,7 +82,7 @@ func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player) {
 	e := record.Judge(audience.Rate)
 	t.Logf("%-42s %-18s %v", c.name, p.Name, e)
 	if err == nil {
-		err = crosses(e, script.Channel.Segment.Times(c.gap.Slots))
+		err = crosses(e, script.Channel.Segment.Times(c.gap.Slots+spareSlots))
 	}
 	if err != nil || !crossed {
 		t.Errorf("%s, %s: got past the gap: %v; %v\n%s", c.name, p.Name, crossed, err, strings.Join(record.Log, "\n"))
