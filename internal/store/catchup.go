@@ -40,8 +40,7 @@ func (q *turns) Pop() any {
 // takeTurn reports whether a run may fetch in the catch-up lane now. If not, it is stepped when it may.
 func (t *track) takeTurn(r *span.Span[run], from *peer) bool {
 	ch, f := t.ch, &t.ch.s.fetches
-	queue := &f.waiting[from.site]
-	if (len(*queue) == 0 || f.called == from) && f.hasRoom(catchUpLane, from) {
+	if f.called == from {
 		return true
 	}
 	if !r.Val.queued.Has(from.site) {
@@ -51,7 +50,7 @@ func (t *track) takeTurn(r *span.Span[run], from *peer) bool {
 			rank = ^rank
 		}
 		r.Val.queued = r.Val.queued.With(from.site)
-		heap.Push(queue, turn{t, r.From, from, ch.cfg.Start(r.From).Add(-ch.clock.Offset.Round(ch.segment)), rank})
+		heap.Push(&f.waiting[from.site], turn{t, r.From, from, ch.cfg.Start(r.From).Add(-ch.clock.Offset.Round(ch.segment)), rank})
 	}
 	return false
 }

@@ -16,9 +16,10 @@ type fetches struct {
 	waiting [outcome.Sites]turns
 	called  *peer // a run is having its turn with this peer
 
-	// Decided slots, newest last. Those are taken first, since they are the least likely to be archived.
+	// Decided slots, each in one list. The first two are taken from the end.
 	repairs   []repair
 	spares    []repair // safe without this store, so they wait until no other repair does
+	asked     []repair // waiting for peers to say whether they hold them
 	retries   []repair
 	retriedAt time.Duration
 	rounds    int // of retries
@@ -38,7 +39,7 @@ func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 	s.counters.FailedFetches++
 	if t := s.endFetch(f, peersFault, now); t != nil && f.lane == repairLane {
 		t.ch.unrepaired++
-		s.fetches.retries = append(s.fetches.retries, repair{t, f.Slot})
+		s.fetches.retries = append(s.fetches.retries, repair{t, f.Slot, f.began})
 	}
 }
 

@@ -3,7 +3,7 @@ package store
 import "time"
 
 // maxFetches is how many fetches from one site each lane may have under way. Each takes a connection.
-var maxFetches = [lanes]int{liveLane: 1024, catchUpLane: 256, backlogLane: 128, repairLane: 128}
+var maxFetches = [lanes]int{liveLane: 1024, catchUpLane: 512, backlogLane: 128, repairLane: 128}
 
 const (
 	// Every lane but the live one has only as many bytes under way as arrive within flowTime. More

@@ -109,7 +109,9 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 	}
 	if knowsUs && s.since(h.Echo) <= echoWithin {
 		if !s.live(p) {
-			p.liveSince = s.now.Mono
+			if p.liveSince = s.now.Mono; p.isStore {
+				s.joinedAt = s.now.Mono
+			}
 		}
 		if p.liveUntil = s.now.Mono + heardWithin; !p.starting {
 			p.readyAt = s.now.Mono

@@ -6,14 +6,16 @@ import (
 	"lockstep/internal/agreement"
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
 )
 
 const retryRepairsEvery = time.Second
 
 // repair is a decided slot whose bytes this store may need.
 type repair struct {
-	t    *track
-	slot timeline.Slot
+	t       *track
+	slot    timeline.Slot
+	askedAt time.Duration // when peers were asked whether they hold it; 0 if they were not
 }
 
 // needs reports whether a segment would be at fewer than two sites without this store: its site was
@@ -24,7 +26,7 @@ func (t *track) needs(e *entry) bool {
 
 func (t *track) queueRepair(n timeline.Slot) {
 	t.ch.unrepaired++
-	t.ch.s.fetches.repairs = append(t.ch.s.fetches.repairs, repair{t, n})
+	t.ch.s.fetches.repairs = append(t.ch.s.fetches.repairs, repair{t: t, slot: n})
 }
 
 // watchHolders makes up for a site once it is presumed down.
@@ -52,7 +54,11 @@ func (ch *channel) watchHolders() {
 }
 
 func (s *Store) tickRepairs() {
-	if f := &s.fetches; s.since(f.retriedAt) >= retryRepairsEvery && len(f.retries) > 0 {
+	f := &s.fetches
+	for ; len(f.asked) > 0 && s.since(f.asked[0].askedAt) >= resendEvery; f.asked = f.asked[1:] {
+		f.repairs = append(f.repairs, f.asked[0])
+	}
+	if s.since(f.retriedAt) >= retryRepairsEvery && len(f.retries) > 0 {
 		f.repairs, f.retries = append(f.retries, f.repairs...), nil
 		f.retriedAt, f.rounds = s.now.Mono, f.rounds+1
 	}
@@ -62,7 +68,10 @@ func (s *Store) tickRepairs() {
 // startRepairs restores the segments that may be at one site only, and then the rest.
 func (s *Store) startRepairs() {
 	f := &s.fetches
-	for len(f.repairs)+len(f.spares) > 0 {
+	if s.since(s.startedAt) < rejoinSpread {
+		return // until both peers can be asked, every segment looks alone
+	}
+	for len(f.repairs) > 0 || len(f.spares) > 0 && len(f.asked) == 0 {
 		queue := &f.repairs
 		if len(f.repairs) == 0 {
 			queue = &f.spares
@@ -74,6 +83,8 @@ func (s *Store) startRepairs() {
 			t.ch.unrepaired--
 		} else if queue == &f.repairs && (archived || t.safeElsewhere(&e.Val)) {
 			f.spares = append(f.spares, next)
+		} else if queue == &f.repairs && next.askedAt == 0 && t.askWhoHolds(next.slot, &e.Val) {
+			f.asked = append(f.asked, repair{t, next.slot, s.now.Mono})
 		} else if from := t.supplier(next.slot, &e.Val); from == nil {
 			f.retries = append(f.retries, next)
 		} else if f.hasRoom(repairLane, from) {
@@ -88,6 +99,21 @@ func (s *Store) startRepairs() {
 // safeElsewhere reports whether both other sites are known to hold a segment, and neither is presumed down.
 func (t *track) safeElsewhere(e *entry) bool {
 	return (e.sites() &^ t.ch.missed).With(t.ch.s.site) == 1<<outcome.Sites-1
+}
+
+// askWhoHolds reports whether there was a live peer to ask that is not known to hold a segment.
+// It answers with the outcome, in which it names itself if it does.
+func (t *track) askWhoHolds(n timeline.Slot, e *entry) (asked bool) {
+	if !t.ch.active() {
+		return false
+	}
+	for _, p := range t.ch.seatAt(n).peers {
+		if t.ch.s.live(p) && !e.sites().Has(p.site) {
+			t.ch.tell(p, &wire.Part{Track: t.index, From: n, To: n + 1})
+			asked = true
+		}
+	}
+	return asked
 }
 
 // supplier returns a live peer to fetch from, if there is one.

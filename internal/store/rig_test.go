@@ -27,6 +27,9 @@ type host struct {
 	*Store
 	name  string
 	saved Saved
+
+	fetched []Fetch
+	stalled bool // fetches do not end
 }
 
 var initSegment = []byte("moov")
@@ -117,7 +120,38 @@ func (h *host) Write(w Write) {
 }
 
 func (h *host) Fetch(f Fetch) {
+	if h.fetched = append(h.fetched, f); !h.stalled {
+		h.finishFetch(f)
+	}
+}
+
+func (h *host) finishFetch(f Fetch) {
 	h.queue = append(h.queue, func() { h.Fetched(f, Location{3, 3, uint32(f.Slot)}, h.trio.now) })
+}
+
+// fetchedSlots returns the slots that the host has begun to fetch, in order.
+func (h *host) fetchedSlots() (slots []timeline.Slot) {
+	for _, f := range h.fetched {
+		slots = append(slots, f.Slot)
+	}
+	return slots
+}
+
+// complete gives a host a copy whose size alone is made up.
+func (h *host) complete(ch *config.Channel, n timeline.Slot, size uint32) {
+	v := outcome.Of([]byte{byte(n)})
+	v.Size = size
+	h.check(h.Complete(Ref{ch, 0, n}, Copy{v, Location{1, 2, uint32(n)}}, initSegment, h.trio.now))
+}
+
+// supply runs to the end of each slot of [from, to), and gives only the named hosts a copy.
+func (r *trio) supply(from, to timeline.Slot, size uint32, hosts ...*host) {
+	for n := from; n < to; n++ {
+		r.deliver(n)
+		for _, h := range hosts {
+			h.complete(r.ch, n, size)
+		}
+	}
 }
 
 func (*host) Release(map[uint32]bool) {}

@@ -34,6 +34,7 @@ type Store struct {
 	now       timeline.Instant
 	startedAt time.Duration
 	resumedAt time.Duration // the start, or the end of the last pause
+	joinedAt  time.Duration // when a store last came within reach
 	resent    resend
 
 	history witness.History
@@ -53,6 +54,7 @@ type Store struct {
 	commits  commits
 	files    files
 	fetches  fetches
+	scrub    scrub
 	recovery recovery
 	pressure bool
 	counters Counters

@@ -49,6 +49,9 @@ func (t *track) stepDue(from, to timeline.Slot, most int) (effort int) {
 			break
 		}
 		r := &t.open[i]
+		if r.Val.sentAt < t.ch.s.joinedAt {
+			r.Val.sentAt, r.Val.stepAt = never, never // so the peer hears of all at once, and can choose its order
+		}
 		if t.ch.s.now.Mono < r.Val.stepAt {
 			from, effort = r.To, effort+1
 			continue

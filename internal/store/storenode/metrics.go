@@ -19,7 +19,7 @@ type metrics struct {
 
 	uploads                     answers
 	reads                       [priorities]answers
-	ingested, served            prometheus.Counter
+	ingested, served, scrubbed  prometheus.Counter
 	votesWritten, votesFailures prometheus.Counter
 	votesSync                   prometheus.Histogram
 }
@@ -58,6 +58,7 @@ func newMetrics(n *node) *metrics {
 		uploads:       newAnswers(counter("uploads_total", "Uploads, by status code.", "code")),
 		ingested:      counter("ingested_bytes_total", "Bytes of segments from this site's encoders.").WithLabelValues(),
 		served:        counter("served_bytes_total", "Bytes of segments sent to packagers and peers.").WithLabelValues(),
+		scrubbed:      counter("scrubbed_bytes_total", "Bytes of copies read back to check them.").WithLabelValues(),
 		votesWritten:  perLog("written_bytes_total", "Bytes written to disk.", func() int64 { return n.media.Stats().Written }),
 		votesFailures: perLog("write_failures_total", "Writes that the disk failed.", func() int64 { return n.media.Stats().Failures }),
 		votesSync: auto.NewHistogram(prometheus.HistogramOpts{

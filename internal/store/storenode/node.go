@@ -124,6 +124,7 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	defer stop()
 	workers.Go(func() { n.voter.keepTime(ctx) })
 	workers.Go(func() { n.voter.keepWriting(ctx) })
+	workers.Go(func() { n.voter.keepScrubbing(ctx) })
 	workers.Go(func() { n.keepLines(ctx) })
 
 	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log}

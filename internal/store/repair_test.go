@@ -1,0 +1,65 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+// unevenTrio has slots 100 and 101 at sites a and b alone, and 102 to 119 everywhere. Site c's
+// copies come after the decision, so no outcome names it as a holder.
+func unevenTrio(t *testing.T, size uint32) *trio {
+	r := newTrio(t)
+	for n := timeline.Slot(100); n < 120; n++ {
+		r.supply(n, n+1, size, r.hosts[:2]...)
+		if r.run(5 * TickEvery); n >= 102 {
+			r.hosts[2].complete(r.ch, n, size)
+		}
+	}
+	r.run(5 * TickEvery)
+	return r
+}
+
+func TestARefillStartsWithTheSegmentsAtOneSite(t *testing.T) {
+	r := unevenTrio(t, firstFlow/2)
+	a := r.hosts[0]
+	a.saved, a.stalled = Saved{}, true
+	a.mustOpen()
+	r.run(startDelay)
+	if got := a.fetchedSlots(); !slices.Equal(slices.Sorted(slices.Values(got)), []timeline.Slot{100, 101}) || a.fetched[0].From != "b" {
+		t.Fatalf("it began with %v", got)
+	}
+	a.stalled = false
+	a.finishFetch(a.fetched[0])
+	a.finishFetch(a.fetched[1])
+	if r.run(3 * time.Second); len(a.fetched) != 20 || a.Status(r.now).Channels[0].Unrepaired != 0 {
+		t.Fatalf("it fetched %v", a.fetchedSlots())
+	}
+}
+
+func TestTheScrubStartsWithTheCopiesAtTwoSitesAndKeepsToItsRate(t *testing.T) {
+	const size = 2 * scrubBytes
+	r := unevenTrio(t, size)
+	a := r.hosts[0]
+	ch := a.channels[r.ch.ID()]
+	ch.hearArchived("north", outcome.Mark{Below: 101, Run: 100})
+
+	var slots []timeline.Slot
+	const calls = 16
+	for range calls {
+		for _, held := range a.ToScrub(r.now) {
+			slots = append(slots, held.Slot)
+		}
+		r.run(ScrubEvery)
+	}
+	if want := []timeline.Slot{101, 102, 103, 104, 105, 106, 107, 108}; !slices.Equal(slots, want) {
+		t.Fatalf("%d calls scrubbed %v, want %v", calls, slots, want)
+	}
+	r.run(scarcePassEvery)
+	if batch := a.ToScrub(r.now); len(batch) != 1 || batch[0].Slot != 101 {
+		t.Fatalf("the next pass began with %+v", batch)
+	}
+}
