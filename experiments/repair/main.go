@@ -30,14 +30,17 @@ const ownCopyDue = "func (c *Contest) ownCopyDue(sc *Scene) bool {"
 
 // The product waits by the site's own view of the source. "timer" waits a fixed time from the first
 // offer that it hears of. "unleased" does so with no leases, since a slow site's hold its vote back.
+// "whole" is the product with no prefetch: it moves a copy only once the peer has offered it.
 var (
 	timer = change{"internal/agreement/fetch.go", ownCopyDue,
 		ownCopyDue + "\nreturn !c.Mine().Offered() && c.Mine().Stage == Waiting && sc.Now-c.offeredAt < sc.RepairAfter\n"}
-	noLeases = change{"internal/packager/packager.go", "!o.NoLeases", "false"}
+	noLeases   = change{"internal/packager/packager.go", "!o.NoLeases", "false"}
+	noPrefetch = change{"internal/store/storenode/lookout.go", "if p.start(l) {", "if false {"}
 
-	rules    = map[string][]change{"product": nil, "timer": {timer}, "unleased": {timer, noLeases}}
+	rules    = map[string][]change{"product": nil, "whole": {noPrefetch}, "timer": {timer}, "unleased": {timer, noLeases}}
 	policies = []struct{ rule, repairAfter string }{
 		{"unleased", "0s"}, {"unleased", "250ms"}, {"timer", "250ms"}, {"product", "50ms"}, {"product", "250ms"}, {"product", "1s"},
+		{"whole", "250ms"},
 	}
 )
 

@@ -10,7 +10,7 @@ import (
 )
 
 // After habit slots in a row that were fetched from one peer, the next is prefetched from it. One
-// drop-out can spoil two.
+// drop-out can spoil two. A single slot is enough if this site's encoder made other bytes of it.
 const habit = 3
 
 // lookout foresees which of a track's slots will need a peer's bytes, and starts them on their way
@@ -24,6 +24,7 @@ type lookout struct {
 	ref        store.Ref // the track
 	pace       ingest.Pace
 	alarm      *time.Timer
+	own        ingest.Copy  // the last that this site's encoder finished
 	prefetches [2]*prefetch // by slot
 
 	fetchedSlot timeline.Slot
@@ -49,6 +50,7 @@ func (k *lookout) advance(n *node, ref store.Ref, mediaTime time.Duration) {
 func (k *lookout) end(n *node, ref store.Ref, c ingest.Copy) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.own = c
 	k.pace.End(c, ref.Channel.Segment, timeline.Mono())
 	if p := k.prefetchOf(ref.Slot); p != nil && c.Verdict == ingest.Complete {
 		k.callOff(p)
@@ -110,7 +112,8 @@ func (k *lookout) fetched(l *life, f store.Fetch) {
 		k.fetchedRun = 0
 	}
 	k.fetchedSlot, k.fetchedFrom, k.fetchedAt, k.fetchedRun = f.Slot, f.From, now, k.fetchedRun+1
-	if k.fetchedRun >= habit {
+	differ := k.own.Slot == f.Slot && k.own.Verdict == ingest.Complete && k.own.Value != f.Value
+	if k.fetchedRun >= habit || differ && !catchingUp {
 		p := &prefetch{Ref: f.Ref, from: f.From}
 		p.Slot++
 		k.start(l, p)

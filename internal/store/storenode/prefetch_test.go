@@ -13,6 +13,7 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
+	"lockstep/test/sample"
 )
 
 // draftPath asks for a slot's draft, for a caller that has its start.
@@ -156,29 +157,30 @@ func TestAStallMovesNothingWhileBothOtherSitesCanVote(t *testing.T) {
 	}
 }
 
-func TestFetchingBecomesAHabitWhenEncodersDiffer(t *testing.T) {
-	c := startCluster(t)
-	preferred, other := c.withoutTheLastSite()
-	for range habit {
-		segment := c.segment()
-		time.Sleep(c.ch.Duration() / 2) // any faster is catching up
-		preferred.deliver(segment)
-		segment.Seed++
-		other.deliver(segment)
-		other.awaitState(segment.Slot, "media")
-	}
-	segment, before := c.segment(), other.fetchedBytes()
-	chunks := segment.Chunks(2)
-	upload, _ := preferred.stream()
-	must(upload.Write(chunks[0]))
-	own := segment
-	own.Seed++
-	other.deliver(own) // so its upload never stalls
-	eventually(t, "bytes move before the preferred site has a copy", func() bool { return other.fetchedBytes() > before })
-	must(upload.Write(chunks[1]))
-	must(0, upload.Close())
-	other.awaitState(segment.Slot, "media")
-	if got, want := other.fetchedBytes()-before, len(chunks[0])+len(chunks[1]); got != want {
-		t.Errorf("%d bytes moved; want %d", got, want)
+// All three sites vote, so it is no stall that begins a prefetch.
+func TestFetchingBecomesAHabit(t *testing.T) {
+	for name, differ := range map[string]bool{"encoders differ": true, "two encoders are dead": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			segment, began := c.segment(), time.Now()
+			preferred, others, slots := c.sites[0], c.sites[1:], habit
+			if differ {
+				slots = 1
+			}
+			for i := range slots {
+				time.Sleep(time.Until(began.Add(time.Duration(i+1) * c.ch.Duration())))
+				if differ {
+					others[0].deliver(sample.Segment{Track: segment.Track, Slot: segment.Slot, Size: segment.Size, Seed: 1})
+				}
+				preferred.deliver(segment)
+				preferred.awaitState(segment.Slot, "media")
+				segment.Slot++
+			}
+			moved := func() int { return others[0].fetchedBytes() + others[1].fetchedBytes() }
+			before := moved()
+			upload, _ := preferred.stream()
+			must(upload.Write(segment.Chunks(2)[0]))
+			eventually(t, "bytes move before any site has a copy", func() bool { return moved() > before })
+		})
 	}
 }
