@@ -100,6 +100,7 @@ type Fetch struct {
 	Value      outcome.Value
 	From       string // the store to ask
 	Background bool   // no live slot waits for it
+	Bulk       bool   // it is one of many, and would crawl if they shared a connection
 
 	site  outcome.Site
 	lane  lane

@@ -75,6 +75,7 @@ func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *peer, lane la
 	s.counters.Fetches++
 	s.env.Fetch(Fetch{
 		Ref: Ref{t.ch.cfg, int(t.index), n}, Value: v, From: from.name, Background: lane > catchUpLane,
+		Bulk: lane > catchUpLane || lane == catchUpLane && len(s.fetches.waiting[from.site]) > 0,
 		site: from.site, lane: lane, began: s.now.Mono,
 	})
 }
