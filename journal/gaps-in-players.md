@@ -18,7 +18,61 @@ The rig misled us three times.
   playhead and with the decoder's count, which is exact to within its queue: a one-slot gap reads 55 to 62 missing
   frames, and clean playback -4 to 2.
 
+## DASH: how to write a gap
+
+At first the MPD left out any slot that lacked all its sound or all its pictures. Players crossed that, but the audit
+showed that it broke promise 4: saved segments were hidden, no gap was marked, and recordings came out short. The judge had
+been written to allow it. It no longer does: `scenarios/one-kind-gaps.yaml` gives 534 bad slots of 1,440 with the old MPD,
+and none now.
+
+Seconds of stall, three runs each, joining 0.8 s into a slot. The names are the variants in `experiments/gapsignals`.
+
+| Option | dash.js: 6 s of everything | 2 s of sound | 2 s of pictures | Shaka: 6 s of everything | 2 s of sound | 2 s of pictures |
+|---|---|---|---|---|---|---|
+| Leave the slot out (`skip-slot`; breaks the promise) | 5.9 | 1.9 | 1.9 | 6.0-6.2 | 1.9-2.0 | 2.0 |
+| A Period without the lost kind (`no-set`) | 5.9 | Stops | Stops | 6.0-6.1 | 2.0-2.1 | 1.1 |
+| One Period, a jump in `S@t` (`jump`) | 10.2 | 10.2 | 0 | 12.1-12.2 | 4.0 | 1.0-1.1 |
+| The lost kind has an empty timeline (`empty-timeline`) | 16.8-16.9 | 12.8 | 1.8 | 6.0 | 2.0-2.1 | 0-1.1 |
+| `FailoverContent`, and the URL answers 410 (`gone`) | 16.7 | 12.8 | 1.8 | 14.9-15.3 | 9.9 | 9.9 |
+| **`FailoverContent`, and the URL gives a segment with no media** | 5.9 | 1.9 | 0 | 6.0 | 2.0 | 0-1.1 |
+
+Neither player reads `FailoverContent`. What they need is a timeline with no hole, both kinds in every Period, and a 200. The
+empty segment follows our memory of the standard's missing-content segment (brand `miss`); we did not have the text, and
+read the meaning of `FCS` with no `d` from memory too. The schema accepts it. The DASH-IF timing model forbids such segments,
+and wants a Period without the Representation, which stops dash.js.
+
+Because a gap now has Periods, two old failures went away. dash.js crosses a 30 s gap in 22 s where it stopped (3 of 3
+each), and both players start on a window that holds nothing but gaps.
+
+A lost rendition beside a good one must not be on offer: with `offer-lost`, dash.js froze for 2 s and Shaka for 4 s. So it
+goes in a set with an `EssentialProperty` that players do not know, and they switch with no freeze.
+
+A gap's Representation is described from the stand-in's init segment, not the track's, because a track that has had only
+gaps may have none, and its Period would change when it got one. Both players crossed between ffmpeg's pictures, and
+crossed gaps that we relabelled as VP9 and Opus (one run each) to stand for a channel with another codec. HEVC and AC-3
+themselves were not played.
+
+**The price.** Players now fetch the kind that survived, fill their buffer with it and wait.
+
+| Default settings | Slot left out | Now | Now, advised |
+|---|---|---|---|
+| dash.js, live, 8 s of sound | 1.7-1.8 | 9.4 | 0.9-1.4 |
+| dash.js, live, 8 s of pictures | 1.8 | 15.8 | 1.1-1.2 |
+| dash.js, a recording, 10 s of pictures | No gap to cross | Stops | 1.0-1.9 |
+| Both, a recording, 2 minutes of either | No gap to cross | Stops | 0.9-2.9 |
+
+hls.js and Shaka stop in the same 2-minute recordings in HLS, so this comes with listing the segments, and the promise wins.
+Filler in place of the empty segment cures it, but that is the slate, which stays opt-in. The advice is to seek past the
+Period. Our first version set `currentTime`, and dash.js ignored that in 2 runs of 31, when a seek of its own was unfinished;
+through its own API it crossed in 70 of 70.
+
+Each live slot with a gap is a Period, because `Run` is all that a packager knows of slots that have left the window. That
+kept the stored formats as they were. A window of 1,000 slots that is all gaps is then 3.2 MB, 65 kB with gzip, and takes
+2.7 ms to render; the default window is 32 kB.
+
 ## DASH: when to close a Period
+
+This was measured while gaps were still left out (`skip-slot`). The last Period still stays open.
 
 A new Period after the gap was already known to work for one slot. We guessed that the old Period should get its
 `duration` as soon as the gap is known, since that says the most. With it dash.js often fired `ended` and never played
@@ -36,9 +90,8 @@ its end. It shows only once a gap outlasts the player's buffer, so the 1- and 3-
 No option suits both. We chose the viewers who are already watching: there are more of them, and a joiner during a long
 gap has nothing to see yet. Shaka crossed in the gap's length either way.
 
-A gap longer than the window stops dash.js whether the MPD then has an empty Period, one with no start, or none. Keeping
-the last Period with media might cure that, but every packager would need the start and end of a Period that has left
-the window, also after a restart. We did not build it. Reloading after 8 s crosses a 30 s gap in 28 to 29 s.
+A gap longer than the window stopped dash.js whether the MPD then had an empty Period, one with no start, or none. Listing
+the gap itself cured that, and the joiner's case.
 
 A suggested delay of 6 s in place of 10 s would bring viewers nearer to live, but leaves no room for the lag that the
 promise allows, and dash.js then stopped on a 3-slot gap.
@@ -89,10 +142,10 @@ Stall in seconds, three runs each, with the advised settings in brackets where t
 
 | Gap | hls.js | Shaka HLS | dash.js | Shaka DASH |
 |---|---|---|---|---|
-| 2 s | 0 | 2.1 | 1.9 | 1.9-2.0 |
-| 6 s | 1.6-1.8 | 13.9-14.0 (6.0-6.5) | 5.9-6.5 | 6.0-6.1 |
-| 16 s | 11.0-11.6 | 15.9 | 9.6-32.5 (9.3-9.9) | 15.8-15.9 |
-| 30 s | 23.9-25.4 | 29.9-60.2 (31.9-39.9) | Stops (28.1-29.4) | 29.8 |
+| 2 s | 0 | 2.1 | 1.9 (1.1-1.9) | 2.0 (1.2-1.6) |
+| 6 s | 1.6-1.8 | 13.9-14.0 (6.0-6.5) | 5.9 (1.0-1.6) | 6.0 (1.0-1.9) |
+| 16 s | 11.0-11.6 | 15.9 | 8.6-8.7 (8.4-8.6) | 15.9 (11.9-13.6) |
+| 30 s | 23.9-25.4 | 29.9-60.2 (31.9-39.9) | 22.3-22.4 (22.1) | 29.7-31.7 (23.8-27.6) |
 | 16 s or 30 s, with the slate | 0 | 0 | 0 | 0 |
 
 The slate removes every case, also between ffmpeg's pictures, where players must change the init segment and back with no
@@ -100,7 +153,7 @@ discontinuity. It is opt-in because a client that ignores the flag cannot tell i
 
 ## The moment of joining
 
-`TestGaps` failed in 2 runs of 7, and we first blamed the busy machine. It was the moment at which a page happened to
+While the MPD still left gaps out, `TestGaps` failed in 2 runs of 7, and we first blamed the busy machine. It was the moment at which a page happened to
 finish loading: players poll in step with their first request. With `-into` fixing that moment, 12 runs each (slots are
 published 0.3 s into the next):
 

@@ -32,7 +32,7 @@ var variants = []variant{
 	{name: "hide-trailing", players: "hls", rewrite: replace(`(#EXT-X-PROGRAM.*\n#EXT-X-GAP\n.*\n.*\n)+$`, "")},
 
 	{name: "delay-6", players: "dash", rewrite: replace(`Delay="PT10S"`, `Delay="PT6S"`)},
-	{name: "no-duration", players: "dash", rewrite: replace(` duration="[^"]*"`, "")},
+	{name: "no-duration", players: "dash", rewrite: chain(skipSlot, replace(` duration="[^"]*"`, ""))},
 	{name: "gone", players: "dash", rewrite: replace(`gap/`, "")},
 	{name: "empty-timeline", players: "dash", rewrite: replace(`(</FailoverContent>\n<SegmentTimeline>).*</`, "$1</")},
 	{name: "no-set", players: "dash", rewrite: chain(keepPeriods(1), dropGapSets)},

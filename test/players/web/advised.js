@@ -15,8 +15,8 @@ function whenStuck(video, ms, act) {
 }
 
 /** Seeks past a DASH Period that lacks sound or pictures. Players fill their buffers with the other kind, and then wait.
- * @param {HTMLVideoElement} video @param {string} url of the MPD */
-async function skipGap(video, url) {
+ * @param {HTMLVideoElement} video @param {string} url of the MPD @param {(time: number) => void} seek */
+async function skipGap(video, url, seek) {
   const mpd = new DOMParser().parseFromString(await (await fetch(url)).text(), "text/xml");
   const periods = [...mpd.querySelectorAll("Period")].map((period) => ({
     start: parseFloat(period.getAttribute("start")?.slice("PT".length) ?? ""),
@@ -24,7 +24,7 @@ async function skipGap(video, url) {
   }));
   const ahead = periods.filter((_, i) => !(periods[i + 1]?.start <= video.currentTime + MARGIN_S));
   const next = ahead.find((period) => !period.lost);
-  if (next && next !== ahead[0]) video.currentTime = next.start + MARGIN_S;
+  if (next && next !== ahead[0]) seek(next.start + MARGIN_S);
 }
 
 /** @type {Record<string, (player: any, video: HTMLVideoElement, url: string) => void>} */
@@ -52,7 +52,8 @@ export const advised = {
       if (failed && next) request.url = request.url.replace(failed, next);
       return request;
     });
-    whenStuck(video, 1000, () => skipGap(video, url).catch(() => {}));
+    // It ignores a seek of the element while one of its own is unfinished.
+    whenStuck(video, 1000, () => skipGap(video, url, player.seekToPresentationTime).catch(() => {}));
   },
   shaka(player, video, url) {
     const retryParameters = { maxAttempts: 4, baseDelay: 250 };
@@ -60,7 +61,9 @@ export const advised = {
       streaming: { retryParameters, maxDisabledTime: 1 },
       manifest: { retryParameters, hls: { disableClosedCaptionsDetection: true } },
     });
-    if (new URL(url).pathname.endsWith(".mpd")) return whenStuck(video, 1000, () => skipGap(video, url).catch(() => {}));
+    if (new URL(url).pathname.endsWith(".mpd")) {
+      return whenStuck(video, 1000, () => skipGap(video, url, (time) => (video.currentTime = time)).catch(() => {}));
+    }
     // In HLS it stops fetching at a gap that ends the playlist.
     whenStuck(video, 1000, () => player.retryStreaming());
     whenStuck(video, PATIENCE_MS, () => player.load(url).catch(() => {}));
