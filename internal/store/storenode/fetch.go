@@ -45,7 +45,7 @@ func (n *node) fetch(l *life, f store.Fetch) {
 			core.Fetched(f, d.at, now)
 		}
 	})
-	if watched && err == nil {
+	if watched && err == nil && !f.Bulk {
 		in.lookout.fetched(l, f)
 	}
 }
