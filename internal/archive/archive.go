@@ -24,6 +24,7 @@ import (
 	"lockstep/internal/config"
 	"lockstep/internal/monitor"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager/segments"
 	"lockstep/internal/timeline"
 )
 
@@ -35,8 +36,8 @@ type Live interface {
 	Floor(ch *config.Channel) timeline.Slot
 	// Inits returns the decided init segments in ladder order; nil where there is none yet.
 	Inits(ch *config.Channel) [][]byte
-	// Segment fetches a decided segment at the lowest priority.
-	Segment(ctx context.Context, ch *config.Channel, track int, slot timeline.Slot, choice outcome.Choice) ([]byte, error)
+	// Segments fetches a segments.Run at the lowest priority: its first at least, and maybe not all.
+	Segments(ctx context.Context, run []segments.Decided) ([][]byte, error)
 	// Archived says that this region durably holds every slot below the given one, or has held it
 	// until its retention ran out.
 	Archived(ch *config.Channel, below timeline.Slot)

@@ -21,6 +21,7 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager/segments"
 	"lockstep/internal/timeline"
 )
 
@@ -57,7 +58,8 @@ func (*distant) Archived(*config.Channel, timeline.Slot) {}
 func (*distant) Settle(context.Context, string) error    { return nil }
 func (*distant) Sweep(context.Context) error             { return nil }
 
-func (d *distant) Segment(context.Context, *config.Channel, int, timeline.Slot, outcome.Choice) ([]byte, error) {
+// Segments gives one at a time, as when each is too large to share a request.
+func (d *distant) Segments(context.Context, []segments.Decided) ([][]byte, error) {
 	d.mu.Lock()
 	d.perSecond[time.Now().Unix()]++
 	d.fetching++
@@ -67,7 +69,7 @@ func (d *distant) Segment(context.Context, *config.Channel, int, timeline.Slot, 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.fetching--
-	return tiny, nil
+	return [][]byte{tiny}, nil
 }
 
 func (d *distant) answer(f func() error) error {

@@ -5,12 +5,14 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"lockstep/internal/packager/segments"
 )
 
 const (
 	catchUpFactor = 3   // times real time
 	minPace       = 300 // segments a second
-	paceBurst     = 16
+	paceBurst     = segments.MaxRun
 )
 
 // pace keeps a backlog from taking the network and the processor that live slots need: a packager
@@ -35,5 +37,5 @@ func (p *pace) claim(share *float64, load float64) {
 	p.limiter.SetLimit(rate.Limit(max(catchUpFactor*p.load, minPace)))
 }
 
-// wait returns when the next segment may be fetched.
-func (p *pace) wait(ctx context.Context) error { return p.limiter.Wait(ctx) }
+// wait returns when so many more segments are within the pace.
+func (p *pace) wait(ctx context.Context, count int) error { return p.limiter.WaitN(ctx, count) }

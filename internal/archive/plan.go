@@ -25,12 +25,12 @@ func plan(ch *config.Channel, span int64, from timeline.Slot, last *object.Index
 	if last != nil && last.To == from && last.Blank() {
 		gapSpans = 2 * ((last.To - last.From + span - 1) / span)
 	}
-	x := &object.Index{Fingerprint: ch.Fingerprint(), Span: span, From: from, To: object.SpanEnd(ch, span, from, 1)}
+	x := &object.Index{Span: span, From: from, To: object.SpanEnd(ch, span, from, 1)}
 	known, ok := rows(x.From, x.To)
 	if !ok {
 		return nil, nil
 	}
-	x.Rows = object.Append(nil, known, x.From, x.To)
+	x.Fingerprint, x.Rows = ch.Fingerprint(), object.Append(nil, known, x.From, x.To)
 	if err := x.Check(); err != nil {
 		return nil, fmt.Errorf("the outcomes are not whole: %w", err)
 	}

@@ -22,6 +22,8 @@ type recorder struct {
 
 	// Used only by the recorder's own goroutine.
 	head       *object.Index // the newest index in this region; nil if there is none
+	planned    *object.Index // the one after it, once that is settled
+	plannedFor *config.Channel
 	givenUp    timeline.Slot // an operator has abandoned the slots below
 	resumed    bool          // head has been read from the archive
 	readySince time.Duration // when the next index was first seen to be settled; 0 if it is not
@@ -50,11 +52,14 @@ func (r *recorder) turn(ctx context.Context, ch *config.Channel, place placing) 
 		return false, nil
 	}
 	live := r.archive.live
-	x, err := plan(ch, r.archive.span, from, r.head, func(from, to timeline.Slot) ([]outcome.Row, bool) { return live.Rows(ch, from, to) })
-	if err != nil {
-		return false, err
-	}
 	freed := from < live.Floor(ch)
+	if r.planned == nil || r.planned.From != from || r.plannedFor != ch || freed {
+		r.plannedFor = ch
+		if r.planned, err = plan(ch, r.archive.span, from, r.head, func(from, to timeline.Slot) ([]outcome.Row, bool) { return live.Rows(ch, from, to) }); err != nil {
+			return false, err
+		}
+	}
+	x := r.planned
 	if x == nil && !freed {
 		// Nothing to write. If that lasts, the stores may be out of reach while another region is not.
 		if r.readySince = 0; now-r.movedAt < place.patience {
@@ -155,7 +160,7 @@ func (r *recorder) checkSpan(x *object.Index) error {
 
 // advance takes head, which must be durable, as the end of the chain, and tells the stores.
 func (r *recorder) advance(ch *config.Channel, head *object.Index, leading bool) {
-	r.head, r.resumed, r.leading, r.wroteHead = head, true, leading, leading
+	r.head, r.planned, r.resumed, r.leading, r.wroteHead = head, nil, true, leading, leading
 	r.readySince, r.movedAt, r.headAt = 0, timeline.Mono(), timeline.Mono()
 	if head != nil {
 		r.archive.live.Archived(ch, head.To)
@@ -168,6 +173,7 @@ func (r *recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 	if r.hasInit == nil {
 		r.hasInit = map[int]bool{}
 	}
+	stored := a.newStoreCopy(ch, x)
 	for track := 0; track < len(ch.Tracks) && !x.Blank(); track++ {
 		if !r.hasInit[track] && len(x.Track(track).Segments) > 0 {
 			if err := a.ensureInit(ctx, ch, track); err != nil {
@@ -175,7 +181,7 @@ func (r *recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 			}
 			r.hasInit[track] = true
 		}
-		if err := a.ensureTrack(ctx, ch, x, track); err != nil {
+		if err := a.ensureTrack(ctx, ch, x, track, stored); err != nil {
 			return err
 		}
 	}

@@ -9,14 +9,15 @@ import (
 	"time"
 
 	"lockstep/internal/config"
+	"lockstep/internal/packager/segments"
 	"lockstep/internal/timeline"
 )
 
 const (
-	// turnBudget bounds memory: a turn holds one segment and one write buffer. It allows 130 turns
+	// turnBudget bounds memory: a turn holds one segment, or a run of small ones, and one write buffer. It allows 130 turns
 	// on a 16 Mbit/s ladder, enough for 400 such channels from stores that are 80 ms away.
 	turnBudget    = 256 << 20
-	minTurnWeight = 1 << 20
+	minTurnWeight = segments.MaxRunBytes
 
 	maxLookEvery = 3 * time.Second
 	minBackoff   = 500 * time.Millisecond

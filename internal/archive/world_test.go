@@ -24,6 +24,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager/segments"
 	"lockstep/internal/timeline"
 )
 
@@ -208,7 +209,22 @@ func (s stores) Inits(*config.Channel) [][]byte {
 	return [][]byte{initBytes(0), initBytes(1)}
 }
 
-func (s stores) Segment(ctx context.Context, _ *config.Channel, track int, n timeline.Slot, _ outcome.Choice) ([]byte, error) {
+// Segments gives only a part of every other run.
+func (s stores) Segments(ctx context.Context, run []segments.Decided) (bodies [][]byte, err error) {
+	if run[0].Slot%2 == 0 {
+		run = run[:(len(run)+1)/2]
+	}
+	for _, d := range run {
+		b, err := s.segment(ctx, d.Track, d.Slot)
+		if err != nil {
+			return nil, err
+		}
+		bodies = append(bodies, b)
+	}
+	return bodies, nil
+}
+
+func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte, error) {
 	time.Sleep(10 * time.Millisecond)
 	if s.cutOff.Load() || n < s.w.floor() || ctx.Err() != nil {
 		return nil, io.EOF

@@ -93,22 +93,23 @@ func (a *Archive) ensureInit(ctx context.Context, ch *config.Channel, track int)
 }
 
 // ensureTrack archives one track of a span: from the stores, or else from another region.
-func (a *Archive) ensureTrack(ctx context.Context, ch *config.Channel, x *object.Index, track int) error {
+func (a *Archive) ensureTrack(ctx context.Context, ch *config.Channel, x *object.Index, track int, stored *storeCopy) error {
 	t, key := x.Track(track), object.TrackKey(ch, track, x.From, x.To)
+	own := *stored // a write that has failed may still read its body
 	wrote, err := a.ensure(ctx, key, t.Header, func() error {
 		copied := &regionCopy{others: *a.others.Load(), ch: ch, index: x, track: track}
 		defer copied.close()
 		fromStores := x.From >= a.live.Floor(ch)
 		return writeTrack(ctx, a.store.Put, key, t, func(ctx context.Context, seg object.Segment) ([]byte, error) {
-			if err := a.pace.wait(ctx); err != nil {
-				return nil, err
-			}
 			var storeErr error
 			if fromStores {
-				b, err := a.live.Segment(ctx, ch, track, seg.Slot, a.choice(ch, track, seg))
+				b, err := own.next(ctx, track, seg)
 				if storeErr = err; err == nil {
 					return b, nil
 				}
+			}
+			if err := a.pace.wait(ctx, 1); err != nil {
+				return nil, err
 			}
 			b, err := copied.next(ctx, seg)
 			if err != nil {
@@ -123,18 +124,10 @@ func (a *Archive) ensureTrack(ctx context.Context, ch *config.Channel, x *object
 		})
 	})
 	if wrote {
+		*stored = own
 		a.counts.bytes.Add(uint64(t.Size))
 	}
 	return err
-}
-
-// choice adds back the hint of which sites hold a segment, which an index never carries.
-func (a *Archive) choice(ch *config.Channel, track int, seg object.Segment) outcome.Choice {
-	choice := outcome.Choice{Value: seg.Value}
-	if rows, ok := a.live.Rows(ch, seg.Slot, seg.Slot+1); ok && len(rows) == 1 {
-		choice.Holders = rows[0].Tracks[track].Holders
-	}
-	return choice
 }
 
 // regionCopy reads a track's segments, in order, from other regions. It streams the rest of the

@@ -100,8 +100,8 @@ func (n forArchive) Inits(ch *config.Channel) (inits [][]byte) {
 	return inits
 }
 
-func (n forArchive) Segment(ctx context.Context, ch *config.Channel, track int, slot timeline.Slot, choice outcome.Choice) ([]byte, error) {
-	return n.shelf.Record(ctx, segments.Ref{Channel: ch, Track: track, Slot: slot}, choice)
+func (n forArchive) Segments(ctx context.Context, run []segments.Decided) ([][]byte, error) {
+	return n.shelf.Record(ctx, run)
 }
 
 func (n forArchive) Archived(ch *config.Channel, below timeline.Slot) {

@@ -28,15 +28,13 @@ var errNotHeld = errors.New("it does not hold the segment")
 
 // fetch gets a choice's bytes from the stores. It tries until ctx ends or all of them lack the copy.
 func (s *Shelf) fetch(ctx context.Context, ref Ref, choice outcome.Choice, low bool) ([]byte, error) {
-	path := fmt.Sprintf("/copies/%s/%s/%d.m4s?digest=%s&size=%d", ref.Channel.Name, ref.Channel.Tracks[ref.Track].Name,
-		ref.Channel.Tracks[ref.Track].Grid.Name(ref.Slot), choice.Digest, choice.Size)
+	track := &ref.Channel.Tracks[ref.Track]
+	path := fmt.Sprintf("/copies/%s/%s/%d.m4s?digest=%s&size=%d", ref.Channel.Name, track.Name, track.Grid.Name(ref.Slot), choice.Digest, choice.Size)
 	for pause := retryAfter; ; pause *= 2 {
-		r := race{shelf: s, path: path, want: choice.Value, low: low}
-		body, err := r.run(ctx, s.sources.Holders(ref, choice))
+		r := race{shelf: s, path: path, want: []outcome.Choice{choice}, low: low}
+		bodies, err := r.run(ctx, s.sources.Holders(ref, choice))
 		if err == nil {
-			s.Stats.FromStores.Add(1)
-			s.Stats.Bytes.Add(int64(len(body)))
-			return body, nil
+			return bodies[0], nil
 		}
 		if r.failures > 0 {
 			select {
@@ -54,7 +52,7 @@ func (s *Shelf) fetch(ctx context.Context, ref Ref, choice outcome.Choice, low b
 type race struct {
 	shelf    *Shelf
 	path     string
-	want     outcome.Value
+	want     []outcome.Choice // what the answer holds, in order
 	low      bool
 	routes   []route  // not yet tried
 	lacking  []string // stores that have said errNotHeld
@@ -64,11 +62,11 @@ type race struct {
 type attempt struct {
 	route
 	answering atomic.Bool // the head of its response has come
-	body      []byte
+	bodies    [][]byte
 	err       error
 }
 
-func (r *race) run(ctx context.Context, holders []Holder) ([]byte, error) {
+func (r *race) run(ctx context.Context, holders []Holder) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience := time.Duration(1)
@@ -96,7 +94,7 @@ func (r *race) run(ctx context.Context, holders []Holder) ([]byte, error) {
 		slowAt = time.Now().Add(patience * slowAfter)
 		timer.Reset(patience * hedgeAfter)
 		go func() {
-			a.body, a.err = r.get(ctx, a)
+			a.bodies, a.err = r.get(ctx, a)
 			finished <- a
 		}()
 	}
@@ -115,7 +113,9 @@ func (r *race) run(ctx context.Context, holders []Holder) ([]byte, error) {
 				for _, overtaken := range running[:i] {
 					r.shelf.suspects.add(overtaken.route, r.low)
 				}
-				return a.body, nil
+				r.shelf.Stats.FromStores.Add(int64(len(r.want)))
+				r.shelf.Stats.Bytes.Add(r.size())
+				return a.bodies, nil
 			}
 			if running = slices.Delete(running, i, i+1); errors.Is(a.err, errNotHeld) {
 				r.noteLack(a.route, holders)
@@ -131,10 +131,10 @@ func (r *race) run(ctx context.Context, holders []Holder) ([]byte, error) {
 }
 
 // noteLack drops the routes to a store that has no copy. If it said so itself it is within reach,
-// so it may relay the others' copies.
+// so it may relay the others' copies, though not as a run.
 func (r *race) noteLack(asked route, holders []Holder) {
 	r.lacking = append(r.lacking, asked.from)
-	if !asked.relayed() {
+	if !asked.relayed() && len(r.want) == 1 {
 		for _, h := range holders {
 			r.routes = append(r.routes, route{asked.via, h.Name})
 		}
@@ -142,7 +142,14 @@ func (r *race) noteLack(asked route, holders []Holder) {
 	r.routes = slices.DeleteFunc(r.routes, func(next route) bool { return slices.Contains(r.lacking, next.from) })
 }
 
-func (r *race) get(ctx context.Context, a *attempt) ([]byte, error) {
+func (r *race) size() (bytes int64) {
+	for _, choice := range r.want {
+		bytes += int64(choice.Size)
+	}
+	return bytes
+}
+
+func (r *race) get(ctx context.Context, a *attempt) ([][]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.url(r.path), nil)
 	if err != nil {
 		return nil, err
@@ -168,13 +175,15 @@ func (r *race) get(ctx context.Context, a *attempt) ([]byte, error) {
 	default:
 		return nil, errors.New(response.Status)
 	}
-	body := make([]byte, r.want.Size)
-	if _, err := io.ReadFull(response.Body, body); err != nil {
+	rest, bodies := make([]byte, r.size()), make([][]byte, len(r.want))
+	if _, err := io.ReadFull(response.Body, rest); err != nil {
 		return nil, err
 	}
-	if outcome.Of(body) != r.want {
-		r.shelf.Stats.Corrupt.Add(1)
-		return nil, errors.New("its copy does not match the decided digest")
+	for i, choice := range r.want {
+		if bodies[i], rest = rest[:choice.Size], rest[choice.Size:]; outcome.Of(bodies[i]) != choice.Value {
+			r.shelf.Stats.Corrupt.Add(1)
+			return nil, errors.New("its copy does not match the decided digest")
+		}
 	}
-	return body, nil
+	return bodies, nil
 }

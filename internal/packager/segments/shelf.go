@@ -136,17 +136,6 @@ func (s *Shelf) Rewind(ref Ref, done func(*Segment, error)) {
 	})
 }
 
-// Record returns a segment for the archive to record. The archive bounds its own reads, so none is
-// shed. It leaves nothing in memory, since the archive reads each segment once.
-func (s *Shelf) Record(ctx context.Context, ref Ref, choice outcome.Choice) ([]byte, error) {
-	if segment := s.cached(ref.key()); segment != nil {
-		return segment.Bytes, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, rewindLimits.Timeout)
-	defer cancel()
-	return s.fetch(ctx, ref, choice, true)
-}
-
 func (s *Shelf) load(c *class, ref Ref, done func(*Segment, error), get func(context.Context) (*Segment, error)) {
 	k := ref.key()
 	c.flights.Do(k, func(ctx context.Context) (*Segment, error) {

@@ -38,6 +38,7 @@ type store struct {
 	status     int
 	body       []byte
 	peers      map[string]*store // those that it can relay
+	runs       *store            // answers for it under /runs/; nil if it has no such route
 	reads, low atomic.Int64
 }
 
@@ -47,7 +48,9 @@ func (s *store) RoundTrip(r *http.Request) (*http.Response, error) {
 	if s.reads.Add(1); r.Header.Get("Lockstep-Priority") == "low" {
 		s.low.Add(1)
 	}
-	if r.URL.Query().Get("digest") != choice.Digest.String() {
+	if strings.HasPrefix(r.URL.Path, "/runs/") {
+		s = cmp.Or(s.runs, &store{status: http.StatusNotFound})
+	} else if r.URL.Query().Get("digest") != choice.Digest.String() {
 		return nil, errors.New("the read does not name its digest")
 	}
 	if relayed, ok := strings.CutPrefix(r.URL.Path, "/relay/"); ok {
@@ -191,8 +194,8 @@ func TestRewindsAndRecordingEvictNothingLive(t *testing.T) {
 		const many = 4 * cacheBytes / 100_000
 		for n := range timeline.Slot(many) {
 			_, rewindErr := r.await(func(done func(*segments.Segment, error)) { r.Rewind(r.ref(n), done) })
-			body, recordErr := r.Record(r.Context(), r.ref(1000+n), choice)
-			if err := errors.Join(rewindErr, recordErr); err != nil || !bytes.Equal(body, media) {
+			bodies, recordErr := r.Record(r.Context(), []segments.Decided{{Ref: r.ref(1000 + n), Choice: choice}})
+			if err := errors.Join(rewindErr, recordErr); err != nil || !bytes.Equal(bodies[0], media) {
 				t.Fatalf("slot %d: %v", n, err)
 			}
 		}

@@ -123,12 +123,14 @@ func (l *Log) Release(inUse map[uint32]bool) {
 func (l *Log) keepHouse() {
 	ticker := time.NewTicker(housekeepingEvery)
 	defer ticker.Stop()
+	defer l.opened.Purge()
 	failing := false
 	for {
 		select {
 		case <-l.stop:
 			return
 		case <-ticker.C:
+			l.opened.Purge()
 		case <-l.wakeKeeper:
 		}
 		err := l.deleteDoomed()
@@ -146,6 +148,7 @@ func (l *Log) deleteDoomed() (last error) {
 	l.mu.Unlock()
 	for _, number := range doomed {
 		err := os.Remove(l.path(number))
+		l.opened.Remove(number)
 		l.mu.Lock()
 		if err == nil || errors.Is(err, os.ErrNotExist) {
 			delete(l.doomed, number)

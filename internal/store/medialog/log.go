@@ -52,6 +52,7 @@ type Log struct {
 	firstFile uint32
 	fileSize  int64
 	ring      []byte // position p lies at p % len(ring)
+	opened    opened
 
 	wakeWriter, wakeKeeper, stop chan struct{}
 	workers                      sync.WaitGroup
@@ -89,7 +90,7 @@ func Open(o Options) (*Log, error) {
 		o.Create = CreateDirect
 	}
 	l := &Log{
-		options: o, dir: filepath.Join(o.Data, "media"),
+		options: o, dir: filepath.Join(o.Data, "media"), opened: newOpened(),
 		wakeWriter: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1), stop: make(chan struct{}),
 		moved: make(chan struct{}), files: map[uint32]int64{}, pins: map[uint32]int{}, doomed: map[uint32]bool{},
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"syscall"
 
-	"lockstep/internal/disk"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store"
 )
@@ -53,24 +52,7 @@ func (l *Log) Read(segment []byte, at store.Location, want outcome.Value) error 
 	l.stats.DiskReads++
 	l.mu.Unlock()
 
-	open := map[uint32]*os.File{}
-	defer func() {
-		for _, f := range open {
-			_ = f.Close() // only read
-		}
-	}()
-	err := gather(segment, at.File, at.Offset, func(p []byte, file, offset uint32) error {
-		if open[file] == nil {
-			f, err := os.Open(l.path(file))
-			if err != nil {
-				return err
-			}
-			disk.NoReadAhead(f)
-			open[file] = f
-		}
-		_, err := open[file].ReadAt(p, int64(offset))
-		return err
-	})
+	err := gather(segment, at.File, at.Offset, l.readFile)
 	switch {
 	case errors.Is(err, os.ErrNotExist), errors.Is(err, io.EOF), errors.Is(err, syscall.EIO):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -14,6 +14,7 @@ const (
 	trailerMagic  = "LSM\x01"
 	trailerHeader = 8
 	extentSize    = 12
+	usualExtents  = 10
 	maxExtents    = 1 << 15 // keeps a trailer smaller than the smallest file
 )
 
@@ -36,17 +37,26 @@ type readAt func(p []byte, file, offset uint32) error
 
 // gather fills segment with the extents that the trailer at a place lists.
 func gather(segment []byte, file, offset uint32, read readAt) error {
-	var header [trailerHeader]byte
-	if err := read(header[:], file, offset); err != nil {
-		return err
+	// Most trailers are short enough for one read, unless that would pass the end of the log.
+	header := make([]byte, trailerHeader+usualExtents*extentSize)
+	if read(header, file, offset) != nil {
+		header = header[:trailerHeader]
+		if err := read(header, file, offset); err != nil {
+			return err
+		}
 	}
 	count := binary.LittleEndian.Uint32(header[4:])
 	if string(header[:4]) != trailerMagic || count > maxExtents {
 		return fmt.Errorf("%w: no trailer at offset %d of media file %d", ErrCorrupt, offset, file)
 	}
-	list := make([]byte, count*extentSize)
-	if err := read(list, file, offset+trailerHeader); err != nil {
-		return err
+	list := header[trailerHeader:]
+	if size := int(count) * extentSize; size <= len(list) {
+		list = list[:size]
+	} else {
+		list = make([]byte, size)
+		if err := read(list, file, offset+trailerHeader); err != nil {
+			return err
+		}
 	}
 	for ; len(list) > 0; list = list[extentSize:] {
 		length := int64(binary.LittleEndian.Uint32(list[8:]))

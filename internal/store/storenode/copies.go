@@ -30,40 +30,63 @@ func priorityOf(r *http.Request) priority {
 }
 
 // serveCopy answers with this store's own copy, verified.
-func (n *node) serveCopy(w http.ResponseWriter, r *http.Request) {
+func (n *node) serveCopy(w http.ResponseWriter, r *http.Request) { n.serveFound(w, r, n.findCopy) }
+
+// found is a copy that a request asks for.
+type found struct {
+	ref  store.Ref
+	want outcome.Digest // zero for the decided one
+	store.Copy
+}
+
+type finder func(*http.Request) ([]found, error)
+
+func (n *node) serveFound(w http.ResponseWriter, r *http.Request, find finder) {
 	p := priorityOf(r)
-	if err := n.sendCopy(w, r, p); err != nil {
+	if err := n.sendCopies(w, r, p, find); err != nil {
 		n.metrics.reads[p].add(fail(w, r, err))
 		return
 	}
 	n.metrics.reads[p].add(http.StatusOK)
 }
 
-func (n *node) sendCopy(w http.ResponseWriter, r *http.Request, p priority) error {
-	ref, c, err := n.findCopy(r)
+func (n *node) sendCopies(w http.ResponseWriter, r *http.Request, p priority, find finder) error {
+	copies, err := find(r)
 	if err != nil {
 		return err
 	}
-	memory, amount := n.reads.memoryFor(pki.Peer(r).Name, p, int64(c.Size))
+	size := sizeOf(copies)
+	memory, amount := n.reads.memoryFor(pki.Peer(r).Name, p, size)
 	if err := memory.enter(r.Context(), amount); err != nil {
 		return err
 	}
 	defer memory.leave(amount)
-	segment := byteslice.Get(int(c.Size))
-	defer byteslice.Put(segment)
+	answer := byteslice.Get(int(size))
+	defer byteslice.Put(answer)
 
-	err = n.readCopy(r.Context(), segment, c, p)
-	if errors.Is(err, medialog.ErrCorrupt) {
-		n.complaints.Add("found a damaged copy; fetching it again", "path", r.URL.Path, "error", err)
-		n.voter.current().tell(func(core *store.Store, now timeline.Instant) { core.Corrupt(ref, c, now) })
-		return refusal{http.StatusNotFound, err}
+	rest := answer
+	for _, c := range copies {
+		err = n.readCopy(r.Context(), rest[:c.Size], c.Copy, p)
+		if errors.Is(err, medialog.ErrCorrupt) {
+			n.complaints.Add("found a damaged copy; fetching it again", "path", r.URL.Path, "track", c.ref.Track, "slot", c.ref.Slot, "error", err)
+			n.voter.current().tell(func(core *store.Store, now timeline.Instant) { core.Corrupt(c.ref, c.Copy, now) })
+			return refusal{http.StatusNotFound, err}
+		}
+		if err != nil {
+			return err
+		}
+		rest = rest[c.Size:]
 	}
-	if err != nil {
-		return err
-	}
-
-	n.sendSegment(w, r, ref.Channel.Tracks[ref.Track].Kind, segment)
+	first := copies[0].ref
+	n.sendSegment(w, r, first.Channel.Tracks[first.Track].Kind, answer)
 	return nil
+}
+
+func sizeOf(copies []found) (bytes int64) {
+	for _, c := range copies {
+		bytes += int64(c.Size)
+	}
+	return bytes
 }
 
 // serveInit answers with a track's decided init segment.
@@ -103,22 +126,31 @@ func (n *node) sendSegment(w http.ResponseWriter, r *http.Request, kind config.K
 	n.metrics.served.Add(float64(len(segment)))
 }
 
-func (n *node) findCopy(r *http.Request) (ref store.Ref, c store.Copy, err error) {
-	if ref, _, err = n.lineup.Load().slotOf(r); err != nil {
-		return ref, c, err
+func (n *node) findCopy(r *http.Request) (copies []found, err error) {
+	copies = make([]found, 1)
+	if copies[0].ref, _, err = n.lineup.Load().slotOf(r); err != nil {
+		return nil, err
 	}
-	var want outcome.Digest
 	if text := r.URL.Query().Get("digest"); text != "" {
-		if want, err = outcome.ParseDigest(text); err != nil {
-			return ref, c, refusal{http.StatusBadRequest, err}
+		if copies[0].want, err = outcome.ParseDigest(text); err != nil {
+			return nil, refusal{http.StatusBadRequest, err}
 		}
 	}
-	var held bool
-	n.voter.current().read(func(core *store.Store, _ timeline.Instant) { c, held = core.Lookup(ref, want) })
-	if !held {
-		return ref, c, refuse(http.StatusNotFound, "this store holds no such copy of slot %d", ref.Slot)
-	}
-	return ref, c, nil
+	return copies, n.lookUp(copies)
+}
+
+// lookUp fills in where the copies lie.
+func (n *node) lookUp(copies []found) (err error) {
+	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+		for i, c := range copies {
+			var held bool
+			if copies[i].Copy, held = core.Lookup(c.ref, c.want); !held {
+				err = refuse(http.StatusNotFound, "this store holds no such copy of slot %d", c.ref.Slot)
+				return
+			}
+		}
+	})
+	return err
 }
 
 func (n *node) readCopy(ctx context.Context, segment []byte, c store.Copy, p priority) error {

@@ -1,0 +1,56 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/config"
+	"lockstep/internal/outcome"
+	"lockstep/internal/packager/segments"
+)
+
+// storeCopy reads a span's segments from the stores, track after track. A request costs more than a
+// small segment's bytes do, so it asks for as many as fit in the memory that a turn is charged anyway.
+type storeCopy struct {
+	archive *Archive
+	rest    []segments.Decided // not yet given out
+	ready   [][]byte           // the first of them
+}
+
+func (a *Archive) newStoreCopy(ch *config.Channel, x *object.Index) *storeCopy {
+	// The stores' rows have the hint of which sites hold a segment, which an index never carries.
+	rows, ok := a.live.Rows(ch, x.From, x.To)
+	c := &storeCopy{archive: a, rest: make([]segments.Decided, 0, len(ch.Tracks)*len(x.Rows))}
+	for track := range ch.Tracks {
+		for i, row := range x.Rows {
+			choice := outcome.Choice{Value: row.Tracks[track].Value}
+			if ok && len(rows) == len(x.Rows) {
+				choice.Holders = rows[i].Tracks[track].Holders
+			}
+			if !choice.IsGap() {
+				c.rest = append(c.rest, segments.Decided{Ref: segments.Ref{Channel: ch, Track: track, Slot: row.From}, Choice: choice})
+			}
+		}
+	}
+	return c
+}
+
+// next returns a segment that comes after all those asked for before.
+func (c *storeCopy) next(ctx context.Context, track int, seg object.Segment) (b []byte, err error) {
+	passed := slices.IndexFunc(c.rest, func(d segments.Decided) bool { return d.Track == track && d.Slot == seg.Slot })
+	c.rest, c.ready = c.rest[passed:], c.ready[min(passed, len(c.ready)):]
+	if len(c.ready) == 0 {
+		if err := c.archive.pace.wait(ctx, 1); err != nil {
+			return nil, err
+		}
+		if c.ready, err = c.archive.live.Segments(ctx, segments.Run(c.rest)); err != nil {
+			return nil, err
+		}
+		if err := c.archive.pace.wait(ctx, len(c.ready)-1); err != nil {
+			return nil, err
+		}
+	}
+	b, c.ready, c.rest = c.ready[0], c.ready[1:], c.rest[1:]
+	return b, nil
+}

@@ -1,0 +1,65 @@
+package segments_test
+
+import (
+	"bytes"
+	"net/http"
+	"testing"
+
+	"lockstep/internal/packager/segments"
+)
+
+func (r *rig) decided(count int) (run []segments.Decided) {
+	for n := range int64(count) {
+		run = append(run, segments.Decided{Ref: r.ref(n), Choice: choice})
+	}
+	return run
+}
+
+// records checks that a run of five comes whole, and how often each store has been asked by then.
+func (r *rig) records(reads ...int64) {
+	r.Helper()
+	bodies, err := r.Record(r.Context(), r.decided(5))
+	if err != nil || len(bodies) != 5 || !bytes.Equal(bytes.Join(bodies, nil), bytes.Repeat(media, 5)) {
+		r.Fatalf("%d segments came, or wrong ones: %v", len(bodies), err)
+	}
+	for i, s := range r.stores {
+		if s.reads.Load() != reads[i] {
+			r.Errorf("store %d was asked %d times, want %d", i, s.reads.Load(), reads[i])
+		}
+	}
+}
+
+func withRun(s *store, run ...[]byte) *store {
+	s.runs = &store{status: http.StatusOK, body: bytes.Join(run, nil)}
+	return s
+}
+
+func TestARunIsOneRequestForWhatIsNotInMemory(t *testing.T) {
+	simulate(t, []*store{withRun(good(ms), media, media, media, media), good(ms)}, func(r *rig) {
+		r.liveTakes(2, ms)
+		r.records(2, 0)
+	})
+}
+
+func TestARunWithOneWrongSegmentComesFromTheNextStore(t *testing.T) {
+	wrong := withRun(good(ms), media, media, media, bytes.ToUpper(media), media)
+	simulate(t, []*store{wrong, withRun(good(ms), media, media, media, media, media)}, func(r *rig) { r.records(1, 1) })
+}
+
+func TestARunThatNoStoreServesComesSegmentBySegment(t *testing.T) {
+	simulate(t, []*store{good(ms), good(ms)}, func(r *rig) { r.records(6, 1) })
+}
+
+func TestARunIsBoundedInBytesAndInSegments(t *testing.T) {
+	simulate(t, nil, func(r *rig) {
+		for size, want := range map[uint32]int{1: segments.MaxRun, 100_000: 10, segments.MaxRunBytes + 1: 1} {
+			all := r.decided(100)
+			for i := range all {
+				all[i].Choice.Size = size
+			}
+			if got := len(segments.Run(all)); got != want {
+				r.Errorf("a run has %d segments of %d bytes, want %d", got, size, want)
+			}
+		}
+	})
+}

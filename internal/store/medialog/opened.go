@@ -1,0 +1,40 @@
+package medialog
+
+import (
+	"errors"
+	"os"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"lockstep/internal/disk"
+)
+
+const maxOpened = 128
+
+// opened keeps the files that were read lately open, since opening one costs more than reading a
+// small copy. Housekeeping empties it, so that a file that is gone is missed and its room is freed.
+type opened struct{ *lru.Cache[uint32, *os.File] }
+
+func newOpened() opened {
+	files, _ := lru.NewWithEvict(maxOpened, func(_ uint32, f *os.File) { _ = f.Close() }) // fails only for a size below 1
+	return opened{files}
+}
+
+// readFile is the readAt of the disk.
+func (l *Log) readFile(p []byte, file, offset uint32) error {
+	if f, ok := l.opened.Get(file); ok {
+		if _, err := f.ReadAt(p, int64(offset)); !errors.Is(err, os.ErrClosed) {
+			return err
+		}
+	}
+	f, err := os.Open(l.path(file))
+	if err != nil {
+		return err
+	}
+	disk.NoReadAhead(f)
+	_, err = f.ReadAt(p, int64(offset))
+	if other, _ := l.opened.ContainsOrAdd(file, f); other {
+		_ = f.Close() // only read
+	}
+	return err
+}
