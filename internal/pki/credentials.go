@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -10,8 +11,11 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
+
+	"lockstep/internal/socket"
 )
 
 // multiplexedName is the server name by which a client asks for HTTP/2. Others are not offered it:
@@ -33,12 +37,13 @@ type Credentials struct {
 	clients map[string]*http.Client
 }
 
-// material is one reading of the files. It is never changed.
+// material is one reading of the files. Only verified ever changes.
 type material struct {
 	trustText, nodeText []byte
 	roots               *x509.CertPool
 	cert                tls.Certificate
 	feedKeys            map[string][]byte
+	verified            sync.Map // a validity by a certificate's bytes; only the authority can add to them
 }
 
 // Load reads the named node's credentials from dir.
@@ -79,9 +84,25 @@ func readMaterial(dir, name string, previous *material) (*material, error) {
 	return m, nil
 }
 
+// validity is when all the certificates of a chain are valid.
+type validity struct{ from, until time.Time }
+
+// verify checks a certificate's signature once, though it comes with each of a peer's connections.
 func (m *material) verify(cert *x509.Certificate) error {
-	_, err := cert.Verify(x509.VerifyOptions{Roots: m.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
-	return err
+	if known, ok := m.verified.Load(string(cert.Raw)); ok {
+		if v, now := known.(validity), time.Now(); now.After(v.from) && now.Before(v.until) {
+			return nil
+		}
+	}
+	chains, err := cert.Verify(x509.VerifyOptions{Roots: m.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	if err != nil {
+		return err
+	}
+	m.verified.Store(string(cert.Raw), validity{
+		slices.MaxFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore,
+		slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
+	})
+	return nil
 }
 
 // current returns the newest good reading: a half-copied or wrong file never replaces a working one.
@@ -180,11 +201,21 @@ func (c *Credentials) Multiplexed(peerName string) *http.Client {
 
 func (c *Credentials) transport(peerName string) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     c.ClientTLS(peerName),
 		TLSHandshakeTimeout: 5 * time.Second,
 		MaxIdleConnsPerHost: 4096, // every track of every channel turns idle at the same instant
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}
+}
+
+func dial(ctx context.Context, _, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	c, err := socket.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
 }

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -39,7 +38,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		}
 		c, err := Wrap(tcp)
 		if err != nil {
-			return nil, errors.Join(err, tcp.Close())
+			return nil, err
 		}
 		l.open.Add(1)
 		c.onClose = sync.OnceFunc(func() { l.open.Add(-1) })

@@ -6,6 +6,7 @@
 package socket
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -36,11 +37,20 @@ type Conn struct {
 	unsent  int
 }
 
+// Dial connects to a TCP address.
+func Dial(ctx context.Context, address string) (*Conn, error) {
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return Wrap(tcp.(*net.TCPConn))
+}
+
 // Wrap takes over a connection.
 func Wrap(tcp *net.TCPConn) (*Conn, error) {
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, tcp.Close())
 	}
 	c := &Conn{Conn: tcp, raw: raw, onClose: func() {}}
 	c.tryRead = c.fill
