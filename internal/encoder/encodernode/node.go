@@ -152,24 +152,48 @@ func (n *node) send(p encoder.Part) {
 		parts <- p
 		return
 	}
-	r := &request{part: p}
-	if !p.Last {
-		r.more = make(chan encoder.Part, 1)
-		n.streams[p.Upload] = r.more
-	}
 	if n.pools[p.Store] == nil {
 		n.pools[p.Store] = newPool(p.Store, n.live, n.creds)
 	}
-	pool := n.pools[p.Store]
+	r, pool := &request{part: p}, n.pools[p.Store]
+	if p.Last {
+		if pool.whole.add(r); pool.whole.senders < maxWhole {
+			pool.whole.senders++
+			n.start(func(ctx context.Context) { n.sendWhole(ctx, pool) })
+		}
+		return
+	}
+	r.more = make(chan encoder.Part, 1)
+	n.streams[p.Upload] = r.more
 	n.start(func(ctx context.Context) {
 		status, message := pool.upload(ctx, r)
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		delete(n.streams, p.Upload)
-		if ctx.Err() == nil {
-			n.core.Answered(p.Upload, status, message, timeline.Now())
-		}
+		n.answered(ctx, r, status, message)
 	})
+}
+
+// sendWhole sends from a pool's queue until it is empty.
+func (n *node) sendWhole(ctx context.Context, p *pool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for t := p.whole.take(); t != nil && ctx.Err() == nil; t = p.whole.take() {
+		status, message := encoder.NoAnswer, "the uploads before it were not answered in time"
+		n.mu.Unlock()
+		if time.Now().Before(t.until) {
+			status, message = p.upload(ctx, t.request)
+		}
+		n.mu.Lock()
+		n.answered(ctx, t.request, status, message)
+	}
+	p.whole.senders--
+}
+
+func (n *node) answered(ctx context.Context, r *request, status int, message string) {
+	if ctx.Err() == nil {
+		n.core.Answered(r.part.Upload, status, message, timeline.Now())
+	}
 }
 
 func (n *node) closePools() {

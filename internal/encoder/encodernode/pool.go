@@ -6,13 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"os"
 	"time"
 
 	"lockstep/internal/config"
 	"lockstep/internal/encoder"
 	"lockstep/internal/pki"
+	"lockstep/internal/socket"
 )
 
 // maxDials bounds the handshakes under way. Every track ends its slot at the same instant, and most
@@ -31,28 +31,15 @@ type pool struct {
 	tls   *tls.Config
 	idle  chan *conn
 	dials chan struct{}
+	whole queue // guarded by the node's lock
 }
 
 type conn struct {
 	*tls.Conn
-	socket  *corked
+	socket  *socket.Conn
 	answers *bufio.Reader
 	host    string
 	expires time.Time
-}
-
-// corked lets several TLS records leave in one system call.
-type corked struct {
-	net.Conn
-	held *[]byte // nil unless it is corked
-}
-
-func (c *corked) Write(p []byte) (int, error) {
-	if c.held == nil {
-		return c.Conn.Write(p)
-	}
-	*c.held = append(*c.held, p...)
-	return len(p), nil
 }
 
 func newPool(store string, live *config.Live, creds *pki.Credentials) *pool {
@@ -113,16 +100,16 @@ func (p *pool) dial(ctx context.Context) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", store.Address)
+	tcp, err := socket.Dial(ctx, store.Address)
 	if err != nil {
 		return nil, err
 	}
 	const answerSize = 512
-	c := &conn{socket: &corked{Conn: socket}, host: store.Address, expires: time.Now().Add(minLife + rand.N(minLife))}
+	c := &conn{socket: tcp, host: store.Address, expires: time.Now().Add(minLife + rand.N(minLife))}
 	c.Conn = tls.Client(c.socket, p.tls)
 	c.answers = bufio.NewReaderSize(c.Conn, answerSize)
 	if err := c.HandshakeContext(ctx); err != nil {
-		socket.Close()
+		tcp.Close()
 		return nil, err
 	}
 	return c, nil

@@ -106,20 +106,15 @@ func appendHTTPChunk(dst []byte, fill func([]byte) []byte) []byte {
 	return append(dst, "\r\n"...)
 }
 
-// send writes p with one system call, and gives both it and the answer so much time.
+// send writes p in few system calls, and gives both it and the answer so much time.
 func (c *conn) send(p []byte, patience time.Duration) error {
-	records := buffers.Get().(*[]byte)
-	defer buffers.Put(records)
-	*records, c.socket.held = (*records)[:0], records
-	_, err := c.Write(p)
-	c.socket.held = nil
-	if err == nil {
-		err = c.SetDeadline(time.Now().Add(patience))
+	if err := c.SetDeadline(time.Now().Add(patience)); err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = c.socket.Write(*records)
-	}
-	return err
+	return c.socket.Gather(func() error {
+		_, err := c.Write(p)
+		return err
+	})
 }
 
 func readAnswer(c *conn) (answer, error) {

@@ -1,0 +1,61 @@
+package encodernode
+
+import (
+	"cmp"
+	"container/heap"
+	"time"
+)
+
+// maxWhole bounds the uploads to one store that are under way and sent in one go, as small segments
+// are. So many keep a store busy and fill its syncs. With no bound, a store that is late gets a
+// connection for every track, and their handshakes make it later.
+const maxWhole = 128
+
+// queue is a store's whole uploads that wait for their turn; encoder.MaxUploads bounds it. They leave
+// in an order that is the same at every site and in every slot. So however long a slot's burst takes,
+// a channel's copies reach the stores together, and none fetches what its own encoder is about to send.
+type queue struct {
+	waiting turns
+	senders int
+}
+
+type turn struct {
+	*request
+	slotStart int64 // nanoseconds since 1970; 0 for an init segment
+	channel   uint64
+	until     time.Time
+}
+
+func (q *queue) add(r *request) {
+	t := &turn{request: r, channel: r.part.Channel.ID(), until: time.Now().Add(r.patience())}
+	if !r.part.Init {
+		t.slotStart = r.part.Channel.Start(r.part.Slot).UnixNano()
+	}
+	heap.Push(&q.waiting, t)
+}
+
+// take returns the next turn, or nil.
+func (q *queue) take() *turn {
+	if len(q.waiting) == 0 {
+		return nil
+	}
+	return heap.Pop(&q.waiting).(*turn)
+}
+
+// turns is a heap.Interface.
+type turns []*turn
+
+func (h turns) Len() int      { return len(h) }
+func (h turns) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *turns) Push(t any)   { *h = append(*h, t.(*turn)) }
+
+func (h turns) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].slotStart, h[j].slotStart), cmp.Compare(h[i].channel, h[j].channel)) < 0
+}
+
+func (h *turns) Pop() (t any) {
+	last := len(*h) - 1
+	t, (*h)[last] = (*h)[last], nil
+	*h = (*h)[:last]
+	return t
+}
