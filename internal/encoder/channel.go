@@ -39,6 +39,7 @@ type channel struct {
 type stream struct {
 	feed.Stream
 	newest time.Duration
+	held
 }
 
 // arrival is a frame with its timestamp unwrapped.
@@ -70,6 +71,9 @@ func (ch *channel) configure(cfg *config.Channel, maxSkew time.Duration, tenures
 
 // retire ends the uploads under way, and starts no more.
 func (ch *channel) retire() {
+	for i := range ch.streams {
+		ch.handOver(&ch.streams[i], 0) // held frames send nothing, so the time is of no account
+	}
 	for _, t := range ch.tracks {
 		t.routes = nil
 		t.forget(func(*cut) bool { return true })
@@ -104,6 +108,9 @@ func (ch *channel) receive(f feed.Frame, now timeline.Instant) {
 func (ch *channel) follow(jump time.Duration, now timeline.Instant) {
 	if alarms := &ch.encoder.alarms; alarms.raise(Jumped, 1) {
 		alarms.describe(Jumped, "channel", ch.cfg.Name, "by", jump, "ahead_of_host", ch.clock.Offset)
+	}
+	for i := range ch.streams {
+		ch.handOver(&ch.streams[i], now.Mono)
 	}
 	ch.current = ch.cfg.Segment.Into(ch.clock.Now(now))
 	if jump < 0 {
@@ -156,6 +163,11 @@ func (ch *channel) accept(a arrival, now time.Duration) {
 		ch.encoder.alarms.describe(OffGrid, "channel", ch.cfg.Name, "kind", s.Kind, "off_by", off,
 			"phase", s.Grid.Phase, "phase_that_fits", fittingPhase(s.Grid, off))
 	}
+	if onGrid > s.newest && s.hold(k, a.token) {
+		s.newest = onGrid
+		return
+	}
+	ch.handOver(s, now)
 	s.newest = max(s.newest, onGrid)
 	for _, tap := range s.Taps {
 		t := ch.tracks[tap.Track]
@@ -164,6 +176,7 @@ func (ch *channel) accept(a arrival, now time.Duration) {
 		}
 		t.closePassed(s.newest, ch.patience(), now)
 	}
+	ch.holdFrom(s, k+1)
 }
 
 // fittingPhase returns the phase, to a 90 kHz tick, of the grid that lies off by so much from g.
@@ -191,6 +204,11 @@ func (ch *channel) tick(now timeline.Instant) {
 		ch.disbelieve(stale, now)
 	}
 	sourceNow := ch.clock.Now(now)
+	for i := range ch.streams {
+		if s := &ch.streams[i]; (sourceNow - s.newest).Abs() > ch.clock.Segment/2 {
+			ch.handOver(s, now.Mono)
+		}
+	}
 	ch.current = ch.cfg.Segment.Into(sourceNow)
 	for _, t := range ch.tracks {
 		// Silence is no sign of loss: a source that stalls may catch up. After a segment, though,

@@ -1,6 +1,7 @@
 package encoder
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ type track struct {
 	grid    timeline.Grid
 	coder   *picture.Coder
 	cuts    []*cut // oldest first
+	// These spare most frames a look at the older cuts.
+	filling  *cut          // where the last frame went, or nil
+	closesAt time.Duration // no open cut's lastTime is earlier
 	delivery
 }
 
@@ -38,9 +42,14 @@ type cut struct {
 
 func (c *cut) complete() bool { return c.have == len(c.tokens) }
 
+func (c *cut) holds(j int64) bool { return c.first <= j && j < c.first+int64(len(c.tokens)) }
+
 // add reports whether frame j is new.
 func (t *track) add(j int64, token feed.Token, now time.Duration) bool {
-	c := t.cutOf(j)
+	if t.filling == nil || !t.filling.holds(j) {
+		t.filling = t.cutOf(j)
+	}
+	c := t.filling
 	if c == nil || c.tokens[j-c.first] != feed.Missing {
 		return false
 	}
@@ -76,10 +85,8 @@ func (t *track) cutOf(j int64) *cut {
 	for at > 0 && j < t.cuts[at-1].first {
 		at--
 	}
-	if at > 0 {
-		if c := t.cuts[at-1]; j < c.first+int64(len(c.tokens)) {
-			return c
-		}
+	if at > 0 && t.cuts[at-1].holds(j) {
+		return t.cuts[at-1]
 	}
 	n := t.grid.SlotOf(j)
 	if cfg := t.channel.cfg; n < cfg.First || n >= cfg.End {
@@ -91,15 +98,23 @@ func (t *track) cutOf(j int64) *cut {
 	if size, part := t.coder.Budget(n), t.channel.encoder.minPart; part < size {
 		c.stride = part*frames/size + 1
 	}
-	t.cuts = slices.Insert(t.cuts, at, c)
+	t.cuts, t.closesAt = slices.Insert(t.cuts, at, c), min(t.closesAt, c.lastTime)
 	return c
 }
 
 // closePassed closes short each slot whose end the input has reached, and whose first hole it has
 // passed by patience or more. No slot closes before its end: leases count on that.
 func (t *track) closePassed(reached, patience, now time.Duration) {
+	if reached < t.closesAt {
+		return
+	}
+	t.closesAt = math.MaxInt64
 	for _, c := range t.cuts {
-		if c.closed || reached < c.lastTime || reached < t.grid.FrameTime(c.first+int64(c.have))+patience {
+		if c.closed {
+			continue
+		}
+		if reached < c.lastTime || reached < t.grid.FrameTime(c.first+int64(c.have))+patience {
+			t.closesAt = min(t.closesAt, c.lastTime)
 			continue
 		}
 		c.closed = true
@@ -122,6 +137,7 @@ func (t *track) forget(which func(*cut) bool) {
 		if !which(c) {
 			return false
 		}
+		t.filling = nil
 		if c.closed = true; c.upload != nil {
 			t.proceed(c)
 		} else if alarms := &t.channel.encoder.alarms; !c.taken && alarms.raise(Abandoned, 1) {
