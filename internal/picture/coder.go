@@ -120,9 +120,10 @@ func (c *Coder) appendChunk(dst []byte, s sample, tokens []feed.Token) []byte {
 		FirstIsSync:    s.position == 0 || c.track.Kind == config.Audio,
 		RestAreSync:    c.track.Kind == config.Audio,
 	}
-	// The header's length does not depend on the sizes, so it is written again once they are known.
+	// The header comes first and needs the sizes, so room is left for it.
 	start := len(dst)
-	dst = cmaf.AppendChunkHeader(dst, chunk)
+	dst = append(dst, make([]byte, chunkHeaderSize+4*len(tokens))...)
+	samples := len(dst)
 	for i, token := range tokens {
 		before := len(dst)
 		s.mark.Token = token
@@ -131,8 +132,9 @@ func (c *Coder) appendChunk(dst []byte, s sample, tokens []feed.Token) []byte {
 		s.position++
 		s.mark.Frame++
 	}
-	cmaf.AppendChunkHeader(dst[:start], chunk)
-	return dst
+	end := len(dst)
+	dst = cmaf.AppendChunkHeader(dst, chunk)
+	return slices.Replace(dst[:end], start, samples, dst[end:]...)
 }
 
 // Init returns the init segment of a channel's track.

@@ -23,8 +23,6 @@ const (
 const (
 	// flatBlock is a whole macroblock of an I slice: Intra16x16, DC prediction, no residual.
 	flatBlock = 0x27
-	// At QP 51 a DC coefficient of 1 moves a block's luma by 14, so these are 72 and 184.
-	dark, light = -4, 4
 
 	smallestFiller = nalLengthSize + 2
 	markUUID       = "Lockstep frame 1"
@@ -123,10 +121,9 @@ func (h *h264) appendSample(dst []byte, s sample) []byte {
 
 func appendSEI(dst []byte, m Mark) []byte {
 	const unregisteredUserData = 5
-	var mark [markSize]byte
 	n := beginNAL(dst, nalSEI)
 	n.out = append(append(n.out, unregisteredUserData, byte(len(markUUID)+markSize)), markUUID...)
-	n.bytes(m.append(mark[:0]))
+	n.out = m.append(n.out)
 	return n.end()
 }
 
@@ -173,30 +170,52 @@ func beginSlice(dst []byte, s sample, firstBlock int) nal {
 	return n
 }
 
-// writeBarCode relies on DC prediction in the top row copying the block to the left, so that each
-// block codes only its change of shade.
-func writeBarCode(n *nal, s sample, bars int) {
-	// Intra16x16 with DC prediction of luma and chroma, at the same QP.
-	header, headerBits := uint64(0b00100_1_1), 7
-	if s.position > 0 {
-		header, headerBits = 0b1_0001001_1_1, 10 // in a P slice, after a skip run of 0
+// The shades of a block.
+const (
+	dark = iota
+	light
+	grey
+	shades
+)
+
+// blockCodes holds the bits of a block, by its slice (I or P), the shade to its left and its own. DC
+// prediction in the top row copies the block to the left, so a block codes only its change of shade.
+var blockCodes = func() (codes [2][shades][shades]blockCode) {
+	// At QP 51 a DC coefficient of 1 moves a block's luma by 14, so these are 72, 184 and 128.
+	coefficients := [shades]int{dark: -4, light: 4}
+	// Intra16x16 with DC prediction of luma and chroma, at the same QP. In a P slice it follows a skip run of 0.
+	for slice, header := range [2]blockCode{{0b00100_1_1, 7}, {0b1_0001001_1_1, 10}} {
+		for left := range shades {
+			for shade := range shades {
+				code := blockCode{header.bits<<1 | 1, header.count + 1} // no coefficient
+				if change := coefficients[shade] - coefficients[left]; change != 0 {
+					// The token for one coefficient, its level in unary, and total_zeros of 0.
+					levelBits := max(2*change-4, -2*change-3) + 1
+					code = blockCode{(header.bits<<6|0b000101)<<(levelBits+1) | 0b11, header.count + 6 + levelBits + 1}
+				}
+				codes[slice][left][shade] = code
+			}
+		}
 	}
-	left := 0
-	for i := range bars {
-		shade := dark
-		switch {
-		case i == bars-1:
-			shade = 0
-		case i > 0 && s.mark.Frame>>(bars-2-i)&1 == 1:
-			shade = light
-		}
-		if change := shade - left; change == 0 {
-			n.bits(header<<1|1, headerBits+1) // no coefficient
-		} else {
-			// The token for one coefficient, its level in unary, and total_zeros of 0.
-			levelBits := max(2*change-4, -2*change-3) + 1
-			n.bits((header<<6|0b000101)<<(levelBits+1)|0b11, headerBits+6+levelBits+1)
-		}
+	return codes
+}()
+
+type blockCode struct {
+	bits  uint64
+	count int
+}
+
+func writeBarCode(n *nal, s sample, bars int) {
+	if bars == 0 {
+		return
+	}
+	codes, left := &blockCodes[min(s.position, 1)], int64(grey)
+	number := s.mark.Frame & (1<<(bars-2) - 1) // the 0 before it is the dark guard
+	for bit := bars - 2; bit >= 0; bit-- {
+		shade := number >> bit & 1
+		code := codes[left][shade]
+		n.bits(code.bits, code.count)
 		left = shade
 	}
+	n.bits(codes[left][grey].bits, codes[left][grey].count)
 }
