@@ -57,7 +57,7 @@ func (d *Drill) RunHere(ctx context.Context, binary, dir string) (report *Report
 		return nil, err
 	}
 	defer reservation.Close()
-	c, err := d.Scenario.Generate(dir, port, time.Now().Add(local.StartLead))
+	c, err := d.Scenario.Generate(dir, port, local.StartOf(d.Scenario.Channels))
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lockstep/internal/config"
 	"lockstep/internal/drill/relay"
 	"lockstep/internal/drill/scenario"
@@ -55,11 +57,13 @@ func (st *stage) build(s *scenario.Scenario, c *config.Cluster, binary string) e
 			}
 		}
 	}
+	var writes errgroup.Group
 	for _, p := range st.Processes {
 		st.actors[p.Name] = &actor{Process: p, stage: st}
-		if err := st.writeFile(p.Node, nil); err != nil {
-			return err
-		}
+		writes.Go(func() error { return st.writeFile(p.Node, nil) })
+	}
+	if err := writes.Wait(); err != nil {
+		return err
 	}
 	return st.Prepare()
 }

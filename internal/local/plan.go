@@ -21,6 +21,12 @@ const loopback = "127.0.0.1"
 // nodes are up for the first frame and it does not begin with a gap.
 const StartLead = 3 * time.Second
 
+// StartOf returns when so many new channels should start. Many take longer: each node reads them
+// all, and every track's init segment is decided before its first slot.
+func StartOf(channels int) time.Time {
+	return time.Now().Add(StartLead + time.Duration(channels)*3*time.Millisecond)
+}
+
 // Plan is the few choices from which Generate makes a whole cluster.
 type Plan struct {
 	Layout

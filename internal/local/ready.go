@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/config"
+	"lockstep/internal/mtls"
+	"lockstep/internal/pki"
 	"lockstep/internal/timeline"
 )
 
@@ -39,16 +41,20 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range c.Processes.Of("packager") {
 		group.Go(func() error {
-			asks, ctx := errgroup.WithContext(ctx)
-			asks.SetLimit(askedAtOnce)
-			asks.Go(func() error { return c.retry(ctx, func() error { return listens(p.Address) }) })
-			for _, ch := range c.Config.Channels {
-				url := fmt.Sprintf("%s/live/%s/%s/media.m3u8", p.URL, ch.Name, ch.Tracks[0].Name)
-				asks.Go(func() error {
-					return c.retry(ctx, func() error { return listsMedia(ctx, client, url, ch, began) })
-				})
+			if err := c.retry(ctx, func() error { return listens(p.Address) }); err != nil {
+				return err
 			}
-			return asks.Wait()
+			// A packager keeps renewing leases for a channel that it was asked for. To ask for thousands
+			// would load the cluster more than its viewers do.
+			first := min(len(c.Config.Channels), askedAtOnce)
+			if err := c.awaitPlaylists(ctx, client, p, c.Config.Channels[:first], began); err != nil {
+				return err
+			}
+			doubtful, err := c.awaitEdges(ctx, p, c.Config.Channels[first:], began)
+			if err != nil {
+				return err
+			}
+			return c.awaitPlaylists(ctx, client, p, doubtful, began)
 		})
 	}
 	for _, p := range c.Processes.Of("store") {
@@ -58,6 +64,66 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 		return err
 	}
 	return c.Processes.Failure()
+}
+
+func (c *Cluster) awaitPlaylists(ctx context.Context, client *http.Client, p *Process, channels []*config.Channel, since time.Time) error {
+	asks, ctx := errgroup.WithContext(ctx)
+	asks.SetLimit(askedAtOnce)
+	for _, ch := range channels {
+		url := fmt.Sprintf("%s/live/%s/%s/media.m3u8", p.URL, ch.Name, ch.Tracks[0].Name)
+		asks.Go(func() error {
+			return c.retry(ctx, func() error { return listsMedia(ctx, client, url, ch, since) })
+		})
+	}
+	return asks.Wait()
+}
+
+// awaitEdges waits until a packager's status has a new edge for each channel. It returns those with a
+// gap in their window, since the new slot may be that gap.
+func (c *Cluster) awaitEdges(ctx context.Context, p *Process, channels []*config.Channel, since time.Time) (doubtful []*config.Channel, err error) {
+	if len(channels) == 0 {
+		return nil, nil
+	}
+	creds, err := pki.Load(c.Config.Credentials, pki.OperatorName)
+	if err != nil {
+		return nil, err
+	}
+	client := creds.Client(p.Name)
+	defer client.CloseIdleConnections()
+	err = c.retry(ctx, func() error {
+		var status struct{ Channels []edge }
+		if err := mtls.Call(ctx, client, http.MethodGet, "https://"+p.Address+"/status", nil, &status); err != nil {
+			return err
+		}
+		edges := map[string]edge{}
+		for _, e := range status.Channels {
+			edges[e.Name] = e
+		}
+		doubtful = nil
+		for _, ch := range channels {
+			if e := edges[ch.Name]; fed(ch) && (!e.Listed || e.Edge < ch.SlotAt(since)) {
+				return fmt.Errorf("%s lists no new slot of %s yet", p.Name, ch.Name)
+			} else if e.Gaps > 0 {
+				doubtful = append(doubtful, ch)
+			}
+		}
+		return nil
+	})
+	return doubtful, err
+}
+
+// edge is what a packager's status says of a channel.
+type edge struct {
+	Name   string
+	Listed bool
+	Edge   timeline.Slot
+	Gaps   int
+}
+
+// fed reports whether the source is feeding a channel, or soon will be.
+func fed(ch *config.Channel) bool {
+	now := time.Now()
+	return !ch.External && ch.First <= ch.SlotAt(now.Add(startsSoon)) && ch.SlotAt(now) < ch.End
 }
 
 func (c *Cluster) retry(ctx context.Context, try func() error) error {
@@ -86,7 +152,7 @@ func listens(address string) error {
 }
 
 func listsMedia(ctx context.Context, client *http.Client, url string, ch *config.Channel, since time.Time) error {
-	if now := time.Now(); ch.External || ch.First > ch.SlotAt(now.Add(startsSoon)) || ch.End <= ch.SlotAt(now) {
+	if !fed(ch) {
 		return nil
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

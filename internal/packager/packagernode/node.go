@@ -24,8 +24,11 @@ import (
 	"lockstep/internal/timeline"
 )
 
-// sweepEvery is how late a held request may time out, or have its question asked again.
-const sweepEvery = 10 * time.Millisecond
+// sweepEvery is how late a held request may time out, or have its question asked again. A sweep looks
+// at every channel, so with many it comes less often.
+func sweepEvery(channels int) time.Duration {
+	return max(10*time.Millisecond, time.Duration(channels)*10*time.Microsecond)
+}
 
 // Options is what experiments vary. The zero value is the product.
 type Options struct {
@@ -94,7 +97,9 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	background := func(run func(context.Context)) { group.Go(func() error { run(ctx); return nil }) }
 	background(n.follower.run)
 	background(n.archive.Run)
-	background(func(ctx context.Context) { timeline.Every(ctx, sweepEvery, n.origin.Sweep) })
+	background(func(ctx context.Context) {
+		timeline.Every(ctx, sweepEvery(len(cfg.Current().Channels)), n.origin.Sweep)
+	})
 	background(func(ctx context.Context) { witnesses.keep(ctx, n.follower.witnesses) })
 	group.Go(func() error { return n.servePrivate(ctx, private) })
 	group.Go(func() error { return n.serveViewers(ctx, public.(*net.TCPListener)) })
