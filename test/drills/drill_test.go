@@ -26,14 +26,16 @@ func TestScenarios(t *testing.T) {
 	paused := func(r drill.Report) bool { return r.PausedSeconds > 10 && r.Lag.Excused.Worst > 10_000 }
 	repaired := func(r drill.Report) bool { return r.Cost.MediaBetweenSites > 0 }
 	for name, tookHold := range map[string]func(drill.Report) bool{
-		"kill-sites":         func(r drill.Report) bool { return r.Lag.WindowMedia.Count > 0 && r.PausedSeconds == 0 },
-		"two-down-one-back":  paused,
-		"partition-whole":    paused,
-		"partition-partial":  repaired,
-		"empty-disk":         repaired,
-		"old-disk":           repaired,
-		"input-lost":         func(r drill.Report) bool { return r.Seen.Gaps > 0 && repaired(r) },
-		"differing-encoders": func(r drill.Report) bool { return r.Cost.MediaBetweenSites > r.PublishedBytes/2 },
+		"kill-sites":           func(r drill.Report) bool { return r.Lag.WindowMedia.Count > 0 && r.PausedSeconds == 0 },
+		"two-down-one-back":    paused,
+		"partition-whole":      paused,
+		"partition-partial":    repaired,
+		"empty-disk":           repaired,
+		"old-disk":             repaired,
+		"input-lost":           func(r drill.Report) bool { return r.Seen.Gaps > 0 && repaired(r) },
+		"differing-encoders":   func(r drill.Report) bool { return r.Cost.MediaBetweenSites > r.PublishedBytes/2 },
+		"one-kind-gaps":        func(r drill.Report) bool { return r.Seen.Gaps > 0 },
+		"input-lost-in-outage": func(r drill.Report) bool { return r.Seen.Gaps == 0 && repaired(r) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
