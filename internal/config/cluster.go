@@ -53,6 +53,7 @@ type Encoder struct {
 	Address string // UDP, for frames
 	Listen  string // defaults to Address
 	Differ  bool   // make bytes unlike any other site's, as real encoders do
+	Beside  string // a store whose name places its channels, in place of its own
 }
 
 // Store is one voter. It votes on its share of the channels for slots that start in [From, Until).

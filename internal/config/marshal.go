@@ -52,7 +52,7 @@ func marshalSite(c *Cluster, i int) mapping {
 	}
 	var encoders, stores []mapping
 	for _, e := range site.Encoders {
-		encoders = append(encoders, nodeLine(e.Name, e.Address, e.Listen).set("differ", e.Differ))
+		encoders = append(encoders, nodeLine(e.Name, e.Address, e.Listen).set("differ", e.Differ).set("beside", e.Beside))
 	}
 	for _, s := range site.Stores {
 		stores = append(stores, nodeLine(s.Name, s.Address, s.Listen).set("data", s.Data).

@@ -92,9 +92,6 @@ func readSites(c *Cluster, v value) {
 		} else if field("input").present() {
 			field("input").failf("describes the path from the simulated source, and the file has no source")
 		}
-		for _, e := range field("encoders").list(0, MaxNodesPerPlace) {
-			site.Encoders = append(site.Encoders, readEncoder(e))
-		}
 		before := len(v.r.mistakes)
 		for _, s := range field("stores").list(1, MaxNodesPerPlace) {
 			store, itsChanges := readStore(s, outcome.Site(i))
@@ -103,14 +100,25 @@ func readSites(c *Cluster, v value) {
 		if len(v.r.mistakes) == before {
 			checkCover(site, field("stores"))
 		}
+		for _, e := range field("encoders").list(0, MaxNodesPerPlace) {
+			site.Encoders = append(site.Encoders, readEncoder(e, site))
+		}
 	}
 	checkSpacing(changes)
 }
 
-func readEncoder(v value) Encoder {
-	field := v.fields("name", "address", "listen", "differ")
+func readEncoder(v value, site *Site) Encoder {
+	field := v.fields("name", "address", "listen", "differ", "beside")
 	e := Encoder{Name: field("name").nodeName(), Address: field("address").uniqueAddress("UDP"), Differ: field("differ").flag()}
 	e.Listen = field("listen").address(e.Address, true)
+	if beside := field("beside"); beside.present() {
+		e.Beside = beside.name()
+		if !slices.ContainsFunc(site.Stores, func(s Store) bool { return s.Name == e.Beside }) {
+			beside.failf("expected a store of %s, and it has none named %q", site.Name, e.Beside)
+		} else if slices.ContainsFunc(site.Encoders, func(other Encoder) bool { return other.Beside == e.Beside }) {
+			beside.failf("%s has an encoder beside it already", e.Beside)
+		}
+	}
 	return e
 }
 

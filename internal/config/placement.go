@@ -69,11 +69,15 @@ func (c *Cluster) Tenures(site outcome.Site, ch *Channel) Tenures {
 
 // EncoderOf returns the name of the encoder that cuts a channel at a site, or "" if it has none.
 func (c *Cluster) EncoderOf(site outcome.Site, ch *Channel) string {
-	var names []string
-	for _, e := range c.Sites[site].Encoders {
-		names = append(names, e.Name)
+	var places []string
+	encoders := c.Sites[site].Encoders
+	for _, e := range encoders {
+		places = append(places, cmp.Or(e.Beside, e.Name))
 	}
-	return Rendezvous(ch.Name, names)
+	if i := slices.Index(places, Rendezvous(ch.Name, places)); i >= 0 {
+		return encoders[i].Name
+	}
+	return ""
 }
 
 // Preference returns the order in which sites' pictures are chosen for slot n: the channel's own,

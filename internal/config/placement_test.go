@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -39,5 +40,28 @@ func TestDrainedSiteIsTheLastChoiceFromItsSlotOn(t *testing.T) {
 	n := ch.SlotFrom(c.Sites[0].DrainFrom)
 	if got := fmt.Sprintf("%d %d", c.Preference(ch, n-1), c.Preference(ch, n)); got != "[0 1 2] [1 2 0]" {
 		t.Error(got)
+	}
+}
+
+func TestAnEncoderBesideEachStoreCutsThatStoresChannels(t *testing.T) {
+	c := mustParse(t, string(manyChannels(t, 200)))
+	site := &c.Sites[0]
+	site.Stores, site.Encoders = nil, nil
+	for i := range 4 {
+		store := Store{Name: fmt.Sprint("store-", i), Address: fmt.Sprintf("host%d:1", i), Data: "/data"}
+		site.Stores = append(site.Stores, store)
+		site.Encoders = append(site.Encoders, Encoder{Name: store.Name + "-encoder", Address: fmt.Sprintf("host%d:2", i), Beside: store.Name})
+	}
+	c = mustParse(t, string(Marshal(c)))
+	for _, ch := range c.Channels {
+		if encoder, store := c.EncoderOf(0, ch), c.Tenures(0, ch)[0].Store; encoder != store+"-encoder" {
+			t.Fatalf("%s goes from %s to %s", ch.Name, encoder, store)
+		}
+	}
+	for beside, says := range map[string]string{"store-1": "has an encoder beside it already", c.Sites[1].Stores[0].Name: "has none named"} {
+		c.Sites[0].Encoders[0].Beside = beside
+		if _, err := Parse(Marshal(c), t.TempDir()); err == nil || !strings.Contains(err.Error(), says) {
+			t.Errorf("beside %s: %v", beside, err)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -110,7 +111,11 @@ func (g generator) site(index outcome.Site, layout SiteLayout) config.Site {
 	}
 	for i, host := range layout.Encoders {
 		name, address := fmt.Sprintf("%s-encoder-%d", site.Name, i+1), g.address(host)
-		site.Encoders = append(site.Encoders, config.Encoder{Name: name, Address: address, Listen: listen(address), Differ: g.Differ})
+		encoder := config.Encoder{Name: name, Address: address, Listen: listen(address), Differ: g.Differ}
+		if host != loopback && slices.Equal(layout.Encoders, layout.Stores) {
+			encoder.Beside = site.Stores[i].Name
+		}
+		site.Encoders = append(site.Encoders, encoder)
 	}
 	return site
 }
