@@ -23,9 +23,10 @@ type channel struct {
 	tracks          []*track
 	mismatched      wire.Mismatches
 
-	seats  []seat
-	grants span.Map[timeline.Slot]         // for the slots that it speaks for: where its votes begin
-	fences [outcome.Sites]span.Map[uint64] // the store that it deals with, for each other site
+	seats         []seat
+	standoffUntil time.Duration                   // a peer waits for it, as it waits for that peer
+	grants        span.Map[timeline.Slot]         // for the slots that it speaks for: where its votes begin
+	fences        [outcome.Sites]span.Map[uint64] // the store that it deals with, for each other site
 
 	segment     time.Duration
 	clock       timeline.Clock
@@ -136,10 +137,27 @@ func (ch *channel) chores() {
 	if ch.s.since(ch.askedAt) >= resendEvery {
 		ch.askedAt = ch.s.now.Mono
 		ch.claim()
+		ch.warnUnseated()
 		ch.askForInits()
 	}
 	if (ch.clock.Offset - ch.savedOffset).Abs() > ch.segment/4 {
 		ch.save()
+	}
+}
+
+// warnUnseated tells a store that took a channel's first tenure on trust, after a move, that this one
+// had already trusted its predecessor. It would otherwise find out only from its first offer.
+func (ch *channel) warnUnseated() {
+	if ch.slot() >= ch.cfg.First || ch.grants.At(wire.InitSlot) == nil {
+		return
+	}
+	for _, p := range ch.seats[0].peers {
+		if !ch.s.live(p) {
+			continue
+		}
+		if seated, _ := ch.dealsWith(p, wire.InitSlot); !seated {
+			ch.tell(p, &wire.Unseated{Slot: wire.InitSlot})
+		}
 	}
 }
 

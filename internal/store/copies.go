@@ -58,7 +58,7 @@ func (s *Store) Progress(ref Ref, mediaTime time.Duration, now timeline.Instant)
 	if upload := t.upload(ref.Slot); upload.slot == ref.Slot {
 		upload.at = s.now.Mono
 	}
-	if newest := &t.ch.newest; mediaTime > newest.time {
+	if newest := &t.ch.newest; mediaTime > newest.time && !t.isRetry(ref.Slot) {
 		*newest = frame{time: mediaTime, at: s.now}
 	}
 }
@@ -74,6 +74,7 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	t.ch.followSource() // the copy's own frames may bring its slot within the horizon
 	switch {
 	case t.inits.decided == nil:
+		t.turnAway(ref.Slot)
 		return ErrInitPending
 	case !bytes.Equal(init, t.inits.decided):
 		return ErrWrongInit

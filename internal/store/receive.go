@@ -49,6 +49,7 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 			t.hearOutcome(p, m)
 		}
 	case *wire.Claim:
+		ch.noteStandoff(m)
 		ch.hearClaim(p, m)
 	case *wire.Admit:
 		ch.hearAdmit(p, m)

@@ -63,3 +63,28 @@ func TestTheScrubStartsWithTheCopiesAtTwoSitesAndKeepsToItsRate(t *testing.T) {
 		t.Fatalf("the next pass began with %+v", batch)
 	}
 }
+
+func TestAStoreThatItsPeersCannotDoWithoutAsksForRecovery(t *testing.T) {
+	r := newTrio(t)
+	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	c.stalled = true // so it cannot join b's vote for b's copy
+	r.hosts = []*host{b, c}
+	r.supply(101, 102, 1, b)
+	c.complete(r.ch, 101, 2)
+	r.run(time.Second)
+
+	r.hosts, a.saved = []*host{a, b, c}, Saved{}
+	a.mustOpen()
+	if r.run(stuckFor / 2); a.Status(r.now).Forgot {
+		t.Fatal("it was not admitted")
+	}
+	if r.run(stuckFor); !a.Status(r.now).Forgot {
+		t.Fatalf("it does not ask, though the slot is %+v", b.Slots(r.ch, 101, 102))
+	}
+	a.Recover(r.now)
+	if r.run(stuckFor); a.Status(r.now).Forgot || b.Slots(r.ch, 101, 102)[0].Tracks[0].State != "media" {
+		t.Fatalf("after the recovery the slot is %+v", b.Slots(r.ch, 101, 102))
+	}
+}

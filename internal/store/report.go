@@ -12,7 +12,7 @@ type Status struct {
 	Site        string          `json:"site"`
 	Voting      bool            `json:"voting"`           // on every channel of its share
 	Reason      string          `json:"reason,omitempty"` // why not
-	Forgot      bool            `json:"forgot"`           // it lost its disk, and no peers have admitted it yet
+	Forgot      bool            `json:"forgot"`           // it lost its disk, and waits for peers to admit it
 	Incarnation uint32          `json:"incarnation"`
 	Peers       []PeerStatus    `json:"peers"`
 	Channels    []ChannelStatus `json:"channels"`

@@ -55,3 +55,18 @@ func (t *track) resending() bool {
 	}
 	return s.since(s.resent.at) < resendGrace && s.resent.round-round <= idleRounds
 }
+
+// retries is the copies that were turned away for want of a decided init segment. They come again
+// at a steady pace, and would pass for a source that has jumped back.
+type retries struct {
+	below timeline.Slot
+	at    time.Duration
+}
+
+func (t *track) turnAway(n timeline.Slot) {
+	t.retries = retries{max(t.retries.below, n+1), t.ch.s.now.Mono}
+}
+
+func (t *track) isRetry(n timeline.Slot) bool {
+	return n < t.retries.below && t.ch.s.since(t.retries.at) < t.ch.deadline()
+}

@@ -20,7 +20,8 @@ func (s *Store) Status(now timeline.Instant) Status {
 	s.advance(now)
 	status := Status{
 		Name: s.name, Site: s.cluster.Sites[s.site].Name,
-		Forgot: s.forgot, Incarnation: s.history.Now.Incarnation, Counters: s.counters,
+		Forgot:      s.forgot || slices.ContainsFunc(s.channelList, (*channel).needsRecovery),
+		Incarnation: s.history.Now.Incarnation, Counters: s.counters,
 	}
 	for _, p := range s.peerList {
 		role := "packager"

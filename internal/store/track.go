@@ -21,6 +21,7 @@ type track struct {
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
 	resent  resend
+	retries retries
 	uploads [4]upload                    // by slot number, modulo their count
 	busyAt  [outcome.Sites]time.Duration // when each peer last spoke of the backlog
 }

@@ -32,6 +32,9 @@ func (w *world) awaitRecovery() {
 		if w.twoForgot && w.now-began == 20*time.Second {
 			w.recoverForgetful()
 		}
+		if w.twoForgot && w.now-began == 40*time.Second {
+			w.recoverAgain()
+		}
 		if w.now-began > patience {
 			w.failf("no recovery", "%v after the last fault, %s", patience, lacking)
 		}

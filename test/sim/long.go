@@ -21,6 +21,10 @@ func RunLong(seed uint64, length time.Duration, trace io.Writer) Result {
 		c.Channels, c.Window, c.Retention, c.ArchiveSpan = []*config.Channel{ch}, config.DefaultWindow, config.DefaultRetention, config.DefaultArchiveSpan
 		w.tick = 50 * ms
 		w.build(c)
+		// A source that has drifted past max_source_skew is refused by every encoder that starts.
+		most := c.MaxSourceSkew * 3 / 4 / (length / 1e6)
+		w.source.ppm = min(max(w.source.ppm, -most), most)
+		w.marks["drift, ppm"] = int(w.source.ppm)
 
 		restarts := slices.DeleteFunc(slices.Clone(processFaults), func(f fault) bool { return f.name == dayOfOutage })
 		for away := false; w.now < length; {

@@ -76,3 +76,14 @@ func (w *world) recoverForgetful() {
 		}
 	}
 }
+
+// recoverAgain is a second `lockstep recover`, which acts on the stores that say that they forgot.
+func (w *world) recoverAgain() {
+	for _, s := range w.stores {
+		if s.core.Status(s.instant()).Forgot {
+			w.mark("recover: two stores wait for each other")
+			w.amnesia, w.recovered = true, true
+			s.core.Recover(s.instant())
+		}
+	}
+}
