@@ -41,6 +41,7 @@ type localCommand struct {
 	Channels     int           `default:"400"`
 	BitrateScale float64       `default:"0.005"`
 	Retention    time.Duration `default:"40s" help:"How long stores keep what is archived."`
+	Large        int           `default:"3" help:"Channels with a bitrate scale of at least 0.5, whose segments are streamed. All of those are read."`
 	Differ       bool          `help:"Give each site's encoders different bytes."`
 	Episodes     []string      `default:"${episodes}" help:"The faults to make (default: ${default})."`
 }
@@ -48,13 +49,15 @@ type localCommand struct {
 func (c *localCommand) Run(ctx context.Context) error {
 	cluster, err := havoc.Up(ctx, havoc.Plan{
 		Binary: c.Lockstep, Dir: c.Dir, Port: c.Port, Channels: c.Channels,
-		Scale: c.BitrateScale, Retention: c.Retention, Differ: c.Differ, Seed: c.Seed,
+		Large: c.Large, Scale: c.BitrateScale, Retention: c.Retention, Differ: c.Differ, Seed: c.Seed,
 	})
 	if err != nil {
 		return err
 	}
 	out := filepath.Join(c.Dir, "audit.rec")
-	err = watch.Run(ctx, c.options(cluster.Config, out), func(ctx context.Context, l *layout.Cluster, note func(record.Fault)) error {
+	options := c.options(cluster.Config, out)
+	options.Whole = c.Large
+	err = watch.Run(ctx, options, func(ctx context.Context, l *layout.Cluster, note func(record.Fault)) error {
 		return cluster.Play(ctx, c.Episodes, l, note)
 	})
 	if err := errors.Join(err, cluster.Stop()); err != nil {

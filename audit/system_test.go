@@ -47,7 +47,7 @@ func TestSmallAudit(t *testing.T) {
 	run := localCommand{
 		sampling: sampling{Seed: uint64(time.Now().UnixNano()), Bodies: 0.3, Viewers: 40},
 		Lockstep: binary, Dir: filepath.Join(t.TempDir(), "cluster"), Port: freePorts(t),
-		Channels: 8, BitrateScale: 0.01, Retention: 40 * time.Second,
+		Channels: 8, Large: 1, BitrateScale: 0.01, Retention: 40 * time.Second,
 		Episodes: []string{"kill-site", "empty-disk", "everything", "corrupt"},
 	}
 	t.Log("seed", run.Seed)

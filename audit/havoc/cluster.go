@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/rpc"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 type Plan struct {
 	Binary, Dir    string
 	Port, Channels int
+	Large          int // how many of the channels
 	Scale          float64
 	Retention      time.Duration
 	Differ         bool
@@ -39,7 +39,7 @@ type Cluster struct {
 	Plan
 	Config    string
 	up        *exec.Cmd
-	relays    *rpc.Client
+	relays    network
 	Processes []*process
 }
 
@@ -49,13 +49,8 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Plan: p, Config: filepath.Join(p.Dir, "plan.yaml")}
-	output, err := exec.CommandContext(ctx, p.Binary, "init", c.Config, "--port", strconv.Itoa(p.Port+1), "--channels", strconv.Itoa(p.Channels),
-		"--bitrate-scale", fmt.Sprint(p.Scale), "--retention", p.Retention.String(), "--differ="+strconv.FormatBool(p.Differ),
-		"--seed", fmt.Sprint(p.Seed), "--start-in", "5s", "--cache", "64MiB").CombinedOutput()
+	err := p.write(ctx, c.Config)
 	if err != nil {
-		return nil, fmt.Errorf("lockstep init: %w: %s", err, output)
-	}
-	if c.relays, err = startRelays(); err != nil {
 		return nil, err
 	}
 	c.up, err = start(filepath.Join(p.Dir, "up.log"), p.Binary, "up", "--config", c.Config, "--dir", p.Dir, "--port", strconv.Itoa(p.Port))
@@ -78,7 +73,7 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 			return c, nil
 		}
 	}
-	output, _ = os.ReadFile(filepath.Join(p.Dir, "up.log"))
+	output, _ := os.ReadFile(filepath.Join(p.Dir, "up.log"))
 	return nil, errors.Join(fmt.Errorf("lockstep up wrote no cluster.json: %s", output), c.Stop())
 }
 
@@ -92,7 +87,7 @@ func (c *Cluster) Stop() (err error) {
 	}
 	_ = c.up.Process.Signal(syscall.SIGTERM) // it may have ended with its last node
 	_ = c.up.Wait()
-	return errors.Join(err, c.relays.Close())
+	return errors.Join(err, c.relays.close())
 }
 
 func start(log string, argv ...string) (*exec.Cmd, error) {

@@ -27,13 +27,16 @@ var dropStart = regexp.MustCompile(`from (\d{4}-\S+Z),`)
 
 // drop notes the start that the command prints. If it fails, as when the source is away, the frames are in doubt for
 // as long as it ran.
-func (d Dropper) drop(sites, channels []string, length time.Duration) error {
+func (d Dropper) drop(sites, channels []string, only string, length time.Duration) error {
 	began := time.Now()
-	output, err := exec.Command(d.Binary, "drop", "--config", d.Config, "--sites", strings.Join(sites, ","),
-		"--channel", strings.Join(channels, ","), "--for", length.String()).Output()
+	args := []string{"drop", "--config", d.Config, "--sites", strings.Join(sites, ","), "--channel", strings.Join(channels, ","), "--for", length.String()}
+	if only != "" {
+		args = append(args, "--kind", only)
+	}
+	output, err := exec.Command(d.Binary, args...).Output()
 	starts := dropStart.FindAllSubmatch(output, -1)
 	if err != nil {
-		d.Note(record.Fault{Kind: record.FailedDrop, Nodes: sites, Channels: channels, From: began, To: time.Now().Add(length)})
+		d.Note(record.Fault{Kind: record.FailedDrop, Nodes: sites, Only: only, Channels: channels, From: began, To: time.Now().Add(length)})
 		return nil
 	}
 	if len(starts) != len(channels) {
@@ -44,7 +47,7 @@ func (d Dropper) drop(sites, channels []string, length time.Duration) error {
 		if err != nil {
 			return err
 		}
-		d.Note(record.Fault{Kind: record.Drop, Nodes: sites, Channels: channels[i : i+1], From: from, To: from.Add(length)})
+		d.Note(record.Fault{Kind: record.Drop, Nodes: sites, Only: only, Channels: channels[i : i+1], From: from, To: from.Add(length)})
 	}
 	return nil
 }
@@ -73,7 +76,7 @@ func (d Dropper) Run(ctx context.Context, seed uint64) error {
 	for wait(ctx, time.Duration(random.ExpFloat64()*float64(between))) {
 		sites := shuffled(random, d.Cluster.Sites)[:[]int{1, 1, 1, 2, 2, 3}[random.IntN(6)]]
 		channels := d.someChannels(random, 1)
-		drops.TryGo(func() error { return d.drop(sites, channels, 300*time.Millisecond) })
+		drops.TryGo(func() error { return d.drop(sites, channels, "", blip) })
 	}
 	return drops.Wait()
 }

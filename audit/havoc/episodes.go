@@ -21,7 +21,14 @@ const calm = 10 * time.Second
 
 // episodes take the three sites in a drawn order.
 var episodes = map[string]func(s *stage, a, b, c string){
-	"calm": func(*stage, string, string, string) {},
+	"calm":             func(*stage, string, string, string) {},
+	"two-left":         twoLeft,
+	"supplier-killed":  supplierFails((*stage).kill),
+	"supplier-paused":  supplierFails((*stage).pause),
+	"supplier-emptied": supplierEmptied,
+	"dead-encoder":     deadEncoder,
+	"rot-then-loss":    rotThenLoss,
+	"one-kind":         oneKind,
 	"kill-site": func(s *stage, a, b, _ string) {
 		s.after(0, s.kill(s.between(9, 16)), s.at(a)...)
 		s.dropAfter(s.between(0, 6), time.Second, b)
@@ -64,7 +71,7 @@ var episodes = map[string]func(s *stage, a, b, c string){
 		s.after(s.between(3, 9), s.pause(s.between(2, 6)), s.at(b, layout.Store)...)
 	},
 	"corrupt": func(s *stage, a, _, _ string) {
-		s.after(0, s.corrupt, s.at(a, layout.Store)...)
+		s.after(0, s.corrupt(0), s.at(a, layout.Store)...)
 		s.after(s.between(0, 2), s.emptyDisk(time.Second), s.at(shuffled(s.random, s.Cluster.Regions)[0])...)
 	},
 	"rejoin": func(s *stage, a, b, c string) {
@@ -181,7 +188,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Clus
 		if !ok {
 			return fmt.Errorf("no episode %q among %v", name, Episodes())
 		}
-		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, random: random}
+		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, random: random, large: c.Large, began: time.Now()}
 		sites, region := shuffled(random, cluster.Sites), shuffled(random, cluster.Regions)[0]
 		slog.Info("episode", "name", name, "sites", sites, "region", region)
 		episode(s, sites[0], sites[1], sites[2])

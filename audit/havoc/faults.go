@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/rpc"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +21,9 @@ type stage struct {
 	Dropper
 	ctx       context.Context
 	processes []*process
-	relays    *rpc.Client
+	relays    network
+	large     int // how many of the first channels
+	began     time.Time
 	random    *rand.Rand
 	group     errgroup.Group
 }
@@ -101,16 +102,19 @@ func (s *stage) oldDisk(age time.Duration) fault {
 	}
 }
 
-// corrupt flips a bit in every 32 KiB of a running store's media.
-func (s *stage) corrupt(p *process) error {
-	defer s.note(record.Corrupt, p, time.Now())
-	paths, err := filepath.Glob(filepath.Join(p.Data, "media", "*"))
-	for _, path := range paths {
-		if damage := flipBits(path); !errors.Is(damage, os.ErrNotExist) {
-			err = errors.Join(err, damage)
+// corrupt flips a bit in every 32 KiB of a running store's media, and keeps the audit's rereads away for a time.
+func (s *stage) corrupt(quiet time.Duration) fault {
+	return func(p *process) error {
+		from := time.Now()
+		paths, err := filepath.Glob(filepath.Join(p.Data, "media", "*"))
+		for _, path := range paths {
+			if damage := flipBits(path); !errors.Is(damage, os.ErrNotExist) {
+				err = errors.Join(err, damage)
+			}
 		}
+		s.Note(record.Fault{Kind: record.Corrupt, Nodes: []string{p.Name}, From: from, To: time.Now(), Quiet: quiet})
+		return err
 	}
-	return err
 }
 
 func flipBits(path string) error {
@@ -136,12 +140,16 @@ func flipBits(path string) error {
 
 // dropAfter withholds frames of a tenth of the channels once a delay has passed.
 func (s *stage) dropAfter(delay, length time.Duration, sites ...string) {
-	channels := s.someChannels(s.random, max(2, len(s.Cluster.Channels)/10))
+	s.dropOn(s.someChannels(s.random, max(2, len(s.Cluster.Channels)/10)), "", delay, length, sites...)
+}
+
+// dropOn withholds the frames of some channels, or only one kind of them, once a delay has passed.
+func (s *stage) dropOn(channels []string, only string, delay, length time.Duration, sites ...string) {
 	s.group.Go(func() error {
 		if !wait(s.ctx, delay) {
 			return nil
 		}
-		return s.drop(sites, channels, length)
+		return s.drop(sites, channels, only, length)
 	})
 }
 
@@ -151,9 +159,9 @@ func (s *stage) cutAfter(delay, length time.Duration, oneWay bool, these, those 
 		wait(s.ctx, delay)
 		from := time.Now()
 		change := func(by int) error {
-			err := s.relays.Call("Relays.Cut", Cut{these, those, by}, new(bool))
+			err := s.relays.cut(Cut{these, those, by})
 			if !oneWay {
-				err = errors.Join(err, s.relays.Call("Relays.Cut", Cut{those, these, by}, new(bool)))
+				err = errors.Join(err, s.relays.cut(Cut{those, these, by}))
 			}
 			return err
 		}

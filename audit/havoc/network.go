@@ -2,6 +2,8 @@ package havoc
 
 import (
 	"errors"
+	"log/slog"
+	"net/rpc"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,6 +12,46 @@ import (
 
 	"lockstep/audit/layout"
 )
+
+// network has a relay process for each link.
+type network []relayed
+
+type relayed struct {
+	Link
+	*rpc.Client
+}
+
+func (n *network) open(link Link) (address string, err error) {
+	client, err := startRelay()
+	if err != nil {
+		return "", err
+	}
+	*n = append(*n, relayed{link, client})
+	err = client.Call("Relay.Open", link, &address)
+	return address, err
+}
+
+func (n network) cut(c Cut) (err error) {
+	for _, r := range n {
+		err = errors.Join(err, r.Call("Relay.Cut", c, new(bool)))
+	}
+	return err
+}
+
+// close ends the relays. It fails if one had ended before.
+func (n network) close() (err error) {
+	var busiest Link
+	var most int
+	for _, r := range n {
+		var peak int
+		err = errors.Join(err, r.Call("Relay.Peak", true, &peak), r.Close())
+		if peak > most {
+			busiest, most = r.Link, peak
+		}
+	}
+	slog.Info("busiest link", "from", busiest.From, "to", busiest.To.Name, "connections", most)
+	return err
+}
 
 // roundTrip gives the reference load's round trip from a place to a node's.
 func roundTrip(c *layout.Cluster, from, to string) time.Duration {
@@ -39,8 +81,8 @@ func (c *Cluster) rewire() error {
 			if n.Place == place || n.Role != layout.Store && (n.Role != layout.Packager || slices.Contains(cluster.Sites, place)) {
 				continue
 			}
-			var address string
-			if err := c.relays.Call("Relays.Open", Link{place, n, roundTrip(cluster, place, n.Place) / 2}, &address); err != nil {
+			address, err := c.relays.open(Link{place, n, roundTrip(cluster, place, n.Place) / 2})
+			if err != nil {
 				return err
 			}
 			relays[n.Address] = address

@@ -1,6 +1,7 @@
 package havoc
 
 import (
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"lockstep/audit/layout"
@@ -16,11 +18,12 @@ import (
 
 const relaysVariable = "LOCKSTEP_AUDIT_RELAYS"
 
-// Relays carry every connection between two places. A cut holds bytes, as TCP does while its packets are lost.
-// They have a process of their own, since they and the viewers together need more files than one may open.
-type Relays struct {
-	mu   sync.Mutex
-	cuts map[[2]string]int // by the places that bytes go from and to
+// Relay carries every connection of one link. A cut holds bytes, as TCP does while its packets are lost.
+// Each has a process of its own, since all together need more files than one may open.
+type Relay struct {
+	mu         sync.Mutex
+	cuts       map[[2]string]int // by the places that bytes go from and to
+	open, peak int               // connections
 }
 
 // Link is the way from a place to a node.
@@ -41,20 +44,20 @@ type pipes struct {
 	io.WriteCloser
 }
 
-// ServeRelays returns at once, unless this process was started to be the relays. Call it first in main.
+// ServeRelays returns at once, unless this process was started to be a relay. Call it first in main.
 func ServeRelays() {
 	if os.Getenv(relaysVariable) == "" {
 		return
 	}
-	if err := rpc.Register(&Relays{cuts: map[[2]string]int{}}); err != nil {
+	if err := rpc.Register(&Relay{cuts: map[[2]string]int{}}); err != nil {
 		log.Fatal(err)
 	}
 	rpc.ServeConn(pipes{os.Stdin, os.Stdout})
 	os.Exit(0)
 }
 
-// startRelays starts a process that ends when the client is closed.
-func startRelays() (*rpc.Client, error) {
+// startRelay starts a process that ends when the client is closed.
+func startRelay() (*rpc.Client, error) {
 	command := exec.Command("/proc/self/exe")
 	command.Env, command.Stderr = append(os.Environ(), relaysVariable+"=1"), os.Stderr
 	requests, err := command.StdinPipe()
@@ -69,7 +72,7 @@ func startRelays() (*rpc.Client, error) {
 }
 
 // Open starts to relay a link.
-func (r *Relays) Open(link Link, address *string) error {
+func (r *Relay) Open(link Link, address *string) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -79,14 +82,20 @@ func (r *Relays) Open(link Link, address *string) error {
 		for {
 			near, err := listener.Accept()
 			if err != nil {
-				log.Fatal("the relays failed, so this run shows nothing: ", err)
+				log.Fatal("a relay failed, so this run shows nothing: ", err)
 			}
 			far, err := net.Dial("tcp", link.To.Address)
-			if err != nil {
+			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+				log.Fatal("a relay failed, so this run shows nothing: ", err)
+			} else if err != nil {
 				near.Close()
 				continue
 			}
-			go r.carry(near, far, [2]string{link.From, link.To.Place}, link.Delay)
+			go func() {
+				r.count(1)
+				defer r.count(-1)
+				r.carry(near, far, [2]string{link.From, link.To.Place}, link.Delay)
+			}()
 			go r.carry(far, near, [2]string{link.To.Place, link.From}, link.Delay)
 		}
 	}()
@@ -94,7 +103,7 @@ func (r *Relays) Open(link Link, address *string) error {
 }
 
 // carry copies one direction. Its end, too, waits for a cut to heal.
-func (r *Relays) carry(from, to net.Conn, path [2]string, delay time.Duration) {
+func (r *Relay) carry(from, to net.Conn, path [2]string, delay time.Duration) {
 	type packet struct {
 		due  time.Time
 		data []byte
@@ -123,14 +132,29 @@ func (r *Relays) carry(from, to net.Conn, path [2]string, delay time.Duration) {
 	}
 }
 
-func (r *Relays) isCut(path [2]string) bool {
+func (r *Relay) count(change int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.open += change
+	r.peak = max(r.peak, r.open)
+}
+
+// Peak gives the most connections that were open at once.
+func (r *Relay) Peak(_ bool, peak *int) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*peak = r.peak
+	return nil
+}
+
+func (r *Relay) isCut(path [2]string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.cuts[path] > 0
 }
 
 // Cut makes or heals a cut.
-func (r *Relays) Cut(c Cut, _ *bool) error {
+func (r *Relay) Cut(c Cut, _ *bool) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, a := range c.From {

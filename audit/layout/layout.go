@@ -22,6 +22,7 @@ const (
 // Node is one process. Viewers is set for packagers only.
 type Node struct {
 	Name, Address, Viewers string
+	Differ                 bool
 	Role, Place            string `yaml:"-"`
 }
 

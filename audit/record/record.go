@@ -45,6 +45,8 @@ type Entry struct {
 	Channel, Track int32
 	Slot           int64
 	DASH, Gap      bool
+	Absent         bool  // an MPD that spans the slot offers players nothing for it
+	Period         int64 // its Period's id, in a live MPD
 	Name           int64
 	Length         int64 // microseconds in HLS, ticks in DASH
 	Date           int64 // Unix milliseconds, in HLS
@@ -66,6 +68,8 @@ type Body struct {
 	Round   int32 // the reads of one segment at one time share it
 	Fresh   bool  // made as soon as a live manifest listed the segment
 	Retried bool  // it was refused, and was sent again
+	Marker  bool  // of the URL under gap/
+	Size    int32
 	Shape   Shape
 }
 
@@ -106,7 +110,9 @@ type Fault struct {
 	Kind     string
 	Nodes    []string
 	Sides    [][]string
-	Channels []string // of a drop
+	Channels []string      // of a drop
+	Only     string        // a drop's kind of frame, if not both
+	Quiet    time.Duration // for how long afterwards older segments are not read, since a read would heal them
 	From, To time.Time
 }
 

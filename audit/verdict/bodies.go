@@ -3,7 +3,9 @@ package verdict
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
+	"lockstep/audit/layout"
 	"lockstep/audit/record"
 )
 
@@ -12,6 +14,8 @@ const (
 	repair = 15_000
 	// archiving is how long after its start a segment may be on the stores alone: a span, and three quarters of one.
 	archiving = 105_000
+	// streamed is the size above which an encoder sends a segment in several pieces.
+	streamed = 32 << 10
 )
 
 // bodies checks promise 2, and promise 1 on the bytes.
@@ -20,6 +24,10 @@ func (j *judge) bodies() {
 	copies := map[int32][]record.Body{}
 	for _, b := range j.Bodies {
 		k := key{b.Channel, b.Track, b.Slot}
+		if b.Marker {
+			j.marker(k, b)
+			continue
+		}
 		if b.Status == http.StatusOK && b.Slot != record.Init {
 			cut := j.cut(k)
 			want := record.Shape{Start: cut.Name, Samples: cut.Frames, Shortest: cut.FrameTicks, Longest: cut.FrameTicks}
@@ -50,9 +58,69 @@ func (j *judge) bodies() {
 		k := key{round[0].Channel, round[0].Track, round[0].Slot}
 		if body, ok := published[k]; ok && len(round) == 3 {
 			j.saved(k, body.Hash, round)
+			j.sameCopies(k, body.Hash, round)
 		}
 	}
 	j.require(j.report.Tried[Unsaved] > 0, Unobserved, key{}, j.End, func() string { return "no segment was read from all three sites" })
+}
+
+// marker checks the URL that an MPD gives a gap.
+func (j *judge) marker(k key, b record.Body) {
+	right := b.Status == http.StatusNotFound
+	if j.listed[k].Gap {
+		right = b.Status == http.StatusOK && b.Problem == ""
+	}
+	j.require(right || j.mayRefuse(b), WrongMarker, k, b.Got(), func() string {
+		return fmt.Sprintf("gap is %t, and under gap/ %s", j.listed[k].Gap, j.answer(b.Exchange))
+	})
+}
+
+// sameCopies checks that no site shows other bytes than were published. Where encoders differ, a site may show its own
+// until it has had time to learn the outcome.
+func (j *judge) sameCopies(k key, hash uint64, round []record.Body) {
+	differ := slices.ContainsFunc(j.cluster.Nodes, func(n layout.Node) bool { return n.Differ })
+	for _, b := range round {
+		if b.Status != http.StatusOK {
+			continue
+		}
+		if !differ || b.Sent > j.listed[k].At+repair && j.allInTouch(k.channel, b.Sent-repair, b.Got()) {
+			j.require(b.Hash == hash, WrongCopy, k, b.Got(), func() string { return fmt.Sprintf("%s with %x, not %x", j.answer(b.Exchange), b.Hash, hash) })
+		}
+		if b.Fresh && b.Hash == hash && b.Size > streamed && j.dropped(k, j.site(b.Node), -dropMargin, record.Drop) {
+			name := "streamed segments shown by a site that missed frames"
+			if start, end := j.slotSpan(k.channel, k.slot); !j.allInTouch(k.channel, start, end) {
+				name += ", with a site out"
+			}
+			j.report.Counts[name]++
+		}
+	}
+}
+
+// beyondRepair reports whether two sites' disks were harmed in [from, to], with no time for a repair in between.
+func (j *judge) beyondRepair(channel int32, from, to record.Millis) bool {
+	var last [3]bool // the sites harmed since the last repair
+	var calm record.Millis
+	for t := from; t <= to; t += tick {
+		count := 0
+		if calm += tick; !j.allInTouch(channel, t, t+tick) {
+			calm = 0
+		}
+		for site := range last {
+			if j.harmed(channel, site, t, min(t+tick, to)) {
+				last[site], calm = true, 0
+			}
+			if last[site] {
+				count++
+			}
+		}
+		if count >= 2 {
+			return true
+		}
+		if calm >= repair {
+			last = [3]bool{}
+		}
+	}
+	return false
 }
 
 func (j *judge) freed(round []record.Body) bool {
@@ -76,21 +144,20 @@ func (j *judge) mayRefuse(b record.Body) bool {
 		return false
 	}
 	start, _ := j.slotSpan(b.Channel, b.Slot)
-	var harmed, lost, away int
+	var harmed, away int
 	for site, stores := range j.stores[b.Channel] {
 		switch {
-		case j.harmed(b.Channel, site, start, min(b.Got(), start+archiving)):
-			lost++
 		case j.harmed(b.Channel, site, start, b.Got()):
 			harmed++
 		case !j.linked(stores, stores, b.Sent, b.Got()):
 			away++
 		}
 	}
-	if lost >= 2 {
+	lost := j.beyondRepair(b.Channel, start, min(b.Got(), start+archiving))
+	if lost {
 		j.report.Counts["reads refused after two sites' disks were harmed before the archive had the segment"]++
 	}
-	return lost >= 2 || away > 0 && away+lost+harmed >= 2
+	return lost || away > 0 && away+harmed >= 2
 }
 
 // saved counts the sites that showed the published bytes, and those that may have had them: one that did not answer,

@@ -69,6 +69,7 @@ func (j *judge) dropped(k key, site int, margin time.Duration, kinds ...string) 
 	near := j.cut(k).Start
 	return slices.ContainsFunc(j.drops[ch.Name], func(f record.Fault) bool {
 		return f.From.Before(near.Add(time.Minute)) && f.To.After(near.Add(-time.Second)) &&
+			(f.Only == "" || f.Only == ch.Tracks[k.track].Kind) &&
 			slices.Contains(kinds, f.Kind) && slices.Contains(f.Nodes, j.cluster.Sites[site]) &&
 			ch.Tracks[k.track].HasFrameIn(k.slot, f.From.Add(-margin), f.To.Add(margin))
 	})

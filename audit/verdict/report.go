@@ -45,10 +45,8 @@ func newReport(r *record.Record, c *layout.Cluster) *Report {
 	return &Report{Tried: map[Check]int{}, Findings: map[Check][]Finding{}, Counts: counts, Lags: map[string][]Lag{}, record: r}
 }
 
-// Broken lists the checks that failed, but for the one that is reported apart.
-func (r *Report) Broken() []Check {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Findings)), func(c Check) bool { return c == HiddenInDASH })
-}
+// Broken lists the checks that failed.
+func (r *Report) Broken() []Check { return slices.Sorted(maps.Keys(r.Findings)) }
 
 // moment gives a time, and the worst load on the observer's machine in the eight seconds before it.
 func (r *Report) moment(at record.Millis) string {

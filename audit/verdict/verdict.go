@@ -34,8 +34,10 @@ const (
 	Unfilled     Check = "unfilled"
 	Malformed    Check = "malformed"
 	Unobserved   Check = "unobserved"
-	// HiddenInDASH is behaviour that the manual describes and the design does not allow. It is reported apart.
 	HiddenInDASH Check = "hidden-in-dash"
+	UnmarkedGap  Check = "unmarked-gap"
+	WrongMarker  Check = "wrong-marker"
+	WrongCopy    Check = "wrong-copy"
 )
 
 // key names a slot of a track.

@@ -16,6 +16,7 @@ import (
 const (
 	rereadsAtEnd = 4000
 	triesAtEnd   = 4
+	beforeFreed  = 6 * time.Second
 )
 
 // sample is a segment to read, and the region that first listed it.
@@ -24,13 +25,14 @@ type sample struct {
 	region int
 }
 
-// consider reads a share of the segments that have just been listed, and more of the gaps.
+// consider reads a share of the segments that have just been listed, more of the gaps, and all that a drop-out touched.
 func (w *watcher) consider(ctx context.Context, s record.Sighting, m record.Manifest) {
 	share := w.Bodies
 	if s.Gap {
 		share *= 5
 	}
-	if rand.Float64() >= share {
+	fragile := w.touched(s)
+	if rand.Float64() >= share && !fragile && int(s.Channel) >= w.Whole {
 		return
 	}
 	chosen := sample{s, slices.Index(w.cluster.Regions, w.cluster.Nodes[m.Node].Place)}
@@ -41,11 +43,65 @@ func (w *watcher) consider(ctx context.Context, s record.Sighting, m record.Mani
 			first.Slot = record.Init
 			w.read(ctx, first, false, 1, rand.N(len(w.packagers)))
 		}
+		if s.Gap || rand.N(10) == 0 {
+			w.readMarker(ctx, chosen)
+		}
+		if fragile && !s.Gap {
+			select {
+			case w.fragile <- chosen:
+			default:
+			}
+		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.sampled = append(w.sampled, chosen)
 		return nil
 	})
+}
+
+func (w *watcher) touched(s record.Sighting) bool {
+	ch := w.cluster.Channels[s.Channel]
+	start, end := ch.Start(s.Slot), ch.Start(s.Slot+1)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.drops[ch.Name], func(f record.Fault) bool { return f.From.Before(end) && f.To.After(start) })
+}
+
+// quiet is how much longer old segments are to be left alone.
+func (w *watcher) quiet() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Until(w.quietUntil)
+}
+
+// rereadFragile looks again at the segments that a drop-out touched, shortly before the stores may free them.
+func (w *watcher) rereadFragile(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case s := <-w.fragile:
+			due := w.cluster.Channels[s.Channel].Start(s.Slot).Add(w.cluster.Retention - beforeFreed)
+			if sleep(ctx, time.Until(due)) && sleep(ctx, w.quiet()) {
+				w.read(ctx, s, false, 1, 2)
+			}
+		}
+	}
+}
+
+// readMarker asks for the URL that an MPD gives a slot if it is a gap.
+func (w *watcher) readMarker(ctx context.Context, s sample) {
+	ch := w.cluster.Channels[s.Channel]
+	b := record.Body{Exchange: record.Exchange{Node: w.anyPackager(s.Channel), Channel: s.Channel, Track: s.Track}, Slot: s.Slot, Marker: true}
+	body := w.get(ctx, w.others, &b.Exchange, fmt.Sprintf("/live/%s/%s/gap/%d.m4s", ch.Name, ch.Tracks[s.Track].Name, s.Name))
+	if b.Status == http.StatusOK && !isMarker(body) {
+		b.Problem = "not one styp box with the brand miss"
+	}
+	w.keepBody(ctx, b)
+}
+
+func isMarker(body []byte) bool {
+	return len(body) == 20 && string(body[:8]) == "\x00\x00\x00\x14styp" && (string(body[8:12]) == "miss" || string(body[16:]) == "miss")
 }
 
 // pick draws one of the newest samples.
@@ -62,9 +118,10 @@ func (w *watcher) pick(newest int) (sample, bool) {
 func (w *watcher) rereadAsItAges(ctx context.Context) {
 	var readers sync.WaitGroup
 	for reader := range 8 {
+		readers.Go(func() { w.rereadFragile(ctx) })
 		readers.Go(func() {
 			for sleep(ctx, rand.N(500*time.Millisecond)) {
-				if s, ok := w.pick(500 << reader); ok {
+				if s, ok := w.pick(500 << reader); ok && w.quiet() <= 0 {
 					w.read(ctx, s, false, 1, 2)
 				}
 			}
@@ -140,6 +197,7 @@ func (w *watcher) readCopy(ctx context.Context, blank record.Body, site int, pat
 func (w *watcher) readBody(ctx context.Context, b record.Body, node int32, path string) record.Body {
 	b.Node = node
 	body := w.get(ctx, w.others, &b.Exchange, path)
+	b.Size = int32(len(body))
 	if b.Status == http.StatusOK && b.Slot != record.Init {
 		var err error
 		if b.Shape, err = parseSegment(body); err != nil {

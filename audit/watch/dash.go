@@ -2,6 +2,7 @@ package watch
 
 import (
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,90 +19,175 @@ type mpd struct {
 	Available time.Time `xml:"availabilityStartTime,attr"`
 	Published time.Time `xml:"publishTime,attr"`
 	Depth     string    `xml:"timeShiftBufferDepth,attr"`
-	Periods   []struct {
-		Start           string           `xml:"start,attr"`
-		Representations []representation `xml:"AdaptationSet>Representation"`
-	} `xml:"Period"`
+	Duration  string    `xml:"mediaPresentationDuration,attr"`
+	Periods   []period  `xml:"Period"`
+}
+
+type period struct {
+	ID       int64  `xml:"id,attr"`
+	Start    string `xml:"start,attr"`
+	Duration string `xml:"duration,attr"`
+	Sets     []struct {
+		Essential       *struct{}        `xml:"EssentialProperty"` // players skip such a set
+		Representations []representation `xml:"Representation"`
+	} `xml:"AdaptationSet"`
 }
 
 type representation struct {
 	ID       string `xml:"id,attr"`
 	Template struct {
-		Timescale int64 `xml:"timescale,attr"`
-		Offset    int64 `xml:"presentationTimeOffset,attr"`
-		Runs      []struct {
-			T *int64 `xml:"t,attr"`
-			D int64  `xml:"d,attr"`
-			R int64  `xml:"r,attr"`
-		} `xml:"SegmentTimeline>S"`
+		Timescale int64  `xml:"timescale,attr"`
+		Offset    int64  `xml:"presentationTimeOffset,attr"`
+		Init      string `xml:"initialization,attr"`
+		Media     string `xml:"media,attr"`
+		Failover  *struct {
+			Valid string `xml:"valid,attr"`
+			Runs  []run  `xml:"FCS"`
+		} `xml:"FailoverContent"`
+		Runs []run `xml:"SegmentTimeline>S"`
 	} `xml:"SegmentTemplate"`
 }
 
-func isoDuration(text string) (time.Duration, error) {
-	return time.ParseDuration(strings.ToLower(strings.TrimPrefix(text, "PT")))
+type run struct {
+	T *int64 `xml:"t,attr"`
+	D int64  `xml:"d,attr"`
+	R int64  `xml:"r,attr"`
 }
 
-// parseDASH reads an MPD as a list of slots. An MPD has no sign for a gap, so its range comes from the request and
-// from publishTime, and a slot in that range with no segment counts as a gap.
+// isoSlots reads a duration that must be a whole number of slots.
+func isoSlots(text string, ch *layout.Channel) (int64, error) {
+	d, err := time.ParseDuration(strings.ToLower(strings.TrimPrefix(text, "PT")))
+	slots := (d + ch.Segment()/2) / ch.Segment()
+	if err != nil || (d-slots*ch.Segment()).Abs() > time.Millisecond {
+		return 0, fmt.Errorf("%q is not a whole number of slots", text)
+	}
+	return int64(slots), nil
+}
+
+// claim is the range that an MPD says that it spans, and the time from which its Periods count.
+func (doc mpd) claim(ch *layout.Channel, asked record.Manifest) (l listing, origin time.Time, err error) {
+	l = listing{first: max(asked.From, ch.First), last: ch.SlotAt(doc.Published.Add(ch.Segment()/2)) - 1, kind: "EVENT"}
+	origin = doc.Available
+	var slots int64
+	if doc.Type == "static" {
+		slots, err = isoSlots(doc.Duration, ch)
+		l.last, l.kind, origin = l.first+slots-1, "VOD", ch.Start(l.first)
+	} else if doc.Depth != "" {
+		slots, err = isoSlots(doc.Depth, ch)
+		l.first, l.kind = max(l.last+1-slots, ch.First), ""
+	}
+	if err == nil && l.last-l.first >= mostSlots {
+		err = fmt.Errorf("slots %d to %d are too many", l.first, l.last)
+	}
+	return l, origin, err
+}
+
+// parseDASH reads an MPD as an entry for each track and slot of its range. One that it leaves out is Absent.
 func parseDASH(body []byte, ch *layout.Channel, asked record.Manifest) (listing, error) {
 	var doc mpd
 	if err := xml.Unmarshal(body, &doc); err != nil {
 		return listing{}, err
 	}
-	l := listing{first: asked.From, last: ch.SlotAt(doc.Published.Add(ch.Segment()/2)) - 1, kind: "EVENT"}
-	if doc.Type == "static" {
-		l.last, l.kind = asked.To, "VOD"
-	} else if doc.Depth != "" {
-		depth, err := isoDuration(doc.Depth)
-		if err != nil {
-			return listing{}, err
-		}
-		l.first, l.kind = l.last+1-int64((depth+ch.Segment()/2)/ch.Segment()), ""
-	}
-	l.first = max(l.first, ch.First)
-	if l.last-l.first >= mostSlots {
-		return listing{}, fmt.Errorf("slots %d to %d are too many", l.first, l.last)
+	l, origin, err := doc.claim(ch, asked)
+	if err != nil {
+		return listing{}, err
 	}
 	listed := map[[2]int64]bool{}
-	for _, period := range doc.Periods {
-		start, err := isoDuration(period.Start)
-		if err != nil {
-			return listing{}, err
+	for i, p := range doc.Periods {
+		end := l.last + 1
+		if i+1 < len(doc.Periods) {
+			end = doc.Periods[i+1].ID
 		}
-		for _, r := range period.Representations {
-			entries, err := r.entries(ch, doc.Type == "static", doc.Available.Add(start))
-			if err != nil {
-				return listing{}, err
+		if err := p.checkTimes(ch, origin, end, l.kind != "VOD" && i+1 == len(doc.Periods)); err != nil {
+			return listing{}, fmt.Errorf("period %d: %w", p.ID, err)
+		}
+		entries, err := p.entries(ch)
+		if err != nil {
+			return listing{}, fmt.Errorf("period %d: %w", p.ID, err)
+		}
+		for _, e := range entries {
+			key := [2]int64{int64(e.Track), e.Slot}
+			if listed[key] || e.Slot < max(p.ID, l.first) || e.Slot >= min(end, l.last+1) {
+				return listing{}, fmt.Errorf("%s has slot %d twice, or outside its Period or the range", ch.Tracks[e.Track].Name, e.Slot)
 			}
-			for _, e := range entries {
-				key := [2]int64{int64(e.Track), e.Slot}
-				if listed[key] || e.Slot > l.last {
-					return listing{}, fmt.Errorf("%s has slot %d twice, or past the end", r.ID, e.Slot)
-				}
-				listed[key] = true
+			listed[key] = true
+			if l.kind == "" {
+				e.Period = p.ID
 			}
-			l.entries = append(l.entries, entries...)
+			l.entries = append(l.entries, e)
 		}
 	}
 	for track := range ch.Tracks {
 		for slot := l.first; slot <= l.last; slot++ {
 			if !listed[[2]int64{int64(track), slot}] {
-				l.entries = append(l.entries, record.Entry{Track: int32(track), Slot: slot, DASH: true, Gap: true})
+				l.entries = append(l.entries, record.Entry{Track: int32(track), Slot: slot, DASH: true, Absent: true})
 			}
 		}
 	}
 	return l, nil
 }
 
-func (r representation) entries(ch *layout.Channel, static bool, periodStart time.Time) ([]record.Entry, error) {
+// checkTimes demands that a Period starts with the slot that names it, and lasts until the slot end unless it is open.
+func (p period) checkTimes(ch *layout.Channel, origin time.Time, end int64, open bool) error {
+	start, err := isoSlots(p.Start, ch)
+	if err != nil {
+		return err
+	}
+	if shift := origin.Add(ch.Start(start).Sub(ch.Epoch)).Sub(ch.Start(p.ID)); shift.Abs() > time.Millisecond {
+		return fmt.Errorf("it is presented %v off its time", shift)
+	}
+	if open && p.Duration == "" {
+		return nil
+	}
+	if slots, err := isoSlots(p.Duration, ch); err != nil || p.ID+slots != end {
+		return fmt.Errorf("its duration %q does not end at slot %d", p.Duration, end)
+	}
+	return nil
+}
+
+// entries leaves out media that players are told to skip.
+func (p period) entries(ch *layout.Channel) (all []record.Entry, err error) {
+	for _, set := range p.Sets {
+		for _, r := range set.Representations {
+			entries, err := r.entries(ch, ch.Start(p.ID))
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", r.ID, err)
+			}
+			if set.Essential == nil || r.Template.Failover != nil {
+				all = append(all, entries...)
+			}
+		}
+	}
+	return all, nil
+}
+
+// checkSigns demands that a template's URLs and its FailoverContent agree, and that the latter covers every entry.
+func (r representation) checkSigns() error {
+	t, folder := r.Template, "$RepresentationID$/"
+	if f := t.Failover; f != nil {
+		folder += "gap/"
+		if f.Valid != "false" || len(f.Runs) != 1 || f.Runs[0].D != 0 || f.Runs[0].T == nil || *f.Runs[0].T != *t.Runs[0].T {
+			return errors.New("its FailoverContent does not mark every entry as a gap")
+		}
+	}
+	if t.Init != folder+"init.mp4" || t.Media != folder+"$Time$.m4s" {
+		return fmt.Errorf("its URLs %q and %q are not under %s", t.Init, t.Media, folder)
+	}
+	return nil
+}
+
+func (r representation) entries(ch *layout.Channel, periodStart time.Time) ([]record.Entry, error) {
 	index := slices.IndexFunc(ch.Tracks, func(t *layout.Track) bool { return t.Name == r.ID })
 	if index < 0 || r.Template.Timescale != ch.Tracks[index].Timescale {
-		return nil, fmt.Errorf("no track %q with timescale %d", r.ID, r.Template.Timescale)
+		return nil, fmt.Errorf("no such track with timescale %d", r.Template.Timescale)
 	}
 	scale, offset := r.Template.Timescale, r.Template.Offset
 	origin := ch.Epoch.Add(time.Duration(offset/scale*1e9 + offset%scale*1e9/scale))
-	if shift := periodStart.Sub(origin); !static && shift.Abs() > time.Millisecond {
-		return nil, fmt.Errorf("%s is presented %v off its time", r.ID, shift)
+	if shift := periodStart.Sub(origin); shift.Abs() > time.Millisecond {
+		return nil, fmt.Errorf("it is presented %v off its time", shift)
+	}
+	if len(r.Template.Runs) == 0 || r.Template.Runs[0].T == nil {
+		return nil, errors.New("its timeline has no start")
 	}
 	var entries []record.Entry
 	var at int64
@@ -110,12 +196,14 @@ func (r representation) entries(ch *layout.Channel, static bool, periodStart tim
 			at = *run.T
 		}
 		if run.R < 0 || run.R > mostSlots-int64(len(entries)) {
-			return nil, fmt.Errorf("%s repeats a segment %d times", r.ID, run.R)
+			return nil, fmt.Errorf("it repeats a segment %d times", run.R)
 		}
 		for range run.R + 1 {
-			entries = append(entries, record.Entry{Track: int32(index), Slot: ch.Tracks[index].SlotAround(at, run.D), DASH: true, Name: at, Length: run.D})
+			entries = append(entries, record.Entry{
+				Track: int32(index), Slot: ch.Tracks[index].SlotAround(at, run.D), DASH: true, Gap: r.Template.Failover != nil, Name: at, Length: run.D,
+			})
 			at += run.D
 		}
 	}
-	return entries, nil
+	return entries, r.checkSigns()
 }

@@ -26,6 +26,7 @@ const (
 	mostHops      = 1000
 	mostReads     = 400
 	mostRereads   = 16
+	mostFragile   = 20000
 	idlePerNode   = 100
 )
 
@@ -37,6 +38,7 @@ type Options struct {
 	Out     string // the record's file
 	Seed    uint64
 	Bodies  float64 // the share of segments to read
+	Whole   int     // how many of the first channels have every segment read
 	Viewers int     // viewers that change region on every request
 }
 
@@ -54,9 +56,12 @@ type watcher struct {
 	tasks             sync.WaitGroup
 	hops, reads       errgroup.Group
 	rounds            atomic.Int32
+	fragile           chan sample // segments that some site had to do without
 
-	mu      sync.Mutex
-	sampled []sample
+	mu         sync.Mutex
+	sampled    []sample
+	drops      map[string][]record.Fault // by channel
+	quietUntil time.Time
 }
 
 // Run records while the activity lasts, and then reads the whole of the run again as recordings and segments.
@@ -86,9 +91,7 @@ func Run(ctx context.Context, o Options, activity Activity) error {
 			writeErr = w.out.Flush()
 		}
 	})
-	err = activity(live, w.cluster, func(f record.Fault) {
-		w.out.Add(func(r *record.Record) { r.Faults = append(r.Faults, f) })
-	})
+	err = activity(live, w.cluster, w.note)
 	w.out.Add(func(r *record.Record) { r.End = w.now() })
 	stop()
 	w.tasks.Wait()
@@ -99,6 +102,19 @@ func Run(ctx context.Context, o Options, activity Activity) error {
 		w.atEnd(ctx, w.rereads(ctx))
 	}
 	return errors.Join(err, writeErr, w.out.Close())
+}
+
+// note records a fault, and lets it steer the reads.
+func (w *watcher) note(f record.Fault) {
+	w.out.Add(func(r *record.Record) { r.Faults = append(r.Faults, f) })
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, name := range f.Channels {
+		w.drops[name] = append(w.drops[name], f)
+	}
+	if f.Quiet > 0 {
+		w.quietUntil = f.To.Add(f.Quiet)
+	}
 }
 
 // atEnd runs jobs a few at a time. It starts none after lastPhase, which only a cluster that refuses them reaches.
@@ -137,6 +153,8 @@ func newWatcher(o Options) (*watcher, error) {
 		head:      record.Record{Cluster: text, Start: time.Now(), Cores: runtime.NumCPU()},
 		followers: newClient(nil, mostFollowers, false),
 		others:    newClient(credential, idlePerNode, true),
+		drops:     map[string][]record.Fault{},
+		fragile:   make(chan sample, mostFragile),
 		channels:  make([]channelState, len(cluster.Channels)),
 	}
 	w.hops.SetLimit(mostHops)

@@ -1,0 +1,103 @@
+package havoc
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/audit/layout"
+)
+
+// These episodes make one store depend on another's copy. Their faults are timed within slots.
+
+const blip = 300 * time.Millisecond
+
+// inSlot is the delay until a drawn part of a slot, counted from the first slot that starts after the episode did.
+func (s *stage) inSlot(slot int64, low, high float64) time.Duration {
+	ch := s.Cluster.Channels[0]
+	part := low + s.random.Float64()*(high-low)
+	return time.Until(ch.Start(ch.SlotAt(s.began)+1+slot)) + time.Duration(part*float64(ch.Segment()))
+}
+
+// targets are the large channels and a tenth of all.
+func (s *stage) targets() []string {
+	names := s.someChannels(s.random, max(2, len(s.Cluster.Channels)/10))
+	for _, ch := range s.Cluster.Channels[:min(s.large, len(s.Cluster.Channels))] {
+		names = append(names, ch.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// rest keeps the next episode away for a time.
+func (s *stage) rest(length time.Duration) {
+	s.group.Go(func() error { wait(s.ctx, length); return nil })
+}
+
+// twoLeft has drop-outs at the two sites that are left, before and after they stop waiting for the third.
+func twoLeft(s *stage, a, b, c string) {
+	s.after(0, s.kill(s.inSlot(16, 0, 1)), s.at(a)...)
+	channels := s.targets()
+	for round, pair := range [][2]string{{b, c}, {c, b}} {
+		slot, one, other := int64(8*round), pair[0], pair[1]
+		s.dropOn(channels, "", s.inSlot(slot, 0.2, 0.6), blip, one)
+		s.dropOn(channels, "", s.inSlot(slot+1, 0.87, 0.93), blip, one) // over the slot's end
+		both := s.inSlot(slot+4, 0.2, 0.5)
+		s.dropOn(channels, "", both, blip, one)
+		s.dropOn(channels, "", both+blip/2, blip, other)
+		end := s.inSlot(slot+5, 0.87, 0.9) // one slot is at one site, and the next at none
+		s.dropOn(channels, "", end, 2*blip, one)
+		s.dropOn(channels, "", end+blip*3/2, blip, other)
+		s.dropOn(channels, "", s.inSlot(slot+7, 0.05, 0.75), blip, other)
+	}
+}
+
+// supplierFails stops the only site that has a slot's frames, while the other is copying them: first its store, then
+// its encoder, then both.
+func supplierFails(stop func(*stage, time.Duration) fault) func(s *stage, a, b, c string) {
+	return func(s *stage, a, b, c string) {
+		s.after(0, s.kill(s.inSlot(16, 0, 1)), s.at(a)...)
+		channels := s.targets()
+		for round, roles := range [][]string{{layout.Store}, {layout.Encoder}, nil} {
+			slot := int64(1 + 5*round)
+			s.dropOn(channels, "", s.inSlot(slot, 0.1, 0.25), blip, b)
+			s.after(s.inSlot(slot, 0.6, 1.05), stop(s, s.between(0.2, 2)), s.at(c, roles...)...)
+		}
+	}
+}
+
+// deadEncoder has a store live on its one peer's uploads, and interrupts each of the two in mid-slot.
+func deadEncoder(s *stage, a, b, c string) {
+	s.after(0, s.kill(s.inSlot(16, 0, 1)), s.at(a)...)
+	s.after(s.inSlot(0, 0.3, 0.8), s.kill(s.inSlot(14, 0, 1)), s.at(b, layout.Encoder)...)
+	s.dropOn(s.targets(), "", s.inSlot(3, 0.3, 0.7), blip, c)
+	s.after(s.inSlot(6, 0.3, 0.9), s.kill(s.between(0, 1)), s.at(c, layout.Store)...)
+	s.after(s.inSlot(11, 0.3, 0.9), s.kill(s.between(0, 1)), s.at(b, layout.Store)...)
+}
+
+// rotThenLoss damages one of a segment's two copies, and loses the other 20 s later. Only a scrub can save it, so the
+// audit reads no old segment in between.
+func rotThenLoss(s *stage, a, b, c string) {
+	const between = 20 * time.Second
+	s.dropOn(s.targets(), "", 0, 6*time.Second, c)
+	s.after(9*time.Second, s.corrupt(between), s.at(a, layout.Store)...)
+	s.after(9*time.Second+between, s.emptyDisk(time.Second), s.at(b, layout.Store)...)
+	s.rest(16*time.Second + between)
+}
+
+// supplierEmptied loses the disk of the only site that had some slots' frames, and leaves time to see the refill.
+func supplierEmptied(s *stage, a, b, c string) {
+	s.dropOn(s.targets(), "", 0, 6*time.Second, b, c)
+	s.after(s.between(8, 10), s.emptyDisk(time.Second), s.at(a, layout.Store)...)
+	s.rest(30 * time.Second)
+}
+
+// oneKind makes gaps in the sound alone, in the pictures alone, and in both by turns.
+func oneKind(s *stage, a, b, c string) {
+	channels := s.targets()
+	s.dropOn(channels, "audio", s.inSlot(0, 0.2, 0.6), blip, a, b, c)
+	s.dropOn(channels, "video", s.inSlot(2, 0.2, 0.6), 4*time.Second, a, b, c)
+	s.dropOn(channels, "audio", s.inSlot(4, 0.2, 0.6), 2*time.Second, a, b, c)
+	for slot := range int64(3) { // so short that a half-rate rendition may lose no frame
+		s.dropOn(channels, "video", s.inSlot(7+slot, 0.2, 0.6), 15*time.Millisecond, a, b, c)
+	}
+}

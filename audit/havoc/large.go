@@ -1,0 +1,62 @@
+package havoc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// largeScale makes every video segment too big for an encoder to send in one piece.
+const largeScale = 0.5
+
+type clusterFile struct {
+	Ladders  map[string]yaml.Node
+	Channels []map[string]yaml.Node
+	Rest     map[string]yaml.Node `yaml:",inline"`
+}
+
+// generate has `lockstep init` write a cluster file, and reads it.
+func (p Plan) generate(ctx context.Context, path string, scale float64) (file clusterFile, err error) {
+	output, err := exec.CommandContext(ctx, p.Binary, "init", path, "--port", strconv.Itoa(p.Port+1), "--channels", strconv.Itoa(p.Channels),
+		"--bitrate-scale", fmt.Sprint(scale), "--retention", p.Retention.String(), "--differ="+strconv.FormatBool(p.Differ),
+		"--seed", fmt.Sprint(p.Seed), "--start-in", "5s", "--cache", "64MiB").CombinedOutput()
+	if err != nil {
+		return file, fmt.Errorf("lockstep init: %w: %s", err, output)
+	}
+	text, err := os.ReadFile(path)
+	return file, errors.Join(err, yaml.Unmarshal(text, &file))
+}
+
+// write makes the cluster file, in which the first channels are large.
+func (p Plan) write(ctx context.Context, path string) error {
+	file, err := p.generate(ctx, path, p.Scale)
+	if err != nil || p.Large == 0 || p.Scale >= largeScale {
+		return err
+	}
+	scratch, err := os.MkdirTemp(p.Dir, "large")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	large, err := p.generate(ctx, filepath.Join(scratch, "plan.yaml"), largeScale)
+	if err != nil {
+		return err
+	}
+	for _, channel := range file.Channels[:min(p.Large, p.Channels)] {
+		name := channel["ladder"]
+		ladder := large.Ladders[name.Value]
+		name.Value += "-large"
+		channel["ladder"], file.Ladders[name.Value] = name, ladder
+	}
+	text, err := yaml.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o640)
+}
