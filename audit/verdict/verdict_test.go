@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ const clusterFile = `
 window: 3
 source: {name: source}
 sites:
-  - {name: a, stores: [{name: a-store}], encoders: [{name: a-encoder}]}
+  - {name: a, stores: [{name: a-store}], encoders: [{name: a-encoder, differ: true}]}
   - {name: b, stores: [{name: b-store}], encoders: [{name: b-encoder}]}
   - {name: c, stores: [{name: c-store}], encoders: [{name: c-encoder}]}
 regions: [{name: north, packagers: [{name: n}]}, {name: south, packagers: [{name: s}]}]
@@ -48,7 +49,25 @@ func flawless() story {
 			})
 		}
 	}
+	s.dash(record.Entry{Length: 50000})
 	return s
+}
+
+// marker reads a slot's URL under gap/.
+func (s story) marker(slot int64, status int32) {
+	s.Bodies = append(s.Bodies, record.Body{Exchange: record.Exchange{Node: south, Sent: 30000, Took: 5, Status: status}, Slot: slot, Marker: true})
+}
+
+// rightGap makes the video of slot 8 a gap, for good cause.
+func (s story) rightGap() {
+	s.gap(18300)
+	s.drop("video", "a", "b", "c")
+}
+
+// drop withholds one kind of slot 8's frames.
+func (s story) drop(only string, sites ...string) {
+	s.fault(record.Drop, 16500, 16800, sites...)
+	s.Faults[len(s.Faults)-1].Only = only
 }
 
 func (s story) fault(kind string, from, to int64, nodes ...string) {
@@ -73,6 +92,13 @@ func (s story) stall(until record.Millis) {
 func (s story) poll(at record.Millis, last int64) {
 	e := record.Exchange{Node: south, Sent: at, Took: 1, Status: 200, Hash: uint64(last)}
 	s.Manifests = append(s.Manifests, record.Manifest{Exchange: e, First: last - 2, Last: last})
+}
+
+// rotThenLoss damages a's disk at 13 s and empties b's at a moment. Slot 5 is then refused.
+func (s story) rotThenLoss(at int64) {
+	s.fault(record.Corrupt, 13000, 13000, "a-store")
+	s.fault(record.EmptyDisk, at, at+100, "b-store")
+	s.Bodies[9].Status = 503
 }
 
 func (s story) dash(e record.Entry) {
@@ -113,13 +139,39 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"lost with two disks", none, func(s story) { s.Bodies[9].Status = 503; s.fault(record.Corrupt, 13000, 14000, "a", "b") }},
 		{"older than an earlier answer", Backwards, func(s story) { s.poll(12300, 4) }},
 		{"older than a concurrent answer", none, func(s story) { s.poll(12299, 4) }},
-		{"media becomes a gap", Rewritten, func(s story) { s.Sightings = append(s.Sightings, s.Sightings[6]); s.Sightings[2*slots].Gap = true }},
-		{"DASH drops a segment", Rewritten, func(s story) { s.dash(record.Entry{Slot: 3, Gap: true}) }},
-		{"DASH drops audio with the video", HiddenInDASH, func(s story) {
-			s.gap(18300)
-			s.fault(record.FailedDrop, 16500, 16800, "a", "b", "c")
-			s.dash(record.Entry{Track: 1, Slot: 8, Gap: true})
+		{"media becomes a gap", Rewritten, func(s story) { s.Sightings = append(s.Sightings, s.Sightings[6]); s.Sightings[2*slots+1].Gap = true }},
+		{"DASH leaves a segment out", HiddenInDASH, func(s story) { s.dash(record.Entry{Slot: 3, Absent: true}) }},
+		{"DASH calls a segment a gap", HiddenInDASH, func(s story) { s.dash(record.Entry{Slot: 3, Gap: true, Name: 150000, Length: 50000}) }},
+		{"DASH hides a segment that it had listed", HiddenInDASH, func(s story) { s.dash(record.Entry{Absent: true}) }},
+		{"DASH drops audio with the video", HiddenInDASH, func(s story) { s.rightGap(); s.dash(record.Entry{Track: 1, Slot: 8, Absent: true}) }},
+		{"DASH marks a gap", none, func(s story) { s.rightGap(); s.dash(record.Entry{Slot: 8, Gap: true, Name: 400000, Length: 50000}) }},
+		{"DASH leaves a gap out", UnmarkedGap, func(s story) { s.rightGap(); s.dash(record.Entry{Slot: 8, Absent: true}) }},
+		{"DASH lists a gap as media", UnmarkedGap, func(s story) { s.rightGap(); s.dash(record.Entry{Slot: 8, Name: 400000, Length: 50000}) }},
+		{"DASH gives a gap another length", WrongCut, func(s story) { s.rightGap(); s.dash(record.Entry{Slot: 8, Gap: true, Name: 400000, Length: 49000}) }},
+		{"a slot changes its Period", Rewritten, func(s story) {
+			s.dash(record.Entry{Slot: 3, Name: 150000, Length: 50000, Period: 1})
+			s.dash(record.Entry{Slot: 3, Name: 150000, Length: 50000, Period: 2})
 		}},
+		{"a DASH recording is short", WrongRange, func(s story) {
+			s.poll(30000, 7)
+			m := &s.Manifests[len(s.Manifests)-1]
+			m.DASH, m.Form, m.Type, m.From, m.To = true, record.Finished, "VOD", 5, 8
+		}},
+		{"no MPD seen", Unobserved, func(s story) { s.Sightings = s.Sightings[:2*slots] }},
+		{"markers for gaps alone", none, func(s story) { s.rightGap(); s.marker(8, 200); s.marker(7, 404) }},
+		{"a gap has no marker", WrongMarker, func(s story) { s.rightGap(); s.marker(8, 404) }},
+		{"a gap's marker has other bytes", WrongMarker, func(s story) { s.rightGap(); s.marker(8, 200); s.Bodies[10].Problem = "no styp" }},
+		{"media has a marker", WrongMarker, func(s story) { s.marker(7, 200) }},
+		{"pictures lost though only sound was dropped", AvoidableGap, func(s story) { s.gap(18300); s.drop("audio", "a", "b"); s.drop("video", "c") }},
+		{"a site shows its losing copy at first", none, func(s story) { s.Bodies[0].Hash = 1 }},
+		{"a site goes on showing its losing copy", WrongCopy, func(s story) { s.Bodies[5].Hash = 1 }},
+		{"a copy differs though encoders do not", WrongCopy, func(s story) {
+			s.Cluster = bytes.Replace(s.Cluster, []byte("differ: true"), []byte("differ: false"), 1)
+			s.Bodies[0].Hash = 1
+		}},
+		{"lost with two disks, 14 s apart", none, func(s story) { s.rotThenLoss(27000) }},
+		{"lost with two disks, 16 s apart", Unfetchable, func(s story) { s.rotThenLoss(29000) }},
+		{"lost with two disks, and no way to repair between", none, func(s story) { s.rotThenLoss(29000); s.fault(record.Pause, 20000, 21000, "b") }},
 		{"window drops early", WrongRange, func(s story) { s.Manifests[20].First++ }},
 		{"append-only form drops", WrongRange, func(s story) { m := &s.Manifests[20]; m.Form, m.Type, m.From = record.Event, "EVENT", 2 }},
 		{"regions render apart", TwoManifests, func(s story) { s.Manifests[20].Hash++ }},

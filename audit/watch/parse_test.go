@@ -21,9 +21,19 @@ const playlist = `#EXTM3U
 200000.m4s
 `
 
-const dynamic = `<MPD type="dynamic" availabilityStartTime="1970-01-01T00:00:00Z" publishTime="1970-01-01T00:00:10Z" timeShiftBufferDepth="PT6S">
-<Period start="PT4S"><AdaptationSet><Representation id="v"><SegmentTemplate timescale="25000" presentationTimeOffset="100000">
-<SegmentTimeline><S t="100000" d="50000" r="1"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period></MPD>`
+// periods has media in slots 2 and 3, and a gap in slot 4.
+const periods = `<Period id="2" start="PT4S" duration="PT4S"><AdaptationSet id="0"><Representation id="v">
+<SegmentTemplate timescale="25000" presentationTimeOffset="100000" initialization="$RepresentationID$/init.mp4" media="$RepresentationID$/$Time$.m4s">
+<SegmentTimeline><S t="100000" d="50000" r="1"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period>
+<Period id="4" start="PT8S" duration="PT2S">` + gapSet + `</Period></MPD>`
+
+const gapSet = `<AdaptationSet id="2"><EssentialProperty/><Representation id="v">
+<SegmentTemplate timescale="25000" presentationTimeOffset="200000" initialization="$RepresentationID$/gap/init.mp4" media="$RepresentationID$/gap/$Time$.m4s">
+` + failover + `<SegmentTimeline><S t="200000" d="50000"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet>`
+
+const failover = `<FailoverContent valid="false"><FCS t="200000"/></FailoverContent>`
+
+const dynamic = `<MPD type="dynamic" availabilityStartTime="1970-01-01T00:00:00Z" publishTime="1970-01-01T00:00:10Z" timeShiftBufferDepth="PT6S">` + periods
 
 func testChannel(t testing.TB) *layout.Channel {
 	c, err := layout.Parse([]byte(`{sites: [{}, {}, {}], regions: [{}], ladders: {l: [{name: v, rate: 25, timescale: 25000}]},
@@ -50,15 +60,62 @@ func TestPlaylist(t *testing.T) {
 func TestMPD(t *testing.T) {
 	got, err := parseDASH([]byte(dynamic), testChannel(t), record.Manifest{})
 	want := listing{first: 2, last: 4, entries: []record.Entry{
-		{Slot: 2, DASH: true, Name: 100000, Length: 50000}, {Slot: 3, DASH: true, Name: 150000, Length: 50000}, {Slot: 4, DASH: true, Gap: true},
+		{Slot: 2, DASH: true, Period: 2, Name: 100000, Length: 50000},
+		{Slot: 3, DASH: true, Period: 2, Name: 150000, Length: 50000},
+		{Slot: 4, DASH: true, Period: 4, Name: 200000, Length: 50000, Gap: true},
 	}}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	for from, to := range map[string]string{`"PT4S"`: `"PT5S"`, `r="1"`: `r="3"`, `"25000"`: `"90000"`} {
-		if _, err := parseDASH([]byte(strings.Replace(dynamic, from, to, 1)), testChannel(t), record.Manifest{}); err == nil {
-			t.Errorf("%s was accepted", to)
+	for _, change := range [][2]string{
+		{`start="PT4S"`, `start="PT5S"`}, {`start="PT4S"`, `start="PT6S"`}, {`r="1"`, `r="3"`}, {`"25000"`, `"90000"`},
+		{`Offset="200000"`, `Offset="150000"`}, {`duration="PT4S"`, `duration="PT2S"`}, {` duration="PT4S"`, ``}, {`id="4"`, `id="5"`},
+		{failover, ``}, {`valid="false"`, `valid="true"`}, {`FCS t="200000"`, `FCS t="200001"`}, {`FCS t`, `FCS d="1" t`},
+		{`gap/$Time$`, `$Time$`}, {`ID$/$Time$`, `ID$/gap/$Time$`}, {`Depth="PT6S"`, `Depth="PT4S"`},
+	} {
+		if _, err := parseDASH([]byte(strings.Replace(dynamic, change[0], change[1], 1)), testChannel(t), record.Manifest{}); err == nil {
+			t.Errorf("%q was accepted for %q", change[1], change[0])
 		}
+	}
+}
+
+func TestWhatAnMPDHidesIsAbsent(t *testing.T) {
+	for _, c := range []struct {
+		from, to string
+		want     []int64
+	}{
+		{gapSet, ``, []int64{4}},
+		{` r="1"`, ``, []int64{3}},
+		{`<AdaptationSet id="0">`, `<AdaptationSet id="0"><EssentialProperty/>`, []int64{2, 3}},
+	} {
+		l, err := parseDASH([]byte(strings.Replace(dynamic, c.from, c.to, 1)), testChannel(t), record.Manifest{})
+		var absent []int64
+		for _, e := range l.entries {
+			if e.Absent {
+				absent = append(absent, e.Slot)
+			}
+		}
+		if err != nil || !slices.Equal(absent, c.want) {
+			t.Errorf("with %q for %q: absent %v, %v", c.to, c.from, absent, err)
+		}
+	}
+}
+
+func TestARecordingsRangeIsWhatItSpans(t *testing.T) {
+	static := `<MPD type="static" mediaPresentationDuration="PT6S">` + strings.NewReplacer(`start="PT4S"`, `start="PT0S"`, `start="PT8S"`, `start="PT4S"`).Replace(periods)
+	asked := record.Manifest{Form: record.Finished, From: 2, To: 9}
+	if l, err := parseDASH([]byte(static), testChannel(t), asked); err != nil || l.first != 2 || l.last != 4 || l.kind != "VOD" {
+		t.Errorf("got %+v, %v", l, err)
+	}
+	if _, err := parseDASH([]byte(strings.Replace(static, "PT6S", "PT16S", 1)), testChannel(t), asked); err == nil {
+		t.Error("a recording may claim more than its Periods hold")
+	}
+}
+
+func TestMarker(t *testing.T) {
+	marker := box("styp", []byte("msdh"), words(0), []byte("miss"))
+	if !isMarker(marker) || isMarker(slices.Concat(marker, fragment(0, 0))) || isMarker(box("styp", []byte("msdh"), words(0), []byte("msdh"))) {
+		t.Error("a marker is one styp box with the brand miss, and nothing else")
 	}
 }
 
