@@ -56,7 +56,7 @@ func (c *localCommand) Run(ctx context.Context) error {
 	}
 	out := filepath.Join(c.Dir, "audit.rec")
 	options := c.options(cluster.Config, out)
-	options.Whole = c.Large
+	options.Whole, options.Archives = c.Large, filepath.Join(c.Dir, "archive")
 	err = watch.Run(ctx, options, func(ctx context.Context, l *layout.Cluster, note func(record.Fault)) error {
 		return cluster.Play(ctx, c.Episodes, l, note)
 	})

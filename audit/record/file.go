@@ -98,6 +98,7 @@ func Read(path string) (*Record, error) {
 		all.Manifests = append(all.Manifests, block.Manifests...)
 		all.Sightings = append(all.Sightings, block.Sightings...)
 		all.Bodies = append(all.Bodies, block.Bodies...)
+		all.Filed = append(all.Filed, block.Filed...)
 		all.Returns = append(all.Returns, block.Returns...)
 		all.Loads = append(all.Loads, block.Loads...)
 		all.Faults = append(all.Faults, block.Faults...)

@@ -11,6 +11,7 @@ type Exchange struct {
 	Node, Channel, Track int32
 	Sent, Took           Millis
 	Status               int32  // 0 if there was no answer
+	MaxAge               int32  // the seconds for which a cache may keep the answer
 	Hash                 uint64 // of the body
 	Problem              string // an error, a refusal's text, or why the body did not parse
 }
@@ -79,6 +80,16 @@ type Shape struct {
 	Broken, NoKeyframe, Filler        bool // Broken: its fragments do not follow each other
 }
 
+// Filed is what a region's archive holds of a slot, at the end of the run.
+type Filed struct {
+	Region, Channel, Track int32
+	Slot                   int64
+	Gap                    bool
+	Hash                   uint64
+	Shape                  Shape
+	Problem                string
+}
+
 // Return is the moment that a store or packager answered after it had not.
 type Return struct {
 	Node int32
@@ -118,16 +129,18 @@ type Fault struct {
 
 // Record is a whole observation, or one block of its file.
 type Record struct {
-	Cluster   []byte // the cluster file
-	Start     time.Time
-	Cores     int
-	End       Millis // when the followers stopped
-	Manifests []Manifest
-	Sightings []Sighting
-	Bodies    []Body
-	Returns   []Return
-	Loads     []Load
-	Faults    []Fault
+	Cluster      []byte // the cluster file
+	Start        time.Time
+	Cores        int
+	ReadArchives bool
+	End          Millis // when the followers stopped
+	Manifests    []Manifest
+	Sightings    []Sighting
+	Bodies       []Body
+	Filed        []Filed
+	Returns      []Return
+	Loads        []Load
+	Faults       []Fault
 }
 
 // At converts a time to the record's clock.

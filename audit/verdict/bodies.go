@@ -18,8 +18,8 @@ const (
 	streamed = 32 << 10
 )
 
-// bodies checks promise 2, and promise 1 on the bytes.
-func (j *judge) bodies() {
+// bodies checks promise 2, and promise 1 on the bytes. It returns the first body that a viewer got of each segment.
+func (j *judge) bodies() map[key]record.Body {
 	published := map[key]record.Body{}
 	copies := map[int32][]record.Body{}
 	for _, b := range j.Bodies {
@@ -29,8 +29,7 @@ func (j *judge) bodies() {
 			continue
 		}
 		if b.Status == http.StatusOK && b.Slot != record.Init {
-			cut := j.cut(k)
-			want := record.Shape{Start: cut.Name, Samples: cut.Frames, Shortest: cut.FrameTicks, Longest: cut.FrameTicks}
+			want := j.shape(k)
 			j.require(b.Shape == want && b.Problem == "", WrongSegment, k, b.Got(), func() string {
 				return fmt.Sprintf("%s: %+v is not %+v", j.answer(b.Exchange), b.Shape, want)
 			})
@@ -62,6 +61,7 @@ func (j *judge) bodies() {
 		}
 	}
 	j.require(j.report.Tried[Unsaved] > 0, Unobserved, key{}, j.End, func() string { return "no segment was read from all three sites" })
+	return published
 }
 
 // marker checks the URL that an MPD gives a gap.

@@ -37,6 +37,9 @@ const (
 	HiddenInDASH Check = "hidden-in-dash"
 	UnmarkedGap  Check = "unmarked-gap"
 	WrongMarker  Check = "wrong-marker"
+	WrongArchive Check = "wrong-archive"
+	Unarchived   Check = "unarchived"
+	Cacheable    Check = "cacheable"
 	WrongCopy    Check = "wrong-copy"
 )
 
@@ -85,7 +88,8 @@ func Judge(r *record.Record) (*Report, error) {
 		j.lateness(int32(channel), manifests)
 	}
 	j.gaps()
-	j.bodies()
+	j.archives(j.bodies())
+	j.caching()
 	return j.report, nil
 }
 
@@ -96,6 +100,12 @@ func (j *judge) cut(k key) layout.Cut {
 		j.cuts[k] = cut
 	}
 	return cut
+}
+
+// shape is what a slot's segment must look like.
+func (j *judge) shape(k key) record.Shape {
+	cut := j.cut(k)
+	return record.Shape{Start: cut.Name, Samples: cut.Frames, Shortest: cut.FrameTicks, Longest: cut.FrameTicks}
 }
 
 // slotSpan is when a slot starts and ends at the source.

@@ -101,6 +101,23 @@ func (s story) rotThenLoss(at int64) {
 	s.Bodies[9].Status = 503
 }
 
+// file puts a slot's video in as many archives as there are hashes.
+func (s story) file(slot int64, hashes ...uint64) {
+	s.ReadArchives = true
+	for region, hash := range hashes {
+		shape := record.Shape{Start: slot * 50000, Samples: 50, Shortest: 1000, Longest: 1000}
+		s.Filed = append(s.Filed, record.Filed{Region: int32(region), Slot: slot, Hash: hash, Shape: shape})
+	}
+}
+
+// age lets the record last, with the regions stopped, until slot 0 is due in the archives. Its audio is in both.
+func (s story) age() {
+	s.End = archived
+	s.fault(record.Kill, 40500, archived, "north", "south")
+	s.file(0, 2, 2)
+	s.Filed[0].Track, s.Filed[1].Track = 1, 1
+}
+
 func (s story) dash(e record.Entry) {
 	e.DASH = true
 	s.Sightings = append(s.Sightings, record.Sighting{Entry: e})
@@ -172,6 +189,18 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"lost with two disks, 14 s apart", none, func(s story) { s.rotThenLoss(27000) }},
 		{"lost with two disks, 16 s apart", Unfetchable, func(s story) { s.rotThenLoss(29000) }},
 		{"lost with two disks, and no way to repair between", none, func(s story) { s.rotThenLoss(29000); s.fault(record.Pause, 20000, 21000, "b") }},
+		{"archives agree", none, func(s story) { s.file(5, 77, 77) }},
+		{"archives hold other bytes than were served", WrongArchive, func(s story) { s.file(5, 78, 78) }},
+		{"archives differ", WrongArchive, func(s story) { s.file(6, 1, 2) }},
+		{"an archive has another slot's segment", WrongArchive, func(s story) { s.file(6, 1); s.Filed[0].Shape.Start = 0 }},
+		{"an archive has a gap for a segment", WrongArchive, func(s story) { s.file(6, 0); s.Filed[0].Gap = true }},
+		{"an archive's object is damaged", WrongArchive, func(s story) { s.file(6, 1); s.Filed[0].Problem = "its index is damaged" }},
+		{"in two archives in time", none, func(s story) { s.age(); s.file(0, 1, 1) }},
+		{"in one archive for too long", Unarchived, func(s story) { s.age(); s.file(0, 1) }},
+		{"a blocking reload may be kept for a second", none, func(s story) { s.Manifests[20].MaxAge = 1 }},
+		{"a blocking reload may be kept for two", Cacheable, func(s story) { s.Manifests[20].MaxAge = 2 }},
+		{"a poll may be kept", Cacheable, func(s story) { s.poll(12400, 5); s.Manifests[2*slots].MaxAge = 1 }},
+		{"an error may be kept", Cacheable, func(s story) { s.marker(7, 404); s.Bodies[10].MaxAge = 1 }},
 		{"window drops early", WrongRange, func(s story) { s.Manifests[20].First++ }},
 		{"append-only form drops", WrongRange, func(s story) { m := &s.Manifests[20]; m.Form, m.Type, m.From = record.Event, "EVENT", 2 }},
 		{"regions render apart", TwoManifests, func(s story) { s.Manifests[20].Hash++ }},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -70,7 +71,7 @@ func (w *watcher) get(ctx context.Context, client *http.Client, e *record.Exchan
 		url = "https://" + node.Address + path
 	}
 	e.Sent = w.now()
-	status, body, err := fetch(ctx, client, url)
+	status, body, err := fetch(ctx, client, url, &e.MaxAge)
 	e.Took, e.Status = w.now()+1-e.Sent, int32(status)
 	switch {
 	case err != nil:
@@ -84,7 +85,7 @@ func (w *watcher) get(ctx context.Context, client *http.Client, e *record.Exchan
 	return nil
 }
 
-func fetch(ctx context.Context, client *http.Client, url string) (int, []byte, error) {
+func fetch(ctx context.Context, client *http.Client, url string, age *int32) (int, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -96,11 +97,24 @@ func fetch(ctx context.Context, client *http.Client, url string) (int, []byte, e
 		return 0, nil, err
 	}
 	defer response.Body.Close()
+	*age = maxAge(response.Header.Get("Cache-Control"))
 	body, err := io.ReadAll(io.LimitReader(response.Body, largestBody))
 	if err != nil {
 		return 0, nil, fmt.Errorf("reading the body: %w", err)
 	}
 	return response.StatusCode, body, nil
+}
+
+// maxAge reads Cache-Control. Where that sets no limit, a cache may choose any.
+func maxAge(control string) (seconds int32) {
+	if strings.Contains(control, "no-store") || strings.Contains(control, "no-cache") {
+		return 0
+	}
+	_, rest, _ := strings.Cut(control, "max-age=")
+	if _, err := fmt.Sscanf(rest, "%d", &seconds); err != nil {
+		return math.MaxInt32
+	}
+	return seconds
 }
 
 // sleep reports whether d passed before ctx ended.

@@ -2,10 +2,13 @@ package watch
 
 import (
 	"encoding/binary"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"lockstep/audit/layout"
 	"lockstep/audit/record"
@@ -154,8 +157,40 @@ func TestSegment(t *testing.T) {
 	}
 }
 
+// object has a segment in slot 7, and gaps in slots 8 and 9.
+func object() []byte {
+	segment := fragment(0, 0)
+	digest := xxh3.Hash128(segment).Bytes()
+	index := slices.Concat(words(112), []byte("freeLKAR"), words(0x10001, 0, 0, 0, 30, 0, 7, 0, 10),
+		words(0, 1, uint32(len(segment))), digest[:], words(0, 2, 0, 0, 0, 0, 0))
+	return slices.Concat(binary.BigEndian.AppendUint64(index, xxh3.Hash(index)), segment)
+}
+
+func TestArchiveObject(t *testing.T) {
+	whole := record.Filed{Slot: 7, Hash: xxh3.Hash(fragment(0, 0)), Shape: record.Shape{Start: 1 << 32, Samples: 2, Shortest: 1000, Longest: 1000}}
+	want := []record.Filed{whole, {Slot: 8, Gap: true}, {Slot: 9, Gap: true}}
+	if got, err := parseObject(object(), record.Filed{}); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	for at := range object() {
+		damaged := object()
+		damaged[at] ^= 1
+		if got, err := parseObject(damaged, record.Filed{}); err == nil && got[0].Problem == "" {
+			t.Errorf("damage to byte %d went unseen", at)
+		}
+	}
+}
+
+func TestMaxAge(t *testing.T) {
+	for control, want := range map[string]int32{"no-store": 0, "no-cache": 0, "public, max-age=1, immutable": 1, "": math.MaxInt32} {
+		if got := maxAge(control); got != want {
+			t.Errorf("%q gave %d", control, got)
+		}
+	}
+}
+
 func FuzzParsersDoNotPanic(f *testing.F) {
-	for _, seed := range [][]byte{[]byte(playlist), []byte(dynamic), fragment(0, 0)} {
+	for _, seed := range [][]byte{[]byte(playlist), []byte(dynamic), fragment(0, 0), object()} {
 		f.Add(seed)
 	}
 	ch := testChannel(f)
@@ -163,5 +198,6 @@ func FuzzParsersDoNotPanic(f *testing.F) {
 		_, _ = parseHLS(data, 0)
 		_, _ = parseDASH(data, ch, record.Manifest{})
 		_, _ = parseSegment(data)
+		_, _ = parseObject(data, record.Filed{})
 	})
 }

@@ -34,12 +34,13 @@ const lastPhase = 30 * time.Second
 
 // Options say what to watch.
 type Options struct {
-	Config  string // the cluster file
-	Out     string // the record's file
-	Seed    uint64
-	Bodies  float64 // the share of segments to read
-	Whole   int     // how many of the first channels have every segment read
-	Viewers int     // viewers that change region on every request
+	Config   string // the cluster file
+	Out      string // the record's file
+	Archives string // the folder of the regions' archives, if this machine has them
+	Seed     uint64
+	Bodies   float64 // the share of segments to read
+	Whole    int     // how many of the first channels have every segment read
+	Viewers  int     // viewers that change region on every request
 }
 
 // Activity is the part of a run during which the cluster is watched. It notes the faults that it makes.
@@ -101,6 +102,9 @@ func Run(ctx context.Context, o Options, activity Activity) error {
 		err = w.reads.Wait()
 		w.atEnd(ctx, w.rereads(ctx))
 	}
+	if err == nil && o.Archives != "" {
+		err = w.readArchives()
+	}
 	return errors.Join(err, writeErr, w.out.Close())
 }
 
@@ -150,7 +154,7 @@ func newWatcher(o Options) (*watcher, error) {
 	w := &watcher{
 		Options:   o,
 		cluster:   cluster,
-		head:      record.Record{Cluster: text, Start: time.Now(), Cores: runtime.NumCPU()},
+		head:      record.Record{Cluster: text, Start: time.Now(), Cores: runtime.NumCPU(), ReadArchives: o.Archives != ""},
 		followers: newClient(nil, mostFollowers, false),
 		others:    newClient(credential, idlePerNode, true),
 		drops:     map[string][]record.Fault{},

@@ -1,0 +1,41 @@
+package verdict
+
+import (
+	"fmt"
+
+	"lockstep/audit/record"
+)
+
+// archived is how long after its start a segment must be in two archives: the manual's time, and the longest episode.
+const archived = archiving + 45_000
+
+// archives holds what the regions' folders have against the playlists, the published bodies and each other.
+func (j *judge) archives(published map[key]record.Body) {
+	if !j.ReadArchives {
+		return
+	}
+	first, regions := map[key]record.Filed{}, map[key]int{}
+	for _, f := range j.Filed {
+		k := key{f.Channel, f.Track, f.Slot}
+		if regions[k]++; regions[k] == 1 {
+			first[k] = f
+		}
+		entry, listed := j.listed[k]
+		body, read := published[k]
+		if read {
+			j.report.Counts["archived segments held against a published body"]++
+		}
+		right := f.Problem == "" && f.Hash == first[k].Hash && (f.Gap || f.Shape == j.shape(k)) &&
+			(!listed || f.Gap == entry.Gap) && (!read || f.Hash == body.Hash)
+		j.require(right, WrongArchive, k, j.End, func() string {
+			return fmt.Sprintf("%s has %+v; the first archive has %x, viewers got %x, and gap is %t", j.cluster.Regions[f.Region], f, first[k].Hash, body.Hash, entry.Gap)
+		})
+	}
+	for k, entry := range j.listed {
+		if start, _ := j.slotSpan(k.channel, k.slot); !entry.Gap && start+archived <= j.End {
+			j.require(regions[k] >= min(2, len(j.cluster.Regions)), Unarchived, k, j.End, func() string {
+				return fmt.Sprintf("%d ms after its start, %d archives have it", j.End-start, regions[k])
+			})
+		}
+	}
+}
