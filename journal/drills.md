@@ -47,7 +47,7 @@ The machine's 32 cores were shared and overloaded (load average 50 to 105), so t
 
 We had guessed that TLS handshakes were the cause, since the relays held 6,000 connections. The cap did not help, and the
 count rose. Probably a fetch that waits for a connection runs out its second of silence, and each one that is given up costs a
-new handshake. At real size the window is 21 GB, which no likely link moves in 5 s. That limit stands.
+new handshake. [catching-up.md](catching-up.md) has what was done about it, and the link that real size needs.
 
 ## A false alarm
 

@@ -80,7 +80,7 @@ On the final code, 610 s with eight power losses, eight partitions, a pause and 
 late, rewritten or unsaved when listed. One of 2,979 segments was still at one site 27 s after its other holder came
 back empty. Our reading is that it was in the queue: a refilling store fetches everything that it had voted for, about
 100,000 segments here, and cannot tell the few that have one copy from the many that a third site also holds. By the end its queue was
-empty. Asking the third site first would shorten that exposure, and is not built.
+empty. It now asks the third site first; see [catching-up.md](catching-up.md).
 
 ## The soak, second try
 

@@ -1,0 +1,92 @@
+# Catching up after a pause or a lost disk
+
+## The problem
+
+"Back within 5 s of a second site" failed with real processes: 6 to 13 s at 400 channels on a busy machine. At real size a
+returning site fetched its window oldest first. A refill could leave a segment at one site for 27 s, and nothing looked
+for bad blocks.
+
+All runs below were on 32 shared cores, with load averages from 5 to 100. A time is from a store's restart to the last
+watched playlist's listing: the drill's worst lag while promise 5 was not owed, less the outage.
+
+## Where the time went
+
+We logged each store's queues four times a second.
+
+| Part | Seconds | |
+|---|---|---|
+| Links come up, and offers are heard | 0.3 to 0.9 | A peer now repeats all its open slots when a store comes within reach, not each on its own timer. |
+| Encoders resend 11,000 small segments to a store | 1.5 | Within the start delay |
+| The start delay | 2 | A lone peer's copies are fetched during it. If every store restarted there are no offers yet. |
+| Ballots and 12,000 fetches for each store, when encoders differ | 1.5 | Bound by the processors |
+
+The old code started 1,024 fetches at once, in the order that it met them. In every 400-channel run with differing encoders
+the drill's relays reached their 20,000 files, and fetches that heard nothing for a second were given up and dialled again.
+
+## What we built
+
+Overdue live slots queue for each site, newest slot first across all channels (`store/catchup.go`). Finishing one channel
+at a time would bring the first ones back sooner, but they would fetch slots that leave the window before the last channel
+needs them, and the promise is about the last. Each lane but the live one keeps only as many bytes under way as arrive in 400 ms
+(`store/flow.go`). Older slots and repairs trickle until the queue is empty.
+
+400 channels at a bitrate scale of 0.005, 200 to a store:
+
+| Case | Before | 256 fetches at once | 512, which we chose |
+|---|---|---|---|
+| Every store down for 17 s, encoders differ (`kill-stores.yaml`) | 3.7, 5.7, 7.7 | 3.6, 3.9, 4.3 | 3.8, 3.8, 3.9, 3.9, 4.9 |
+| The same, and one site stays down | | | 3.8, 4.2, 4.4, 4.4 |
+| Two sites down with their encoders, one back | 2.6 | 3.2, 3.4 | 2.4, 2.4, 2.6, 3.1 |
+
+With 256, a round trip of 60 ms sets the time. The first row's last cell is the final code. Four earlier runs with 512 took
+3.9 to 5.5 s; in the one over 5 s the relays were out of files. A catch-up then also began the habit of prefetching at both
+other sites, which it no longer does.
+
+50 channels at real size, with two sites down for 23.5 s and one back:
+
+| Link | Before | After |
+|---|---|---|
+| No limit | | 2.5 |
+| 5 Gbit/s | | 4.3, 4.5, 4.6 |
+| 4 Gbit/s | 6.1 | 4.9, 5.3, 5.3 |
+| 2.5 Gbit/s | | 6.7 |
+| 1 Gbit/s | 22.1 | 11.5 |
+
+Nine slots of 195 MB must cross in the 4 s that remain once the link is up, so no order can do with under 3.5 Gbit/s.
+These runs used builds that size a media file without allocating it. In memory, allocating 1 GB held the first fetches
+for 0.4 to 1.6 s, and 4 Gbit/s then took 5.9 to 6.6 s, against 6.6 before. With no limit it took 2.9, 3.1 and 5.2 s.
+
+| What failed | Why |
+|---|---|
+| Catch-up fetches on the warmed HTTP/2 line | On a full link it gets one connection's share for 24 fetches. They timed out, and 2.5 Gbit/s took 8.4 s instead of 6.5. |
+| A pool of at most 256 connections for catching up | 3.6 and 5.6 s, and more connections in all, since live fetches then dial their own. |
+| Telling peers of copies during the start delay | Not built. An offer is not safe then, so it needs a new message, which an older store refuses with its whole envelope. The processors are busy with resends for most of that time anyway. |
+
+## Refilling
+
+An outcome names the sites that held the bytes when it was decided, which is usually the two fastest. A store now tells its
+peers when it gets the bytes later, and they remember that in memory. A refill asks any peer that is not known to hold a
+segment, waits 300 ms, and fetches first those that nobody else has claimed. Adding the sites to the outcome itself would have been
+simpler, but a lost disk at the slowest site would then refetch everything.
+
+We first counted on the answers that a new store gets anyway. It learns its whole history from the nearer peer before the
+other's link is up, so every segment looked alone.
+
+At 400 channels with 55 s of history, a store that came back empty owed 33,234 segments. The 408 that were at one
+site only were fetched 1.5 s after its start, and the rest by 8.3 s. The worst live lag was 304 ms. This was one run.
+
+## The scrub
+
+Reading everything before it is archived would read as much as ingest writes. A bad block matters only if a segment is at
+two sites, so the scrub has a fixed rate and takes those first.
+
+| Load | Read | Processor time |
+|---|---|---|
+| 200 small channels a store, in memory | 256 copies a second | 0.4% of a core |
+| 12 real-size channels whose encoders differ, on a disk | 8 MiB a second | 0.7 to 0.9% |
+
+In three pairs of the second, median lag was 171, 173 and 173 ms with the scrub and 168, 177 and 176 without. The worst
+was 310, 215 and 300, against 196, 300 and 321.
+
+A drill cannot show the benefit as a verdict, since its judge excuses a segment once two sites' disks were harmed.
+`TestScrubHealsACopyThatNobodyReads` shows it.
