@@ -118,6 +118,10 @@ func (e *Encoder) Answered(u *Upload, status int, message string, now timeline.I
 		c.taken = u.ended && accepted && u.whole == c.complete()
 		c.ready, c.stride = 0, len(c.tokens) // after a broken stream, it goes whole
 		r.hasInit = r.hasInit && status != http.StatusPreconditionFailed
+		// If the source has jumped back since, it will repeat the slot, and the store's clock needs to see that.
+		if ch := t.channel; c.taken && c.slot > ch.cfg.Segment.Into(ch.clock.Now(now)) {
+			t.forget(func(other *cut) bool { return other == c })
+		}
 	}
 	if !accepted {
 		t.fail(u, status, message, now.Mono)
