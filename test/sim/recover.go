@@ -24,7 +24,7 @@ func (w *world) disaster() {
 	}
 	// What they last said must arrive: an outcome that nobody heard is one that recover cannot keep.
 	resume := each(lost, (*process).pause)
-	w.runFor(100 * ms)
+	w.runFor(max(100*ms, w.segment()/16+10*ms)) // longer than any link takes
 	resume()
 	w.amnesia = true
 	for _, p := range lost {
