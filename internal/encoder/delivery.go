@@ -68,7 +68,8 @@ func (t *track) pump(now time.Duration) {
 
 func (t *track) start(c *cut, now time.Duration) {
 	i := slices.IndexFunc(t.routes, func(r *route) bool { return c.slot < r.to })
-	if i < 0 || !t.routes[i].hasInit {
+	// After a jump back, a retry waits for the source to pass its slot again, and so tells the true time.
+	if i < 0 || !t.routes[i].hasInit || c.tried && c.slot >= t.channel.current {
 		return
 	}
 	r, lane := t.routes[i], live
