@@ -83,17 +83,42 @@ is not healthy in the sense of promise 5, and the simulator excuses it for the t
 Changing the code changes what a seed does, so an old seed that passes proves little. We went by the count of failures
 in fresh seeds: 160 in 5,000, then 16 in 50,000, then 6 in 100,000, and a few more each time that the faults got sharper.
 
+## Resends after a restart
+
+One seed in about 100,000 was late after a restart, such as 31,014,295 at 0f5fd34. We had blamed the store-wide wait for resent
+slots. That seed's trace showed another cause: a resent frame put a clock with no anchor in doubt, which stopped all expiry for 3 s, and
+the wait for the third site then began again. A theme with every store killed and crash loops made the kind common enough to count.
+
+| Change | Failures in 20,000 seeds of that theme |
+|---|---|
+| None | 45 |
+| A track waits for its own resends, or for its turn behind others. Doubt covers only slots newer than the frames that raised it. | 16 |
+| The wait for the third site runs from the deadline. A frame further behind than an earlier one does not prolong doubt, and one that repeats a time is ignored. | 0 |
+
+A plain wait of 1 s for each track would turn media into gaps when an encoder takes longer than that to go round its tracks. So the
+store counts rounds, and gives up on a track that has sat out more than two.
+
+The new fault changed what every seed does, and about a million more runs found these:
+
+| What a seed showed | Why | Fix |
+|---|---|---|
+| Late at a cold start, with 1 s segments (3 seeds) | Copies turned away for want of an init segment came again at a steady pace, and passed for a jump back. | Their frames do not set the clock. |
+| Two stores waited for each other's admission for ever | A store that had once forgotten met a new channel, a move and a lost disk. `recover` passed both over. | It says that it forgot, so `recover` acts on it. The simulator's operator runs that a second time. |
+| A slot stayed undecided | A vote named a copy that then went bad, while a new store abstained. | The same, after 30 s. |
+| Late after a move, in a partition | A move changed a new channel's first tenure, and the new store learned only from its first offer that it needed admission. | Peers tell it before the channel starts. |
+| An avoidable gap; late | The source jumped back while stores were down. The encoder then sent nothing, or only retries of slots still to come. | It uploads a repeated slot again, and retries a slot only once the source has passed it. |
+
+Two failures were the simulator's own. The long run's source drifted by 300 ppm, which passes `max_source_skew` after 111 hours,
+so no encoder could start; its drift now stays within 90 s. And two disks were lost 100 ms after a decision whose message took
+117 ms, which gave two outcomes after `recover`, as the manual warns; it now waits for the slowest link.
+
 ## Where it stands
 
-At 2cff1a7, seeds 1 to 100,000 are clean, and so are 100,000 fresh ones from 7,000,001. In 43 of the latter the run ended
-early, in the one case that the design excuses. Each of the 26 bugs is found, the slowest at seed 4,127. The ten-day run
-was clean at cc4e517: 864,019 segments, 10 wraps and 446 rounds of faults, in 6 minutes.
+At 60a24b9, seeds 1 to 100,000 are clean. So are 200,000 from 74,000,001, which had shown the last two failures above, and 100,000
+fresh ones from 85,000,001. In 69 of the 200,000 the run ended early, in the one case that the design excuses. Each of the 26 bugs is
+found, the slowest at seed 5,927. The ten-day run is clean: 865,711 segments, 10 wraps and 439 rounds of faults.
 
-**One known failure is not cured.** Seed 5,075,389 shows it at 2cff1a7, with 1 s segments. Seconds after a restart, an overdue upload makes a store wait
-again for older slots that it had let expire, and publishing comes back more than 5 s after the second site. Ending that
-wait for good after the first quiet second would cure it. But at 400 channels encoders may take longer than that to
-reconnect, and the cure would then turn resent media into gaps. We kept the media, and left the check as it is. Of 100,000 fresh seeds from
-31,000,001 at 0f5fd34, one fails in the same way: 31,014,295, in which all three sites crash in loops, with 2 s segments.
+Each of the three ranges of 200,000 that we tried before that had one to three failures, so expect more at about that rate.
 
 ## The model
 
