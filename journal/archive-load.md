@@ -7,7 +7,7 @@ the backlog is larger still.
 ## Spreading and bounding
 
 Each channel waits its own share of three quarters of a span. An object streams through one segment at
-a time; holding whole objects would take 56 MB for each top rendition.
+a time, or 1 MiB of small ones; holding whole objects would take 56 MB for each top rendition.
 
 The first version ran 64 channels at once and looked at every channel every 20 ms. Arithmetic showed that
 64 is too few: from a store 80 ms away a span's 180 segments take 14.4 s, so 64 carry 267 channels. A

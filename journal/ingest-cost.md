@@ -20,6 +20,17 @@ CPU-second, as the median (range) of three runs.
 That is about twice, with no margin, and a miss at 700 KiB on four cores. Earlier single runs gave
 as little as 1.6 at both sizes.
 
+Both were measured again at `00b760f`, on four cores, in turn, with load averages from 15 to 100. Ingest had not changed,
+so the difference from the table above is the machine's. The 700 KiB runs were `-channels 100 -slots 10`.
+
+| Segment | Store | The store of `68e8816` | Receiver | Ratio of medians | Ratio in each run |
+|---|---|---|---|---|---|
+| 4 KiB | 7,322 (6,689–8,049) | 7,757 (7,252–7,840) | 3,566 (3,228–4,444) | 2.1 | 1.9, 2.3, 1.8 |
+| 700 KiB | 1,805 (1,722–1,917) | 1,713 (1,684–1,865) | 806 (793–872) | 2.2 | 2.3, 2.1, 2.2 |
+
+A shorter run at 4 KiB, of 15 slots, gave 7,662 against 5,806: only 1.3. The store wrote 1.146 to 1.149 bytes for each
+byte at 4 KiB. At 700 KiB, its own copies are an eighth of the profile, so little is left to remove.
+
 ## Where it goes
 
 We expected net/http to be the cost. It is about a fifth at 4 KiB. Putting threads to sleep and waking
@@ -33,6 +44,7 @@ kernel's receive path and copies make half.
 | Gathering TLS records into 128 KiB writes (`internal/socket`) | Serving 700 KiB: 3.25 (2.71–3.44) to 3.89 (3.67–3.95) Gbit/s per core, quiet machine | Yes: a store sends each byte to four regions |
 | Reading 128 KiB ahead of TLS, likewise | 909 to 927 segments per core there, within the range; about 5% on the busy machine | Yes, but barely |
 | Raw system calls, or 512 KiB buffers | Nothing | No |
+| Syncing votes every 4 ms and media every 5, in place of 2 and 3 | 1.118 written for each byte against 1.125, no more segments per core, and answers 5 ms later; one run | No |
 | Timer slack of 500 µs, to calm the runtime's monitor thread (8 to 17% of samples) | 5% at 4 KiB, nothing at 700 | No |
 
 A channel costs no more in a larger store. With whole 3.7 KB segments in real time, a core took 5,260

@@ -14,5 +14,5 @@ bounded the work of a tick, did not publish within two minutes.
 
 We expected following the stores to dominate. At 400 channels it is 4% of the profile, and viewers 3%. About half is
 `net/http`'s client fetching each segment for the archive by a request of its own, and a quarter is writing the archive.
-One request for a track's whole span should remove most of that half. We left it: it needs a new route on the stores, and
-half a core for 400 channels limits nothing yet.
+Small segments now share a request, and four packagers at 400 channels take 0.6 to 0.7 cores where they took 1.8 to 2.2:
+see [scale-on-one-machine.md](scale-on-one-machine.md). The table above is from before that.

@@ -1,34 +1,49 @@
 # Scale on one machine
 
-The aim was 4,000 channels on one machine, at no more than 1.2 times the cost of a channel at 400. **It was missed.**
-32 cores (AMD EPYC) carried 1,600 channels, at a level cost. `bench/scale` is the benchmark; these runs are of commit
-`a4e433f`, with `TMPDIR=/dev/shm GOMAXPROCS=4`.
+The aim is 4,000 channels on one machine, at no more than 1.2 times the cost of a channel at 400. **It is not shown.**
+32 virtual cores (AMD EPYC) carried 3,000 with no bad slot, and a channel at 400 costs under 40% of what it did.
+`bench/scale` is the benchmark; these runs had `TMPDIR=/dev/shm GOMAXPROCS=4`.
 
-| Channels | Millicores of stores and packagers for a channel, each run | Lag p99.9, ms | Bad slots |
-|---|---|---|---|
-| 400 | 8.5, 10.0 | 305, 298 | 0 |
-| 1,200 | 8.5, 9.1, 8.0 | 767, 444, 469 | 0 |
-| 1,600 | 7.6 | 670 | 0 |
-| 4,000, with no archive write due | had not listed every channel after 100 s, with no idle time | | no verdict |
+| Commit | Channels | Millicores of stores and packagers for a channel, each run | Lag p99.9, ms | Bad slots |
+|---|---|---|---|---|
+| `68e8816` | 400 | 9.1, 10.4, 11.1 | 291, 318, 358 | 0 |
+| `a4e433f` | 1,600 | 7.6 | 670 | 0 |
+| Part-way, with a request for each track's span and no order of uploads | 3,000 | 4.9 | 1,150 | 0 |
+| `00b760f`, twice, and `ff10a03` | 400 | 4.2, 3.6, 3.7 | 351, 357, 345 | 0 |
+| `00b760f`, on a host that withheld cores | 4,000 | does not count | 14,391 | 30,044 |
 
-With the source, the encoders and the judge, 1,600 channels take 16 cores, so 4,000 would take about 40.
+Six more runs at 4,000 gave no verdict. Five met the time limit that we had set, four of them with about 70% of the
+cores busy. One was killed, probably for want of the memory that an earlier run's data still held.
 
-An earlier series ran on a virtual machine whose host withheld up to 15 cores. There 400 channels cost 12.2 and 14.1, and
-2,000, 3,000 and 4,000 (twice) gave no verdict in 115 s. That does not show that 2,000 or 3,000 are too many.
+## What we changed
 
-## Where the time goes
+A profile had no single large cost: the work is counted in requests. Figures are processor seconds in 6 s, for all nodes.
 
-A profile of all processes at 400 channels, on a busy machine, has no single large cost. System calls are 42% and Go's
-scheduler 19% (the two overlap). Stores spend 8% of the whole on serving copies and 4% on ingest.
+| Problem | Change | Effect |
+|---|---|---|
+| Each region fetched each segment by itself: 48,000 requests a second | One request for up to 64 segments or 1 MiB of a channel. It is read whole, so it holds no more memory than one large segment. A stream would hold a store's lane while a slow archive writes. | Most of the saving at 400 |
+| A late store got a connection for every track, and handshakes made it later | 128 whole uploads at a time to a store; a certificate's signature is checked once | A store's open files at 400: 2,050 to 215 |
+| A slot's burst lasts most of a second, in a random order at each site. Stores fetched what their own encoders were about to send: 10% of bytes at 3,000 | Uploads leave by slot, then by channel | The first run at 4,000 whose load stayed level |
+| Every frame visited five tracks, all cold in the cache | A stream holds frames until a track has something to do | 12.1 to 5.8, at 4,000 |
+| The picture was written a byte at a time | A word at a time; the same bytes | 88 to 58 µs for a channel's slot |
+| Waiting to write, a recorder planned its index at every look | It keeps the plan | |
 
-The work is counted in requests. A segment is uploaded three times, and then each of four regions fetches it for its
-archive with a request of its own: 48,000 fetches a second at 4,000 channels, beside 36,000 uploads. Fetching a span in
-one request is the next thing to try. It changes the wire format, and was not built. It would not be enough alone, since
-the run with no archive writes failed too. Every track opens a TLS connection in the first slot, 72,000 in all; we
-suspect that this starts the backlog, and did not test starting the channels gradually.
+The encoder's own way of gathering TLS records gave way to `socket.Conn.Gather`. `BenchmarkSend`, three runs on a busy
+machine: 9.3 to 10.0 µs before and 9.1 to 10.0 after for 12 KiB; 38 to 42 and 38 to 44 for 100 KiB.
+
+Two changes are to the rig. Channels started 3 s after the cluster file was made, which at 4,000 was before any node
+ran, so each run began with a backlog; the lead now grows by 3 ms a channel. And the wait for the cluster asked every packager for
+every playlist, after which each renewed 4,000 leases for 10 s. It now asks for 64, and reads the others' edges from `/status`.
+
+## What is left
+
+At 4,000 the stores take about 10 cores, packagers 6, encoders 4.5, and the source and the drill 2. That leaves little
+room, and an overload does not clear: late slots bring ballots, fetches, resends and questions, which cost more than the
+uploads did. A host that withheld a fifth of its cores set that off. Keeping archive reads out of a slot's burst was not tried.
 
 ## Wrong guesses
 
+- **That handshakes kept 4,000 channels from starting.** With connections bounded, they still did not start.
 - **That a smaller bitrate scale makes smaller segments.** Scales 0.005 and 0.002 both gave 118 Mbit/s at 400 channels.
   Valid H.264 of these picture sizes takes about 12 KB a segment.
 - **That the drill itself would scale.** Its relays took half as much as the stores, so a link with no delay and no fault
