@@ -137,6 +137,7 @@ func (s *Store) Corrupt(ref Ref, c Copy, now timeline.Instant) {
 		return
 	}
 	s.counters.Corrupt++
+	s.scrub.alarm(s.now.Mono)
 	s.free(c.At)
 	if r := t.open.At(ref.Slot); r != nil {
 		_ = slices.DeleteFunc(r.Val.copies[:], func(held Copy) bool { return held == c }) // shifts and clears in place

@@ -64,6 +64,23 @@ func TestTheScrubStartsWithTheCopiesAtTwoSitesAndKeepsToItsRate(t *testing.T) {
 	}
 }
 
+func TestOneBadCopyHurriesTheScrubForAWhile(t *testing.T) {
+	r := unevenTrio(t, scrubBytes)
+	a := r.hosts[0]
+	found := a.ToScrub(r.now)
+	if len(found) != 1 {
+		t.Fatalf("at first it scrubbed %d copies in a call", len(found))
+	}
+	a.stalled = true
+	a.Corrupt(found[0].Ref, found[0].Copy, r.now)
+	if got := len(a.ToScrub(r.now)); got != 19 {
+		t.Fatalf("after damage it scrubbed %d of the other 19", got)
+	}
+	if r.run(hurryFor); len(a.ToScrub(r.now)) != 1 {
+		t.Fatal("it is still in a hurry")
+	}
+}
+
 func TestAStoreThatItsPeersCannotDoWithoutAsksForRecovery(t *testing.T) {
 	r := newTrio(t)
 	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]

@@ -15,6 +15,8 @@ const (
 	scrubCopies, scrubBytes, scrubEffort = 64, 2 << 20, 4096
 	// A pass over the copies that may be at two sites only starts so often at most, and one over the rest.
 	scarcePassEvery, amplePassEvery = 5 * time.Second, 30 * time.Second
+	// Damage seldom comes alone, so for hurryFor after any is found those limits are hurry times higher.
+	hurry, hurryFor = 32, 30 * time.Second
 )
 
 // Held is a decided segment on this store's disk.
@@ -27,6 +29,15 @@ type Held struct {
 type scrub struct {
 	scarce, ample pass
 	credit        int64 // bytes
+	hurryUntil    time.Duration
+}
+
+// alarm starts the passes again at once and in a hurry, unless they are in one.
+func (c *scrub) alarm(now time.Duration) {
+	if now >= c.hurryUntil {
+		c.scarce, c.ample = pass{}, pass{}
+	}
+	c.hurryUntil = now + hurryFor
 }
 
 // pass is a walk through every track's ledger.
@@ -43,15 +54,19 @@ func (s *Store) ToScrub(now timeline.Instant) (batch []Held) {
 		return nil
 	}
 	c := &s.scrub
-	c.credit = min(c.credit+scrubBytes, scrubBytes)
-	batch = s.walk(&c.scarce, scarcePassEvery, batch)
-	return s.walk(&c.ample, amplePassEvery, batch)
+	speed := 1
+	if s.now.Mono < c.hurryUntil {
+		speed = hurry
+	}
+	c.credit = min(c.credit, 0) + int64(speed)*scrubBytes
+	batch = s.walk(&c.scarce, scarcePassEvery, speed, batch)
+	return s.walk(&c.ample, amplePassEvery, speed, batch)
 }
 
 // walk adds copies of a pass's kind to the batch until that is full, or the pass is over.
-func (s *Store) walk(p *pass, every time.Duration, batch []Held) []Held {
+func (s *Store) walk(p *pass, every time.Duration, speed int, batch []Held) []Held {
 	c := &s.scrub
-	for effort := 0; effort < scrubEffort && len(batch) < scrubCopies && c.credit > 0; effort++ {
+	for effort := 0; effort < speed*scrubEffort && len(batch) < speed*scrubCopies && c.credit > 0; effort++ {
 		if p.nextAt == 0 || p.channel >= len(s.channelList) {
 			if s.now.Mono < p.nextAt {
 				break
