@@ -88,5 +88,10 @@ two sites, so the scrub has a fixed rate and takes those first.
 In three pairs of the second, median lag was 171, 173 and 173 ms with the scrub and 168, 177 and 176 without. The worst
 was 310, 215 and 300, against 196, 300 and 321.
 
+A fixed rate was not enough. The audit flipped a bit in every 32 KiB of one site's media, with six real-size channels whose
+encoders differ, and emptied another site's disk 20 s later. At least 80 listed segments were lost: they came at 12 MB a second,
+and the scrub read 8. Scrubbing at the rate of ingest would still read each copy only once, perhaps before its damage. But a sample
+is enough to notice damage like that, so the first bad copy now makes the scrub 32 times as fast for 30 s. The same audit run then lost nothing.
+
 A drill cannot show the benefit as a verdict, since its judge excuses a segment once two sites' disks were harmed.
 `TestScrubHealsACopyThatNobodyReads` shows it.

@@ -68,5 +68,7 @@ One machine, 8 channels at real size, one run each, with links between sites thr
 - **Any three fetches in a row made a habit.** A site that catches up fetches a whole window in a row, and would have
   wasted a slot of every track just when its link is the limit. We saw that by reading, and did not measure it.
 - **Three slots to form a habit** left differing encoders at 1.1 to 1.6 s for 6 s after a site died. A differing copy is proof enough.
+- **A habit for segments of any size** held a connection open for each of 2,400 small tracks, and the drill's relays came near their limit
+  on files. Segments under 64 KiB are now left out.
 
 Left as it is: the first slot after a site dies is fetched whole, and so is one whose drop-out begins and ends within about 125 ms of the slot's end.

@@ -81,6 +81,7 @@ func (s *storeNode) boot() {
 			s.traceClock()
 		}
 	})
+	s.every(60*ms, s.guess)
 	s.every(store.ScrubEvery, func() {
 		for _, held := range s.core.ToScrub(s.instant()) {
 			s.serves(s.channel(held.Channel.ID()), held.Track, held.Slot, held.Value)
