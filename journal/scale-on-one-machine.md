@@ -1,7 +1,7 @@
 # Scale on one machine
 
-The aim is 4,000 channels on one machine, at no more than 1.2 times the cost of a channel at 400. **It is not shown.**
-32 virtual cores (AMD EPYC) carried 3,000 with no bad slot, and a channel at 400 costs under 40% of what it did.
+The aim is 4,000 channels on one machine, at no more than 1.2 times the cost of a channel at 400. **One run in nine showed it,**
+at 1.05 times, on 32 virtual cores (AMD EPYC). A channel at 400 costs under 40% of what it did.
 `bench/scale` is the benchmark; these runs had `TMPDIR=/dev/shm GOMAXPROCS=4`.
 
 | Commit | Channels | Millicores of stores and packagers for a channel, each run | Lag p99.9, ms | Bad slots |
@@ -10,10 +10,12 @@ The aim is 4,000 channels on one machine, at no more than 1.2 times the cost of 
 | `a4e433f` | 1,600 | 7.6 | 670 | 0 |
 | Part-way, with a request for each track's span and no order of uploads | 3,000 | 4.9 | 1,150 | 0 |
 | `00b760f`, twice, and `ff10a03` | 400 | 4.2, 3.6, 3.7 | 351, 357, 345 | 0 |
+| `ff10a03` | 4,000 | 3.9 | 1,297 | 0 |
 | `00b760f`, on a host that withheld cores | 4,000 | does not count | 14,391 | 30,044 |
 
-Six more runs at 4,000 gave no verdict. Five met the time limit that we had set, four of them with about 70% of the
-cores busy. One was killed, probably for want of the memory that an earlier run's data still held.
+Seven more runs at 4,000 gave no verdict. Six met the time limit that we had set, from 100 to 260 s, where the clean run
+took 115. Five of those kept a level load of about 70 to 85% of the cores. We do not know whether they were waiting for a channel to be
+listed or reading bodies again. One was killed, probably for want of the memory that an earlier run's data still held.
 
 ## What we changed
 
