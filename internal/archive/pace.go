@@ -6,13 +6,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"lockstep/internal/packager/segments"
+	"lockstep/internal/wire"
 )
 
 const (
 	catchUpFactor = 3   // times real time
 	minPace       = 300 // segments a second
-	paceBurst     = segments.MaxRun
+	paceBurst     = wire.MaxRun
 )
 
 // pace keeps a backlog from taking the network and the processor that live slots need: a packager

@@ -9,15 +9,15 @@ import (
 	"time"
 
 	"lockstep/internal/config"
-	"lockstep/internal/packager/segments"
 	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
 )
 
 const (
 	// turnBudget bounds memory: a turn holds one segment, or a run of small ones, and one write buffer. It allows 130 turns
 	// on a 16 Mbit/s ladder, enough for 400 such channels from stores that are 80 ms away.
 	turnBudget    = 256 << 20
-	minTurnWeight = segments.MaxRunBytes
+	minTurnWeight = wire.MaxRunBytes
 
 	maxLookEvery = 3 * time.Second
 	minBackoff   = 500 * time.Millisecond

@@ -28,6 +28,17 @@ func BypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O
 // NoReadAhead advises that the bytes after those read belong to someone else.
 func NoReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
+// ReadUncached is ReadAt, after advice to drop what the cache holds of that range.
+func ReadUncached(f *os.File, p []byte, offset int64) (int, error) {
+	if raw, err := f.SyscallConn(); err == nil {
+		from := offset &^ (Block - 1) // only whole pages are dropped
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.Fadvise(int(fd), from, RoundUp(offset+int64(len(p)))-from, unix.FADV_DONTNEED)
+		})
+	}
+	return f.ReadAt(p, offset)
+}
+
 // A direct write pins every page that it covers, which is cheaper with huge ones.
 func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 

@@ -16,6 +16,9 @@ func BypassCache(*os.File) {}
 // NoReadAhead is advice that only Linux takes.
 func NoReadAhead(*os.File) {}
 
+// ReadUncached is a plain ReadAt outside Linux.
+func ReadUncached(f *os.File, p []byte, offset int64) (int, error) { return f.ReadAt(p, offset) }
+
 func preferHugePages([]byte) {}
 
 // Populate is advice that only Linux takes.

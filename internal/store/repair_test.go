@@ -105,3 +105,31 @@ func TestAStoreThatItsPeersCannotDoWithoutAsksForRecovery(t *testing.T) {
 		t.Fatalf("after the recovery the slot is %+v", b.Slots(r.ch, 101, 102))
 	}
 }
+
+func TestAStoreDoesNotAskForRecoveryWhileItsPeersWorkThroughABacklog(t *testing.T) {
+	r := newTrio(t)
+	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	r.hosts = []*host{c}
+	r.supply(101, 1001, 1, c)
+	r.hosts, a.saved = []*host{a, b, c}, Saved{}
+	a.mustOpen()
+	b.mustOpen()
+	b.stalled, b.fetched = true, nil
+	done := 0
+	for n := timeline.Slot(1001); n < 1031; n++ {
+		for range 10 {
+			r.run(200*time.Millisecond - TickEvery)
+			for end := min(done+2, len(b.fetched)); done < end; done++ {
+				b.finishFetch(b.fetched[done])
+			}
+		}
+		if r.supply(n, n+1, 1, r.hosts...); n > 1005 && a.Status(r.now).Forgot {
+			t.Fatalf("it asks at slot %d, with %d fetched", n, done)
+		}
+	}
+	if a.Status(r.now).Channels[0].Open == 0 {
+		t.Fatal("the backlog ended too soon to show anything")
+	}
+}

@@ -80,13 +80,18 @@ func (s *Store) walk(p *pass, every time.Duration, speed int, batch []Held) []He
 			continue
 		}
 		t := ch.tracks[p.track]
-		i := t.ledger.Search(max(p.slot, ch.archivedBelow()))
+		from := p.slot
+		if p == &c.scarce || speed == 1 {
+			from = max(from, ch.archivedBelow()) // only a suspect disk is worth reading all through
+		}
+		i := t.ledger.Search(from)
 		if i == len(t.ledger) {
 			p.track, p.slot = p.track+1, 0
 			continue
 		}
 		e := &t.ledger[i]
-		if p.slot = e.To; e.Val.held && t.safeElsewhere(&e.Val) == (p == &c.ample) {
+		ample := e.From < ch.archivedBelow() || t.safeElsewhere(&e.Val)
+		if p.slot = e.To; e.Val.held && ample == (p == &c.ample) {
 			batch = append(batch, Held{Ref{ch.cfg, p.track, e.From}, Copy{e.Val.Value, e.Val.at}})
 			c.credit -= int64(e.Val.Size)
 		}

@@ -4,16 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/timeline"
 	"lockstep/internal/wire"
 )
 
 // stuckFor is how long both peers may fail to decide a slot that this store abstains from.
 const stuckFor = 30 * time.Second
 
-// noteStandoff notes a claim to slots that this store, which once forgot, has yet to be admitted to
-// itself. Neither store can admit the other.
+// noteStandoff notes a claim to slots that this store has yet to be admitted to itself. Neither
+// store can admit the other.
 func (ch *channel) noteStandoff(m *wire.Claim) {
-	if seat := ch.seatAt(m.From); seat.mine && ch.s.history.Now.Incarnation > 0 && !ch.granted(seat.from, seat.to) {
+	if seat := ch.seatAt(m.From); seat.mine && !ch.granted(seat.from, seat.to) {
 		ch.standoffUntil = ch.s.now.Mono + echoWithin
 	}
 }
@@ -28,14 +29,27 @@ func (ch *channel) needsRecovery() bool {
 	return unadmitted && ch.s.now.Mono < ch.standoffUntil || slices.ContainsFunc(ch.tracks, (*track).stuck)
 }
 
+// oldest is a track's oldest open slot, and since when it has been that.
+type oldest struct {
+	slot  timeline.Slot
+	since time.Duration
+}
+
+func (t *track) noteOldest() {
+	if n := t.open[0].From; n != t.oldest.slot {
+		t.oldest = oldest{n, t.ch.s.now.Mono}
+	}
+}
+
 // stuck reports whether the track's oldest open slot is one that its peers cannot decide alone.
+// A backlog that they are working through does not count.
 func (t *track) stuck() bool {
 	ch, s := t.ch, t.ch.s
 	if len(t.open) == 0 {
 		return false
 	}
 	n := t.open[0].From
-	if role, _ := ch.roleAt(n); role != abstainer || ch.late(n) < stuckFor {
+	if role, _ := ch.roleAt(n); role != abstainer || n != t.oldest.slot || s.since(t.oldest.since) < stuckFor {
 		return false
 	}
 	able := 0

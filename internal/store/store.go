@@ -80,6 +80,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	switch {
 	case o.Saved.Damaged:
 		s.forget(witness.Stamp{}, "its votes log is damaged")
+		s.scrub.alarm(now.Mono) // what is left of it may name files that are gone
 	case len(o.Saved.Batches) == 0:
 		s.forget(witness.Stamp{}, "its disk is empty")
 	case o.Restored:

@@ -31,8 +31,9 @@ func (t *track) sweep() (effort int) {
 	if len(t.open) == 0 {
 		return 0
 	}
+	t.noteOldest()
 	ch := t.ch
-	live, horizon := max(ch.liveFrom(), 0), max(ch.horizon(), 0)
+	live, horizon := max(ch.liveFrom(), 0), max(t.horizon(), 0)
 	for _, seat := range ch.seats {
 		if seat.mine {
 			effort += t.stepDue(max(seat.from, live), min(seat.to, horizon), int(horizon-live))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/agreement"
@@ -18,6 +19,7 @@ type track struct {
 	open   span.Map[run]
 	ledger span.Map[entry]
 	inits  inits
+	oldest oldest
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
 	resent  resend
@@ -149,6 +151,18 @@ func (t *track) reach(counts func(*run) bool) timeline.Slot {
 		}
 	}
 	return reach
+}
+
+// horizon is the channel's, but a slot that has a vote stays in play when the source jumps back.
+// Until it is decided, no packager may be able to prove that it is current.
+func (t *track) horizon() timeline.Slot {
+	horizon := t.ch.horizon()
+	for i := len(t.open) - 1; i >= 0 && t.open[i].To > horizon; i-- {
+		if slices.ContainsFunc(t.open[i].Val.Records[:], func(r agreement.Record) bool { return r.Voted }) {
+			return t.open[i].To
+		}
+	}
+	return horizon
 }
 
 // disown clears the site's own record in every run.

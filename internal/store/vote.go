@@ -20,7 +20,13 @@ const (
 // hearPart answers for the slots that are decided, and takes the peer's record for the rest.
 func (t *track) hearPart(p *peer, m *wire.Part) {
 	ch := t.ch
-	from, to := max(m.From, ch.floor.Below), min(m.To, ch.horizon())
+	from, to := max(m.From, ch.floor.Below), min(m.To, t.horizon())
+	if m.Record.Voted {
+		to = min(m.To, ch.cfg.End)
+	} else if stage := m.Record.Stage; to < m.To && (stage == agreement.NoCopy || stage == agreement.GivenUp) {
+		// The peer's clock is ahead, and it may remember a stage from when this one's was too.
+		ch.tell(p, &wire.Part{Track: t.index, From: max(m.From, to), To: m.To})
+	}
 	switch {
 	case m.From == wire.InitSlot && t.inits.decided != nil:
 		t.tellInit(p)

@@ -29,11 +29,8 @@ func (w *world) awaitRecovery() {
 			w.twoForgot = false
 			return
 		}
-		if w.twoForgot && w.now-began == 20*time.Second {
+		if waited := w.now - began; w.twoForgot && (waited == 20*time.Second || waited == 40*time.Second) {
 			w.recoverForgetful()
-		}
-		if w.twoForgot && w.now-began == 40*time.Second {
-			w.recoverAgain()
 		}
 		if w.now-began > patience {
 			w.failf("no recovery", "%v after the last fault, %s", patience, lacking)

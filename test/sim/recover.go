@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -64,24 +63,12 @@ func (w *world) lostForGood() bool {
 	return false
 }
 
-// recoverForgetful is the operator's answer to slots from which two sites abstain: a store lost its
-// disk while another site's new store was still to be admitted.
+// recoverForgetful is `lockstep recover`, which acts on the stores that say that they forgot. It is
+// needed when a store lost its disk while another site's new store was still to be admitted.
 func (w *world) recoverForgetful() {
-	open := slices.ContainsFunc(w.channels, func(ch *channel) bool { return ch.undecided(ch.settled, min(w.liveSlot(ch)-5, ch.End)) != "" })
-	for _, s := range w.stores {
-		if s.site == w.unlucky && (open || !s.core.Status(s.instant()).Voting) {
-			w.mark("recover: a loss during a move")
-			w.amnesia, w.recovered = true, true
-			s.core.Recover(s.instant())
-		}
-	}
-}
-
-// recoverAgain is a second `lockstep recover`, which acts on the stores that say that they forgot.
-func (w *world) recoverAgain() {
 	for _, s := range w.stores {
 		if s.core.Status(s.instant()).Forgot {
-			w.mark("recover: two stores wait for each other")
+			w.mark("recover: a loss during a move")
 			w.amnesia, w.recovered = true, true
 			s.core.Recover(s.instant())
 		}

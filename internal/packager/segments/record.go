@@ -6,10 +6,8 @@ import (
 	"slices"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/wire"
 )
-
-// A store sends at most so many segments, and bytes, in one answer.
-const MaxRun, MaxRunBytes = 64, 1 << 20
 
 // Decided is a segment, and what the stores chose for it.
 type Decided struct {
@@ -21,7 +19,7 @@ type Decided struct {
 func Run(all []Decided) []Decided {
 	size := 0
 	for i, d := range all {
-		if size += int(d.Choice.Size); i == MaxRun || i > 0 && size > MaxRunBytes {
+		if size += int(d.Choice.Size); i == wire.MaxRun || i > 0 && size > wire.MaxRunBytes {
 			return all[:i]
 		}
 	}

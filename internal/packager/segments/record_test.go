@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/wire"
 )
 
 func (r *rig) decided(count int) (run []segments.Decided) {
@@ -52,7 +53,7 @@ func TestARunThatNoStoreServesComesSegmentBySegment(t *testing.T) {
 
 func TestARunIsBoundedInBytesAndInSegments(t *testing.T) {
 	simulate(t, nil, func(r *rig) {
-		for size, want := range map[uint32]int{1: segments.MaxRun, 100_000: 10, segments.MaxRunBytes + 1: 1} {
+		for size, want := range map[uint32]int{1: wire.MaxRun, 100_000: 10, wire.MaxRunBytes + 1: 1} {
 			all := r.decided(100)
 			for i := range all {
 				all[i].Choice.Size = size

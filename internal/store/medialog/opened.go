@@ -20,10 +20,12 @@ func newOpened() opened {
 	return opened{files}
 }
 
-// readFile is the readAt of the disk.
-func (l *Log) readFile(p []byte, file, offset uint32) error {
+type fileRead func(f *os.File, p []byte, offset int64) (int, error)
+
+// readFile fills p from a file, by means of read.
+func (l *Log) readFile(p []byte, file, offset uint32, read fileRead) error {
 	if f, ok := l.opened.Get(file); ok {
-		if _, err := f.ReadAt(p, int64(offset)); !errors.Is(err, os.ErrClosed) {
+		if _, err := read(f, p, int64(offset)); !errors.Is(err, os.ErrClosed) {
 			return err
 		}
 	}
@@ -32,7 +34,7 @@ func (l *Log) readFile(p []byte, file, offset uint32) error {
 		return err
 	}
 	disk.NoReadAhead(f)
-	_, err = f.ReadAt(p, int64(offset))
+	_, err = read(f, p, int64(offset))
 	if other, _ := l.opened.ContainsOrAdd(file, f); other {
 		_ = f.Close() // only read
 	}

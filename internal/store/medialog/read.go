@@ -7,6 +7,7 @@ import (
 	"os"
 	"syscall"
 
+	"lockstep/internal/disk"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store"
 )
@@ -48,11 +49,20 @@ func (l *Log) readRing(p []byte, file, offset uint32, head int64) error {
 
 // Read fills segment, which has the Value's size, from the disk, and verifies it.
 func (l *Log) Read(segment []byte, at store.Location, want outcome.Value) error {
+	return l.read(segment, at, want, (*os.File).ReadAt)
+}
+
+// Check is Read, but from the device even if the host's cache has the bytes.
+func (l *Log) Check(segment []byte, at store.Location, want outcome.Value) error {
+	return l.read(segment, at, want, disk.ReadUncached)
+}
+
+func (l *Log) read(segment []byte, at store.Location, want outcome.Value, read fileRead) error {
 	l.mu.Lock()
 	l.stats.DiskReads++
 	l.mu.Unlock()
 
-	err := gather(segment, at.File, at.Offset, l.readFile)
+	err := gather(segment, at.File, at.Offset, func(p []byte, file, offset uint32) error { return l.readFile(p, file, offset, read) })
 	switch {
 	case errors.Is(err, os.ErrNotExist), errors.Is(err, io.EOF), errors.Is(err, syscall.EIO):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

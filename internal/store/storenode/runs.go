@@ -9,11 +9,8 @@ import (
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store"
+	"lockstep/internal/wire"
 )
-
-// A run is several copies of one channel, sent as one answer. It takes no more of a low-priority lane
-// than the smallest copy is charged.
-const maxRun, maxRunBytes = 64, 1 << 20
 
 // serveRun answers with all the copies that the request names, verified, or with none.
 func (n *node) serveRun(w http.ResponseWriter, r *http.Request) { n.serveFound(w, r, n.findRun) }
@@ -30,8 +27,8 @@ func (n *node) findRun(r *http.Request) ([]found, error) {
 	if err := n.lookUp(run); err != nil {
 		return nil, err
 	}
-	if size := sizeOf(run); size > maxRunBytes {
-		return nil, refuse(http.StatusBadRequest, "the run is %d bytes; expected %d at most", size, maxRunBytes)
+	if size := sizeOf(run); size > wire.MaxRunBytes {
+		return nil, refuse(http.StatusBadRequest, "the run is %d bytes; expected %d at most", size, wire.MaxRunBytes)
 	}
 	return run, nil
 }
@@ -43,8 +40,8 @@ func parseRun(ch *config.Channel, text string) (run []found, err error) {
 		track, badTrack := strconv.ParseUint(trackText, 10, 8)
 		slot, badSlot := strconv.ParseUint(slotText, 10, 53)
 		digest, badDigest := outcome.ParseDigest(digestText)
-		if errors.Join(badTrack, badSlot, badDigest) != nil || int(track) >= len(ch.Tracks) || len(run) == maxRun {
-			return nil, refuse(http.StatusBadRequest, "expected ?copies=TRACK.SLOT.DIGEST, up to %d with commas between, and tracks counted from 0", maxRun)
+		if errors.Join(badTrack, badSlot, badDigest) != nil || int(track) >= len(ch.Tracks) || len(run) == wire.MaxRun {
+			return nil, refuse(http.StatusBadRequest, "expected ?copies=TRACK.SLOT.DIGEST, up to %d with commas between, and tracks counted from 0", wire.MaxRun)
 		}
 		run = append(run, found{ref: store.Ref{Channel: ch, Track: int(track), Slot: int64(slot)}, want: digest})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
+	"lockstep/internal/wire"
 	"lockstep/test/sample"
 )
 
@@ -26,7 +27,7 @@ func TestARunIsAllItsCopiesOrNone(t *testing.T) {
 	}
 	s.expect(http.StatusNotFound, "no such copy", get(name(first, first), name(second, first)))
 	s.expect(http.StatusBadRequest, "bytes; expected", get(strings.Repeat(name(first, first)+",", 11)+name(first, first)))
-	s.expect(http.StatusBadRequest, "TRACK.SLOT.DIGEST", get(strings.Repeat(name(first, first)+",", maxRun)+name(first, first)))
+	s.expect(http.StatusBadRequest, "TRACK.SLOT.DIGEST", get(strings.Repeat(name(first, first)+",", wire.MaxRun)+name(first, first)))
 	s.expect(http.StatusForbidden, "", s.send(s.encoder, http.MethodGet, "/runs/"+c.ch.Name+"?copies="+name(first, first), nil))
 }
 
@@ -38,7 +39,7 @@ func FuzzParseRun(f *testing.F) {
 	ch := &config.Channel{Tracks: make([]config.Track, 2)}
 	f.Fuzz(func(t *testing.T, text string) {
 		run, err := parseRun(ch, text)
-		if err == nil && (len(run) != strings.Count(text, ",")+1 || len(run) > maxRun) {
+		if err == nil && (len(run) != strings.Count(text, ",")+1 || len(run) > wire.MaxRun) {
 			t.Fatalf("%d copies were found", len(run))
 		}
 		for _, c := range run {

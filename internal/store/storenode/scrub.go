@@ -33,7 +33,7 @@ func (v *voter) keepScrubbing(ctx context.Context) {
 func (l *life) scrub(held store.Held) {
 	n, segment := l.node, byteslice.Get(int(held.Size))
 	defer byteslice.Put(segment)
-	err := n.media.Read(segment, held.At, held.Value)
+	err := n.media.Check(segment, held.At, held.Value)
 	n.metrics.scrubbed.Add(float64(held.Size))
 	if errors.Is(err, medialog.ErrCorrupt) {
 		n.complaints.Add("the scrub found a damaged copy; fetching it again", "channel", held.Channel.Name, "slot", held.Slot, "error", err)

@@ -135,7 +135,7 @@ func (u *upload) Progress(mediaTime time.Duration) error {
 	if u.stager.Copy != nil {
 		u.publish(u.stager.pause(), growing)
 	}
-	if u.size > u.paced {
+	if u.size > u.paced && u.refused == nil {
 		u.paced = u.size
 		u.intake.lookout.advance(u.node, u.ref, mediaTime)
 	}
@@ -158,7 +158,9 @@ func (u *upload) End(c ingest.Copy) error {
 	defer u.release()
 	u.report()
 	u.node.metrics.ingested.Add(float64(u.size))
-	u.intake.lookout.end(u.node, u.ref, c)
+	if u.refused == nil { // or its slot was never checked
+		u.intake.lookout.end(u.node, u.ref, c)
+	}
 	if c.Verdict == ingest.Complete && u.stager.Copy != nil {
 		u.publish(u.stager.flush(1), complete) // a peer that is reading it syncs at the same time
 	}

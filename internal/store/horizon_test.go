@@ -1,0 +1,46 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/agreement"
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+// Each test leaves slot ahead as a source that has jumped back would.
+const ahead timeline.Slot = 110
+
+func TestAVoteBeyondTheHorizonIsSeenThrough(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 101, 1, r.hosts...)
+	r.hosts = r.hosts[:2]
+	a := r.hosts[0]
+	a.channels[r.ch.ID()].tracks[0].runAt(ahead, ahead+1).Val.Vote(agreement.NewBallot(1, 0), outcome.Value{})
+	if r.run(time.Second); a.channels[r.ch.ID()].tracks[0].ledger.At(ahead) == nil {
+		t.Fatal("the slot is still open")
+	}
+}
+
+func TestAPeerThatIsAheadIsToldThatThisSiteStillWaits(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 101, 1, r.hosts...)
+	b := r.hosts[1]
+	r.sent = nil
+	b.channels[r.ch.ID()].tracks[0].hearPart(b.peers["a"], &wire.Part{From: ahead, To: ahead + 1, Record: agreement.Record{Stage: agreement.GivenUp}})
+	r.run(5 * TickEvery)
+	for _, envelope := range r.sent {
+		_, items, err := wire.Open(envelope)
+		r.check(err)
+		if slices.ContainsFunc(items, func(item wire.Item) bool {
+			part, ok := item.Message.(*wire.Part)
+			return ok && *part == wire.Part{From: ahead, To: ahead + 1}
+		}) {
+			return
+		}
+	}
+	t.Fatal("it was not told")
+}
