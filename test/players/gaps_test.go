@@ -16,9 +16,12 @@ import (
 	"lockstep/test/players/audience"
 )
 
-// joinAt is how far into a slot viewers join. A viewer who joins just before a slot is published polls at the
-// worst time, and fares worse by up to a slot: see docs/players.md.
-const joinAt = 800 * time.Millisecond
+// How far into a slot viewers join. One who joins just before a slot is published polls at the worst time:
+// see docs/players.md.
+const (
+	joinAt   = 800 * time.Millisecond
+	joinLate = 1900 * time.Millisecond
+)
 
 // TestGaps puts every player at an exact distance from a gap. experiments/gapsignals measures more cases.
 //
@@ -32,8 +35,18 @@ func TestGaps(t *testing.T) {
 	browser := launch(t)
 	var playing errgroup.Group
 	playing.SetLimit(max(2, runtime.NumCPU()/4))
-	for _, trial := range []trial{
-		{"across three slots", audience.Gap{Ahead: 2, Slots: 3, Tracks: all}, []audience.Player{audience.HLSJS, withAdvice[1], audience.DashJS, audience.ShakaDASH}},
+	play := func(into time.Duration, extra allowances, trials []trial) {
+		for _, trial := range trials {
+			trial.gap.Into = into
+			for _, p := range trial.players {
+				playing.Go(func() error { trial.run(t, browser, p, extra[p]); return nil })
+			}
+		}
+	}
+	threeSlots := trial{"across three slots", audience.Gap{Ahead: 2, Slots: 3, Tracks: all}, []audience.Player{audience.HLSJS, withAdvice[1], audience.DashJS, audience.ShakaDASH}}
+	duringGap := trial{"joining during a gap", audience.Gap{Ahead: -6, Slots: 8, Tracks: all}, defaults}
+	play(joinAt, nil, []trial{
+		threeSlots,
 		{"across a gap in the sound", audience.Gap{Ahead: 2, Slots: 1, Tracks: sound}, defaults},
 		{"across a gap in the pictures", audience.Gap{Ahead: 2, Slots: 1, Tracks: pictures}, dash},
 		{"across a gap in one rendition", audience.Gap{Ahead: 2, Slots: 1, Tracks: []int{0}}, dash},
@@ -43,29 +56,28 @@ func TestGaps(t *testing.T) {
 		{"a gap at the window's start", audience.Gap{Ahead: -9, Slots: 3, Tracks: all}, defaults},
 		{"across six slots", audience.Gap{Ahead: 2, Slots: 6, Tracks: all}, []audience.Player{audience.DashJS}},
 		{"across eight slots", audience.Gap{Ahead: 2, Slots: 8, Tracks: all}, []audience.Player{audience.HLSJS, audience.ShakaHLS, audience.ShakaDASH}},
-		{"joining during a gap", audience.Gap{Ahead: -6, Slots: 8, Tracks: all}, defaults},
+		duringGap,
 		{"joining a silent channel", audience.Gap{Ahead: -14, Slots: 16, Tracks: all}, slices.Concat(withAdvice, dash)},
 		{"a start-over that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Event}, defaults},
 		{"a recording that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Recording}, defaults},
-	} {
-		for _, p := range trial.players {
-			playing.Go(func() error { trial.run(t, browser, p, 0); return nil })
-		}
-	}
-	// Shaka may lose up to a slot more. In a recording it jumps half a second before a gap, and once the
-	// window has overtaken it, it moves in steps of its own.
-	spareSlots := map[audience.Player]int64{audience.ShakaDASH: 1}
-	for _, trial := range []trial{
+	})
+	slot, second := audience.NewChannel().Duration(), allowance{stall: time.Second}
+	// Once the window has overtaken Shaka, it moves in steps of its own.
+	play(joinAt, allowances{audience.ShakaDASH: {stall: slot}}, []trial{
 		{"across more than the window", audience.Gap{Ahead: 2, Slots: 15, Tracks: all}, dash},
+	})
+	// In a recording Shaka jumps half a second before a gap.
+	play(joinAt, allowances{audience.ShakaDASH: {skip: 500 * time.Millisecond}}, []trial{
 		{"a recording with no sound for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: sound, Form: manifest.Recording}, dash},
 		{"a recording with no pictures for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: pictures, Form: manifest.Recording}, dash},
-	} {
-		for _, p := range trial.players {
-			playing.Go(func() error { trial.run(t, browser, p, spareSlots[p]); return nil })
-		}
-	}
+	})
+	// After a late join dash.js waits a second longer, and Shaka, joining during a gap in HLS, may skip one more slot.
+	play(joinLate, allowances{audience.DashJS: second}, []trial{threeSlots})
+	play(joinLate, allowances{audience.DashJS: second, audience.ShakaHLS: {skip: slot}}, []trial{duringGap})
 	_ = playing.Wait() // trials report to t
 }
+
+type allowances map[audience.Player]allowance
 
 type trial struct {
 	name    string
@@ -73,18 +85,17 @@ type trial struct {
 	players []audience.Player
 }
 
-func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player, spareSlots int64) {
+func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player, extra allowance) {
 	ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
 	defer cancel()
 	script := &audience.Script{Channel: audience.NewChannel(), Regions: 4}
-	c.gap.Into = joinAt
 	record, crossed, err := browser.Across(ctx, p, script, c.gap)
 	e := record.Judge(audience.Rate)
-	t.Logf("%-42s %-18s %v", c.name, p.Name, e)
+	t.Logf("%-42s %-5v %-18s %v", c.name, c.gap.Into, p.Name, e)
 	if err == nil {
-		err = crosses(e, script.Channel.Segment.Times(c.gap.Slots+spareSlots))
+		err = extra.crosses(e, script.Channel.Segment.Times(c.gap.Slots))
 	}
 	if err != nil || !crossed {
-		t.Errorf("%s, %s: got past the gap: %v; %v\n%s", c.name, p.Name, crossed, err, strings.Join(record.Log, "\n"))
+		t.Errorf("%s, %v into a slot, %s: got past the gap: %v; %v\n%s", c.name, c.gap.Into, p.Name, crossed, err, strings.Join(record.Log, "\n"))
 	}
 }

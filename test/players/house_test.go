@@ -154,12 +154,19 @@ func (h *house) crossed(slots int64) func(audience.Player, audience.Experience) 
 
 // crosses allows a stall of a gap's length, and no skip but the gap itself.
 func crosses(e audience.Experience, gap time.Duration) error {
+	return allowance{}.crosses(e, gap)
+}
+
+// allowance is how much more a player may stall and skip, for a known habit of its own.
+type allowance struct{ stall, skip time.Duration }
+
+func (a allowance) crosses(e audience.Experience, gap time.Duration) error {
 	switch {
 	case !e.Played:
 		return errors.New("it never played")
-	case e.Stall > gap+4*hiccup:
+	case e.Stall > gap+4*hiccup+a.stall:
 		return fmt.Errorf("it stalled for %v at a gap of %v", e.Stall, gap)
-	case e.Jumped > gap+2*hiccup || e.Slipped > 0:
+	case e.Jumped > gap+2*hiccup+a.skip || e.Slipped > 0:
 		return fmt.Errorf("it skipped more than the gap of %v", gap)
 	}
 	return nil
