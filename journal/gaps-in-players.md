@@ -151,6 +151,11 @@ Stall in seconds, three runs each, with the advised settings in brackets where t
 The slate removes every case, also between ffmpeg's pictures, where players must change the init segment and back with no
 discontinuity. It is opt-in because a client that ignores the flag cannot tell it from the programme.
 
+Three of Shaka's DASH trials in `TestGaps` at first allowed a whole slot more, of both stall and skip. A review found that this
+could hide a lost segment, so each now gets only what its cause needs. The two recordings get 0.5 s more of skip, because Shaka
+jumps that much early: it skipped 6.3 to 6.6 s, and the usual limit is 6.5 s. The 30 s gap gets a slot more of stall, for the
+31.7 s above. In three runs since, it skipped 6.5 s against 7.0 s, and stalled for 29.8 s against 33 s.
+
 ## The moment of joining
 
 While the MPD still left gaps out, `TestGaps` failed in 2 runs of 7, and we first blamed the busy machine. It was the moment at which a page happened to
@@ -164,7 +169,12 @@ published 0.3 s into the next):
 
 Left to chance, dash.js stalled for over 7 s in 1 run of 36, and Shaka skipped up to a slot more in 3 of 15: its playhead
 starts in the second oldest slot, and the window can overtake it. `availabilityWindowOverride` made that 1 in 48, but a
-worse one, so it is not advised. The test now joins at 0.8 s with the same limits, and the docs give the worse case.
+worse one, so it is not advised. The test joins at 0.8 s with the same limits, and the docs give the worse case.
+
+A review pointed out that this left the worst half second untested. So the 6 s gap and joining during a gap are also played
+from 1.9 s into the slot, allowing only what the docs state: a second more of stall for dash.js, and one more slot skipped
+for Shaka joining during a gap in HLS. In three runs dash.js stalled for 7.0, 7.5 and 7.0 s, against 8.0 s; the usual limit is 7.0 s.
+Shaka did not skip the extra slot in any.
 
 One failure is not explained. With the machine at twice its cores' load, hls.js met a gap in the sound, switched through
 the five audio groups in 0.1 s, raised `internalException` and never played again. 148 more trials did not repeat it. The
