@@ -93,5 +93,8 @@ encoders differ, and emptied another site's disk 20 s later. At least 80 listed 
 and the scrub read 8. Scrubbing at the rate of ingest would still read each copy only once, perhaps before its damage. But a sample
 is enough to notice damage like that, so the first bad copy now makes the scrub 32 times as fast for 30 s. The same audit run then lost nothing.
 
+A review then found that only the first pass reached the device. Later ones were answered from the page cache, and neither the tests
+nor the audit could tell, since they corrupt files through that cache. The scrub now has the range dropped from the cache first.
+
 A drill cannot show the benefit as a verdict, since its judge excuses a segment once two sites' disks were harmed.
 `TestScrubHealsACopyThatNobodyReads` shows it.

@@ -112,6 +112,22 @@ Two failures were the simulator's own. The long run's source drifted by 300 ppm,
 so no encoder could start; its drift now stays within 90 s. And two disks were lost 100 ms after a decision whose message took
 117 ms, which gave two outcomes after `recover`, as the manual warns; it now waits for the slowest link.
 
+## After a source jumps back
+
+500,000 fresh seeds, with prefetches simulated, had two failures. In both the source had jumped back 13 s, which left open slots beyond
+the horizon, where a store neither spoke nor listened.
+
+| What a seed showed | Why | Fix |
+|---|---|---|
+| An avoidable gap (97,247,612) | One store had given up on a slot before it noticed the jump, and never took that back. A new store, which had had no uploads and was still ahead, counted it 6 s later. | A store answers "no copy" for a slot beyond its horizon with "still waiting". |
+| 503 for over two segments, with two healthy sites (97,073,333) | One site's vote stayed undecided beyond the horizon while another site was down, so no packager could prove that it was current. | A slot with a vote stays in play. |
+
+A model that had not written the code then found that **the simulated operator was kinder than the command.** It recovered stores that
+`lockstep recover` passes over. With one that acts only on stores that ask, 5 seeds in 100,000 stalled for good: a store in a standoff asked
+only if it had once forgotten. The same review found that a store asked, wrongly, while its peers were working through a long backlog, which would
+have led an operator to the one step that risks two outcomes. And in seed 92,097,502 a damaged votes log left a ledger naming a file that was
+gone; such damage now starts a scrub of everything.
+
 ## Where it stands
 
 At 60a24b9, seeds 1 to 100,000 are clean. So are 200,000 from 74,000,001, which had shown the last two failures above, and 100,000
