@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `31c723f`: the first that was shown to do the whole main job with real processes. Later
+The baseline is commit `31c723f`: the first that was shown to do the whole main job with real processes. Later
 speed work is measured against it, in [docs/performance.md](../docs/performance.md).
 
 It ran on separate virtual machines (AMD EPYC; 4 cores for each site and each region), with the reference load's input

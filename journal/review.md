@@ -30,8 +30,7 @@ three servers, three JSON clients, three JSON replies, five quiet logs and three
 benchmarks and the simulator call.
 
 Left alone: the judge has its own parsers and arithmetic on purpose, and each benchmark reads the kernel's accounts in a
-few lines of a library. Still written twice: the stand-in encoder's `corked` does what `socket.Conn.Gather` does. It lies
-on the measured path, so merging them needs a benchmark.
+few lines of a library. Two priority queues each spell out `heap.Interface`, as the standard library requires.
 
 ## Tests that were wrong
 
@@ -43,3 +42,18 @@ on the measured path, so merging them needs a benchmark.
 
 Pausing real encoders had shown a fault that was then fixed and tested only on a fake clock. It is now
 `TestPausedEncodersUseTheFramesThatWaited`, and passes.
+
+## A second review, of `68e8816..a7aec07`
+
+Another model read those changes and every changed test. It found no wrong bytes and no second outcome. Its faults, all mended, are in
+[simulator.md](simulator.md#after-a-source-jumps-back) and [catching-up.md](catching-up.md#the-scrub). Of the tests it found that:
+
+| Change | Verdict |
+|---|---|
+| The long run's drift is capped; two disks are lost only after the slowest link has delivered | Justified. Each old form broke a stated limit. |
+| Three Shaka trials allowed a whole slot more | Looser than needed, and could hide a lost segment. Narrowed to what was measured. |
+| `TestGaps` joins at one fixed moment | A real narrowing. Trials that join at the worst moment were added. |
+| Tests that asserted that DASH leaves gaps out | Replaced by stricter ones |
+| A drill starts 3 ms later for each channel | It hides no fault that was found, but a cold start of thousands of channels in 3 s is no longer tested. |
+
+Left: a store holds a copy that comes too early for half a segment, and 128 of those make a stand-in encoder's other whole uploads wait.

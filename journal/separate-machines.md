@@ -44,7 +44,7 @@ Matching encoders send no media between sites, so the connections that a repair 
 | Set the socket's receive buffer | It turns off the kernel's tuning, and is capped at 208 KB on a default host. |
 | One HTTP/2 connection to each peer, warmed once with padding | Two slots of padding for each pair of stores at each start. A stuck one could make a good peer look bad, so it is used only within 1.5 s of answering a probe. |
 
-Only the last was built (`storenode/lines.go`). In the next run at real size p99.9 over the whole run fell from about
+Only the last was built then (`storenode/lines.go`); the second came later, in [prefetch.md](prefetch.md). In the next run at real size p99.9 over the whole run fell from about
 1,100 to 665 ms, and the worst slot from 1,709 to 1,084. The encoders had also moved onto the stores' machines. These hosts use BBR.
 Under a congestion control that shrinks an idle connection's window, set `net.ipv4.tcp_slow_start_after_idle=0`.
 
