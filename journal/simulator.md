@@ -130,11 +130,10 @@ gone; such damage now starts a scrub of everything.
 
 ## Where it stands
 
-At 60a24b9, seeds 1 to 100,000 are clean. So are 200,000 from 74,000,001, which had shown the last two failures above, and 100,000
-fresh ones from 85,000,001. In 69 of the 200,000 the run ended early, in the one case that the design excuses. Each of the 26 bugs is
-found, the slowest at seed 5,927. The ten-day run is clean: 865,711 segments, 10 wraps and 439 rounds of faults.
+At da9cd22, seeds 1 to 100,000 are clean. So are 100,000 from 92,000,001, which had shown the failures that the review found, and 300,000
+fresh ones from 110,000,001. Each of the 26 bugs is found, the slowest at seed 8,017. The ten-day run is clean, with 10 wraps.
 
-Each of the three ranges of 200,000 that we tried before that had one to three failures, so expect more at about that rate.
+Every earlier fresh range of 200,000 or more had one to three failures, so more may remain at a lower rate.
 
 ## The model
 
