@@ -1,19 +1,23 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/timeline"
 )
 
+// An encoder that sends a segment in fewer than fewParts parts cuts them by size, which varies. Only
+// the slot's end then says when it is late.
+const fewParts = 4
+
 // Pace learns how often a track's encoder delivers, so that a stall shows before the slot has ended.
-// An encoder that sends whole segments is simply due once a slot. Times are monotonic, except for
-// media times, which count from the epoch.
+// Times are monotonic, except for media times, which count from the epoch.
 type Pace struct {
-	slot          timeline.Slot // the one that is awaited
-	at, mediaTime time.Duration // of the last delivery
-	longest       time.Duration // wait between deliveries, in this slot
-	usual         time.Duration // the same, in the last slot that was complete; 0 if none was
+	slot          timeline.Slot    // the one that is awaited
+	at, mediaTime time.Duration    // of the last delivery
+	longest       time.Duration    // wait between deliveries, in this slot
+	recent        [8]time.Duration // the same, in recent slots that were complete
 }
 
 // Advance notes that a copy which may still be complete has reached mediaTime. A resend is ignored.
@@ -33,7 +37,7 @@ func (p *Pace) End(c Copy, segment timeline.Ratio, now time.Duration) {
 		return
 	}
 	if c.Verdict == Complete {
-		p.usual = p.longest
+		p.recent[c.Slot&7] = p.longest
 	}
 	p.slot, p.at, p.mediaTime, p.longest = c.Slot+1, now, segment.Times(c.Slot+1), 0
 }
@@ -41,8 +45,8 @@ func (p *Pace) End(c Copy, segment timeline.Ratio, now time.Duration) {
 // Due returns the slot that is awaited, and when its next bytes should have come.
 func (p *Pace) Due(segment timeline.Ratio) (timeline.Slot, time.Duration) {
 	wait := segment.Times(p.slot+1) - p.mediaTime
-	if p.usual > 0 {
-		wait = min(wait, p.usual)
+	if usual := slices.Max(p.recent[:]); usual > 0 && usual <= segment.Times(1)/fewParts {
+		wait = min(wait, usual)
 	}
 	return p.slot, p.at + wait
 }

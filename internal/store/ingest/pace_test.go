@@ -26,6 +26,7 @@ func TestPaceExpectsWhatTheEncoderLastDid(t *testing.T) {
 		"chunks":                   {[]time.Duration{500 * ms, 1000 * ms, 1500 * ms, 2000 * ms}, []time.Duration{500 * ms}, 1000 * ms},
 		"the first chunk":          {[]time.Duration{500 * ms, 1000 * ms, 1500 * ms, 2000 * ms}, nil, 500 * ms},
 		"a last part that is less": {[]time.Duration{800 * ms, 1600 * ms, 2000 * ms}, []time.Duration{800 * ms, 1600 * ms}, 2000 * ms},
+		"the first of few parts":   {[]time.Duration{800 * ms, 1600 * ms, 2000 * ms}, nil, 2000 * ms},
 		"whole segments":           {[]time.Duration{2000 * ms}, nil, 2000 * ms},
 	} {
 		var p Pace
@@ -39,6 +40,29 @@ func TestPaceExpectsWhatTheEncoderLastDid(t *testing.T) {
 		finish(&p, 3, Complete)
 		if slot, due := p.Due(segment); slot != 12 || due != delay+segment.Times(12)+c.due {
 			t.Errorf("%s: slot %d is due %v in; want slot 12, %v in", name, slot, due-delay-segment.Times(12), c.due)
+		}
+	}
+}
+
+func TestPaceAllowsTheLongestWaitOfRecentSlots(t *testing.T) {
+	const ms = time.Millisecond
+	segment := timeline.NewRatio(2, 1)
+	var p Pace
+	for slot := timeline.Slot(10); slot < 20; slot++ {
+		part := 200 * ms
+		if slot == 11 {
+			part = 400 * ms
+		}
+		for at := segment.Times(slot) + part; at <= segment.Times(slot+1); at += part {
+			p.Advance(slot, at, at)
+		}
+		p.End(Copy{Slot: slot}, segment, segment.Times(slot+1))
+		want := 200 * ms
+		if 11 <= slot && slot < 19 {
+			want = 400 * ms
+		}
+		if _, due := p.Due(segment); due != segment.Times(slot+1)+want {
+			t.Errorf("after slot %d it waits %v; want %v", slot, due-segment.Times(slot+1), want)
 		}
 	}
 }
