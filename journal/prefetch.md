@@ -33,7 +33,7 @@ differing encoders the first to finish would have won, not the preferred.
 
 | Sign | Rule | Bound on a wrong guess |
 |---|---|---|
-| A stall | The next bytes are half of `repair_after` later than the longest wait in the last complete slot, and only one peer can vote | Called off when the upload catches up. 48 tracks at once. |
+| A stall | The next bytes are half of `repair_after` later than the longest wait in the last eight complete slots, and only one peer can vote | Called off when the upload catches up. 48 tracks at once. |
 | A habit | The last slot was fetched though this site had its own copy, or the last three were fetched at the live pace | One slot |
 
 The wait is learnt because encoders differ: the stand-in sends a large track every 200 ms and its audio once a slot. The
@@ -70,5 +70,9 @@ One machine, 8 channels at real size, one run each, with links between sites thr
 - **Three slots to form a habit** left differing encoders at 1.1 to 1.6 s for 6 s after a site died. A differing copy is proof enough.
 - **A habit for segments of any size** held a connection open for each of 2,400 small tracks, and the drill's relays came near their limit
   on files. Segments under 64 KiB are now left out.
+- **That an encoder's pace in one slot predicts the next.** We had measured only at real size. The comparison with the baseline, at a twentieth of
+  it, then showed 3.6 to 3.7% of media between sites against 0.5%. Parts are cut by size, so a small track's pace changes by a whole chunk from slot to
+  slot, and 27 tracks in 600 "stalled" in every slot. The wait is now the longest of eight slots, and a track sent in fewer than four parts is due
+  only at the slot's end. The runs at real size came before this change.
 
 Left as it is: the first slot after a site dies is fetched whole, and so is one whose drop-out begins and ends within about 125 ms of the slot's end.

@@ -1,7 +1,7 @@
 # Scale on one machine
 
-The aim is 4,000 channels on one machine, at no more than 1.2 times the cost of a channel at 400. **One run in nine showed it,**
-at 1.05 times, on 32 virtual cores (AMD EPYC). A channel at 400 costs under 40% of what it did.
+The aim is 4,000 channels on one machine, at no more than 1.2 times the cost of a channel at 400. **Some runs show it, and most do not.**
+The first nine had one, at 1.05 times, on 32 virtual cores (AMD EPYC). A channel at 400 costs under 40% of what it did.
 `bench/scale` is the benchmark; these runs had `TMPDIR=/dev/shm GOMAXPROCS=4`.
 
 | Commit | Channels | Millicores of stores and packagers for a channel, each run | Lag p99.9, ms | Bad slots |
@@ -16,6 +16,11 @@ at 1.05 times, on 32 virtual cores (AMD EPYC). A channel at 400 costs under 40% 
 Seven more runs at 4,000 gave no verdict. Six met the time limit that we had set, from 100 to 260 s, where the clean run
 took 115. Five of those kept a level load of about 70 to 85% of the cores. We do not know whether they were waiting for a channel to be
 listed or reading bodies again. One was killed, probably for want of the memory that an earlier run's data still held.
+
+At `da9cd22`, three more runs at 4,000 gave one clean (4.08 millicores, 0.99 times the cost at 400), one that fell behind, and one with gaps in 45% of its
+slots, which the judge excused and `bench/scale` therefore called clean. We did not find out why; the host withheld the most processor time in that run. Of two runs on the
+busy machine one was clean. The other fell behind as the archives began, and the drill's relays then ran out of files. In a profile of the clean one, a quarter of the
+nodes' time went on the kernel's giving new pages to the in-memory disk.
 
 ## What we changed
 

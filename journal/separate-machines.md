@@ -88,3 +88,15 @@ No bad slot. The report's peaks for each third showed the stores' disk rising by
 series to say why. The first soak's series has the same rising peaks, but its five-minute means went, for one store, 637,
 634, 631, 639, 641, 647, 651, 639, 595, 573 and 573 MiB. So disk use does not only grow. We do not know what causes
 the creep or the fall, and a longer soak would be needed to see whether they repeat.
+
+## Real size, with prefetching
+
+At `da9cd22`, on machines of 4 cores where the earlier runs had 6. Fault-window p99.9 was 486, 528 and 482 ms, against 710, 738 and 709.
+Steady p99.9 was worse: 433, 391 and 441 against 319, 320 and 311. We did not find out why; the smaller machines are one candidate.
+Two things changed besides the prefetch, so the gain is not all its own ([prefetch.md](prefetch.md) has the fair comparison): archives read in runs,
+and each encoder now takes its own host's channels. Before that, seven uploads in eight had crossed a tunnel, and some pairs of
+machines carry only 0.5 Gbit/s on a connection.
+
+A fourth run killed two sites and brought one back. Playlists moved again after 5.8 s in the median and 10.0 at worst, so promise 5 was missed.
+The old code had taken 11 and 21 s with 100 channels. What is left is moving a whole window. A window that starts short after a pause would avoid that, but
+every region must start it at the same slot, so the restart would have to be part of an outcome. That changes every format, and was not built.
