@@ -73,6 +73,6 @@ One machine, 8 channels at real size, one run each, with links between sites thr
 - **That an encoder's pace in one slot predicts the next.** We had measured only at real size. The comparison with the baseline, at a twentieth of
   it, then showed 3.6 to 3.7% of media between sites against 0.5%. Parts are cut by size, so a small track's pace changes by a whole chunk from slot to
   slot, and 27 tracks in 600 "stalled" in every slot. The wait is now the longest of eight slots, and a track sent in fewer than four parts is due
-  only at the slot's end. The runs at real size came before this change.
+  only at the slot's end. Three runs then gave 0.6 to 0.8%. The runs at real size came before this change.
 
 Left as it is: the first slot after a site dies is fetched whole, and so is one whose drop-out begins and ends within about 125 ms of the slot's end.
