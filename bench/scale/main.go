@@ -71,11 +71,11 @@ func compare(ctx context.Context) error {
 		for _, channels := range counts {
 			r, err := play(ctx, binary, channels)
 			if err == nil {
-				if r.print(); r.Clean() {
+				if r.print(); r.Clean() && r.Seen.SourceGaps == 0 {
 					costs[channels] = append(costs[channels], r.channelCost())
 					continue
 				}
-				err = errors.New("the run was not clean, so its cost does not count")
+				err = errors.New("the run was not clean, or the source could not keep up, so its cost does not count")
 			}
 			if failures = append(failures, fmt.Errorf("%d channels: %w", channels, err)); ctx.Err() != nil {
 				return errors.Join(failures...)

@@ -47,7 +47,8 @@ func (r *result) channelCost() float64 {
 
 func (r *result) print() {
 	c, published := r.Cost, float64(r.PublishedBytes)
-	fmt.Printf("%d channels, seed %d: %d bad slots of %d (%d gaps); %.2f millicores a channel\n", r.channels, r.Seed, r.BadSlots, r.Seen.Slots, r.Seen.Gaps, r.channelCost())
+	fmt.Printf("%d channels, seed %d: %d bad slots of %d (%d gaps, %d of them the source's); %.2f millicores a channel\n",
+		r.channels, r.Seed, r.BadSlots, r.Seen.Slots, r.Seen.Gaps, r.Seen.SourceGaps, r.channelCost())
 	for _, kind := range judge.Kinds {
 		if i := slices.IndexFunc(r.Examples, func(v judge.Violation) bool { return v.Kind == kind }); i >= 0 {
 			fmt.Printf("  %s: %d, as at %.0f s: %.150s\n", kind, r.ByKind[kind], r.Examples[i].At, r.Examples[i].Detail)

@@ -27,7 +27,7 @@ type Scene struct {
 	Expired  bool          // it is overdue, and this site expects no copy from its encoder
 	Backlog  bool          // the slot is older than the live window
 	Short    bool          // this site's encoder finished the slot without a usable copy
-	Arriving bool          // this site's own copy is being uploaded or synced
+	Arriving bool          // this site's own copy is being uploaded or synced, or may be queueing to be
 	Leased   bool          // a lease forbids voting just now
 
 	Held [outcome.Sites]outcome.Value // complete copies on this site's disk, oldest first; zero if unused

@@ -42,13 +42,15 @@ func (d *director) hitNode(ctx context.Context, step scenario.Step, a *actor) {
 // breakNode starts a fault, and says what it takes away.
 func (d *director) breakNode(step scenario.Step, a *actor, saved string) (undo func(), outage judge.Outage) {
 	away, forgot := d.outageOf(a.Node, judge.Store), d.outageOf(a.Node, judge.Disk)
+	stopped := away
+	stopped.Resent = away.Part == judge.Store
 	switch step.Do {
 	case scenario.Kill:
-		return a.takeDown(a.Kill, nil), away
+		return a.takeDown(a.Kill, nil), stopped
 	case scenario.Stop:
-		return a.takeDown(a.Stop, nil), away
+		return a.takeDown(a.Stop, nil), stopped
 	case scenario.Pause:
-		return a.hold(&a.paused), away
+		return a.hold(&a.paused), stopped
 	case scenario.EmptyDisk:
 		return a.takeDown(a.Kill, func() error { return emptyDisk(a.Data) }), forgot
 	case scenario.OldDisk:

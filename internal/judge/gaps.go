@@ -12,6 +12,7 @@ type input uint8
 const (
 	delivered input = iota
 	doubtful
+	skipped
 	withheld
 )
 
@@ -26,7 +27,7 @@ func (t *track) judgeGaps() {
 		}
 		if t.entries[slot].Gap {
 			t.judgeGap(slot, got)
-		} else if slices.Min(got) == withheld {
+		} else if slices.Min(got) >= skipped {
 			t.blame(Invented, slot, "listed as media, though every site missed some of its frames")
 		}
 	}
@@ -42,6 +43,8 @@ func (t *track) inputs(slots []int64) map[int64][]input {
 		state := withheld
 		if loss.Doubtful {
 			state = doubtful
+		} else if loss.Skipped {
+			state = skipped
 		}
 		first, _ := slices.BinarySearch(slots, t.grid.SlotAt(loss.From))
 		for _, slot := range slots[first:] {
@@ -72,9 +75,13 @@ func (t *track) judgeGap(slot int64, got []input) {
 		decided = t.record.End
 	}
 	var able []string
+	best := withheld
 	for site, name := range t.record.Cluster.Sites {
 		h := t.health
-		if got[site] != delivered || h.blind[site].touches(start, end) || h.away[site].touches(end, decided) || h.spoilt[site].touches(start, decided) {
+		if !h.madeCopy(site, start, end) || h.away[site].touches(end, decided) || h.spoilt[site].touches(start, decided) {
+			continue
+		}
+		if best = min(best, got[site]); got[site] != delivered {
 			continue
 		}
 		if slices.ContainsFunc(t.reads[slot], func(r Read) bool {
@@ -83,6 +90,9 @@ func (t *track) judgeGap(slot int64, got []input) {
 			t.blame(AvoidableGap, slot, "%s held a complete copy", name)
 		}
 		able = append(able, name)
+	}
+	if best == doubtful || best == skipped {
+		t.report.Seen.SourceGaps++
 	}
 	// If there may be faults that nobody declared, one site's encoder gets the benefit of the doubt.
 	if t.source != nil && (len(able) > 1 || len(able) == 1 && t.record.Faults.Complete) {

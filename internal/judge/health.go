@@ -10,6 +10,8 @@ const (
 	recovery = Time(5 * time.Second)
 	// margin covers what is in flight when a part fails or returns.
 	margin = Time(time.Second)
+	// mostKept is how many slots an encoder keeps for a stopped store, if the window is no shorter.
+	mostKept = 30
 )
 
 // spans is a set of periods, in any order.
@@ -52,6 +54,8 @@ type health struct {
 	excused []spans // for each origin: promise 5 did not apply
 	away    []spans // for each site: the other two could decide without hearing it
 	blind   []spans // for each site: it may have made no copies
+	owed    []spans // for each site: its encoders held copies for a stopped store
+	kept    Time    // how long they do that
 	down    []spans // for each site: its store was not working
 	spoilt  []spans // for each site: it lost copies
 }
@@ -61,8 +65,8 @@ type health struct {
 func healthOf(c *Cluster, outages []Outage, segment time.Duration) *health {
 	sites := len(c.Sites)
 	h := &health{
-		excused: make([]spans, len(c.Origins)),
-		away:    make([]spans, sites), blind: make([]spans, sites), down: make([]spans, sites), spoilt: make([]spans, sites),
+		excused: make([]spans, len(c.Origins)), owed: make([]spans, sites), kept: (min(c.Window, mostKept) - 1) * Time(segment),
+		away: make([]spans, sites), blind: make([]spans, sites), down: make([]spans, sites), spoilt: make([]spans, sites),
 	}
 	var moments []Time
 	for _, o := range outages {
@@ -72,7 +76,9 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration) *health {
 		if site < 0 {
 			continue
 		}
-		if o.Part == Encoder || o.Part == Store || o.Part == Disk {
+		if o.Part == Store && o.Resent {
+			h.owed[site] = append(h.owed[site], span{s.from - margin, s.to + max(recovery, Time(segment))})
+		} else if o.Part == Encoder || o.Part == Store || o.Part == Disk {
 			h.blind[site] = append(h.blind[site], span{s.from - margin, s.to + Time(segment)})
 		}
 		if o.Part == Disk || o.Part == Damage {
@@ -110,6 +116,12 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration) *health {
 		}
 	}
 	return h
+}
+
+// madeCopy reports whether a site that got every frame of [start, end) must have saved a copy.
+func (h *health) madeCopy(site int, start, end Time) bool {
+	saved := h.owed[site].after(end)
+	return saved-end <= h.kept && !h.blind[site].touches(start, saved)
 }
 
 // votingSites returns which sites are part of a healthy pair under these outages. A site that lost

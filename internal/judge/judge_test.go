@@ -98,7 +98,15 @@ func (s *scene) withhold(sites ...int) {
 // outage starts as the victim does.
 func (s *scene) outage(lasts Time, part Part, place, peer string) {
 	from := endOf(victim - 1)
-	s.Faults.Outages = append(s.Faults.Outages, Outage{Window{time.Unix(0, from), time.Unix(0, from+lasts)}, part, place, peer, nil})
+	s.Faults.Outages = append(s.Faults.Outages, Outage{Window: Window{time.Unix(0, from), time.Unix(0, from+lasts)}, Part: part, Place: place, Peer: peer})
+}
+
+// stopStores stops every store as the victim starts, and leaves the encoders running.
+func (s *scene) stopStores(lasts Time) {
+	for _, site := range s.Cluster.Sites {
+		s.outage(lasts, Store, site, "")
+		s.Faults.Outages[len(s.Faults.Outages)-1].Resent = true
+	}
 }
 
 // stall keeps the south from listing anything from the victim's end until so much later.
@@ -199,6 +207,7 @@ func TestEachViolationIsCaught(t *testing.T) {
 			s.outage(9000*ms, Store, "b", "")
 			s.outage(9000*ms, Store, "c", "")
 		}},
+		{"a gap after every store was stopped, though encoders kept the slot", AvoidableGap, func(s *scene) { s.gap(); s.stopStores(3000 * ms) }},
 		{"a gap beside a copy, with no source", AvoidableGap, func(s *scene) { s.gap(); s.Source, s.copyAt(2).Status = nil, 200 }},
 		{"media from no frames", Invented, func(s *scene) { s.withhold(0, 1, 2) }},
 		{"just over three segments", Late, func(s *scene) { s.stall(6001 * ms) }},
@@ -257,6 +266,14 @@ func TestWhatThePromisesAllowIsClean(t *testing.T) {
 			s.outage(9000*ms, Link, "c", "a")
 			s.outage(9000*ms, Link, "b", "c")
 		},
+		"stores stopped for longer than encoders keep a slot": func(s *scene) { s.gap(); s.stopStores(2000 * ms * window) },
+		"stores stopped, and then the encoder that kept the slot": func(s *scene) {
+			s.gap()
+			s.withhold(0, 1)
+			s.stopStores(3000 * ms)
+			lost := Window{time.Unix(0, endOf(victim)+2000*ms), time.Unix(0, endOf(victim)+2100*ms)}
+			s.Faults.Outages = append(s.Faults.Outages, Outage{Window: lost, Part: Encoder, Place: "c"})
+		},
 		"a pause":               func(s *scene) { s.stall(11000 * ms); s.outage(8000*ms, Quorum, "", "") },
 		"a region that is down": func(s *scene) { s.stall(11000 * ms); s.served(1).Status = 0; s.outage(8000*ms, Packager, "south", "") },
 		"a lost disk beside an outage": func(s *scene) {
@@ -274,6 +291,21 @@ func TestWhatThePromisesAllowIsClean(t *testing.T) {
 		change(s)
 		if report := verdictOn(t, s); !report.Clean() {
 			t.Errorf("%s:\n%v", name, report)
+		}
+	}
+}
+
+func TestGapsThatTheSourceExcusesAreCounted(t *testing.T) {
+	for _, c := range []struct {
+		doubtful, skipped bool
+		want              int
+	}{{false, false, 0}, {true, false, 1}, {false, true, 1}} {
+		s := healthy()
+		s.gap()
+		s.withhold(0, 1, 2)
+		s.Source.Losses[2].Doubtful, s.Source.Losses[2].Skipped = c.doubtful, c.skipped
+		if report := verdictOn(t, s); !report.Clean() || report.Seen.SourceGaps != c.want {
+			t.Errorf("%+v:\n%v", c, report)
 		}
 	}
 }

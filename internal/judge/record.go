@@ -162,6 +162,7 @@ type Loss struct {
 	Track    string // "" for all
 	From, To Time
 	Doubtful bool // they may have arrived in time after all
+	Skipped  bool // the source never made them: it jumped, or could not run
 }
 
 // ClockChange says that at Wall a channel's clock read Source, and ran PPM millionths fast.
@@ -205,4 +206,5 @@ type Outage struct {
 	Place    string   `json:"place,omitempty" yaml:"place"`
 	Peer     string   `json:"peer,omitempty" yaml:"peer"`
 	Channels []string `json:"channels,omitempty" yaml:"channels"` // empty for all
+	Resent   bool     `json:"resent,omitempty" yaml:"resent"`     // of a Store: it was only stopped, so encoders send it what it missed
 }

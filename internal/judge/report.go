@@ -80,6 +80,7 @@ type Seen struct {
 	Refused      int `json:"refused"` // requests that failed without breaking a promise by that alone
 	Slots        int `json:"slots"`   // distinct slots of a track
 	Gaps         int `json:"gaps"`
+	SourceGaps   int `json:"source_gaps"` // of those, the ones excused only by frames that were late or never made
 	Bodies       int `json:"bodies"`
 	Segments     int `json:"segments"`      // distinct segments among the bodies
 	Saved        int `json:"saved"`         // times that two sites showed the listed bytes
@@ -116,6 +117,9 @@ func (r *Report) String() string {
 		100*s.Playlists, 100*s.Bodies, 100*s.Hops, 100*s.Reread)
 	line("Read %d manifests (%.0f a second) and %d bodies; %d requests were refused. Found at two sites %d times, could not tell %d times.",
 		seen.Manifests, float64(seen.Manifests)/r.Seconds, seen.Bodies, seen.Refused, seen.Saved, seen.SavedUnknown)
+	if seen.SourceGaps > 0 {
+		line("%d gaps are put down to frames that were late or never made. Unless a fault did that, the source could not keep up.", seen.SourceGaps)
+	}
 	if !r.SourceKnown {
 		line("The source gave no record, so a gap counts as avoidable only if a store shows a copy.")
 	}

@@ -19,6 +19,8 @@ import (
 // stopGrace is how long a node has between SIGTERM and SIGKILL.
 const stopGrace = 5 * time.Second
 
+const sourceNiceness = -10
+
 // Process is one node, run as a child. It may be started again once it has ended, and on Linux
 // it never outlives its parent. Its methods are safe for concurrent use.
 type Process struct {
@@ -86,7 +88,10 @@ func (p *Process) Start() error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
-	p.life = l
+	if p.life = l; p.Role == "source" {
+		// It stands for the world outside, which no load on the nodes slows down. Only root is granted this.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, l.cmd.Process.Pid, sourceNiceness)
+	}
 	return nil
 }
 

@@ -70,7 +70,7 @@ func (ch *channel) track(i uint8) *track {
 
 func (ch *channel) grow(tracks int) {
 	for len(ch.tracks) < tracks {
-		ch.tracks = append(ch.tracks, &track{ch: ch, index: uint8(len(ch.tracks))})
+		ch.tracks = append(ch.tracks, &track{ch: ch, index: uint8(len(ch.tracks)), resentAt: never})
 	}
 }
 

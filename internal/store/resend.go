@@ -1,41 +1,41 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/timeline"
 )
 
 const (
-	// After a start or a pause, nothing expires until encoders have had resendGrace to resend. A track's
-	// slots from before then wait as long as its encoder is still at it, but at most maxResendGrace.
+	// After a start or a pause, nothing expires until encoders have had resendGrace to resend. Slots
+	// from before then wait as long as the encoders are still at it, but at most maxResendGrace.
 	resendGrace    = time.Second
 	maxResendGrace = 30 * time.Second
-	// An encoder takes its tracks in turn, so one that has sat out more than idleRounds has nothing left.
-	idleRounds = 2
+
+	// Each late upload counts as a sign of a queue for lateWeight, and all together for maxLateWeight.
+	// So a few late tracks mean nothing, and a hundred in a second mean that more are waiting.
+	lateWeight, maxLateWeight = 10 * time.Millisecond, 500 * time.Millisecond
+	// A track counts once in lateEvery, so that no one channel can hold up the others.
+	lateEvery = 250 * time.Millisecond
 )
 
-// resend is the latest overdue upload, of one track or of any.
-type resend struct {
-	at    time.Duration
-	round int // a new one begins when a track has its second turn
-	slot  timeline.Slot
-}
-
-// noteUpload follows the encoders as they send what the store missed.
+// noteUpload follows the encoders as they send what is late, or what the store missed.
 func (t *track) noteUpload(n timeline.Slot) {
 	ch, s := t.ch, t.ch.s
-	if late := ch.late(n); late <= ch.deadline() || !ch.missedSlot(late) {
+	late := ch.late(n)
+	if late > s.cluster.RepairAfter && s.since(t.lateAt) >= lateEvery {
+		t.lateAt = s.now.Mono
+		s.queueUntil = s.now.Mono + min(max(-s.since(s.queueUntil), 0)+lateWeight, maxLateWeight)
+	}
+	if late <= ch.deadline() || !ch.missedSlot(late) {
 		return
 	}
-	if t.resent.at > s.resumedAt && t.resent.round == s.resent.round && t.resent.slot != n {
-		s.resent.round++
-	}
 	// Once the store has said that slots are missing, a straggler speaks for its own track alone.
-	if s.since(s.resumedAt) < startDelay || s.since(s.resent.at) < resendGrace {
-		s.resent.at = s.now.Mono
+	if s.since(s.resumedAt) < startDelay || s.since(s.resentAt) < resendGrace {
+		s.resentAt = s.now.Mono
 	}
-	t.resent = resend{s.now.Mono, s.resent.round, n}
+	t.resentAt = s.now.Mono
 }
 
 // missedSlot reports whether a slot that is so late began before a recent start or resumption.
@@ -44,29 +44,29 @@ func (ch *channel) missedSlot(late time.Duration) bool {
 	return late+ch.segment > running && running < maxResendGrace
 }
 
-// resending reports whether the track's encoder is sending its old slots, or the track is waiting
-// for its turn behind others.
-func (t *track) resending() bool {
-	s, round := t.ch.s, 0
-	if t.resent.at > s.resumedAt {
-		if round = t.resent.round; s.since(t.resent.at) < resendGrace {
-			return true
-		}
-	}
-	return s.since(s.resent.at) < resendGrace && s.resent.round-round <= idleRounds
-}
+// resending reports whether an encoder is sending the track's old slots, or may be about to.
+func (t *track) resending() bool { return t.ch.s.since(max(t.resentAt, t.ch.s.resentAt)) < resendGrace }
+
+// queueing reports whether a missing copy may be waiting its turn behind other uploads. Fetching it
+// would only add to the load that holds it up, and doing without it would lose it.
+func (s *Store) queueing() bool { return s.now.Mono < s.queueUntil }
 
 // retries is the copies that were turned away for want of a decided init segment. They come again
 // at a steady pace, and would pass for a source that has jumped back.
 type retries struct {
-	below timeline.Slot
+	slots []timeline.Slot // the latest; after a real jump back, live slots lie between them
 	at    time.Duration
 }
 
+const maxRetries = 32
+
 func (t *track) turnAway(n timeline.Slot) {
-	t.retries = retries{max(t.retries.below, n+1), t.ch.s.now.Mono}
+	r := &t.retries
+	if r.at = t.ch.s.now.Mono; !slices.Contains(r.slots, n) {
+		r.slots = append(r.slots[max(0, len(r.slots)-maxRetries+1):], n)
+	}
 }
 
 func (t *track) isRetry(n timeline.Slot) bool {
-	return n < t.retries.below && t.ch.s.since(t.retries.at) < t.ch.deadline()
+	return t.ch.s.since(t.retries.at) < t.ch.deadline() && slices.Contains(t.retries.slots, n)
 }

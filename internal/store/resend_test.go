@@ -12,20 +12,29 @@ import (
 // restarted returns a store that has just started after missing slots 100 to 119 of some channels.
 func restarted(t *testing.T, channels int) (*host, []*config.Channel) {
 	r := newTrio(t)
-	for i := 1; i < channels; i++ {
-		ch := *r.ch
-		ch.Name = fmt.Sprint("more", i)
-		r.cluster.Channels = append(r.cluster.Channels, &ch)
-	}
+	r.addChannels(channels - 1)
 	a := r.hosts[0]
 	r.hosts = nil
 	r.deliver(119)
 	r.hosts = []*host{a}
 	a.mustOpen()
-	for _, ch := range r.cluster.Channels {
-		r.check(a.PutInit(ch, 0, initSegment, r.now))
-	}
+	a.putInits()
 	return a, r.cluster.Channels
+}
+
+func (r *trio) addChannels(count int) []*config.Channel {
+	for i := range count {
+		ch := *r.ch
+		ch.Name = fmt.Sprint("more", i)
+		r.cluster.Channels = append(r.cluster.Channels, &ch)
+	}
+	return r.cluster.Channels[1:]
+}
+
+func (h *host) putInits() {
+	for _, ch := range h.trio.cluster.Channels {
+		h.check(h.PutInit(ch, 0, initSegment, h.trio.now))
+	}
 }
 
 func (h *host) resend(ch *config.Channel, n timeline.Slot, after time.Duration) {
@@ -40,23 +49,19 @@ func (h *host) awaits(cfg *config.Channel, n timeline.Slot) bool {
 	return !expired
 }
 
-func TestASlowEncoderIsAwaitedOnlyOnTheTracksThatItResends(t *testing.T) {
+func TestResendsAreAwaitedInWhateverOrderTheyCome(t *testing.T) {
 	a, channels := restarted(t, 5)
-	resent, idle := channels[:4], channels[4]
-	for n := timeline.Slot(117); n > 111; n-- {
-		for _, ch := range resent {
-			a.resend(ch, n, resendGrace/2) // so a track's own turns are two seconds apart
-			for _, other := range resent {
+	for _, ch := range channels { // one track's whole window before the next one's first slot
+		for n := timeline.Slot(117); n > 111; n-- {
+			a.resend(ch, n, resendGrace/2)
+			for _, other := range channels {
 				if !a.awaits(other, 111) {
 					t.Fatalf("%s gave up while %s resent slot %d", other.Name, ch.Name, n)
 				}
 			}
 		}
-		if want := 117-n <= idleRounds; a.awaits(idle, 111) != want {
-			t.Fatalf("after slot %d, waiting for the idle track is %t", n, !want)
-		}
 	}
-	if a.run(resendGrace); a.awaits(resent[3], 111) {
+	if a.run(resendGrace); a.awaits(channels[4], 111) {
 		t.Fatal("it waits on after the last resend")
 	}
 }
@@ -66,6 +71,54 @@ func TestAStragglerHoldsUpOnlyItsOwnTrack(t *testing.T) {
 	a.resend(channels[0], 117, startDelay+resendGrace)
 	if !a.awaits(channels[0], 116) || a.awaits(channels[1], 116) {
 		t.Fatalf("it waits for its track: %t; for another: %t", a.awaits(channels[0], 116), a.awaits(channels[1], 116))
+	}
+}
+
+// Site b alone has a copy of slot 110, and nobody has 111. Every site gets 200 late uploads a second.
+func TestManyLateTracksPutOffFetchesAndGapsButAFewDoNot(t *testing.T) {
+	for tracks, putOff := range map[int]bool{16: false, 100: true} {
+		r := newTrio(t)
+		others := r.addChannels(tracks)
+		for _, h := range r.hosts {
+			h.Reconfigure(r.cluster, r.now)
+			h.putInits()
+		}
+		r.supply(100, 110, 1, r.hosts...)
+		r.deliver(110)
+		r.hosts[1].complete(r.ch, 110, 1)
+		crowdUntil := func(end timeline.Slot) {
+			for i := 0; r.now.Wall.Before(r.ch.Start(end)); i++ {
+				for _, h := range r.hosts {
+					h.resend(others[i%tracks], 109, 0)
+				}
+				if i%4 == 3 {
+					r.run(TickEvery)
+				}
+			}
+		}
+		isGap := func(n timeline.Slot) bool {
+			e := r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(n)
+			return e != nil && e.Val.IsGap()
+		}
+		if crowdUntil(112); (len(r.hosts[0].fetched) == 0) != putOff {
+			t.Errorf("%d late tracks: fetched %v", tracks, r.hosts[0].fetchedSlots())
+		}
+		if crowdUntil(116); isGap(111) == putOff {
+			t.Errorf("%d late tracks: slot 111 is a gap: %t", tracks, putOff)
+		}
+		if crowdUntil(116 + r.cluster.Window); isGap(110) || !isGap(111) {
+			t.Errorf("%d late tracks: past the live window, slots 110 and 111 are gaps: %t, %t", tracks, isGap(110), isGap(111))
+		}
+	}
+}
+
+func TestOnlyASlotThatWasTurnedAwayCountsAsARetry(t *testing.T) {
+	r := newTrio(t)
+	track := r.hosts[0].channels[r.ch.ID()].tracks[0]
+	track.turnAway(110) // and then the source jumps back
+	track.turnAway(104)
+	if !track.isRetry(110) || !track.isRetry(104) || track.isRetry(105) {
+		t.Fatalf("retries: 110 %t, 104 %t, 105 %t", track.isRetry(110), track.isRetry(104), track.isRetry(105))
 	}
 }
 

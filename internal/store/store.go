@@ -35,7 +35,9 @@ type Store struct {
 	startedAt time.Duration
 	resumedAt time.Duration // the start, or the end of the last pause
 	joinedAt  time.Duration // when a store last came within reach
-	resent    resend
+
+	resentAt   time.Duration // the last of an unbroken series of overdue uploads since resumedAt
+	queueUntil time.Duration // until then, uploads are taken to be queueing for this store
 
 	history witness.History
 	forgot  bool // no peers have admitted this incarnation yet
@@ -69,7 +71,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	s := &Store{
 		env: o.Env, log: o.Log, name: o.Name, site: stores[i].Site,
-		now: now, startedAt: now.Mono, resumedAt: now.Mono, resent: resend{at: never}, nonce: o.Boot,
+		now: now, startedAt: now.Mono, resumedAt: now.Mono, resentAt: never, nonce: o.Boot,
 		peers: map[string]*peer{}, channels: map[uint64]*channel{},
 		files: files{media: map[uint32]int{}, ledgers: map[uint32]int64{}},
 	}
@@ -136,7 +138,7 @@ func (s *Store) SetPressure(filling bool) { s.pressure = filling }
 
 func (s *Store) advance(now timeline.Instant) {
 	if now.Mono-s.now.Mono > pauseGap {
-		s.resumedAt, s.resent = now.Mono, resend{at: never}
+		s.resumedAt = now.Mono
 	}
 	if now.Mono >= s.now.Mono {
 		s.now = now

@@ -22,10 +22,11 @@ type track struct {
 	oldest oldest
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
-	resent  resend
-	retries retries
-	uploads [4]upload                    // by slot number, modulo their count
-	busyAt  [outcome.Sites]time.Duration // when each peer last spoke of the backlog
+	resentAt time.Duration // of its last overdue upload
+	lateAt   time.Duration // of the last that counted towards queueUntil
+	retries  retries
+	uploads  [4]upload                    // by slot number, modulo their count
+	busyAt   [outcome.Sites]time.Duration // when each peer last spoke of the backlog
 }
 
 // run is undecided slots that all stand alike. Only a run of one slot has copies or offers.

@@ -126,7 +126,7 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 			to := grid.FrameTime(r.To)
 			s.Losses = append(s.Losses, judge.Loss{
 				Site: site, Channel: ch.Name, Track: r.Track, From: grid.FrameTime(r.From), To: to,
-				Doubtful: r.Fate == source.Delayed || wentBack[ch.Name],
+				Doubtful: r.Fate == source.Delayed || wentBack[ch.Name], Skipped: r.Fate == source.Skipped,
 			})
 		}
 	}

@@ -75,32 +75,6 @@ func (l *Log) findFiles() (marker string, err error) {
 	return marker, nil
 }
 
-// create opens the next file, with its name already durable.
-func (w *writer) create(number uint32) (err error) {
-	if err := w.measure().refusal(Repair); err != nil {
-		return err
-	}
-	marker := filepath.Join(w.options.Data, markerPrefix+fileName(number))
-	if err = os.Rename(w.marker, marker); errors.Is(err, os.ErrNotExist) {
-		err = os.WriteFile(marker, nil, 0o640)
-	}
-	if err != nil {
-		return err
-	}
-	w.marker = marker
-	if err := errors.Join(disk.MakeDir(w.dir), disk.SyncDir(w.options.Data)); err != nil {
-		return err
-	}
-	if w.file, err = w.options.Create(w.path(number), w.fileSize); err != nil {
-		return err
-	}
-	w.mu.Lock()
-	w.files[number] = w.fileSize
-	w.mu.Unlock()
-	w.measure()
-	return disk.SyncDir(w.dir)
-}
-
 // Release lets go of every file that is not in use, not being written and not part of an open
 // Copy. It does not wait for the disk. The caller must see to it that each committed Copy is
 // either counted in inUse or not yet closed.

@@ -113,7 +113,7 @@ func Open(o Options) (*Log, error) {
 		return nil, err
 	}
 	l.measure()
-	l.workers.Go((&writer{Log: l, marker: marker}).run)
+	l.workers.Go((&writer{Log: l, maker: &maker{Log: l, marker: marker}}).run)
 	l.workers.Go(l.keepHouse)
 	l.workers.Go(l.populateRing)
 	return l, nil

@@ -254,6 +254,29 @@ func TestCommitWaitsForItsSyncAndSharesIt(t *testing.T) {
 	}
 }
 
+func TestCopiesDoNotWaitForTheNextFileToBeMade(t *testing.T) {
+	begun, proceed := make(chan string, 10), make(chan struct{})
+	var failed atomic.Bool
+	l := open(t, Options{MaxDisk: smallDisk, Create: func(path string, size int64) (File, error) {
+		if begun <- filepath.Base(path); filepath.Base(path) == fileName(2) && !failed.Swap(true) {
+			<-proceed
+			return nil, syscall.EIO
+		}
+		return CreateDirect(path, size)
+	}})
+	mustSave(t, l, noise(1, mib/4))
+	if first, second := <-begun, <-begun; first != fileName(1) || second != fileName(2) {
+		t.Fatalf("began files %s and %s", first, second)
+	}
+	mustSave(t, l, noise(2, mib/4))
+	close(proceed)
+
+	segment := noise(3, mib) // reaches the file that could not be made ahead
+	if at := mustSave(t, l, segment); at.File != 2 || read(l, at, segment) != nil {
+		t.Fatalf("the copy at %v cannot be read", at)
+	}
+}
+
 func TestReleaseSparesWhatIsNeededAndRetriesDeletes(t *testing.T) {
 	l := open(t, Options{MaxDisk: smallDisk})
 	mustSave(t, l, noise(1, 3*mib)) // files 1 to 4

@@ -21,13 +21,14 @@ const (
 // writer is the goroutine that moves the ring to disk. Every file before the open one is synced.
 type writer struct {
 	*Log
-	marker   string // see findFiles
-	file     File   // holds position Log.written; nil until something is written there
+	maker    *maker
+	file     File // holds position Log.written; nil until something is written there
 	unsynced int64
 	lastSync time.Time
 }
 
 func (w *writer) run() {
+	defer w.maker.discard()
 	for {
 		select {
 		case <-w.stop:
@@ -72,11 +73,11 @@ func (w *writer) take() (b *batch, from, to int64) {
 	return b, w.written, w.head &^ (disk.Block - 1)
 }
 
-func (w *writer) write(from, to int64) error {
+func (w *writer) write(from, to int64) (err error) {
 	for from < to {
 		number, offset := w.place(from)
 		if w.file == nil {
-			if err := w.create(number); err != nil {
+			if w.file, err = w.maker.take(number); err != nil {
 				return err
 			}
 		}
