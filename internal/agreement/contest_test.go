@@ -119,6 +119,22 @@ func TestAPeerThatHasJustComeBackGetsTimeToSpeak(t *testing.T) {
 	}
 }
 
+func TestALeaderThatMissedAnOfferGetsItWithThePromise(t *testing.T) {
+	c := Contest{Slot: Slot{Me: 1}}
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Short: true}
+	sc.Peers[0].Live, sc.Peers[2].Live = true, true
+	ballot := NewBallot(1, 2)
+	c.Hear(0, Record{Offer: x, Stage: NoCopy})
+	c.Hear(2, Record{Stage: NoCopy, Promised: ballot})
+	if c.Step(&sc); c.Mine().Promised != 0 {
+		t.Fatal("it promised a ballot that could only end in a gap")
+	}
+	sc.Held[0] = x
+	if c.Step(&sc); c.Mine().Promised != ballot || c.Mine().Offer != x {
+		t.Fatalf("with the copy, its record is %+v", c.Mine())
+	}
+}
+
 func TestPrefetchedBytesAreTakenAtOnceButOnlyIfOffered(t *testing.T) {
 	for _, c := range []struct {
 		prefetched, offered outcome.Value

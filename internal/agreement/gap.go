@@ -68,3 +68,10 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 		return sc.Now-dueAt >= sc.Segment/2
 	}
 }
+
+// overlooks reports whether a peer may want a gap for not having heard the third site's offer. This
+// site then promises only once it has fetched that copy, so that its own offer goes with the promise.
+func (c *Contest) overlooks(sc *Scene, peer outcome.Site) bool {
+	return c.Records[peer].Stage >= NoCopy && !c.Records[peer].Offered() && !c.Mine().Offered() &&
+		c.obtainable(sc, c.Records[c.third(peer)].Offer)
+}

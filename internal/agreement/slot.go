@@ -71,10 +71,11 @@ func (s *Slot) Vote(b Ballot, v outcome.Value) {
 	s.Hear(s.Me, Record{Promised: b, Voted: true, VotedIn: b, Vote: v})
 }
 
-// Decided returns the outcome once two sites are known to have voted in one ballot.
+// Decided returns the outcome once two sites are known to have voted in one ballot. Their votes
+// can differ only if a site was recovered while a witness of its earlier part was out of reach.
 func (s *Slot) Decided() (outcome.Choice, bool) {
 	for i, a := range s.Records {
-		if b := s.Records[(i+1)%outcome.Sites]; a.Voted && b.Voted && a.VotedIn == b.VotedIn {
+		if b := s.Records[(i+1)%outcome.Sites]; a.Voted && b.Voted && a.VotedIn == b.VotedIn && a.Vote == b.Vote {
 			return outcome.Choice{Value: a.Vote, Holders: s.holders(a.Vote)}, true
 		}
 	}

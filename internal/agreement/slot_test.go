@@ -25,6 +25,7 @@ func TestOnlyTwoVotesInOneBallotDecide(t *testing.T) {
 		"three matching offers":   {[...]Record{{Offer: x}, {Offer: x}, {Offer: x}}, false},
 		"a vote and an offer":     {[...]Record{voted(0, x), {Offer: x}, {}}, false},
 		"one value, two ballots":  {[...]Record{voted(first, x), voted(second, x), {}}, false},
+		"two values, one ballot":  {[...]Record{voted(0, x), voted(0, y), {}}, false},
 		"two votes in ballot 0":   {[...]Record{{}, voted(0, x), voted(0, x)}, true},
 		"two votes in a ballot 1": {[...]Record{voted(first, x), voted(second, gap), voted(first, x)}, true},
 	} {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/agreement"
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
 )
@@ -103,6 +104,27 @@ func TestAStoreThatItsPeersCannotDoWithoutAsksForRecovery(t *testing.T) {
 	a.Recover(r.now)
 	if r.run(stuckFor); a.Status(r.now).Forgot || b.Slots(r.ch, 101, 102)[0].Tracks[0].State != "media" {
 		t.Fatalf("after the recovery the slot is %+v", b.Slots(r.ch, 101, 102))
+	}
+}
+
+// If the store were then recovered and offered other bytes, ballot 0 would have two values.
+func TestAnOfferThatItsSiteForgotOpensNoBallot(t *testing.T) {
+	r := newTrio(t)
+	a, c := r.hosts[0], r.hosts[2]
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	r.hosts, c.stalled = []*host{a, c}, true
+	r.supply(101, 102, 1, a)
+	r.run(time.Second)
+	records := func() [3]agreement.Record { return c.channels[r.ch.ID()].tracks[0].open.At(101).Val.Records }
+	if !records()[0].Offered() {
+		t.Fatal("the offer was not heard")
+	}
+	a.saved = Saved{}
+	a.mustOpen()
+	r.run(time.Second)
+	if c.complete(r.ch, 101, 1); records()[2].Voted {
+		t.Fatalf("the records are %+v", records())
 	}
 }
 

@@ -67,6 +67,8 @@ func (t *track) turnAway(n timeline.Slot) {
 	}
 }
 
+// isRetry also counts older slots, which have waited behind the retries.
 func (t *track) isRetry(n timeline.Slot) bool {
-	return t.ch.s.since(t.retries.at) < t.ch.deadline() && slices.Contains(t.retries.slots, n)
+	slots := t.retries.slots
+	return len(slots) > 0 && t.ch.s.since(t.retries.at) < t.ch.deadline() && (slices.Contains(slots, n) || n < slices.Min(slots))
 }

@@ -112,13 +112,15 @@ func TestManyLateTracksPutOffFetchesAndGapsButAFewDoNot(t *testing.T) {
 	}
 }
 
-func TestOnlyASlotThatWasTurnedAwayCountsAsARetry(t *testing.T) {
+func TestALiveSlotBetweenRetriesIsNoRetry(t *testing.T) {
 	r := newTrio(t)
 	track := r.hosts[0].channels[r.ch.ID()].tracks[0]
 	track.turnAway(110) // and then the source jumps back
 	track.turnAway(104)
-	if !track.isRetry(110) || !track.isRetry(104) || track.isRetry(105) {
-		t.Fatalf("retries: 110 %t, 104 %t, 105 %t", track.isRetry(110), track.isRetry(104), track.isRetry(105))
+	for n, want := range map[timeline.Slot]bool{103: true, 104: true, 105: false, 110: true, 111: false} {
+		if track.isRetry(n) != want {
+			t.Errorf("slot %d is a retry: %t", n, !want)
+		}
 	}
 }
 

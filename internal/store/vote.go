@@ -68,10 +68,7 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	}
 	r := t.runAt(n, min(limit, fenceEnd))
 	end, before := r.To, r.Val.Records[p.site]
-	// A peer that forgot takes part again only after a recovery, and then has none of what it once named.
-	if heardIn := &r.Val.heardIn[p.site]; *heardIn != p.stamp.Incarnation && !blank && record.Stage != agreement.Abstains {
-		*heardIn, r.Val.Records[p.site] = p.stamp.Incarnation, agreement.Record{}
-	}
+	r.Val.dropForgotten(seat)
 	if r.Val.Lent[p.site] = (outcome.Value{}); record.Stage == agreement.Abstains {
 		// It may have offered something else before it forgot, so this must not count as its offer.
 		r.Val.Lent[p.site], record.Offer = record.Offer, outcome.Value{}
@@ -86,9 +83,20 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	return end
 }
 
+// dropForgotten clears what a peer said before it forgot. After a recovery it offers and votes
+// afresh, so its old word and its new could open one ballot for two values.
+func (r *run) dropForgotten(seat *seat) {
+	for site, p := range seat.peers {
+		if p != nil && r.heardIn[site] != p.stamp.Incarnation {
+			r.heardIn[site], r.Records[site] = p.stamp.Incarnation, agreement.Record{}
+		}
+	}
+}
+
 // step makes the site's moves in a run, and then records and tells them. The run may be gone after.
 func (t *track) step(sp *span.Span[run]) {
 	ch, s, r := t.ch, t.ch.s, &sp.Val
+	r.dropForgotten(ch.seatAt(sp.From))
 	before := r.Mine()
 	role, _ := ch.roleAt(sp.From)
 	switch role {

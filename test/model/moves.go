@@ -56,6 +56,9 @@ func (m *search) agree(s state, me outcome.Site) {
 	for _, first := range m.audible(s, me, others[0]) {
 		for _, second := range seconds {
 			slot.Records[others[0]], slot.Records[others[1]] = first, second
+			if clash(mine, first) || clash(mine, second) || clash(first, second) {
+				m.fail(s, "one ballot has votes for two values")
+			}
 			try((*agreement.Slot).Prepare)
 			if b, v, ok := slot.Joinable(); ok {
 				vote(b, v)
@@ -83,8 +86,12 @@ func (m *search) agree(s state, me outcome.Site) {
 	}
 }
 
+func clash(a, b agreement.Record) bool {
+	return a.Voted && b.Voted && a.VotedIn == b.VotedIn && a.Vote != b.Vote
+}
+
 // audible returns all that a site may hold as a peer's record. What it heard from an earlier
-// incarnation is merged with what it hears from this one, as the store would merge them.
+// incarnation may be merged with what it hears from this one, which allows more than the store does.
 func (m *search) audible(s state, me, peer outcome.Site) (heard []agreement.Record) {
 	for _, old := range append([]agreement.Record{{}}, m.lists[s.sites[me].stale[peer]]...) {
 		heard = append(heard, old)
