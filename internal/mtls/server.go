@@ -16,6 +16,7 @@ import (
 
 const (
 	maxHeadBytes  = 8 << 10
+	maxStreams    = 2048            // on a Multiplexed connection; more than a store has fetches from one peer
 	headTimeout   = 5 * time.Second // also bounds the TLS handshake
 	idleTimeout   = 2 * time.Minute // longer than a client's, so that no request meets a closing connection
 	reverifyEvery = 30 * time.Second
@@ -34,6 +35,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(s.serveVerified), MaxHeaderBytes: maxHeadBytes,
 		ReadHeaderTimeout: headTimeout, IdleTimeout: idleTimeout, ReadTimeout: s.Timeout, WriteTimeout: s.Timeout,
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, &connection{accepted: c.(*tls.Conn).NetConn(), opened: time.Now()})

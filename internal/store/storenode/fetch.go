@@ -60,7 +60,7 @@ func (n *node) readCopyOf(ctx context.Context, f store.Fetch, d *download) (err 
 	watchdog := time.AfterFunc(silence, cancel)
 	defer watchdog.Stop()
 
-	client, leave := n.clientFor(f.From, !f.Bulk)
+	client, leave := n.clientOf(f)
 	defer func() { leave(err != nil && !errors.Is(err, errNotHeld)) }()
 	response, err := n.ask(ctx, client, f.From, "copies", f.Ref, "digest="+f.Value.Digest.String(), p)
 	if err != nil {

@@ -11,13 +11,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/store"
 	"lockstep/internal/timeline"
 )
 
 const (
 	probeEvery = time.Second
-	// maxOnLine is how many fetches share a line. More than that keep ordinary connections warm.
+	// maxOnLine is how many large fetches share a line. More than that keep ordinary connections warm.
 	maxOnLine = 24
+	// A smallSegment crosses in a round trip or two, and is not worth a connection of its own or a prefetch by habit.
+	smallSegment = 64 << 10
 	// A new line first carries warmSlots of the largest channel, and at most maxPadding bytes.
 	warmSlots   = 2
 	maxPadding  = 16 << 20
@@ -66,6 +69,14 @@ func (n *node) lineTo(peer string) *line {
 	return l.(*line)
 }
 
+// clientOf is clientFor for a fetch. Small segments all share the line, since there may be a thousand at once.
+func (n *node) clientOf(f store.Fetch) (client *http.Client, leave func(failed bool)) {
+	if l := n.lineTo(f.From); f.Value.Size < smallSegment && !f.Background && l.works() {
+		return l.client, func(bool) {}
+	}
+	return n.clientFor(f.From, !f.Bulk)
+}
+
 // clientFor returns the peer's line if that is wanted and has room, or else an ordinary client.
 // The caller ends its use with leave.
 func (n *node) clientFor(peer string, wantLine bool) (client *http.Client, leave func(failed bool)) {
@@ -111,10 +122,13 @@ func (l *line) pad(ctx context.Context, address string, size int64, timeout time
 	return err == nil && response.StatusCode == http.StatusOK && got == size
 }
 
-// take claims a place on the line, if it has just been seen to work. A stuck line must not make a
-// healthy peer look as if it could not deliver.
+// works reports whether the line has just been seen to. A stuck line must not make a healthy peer
+// look as if it could not deliver.
+func (l *line) works() bool { return timeline.Mono() <= time.Duration(l.goodUntil.Load()) }
+
+// take claims a place on the line for a large fetch.
 func (l *line) take() bool {
-	if timeline.Mono() > time.Duration(l.goodUntil.Load()) {
+	if !l.works() {
 		return false
 	}
 	if l.fetches.Add(1) > maxOnLine {

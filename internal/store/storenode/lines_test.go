@@ -9,9 +9,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lockstep/internal/mtls"
+	"lockstep/internal/outcome"
 	"lockstep/internal/pki"
+	"lockstep/internal/store"
+	"lockstep/internal/timeline"
 )
 
 func TestALineIsWarmedOnceAndUsedOnlyWhileItWorks(t *testing.T) {
@@ -50,6 +54,28 @@ func TestALineIsWarmedOnceAndUsedOnlyWhileItWorks(t *testing.T) {
 		defer mu.Unlock()
 		return strings.Count(strings.Join(asked, ","), "HTTP/2.0 200000") == 2
 	})
+}
+
+func TestSmallFetchesTakeAWorkingLineHoweverManyThereAre(t *testing.T) {
+	c := startCluster(t)
+	n := &node{creds: must(pki.Load(c.config.Current().Credentials, c.sites[0].Name))}
+	l := n.lineTo("peer")
+	onLine := func(size uint32, background bool) bool {
+		client, _ := n.clientOf(store.Fetch{From: "peer", Value: outcome.Value{Size: size}, Background: background, Bulk: background})
+		return client == l.client
+	}
+	if onLine(1, false) {
+		t.Error("a line that was never probed was taken")
+	}
+	l.goodUntil.Store(int64(timeline.Mono() + time.Hour))
+	for i := range 2 * maxOnLine {
+		if small, large := onLine(smallSegment-1, false), onLine(smallSegment, false); !small || large != (i < maxOnLine) {
+			t.Fatalf("after %d of each, a small fetch is on the line: %t; a large one: %t", i, small, large)
+		}
+	}
+	if onLine(1, true) {
+		t.Error("a background fetch is on the line")
+	}
 }
 
 func TestCopiesShareALine(t *testing.T) {

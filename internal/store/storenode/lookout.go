@@ -13,9 +13,6 @@ import (
 // drop-out can spoil two. A single slot is enough if this site's encoder made other bytes of it.
 const habit = 3
 
-// minHabitSize spares small segments a connection each for a whole slot. They cross in a round trip or two.
-const minHabitSize = 64 << 10
-
 // lookout foresees which of a track's slots will need a peer's bytes, and starts them on their way
 // while the slot is still being made. There are two signs: the upload stalls while only one other
 // site can vote; or fetching has become a habit, because encoders differ or this site's is dead.
@@ -106,7 +103,7 @@ func (k *lookout) stall(n *node) {
 func (k *lookout) fetched(l *life, f store.Fetch) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if f.Slot <= k.fetchedSlot || f.Value.Size < minHabitSize {
+	if f.Slot <= k.fetchedSlot || f.Value.Size < smallSegment {
 		return
 	}
 	now := timeline.Mono()
