@@ -33,7 +33,7 @@ func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	c.advanceStage(sc)
 	c.join(sc)
 	for _, peer := range c.Others() {
-		if sc.Peers[peer].Live && !c.failing(sc, peer) && !c.overlooks(sc, peer) {
+		if sc.Peers[peer].Live && !c.failing(sc, peer) && !c.overlooks(sc, c.Records[peer].Promised.Leader()) {
 			c.Promise(peer)
 		}
 	}

@@ -124,10 +124,15 @@ func TestALeaderThatMissedAnOfferGetsItWithThePromise(t *testing.T) {
 	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Short: true}
 	sc.Peers[0].Live, sc.Peers[2].Live = true, true
 	ballot := NewBallot(1, 2)
-	c.Hear(0, Record{Offer: x, Stage: NoCopy})
+	c.Hear(0, Record{Offer: x, Stage: NoCopy, Promised: ballot})
 	c.Hear(2, Record{Stage: NoCopy, Promised: ballot})
 	if c.Step(&sc); c.Mine().Promised != 0 {
 		t.Fatal("it promised a ballot that could only end in a gap")
+	}
+	late, expired := c, sc
+	expired.Expired = true
+	if late.Step(&expired); late.Mine().Promised != ballot {
+		t.Fatal("it holds the ballot up past the deadline")
 	}
 	sc.Held[0] = x
 	if c.Step(&sc); c.Mine().Promised != ballot || c.Mine().Offer != x {

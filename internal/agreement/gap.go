@@ -69,9 +69,10 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	}
 }
 
-// overlooks reports whether a peer may want a gap for not having heard the third site's offer. This
-// site then promises only once it has fetched that copy, so that its own offer goes with the promise.
-func (c *Contest) overlooks(sc *Scene, peer outcome.Site) bool {
-	return c.Records[peer].Stage >= NoCopy && !c.Records[peer].Offered() && !c.Mine().Offered() &&
-		c.obtainable(sc, c.Records[c.third(peer)].Offer)
+// overlooks reports whether a leader may want a gap for not having heard the third site's offer. Until
+// the deadline, this site then promises only once it has that copy, so that its own offer goes too.
+func (c *Contest) overlooks(sc *Scene, leader outcome.Site) bool {
+	r := c.Records[leader]
+	return leader != c.Me && r.Stage >= NoCopy && !r.Offered() && !c.Mine().Offered() && !sc.Expired &&
+		c.obtainable(sc, c.Records[c.third(leader)].Offer)
 }

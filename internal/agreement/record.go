@@ -1,7 +1,8 @@
 // Package agreement decides one slot of one track among three sites, with no leader and no I/O.
 //
 // It is single-decree Paxos in which the only message is a site's Record: all that the site has
-// offered, promised and voted. Records only grow, so loss, repetition and reordering are harmless.
+// offered, promised and voted. Records only grow until their site forgets, so loss, repetition
+// and reordering are harmless.
 // A Record must be on disk before it is sent or counted.
 //
 // Slot holds the rules that keep the choice single, and knows nothing of time. Contest decides when
@@ -55,6 +56,12 @@ func (r Record) Binding() bool { return r.Offered() || r.Promised > 0 || r.Voted
 // Holds reports whether the site has said that it holds v's bytes.
 func (r Record) Holds(v outcome.Value) bool {
 	return !v.IsGap() && (r.Offer == v || r.Voted && r.Vote == v)
+}
+
+// Clashes reports whether two sites voted differently in one ballot, so that neither vote shows what
+// may have been decided. That takes a recovery while a witness of the forgotten part was out of reach.
+func (r Record) Clashes(o Record) bool {
+	return r.Voted && o.Voted && r.VotedIn == o.VotedIn && r.Vote != o.Vote
 }
 
 // Merge returns the later, field by field, of two records of one site.

@@ -63,7 +63,7 @@ func (s *Slot) Joinable() (b Ballot, v outcome.Value, ok bool) {
 // promise. If bound, it must vote for v; otherwise it may vote for anything.
 func (s *Slot) Proposal(peer outcome.Site) (v outcome.Value, bound, ok bool) {
 	v, bound = s.binding(peer)
-	return v, bound, s.Leading() && s.Records[peer].Promised == s.Mine().Promised
+	return v, bound, s.Leading() && s.Records[peer].Promised == s.Mine().Promised && !s.Mine().Clashes(s.Records[peer])
 }
 
 // Vote casts this site's vote. For media, the bytes must be on its disk.
@@ -71,11 +71,10 @@ func (s *Slot) Vote(b Ballot, v outcome.Value) {
 	s.Hear(s.Me, Record{Promised: b, Voted: true, VotedIn: b, Vote: v})
 }
 
-// Decided returns the outcome once two sites are known to have voted in one ballot. Their votes
-// can differ only if a site was recovered while a witness of its earlier part was out of reach.
+// Decided returns the outcome once two sites are known to have voted in one ballot.
 func (s *Slot) Decided() (outcome.Choice, bool) {
 	for i, a := range s.Records {
-		if b := s.Records[(i+1)%outcome.Sites]; a.Voted && b.Voted && a.VotedIn == b.VotedIn && a.Vote == b.Vote {
+		if b := s.Records[(i+1)%outcome.Sites]; a.Voted && b.Voted && a.VotedIn == b.VotedIn && !a.Clashes(b) {
 			return outcome.Choice{Value: a.Vote, Holders: s.holders(a.Vote)}, true
 		}
 	}

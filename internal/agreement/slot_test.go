@@ -71,6 +71,16 @@ func TestALeaderNeedsAPromiseAndKeepsTheLatestVote(t *testing.T) {
 }
 
 // Envelopes are lost, repeated and reordered, so hearing must not depend on order.
+func TestALeaderProposesNothingOnAPromiseThatClashesWithItsVote(t *testing.T) {
+	s := Slot{Me: 2}
+	s.Vote(0, x)
+	s.Prepare()
+	s.Hear(0, Record{Voted: true, Vote: y, Promised: s.Mine().Promised})
+	if v, _, ok := s.Proposal(0); ok {
+		t.Fatalf("it proposes %v, though the third site may have decided the other", v)
+	}
+}
+
 func TestMergeKeepsTheLaterRecordInAnyOrder(t *testing.T) {
 	life := []Record{{}}
 	for _, step := range []Record{{Stage: NoCopy}, {Offer: x}, voted(0, x), {Promised: NewBallot(1, 1)}, voted(NewBallot(2, 0), gap)} {

@@ -206,5 +206,5 @@ type Outage struct {
 	Place    string   `json:"place,omitempty" yaml:"place"`
 	Peer     string   `json:"peer,omitempty" yaml:"peer"`
 	Channels []string `json:"channels,omitempty" yaml:"channels"` // empty for all
-	Resent   bool     `json:"resent,omitempty" yaml:"resent"`     // of a Store: it was only stopped, so encoders send it what it missed
+	Resent   bool     `json:"resent,omitempty" yaml:"-"`          // a drill only stopped this Store, so encoders send it what it missed
 }

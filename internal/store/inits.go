@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
@@ -20,8 +21,9 @@ const maxHeardInits = 8
 type inits struct {
 	own     []byte // what this site's encoder sent last
 	decided []byte
-	held    [][]byte // the bytes of the open run's copies
-	heard   [][]byte // from peers, and not on disk
+	held    [][]byte      // the bytes of the open run's copies
+	heard   [][]byte      // from peers, and not on disk
+	heardAt time.Duration // when the latest of those came
 }
 
 func (in *inits) usable() bool {
@@ -102,6 +104,7 @@ func (t *track) hearInit(m *wire.Init) {
 		t.learnInit(m.Bytes)
 	case in.decided == nil && in.find(outcome.Of(m.Bytes)) == nil:
 		in.heard = append(in.heard[max(0, len(in.heard)-maxHeardInits+1):], m.Bytes)
+		in.heardAt = t.ch.s.now.Mono
 	case m.Decided && !bytes.Equal(in.decided, m.Bytes):
 		t.ch.halt(fmt.Sprintf("track %s has two init segments", t.ch.cfg.Tracks[t.index].Name))
 	}

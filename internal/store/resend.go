@@ -20,22 +20,24 @@ const (
 	lateEvery = 250 * time.Millisecond
 )
 
-// noteUpload follows the encoders as they send what is late, or what the store missed.
+// noteUpload follows the encoders as they send what is late, or what the store missed. Only a first
+// try at an undecided slot says that other tracks may be waiting their turn.
 func (t *track) noteUpload(n timeline.Slot) {
 	ch, s := t.ch, t.ch.s
-	late := ch.late(n)
-	if late > s.cluster.RepairAfter && s.since(t.lateAt) >= lateEvery {
+	late, r := ch.late(n), t.open.At(n)
+	first := t.upload(n).slot != n && t.ledger.At(n) == nil && (r == nil || r.Val.own == ownAbsent)
+	if first && late > s.cluster.RepairAfter && s.since(t.lateAt) >= lateEvery {
 		t.lateAt = s.now.Mono
-		s.queueUntil = s.now.Mono + min(max(-s.since(s.queueUntil), 0)+lateWeight, maxLateWeight)
+		s.queueUntil = s.now.Mono + min(max(s.queueUntil-s.now.Mono, 0)+lateWeight, maxLateWeight)
 	}
 	if late <= ch.deadline() || !ch.missedSlot(late) {
 		return
 	}
-	// Once the store has said that slots are missing, a straggler speaks for its own track alone.
-	if s.since(s.resumedAt) < startDelay || s.since(s.resentAt) < resendGrace {
-		s.resentAt = s.now.Mono
-	}
 	t.resentAt = s.now.Mono
+	// Once the store may say that slots are missing, one channel cannot keep the rest waiting.
+	if s.since(s.resumedAt) < startDelay || first && ch != s.resentBy && s.since(s.resentAt) < resendGrace {
+		s.resentAt, s.resentBy = s.now.Mono, ch
+	}
 }
 
 // missedSlot reports whether a slot that is so late began before a recent start or resumption.

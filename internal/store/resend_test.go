@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,20 +50,38 @@ func (h *host) awaits(cfg *config.Channel, n timeline.Slot) bool {
 	return !expired
 }
 
-func TestResendsAreAwaitedInWhateverOrderTheyCome(t *testing.T) {
-	a, channels := restarted(t, 5)
-	for _, ch := range channels { // one track's whole window before the next one's first slot
+func TestResendsAreAwaitedThoughSomeTracksRaceAhead(t *testing.T) {
+	a, channels := restarted(t, 6)
+	for pair := range slices.Chunk(channels, 2) { // their whole window, before the next pair's first slot
 		for n := timeline.Slot(117); n > 111; n-- {
-			a.resend(ch, n, resendGrace/2)
-			for _, other := range channels {
-				if !a.awaits(other, 111) {
-					t.Fatalf("%s gave up while %s resent slot %d", other.Name, ch.Name, n)
+			for _, ch := range pair {
+				a.resend(ch, n, resendGrace/2)
+				for _, other := range channels {
+					if !a.awaits(other, 111) {
+						t.Fatalf("%s gave up while %s resent slot %d", other.Name, ch.Name, n)
+					}
 				}
 			}
 		}
 	}
-	if a.run(resendGrace); a.awaits(channels[4], 111) {
+	if a.run(resendGrace); a.awaits(channels[5], 111) {
 		t.Fatal("it waits on after the last resend")
+	}
+}
+
+func TestNeitherOneSlowChannelNorRetriesKeepAnIdleOneWaiting(t *testing.T) {
+	for name, upload := range map[string]func(i int) (channel int, n timeline.Slot){
+		"one channel": func(i int) (int, timeline.Slot) { return 0, 117 - int64(i) },
+		"retries":     func(i int) (int, timeline.Slot) { return i % 2, 117 },
+	} {
+		a, channels := restarted(t, 3)
+		for i := range 7 {
+			ch, n := upload(i)
+			a.resend(channels[ch], n, resendGrace/2)
+		}
+		if !a.awaits(channels[0], 110) || a.awaits(channels[2], 110) {
+			t.Errorf("%s: it waits for its track: %t; for an idle one: %t", name, a.awaits(channels[0], 110), a.awaits(channels[2], 110))
+		}
 	}
 }
 
@@ -74,9 +93,10 @@ func TestAStragglerHoldsUpOnlyItsOwnTrack(t *testing.T) {
 	}
 }
 
-// Site b alone has a copy of slot 110, and nobody has 111. Every site gets 200 late uploads a second.
-func TestManyLateTracksPutOffFetchesAndGapsButAFewDoNot(t *testing.T) {
-	for tracks, putOff := range map[int]bool{16: false, 100: true} {
+// Site b alone has a copy of slot 110, and nobody has 111. Every site gets 200 late uploads a second
+// on other channels, which take turns. With under 400 of them, the same slots come again.
+func TestAQueueOfLateTracksPutsOffFetchesAndGapsButRetriesDoNot(t *testing.T) {
+	for tracks, putOff := range map[int]bool{16: false, 30: false, 400: true} {
 		r := newTrio(t)
 		others := r.addChannels(tracks)
 		for _, h := range r.hosts {
@@ -86,12 +106,13 @@ func TestManyLateTracksPutOffFetchesAndGapsButAFewDoNot(t *testing.T) {
 		r.supply(100, 110, 1, r.hosts...)
 		r.deliver(110)
 		r.hosts[1].complete(r.ch, 110, 1)
+		turn := 0
 		crowdUntil := func(end timeline.Slot) {
-			for i := 0; r.now.Wall.Before(r.ch.Start(end)); i++ {
+			for ; r.now.Wall.Before(r.ch.Start(end)); turn++ {
 				for _, h := range r.hosts {
-					h.resend(others[i%tracks], 109, 0)
+					h.resend(others[turn%tracks], r.ch.SlotAt(r.now.Wall.Add(-2*r.cluster.RepairAfter))-1, 0)
 				}
-				if i%4 == 3 {
+				if turn%4 == 3 {
 					r.run(TickEvery)
 				}
 			}
@@ -103,8 +124,8 @@ func TestManyLateTracksPutOffFetchesAndGapsButAFewDoNot(t *testing.T) {
 		if crowdUntil(112); (len(r.hosts[0].fetched) == 0) != putOff {
 			t.Errorf("%d late tracks: fetched %v", tracks, r.hosts[0].fetchedSlots())
 		}
-		if crowdUntil(116); isGap(111) == putOff {
-			t.Errorf("%d late tracks: slot 111 is a gap: %t", tracks, putOff)
+		if crowdUntil(115); isGap(111) == putOff {
+			t.Errorf("%d late tracks: three segments on, slot 111 is a gap: %t", tracks, putOff)
 		}
 		if crowdUntil(116 + r.cluster.Window); isGap(110) || !isGap(111) {
 			t.Errorf("%d late tracks: past the live window, slots 110 and 111 are gaps: %t, %t", tracks, isGap(110), isGap(111))

@@ -37,6 +37,7 @@ type Store struct {
 	joinedAt  time.Duration // when a store last came within reach
 
 	resentAt   time.Duration // the last of an unbroken series of overdue uploads since resumedAt
+	resentBy   *channel      // whose that was
 	queueUntil time.Duration // until then, uploads are taken to be queueing for this store
 
 	history witness.History

@@ -157,6 +157,10 @@ func (t *track) scene(sp *span.Span[run]) agreement.Scene {
 		scene.Peers[site].BusyAt, scene.Held[site] = t.busyAt[site], r.copies[site].Value
 	}
 	if sp.From == wire.InitSlot {
+		// This site's encoder has a segment from when a peer's sent its own, which may be before any offer.
+		if len(t.inits.heard) > 0 {
+			scene.Late = max(s.since(t.inits.heardAt)-ch.segment, 0)
+		}
 		return scene
 	}
 	upload := t.upload(last)

@@ -56,7 +56,7 @@ func (m *search) agree(s state, me outcome.Site) {
 	for _, first := range m.audible(s, me, others[0]) {
 		for _, second := range seconds {
 			slot.Records[others[0]], slot.Records[others[1]] = first, second
-			if clash(mine, first) || clash(mine, second) || clash(first, second) {
+			if mine.Clashes(first) || mine.Clashes(second) || first.Clashes(second) {
 				m.fail(s, "one ballot has votes for two values")
 			}
 			try((*agreement.Slot).Prepare)
@@ -84,10 +84,6 @@ func (m *search) agree(s state, me outcome.Site) {
 			}
 		}
 	}
-}
-
-func clash(a, b agreement.Record) bool {
-	return a.Voted && b.Voted && a.VotedIn == b.VotedIn && a.Vote != b.Vote
 }
 
 // audible returns all that a site may hold as a peer's record. What it heard from an earlier

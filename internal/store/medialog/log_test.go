@@ -265,6 +265,7 @@ func TestCopiesDoNotWaitForTheNextFileToBeMade(t *testing.T) {
 		return CreateDirect(path, size)
 	}})
 	mustSave(t, l, noise(1, mib/4))
+	eventually(t, "the second file is begun", func() bool { return len(begun) == 2 })
 	if first, second := <-begun, <-begun; first != fileName(1) || second != fileName(2) {
 		t.Fatalf("began files %s and %s", first, second)
 	}

@@ -28,7 +28,7 @@ const (
 )
 
 // lines is one open, warmed connection to each store of the other sites, for the fetches that a live
-// slot waits for. Those are rare, and on a new connection TCP takes a second to grow its windows.
+// slot waits for. On a new connection TCP takes a second to grow its windows.
 type lines struct {
 	byPeer  sync.Map   // a store's name to its *line
 	warming sync.Mutex // one at a time, so that a start does not flood the links
@@ -72,7 +72,7 @@ func (n *node) lineTo(peer string) *line {
 // clientOf is clientFor for a fetch. Small segments all share the line, since there may be a thousand at once.
 func (n *node) clientOf(f store.Fetch) (client *http.Client, leave func(failed bool)) {
 	if l := n.lineTo(f.From); f.Value.Size < smallSegment && !f.Background && l.works() {
-		return l.client, func(bool) {}
+		return l.client, l.ended
 	}
 	return n.clientFor(f.From, !f.Bulk)
 }
@@ -139,7 +139,12 @@ func (l *line) take() bool {
 }
 
 func (l *line) leave(failed bool) {
-	if l.fetches.Add(-1); failed {
+	l.fetches.Add(-1)
+	l.ended(failed)
+}
+
+func (l *line) ended(failed bool) {
+	if failed {
 		l.goodUntil.Store(0)
 	}
 }
