@@ -86,7 +86,8 @@ func (c *Contest) plan(sc *Scene, promised bool) (outcome.Value, bool) {
 			continue
 		}
 		if !bound {
-			if v, ok = c.preferred(sc); ok || c.gapAgreed(sc) {
+			// After a pause, a "no copy" from a peer that is not yet live may be long out of date.
+			if v, ok = c.preferred(sc); ok || sc.Peers[peer].Live && c.gapAgreed(sc) {
 				return v, true
 			}
 		} else if v.IsGap() || c.obtainable(sc, v) {

@@ -140,6 +140,21 @@ func TestALeaderThatMissedAnOfferGetsItWithThePromise(t *testing.T) {
 	}
 }
 
+func TestNoGapIsProposedOnTheWordOfPeersThatAreOutOfTouch(t *testing.T) {
+	var c Contest
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Short: true}
+	c.Prepare()
+	for _, peer := range c.Others() {
+		c.Hear(peer, Record{Stage: NoCopy, Promised: c.Mine().Promised})
+	}
+	for _, live := range []bool{false, true} {
+		sc.Peers[1].Live = live
+		if c.Step(&sc); c.Mine().Voted != live {
+			t.Errorf("a peer is live: %t; the record is %+v", live, c.Mine())
+		}
+	}
+}
+
 func TestPrefetchedBytesAreTakenAtOnceButOnlyIfOffered(t *testing.T) {
 	for _, c := range []struct {
 		prefetched, offered outcome.Value
