@@ -51,6 +51,11 @@ func (ch *channel) moveFloor() {
 	}
 	if ch.cfg != nil {
 		limit = max(limit, ch.top()) - 2*s.cluster.Window
+		for _, t := range ch.tracks {
+			// After the source jumps back, the live edge is at a hole, far below the top.
+			hole, _ := t.ledger.Hole(ch.archivedBelow(), config.Forever)
+			limit = min(limit, hole-s.cluster.Window)
+		}
 		if !s.pressure {
 			limit = min(limit, ch.slotAt(ch.now()-s.cluster.Retention))
 		}

@@ -36,9 +36,7 @@ func (ch *channel) followSource() {
 	if !heldUp {
 		verdict = ch.clock.Follow(f.at, f.time)
 	}
-	if verdict == timeline.StartsRun && ch.repeats(f) {
-		return
-	}
+	repeated := verdict == timeline.StartsRun && ch.repeats(f)
 	if !heldUp && verdict == timeline.StartsRun && ch.bearsOut(f) {
 		ch.clock.Anchor(f.at, f.time)
 		verdict = timeline.BorneOut
@@ -46,7 +44,7 @@ func (ch *channel) followSource() {
 	switch verdict {
 	case timeline.StartsRun:
 		ch.doubted = append(ch.doubted[max(0, len(ch.doubted)-maxDoubted+1):], f)
-		if !heldUp && !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
+		if !heldUp && !repeated && !ch.clock.Anchored() && ch.s.since(ch.s.startedAt) < maxResendGrace {
 			ch.doubt(f)
 		}
 	case timeline.Credible, timeline.BorneOut:

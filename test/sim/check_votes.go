@@ -59,6 +59,10 @@ func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to tim
 	if was.by != s || was.era != s.era {
 		was.Record = agreement.Record{}
 	}
+	if r.Stage == agreement.Abstains {
+		r.Offer = was.Offer // the field then names a copy to lend, which no peer counts as an offer
+		f.said[s.site][hearer].Record = r
+	}
 	isNew := r.Voted && (!was.Voted || r.VotedIn != was.VotedIn || r.Vote != was.Vote)
 	if was.Offered() && r.Offer != was.Offer || r.Promised < was.Promised || was.Voted && !r.Voted ||
 		isNew && (r.VotedIn < was.Promised || was.Voted && r.VotedIn <= was.VotedIn) {

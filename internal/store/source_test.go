@@ -1,0 +1,42 @@
+package store
+
+import (
+	"testing"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+)
+
+func TestAJumpBackIsFollowedThoughItRepeatsSlotsThatWereJustResent(t *testing.T) {
+	r := newTrio(t)
+	r.deliver(119)
+	a, ch := r.hosts[0], r.hosts[0].channels[r.ch.ID()]
+	show := func(n timeline.Slot) {
+		a.Progress(Ref{r.ch, 0, n}, r.ch.Segment.Times(n+1), r.now)
+		r.run(TickEvery)
+	}
+	for n := timeline.Slot(114); n > 111; n-- {
+		show(n)
+	}
+	for n := timeline.Slot(112); n < 114; n++ {
+		r.run(r.ch.Duration())
+		show(n)
+	}
+	if ch.slot() != 114 {
+		t.Fatalf("the store is at slot %d", ch.slot())
+	}
+}
+
+func TestTheFloorLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 140, 1, r.hosts...)
+	a, ch := r.hosts[0], r.hosts[0].channels[r.ch.ID()]
+	ch.tracks[0].ledger.Delete(115, 116) // as after a jump forward and back
+	a.SetPressure(true)
+	for n := timeline.Slot(101); n <= 115; n++ {
+		ch.hearArchived("north", outcome.Mark{Below: n, Run: 100})
+	}
+	if ch.moveFloor(); ch.floor.Below != 115-r.cluster.Window {
+		t.Fatalf("the floor is %d", ch.floor.Below)
+	}
+}
