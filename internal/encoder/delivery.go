@@ -127,7 +127,7 @@ func (e *Encoder) Answered(u *Upload, status int, message string, now timeline.I
 	if !accepted {
 		t.fail(u, status, message, now.Mono)
 	} else if !u.Init {
-		t.backoff = 0
+		t.backoff, t.retryAt = 0, 0 // whatever made the store refuse is over
 	}
 	r.store.drain(now.Mono)
 	t.pump(now.Mono)
