@@ -83,7 +83,6 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	switch {
 	case o.Saved.Damaged:
 		s.forget(witness.Stamp{}, "its votes log is damaged")
-		s.scrub.alarm(now.Mono) // what is left of it may name files that are gone
 	case len(o.Saved.Batches) == 0:
 		s.forget(witness.Stamp{}, "its disk is empty")
 	case o.Restored:
@@ -156,6 +155,7 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
 	s.forgot, s.vouched = true, false
+	s.scrub.alarm(s.now.Mono) // what is left of its records may name copies that are gone
 	for _, p := range s.peerList {
 		p.next.Take()
 		p.writing = nil
