@@ -129,10 +129,14 @@ func TestALeaderThatMissedAnOfferGetsItWithThePromise(t *testing.T) {
 	if c.Step(&sc); c.Mine().Promised != 0 {
 		t.Fatal("it promised a ballot that could only end in a gap")
 	}
-	late, expired := c, sc
-	expired.Expired = true
-	if late.Step(&expired); late.Mine().Promised != ballot {
-		t.Fatal("it holds the ballot up past the deadline")
+	sc.Overdue, sc.Expired = true, true
+	if c.Step(&sc); c.Mine().Promised != 0 {
+		t.Fatal("it promised at the deadline, with the copy still to be had")
+	}
+	resigned := c
+	resigned.Hear(1, Record{Stage: GivenUp})
+	if resigned.Step(&sc); resigned.Mine().Promised != ballot {
+		t.Fatal("it holds the ballot up for a site that it has given up on")
 	}
 	sc.Held[0] = x
 	if c.Step(&sc); c.Mine().Promised != ballot || c.Mine().Offer != x {

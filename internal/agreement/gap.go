@@ -69,10 +69,10 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	}
 }
 
-// overlooks reports whether a leader may want a gap for not having heard the third site's offer. Until
-// the deadline, this site then promises only once it has that copy, so that its own offer goes too.
+// overlooks reports whether a leader may want a gap for not having heard the third site's offer. Unless
+// it has given up too, this site then promises only once it has that copy, so that its own offer goes along.
 func (c *Contest) overlooks(sc *Scene, leader outcome.Site) bool {
 	r := c.Records[leader]
-	return leader != c.Me && r.Stage >= NoCopy && !r.Offered() && !c.Mine().Offered() && !sc.Expired &&
+	return leader != c.Me && r.Stage >= NoCopy && !r.Offered() && !c.Mine().Offered() && c.Mine().Stage < GivenUp &&
 		c.obtainable(sc, c.Records[c.third(leader)].Offer)
 }

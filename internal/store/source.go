@@ -37,7 +37,7 @@ func (ch *channel) followSource() {
 		verdict = ch.clock.Follow(f.at, f.time)
 	}
 	repeated := verdict == timeline.StartsRun && ch.repeats(f)
-	if !heldUp && verdict == timeline.StartsRun && ch.bearsOut(f) {
+	if !heldUp && verdict == timeline.StartsRun && ch.bearsOut(f, repeated) {
 		ch.clock.Anchor(f.at, f.time)
 		verdict = timeline.BorneOut
 	}
@@ -76,9 +76,12 @@ func (ch *channel) mayBeAhead() time.Duration {
 
 // bearsOut reports whether an earlier frame in doubt agrees with f. For a step forward the host's
 // clock will do: retries can put the clock back by mistake, but no frame comes early.
-func (ch *channel) bearsOut(f frame) bool {
+// A frame that was shown before counts only beside another slot's, since a retry agrees with itself.
+func (ch *channel) bearsOut(f frame, repeated bool) bool {
 	return f.time > ch.clock.Now(f.at) && ch.agree(f.time, f.at.Wall.Sub(ch.clock.Epoch)) ||
-		ch.follows(f, ch.agree)
+		ch.follows(f, func(advanced, passed time.Duration) bool {
+			return ch.agree(advanced, passed) && (!repeated || ch.slotAt(f.time-advanced) != ch.slotAt(f.time))
+		})
 }
 
 // repeats reports whether f shows again the time of an earlier frame in doubt, as a retry does.

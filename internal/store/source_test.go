@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
@@ -24,6 +25,23 @@ func TestAJumpBackIsFollowedThoughItRepeatsSlotsThatWereJustResent(t *testing.T)
 	}
 	if ch.slot() != 114 {
 		t.Fatalf("the store is at slot %d", ch.slot())
+	}
+}
+
+func TestRetriesOfOneSlotDoNotTurnTheClockBack(t *testing.T) {
+	r := newTrio(t)
+	r.deliver(119)
+	a, ch := r.hosts[0], r.hosts[0].channels[r.ch.ID()]
+	for range 4 {
+		for _, at := range []time.Duration{r.ch.Segment.Times(112), r.ch.Segment.Times(113) - TickEvery} {
+			a.Progress(Ref{r.ch, 0, 112}, at, r.now)
+			r.run(TickEvery)
+		}
+		r.run(r.ch.Duration() / 2)
+		r.run(r.ch.Duration() / 4)
+	}
+	if want := r.ch.SlotAt(r.now.Wall); ch.slot() != want {
+		t.Fatalf("the store is at slot %d, and the source at %d", ch.slot(), want)
 	}
 }
 
