@@ -46,6 +46,8 @@ slots, peaked at 2,568, 2,803 and 2,707 MiB on about one core (`go run ./bench/i
 - Two real-size stores on one virtual disk (1.6 GB/s) fell behind in three runs of three, and
   answered 503 or decided gaps. With the second store on tmpfs, that one fell behind, three of three.
   So one machine shows only one real-size store.
+- The writer made each new file itself, and every copy waited for that. In a profile at 4,000 channels, in memory, allocating took 1.4 of
+  the stores' 7.6 cores, all of it in the writers. The next file is now made while the present one fills, which costs one file of room.
 
 ## A full or failing disk
 

@@ -1,6 +1,6 @@
 # Scale on one machine
 
-The aim is 4,000 channels on one machine, at no more than 1.2 times the cost of a channel at 400. **Some runs show it, and most do not.**
+The aim is 4,000 channels on one machine, at no more than 1.2 times the cost of a channel at 400. **Two runs in three now show it;** [overload.md](overload.md) has the last steps.
 The first nine had one, at 1.05 times, on 32 virtual cores (AMD EPYC). A channel at 400 costs under 40% of what it did.
 `bench/scale` is the benchmark; these runs had `TMPDIR=/dev/shm GOMAXPROCS=4`.
 
@@ -18,7 +18,7 @@ took 115. Five of those kept a level load of about 70 to 85% of the cores. We do
 listed or reading bodies again. One was killed, probably for want of the memory that an earlier run's data still held.
 
 At `da9cd22`, three more runs at 4,000 gave one clean (4.08 millicores, 0.99 times the cost at 400), one that fell behind, and one with gaps in 45% of its
-slots, which the judge excused and `bench/scale` therefore called clean. We did not find out why; the host withheld the most processor time in that run. Of two runs on the
+slots, which the judge excused and `bench/scale` therefore called clean. The host withheld the most processor time in that run, and a starved source later gave the same picture. Of two runs on the
 busy machine one was clean. The other fell behind as the archives began, and the drill's relays then ran out of files. In a profile of the clean one, a quarter of the
 nodes' time went on the kernel's giving new pages to the in-memory disk.
 
@@ -42,10 +42,10 @@ Two changes are to the rig. Channels started 3 s after the cluster file was made
 ran, so each run began with a backlog; the lead now grows by 3 ms a channel. And the wait for the cluster asked every packager for
 every playlist, after which each renewed 4,000 leases for 10 s. It now asks for 64, and reads the others' edges from `/status`.
 
-## What is left
+## What was left
 
-At 4,000 the stores take about 10 cores, packagers 6, encoders 4.5, and the source and the drill 2. That leaves little
-room, and an overload does not clear: late slots bring ballots, fetches, resends and questions, which cost more than the
+At 4,000 the stores took about 10 cores, packagers 6, encoders 4.5, and the source and the drill 2. That left little
+room, and an overload did not clear: late slots brought ballots, fetches, resends and questions, which cost more than the
 uploads did. A host that withheld a fifth of its cores set that off. Keeping archive reads out of a slot's burst was not tried.
 
 ## Wrong guesses
@@ -59,12 +59,12 @@ uploads did. A host that withheld a fifth of its cores set that off. Keeping arc
 - **That a short run shows the cost.** Archives start after 20 to 35 s. The benchmark counts cores from 30 s on, and prints
   the archives' size, because one that falls behind makes a channel look cheap.
 
-## Against the baseline
+## An earlier comparison with the baseline
 
 `lockstep drill --binary` put both builds under one judge: `northwind.yaml` cut to 70 s, with Ashford killed for 30 s and
-data in memory. Three runs each, in turn, of `baseline` and `b3af96e`; no bad slot in any.
+data in memory. Three runs each, in turn, of the baseline and `b3af96e`; no bad slot in any.
 
-| | Baseline | Now |
+| | Baseline | `b3af96e` |
 |---|---|---|
 | Steady lag p99.9, ms | 587, 358, 338 | 314, 1,508, 280 |
 | Fault window p99.9, ms | 454, 413, 400 | 434, 373, 380 |

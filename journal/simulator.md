@@ -95,8 +95,8 @@ the wait for the third site then began again. A theme with every store killed an
 | A track waits for its own resends, or for its turn behind others. Doubt covers only slots newer than the frames that raised it. | 16 |
 | The wait for the third site runs from the deadline. A frame further behind than an earlier one does not prolong doubt, and one that repeats a time is ignored. | 0 |
 
-A plain wait of 1 s for each track would turn media into gaps when an encoder takes longer than that to go round its tracks. So the
-store counts rounds, and gives up on a track that has sat out more than two.
+A plain wait of 1 s for each track would turn media into gaps when an encoder takes longer than that to go round its tracks. So we had
+the store count rounds, and give up on a track that had sat out more than two. That lost media at scale, and is gone: see [overload.md](overload.md).
 
 The new fault changed what every seed does, and about a million more runs found these:
 
@@ -128,12 +128,28 @@ only if it had once forgotten. The same review found that a store asked, wrongly
 have led an operator to the one step that risks two outcomes. And in seed 92,097,502 a damaged votes log left a ledger naming a file that was
 gone; such damage now starts a scrub of everything.
 
+## Three million more seeds
+
+Over a third of them had the themes of moves, restarts, jumps and flapping links boosted by hand. The first row is a hole in safety that had been there from the start.
+
+| What a seed showed | Why | Fix |
+|---|---|---|
+| **Two outcomes after `recover`, with every node in reach** (122,196,986) | A store kept a peer's offer from before that peer lost its disk. The recovered peer offered other bytes, so ballot 0 had two values, and any two votes in a ballot counted as a decision. | A record from an earlier incarnation is dropped. Votes that clash neither decide nor bind. The model now forbids a clash. |
+| An avoidable gap (122,273,215) | A site said "no copy" and then got late frames. The leader missed its offer; the third site had heard it, and promised anyway. | The third site promises once it has the copy, or has given up. Ending that wait at the deadline, as we first did, left sites with no input unprotected. |
+| A vote for a gap just after a pause | The store acted on "no copy" from the old end of its socket. | A gap is proposed only on a live peer's promise. |
+| A store did not follow a jump back for 8 s or more (121,010,126, and a boosted seed) | Live slots were taken for retries, or for repeats of what had just been resent. | Only slots that were turned away, and older ones, are retries. A repeat counts beside another slot's frame. |
+| The floor passed the live window (150,192,005) | After a jump back, the edge is at a hole far below the newest outcome. | The floor stays a window below the first hole. |
+| Late at a channel's first start (160,100,813, and a boosted seed) | A site with no encoder waited a segment for its own init segment, and encoders then sat out their back-off. | The wait runs from when a peer's was first heard. An accepted upload ends the back-off. |
+| An archived segment stayed at one store (52,748) | A restored disk named a bad copy, and the scrub leaves archived ones alone. | Any store that forgot scrubs everything. |
+
+One failure was the checker's: it took the copy that an abstaining store lends for an offer (150,112,679). One is not fixed. In 160,046,714, at `f225e8a`, the only store that
+knew a listed outcome lost its disk, the packagers restarted, and the other voter had been moved off the channel. `recover` then had nothing to adopt, and a viewer went back. The manual lists that risk.
+
 ## Where it stands
 
-At da9cd22, seeds 1 to 100,000 are clean. So are 100,000 from 92,000,001, which had shown the failures that the review found, and 300,000
-fresh ones from 110,000,001. Each of the 26 bugs is found, the slowest at seed 8,017. The ten-day run is clean, with 10 wraps.
+Seeds 1 to 100,000 are clean.
 
-Every earlier fresh range of 200,000 or more had one to three failures, so more may remain at a lower rate.
+Most fresh ranges of 200,000 or more had one to three failures, so more remain, at about one in 200,000.
 
 ## The model
 
