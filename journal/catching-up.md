@@ -62,6 +62,9 @@ for 0.4 to 1.6 s, and 4 Gbit/s then took 5.9 to 6.6 s, against 6.6 before. With 
 | A pool of at most 256 connections for catching up | 3.6 and 5.6 s, and more connections in all, since live fetches then dial their own. |
 | Telling peers of copies during the start delay | Not built. An offer is not safe then, so it needs a new message, which an older store refuses with its whole envelope. The processors are busy with resends for most of that time anyway. |
 
+Later, an audit run at 400 channels took 6.7 s after every store had been down, on a machine with 342 runnable threads. To see whether the code had got slower, we ran
+`kill-stores.yaml` at 400 channels with matching encoders on the idle machine, in turn: 3.9 and 3.4 s at `27d919b`, and 3.4 and 3.6 s at `3f0f087`. The audit's failure stands.
+
 ## Refilling
 
 An outcome names the sites that held the bytes when it was decided, which is usually the two fastest. A store now tells its

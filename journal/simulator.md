@@ -130,7 +130,7 @@ gone; such damage now starts a scrub of everything.
 
 ## Three million more seeds
 
-Over a third of them had the themes of moves, restarts, jumps and flapping links boosted by hand. The first row is a hole in safety that had been there from the start.
+About a third of them had the themes of moves, restarts, jumps and flapping links boosted by hand. The first row is a hole in safety that had been there from the start.
 
 | What a seed showed | Why | Fix |
 |---|---|---|
@@ -147,7 +147,12 @@ knew a listed outcome lost its disk, the packagers restarted, and the other vote
 
 ## Where it stands
 
-Seeds 1 to 100,000 are clean.
+At `3f0f087`, seeds 1 to 100,000 are clean, and each of the 26 bugs is found. Of 200,000 fresh seeds from 170,000,001, two fail, and neither is fixed:
+
+| Seed | What it shows |
+|---|---|
+| 170,060,996 | After a damaged votes log at one site and lost disks at another, a segment stays at one site. It fails on earlier commits too. |
+| 170,165,253 | After two outages of a day and wrong clocks, the backlog is decided slot by slot, at about 170 a second, and not as a range. It passes at `27d919b`; we do not know whether that is chance. |
 
 Most fresh ranges of 200,000 or more had one to three failures, so more remain, at about one in 200,000.
 
