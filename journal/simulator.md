@@ -147,7 +147,7 @@ knew a listed outcome lost its disk, the packagers restarted, and the other vote
 
 ## Where it stands
 
-At `3f0f087`, seeds 1 to 100,000 are clean, and each of the 26 bugs is found. Of 200,000 fresh seeds from 170,000,001, two fail, and neither is fixed:
+At `3f0f087`, seeds 1 to 100,000 are clean, each of the 26 bugs is found, and the ten-day run and the large model are clean. Of 200,000 fresh seeds from 170,000,001, two fail, and neither is fixed:
 
 | Seed | What it shows |
 |---|---|
