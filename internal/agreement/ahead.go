@@ -9,7 +9,7 @@ func (c *Contest) FetchAhead(sc *Scene) (Fetch, bool) {
 	}
 	for _, peer := range c.Others() {
 		if c.deliveries[peer].idle(sc.Now) && c.Records[peer].Offered() && sc.Peers[peer].Live && !sc.Peers[c.third(peer)].Live {
-			return Fetch{c.Records[peer].Offer, peer}, true
+			return Fetch{c.Records[peer].Offer.Value, peer}, true
 		}
 	}
 	return Fetch{}, false

@@ -27,7 +27,7 @@ func (c *Contest) Quiet(now time.Duration) time.Duration { return now - c.change
 // Step makes every move that the scene calls for. If the site needs a peer's bytes to go on, it
 // returns them; the caller reports its attempt with FetchBegan and FetchEnded.
 func (c *Contest) Step(sc *Scene) (Fetch, bool) {
-	c.Offer(sc.Held[0])
+	c.offer(sc)
 	c.watch(sc)
 	c.forgive(sc)
 	c.advanceStage(sc)
@@ -71,15 +71,15 @@ func (c *Contest) propose(sc *Scene) {
 	}
 }
 
-func (c *Contest) voteIfAble(sc *Scene, b Ballot, v outcome.Value) {
-	if !sc.Leased && (v.IsGap() || sc.holds(v)) {
+func (c *Contest) voteIfAble(sc *Scene, b Ballot, v outcome.Decree) {
+	if !sc.Leased && (v.IsGap() || sc.holds(v.Value)) {
 		c.Vote(b, v)
 	}
 }
 
 // plan returns a value that this site could see through a ballot of its own. With promised, only
 // peers that have promised its present ballot count.
-func (c *Contest) plan(sc *Scene, promised bool) (outcome.Value, bool) {
+func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
 	for _, peer := range c.Others() {
 		v, bound, ok := c.Proposal(peer)
 		if promised && !ok || !promised && !c.mayVote(sc, peer) {
@@ -90,25 +90,25 @@ func (c *Contest) plan(sc *Scene, promised bool) (outcome.Value, bool) {
 			if v, ok = c.preferred(sc); ok || sc.Peers[peer].Live && c.gapAgreed(sc) {
 				return v, true
 			}
-		} else if v.IsGap() || c.obtainable(sc, v) {
+		} else if v.IsGap() || c.obtainable(sc, v.Value) {
 			return v, true
 		}
 	}
-	return outcome.Value{}, false
+	return outcome.Decree{}, false
 }
 
 // preferred returns the obtainable offer that is first in the order of sites. It waits a little for
 // a better site's offer, so that pictures do not flip between encoders with every race.
-func (c *Contest) preferred(sc *Scene) (outcome.Value, bool) {
+func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
 	for _, site := range sc.Order {
-		if v := c.Records[site].Offer; c.obtainable(sc, v) {
-			return v, true
+		if v := c.Records[site].Offer.Value; c.obtainable(sc, v) {
+			return c.decree(sc, v), true
 		}
 		if c.offerExpected(sc, site) {
 			break
 		}
 	}
-	return outcome.Value{}, false
+	return outcome.Decree{}, false
 }
 
 // shouldPrepare starts the first ballot at once on the one site that is next in line. Any other
@@ -116,7 +116,7 @@ func (c *Contest) preferred(sc *Scene) (outcome.Value, bool) {
 // and sooner if the present leader is no use from here.
 func (c *Contest) shouldPrepare(sc *Scene) bool {
 	mine := c.Mine()
-	if c.Leading() || mine.Promised == 0 && !c.differingOffers() && !c.gapAgreed(sc) {
+	if c.Leading() || mine.Promised == 0 && !c.differingOffers(sc) && !c.gapAgreed(sc) {
 		return false
 	}
 	v, ok := c.plan(sc, false)
@@ -124,12 +124,12 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 		return false
 	}
 	_, joinable, open := c.Joinable()
-	open = open && (joinable.IsGap() || c.obtainable(sc, joinable))
+	open = open && (joinable.IsGap() || c.obtainable(sc, joinable.Value))
 	wait := sc.stall()
 	switch {
 	case open:
 	case mine.Promised == 0 && !mine.Voted:
-		if c.firstInLine(sc, func(r Record) bool { return r.Holds(v) || v.IsGap() && r.Stage >= NoCopy }) {
+		if c.firstInLine(sc, func(r Record) bool { return r.Holds(v.Value) || v.IsGap() && r.Stage >= NoCopy }) {
 			return true
 		}
 	case mine.Promised > 0 && !c.takesPart(sc, mine.Promised.Leader()):

@@ -14,19 +14,20 @@ const (
 
 // site is what a test says of one site; the zero site is up, and its encoder delivers nothing.
 type site struct {
-	copy              outcome.Value
+	copy              outcome.Decree
 	short, down, mute bool // a mute site offers, but its bytes cannot be fetched
+	paused            bool // it does not know of the outcomes just before
 	forgot            bool // it abstains, and can only lend its copy
 }
 
 // settle runs one slot from its end, with a step for each message and fetch, until a site decides.
-func settle(sites [outcome.Sites]site) (v outcome.Value, took time.Duration, fetches int, ok bool) {
+func settle(sites [outcome.Sites]site) (v outcome.Decree, took time.Duration, fetches int, ok bool) {
 	var contests [outcome.Sites]Contest
 	var scenes [outcome.Sites]Scene
 	for i, s := range sites {
 		contests[i].Me = outcome.Site(i)
-		scenes[i] = Scene{Segment: segment, RepairAfter: 250 * time.Millisecond, Order: [...]outcome.Site{0, 1, 2}, Short: s.short}
-		if scenes[i].Held[0] = s.copy; s.forgot {
+		scenes[i] = Scene{Segment: segment, RepairAfter: 250 * time.Millisecond, Order: [...]outcome.Site{0, 1, 2}, Short: s.short, Paused: s.paused}
+		if scenes[i].Held[0] = s.copy.Value; s.forgot {
 			contests[i].Records[i].Stage = Abstains
 		}
 	}
@@ -45,11 +46,11 @@ func settle(sites [outcome.Sites]site) (v outcome.Value, took time.Duration, fet
 					c.Hear(peer, sent[peer].Mine())
 				}
 				if sites[peer].forgot {
-					c.Lent[peer] = sites[peer].copy
+					c.Lent[peer] = sites[peer].copy.Value
 				}
 			}
 			if choice, ok := c.Decided(); ok {
-				return choice.Value, took, fetches, true
+				return choice.Decree(), took, fetches, true
 			}
 			switch fetch, wanted := c.Step(sc); {
 			case !wanted:
@@ -66,11 +67,12 @@ func settle(sites [outcome.Sites]site) (v outcome.Value, took time.Duration, fet
 }
 
 func TestContestEndsInTimeAndMovesNoNeedlessBytes(t *testing.T) {
-	z := outcome.Of([]byte("z"))
+	z := outcome.Decree{Value: outcome.Of([]byte("z"))}
+	marked := outcome.Decree{Value: x.Value, Paused: true}
 	const soon = 10 * step
 	for name, c := range map[string]struct {
 		sites     [outcome.Sites]site
-		want      outcome.Value
+		want      outcome.Decree
 		fetches   int
 		from, til time.Duration
 	}{
@@ -82,6 +84,9 @@ func TestContestEndsInTimeAndMovesNoNeedlessBytes(t *testing.T) {
 		"two differ, the best is down":    {[...]site{{down: true}, {copy: y}, {copy: z}}, y, 1, 0, soon},
 		"one copy, at a site that forgot": {[...]site{{short: true}, {short: true}, {copy: x, forgot: true}}, x, 2, 0, soon},
 		"a lent copy is not served":       {[...]site{{short: true}, {short: true}, {copy: x, forgot: true, mute: true}}, gap, 0, 0, segment},
+		"two that have paused":            {[...]site{{down: true}, {copy: x, paused: true}, {short: true, paused: true}}, marked, 1, 0, soon},
+		"one of two has paused":           {[...]site{{down: true}, {copy: x, paused: true}, {copy: x}}, x, 0, 0, soon},
+		"the best copy's site has paused": {[...]site{{copy: x, paused: true}, {copy: y}, {copy: z}}, x, 1, 0, soon},
 		"all short":                       {[...]site{{short: true}, {short: true}, {short: true}}, gap, 0, 0, soon},
 		"a silent source":                 {[...]site{{}, {}, {}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
 		"two short, one is down":          {[...]site{{short: true}, {down: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
@@ -138,7 +143,7 @@ func TestALeaderThatMissedAnOfferGetsItWithThePromise(t *testing.T) {
 	if resigned.Step(&sc); resigned.Mine().Promised != ballot {
 		t.Fatal("it holds the ballot up for a site that it has given up on")
 	}
-	sc.Held[0] = x
+	sc.Held[0] = x.Value
 	if c.Step(&sc); c.Mine().Promised != ballot || c.Mine().Offer != x {
 		t.Fatalf("with the copy, its record is %+v", c.Mine())
 	}
@@ -161,16 +166,61 @@ func TestNoGapIsProposedOnTheWordOfPeersThatAreOutOfTouch(t *testing.T) {
 
 func TestPrefetchedBytesAreTakenAtOnceButOnlyIfOffered(t *testing.T) {
 	for _, c := range []struct {
-		prefetched, offered outcome.Value
+		prefetched, offered outcome.Decree
 		taken               bool
 	}{{x, x, true}, {y, x, false}, {x, gap, false}, {gap, x, false}} {
 		var contest Contest
 		sc := Scene{Now: time.Hour, Segment: segment, RepairAfter: 250 * time.Millisecond, Order: [...]outcome.Site{0, 1, 2}, Arriving: true}
 		sc.Peers[1].Live = true
 		contest.Hear(1, Record{Offer: c.offered})
-		contest.Prefetched(1, c.prefetched)
-		if fetch, taken := contest.Step(&sc); taken != c.taken || taken && fetch != (Fetch{x, 1}) {
+		contest.Prefetched(1, c.prefetched.Value)
+		if fetch, taken := contest.Step(&sc); taken != c.taken || taken && fetch != (Fetch{x.Value, 1}) {
 			t.Errorf("%+v: got %+v, %t", c, fetch, taken)
+		}
+	}
+}
+
+func TestTheMarkOfASiteThatIsCutOffIsNeitherCopiedNorContested(t *testing.T) {
+	c := Contest{}
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true}
+	sc.Held[0], sc.Peers[1].Live = x.Value, true
+	c.Hear(2, Record{Offer: outcome.Decree{Value: x.Value, Paused: true}})
+	if c.Step(&sc); c.Mine() != (Record{Offer: x}) {
+		t.Fatalf("its record is %+v", c.Mine())
+	}
+}
+
+func TestALateSlotFollowsThePeersMarkAndNeedsNoBallot(t *testing.T) {
+	c, marked := Contest{}, outcome.Decree{Value: x.Value, Paused: true}
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true}
+	sc.Held[0], sc.Peers[1].Live = x.Value, true
+	c.Hear(1, Record{Offer: marked})
+	if c.Step(&sc); c.Mine() != (Record{Offer: marked, Voted: true, Vote: marked}) {
+		t.Fatalf("its record is %+v", c.Mine())
+	}
+}
+
+func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		missedBefore time.Duration // the two met
+		peer         Stage
+		want         time.Duration
+	}{
+		"both have just started":       {0, NoCopy, LongPatience},
+		"this site has long missed it": {time.Minute, NoCopy, rejoinPatience},
+		"the peer has given up on it":  {0, GivenUp, rejoinPatience},
+		"it left shortly before":       {4 * time.Second, NoCopy, LongPatience - 4*time.Second},
+	} {
+		var contest Contest
+		sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true, Expired: true, Backlog: true}
+		sc.Peers[1].Live, sc.Peers[2].Missed = true, c.missedBefore
+		contest.Hear(1, Record{Stage: c.peer})
+		third := &sc.Peers[2]
+		for contest.Step(&sc); contest.Mine().Stage != GivenUp && third.Silent < time.Minute; contest.Step(&sc) {
+			sc.Now, third.Silent, third.Missed = sc.Now+step, third.Silent+step, third.Missed+step
+		}
+		if third.Silent != c.want {
+			t.Errorf("%s: gave up after %v, not %v", name, third.Silent, c.want)
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 	// Leaving it to the best placed site has failed if there is a second round, or no time to lose.
 	urgent := c.Leading() || c.Mine().Promised.Round() > 1 || sc.Expired && !sc.Backlog
 	if c.Quiet(sc.Now) < sc.stall() && !urgent {
-		if c.suppliers(sc, v) > 1 && c.Quiet(sc.Now) < sc.RepairAfter || !c.differingOffers() && c.matchExpected(sc) {
+		if c.suppliers(sc, v) > 1 && c.Quiet(sc.Now) < sc.RepairAfter || !c.differingOffers(sc) && c.matchExpected(sc) {
 			return Fetch{}, false
 		}
 		// A site that has said nothing may be steadily slow; one that has spoken is ready to fetch.
@@ -138,13 +138,13 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 // obtainable it returns something still worth trying, since a site that failed may recover.
 func (c *Contest) heading(sc *Scene) outcome.Value {
 	_, joinable, open := c.Joinable()
-	if open && (joinable.IsGap() || c.obtainable(sc, joinable)) {
-		return joinable
+	if open && (joinable.IsGap() || c.obtainable(sc, joinable.Value)) {
+		return joinable.Value
 	}
 	// A promise in hand goes before one that a live peer might give.
 	for _, promised := range [...]bool{true, false} {
 		if v, ok := c.plan(sc, promised); ok {
-			return v
+			return v.Value
 		}
 	}
 	if c.Quiet(sc.Now) < sc.stall() {
@@ -152,12 +152,12 @@ func (c *Contest) heading(sc *Scene) outcome.Value {
 	}
 	for _, peer := range c.Others() {
 		if v, bound := c.binding(peer); bound {
-			return v
+			return v.Value
 		}
 	}
 	for _, peer := range c.Others() {
 		if r := c.Records[peer]; r.Offered() && sc.Peers[peer].Live {
-			return r.Offer
+			return r.Offer.Value
 		}
 	}
 	return outcome.Value{}
@@ -169,7 +169,7 @@ func (c *Contest) ownCopyDue(sc *Scene) bool {
 	if c.Mine().Offered() || c.Mine().Stage != Waiting {
 		return false
 	}
-	if sc.Now-c.offeredAt > sc.Segment && sc.Late > -sc.Segment {
+	if max(sc.Now-c.offeredAt, sc.Trailing) > sc.Segment && sc.Late > -sc.Segment {
 		return false
 	}
 	return sc.Late <= sc.RepairAfter || sc.Arriving

@@ -29,7 +29,7 @@ func (c *Contest) gapAgreed(sc *Scene) bool {
 		return false
 	}
 	for _, r := range c.Records {
-		if c.obtainable(sc, r.Offer) {
+		if c.obtainable(sc, r.Offer.Value) {
 			return false
 		}
 	}
@@ -52,7 +52,9 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	case c.empty(site):
 		return false
 	case !peer.Live:
-		return peer.Silent >= LongPatience || sc.Expired && peer.Silent >= sc.patience()
+		// A site that was gone long before the other two met is not one that starts a moment after them.
+		gone := peer.Missed >= LongPatience || c.Records[c.third(site)].Stage == GivenUp
+		return peer.Silent >= LongPatience || sc.Expired && (peer.Silent >= sc.patience() || gone && peer.Silent >= rejoinPatience)
 	case !sc.Expired:
 		return false
 	case c.Records[site].Offered():
@@ -74,5 +76,5 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 func (c *Contest) overlooks(sc *Scene, leader outcome.Site) bool {
 	r := c.Records[leader]
 	return leader != c.Me && r.Stage >= NoCopy && !r.Offered() && !c.Mine().Offered() && c.Mine().Stage < GivenUp &&
-		c.obtainable(sc, c.Records[c.third(leader)].Offer)
+		c.obtainable(sc, c.Records[c.third(leader)].Offer.Value)
 }

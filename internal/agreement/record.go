@@ -39,12 +39,12 @@ const (
 
 // Record is one site's whole part in a slot.
 type Record struct {
-	Offer    outcome.Value // its first complete copy; the zero Value while it has made no offer
+	Offer    outcome.Decree // its first complete copy; zero while it has made no offer
 	Stage    Stage
 	Promised Ballot // it votes in no lower ballot; for its own ballots, this is the prepare
 	Voted    bool
 	VotedIn  Ballot
-	Vote     outcome.Value // a vote for media means that the site holds the bytes
+	Vote     outcome.Decree // a vote for media means that the site holds the bytes
 }
 
 // Offered reports whether the site has made its offer.
@@ -55,7 +55,7 @@ func (r Record) Binding() bool { return r.Offered() || r.Promised > 0 || r.Voted
 
 // Holds reports whether the site has said that it holds v's bytes.
 func (r Record) Holds(v outcome.Value) bool {
-	return !v.IsGap() && (r.Offer == v || r.Voted && r.Vote == v)
+	return !v.IsGap() && (r.Offer.Value == v || r.Voted && r.Vote.Value == v)
 }
 
 // Clashes reports whether two sites voted differently in one ballot, so that neither vote shows what

@@ -11,6 +11,9 @@ import (
 // the live window does without it: that slot's only copy may be at a site that is still starting.
 const LongPatience = 10 * time.Second
 
+// rejoinPatience is how long two sites that meet again wait for a third that one of them has long missed.
+const rejoinPatience = 2500 * time.Millisecond
+
 // startPatience is how long a site may take to start before live slots stop waiting for it.
 const startPatience = 3500 * time.Millisecond
 
@@ -23,9 +26,11 @@ type Scene struct {
 	Peers       [outcome.Sites]Peer
 
 	Late     time.Duration // the source's time since the slot's end, as this site sees it
+	Trailing time.Duration // since a peer's encoder delivered, where that is known before its offer
 	Overdue  bool          // the deadline has passed; the wait for a peer's word runs from then
 	Expired  bool          // it is overdue, and this site expects no copy from its encoder
 	Backlog  bool          // the slot is older than the live window
+	Paused   bool          // the slot outcome.PauseSlots earlier is undecided here
 	Short    bool          // this site's encoder finished the slot without a usable copy
 	Arriving bool          // this site's own copy is being uploaded or synced, or may be queueing to be
 	Leased   bool          // a lease forbids voting just now
@@ -38,6 +43,7 @@ type Peer struct {
 	Live     bool          // it talks, and hears us
 	Starting bool          // it is live, but may not vote yet
 	Silent   time.Duration // how long it has been starting or not live, while this site ran and had the other peer
+	Missed   time.Duration // the same, with or without the other peer
 	Since    time.Duration // when it came within reach, or soon after the other peer did if that is earlier
 	BusyAt   time.Duration // when it last worked on this track's backlog
 }

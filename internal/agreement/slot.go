@@ -26,7 +26,7 @@ func (s *Slot) third(peer outcome.Site) outcome.Site { return 0 + 1 + 2 - s.Me -
 func (s *Slot) Hear(from outcome.Site, r Record) { s.Records[from] = s.Records[from].Merge(r) }
 
 // Offer makes this site's one offer, unless it has.
-func (s *Slot) Offer(v outcome.Value) { s.Hear(s.Me, Record{Offer: v}) }
+func (s *Slot) Offer(v outcome.Decree) { s.Hear(s.Me, Record{Offer: v}) }
 
 // Promise gives up every ballot below the highest that a peer is known to have promised.
 func (s *Slot) Promise(peer outcome.Site) {
@@ -49,7 +49,7 @@ func (s *Slot) Leading() bool {
 
 // Joinable returns the highest ballot whose value is already fixed and in which this site may vote:
 // one that a peer has voted in, or ballot 0 once two offers match.
-func (s *Slot) Joinable() (b Ballot, v outcome.Value, ok bool) {
+func (s *Slot) Joinable() (b Ballot, v outcome.Decree, ok bool) {
 	v, ok = s.matchingOffers()
 	for _, peer := range s.Others() {
 		if r := s.Records[peer]; r.Voted && r.VotedIn >= b {
@@ -61,13 +61,13 @@ func (s *Slot) Joinable() (b Ballot, v outcome.Value, ok bool) {
 
 // Proposal reports whether this site may vote in the ballot it leads, on the strength of one peer's
 // promise. If bound, it must vote for v; otherwise it may vote for anything.
-func (s *Slot) Proposal(peer outcome.Site) (v outcome.Value, bound, ok bool) {
+func (s *Slot) Proposal(peer outcome.Site) (v outcome.Decree, bound, ok bool) {
 	v, bound = s.binding(peer)
 	return v, bound, s.Leading() && s.Records[peer].Promised == s.Mine().Promised && !s.Mine().Clashes(s.Records[peer])
 }
 
 // Vote casts this site's vote. For media, the bytes must be on its disk.
-func (s *Slot) Vote(b Ballot, v outcome.Value) {
+func (s *Slot) Vote(b Ballot, v outcome.Decree) {
 	s.Hear(s.Me, Record{Promised: b, Voted: true, VotedIn: b, Vote: v})
 }
 
@@ -75,7 +75,7 @@ func (s *Slot) Vote(b Ballot, v outcome.Value) {
 func (s *Slot) Decided() (outcome.Choice, bool) {
 	for i, a := range s.Records {
 		if b := s.Records[(i+1)%outcome.Sites]; a.Voted && b.Voted && a.VotedIn == b.VotedIn && !a.Clashes(b) {
-			return outcome.Choice{Value: a.Vote, Holders: s.holders(a.Vote)}, true
+			return outcome.Choice{Value: a.Vote.Value, Paused: a.Vote.Paused, Holders: s.holders(a.Vote.Value)}, true
 		}
 	}
 	return outcome.Choice{}, false
@@ -87,27 +87,18 @@ func (s *Slot) mayVoteIn(b Ballot) bool {
 }
 
 // binding returns the latest vote of this site and one peer, which a new ballot of the two must keep.
-func (s *Slot) binding(peer outcome.Site) (outcome.Value, bool) {
+func (s *Slot) binding(peer outcome.Site) (outcome.Decree, bool) {
 	latest := s.Mine().Merge(s.Records[peer])
 	return latest.Vote, latest.Voted
 }
 
-func (s *Slot) matchingOffers() (outcome.Value, bool) {
+func (s *Slot) matchingOffers() (outcome.Decree, bool) {
 	for i, a := range s.Records {
 		if a.Offered() && a.Offer == s.Records[(i+1)%outcome.Sites].Offer {
 			return a.Offer, true
 		}
 	}
-	return outcome.Value{}, false
-}
-
-func (s *Slot) differingOffers() bool {
-	for i, a := range s.Records {
-		if b := s.Records[(i+1)%outcome.Sites]; a.Offered() && b.Offered() && a.Offer != b.Offer {
-			return true
-		}
-	}
-	return false
+	return outcome.Decree{}, false
 }
 
 func (s *Slot) holders(v outcome.Value) (set outcome.SiteSet) {

@@ -7,12 +7,12 @@ import (
 )
 
 var (
-	x   = outcome.Of([]byte("x"))
-	y   = outcome.Of([]byte("y"))
-	gap outcome.Value
+	x   = outcome.Decree{Value: outcome.Of([]byte("x"))}
+	y   = outcome.Decree{Value: outcome.Of([]byte("y"))}
+	gap outcome.Decree
 )
 
-func voted(b Ballot, v outcome.Value) Record {
+func voted(b Ballot, v outcome.Decree) Record {
 	return Record{Promised: b, Voted: true, VotedIn: b, Vote: v}
 }
 
@@ -30,7 +30,7 @@ func TestOnlyTwoVotesInOneBallotDecide(t *testing.T) {
 		"two votes in a ballot 1": {[...]Record{voted(first, x), voted(second, gap), voted(first, x)}, true},
 	} {
 		s := Slot{Records: c.records}
-		if choice, ok := s.Decided(); ok != c.decided || ok && choice.Value != x {
+		if choice, ok := s.Decided(); ok != c.decided || ok && choice.Decree() != x {
 			t.Errorf("%s: decided %t, for %v", name, ok, choice)
 		}
 	}
@@ -70,7 +70,6 @@ func TestALeaderNeedsAPromiseAndKeepsTheLatestVote(t *testing.T) {
 	}
 }
 
-// Envelopes are lost, repeated and reordered, so hearing must not depend on order.
 func TestALeaderProposesNothingOnAPromiseThatClashesWithItsVote(t *testing.T) {
 	s := Slot{Me: 2}
 	s.Vote(0, x)
@@ -81,6 +80,7 @@ func TestALeaderProposesNothingOnAPromiseThatClashesWithItsVote(t *testing.T) {
 	}
 }
 
+// Envelopes are lost, repeated and reordered, so hearing must not depend on order.
 func TestMergeKeepsTheLaterRecordInAnyOrder(t *testing.T) {
 	life := []Record{{}}
 	for _, step := range []Record{{Stage: NoCopy}, {Offer: x}, voted(0, x), {Promised: NewBallot(1, 1)}, voted(NewBallot(2, 0), gap)} {

@@ -23,6 +23,10 @@ func Range(c *Coder, from, to *timeline.Slot) {
 // Value codes a segment's size and digest, or a gap in one byte.
 func Value(c *Coder, v *outcome.Value) {
 	Uint(c, &v.Size)
+	digest(c, v)
+}
+
+func digest(c *Coder, v *outcome.Value) {
 	switch {
 	case v.IsGap():
 	case c.reading:
@@ -32,9 +36,24 @@ func Value(c *Coder, v *outcome.Value) {
 	}
 }
 
+// decree codes a Value, with the mark of a pause in the bit above its size.
+func decree(c *Coder, v *outcome.Value, paused *bool) {
+	const mark = 1 << 32
+	size := uint64(v.Size)
+	if *paused {
+		size |= mark
+	}
+	Uint(c, &size)
+	if c.reading {
+		c.Check(size != mark && size < 2*mark, "a size is too large, or a gap has the mark of a pause")
+		v.Size, *paused = uint32(size), size&mark != 0
+	}
+	digest(c, v)
+}
+
 // Choice codes a decided value and its holders.
 func Choice(c *Coder, v *outcome.Choice) {
-	Value(c, &v.Value)
+	decree(c, &v.Value, &v.Paused)
 	Uint(c, &v.Holders)
 }
 
@@ -46,13 +65,13 @@ func Mark(c *Coder, m *outcome.Mark) {
 
 // Record codes a site's part in a slot.
 func Record(c *Coder, r *agreement.Record) {
-	Value(c, &r.Offer)
+	decree(c, &r.Offer.Value, &r.Offer.Paused)
 	Uint(c, &r.Stage)
 	Uint(c, &r.Promised)
 	Bool(c, &r.Voted)
 	if r.Voted {
 		Uint(c, &r.VotedIn)
-		Value(c, &r.Vote)
+		decree(c, &r.Vote.Value, &r.Vote.Paused)
 	}
 	c.Check(r.Stage <= agreement.Abstains && r.VotedIn <= r.Promised && r.Promised.Leader() < outcome.Sites,
 		"record has an unknown stage or ballot")

@@ -1,6 +1,6 @@
 // Package manifest renders a channel's decided slots as HLS playlists and a DASH MPD.
 //
-// Every function is pure. The bytes depend on the configuration and on which slots are gaps, and on
+// Every function is pure. The bytes depend on the configuration and on the outcomes, and on
 // nothing else: no clock, no site and no holder. So every region renders the same manifest.
 package manifest
 
@@ -28,8 +28,8 @@ type Listing struct {
 	Rows    []outcome.Row // consecutive and not empty; Master reads only a live window's
 	Form    Form
 
-	// Run is the slot after the last one below Rows[0].From that has a gap on any track, or the
-	// channel's first slot if there is none. Only the live MPD reads it.
+	// Run is the last slot up to Rows[0].From that follows a gap on any track, was made during a
+	// pause, or is the channel's first. Only the live MPD reads it.
 	Run timeline.Slot
 
 	Query   string   // "start=…&end=…", URL-encoded, passed on to the URLs of other manifests

@@ -18,11 +18,12 @@ type period struct {
 
 // periods cuts a listing at its gaps, and leaves no slot out. A Period's start must never change, and Run
 // is all that is known of the slots that have left a live window: so there, each slot with a gap stands alone.
+// A slot that was made during a pause starts a live Period too, since those before it may be undecided.
 func periods(l *Listing) []period {
 	var all []period
 	for i, row := range l.Rows {
 		grows := !row.HasGap() || l.Form != Live
-		if last := len(all) - 1; grows && last >= 0 && sameGaps(all[last].tracks, row.Tracks) {
+		if last := len(all) - 1; grows && last >= 0 && (l.Form != Live || !row.Paused()) && sameGaps(all[last].tracks, row.Tracks) {
 			all[last].to = row.To
 			continue
 		}

@@ -5,6 +5,7 @@ package outcome
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -75,12 +76,27 @@ func (h *Hasher) Write(p []byte) (int, error) {
 // Value returns the Value of the pieces so far.
 func (h *Hasher) Value() Value { return Value{Digest: h.hash.Sum128().Bytes(), Size: h.size} }
 
-// Choice is a decided Value. Holders is a hint for readers: it differs between stores, and must
-// never reach a manifest or an archive object.
+// PauseSlots is how far a track's outcomes must trail for publishing to count as paused.
+const PauseSlots = 3
+
+// Decree is what the sites agree on for one track's slot.
+type Decree struct {
+	Value
+	// Paused is set on media unless the slot PauseSlots earlier was known to be decided. Such a slot
+	// starts a Period in the live MPD, which so never waits for what a pause has left undecided.
+	Paused bool
+}
+
+// Choice is a Decree that is decided. Holders is a hint for readers: it differs between stores, and must
+// never reach a manifest or an archive object. Archives do not keep Paused either.
 type Choice struct {
 	Value
+	Paused  bool
 	Holders SiteSet
 }
+
+// Decree returns the part of c that is the same everywhere.
+func (c Choice) Decree() Decree { return Decree{c.Value, c.Paused} }
 
 // Row is the choice on every track of a channel, in the ladder's order, for the slots [From, To).
 // It covers more than one slot only if every track has a gap.
@@ -91,16 +107,16 @@ type Row struct {
 
 // HasGap reports whether any track has a gap.
 func (r Row) HasGap() bool {
-	for _, c := range r.Tracks {
-		if c.IsGap() {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.Tracks, Choice.IsGap)
+}
+
+// Paused reports whether any track's segment was made during a pause.
+func (r Row) Paused() bool {
+	return slices.ContainsFunc(r.Tracks, func(c Choice) bool { return c.Paused })
 }
 
 // Mark is a point in a channel's history, with all that later manifests need of what came before.
 type Mark struct {
 	Below timeline.Slot
-	Run   timeline.Slot // first slot of the gap-free run that ends at Below; it starts a DASH Period
+	Run   timeline.Slot // where the live MPD's Period would start if slot Below had no gap and no pause
 }

@@ -86,7 +86,7 @@ func (ch *channel) hearRow(row outcome.Row) {
 		return
 	}
 	for _, known := range ch.rows.Within(from, to) {
-		if !slices.EqualFunc(known.Val, row.Tracks, func(a, b outcome.Choice) bool { return a.Value == b.Value }) {
+		if !slices.EqualFunc(known.Val, row.Tracks, func(a, b outcome.Choice) bool { return a.Decree() == b.Decree() }) {
 			ch.halt("a slot has two outcomes", "slot", max(from, known.From))
 			return
 		}
@@ -127,20 +127,27 @@ func (ch *channel) raiseFloor(mark outcome.Mark) {
 	}
 }
 
-// markAt carries a mark forward to slot n, if every row on the way is known.
+// markAt carries a mark forward to slot n, if every row is known back to it or to the start of a Period.
 func (ch *channel) markAt(mark outcome.Mark, n timeline.Slot) (outcome.Mark, bool) {
 	if mark.Below < ch.floor.Below {
 		mark = ch.floor
 	}
-	for _, row := range ch.rows.Within(mark.Below, n) {
-		if row.From > mark.Below {
-			break
+	known := n // every row from here to n is, and none starts a Period
+	for _, sp := range slices.Backward(ch.rows.Within(mark.Below, n)) {
+		switch row := (outcome.Row{Tracks: sp.Val}); {
+		case sp.To < known:
+			return mark, false
+		case row.HasGap():
+			return outcome.Mark{Below: n, Run: known}, true
+		case row.Paused():
+			return outcome.Mark{Below: n, Run: sp.From}, true
 		}
-		if mark.Below = min(row.To, n); (outcome.Row{Tracks: row.Val}).HasGap() {
-			mark.Run = mark.Below
-		}
+		known = sp.From
 	}
-	return mark, mark.Below == n
+	if known != mark.Below {
+		return mark, false
+	}
+	return outcome.Mark{Below: n, Run: mark.Run}, true
 }
 
 func (ch *channel) halt(why string, args ...any) {

@@ -18,7 +18,7 @@ func (ch *channel) publish() {
 		edge := v.Edge
 		ch.moveEdge()
 		if !v.RunKnown && len(v.Rows) > 0 {
-			ch.run, v.RunKnown = ch.markAt(ch.run, v.Rows[0].From)
+			ch.run, v.RunKnown = ch.markAt(ch.run, v.Rows[0].To)
 			v.Run = ch.run.Run
 		}
 		v.FreshUntil = max(v.FreshUntil, ch.freshUntil())

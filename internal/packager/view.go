@@ -15,7 +15,7 @@ type View struct {
 	Rows    []outcome.Row // the live window up to Edge, one Row a slot; empty until there is one
 	Inits   [][]byte      // decided init segments, in ladder order
 
-	// Run is the first slot of the gap-free run that reaches Rows[0]: the start of its DASH Period.
+	// Run is the start of the DASH Period that Rows[0] is in, unless that has a gap.
 	Run      timeline.Slot
 	RunKnown bool
 

@@ -167,10 +167,15 @@ func (s *Store) trackOf(cfg *config.Channel, i int) (*track, error) {
 
 // undecided returns the run of slot n alone, or nil if the store takes no part in deciding it.
 func (t *track) undecided(n timeline.Slot) *span.Span[run] {
-	if ch := t.ch; n < ch.floor.Below || n >= ch.horizon() || !ch.seatAt(n).mine || t.ledger.At(n) != nil {
+	if n >= t.ch.horizon() || !t.awaits(n) {
 		return nil
 	}
 	return t.runAt(n, n+1)
+}
+
+// awaits reports whether slot n is this store's, and it has still to learn the outcome.
+func (t *track) awaits(n timeline.Slot) bool {
+	return n >= t.ch.floor.Below && t.ch.seatAt(n).mine && t.ledger.At(n) == nil
 }
 
 // keep records a durable copy if it is, or may become, the chosen one.
@@ -212,7 +217,7 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 func (r *run) add(c Copy) (displaced Copy) {
 	i := slices.IndexFunc(r.copies[:], Copy.IsGap)
 	if i < 0 {
-		i = 1 + slices.IndexFunc(r.copies[1:], func(held Copy) bool { return held.Value != r.Mine().Vote })
+		i = 1 + slices.IndexFunc(r.copies[1:], func(held Copy) bool { return held.Value != r.Mine().Vote.Value })
 	}
 	displaced, r.copies[i] = r.copies[i], c
 	return displaced

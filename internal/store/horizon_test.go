@@ -19,7 +19,7 @@ func TestAVoteBeyondTheHorizonIsSeenThrough(t *testing.T) {
 	r.supply(100, 101, 1, r.hosts...)
 	r.hosts = r.hosts[:2]
 	a := r.hosts[0]
-	a.channels[r.ch.ID()].tracks[0].runAt(ahead, ahead+1).Val.Vote(agreement.NewBallot(1, 0), outcome.Value{})
+	a.channels[r.ch.ID()].tracks[0].runAt(ahead, ahead+1).Val.Vote(agreement.NewBallot(1, 0), outcome.Decree{})
 	if r.run(time.Second); a.channels[r.ch.ID()].tracks[0].ledger.At(ahead) == nil {
 		t.Fatal("the slot is still open")
 	}

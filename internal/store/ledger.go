@@ -51,7 +51,7 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 	ch := t.ch
 	from = max(from, ch.floor.Below)
 	for _, e := range t.ledger.Within(from, to) {
-		if e.Val.Value != choice.Value {
+		if e.Val.Decree() != choice.Decree() {
 			ch.halt(fmt.Sprintf("slot %d of track %s has two outcomes", max(from, e.From), ch.cfg.Tracks[t.index].Name))
 			return
 		}

@@ -83,12 +83,13 @@ func (s *Store) look(p, other *peer) agreement.Peer {
 		look.Live, look.Starting, readyAt = s.live(p), s.live(p) && p.starting, p.readyAt
 		look.Since = p.liveSince
 	}
+	if !look.Live || look.Starting {
+		look.Missed = s.since(max(readyAt, s.resumedAt))
+	}
 	if s.live(other) {
 		// Links come back one by one after a partition. Later than that, a flapping one buys no time.
 		look.Since = min(look.Since, other.liveSince+rejoinSpread)
-		if !look.Live || look.Starting {
-			look.Silent = s.since(max(readyAt, other.liveSince, s.resumedAt))
-		}
+		look.Silent = min(look.Missed, s.since(other.liveSince))
 	}
 	return look
 }

@@ -82,7 +82,7 @@ func TestADiskOfVersionOneIsRead(t *testing.T) {
 			}
 		}
 		ch := a.channels[r.ch.ID()]
-		if ch.tracks[0].open.At(103).Val.Mine().Offer != z || !bytes.Equal(a.DecidedInit(r.ch, 0), initSegment) || !ch.granted(100, 200) || a.peers["b"].stamp.Position == 0 {
+		if ch.tracks[0].open.At(103).Val.Mine().Offer.Value != z || !bytes.Equal(a.DecidedInit(r.ch, 0), initSegment) || !ch.granted(100, 200) || a.peers["b"].stamp.Position == 0 {
 			t.Errorf("%s: the offer, the init segment, the grant or a peer's stamp is lost", name)
 		}
 	}

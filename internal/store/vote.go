@@ -71,7 +71,7 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	r.Val.dropForgotten(seat)
 	if r.Val.Lent[p.site] = (outcome.Value{}); record.Stage == agreement.Abstains {
 		// It may have offered something else before it forgot, so this must not count as its offer.
-		r.Val.Lent[p.site], record.Offer = record.Offer, outcome.Value{}
+		r.Val.Lent[p.site], record.Offer = record.Offer.Value, outcome.Decree{}
 	}
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
@@ -127,7 +127,7 @@ func (t *track) step(sp *span.Span[run]) {
 		case learner:
 			mine = agreement.Record{}
 		case abstainer:
-			mine.Offer = r.copies[0].Value
+			mine.Offer = outcome.Decree{Value: r.copies[0].Value}
 		case voter:
 		}
 		r.sentAt = s.now.Mono
@@ -157,16 +157,15 @@ func (t *track) scene(sp *span.Span[run]) agreement.Scene {
 		scene.Peers[site].BusyAt, scene.Held[site] = t.busyAt[site], r.copies[site].Value
 	}
 	if sp.From == wire.InitSlot {
-		// This site's encoder has a segment from when a peer's sent its own, which may be before any offer.
 		if len(t.inits.heard) > 0 {
-			scene.Late = max(s.since(t.inits.heardAt)-ch.segment, 0)
+			scene.Trailing = s.since(t.inits.heardAt)
 		}
 		return scene
 	}
 	upload := t.upload(last)
 	scene.Late = ch.late(last)
 	scene.Overdue, scene.Expired = t.expiry(scene.Late, r.own == ownShort)
-	scene.Backlog = last < ch.liveFrom()
+	scene.Backlog, scene.Paused = last < ch.liveFrom(), t.awaits(last-outcome.PauseSlots)
 	// A copy may be ruled out long before its slot ends, but no gap is published early.
 	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && scene.Late > -ch.segment/4
 	scene.Arriving = upload.slot == last && s.since(upload.at) < ch.segment/2 || r.own == ownAbsent && !scene.Backlog && s.queueing()

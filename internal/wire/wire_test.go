@@ -33,7 +33,7 @@ var golden = []struct {
 	message Message
 	bytes   string
 }{
-	{&Part{Track: 1, From: 7, To: 8, Record: agreement.Record{Offer: media, Stage: agreement.NoCopy, Promised: ballot, Voted: true, VotedIn: ballot, Vote: media}}, "0111000000000000002200000000000000010e01ac02d00000000000000000000000000000df010e010eac02d00000000000000000000000000000df"},
+	{&Part{Track: 1, From: 7, To: 8, Record: agreement.Record{Offer: outcome.Decree{Value: media}, Stage: agreement.NoCopy, Promised: ballot, Voted: true, VotedIn: ballot, Vote: outcome.Decree{Value: media}}}, "0111000000000000002200000000000000010e01ac02d00000000000000000000000000000df010e010eac02d00000000000000000000000000000df"},
 	{&Outcome{Track: 1, From: InitSlot, To: 0, Choice: outcome.Choice{Value: media, Holders: 5}}, "0211000000000000002200000000000000010101ac02d00000000000000000000000000000df05"},
 	{&Init{Track: 2, Decided: true, Bytes: []byte("moov")}, "03110000000000000022000000000000000201046d6f6f76"},
 	{&Floor{outcome.Mark{Below: 900, Run: 30}}, "0411000000000000002200000000000000880e3c"},
@@ -66,6 +66,17 @@ func TestVersionOneKeepsItsBytes(t *testing.T) {
 	}
 }
 
+func TestTheMarkOfAPauseIsTheBitAboveTheSize(t *testing.T) {
+	m := &Outcome{Track: 1, From: 7, To: 8, Choice: outcome.Choice{Value: media, Paused: true, Holders: 5}}
+	body := Append(nil, topic, m)
+	if got := hex.EncodeToString(body); !strings.HasSuffix(got, "010e01ac82808010d00000000000000000000000000000df05") {
+		t.Errorf("it is written as %s", got)
+	}
+	if _, items, err := Open(Seal(header, body)); err != nil || !reflect.DeepEqual(items, []Item{{topic, m}}) {
+		t.Errorf("it is read as %+v, %v", items, err)
+	}
+}
+
 func TestABadEnvelopeIsRefusedWhole(t *testing.T) {
 	good := Append(nil, topic, &Unseated{Slot: 7})
 	with := func(m Message) []byte { return Seal(header, Append(good, topic, m)) }
@@ -75,6 +86,7 @@ func TestABadEnvelopeIsRefusedWhole(t *testing.T) {
 		"ends inside":    append(Seal(header, good), 7, 0),
 		"is empty":       with(&Claim{From: 7, To: 7}),
 		"for many slots": with(&Outcome{From: 7, To: 9, Choice: outcome.Choice{Value: media}}),
+		"a gap has the":  with(&Outcome{From: 7, To: 8, Choice: outcome.Choice{Paused: true}}),
 		"unknown stage":  with(&Part{From: 7, To: 8, Record: agreement.Record{Promised: 7}}),
 	} {
 		if _, items, err := Open(envelope); err == nil || items != nil || !strings.Contains(err.Error(), cause) {

@@ -46,7 +46,7 @@ func (m *search) agree(s state, me outcome.Site) {
 		next.sites[me].sent = m.publish(s.sites[me].sent, r)
 		m.reach(next)
 	}
-	vote := func(b agreement.Ballot, v outcome.Value) { try(func(s *agreement.Slot) { s.Vote(b, v) }) }
+	vote := func(b agreement.Ballot, v outcome.Decree) { try(func(s *agreement.Slot) { s.Vote(b, v) }) }
 
 	slot.Records[me] = mine
 	for _, v := range values[1 : 1+m.Digests] {
@@ -68,7 +68,7 @@ func (m *search) agree(s state, me outcome.Site) {
 				if v, bound, ok := slot.Proposal(peer); ok && bound {
 					vote(mine.Promised, v)
 				} else if ok {
-					for _, v := range [...]outcome.Value{{}, mine.Offer, first.Offer, second.Offer} {
+					for _, v := range [...]outcome.Decree{{}, mine.Offer, first.Offer, second.Offer} {
 						vote(mine.Promised, v)
 					}
 				}
@@ -77,10 +77,10 @@ func (m *search) agree(s state, me outcome.Site) {
 				}
 			}
 			if m.Flaw == GapWithoutPrepare && slot.Leading() && !mine.Voted {
-				vote(mine.Promised, outcome.Value{})
+				vote(mine.Promised, outcome.Decree{})
 			}
 			if choice, ok := slot.Decided(); ok {
-				m.learn(s, choice.Value)
+				m.learn(s, choice.Decree())
 			}
 		}
 	}
@@ -100,7 +100,7 @@ func (m *search) audible(s state, me, peer outcome.Site) (heard []agreement.Reco
 
 // learn lists an outcome: one store's announcement is enough for a packager. The site may go
 // on voting, which allows more than the store does, until cleanUp ends its part.
-func (m *search) learn(s state, v outcome.Value) {
+func (m *search) learn(s state, v outcome.Decree) {
 	index := uint8(1 + slices.Index(values[:], v))
 	if s.listed != 0 && s.listed != index {
 		m.fail(s, fmt.Sprintf("two outcomes: %s and %s", name(values[s.listed-1]), name(v)))

@@ -17,8 +17,10 @@ import (
 	"lockstep/internal/outcome"
 )
 
-// The slot's possible outcomes.
-var values = [...]outcome.Value{{}, {Digest: outcome.Digest{'X'}, Size: 1}, {Digest: outcome.Digest{'Y'}, Size: 1}}
+// The slot's possible outcomes. Two that differ only in the mark of a pause count as two digests.
+var values = [...]outcome.Decree{
+	{}, {Value: outcome.Value{Digest: outcome.Digest{'X'}, Size: 1}}, {Value: outcome.Value{Digest: outcome.Digest{'Y'}, Size: 1}},
+}
 
 // standing is what a site may do in the slot.
 type standing uint8
@@ -112,7 +114,7 @@ func describe(r agreement.Record) string {
 	return text
 }
 
-func name(v outcome.Value) string {
+func name(v outcome.Decree) string {
 	if v.IsGap() {
 		return "gap"
 	}

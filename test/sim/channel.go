@@ -26,6 +26,7 @@ type channel struct {
 
 	fates   []span.Map[fate] // for each track
 	edges   []edge           // each rise of the newest slot listed anywhere
+	ailing  timeline.Slot    // the source's slot when two sites last had not been healthy for long
 	freed   timeline.Slot    // a store has let go of an archived segment just below, so its floor has been here
 	settled timeline.Slot    // every slot below has been found decided, archived and saved
 }
@@ -37,7 +38,7 @@ type fate struct {
 	votes  []vote
 
 	chosen, announced bool
-	value             outcome.Value
+	value             outcome.Decree
 	listed            bool // announced in a whole row, as packagers need it
 	gapVoted          bool
 }
@@ -51,7 +52,7 @@ type saying struct {
 
 type vote struct {
 	ballot agreement.Ballot
-	value  outcome.Value
+	value  outcome.Decree
 	site   outcome.Site
 }
 

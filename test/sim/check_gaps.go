@@ -11,7 +11,7 @@ import (
 
 func (w *world) hasUsualInits(ch *channel) bool {
 	for track := range ch.fates {
-		if f := ch.fate(track, wire.InitSlot); f.chosen && f.value != ch.initOf(track, false) {
+		if f := ch.fate(track, wire.InitSlot); f.chosen && f.value.Value != ch.initOf(track, false) {
 			return false
 		}
 	}
@@ -37,7 +37,7 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 	w.mark("gap judged")
 	for _, c := range f.copies {
 		site, age := c.at.site, w.now-c.savedAt
-		if c.savedAt == 0 || !c.intact() || !ch.Trusts(site, from) || c.init != ch.fate(track, wire.InitSlot).value || age < margin {
+		if c.savedAt == 0 || !c.intact() || !ch.Trusts(site, from) || c.init != ch.fate(track, wire.InitSlot).value.Value || age < margin {
 			continue
 		}
 		if c.lateBy < segment*3/2-margin && reachable(site, from, age+segment) && w.source.steady.lasted(w.now, age+2*segment) {

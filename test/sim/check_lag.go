@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
 )
 
 // checkLag demands promise 5 of each packager that reaches one of two healthy sites.
@@ -22,6 +23,9 @@ func (w *world) checkLag(ch *channel) {
 			paired = paired.With(a).With(b)
 		}
 	}
+	if paired == 0 {
+		ch.ailing = max(ch.ailing, n)
+	}
 	for _, p := range w.packagers {
 		owed := false
 		for site := range outcome.Site(outcome.Sites) {
@@ -34,6 +38,10 @@ func (w *world) checkLag(ch *channel) {
 			if at := edgeOf(p.views[ch]); at < due {
 				w.failf("late", "%s lists %s up to %d while the source is in %d; sites %03b are healthy; %s",
 					p.name, ch.Name, at, n, paired, ch.undecided(max(ch.First, due-w.cluster.Window+1), due+1))
+			}
+			if v := p.views[ch]; !v.RunKnown {
+				w.failf("late in DASH", "%s lists %s from %d, and does not know where that Period starts; sites %03b are healthy; %s",
+					p.name, ch.Name, v.Rows[0].From, paired, ch.undecided(max(ch.First, v.Rows[0].From-outcome.PauseSlots), due+1))
 			}
 		}
 		if visit := p.waiting[ch]; visit != nil {
@@ -51,5 +59,15 @@ func (w *world) checkLag(ch *channel) {
 					p.name, ch.Name, paired, ch.undecided(max(ch.First, edgeOf(p.views[ch])+1), n))
 			}
 		}
+	}
+}
+
+// checkPause allows the mark of a pause, which starts a DASH Period, only where promise 5 was not owed.
+func (w *world) checkPause(ch *channel, track int, n timeline.Slot, d outcome.Decree) {
+	if !d.Paused {
+		return
+	}
+	if w.mark("paused"); n-outcome.PauseSlots > ch.ailing {
+		w.failf("needless period", "%s %d/%d is marked as paused, and two sites have been healthy since slot %d", ch.Name, track, n, ch.ailing)
 	}
 }

@@ -96,7 +96,7 @@ func (ch *channel) undecided(from, to timeline.Slot) string {
 // them, so once a segment is archived, a bad copy counts until its store knows better.
 func (f *fate) intactAt(archived bool) (sites outcome.SiteSet) {
 	for _, c := range f.copies {
-		if c.Value == f.value && (c.intact() || !c.released && (!c.ruined || archived) && c.known()) {
+		if c.Value == f.value.Value && (c.intact() || !c.released && (!c.ruined || archived) && c.known()) {
 			sites = sites.With(c.at.site)
 		}
 	}

@@ -68,7 +68,7 @@ func (p *packagerNode) checkWindow(ch *channel, v *packager.View) {
 		}
 		p.checkRow(ch, row)
 		for track, choice := range row.Tracks {
-			if !choice.IsGap() && (len(v.Inits) <= track || outcome.Of(v.Inits[track]) != ch.fate(track, wire.InitSlot).value) {
+			if !choice.IsGap() && (len(v.Inits) <= track || outcome.Of(v.Inits[track]) != ch.fate(track, wire.InitSlot).value.Value) {
 				p.failf("wrong init segment", "%s lists media of %s track %d without the decided one", p.name, ch.Name, track)
 			}
 		}
@@ -82,7 +82,7 @@ func (p *packagerNode) checkRow(ch *channel, row outcome.Row) {
 			wrong = true
 		}
 		for _, s := range fates.Within(row.From, row.To) {
-			wrong = wrong || !s.Val.announced || s.Val.value != row.Tracks[track].Value
+			wrong = wrong || !s.Val.announced || s.Val.value != row.Tracks[track].Decree()
 		}
 		if wrong {
 			p.failf("wrong row", "%s has %+v for %s, which no store announced", p.name, row, ch.Name)
@@ -99,16 +99,22 @@ func (p *packagerNode) checkRun(ch *channel, v *packager.View) {
 		}
 		return gap
 	}
+	paused := func(n timeline.Slot) (paused bool) {
+		for track := range ch.fates {
+			paused = paused || ch.fate(track, n).value.Paused
+		}
+		return paused
+	}
 	first := v.Rows[0].From
 	if hasGap(first) {
 		return
 	}
 	for n := first - 1; n >= max(v.Run, first-100); n-- {
-		if hasGap(n) {
-			p.failf("wrong period", "%s says that %s has no gap from %d to %d; see %d", p.name, ch.Name, v.Run, first, n)
+		if hasGap(n) || paused(n+1) {
+			p.failf("wrong period", "%s says that %s has no gap or pause from %d to %d; see %d", p.name, ch.Name, v.Run, first, n)
 		}
 	}
-	if v.Run > first || v.Run < ch.First || v.Run > ch.First && !hasGap(v.Run-1) {
+	if v.Run > first || v.Run < ch.First || v.Run > ch.First && !hasGap(v.Run-1) && !paused(v.Run) {
 		p.failf("wrong period", "%s says that the run of %s which reaches %d starts at %d", p.name, ch.Name, first, v.Run)
 	}
 }

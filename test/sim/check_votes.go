@@ -27,15 +27,15 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 			}
 			ch.update(int(m.Track), m.From, m.To, func(f *fate, from, to timeline.Slot) { s.checkRecord(hearer, ch, int(m.Track), from, to, f, m.Record) })
 		case *wire.Outcome:
-			s.checkOutcome(ch, int(m.Track), m.From, m.To, m.Choice.Value)
+			s.checkOutcome(ch, int(m.Track), m.From, m.To, m.Choice.Decree())
 		case *wire.Row:
 			for track, choice := range m.Tracks {
-				s.checkOutcome(ch, track, m.From, m.To, choice.Value)
+				s.checkOutcome(ch, track, m.From, m.To, choice.Decree())
 				ch.update(track, m.From, m.To, func(f *fate, _, _ timeline.Slot) { f.listed = true })
 			}
 		case *wire.Init:
 			if m.Decided {
-				s.checkOutcome(ch, int(m.Track), wire.InitSlot, wire.InitSlot+1, outcome.Of(m.Bytes))
+				s.checkOutcome(ch, int(m.Track), wire.InitSlot, wire.InitSlot+1, outcome.Decree{Value: outcome.Of(m.Bytes)})
 			}
 		case *wire.Floor:
 			if archived := s.archivedBelow(ch); m.Below > archived {
@@ -72,7 +72,7 @@ func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to tim
 	if !isNew || slices.Contains(f.votes, cast) {
 		return
 	}
-	if !r.Vote.IsGap() && from != wire.InitSlot && !f.savedAt(r.Vote).Has(s.site) {
+	if !r.Vote.IsGap() && from != wire.InitSlot && !f.savedAt(r.Vote.Value).Has(s.site) {
 		s.failf("vote without the bytes", "%s on %s %d/%d", s.name, ch.Name, track, from)
 	}
 	if r.Vote.IsGap() && !f.gapVoted {
@@ -91,7 +91,7 @@ func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to tim
 }
 
 // checkOutcome judges an announcement, which any packager would list.
-func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot, v outcome.Value) {
+func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot, v outcome.Decree) {
 	ch.update(track, from, to, func(f *fate, from, to timeline.Slot) {
 		if s.recovered && !f.listed && from != wire.InitSlot && f.value != v {
 			f.announced = false // recover keeps what a packager could have listed, and no more
@@ -114,6 +114,7 @@ func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot,
 		default:
 			s.mark("media")
 			s.checkSaved(ch, track, from, f)
+			s.checkPause(ch, track, from, v)
 		}
 	})
 }
@@ -131,12 +132,12 @@ func (f *fate) savedAt(v outcome.Value) (sites outcome.SiteSet) {
 func several(sites outcome.SiteSet) bool { return sites&(sites-1) != 0 }
 
 func (w *world) checkSaved(ch *channel, track int, n timeline.Slot, f *fate) {
-	if sites := f.savedAt(f.value); !several(sites) {
+	if sites := f.savedAt(f.value.Value); !several(sites) {
 		w.failf("listed but not saved", "%s %d/%d is at sites %03b", ch.Name, track, n, sites)
 	}
 	init := ch.fate(track, wire.InitSlot)
 	if !slices.ContainsFunc(f.copies, func(c *heldCopy) bool {
-		return c.Value == f.value && !c.init.IsGap() && (c.init == init.value || !init.chosen) && ch.Trusts(c.at.site, n)
+		return c.Value == f.value.Value && !c.init.IsGap() && (c.init == init.value.Value || !init.chosen) && ch.Trusts(c.at.site, n)
 	}) {
 		w.failf("wrong pictures", "%s %d/%d was made by no trusted encoder with the track's init segment", ch.Name, track, n)
 	}
@@ -145,10 +146,10 @@ func (w *world) checkSaved(ch *channel, track int, n timeline.Slot, f *fate) {
 func (w *world) checkReleased(c *heldCopy) {
 	w.mark("copy freed")
 	f := c.ch.fate(c.track, c.slot)
-	if f.value == c.Value && !c.ruined && !c.disowned && c.slot < w.archivedBelow(c.ch) {
+	if f.value.Value == c.Value && !c.ruined && !c.disowned && c.slot < w.archivedBelow(c.ch) {
 		c.ch.freed = max(c.ch.freed, c.slot+1)
 	}
-	if f.announced && f.value == c.Value && c.slot >= w.archivedBelow(c.ch) && !several(f.savedAt(c.Value)) {
+	if f.announced && f.value.Value == c.Value && c.slot >= w.archivedBelow(c.ch) && !several(f.savedAt(c.Value)) {
 		w.failf("freed too soon", "%s deletes %s %d/%d, which two regions have not archived", c.at.name, c.ch.Name, c.track, c.slot)
 	}
 }

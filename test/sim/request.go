@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/cmaf"
 	"lockstep/internal/encoder"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store"
 	"lockstep/internal/store/ingest"
 )
@@ -144,7 +145,7 @@ func (r *request) Progress(mediaTime time.Duration) error {
 // End implements ingest.Sink.
 func (r *request) End(c ingest.Copy) error {
 	s := r.to
-	s.tracef("%s ingests %s %d/%d: %s %s", s.name, r.ref.Channel.Name, r.ref.Track, c.Slot, c.Verdict, short(c.Value))
+	s.tracef("%s ingests %s %d/%d: %s %s", s.name, r.ref.Channel.Name, r.ref.Track, c.Slot, c.Verdict, short(outcome.Decree{Value: c.Value}))
 	if c.Verdict == ingest.Complete && r.keep {
 		r.checkFrames(c)
 		s.writeMedia(r.ref, c.Value, func(held *heldCopy, done func()) {

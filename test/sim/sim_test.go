@@ -64,7 +64,7 @@ func TestSeeds(t *testing.T) {
 	}
 	// A run that never gets to a fault or a check proves nothing about it.
 	wanted := []string{"gap judged", "lag judged with a site down", "viewer answered under a lease", "copy freed", "floor", "torn write",
-		"prefetch", "corrupt copy found", "old disk left to its witnesses", "recover: two sites forgot", "recovered"}
+		"prefetch", "paused", "corrupt copy found", "old disk left to its witnesses", "recover: two sites forgot", "recovered"}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)
 	}

@@ -162,22 +162,24 @@ func describe(m wire.Message) string {
 		}
 		return text
 	case *wire.Outcome:
-		return fmt.Sprintf("Outcome %d/%d+%d %s at %03b", m.Track, m.From, m.To-m.From, short(m.Choice.Value), m.Choice.Holders)
+		return fmt.Sprintf("Outcome %d/%d+%d %s at %03b", m.Track, m.From, m.To-m.From, short(m.Choice.Decree()), m.Choice.Holders)
 	case *wire.Row:
 		text := fmt.Sprintf("Row %d+%d", m.From, m.To-m.From)
 		for _, c := range m.Tracks {
-			text += " " + short(c.Value)
+			text += " " + short(c.Decree())
 		}
 		return text
 	case *wire.Init:
-		return fmt.Sprintf("Init %d decided %t %s", m.Track, m.Decided, short(outcome.Of(m.Bytes)))
+		return fmt.Sprintf("Init %d decided %t %s", m.Track, m.Decided, short(outcome.Decree{Value: outcome.Of(m.Bytes)}))
 	}
 	return fmt.Sprintf("%T %+v", m, m)
 }
 
-func short(v outcome.Value) string {
+func short(v outcome.Decree) string {
 	if v.IsGap() {
 		return "-"
+	} else if v.Paused {
+		return v.Digest.String()[:4] + "*"
 	}
 	return v.Digest.String()[:4]
 }

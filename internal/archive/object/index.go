@@ -57,10 +57,10 @@ func Append(dst, rows []outcome.Row, from, to timeline.Slot) []outcome.Row {
 			dst[last].To = row.To
 			continue
 		}
-		if slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return c.Holders != 0 }) {
+		if slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return c != outcome.Choice{Value: c.Value} }) {
 			row.Tracks = slices.Clone(row.Tracks)
 			for i := range row.Tracks {
-				row.Tracks[i].Holders = 0
+				row.Tracks[i] = outcome.Choice{Value: row.Tracks[i].Value}
 			}
 		}
 		dst = append(dst, row)

@@ -1,0 +1,41 @@
+package agreement
+
+import "lockstep/internal/outcome"
+
+// decree returns what this site would have decided for v. A needless mark of a pause costs viewers a
+// DASH Period, so any site's word that there was no pause prevails.
+func (c *Contest) decree(sc *Scene, v outcome.Value) outcome.Decree {
+	paused := sc.Paused
+	for _, r := range c.Records {
+		paused = paused && (!r.Offered() || r.Offer.Paused)
+	}
+	return outcome.Decree{Value: v, Paused: paused}
+}
+
+// offer offers this site's first copy. For a slot that is late anyway it follows a peer's offer of
+// the same bytes, since one that differed in the mark alone would cost a ballot.
+func (c *Contest) offer(sc *Scene) {
+	if c.Mine().Offered() || sc.Held[0].IsGap() {
+		return
+	}
+	d := c.decree(sc, sc.Held[0])
+	for _, peer := range c.Others() {
+		if theirs := c.Records[peer].Offer; sc.Overdue && sc.Peers[peer].Live && theirs.Value == d.Value {
+			d = theirs
+		}
+	}
+	c.Offer(d)
+}
+
+// differingOffers reports whether two offers call for a higher ballot. A site that is cut off takes
+// every slot for paused, which must not slow the others down.
+func (c *Contest) differingOffers(sc *Scene) bool {
+	for a := range outcome.Site(outcome.Sites) {
+		b := (a + 1) % outcome.Sites
+		if x, y := c.Records[a].Offer, c.Records[b].Offer; !x.IsGap() && !y.IsGap() &&
+			(x.Value != y.Value || x != y && c.mayVote(sc, a) && c.mayVote(sc, b)) {
+			return true
+		}
+	}
+	return false
+}
