@@ -97,20 +97,14 @@ func TestAStragglerHoldsUpOnlyItsOwnTrack(t *testing.T) {
 // on other channels, which take turns. With under 400 of them, the same slots come again.
 func TestAQueueOfLateTracksPutsOffFetchesAndGapsButRetriesDoNot(t *testing.T) {
 	for tracks, putOff := range map[int]bool{16: false, 30: false, 400: true} {
-		r := newTrio(t)
-		others := r.addChannels(tracks)
-		for _, h := range r.hosts {
-			h.Reconfigure(r.cluster, r.now)
-			h.putInits()
-		}
-		r.supply(100, 110, 1, r.hosts...)
+		r, others := crowded(t, tracks)
 		r.deliver(110)
 		r.hosts[1].complete(r.ch, 110, 1)
 		turn := 0
 		crowdUntil := func(end timeline.Slot) {
 			for ; r.now.Wall.Before(r.ch.Start(end)); turn++ {
 				for _, h := range r.hosts {
-					h.resend(others[turn%tracks], r.ch.SlotAt(r.now.Wall.Add(-2*r.cluster.RepairAfter))-1, 0)
+					h.resend(others[turn%tracks], r.lateSlot(), 0)
 				}
 				if turn%4 == 3 {
 					r.run(TickEvery)
@@ -129,6 +123,97 @@ func TestAQueueOfLateTracksPutsOffFetchesAndGapsButRetriesDoNot(t *testing.T) {
 		}
 		if crowdUntil(116 + r.cluster.Window); isGap(110) || !isGap(111) {
 			t.Errorf("%d late tracks: past the live window, slots 110 and 111 are gaps: %t, %t", tracks, isGap(110), isGap(111))
+		}
+	}
+}
+
+// putsOffAFetch gives site b alone a copy of slot n, and reports whether site a has still not fetched
+// it a segment later. From the slot's start, upload is called 200 times a second.
+func (r *trio) putsOffAFetch(n timeline.Slot, upload func(turn int)) bool {
+	turn := 0
+	crowdUntil := func(end timeline.Slot) {
+		for ; r.now.Wall.Before(r.ch.Start(end)); turn++ {
+			if upload(turn); turn%4 == 3 {
+				r.run(TickEvery)
+			}
+		}
+	}
+	r.deliver(n - 1)
+	crowdUntil(n + 1)
+	r.hosts[1].complete(r.ch, n, 1)
+	crowdUntil(n + 2)
+	return !slices.Contains(r.hosts[0].fetchedSlots(), n)
+}
+
+// crowded returns stores at the end of slot 109, and more channels, which have had no uploads.
+func crowded(t *testing.T, channels int) (*trio, []*config.Channel) {
+	r := newTrio(t)
+	others := r.addChannels(channels)
+	for _, h := range r.hosts {
+		h.Reconfigure(r.cluster, r.now)
+		h.putInits()
+	}
+	r.supply(100, 110, 1, r.hosts...)
+	return r, others
+}
+
+// lateSlot returns the newest slot that is well past RepairAfter. It is not yet overdue.
+func (r *trio) lateSlot() timeline.Slot {
+	return r.ch.SlotAt(r.now.Wall.Add(-2*r.cluster.RepairAfter)) - 1
+}
+
+func TestOneTrackWithALongBacklogIsNoQueue(t *testing.T) {
+	for tracks, want := range map[int]bool{1: false, 50: true} {
+		r, others := crowded(t, tracks)
+		hosts := r.hosts
+		r.hosts = nil
+		r.deliver(1999)
+		r.hosts = hosts
+		for _, h := range hosts {
+			h.mustOpen()
+			h.putInits()
+		}
+		got := r.putsOffAFetch(2000, func(turn int) {
+			for _, h := range hosts {
+				h.resend(others[turn%tracks], 1998-timeline.Slot(turn/tracks), 0)
+			}
+		})
+		if got != want {
+			t.Errorf("%d tracks resend what the stores missed: a fetch is put off: %t", tracks, got)
+		}
+	}
+}
+
+func TestUploadsOfDecidedSlotsAreNoQueue(t *testing.T) {
+	for _, decided := range []bool{false, true} {
+		r, others := crowded(t, 400)
+		got := r.putsOffAFetch(110, func(turn int) {
+			n := r.lateSlot()
+			if decided {
+				n -= 3 // a gap by now
+			}
+			r.hosts[0].resend(others[turn%len(others)], n, 0)
+		})
+		if got == decided {
+			t.Errorf("the late slots are decided: %t; a fetch is put off: %t", decided, got)
+		}
+	}
+}
+
+// The other sites still expect their own copies, so the slots stay undecided.
+func TestSecondTriesAtShortSlotsAreNoQueue(t *testing.T) {
+	for _, short := range []bool{false, true} {
+		r, others := crowded(t, 400)
+		a := r.hosts[0]
+		got := r.putsOffAFetch(110, func(turn int) {
+			ch, n := others[turn%len(others)], r.lateSlot()
+			if short {
+				a.Short(Ref{ch, 0, n}, r.now)
+			}
+			a.resend(ch, n, 0)
+		})
+		if got == short {
+			t.Errorf("the late slots were closed short: %t; a fetch is put off: %t", short, got)
 		}
 	}
 }
