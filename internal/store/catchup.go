@@ -2,9 +2,9 @@ package store
 
 import (
 	"cmp"
-	"container/heap"
 	"time"
 
+	"lockstep/internal/minheap"
 	"lockstep/internal/outcome"
 	"lockstep/internal/span"
 	"lockstep/internal/timeline"
@@ -21,20 +21,10 @@ type turn struct {
 
 // turns is a heap with the newest slots on top, and each open run in it at most once. An edge needs
 // a whole window. The newest slots stay in it longest, and the oldest may leave before their turn.
-type turns []turn
+type turns = minheap.Heap[turn]
 
-func (q turns) Len() int      { return len(q) }
-func (q turns) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *turns) Push(x any)   { *q = append(*q, x.(turn)) }
-
-func (q turns) Less(i, j int) bool {
-	return cmp.Or(q[j].began.Compare(q[i].began), cmp.Compare(q[i].rank, q[j].rank)) < 0
-}
-
-func (q *turns) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
+func (a turn) Before(b turn) bool {
+	return cmp.Or(b.began.Compare(a.began), cmp.Compare(a.rank, b.rank)) < 0
 }
 
 // takeTurn reports whether a run may fetch in the catch-up lane now. If not, it is stepped when it may.
@@ -50,7 +40,7 @@ func (t *track) takeTurn(r *span.Span[run], from *peer) bool {
 			rank = ^rank
 		}
 		r.Val.queued = r.Val.queued.With(from.site)
-		heap.Push(&f.waiting[from.site], turn{t, r.From, from, ch.cfg.Start(r.From).Add(-ch.clock.Offset.Round(ch.segment)), rank})
+		f.waiting[from.site].Push(turn{t, r.From, from, ch.cfg.Start(r.From).Add(-ch.clock.Offset.Round(ch.segment)), rank})
 	}
 	return false
 }
@@ -65,7 +55,7 @@ func (s *Store) callTurns() {
 			if r != nil && !f.hasRoom(catchUpLane, next.from) {
 				break
 			}
-			if heap.Pop(queue); r == nil {
+			if queue.Pop(); r == nil {
 				continue
 			}
 			r.Val.queued &^= outcome.SiteSet(0).With(next.from.site)

@@ -2,8 +2,9 @@ package encodernode
 
 import (
 	"cmp"
-	"container/heap"
 	"time"
+
+	"lockstep/internal/minheap"
 )
 
 // maxWhole bounds the uploads to one store that are under way and sent in one go, as small segments
@@ -15,7 +16,7 @@ const maxWhole = 128
 // in an order that is the same at every site and in every slot. So however long a slot's burst takes,
 // a channel's copies reach the stores together, and none fetches what its own encoder is about to send.
 type queue struct {
-	waiting turns
+	waiting minheap.Heap[*turn]
 	senders int
 }
 
@@ -26,12 +27,16 @@ type turn struct {
 	until     time.Time
 }
 
+func (t *turn) Before(other *turn) bool {
+	return cmp.Or(cmp.Compare(t.slotStart, other.slotStart), cmp.Compare(t.channel, other.channel)) < 0
+}
+
 func (q *queue) add(r *request) {
 	t := &turn{request: r, channel: r.part.Channel.ID(), until: time.Now().Add(r.patience())}
 	if !r.part.Init {
 		t.slotStart = r.part.Channel.Start(r.part.Slot).UnixNano()
 	}
-	heap.Push(&q.waiting, t)
+	q.waiting.Push(t)
 }
 
 // take returns the next turn, or nil.
@@ -39,23 +44,5 @@ func (q *queue) take() *turn {
 	if len(q.waiting) == 0 {
 		return nil
 	}
-	return heap.Pop(&q.waiting).(*turn)
-}
-
-// turns is a heap.Interface.
-type turns []*turn
-
-func (h turns) Len() int      { return len(h) }
-func (h turns) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *turns) Push(t any)   { *h = append(*h, t.(*turn)) }
-
-func (h turns) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].slotStart, h[j].slotStart), cmp.Compare(h[i].channel, h[j].channel)) < 0
-}
-
-func (h *turns) Pop() (t any) {
-	last := len(*h) - 1
-	t, (*h)[last] = (*h)[last], nil
-	*h = (*h)[:last]
-	return t
+	return q.waiting.Pop()
 }
