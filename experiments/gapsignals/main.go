@@ -42,6 +42,11 @@ var gaps = map[string]audience.Gap{
 	"start-over":  {Ahead: -12, Slots: 2, Tracks: audience.AllTracks, Form: manifest.Event},
 	"recording":   {Ahead: -12, Slots: 2, Tracks: audience.AllTracks, Form: manifest.Recording},
 
+	"pause-4":    {Ahead: 2, Slots: 4, Pause: true},
+	"pause-8":    {Ahead: 2, Slots: 8, Pause: true},
+	"pause-15":   {Ahead: 2, Slots: 15, Pause: true},
+	"pause-join": {Ahead: -14, Slots: 15, Pause: true},
+
 	"audio-15":          {Ahead: 2, Slots: 15, Tracks: []int{2}},
 	"all-video-15":      {Ahead: 2, Slots: 15, Tracks: []int{0, 1}},
 	"join-no-audio":     {Ahead: -6, Slots: 8, Tracks: []int{2}},
@@ -116,7 +121,7 @@ func trial(browser *audience.Browser, p audience.Player, v variant, gap audience
 	if v.rewrite != nil {
 		script.Rewrite = func(manifest []byte) []byte { return []byte(v.rewrite(string(manifest))) }
 	}
-	p.Setup, p.Advised, script.Channel.Slate = v.setup, v.advised, v.slate
+	p.Setup, p.Advised, script.Channel.Slate, script.Unmarked = v.setup, v.advised, v.slate, v.unmarked
 	ctx, cancel := context.WithTimeout(context.Background(), 45*time.Second+script.Channel.Segment.Times(max(0, gap.Ahead+gap.Slots)))
 	defer cancel()
 	return browser.Across(ctx, p, script, gap)

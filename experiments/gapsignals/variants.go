@@ -10,6 +10,7 @@ type variant struct {
 	setup          string              // changes the player's settings
 	advised, slate bool
 	alone          bool // no backup regions are listed
+	unmarked       bool // a pause starts no Periods
 }
 
 const (
@@ -31,6 +32,7 @@ var variants = []variant{
 	{name: "discontinuity", players: "hls", rewrite: replace(`(#EXT-X-GAP\n.*\n.*\n)(#EXT-X-PROGRAM.*\n#EXTINF)`, "$1#EXT-X-DISCONTINUITY\n$2")},
 	{name: "hide-trailing", players: "hls", rewrite: replace(`(#EXT-X-PROGRAM.*\n#EXT-X-GAP\n.*\n.*\n)+$`, "")},
 
+	{name: "unmarked", players: "dash", unmarked: true},
 	{name: "delay-6", players: "dash", rewrite: replace(`Delay="PT10S"`, `Delay="PT6S"`)},
 	{name: "no-duration", players: "dash", rewrite: chain(skipSlot, replace(` duration="[^"]*"`, ""))},
 	{name: "gone", players: "dash", rewrite: replace(`gap/`, "")},

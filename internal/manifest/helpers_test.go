@@ -50,18 +50,21 @@ func initsOf(ch *config.Channel) [][]byte {
 	return inits
 }
 
-// history is a channel's slots from its first: in each, bit i says that track i has a gap.
+// history is a channel's slots from its first: in each, bit i says that track i has a gap, and
+// the bit paused that it was made during a pause.
 type history struct {
 	ch   *config.Channel
 	gaps []int
 }
+
+const paused = 1 << 3
 
 func (h history) lost(n timeline.Slot, track int) bool { return h.gaps[n-h.ch.First]>>track&1 == 1 }
 
 // listing lists the slots [from, to). With merge, slots that are gaps on all tracks share a row.
 func (h history) listing(form Form, from, to timeline.Slot, merge bool) Listing {
 	l := Listing{Channel: h.ch, Inits: initsOf(h.ch), Form: form, Run: from}
-	for l.Run > h.ch.First && h.gaps[l.Run-1-h.ch.First] == 0 {
+	for l.Run > h.ch.First && h.gaps[l.Run-1-h.ch.First]&^paused == 0 && h.gaps[l.Run-h.ch.First]&paused == 0 {
 		l.Run--
 	}
 	everything := 1<<len(h.ch.Tracks) - 1
@@ -73,7 +76,7 @@ func (h history) listing(form Form, from, to timeline.Slot, merge bool) Listing 
 		row := outcome.Row{From: n, To: n + 1, Tracks: make([]outcome.Choice, len(h.ch.Tracks))}
 		for i := range row.Tracks {
 			if !h.lost(n, i) {
-				row.Tracks[i].Size = 1000
+				row.Tracks[i].Size, row.Tracks[i].Paused = 1000, i == 1 && h.gaps[n-h.ch.First]&paused != 0
 			}
 		}
 		l.Rows = append(l.Rows, row)
@@ -96,6 +99,6 @@ func drawHistory(t *rapid.T) history {
 	ch.First = rapid.Int64Range(0, 900_000_000).Draw(t, "first")
 	ch.Slate = rapid.Bool().Draw(t, "slate")
 	ch.External = rapid.Bool().Draw(t, "external")
-	gap := rapid.SampledFrom([]int{0, 0, 0, 0, 0, 0, 7, 7, 7, 1, 2, 3, 4, 5, 6})
+	gap := rapid.SampledFrom([]int{0, 0, 0, 0, 0, 0, 7, 7, 7, 1, 2, 3, 4, 5, 6, paused, paused, paused | 1})
 	return history{ch, rapid.SliceOfN(gap, 1, 40).Draw(t, "gaps")}
 }

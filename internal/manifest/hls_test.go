@@ -41,7 +41,7 @@ func TestPlaylistListsEverySlotAsDecided(t *testing.T) {
 			start, end := g.FrameTime(g.FirstFrame(n)), g.FrameTime(g.FirstFrame(n+1))
 			flagged := strings.Contains(string(text), fmt.Sprintf(`ID="slate-%d"`, n))
 			switch {
-			case s.URI != uri, s.Gap != (h.lost(n, track) && !h.ch.Slate), flagged != (h.ch.Slate && h.gaps[i] != 0):
+			case s.URI != uri, s.Gap != (h.lost(n, track) && !h.ch.Slate), flagged != (h.ch.Slate && h.gaps[i]&^paused != 0):
 				t.Fatalf("slot %d is wrongly named or marked in:\n%s", n, text)
 			case (s.Duration - (end - start)).Abs() > 502*time.Nanosecond:
 				t.Fatalf("slot %d lasts %v, listed as %v", n, end-start, s.Duration)
@@ -108,7 +108,7 @@ func TestDeltaSkipsOnlyWhatIsPastTheBoundary(t *testing.T) {
 	})
 }
 
-func TestBytesDependOnlyOnGaps(t *testing.T) {
+func TestBytesDependOnlyOnOutcomes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)
 		form := rapid.SampledFrom([]Form{Live, Event, Recording}).Draw(t, "form")

@@ -205,6 +205,19 @@ func TestUpdatesNeverMoveASegmentOrAPeriod(t *testing.T) {
 	})
 }
 
+func TestAPauseStartsPeriodsInTheLiveFormAlone(t *testing.T) {
+	h := history{news(), []int{0, 0, paused, paused, 0, 0}}
+	for form, want := range map[Form]string{Live: "0 2 3 ", Event: "0 ", Recording: "0 "} {
+		ids := ""
+		for _, p := range parseMPD(t, MPD(h.whole(form))).Periods {
+			ids += p.ID + " "
+		}
+		if ids != want {
+			t.Errorf("form %d has Periods %q, not %q", form, ids, want)
+		}
+	}
+}
+
 func TestARecordingsPeriodsFillItsWholeRange(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)

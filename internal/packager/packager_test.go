@@ -82,6 +82,29 @@ func TestTwoOutcomesHaltTheChannel(t *testing.T) {
 	}
 }
 
+func TestAPeriodsStartIsKnownPastUndecidedSlotsOnlyFromAGapOrAPause(t *testing.T) {
+	media := outcome.Choice{Value: outcome.Of([]byte("x"))}
+	marked := outcome.Choice{Value: media.Value, Paused: true}
+	for _, c := range []struct {
+		slot   timeline.Slot
+		choice outcome.Choice
+		run    timeline.Slot // 0 if it cannot be known
+	}{{110, media, 0}, {110, outcome.Choice{}, 111}, {110, marked, 110}, {112, marked, 112}, {113, marked, 0}, {108, marked, 0}} {
+		r := newRig(nil)
+		body := r.body(&wire.Init{Decided: true, Bytes: []byte("moov")})
+		for _, n := range []timeline.Slot{108, 110, 111, 112, 113, 114, 115, 116, 117} {
+			row := gaps(n, n+1)
+			if row.Tracks[0] = media; n == c.slot {
+				row.Tracks[0] = c.choice
+			}
+			body = append(body, r.body(row)...)
+		}
+		if r.hear("a", body); r.view.Edge != 117 || r.view.RunKnown != (c.run != 0) || r.view.RunKnown && r.view.Run != c.run {
+			t.Errorf("with %+v in slot %d, the view is %+v", c.choice, c.slot, r.view)
+		}
+	}
+}
+
 // FuzzReceive demands that no messages give a view that a manifest could not be made from.
 func FuzzReceive(f *testing.F) {
 	r := newRig(nil)

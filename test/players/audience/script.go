@@ -16,9 +16,10 @@ import (
 // Script is an origin whose gaps are fixed beforehand. It serves the product's manifests and
 // pictures with no cluster behind them, so that a viewer can be put at an exact distance from a gap.
 type Script struct {
-	Channel *config.Channel
-	Regions int                          // how many the manifests list as backups
-	Rewrite func(manifest []byte) []byte // if set, changes each manifest: for experiments
+	Channel  *config.Channel
+	Regions  int                          // how many the manifests list as backups
+	Unmarked bool                         // a pause starts no Periods: for experiments
+	Rewrite  func(manifest []byte) []byte // if set, changes each manifest: for experiments
 
 	gap     Gap
 	from    timeline.Slot // the gap's first slot
@@ -63,6 +64,7 @@ func (s *Script) row(n timeline.Slot) outcome.Row {
 		for _, i := range s.gap.Tracks {
 			row.Tracks[i].Size = 0
 		}
+		row.Tracks[0].Paused = s.gap.Pause && !s.Unmarked && n >= s.from+outcome.PauseSlots
 	}
 	return row
 }
@@ -82,8 +84,10 @@ func (s *Script) listing() manifest.Listing {
 	for n := from; n < to; n++ {
 		l.Rows = append(l.Rows, s.row(n))
 	}
-	if s.from < from {
-		l.Run = min(s.from+s.gap.Slots, from)
+	for n := s.from; n <= min(from, s.from+s.gap.Slots); n++ {
+		if s.row(n-1).HasGap() || s.row(n).Paused() {
+			l.Run = n
+		}
 	}
 	for i := range s.Channel.Tracks {
 		l.Inits = append(l.Inits, picture.Init(s.Channel, i))
@@ -94,11 +98,16 @@ func (s *Script) listing() manifest.Listing {
 func (s *Script) serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Cache-Control", "no-store")
+	isManifest := strings.HasSuffix(r.URL.Path, ".mpd") || strings.HasSuffix(r.URL.Path, ".m3u8")
 	body := s.answer(r)
+	if edge := s.edge(); s.gap.Pause && isManifest && s.from <= edge && edge < s.from+s.gap.Slots-1 {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
 	if body == nil {
 		w.WriteHeader(http.StatusGone)
 	}
-	if s.Rewrite != nil && !strings.HasSuffix(r.URL.Path, ".m4s") && !strings.HasSuffix(r.URL.Path, ".mp4") {
+	if s.Rewrite != nil && isManifest {
 		body = s.Rewrite(body)
 	}
 	_, _ = w.Write(body) // a player may hang up

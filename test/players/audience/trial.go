@@ -18,6 +18,7 @@ type Gap struct {
 	Tracks []int
 	Form   manifest.Form // Event and Recording start Lead slots before the gap
 	Lead   int64
+	Pause  bool // the slots are not lost, but the origin answers 503 for manifests until the last is listed
 	Last   bool // a Recording ends with the gap
 	// Into is how far into a slot the viewer joins; 0 for whenever its page has loaded. Players poll
 	// in step with their first request, so this decides how soon they hear of each slot.

@@ -30,15 +30,26 @@ async function skipGap(video, url, seek) {
 /** @type {Record<string, (player: any, video: HTMLVideoElement, url: string) => void>} */
 export const advised = {
   hlsjs(player, video, url) {
-    // It outlasts any gap, but does not start on a window that holds nothing else.
+    // It outlasts any gap, but does not start on a window that holds nothing else, and gives up when publishing pauses.
+    let gaveUp = false;
+    player.on("hlsError", (/** @type {string} */ _, /** @type {any} */ error) => (gaveUp ||= error.fatal));
     whenStuck(video, PATIENCE_MS, () => {
-      if (video.played.length > 0) return;
+      if (video.played.length > 0 && !gaveUp) return;
+      gaveUp = false;
       player.detachMedia();
       player.loadSource(url);
       player.attachMedia(video);
+      video.play().catch(() => {});
     });
   },
   dashjs(player, video, url) {
+    // It stops for good when its retries run out, as they do when publishing pauses.
+    let gaveUp = false;
+    player.on("error", () => (gaveUp = true));
+    whenStuck(video, PATIENCE_MS, () => {
+      if (gaveUp) player.attachSource(url);
+      gaveUp = false;
+    });
     // dash.js reads only the first Location, so send its retries to the others.
     /** @type {string[]} */
     let regions = [];
