@@ -91,6 +91,21 @@ func supplierEmptied(s *stage, a, b, c string) {
 	s.rest(30 * time.Second)
 }
 
+// longPause stops two sites for over twice the live window, and brings one back, over a link of so many times the
+// channels' bitrate. It must fetch the whole backlog, in which the survivor lacks some slots: one that the absent site
+// has, and one that it might have for all that the others know.
+func longPause(times float64) func(s *stage, a, b, c string) {
+	return func(s *stage, a, b, c string) {
+		const pause, stillAway = 45 * time.Second, 22 * time.Second
+		stop, channels := s.inSlot(2, 0.05, 0.15), s.targets()
+		s.after(0, s.kill(stop+pause), s.at(a)...)
+		s.after(stop, s.kill(pause+stillAway), s.at(b)...)
+		s.dropOn(channels, "", s.inSlot(1, 0.7, 0.8), blip, c)
+		s.dropOn(channels, "", s.inSlot(4, 0.2, 0.6), blip, c)
+		s.throttle(stop+pause+stillAway, times, a, c)
+	}
+}
+
 // oneKind makes gaps in the sound alone, in the pictures alone, and in both by turns.
 func oneKind(s *stage, a, b, c string) {
 	channels := s.targets()

@@ -29,6 +29,8 @@ var episodes = map[string]func(s *stage, a, b, c string){
 	"dead-encoder":     deadEncoder,
 	"rot-then-loss":    rotThenLoss,
 	"one-kind":         oneKind,
+	"long-pause":       longPause(16),
+	"thin-link":        longPause(6),
 	"kill-site": func(s *stage, a, b, _ string) {
 		s.after(0, s.kill(s.between(9, 16)), s.at(a)...)
 		s.dropAfter(s.between(0, 6), time.Second, b)
@@ -154,9 +156,10 @@ var episodes = map[string]func(s *stage, a, b, c string){
 	},
 }
 
-// Episodes names those that the cluster should survive with no loss and no operator.
+// Episodes names those that the cluster should survive with no loss and no operator. On thin-link no cluster can move
+// the backlog within three segments, so start= manifests are late.
 func Episodes() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(episodes)), func(name string) bool { return name == "two-disks" || name == "all-disks" })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(episodes)), func(name string) bool { return name == "two-disks" || name == "all-disks" || name == "thin-link" })
 }
 
 func (s *stage) between(low, high float64) time.Duration {
@@ -188,7 +191,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Clus
 		if !ok {
 			return fmt.Errorf("no episode %q among %v", name, Episodes())
 		}
-		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, random: random, large: c.Large, began: time.Now()}
+		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, random: random, large: c.Large, byteRate: c.byteRate(), began: time.Now()}
 		sites, region := shuffled(random, cluster.Sites), shuffled(random, cluster.Regions)[0]
 		slog.Info("episode", "name", name, "sites", sites, "region", region)
 		episode(s, sites[0], sites[1], sites[2])

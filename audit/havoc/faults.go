@@ -22,7 +22,8 @@ type stage struct {
 	ctx       context.Context
 	processes []*process
 	relays    network
-	large     int // how many of the first channels
+	large     int     // how many of the first channels
+	byteRate  float64 // of all channels
 	began     time.Time
 	random    *rand.Rand
 	group     errgroup.Group
@@ -170,6 +171,16 @@ func (s *stage) cutAfter(delay, length time.Duration, oneWay bool, these, those 
 		err = errors.Join(err, change(-1))
 		s.Note(record.Fault{Kind: record.Partition, Sides: [][]string{these, those}, From: from, To: time.Now()})
 		return err
+	})
+}
+
+// throttle limits the link between two sites to a multiple of the channels' bitrate, for a time. It is not noted, since it
+// excuses nothing.
+func (s *stage) throttle(length time.Duration, times float64, a, b string) {
+	s.group.Go(func() error {
+		err := s.relays.limit(Limit{[2]string{a, b}, times * s.byteRate})
+		wait(s.ctx, length)
+		return errors.Join(err, s.relays.limit(Limit{}))
 	})
 }
 

@@ -15,6 +15,13 @@ import (
 // largeScale makes every video segment too big for an encoder to send in one piece.
 const largeScale = 0.5
 
+// byteRate is what all channels make in a second: 16 Mbit each at a scale of 1, and their boxes.
+func (p Plan) byteRate() float64 {
+	const media, boxes = 2e6, 4e3
+	large := min(p.Large, p.Channels)
+	return media*(float64(large)*max(p.Scale, largeScale)+float64(p.Channels-large)*p.Scale) + boxes*float64(p.Channels)
+}
+
 type clusterFile struct {
 	Ladders  map[string]yaml.Node
 	Channels []map[string]yaml.Node

@@ -38,6 +38,13 @@ func (n network) cut(c Cut) (err error) {
 	return err
 }
 
+func (n network) limit(l Limit) (err error) {
+	for _, r := range n {
+		err = errors.Join(err, r.Call("Relay.Limit", l, new(bool)))
+	}
+	return err
+}
+
 // close ends the relays. It fails if one had ended before.
 func (n network) close() (err error) {
 	var busiest Link

@@ -23,7 +23,9 @@ const relaysVariable = "LOCKSTEP_AUDIT_RELAYS"
 type Relay struct {
 	mu         sync.Mutex
 	cuts       map[[2]string]int // by the places that bytes go from and to
-	open, peak int               // connections
+	limit      Limit
+	busy       map[[2]string]time.Time // when each direction will have sent what it has taken
+	open, peak int                     // connections
 }
 
 // Link is the way from a place to a node.
@@ -39,6 +41,12 @@ type Cut struct {
 	Change   int
 }
 
+// Limit caps the bytes a second, each way, between two places. It replaces the last, and a Rate of 0 lifts it.
+type Limit struct {
+	Between [2]string
+	Rate    float64
+}
+
 type pipes struct {
 	io.Reader
 	io.WriteCloser
@@ -49,7 +57,7 @@ func ServeRelays() {
 	if os.Getenv(relaysVariable) == "" {
 		return
 	}
-	if err := rpc.Register(&Relay{cuts: map[[2]string]int{}}); err != nil {
+	if err := rpc.Register(&Relay{cuts: map[[2]string]int{}, busy: map[[2]string]time.Time{}}); err != nil {
 		log.Fatal(err)
 	}
 	rpc.ServeConn(pipes{os.Stdin, os.Stdout})
@@ -126,10 +134,38 @@ func (r *Relay) carry(from, to net.Conn, path [2]string, delay time.Duration) {
 		for r.isCut(path) {
 			time.Sleep(50 * time.Millisecond)
 		}
+		time.Sleep(r.queue(path, len(p.data)))
 		if _, err := to.Write(p.data); err != nil {
 			from.Close()
 		}
 	}
+}
+
+// queue is how long so many bytes must wait for a limited link. A single packet counts but goes first, as on a link that
+// queues fairly.
+func (r *Relay) queue(path [2]string, size int) time.Duration {
+	const packet, burst = 1500, 10 * time.Millisecond // the burst makes up for timers that are late
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.limit.Rate == 0 || r.limit.Between != path && r.limit.Between != [2]string{path[1], path[0]} {
+		return 0
+	}
+	if idle := time.Now().Add(-burst); r.busy[path].Before(idle) {
+		r.busy[path] = idle
+	}
+	r.busy[path] = r.busy[path].Add(time.Duration(float64(size) / r.limit.Rate * float64(time.Second)))
+	if size <= packet {
+		return 0
+	}
+	return time.Until(r.busy[path])
+}
+
+// Limit sets or lifts the limit.
+func (r *Relay) Limit(l Limit, _ *bool) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.limit = l
+	return nil
 }
 
 func (r *Relay) count(change int) {

@@ -61,3 +61,18 @@ func TestACutHoldsOnlyItsOwnLink(t *testing.T) {
 		t.Error("the byte was lost")
 	}
 }
+
+func TestALimitSlowsOnlyItsOwnLink(t *testing.T) {
+	r := Relay{busy: map[[2]string]time.Time{}, limit: Limit{[2]string{"a", "b"}, 100}}
+	for _, c := range []struct {
+		from, to string
+		size     int
+		want     time.Duration
+	}{
+		{"a", "b", 6000, time.Minute}, {"a", "b", 6000, 2 * time.Minute}, {"b", "a", 6000, time.Minute}, {"a", "c", 6000, 0}, {"a", "b", 10, 0},
+	} {
+		if got := r.queue([2]string{c.from, c.to}, c.size); got.Round(time.Minute) != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}

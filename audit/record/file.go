@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const version = "lockstep audit record 2"
+const version = "lockstep audit record 3"
 
 // Writer appends blocks to a record's file. It is safe for concurrent use.
 type Writer struct {

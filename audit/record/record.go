@@ -33,7 +33,7 @@ const (
 // Manifest is a request for a media playlist or an MPD. Its entries are recorded apart.
 type Manifest struct {
 	Exchange
-	DASH, Follower bool // a follower stays with one playlist in one region
+	DASH, Follower bool // a follower stays with one manifest in one region
 	Retried        bool // it was shed, and was sent again
 	Form           Form
 	From, To       int64
@@ -46,11 +46,18 @@ type Entry struct {
 	Channel, Track int32
 	Slot           int64
 	DASH, Gap      bool
-	Absent         bool  // an MPD that spans the slot offers players nothing for it
-	Period         int64 // its Period's id, in a live MPD
+	Absent         bool   // an MPD that spans the slot offers players nothing for it
+	Period         Period // in a live MPD
 	Name           int64
 	Length         int64 // microseconds in HLS, ticks in DASH
 	Date           int64 // Unix milliseconds, in HLS
+}
+
+// Period is how a live MPD places a track's segments in time.
+type Period struct {
+	ID     int64
+	Start  time.Duration
+	Offset int64 // presentationTimeOffset
 }
 
 // Sighting is the first time that an entry was seen.

@@ -27,18 +27,12 @@ func (j *judge) entries() {
 
 // dashEntries holds every entry of every MPD against HLS's. Where HLS had none, they must agree with each other.
 func (j *judge) dashEntries() {
-	first, periods := map[key]record.Entry{}, map[key]int64{}
+	first := map[key]record.Entry{}
 	for _, s := range j.Sightings {
 		if !s.DASH {
 			continue
 		}
 		k := key{s.Channel, s.Track, s.Slot}
-		if _, ok := periods[k]; !ok && s.Period != 0 {
-			periods[k] = s.Period
-		}
-		j.require(s.Period == 0 || s.Period == periods[k], Rewritten, k, s.At, func() string {
-			return fmt.Sprintf("it moved from Period %d to %d", periods[k], s.Period)
-		})
 		if _, ok := first[k]; !ok {
 			first[k] = s.Entry
 		}

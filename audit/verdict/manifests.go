@@ -23,7 +23,11 @@ func (j *judge) manifests(channel int32, all []*record.Manifest) {
 	var newest []*record.Manifest // each has a higher edge than the one before
 	for _, m := range all {
 		k := key{channel, m.Track, m.Last}
-		j.require(m.Status == http.StatusOK || j.mayTurnAway(m), Refused, key{channel, m.Track, m.To}, m.Got(), func() string { return j.describe(m) })
+		served := m.Status == http.StatusOK || j.mayTurnAway(m)
+		j.require(served, Refused, key{channel, m.Track, m.To}, m.Got(), func() string { return j.describe(m) })
+		if !served {
+			j.report.Counts["refused: "+formOf(m)]++
+		}
 		if m.Status != http.StatusOK {
 			continue
 		}
@@ -89,6 +93,17 @@ func (j *judge) rightRange(m *record.Manifest) bool {
 		return m.Type == "VOD" && m.First == max(first, m.From) && m.Last == m.To
 	}
 	return m.Type == "" && m.First == max(first, m.Last+1-j.cluster.Window) && m.Last >= m.To
+}
+
+const liveHLS, liveMPD = "live HLS", "live MPD"
+
+// formOf names a kind of manifest.
+func formOf(m *record.Manifest) string {
+	form := [...]string{"live", "live", "start=", "finished"}[m.Form]
+	if m.DASH {
+		return form + " MPD"
+	}
+	return form + " HLS"
 }
 
 func (j *judge) describe(m *record.Manifest) string {

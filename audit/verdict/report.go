@@ -16,7 +16,8 @@ const (
 	lagHealthy  = "media, three sites in touch"
 	lagSiteDown = "media, a site out"
 	lagGap      = "gaps"
-	lagResuming = "from the return of service"
+	lagResuming = "after a pause: " // and the form
+	lagDASH     = "live MPD behind live HLS"
 )
 
 // Finding is one broken check.

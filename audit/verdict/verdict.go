@@ -15,32 +15,33 @@ type Check string
 
 // The checks.
 const (
-	WrongCut     Check = "wrong-cut"
-	WrongSegment Check = "wrong-segment"
-	Unsaved      Check = "unsaved"
-	Unrepaired   Check = "unrepaired"
-	TwoBodies    Check = "two-bodies"
-	Unfetchable  Check = "unfetchable"
-	Backwards    Check = "backwards"
-	Rewritten    Check = "rewritten"
-	WrongRange   Check = "wrong-range"
-	TwoManifests Check = "two-manifests"
-	AvoidableGap Check = "avoidable-gap"
-	EarlyGap     Check = "early-gap"
-	Invented     Check = "invented"
-	GapServed    Check = "gap-served"
-	Late         Check = "late"
-	Refused      Check = "refused"
-	Unfilled     Check = "unfilled"
-	Malformed    Check = "malformed"
-	Unobserved   Check = "unobserved"
-	HiddenInDASH Check = "hidden-in-dash"
-	UnmarkedGap  Check = "unmarked-gap"
-	WrongMarker  Check = "wrong-marker"
-	WrongArchive Check = "wrong-archive"
-	Unarchived   Check = "unarchived"
-	Cacheable    Check = "cacheable"
-	WrongCopy    Check = "wrong-copy"
+	WrongCut       Check = "wrong-cut"
+	WrongSegment   Check = "wrong-segment"
+	Unsaved        Check = "unsaved"
+	Unrepaired     Check = "unrepaired"
+	TwoBodies      Check = "two-bodies"
+	Unfetchable    Check = "unfetchable"
+	Backwards      Check = "backwards"
+	Rewritten      Check = "rewritten"
+	WrongRange     Check = "wrong-range"
+	TwoManifests   Check = "two-manifests"
+	AvoidableGap   Check = "avoidable-gap"
+	EarlyGap       Check = "early-gap"
+	Invented       Check = "invented"
+	GapServed      Check = "gap-served"
+	Late           Check = "late"
+	Refused        Check = "refused"
+	Unfilled       Check = "unfilled"
+	Malformed      Check = "malformed"
+	Unobserved     Check = "unobserved"
+	HiddenInDASH   Check = "hidden-in-dash"
+	UnmarkedGap    Check = "unmarked-gap"
+	WrongMarker    Check = "wrong-marker"
+	WrongArchive   Check = "wrong-archive"
+	Unarchived     Check = "unarchived"
+	Cacheable      Check = "cacheable"
+	WrongCopy      Check = "wrong-copy"
+	NeedlessPeriod Check = "needless-period"
 )
 
 // key names a slot of a track.
@@ -87,6 +88,7 @@ func Judge(r *record.Record) (*Report, error) {
 		j.manifests(int32(channel), manifests)
 		j.lateness(int32(channel), manifests)
 	}
+	j.periods()
 	j.gaps()
 	j.archives(j.bodies())
 	j.caching()

@@ -40,6 +40,13 @@ func flawless() story {
 			s.Manifests = append(s.Manifests, record.Manifest{Exchange: e, Follower: true, Form: record.Blocking, To: slot, First: max(0, slot-2), Last: slot})
 		}
 	}
+	for slot := range int64(slots) {
+		e := record.Exchange{Node: north, Sent: record.Millis(slot*2000 + 2300), Took: 1, Status: 200}
+		s.Manifests = append(s.Manifests,
+			record.Manifest{Exchange: e, Follower: true, DASH: true, First: max(0, slot-2), Last: slot},
+			record.Manifest{Exchange: e, Follower: true, DASH: true, Form: record.Event, Type: "EVENT", Last: slot},
+			record.Manifest{Exchange: e, Follower: true, Form: record.Event, Type: "EVENT", Last: slot})
+	}
 	for i, at := range []record.Millis{12310, 39000} {
 		for _, node := range []int32{0, 2, 4, north, south} {
 			s.Bodies = append(s.Bodies, record.Body{
@@ -87,6 +94,33 @@ func (s story) stall(until record.Millis) {
 	last := int64(until-2300) / 2000
 	s.poll(until-1, last)
 	s.Manifests[len(s.Manifests)-1].Follower = true
+}
+
+// withhold takes two sites down from 17 s to 29 s, and has north's follower of one form get slot 8 only at a moment.
+func (s story) withhold(form string, until record.Millis) {
+	s.fault(record.Kill, 17000, 29000, "a", "b")
+	var resumed record.Manifest
+	s.Manifests = slices.DeleteFunc(s.Manifests, func(m record.Manifest) bool {
+		held := formOf(&m) == form && m.Last >= 8 && m.Sent < until
+		if held {
+			resumed = m
+		}
+		return held
+	})
+	resumed.Sent = until - resumed.Took
+	s.Manifests = append(s.Manifests, resumed)
+}
+
+// refuse has north answer 503 for a live MPD.
+func (s story) refuse(at record.Millis) {
+	s.Manifests = append(s.Manifests, record.Manifest{Exchange: record.Exchange{Node: north, Sent: at, Took: 1, Status: 503}, Follower: true, DASH: true})
+}
+
+// period has a live MPD show a slot's sound in a Period.
+func (s story) period(slot, id int64) *record.Period {
+	p := record.Period{ID: id, Start: time.Duration(id) * 2 * time.Second, Offset: id * 50000}
+	s.dash(record.Entry{Track: 1, Slot: slot, Name: slot * 50000, Length: 50000, Period: p})
+	return &s.Sightings[len(s.Sightings)-1].Period
 }
 
 func (s story) poll(at record.Millis, last int64) {
@@ -165,10 +199,22 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"DASH leaves a gap out", UnmarkedGap, func(s story) { s.rightGap(); s.dash(record.Entry{Slot: 8, Absent: true}) }},
 		{"DASH lists a gap as media", UnmarkedGap, func(s story) { s.rightGap(); s.dash(record.Entry{Slot: 8, Name: 400000, Length: 50000}) }},
 		{"DASH gives a gap another length", WrongCut, func(s story) { s.rightGap(); s.dash(record.Entry{Slot: 8, Gap: true, Name: 400000, Length: 49000}) }},
-		{"a slot changes its Period", Rewritten, func(s story) {
-			s.dash(record.Entry{Slot: 3, Name: 150000, Length: 50000, Period: 1})
-			s.dash(record.Entry{Slot: 3, Name: 150000, Length: 50000, Period: 2})
-		}},
+		{"a slot changes its Period", Rewritten, func(s story) { s.period(3, 1); s.period(3, 2) }},
+		{"a slot keeps its Period", none, func(s story) { s.period(3, 2); s.period(3, 2); s.period(9, 2) }},
+		{"a Period's start changes", Rewritten, func(s story) { s.period(3, 2); s.period(3, 2).Start++ }},
+		{"a Period's offset changes", Rewritten, func(s story) { s.period(3, 2); s.period(4, 2).Offset++ }},
+		{"a Period that had ended goes on", Rewritten, func(s story) { s.period(2, 2); s.period(15, 1) }},
+		{"a Period for no reason", NeedlessPeriod, func(s story) { s.period(8, 8) }},
+		{"a Period for no reason, before the window", NeedlessPeriod, func(s story) { s.period(15, 8) }},
+		{"Periods at a gap and after it", none, func(s story) { s.rightGap(); s.period(8, 8); s.period(9, 9) }},
+		{"a Period before a gap", NeedlessPeriod, func(s story) { s.rightGap(); s.period(7, 7) }},
+		{"a second Period after a gap", NeedlessPeriod, func(s story) { s.rightGap(); s.period(10, 10) }},
+		{"Periods around a pause", none, func(s story) { s.fault(record.Kill, 17000, 21000, "a", "b"); s.period(5, 5); s.period(13, 13) }},
+		{"a Period long before a pause", NeedlessPeriod, func(s story) { s.fault(record.Kill, 17000, 21000, "a", "b"); s.period(4, 4) }},
+		{"a Period long after a pause", NeedlessPeriod, func(s story) { s.fault(record.Kill, 17000, 21000, "a", "b"); s.period(14, 14) }},
+		{"a Period with a store cut off", none, func(s story) { s.cut(17000, 21000, []string{"a"}, []string{"b", "c"}); s.period(8, 8) }},
+		{"a Period with one link cut", NeedlessPeriod, func(s story) { s.cut(17000, 21000, []string{"a"}, []string{"b"}); s.period(8, 8) }},
+		{"a Period with a region and an encoder down", NeedlessPeriod, func(s story) { s.fault(record.Kill, 17000, 21000, "south", "a-encoder"); s.period(8, 8) }},
 		{"a DASH recording is short", WrongRange, func(s story) {
 			s.poll(30000, 7)
 			m := &s.Manifests[len(s.Manifests)-1]
@@ -199,7 +245,7 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"in one archive for too long", Unarchived, func(s story) { s.age(); s.file(0, 1) }},
 		{"a blocking reload may be kept for a second", none, func(s story) { s.Manifests[20].MaxAge = 1 }},
 		{"a blocking reload may be kept for two", Cacheable, func(s story) { s.Manifests[20].MaxAge = 2 }},
-		{"a poll may be kept", Cacheable, func(s story) { s.poll(12400, 5); s.Manifests[2*slots].MaxAge = 1 }},
+		{"a poll may be kept", Cacheable, func(s story) { s.poll(12400, 5); s.Manifests[len(s.Manifests)-1].MaxAge = 1 }},
 		{"an error may be kept", Cacheable, func(s story) { s.marker(7, 404); s.Bodies[10].MaxAge = 1 }},
 		{"window drops early", WrongRange, func(s story) { s.Manifests[20].First++ }},
 		{"append-only form drops", WrongRange, func(s story) { m := &s.Manifests[20]; m.Form, m.Type, m.From = record.Event, "EVENT", 2 }},
@@ -233,6 +279,13 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"late with one site down", Late, func(s story) { s.stall(25000); s.fault(record.Kill, 17000, 30000, "a") }},
 		{"paused with two sites down", none, func(s story) { s.stall(30000); s.fault(record.Kill, 17000, 29000, "a", "b") }},
 		{"slow to resume", Late, func(s story) { s.stall(36000); s.fault(record.Kill, 17000, 29000, "a", "b") }},
+		{"the live MPD resumes in time", none, func(s story) { s.withhold(liveMPD, 34900) }},
+		{"the live MPD is slow to resume", Late, func(s story) { s.withhold(liveMPD, 35200) }},
+		{"a start= playlist is slow to resume", Late, func(s story) { s.withhold("start= HLS", 35200) }},
+		{"a start= MPD is slow to resume", Late, func(s story) { s.withhold("start= MPD", 35200) }},
+		{"the live MPD is refused while catching up", none, func(s story) { s.withhold(liveMPD, 34900); s.refuse(34800) }},
+		{"the live MPD is refused after that", Refused, func(s story) { s.withhold(liveMPD, 34900); s.refuse(35200) }},
+		{"no MPD followed", Unobserved, func(s story) { s.Manifests = s.Manifests[:2*slots] }},
 		{"late in reach of one site", Late, func(s story) { s.stall(30000); s.cut(17000, 29000, []string{"south"}, []string{"a", "b"}) }},
 		{"paused in reach of none", none, func(s story) { s.stall(30000); s.cut(17000, 29000, []string{"south"}, []string{"a", "b", "c"}) }},
 		{"paused with one site wiped and one down", none, func(s story) {
@@ -257,6 +310,26 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 				t.Errorf("want only %q; got %v", c.want, report.Findings)
 			}
 		})
+	}
+}
+
+func TestEachFormHasItsOwnTimeToComeBack(t *testing.T) {
+	s := flawless()
+	s.stall(31000)
+	s.withhold(liveMPD, 33000)
+	s.withhold("start= HLS", 34000)
+	report, err := Judge(s.Record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]record.Millis{lagResuming + liveHLS: 2000, lagResuming + liveMPD: 4000, lagResuming + "start= HLS": 5000, lagDASH: 4000} {
+		var worst record.Millis
+		for _, lag := range report.Lags[name] {
+			worst = max(worst, lag.Waited)
+		}
+		if worst != want {
+			t.Errorf("%s: got %d ms, want %d", name, worst, want)
+		}
 	}
 }
 

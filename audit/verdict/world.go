@@ -25,6 +25,15 @@ func (s spans) touch(from, to record.Millis) bool {
 	return slices.ContainsFunc(s, func(s span) bool { return s.from <= to && from <= s.to })
 }
 
+// extend adds a span that starts no earlier than the last one ends.
+func (s spans) extend(from, to record.Millis) spans {
+	if n := len(s); n > 0 && s[n-1].to == from {
+		s[n-1].to = to
+		return s
+	}
+	return append(s, span{from, to})
+}
+
 type partition struct {
 	span
 	side map[int]int
@@ -173,6 +182,37 @@ func (w *world) allInTouch(channel int32, from, to record.Millis) bool {
 	return w.linked(s[0], s[1], from, to) && w.linked(s[0], s[2], from, to) && w.linked(s[1], s[2], from, to)
 }
 
+// unadmitted moves on by one tick the sites whose store forgot and has not been admitted since.
+func (w *world) unadmitted(channel int32, waiting [3]bool, from, to record.Millis) [3]bool {
+	for site, stores := range w.stores[channel] {
+		waiting[site] = touchAny(w.forgot, stores, from, to) || waiting[site] && !w.allInTouch(channel, from-admission, to)
+	}
+	return waiting
+}
+
+// hindered gives the times at which some store of a channel could not decide slots, and those at which none could.
+func (w *world) hindered(channel int32, until record.Millis) (some, all spans) {
+	s := w.stores[channel]
+	var waiting [3]bool
+	for from := record.Millis(0); from <= until; from += tick {
+		to := from + tick
+		waiting = w.unadmitted(channel, waiting, from, to)
+		pairs := 0
+		for a := range waiting {
+			if b := (a + 1) % 3; !waiting[a] && !waiting[b] && w.linked(s[a], s[b], from, to) {
+				pairs++
+			}
+		}
+		if pairs < 2 {
+			some = some.extend(from, to)
+		}
+		if pairs == 0 {
+			all = all.extend(from, to)
+		}
+	}
+	return some, all
+}
+
 // duty gives, for each tick, how long a packager has owed a channel promise 5 without a break: it runs, two sites are
 // healthy and in touch, and it reaches one of them. A store that forgot is not healthy until both peers admit it.
 func (w *world) duty(channel, packager int32, until record.Millis) []record.Millis {
@@ -182,9 +222,7 @@ func (w *world) duty(channel, packager int32, until record.Millis) []record.Mill
 	var run record.Millis
 	for i := range lasted {
 		from, to := record.Millis(i*tick), record.Millis(i*tick+tick)
-		for site := range waiting {
-			waiting[site] = touchAny(w.forgot, s[site], from, to) || waiting[site] && !w.allInTouch(channel, from-admission, to)
-		}
+		waiting = w.unadmitted(channel, waiting, from, to)
 		owed := false
 		for a := range waiting {
 			b := (a + 1) % 3

@@ -54,9 +54,13 @@ type run struct {
 	R int64  `xml:"r,attr"`
 }
 
+func isoDuration(text string) (time.Duration, error) {
+	return time.ParseDuration(strings.ToLower(strings.TrimPrefix(text, "PT")))
+}
+
 // isoSlots reads a duration that must be a whole number of slots.
 func isoSlots(text string, ch *layout.Channel) (int64, error) {
-	d, err := time.ParseDuration(strings.ToLower(strings.TrimPrefix(text, "PT")))
+	d, err := isoDuration(text)
 	slots := (d + ch.Segment()/2) / ch.Segment()
 	if err != nil || (d-slots*ch.Segment()).Abs() > time.Millisecond {
 		return 0, fmt.Errorf("%q is not a whole number of slots", text)
@@ -111,8 +115,8 @@ func parseDASH(body []byte, ch *layout.Channel, asked record.Manifest) (listing,
 				return listing{}, fmt.Errorf("%s has slot %d twice, or outside its Period or the range", ch.Tracks[e.Track].Name, e.Slot)
 			}
 			listed[key] = true
-			if l.kind == "" {
-				e.Period = p.ID
+			if l.kind != "" {
+				e.Period = record.Period{}
 			}
 			l.entries = append(l.entries, e)
 		}
@@ -147,11 +151,18 @@ func (p period) checkTimes(ch *layout.Channel, origin time.Time, end int64, open
 
 // entries leaves out media that players are told to skip.
 func (p period) entries(ch *layout.Channel) (all []record.Entry, err error) {
+	start, err := isoDuration(p.Start)
+	if err != nil {
+		return nil, err
+	}
 	for _, set := range p.Sets {
 		for _, r := range set.Representations {
 			entries, err := r.entries(ch, ch.Start(p.ID))
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", r.ID, err)
+			}
+			for i := range entries {
+				entries[i].Period = record.Period{ID: p.ID, Start: start, Offset: r.Template.Offset}
 			}
 			if set.Essential == nil || r.Template.Failover != nil {
 				all = append(all, entries...)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -62,10 +63,11 @@ func TestPlaylist(t *testing.T) {
 
 func TestMPD(t *testing.T) {
 	got, err := parseDASH([]byte(dynamic), testChannel(t), record.Manifest{})
+	media, gap := record.Period{ID: 2, Start: 4 * time.Second, Offset: 100000}, record.Period{ID: 4, Start: 8 * time.Second, Offset: 200000}
 	want := listing{first: 2, last: 4, entries: []record.Entry{
-		{Slot: 2, DASH: true, Period: 2, Name: 100000, Length: 50000},
-		{Slot: 3, DASH: true, Period: 2, Name: 150000, Length: 50000},
-		{Slot: 4, DASH: true, Period: 4, Name: 200000, Length: 50000, Gap: true},
+		{Slot: 2, DASH: true, Period: media, Name: 100000, Length: 50000},
+		{Slot: 3, DASH: true, Period: media, Name: 150000, Length: 50000},
+		{Slot: 4, DASH: true, Period: gap, Name: 200000, Length: 50000, Gap: true},
 	}}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)

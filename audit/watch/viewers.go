@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 type channelState struct {
 	sync.Mutex
 	oldest, edge int64
+	moved        chan struct{} // closed and replaced when the edge moves
 	entries      map[record.Entry]bool
 	stores       [3][]int // at each site: all of them, until one has shown a copy
 }
@@ -26,10 +28,36 @@ func (w *watcher) seen(channel int32) (oldest, edge int64) {
 	return state.oldest, state.edge
 }
 
+// awaitEdge reports whether some region listed a later slot before ctx ended.
+func (w *watcher) awaitEdge(ctx context.Context, channel int32, past int64) bool {
+	state := &w.channels[channel]
+	for ctx.Err() == nil {
+		state.Lock()
+		edge, moved := state.edge, state.moved
+		state.Unlock()
+		if edge > past {
+			return true
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
 func (w *watcher) startViewers(ctx context.Context) {
 	tracksEach := max(1, mostFollowers/len(w.cluster.Channels)/len(w.packagers))
 	for c, ch := range w.cluster.Channels {
-		w.channels[c].entries = map[record.Entry]bool{}
+		w.channels[c].entries, w.channels[c].moved = map[record.Entry]bool{}, make(chan struct{})
+		for i := range min(max(1, mostPollers/len(w.cluster.Channels)), len(w.packagers)) {
+			e := record.Exchange{Node: w.packager(c+i, int32(c)), Channel: int32(c)}
+			track := e
+			track.Track = int32((c + i) % len(ch.Tracks))
+			for _, m := range []record.Manifest{{Exchange: e, DASH: true}, {Exchange: e, DASH: true, Form: record.Event}, {Exchange: track, Form: record.Event}} {
+				w.tasks.Go(func() { w.poll(ctx, m) })
+			}
+		}
 		for region := range w.packagers {
 			for i := range min(tracksEach, len(ch.Tracks)) {
 				e := record.Exchange{Node: w.packager(region, int32(c)), Channel: int32(c), Track: int32((c + region + i) % len(ch.Tracks))}
@@ -67,6 +95,33 @@ func (w *watcher) follow(ctx context.Context, e record.Exchange) {
 				break
 			}
 			m = record.Manifest{Exchange: e, Follower: true, Form: record.Blocking, To: m.Last + 1}
+		}
+	}
+}
+
+// poll follows a manifest without blocking reloads. It asks as soon as any region has listed a slot that it has not got,
+// and keeps asking until it has. Its start= is the last slot that it got, so that it spans any pause.
+func (w *watcher) poll(ctx context.Context, blank record.Manifest) {
+	const again, retryAfter = 100 * time.Millisecond, 1000
+	blank.Follower = true
+	var last int64
+	var shed record.Millis // the first 503 since the last manifest
+	for w.awaitEdge(ctx, blank.Channel, last) {
+		m := blank
+		if m.Form == record.Event {
+			oldest, _ := w.seen(m.Channel)
+			m.From = max(oldest, last)
+		}
+		w.ask(ctx, w.followers, &m)
+		if m.Status == http.StatusServiceUnavailable && m.Form == record.Event {
+			shed = cmp.Or(shed, m.Got())
+			m.Retried = m.Sent < shed+retryAfter
+		}
+		w.keep(ctx, m)
+		if m.Last > last {
+			last, shed = m.Last, 0
+		} else {
+			sleep(ctx, again)
 		}
 	}
 }
@@ -174,7 +229,10 @@ func (w *watcher) notice(ctx context.Context, m record.Manifest, entries []recor
 	if previous == 0 {
 		state.oldest = m.Last
 	}
-	state.edge = max(previous, m.Last)
+	if m.Last > previous {
+		close(state.moved)
+		state.edge, state.moved = m.Last, make(chan struct{})
+	}
 	for _, e := range entries {
 		e.Channel = m.Channel
 		if !state.entries[e] {

@@ -20,9 +20,10 @@ import (
 	"lockstep/audit/record"
 )
 
-// Each follower has a socket, and a read may have three. With the idle ones, they stay under 18,000.
+// Each follower and poller has a socket, and a read may have three. With the idle ones, they stay under 18,000.
 const (
 	mostFollowers = 12000
+	mostPollers   = 400 // of each of three forms
 	mostHops      = 1000
 	mostReads     = 400
 	mostRereads   = 16
