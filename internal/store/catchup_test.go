@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
 )
 
 func TestAReturningSiteFetchesTheNewestSlotsFirstAndFewAtOnce(t *testing.T) {
@@ -33,6 +34,34 @@ func TestAReturningSiteFetchesTheNewestSlotsFirstAndFewAtOnce(t *testing.T) {
 	for _, slot := range b.Slots(r.ch, 101, 121) {
 		if !slot.Tracks[0].Held {
 			t.Errorf("slot %d is not filled in: %+v", slot.Slot, slot.Tracks[0])
+		}
+	}
+}
+
+func TestTheBacklogTricklesUntilTheWindowHasArrivedAndIsThenAnnounced(t *testing.T) {
+	r := newTrio(t)
+	a, b := r.hosts[0], r.hosts[1]
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	r.hosts = []*host{a}
+	r.supply(101, 131, 1, a)
+
+	r.hosts, b.stalled = []*host{a, b}, true
+	b.mustOpen()
+	r.run(startDelay + time.Second/2)
+	old := slices.DeleteFunc(slices.Clone(b.fetched), func(f Fetch) bool { return !f.Background })
+	if len(old) > trickle || len(b.fetched)-len(old) < int(r.cluster.Window) {
+		t.Fatalf("with none of the window in hand, it has asked for %v", b.fetchedSlots())
+	}
+	b.stalled = false
+	for _, f := range slices.Backward(b.fetched) {
+		b.finishFetch(f)
+	}
+	r.check(a.Receive("p", wire.Seal(wire.Header{}, nil), r.now))
+	r.run(time.Second)
+	for n := timeline.Slot(101); n < 131; n++ {
+		if !slices.Contains(r.listed, n) {
+			t.Fatalf("a packager that did not ask was not told of slot %d: %v", n, r.listed)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (f *flow) end(size int64, took time.Duration) {
 // hasRoom reports whether a lane may start another fetch from a peer.
 func (f *fetches) hasRoom(l lane, from *peer) bool {
 	flow, most := &f.flows[l][from.site], maxFetches[l]
-	if l > catchUpLane && len(f.waiting[from.site]) > 0 {
+	if l > catchUpLane && (len(f.waiting[from.site]) > 0 || f.flows[catchUpLane][from.site].running > 0) {
 		most = trickle
 	}
 	return flow.running < most && (l == liveLane || flow.bytes < firstFlow+flow.growth)

@@ -70,6 +70,8 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 
 func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	s := t.ch.s
+	open := t.open.At(from)
+	voted := open != nil && open.Val.Mine().Voted
 	kept, delivered := t.closeRuns(from, to, choice.Value)
 	e := entry{Choice: choice, own: delivered}
 	if !kept.IsGap() {
@@ -92,7 +94,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	if s.recovery.running && t.ch.late(from) > s.since(s.recovery.beganAt) {
 		s.recovery.learnedAt = s.now.Mono // later slots do not count: the other sites may be publishing
 	}
-	t.ch.announce(from, to)
+	t.ch.announce(from, to, voted)
 }
 
 // hold notes that this store has slot n's bytes, and tells its peers unless the outcome says so.

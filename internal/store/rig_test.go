@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/config"
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
 )
 
 // trio is three stores with a perfect network and disk. Faults are the business of test/sim.
@@ -19,7 +20,8 @@ type trio struct {
 	now     timeline.Instant
 	hosts   []*host
 	queue   []func()
-	sent    [][]byte // every envelope from b to a
+	sent    [][]byte        // every envelope from b to a
+	listed  []timeline.Slot // the first slot of every row from a to the packager
 }
 
 type host struct {
@@ -102,6 +104,15 @@ func (r *trio) deliver(n timeline.Slot, copies ...string) {
 func (h *host) Send(to string, envelope []byte) {
 	if h.name == "b" && to == "a" {
 		h.sent = append(h.sent, envelope)
+	}
+	if h.name == "a" && to == "p" {
+		_, items, err := wire.Open(envelope)
+		h.check(err)
+		for _, item := range items {
+			if row, ok := item.Message.(*wire.Row); ok {
+				h.listed = append(h.listed, row.From)
+			}
+		}
 	}
 	for _, peer := range h.hosts {
 		if peer.name == to {

@@ -38,9 +38,13 @@ func (ch *channel) top() timeline.Slot {
 	return top
 }
 
-// announce tells packagers of the live rows that a new outcome completes. They ask for older ones.
-func (ch *channel) announce(from, to timeline.Slot) {
-	for from = max(from, ch.top()-2*ch.s.cluster.Window); ; {
+// announce tells packagers of the live rows that a new outcome completes, and of some older ones if
+// this store has voted on them. They ask for the rest.
+func (ch *channel) announce(from, to timeline.Slot, voted bool) {
+	for told, live := 0, ch.top()-2*ch.s.cluster.Window; ; told++ {
+		if !voted || told >= wire.MaxRows {
+			from = max(from, live)
+		}
 		row, ok := ch.rowFrom(from, to)
 		if !ok {
 			return

@@ -129,10 +129,15 @@ func (s *Shelf) Live(ref Ref, choice outcome.Choice, done func(*Segment, error))
 // The error is flight.ErrShed if too many viewers are rewinding.
 func (s *Shelf) Rewind(ref Ref, done func(*Segment, error)) {
 	s.load(&s.rewind, ref, done, func(ctx context.Context) (*Segment, error) {
-		if choice, ok := s.sources.Choice(ref); ok {
-			return s.chosen(ctx, ref, choice, true)
+		choice, ok := s.sources.Choice(ref)
+		if !ok {
+			segment, err := s.archived(ctx, ref)
+			// After a pause, another region may have heard of an old slot a moment sooner.
+			if choice, ok = s.sources.Choice(ref); err == nil || !ok {
+				return segment, err
+			}
 		}
-		return s.archived(ctx, ref)
+		return s.chosen(ctx, ref, choice, true)
 	})
 }
 

@@ -71,6 +71,7 @@ type rig struct {
 	ch       *config.Channel
 	stores   []*store
 	archived []byte // nil if the archive has nothing
+	unheard  bool   // the outcome comes only while the archive is asked
 }
 
 func simulate(t *testing.T, stores []*store, test func(*rig)) {
@@ -82,7 +83,7 @@ func simulate(t *testing.T, stores []*store, test func(*rig)) {
 	})
 }
 
-func (r *rig) Choice(segments.Ref) (outcome.Choice, bool) { return choice, true }
+func (r *rig) Choice(segments.Ref) (outcome.Choice, bool) { return choice, !r.unheard }
 
 func (r *rig) Holders(segments.Ref, outcome.Choice) (holders []segments.Holder) {
 	for i, s := range r.stores {
@@ -93,6 +94,9 @@ func (r *rig) Holders(segments.Ref, outcome.Choice) (holders []segments.Holder) 
 }
 
 func (r *rig) Archived(context.Context, segments.Ref) ([]byte, error) {
+	if r.unheard {
+		r.unheard = false
+	}
 	if r.archived == nil {
 		return nil, errors.New("not archived")
 	}
@@ -185,6 +189,15 @@ func TestTheArchiveIsTheLastResortAndIsCheckedToo(t *testing.T) {
 		}
 		r.archived = media
 		r.liveTakes(1, 0)
+	})
+}
+
+func TestARewindUsesAnOutcomeThatCameWhileItAskedTheArchive(t *testing.T) {
+	simulate(t, []*store{good(ms)}, func(r *rig) {
+		r.unheard = true
+		if _, err := r.await(func(done func(*segments.Segment, error)) { r.Rewind(r.ref(1), done) }); err != nil {
+			t.Fatal(err)
+		}
 	})
 }
 
