@@ -18,10 +18,17 @@ type repair struct {
 	askedAt time.Duration // when peers were asked whether they hold it; 0 if they were not
 }
 
-// needs reports whether a segment would be at fewer than two sites without this store: its site was
-// counted as a holder, or another holder is presumed down.
+// needs reports whether a segment would be at fewer than two sites without this store: it is
+// counted on, or another holder is presumed down.
 func (t *track) needs(e *entry) bool {
-	return !e.IsGap() && !e.held && e.Holders&t.ch.missed.With(t.ch.s.site) != 0
+	return !e.IsGap() && !e.held && (t.countedOn(e) || e.Holders&t.ch.missed != 0)
+}
+
+// countedOn reports whether this site is one of a segment's holders. One that is unsure is, until
+// each peer has itself said that it holds the bytes.
+func (t *track) countedOn(e *entry) bool {
+	site := t.ch.s.site
+	return e.Holders.Has(site) || e.unsure && e.shown.With(site) != 1<<outcome.Sites-1
 }
 
 func (t *track) queueRepair(n timeline.Slot) {
@@ -46,7 +53,7 @@ func (ch *channel) watchHolders() {
 	}
 	for _, t := range ch.tracks {
 		for _, e := range t.ledger[t.ledger.Search(ch.archivedBelow()):] {
-			if t.needs(&e.Val) && !e.Val.Holders.Has(ch.s.site) {
+			if t.needs(&e.Val) && !t.countedOn(&e.Val) {
 				t.queueRepair(e.From)
 			}
 		}
@@ -79,9 +86,9 @@ func (s *Store) startRepairs() {
 		next := (*queue)[len(*queue)-1]
 		t, e := next.t, next.t.ledger.At(next.slot)
 		archived := next.slot < t.ch.archivedBelow()
-		if e == nil || !t.needs(&e.Val) || !e.Val.Holders.Has(s.site) && archived {
+		if e == nil || !t.needs(&e.Val) || !t.countedOn(&e.Val) && archived {
 			t.ch.unrepaired--
-		} else if queue == &f.repairs && (archived || t.safeElsewhere(&e.Val)) {
+		} else if queue == &f.repairs && (archived && !e.Val.unsure || t.safeElsewhere(&e.Val)) {
 			f.spares = append(f.spares, next)
 		} else if queue == &f.repairs && next.askedAt == 0 && t.askWhoHolds(next.slot, &e.Val) {
 			f.asked = append(f.asked, repair{t, next.slot, s.now.Mono})

@@ -165,6 +165,7 @@ func (s *Store) forget(known witness.Stamp, why string) {
 		ch.resetClaims()
 		for _, t := range ch.tracks {
 			t.disown()
+			t.doubtHolders()
 		}
 	}
 	s.commits.checkpointDue = true

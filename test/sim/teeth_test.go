@@ -71,7 +71,7 @@ var bugs = []bug{
 	{"a restart forgets which files hold undecided copies", "store/load.go",
 		"				files.countMedia(c.At, 1)\n", "				_ = c\n"},
 	{"a lost copy is not fetched again", "store/repair.go",
-		"t.ch.missed.With(t.ch.s.site) != 0", "t.ch.missed != 0"},
+		"t.countedOn(e) || e.Holders&t.ch.missed != 0", "e.Holders&t.ch.missed != 0"},
 	{"a copy is listed under another init segment", "store/copies.go",
 		"case !bytes.Equal(init, t.inits.decided):", "case bytes.Equal(init, nil):"},
 	{"deadlines follow the host's clock", "store/deadline.go",
