@@ -57,7 +57,7 @@ func (t *track) stepDue(from, to timeline.Slot, most int) (effort int) {
 			from, effort = r.To, effort+1
 			continue
 		}
-		r = t.runAt(max(from, r.From), min(r.To, to))
+		r = t.runAt(max(from, r.From), to)
 		from, effort = r.To, effort+stepEffort
 		t.step(r)
 	}

@@ -64,12 +64,14 @@ func (t *track) newRun() run {
 	return run{Contest: agreement.Contest{Slot: agreement.Slot{Me: t.ch.s.site}}, sentAt: t.ch.s.now.Mono}
 }
 
-// runAt returns a run that starts at the undecided slot n and ends by limit, making or splitting one
-// as needed. Its slots share a seat and a role, and a live slot is always alone.
+// runAt returns a run that starts at the undecided slot n and ends by limit, making, splitting or
+// joining runs as needed. Its slots share a seat and a role, and a live slot is always alone.
 func (t *track) runAt(n, limit timeline.Slot) *span.Span[run] {
 	if limit > n+1 {
 		_, roleEnd := t.ch.roleAt(n)
-		limit = max(n+1, min(limit, t.ch.seatAt(n).to, roleEnd, t.ch.liveFrom()))
+		if limit = min(limit, t.ch.seatAt(n).to, roleEnd); n < t.ch.horizon() {
+			limit = max(n+1, min(limit, t.ch.liveFrom()))
+		}
 	}
 	if t.open.At(n) == nil {
 		_, limit = t.open.Hole(n, limit)
@@ -77,6 +79,7 @@ func (t *track) runAt(n, limit timeline.Slot) *span.Span[run] {
 		t.open.Set(n, limit, t.newRun())
 	}
 	t.open.Split(n)
+	t.join(t.open.Search(n), limit)
 	if t.open.At(n).To > limit {
 		t.open.Split(limit)
 	}
@@ -99,16 +102,36 @@ func (t *track) openHoles(from, to timeline.Slot) {
 func (t *track) mergeBacklog() {
 	last := t.open.Search(t.ch.liveFrom()) - 1
 	for i := last; i > max(0, last-3); i-- {
-		a, b := &t.open[i-1], &t.open[i]
-		offered := a.Val.Records[0].Offered() || a.Val.Records[1].Offered() || a.Val.Records[2].Offered()
-		if a.To == b.From && a.From != wire.InitSlot && a.Val.Records == b.Val.Records && a.Val.Lent == b.Val.Lent && !offered && !a.Val.hasMedia() && !b.Val.hasMedia() {
-			t.open.Set(a.From, b.To, a.Val)
-		}
+		t.join(i-1, t.open[i].To)
 	}
 }
 
+// join extends the i-th run over those after it that stand alike and end by limit.
+func (t *track) join(i int, limit timeline.Slot) {
+	first := &t.open[i]
+	if first.To >= limit || first.From == wire.InitSlot || first.Val.hasMedia() {
+		return
+	}
+	end, own := first.To, first.Val.own
+	for j := i + 1; j < len(t.open) && t.open[j].From == end && t.open[j].To <= limit; j++ {
+		next := &t.open[j].Val
+		if next.Records != first.Val.Records || next.heardIn != first.Val.heardIn || next.hasMedia() {
+			break
+		}
+		end, own = t.open[j].To, min(own, next.own)
+	}
+	first.Val.own = own
+	t.open.Set(first.From, end, first.Val)
+}
+
+// hasMedia reports whether any site is known to have a copy.
 func (r *run) hasMedia() bool {
-	return !r.copies[0].IsGap() || !r.Records[0].Vote.IsGap() || !r.Records[1].Vote.IsGap() || !r.Records[2].Vote.IsGap()
+	for site := range r.Records {
+		if record := &r.Records[site]; record.Offered() || !record.Vote.IsGap() || !r.Lent[site].IsGap() {
+			return true
+		}
+	}
+	return !r.copies[0].IsGap()
 }
 
 // closeRuns drops the runs of [from, to) and frees their copies, but for one of the value kept.

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/agreement"
+	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
+)
+
+const day timeline.Slot = 43200
+
+// afterADay returns a trio that has decided slot 100, and then stood still for a day.
+func afterADay(t *testing.T) *trio {
+	r := newTrio(t)
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	r.now = timeline.Instant{Mono: r.now.Mono + 24*time.Hour, Wall: r.now.Wall.Add(24 * time.Hour)}
+	r.sent = nil
+	return r
+}
+
+func (r *trio) messagesSent() (n int) {
+	for _, envelope := range r.sent {
+		_, items, err := wire.Open(envelope)
+		r.check(err)
+		n += len(items)
+	}
+	return n
+}
+
+// A clock that was wrong leaves a run for each slot that it took to be live.
+func TestABacklogInPiecesIsDecidedAsARange(t *testing.T) {
+	for _, split := range [][]int{{0}, {1}, {2}, {0, 1, 2}} {
+		r := afterADay(t)
+		for _, i := range split {
+			tr := r.hosts[i].channels[r.ch.ID()].tracks[0]
+			for n := timeline.Slot(101); n < day; n++ {
+				tr.runAt(n, n+1)
+			}
+		}
+		r.run(5 * time.Second)
+		for _, h := range r.hosts {
+			if from, to := h.channels[r.ch.ID()].tracks[0].ledger.Hole(100, day); from < to {
+				t.Fatalf("in pieces at %v: %s has not decided slot %d", split, h.name, from)
+			}
+		}
+		if n := r.messagesSent(); n > 300 {
+			t.Fatalf("in pieces at %v: b sent a %d messages", split, n)
+		}
+	}
+}
+
+func TestTheSlotsBelowAVoteFarBeyondTheHorizonStayOneRun(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 101, 1, r.hosts...)
+	r.hosts = r.hosts[1:2]
+	tr := r.hosts[0].channels[r.ch.ID()].tracks[0]
+	tr.open.Set(101, day, tr.newRun())
+	tr.runAt(day, day+1).Val.Vote(agreement.NewBallot(1, 1), outcome.Decree{})
+	r.sent = nil
+	if r.run(time.Second); len(tr.open) > 10 || r.messagesSent() > 100 {
+		t.Fatalf("it has %d runs, and sent %d messages", len(tr.open), r.messagesSent())
+	}
+}
+
+func TestRunsThatDifferAreNotJoined(t *testing.T) {
+	for name, change := range map[string]func(*run){
+		"promise":     func(r *run) { r.Records[0].Promised = agreement.NewBallot(1, 0) },
+		"incarnation": func(r *run) { r.heardIn[1]++ },
+		"copy":        func(r *run) { r.copies[0].Value = outcome.Of([]byte("x")) },
+		"loan":        func(r *run) { r.Lent[1] = outcome.Of([]byte("x")) },
+	} {
+		r := afterADay(t)
+		a := r.hosts[0]
+		a.advance(r.now)
+		tr := a.channels[r.ch.ID()].tracks[0]
+		for n := timeline.Slot(200); n < 210; n++ {
+			tr.runAt(n, n+1)
+		}
+		change(&tr.open.At(205).Val)
+		if below, at := tr.runAt(200, 210).To, tr.runAt(205, 210).To; below != 205 || at != 206 {
+			t.Errorf("with another %s at slot 205, runs end at %d and %d", name, below, at)
+		}
+	}
+}
