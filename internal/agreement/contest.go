@@ -102,7 +102,7 @@ func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
 func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
 	for _, site := range sc.Order {
 		if v := c.Records[site].Offer.Value; c.obtainable(sc, v) {
-			return c.decree(sc, v), true
+			return c.decree(v, sc.Paused), true
 		}
 		if c.offerExpected(sc, site) {
 			break

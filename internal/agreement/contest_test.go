@@ -198,21 +198,44 @@ func TestALateSlotFollowsThePeersMarkAndNeedsNoBallot(t *testing.T) {
 	if c.Step(&sc); c.Mine() != (Record{Offer: marked, Voted: true, Vote: marked}) {
 		t.Fatalf("its record is %+v", c.Mine())
 	}
+	for _, plain := range c.Others() {
+		c = Contest{}
+		sc.Peers[2].Live = true
+		c.Hear(plain, Record{Offer: x})
+		c.Hear(c.third(plain), Record{Offer: marked})
+		if c.Step(&sc); c.Mine().Offer != x {
+			t.Errorf("site %d saw no pause, and the record is %+v", plain, c.Mine())
+		}
+	}
+}
+
+func TestASiteWaitsASegmentForItsOwnEncoderFromWhenAPeersDelivered(t *testing.T) {
+	for trailing, want := range map[time.Duration]bool{segment - step: false, segment + step: true} {
+		var c Contest
+		sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Trailing: trailing}
+		sc.Peers[1].Live = true
+		c.Hear(1, Record{Offer: x})
+		if _, fetches := c.Step(&sc); fetches != want {
+			t.Errorf("%v behind its peer, it fetches: %t", trailing, fetches)
+		}
+	}
 }
 
 func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testing.T) {
 	for name, c := range map[string]struct {
 		missedBefore time.Duration // the two met
+		short        bool
 		peer         Stage
 		want         time.Duration
 	}{
-		"both have just started":       {0, NoCopy, LongPatience},
-		"this site has long missed it": {time.Minute, NoCopy, rejoinPatience},
-		"the peer has given up on it":  {0, GivenUp, rejoinPatience},
-		"it left shortly before":       {4 * time.Second, NoCopy, LongPatience - 4*time.Second},
+		"both have just started":       {0, true, NoCopy, LongPatience},
+		"this site has long missed it": {time.Minute, true, NoCopy, rejoinPatience},
+		"but it made no copy at all":   {time.Minute, false, NoCopy, LongPatience},
+		"the peer has given up on it":  {0, false, GivenUp, rejoinPatience},
+		"it left shortly before":       {4 * time.Second, true, NoCopy, LongPatience - 4*time.Second},
 	} {
 		var contest Contest
-		sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true, Expired: true, Backlog: true}
+		sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true, Expired: true, Backlog: true, Short: c.short}
 		sc.Peers[1].Live, sc.Peers[2].Missed = true, c.missedBefore
 		contest.Hear(1, Record{Stage: c.peer})
 		third := &sc.Peers[2]

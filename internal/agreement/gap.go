@@ -20,8 +20,8 @@ func (c *Contest) advanceStage(sc *Scene) {
 	c.Hear(c.Me, Record{Stage: stage})
 }
 
-// gapAgreed needs the word of all three sites, or two that have each given up on the third by their
-// own judgement. So no site can force a gap alone, whatever its clock or its links, unless one of
+// gapAgreed needs the word of all three sites, or two that have each waited for the third
+// themselves. So no site can force a gap alone, whatever its clock or its links, unless one of
 // its peers abstains and has no word to give.
 func (c *Contest) gapAgreed(sc *Scene) bool {
 	mine, others := c.Mine(), c.Others()
@@ -52,8 +52,9 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	case c.empty(site):
 		return false
 	case !peer.Live:
-		// A site that was gone long before the other two met is not one that starts a moment after them.
-		gone := peer.Missed >= LongPatience || c.Records[c.third(site)].Stage == GivenUp
+		// A site that is long gone is not one that starts a moment after the others, and if this site's
+		// encoder was at work on the slot, only a drop-out is at stake and not a whole outage.
+		gone := sc.Short && peer.Missed >= LongPatience || c.Records[c.third(site)].Stage == GivenUp
 		return peer.Silent >= LongPatience || sc.Expired && (peer.Silent >= sc.patience() || gone && peer.Silent >= rejoinPatience)
 	case !sc.Expired:
 		return false

@@ -2,10 +2,9 @@ package agreement
 
 import "lockstep/internal/outcome"
 
-// decree returns what this site would have decided for v. A needless mark of a pause costs viewers a
+// decree returns v with its mark. A needless mark of a pause costs viewers a
 // DASH Period, so any site's word that there was no pause prevails.
-func (c *Contest) decree(sc *Scene, v outcome.Value) outcome.Decree {
-	paused := sc.Paused
+func (c *Contest) decree(v outcome.Value, paused bool) outcome.Decree {
 	for _, r := range c.Records {
 		paused = paused && (!r.Offered() || r.Offer.Paused)
 	}
@@ -18,13 +17,11 @@ func (c *Contest) offer(sc *Scene) {
 	if c.Mine().Offered() || sc.Held[0].IsGap() {
 		return
 	}
-	d := c.decree(sc, sc.Held[0])
+	paused := sc.Paused
 	for _, peer := range c.Others() {
-		if theirs := c.Records[peer].Offer; sc.Overdue && sc.Peers[peer].Live && theirs.Value == d.Value {
-			d = theirs
-		}
+		paused = paused || sc.Overdue && sc.Peers[peer].Live && c.Records[peer].Offer == outcome.Decree{Value: sc.Held[0], Paused: true}
 	}
-	c.Offer(d)
+	c.Offer(c.decree(sc.Held[0], paused))
 }
 
 // differingOffers reports whether two offers call for a higher ballot. A site that is cut off takes

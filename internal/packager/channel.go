@@ -86,7 +86,7 @@ func (ch *channel) hearRow(row outcome.Row) {
 		return
 	}
 	for _, known := range ch.rows.Within(from, to) {
-		if !slices.EqualFunc(known.Val, row.Tracks, func(a, b outcome.Choice) bool { return a.Decree() == b.Decree() }) {
+		if !slices.EqualFunc(known.Val, row.Tracks, func(a, b outcome.Choice) bool { return a.Value == b.Value }) {
 			ch.halt("a slot has two outcomes", "slot", max(from, known.From))
 			return
 		}

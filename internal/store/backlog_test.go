@@ -86,3 +86,55 @@ func TestRunsThatDifferAreNotJoined(t *testing.T) {
 		}
 	}
 }
+
+// Site c alone has the media of an outage, and comes back 4 s after b.
+func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
+	for name, c := range map[string]struct {
+		short, restarts bool
+		headStart       time.Duration // of a, before b
+		gap             bool
+	}{
+		"a's encoder was down":                 {headStart: 11 * time.Second},
+		"a was down, and starts well before b": {restarts: true, headStart: 11 * time.Second},
+		"a has a short copy":                   {short: true, headStart: 11 * time.Second, gap: true},
+		"but has just been paused":             {short: true},
+	} {
+		r := newTrio(t)
+		all := r.hosts
+		r.supply(100, 101, 1, all...)
+		r.run(time.Second)
+		r.hosts = all[2:]
+		r.supply(101, 131, 1, all[2])
+		if r.hosts = all[:1]; c.restarts {
+			all[0].mustOpen()
+		} else if c.short {
+			all[0].complete(r.ch, 109, 1)
+			all[0].Short(Ref{r.ch, 0, 110}, r.now)
+			all[0].complete(r.ch, 111, 1)
+		}
+		r.run(c.headStart)
+		r.hosts = all[:2]
+		all[1].mustOpen()
+		r.run(4 * time.Second)
+		r.hosts = all
+		all[2].mustOpen()
+		r.run(5 * time.Second)
+		for n := timeline.Slot(101); n < 120; n++ {
+			if e := all[0].channels[r.ch.ID()].tracks[0].ledger.At(n); e == nil || e.Val.IsGap() != (c.gap && n == 110) {
+				t.Errorf("%s: slot %d has %+v", name, n, e)
+			}
+		}
+	}
+}
+
+func TestAJoinedRunIsShortOnlyIfEachSlotIs(t *testing.T) {
+	r := afterADay(t)
+	a := r.hosts[0]
+	a.advance(r.now)
+	tr := a.channels[r.ch.ID()].tracks[0]
+	tr.runAt(200, 201).Val.own = ownShort
+	tr.runAt(201, 202)
+	if joined := tr.runAt(200, 202); joined.To == 202 && joined.Val.own == ownShort {
+		t.Fatal("slot 201 counts as closed short")
+	}
+}

@@ -138,7 +138,7 @@ func (ch *channel) chores() {
 		ch.askedAt = ch.s.now.Mono
 		ch.claim()
 		ch.warnUnseated()
-		ch.askForInits()
+		ch.pursueInits()
 	}
 	if (ch.clock.Offset - ch.savedOffset).Abs() > ch.segment/4 {
 		ch.save()

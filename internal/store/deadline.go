@@ -23,9 +23,10 @@ func (ch *channel) deadline() time.Duration { return ch.segment * 3 / 2 }
 func (ch *channel) horizon() timeline.Slot { return min(ch.slot()+2, ch.cfg.End) }
 
 // liveFrom returns the first slot that a live manifest may be waiting for: the start of the
-// window of an edge that trails by all three segments.
+// window of an edge that trails by all three segments. Once the edge is live or final, those three are
+// what its first DASH Period may depend on.
 func (ch *channel) liveFrom() timeline.Slot {
-	return min(ch.slot()-3, ch.cfg.End) - ch.s.cluster.Window
+	return min(ch.slot(), ch.cfg.End) - 3 - ch.s.cluster.Window
 }
 
 // expiry reports whether a slot that is so late is overdue, and whether this site has also stopped

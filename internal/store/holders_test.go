@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
 )
 
 // Sites a and b hold slot 100. Site a's entry names c in place of b, as it does once c has held the
@@ -45,19 +44,22 @@ func TestAStoreThatForgotTakesNoPeersWordForTheOtherHolder(t *testing.T) {
 	}
 }
 
-func TestAStoreThatForgotFetchesNothingThatBothPeersHold(t *testing.T) {
+func TestOnlyAStoreThatForgotFetchesWhatBothPeersHoldAndOnlyOnce(t *testing.T) {
 	r := newTrio(t)
 	c := r.hosts[2]
-	for n := timeline.Slot(100); n < 105; n++ {
-		r.supply(n, n+1, 1, r.hosts[:2]...)
-	}
-	r.run(time.Second)
-	c.saved, c.fetched = Saved{}, nil
-	for range 2 {
+	r.supply(100, 105, 1, r.hosts[:2]...)
+	restart := func(want int) {
+		t.Helper()
+		c.fetched = nil
 		c.mustOpen()
-		c.channels[r.ch.ID()].hearArchived("north", outcome.Mark{Below: 102, Run: 100})
-		if r.run(startDelay + time.Second); len(c.fetched) > 0 || c.Status(r.now).Channels[0].Unrepaired > 0 {
+		if r.run(startDelay + time.Second); len(c.fetched) != want || c.Status(r.now).Channels[0].Unrepaired > 0 {
 			t.Fatalf("it fetched %v, and has %d to repair", c.fetchedSlots(), c.Status(r.now).Channels[0].Unrepaired)
 		}
 	}
+	restart(0)
+	c.saved = Saved{}
+	restart(5)
+	n := r.ch.SlotAt(r.now.Wall) + 1
+	r.supply(n, n+5, 1, r.hosts[:2]...)
+	restart(0)
 }

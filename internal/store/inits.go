@@ -50,13 +50,7 @@ func (s *Store) PutInit(cfg *config.Channel, track int, segment []byte, now time
 		t.inits.own = segment
 		t.saveInits()
 	}
-	if t.inits.decided == nil && t.ch.seats[0].mine && t.ch.cfg.Trusts(s.site, t.ch.slot()) {
-		r := t.runAt(wire.InitSlot, wire.InitSlot+1)
-		if r.Val.copies[0].IsGap() {
-			t.holdInit(r, segment)
-		}
-		t.step(r)
-	}
+	t.offerInit()
 	if !t.inits.usable() {
 		return fmt.Errorf("%w: expected %d bytes with digest %s; every site's encoder needs the same settings",
 			ErrWrongInit, len(t.inits.decided), outcome.Of(t.inits.decided).Digest)
@@ -78,6 +72,17 @@ func (s *Store) DecidedInit(cfg *config.Channel, track int) []byte {
 		return t.inits.decided
 	}
 	return nil
+}
+
+// offerInit puts the encoder's init segment forward, once the site is trusted.
+func (t *track) offerInit() {
+	if ch := t.ch; t.inits.own == nil || t.inits.decided != nil || !ch.seats[0].mine || !ch.cfg.Trusts(ch.s.site, ch.slot()) {
+		return
+	}
+	if r := t.runAt(wire.InitSlot, wire.InitSlot+1); r.Val.copies[0].IsGap() {
+		t.holdInit(r, t.inits.own)
+		t.step(r)
+	}
 }
 
 func (t *track) holdInit(r *span.Span[run], segment []byte) {
@@ -143,10 +148,13 @@ func (ch *channel) initsDecided() bool {
 	return !slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.inits.decided == nil })
 }
 
-// askForInits is how a store that missed their decision learns them.
-func (ch *channel) askForInits() {
+// pursueInits offers the undecided init segments, and asks in case the store missed their decision.
+func (ch *channel) pursueInits() {
 	if ch.initsDecided() {
 		return
+	}
+	for _, t := range ch.tracks {
+		t.offerInit()
 	}
 	for _, p := range ch.seatAt(ch.slot()).peers {
 		if ch.s.live(p) {

@@ -11,32 +11,15 @@ import (
 // entry is a decided slot, or a range of gaps.
 type entry struct {
 	outcome.Choice
-	held   bool
-	own    own
-	shown  outcome.SiteSet // peers that have said since that they hold the bytes; not stored
-	unsure bool            // a peer may count on a copy that this store has forgotten; not stored
-	at     Location        // if held
-	file   uint32          // the ledger file that has this entry's latest record
+	held  bool
+	own   own
+	shown outcome.SiteSet // peers that have said since that they hold the bytes; not stored
+	at    Location        // if held
+	file  uint32          // the ledger file that has this entry's latest record
 }
 
 // sites returns those that are known to hold the bytes. Holders alone often leaves out the slowest.
-func (e *entry) sites() outcome.SiteSet {
-	if e.unsure {
-		return e.shown
-	}
-	return e.Holders | e.shown
-}
-
-// unsureOf reports whether the store may have held slot n before it forgot, though the entry does not
-// name it. Each store has its own Holders, so one peer's may leave it out while the other's counts on it.
-func (t *track) unsureOf(n timeline.Slot, e *entry) bool {
-	s := t.ch.s
-	if s.history.Now.Incarnation == 0 || e.IsGap() || e.Holders.Has(s.site) {
-		return false
-	}
-	grant := t.ch.grants.At(n)
-	return grant == nil || n < grant.Val
-}
+func (e *entry) sites() outcome.SiteSet { return e.Holders | e.shown }
 
 // hearOutcome learns an outcome from a peer, and notes whether that peer has the bytes.
 func (t *track) hearOutcome(p *peer, m *wire.Outcome) {
@@ -68,7 +51,7 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 	ch := t.ch
 	from = max(from, ch.floor.Below)
 	for _, e := range t.ledger.Within(from, to) {
-		if e.Val.Decree() != choice.Decree() {
+		if e.Val.Value != choice.Value {
 			ch.halt(fmt.Sprintf("slot %d of track %s has two outcomes", max(from, e.From), ch.cfg.Tracks[t.index].Name))
 			return
 		}
@@ -93,8 +76,9 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	e := entry{Choice: choice, own: delivered}
 	if !kept.IsGap() {
 		t.hold(from, &e, kept.At)
+	} else if !choice.IsGap() && t.ch.mayHaveForgotten(from) {
+		e.Holders = e.Holders.With(s.site)
 	}
-	e.unsure = t.unsureOf(from, &e)
 	t.put(from, to, e)
 	t.clear = max(t.clear, to)
 	if choice.IsGap() {
@@ -117,7 +101,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 
 // hold notes that this store has slot n's bytes, and tells its peers unless the outcome says so.
 func (t *track) hold(n timeline.Slot, e *entry, at Location) {
-	e.held, e.at, e.unsure = true, at, false
+	e.held, e.at = true, at
 	if site := t.ch.s.site; !e.Holders.Has(site) {
 		e.Holders = e.Holders.With(site)
 		t.tellOutcome(n, n+1, e.Choice)
@@ -142,25 +126,4 @@ func (t *track) set(from, to timeline.Slot, e entry) {
 		return
 	}
 	t.ledger.Set(from, to, e)
-}
-
-// takeStock derives, after a start, what the log does not record.
-func (t *track) takeStock() {
-	for i := range t.ledger {
-		if e := &t.ledger[i]; !e.Val.unsure && t.needs(&e.Val) {
-			t.queueRepair(e.From)
-		}
-	}
-	t.doubtHolders()
-	t.clear = t.reach(func(r *run) bool { return r.Mine().Voted })
-}
-
-// doubtHolders checks on the segments that the store may have forgotten that it held.
-func (t *track) doubtHolders() {
-	for i := range t.ledger {
-		if e := &t.ledger[i]; !e.Val.unsure && t.unsureOf(e.From, &e.Val) {
-			e.Val.unsure = true
-			t.queueRepair(e.From)
-		}
-	}
 }

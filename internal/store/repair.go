@@ -18,22 +18,44 @@ type repair struct {
 	askedAt time.Duration // when peers were asked whether they hold it; 0 if they were not
 }
 
-// needs reports whether a segment would be at fewer than two sites without this store: it is
-// counted on, or another holder is presumed down.
+// needs reports whether a segment would be at fewer than two sites without this store: its site was
+// counted as a holder, or another holder is presumed down.
 func (t *track) needs(e *entry) bool {
-	return !e.IsGap() && !e.held && (t.countedOn(e) || e.Holders&t.ch.missed != 0)
-}
-
-// countedOn reports whether this site is one of a segment's holders. One that is unsure is, until
-// each peer has itself said that it holds the bytes.
-func (t *track) countedOn(e *entry) bool {
-	site := t.ch.s.site
-	return e.Holders.Has(site) || e.unsure && e.shown.With(site) != 1<<outcome.Sites-1
+	return !e.IsGap() && !e.held && e.Holders&t.ch.missed.With(t.ch.s.site) != 0
 }
 
 func (t *track) queueRepair(n timeline.Slot) {
 	t.ch.unrepaired++
 	t.ch.s.fetches.repairs = append(t.ch.s.fetches.repairs, repair{t: t, slot: n})
+}
+
+// takeStock queues, after a start, the repairs that the ledger calls for.
+func (t *track) takeStock() {
+	for i := range t.ledger {
+		if t.needs(&t.ledger[i].Val) {
+			t.queueRepair(t.ledger[i].From)
+		}
+	}
+}
+
+// mayHaveForgotten reports whether the store could have held slot n before it forgot. It then counts
+// itself a holder: each store has its own Holders, and one peer's may name it where the other's does not.
+func (ch *channel) mayHaveForgotten(n timeline.Slot) bool {
+	grant := ch.grants.At(n)
+	return ch.s.history.Now.Incarnation > 0 && (grant == nil || n < grant.Val)
+}
+
+// answerForAll does the same for the outcomes that a store still has when it forgets.
+func (t *track) answerForAll() {
+	for _, sp := range t.ledger {
+		if e := sp.Val; !e.IsGap() && !e.Holders.Has(t.ch.s.site) {
+			if !t.needs(&e) {
+				t.queueRepair(sp.From)
+			}
+			e.Holders = e.Holders.With(t.ch.s.site)
+			t.put(sp.From, sp.To, e)
+		}
+	}
 }
 
 // watchHolders makes up for a site once it is presumed down.
@@ -53,7 +75,7 @@ func (ch *channel) watchHolders() {
 	}
 	for _, t := range ch.tracks {
 		for _, e := range t.ledger[t.ledger.Search(ch.archivedBelow()):] {
-			if t.needs(&e.Val) && !t.countedOn(&e.Val) {
+			if t.needs(&e.Val) && !e.Val.Holders.Has(ch.s.site) {
 				t.queueRepair(e.From)
 			}
 		}
@@ -86,9 +108,9 @@ func (s *Store) startRepairs() {
 		next := (*queue)[len(*queue)-1]
 		t, e := next.t, next.t.ledger.At(next.slot)
 		archived := next.slot < t.ch.archivedBelow()
-		if e == nil || !t.needs(&e.Val) || !t.countedOn(&e.Val) && archived {
+		if e == nil || !t.needs(&e.Val) || !e.Val.Holders.Has(s.site) && archived {
 			t.ch.unrepaired--
-		} else if queue == &f.repairs && (archived && !e.Val.unsure || t.safeElsewhere(&e.Val)) {
+		} else if queue == &f.repairs && (archived || t.safeElsewhere(&e.Val)) {
 			f.spares = append(f.spares, next)
 		} else if queue == &f.repairs && next.askedAt == 0 && t.askWhoHolds(next.slot, &e.Val) {
 			f.asked = append(f.asked, repair{t, next.slot, s.now.Mono})

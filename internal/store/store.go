@@ -80,6 +80,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		return nil, err
 	}
 	s.history.Start(o.Boot)
+	s.eachTrack((*track).takeStock)
 	switch {
 	case o.Saved.Damaged:
 		s.forget(witness.Stamp{}, "its votes log is damaged")
@@ -89,11 +90,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		s.forget(witness.Stamp{}, "its disk was restored")
 	}
 	s.Reconfigure(o.Cluster, now)
-	for _, ch := range s.channelList {
-		for _, t := range ch.tracks {
-			t.takeStock()
-		}
-	}
+	s.eachTrack(func(t *track) { t.clear = t.reach(func(r *run) bool { return r.Mine().Voted }) })
 	s.commits.checkpointDue = true
 	return s, nil
 }
@@ -145,6 +142,14 @@ func (s *Store) advance(now timeline.Instant) {
 	}
 }
 
+func (s *Store) eachTrack(do func(*track)) {
+	for _, ch := range s.channelList {
+		for _, t := range ch.tracks {
+			do(t)
+		}
+	}
+}
+
 func (s *Store) since(t time.Duration) time.Duration { return s.now.Mono - t }
 
 // started reports whether the store may trust its disk and act on it.
@@ -163,10 +168,8 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	for _, ch := range s.channelList {
 		ch.grants = nil
 		ch.resetClaims()
-		for _, t := range ch.tracks {
-			t.disown()
-			t.doubtHolders()
-		}
 	}
+	s.eachTrack((*track).disown)
+	s.eachTrack((*track).answerForAll)
 	s.commits.checkpointDue = true
 }

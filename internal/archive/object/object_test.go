@@ -29,7 +29,7 @@ func indexOf(from timeline.Slot, tracks ...string) *Index {
 		row := outcome.Row{From: n, To: n + 1, Tracks: make([]outcome.Choice, len(tracks))}
 		for track, slots := range tracks {
 			if slots[n-from] != '-' {
-				row.Tracks[track] = outcome.Choice{Value: outcome.Of(segment(track, n)), Holders: 5}
+				row.Tracks[track] = outcome.Choice{Value: outcome.Of(segment(track, n)), Paused: true, Holders: 5}
 			}
 		}
 		x.Rows = Append(x.Rows, []outcome.Row{row}, x.From, x.To)
