@@ -72,6 +72,12 @@ peers when it gets the bytes later, and they remember that in memory. A refill a
 segment, waits 300 ms, and fetches first those that nobody else has claimed. Adding the sites to the outcome itself would have been
 simpler, but a lost disk at the slowest site would then refetch everything.
 
+It does that now after all. Each store has its own list of holders, and the simulator found two lost disks in turn that each learned a list
+naming the other, which left one copy. We first had a store that forgot ask both peers about every segment that did not name it. A review
+showed that the doubt came back at each restart: with 300,000 such entries and a busy peer, the questions overflowed and it refetched 274,423.
+Storing the answers needed a new field and a budget. Naming itself a holder of all that it may have forgotten needs neither, and costs the
+slowest site the background refill that the other two already paid.
+
 We first counted on the answers that a new store gets anyway. It learns its whole history from the nearer peer before the
 other's link is up, so every segment looked alone.
 

@@ -33,8 +33,10 @@ Marking only the slot where the window resumes would give fewer Periods, but nob
 | Case | Rule |
 |---|---|
 | A site that talks but does not hear marks every offer. If its peers copied that, two healthy sites would publish a Period for each slot. | One unmarked offer prevails, since it proves the earlier slot decided. An offer from a site that cannot vote starts no ballot. |
-| A returning site may have decided the earlier slot by the time that it offers, and would differ from the survivor in the mark alone. | For an overdue slot it copies the mark, which saves the ballot. |
+| A returning site may have decided the earlier slot by the time that it offers, and would differ from the survivor in the mark alone. | For a slot that is itself three segments late it copies the mark, which saves the ballot. Copying from the deadline on gave a needless Period in one seed of 400,000. |
 | After a move, the earlier slot was another store's. | No mark. |
+| An ended channel's edge never moves on to the marked slot (3 seeds in 400,000). | The three slots below its last window stay live. |
+| `recover` may decide the same bytes again with another mark. | Only different bytes halt a channel. A halt is far worse than a Period that differs. |
 
 The simulator now demands the Period's start whenever it demands the edge, and forbids a mark while two sites have been healthy.
 
@@ -57,10 +59,24 @@ the stream again crosses both, at the price of a skip, and is the advice: 11 to 
 
 ## `start=` playlists
 
-They list the backlog, so they must wait for it. But the 10 s wait for an absent site ran only from when the other two met, even if the
-survivor had missed that site for a minute. It is meant for a site that starts a moment after the others. It now counts in either site's own running
-time, as the design has it, with 2.5 s at least after the two meet, since links come back one by one.
+They list the backlog, so they must wait for it. But one drop-out at the survivor held them for 10 s, since the absent site might have that slot.
 
-The price: a third site that returns 2.5 to 10 s after the second now finds gaps in the slots that it alone had. The survivor ran
-throughout, so those are only slots that its own input lost. Where no site ran throughout, a whole outage's media may be at the third
-site alone, and there the wait is still 10 s, though `start=` playlists are then late.
+| Rule for a slot older than the window | `start=` back after | Against |
+|---|---|---|
+| 10 s from when the two met | 11.3 s | Misses promise 5 for one lost slot. |
+| 2.5 s, always | Not run | A third site that starts 3 s late loses all that it alone recorded. |
+| 2.5 s once either site has missed the third for 10 s | 4.8 s | We thought that this meant a site had run throughout. A review started three sites 11 and 4 s apart, and 300 slots that the last one held became gaps. |
+| The same, for a slot that this site closed short | Not run | A second review lost the 300 slots again: an encoder with no feed may send filler, which closes every slot short. |
+| **The same, for at most two short slots beside a complete one** | See the audit | A longer loss at the survivor still waits 10 s. |
+
+The price is that a third site which returns 2.5 to 10 s after the second finds a gap where the survivor had a drop-out. Where a whole outage may be at stake we keep the media, and `start=` playlists are late.
+
+## The backlog took the window's link
+
+With the link at six times the bitrate, the audit saw live HLS come back after 7.7 to 9.2 s in some runs and 4.5 to 5.6 in others. It guessed at the
+order of sites. A log of each fetch showed that the backlog started 33 MB as soon as the last live fetch had *begun*, and the largest live
+segments then shared the link with it for 3 s. It now trickles until they have ended: 4.3, 5.5 and 5.6 s for the last HLS playlist, and 4.3, 4.8 and 4.8 for the last MPD, in three
+runs at once on a busy machine. `start=` took 8.5 to 9.1 s, which is about what that link needs for a 45 s pause.
+
+Regions also learned old slots up to 1.2 s apart, since each polled for one hole every 200 ms, and one answered 503 for a segment that another had
+just listed. A store now announces the old rows that it voted on.

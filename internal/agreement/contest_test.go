@@ -182,7 +182,7 @@ func TestPrefetchedBytesAreTakenAtOnceButOnlyIfOffered(t *testing.T) {
 
 func TestTheMarkOfASiteThatIsCutOffIsNeitherCopiedNorContested(t *testing.T) {
 	c := Contest{}
-	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true}
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Late: 4 * segment}
 	sc.Held[0], sc.Peers[1].Live = x.Value, true
 	c.Hear(2, Record{Offer: outcome.Decree{Value: x.Value, Paused: true}})
 	if c.Step(&sc); c.Mine() != (Record{Offer: x}) {
@@ -192,7 +192,7 @@ func TestTheMarkOfASiteThatIsCutOffIsNeitherCopiedNorContested(t *testing.T) {
 
 func TestALateSlotFollowsThePeersMarkAndNeedsNoBallot(t *testing.T) {
 	c, marked := Contest{}, outcome.Decree{Value: x.Value, Paused: true}
-	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true}
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Late: 4 * segment}
 	sc.Held[0], sc.Peers[1].Live = x.Value, true
 	c.Hear(1, Record{Offer: marked})
 	if c.Step(&sc); c.Mine() != (Record{Offer: marked, Voted: true, Vote: marked}) {
@@ -224,18 +224,18 @@ func TestASiteWaitsASegmentForItsOwnEncoderFromWhenAPeersDelivered(t *testing.T)
 func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testing.T) {
 	for name, c := range map[string]struct {
 		missedBefore time.Duration // the two met
-		short        bool
+		dropOut      bool
 		peer         Stage
 		want         time.Duration
 	}{
-		"both have just started":       {0, true, NoCopy, LongPatience},
-		"this site has long missed it": {time.Minute, true, NoCopy, rejoinPatience},
-		"but it made no copy at all":   {time.Minute, false, NoCopy, LongPatience},
-		"the peer has given up on it":  {0, false, GivenUp, rejoinPatience},
-		"it left shortly before":       {4 * time.Second, true, NoCopy, LongPatience - 4*time.Second},
+		"both have just started":               {0, true, NoCopy, LongPatience},
+		"this site has long missed it":         {time.Minute, true, NoCopy, rejoinPatience},
+		"but more than a drop-out is at stake": {time.Minute, false, NoCopy, LongPatience},
+		"the peer has given up on it":          {0, false, GivenUp, rejoinPatience},
+		"it left shortly before":               {4 * time.Second, true, NoCopy, LongPatience - 4*time.Second},
 	} {
 		var contest Contest
-		sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true, Expired: true, Backlog: true, Short: c.short}
+		sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Overdue: true, Expired: true, Backlog: true, DropOut: c.dropOut}
 		sc.Peers[1].Live, sc.Peers[2].Missed = true, c.missedBefore
 		contest.Hear(1, Record{Stage: c.peer})
 		third := &sc.Peers[2]

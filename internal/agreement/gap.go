@@ -52,9 +52,9 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	case c.empty(site):
 		return false
 	case !peer.Live:
-		// A site that is long gone is not one that starts a moment after the others, and if this site's
-		// encoder was at work on the slot, only a drop-out is at stake and not a whole outage.
-		gone := sc.Short && peer.Missed >= LongPatience || c.Records[c.third(site)].Stage == GivenUp
+		// A site that is long gone is not one that starts a moment after the others. It may still have
+		// a whole outage's media, so only a drop-out is given up early.
+		gone := sc.DropOut && peer.Missed >= LongPatience || c.Records[c.third(site)].Stage == GivenUp
 		return peer.Silent >= LongPatience || sc.Expired && (peer.Silent >= sc.patience() || gone && peer.Silent >= rejoinPatience)
 	case !sc.Expired:
 		return false

@@ -11,15 +11,15 @@ func (c *Contest) decree(v outcome.Value, paused bool) outcome.Decree {
 	return outcome.Decree{Value: v, Paused: paused}
 }
 
-// offer offers this site's first copy. For a slot that is late anyway it follows a peer's offer of
-// the same bytes, since one that differed in the mark alone would cost a ballot.
+// offer offers this site's first copy. If the slot is itself as late as a pause, it follows the mark
+// on a peer's offer of the same bytes, since a difference in that alone would cost a ballot.
 func (c *Contest) offer(sc *Scene) {
 	if c.Mine().Offered() || sc.Held[0].IsGap() {
 		return
 	}
-	paused := sc.Paused
+	paused, late := sc.Paused, sc.Late > outcome.PauseSlots*sc.Segment
 	for _, peer := range c.Others() {
-		paused = paused || sc.Overdue && sc.Peers[peer].Live && c.Records[peer].Offer == outcome.Decree{Value: sc.Held[0], Paused: true}
+		paused = paused || late && sc.Peers[peer].Live && c.Records[peer].Offer == outcome.Decree{Value: sc.Held[0], Paused: true}
 	}
 	c.Offer(c.decree(sc.Held[0], paused))
 }

@@ -82,6 +82,17 @@ func TestTwoOutcomesHaltTheChannel(t *testing.T) {
 	}
 }
 
+func TestTheMarkOfAPauseAloneHaltsNothing(t *testing.T) {
+	r := newRig(nil)
+	for _, paused := range []bool{false, true} {
+		row := gaps(100, 101)
+		row.Tracks[0] = outcome.Choice{Value: outcome.Of([]byte("x")), Paused: paused}
+		if r.hear("a", r.body(row)); r.view.Halted {
+			t.Fatal("the channel is halted")
+		}
+	}
+}
+
 func TestAPeriodsStartIsKnownPastUndecidedSlotsOnlyFromAGapOrAPause(t *testing.T) {
 	media := outcome.Choice{Value: outcome.Of([]byte("x"))}
 	marked := outcome.Choice{Value: media.Value, Paused: true}

@@ -90,12 +90,13 @@ func TestRunsThatDifferAreNotJoined(t *testing.T) {
 // Site c alone has the media of an outage, and comes back 4 s after b.
 func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 	for name, c := range map[string]struct {
-		short, restarts bool
-		headStart       time.Duration // of a, before b
-		gap             bool
+		short, restarts, filler bool
+		headStart               time.Duration // of a, before b
+		gap                     bool
 	}{
 		"a's encoder was down":                 {headStart: 11 * time.Second},
 		"a was down, and starts well before b": {restarts: true, headStart: 11 * time.Second},
+		"a has only short copies":              {filler: true, headStart: 11 * time.Second},
 		"a has a short copy":                   {short: true, headStart: 11 * time.Second, gap: true},
 		"but has just been paused":             {short: true},
 	} {
@@ -111,6 +112,9 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 			all[0].complete(r.ch, 109, 1)
 			all[0].Short(Ref{r.ch, 0, 110}, r.now)
 			all[0].complete(r.ch, 111, 1)
+		}
+		for n := timeline.Slot(102); c.filler && n < 131; n++ {
+			all[0].Short(Ref{r.ch, 0, n}, r.now)
 		}
 		r.run(c.headStart)
 		r.hosts = all[:2]
@@ -136,5 +140,15 @@ func TestAJoinedRunIsShortOnlyIfEachSlotIs(t *testing.T) {
 	tr.runAt(201, 202)
 	if joined := tr.runAt(200, 202); joined.To == 202 && joined.Val.own == ownShort {
 		t.Fatal("slot 201 counts as closed short")
+	}
+}
+
+func TestTheSlotsThatAnEndedChannelsLastPeriodMayDependOnStayLive(t *testing.T) {
+	r := newTrio(t)
+	r.ch.End = 120
+	r.deliver(130)
+	oldest := r.ch.End - r.cluster.Window - (outcome.PauseSlots - 1)
+	if live := r.hosts[0].channels[r.ch.ID()].liveFrom(); live > oldest {
+		t.Fatalf("slot %d is backlog, and would wait long for an absent site", oldest)
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/agreement"
 	"lockstep/internal/outcome"
+	"lockstep/internal/timeline"
 )
 
 // Sites a and b hold slot 100. Site a's entry names c in place of b, as it does once c has held the
@@ -62,4 +64,58 @@ func TestOnlyAStoreThatForgotFetchesWhatBothPeersHoldAndOnlyOnce(t *testing.T) {
 	n := r.ch.SlotAt(r.now.Wall) + 1
 	r.supply(n, n+5, 1, r.hosts[:2]...)
 	restart(0)
+}
+
+func TestWhichOutcomesAStoreCountsItselfAHolderOf(t *testing.T) {
+	r := newTrio(t)
+	c := r.hosts[2]
+	c.stalled = true
+	track := func() *track { return c.channels[r.ch.ID()].tracks[0] }
+	named := func(n timeline.Slot) bool { return track().ledger.At(n).Val.Holders.Has(c.site) }
+	elsewhere := outcome.Choice{Value: outcome.Of([]byte("x")), Holders: 0b011}
+	r.supply(100, 101, 1, r.hosts[:2]...)
+	r.run(time.Second)
+	if track().ch.grants.Delete(200, 201); track().ch.mayHaveForgotten(200) || named(100) {
+		t.Fatal("a store that never forgot counts itself in")
+	}
+
+	c.forget(c.history.Now, "a test")
+	r.run(startDelay)
+	if c.mustOpen(); !named(100) {
+		t.Fatal("a restart undid it")
+	}
+	track().ch.grants.Set(300, 400, 350)
+	track().learn(349, 350, elsewhere)
+	track().learn(350, 351, elsewhere)
+	if !named(349) || named(350) {
+		t.Fatalf("below its votes: %t; from there on: %t", named(349), named(350))
+	}
+}
+
+func TestAStoreThatForgetsRestoresArchivedSegmentsWhileTheirHolderIsAway(t *testing.T) {
+	r := newTrio(t)
+	c := r.hosts[2]
+	r.supply(100, 101, 1, r.hosts[:2]...)
+	r.run(time.Second)
+	ch := c.channels[r.ch.ID()]
+	ch.hearArchived("north", outcome.Mark{Below: 101, Run: 100})
+	r.hosts = r.hosts[1:]
+	r.run(agreement.LongPatience + time.Second)
+	c.forget(c.history.Now, "a test")
+	if r.run(time.Second); !ch.tracks[0].ledger.At(100).Val.held {
+		t.Fatal("it counts itself a holder, and has not fetched the segment")
+	}
+}
+
+func TestOnlyOtherBytesHaltAChannel(t *testing.T) {
+	r := newTrio(t)
+	tr := r.hosts[0].channels[r.ch.ID()].tracks[0]
+	for _, c := range []struct {
+		bytes         string
+		paused, halts bool
+	}{{"x", false, false}, {"x", true, false}, {"y", false, true}} {
+		if tr.learn(100, 101, outcome.Choice{Value: outcome.Of([]byte(c.bytes)), Paused: c.paused}); tr.ch.active() == c.halts {
+			t.Fatalf("after %+v, the channel is halted for %q", c, tr.ch.halted)
+		}
+	}
 }

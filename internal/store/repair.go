@@ -49,7 +49,7 @@ func (ch *channel) mayHaveForgotten(n timeline.Slot) bool {
 func (t *track) answerForAll() {
 	for _, sp := range t.ledger {
 		if e := sp.Val; !e.IsGap() && !e.Holders.Has(t.ch.s.site) {
-			if !t.needs(&e) {
+			if !t.needs(&e) || sp.From < t.ch.archivedBelow() { // otherwise it is queued already
 				t.queueRepair(sp.From)
 			}
 			e.Holders = e.Holders.With(t.ch.s.site)

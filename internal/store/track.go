@@ -59,6 +59,12 @@ type upload struct {
 
 func (t *track) upload(n timeline.Slot) *upload { return &t.uploads[n&3] }
 
+// completed reports whether this site's encoder delivered a complete copy of slot n.
+func (t *track) completed(n timeline.Slot) bool {
+	e, r := t.ledger.At(n), t.open.At(n)
+	return e != nil && e.Val.own >= ownComplete || r != nil && r.Val.own >= ownComplete
+}
+
 func (t *track) newRun() run {
 	t.ch.busy = true
 	return run{Contest: agreement.Contest{Slot: agreement.Slot{Me: t.ch.s.site}}, sentAt: t.ch.s.now.Mono}

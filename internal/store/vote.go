@@ -168,6 +168,7 @@ func (t *track) scene(sp *span.Span[run]) agreement.Scene {
 	scene.Backlog, scene.Paused = last < ch.liveFrom(), t.awaits(last-outcome.PauseSlots)
 	// A copy may be ruled out long before its slot ends, but no gap is published early.
 	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && scene.Late > -ch.segment/4
+	scene.DropOut = r.own == ownShort && sp.To-sp.From <= 2 && (t.completed(sp.From-1) || t.completed(sp.To))
 	scene.Arriving = upload.slot == last && s.since(upload.at) < ch.segment/2 || r.own == ownAbsent && !scene.Backlog && s.queueing()
 	scene.Leased = ch.leased(last)
 	return scene
