@@ -27,6 +27,21 @@ Three things came out of working through the cases:
 - Two sites that add a store in one change would each wait for the other's new store to be admitted first. A claim
   whose first stretch is not over yet therefore takes the whole tenure.
 
+## A channel's first voters
+
+Somebody has to start, so the first three take their seats on the file's word. One seed in over a million showed what that allows. A channel was added,
+and then moved at one site before it had begun. Two stores missed the move; the third site was down, and got both changes at once. The old store and the new each
+took the first seat, found one peer that agreed, and **decided different bytes.**
+
+| Option | Against |
+|---|---|
+| Refuse such a move | A channel scheduled for next week would block every new store, and a store that was down cannot tell. |
+| Every store with a `from` claims | After two sites have grown, neither's store could admit the other to any new channel. |
+| Give the old store a tenure before the first slot | It would decide the init segments, with no encoder sending them. Stored grants would change too. |
+| **A store claims if its last file, or at a start the last `retention`, had another store there** | Only if no other site differs, for the second reason. |
+
+That closes the case of one site. With two sites moved and both old stores left on the old file it remains, and the manual says so.
+
 ## Knowing that a disk is old
 
 A counter alone is not enough: a restored disk counts up again, and passes the witness's figure. A stamp is therefore

@@ -145,16 +145,20 @@ About a third of them had the themes of moves, restarts, jumps and flapping link
 One failure was the checker's: it took the copy that an abstaining store lends for an offer (150,112,679). One is not fixed. In 160,046,714, at `f225e8a`, the only store that
 knew a listed outcome lost its disk, the packagers restarted, and the other voter had been moved off the channel. `recover` then had nothing to adopt, and a viewer went back. The manual lists that risk.
 
+## With the mark of a pause
+
+| What a seed showed | Why | Fix |
+|---|---|---|
+| **Two outcomes, with no `recover`** (210,282,647) | Two stores of one site each took a new channel's first seat on trust. | See [seats.md](seats.md). |
+| A segment stayed at one site (170,060,996) | Two stores that forgot in turn each counted on the other. | See [catching-up.md](catching-up.md). |
+| A day's backlog was decided at 170 slots a second (170,165,253) | A store whose clock was 13 h behind took 24,000 slots for live ones, and nothing joined them again. | Runs that stand alike are joined whenever they are stepped. |
+| An avoidable gap (190,244,144) | A site that was distrusted when its init segment came never offered it. | It does once it is trusted. |
+
+Four more were about the mark itself; see [pauses-in-dash.md](pauses-in-dash.md).
+
 ## Where it stands
 
-At `3f0f087`, seeds 1 to 100,000 are clean, each of the 26 bugs is found, and the ten-day run and the large model are clean. Of 200,000 fresh seeds from 170,000,001, two fail, and neither is fixed:
-
-| Seed | What it shows |
-|---|---|
-| 170,060,996 | After a damaged votes log at one site and lost disks at another, a segment stays at one site. It fails on earlier commits too. |
-| 170,165,253 | After two outages of a day and wrong clocks, the backlog is decided slot by slot, at about 170 a second, and not as a range. It passes at `27d919b`; we do not know whether that is chance. |
-
-Most fresh ranges of 200,000 or more had one to three failures, so more remain, at about one in 200,000.
+STANDING
 
 ## The model
 

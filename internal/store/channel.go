@@ -74,7 +74,8 @@ func (ch *channel) grow(tracks int) {
 	}
 }
 
-func (ch *channel) configure(cfg *config.Channel) {
+// configure takes the channel from a new cluster file. earlier is the one before, or nil at a start.
+func (ch *channel) configure(cfg *config.Channel, earlier *config.Cluster) {
 	s, fingerprint := ch.s, cfg.Fingerprint()
 	isNew := ch.fingerprint == 0
 	if !isNew && ch.fingerprint != fingerprint && !ch.wipe() {
@@ -93,8 +94,8 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.opened = ch.floor.Below
 	ch.takeSeats()
 	// Only a store that has forgotten something can have voted on a channel that its disk lacks. A
-	// later tenure is always claimed, since the store before it may not know of the move.
-	if isNew && (s.history.Now.Incarnation == 0 || !s.forgot && ch.slot() < cfg.First) && ch.seats[0].mine {
+	// tenure that follows or displaces another is claimed, since that store may not know of the move.
+	if isNew && (s.history.Now.Incarnation == 0 || !s.forgot && ch.slot() < cfg.First) && ch.seats[0].mine && !ch.displaces(earlier) {
 		ch.grant(wire.InitSlot, ch.seats[0].until, wire.InitSlot)
 	}
 	ch.save()

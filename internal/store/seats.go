@@ -61,6 +61,21 @@ func (ch *channel) takeSeats() {
 	ch.resetClaims()
 }
 
+// displaces reports whether a file that this store never saw may have given a new channel's first
+// slots to another store of its site. If two sites differ so, neither could admit the other.
+func (ch *channel) displaces(earlier *config.Cluster) bool {
+	s, then := ch.s, *ch.cfg
+	if earlier == nil {
+		earlier, then.First = s.cluster, min(then.First, then.SlotAt(s.now.Wall.Add(-s.cluster.Retention)))
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		if moved := earlier.Tenures(site, &then)[0].Store != s.cluster.Tenures(site, ch.cfg)[0].Store; moved != (site == s.site) {
+			return false
+		}
+	}
+	return true
+}
+
 func (ch *channel) seatAt(n timeline.Slot) *seat {
 	i := 0
 	for i < len(ch.seats)-1 && n >= ch.seats[i].to {

@@ -98,13 +98,14 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 // Reconfigure adopts a new cluster file. A channel that it leaves out keeps its state.
 func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.advance(now)
+	earlier := s.cluster
 	s.cluster = cluster
 	s.meetPeers()
 	for _, ch := range s.channelList {
 		ch.cfg, ch.seats, ch.misfit = nil, nil, false
 	}
 	for _, cfg := range cluster.Channels {
-		s.channel(cfg.ID()).configure(cfg)
+		s.channel(cfg.ID()).configure(cfg, earlier)
 	}
 }
 

@@ -61,7 +61,7 @@ var bugs = []bug{
 	{"no slot is marked as paused", "agreement/pause.go",
 		"Value: v, Paused: paused}", "Value: v}"},
 	{"a site that is cut off makes the others mark their slots", "agreement/pause.go",
-		"late && sc.Peers[peer].Live && c.Records", "c.Records"},
+		"late && sc.Peers[peer].Live && c.Records", "(late || true) && c.Records"},
 	{"a Period's start is found across a hole", "packager/channel.go",
 		"case sp.To < known:", "case false:"},
 	{"one archive is enough to free a segment", "store/floor.go",
