@@ -40,7 +40,11 @@ took the first seat, found one peer that agreed, and **decided different bytes.*
 | Give the old store a tenure before the first slot | It would decide the init segments, with no encoder sending them. Stored grants would change too. |
 | **A store claims if its last file, or at a start the last `retention`, had another store there** | Only if no other site differs, for the second reason. |
 
-That closes the case of one site. With two sites moved and both old stores left on the old file it remains, and the manual says so.
+Our first version had two faults, which a review and a seed showed. Another site's earlier move counted as a second site, so growing sites in turn left the
+later ones unprotected; only moves from this site's last one on now count. And any restart within `retention` of a move made new channels wait for
+the third site; a store that has run before now knows that its own arrival is older than any channel that its disk lacks.
+
+The hole remains if a second site moves the channel as well and both old stores stay on the old file. The manual says so.
 
 ## Knowing that a disk is old
 

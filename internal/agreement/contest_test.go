@@ -198,6 +198,12 @@ func TestALateSlotFollowsThePeersMarkAndNeedsNoBallot(t *testing.T) {
 	if c.Step(&sc); c.Mine() != (Record{Offer: marked, Voted: true, Vote: marked}) {
 		t.Fatalf("its record is %+v", c.Mine())
 	}
+	prompt, overdue := Contest{}, sc
+	overdue.Late, overdue.Overdue = 2*segment, true
+	prompt.Hear(1, Record{Offer: marked})
+	if prompt.Step(&overdue); prompt.Mine().Offer != x {
+		t.Errorf("for a slot that is only overdue, its record is %+v", prompt.Mine())
+	}
 	for _, plain := range c.Others() {
 		c = Contest{}
 		sc.Peers[2].Live = true

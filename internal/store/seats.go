@@ -66,7 +66,10 @@ func (ch *channel) takeSeats() {
 func (ch *channel) displaces(earlier *config.Cluster) bool {
 	s, then := ch.s, *ch.cfg
 	if earlier == nil {
-		earlier, then.First = s.cluster, min(then.First, then.SlotAt(s.now.Wall.Add(-s.cluster.Retention)))
+		earlier, then.First = s.cluster, min(then.First, then.SlotFrom(s.settled))
+		if from := earlier.Tenures(s.site, &then).At(ch.cfg.First).From; from > then.First {
+			then.First = from - 1 // other sites' earlier moves do not count
+		}
 	}
 	for site := range outcome.Site(outcome.Sites) {
 		if moved := earlier.Tenures(site, &then)[0].Store != s.cluster.Tenures(site, ch.cfg)[0].Store; moved != (site == s.site) {

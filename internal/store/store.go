@@ -30,6 +30,7 @@ type Store struct {
 	name    string
 	site    outcome.Site
 	cluster *config.Cluster
+	settled time.Time // moves up to then are taken to be older than any channel that was new at the start
 
 	now       timeline.Instant
 	startedAt time.Duration
@@ -78,6 +79,9 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	if err := s.load(o.Saved); err != nil {
 		return nil, err
+	}
+	if s.settled = now.Wall.Add(-o.Cluster.Retention); len(s.channelList) > 0 && stores[i].From.After(s.settled) {
+		s.settled = stores[i].From // it has run before, so with a file that had it and no channel that its disk lacks
 	}
 	s.history.Start(o.Boot)
 	s.eachTrack((*track).takeStock)
