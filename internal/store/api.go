@@ -19,6 +19,9 @@ import (
 // TickEvery is how often the host calls Tick.
 const TickEvery = 20 * time.Millisecond
 
+// A SmallSegment crosses in a round trip or two, and is not worth a connection, or in bulk a request, of its own.
+const SmallSegment = 64 << 10
+
 // Why a store refuses an upload.
 var (
 	ErrNotMine     = errors.New("another store of this site takes the slot")

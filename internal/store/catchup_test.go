@@ -84,3 +84,29 @@ func TestAFlowSettlesAtWhatItsLinkDeliversPromptly(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneSiteRepeatsItsOldOffersOnlyOnceASecond(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	a, b := r.hosts[0], r.hosts[1]
+	r.hosts = []*host{b}
+	r.supply(101, 111, 1, b)
+	r.hosts, a.stalled = []*host{a, b}, true
+	r.run(time.Second)
+	r.sent = nil
+	r.run(2 * time.Second)
+	repeats := 0
+	for _, envelope := range r.sent {
+		_, items, err := wire.Open(envelope)
+		r.check(err)
+		for _, item := range items {
+			if part, ok := item.Message.(*wire.Part); ok && part.From == 105 {
+				repeats++
+			}
+		}
+	}
+	if repeats < 1 || repeats > 2 {
+		t.Fatalf("in 2 s it spoke of slot 105 %d times", repeats)
+	}
+}

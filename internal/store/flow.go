@@ -2,7 +2,8 @@ package store
 
 import "time"
 
-// maxFetches is how many fetches from one site each lane may have under way. Each takes a connection.
+// maxFetches is how many fetches from one site each lane may have under way. Each takes a connection,
+// but small ones in bulk share requests, and count as one in smallShare.
 var maxFetches = [lanes]int{liveLane: 1024, catchUpLane: 512, backlogLane: 128, repairLane: 128}
 
 const (
@@ -10,6 +11,7 @@ const (
 	// would queue in the network, ahead of votes, until fetches time out and peers look dead.
 	flowTime                    = 400 * time.Millisecond
 	minFlow, firstFlow, maxFlow = 8 << 20, 32 << 20, 128 << 20
+	smallShare                  = 4
 	// trickle is how many background fetches from a site go on while the live window waits for it.
 	trickle = 2
 )
@@ -17,11 +19,18 @@ const (
 // flow is one lane's fetches from one site.
 type flow struct {
 	running int
+	small   int // of those
 	bytes   int64
 	growth  int64 // what it may have under way, less firstFlow
 }
 
-func (f *flow) begin(size int64) { f.running, f.bytes = f.running+1, f.bytes+size }
+func (f *flow) begin(size int64) { f.add(1, size) }
+
+func (f *flow) add(fetches int, size int64) {
+	if f.running, f.bytes = f.running+fetches, f.bytes+int64(fetches)*size; size < SmallSegment {
+		f.small += fetches
+	}
+}
 
 // end lets a full flow double in each quick round, and halves it in a slow one.
 func (f *flow) end(size int64, took time.Duration) {
@@ -30,14 +39,17 @@ func (f *flow) end(size int64, took time.Duration) {
 	} else if 2*f.bytes >= firstFlow+f.growth {
 		f.growth = min(f.growth+size, maxFlow-firstFlow)
 	}
-	f.running, f.bytes = f.running-1, f.bytes-size
+	f.add(-1, size)
 }
 
 // hasRoom reports whether a lane may start another fetch from a peer.
 func (f *fetches) hasRoom(l lane, from *peer) bool {
-	flow, most := &f.flows[l][from.site], maxFetches[l]
-	if l > catchUpLane && (len(f.waiting[from.site]) > 0 || f.flows[catchUpLane][from.site].running > 0) {
+	flow := &f.flows[l][from.site]
+	most := maxFetches[l] + flow.small - flow.small/smallShare
+	if l == liveLane {
+		return flow.running < maxFetches[l]
+	} else if l > catchUpLane && (len(f.waiting[from.site]) > 0 || f.flows[catchUpLane][from.site].running > 0) {
 		most = trickle
 	}
-	return flow.running < most && (l == liveLane || flow.bytes < firstFlow+flow.growth)
+	return flow.running < most && flow.bytes < firstFlow+flow.growth
 }

@@ -15,6 +15,8 @@ const (
 	backlogRuns = 16
 	// maxStepGap is the longest that an open run in play goes without a step.
 	maxStepGap = 100 * time.Millisecond
+	// restFor replaces that, and resendEvery, for a run that is resting.
+	restFor = time.Second
 )
 
 // hearPart answers for the slots that are decided, and takes the peer's record for the rest.
@@ -122,6 +124,9 @@ func (t *track) step(sp *span.Span[run]) {
 		t.saveRun(sp)
 	}
 	r.stepAt = s.now.Mono + min(r.Quiet(s.now.Mono)/8, maxStepGap)
+	if t.resting(sp, role) {
+		r.stepAt = s.now.Mono + restFor
+	}
 	if changed || s.since(r.sentAt) >= resendEvery {
 		switch role {
 		case learner:
@@ -133,6 +138,17 @@ func (t *track) step(sp *span.Span[run]) {
 		r.sentAt = s.now.Mono
 		t.tellPart(sp, mine, changed)
 	}
+}
+
+// resting reports whether a run that a pause has left behind waits for its turn to fetch, or for a
+// peer to fetch. There may be tens of thousands, and stepping them would slow those fetches down.
+func (t *track) resting(sp *span.Span[run], role role) bool {
+	r := &sp.Val
+	if sp.From == wire.InitSlot || t.ch.late(sp.To-1) <= outcome.PauseSlots*t.ch.segment {
+		return false
+	}
+	others := r.Others()
+	return r.queued != 0 || role == voter && r.Mine().Offered() && !r.Records[others[0]].Binding() && !r.Records[others[1]].Binding()
 }
 
 func (t *track) contest(sp *span.Span[run]) {

@@ -12,7 +12,10 @@ import (
 	"lockstep/internal/store/medialog"
 )
 
-var errNotHeld = errors.New("the peer does not hold the copy")
+var (
+	errNotHeld    = errors.New("the peer does not hold the copy")
+	errOtherBytes = errors.New("the peer's bytes have another digest")
+)
 
 // ownFault is a failure of this store's disk, for which the peer is not to blame.
 type ownFault struct{ error }
@@ -73,15 +76,19 @@ func (d *download) close() {
 	}
 }
 
-// ask returns a peer's 200 for a slot, from its "copies" or its "drafts".
-func (n *node) ask(ctx context.Context, client *http.Client, from, kind string, ref store.Ref, query string, p priority) (*http.Response, error) {
+// slotPath names a slot among a peer's "copies" or its "drafts".
+func slotPath(kind string, ref store.Ref, query string) string {
+	track := &ref.Channel.Tracks[ref.Track]
+	return fmt.Sprintf("/%s/%s/%s/%d.m4s?%s", kind, ref.Channel.Name, track.Name, track.Grid.Name(ref.Slot), query)
+}
+
+// ask returns a peer's 200.
+func (n *node) ask(ctx context.Context, client *http.Client, from, path string, p priority) (*http.Response, error) {
 	peer, known := n.lineup.Load().stores[from]
 	if !known {
 		return nil, errNotHeld
 	}
-	track := &ref.Channel.Tracks[ref.Track]
-	url := fmt.Sprintf("https://%s/%s/%s/%s/%d.m4s?%s", peer.Address, kind, ref.Channel.Name, track.Name, track.Grid.Name(ref.Slot), query)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+peer.Address+path, nil)
 	if err != nil {
 		return nil, err
 	}

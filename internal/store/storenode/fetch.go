@@ -50,7 +50,18 @@ func (n *node) fetch(l *life, f store.Fetch) {
 	}
 }
 
-func (n *node) readCopyOf(ctx context.Context, f store.Fetch, d *download) (err error) {
+func (n *node) readCopyOf(ctx context.Context, f store.Fetch, d *download) error {
+	if err := n.read(ctx, f, slotPath("copies", f.Ref, "digest="+f.Value.Digest.String()), int(f.Value.Size), d.receive); err != nil {
+		return err
+	}
+	if d.hasher.Value() != f.Value {
+		return errOtherBytes
+	}
+	return d.commit()
+}
+
+// read has take consume an answer of the given size, from f's peer and at f's priority.
+func (n *node) read(ctx context.Context, f store.Fetch, path string, size int, take func(io.Reader) error) (err error) {
 	silence, p := liveSilence, live
 	if f.Background {
 		silence, p = backgroundSilence, low
@@ -62,21 +73,15 @@ func (n *node) readCopyOf(ctx context.Context, f store.Fetch, d *download) (err 
 
 	client, leave := n.clientOf(f)
 	defer func() { leave(err != nil && !errors.Is(err, errNotHeld)) }()
-	response, err := n.ask(ctx, client, f.From, "copies", f.Ref, "digest="+f.Value.Digest.String(), p)
+	response, err := n.ask(ctx, client, f.From, path, p)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if response.ContentLength != int64(f.Value.Size) {
-		return fmt.Errorf("the peer's copy has %d bytes; expected %d", response.ContentLength, f.Value.Size)
+	if response.ContentLength != int64(size) {
+		return fmt.Errorf("the peer's answer has %d bytes; expected %d", response.ContentLength, size)
 	}
-	if err := d.receive(watchedReader{response.Body, watchdog, silence}); err != nil {
-		return err
-	}
-	if d.hasher.Value() != f.Value {
-		return errors.New("the peer's bytes have another digest")
-	}
-	return d.commit()
+	return take(watchedReader{response.Body, watchdog, silence})
 }
 
 // watchedReader runs a watchdog only during reads, so that a slow disk is not blamed on the peer.

@@ -16,6 +16,7 @@ type life struct {
 	core   *store.Store
 	disk   *statelog.Log
 	writes chan store.Write // the core has one under way at most
+	small  []store.Fetch    // in bulk, begun in the present call
 
 	ctx context.Context // ends, under the voter's lock, with the reason
 	end context.CancelCauseFunc
@@ -28,6 +29,7 @@ func (l *life) do(call func(core *store.Store, now timeline.Instant) error) erro
 	if l.ctx.Err() != nil {
 		return context.Cause(l.ctx)
 	}
+	defer l.fetchSmall()
 	return call(l.core, timeline.Now())
 }
 
@@ -63,5 +65,19 @@ func (l *life) awaitSync() error {
 
 func (l *life) Send(to string, envelope []byte) { l.node.mesh.Send(to, envelope) }
 func (l *life) Write(w store.Write)             { l.writes <- w }
-func (l *life) Fetch(f store.Fetch)             { l.node.fetches.Go(func() { l.node.fetch(l, f) }) }
 func (l *life) Release(inUse map[uint32]bool)   { l.node.media.Release(inUse) }
+
+func (l *life) Fetch(f store.Fetch) {
+	if f.Bulk && f.Value.Size < store.SmallSegment {
+		l.small = append(l.small, f)
+	} else {
+		l.node.fetches.Go(func() { l.node.fetch(l, f) })
+	}
+}
+
+func (l *life) fetchSmall() {
+	for _, b := range bundles(l.small) {
+		l.node.fetches.Go(func() { l.node.fetchBundle(l, b) })
+	}
+	l.small = l.small[:0]
+}

@@ -19,8 +19,6 @@ const (
 	probeEvery = time.Second
 	// maxOnLine is how many large fetches share a line. More than that keep ordinary connections warm.
 	maxOnLine = 24
-	// A smallSegment crosses in a round trip or two, and is not worth a connection of its own or a prefetch by habit.
-	smallSegment = 64 << 10
 	// A new line first carries warmSlots of the largest channel, and at most maxPadding bytes.
 	warmSlots   = 2
 	maxPadding  = 16 << 20
@@ -71,7 +69,7 @@ func (n *node) lineTo(peer string) *line {
 
 // clientOf is clientFor for a fetch. Small segments all share the line, since there may be a thousand at once.
 func (n *node) clientOf(f store.Fetch) (client *http.Client, leave func(failed bool)) {
-	if l := n.lineTo(f.From); f.Value.Size < smallSegment && !f.Background && l.works() {
+	if l := n.lineTo(f.From); f.Value.Size < store.SmallSegment && !f.Background && l.works() {
 		return l.client, l.ended
 	}
 	return n.clientFor(f.From, !f.Bulk)

@@ -69,7 +69,7 @@ func TestSmallFetchesTakeAWorkingLineHoweverManyThereAre(t *testing.T) {
 	}
 	l.goodUntil.Store(int64(timeline.Mono() + time.Hour))
 	for i := range 2 * maxOnLine {
-		if small, large := onLine(smallSegment-1, false), onLine(smallSegment, false); !small || large != (i < maxOnLine) {
+		if small, large := onLine(store.SmallSegment-1, false), onLine(store.SmallSegment, false); !small || large != (i < maxOnLine) {
 			t.Fatalf("after %d of each, a small fetch is on the line: %t; a large one: %t", i, small, large)
 		}
 	}

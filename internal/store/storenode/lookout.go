@@ -103,7 +103,7 @@ func (k *lookout) stall(n *node) {
 func (k *lookout) fetched(l *life, f store.Fetch) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if f.Slot <= k.fetchedSlot || f.Value.Size < smallSegment {
+	if f.Slot <= k.fetchedSlot || f.Value.Size < store.SmallSegment {
 		return
 	}
 	now := timeline.Mono()

@@ -88,7 +88,7 @@ func (p *prefetch) read(ctx context.Context, n *node, d *download) error {
 	client, leave := n.clientFor(p.from, p.stalled)
 	defer leave(false) // the peer's upload may fail as well, on a line that works
 	have := outcome.Of(start.Bytes())
-	response, err := n.ask(ctx, client, p.from, "drafts", p.Ref, fmt.Sprintf("have=%d&digest=%s", have.Size, have.Digest), live)
+	response, err := n.ask(ctx, client, p.from, slotPath("drafts", p.Ref, fmt.Sprintf("have=%d&digest=%s", have.Size, have.Digest)), live)
 	if err != nil {
 		return err
 	}

@@ -24,13 +24,37 @@ func (n *node) findRun(r *http.Request) ([]found, error) {
 	if err != nil {
 		return nil, err
 	}
+	return run, n.lookUpRun(run)
+}
+
+// serveBundle is serveRun for copies that each name their channel.
+func (n *node) serveBundle(w http.ResponseWriter, r *http.Request) { n.serveFound(w, r, n.findBundle) }
+
+func (n *node) findBundle(r *http.Request) (run []found, err error) {
+	channels := n.lineup.Load().channels
+	for text := range strings.SplitSeq(r.URL.Query().Get("copies"), ",") {
+		name, text, _ := strings.Cut(text, "/")
+		ch, ok := channels[name]
+		if !ok || len(run) == wire.MaxRun {
+			return nil, refuse(http.StatusBadRequest, "expected ?copies=CHANNEL/TRACK.SLOT.DIGEST, up to %d, of channels in the cluster file", wire.MaxRun)
+		}
+		one, err := parseRun(ch.Channel, text)
+		if err != nil {
+			return nil, err
+		}
+		run = append(run, one...)
+	}
+	return run, n.lookUpRun(run)
+}
+
+func (n *node) lookUpRun(run []found) error {
 	if err := n.lookUp(run); err != nil {
-		return nil, err
+		return err
 	}
 	if size := sizeOf(run); size > wire.MaxRunBytes {
-		return nil, refuse(http.StatusBadRequest, "the run is %d bytes; expected %d at most", size, wire.MaxRunBytes)
+		return refuse(http.StatusBadRequest, "the run is %d bytes; expected %d at most", size, wire.MaxRunBytes)
 	}
-	return run, nil
+	return nil
 }
 
 func parseRun(ch *config.Channel, text string) (run []found, err error) {

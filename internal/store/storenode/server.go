@@ -35,6 +35,7 @@ func (n *node) routes() http.Handler {
 	allow("GET /copies/{channel}/{track}/{name}", n.serveCopy, pki.Store, pki.Packager, pki.Operator)
 	allow("GET /copies/{channel}/{track}/init.mp4", n.serveInit, pki.Store, pki.Packager, pki.Operator)
 	allow("GET /runs/{channel}", n.serveRun, pki.Packager, pki.Operator)
+	allow("GET /runs", n.serveBundle, pki.Store)
 	allow("GET /relay/{store}/copies/{channel}/{track}/{name}", n.serveRelay, pki.Packager)
 	allow("GET /drafts/{channel}/{track}/{name}", n.serveDraft, pki.Store)
 	allow("GET /padding/{size}", servePadding, pki.Store)

@@ -1,0 +1,97 @@
+package storenode
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/store"
+	"lockstep/internal/wire"
+	"lockstep/test/sample"
+)
+
+func TestBundlesKeepPeersAndPrioritiesApartAndFitARun(t *testing.T) {
+	var fetches []store.Fetch
+	for i := range 1000 {
+		size := uint32(1 + i*i%(store.SmallSegment-1)/(1+i/500*100))
+		fetches = append(fetches, store.Fetch{Value: outcome.Value{Size: size}, From: fmt.Sprint(i % 2), Background: i%3 == 0})
+	}
+	all, count := bundles(fetches), 0
+	for _, b := range all {
+		size := 0
+		for _, f := range b.fetches {
+			if size += int(f.Value.Size); f.From != b.fetches[0].From || f.Background != b.fetches[0].Background {
+				t.Fatalf("%+v is with %+v", f, b.fetches[0])
+			}
+		}
+		if count += len(b.fetches); size != b.size || size > wire.MaxRunBytes || len(b.fetches) > wire.MaxRun {
+			t.Fatalf("a bundle has %d fetches, of %d bytes, and counts %d", len(b.fetches), size, b.size)
+		}
+	}
+	if count != len(fetches) || len(all) > 30 {
+		t.Fatalf("%d bundles have %d fetches", len(all), count)
+	}
+}
+
+func TestOnlyAStoreGetsABundleAndOnlyWhole(t *testing.T) {
+	c := startCluster(t)
+	s, segment := c.sites[0], c.publish(c.sites[:]...)
+	peer := c.client(c.sites[1].Name, s.Store)
+	defer peer.CloseIdleConnections()
+	name := fmt.Sprintf("%s/0.%d.%s", c.ch.Name, segment.Slot, outcome.Of(segment.Bytes()).Digest)
+	get := func(client *http.Client, names ...string) answer {
+		return s.send(client, http.MethodGet, "/runs?copies="+strings.Join(names, ","), nil)
+	}
+	if got := get(peer, name, name); got != (answer{http.StatusOK, strings.Repeat(string(segment.Bytes()), 2)}) {
+		t.Errorf("a bundle of two got %d, with %d bytes", got.status, len(got.body))
+	}
+	s.expect(http.StatusNotFound, "no such copy", get(peer, name, strings.Replace(name, "/0.", "/0.1", 1)))
+	s.expect(http.StatusBadRequest, "CHANNEL/", get(peer, name, "x"+name))
+	s.expect(http.StatusBadRequest, "CHANNEL/", get(peer, strings.Repeat(name+",", wire.MaxRun)+name))
+	s.expect(http.StatusForbidden, "", get(s.encoder, name))
+}
+
+func (s *site) spoil(segment sample.Segment) {
+	s.stop()
+	path := filepath.Join(s.Data, "media", "0000000001")
+	file := must(os.ReadFile(path))
+	file[bytes.Index(file, segment.Bytes())]++
+	must(0, os.WriteFile(path, file, 0o600))
+	s.start(Options{})
+}
+
+func TestAnEmptyStoreRefillsSmallSegmentsThoughOneIsLost(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost=", lost), func(t *testing.T) {
+			c := startCluster(t)
+			a, b := c.sites[0], c.sites[1]
+			var segments []sample.Segment
+			for range 4 {
+				segment := c.segment()
+				segment.Size = 2000 + len(segments)
+				a.deliver(segment)
+				b.deliver(segment)
+				a.awaitState(segment.Slot, "media")
+				b.awaitState(segment.Slot, "media")
+				segments = append(segments, segment)
+			}
+			if lost {
+				a.spoil(segments[0])
+				b.spoil(segments[0])
+				segments = segments[1:]
+			}
+			empty := c.sites[2]
+			empty.stop()
+			must(0, os.RemoveAll(empty.Data))
+			empty.start(Options{})
+			for _, segment := range segments {
+				empty.awaitCopy(segment)
+			}
+		})
+	}
+}
