@@ -15,6 +15,7 @@ type Contest struct {
 	seen       [outcome.Sites]Record // the records at the last Step
 	changedAt  time.Duration
 	offeredAt  time.Duration // when the first offer became known
+	offered    bool
 	overdue    bool
 	overdueAt  time.Duration
 	prepared   int // how many ballots this site has started
@@ -50,13 +51,17 @@ func (c *Contest) watch(sc *Scene) {
 	if sc.Overdue != c.overdue {
 		c.overdue, c.overdueAt = sc.Overdue, sc.Now
 	}
-	if c.seen == c.Records {
-		return
+	if c.seen != c.Records {
+		c.seen, c.changedAt = c.Records, sc.Now
+		c.watchOffers(sc)
 	}
-	if !c.seen[0].Offered() && !c.seen[1].Offered() && !c.seen[2].Offered() {
+}
+
+func (c *Contest) watchOffers(sc *Scene) {
+	if !c.offered {
 		c.offeredAt = sc.Now
 	}
-	c.seen, c.changedAt = c.Records, sc.Now
+	c.offered = c.Records[0].Offered() || c.Records[1].Offered() || c.Records[2].Offered()
 }
 
 func (c *Contest) join(sc *Scene) {

@@ -253,3 +253,15 @@ func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testin
 		}
 	}
 }
+
+func TestTheWaitForAQueuedCopyRunsFromAnOfferHeardWhileStarting(t *testing.T) {
+	var c Contest
+	sc := Scene{Now: time.Hour, Segment: segment, Order: [...]outcome.Site{0, 1, 2}, Late: 4 * segment, Arriving: true}
+	sc.Peers[1].Live = true
+	c.Hear(1, Record{Offer: x})
+	c.FetchAhead(&sc)
+	sc.Now += segment + step
+	if _, fetches := c.Step(&sc); !fetches {
+		t.Fatal("it waits another segment from when it could first vote")
+	}
+}

@@ -11,7 +11,7 @@ const (
 	// would queue in the network, ahead of votes, until fetches time out and peers look dead.
 	flowTime                    = 400 * time.Millisecond
 	minFlow, firstFlow, maxFlow = 8 << 20, 32 << 20, 128 << 20
-	smallShare                  = 4
+	smallShare                  = 2
 	// trickle is how many background fetches from a site go on while the live window waits for it.
 	trickle = 2
 )

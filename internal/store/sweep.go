@@ -28,11 +28,12 @@ func (s *Store) sweep() {
 
 // sweep steps the live runs and the oldest of the backlog.
 func (t *track) sweep() (effort int) {
-	if len(t.open) == 0 {
+	ch := t.ch
+	if len(t.open) == 0 || ch.s.now.Mono < t.dueAt && ch.s.since(ch.s.joinedAt) > maxStepGap {
 		return 0
 	}
 	t.noteOldest()
-	ch := t.ch
+	t.dueAt = ch.s.now.Mono + maxStepGap
 	live, horizon := max(ch.liveFrom(), 0), max(t.horizon(), 0)
 	for _, seat := range ch.seats {
 		if seat.mine {
@@ -54,7 +55,7 @@ func (t *track) stepDue(from, to timeline.Slot, most int) (effort int) {
 			r.Val.sentAt, r.Val.stepAt = never, never // so the peer hears of all at once, and can choose its order
 		}
 		if t.ch.s.now.Mono < r.Val.stepAt {
-			from, effort = r.To, effort+1
+			from, effort, t.dueAt = r.To, effort+1, min(t.dueAt, r.Val.stepAt)
 			continue
 		}
 		r = t.runAt(max(from, r.From), to)

@@ -20,6 +20,7 @@ type track struct {
 	ledger span.Map[entry]
 	inits  inits
 	oldest oldest
+	dueAt  time.Duration // no open run needs a step before then
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
 	resentAt time.Duration // of its last overdue upload
@@ -66,7 +67,7 @@ func (t *track) completed(n timeline.Slot) bool {
 }
 
 func (t *track) newRun() run {
-	t.ch.busy = true
+	t.ch.busy, t.dueAt = true, never
 	return run{Contest: agreement.Contest{Slot: agreement.Slot{Me: t.ch.s.site}}, sentAt: t.ch.s.now.Mono}
 }
 

@@ -127,6 +127,7 @@ func (t *track) step(sp *span.Span[run]) {
 	if t.resting(sp, role) {
 		r.stepAt = s.now.Mono + restFor
 	}
+	t.dueAt = min(t.dueAt, r.stepAt)
 	if changed || s.since(r.sentAt) >= resendEvery {
 		switch role {
 		case learner:
@@ -148,7 +149,8 @@ func (t *track) resting(sp *span.Span[run], role role) bool {
 		return false
 	}
 	others := r.Others()
-	return r.queued != 0 || role == voter && r.Mine().Offered() && !r.Records[others[0]].Binding() && !r.Records[others[1]].Binding()
+	return r.queued != 0 && (role == voter || r.copies[0].IsGap()) ||
+		role == voter && r.Mine().Offered() && !r.Records[others[0]].Binding() && !r.Records[others[1]].Binding()
 }
 
 func (t *track) contest(sp *span.Span[run]) {

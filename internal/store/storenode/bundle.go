@@ -1,91 +1,98 @@
 package storenode
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
-	"github.com/panjf2000/gnet/v2/pkg/pool/byteslice"
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/store"
-	"lockstep/internal/timeline"
 	"lockstep/internal/wire"
 )
 
-// singlesAtOnce bounds the connections that a failed bundle takes.
-const singlesAtOnce = 16
+const (
+	// A peer reads a whole bundle before it answers, so a long one could pass for silence.
+	bundleCopies = wire.MaxRunBytes / store.SmallSegment
+	// Together these bound the connections that one bundler takes.
+	bundlesAtOnce, singlesAtOnce = 64, 8
+)
 
-// bundle is small fetches from one peer, at one priority, that share a request. A request costs both
+// bundler has small fetches from one peer, at one priority, share requests. A request costs both
 // stores more than a small segment does, and a pause leaves tens of thousands to fetch.
-type bundle struct {
-	fetches []store.Fetch
-	size    int
+type bundler struct {
+	from       string
+	background bool
+	waiting    []store.Fetch
+	running    int // bundles
 }
 
-func bundles(fetches []store.Fetch) (all []*bundle) {
-	for _, f := range fetches {
-		i := slices.IndexFunc(all, func(b *bundle) bool {
-			return len(b.fetches) < wire.MaxRun && b.size+int(f.Value.Size) <= wire.MaxRunBytes &&
-				b.fetches[0].From == f.From && b.fetches[0].Background == f.Background
-		})
-		if i < 0 {
-			i, all = len(all), append(all, new(bundle))
+type bundlers []*bundler
+
+func (all *bundlers) add(f store.Fetch) {
+	i := slices.IndexFunc(*all, func(q *bundler) bool { return q.from == f.From && q.background == f.Background })
+	if i < 0 {
+		i = len(*all)
+		*all = append(*all, &bundler{from: f.From, background: f.Background})
+	}
+	(*all)[i].waiting = append((*all)[i].waiting, f)
+}
+
+// next returns a bundle to start, or nil.
+func (q *bundler) next() (bundle []store.Fetch) {
+	if len(q.waiting) == 0 || q.running >= bundlesAtOnce {
+		return nil
+	}
+	n := min(len(q.waiting), bundleCopies)
+	bundle, q.waiting, q.running = q.waiting[:n], q.waiting[n:], q.running+1
+	return bundle
+}
+
+// fetchBundle is fetch for a bundle. If one copy spoils the answer, each is fetched alone.
+func (n *node) fetchBundle(l *life, bundle []store.Fetch) {
+	downloads := make([]*download, len(bundle))
+	defer func() {
+		for _, d := range downloads {
+			d.close()
 		}
-		all[i].fetches, all[i].size = append(all[i].fetches, f), all[i].size+int(f.Value.Size)
+	}()
+	err := n.readBundle(l.ctx, bundle, downloads)
+	if !errors.Is(err, errNotHeld) && !errors.Is(err, errOtherBytes) {
+		n.report(l, bundle, downloads, err)
+		return
 	}
-	return all
+	var singles errgroup.Group
+	singles.SetLimit(singlesAtOnce)
+	for _, f := range bundle {
+		singles.Go(func() error { n.fetch(l, f); return nil })
+	}
+	_ = singles.Wait() // each has told the core
 }
 
-// fetchBundle is fetch for a bundle. One copy can spoil the answer, so after any failure each is fetched alone.
-func (n *node) fetchBundle(l *life, b *bundle) {
-	answer := byteslice.Get(b.size)
-	defer byteslice.Put(answer)
-	path := []byte("/runs?copies=")
-	for _, f := range b.fetches {
-		path = fmt.Appendf(path, "%s/%d.%d.%s,", f.Channel.Name, f.Track, f.Slot, f.Value.Digest)
+// readBundle makes a bundle's copies durable, with one sync if it can. The caller closes the downloads.
+func (n *node) readBundle(ctx context.Context, bundle []store.Fetch, downloads []*download) error {
+	path, size := []byte("/runs?copies="), 0
+	for _, f := range bundle {
+		path, size = fmt.Appendf(path, "%s/%d.%d.%s,", f.Channel.Name, f.Track, f.Slot, f.Value.Digest), size+int(f.Value.Size)
 	}
-	downloads := make([]*download, len(b.fetches))
-	err := n.read(l.ctx, b.fetches[0], string(path[:len(path)-1]), b.size, func(body io.Reader) error {
-		size, err := io.ReadFull(body, answer)
-		n.fetched.Add(int64(size))
-		return err
-	})
-	if err == nil {
-		err = n.save(b, answer, downloads)
-	}
-	if err == nil {
-		l.tell(func(core *store.Store, now timeline.Instant) {
-			for i, f := range b.fetches {
-				core.Fetched(f, downloads[i].at, now)
+	err := n.read(ctx, bundle[0], string(path[:len(path)-1]), size, func(body io.Reader) (err error) {
+		for i, f := range bundle {
+			if downloads[i], err = n.newDownload(int(f.Value.Size)); err != nil {
+				return err
 			}
-		})
-	}
-	for _, d := range downloads {
-		d.close()
-	}
+			if err := downloads[i].receive(io.LimitReader(body, int64(f.Value.Size))); err != nil {
+				return err
+			}
+			if downloads[i].hasher.Value() != f.Value {
+				return errOtherBytes
+			}
+		}
+		return nil
+	})
 	if err != nil {
-		var singles errgroup.Group
-		singles.SetLimit(singlesAtOnce)
-		for _, f := range b.fetches {
-			singles.Go(func() error { n.fetch(l, f); return nil })
-		}
-		_ = singles.Wait() // each has told the core
-	}
-}
-
-// save makes a bundle's copies durable, with one sync if it can. The caller closes the downloads.
-func (n *node) save(b *bundle, answer []byte, downloads []*download) (err error) {
-	for i, f := range b.fetches {
-		if downloads[i], err = n.newDownload(int(f.Value.Size)); err != nil {
-			return err
-		}
-		if _, err := downloads[i].Write(answer[:f.Value.Size]); err != nil {
-			return err
-		}
-		if answer = answer[f.Value.Size:]; downloads[i].hasher.Value() != f.Value {
-			return errOtherBytes
-		}
+		return err
 	}
 	var commits errgroup.Group
 	for _, d := range downloads {

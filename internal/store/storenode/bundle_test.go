@@ -15,26 +15,23 @@ import (
 	"lockstep/test/sample"
 )
 
-func TestBundlesKeepPeersAndPrioritiesApartAndFitARun(t *testing.T) {
-	var fetches []store.Fetch
-	for i := range 1000 {
-		size := uint32(1 + i*i%(store.SmallSegment-1)/(1+i/500*100))
-		fetches = append(fetches, store.Fetch{Value: outcome.Value{Size: size}, From: fmt.Sprint(i % 2), Background: i%3 == 0})
-	}
-	all, count := bundles(fetches), 0
-	for _, b := range all {
-		size := 0
-		for _, f := range b.fetches {
-			if size += int(f.Value.Size); f.From != b.fetches[0].From || f.Background != b.fetches[0].Background {
-				t.Fatalf("%+v is with %+v", f, b.fetches[0])
-			}
-		}
-		if count += len(b.fetches); size != b.size || size > wire.MaxRunBytes || len(b.fetches) > wire.MaxRun {
-			t.Fatalf("a bundle has %d fetches, of %d bytes, and counts %d", len(b.fetches), size, b.size)
+func TestBundlesKeepPeersAndPrioritiesApartAndFillUpWhileTheyWait(t *testing.T) {
+	var all bundlers
+	for i := range 4 * bundlesAtOnce {
+		all.add(store.Fetch{From: fmt.Sprint(i % 2), Background: i%4 < 2})
+		if q := all[i%4]; len(q.next()) != 1 {
+			t.Fatalf("fetch %d has to wait", i)
 		}
 	}
-	if count != len(fetches) || len(all) > 30 {
-		t.Fatalf("%d bundles have %d fetches", len(all), count)
+	q := all[0]
+	for range bundleCopies + 1 {
+		if all.add(store.Fetch{From: q.from, Background: q.background}); q.next() != nil {
+			t.Fatal("more bundles run than may")
+		}
+	}
+	q.running -= 2
+	if first, second := q.next(), q.next(); len(first) != bundleCopies || len(second) != 1 || len(all) != 4 {
+		t.Fatalf("%d bundlers; bundles of %d and %d", len(all), len(first), len(second))
 	}
 }
 
@@ -51,7 +48,7 @@ func TestOnlyAStoreGetsABundleAndOnlyWhole(t *testing.T) {
 		t.Errorf("a bundle of two got %d, with %d bytes", got.status, len(got.body))
 	}
 	s.expect(http.StatusNotFound, "no such copy", get(peer, name, strings.Replace(name, "/0.", "/0.1", 1)))
-	s.expect(http.StatusBadRequest, "CHANNEL/", get(peer, name, "x"+name))
+	s.expect(http.StatusNotFound, "no channel", get(peer, name, "x"+name))
 	s.expect(http.StatusBadRequest, "CHANNEL/", get(peer, strings.Repeat(name+",", wire.MaxRun)+name))
 	s.expect(http.StatusForbidden, "", get(s.encoder, name))
 }

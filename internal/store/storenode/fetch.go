@@ -34,20 +34,27 @@ func (n *node) fetch(l *life, f store.Fetch) {
 		}
 	}
 	defer d.close()
-	if err != nil && l.ctx.Err() == nil && !errors.Is(err, errNotHeld) {
+	n.report(l, []store.Fetch{f}, []*download{d}, err)
+	if watched && err == nil && !f.Bulk {
+		in.lookout.fetched(l, f)
+	}
+}
+
+// report tells the core of fetches that shared a request.
+func (n *node) report(l *life, fetches []store.Fetch, downloads []*download, err error) {
+	if f := fetches[0]; err != nil && l.ctx.Err() == nil && !errors.Is(err, errNotHeld) {
 		n.complaints.Add("a fetch failed", "from", f.From, "channel", f.Channel.Name, "slot", f.Slot, "error", err)
 	}
 	_, own := errors.AsType[ownFault](err)
 	l.tell(func(core *store.Store, now timeline.Instant) {
-		if err != nil {
-			core.FetchFailed(f, !own, now)
-		} else {
-			core.Fetched(f, d.at, now)
+		for i, f := range fetches {
+			if err != nil {
+				core.FetchFailed(f, !own, now)
+			} else {
+				core.Fetched(f, downloads[i].at, now)
+			}
 		}
 	})
-	if watched && err == nil && !f.Bulk {
-		in.lookout.fetched(l, f)
-	}
 }
 
 func (n *node) readCopyOf(ctx context.Context, f store.Fetch, d *download) error {

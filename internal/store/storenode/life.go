@@ -13,10 +13,10 @@ import (
 // that core's Env. Work begun in one life is never reported to the next.
 type life struct {
 	*voter
-	core   *store.Store
-	disk   *statelog.Log
-	writes chan store.Write // the core has one under way at most
-	small  []store.Fetch    // in bulk, begun in the present call
+	core     *store.Store
+	disk     *statelog.Log
+	writes   chan store.Write // the core has one under way at most
+	bundlers bundlers         // under the voter's lock
 
 	ctx context.Context // ends, under the voter's lock, with the reason
 	end context.CancelCauseFunc
@@ -29,7 +29,7 @@ func (l *life) do(call func(core *store.Store, now timeline.Instant) error) erro
 	if l.ctx.Err() != nil {
 		return context.Cause(l.ctx)
 	}
-	defer l.fetchSmall()
+	defer l.fetchBundles()
 	return call(l.core, timeline.Now())
 }
 
@@ -69,15 +69,20 @@ func (l *life) Release(inUse map[uint32]bool)   { l.node.media.Release(inUse) }
 
 func (l *life) Fetch(f store.Fetch) {
 	if f.Bulk && f.Value.Size < store.SmallSegment {
-		l.small = append(l.small, f)
+		l.bundlers.add(f)
 	} else {
 		l.node.fetches.Go(func() { l.node.fetch(l, f) })
 	}
 }
 
-func (l *life) fetchSmall() {
-	for _, b := range bundles(l.small) {
-		l.node.fetches.Go(func() { l.node.fetchBundle(l, b) })
+// fetchBundles starts what the last call of the core has made ready.
+func (l *life) fetchBundles() {
+	for _, q := range l.bundlers {
+		for b := q.next(); b != nil; b = q.next() {
+			l.node.fetches.Go(func() {
+				l.node.fetchBundle(l, b)
+				l.tell(func(*store.Store, timeline.Instant) { q.running-- })
+			})
+		}
 	}
-	l.small = l.small[:0]
 }

@@ -35,8 +35,10 @@ func (n *node) findBundle(r *http.Request) (run []found, err error) {
 	for text := range strings.SplitSeq(r.URL.Query().Get("copies"), ",") {
 		name, text, _ := strings.Cut(text, "/")
 		ch, ok := channels[name]
-		if !ok || len(run) == wire.MaxRun {
-			return nil, refuse(http.StatusBadRequest, "expected ?copies=CHANNEL/TRACK.SLOT.DIGEST, up to %d, of channels in the cluster file", wire.MaxRun)
+		if !ok {
+			return nil, refuse(http.StatusNotFound, "the cluster file has no channel %.80q", name)
+		} else if len(run) == wire.MaxRun {
+			return nil, refuse(http.StatusBadRequest, "expected ?copies=CHANNEL/TRACK.SLOT.DIGEST, up to %d", wire.MaxRun)
 		}
 		one, err := parseRun(ch.Channel, text)
 		if err != nil {
