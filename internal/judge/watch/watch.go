@@ -142,7 +142,11 @@ func (w *Watcher) checkDescriptors(followers int) error {
 }
 
 // Watch follows the cluster until ctx ends.
-func (w *Watcher) Watch(ctx context.Context) {
+func (w *Watcher) Watch(until context.Context) {
+	// A dial fails at a deadline a moment before its context says that it is over, and the origin would be blamed.
+	ctx, stop := context.WithCancel(context.WithoutCancel(until))
+	defer stop()
+	context.AfterFunc(until, stop)
 	w.record.Ahead = w.target.clockAhead(ctx)
 	w.record.Start = Now()
 	w.tasks.Go(func() { w.keepWriting(ctx) })
