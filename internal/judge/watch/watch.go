@@ -141,7 +141,7 @@ func (w *Watcher) checkDescriptors(followers int) error {
 	return nil
 }
 
-// Watch follows the cluster until ctx ends.
+// Watch follows the cluster until the context ends.
 func (w *Watcher) Watch(until context.Context) {
 	// A dial fails at a deadline a moment before its context says that it is over, and the origin would be blamed.
 	ctx, stop := context.WithCancel(context.WithoutCancel(until))
