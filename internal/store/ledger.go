@@ -89,7 +89,6 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	if t.needs(&e) {
 		t.queueRepair(from)
 	}
-	t.dueAt = never
 	// A catch-up comes in helpings, so ask for the next one without waiting for the resend.
 	if next := t.open.At(to); next != nil && next.To > to+1 {
 		next.Val.sentAt, next.Val.stepAt = never, never

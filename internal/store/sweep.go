@@ -28,12 +28,11 @@ func (s *Store) sweep() {
 
 // sweep steps the live runs and the oldest of the backlog.
 func (t *track) sweep() (effort int) {
-	ch := t.ch
-	if len(t.open) == 0 || ch.s.now.Mono < t.dueAt && ch.s.since(ch.s.joinedAt) > maxStepGap {
+	if len(t.open) == 0 {
 		return 0
 	}
 	t.noteOldest()
-	t.dueAt = ch.s.now.Mono + maxStepGap
+	ch := t.ch
 	live, horizon := max(ch.liveFrom(), 0), max(t.horizon(), 0)
 	for _, seat := range ch.seats {
 		if seat.mine {
@@ -55,7 +54,7 @@ func (t *track) stepDue(from, to timeline.Slot, most int) (effort int) {
 			r.Val.sentAt, r.Val.stepAt = never, never // so the peer hears of all at once, and can choose its order
 		}
 		if t.ch.s.now.Mono < r.Val.stepAt {
-			from, effort, t.dueAt = r.To, effort+1, min(t.dueAt, r.Val.stepAt)
+			from, effort = r.To, effort+1
 			continue
 		}
 		r = t.runAt(max(from, r.From), to)

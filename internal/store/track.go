@@ -20,7 +20,6 @@ type track struct {
 	ledger span.Map[entry]
 	inits  inits
 	oldest oldest
-	dueAt  time.Duration // no open run needs a step before then
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
 	resentAt time.Duration // of its last overdue upload
@@ -67,7 +66,7 @@ func (t *track) completed(n timeline.Slot) bool {
 }
 
 func (t *track) newRun() run {
-	t.ch.busy, t.dueAt = true, never
+	t.ch.busy = true
 	return run{Contest: agreement.Contest{Slot: agreement.Slot{Me: t.ch.s.site}}, sentAt: t.ch.s.now.Mono}
 }
 

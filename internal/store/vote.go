@@ -127,7 +127,6 @@ func (t *track) step(sp *span.Span[run]) {
 	if t.resting(sp, role) {
 		r.stepAt = s.now.Mono + restFor
 	}
-	t.dueAt = min(t.dueAt, r.stepAt)
 	if changed || s.since(r.sentAt) >= resendEvery {
 		switch role {
 		case learner:
