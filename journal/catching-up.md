@@ -65,6 +65,39 @@ for 0.4 to 1.6 s, and 4 Gbit/s then took 5.9 to 6.6 s, against 6.6 before. With 
 Later, an audit run at 400 channels took 6.7 s after every store had been down, on a machine with 342 runnable threads. To see whether the code had got slower, we ran
 `kill-stores.yaml` at 400 channels with matching encoders on the idle machine, in turn: 3.9 and 3.4 s at `27d919b`, and 3.4 and 3.6 s at `3f0f087`. The audit's failure stands.
 
+## On small machines
+
+All of the above had 32 cores. The audit's run on separate machines of 4 cores, at `5e7934f`, was the first there to take two sites' power with 400 small
+channels. Live HLS came back after about 7.5 and 13 s. The survivor's own encoder dropped frames meanwhile, so we suspected the processors and not the link.
+
+To reproduce it we pinned the survivor's store and the returning one to a core each, in a drill with two sites down for 23 s. Seconds until the last playlist moved:
+
+| Build | Runs |
+|---|---|
+| A request for each of 31,000 segments | 10.1, 10.1 |
+| Small segments share requests, 64 to one | 5.8 |
+| And runs that only wait are stepped and repeated once a second | 3.6, 6.0 |
+| 16 to a request and half as many under way, after a review | 7.2, 8.3, 7.9 |
+| And the two changes below | 6.5, 7.5, 6.7 |
+
+We took the 3.6 for the answer, and it was luck: once a store falls behind, the cost of being behind keeps it there, so runs scatter. The review had found that 64 reads in
+a row could pass for a silent peer on a slow disk, and that a failed bundle left four times the requests in flight. We kept the safer sizes at about a second's cost.
+
+A log of fetches then showed none at all from 3 to 4 s. The store's uploads were queueing, so it waited a segment for its own copies, counted from when it could first
+vote and not from the peer's offer. The sweep also looked at every waiting run on each tick. What is left is flat: 40% in the core, 10% in TLS handshakes, and the rest in HTTP.
+
+**It did not cure the separate machines.** The same faults on `8c82e6a` took 9.7 and 7.6 s after two sites lost power, against 8.0 and 13.0. After all three did,
+they took 10.9 and 8.9 s, against 5.0 and 5.2. That case fetches almost nothing: it is some 26,000 gaps, each with a ballot of its own. The sweep's change was the
+one that touches it, so we pinned three stores to a core each and killed every site for 18 to 20 s. Worst lag, less the outage:
+
+| Build | Seconds |
+|---|---|
+| The sweep skips tracks with nothing due | 1.7, 2.1, 3.4, 4.1, 5.6 |
+| It looks at all, before and after the other changes | 1.9, 2.6, 2.6, 3.5, 3.7, 3.8, 3.9 |
+
+That is weak evidence, but the skip had shown no clear gain either, so we took it out. The second cluster may also have been slower, and its sites came back at another
+point of a slot. Nothing has been run on separate machines since. The next thing to try is deciding a pause's live gaps as ranges, as the backlog's are.
+
 ## Refilling
 
 An outcome names the sites that held the bytes when it was decided, which is usually the two fastest. A store now tells its

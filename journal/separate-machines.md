@@ -82,6 +82,11 @@ back empty. Our reading is that it was in the queue: a refilling store fetches e
 100,000 segments here, and cannot tell the few that have one copy from the many that a third site also holds. By the end its queue was
 empty. It now asks the third site first; see [catching-up.md](catching-up.md).
 
+## Two sites without power
+
+Two runs of 600 s, with ten power losses, eight partitions, a pause and an empty disk, lost and changed nothing. Both missed promise 5 after a
+pause; see [catching-up.md](catching-up.md#on-small-machines).
+
 ## The soak, second try
 
 No bad slot. The report's peaks for each third showed the stores' disk rising by 2% a time, and we had not kept that run's

@@ -158,7 +158,17 @@ Four more were about the mark itself; see [pauses-in-dash.md](pauses-in-dash.md)
 
 ## Where it stands
 
-STANDING
+At `c66ca00`, seeds 1 to 100,000 are clean and each of the 29 bugs is found. The ten-day run and the large model were clean at `8f589a7`.
+1.7 million fresh seeds, on four commits before `5e7934f`, had twelve failures. Seven are fixed. The other five cost time and no answer:
+
+| Seed | What it shows |
+|---|---|
+| 190,359,339; 210,295,338 | Two stores whose time is ahead decide gaps more than a window beyond the edge. No answer can then show that the edge is current, and viewers get 503 until the source comes near. |
+| 200,283,553 | The source jumps forward and back while every store is down, at a channel's start. Stores stay three slots behind it for 10 s. |
+| 220,278,429 | After a jump back, an ended channel's MPD waits for a slot that the source has still to pass again. |
+| 210,011,757 | With 1 s segments, a silent source and a flapping link, a gap is late for a waiting viewer. |
+
+More remain, at about one seed in 300,000.
 
 ## The model
 
