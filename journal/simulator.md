@@ -158,8 +158,8 @@ Four more were about the mark itself; see [pauses-in-dash.md](pauses-in-dash.md)
 
 ## Where it stands
 
-At `c66ca00`, seeds 1 to 100,000 are clean and each of the 29 bugs is found. The ten-day run and the large model were clean at `8f589a7`.
-1.7 million fresh seeds, on four commits before `5e7934f`, had twelve failures. Seven are fixed. The other five cost time and no answer:
+At `c66ca00`, seeds 1 to 100,000 and 100,000 fresh ones are clean, and each of the 29 bugs is found. The ten-day run and the large model were clean at `8f589a7`.
+1.7 million fresh seeds, on four earlier commits, had twelve failures. Seven are fixed. The other five cost time and no answer:
 
 | Seed | What it shows |
 |---|---|
