@@ -4,7 +4,7 @@ package agreement
 // for the copy of an ended slot that a lone peer has offered. That slot can be decided only once
 // this site has the bytes, and after a pause the live edge waits for a whole window of them.
 func (c *Contest) FetchAhead(sc *Scene) (Fetch, bool) {
-	if c.watchOffers(sc); sc.Backlog || sc.Late < 0 || sc.Arriving || !sc.Held[0].IsGap() {
+	if c.watchOffers(sc); sc.Late < 0 || sc.Arriving || !sc.Held[0].IsGap() {
 		return Fetch{}, false
 	}
 	for _, peer := range c.Others() {

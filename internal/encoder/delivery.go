@@ -81,7 +81,8 @@ func (t *track) start(c *cut, now time.Duration) {
 		return
 	}
 	u := t.begin(r, lane)
-	u.Slot, u.cut, u.frames, u.again = c.slot, c, len(c.tokens), again
+	u.Slot, u.cut, u.frames, u.size, u.again = c.slot, c, len(c.tokens), t.coder.Budget(c.slot), again
+	r.store.bytes[lane] += u.size
 	c.upload, t.retrying = u, t.retrying || again
 }
 
@@ -110,7 +111,7 @@ func (t *track) proceed(c *cut) {
 // A store may answer before the last part, and then no more parts follow.
 func (e *Encoder) Answered(u *Upload, status int, message string, now timeline.Instant) {
 	t, r, accepted := u.track, u.route, status/100 == 2
-	r.store.ended(u.lane, status != NoAnswer, now.Mono)
+	r.store.ended(u, status != NoAnswer, now.Mono)
 	t.retrying = t.retrying && !u.again
 	if c := u.cut; u.Init {
 		r.sendingInit, r.hasInit = false, accepted || r.hasInit && status == NoAnswer

@@ -61,9 +61,14 @@ func TestRecentSegmentsAreResentNewestFirst(t *testing.T) {
 }
 
 func TestBacklogNeverCrowdsOutLiveSegments(t *testing.T) {
+	t.Run("small", func(t *testing.T) { checkBacklog(t, 0.001, 96) })
+	t.Run("real size", func(t *testing.T) { checkBacklog(t, 1, 48) })
+}
+
+func checkBacklog(t *testing.T, scale float64, most int) {
 	w := newWorld(t, start, func(c *config.Cluster) {
 		for i := 1; i < 20; i++ {
-			c.Channels = append(c.Channels, local.ReferenceChannel(i, 0.001, start))
+			c.Channels = append(c.Channels, local.ReferenceChannel(i, scale, start))
 		}
 	})
 	w.run(500 * ms)
@@ -84,7 +89,7 @@ func TestBacklogNeverCrowdsOutLiveSegments(t *testing.T) {
 	}
 	total := 0
 	for at, count := range old {
-		if total += count; count > 32 {
+		if total += count; count > most {
 			t.Errorf("%d old segments went at once at %s", count, at)
 		}
 	}

@@ -7,9 +7,9 @@ const (
 	MaxUploads = 4096
 	// maxStreams leaves room for finished segments: a stream holds its place for a whole slot.
 	maxStreams = MaxUploads * 3 / 4
-	// maxBacklog keeps old segments from delaying live ones at a store that has just come back.
-	maxBacklog = 32
-	probeEvery = 100 * time.Millisecond
+	// These keep old segments from delaying live ones at a store that has just come back.
+	maxBacklog, maxBacklogBytes = 96, 24 << 20
+	probeEvery                  = 100 * time.Millisecond
 )
 
 // lane is a kind of upload, with its own limit and queue.
@@ -25,6 +25,7 @@ const (
 type store struct {
 	name    string
 	busy    [lanes]int
+	bytes   [lanes]int      // roughly, in those uploads
 	waiting [lanes][]*route // each at most once
 	away    bool            // the last upload got no answer
 	probeAt time.Duration
@@ -38,7 +39,7 @@ func (e *Encoder) storeNamed(name string) *store {
 }
 
 func (s *store) room(l lane) bool {
-	return !s.away && s.busy[live]+s.busy[backlog] < MaxUploads && (l == live || s.busy[backlog] < maxBacklog)
+	return !s.away && s.busy[live]+s.busy[backlog] < MaxUploads && (l == live || s.busy[l] < maxBacklog && s.bytes[l] < maxBacklogBytes)
 }
 
 func (s *store) roomToStream() bool { return s.busy[live] < maxStreams }
@@ -62,8 +63,9 @@ func (s *store) admitInit(r *route, now time.Duration) bool {
 	return s.admit(r, live)
 }
 
-func (s *store) ended(l lane, answered bool, now time.Duration) {
-	s.busy[l]--
+func (s *store) ended(u *Upload, answered bool, now time.Duration) {
+	s.busy[u.lane]--
+	s.bytes[u.lane] -= u.size
 	if !answered && !s.away {
 		s.probeAt = now
 	}

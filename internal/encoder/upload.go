@@ -23,6 +23,7 @@ type Upload struct {
 
 	coder  *picture.Coder
 	frames int // in the slot
+	size   int // roughly
 	track  *track
 	route  *route
 	cut    *cut

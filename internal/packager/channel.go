@@ -41,7 +41,7 @@ func (p *Packager) newChannel(cfg *config.Channel) *channel {
 		view:      View{Edge: cfg.First - 1, Inits: make([][]byte, len(cfg.Tracks)), FreshUntil: never},
 		wants:     wants{liveAt: never, pastAt: never, grewAt: never},
 		archive:   archive{mark: start, toldAt: p.now.Mono},
-		freshness: freshness{neededAt: never, askedAt: never},
+		freshness: freshness{neededAt: never, askedAt: never, doubtAt: never},
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// minQuestionGap lets one question serve all the requests that arrive meanwhile.
 	minQuestionGap = 20 * time.Millisecond
+	// Questions that do not help, as in a pause, slow down to one in maxQuestionGap until the edge moves.
+	maxQuestionGap = time.Second
 	// For watchedFor after a request had to wait, leases are renewed when renewWithin is left.
 	watchedFor  = 10 * time.Second
 	renewWithin = 300 * time.Millisecond
@@ -30,6 +32,7 @@ const (
 // Nor was there while two had left out the very next slot, which every newer window would need.
 type freshness struct {
 	neededAt, askedAt time.Duration
+	doubtAt           time.Duration // of the first question that has not made this edge fresh
 	asking            bool
 	stores            map[deponent]*testimony
 }
@@ -70,9 +73,26 @@ func (ch *channel) ask() {
 	}
 }
 
+// mayAsk reports whether the last question is long enough ago. If so, another must follow.
+func (ch *channel) mayAsk() bool {
+	p, f := ch.p, &ch.freshness
+	doubted := ch.view.FreshUntil < f.doubtAt && ch.listedAt.Mono <= f.doubtAt && p.since(f.askedAt) < 2*maxQuestionGap
+	gap := minQuestionGap
+	if doubted {
+		gap = min(max(gap, (f.askedAt-f.doubtAt-relayAfter)/2), maxQuestionGap)
+	}
+	if p.since(f.askedAt) < gap {
+		return false
+	}
+	if !doubted {
+		f.doubtAt = p.now.Mono
+	}
+	return true
+}
+
 func (p *Packager) askQuestions() {
 	p.asking = slices.DeleteFunc(p.asking, func(ch *channel) bool {
-		if p.since(ch.freshness.askedAt) < minQuestionGap {
+		if !ch.mayAsk() {
 			return false
 		}
 		// A store may be in reach and still give no answer, so a question that failed is relayed too.

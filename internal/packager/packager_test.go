@@ -165,3 +165,26 @@ func TestVotesBeyondASlotThatTwoSitesLeftOutHoldUpNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestQuestionsSlowDownInAPauseAndResumeWhenTheEdgeMoves(t *testing.T) {
+	r, now := newRig(nil), start
+	askFor := func(d time.Duration) int64 {
+		before := r.questions
+		for end := now.Mono + d; now.Mono < end; now.Mono += TickEvery {
+			r.Ask("news", now)
+			r.Tick(now)
+		}
+		return r.questions - before
+	}
+	if early := askFor(relayAfter); early < int64(relayAfter/minQuestionGap) {
+		t.Errorf("it began with %d questions", early)
+	}
+	askFor(5 * time.Second)
+	if later := askFor(10 * maxQuestionGap); later < 9 || later > 11 {
+		t.Errorf("in a pause it asked %d questions in ten of the longest gaps", later)
+	}
+	r.hear("a", r.body(gaps(100, 110)))
+	if again := askFor(2 * TickEvery); again == 0 {
+		t.Error("it asked nothing about the new edge")
+	}
+}

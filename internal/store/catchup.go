@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"time"
 
 	"lockstep/internal/minheap"
 	"lockstep/internal/outcome"
@@ -10,60 +9,72 @@ import (
 	"lockstep/internal/timeline"
 )
 
-// turn is an open slot's place in the queue for one site's bytes.
+// turn is an open slot's place in a lane's queue for one site's bytes.
 type turn struct {
 	t     *track
 	slot  timeline.Slot
 	from  *peer
-	began time.Time // the slot did, roughly, by this host's clock
-	rank  uint64    // among channels
+	place int64
+	rank  uint64 // among channels
 }
 
-// turns is a heap with the newest slots on top, and each open run in it at most once. An edge needs
-// a whole window. The newest slots stay in it longest, and the oldest may leave before their turn.
+// turns has each open run in it at most once.
 type turns = minheap.Heap[turn]
 
 func (a turn) Before(b turn) bool {
-	return cmp.Or(b.began.Compare(a.began), cmp.Compare(a.rank, b.rank)) < 0
+	return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.rank, b.rank)) < 0
 }
 
-// takeTurn reports whether a run may fetch in the catch-up lane now. If not, it is stepped when it may.
-func (t *track) takeTurn(r *span.Span[run], from *peer) bool {
+// takeTurn reports whether a run may fetch in a lane now. If not, it is stepped when it may.
+func (t *track) takeTurn(r *span.Span[run], l lane, from *peer) bool {
 	ch, f := t.ch, &t.ch.s.fetches
-	if f.called == from {
+	queue := &f.waiting[l][from.site]
+	if f.called == queue {
 		return true
 	}
-	if !r.Val.queued.Has(from.site) {
-		// When both other sites fetch from one, they start at opposite ends, so that few slots go twice.
-		rank := ch.id
-		if ch.s.site == (from.site+1)%outcome.Sites {
-			rank = ^rank
-		}
-		r.Val.queued = r.Val.queued.With(from.site)
-		f.waiting[from.site].Push(turn{t, r.From, from, ch.cfg.Start(r.From).Add(-ch.clock.Offset.Round(ch.segment)), rank})
+	if r.Val.queued[l].Has(from.site) {
+		return false
 	}
+	// The backlog goes oldest first, by this host's clock, and the live window newest first: an edge
+	// needs a whole window, and the oldest slots may leave it before their turn.
+	next := turn{t, r.From, from, ch.cfg.Start(r.From).Add(-ch.clock.Offset.Round(ch.segment)).UnixMilli(), ch.id}
+	if l == catchUpLane {
+		next.place = -next.place
+	}
+	// When both other sites fetch from one, they start at opposite ends, so that few slots go twice.
+	if ch.s.site == (from.site+1)%outcome.Sites {
+		next.rank = ^next.rank
+	}
+	r.Val.queued[l] = r.Val.queued[l].With(from.site)
+	queue.Push(next)
 	return false
 }
 
 // callTurns steps the runs that are next in line. One that no longer needs the bytes fetches nothing.
 func (s *Store) callTurns() {
 	f := &s.fetches
-	for site := range f.waiting {
-		for queue := &f.waiting[site]; len(*queue) > 0; {
-			next := (*queue)[0]
-			r := next.t.open.At(next.slot)
-			if r != nil && !f.hasRoom(catchUpLane, next.from) {
-				break
-			}
-			if queue.Pop(); r == nil {
-				continue
-			}
-			r.Val.queued &^= outcome.SiteSet(0).With(next.from.site)
-			if next.t.ch.active() {
-				f.called = next.from
-				next.t.step(r)
-				f.called = nil
-			}
+	for l := range lanes {
+		for site := range f.waiting[l] {
+			f.callQueue(l, &f.waiting[l][site])
+		}
+	}
+}
+
+func (f *fetches) callQueue(l lane, queue *turns) {
+	for len(*queue) > 0 {
+		next := (*queue)[0]
+		r := next.t.open.At(next.slot)
+		if r != nil && !f.hasRoom(l, next.from) {
+			return
+		}
+		if queue.Pop(); r == nil {
+			continue
+		}
+		r.Val.queued[l] &^= outcome.SiteSet(0).With(next.from.site)
+		if next.t.ch.active() {
+			f.called = queue
+			next.t.step(r)
+			f.called = nil
 		}
 	}
 }

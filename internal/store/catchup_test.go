@@ -20,14 +20,15 @@ func TestAReturningSiteFetchesTheNewestSlotsFirstAndFewAtOnce(t *testing.T) {
 	r.hosts, b.stalled = []*host{a, b}, true
 	b.mustOpen()
 	r.run(startDelay / 2)
-	if got := b.fetchedSlots(); !slices.Equal(got, []timeline.Slot{120, 119}) {
+	if got := b.fetchedSlots(); !slices.Equal(got, []timeline.Slot{120, 119, 101, 102}) { // the last two trickle
 		t.Fatalf("it began with %v", got)
 	}
 	b.stalled = false
-	b.finishFetch(b.fetched[0])
-	b.finishFetch(b.fetched[1])
+	for _, f := range b.fetched {
+		b.finishFetch(f)
+	}
 	r.run(startDelay * 3 / 4)
-	if got := b.fetchedSlots(); !slices.Equal(got[:6], []timeline.Slot{120, 119, 118, 117, 116, 115}) {
+	if got := slices.DeleteFunc(b.fetchedSlots(), func(n timeline.Slot) bool { return n < 112 }); !slices.Equal(got[:6], []timeline.Slot{120, 119, 118, 117, 116, 115}) {
 		t.Fatalf("it went on with %v", got)
 	}
 	r.run(time.Second)
@@ -85,28 +86,58 @@ func TestAFlowSettlesAtWhatItsLinkDeliversPromptly(t *testing.T) {
 	}
 }
 
-func TestALoneSiteRepeatsItsOldOffersOnlyOnceASecond(t *testing.T) {
+func TestAReturningSiteFetchesWhileItsOwnNewUploadsQueue(t *testing.T) {
+	r := newTrio(t)
+	a, b := r.hosts[0], r.hosts[1]
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	r.hosts = []*host{a}
+	r.supply(101, 115, 1, a)
+
+	r.hosts = []*host{a, b}
+	b.mustOpen()
+	b.queueUntil = r.now.Mono + time.Minute
+	r.run(startDelay / 2)
+	if got := b.fetchedSlots(); !slices.Contains(got, 106) || !slices.Contains(got, 112) || slices.Contains(got, 114) {
+		t.Fatalf("expected the overdue slots, and not the one that its encoder may have; it fetched %v", got)
+	}
+}
+
+func TestTheGapsOfAPauseAreDecidedAsRanges(t *testing.T) {
 	r := newTrio(t)
 	r.supply(100, 101, 1, r.hosts...)
 	r.run(time.Second)
-	a, b := r.hosts[0], r.hosts[1]
-	r.hosts = []*host{b}
-	r.supply(101, 111, 1, b)
-	r.hosts, a.stalled = []*host{a, b}, true
-	r.run(time.Second)
-	r.sent = nil
-	r.run(2 * time.Second)
-	repeats := 0
-	for _, envelope := range r.sent {
-		_, items, err := wire.Open(envelope)
-		r.check(err)
-		for _, item := range items {
-			if part, ok := item.Message.(*wire.Part); ok && part.From == 105 {
-				repeats++
-			}
+	r.cluster.Window = 100
+	r.restartAllAfter(3 * time.Minute)
+	r.run(startDelay + time.Second/2)
+	for _, slot := range r.hosts[1].Slots(r.ch, 101, 190) {
+		if slot.Tracks[0].State != "gap" {
+			t.Fatalf("slot %d is %s", slot.Slot, slot.Tracks[0].State)
 		}
 	}
-	if repeats < 1 || repeats > 2 {
-		t.Fatalf("in 2 s it spoke of slot 105 %d times", repeats)
+	if parts := r.partsSent(); parts > 30 {
+		t.Fatalf("89 gaps took %d messages from one store to another", parts)
+	}
+}
+
+func TestNoRangeBecomesGapsWhileOneOfItsSlotsIsBeingUploaded(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	r.restartAllAfter(14 * time.Second)
+	a, ref := r.hosts[0], Ref{r.ch, 0, 103}
+	for _, h := range r.hosts[:2] {
+		_, err := h.Begin(ref, r.now)
+		r.check(err)
+	}
+	for range 16 {
+		r.run(time.Second / 4)
+		a.Progress(ref, 0, r.now)
+		r.hosts[1].Progress(ref, 0, r.now)
+	}
+	a.complete(r.ch, 103, 1)
+	r.run(time.Second)
+	if got := a.Slots(r.ch, 102, 105); got[0].Tracks[0].State != "gap" || got[1].Tracks[0].State != "media" || got[2].Tracks[0].State != "gap" {
+		t.Fatalf("slots 102 to 104 are %+v", got)
 	}
 }

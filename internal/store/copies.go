@@ -106,6 +106,14 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 	}
 }
 
+// Refused is Short for an upload that the store could not keep, and that the encoder may send again.
+func (s *Store) Refused(ref Ref, now timeline.Instant) {
+	s.Short(ref, now)
+	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
+		t.turnAway(ref.Slot)
+	}
+}
+
 // Lookup finds a copy by its digest. With a zero digest it finds the decided copy, or while this
 // store knows of no decision, the one that it voted for or else the first.
 func (s *Store) Lookup(ref Ref, want outcome.Digest) (Copy, bool) {

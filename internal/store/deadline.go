@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
 )
 
@@ -19,6 +20,11 @@ func (ch *channel) late(n timeline.Slot) time.Duration { return ch.now() - ch.cf
 // deadline is how late a site's own copy may be.
 func (ch *channel) deadline() time.Duration { return ch.segment * 3 / 2 }
 
+// overdueBelow returns the first slot whose deadline has not passed.
+func (ch *channel) overdueBelow() timeline.Slot {
+	return min(ch.slotAt(ch.now()-ch.deadline()), ch.cfg.End)
+}
+
 // horizon returns the first slot that is too far ahead to take part in.
 func (ch *channel) horizon() timeline.Slot { return min(ch.slot()+2, ch.cfg.End) }
 
@@ -26,22 +32,21 @@ func (ch *channel) horizon() timeline.Slot { return min(ch.slot()+2, ch.cfg.End)
 // window of an edge that trails by all three segments. Once the edge is live or final, those three are
 // what its first DASH Period may depend on.
 func (ch *channel) liveFrom() timeline.Slot {
-	return min(ch.slot(), ch.cfg.End) - 3 - ch.s.cluster.Window
+	return min(ch.slot(), ch.cfg.End) - outcome.PauseSlots - ch.s.cluster.Window
 }
 
 // expiry reports whether a slot that is so late is overdue, and whether this site has also stopped
-// expecting a copy of it. One that was closed short is not sent again.
-func (t *track) expiry(late time.Duration, short bool) (overdue, expired bool) {
+// expecting a copy of it.
+func (t *track) expiry(late time.Duration, awaited bool) (overdue, expired bool) {
 	ch, s := t.ch, t.ch.s
 	overdue = late > ch.deadline() && s.since(s.resumedAt) > resendGrace
-	awaited := !short && ch.missedSlot(late) && t.resending()
 	return overdue, overdue && !awaited && late-ch.mayBeAhead() > ch.deadline()
 }
 
 // openExpired starts a run for every overdue slot that has none. The run finds out what the peers
 // decided, or leads to a gap.
 func (ch *channel) openExpired() {
-	due := min(ch.slotAt(ch.now()-ch.deadline()), ch.cfg.End)
+	due := ch.overdueBelow()
 	from := max(ch.opened, ch.floor.Below)
 	if due <= from {
 		return

@@ -13,8 +13,8 @@ import (
 // fetches is the fetches under way, and the slots whose bytes are still to be fetched.
 type fetches struct {
 	flows   [lanes][outcome.Sites]flow
-	waiting [outcome.Sites]turns
-	called  *peer // a run is having its turn with this peer
+	waiting [lanes][outcome.Sites]turns
+	called  *turns // a run from this queue is having its turn
 
 	// Decided slots, each in one list. The first two are taken from the end.
 	repairs   []repair
@@ -43,7 +43,7 @@ func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 	}
 }
 
-// fetch gets bytes for an open slot. If its lane is full, a later step asks again.
+// fetch gets bytes for an open slot. If the live lane is full, a later step asks again.
 func (t *track) fetch(r *span.Span[run], wanted agreement.Fetch, backlog bool) {
 	ch, s := t.ch, t.ch.s
 	from, lane := ch.seatAt(r.From).peers[wanted.From], liveLane
@@ -53,7 +53,7 @@ func (t *track) fetch(r *span.Span[run], wanted agreement.Fetch, backlog bool) {
 	} else if late > ch.deadline() || late+2*ch.segment > s.since(max(from.liveSince, s.resumedAt)) {
 		lane = catchUpLane
 	}
-	if lane == catchUpLane && t.takeTurn(r, from) || lane != catchUpLane && s.fetches.hasRoom(lane, from) {
+	if lane == liveLane && s.fetches.hasRoom(lane, from) || lane != liveLane && t.takeTurn(r, lane, from) {
 		r.Val.FetchBegan(wanted.From, s.now.Mono)
 		t.startFetch(r.From, wanted.Value, from, lane)
 	}
@@ -64,7 +64,7 @@ func (t *track) fetchAhead(r *span.Span[run]) {
 	if ch := t.ch; ch.s.vouched && ch.grants.At(r.From) != nil && r.From != wire.InitSlot {
 		scene := t.scene(r)
 		if wanted, ok := r.Val.FetchAhead(&scene); ok {
-			t.fetch(r, wanted, false)
+			t.fetch(r, wanted, scene.Backlog)
 		}
 	}
 }
@@ -75,7 +75,7 @@ func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *peer, lane la
 	s.counters.Fetches++
 	s.env.Fetch(Fetch{
 		Ref: Ref{t.ch.cfg, int(t.index), n}, Value: v, From: from.name, Background: lane > catchUpLane,
-		Bulk: lane > catchUpLane || lane == catchUpLane && len(s.fetches.waiting[from.site]) > 0,
+		Bulk: lane > catchUpLane || lane == catchUpLane && (v.Size < SmallSegment || len(s.fetches.waiting[lane][from.site]) > 0),
 		site: from.site, lane: lane, began: s.now.Mono,
 	})
 }

@@ -46,15 +46,27 @@ func (ch *channel) missedSlot(late time.Duration) bool {
 	return late+ch.segment > running && running < maxResendGrace
 }
 
-// resending reports whether an encoder is sending the track's old slots, or may be about to.
-func (t *track) resending() bool { return t.ch.s.since(max(t.resentAt, t.ch.s.resentAt)) < resendGrace }
+// awaitsResend reports whether the store missed slot n, and an encoder is sending the track's old
+// slots or may be about to.
+func (t *track) awaitsResend(n timeline.Slot) bool {
+	ch := t.ch
+	return ch.s.since(max(t.resentAt, ch.s.resentAt)) < resendGrace && ch.missedSlot(ch.late(n))
+}
 
 // queueing reports whether a missing copy may be waiting its turn behind other uploads. Fetching it
-// would only add to the load that holds it up, and doing without it would lose it.
-func (s *Store) queueing() bool { return s.now.Mono < s.queueUntil }
+// would only add to the load that holds it up, and doing without it would lose it. An overdue slot
+// that the store missed can come only as a resend.
+func (t *track) queueing(n timeline.Slot) bool {
+	ch := t.ch
+	if ch.s.now.Mono >= ch.s.queueUntil {
+		return false
+	}
+	late := ch.late(n)
+	return late <= ch.deadline() || !ch.missedSlot(late) || t.awaitsResend(n)
+}
 
-// retries is the copies that were turned away for want of a decided init segment. They come again
-// at a steady pace, and would pass for a source that has jumped back.
+// retries is the copies that were turned away for want of room or of a decided init segment. They come
+// again at a steady pace, and would pass for a source that has jumped back.
 type retries struct {
 	slots []timeline.Slot // the latest; after a real jump back, live slots lie between them
 	at    time.Duration

@@ -46,7 +46,7 @@ func (h *host) resend(ch *config.Channel, n timeline.Slot, after time.Duration) 
 
 func (h *host) awaits(cfg *config.Channel, n timeline.Slot) bool {
 	ch := h.channels[cfg.ID()]
-	_, expired := ch.tracks[0].expiry(ch.late(n), false)
+	_, expired := ch.tracks[0].expiry(ch.late(n), ch.tracks[0].awaitsResend(n))
 	return !expired
 }
 

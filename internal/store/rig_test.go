@@ -89,6 +89,28 @@ func (r *trio) run(d time.Duration) {
 	}
 }
 
+// restartAllAfter has every store down for so long.
+func (r *trio) restartAllAfter(d time.Duration) {
+	r.now, r.sent = timeline.Instant{Mono: r.now.Mono + d, Wall: r.now.Wall.Add(d)}, nil
+	for _, h := range r.hosts {
+		h.mustOpen()
+	}
+}
+
+// partsSent counts the records in sent.
+func (r *trio) partsSent() (parts int) {
+	for _, envelope := range r.sent {
+		_, items, err := wire.Open(envelope)
+		r.check(err)
+		for _, item := range items {
+			if _, ok := item.Message.(*wire.Part); ok {
+				parts++
+			}
+		}
+	}
+	return parts
+}
+
 // deliver runs to the end of slot n, and gives each site its copy, or a short one for "".
 func (r *trio) deliver(n timeline.Slot, copies ...string) {
 	r.run(r.ch.Start(n + 1).Sub(r.now.Wall))

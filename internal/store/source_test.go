@@ -45,6 +45,23 @@ func TestRetriesOfOneSlotDoNotTurnTheClockBack(t *testing.T) {
 	}
 }
 
+func TestRetriesOfRefusedSlotsDoNotTurnTheClockBack(t *testing.T) {
+	r := newTrio(t)
+	r.deliver(119)
+	a, ch := r.hosts[0], r.hosts[0].channels[r.ch.ID()]
+	for n := timeline.Slot(117); n < 120; n++ {
+		a.Refused(Ref{r.ch, 0, n}, r.now)
+	}
+	for n := timeline.Slot(117); n < 120; n++ {
+		a.Progress(Ref{r.ch, 0, n}, r.ch.Segment.Times(n+1), r.now)
+		a.Refused(Ref{r.ch, 0, n}, r.now)
+		r.run(r.ch.Duration())
+	}
+	if want := r.ch.SlotAt(r.now.Wall); ch.slot() != want {
+		t.Fatalf("the store is at slot %d, and the source at %d", ch.slot(), want)
+	}
+}
+
 func TestTheFloorLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
 	r := newTrio(t)
 	r.supply(100, 140, 1, r.hosts...)

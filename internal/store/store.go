@@ -53,7 +53,8 @@ type Store struct {
 	channels    map[uint64]*channel
 	channelList []*channel
 
-	turn int // where in channelList the next sweep starts
+	laps    [paces]lap
+	outlook outlook // at the last sweep
 
 	commits  commits
 	files    files

@@ -22,6 +22,8 @@ type track struct {
 	oldest oldest
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
+	windowPace pace // at the last sweep
+
 	resentAt time.Duration // of its last overdue upload
 	lateAt   time.Duration // of the last that counted towards queueUntil
 	retries  retries
@@ -38,7 +40,7 @@ type run struct {
 
 	heardIn        [outcome.Sites]uint32 // the incarnation that each peer's record is from
 	stepAt, sentAt time.Duration
-	queued         outcome.SiteSet // whose bytes it waits its turn for
+	queued         [lanes]outcome.SiteSet // whose bytes it waits its turn for
 }
 
 // own is what this site's encoder delivered for a slot.
@@ -59,6 +61,13 @@ type upload struct {
 
 func (t *track) upload(n timeline.Slot) *upload { return &t.uploads[n&3] }
 
+// uploading reports whether a copy of any slot of [from, to) is on its way in.
+func (t *track) uploading(from, to timeline.Slot) bool {
+	return slices.ContainsFunc(t.uploads[:], func(u upload) bool {
+		return from <= u.slot && u.slot < to && t.ch.s.since(u.at) < t.ch.segment/2
+	})
+}
+
 // completed reports whether this site's encoder delivered a complete copy of slot n.
 func (t *track) completed(n timeline.Slot) bool {
 	e, r := t.ledger.At(n), t.open.At(n)
@@ -71,12 +80,17 @@ func (t *track) newRun() run {
 }
 
 // runAt returns a run that starts at the undecided slot n and ends by limit, making, splitting or
-// joining runs as needed. Its slots share a seat and a role, and a live slot is always alone.
+// joining runs as needed. Its slots share a seat and a role. Live slots are never joined, since
+// each has its own timers, and share a run only if they were all overdue when it was made.
 func (t *track) runAt(n, limit timeline.Slot) *span.Span[run] {
+	ch, joins := t.ch, false
 	if limit > n+1 {
-		_, roleEnd := t.ch.roleAt(n)
-		if limit = min(limit, t.ch.seatAt(n).to, roleEnd); n < t.ch.horizon() {
-			limit = max(n+1, min(limit, t.ch.liveFrom()))
+		_, roleEnd := ch.roleAt(n)
+		limit, joins = min(limit, ch.seatAt(n).to, roleEnd), true
+		if live := ch.liveFrom(); n < live {
+			limit = min(limit, live)
+		} else if n < ch.horizon() {
+			limit, joins = max(n+1, min(limit, ch.overdueBelow())), false
 		}
 	}
 	if t.open.At(n) == nil {
@@ -84,8 +98,9 @@ func (t *track) runAt(n, limit timeline.Slot) *span.Span[run] {
 		_, limit = t.ledger.Hole(n, limit)
 		t.open.Set(n, limit, t.newRun())
 	}
-	t.open.Split(n)
-	t.join(t.open.Search(n), limit)
+	if t.open.Split(n); joins {
+		t.join(t.open.Search(n), limit)
+	}
 	if t.open.At(n).To > limit {
 		t.open.Split(limit)
 	}

@@ -15,8 +15,6 @@ const (
 	backlogRuns = 16
 	// maxStepGap is the longest that an open run in play goes without a step.
 	maxStepGap = 100 * time.Millisecond
-	// restFor replaces that, and resendEvery, for a run that is resting.
-	restFor = time.Second
 )
 
 // hearPart answers for the slots that are decided, and takes the peer's record for the rest.
@@ -38,13 +36,16 @@ func (t *track) hearPart(p *peer, m *wire.Part) {
 	case m.From < ch.floor.Below:
 		ch.tell(p, &wire.Floor{Mark: ch.floor})
 	}
-	backlog := from != wire.InitSlot && from < ch.liveFrom()
+	live := ch.liveFrom()
+	backlog := from != wire.InitSlot && from < live
 	if backlog && m.Record != (agreement.Record{}) {
 		t.busyAt[p.site] = ch.s.now.Mono
 	}
 	for budget := wire.MaxRows; from < to && budget > 0 && ch.active(); {
 		if e := t.ledger.At(from); e == nil {
-			from, budget = t.hearRecord(p, from, to, m.Record), budget-wire.MaxRows/backlogRuns
+			if from = t.hearRecord(p, from, to, m.Record); from <= live {
+				budget -= wire.MaxRows / backlogRuns
+			}
 		} else if backlog && p.next.Crowded() {
 			return
 		} else {
@@ -124,10 +125,7 @@ func (t *track) step(sp *span.Span[run]) {
 		t.saveRun(sp)
 	}
 	r.stepAt = s.now.Mono + min(r.Quiet(s.now.Mono)/8, maxStepGap)
-	if t.resting(sp, role) {
-		r.stepAt = s.now.Mono + restFor
-	}
-	if changed || s.since(r.sentAt) >= resendEvery {
+	if changed || t.repeatDue(sp) {
 		switch role {
 		case learner:
 			mine = agreement.Record{}
@@ -138,18 +136,6 @@ func (t *track) step(sp *span.Span[run]) {
 		r.sentAt = s.now.Mono
 		t.tellPart(sp, mine, changed)
 	}
-}
-
-// resting reports whether a run that a pause has left behind waits for its turn to fetch, or for a
-// peer to fetch. There may be tens of thousands, and stepping them would slow those fetches down.
-func (t *track) resting(sp *span.Span[run], role role) bool {
-	r := &sp.Val
-	if sp.From == wire.InitSlot || t.ch.late(sp.To-1) <= outcome.PauseSlots*t.ch.segment {
-		return false
-	}
-	others := r.Others()
-	return r.queued != 0 && (role == voter || r.copies[0].IsGap()) ||
-		role == voter && r.Mine().Offered() && !r.Records[others[0]].Binding() && !r.Records[others[1]].Binding()
 }
 
 func (t *track) contest(sp *span.Span[run]) {
@@ -179,14 +165,13 @@ func (t *track) scene(sp *span.Span[run]) agreement.Scene {
 		}
 		return scene
 	}
-	upload := t.upload(last)
 	scene.Late = ch.late(last)
-	scene.Overdue, scene.Expired = t.expiry(scene.Late, r.own == ownShort)
+	scene.Overdue, scene.Expired = t.expiry(scene.Late, r.own != ownShort && t.awaitsResend(sp.From))
 	scene.Backlog, scene.Paused = last < ch.liveFrom(), t.awaits(last-outcome.PauseSlots)
 	// A copy may be ruled out long before its slot ends, but no gap is published early.
 	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && scene.Late > -ch.segment/4
 	scene.DropOut = r.own == ownShort && sp.To-sp.From <= 2 && (t.completed(sp.From-1) || t.completed(sp.To))
-	scene.Arriving = upload.slot == last && s.since(upload.at) < ch.segment/2 || r.own == ownAbsent && !scene.Backlog && s.queueing()
+	scene.Arriving = t.uploading(sp.From, sp.To) || r.own == ownAbsent && !scene.Backlog && t.queueing(last)
 	scene.Leased = ch.leased(last)
 	return scene
 }

@@ -39,7 +39,7 @@ type fate struct {
 
 	chosen, announced bool
 	value             outcome.Decree
-	listed            bool // announced in a whole row, as packagers need it
+	listed            bool // a packager has heard it, in a whole row
 	gapVoted          bool
 }
 

@@ -31,7 +31,6 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 		case *wire.Row:
 			for track, choice := range m.Tracks {
 				s.checkOutcome(ch, track, m.From, m.To, choice.Decree())
-				ch.update(track, m.From, m.To, func(f *fate, _, _ timeline.Slot) { f.listed = true })
 			}
 		case *wire.Init:
 			if m.Decided {
@@ -117,6 +116,24 @@ func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot,
 			s.checkPause(ch, track, from, v)
 		}
 	})
+}
+
+// checkRows notes what has reached a packager, which no `recover` may change. A row that was still on
+// its way when one did change it is a second outcome.
+func (p *packagerNode) checkRows(envelope []byte) {
+	_, items, _ := wire.Open(envelope)
+	for _, item := range items {
+		row, ok := item.Message.(*wire.Row)
+		if ch := p.channel(item.ID); ok && item.Fingerprint == ch.fingerprint {
+			for track, choice := range row.Tracks {
+				ch.update(track, row.From, row.To, func(f *fate, from, _ timeline.Slot) {
+					if f.listed = true; f.value != choice.Decree() {
+						p.failf("two outcomes", "%s %d/%d: %s hears %s after %s", ch.Name, track, from, p.name, short(choice.Decree()), short(f.value))
+					}
+				})
+			}
+		}
+	}
 }
 
 // savedAt returns the sites that have synced v and have not deleted it of their own will.

@@ -3,6 +3,8 @@ package sim
 import (
 	"math/rand/v2"
 	"time"
+
+	"lockstep/internal/minheap"
 )
 
 const ms = time.Millisecond
@@ -10,7 +12,7 @@ const ms = time.Millisecond
 // loop is the only source of time and order. Events at one instant run in the order they were made.
 type loop struct {
 	now    time.Duration // true time since the run began
-	events []event       // a binary heap, by hand: container/heap's boxing would dominate a run
+	events minheap.Heap[event]
 	made   uint64
 }
 
@@ -22,7 +24,7 @@ type event struct {
 	run   func()
 }
 
-func (e *event) before(o *event) bool { return e.at < o.at || e.at == o.at && e.order < o.order }
+func (e event) Before(o event) bool { return e.at < o.at || e.at == o.at && e.order < o.order }
 
 // after runs f in d, whatever has died meanwhile.
 func (l *loop) after(d time.Duration, f func()) { l.push(event{at: l.now + d, run: f}) }
@@ -30,31 +32,7 @@ func (l *loop) after(d time.Duration, f func()) { l.push(event{at: l.now + d, ru
 func (l *loop) push(e event) {
 	l.made++
 	e.order, e.at = l.made, max(e.at, l.now)
-	l.events = append(l.events, e)
-	i := len(l.events) - 1
-	for ; i > 0 && e.before(&l.events[(i-1)/2]); i = (i - 1) / 2 {
-		l.events[i] = l.events[(i-1)/2]
-	}
-	l.events[i] = e
-}
-
-func (l *loop) pop() event {
-	first, n := l.events[0], len(l.events)-1
-	last := l.events[n]
-	l.events[n] = event{}
-	l.events = l.events[:n]
-	for i := 0; n > 0; {
-		child := 2*i + 1
-		if child+1 < n && l.events[child+1].before(&l.events[child]) {
-			child++
-		}
-		if child >= n || last.before(&l.events[child]) {
-			l.events[i] = last
-			break
-		}
-		l.events[i], i = l.events[child], child
-	}
-	return first
+	l.events.Push(e)
 }
 
 // runFor runs the events of the next d.
@@ -64,7 +42,7 @@ func (l *loop) runFor(d time.Duration) { l.runUntil(d, new(bool)) }
 func (l *loop) runUntil(d time.Duration, done *bool) {
 	end := l.now + max(d, 0)
 	for len(l.events) > 0 && l.events[0].at <= end {
-		e := l.pop()
+		e := l.events.Pop()
 		l.now = e.at
 		if e.owner == nil {
 			e.run()

@@ -65,6 +65,7 @@ func (p *packagerNode) die() { p.views, p.waiting = nil, nil }
 func (p *packagerNode) reload() { p.core.Reconfigure(p.settings(), p.instant()) }
 
 func (p *packagerNode) receive(from string, envelope []byte) {
+	p.checkRows(envelope)
 	now := p.instant()
 	if err := p.core.Receive(from, envelope, now); err != nil {
 		p.tracef("%s refuses an envelope from %s: %v", p.name, from, err)

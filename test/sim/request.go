@@ -154,7 +154,9 @@ func (r *request) End(c ingest.Copy) error {
 		})
 		return nil
 	}
-	if c.Verdict != ingest.Complete || r.refused != nil {
+	if r.refused != nil {
+		s.core.Refused(r.ref, s.instant())
+	} else if c.Verdict != ingest.Complete {
 		s.core.Short(r.ref, s.instant())
 	}
 	r.finish()

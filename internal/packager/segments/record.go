@@ -2,7 +2,6 @@ package segments
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"lockstep/internal/outcome"
@@ -17,13 +16,7 @@ type Decided struct {
 
 // Run returns the first segment, and as many after it as can come in the same answer.
 func Run(all []Decided) []Decided {
-	size := 0
-	for i, d := range all {
-		if size += int(d.Choice.Size); i == wire.MaxRun || i > 0 && size > wire.MaxRunBytes {
-			return all[:i]
-		}
-	}
-	return all
+	return all[:wire.RunLength(all, func(d Decided) uint32 { return d.Choice.Size })]
 }
 
 // Record returns a Run of one channel for the archive to record: its first segment at least, and
@@ -66,12 +59,12 @@ func (s *Shelf) fetchRun(ctx context.Context, run []Decided) [][]byte {
 	ctx, cancel := context.WithTimeout(ctx, rewindLimits.Timeout)
 	defer cancel()
 	r, shared := race{shelf: s, low: true}, run[0].Choice
-	path := fmt.Appendf(nil, "/runs/%s?copies=", run[0].Channel.Name)
-	for _, d := range run {
-		path = fmt.Appendf(path, "%d.%d.%s,", d.Track, d.Slot, d.Choice.Digest)
+	names := make([]wire.RunCopy, len(run))
+	for i, d := range run {
+		names[i] = wire.RunCopy{Channel: d.Channel.Name, Track: d.Track, Slot: d.Slot, Digest: d.Choice.Digest}
 		r.want, shared.Holders = append(r.want, d.Choice), shared.Holders&d.Choice.Holders
 	}
-	r.path = string(path[:len(path)-1])
+	r.path = wire.RunPath(names)
 	bodies, _ := r.run(ctx, s.sources.Holders(run[0].Ref, shared)) // the reads of single segments will tell why
 	return bodies
 }

@@ -38,7 +38,7 @@ type store struct {
 	status     int
 	body       []byte
 	peers      map[string]*store // those that it can relay
-	runs       *store            // answers for it under /runs/; nil if it has no such route
+	runs       *store            // answers for it at /runs; nil if it has no such route
 	reads, low atomic.Int64
 }
 
@@ -48,7 +48,7 @@ func (s *store) RoundTrip(r *http.Request) (*http.Response, error) {
 	if s.reads.Add(1); r.Header.Get("Lockstep-Priority") == "low" {
 		s.low.Add(1)
 	}
-	if strings.HasPrefix(r.URL.Path, "/runs/") {
+	if r.URL.Path == "/runs" {
 		s = cmp.Or(s.runs, &store{status: http.StatusNotFound})
 	} else if r.URL.Query().Get("digest") != choice.Digest.String() {
 		return nil, errors.New("the read does not name its digest")

@@ -3,7 +3,6 @@ package storenode
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -13,12 +12,8 @@ import (
 	"lockstep/internal/wire"
 )
 
-const (
-	// A peer reads a whole bundle before it answers, so a long one could pass for silence.
-	bundleCopies = wire.MaxRunBytes / store.SmallSegment
-	// Together these bound the connections that one bundler takes.
-	bundlesAtOnce, singlesAtOnce = 64, 8
-)
+// Together these bound the connections that one bundler takes.
+const bundlesAtOnce, singlesAtOnce = 32, 8
 
 // bundler has small fetches from one peer, at one priority, share requests. A request costs both
 // stores more than a small segment does, and a pause leaves tens of thousands to fetch.
@@ -45,7 +40,7 @@ func (q *bundler) next() (bundle []store.Fetch) {
 	if len(q.waiting) == 0 || q.running >= bundlesAtOnce {
 		return nil
 	}
-	n := min(len(q.waiting), bundleCopies)
+	n := wire.RunLength(q.waiting, func(f store.Fetch) uint32 { return f.Value.Size })
 	bundle, q.waiting, q.running = q.waiting[:n], q.waiting[n:], q.running+1
 	return bundle
 }
@@ -73,20 +68,18 @@ func (n *node) fetchBundle(l *life, bundle []store.Fetch) {
 
 // readBundle makes a bundle's copies durable, with one sync if it can. The caller closes the downloads.
 func (n *node) readBundle(ctx context.Context, bundle []store.Fetch, downloads []*download) error {
-	path, size := []byte("/runs?copies="), 0
-	for _, f := range bundle {
-		path, size = fmt.Appendf(path, "%s/%d.%d.%s,", f.Channel.Name, f.Track, f.Slot, f.Value.Digest), size+int(f.Value.Size)
+	run, size := make([]wire.RunCopy, len(bundle)), 0
+	for i, f := range bundle {
+		run[i] = wire.RunCopy{Channel: f.Channel.Name, Track: f.Track, Slot: f.Slot, Digest: f.Value.Digest}
+		size += int(f.Value.Size)
 	}
-	err := n.read(ctx, bundle[0], string(path[:len(path)-1]), size, func(body io.Reader) (err error) {
+	err := n.read(ctx, bundle[0], wire.RunPath(run), size, func(body io.Reader) (err error) {
 		for i, f := range bundle {
 			if downloads[i], err = n.newDownload(int(f.Value.Size)); err != nil {
 				return err
 			}
-			if err := downloads[i].receive(io.LimitReader(body, int64(f.Value.Size))); err != nil {
+			if err := downloads[i].expect(body, f.Value); err != nil {
 				return err
-			}
-			if downloads[i].hasher.Value() != f.Value {
-				return errOtherBytes
 			}
 		}
 		return nil

@@ -3,13 +3,10 @@ package storenode
 import (
 	"bytes"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
-	"lockstep/internal/outcome"
 	"lockstep/internal/store"
 	"lockstep/internal/wire"
 	"lockstep/test/sample"
@@ -24,33 +21,15 @@ func TestBundlesKeepPeersAndPrioritiesApartAndFillUpWhileTheyWait(t *testing.T) 
 		}
 	}
 	q := all[0]
-	for range bundleCopies + 1 {
+	for range wire.MaxRun + 1 {
 		if all.add(store.Fetch{From: q.from, Background: q.background}); q.next() != nil {
 			t.Fatal("more bundles run than may")
 		}
 	}
 	q.running -= 2
-	if first, second := q.next(), q.next(); len(first) != bundleCopies || len(second) != 1 || len(all) != 4 {
+	if first, second := q.next(), q.next(); len(first) != wire.MaxRun || len(second) != 1 || len(all) != 4 {
 		t.Fatalf("%d bundlers; bundles of %d and %d", len(all), len(first), len(second))
 	}
-}
-
-func TestOnlyAStoreGetsABundleAndOnlyWhole(t *testing.T) {
-	c := startCluster(t)
-	s, segment := c.sites[0], c.publish(c.sites[:]...)
-	peer := c.client(c.sites[1].Name, s.Store)
-	defer peer.CloseIdleConnections()
-	name := fmt.Sprintf("%s/0.%d.%s", c.ch.Name, segment.Slot, outcome.Of(segment.Bytes()).Digest)
-	get := func(client *http.Client, names ...string) answer {
-		return s.send(client, http.MethodGet, "/runs?copies="+strings.Join(names, ","), nil)
-	}
-	if got := get(peer, name, name); got != (answer{http.StatusOK, strings.Repeat(string(segment.Bytes()), 2)}) {
-		t.Errorf("a bundle of two got %d, with %d bytes", got.status, len(got.body))
-	}
-	s.expect(http.StatusNotFound, "no such copy", get(peer, name, strings.Replace(name, "/0.", "/0.1", 1)))
-	s.expect(http.StatusNotFound, "no channel", get(peer, name, "x"+name))
-	s.expect(http.StatusBadRequest, "CHANNEL/", get(peer, strings.Repeat(name+",", wire.MaxRun)+name))
-	s.expect(http.StatusForbidden, "", get(s.encoder, name))
 }
 
 func (s *site) spoil(segment sample.Segment) {

@@ -63,6 +63,17 @@ func (d *download) receive(body io.Reader) error {
 	}
 }
 
+// expect takes the next bytes of an answer, which must be v's.
+func (d *download) expect(body io.Reader, v outcome.Value) error {
+	if err := d.receive(io.LimitReader(body, int64(v.Size))); err != nil {
+		return err
+	}
+	if d.hasher.Value() != v {
+		return errOtherBytes
+	}
+	return nil
+}
+
 func (d *download) commit() (err error) {
 	if d.at, err = d.stager.commit(); err != nil {
 		return ownFault{err}

@@ -58,11 +58,9 @@ func (n *node) report(l *life, fetches []store.Fetch, downloads []*download, err
 }
 
 func (n *node) readCopyOf(ctx context.Context, f store.Fetch, d *download) error {
-	if err := n.read(ctx, f, slotPath("copies", f.Ref, "digest="+f.Value.Digest.String()), int(f.Value.Size), d.receive); err != nil {
+	path := slotPath("copies", f.Ref, "digest="+f.Value.Digest.String())
+	if err := n.read(ctx, f, path, int(f.Value.Size), func(body io.Reader) error { return d.expect(body, f.Value) }); err != nil {
 		return err
-	}
-	if d.hasher.Value() != f.Value {
-		return errOtherBytes
 	}
 	return d.commit()
 }
@@ -78,7 +76,7 @@ func (n *node) read(ctx context.Context, f store.Fetch, path string, size int, t
 	watchdog := time.AfterFunc(silence, cancel)
 	defer watchdog.Stop()
 
-	client, leave := n.clientOf(f)
+	client, leave := n.clientOf(f, size)
 	defer func() { leave(err != nil && !errors.Is(err, errNotHeld)) }()
 	response, err := n.ask(ctx, client, f.From, path, p)
 	if err != nil {

@@ -67,9 +67,9 @@ func (n *node) lineTo(peer string) *line {
 	return l.(*line)
 }
 
-// clientOf is clientFor for a fetch. Small segments all share the line, since there may be a thousand at once.
-func (n *node) clientOf(f store.Fetch) (client *http.Client, leave func(failed bool)) {
-	if l := n.lineTo(f.From); f.Value.Size < store.SmallSegment && !f.Background && l.works() {
+// clientOf is clientFor for a fetch whose answer has that size. Small ones all share the line, since there may be a thousand at once.
+func (n *node) clientOf(f store.Fetch, size int) (client *http.Client, leave func(failed bool)) {
+	if l := n.lineTo(f.From); size < store.SmallSegment && !f.Background && l.works() {
 		return l.client, l.ended
 	}
 	return n.clientFor(f.From, !f.Bulk)

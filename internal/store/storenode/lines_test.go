@@ -61,7 +61,7 @@ func TestSmallFetchesTakeAWorkingLineHoweverManyThereAre(t *testing.T) {
 	n := &node{creds: must(pki.Load(c.config.Current().Credentials, c.sites[0].Name))}
 	l := n.lineTo("peer")
 	onLine := func(size uint32, background bool) bool {
-		client, _ := n.clientOf(store.Fetch{From: "peer", Value: outcome.Value{Size: size}, Background: background, Bulk: background})
+		client, _ := n.clientOf(store.Fetch{From: "peer", Value: outcome.Value{Size: size}, Background: background, Bulk: background}, int(size))
 		return client == l.client
 	}
 	if onLine(1, false) {

@@ -173,7 +173,9 @@ func (u *upload) End(c ingest.Copy) error {
 	if c.Verdict != ingest.Complete {
 		u.note = c.String()
 	}
-	if c.Verdict != ingest.Complete || u.refused != nil {
+	if u.refused != nil {
+		u.life.tell(func(core *store.Store, now timeline.Instant) { core.Refused(u.ref, now) })
+	} else if c.Verdict != ingest.Complete {
 		u.life.tell(func(core *store.Store, now timeline.Instant) { core.Short(u.ref, now) })
 	}
 	u.complain()
