@@ -32,7 +32,7 @@ type Scene struct {
 	Backlog  bool          // the slot is older than the live window
 	Paused   bool          // the slot outcome.PauseSlots earlier is undecided here
 	Short    bool          // this site's encoder finished the slot without a usable copy
-	DropOut  bool          // it is one of at most two short slots, beside one that this site's encoder completed
+	DropOut  bool          // it is one of a few slots that this site missed, between two that its encoder completed
 	Arriving bool          // this site's own copy is being uploaded or synced, or may be queueing to be
 	Leased   bool          // a lease forbids voting just now
 

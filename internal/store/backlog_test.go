@@ -90,15 +90,18 @@ func TestRunsThatDifferAreNotJoined(t *testing.T) {
 // Site c alone has the media of an outage, and comes back 4 s after b.
 func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 	for name, c := range map[string]struct {
-		short, restarts, filler bool
-		headStart               time.Duration // of a, before b
-		gap                     bool
+		missed           timeline.Slot // by a, from 110 on, between two that it has
+		restarts, filler bool
+		headStart        time.Duration // of a, before b
+		gap              bool
 	}{
-		"a's encoder was down":                 {headStart: 11 * time.Second},
-		"a was down, and starts well before b": {restarts: true, headStart: 11 * time.Second},
-		"a has only short copies":              {filler: true, headStart: 11 * time.Second},
-		"a has a short copy":                   {short: true, headStart: 11 * time.Second, gap: true},
-		"but has just been paused":             {short: true},
+		"a's encoder was down":                   {headStart: 11 * time.Second},
+		"a was down, and starts well before b":   {restarts: true, headStart: 11 * time.Second},
+		"a has only short copies":                {filler: true, headStart: 11 * time.Second},
+		"a missed one slot":                      {missed: 1, headStart: 11 * time.Second, gap: true},
+		"a missed a few":                         {missed: maxDropOut, headStart: 11 * time.Second, gap: true},
+		"a missed more":                          {missed: maxDropOut + 1, headStart: 11 * time.Second},
+		"a missed one, but has just been paused": {missed: 1},
 	} {
 		r := newTrio(t)
 		all := r.hosts
@@ -108,10 +111,10 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 		r.supply(101, 131, 1, all[2])
 		if r.hosts = all[:1]; c.restarts {
 			all[0].mustOpen()
-		} else if c.short {
+		} else if c.missed > 0 {
 			all[0].complete(r.ch, 109, 1)
 			all[0].Short(Ref{r.ch, 0, 110}, r.now)
-			all[0].complete(r.ch, 111, 1)
+			all[0].complete(r.ch, 110+c.missed, 1)
 		}
 		for n := timeline.Slot(102); c.filler && n < 131; n++ {
 			all[0].Short(Ref{r.ch, 0, n}, r.now)
@@ -124,7 +127,7 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 		all[2].mustOpen()
 		r.run(5 * time.Second)
 		for n := timeline.Slot(101); n < 120; n++ {
-			if e := all[0].channels[r.ch.ID()].tracks[0].ledger.At(n); e == nil || e.Val.IsGap() != (c.gap && n == 110) {
+			if e := all[0].channels[r.ch.ID()].tracks[0].ledger.At(n); e == nil || e.Val.IsGap() != (c.gap && 110 <= n && n < 110+c.missed) {
 				t.Errorf("%s: slot %d has %+v", name, n, e)
 			}
 		}

@@ -11,6 +11,9 @@ import (
 	"lockstep/internal/wire"
 )
 
+// maxDropOut is the most slots in a row that a site may miss without its counting as an outage.
+const maxDropOut = 5
+
 // track is one rendition's slots. A slot is in open or in ledger, never both.
 type track struct {
 	ch    *channel
@@ -72,6 +75,22 @@ func (t *track) uploading(from, to timeline.Slot) bool {
 func (t *track) completed(n timeline.Slot) bool {
 	e, r := t.ledger.At(n), t.open.At(n)
 	return e != nil && e.Val.own >= ownComplete || r != nil && r.Val.own >= ownComplete
+}
+
+// inDropOut reports whether [from, to) lies between two complete copies of this site's encoder that
+// are at most maxDropOut slots apart.
+func (t *track) inDropOut(from, to timeline.Slot) bool {
+	for to-from <= maxDropOut {
+		switch {
+		case !t.completed(from - 1):
+			from--
+		case !t.completed(to):
+			to++
+		default:
+			return true
+		}
+	}
+	return false
 }
 
 func (t *track) newRun() run {

@@ -170,7 +170,7 @@ func (t *track) scene(sp *span.Span[run]) agreement.Scene {
 	scene.Backlog, scene.Paused = last < ch.liveFrom(), t.awaits(last-outcome.PauseSlots)
 	// A copy may be ruled out long before its slot ends, but no gap is published early.
 	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && scene.Late > -ch.segment/4
-	scene.DropOut = r.own == ownShort && sp.To-sp.From <= 2 && (t.completed(sp.From-1) || t.completed(sp.To))
+	scene.DropOut = scene.Backlog && t.inDropOut(sp.From, sp.To)
 	scene.Arriving = t.uploading(sp.From, sp.To) || r.own == ownAbsent && !scene.Backlog && t.queueing(last)
 	scene.Leased = ch.leased(last)
 	return scene
