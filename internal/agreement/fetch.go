@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -31,6 +32,11 @@ func (d delivery) idle(now time.Duration) bool {
 // FetchBegan records an attempt. Step asks for no other from that site until it has ended.
 func (c *Contest) FetchBegan(from outcome.Site, now time.Duration) {
 	c.deliveries[from].running, c.deliveries[from].at = true, now
+}
+
+// Fetching reports whether an attempt is under way.
+func (c *Contest) Fetching() bool {
+	return slices.ContainsFunc(c.deliveries[:], func(d delivery) bool { return d.running })
 }
 
 // Prefetched records that a fetch of v from that site would move no bytes, so nothing is gained by

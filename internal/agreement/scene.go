@@ -25,7 +25,7 @@ type Scene struct {
 	Order       [outcome.Sites]outcome.Site // whose pictures to prefer
 	Peers       [outcome.Sites]Peer
 
-	Late     time.Duration // the source's time since the slot's end, as this site sees it
+	Late     time.Duration // the source's time since the slot's end, as this site sees it; in a range, the first slot's
 	Trailing time.Duration // since a peer's encoder delivered, where that is known before its offer
 	Overdue  bool          // the deadline has passed; the wait for a peer's word runs from then
 	Expired  bool          // it is overdue, and this site expects no copy from its encoder

@@ -71,6 +71,8 @@ func TestRunsThatDifferAreNotJoined(t *testing.T) {
 		"promise":     func(r *run) { r.Records[0].Promised = agreement.NewBallot(1, 0) },
 		"incarnation": func(r *run) { r.heardIn[1]++ },
 		"copy":        func(r *run) { r.copies[0].Value = outcome.Of([]byte("x")) },
+		"turn":        func(r *run) { r.queued[backlogLane] = 1 },
+		"fetch":       func(r *run) { r.FetchBegan(1, 1) },
 		"loan":        func(r *run) { r.Lent[1] = outcome.Of([]byte("x")) },
 	} {
 		r := afterADay(t)

@@ -141,3 +141,21 @@ func TestNoRangeBecomesGapsWhileOneOfItsSlotsIsBeingUploaded(t *testing.T) {
 		t.Fatalf("slots 102 to 104 are %+v", got)
 	}
 }
+
+func TestARangeWaitsAsLongForAStartingSiteAsItsOldestSlotWould(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*time.Second; phase += time.Second / 2 {
+		r := newTrio(t)
+		all := r.hosts
+		r.supply(100, 101, 1, all...)
+		r.run(time.Second)
+		r.hosts = all[2:]
+		r.supply(101, 108, 1, all[2])
+		r.run(5*TickEvery + phase)
+		r.hosts = all[:2]
+		r.run(time.Second / 2)
+		r.hosts = all
+		all[2].mustOpen()
+		r.run(6 * time.Second)
+		all[0].expectMedia(101, 106)
+	}
+}

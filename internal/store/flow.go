@@ -12,7 +12,7 @@ const (
 	flowTime                    = 400 * time.Millisecond
 	minFlow, firstFlow, maxFlow = 8 << 20, 32 << 20, 128 << 20
 	// minCharge is what a smaller segment counts as, since it too takes a read and a sync.
-	minCharge = 8 << 10
+	minCharge = 32 << 10
 	// trickle is how many background fetches from a site go on while the live window waits for it.
 	trickle = 2
 )

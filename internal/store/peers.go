@@ -111,7 +111,7 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 	if knowsUs && s.since(h.Echo) <= echoWithin {
 		if !s.live(p) {
 			if p.liveSince = s.now.Mono; p.isStore {
-				s.joinedAt = s.now.Mono
+				s.retellAt = s.now.Mono
 			}
 		}
 		if p.liveUntil = s.now.Mono + heardWithin; !p.starting {

@@ -35,7 +35,7 @@ type Store struct {
 	now       timeline.Instant
 	startedAt time.Duration
 	resumedAt time.Duration // the start, or the end of the last pause
-	joinedAt  time.Duration // when a store last came within reach
+	retellAt  time.Duration // when a store last came within reach, or this one began to vote
 
 	resentAt   time.Duration // the last of an unbroken series of overdue uploads since resumedAt
 	resentBy   *channel      // whose that was

@@ -54,6 +54,9 @@ func (s *Store) sweep() {
 			}
 		}
 	}
+	if now.started && !s.outlook.started {
+		s.retellAt = s.now.Mono // it has kept back the records on its disk
+	}
 	for p := range paces {
 		if now != s.outlook {
 			s.laps[p].hurry = len(s.channelList)
@@ -121,7 +124,7 @@ func (t *track) stepDue(p pace, from, to timeline.Slot, most int) {
 				break
 			}
 			r := &t.open[i]
-			if r.Val.sentAt < s.joinedAt {
+			if r.Val.sentAt < s.retellAt {
 				r.Val.sentAt, r.Val.stepAt = never, never // so the peer hears of all at once, and can choose its order
 			}
 			if l.runs++; s.now.Mono < r.Val.stepAt && l.hurry == 0 {

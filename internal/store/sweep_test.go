@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lockstep/internal/timeline"
 )
 
 // crowd returns b, which has missed a minute of so many more channels. Its peers lack those, so it can decide nothing.
@@ -46,6 +48,78 @@ func TestTicksShareOutABacklog(t *testing.T) {
 	if runs, open := b.stepped(began); runs != open {
 		t.Fatalf("only %d of %d runs got a turn", runs, open)
 	}
+}
+
+func TestATickStepsOnlySoManyRunsOfOneBurst(t *testing.T) {
+	r := newTrio(t)
+	r.hosts = r.hosts[1:2]
+	b, most := r.hosts[0], sweepEffort[livePace]/stepEffort
+	r.addChannels(2 * most)
+	b.Reconfigure(r.cluster, r.now)
+	r.deliver(100)
+	for _, ch := range r.cluster.Channels {
+		b.Short(Ref{ch, 0, 100}, r.now)
+	}
+	r.now.Mono += 2 * maxStepGap
+	began := r.now.Mono
+	r.run(TickEvery)
+	if runs, open := b.stepped(began); runs < most/2 || runs > most || open < 2*most {
+		t.Fatalf("one tick stepped %d of %d runs", runs, open)
+	}
+}
+
+// alone returns a trio in which only a has slots 101 to 115 of many channels, so that its repeats are slow.
+func alone(t *testing.T) (r *trio, all []*host) {
+	r = newTrio(t)
+	r.cluster.Window = 12
+	r.addChannels(1500)
+	all = r.hosts
+	for _, h := range all {
+		h.Reconfigure(r.cluster, r.now)
+		h.putInits()
+	}
+	for n := timeline.Slot(100); n < 116; n++ {
+		r.deliver(n)
+		for _, h := range r.hosts {
+			for _, ch := range r.cluster.Channels {
+				h.complete(ch, n, 1)
+			}
+		}
+		r.run(time.Second / 2)
+		r.hosts = all[:1]
+	}
+	return r, all
+}
+
+func (h *host) expectMedia(from, to timeline.Slot) {
+	h.eachTrack(func(t *track) {
+		for n := from; n < to; n++ {
+			if e := t.ledger.At(n); e == nil || e.Val.IsGap() {
+				h.tb.Fatalf("slot %d of %s has %+v", n, t.ch.cfg.Name, e)
+			}
+		}
+	})
+}
+
+func TestAStoreTellsOfTheOffersOnItsDiskAsSoonAsItMayVote(t *testing.T) {
+	r, all := alone(t)
+	r.hosts = all[:2]
+	r.restartAllAfter(time.Second)
+	r.run(startDelay + time.Second/2)
+	all[1].expectMedia(104, 116)
+}
+
+func TestPeersThatMissedAnOfferHearItAgainBeforeTheyAgreeToAGap(t *testing.T) {
+	r, all := alone(t)
+	r.hosts = all
+	all[0].mute = true
+	for _, h := range all[1:] {
+		h.mustOpen()
+	}
+	r.run(startDelay * 3 / 4)
+	all[0].mute = false
+	r.run(2 * time.Second)
+	all[1].expectMedia(104, 116)
 }
 
 func TestEveryWaitingRunIsSteppedSoonAfterAPeerComesBack(t *testing.T) {

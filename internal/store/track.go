@@ -164,14 +164,14 @@ func (t *track) join(i int, limit timeline.Slot) {
 	t.open.Set(first.From, end, first.Val)
 }
 
-// hasMedia reports whether any site is known to have a copy.
+// hasMedia reports whether any site is known to have a copy, or this one is still after one.
 func (r *run) hasMedia() bool {
 	for site := range r.Records {
 		if record := &r.Records[site]; record.Offered() || !record.Vote.IsGap() || !r.Lent[site].IsGap() {
 			return true
 		}
 	}
-	return !r.copies[0].IsGap()
+	return !r.copies[0].IsGap() || r.Fetching() || r.queued != [lanes]outcome.SiteSet{}
 }
 
 // closeRuns drops the runs of [from, to) and frees their copies, but for one of the value kept.

@@ -79,6 +79,10 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
 	r.Val.Records[p.site].Stage = record.Stage
+	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap.
+	if record.Stage > before.Stage && !record.Offered() && r.Val.Mine().Offered() && ch.s.since(r.Val.sentAt) >= resendEvery {
+		r.Val.sentAt = never
+	}
 	// After an outage most messages are repeats. The sweep reaches every live run, but not every old one.
 	if r.Val.Records[p.site] != before || n < ch.liveFrom() {
 		t.step(r)
@@ -165,11 +169,12 @@ func (t *track) scene(sp *span.Span[run]) agreement.Scene {
 		}
 		return scene
 	}
-	scene.Late = ch.late(last)
-	scene.Overdue, scene.Expired = t.expiry(scene.Late, r.own != ownShort && t.awaitsResend(sp.From))
+	late := ch.late(last)
+	scene.Late = ch.late(sp.From)
+	scene.Overdue, scene.Expired = t.expiry(late, r.own != ownShort && t.awaitsResend(sp.From))
 	scene.Backlog, scene.Paused = last < ch.liveFrom(), t.awaits(last-outcome.PauseSlots)
 	// A copy may be ruled out long before its slot ends, but no gap is published early.
-	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && scene.Late > -ch.segment/4
+	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && late > -ch.segment/4
 	scene.DropOut = scene.Backlog && t.inDropOut(sp.From, sp.To)
 	scene.Arriving = t.uploading(sp.From, sp.To) || r.own == ownAbsent && !scene.Backlog && t.queueing(last)
 	scene.Leased = ch.leased(last)

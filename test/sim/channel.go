@@ -39,7 +39,8 @@ type fate struct {
 
 	chosen, announced bool
 	value             outcome.Decree
-	listed            bool // a packager has heard it, in a whole row
+	inRow             bool // announced in a whole row, as packagers need it
+	listed            bool // a packager has heard that row, or a store still knew the outcome at a `recover`
 	gapVoted          bool
 }
 

@@ -31,6 +31,7 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 		case *wire.Row:
 			for track, choice := range m.Tracks {
 				s.checkOutcome(ch, track, m.From, m.To, choice.Decree())
+				ch.update(track, m.From, m.To, func(f *fate, _, _ timeline.Slot) { f.inRow = true })
 			}
 		case *wire.Init:
 			if m.Decided {

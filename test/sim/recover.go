@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -70,7 +71,23 @@ func (w *world) recoverForgetful() {
 		if s.core.Status(s.instant()).Forgot {
 			w.mark("recover: a loss during a move")
 			w.amnesia, w.recovered = true, true
+			w.listWhatStoresKnow()
 			s.core.Recover(s.instant())
+		}
+	}
+}
+
+// listWhatStoresKnow binds a `recover` to the rows that reached no packager, if a store can still tell of them.
+func (w *world) listWhatStoresKnow() {
+	for _, ch := range w.channels {
+		for track, fates := range ch.fates {
+			for i := range fates {
+				f, n := &fates[i].Val, fates[i].From
+				f.listed = f.listed || f.inRow && slices.ContainsFunc(w.stores, func(s *storeNode) bool {
+					reports := s.core.Slots(ch.Channel, n, n+1)
+					return len(reports) > 0 && reports[0].Tracks[track].State != "open"
+				})
+			}
 		}
 	}
 }

@@ -24,6 +24,11 @@ func TestARunIsAllItsCopiesOrNone(t *testing.T) {
 	if got := get(name(second, second), name(first, first)); got != (answer{http.StatusOK, string(second.Bytes()) + string(first.Bytes())}) {
 		t.Errorf("a run of two got %d, with %d bytes", got.status, len(got.body))
 	}
+	peer := c.client(c.sites[1].Name, s.Store)
+	defer peer.CloseIdleConnections()
+	if got := s.send(peer, http.MethodGet, "/runs?copies="+name(first, first), nil); got != (answer{http.StatusOK, string(first.Bytes())}) {
+		t.Errorf("a store got %d, with %d bytes", got.status, len(got.body))
+	}
 	s.expect(http.StatusNotFound, "no such copy", get(name(first, first), name(second, first)))
 	s.expect(http.StatusNotFound, "no channel", get(name(first, first), "x"+name(first, first)))
 	s.expect(http.StatusNotFound, "a track 99", get(strings.Replace(name(first, first), "/0.", "/99.", 1)))
