@@ -32,7 +32,6 @@ type host struct {
 
 	fetched []Fetch
 	stalled bool // fetches do not end
-	mute    bool // only its heartbeats arrive
 }
 
 var initSegment = []byte("moov")
@@ -125,11 +124,6 @@ func (r *trio) deliver(n timeline.Slot, copies ...string) {
 }
 
 func (h *host) Send(to string, envelope []byte) {
-	if h.mute {
-		header, _, err := wire.Open(envelope)
-		h.check(err)
-		envelope = wire.Seal(header, nil)
-	}
 	if h.name == "b" && to == "a" {
 		h.sent = append(h.sent, envelope)
 	}

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/agreement"
 	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
 )
 
 // crowd returns b, which has missed a minute of so many more channels. Its peers lack those, so it can decide nothing.
@@ -109,17 +111,23 @@ func TestAStoreTellsOfTheOffersOnItsDiskAsSoonAsItMayVote(t *testing.T) {
 	all[1].expectMedia(104, 116)
 }
 
-func TestPeersThatMissedAnOfferHearItAgainBeforeTheyAgreeToAGap(t *testing.T) {
-	r, all := alone(t)
-	r.hosts = all
-	all[0].mute = true
-	for _, h := range all[1:] {
-		h.mustOpen()
+func TestAnOfferIsRepeatedAtOnceToAPeerThatHeadsForAGap(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	b := r.hosts[1]
+	r.hosts = []*host{b}
+	r.supply(101, 102, 1, b)
+	r.run(TickEvery)
+	tr := b.channels[r.ch.ID()].tracks[0]
+	b.laps[livePace].lastRuns = 100_000 // so no repeat is due
+	r.now.Mono, r.sent = r.now.Mono+resendEvery, nil
+	b.peers["a"].liveUntil = r.now.Mono
+	b.advance(r.now)
+	tr.hearPart(b.peers["a"], &wire.Part{From: 101, To: 102, Record: agreement.Record{Stage: agreement.NoCopy}})
+	if b.Flush(r.now); r.partsSent() != 1 {
+		t.Fatalf("it sent %d records", r.partsSent())
 	}
-	r.run(startDelay * 3 / 4)
-	all[0].mute = false
-	r.run(2 * time.Second)
-	all[1].expectMedia(104, 116)
 }
 
 func TestEveryWaitingRunIsSteppedSoonAfterAPeerComesBack(t *testing.T) {
