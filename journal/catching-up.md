@@ -96,7 +96,7 @@ one that touches it, so we pinned three stores to a core each and killed every s
 | It looks at all, before and after the other changes | 1.9, 2.6, 2.6, 3.5, 3.7, 3.8, 3.9 |
 
 That is weak evidence, but the skip had shown no clear gain either, so we took it out. The second cluster may also have been slower, and its sites came back at another
-point of a slot. Nothing has been run on separate machines since. The next thing to try is deciding a pause's live gaps as ranges, as the backlog's are.
+point of a slot. What cured it is in [falling-behind.md](falling-behind.md).
 
 ## Refilling
 

@@ -67,7 +67,8 @@ They list the backlog, so they must wait for it. But one drop-out at the survivo
 | 2.5 s, always | Not run | A third site that starts 3 s late loses all that it alone recorded. |
 | 2.5 s once either site has missed the third for 10 s | 4.8 s | We thought that this meant a site had run throughout. A review started three sites 11 and 4 s apart, and 300 slots that the last one held became gaps. |
 | The same, for a slot that this site closed short | Not run | A second review lost the 300 slots again: an encoder with no feed may send filler, which closes every slot short. |
-| **The same, for at most two short slots beside a complete one** | See the audit | A longer loss at the survivor still waits 10 s. |
+| The same, for at most two short slots beside a complete one | 11.5 s in one run | A drop-out of 3 s can span three slots, and the middle one is absent, not short. |
+| **The same, for at most five slots between two complete ones** | See the audit | A longer loss at the survivor, or one at the start of its own outage, still waits 10 s. |
 
 The price is that a third site which returns 2.5 to 10 s after the second finds a gap where the survivor had a drop-out. Where a whole outage may be at stake we keep the media, and `start=` playlists are late.
 

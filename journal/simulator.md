@@ -156,6 +156,15 @@ knew a listed outcome lost its disk, the packagers restarted, and the other vote
 
 Four more were about the mark itself; see [pauses-in-dash.md](pauses-in-dash.md).
 
+## With ranges in the live window
+
+| What a seed showed | Why | Fix |
+|---|---|---|
+| A gap was late (70,352) | A store with a full disk refused three slots. Their retries came at a steady pace, and it took them for a source 4 s behind. | Any refused upload counts as a retry when it comes again, as those that waited for an init segment did. |
+| Two outcomes after `recover` (17,612) | The checker's fault. A store sent a row, and lost its disk before the row or the outcome reached anybody. The manual gives up such a slot, but the checker counted a row as listed once it was sent. | A row binds `recover` once a packager has heard it, or if a store still knows it. Each row is also checked as it arrives. |
+
+Another model reviewed that change of the checker. It agreed that the old check was wrong, and found that our first version had dropped the case of the store that still knows.
+
 ## Where it stands
 
 At `c66ca00`, seeds 1 to 100,000 and 100,000 fresh ones are clean, and each of the 29 bugs is found. The ten-day run and the large model were clean at `8f589a7`.

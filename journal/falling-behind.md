@@ -1,0 +1,65 @@
+# The cost of being behind
+
+## The problem
+
+On separate machines of 4 cores, 400 small channels took 7.6 to 10.9 s to come back after two or three sites lost power. The target is 5.
+[Batching the fetches](catching-up.md#on-small-machines) had not cured it, and a profile was flat. The audit's record also showed that slots with three healthy
+sites took 7.5 s in those moments, so a whole store was backed up, and not one kind of fetch.
+
+## How we saw it
+
+We had been timing whole runs, which scatter. This time each site's store and encoder were pinned to one core from their start, data went to a real disk, and a
+throwaway build logged four times a second what the core did. With two sites down for 23 s, the returning store needed about 31,000 fetches. It did this:
+
+| In the first 6 s | Count | Why |
+|---|---|---|
+| Steps of a run | 670,000 | Every waiting run had its timers looked at up to ten times a second. |
+| Messages in | 335,000 | Each was repeated every 300 ms, and a peer that is behind answers later still. |
+| Fetches in the 2 s start delay | 4,400 to 6,800 | Its own first uploads came late, so it took every missing copy to be queueing, even those from before its encoder started. |
+| Older slots fetched a second | 2,500 | 256 at once, over a round trip of 60 ms, and only when a timer asked. |
+
+After all three sites were down there is nothing to fetch. Yet 26,000 gaps each had a ballot, and some reached a third round, because the answers queued for
+longer than a leader waits. Once we counted them, packagers' questions were a third of what a store heard: 12,000 to 40,000 a second, none of which could help.
+
+All of these grow with the time that the store is behind. That is why runs scattered, and why a machine half as fast took more than twice as long.
+
+## What we built
+
+| Change | Where |
+|---|---|
+| Live slots that are all overdue when they are opened share one run, and so one ballot. They are never joined later, since each has its own timers. | `store/track.go` |
+| Timers run at three paces, each with its own budget: tracks that are being published, tracks that are not, and the backlog. When a store starts to vote or a peer comes or goes, every run is stepped at once. | `store/sweep.go` |
+| Each pace repeats at most 10,000 records a second. A peer that says "no copy" of a slot that has an offer here is answered at once. | `store/sweep.go`, `store/vote.go` |
+| Late uploads no longer hold up overdue slots from before the start, unless an encoder is resending. | `store/resend.go` |
+| The backlog queues for its turn like the window, and is fetched during the start delay too. Small segments count only by their bytes, 64 to a request. | `store/catchup.go`, `store/flow.go` |
+| Questions that do not help slow down to one a second, until the edge moves. | `packager/freshness.go` |
+| An encoder resends up to 96 old segments or 24 MiB at once, where it was 32 segments. | `encoder/store.go` |
+
+Worst lag less the outage, in seconds, with one core for each site, three drills side by side, and 400 channels at a bitrate scale of 0.005:
+
+| Case | Before | After |
+|---|---|---|
+| Two sites down for 23 s | 5.8, 6.4, 7.6 | 3.5, 4.0, 4.5 |
+| Two sites down for 45 s | 6.3, 7.8, 7.8 | 3.8, 4.1, 4.6 |
+| All three down for 22 s | 1.9, 2.5, 4.7 | 1.7, 1.8, 2.1 |
+
+The last row is under the start delay because its oldest slot ended a second into the outage. Seven of the nine runs before had late slots, and none after. A build in between had one late run in nine, at 5.4 s.
+
+At real size the link sets the time, and nothing changed: 50 channels over 5 Gbit/s took 4.9, 4.9 and 5.0 s before, and 4.9, 5.0 and 5.1 after. A refill of 400 channels left the
+worst live lag in its fault window at 373 and 378 ms, against 373 and 380.
+
+## What went wrong
+
+- **Bounding the repeats made gaps of kept media.** A review found it, and 300,000 seeds had not: the simulator has a few channels, so its bound never bites. A restarted store told its peers of
+  the offers on its disk only by repeating them, now after 3 s, and they wait 1 s. That gave 5,052 gaps at 400 channels. It now tells them the moment that it may vote, which also closed an older race.
+- **A range waited half as long for a starting site,** because its newest slot was not yet three segments late. The oldest slot now decides that.
+- Our first flow let 4,096 small fetches start at once. Time in that queue counts against the supplier, so a starved store could have written off the only site with the media. It starts at 1,024, as before.
+- We first measured with data in memory. Stores then stalled for a large part of a second with little to show in a profile, probably to allocate a media file, and the first build showed no gain.
+- Resting each waiting run for a second, our earlier cure, covered only two of the states that a run waits in. The paces replaced it.
+
+## What is left
+
+With every store down and the encoders running, they resend a window: 24,000 uploads, and with differing encoders a ballot and a fetch for each. That is work that must be done.
+One core for a site takes 7 to 9 s, and two take 5.7. Sending several old segments in one request would help, but only our own encoder could.
+
+`start=` playlists wait for the whole backlog. After 45 s that is 57,000 slots, and one core for a site takes 6.3 to 6.8 s.
