@@ -29,19 +29,21 @@ type forOrigin struct{ *node }
 
 func (n forOrigin) Ask(channel string) { n.follower.ask(channel) }
 
-// Rows takes from the archive what lies below the stores' floor, or all if the core has not caught up.
 func (n forOrigin) Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
-	var recent []outcome.Row
-	split := to
-	n.follower.do(func(core *packager.Packager, _ timeline.Instant) {
-		if floor := max(from, core.Floor(ch)); floor < to {
-			if rows, ok := core.Rows(ch, floor, to); ok {
-				recent, split = rows, floor
-			}
-		}
-	})
-	older, err := n.archive.Rows(ctx, ch, from, split)
-	return slices.Concat(older, recent), forViewers(err)
+	rows, err := rowSources{
+		recent: func() (rows []outcome.Row, floor timeline.Slot, ok bool) {
+			n.follower.do(func(core *packager.Packager, _ timeline.Instant) {
+				if floor, ok = min(max(from, core.Floor(ch)), to), true; floor < to {
+					rows, ok = core.Rows(ch, floor, to)
+				}
+			})
+			return rows, floor, ok
+		},
+		archived: func(ctx context.Context, below timeline.Slot) ([]outcome.Row, error) {
+			return n.archive.Rows(ctx, ch, from, below)
+		},
+	}.read(ctx, to)
+	return rows, forViewers(err)
 }
 
 func (n forOrigin) ArchivedInit(ctx context.Context, ch *config.Channel, track int) ([]byte, error) {
