@@ -73,7 +73,7 @@ func (ch *channel) ask() {
 	}
 }
 
-// mayAsk reports whether the last question is long enough ago. If so, another must follow.
+// mayAsk reports whether the last question is long enough ago, and if so takes the next as asked now.
 func (ch *channel) mayAsk() bool {
 	p, f := ch.p, &ch.freshness
 	doubted := ch.view.FreshUntil < f.doubtAt && ch.listedAt.Mono <= f.doubtAt && p.since(f.askedAt) < 2*maxQuestionGap
