@@ -116,3 +116,17 @@ func oneKind(s *stage, a, b, c string) {
 		s.dropOn(channels, "video", s.inSlot(7+slot, 0.2, 0.6), 15*time.Millisecond, a, b, c)
 	}
 }
+
+// quickTurns restarts the stores one after another while they decide a slot that every site lost. Two run at every
+// moment. The times count from the slot's end, and are those that flap drew with seed 84612, as is the channel.
+func quickTurns(s *stage, a, b, c string) {
+	const ms = time.Millisecond
+	end := s.inSlot(1, 0, 0)
+	channel := s.Cluster.Channels[min(8, len(s.Cluster.Channels)-1)]
+	s.dropOn([]string{channel.Name}, "", end-352*ms, blip, a, b, c)
+	s.after(end-339*ms, s.kill(1650*ms), s.at(a, layout.Store)...)
+	s.after(end+1869*ms, s.kill(300*ms), s.at(a, layout.Store)...)
+	s.after(end+2913*ms, s.kill(360*ms), s.at(b, layout.Store)...)
+	s.after(end+4095*ms, s.kill(560*ms), s.at(a, layout.Store)...)
+	s.after(end+6162*ms, s.kill(510*ms), s.at(c, layout.Store)...)
+}

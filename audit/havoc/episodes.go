@@ -31,6 +31,7 @@ var episodes = map[string]func(s *stage, a, b, c string){
 	"one-kind":         oneKind,
 	"long-pause":       longPause(16),
 	"thin-link":        longPause(6),
+	"quick-turns":      quickTurns,
 	"kill-site": func(s *stage, a, b, _ string) {
 		s.after(0, s.kill(s.between(9, 16)), s.at(a)...)
 		s.dropAfter(s.between(0, 6), time.Second, b)
@@ -157,9 +158,11 @@ var episodes = map[string]func(s *stage, a, b, c string){
 }
 
 // Episodes names those that the cluster should survive with no loss and no operator. On thin-link no cluster can move
-// the backlog within three segments, so start= manifests are late.
+// the backlog within three segments, so start= manifests are late. With quick-turns among them, every seed would draw
+// another order.
 func Episodes() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(episodes)), func(name string) bool { return name == "two-disks" || name == "all-disks" || name == "thin-link" })
+	onRequest := []string{"two-disks", "all-disks", "thin-link", "quick-turns"}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(episodes)), func(name string) bool { return slices.Contains(onRequest, name) })
 }
 
 func (s *stage) between(low, high float64) time.Duration {
