@@ -57,7 +57,20 @@ worst live lag in its fault window at 373 and 378 ms, against 373 and 380.
 - We first measured with data in memory. Stores then stalled for a large part of a second with little to show in a profile, probably to allocate a media file, and the first build showed no gain.
 - Resting each waiting run for a second, our earlier cure, covered only two of the states that a run waits in. The paces replaced it.
 
+## What the audits then found
+
+| Finding | Why | Fix |
+|---|---|---|
+| Three `start=` manifests were held for 4 s and refused, though a retry succeeded at once | While a range was undecided the packager asked the archives, and did not look at the stores' outcomes again. We infer that a region was slow to say no. | It takes whichever has the range first. The same seed then took 4.4 s, where it took 6.6. |
+| With two stores restarting in turn, a gap was listed after 6.8 s | A store that had just begun to vote waited afresh for the other, which the third site had long given up on. | **Not fixed;** see below. |
+
+For the second, `56f8ce0` had the store give up too, after 1 s of its own running time. The audit's replay then took 5.6 s, where it had taken 7.0, and 200,000 seeds were clean. But the auditor
+gave the restarting site the only copies, and ran both commits side by side. 126 segments became gaps that had been media, and 48 of those had been on time. A fault may cost time and not media,
+so we took it out. Giving up only just before the slot would be late might keep those 48. They were listed at 5.0 to 5.2 s and a ballot takes about 0.4, which leaves no slack.
+
 ## What is left
+
+**None of this has run on separate machines,** where the problem was found. A pinned core stands in for a slow machine, but not for its network.
 
 With every store down and the encoders running, they resend a window: 24,000 uploads, and with differing encoders a ballot and a fetch for each. That is work that must be done.
 One core for a site takes 7 to 9 s, and two take 5.7. Sending several old segments in one request would help, but only our own encoder could.

@@ -167,8 +167,11 @@ Another model reviewed that change of the checker. It agreed that the old check 
 
 ## Where it stands
 
-At `c66ca00`, seeds 1 to 100,000 and 100,000 fresh ones are clean, and each of the 29 bugs is found. The ten-day run and the large model were clean at `8f589a7`.
-1.7 million fresh seeds, on four earlier commits, had twelve failures. Seven are fixed. The other five cost time and no answer:
+With the store of `19562e6`, seeds 1 to 100,000 and 200,000 fresh ones are clean, as is the ten-day run, and each of the 29 bugs is found.
+The large model was clean at `8f589a7`, and its rules have not changed.
+
+Before that, 1.7 million fresh seeds on four commits had twelve failures. Seven are fixed. The other five cost time and no answer. Only 200,283,553 still fails, but a change of timing
+draws another run from a seed, so that does not show that the others' causes are gone.
 
 | Seed | What it shows |
 |---|---|
@@ -177,7 +180,7 @@ At `c66ca00`, seeds 1 to 100,000 and 100,000 fresh ones are clean, and each of t
 | 220,278,429 | After a jump back, an ended channel's MPD waits for a slot that the source has still to pass again. |
 | 210,011,757 | With 1 s segments, a silent source and a flapping link, a gap is late for a waiting viewer. |
 
-More remain, at about one seed in 300,000.
+Expect more, at about one seed in 300,000. The simulator has only a few channels, so it [misses what only load brings](falling-behind.md#what-went-wrong).
 
 ## The model
 

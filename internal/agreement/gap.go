@@ -67,9 +67,6 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	case peer.Starting && sc.Late > 3*sc.Segment:
 		// Publishing has paused anyway, and the peer may be about to offer what it kept.
 		return sc.Now-dueAt >= sc.Segment
-	case peer.Starting && peer.Silent >= sc.patience() && c.Records[c.third(site)].Stage == GivenUp:
-		// This site may have only just begun to vote, and a fresh wait would make the slot late.
-		return true
 	default:
 		return sc.Now-dueAt >= sc.Segment/2
 	}

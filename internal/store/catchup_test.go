@@ -159,24 +159,3 @@ func TestARangeWaitsAsLongForAStartingSiteAsItsOldestSlotWould(t *testing.T) {
 		all[0].expectMedia(101, 106)
 	}
 }
-
-func TestAGapIsOnTimeThoughTwoStoresRestartInTurn(t *testing.T) {
-	r := newTrio(t)
-	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
-	r.supply(100, 101, 1, r.hosts...)
-	r.run(r.ch.Start(102).Sub(r.now.Wall) - 300*time.Millisecond)
-	a.mustOpen()
-	r.deliver(101, "", "", "")
-	for _, restart := range []struct {
-		*host
-		after time.Duration
-	}{{a, 1600 * time.Millisecond}, {b, 1500 * time.Millisecond}, {a, 300 * time.Millisecond}, {a, 1000 * time.Millisecond}} {
-		r.run(restart.after)
-		restart.mustOpen()
-		restart.Short(Ref{r.ch, 0, 101}, r.now)
-	}
-	r.run(r.ch.Start(105).Sub(r.now.Wall) - 200*time.Millisecond)
-	if got := c.Slots(r.ch, 101, 102)[0].Tracks[0].State; got != "gap" {
-		t.Fatalf("just under three segments after its end, the slot is %s", got)
-	}
-}
