@@ -7,28 +7,16 @@ import (
 	"lockstep/internal/agreement"
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
 )
 
 const day timeline.Slot = 43200
 
 // afterADay returns a trio that has decided slot 100, and then stood still for a day.
 func afterADay(t *testing.T) *trio {
-	r := newTrio(t)
-	r.supply(100, 101, 1, r.hosts...)
-	r.run(time.Second)
+	r := afterOneSlot(t)
 	r.now = timeline.Instant{Mono: r.now.Mono + 24*time.Hour, Wall: r.now.Wall.Add(24 * time.Hour)}
 	r.sent = nil
 	return r
-}
-
-func (r *trio) messagesSent() (n int) {
-	for _, envelope := range r.sent {
-		_, items, err := wire.Open(envelope)
-		r.check(err)
-		n += len(items)
-	}
-	return n
 }
 
 // A clock that was wrong leaves a run for each slot that it took to be live.
@@ -47,7 +35,7 @@ func TestABacklogInPiecesIsDecidedAsARange(t *testing.T) {
 				t.Fatalf("in pieces at %v: %s has not decided slot %d", split, h.name, from)
 			}
 		}
-		if n := r.messagesSent(); n > 300 {
+		if n := len(r.messagesSent()); n > 300 {
 			t.Fatalf("in pieces at %v: b sent a %d messages", split, n)
 		}
 	}
@@ -61,8 +49,8 @@ func TestTheSlotsBelowAVoteFarBeyondTheHorizonStayOneRun(t *testing.T) {
 	tr.open.Set(101, day, tr.newRun())
 	tr.runAt(day, day+1).Val.Vote(agreement.NewBallot(1, 1), outcome.Decree{})
 	r.sent = nil
-	if r.run(time.Second); len(tr.open) > 10 || r.messagesSent() > 100 {
-		t.Fatalf("it has %d runs, and sent %d messages", len(tr.open), r.messagesSent())
+	if r.run(time.Second); len(tr.open) > 10 || len(r.messagesSent()) > 100 {
+		t.Fatalf("it has %d runs, and sent %d messages", len(tr.open), len(r.messagesSent()))
 	}
 }
 
@@ -105,10 +93,8 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 		"a missed more":                          {missed: maxDropOut + 1, headStart: 11 * time.Second},
 		"a missed one, but has just been paused": {missed: 1},
 	} {
-		r := newTrio(t)
+		r := afterOneSlot(t)
 		all := r.hosts
-		r.supply(100, 101, 1, all...)
-		r.run(time.Second)
 		r.hosts = all[2:]
 		r.supply(101, 131, 1, all[2])
 		if r.hosts = all[:1]; c.restarts {

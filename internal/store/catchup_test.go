@@ -10,12 +10,7 @@ import (
 )
 
 func TestAReturningSiteFetchesTheNewestSlotsFirstAndFewAtOnce(t *testing.T) {
-	r := newTrio(t)
-	a, b := r.hosts[0], r.hosts[1]
-	r.supply(100, 101, 1, r.hosts...)
-	r.run(time.Second)
-	r.hosts = []*host{a}
-	r.supply(101, 121, firstFlow/2, a)
+	r, a, b := afterOnlyASupplied(t, 121, firstFlow/2)
 
 	r.hosts, b.stalled = []*host{a, b}, true
 	b.mustOpen()
@@ -40,12 +35,7 @@ func TestAReturningSiteFetchesTheNewestSlotsFirstAndFewAtOnce(t *testing.T) {
 }
 
 func TestTheBacklogTricklesUntilTheWindowHasArrivedAndIsThenAnnounced(t *testing.T) {
-	r := newTrio(t)
-	a, b := r.hosts[0], r.hosts[1]
-	r.supply(100, 101, 1, r.hosts...)
-	r.run(time.Second)
-	r.hosts = []*host{a}
-	r.supply(101, 131, 1, a)
+	r, a, b := afterOnlyASupplied(t, 131, 1)
 
 	r.hosts, b.stalled = []*host{a, b}, true
 	b.mustOpen()
@@ -87,12 +77,7 @@ func TestAFlowSettlesAtWhatItsLinkDeliversPromptly(t *testing.T) {
 }
 
 func TestAReturningSiteFetchesWhileItsOwnNewUploadsQueue(t *testing.T) {
-	r := newTrio(t)
-	a, b := r.hosts[0], r.hosts[1]
-	r.supply(100, 101, 1, r.hosts...)
-	r.run(time.Second)
-	r.hosts = []*host{a}
-	r.supply(101, 115, 1, a)
+	r, a, b := afterOnlyASupplied(t, 115, 1)
 
 	r.hosts = []*host{a, b}
 	b.mustOpen()
@@ -104,9 +89,7 @@ func TestAReturningSiteFetchesWhileItsOwnNewUploadsQueue(t *testing.T) {
 }
 
 func TestTheGapsOfAPauseAreDecidedAsRanges(t *testing.T) {
-	r := newTrio(t)
-	r.supply(100, 101, 1, r.hosts...)
-	r.run(time.Second)
+	r := afterOneSlot(t)
 	r.cluster.Window = 100
 	r.restartAllAfter(3 * time.Minute)
 	r.run(startDelay + time.Second/2)
@@ -121,9 +104,7 @@ func TestTheGapsOfAPauseAreDecidedAsRanges(t *testing.T) {
 }
 
 func TestNoRangeBecomesGapsWhileOneOfItsSlotsIsBeingUploaded(t *testing.T) {
-	r := newTrio(t)
-	r.supply(100, 101, 1, r.hosts...)
-	r.run(time.Second)
+	r := afterOneSlot(t)
 	r.restartAllAfter(14 * time.Second)
 	a, ref := r.hosts[0], Ref{r.ch, 0, 103}
 	for _, h := range r.hosts[:2] {
@@ -144,10 +125,8 @@ func TestNoRangeBecomesGapsWhileOneOfItsSlotsIsBeingUploaded(t *testing.T) {
 
 func TestARangeWaitsAsLongForAStartingSiteAsItsOldestSlotWould(t *testing.T) {
 	for phase := time.Duration(0); phase < 2*time.Second; phase += time.Second / 2 {
-		r := newTrio(t)
+		r := afterOneSlot(t)
 		all := r.hosts
-		r.supply(100, 101, 1, all...)
-		r.run(time.Second)
 		r.hosts = all[2:]
 		r.supply(101, 108, 1, all[2])
 		r.run(5*TickEvery + phase)

@@ -61,6 +61,23 @@ func newTrio(tb testing.TB) *trio {
 	return r
 }
 
+// afterOneSlot returns a trio that has decided slot 100.
+func afterOneSlot(tb testing.TB) *trio {
+	r := newTrio(tb)
+	r.supply(100, 101, 1, r.hosts...)
+	r.run(time.Second)
+	return r
+}
+
+// afterOnlyASupplied returns a trio in which a has run alone, and has copies of that size from slot 101 to just before to.
+func afterOnlyASupplied(tb testing.TB, to timeline.Slot, size uint32) (r *trio, a, b *host) {
+	r = afterOneSlot(tb)
+	a, b = r.hosts[0], r.hosts[1]
+	r.hosts = []*host{a}
+	r.supply(101, to, size, a)
+	return r, a, b
+}
+
 func (r *trio) check(err error) {
 	r.tb.Helper()
 	if err != nil {
@@ -97,15 +114,21 @@ func (r *trio) restartAllAfter(d time.Duration) {
 	}
 }
 
-// partsSent counts the records in sent.
-func (r *trio) partsSent() (parts int) {
+// messagesSent returns those in sent.
+func (r *trio) messagesSent() (all []wire.Item) {
 	for _, envelope := range r.sent {
 		_, items, err := wire.Open(envelope)
 		r.check(err)
-		for _, item := range items {
-			if _, ok := item.Message.(*wire.Part); ok {
-				parts++
-			}
+		all = append(all, items...)
+	}
+	return all
+}
+
+// partsSent counts the records in sent.
+func (r *trio) partsSent() (parts int) {
+	for _, item := range r.messagesSent() {
+		if _, ok := item.Message.(*wire.Part); ok {
+			parts++
 		}
 	}
 	return parts

@@ -112,9 +112,7 @@ func TestAStoreTellsOfTheOffersOnItsDiskAsSoonAsItMayVote(t *testing.T) {
 }
 
 func TestAnOfferIsRepeatedAtOnceToAPeerThatHeadsForAGap(t *testing.T) {
-	r := newTrio(t)
-	r.supply(100, 101, 1, r.hosts...)
-	r.run(time.Second)
+	r := afterOneSlot(t)
 	b := r.hosts[1]
 	r.hosts = []*host{b}
 	r.supply(101, 102, 1, b)
