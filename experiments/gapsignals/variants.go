@@ -27,6 +27,9 @@ var variants = []variant{
 	{name: "alone-no-start", alone: true, players: "hls", rewrite: replace(`#EXT-X-START:.*\n`, "")},
 
 	{name: "no-start", players: "hls", rewrite: replace(`#EXT-X-START:.*\n`, "")},
+	{name: "start-6", players: "hls", rewrite: replace(`#EXT-X-START:TIME-OFFSET=-7.800\n`, "")},
+	{name: "start-10", players: "hls", rewrite: replace(`TIME-OFFSET=-7.800`, "TIME-OFFSET=-9.800")},
+	{name: "hold-back-8", players: "hls", rewrite: chain(replace(`#EXT-X-START:.*\n`, ""), replace(`CAN-BLOCK-RELOAD=YES`, "$0,HOLD-BACK=8"))},
 	{name: "captions-unsaid", players: "hls", rewrite: replace(`,CLOSED-CAPTIONS=NONE`, "")},
 	{name: "hold-back-10", players: "hls", rewrite: replace(`CAN-BLOCK-RELOAD=YES`, "$0,HOLD-BACK=10")},
 	{name: "discontinuity", players: "hls", rewrite: replace(`(#EXT-X-GAP\n.*\n.*\n)(#EXT-X-PROGRAM.*\n#EXTINF)`, "$1#EXT-X-DISCONTINUITY\n$2")},

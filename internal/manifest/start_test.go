@@ -25,11 +25,11 @@ func drawn(slots string) history {
 	return h
 }
 
-func TestMasterSteersAJoiningViewerOffAGap(t *testing.T) {
+func TestMasterStartsAViewerFourSlotsBackAndOffAGap(t *testing.T) {
 	for slots, want := range map[string]string{
-		"..........": "",
-		"..x......x": "",
-		".......v..": "",
+		"..........": "-7.800",
+		"..x......x": "-7.800",
+		".......v..": "-7.800",
 		".......x..": "-3.800",
 		".......a..": "-3.800",
 		"......x...": "-5.800",
@@ -37,6 +37,9 @@ func TestMasterSteersAJoiningViewerOffAGap(t *testing.T) {
 		"....xxxxxx": "-15.800",
 		"xxxxxxxxx.": "-1.800",
 		"xxxxxxxxxx": "",
+		".....":      "-7.800",
+		"....":       "",
+		".":          "",
 	} {
 		l := drawn(slots).whole(Live)
 		if got := startOf(Master(l)); got != want {
