@@ -32,6 +32,7 @@ type host struct {
 
 	fetched []Fetch
 	stalled bool // fetches do not end
+	losing  bool // what it sends is lost
 }
 
 var initSegment = []byte("moov")
@@ -147,6 +148,9 @@ func (r *trio) deliver(n timeline.Slot, copies ...string) {
 }
 
 func (h *host) Send(to string, envelope []byte) {
+	if h.losing {
+		return
+	}
 	if h.name == "b" && to == "a" {
 		h.sent = append(h.sent, envelope)
 	}

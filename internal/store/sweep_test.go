@@ -111,6 +111,18 @@ func TestAStoreTellsOfTheOffersOnItsDiskAsSoonAsItMayVote(t *testing.T) {
 	all[1].expectMedia(104, 116)
 }
 
+func TestKeptMediaSurvivesTheLossOfAStoresFirstOffers(t *testing.T) {
+	r, all := alone(t)
+	r.hosts = all
+	r.restartAllAfter(time.Second)
+	r.run(startDelay - 2*TickEvery)
+	all[0].losing = true
+	r.run(heardWithin / 2) // so its peers do not miss it
+	all[0].losing = false
+	r.run(4 * time.Second)
+	all[1].expectMedia(104, 116)
+}
+
 func TestAnOfferIsRepeatedAtOnceToAPeerThatHeadsForAGap(t *testing.T) {
 	r := afterOneSlot(t)
 	b := r.hosts[1]

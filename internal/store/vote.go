@@ -79,12 +79,14 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
 	r.Val.Records[p.site].Stage = record.Stage
-	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap.
-	if record.Stage > before.Stage && !record.Offered() && r.Val.Mine().Offered() && ch.s.since(r.Val.sentAt) >= resendEvery {
+	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. It is
+	// answered each time that it says so, since an answer may be lost.
+	answer := record.Stage >= agreement.NoCopy && !record.Offered() && r.Val.Mine().Offered() && ch.s.since(r.Val.sentAt) >= resendEvery
+	if answer {
 		r.Val.sentAt = never
 	}
 	// After an outage most messages are repeats. The sweep reaches every live run, but not every old one.
-	if r.Val.Records[p.site] != before || n < ch.liveFrom() {
+	if answer || r.Val.Records[p.site] != before || n < ch.liveFrom() {
 		t.step(r)
 	}
 	return end
