@@ -24,7 +24,6 @@ func Master(l Listing) []byte {
 
 	t := newText(256 * int64(len(l.Channel.Tracks)*(1+len(l.Backups))))
 	t.raw("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n")
-	t.startBack(&l)
 	for group, base := range append([]string{""}, l.Backups...) {
 		for _, i := range audio {
 			t.rendition(&l, i, group, base, i == audio[0])
@@ -43,6 +42,7 @@ func Master(l Listing) []byte {
 			t.raw("\n").playlistURL(&l, i, base).raw("\n")
 		}
 	}
+	t.startBack(&l) // last, because ffmpeg takes the tag for a variant, and numbers the others after it
 	return t.b
 }
 

@@ -12,19 +12,20 @@ import (
 // holdBackTargets is how far from a live playlist's end, in target durations, players start unless told.
 const holdBackTargets = 3
 
-// startSlot returns the slot at which a viewer who joins now should start. As a rule it is the one
-// before the players' own pick: Shaka jumps no nearer to the end than that pick, so from there it
-// would wait at every gap. Near a gap it is the nearest that plays, since hls.js never starts on
-// one. The media playlist that the viewer gets may be a slot newer than this listing, so the slot
-// after the chosen one must play too.
+// startSlot returns the slot at which a viewer who joins now should start, if the one that players
+// pick by themselves will not do. hls.js never starts in a gap. The media playlist that the viewer
+// gets may be a slot newer than this listing, so the slot after the chosen one must play too.
 func (l *Listing) startSlot() (n timeline.Slot, steer bool) {
 	ch := l.Channel
 	if l.Form != Live || len(l.Rows) == 0 || l.Ended || ch.Slate {
 		return 0, false
 	}
-	usual := ch.SlotAt(ch.Start(l.to()).Add(-time.Duration(holdBackTargets*ch.TargetDuration()) * time.Second))
+	target := time.Duration(ch.TargetDuration()) * time.Second
+	usual := ch.SlotAt(ch.Start(l.to()).Add(-holdBackTargets * target))
 	if !l.lost(usual-1) && !l.lost(usual) && !l.lost(usual+1) {
-		return usual - 1, usual-1 > l.from() // in its oldest slot, the window would overtake the viewer
+		// At a gap Shaka tries each backup in turn, which takes a slot more of buffer. Near the
+		// window's old end, though, the window would overtake the viewer.
+		return usual - 1, len(l.Backups) > 0 && ch.Segment.Times(usual-1-l.from()) >= target
 	}
 	for distance := range l.to() - min(l.from(), usual) {
 		for _, n := range []timeline.Slot{usual - distance, usual + distance} {

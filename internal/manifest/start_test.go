@@ -25,11 +25,11 @@ func drawn(slots string) history {
 	return h
 }
 
-func TestMasterStartsAViewerFourSlotsBackAndOffAGap(t *testing.T) {
+func TestMasterSteersAJoiningViewerOffAGap(t *testing.T) {
 	for slots, want := range map[string]string{
-		"..........": "-7.800",
-		"..x......x": "-7.800",
-		".......v..": "-7.800",
+		"..........": "",
+		"..x......x": "",
+		".......v..": "",
 		".......x..": "-3.800",
 		".......a..": "-3.800",
 		"......x...": "-5.800",
@@ -37,9 +37,6 @@ func TestMasterStartsAViewerFourSlotsBackAndOffAGap(t *testing.T) {
 		"....xxxxxx": "-15.800",
 		"xxxxxxxxx.": "-1.800",
 		"xxxxxxxxxx": "",
-		".....":      "-7.800",
-		"....":       "",
-		".":          "",
 	} {
 		l := drawn(slots).whole(Live)
 		if got := startOf(Master(l)); got != want {
@@ -47,6 +44,25 @@ func TestMasterStartsAViewerFourSlotsBackAndOffAGap(t *testing.T) {
 		}
 		if l.Channel.Slate = true; startOf(Master(l)) != "" {
 			t.Errorf("%s is steered although a slate fills its gaps", slots)
+		}
+	}
+}
+
+func TestBackupsMoveAViewersStartOneSlotBack(t *testing.T) {
+	for slots, want := range map[string]string{
+		"..........": "-7.800",
+		"..x......x": "-7.800",
+		".......v..": "-7.800",
+		".......x..": "-3.800",
+		"......x...": "-5.800",
+		".....":      "-7.800",
+		"....":       "",
+		".":          "",
+	} {
+		l := drawn(slots).whole(Live)
+		l.Backups = []string{"https://east.example"}
+		if got := startOf(Master(l)); got != want {
+			t.Errorf("%s starts at %q, want %q", slots, got, want)
 		}
 	}
 }

@@ -3,7 +3,10 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"net/http"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -53,5 +56,28 @@ func TestFFmpegDecodesEveryRenditionOfTheLiveHLS(t *testing.T) {
 				t.Errorf("decoded %v, and expected %d frames in %d streams", frames, want, len(ch.Tracks))
 			}
 		})
+	}
+}
+
+func TestFFmpegFindsTheFirstProgramOfAMasterThatSaysWhereToStart(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	rig.Up(t, rig.Binary(t), dir, "--backups", "--channels", "1", "--port", strconv.Itoa(rig.Ports(t)))
+	cfg, err := config.Load(local.FileIn(dir))
+	rig.Must(t, err)
+	master := cfg.Packagers()[0].ViewerURL() + "/live/" + cfg.Channels[0].Name + "/master.m3u8"
+	rig.Eventually(t, time.Minute, func() error {
+		_, text, err := rig.Get(t, http.DefaultClient, master)
+		if err == nil && !bytes.Contains(text, []byte("#EXT-X-START")) {
+			return errors.New("the master does not say where to start")
+		}
+		return err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, "ffmpeg", "-nostdin", "-v", "error", "-xerror", "-http_persistent", "0", "-i", master,
+		"-map", "0:p:0", "-t", "2", "-f", "null", "-").CombinedOutput()
+	if err != nil || len(output) > 0 {
+		t.Fatalf("%v\n%s", err, output)
 	}
 }
