@@ -175,7 +175,7 @@ func (c *Contest) ownCopyDue(sc *Scene) bool {
 	if c.Mine().Offered() || c.Mine().Stage != Waiting {
 		return false
 	}
-	if max(sc.Now-c.offeredAt, sc.Trailing) > sc.Segment && sc.Late > -sc.Segment {
+	if max(sc.Now-c.offeredAt, sc.Trailing) > sc.Segment && (sc.Late > -sc.Segment || sc.Passed) {
 		return false
 	}
 	return sc.Late <= sc.RepairAfter || sc.Arriving

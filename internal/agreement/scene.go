@@ -34,6 +34,7 @@ type Scene struct {
 	Short    bool          // this site's encoder finished the slot without a usable copy
 	DropOut  bool          // it is one of a few slots that this site missed, between two that its encoder completed
 	Arriving bool          // this site's own copy is being uploaded or synced, or may be queueing to be
+	Passed   bool          // the slot has not begun by this site's clock, but a later one has media
 	Leased   bool          // a lease forbids voting just now
 
 	Held [outcome.Sites]outcome.Value // complete copies on this site's disk, oldest first; zero if unused

@@ -1,11 +1,14 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"lockstep/internal/agreement"
 	"lockstep/internal/outcome"
 	"lockstep/internal/timeline"
+	"lockstep/internal/wire"
 )
 
 func TestAJumpBackIsFollowedThoughItRepeatsSlotsThatWereJustResent(t *testing.T) {
@@ -73,5 +76,20 @@ func TestTheFloorLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
 	}
 	if ch.moveFloor(); ch.floor.Below != 115-r.cluster.Window {
 		t.Fatalf("the floor is %d", ch.floor.Below)
+	}
+}
+
+func TestASiteWhoseClockIsBehindFetchesASlotOnceALaterOneHasMedia(t *testing.T) {
+	offer := outcome.Of([]byte("media"))
+	for later, want := range map[outcome.Value][]timeline.Slot{offer: {119}, {}: nil} {
+		r := afterOneSlot(t)
+		b := r.hosts[1]
+		tr, a := b.channels[r.ch.ID()].tracks[0], b.peers["a"]
+		tr.hearOutcome(a, &wire.Outcome{From: 120, To: 121, Choice: outcome.Choice{Value: later, Holders: outcome.SiteSet(0).With(0).With(2)}})
+		tr.hearPart(a, &wire.Part{From: 119, To: 120, Record: agreement.Record{Offer: outcome.Decree{Value: offer}}})
+		r.run(3 * time.Second)
+		if got := b.fetchedSlots(); !slices.Equal(got, want) {
+			t.Errorf("with %v in slot 120 it fetched %v, want %v", later, got, want)
+		}
 	}
 }

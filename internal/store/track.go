@@ -217,10 +217,21 @@ func (t *track) reach(counts func(*run) bool) timeline.Slot {
 	return reach
 }
 
-// horizon is the channel's, but a slot that has a vote stays in play when the source jumps back.
-// Until it is decided, no packager may be able to prove that it is current.
+// mediaEnd returns one past the highest slot that is decided for media, or n if that is higher.
+func (t *track) mediaEnd(n timeline.Slot) timeline.Slot {
+	for i := len(t.ledger) - 1; i >= 0 && t.ledger[i].To > n; i-- {
+		if !t.ledger[i].Val.IsGap() {
+			return t.ledger[i].To
+		}
+	}
+	return n
+}
+
+// horizon is the channel's, or the end of the media if this site's clock is behind that. A slot that
+// has a vote also stays in play when the source jumps back: until it is decided, no packager may be
+// able to prove that it is current.
 func (t *track) horizon() timeline.Slot {
-	horizon := t.ch.horizon()
+	horizon := t.mediaEnd(t.ch.horizon())
 	for i := len(t.open) - 1; i >= 0 && t.open[i].To > horizon; i-- {
 		if slices.ContainsFunc(t.open[i].Val.Records[:], func(r agreement.Record) bool { return r.Voted }) {
 			return t.open[i].To

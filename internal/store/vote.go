@@ -179,6 +179,7 @@ func (t *track) scene(sp *span.Span[run]) agreement.Scene {
 	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && late > -ch.segment/4
 	scene.DropOut = scene.Backlog && t.inDropOut(sp.From, sp.To)
 	scene.Arriving = t.uploading(sp.From, sp.To) || r.own == ownAbsent && !scene.Backlog && t.queueing(last)
+	scene.Passed = scene.Late <= -ch.segment && t.mediaEnd(sp.To) > sp.To
 	scene.Leased = ch.leased(last)
 	return scene
 }
