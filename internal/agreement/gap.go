@@ -34,7 +34,13 @@ func (c *Contest) gapAgreed(sc *Scene) bool {
 		}
 	}
 	a, b := others[0], others[1]
-	return c.empty(a) && c.empty(b) || mine.Stage == GivenUp && max(c.Records[a].Stage, c.Records[b].Stage) >= GivenUp
+	return c.PeersEmpty() || mine.Stage == GivenUp && max(c.Records[a].Stage, c.Records[b].Stage) >= GivenUp
+}
+
+// PeersEmpty reports whether both peers have said that they have nothing to give.
+func (c *Contest) PeersEmpty() bool {
+	others := c.Others()
+	return c.empty(others[0]) && c.empty(others[1])
 }
 
 // empty reports whether a site has said that it has nothing to give.

@@ -175,7 +175,7 @@ func (s *Store) trackOf(cfg *config.Channel, i int) (*track, error) {
 
 // undecided returns the run of slot n alone, or nil if the store takes no part in deciding it.
 func (t *track) undecided(n timeline.Slot) *span.Span[run] {
-	if n >= t.ch.horizon() || !t.awaits(n) {
+	if n >= t.mediaEnd(t.ch.horizon()) || !t.awaits(n) {
 		return nil
 	}
 	return t.runAt(n, n+1)

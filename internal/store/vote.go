@@ -79,9 +79,10 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
 	r.Val.Records[p.site].Stage = record.Stage
-	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. It is
-	// answered each time that it says so, since an answer may be lost.
-	answer := record.Stage >= agreement.NoCopy && !record.Offered() && r.Val.Mine().Offered() && ch.s.since(r.Val.sentAt) >= resendEvery
+	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. An answer
+	// may be lost, so while both peers are, and could agree on one, each is answered every time.
+	atRisk := record.Stage > before.Stage && !record.Offered() || r.Val.PeersEmpty()
+	answer := atRisk && r.Val.Mine().Offered() && ch.s.since(r.Val.sentAt) >= resendEvery
 	if answer {
 		r.Val.sentAt = never
 	}
