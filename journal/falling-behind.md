@@ -29,13 +29,13 @@ All of these grow with the time that the store is behind. That is why runs scatt
 |---|---|
 | Live slots that are all overdue when they are opened share one run, and so one ballot. They are never joined later, since each has its own timers. | `store/track.go` |
 | Timers run at three paces, each with its own budget: tracks that are being published, tracks that are not, and the backlog. When a store starts to vote or a peer comes or goes, every run is stepped at once. | `store/sweep.go` |
-| Each pace repeats at most 10,000 records a second. A peer that says "no copy" of a slot that has an offer here is answered at once. | `store/sweep.go`, `store/vote.go` |
+| Each pace repeats at most 10,000 records a second. A peer that says "no copy" of a slot that has an offer here is answered at once, and again at each repeat while both peers say so. | `store/sweep.go`, `store/vote.go` |
 | Late uploads no longer hold up overdue slots from before the start, unless an encoder is resending. | `store/resend.go` |
 | The backlog queues for its turn like the window, and is fetched during the start delay too. Small segments count only by their bytes, 64 to a request. | `store/catchup.go`, `store/flow.go` |
 | Questions that do not help slow down to one a second, until the edge moves. | `packager/freshness.go` |
 | An encoder resends up to 96 old segments or 24 MiB at once, where it was 32 segments. | `encoder/store.go` |
 
-Worst lag less the outage, in seconds, with one core for each site, three drills side by side, and 400 channels at a bitrate scale of 0.005:
+Worst lag less the outage, in seconds, with one core for each site, three drills side by side, and 400 channels at a bitrate scale of 0.02:
 
 | Case | Before | After |
 |---|---|---|
@@ -68,7 +68,23 @@ For the second, `56f8ce0` had the store give up too, after 1 s of its own runnin
 gave the restarting site the only copies, and ran both commits side by side. 126 segments became gaps that had been media, and 48 of those had been on time. A fault may cost time and not media,
 so we took it out. Giving up only just before the slot would be late might keep those 48. They were listed at 5.0 to 5.2 s and a ballot takes about 0.4, which leaves no slack.
 
+## A lost answer
+
+A later review dropped a store's messages for 80 to 200 ms, just as it began to vote. Its first telling and its one answer were both lost, its peers never missed it, and its next repeat was seconds away.
+3,072 segments of 18,012 became gaps, at 1,500 channels. With unbounded repeats there were none.
+
+| Option | Gaps | Against |
+|---|---|---|
+| Answer every "no copy" | 0 | A store that is fetching says so of every slot, and the answers add to its load. After 45 s down, 11 drills took 5.8 to 17 s, and 8 of the build before took 5.4 to 9.1. |
+| **Answer every one while both peers have nothing** | 0 | It does not cover a store that has not heard the third site. |
+| Have the link report a reconnect, and tell everything again | Not built | It covers only one cause of loss, and the simulator would need connections. |
+
+A loss of 900 ms from the same moment still gives gaps, with bounded repeats or without: the peers then miss a store that they have never seen ready, and the slots are past their deadline.
+
 ## What is left
+
+**The table above was a good day.** Later the shared host was slower, and the very binary that had taken 3.5 and 3.8 s took 8.0 and 7.8 in the same three drills side by side, and 17 and 11 in a run that other drills overlapped.
+One core for a site has no slack.
 
 **None of this has run on separate machines,** where the problem was found. A pinned core stands in for a slow machine, but not for its network.
 

@@ -185,6 +185,29 @@ trials of 72 with 24 pages on 32 busy cores, and in 12 of 36 with 12 pages on 2 
 better (13 and 11 of 36). It tries all ten variants at a gap, so our guess is that a starved page is not through them in time.
 The test had been crowding itself, with up to 22 pages beside nine other tests. It now runs alone, with a page for every four cores.
 
+## Starting further back
+
+`TestGaps` failed in CI: Shaka stalled for 3.05 s at a 2 s gap in the sound, against a limit of 3. It was not the busy machine. With nothing else running, at least 4 trials in 120
+stalled for 3.0 s. A trace of its requests showed why. It tries the five audio groups in turn, with a random wait of 0.5 to 1.5 s before each. Now and then it leaves a group
+while a blocking reload of it is being held, and so learns late of the slot that it needs. It jumps no nearer to the end than three target durations, and it starts there, so it has no room at all.
+
+| Option | Trials | Median stall | Worst | Against |
+|---|---|---|---|---|
+| Start where players pick, 6 s back | 120 | 2.0 | 3.0 | |
+| `HOLD-BACK=8` | 72 | 2.0 | 2.9 | It moves the start and the limit of a jump alike. |
+| `EXT-X-START`, 9.8 s back | 72 | 0 | 2.1 | Shaka skipped up to 6 s. |
+| **`EXT-X-START`, 7.8 s back** | 392 | 0.2 | 1.4 | Viewers are 1.8 s further from live. |
+
+Both HLS players also wait 1.4 to 1.8 s less at gaps of 6 s and more. We made two mistakes on the way:
+
+- We first steered from the new place near a gap too. A viewer who joined just after a gap then started before it, and Shaka skipped up to 4.6 s. Near a gap the old rule stands.
+- We wrote the tag into every master. A review found that ffmpeg takes it for an empty variant and then reads the master again, so `-map 0` doubled every stream and `-map 0:p:0` failed.
+  The tag now comes last, which keeps the programs' numbers, and only where backups make Shaka need it. There ffmpeg took 0.6 s to copy 2 s, where it had taken 0.35.
+
+A constant tag in the media playlists would spare ffmpeg, but near a gap it would contradict the master's. We did not build it.
+
+A gap on all tracks has a rare fault of its own at either distance: Shaka lost a second slot in 1 trial of 96 from 6 s back, and in 2 of 96 from 7.8.
+
 ## Backup regions
 
 We expected `BaseURL` and `Location` to be enough. Killing the viewers' region showed that both HLS players move on with no

@@ -162,20 +162,21 @@ Four more were about the mark itself; see [pauses-in-dash.md](pauses-in-dash.md)
 |---|---|---|
 | A gap was late (70,352) | A store with a full disk refused three slots. Their retries came at a steady pace, and it took them for a source 4 s behind. | Any refused upload counts as a retry when it comes again, as those that waited for an init segment did. |
 | Two outcomes after `recover` (17,612) | The checker's fault. A store sent a row, and lost its disk before the row or the outcome reached anybody. The manual gives up such a slot, but the checker counted a row as listed once it was sent. | A row binds `recover` once a packager has heard it, or if a store still knows it. Each row is also checked as it arrives. |
+| A playlist never began (64,418) | One site abstained on the first slot, and the third had no input and a clock 36 s behind. It learnt later slots' outcomes, but ignored the offer for this one as beyond its horizon. | A slot before one with media is in play, and the site does not wait for its own copy of it. Our first version passed the seed but threw each fetched copy away, which only a unit test showed. |
 
 Another model reviewed that change of the checker. It agreed that the old check was wrong, and found that our first version had dropped the case of the store that still knows.
 
 ## Where it stands
 
-With the store of `19562e6`, seeds 1 to 100,000 and 200,000 fresh ones are clean, as is the ten-day run, and each of the 29 bugs is found.
+Seeds 1 to 100,000 and 100,000 fresh ones are clean, as is the ten-day run, and each of the 29 bugs is found. Of 200,000 fresh ones just before the last change, one failed: 270,024,106, below.
 The large model was clean at `8f589a7`, and its rules have not changed.
 
-Before that, 1.7 million fresh seeds on four commits had twelve failures. Seven are fixed. The other five cost time and no answer. Only 200,283,553 still fails, but a change of timing
+Before that, 1.7 million fresh seeds on four commits had twelve failures. Seven are fixed. The other five cost time and no answer. Of those, only 200,283,553 failed on `19562e6`, but a change of timing
 draws another run from a seed, so that does not show that the others' causes are gone.
 
 | Seed | What it shows |
 |---|---|
-| 190,359,339; 210,295,338 | Two stores whose time is ahead decide gaps more than a window beyond the edge. No answer can then show that the edge is current, and viewers get 503 until the source comes near. |
+| 190,359,339; 210,295,338; 270,024,106 | Two stores whose time is ahead decide gaps more than a window beyond the edge. No answer can then show that the edge is current, and viewers get 503 until the source comes near. |
 | 200,283,553 | The source jumps forward and back while every store is down, at a channel's start. Stores stay three slots behind it for 10 s. |
 | 220,278,429 | After a jump back, an ended channel's MPD waits for a slot that the source has still to pass again. |
 | 210,011,757 | With 1 s segments, a silent source and a flapping link, a gap is late for a waiting viewer. |
