@@ -162,7 +162,7 @@ Four more were about the mark itself; see [pauses-in-dash.md](pauses-in-dash.md)
 |---|---|---|
 | A gap was late (70,352) | A store with a full disk refused three slots. Their retries came at a steady pace, and it took them for a source 4 s behind. | Any refused upload counts as a retry when it comes again, as those that waited for an init segment did. |
 | Two outcomes after `recover` (17,612) | The checker's fault. A store sent a row, and lost its disk before the row or the outcome reached anybody. The manual gives up such a slot, but the checker counted a row as listed once it was sent. | A row binds `recover` once a packager has heard it, or if a store still knows it. Each row is also checked as it arrives. |
-| A playlist never began (64,418) | One site abstained on the first slot, and the third had no input and a clock 36 s behind. It learnt later slots' outcomes, but ignored the offer for this one as beyond its horizon. | A slot before one with media is in play, and the site does not wait for its own copy of it. Our first version passed the seed but threw each fetched copy away, which only a unit test showed. |
+| A playlist never began (64,418) | One site abstained on the first slot, and the third had no input and a clock 36 s behind. It learnt later slots' outcomes, but ignored the offer for this one as beyond its horizon. | A slot before one with media is in play, and the site does not wait for its own copy of it. Our first version passed the seed but threw each fetched copy away, which only a unit test showed. The second also let short uploads mark slots ahead of the clock, and a review turned that into an avoidable gap. |
 
 Another model reviewed that change of the checker. It agreed that the old check was wrong, and found that our first version had dropped the case of the store that still knows.
 

@@ -100,7 +100,7 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 	}
 	if e := t.ledger.At(ref.Slot); e != nil && e.To == e.From+1 && e.Val.own == ownAbsent {
 		e.Val.own = ownShort
-	} else if r := t.undecided(ref.Slot); r != nil {
+	} else if r := t.undecided(ref.Slot, t.ch.horizon()); r != nil {
 		r.Val.own = max(r.Val.own, ownShort)
 		t.step(r)
 	}
@@ -173,9 +173,9 @@ func (s *Store) trackOf(cfg *config.Channel, i int) (*track, error) {
 	}
 }
 
-// undecided returns the run of slot n alone, or nil if the store takes no part in deciding it.
-func (t *track) undecided(n timeline.Slot) *span.Span[run] {
-	if n >= t.mediaEnd(t.ch.horizon()) || !t.awaits(n) {
+// undecided returns the run of slot n alone, or nil from horizon on or if the store takes no part in deciding it.
+func (t *track) undecided(n, horizon timeline.Slot) *span.Span[run] {
+	if n >= horizon || !t.awaits(n) {
 		return nil
 	}
 	return t.runAt(n, n+1)
@@ -203,7 +203,7 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 		}
 		return
 	}
-	sp := t.undecided(n)
+	sp := t.undecided(n, t.mediaEnd(t.ch.horizon()))
 	if sp == nil {
 		return
 	}

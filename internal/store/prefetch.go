@@ -37,7 +37,7 @@ func (s *Store) Prefetched(ref Ref, from string, v outcome.Value, now timeline.I
 	if err != nil {
 		return
 	}
-	if r, p := t.undecided(ref.Slot), s.peers[from]; r != nil && p != nil {
+	if r, p := t.undecided(ref.Slot, t.ch.horizon()), s.peers[from]; r != nil && p != nil {
 		r.Val.Prefetched(p.site, v)
 		t.step(r)
 	}

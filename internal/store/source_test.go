@@ -93,3 +93,17 @@ func TestASiteWhoseClockIsBehindFetchesASlotOnceALaterOneHasMedia(t *testing.T) 
 		}
 	}
 }
+
+func TestAShortUploadAheadOfItsTimeLeavesNoMarkThoughALaterSlotHasMedia(t *testing.T) {
+	r := afterOneSlot(t)
+	for _, h := range r.hosts {
+		h.channels[r.ch.ID()].tracks[0].learn(140, 141, outcome.Choice{Value: outcome.Of([]byte("media")), Holders: outcome.SiteSet(0).With(0).With(1)})
+	}
+	r.supply(101, 104, 1, r.hosts...)
+	for _, h := range r.hosts {
+		h.Short(Ref{r.ch, 0, 110}, r.now)
+	}
+	r.supply(104, 112, 1, r.hosts...)
+	r.run(time.Second)
+	r.hosts[0].expectMedia(101, 112)
+}
