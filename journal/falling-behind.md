@@ -66,7 +66,7 @@ worst live lag in its fault window at 373 and 378 ms, against 373 and 380.
 
 For the second, `56f8ce0` had the store give up too, after 1 s of its own running time. The audit's replay then took 5.6 s, where it had taken 7.0, and 200,000 seeds were clean. But the auditor
 gave the restarting site the only copies, and ran both commits side by side. 126 segments became gaps that had been media, and 48 of those had been on time. A fault may cost time and not media,
-so we took it out. Giving up only just before the slot would be late might keep those 48. They were listed at 5.0 to 5.2 s and a ballot takes about 0.4, which leaves no slack.
+so we took it out. (Some are lost even so. In a replay of one such slot, it was media if its only store was back by 2.82 s after its end, and a gap from 2.86 s on.) Giving up only just before the slot would be late might keep those 48. They were listed at 5.0 to 5.2 s and a ballot takes about 0.4, which leaves no slack.
 
 ## A lost answer
 

@@ -35,7 +35,7 @@ var bugs = []bug{
 	{"a site votes without the bytes", "agreement/contest.go",
 		"!sc.Leased && (v.IsGap() || sc.holds(v.Value))", "!sc.Leased"},
 	{"two short copies make a gap", "agreement/gap.go",
-		"c.empty(a) && c.empty(b) || mine.Stage", "c.empty(a) || c.empty(b) || mine.Stage"},
+		"c.PeersEmpty() || mine.Stage", "c.empty(a) || c.empty(b) || mine.Stage"},
 	{"a site that cannot deliver is waited for", "agreement/fetch.go",
 		"return d.wasted >= sc.patience() &&", "return d.wasted >= time.Hour &&"},
 	{"a lease does not hold back a vote", "store/vote.go",
