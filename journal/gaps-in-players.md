@@ -208,6 +208,9 @@ A constant tag in the media playlists would spare ffmpeg, but near a gap it woul
 
 A gap on all tracks has a rare fault of its own at either distance: Shaka lost a second slot in 1 trial of 96 from 6 s back, and in 2 of 96 from 7.8.
 
+**`TestGaps` can still fail,** and did once more: Shaka, joining during a gap, skipped a slot too many. The start that it is given there did not change. With 16 to 24 pages at once it skipped too much in 5 trials of 178 before
+this change, and in 2 of 178 after. In the failed trial the window overtook it while it was still trying the backups. We have no cure, and have left the test's limits as they are.
+
 ## Backup regions
 
 We expected `BaseURL` and `Location` to be enough. Killing the viewers' region showed that both HLS players move on with no

@@ -168,7 +168,12 @@ Another model reviewed that change of the checker. It agreed that the old check 
 
 ## Where it stands
 
-Seeds 1 to 100,000 and 100,000 fresh ones are clean, as is the ten-day run, and each of the 29 bugs is found. Of 200,000 fresh ones just before the last change, one failed: 270,024,106, below.
+With the store of `2553653`, seeds 1 to 100,000 are clean, as is the ten-day run, and each of the 29 bugs is found. Of 100,000 fresh seeds one failed, and one more of 300,000 on the commits just before.
+Both fail with the store of `19562e6` too. One is 270,024,106, in the table below.
+
+**The other, 290,000,715, loses media and is not fixed.** A channel is added, and moved before it starts, while a third site comes back with an old disk. The restored store and the new one both abstain on its
+init segment, so one vote is all that it gets. Every upload is then refused, but the three sites still agree on gaps. We have not tried whether `lockstep recover` ends it.
+
 The large model was clean at `8f589a7`, and its rules have not changed.
 
 Before that, 1.7 million fresh seeds on four commits had twelve failures. Seven are fixed. The other five cost time and no answer. Of those, only 200,283,553 failed on `19562e6`, but a change of timing
