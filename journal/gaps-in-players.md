@@ -204,6 +204,8 @@ Both HLS players also wait 1.4 to 1.8 s less at gaps of 6 s and more. We made tw
 - We wrote the tag into every master. A review found that ffmpeg takes it for an empty variant and then reads the master again, so `-map 0` doubled every stream and `-map 0:p:0` failed.
   The tag now comes last, which keeps the programs' numbers, and only where backups make Shaka need it. There ffmpeg took 0.6 s to copy 2 s, where it had taken 0.35.
 
+It has one more price. With the advised settings, Shaka loaded the stream again at a 16 s gap in 4 trials of 6, against 1 of 6 before, and then missed about 780 frames in place of 480.
+
 A constant tag in the media playlists would spare ffmpeg, but near a gap it would contradict the master's. We did not build it.
 
 A gap on all tracks has a rare fault of its own at either distance: Shaka lost a second slot in 1 trial of 96 from 6 s back, and in 2 of 96 from 7.8.
