@@ -27,6 +27,7 @@ type sampling struct {
 	Seed    uint64  `default:"1" help:"Fixes the faults and the viewers' channels."`
 	Bodies  float64 `default:"0.02" help:"Share of segments to read from regions and sites."`
 	Viewers int     `default:"60" help:"Viewers that change region on every request."`
+	Cues    bool    `help:"Have the source signal ad breaks throughout. It needs --lockstep."`
 }
 
 func (s sampling) options(config, out string) watch.Options {
@@ -36,20 +37,26 @@ func (s sampling) options(config, out string) watch.Options {
 type localCommand struct {
 	sampling
 	Lockstep     string        `required:"" type:"existingfile" help:"The product's binary."`
+	UpgradeTo    string        `type:"existingfile" help:"The binary that the episode upgrade installs."`
+	Part         string        `help:"Give the channels low-latency parts of this length, such as 1/2."`
 	Dir          string        `required:"" type:"path" help:"A new folder for the cluster and the record."`
 	Port         int           `default:"9000" help:"The first of 200 free ports."`
 	Channels     int           `default:"400"`
 	BitrateScale float64       `default:"0.005"`
 	Retention    time.Duration `default:"40s" help:"How long stores keep what is archived."`
+	MaxDisk      string        `help:"Limit each store's disk, such as to 250MiB."`
 	Large        int           `default:"3" help:"Channels with a bitrate scale of at least 0.5, whose segments are streamed. All of those are read."`
 	Differ       bool          `help:"Give each site's encoders different bytes."`
+	Groups       int           `default:"1" help:"With more than one, packagers also serve channels as guests."`
+	Stores       int           `default:"1" help:"Stores of each group at a site. The episodes that retire one need two."`
+	Direct       bool          `help:"Use no relays. The episodes that move channels need this, and those that cut links cannot have it."`
 	Episodes     []string      `default:"${episodes}" help:"The faults to make (default: ${default})."`
 }
 
 func (c *localCommand) Run(ctx context.Context) error {
 	cluster, err := havoc.Up(ctx, havoc.Plan{
-		Binary: c.Lockstep, Dir: c.Dir, Port: c.Port, Channels: c.Channels,
-		Large: c.Large, Scale: c.BitrateScale, Retention: c.Retention, Differ: c.Differ, Seed: c.Seed,
+		Binary: c.Lockstep, Next: c.UpgradeTo, Part: c.Part, MaxDisk: c.MaxDisk, Groups: c.Groups, Stores: c.Stores, Direct: c.Direct, Dir: c.Dir, Port: c.Port, Channels: c.Channels,
+		Large: c.Large, Scale: c.BitrateScale, Retention: c.Retention, Differ: c.Differ, Cues: c.Cues, Seed: c.Seed,
 	})
 	if err != nil {
 		return err
@@ -82,7 +89,7 @@ func (c *recordCommand) Run(ctx context.Context) error {
 			<-ctx.Done()
 			return nil
 		}
-		return havoc.Dropper{Binary: c.Lockstep, Config: c.Config, Cluster: l, Note: note}.Run(ctx, c.Seed)
+		return havoc.Dropper{Binary: c.Lockstep, Config: c.Config, Cluster: l, Note: note, Cues: c.Cues}.Run(ctx, c.Seed)
 	})
 }
 

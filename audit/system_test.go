@@ -41,14 +41,14 @@ func freePorts(t *testing.T) int {
 
 func TestSmallAudit(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "lockstep")
-	if output, err := exec.Command("go", "build", "-o", binary, "../cmd/lockstep").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/lockstep").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	run := localCommand{
 		sampling: sampling{Seed: uint64(time.Now().UnixNano()), Bodies: 0.3, Viewers: 40},
 		Lockstep: binary, Dir: filepath.Join(t.TempDir(), "cluster"), Port: freePorts(t),
 		Channels: 8, Large: 1, BitrateScale: 0.01, Retention: 40 * time.Second,
-		Episodes: []string{"kill-site", "empty-disk", "everything", "corrupt"},
+		Differ: true, Episodes: []string{"kill-site", "empty-disk", "corrupt", "everything"},
 	}
 	t.Log("seed", run.Seed)
 	if err := run.Run(t.Context()); err != nil {

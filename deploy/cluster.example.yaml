@@ -8,6 +8,8 @@ credentials: certs    # ca.pem and each node's <name>.pem; `lockstep certs issue
 window: 10            # slots in a live manifest
 max_source_skew: 2m   # how far a source's timestamps may be from a host's clock
 repair_after: 250ms   # how long a site waits for a second matching copy before it moves bytes
+standby: false        # true: when encoders differ, the third site also streams both others' bytes
+wait_for_site: 5m     # how long old slots wait for a site that may have their only copy
 retention: 10m        # how long stores keep a segment that two regions have archived
 archive_span: 30      # slots in one archive object
 
@@ -21,16 +23,19 @@ sites:
     # reorder are probabilities for each frame.
     input: {delay: 40ms, jitter: 20ms, loss: 0, duplicate: 0, reorder: 0, dropout: 300ms, dropout_every: 10m}
     # drain_from: 2030-06-01T18:00:00Z   # from then on this site's pictures are the last choice
-    encoders:                            # stand-in encoders; the site's channels are spread over them
+    encoders:                            # for a feed, or the simulator's frames; channels are spread over them
       - name: ashford-encoder-1
         address: 127.0.0.1:8010          # UDP, for frames
         differ: false                    # true makes bytes unlike any other site's, as real encoders do
+        keep: 3m                         # how long it holds a segment that no store has taken
+        # beside: ashford-store-1        # feed that store's channels
     stores:                              # the site's channels are spread over them
       - name: ashford-store-1
         address: 127.0.0.1:8011          # where the other nodes reach it
         listen: 127.0.0.1:8011           # where it listens; the default is address
         data: data/ashford-store-1
         max_disk: 10GiB                  # the default is the whole file system
+        group: default                   # encoders, packagers and channels have this key too
         # from: 2030-06-01T18:00:00Z     # it votes on slots that start at or after this time
         # until: 2031-06-01T18:00:00Z    # and before this one
   - name: brennan-point
@@ -57,8 +62,8 @@ regions:
     packagers:
       - name: north-packager-1
         viewers: 127.0.0.1:8040          # HLS and DASH; ":8040" listens on every interface
-        address: 127.0.0.1:8041          # mutual TLS, for operators and other regions
-        data: data/north-packager-1
+        address: 127.0.0.1:8041          # mutual TLS, for operators and other packagers
+        data: data/north-packager-1      # its spool, and the cluster file that it accepted
         cache: 1GiB                      # segments kept in memory
         # viewer_cert: tls/fullchain.pem # these two turn on TLS for viewers
         # viewer_key: tls/key.pem
@@ -69,7 +74,8 @@ regions:
       - {name: south-packager-1, viewers: "127.0.0.1:8050", address: "127.0.0.1:8051", data: data/south-packager-1}
 
 # A ladder is a named list of up to 16 tracks. rate is frames a second, as an exact number. Optional:
-# phase (seconds from the epoch to frame 0) and timescale (ticks a second).
+# phase (seconds from the epoch to frame 0), timescale (ticks a second), peak_bitrate, and for audio
+# language and role.
 ladders:
   sport:
     - {name: 720p, kind: video, rate: 60000/1001, bitrate: 450k, width: 1280, height: 720}
@@ -79,6 +85,7 @@ ladders:
     - {name: 720p, kind: video, rate: 25, bitrate: 300k, width: 1280, height: 720}
     - {name: audio, kind: audio, bitrate: 32k}
 
+# Two more keys of a channel are not shown, since `part` cannot go with a slate and `moves` needs a second group.
 channels:
   - name: match-1
     ladder: sport
@@ -88,8 +95,11 @@ channels:
     segment: 2                           # seconds, as an exact number such as 1.92 or 2002/1000
     offset: 0                            # seconds added to the source's timestamps
     external: false                      # true if real encoders feed it by CMAF ingest
+    # feed: {input: "udp://239.1.1.1:5000", offset: 0}   # the sites' encoders make it from MPEG-TS: see docs/feeds.md
     slate: false                         # true fills a lost slot with a slate in place of a gap
-    order: [ashford, brennan-point, coralline]   # whose pictures to prefer when they differ
+    order: [ashford, brennan-point, coralline]   # whose pictures to prefer; without it, channels are spread over the sites
     # distrust:                          # never publish this site's own pictures in these slots
     #   - {site: coralline, from: 2030-06-01T18:00:00Z, until: 2030-06-01T19:00:00Z}
+    # changes:                           # from these times, another ladder (tracks match by name) or slate
+    #   - {from: 2030-06-01T18:00:00Z, ladder: sport, slate: true}
   - {name: news, ladder: studio, start: "2026-01-01T00:00:00Z"}

@@ -1,39 +1,77 @@
 #!/usr/bin/env bash
-# Feeds one site's store with a test picture and a tone, from ffmpeg, by CMAF ingest.
-# The channel has 2 s slots from the Unix epoch, and the tracks 360p and audio: see docs/encoders.md.
+# Encodes an MPEG-TS feed with ffmpeg, and sends it to one site's store by CMAF ingest. With no feed
+# it sends a test picture and a tone. The channel has 2 s slots from the Unix epoch, and the tracks
+# 360p and audio: see docs/encoders.md. FFMPEG names another ffmpeg than the one on PATH. For a channel
+# with low-latency parts, PART is their length in seconds, as in the cluster file: 1/2 or 1.
 set -euo pipefail
 
-if (($# != 4)); then
-  echo "usage: $0 https://STORE/ingest/CHANNEL RATE CA.pem SITE-ingest.pem" >&2
+if (($# != 4 && $# != 6)); then
+  echo "usage: $0 https://STORE/ingest/CHANNEL RATE CA.pem SITE-ingest.pem [udp://HOST:PORT OFFSET]" >&2
+  echo "RATE is the feed's frames a second. OFFSET is the time since 1970 less the feed's PTS, in 90 kHz ticks." >&2
   exit 2
 fi
-url=$1 rate=$2 ca=$3 credential=$4
+url=$1 rate=$2 ca=$3 credential=$4 feed=${5-} offset=${6-}
 num=${rate%/*} den=1
 [[ $rate == */* ]] && den=${rate#*/}
 
-# first_frame NUM DEN prints the first frame of the slot at NUM/DEN frames a second.
-first_frame() { echo $(((slot * 2 * $1 + $2 - 1) / $2)); }
-# seconds TICKS TIMESCALE prints a time to the microsecond, which ffmpeg rounds back to the same tick.
-seconds() { printf '%d.%06d' $(($1 / $2)) $(($1 % $2 * 1000000 / $2)); }
+# Every part starts with a keyframe. With no parts, every slot does.
+part=${PART:-2} part_den=1
+[[ $part == */* ]] && part_den=${part#*/}
+part_num=${part%/*}
+if [[ ! $part =~ ^[1-9][0-9]*(/[1-9][0-9]*)?$ ]] || ((2 * part_den % part_num)); then
+  echo "PART must be a fraction of seconds that divides 2, such as 1/2, and is $part" >&2
+  exit 2
+fi
+# Another site's part may follow this one's, so each keyframe then brings the parameter sets.
+repeat_headers=${PART:+1}
+
+# first_frame SLOT NUM DEN prints the number of a slot's first frame at NUM/DEN frames a second.
+first_frame() { echo $((($1 * 2 * $2 + $3 - 1) / $3)); }
 
 now=${EPOCHREALTIME/[.,]/}
-slot=$((now / 2000000 + 1))
-frame=$(first_frame "$num" "$den")
-audio_frame=$(first_frame 48000 1024)
-timescale=$((num < 1000 ? num * 1000 : num))
-sleep "$(seconds $((slot * 2000000 - now)) 1000000)"
+slot=$((now / 2000000))
+if [[ $feed ]]; then
+  # A packet that lost some of its bytes is dropped, and so is a picture that does not decode. Without
+  # igndts, a few losses make ffmpeg place pictures by their DTS, which moves a keyframe across the hole.
+  input=(-fflags +discardcorrupt+igndts -err_detect explode -analyzeduration 1000000 -rw_timeout 5000000 -f mpegts -i "$feed")
+else
+  # It starts a few frames before the next slot, which is then whole.
+  frame=$(($(first_frame $((slot + 1)) "$num" "$den") - 4))
+  offset=$((frame * den * 90000 / num))
+  wait=$((offset * 100 / 9 - now))
+  ((wait <= 0)) || sleep "$((wait / 1000000)).$(printf %06d $((wait % 1000000)))"
+  input=(-re -f lavfi -i "smptebars=size=640x360:rate=$rate,hue=h=n+$((frame % 360))[out0];sine=sample_rate=48000[out1]")
+fi
 
-cmaf=cmaf+empty_moov+separate_moof+default_base_moof+frag_discont
+# The feed's own timestamps place every frame, so that all sites show the same picture in it. The
+# host's clock only picks the turn of the 33-bit counter.
+on_epoch="PTS+$offset+round((time(0)*90000-PTS-$offset)/2^33)*2^33"
+
+# ffmpeg counts a keyframe rule's time from the first frame that it encodes, whichever that is. So
+# that frame is moved back to a known place, in a slot that is over.
+anchor=$(first_frame $((slot - 1)) "$num" "$den")
+keyframes="expr:lt(mod((round(t*$num/$den)+$anchor)*$((den * part_den)),$((part_num * num))),$((den * part_den)))"
+
+# Nothing may hide a loss. Pictures are dropped from a missing one to the feed's next keyframe, since
+# the decoder guesses at those. The slots are then short here, and another site's copy is published.
+video="settb=1/90000,setpts='$on_epoch',settb=$den/$num"
+video+=",select='gt(pts,$anchor)*st(0,if(key,1,eq(pts-prev_pts,1)*ld(0)))',setpts='if(N,PTS,$anchor)',scale=640:360"
+
+# Sound must be padded across a hole, to stay on the grid of 1,024 samples. A third channel of ones
+# shows which frames have padding in them, and those are dropped again.
+audio="asettb=1/90000,asetpts='$on_epoch',aformat=channel_layouts=stereo,aeval='val(0)|val(1)|1':c=2.1"
+audio+=",aresample=48000:async=1:min_hard_comp=0.01:first_pts=$(($(first_frame $((slot - 1)) 48000 1024) * 1024))"
+audio+=",asetnsamples=1024,astats=metadata=1:reset=1:measure_overall=none:measure_perchannel=Min_level"
+audio+=",ametadata=select:key=lavfi.astats.3.Min_level:value=0.5:function=greater,pan=stereo|c0=c0|c1=c1"
+
+# A fragment holds one picture, so that none waits, or four frames of sound, whose headers would outweigh one.
 ingest=(-f mp4 -use_editlist 0 -flush_packets 1 -rw_timeout 5000000
+  -movflags cmaf+empty_moov+separate_moof+default_base_moof+frag_discont
   -tls_verify 1 -ca_file "$ca" -cert_file "$credential" -key_file "$credential")
 
-exec ffmpeg -nostdin -loglevel warning \
-  -re -f lavfi -i "smptebars=size=640x360:rate=$rate,hue=h=n+$((frame % 360))" \
-  -re -f lavfi -i sine=sample_rate=48000 \
-  -map 0 -c:v libx264 -preset veryfast -tune zerolatency -threads 2 -b:v 800k -pix_fmt yuv420p \
-  -g 9999 -sc_threshold 0 -forced-idr 1 \
-  -force_key_frames "expr:lt(mod((n+$frame)*$den,2*$num),$den)" \
-  -video_track_timescale "$timescale" -output_ts_offset "$(seconds $((frame * den)) "$num")" \
-  -movflags "$cmaf+frag_keyframe" -frag_duration 200000 "${ingest[@]}" "$url/360p/stream.cmfv" \
-  -map 1 -c:a aac -ac 2 -b:a 96k -output_ts_offset "$(seconds $((audio_frame * 1024)) 48000)" \
-  -movflags "$cmaf+frag_every_frame" "${ingest[@]}" "$url/audio/stream.cmfa"
+exec "${FFMPEG:-ffmpeg}" -nostdin -loglevel warning -copyts -threads 1 "${input[@]}" \
+  -map 0:v:0 -vf "$video" -fps_mode passthrough -enc_time_base "$den/$num" \
+  -c:v libx264 -preset veryfast -tune zerolatency -threads 2 -b:v 800k -pix_fmt yuv420p \
+  -g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames "$keyframes" -x264-params "repeat-headers=${repeat_headers:-0}" \
+  -video_track_timescale $((num < 1000 ? num * 1000 : num)) -frag_duration 1 "${ingest[@]}" "$url/360p/stream.cmfv" \
+  -map 0:a:0 -af "$audio" -c:a aac -b:a 96k -frag_duration 85000 "${ingest[@]}" "$url/audio/stream.cmfa"

@@ -54,3 +54,51 @@ new handshake. [catching-up.md](catching-up.md) has what was done about it, and 
 `kill-sites` moves about 30% of the published bytes between sites, against a target of 2%. That is
 the rule that keeps every segment at two sites: what was decided during one site's outage is at two sites only, and the next
 outage takes one of them. One site loss in the reference load moves 0.5%.
+
+## Starved processors and sick disks
+
+They had to work on any build, so that an old one can be watched failing, and leave no switch in the product.
+
+| Fault | Chosen | Not chosen |
+|---|---|---|
+| Few processors | Stop the process whenever its own CPU clock is over its share | Cgroups need privileges. Busy loops beside it also slow the other nodes and other tests. |
+| A slow disk, failing reads | strace, attached for the length of the fault | FUSE or a device mapper need privileges and slow the healthy run too. strace slows the node's other calls, so the site is somewhat sicker than asked. |
+
+On 32 processors a starved store overdrew in one go and then saw a long pause, which is the case that it already notices. It is
+now also confined to a few processors.
+
+The first release under the strict judge, one run each on a busy machine, in bad slots:
+
+| Scenario | Result |
+|---|---|
+| `all-stores-down` | 1,200 avoidable gaps |
+| `only-copy-away` | 216 avoidable gaps |
+| `restarting-holder` | 144 gaps, of which the judge can blame 24 |
+| `quick-turns` | 144 late; the worst lag is 17.6 s |
+| `starved-then-lean` | Never caught up: 8,153 avoidable gaps, and a lag of 69 s |
+| `failing-reads` | 420 segments at no site |
+| `full-disk-then-cut` | 288 segments at one site |
+| `region-down-small-disks` | 208 avoidable gaps |
+| `sick-sites` | Clean, with a worst lag of 3.1 s |
+| `starved-stores` | Clean, so it shows nothing that was wrong |
+| `skewed-tracks`, `changing-inits` | Cannot be run: that release's stand-in has no habits |
+
+Two first tries had no teeth. `failing-reads` passed: packagers answered from their caches, and whatever the store threw away it
+fetched again. It now has no cache to speak of, and the other holder loses its disk. `starved-stores` passed with 100 channels
+at 0.01 cores, and with 300 at 0.05 and at 0.15, and we did not find the setting at which a spike of 10 to 14 s loses slots, as
+busy loops on the stores' cores do. The spike of 25 s in `starved-then-lean` does.
+
+## What the observers and the stand-in cost
+
+On a busy 32-core machine, over loopback: the source took 0.85 cores for 4,000 channels, half of it in sending datagrams; an
+encoder 0.15 cores for 20 real-size channels; and an observer 2.8 cores for 23,000 manifest requests a second. Viewers used to
+wait a whole interval after each answer, so a slow or distant origin lowered its own load. The interval now runs from the request.
+
+## The same scenarios on the redesigned store
+
+These ran on a machine whose load average was 45 to 170, so they show what passes and not how fast. All the scenarios in the table
+above but `starved-stores` were run again, as was `stuck-channel`. `quick-turns` was late three times (worst 8.1 to 18.5 s), and clean
+once on a later build (5.2 s). `starved-then-lean` lost no slot, but was late: live took about 15 s of the lean phase to come back, and then stayed 5 s behind.
+Whether a third of a core suffices for this store when steady was not measured.
+The others were clean when last run. Twice, several separate drills were late at one and the same moment, which we put down to the
+machine; `overlapping` had 17 avoidable gaps in one such moment, which have not been explained. It was clean on a quieter run.

@@ -14,7 +14,7 @@ That also took the work out of the core's lock: the core hands out a slice of to
 goroutine does the rest. Making one channel's slot costs 0.15 ms at scale 0.05 and 0.20 ms at real
 size (`BenchmarkChannelSlot`), so the frames' headers cost more than the padding does.
 
-A real encoder cannot do this, so the stand-in's memory says nothing about one.
+A real encoder cannot do this, so the stand-in's memory says nothing about one. It now keeps three minutes: see [courier.md](courier.md).
 
 ## When a slot is closed short
 

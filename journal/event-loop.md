@@ -39,8 +39,8 @@ Both servers answer through one function, `Reply.Prepare`, and one suite runs on
 parser is fuzzed against `http.ReadRequest`: where both take a request they must agree on where it ends and what it
 asks. A request that announces a body is answered and its connection closed, so there is no body parser to get wrong.
 
-TLS stays on `net/http`, since `crypto/tls` blocks and needs a goroutine for each connection. So viewers who use TLS
-straight to a packager get the first row's figures, less the cipher's cost.
+TLS at first stayed on `net/http`, in the belief that `crypto/tls` needs a goroutine for each connection. It
+[does not](viewers-tls.md).
 
 ## What we got wrong
 

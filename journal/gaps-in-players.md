@@ -210,8 +210,8 @@ A constant tag in the media playlists would spare ffmpeg, but near a gap it woul
 
 A gap on all tracks has a rare fault of its own at either distance: Shaka lost a second slot in 1 trial of 96 from 6 s back, and in 2 of 96 from 7.8.
 
-**`TestGaps` can still fail,** and did once more: Shaka, joining during a gap, skipped a slot too many. The start that it is given there did not change. With 16 to 24 pages at once it skipped too much in 5 trials of 178 before
-this change, and in 2 of 178 after. In the failed trial the window overtook it while it was still trying the backups. We have no cure, and have left the test's limits as they are.
+`TestGaps` failed once more: Shaka, joining during a gap, skipped a slot too many. The start that it is given there did not change. With 16 to 24 pages at once it skipped too much in 5 trials of 178 before
+this change, and in 2 of 178 after. In the failed trial the window overtook it while it was still trying the backups. The [last section](#why-shaka-skips-a-slot-when-it-joins-during-a-gap) has the cause and the cure.
 
 ## Backup regions
 
@@ -220,3 +220,41 @@ stall, and neither DASH player does. Shaka makes two attempts, and for a viewer 
 the same dead one. The list cannot leave out the region that serves it, since every region renders the same bytes; and
 without the relative first entry all viewers would go to one region. dash.js never reads past the first `Location`. Both
 need a setting, with which they too move on with no stall.
+
+## Why Shaka skips a slot when it joins during a gap
+
+We logged each append, seek and seek range in that trial, on a machine at four to eight times its cores' load, which makes it common. Shaka takes each backup for another variant, with its own audio, and
+changes both streams at once at every gap that it meets. Two things then go wrong inside it.
+
+- Its seek range collapses to a point for about 2 s, and the playhead is thrown to the edge and back. In its source, the window's length is the least over the playlists that are open, and 0 if an update ends while none is.
+- It appends the first segment after the gap twice, once from each variant, and never fetches the second. Its source steps a new iterator past a segment that it has just appended, which would explain it.
+
+| Variant | Trials that skipped too much |
+|---|---|
+| As shipped, with four backups | 12 of 72, and 5 of 40 |
+| The same, with no blocking reload | 5 of 40 |
+| No backups | 0 of 40 |
+
+We had guessed at the held reload, and that was wrong. The cause is the change between backups. Shaka merges variants that differ only in their URL, but backups need their own audio groups, and with none it waits far longer at a gap in the sound.
+Leaving them out of the master during a gap would cost those viewers their failover.
+
+A trace from Shaka's debug build later gave the second fault's cause. Each error at a gap starts a handler, which waits about a second and then changes variant. A change of both streams
+leaves the other stream's handler waiting and starts a new one, so they multiply. When the variants run out, every one that is left skips the gap and clears `performingUpdate`, even during a fetch.
+That is why `availabilityWindowOverride` alone had seemed useless: it cures only the first fault.
+
+Joining during a gap, with 24 pages on 4 cores, the four kinds side by side:
+
+| Shaka | Trials that skipped too much |
+|---|---|
+| Default settings | 14 of 36 |
+| With the window's length given | 2 of 36, both the second fault |
+| **Advised, with that and no wait before a retry**, so that no handler is left over | 0 of 36 |
+| Default settings, with one condition added to its code for each fault | 0 of 36 |
+
+The last row shows that these two faults are the whole cause. Under nearly the same load, the mended Shaka then passed 130 of 130 trials at five other gaps, and the new advice about 100 of 100 at three.
+The price of the advice is that Shaka goes through its variants faster during a gap, and retries a failed segment at once.
+
+No manifest that we could find helps a viewer with default settings. Both faults need backups that differ in audio and video. Content steering would make Shaka merge them, but that is the
+case with no backups, where it stops at a gap that ends the playlist. One audio group for all regions would leave other players with no backup for their sound.
+
+So `TestGaps` could not be both exact and steady on the released Shaka with its defaults. It now gives those trials to the mended one, under the same limits, less the slot that a late join had been allowed.

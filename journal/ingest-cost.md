@@ -41,7 +41,7 @@ kernel's receive path and copies make half.
 | Tried | Result | Kept |
 |---|---|---|
 | fasthttp, in a server that only reads 4 KiB and waits for a group | 53 µs a request against 73: a tenth of a store's cost | No: a second HTTP stack beside the links' upgrade |
-| Gathering TLS records into 128 KiB writes (`internal/socket`) | Serving 700 KiB: 3.25 (2.71–3.44) to 3.89 (3.67–3.95) Gbit/s per core, quiet machine | Yes: a store sends each byte to four regions |
+| Gathering TLS records into 128 KiB writes (`internal/base/socket`) | Serving 700 KiB: 3.25 (2.71–3.44) to 3.89 (3.67–3.95) Gbit/s per core, quiet machine | Yes: a store sends each byte to four regions |
 | Reading 128 KiB ahead of TLS, likewise | 909 to 927 segments per core there, within the range; about 5% on the busy machine | Yes, but barely |
 | Raw system calls, or 512 KiB buffers | Nothing | No |
 | Syncing votes every 4 ms and media every 5, in place of 2 and 3 | 1.118 written for each byte against 1.125, no more segments per core, and answers 5 ms later; one run | No |

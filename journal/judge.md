@@ -45,8 +45,29 @@ sites at exactly that limit.
 
 The first counts were wrong too: one MPD counted once for each of its six tracks, and overstated the requests a second.
 
+## Excuses that the promises do not give
+
+A review found five, and reading the code against the design found four more. What remains is listed in
+[docs/drills.md](../docs/drills.md), and `TestWhereEachExcuseEnds` has a case on either side of most of them.
+
+| It excused | Now |
+|---|---|
+| Any throttled link. A drill with links of the reference capacity owed promise 5 for none of its length. | Only below twice the published bitrate. The reference is 2.5, but a limit of exactly that would call 1,000 Mbit/s for 25 channels unhealthy, by 0.2%. |
+| A site's whole slot for one frame that was 50 ms late | Only frames that are overtaken by over 100 ms, or are over half a segment late |
+| A store that did not answer, as a holder, if it had been up at any time | Only if it is out of order when asked |
+| Every loss on a channel, once its clock had gone back | Only within the stretch that was repeated |
+| Every 503 for a manifest | Only where promise 5 is not owed |
+| Every 503 for a viewer's segment | Only outside the live window, or in a storm |
+| A gap, if its site was away for any moment before it was listed | By the design's table: a live slot unless the site was back for 1.5 s; an older one only if it was witnessed |
+| A store that was down for longer than a live window | Two minutes |
+| A full or failing disk, as if its encoder had kept nothing | The same two minutes |
+
+The 1.5 s is a choice. A store that lives 1.8 s at a time must lend its copies, and a moment's life cannot be asked to. With a gap
+listed 3 s after its end, the judge catches only the phases in which such a life falls wholly within those 3 s, so the test of
+that scenario also asks for no gap at all.
+
 ## Does it catch things?
 
-`internal/judge` spoils a healthy record in 35 ways, and each must give its own kind and no other. That leaves the observer
+`internal/verify/judge` spoils a healthy record in 35 ways, and each must give its own kind and no other. That leaves the observer
 untested, so `test/drills` also puts tampering proxies in front of a real cluster: flat lengths, cut-off segments, a flipped
 bit, false gaps, a stuck region, a stale cache, stores with nothing on disk.

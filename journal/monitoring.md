@@ -19,6 +19,37 @@ Running it against faults found three wrong answers.
 "Live" is the slowest site's view of the source, not the asker's clock, so neither a skewed source nor one wild site
 makes channels late. A lost link is reported only if its far end answers, or one dead store would mark every node.
 
+## Incidents
+
+A gap left the wall after 20 s and the strip after 60 s. Someone who looked up a minute late saw a green wall, and could
+not find the gap without knowing its time.
+
+| Who remembers | Why not, or why |
+|---|---|
+| The console, in a file | It knows only what happened while it ran, and the command line would need the console |
+| Nobody: scan the stores' ledgers when asked | The work grows with retention and is done under the voter's lock: a day at 500 channels of six tracks is 130 million entries. A store does not know when a region listed a slot. |
+| Each channel's homes, as rows arrive | One test for each row. Every region has a copy, and a restarted home hears the retention's rows again anyway. Chosen. |
+
+Only the last was built. A bound that drops the oldest would let one flapping input erase the night, so at the bound the two closest runs
+are joined. Across channels, incidents are grouped by when they began. Grouping by overlap lets a channel that is
+off air all day swallow everything else. Our first rule still joined an overlapping incident that named no new channel, for a packager that
+had restarted in mid-incident. A channel that had begun a short gap together with a long one then had its later gaps hidden, so that rule now applies only between packagers.
+
+An exact count of channels seemed to need every name from every packager. But a channel has one first home in each region, so
+each packager sends how many it is first home of, and a region's numbers add up. With 4,000 channels that each had 32 gaps,
+simulated packagers sent 29 kB, a page got 9 kB, and summing up took 14 ms. The report itself stayed at 0.8 MB and 0.16 s.
+Given a made-up report of 4,000 channels, Chromium on a busy machine drew the page in 0.8 s, and took 0.3 to 0.5 s for a refresh in which a tenth of them changed state.
+
+A fixed limit on lag would call a channel with a slow input late for ever. So "late" is a segment more than the channel's least
+recent lag, and that baseline rises by a twentieth of a slot with each listing. A gap waits for its deadline, and is not listed as late too.
+
+For a slot's timing each store keeps two numbers a slot and each home one, in memory, for the retention. They are kept for all slots, since
+nobody knows at the first step that a slot will be late at the last.
+
+"Off air" needs two facts. That no site has a complete copy is also true when one rendition is missing, and that the newest slots are
+gaps is still true just after the input has come back. On a running cluster one dead input also marked all three sites as degraded, ahead of
+the channel in the headline, so a channel that is off air now counts against no site.
+
 ## The console's credential
 
 | Option | Why not, or why |

@@ -29,7 +29,7 @@ After a start, all tracks also wait for as long as resends keep coming.
 
 | At 4,000 channels, one run each unless there are more figures | Before | After |
 |---|---|---|
-| Media between sites, no fault | 7.4, 4.6, 3.6% | 0.30%; on the quiet box 0.29 and 0.39% |
+| Media between sites, no fault | 7.4, 4.6, 3.6% | 0.30%; on the quiet machine 0.29 and 0.39% |
 | Files open in the relays | 20,000 | 345 |
 | Stores paused for 8 s: gaps | 3,791, 6,188 | 0, 0 |
 | The same: seconds until the last playlist moved | 8.8, 14.1 | 8.7, 10.3 |
@@ -60,6 +60,6 @@ Two reviews, by models that had not written the change, found the first three.
 
 ## What is left
 
-One run of three on the quiet box still fell behind as the archives began, with 17% of the media crossing between sites and one avoidable gap. It was the first on its
+One run of three on the quiet machine still fell behind as the archives began, with 17% of the media crossing between sites and one avoidable gap. It was the first on its
 machine, and the host kept its processors waiting for 325 s, against 20 and 61 in the others. A store still fetches a queued copy one segment after a peer's
 offer, and archives do not yield to a live edge that is behind. Neither was tried otherwise.

@@ -11,7 +11,7 @@ has no timeout or leader placement to get wrong.
 
 ## Method
 
-[experiments/raft](../experiments/raft/README.md) runs the product's store core and the rivals in one
+`experiments/raft` runs the product's store core and the rivals in one
 harness: 400 channels, the reference load's delays and drop-outs, real TLS sockets and syncs, no media
 bytes. `raft` uses the library's timers. `heir` lets the follower nearest the leader campaign after a
 fixed timeout. A name gives the kind, the leader, the timeout and the site that is killed.

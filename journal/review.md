@@ -26,7 +26,7 @@ does not would cost a system call for each request.
 
 Comparing lines found only import lists. The copies were alike in purpose and not in text, and showed only on reading:
 three servers, three JSON clients, three JSON replies, five quiet logs and three ways to emit a metric. They are now
-`internal/mtls` and `internal/monitor`. A search for unreachable functions found none but five that only tests,
+`internal/cluster/mtls` and `internal/base/monitor`. A search for unreachable functions found none but five that only tests,
 benchmarks and the simulator call.
 
 Left alone: the judge has its own parsers and arithmetic on purpose, and each benchmark reads the kernel's accounts in a

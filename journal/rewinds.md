@@ -46,3 +46,30 @@ restarted with an empty disk:
 
 Only the recording differs, probably because 20 random ranges of one hour overlap and find their indexes in memory. The live
 channels' past is gaps, since nothing fed them; the recordings come from a made-up archive of 20,000 indexes that list media.
+
+## Many channels from hours back
+
+The rows that were kept for `start=` weighed about 200 bytes a slot, and digests have since doubled that. 400 channels from three hours back overran their 256 MiB, so each reload read the
+archive again. A larger cache only moves the cliff. But a manifest needs no digest and no size: only where gaps and init segments change. Rows are now folded to that, and the live window supplies the newest.
+`TestManyChannelsWatchedFromHoursBackCostInProportion` follows 800 playlists: the heap grows by 3 MiB, and reloads read no row. The first version read 3.27 million rows for 2.16 million slots, because a channel's tracks
+all asked at once; they now share a read. The test has a simulated core, and does not measure cores.
+
+A viewer who takes no delta updates still costs a whole playlist each slot.
+
+## Stalled readers
+
+2,400 readers who stop in mid-segment took a packager to 4.1 GiB against 1.1 allowed. There were three causes, and we changed them together.
+
+| Cause | Now |
+|---|---|
+| Under TLS nothing weighed the unsent bodies | Both servers share one backlog |
+| Its limit was the whole allowance, and the collector doubles what is kept | 192 MiB and a quarter of `cache`, and the heap grows by half between collections |
+| A viewer is cut off only after a second, in which 400 MB more can arrive | At half over the limit, rewinds are refused |
+
+The same load now peaks at 552 MiB without TLS and 454 with it, in one run with `cache` at 64 MiB. We did not set a memory limit in the runtime, because a packager that truly needs more, for held TLS connections, would then spend
+its time collecting.
+
+## A hung archive
+
+Reads of the archive shared 24 turns with reads of the stores, and came only after the stores had used three quarters of the time. They now have their own turns, and a rewind asks the archive at the stores' first letdown.
+Manifest jobs take a turn only for the part that needs an archive. With a folder that blocks, 16 of 16 rewinds that the stores held were served, and 44 of 44 from another region.

@@ -1,6 +1,6 @@
 # Running a cluster on one machine
 
-`lockstep up`, `lockstep host`, drills and system tests all start nodes through `internal/local`, as separate processes
+`lockstep up`, `lockstep host`, drills and system tests all start nodes through `internal/operator/local`, as separate processes
 with the command lines of a real deployment. Goroutines in one process would start faster, but could not be killed or
 paused, and those are the faults that matter.
 

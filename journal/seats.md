@@ -1,5 +1,7 @@
 # One mechanism for forgetting and for moving a channel
 
+Claims and fences have been replaced: see [benches.md](benches.md). So have the first voters. Old disks and loans are as described here.
+
 ## The problem
 
 Paxos breaks if a voter loses a vote. The starting design has two separate protocols for this: a store that forgot
@@ -69,3 +71,24 @@ A store came back empty while a second site was down. Its encoder made a slot wh
 it. Once admitted, the store abstained from that slot, and the other two rightly agreed that *they* had no copy: a gap,
 with the segment on a healthy disk. It cannot offer the copy, since it may have offered another before it forgot. So it
 lends it: the digest travels beside "I abstain", counts for nothing, and a peer that has no copy fetches it and makes the offer.
+
+At first a peer fetched only once it had said "no copy". One seed in 300,000 showed that this can be too late: the peers' encoders had made nothing of a part, not even a short copy,
+so they said it only at the deadline, and the lender had died again 0.6 s before. Now a peer takes the loan once its own copy is `repair_after` late and is not on its way.
+
+## A store that forgot while a move was planned
+
+Of 300,000 fresh seeds, 11 were late. Seven had one cause. A claim ends with the claimant's tenure, so a store that forgot
+got its grant back only up to the planned move. It then had nothing to hand over, and could not answer for the later slots to the other
+sites' new stores, whose grants ended there too. Two new stores each needed the other's admission, and the channel stopped.
+
+| Option | Against |
+|---|---|
+| Seat a first claim past the end of an admitting peer's grant | That peer may have handed the slots over in its last life, so a slot could have two sets of voters. |
+| Let the store claim for ever | The claim would move the fence of a successor that is already admitted. |
+| **Grant what both peers still keep for it** | Nothing comes back if a peer has already admitted the successor. |
+
+A handover starts when a peer moves its fence. So where both peers hold the slots, deal with each other and still deal with the store, nobody has
+succeeded it. An admission's `Until` now says that too, and no fence moves. The seven seeds pass, and so does a unit test that failed before.
+
+The other four are not mended. In one, a site lost two disks in a row just after another site's handover. Two are of "a site returns
+empty-handed under load", with over 100 calls waiting at a store. One is of "stores restart in quick turns" in a crowd.

@@ -166,7 +166,132 @@ Four more were about the mark itself; see [pauses-in-dash.md](pauses-in-dash.md)
 
 Another model reviewed that change of the checker. It agreed that the old check was wrong, and found that our first version had dropped the case of the store that still knows.
 
-## Where it stands
+## Load, and media that a site still has
+
+A review switched off queue detection, or every fetch limit, and no verdict changed in 2,000 seeds. Drills meanwhile lost media in ways
+that 100,000 clean seeds had not shown. There were two causes. Nothing cost any time, and the gap check asked nothing of a site that was not
+healthy, though most losses happen when no site is.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How to get load | Hundreds of channels in every seed; a few that stand for many | Both. A seed with hundreds took up to 30 s, so they are 0.1% of seeds. In 4%, 6 to 21 channels carry the processor costs of up to 2,400 tracks. |
+| Sizes | Charge only the link for real sizes; tell the store too | Tell the store. Our first version did not, so the store's byte limits saw 2 KB where the link carried 2 MB, and could not work. |
+| When a starved process is healthy again | When its queue is short; when the fault's own backlog is done | The second. The first would excuse a store that overloads itself, which is the fault that we were looking for. |
+| Links | Lossy envelopes; connections | Both, by seed. The store's design assumes only the first, and the second adds blocking behind a lost packet. |
+| The issue's table | Random faults; fixed scenes | Both. The general check must allow for any mix of faults, and a scene can demand no gap at all. |
+
+**Wrong guess: load alone would find the losses.** With the old checks, the old store passed all 355 seeds that starved or paused stores, and all 88 with load.
+What found them was `checkKept`: a site keeps a slot if its disk or its encoder has it, whatever state its store is in.
+
+The store here is the one before the redesign, with inits already named by digest.
+
+| Kind | Old store's failures |
+|---|---|
+| Two sites keep the slot, and it becomes a gap | 32 in 2,500 ordinary seeds |
+| An old slot that only one site witnessed becomes a gap | 31 in 2,500, with the scene that is made for it |
+| Every host slews | 7 viewers went back in 2,500 seeds. As a fault of a few seconds it found none in 1,500, so a tenth of seeds now slew throughout. |
+| Reads of both logs fail for a while, at one site | 28 of the 105 seeds that had it: 11 freed a copy too soon, and 16 took the votes log for damaged |
+| The same at every site | 58 of 83, of which 43 freed too soon |
+| Stores lose their processors for 10 to 14 s | 12 of 100 |
+| The same for 25 s, with little to spare afterwards | 100 of 100 |
+| Every store is down for 25 to 100 s | 100 of 100 |
+| A store that keeps restarting has the only copies | 100 of 100 |
+| Stores restart in quick turns | 63 of 100 |
+| The only holder is away as the others return | 90 of 100 |
+| A site returns empty-handed under load | 8 of 100 |
+
+The scenes of small disks, and the habit of whole segments with late video in a crowd, were not run against the old store.
+
+### What the new checks found in the new code
+
+| What was seen | Why | Fix |
+|---|---|---|
+| **Media listed under the wrong init segment** | An encoder restarted with a new one. Its store then came back from an old disk, which remembered the earlier one as the encoder's. | A remembered init segment counts only once witnesses have been heard, and never after the store forgot. |
+| **A gap, with intact copies at all three sites** | A copy that could not be read for a moment made its site say "no copy". | The site waits. |
+| **Two sets of voters** (the model) | A move was called off, and two peers took the two files in opposite order. Only clocks kept that from happening. | Claims carry terms. With three terms, 1,151,419 states are clean. The tests search two. |
+| Two cluster files in force for good (by reading, to model it) | Two changes had one number. | Files are totally ordered. That protocol is not in the model. |
+| A viewer was turned away at a channel's end | Each new file, whatever it changed, put the seal off by a lease. | Only a new end does. |
+
+### Do the rules about load now change verdicts?
+
+| Switched off | Scene | With the rule | Without |
+|---|---|---|---|
+| Every fetch limit | A site returns empty-handed, and only links are short | 0 of 80 late | 5 of 80 |
+| Putting off old uploads | Stores at 30% of their processors catch up after 25 s | 0 of 24 | Found at the 19th seed |
+| Doubting an old disk's init segment | Its own | 0 of 100 | 50 of 100 wrong |
+| Counting only running time | Stores lose their processors | None | None in 600, so this is not a planted bug |
+
+### What the redesigned store still fails
+
+**Overload can keep itself going.** Stores lose their processors for 25 s. If steady work takes 60% of a processor, they were still late a minute
+later in 42 of 48 seeds; at 45%, in 9 of 24; at 30%, in none of 24. In one such seed a store then sent twice the records and made 2.5 times the fetches that it
+does when steady, so being behind does make more work. No slot became a gap. Those figures are from just before old uploads were refused more slowly. After that change the
+scene at 60%, which allows only the least time that a window's work takes, was late in 21 of 24.
+
+A site that returns empty-handed to busy processors is late in 3 of 60 seeds: finished fetches queue for over a second, and the two sites outbid each other.
+We tried one byte window for all classes of fetch, and it was no better (12 of 150). `pending.go` keeps both scenes out of ordinary runs.
+
+## A second look at the checks
+
+Another model, which had written none of the product, read every replaced test and swept fresh seeds while the redesign went on.
+
+### Allowances that were wider than their reasons
+
+| Allowance | What was wrong | Now |
+|---|---|---|
+| Four windows' work for `recover` under load | It hid a fault: see the first row of the next table. | One, as everywhere |
+| 1.5 segments for an encoder that makes no statements | It was given even if that site was the one that was down. | Only for the healthy pair |
+| `wait_for_site` after corrupt media | It was added to the whole recovery. | Only while an undecided slot has no readable copy |
+| Freeing under pressure | Any store's pressure excused all. Nothing checked the live window. | The store's own, and never the last copy inside the window |
+| A disk may overflow for 3 s | It was added for one seed. | None. The two scenes passed 1,200 seeds each. |
+
+Two checks had never applied. Every site counted as unsure of the plan, because no link has been sound for long when a cluster starts. So a wrong end or
+ladder passed. And a lost disk's refill was outrun by the floor: after a minute there was nothing left to refill. We saw both only because
+a planted bug went unfound.
+
+### Faults
+
+| What was seen | Why | Fix |
+|---|---|---|
+| `recover` never ended under load | Every 300 ms it asked every node about every open range. That starved the store, so its running time stood still. | Ranges that touch are one question. |
+| **A gap after `recover`,** with a copy at the survivor | The store dropped offers while it had no grant, and then wrote the survivor off before they were repeated. | It keeps them. With the row above: 19 of 100 seeds of `recover under load` failed, then 0 of 100. |
+| **Gaps after two sites were down for up to five slots,** while the holder was away | Complete copies on both sides made the outage look like a drop-out that the pair had seen. | Only a store that ran through the slots has seen them. The scene went from 167 of 200 to 0 of 400. |
+| **An encoder that sends its init segment once lost a site's slots at every restart** (by reading) | The doubt about an old disk was a 412. | The copy is saved, and only its delivery waits. We rejected holding the request's bytes back: not every encoder waits for an answer. |
+| **A store could not start** (2 seeds in 10,000) | A wrong epoch met a damaged votes log. Salvaged copies outlived the wipe of their channel, and wrote records for tracks that were gone. | A wipe drops them, and nothing is salvaged across timelines. |
+| A healthy pair's gap was 2 s late | Overdue slots went by the slowest live peer's round trip. One that is cut off one way stays live for 2 s, with a round trip that grows as fast as time. | We took the quickest peer that can vote. Then the rule went altogether: see [overload-feedback.md](overload-feedback.md). |
+| The first DASH Period after a pause was late | It needed a slot just before the window, which waited for the third site. | That slot is live, if unmarked media leads from it into the window. |
+| Late at a cold start, with no statements | A short copy came late, and a track that was never heard got its whole wait from then. | It gets a deadline. |
+| A channel never ended | Three late moves lay around its end. The store that could join a seal was not the one that was told. | A seal is shown to whoever says that the end is due. |
+| **A gap that two encoders owed** | An old owner that missed its handover gave up its own slots with those it stood in for, and abstained. Beside it, a site that had given up 20 s before decided alone. | It keeps its own. And beside an abstainer, the third site must be written off now. |
+| A channel neither ended nor went on | One store sealed and lost its disk. The other two were waiting to join that seal. | They stop waiting when its store has gone or forgotten. |
+| An ended channel's last slots were 20 s late | After a pause, stores believed a statement as old as the pause, and no other followed. | Such a statement does not set the clock back. |
+
+**One fault is not fixed.** A store loses its disk just after it carried a handover, while the third site is cut off from the new owner. It learns the old
+owner's name from that third site, and unseats the new one. Each then needs the other's admission, and publishing stalls. It is seed 60547 of `-focus 'pause every store'`
+at e8d3a7b. We have not tried whether `lockstep recover` ends it.
+
+Three failures were the simulator's own. A starved process slept on after the fault had ended, which also excused it. Guests were asked for one
+channel a second, and dropped the first before the last was asked. And bytes that a store had refused counted as a survivor of two lost disks.
+
+### Planted bugs
+
+Over a dozen were not found within 500 or 600 seeds. More random faults would have thinned out the others, so most got a scene, in `scenes_rules.go` and `scenes_stages.go`.
+Two got a check instead: a vote needs another site's promise, and must keep the latest earlier vote of the two. Writing the scene for the mark of a pause is what found the drop-out fault.
+
+### 300,000 fresh seeds were not clean
+
+At 1e0c5e4, 23 of 300,000 failed, though the last 60,000 before had all passed. One had two outcomes and one an avoidable gap. Three waited for admission
+for good, seven others never recovered, and eleven were late. Most of those that we read need a move and a store that forgot.
+
+| Seed | Why | Fix |
+|---|---|---|
+| **700056549: two outcomes** | A group's move was stuck, and the operator ran `recover`. The new stores seated themselves by the file, while two old ones went on standing in. | A stand-in that hears a peer recover gives up its undecided slots. One that is out of reach does not, which is a risk of `recover`. |
+| 700084998: a segment stayed at one site | A store that forgot had the old owner's name from a peer that missed the handover, and asked only that store. | Repairs also try the store that the file names. The seed then failed on an admission. |
+| 700152003: a slot stayed open | Its only copy was one of 500 suspects. A restart ended the scrub's hurry, and it tried four a second. | Suspects on the disk hurry it again. |
+
+We did not diagnose 700169435, where a guest lacks a whole view after a group's move. The 300,000 were not run again after these fixes.
+
+## Where it stood at the first release
 
 With the store of `2553653`, seeds 1 to 100,000 are clean, as is the ten-day run, and each of the 29 bugs is found. Of 100,000 fresh seeds one failed, and one more of 300,000 on the commits just before.
 Both fail with the store of `19562e6` too. One is 270,024,106, in the table below.
@@ -200,5 +325,96 @@ Expect more, at about one seed in 300,000. The simulator has only a few channels
 | 0 | 2 | 3 | yes | 2,031,882 |
 
 All have the floor and the freshness question, and none has a violation. Together with four smaller bounds they took 12
-minutes and 6.3 GiB. Leases with both higher ballots and lost disks were not searched. Moves, and the "left out" answer,
-which is about two slots, are left to the simulator.
+minutes and 6.3 GiB. Leases with both higher ballots and lost disks were not searched. The "left out" answer, which is about two slots,
+is left to the simulator.
+
+Five smaller protocols are restated and searched apart, each with its rules left out in turn: ends (16,732 states), handovers, giving up copies (189,202),
+archives' identities (764) and shared manifests (890). Restating one took minutes, and found the fault in handovers before its code had landed.
+
+## The second large sweep
+
+After those fixes, 300,000 new seeds were started on `ec69f08`, from 900000000, with a fifth of them on channels with parts. One batch of
+7,500 ran out of time before its end. Thirteen seeds failed, and none had two outcomes. Only the first was looked into.
+
+| Kind | Seeds |
+|---|---|
+| A distrusted site's pictures were published. Only its own store applied `distrust`, and it had missed a file that made the distrust longer. [Mended](changes-of-plan.md#distrust). | 1000900257133 |
+| An avoidable gap, where the copy was at a store that had joined in a move | 900124227, 1000900284568 |
+| A store waits for admission for good | 900001039, 900014699 |
+| A slot is never decided | 900064438, 1000900266968, 1000900289550 |
+| A slot is not freed in time | 900198068 |
+| Late | 900051704, 1000900252212, 1000900253948, 1000900263930 |
+
+### What they were
+
+Moves, admissions and distrust have their own entries. The rest, with four seeds left from the first sweep, were five kinds.
+
+| Seeds | Why | Fix | Measured |
+|---|---|---|---|
+| Never decided, and not freed (4) | Nothing was stuck. While live bytes crossed, a store let 1 MiB of backlog be under way, which is 1 MiB for each round trip however fast the link. A minute's outage then took minutes. The unfreed copy shared a file with that backlog. | Bytes on the wire queue nowhere, so they do not count. | The new scene "a long backlog crosses long links": 6 of 120 failed, then 0. |
+| Late while stores restart in turn (1) | A starting store led a ballot that it could not vote in, and the one site that could vote waited for it, and died. With parts, a store also sat out 2 s for leases that cannot last over two parts. | The site that may vote leads. The wait is the channel's longest lease. | Both together, with parts: 4 of 5,000, then 0. The first alone mends the seed. |
+| Late as a site returns empty-handed, with parts (5) | The returning store's processor is the limit. It fetched the whole window and three segments more at once, and its peer repeated 850 offers five times in 5 s. | See [short-window.md](short-window.md) and [overload-feedback.md](overload-feedback.md). | |
+| A channel neither ended nor went on (1) | One site sealed at one slot and another at the next, each on a different peer's word, and the third died. Either seal may have been joined, so neither can yield. | We looked for a rule that breaks the tie. Each one was Paxos with a part missing, so an end needs ballots. | |
+| A move, and a disk lost during its handover (1) | As the other seeds with moves. | | |
+
+**A fresh seed found a vote for an avoidable gap** (1101003667). A jump back cut a slot short at all three sites, and the stores followed the jump before they had agreed on a gap.
+Twelve seconds later the source passed the slot again. The old short copies still ruled it out, so two sites said "no copy" while the new ones were arriving. A store now
+forgets a short copy of any slot that its feeder says has not begun.
+
+### What a seed costs
+
+A seed took 0.33 core-seconds on the rented machines, and we hoped for several times less. On a workstation it took 0.057, and the profile is flat: allocation 17%, parsing envelopes 13%,
+the queue of events 9%, and nothing else over 7%. The checks are under a tenth. Most of a run is the product's own heartbeats and ticks, and fewer of those would test another product.
+
+| Change, on 250 seeds | Core-seconds |
+|---|---|
+| None | 15.3 |
+| Fingerprints worked out once, an envelope parsed twice and not three times, a queue without calls or pointers | 13.4 |
+| The same, built with a profile | 13.5 |
+| The same, collecting at 400% or 1,600% of the live heap | 15.3; 13.0 |
+
+The encoder really did format and hash each channel's settings five times a second. The collector ran under a limit of 512 MiB, which a few overlapping seeds of hundreds of channels can fill.
+That is our guess at the batch that ran out of time. One such seed, with a backlog that never ended, took 154 s to replay. The limit is gone.
+
+## The third large sweep
+
+Rolling sweeps of 10,000 seeds ran beside the redesigns of moves, overload and the first window.
+
+| What was seen | Why | Fix |
+|---|---|---|
+| Late after every store was down, under load, with parts | The encoder put a slot behind its whole backlog once it was a window old. Stores wait for a window and three segments, so the first window lacked its oldest slots until it had slid past them. | The encoder counts as stores do. A new scene went from 9 of 200 to 3, and to 0 of 400 once stores also told encoders what to send first. |
+| A gap while a store kept restarting | The simulator's own: an upload that its store died before reading was never reset, as a kernel would. | It is. |
+| Late, with every slot decided (3 in 10,000) | Slots were skipped for a short window, whose first edge then waited for a deadline, or for a source that had jumped back. | Slots are skipped only when that edge has a copy. |
+
+Then 300,000 fresh seeds ran on `13b43d7`, before that last fix, from 1400000000, a fifth with parts. **They were not clean: 24 failed.** None had two outcomes, lost media, took a viewer back or
+stalled for good. All were late, but for one needless skip. They took about 0.15 core-seconds each, where the same kind of machine had needed 0.33. The profile above explains only a little of
+that, so most is probably the memory limit.
+
+| Kind | Seeds | Still failing at `837bcc1` |
+|---|---|---|
+| Skipped slots and a source that jumps | 1400011764, 1400114797, 1400123079, 1400123666, 1400191639, 1400264601, 1400291295, 1001400044936, 1001400096918 | None |
+| Stores come back with little to spare | 1400025046, 1400157066, 1400192080, 1001400073408 | The last three |
+| A pair meets again under load. In the two that we traced furthest, the lead track's offer waited 3 to 6 s for the skips, and its bytes crossed only then. | 1400061007, 1400097887, 1001400085905, 1001400105907, 1001400187479 | 1001400085905, 1001400187479 |
+| A store in a crash loop starts a ballot that it cannot vote in, and the healthy pair promises to it | 1400110782 | Yes. Since then a site promises only to one that takes part. |
+| Every site has moved, and the source jumps | 1001400258969 | Yes |
+| Not diagnosed; most have a sick site | 1400114286, 1400153836, 1001400123954, 1001400266448 | None |
+
+A seed that passes on a later commit may only have drawn another run. The 300,000 were not run again.
+At `a895412`, whose dice differ, 1 of 25,000 fresh seeds failed: 1600203206 is late under load, after the stores had been starved.
+
+Two more tries failed and were taken out. A starting site that never leads while a peer can vote left "stores restart in quick turns" late in 3 of 2,500 seeds, against 2 without. Forgiving
+failed fetches only after a restart did not mend 7760000485 at `837bcc1`, where the only holder's link comes and goes and a gap is late.
+
+[late-slots.md](late-slots.md) has the causes of these, and which are cured.
+
+## The fourth large sweep
+
+300,000 fresh seeds ran on `3c6bdf4`, from 1700000000, a fifth with parts. **Sixteen failed.** None had two outcomes or an avoidable gap, or took a viewer back.
+Three batches with parts also reported that they never reached the story of cluster files, which such seeds do not play.
+
+| Kind | Seeds |
+|---|---|
+| A store crashed. It remembered a stream by its site, and ended it after that site's seat had passed to a store that its file lacked. It now remembers the store. | 1700016039 |
+| An operator's undo was lost, which could have let a shorter retention stand. It is mended; see [changes-of-plan.md](changes-of-plan.md). | 1700032149 |
+| Freed 3 and 14 s too late. One store alone had ingested for 100 s, and its backlog crossed no faster than it had been made. Why is not known. | 1700068510, 1700091694 |
+| Late; not diagnosed | 1700013361, 1700026446, 1700060621, 1700068636, 1700098496, 1700190009, 1700221838, 1700223927, 1700288091, 1001700004769, 1001700107055, 1001700253358 |

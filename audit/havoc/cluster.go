@@ -18,11 +18,18 @@ import (
 // Plan describes a cluster on this machine.
 type Plan struct {
 	Binary, Dir    string
+	Next           string // the binary that the episode "upgrade" installs
+	Part           string // the length of a low-latency part, if any
+	MaxDisk        string // of each store, if it is limited
 	Port, Channels int
 	Large          int // how many of the channels
 	Scale          float64
 	Retention      time.Duration
 	Differ         bool
+	Cues           bool // the source signals ad breaks
+	Stores         int  // of a group, at each site
+	Groups         int  // each has stores at every site, and two packagers in every region
+	Direct         bool // no relays, so that all nodes share one file and no link can be cut
 	Seed           uint64
 }
 

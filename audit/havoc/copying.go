@@ -106,6 +106,24 @@ func longPause(times float64) func(s *stage, a, b, c string) {
 	}
 }
 
+// reserve restarts a store just after a slot's end, when only its site has the frames and it may hold them in memory
+// alone. The other two lose the slot's last frames, so they learn late that they need it.
+func reserve(s *stage, a, b, c string) {
+	channels := s.someChannels(s.random, len(s.Cluster.Channels))
+	for round := range int64(4) {
+		s.dropOn(channels, "", s.inSlot(4*round, 0.8, 0.9), blip/2, a, b)
+		s.after(s.inSlot(4*round, 0.99, 1.1), s.kill(0), s.at(c, layout.Store)...)
+	}
+}
+
+// lastCopy stops two sites for longer than the live window, and the third's store for part of it. Only the third's
+// encoder has those slots, and the other two meet without its store.
+func lastCopy(s *stage, a, b, c string) {
+	stop := s.inSlot(0, 0.9, 1)
+	s.after(stop, s.kill(s.between(28, 30)), slices.Concat(s.at(a), s.at(b))...)
+	s.after(s.inSlot(0, 1.02, 1.2), s.kill(s.between(42, 44)), s.at(c, layout.Store)...)
+}
+
 // oneKind makes gaps in the sound alone, in the pictures alone, and in both by turns.
 func oneKind(s *stage, a, b, c string) {
 	channels := s.targets()

@@ -21,6 +21,7 @@ type Dropper struct {
 	Binary, Config string
 	Cluster        *layout.Cluster
 	Note           func(record.Fault)
+	Cues           bool // Run also signals ad breaks
 }
 
 var dropStart = regexp.MustCompile(`from (\d{4}-\S+Z),`)
@@ -73,6 +74,9 @@ func (d Dropper) Run(ctx context.Context, seed uint64) error {
 	between := min(time.Second, 10*time.Minute/time.Duration(3*len(d.Cluster.Channels)))
 	var drops errgroup.Group
 	drops.SetLimit(8)
+	if d.Cues {
+		drops.Go(func() error { return d.signal(ctx) })
+	}
 	for wait(ctx, time.Duration(random.ExpFloat64()*float64(between))) {
 		sites := shuffled(random, d.Cluster.Sites)[:[]int{1, 1, 1, 2, 2, 3}[random.IntN(6)]]
 		channels := d.someChannels(random, 1)

@@ -21,17 +21,28 @@ const calm = 10 * time.Second
 
 // episodes take the three sites in a drawn order.
 var episodes = map[string]func(s *stage, a, b, c string){
-	"calm":             func(*stage, string, string, string) {},
-	"two-left":         twoLeft,
-	"supplier-killed":  supplierFails((*stage).kill),
-	"supplier-paused":  supplierFails((*stage).pause),
-	"supplier-emptied": supplierEmptied,
-	"dead-encoder":     deadEncoder,
-	"rot-then-loss":    rotThenLoss,
-	"one-kind":         oneKind,
-	"long-pause":       longPause(16),
-	"thin-link":        longPause(6),
-	"quick-turns":      quickTurns,
+	"calm":              func(*stage, string, string, string) {},
+	"two-left":          twoLeft,
+	"supplier-killed":   supplierFails((*stage).kill),
+	"supplier-paused":   supplierFails((*stage).pause),
+	"supplier-emptied":  supplierEmptied,
+	"dead-encoder":      deadEncoder,
+	"rot-then-loss":     rotThenLoss,
+	"one-kind":          oneKind,
+	"long-pause":        longPause(16),
+	"thin-link":         longPause(6),
+	"quick-turns":       quickTurns,
+	"upgrade":           upgrade,
+	"sick-link":         sickLink,
+	"starved":           starved,
+	"reserve":           reserve,
+	"last-copy":         lastCopy,
+	"starved-encoders":  starvedEncoders,
+	"moves":             handOver(changeGroups, restarts),
+	"moves-lost-disks":  handOver(changeGroups, lostDisks),
+	"retire":            handOver(retireStores, restarts),
+	"retire-lost-disks": handOver(retireStores, lostDisks),
+	"homes":             homes,
 	"kill-site": func(s *stage, a, b, _ string) {
 		s.after(0, s.kill(s.between(9, 16)), s.at(a)...)
 		s.dropAfter(s.between(0, 6), time.Second, b)
@@ -109,6 +120,17 @@ var episodes = map[string]func(s *stage, a, b, c string){
 		s.group.Go(func() error { return s.loseArchive(regions[0]) })
 		s.after(0, s.emptyDisk(time.Second), s.at(regions[1])...)
 	},
+	"one-archive": func(s *stage, a, _, _ string) { // stores may free nothing, so a small disk fills
+		for _, region := range shuffled(s.random, s.Cluster.Regions)[1:] {
+			s.after(0, s.kill(s.between(140, 150)), s.at(region)...)
+		}
+		s.after(s.between(110, 120), s.kill(s.between(9, 12)), s.at(a)...)
+		s.rest(190 * time.Second)
+	},
+	"long-gap": func(s *stage, a, b, c string) { // longer than the live window, and ends within a slot
+		s.dropOn(s.someChannels(s.random, len(s.Cluster.Channels)), "", s.inSlot(0, 0.2, 0.6), 24*time.Second, a, b, c)
+		s.rest(26 * time.Second)
+	},
 	"two-disks": func(s *stage, a, b, _ string) {
 		s.loseAndRecover(slices.Concat(s.at(a, layout.Store), s.at(b, layout.Store)))
 	},
@@ -158,10 +180,9 @@ var episodes = map[string]func(s *stage, a, b, c string){
 }
 
 // Episodes names those that the cluster should survive with no loss and no operator. On thin-link no cluster can move
-// the backlog within three segments, so start= manifests are late. With quick-turns among them, every seed would draw
-// another order.
+// the backlog within three segments, so start= manifests are late.
 func Episodes() []string {
-	onRequest := []string{"two-disks", "all-disks", "thin-link", "quick-turns"}
+	onRequest := []string{"two-disks", "all-disks", "thin-link", "upgrade", "moves", "moves-lost-disks", "retire", "retire-lost-disks", "homes", "one-archive"}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(episodes)), func(name string) bool { return slices.Contains(onRequest, name) })
 }
 
@@ -179,7 +200,7 @@ func (s *stage) at(place string, roles ...string) []*process {
 // Play runs the named episodes in an order that the seed draws. Drop-outs go on throughout, and in each episode a
 // region is also killed or paused.
 func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Cluster, note func(record.Fault)) (err error) {
-	dropper := Dropper{Binary: c.Binary, Config: c.Config, Cluster: cluster, Note: note}
+	dropper := Dropper{Binary: c.Binary, Config: c.Config, Cluster: cluster, Note: note, Cues: c.Cues}
 	ctx, stop := context.WithCancel(ctx)
 	var background errgroup.Group
 	background.Go(func() error { return dropper.Run(ctx, c.Seed) })
@@ -194,7 +215,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Clus
 		if !ok {
 			return fmt.Errorf("no episode %q among %v", name, Episodes())
 		}
-		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, random: random, large: c.Large, byteRate: c.byteRate(), began: time.Now()}
+		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, next: c.Next, random: random, large: c.Large, byteRate: c.byteRate(), began: time.Now()}
 		sites, region := shuffled(random, cluster.Sites), shuffled(random, cluster.Regions)[0]
 		slog.Info("episode", "name", name, "sites", sites, "region", region)
 		episode(s, sites[0], sites[1], sites[2])

@@ -22,6 +22,7 @@ type stage struct {
 	ctx       context.Context
 	processes []*process
 	relays    network
+	next      string  // the binary to upgrade to
 	large     int     // how many of the first channels
 	byteRate  float64 // of all channels
 	began     time.Time
@@ -62,9 +63,11 @@ func (s *stage) note(kind string, p *process, from time.Time) {
 	s.Note(record.Fault{Kind: kind, Nodes: []string{p.Name}, From: from, To: time.Now()})
 }
 
-func (s *stage) pause(length time.Duration) fault {
+func (s *stage) pause(length time.Duration) fault { return s.halt(record.Pause, length) }
+
+func (s *stage) halt(kind string, length time.Duration) fault {
 	return func(p *process) error {
-		defer s.note(record.Pause, p, time.Now())
+		defer s.note(kind, p, time.Now())
 		p.signal(syscall.SIGSTOP)
 		wait(s.ctx, length)
 		p.signal(syscall.SIGCONT)

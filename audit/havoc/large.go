@@ -7,7 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -30,14 +32,38 @@ type clusterFile struct {
 
 // generate has `lockstep init` write a cluster file, and reads it.
 func (p Plan) generate(ctx context.Context, path string, scale float64) (file clusterFile, err error) {
-	output, err := exec.CommandContext(ctx, p.Binary, "init", path, "--port", strconv.Itoa(p.Port+1), "--channels", strconv.Itoa(p.Channels),
-		"--bitrate-scale", fmt.Sprint(scale), "--retention", p.Retention.String(), "--differ="+strconv.FormatBool(p.Differ),
-		"--seed", fmt.Sprint(p.Seed), "--start-in", "5s", "--cache", "64MiB").CombinedOutput()
+	args := []string{"init", path, "--port", strconv.Itoa(p.Port + 1), "--channels", strconv.Itoa(p.Channels),
+		"--bitrate-scale", fmt.Sprint(scale), "--retention", p.Retention.String(), "--differ=" + strconv.FormatBool(p.Differ),
+		"--seed", fmt.Sprint(p.Seed), "--start-in", "5s", "--cache", "64MiB"}
+	if p.Part != "" {
+		args = append(args, "--part", p.Part)
+	}
+	if p.MaxDisk != "" {
+		args = append(args, "--max-disk", p.MaxDisk)
+	}
+	if p.Groups > 1 || p.Stores > 1 {
+		args = append(args, p.hosts()...)
+	}
+	output, err := exec.CommandContext(ctx, p.Binary, args...).CombinedOutput()
 	if err != nil {
 		return file, fmt.Errorf("lockstep init: %w: %s", err, output)
 	}
 	text, err := os.ReadFile(path)
 	return file, errors.Join(err, yaml.Unmarshal(text, &file))
+}
+
+// hosts lays out the groups on this machine.
+func (p Plan) hosts() []string {
+	const here = "127.0.0.1"
+	times := func(n int) string { return strings.Join(slices.Repeat([]string{here}, n), ",") }
+	args := []string{"--source", here, "--groups", strconv.Itoa(p.Groups)}
+	for _, site := range []string{"ashford", "brennan-point", "coralline"} {
+		args = append(args, "--stores", site+"="+times(p.Groups*p.Stores))
+	}
+	for _, region := range []string{"north", "south", "west"} {
+		args = append(args, "--packagers", region+"="+times(2*p.Groups))
+	}
+	return args
 }
 
 // write makes the cluster file, in which the first channels are large.

@@ -32,6 +32,9 @@ func (n *network) open(link Link) (address string, err error) {
 }
 
 func (n network) cut(c Cut) (err error) {
+	if len(n) == 0 {
+		return errors.New("a cut needs relays")
+	}
 	for _, r := range n {
 		err = errors.Join(err, r.Call("Relay.Cut", c, new(bool)))
 	}
@@ -74,6 +77,9 @@ func roundTrip(c *layout.Cluster, from, to string) time.Duration {
 
 // rewire restarts each store and packager on a cluster file of its own, in which other places have relays' addresses.
 func (c *Cluster) rewire() error {
+	if c.Direct {
+		return nil
+	}
 	text, err := os.ReadFile(c.Config)
 	if err != nil {
 		return err

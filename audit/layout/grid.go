@@ -7,17 +7,20 @@ import (
 
 // Channel is a timeline of slots.
 type Channel struct {
-	Name    string
-	Epoch   time.Time
-	First   int64
-	Tracks  []*Track
-	segment *big.Rat
+	Name     string
+	Epoch    time.Time
+	First    int64
+	External bool // real encoders feed it
+	Tracks   []*Track
+	Parts    int64 // in a segment; 0 if it has none
+	segment  *big.Rat
 }
 
 // Track is a grid of frames: frame k lies at epoch + phase + k/rate.
 type Track struct {
 	Name, Kind  string
 	Timescale   int64
+	Parted      *Track // the same frames, on a timeline whose slots are the parts
 	channel     *Channel
 	rate, phase *big.Rat
 }
@@ -64,6 +67,29 @@ func (t *Track) Cut(slot int64) Cut {
 		Frames:     next - first,
 		FrameTicks: floor(quo(whole(t.Timescale), t.rate)),
 		Start:      t.channel.time(at),
+	}
+}
+
+// Span is when a slot starts and ends.
+func (t *Track) Span(slot int64) (start, end time.Time) {
+	return t.channel.Start(slot), t.channel.Start(slot + 1)
+}
+
+// Grid is the track's slots, or its parts.
+func (t *Track) Grid(parts bool) *Track {
+	if parts {
+		return t.Parted
+	}
+	return t
+}
+
+// divide gives a channel parts of a length.
+func (c *Channel) divide(part *big.Rat) {
+	c.Parts = floor(quo(c.segment, part))
+	fine := &Channel{Epoch: c.Epoch, segment: part}
+	for _, t := range c.Tracks {
+		parted := *t
+		parted.channel, t.Parted = fine, &parted
 	}
 }
 

@@ -46,7 +46,10 @@ type trackFile struct {
 	Timescale               int64
 }
 
-type channelFile struct{ Name, Ladder, Start, Epoch, Segment string }
+type channelFile struct {
+	Name, Ladder, Start, Epoch, Segment, Part string
+	External                                  bool
+}
 
 // Parse reads the text of a cluster file.
 func Parse(text []byte) (*Cluster, error) {
@@ -137,7 +140,7 @@ func newChannel(f channelFile, ladder []trackFile) (*Channel, error) {
 	if !ok || segment.Sign() <= 0 || len(ladder) == 0 {
 		return nil, fmt.Errorf("bad segment %q or ladder %q", f.Segment, f.Ladder)
 	}
-	ch := &Channel{Name: f.Name, Epoch: epoch, segment: segment}
+	ch := &Channel{Name: f.Name, External: f.External, Epoch: epoch, segment: segment}
 	ch.First = ch.SlotAt(start.Add(-1)) + 1
 	for _, t := range ladder {
 		rate, rateOK := new(big.Rat).SetString(cmp.Or(t.Rate, "375/8"))
@@ -146,6 +149,13 @@ func newChannel(f channelFile, ladder []trackFile) (*Channel, error) {
 			return nil, fmt.Errorf("track %s needs a rate and a timescale, as `lockstep validate --print` gives them", t.Name)
 		}
 		ch.Tracks = append(ch.Tracks, &Track{Name: t.Name, Kind: t.Kind, Timescale: t.Timescale, channel: ch, rate: rate, phase: phase})
+	}
+	if f.Part != "" {
+		part, ok := new(big.Rat).SetString(f.Part)
+		if !ok || part.Sign() <= 0 {
+			return nil, fmt.Errorf("bad part %q", f.Part)
+		}
+		ch.divide(part)
 	}
 	return ch, nil
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const version = "lockstep audit record 3"
+const version = "lockstep audit record 5"
 
 // Writer appends blocks to a record's file. It is safe for concurrent use.
 type Writer struct {

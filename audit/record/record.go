@@ -37,8 +37,23 @@ type Manifest struct {
 	Retried        bool // it was shed, and was sent again
 	Form           Form
 	From, To       int64
+	Parts          int64  // how many parts of slot To a blocking reload awaits; 0 for the whole segment
+	Open           int64  // how many parts it lists after its last segment
 	First, Last    int64  // the slots that it lists
 	Type           string // "", "EVENT" or "VOD"
+	Breaks         []Break
+}
+
+// Break is the start of an ad break, as a date range or an MPD's event gives it.
+type Break struct {
+	ID             string // the part that HLS and DASH share
+	Start, Planned int64  // milliseconds; Start is Unix time
+	Section        uint64 // a hash of the SCTE-35 bytes
+}
+
+// Awaited reports whether it lists what a blocking reload asked for.
+func (m Manifest) Awaited() bool {
+	return m.Last >= m.To || m.Parts > 0 && m.Last == m.To-1 && m.Open >= m.Parts
 }
 
 // Entry is what a manifest said of a slot. Each distinct entry is recorded once.
@@ -46,11 +61,14 @@ type Entry struct {
 	Channel, Track int32
 	Slot           int64
 	DASH, Gap      bool
+	Part           bool   // Slot counts parts from the epoch
 	Absent         bool   // an MPD that spans the slot offers players nothing for it
 	Period         Period // in a live MPD
+	Init           string // the file name of a segment's init segment
 	Name           int64
-	Length         int64 // microseconds in HLS, ticks in DASH
-	Date           int64 // Unix milliseconds, in HLS
+	Length         int64  // microseconds in HLS, ticks in DASH
+	Date           int64  // Unix milliseconds, in HLS
+	Cues           string // a segment's CUE tags, in HLS
 }
 
 // Period is how a live MPD places a track's segments in time.
@@ -73,10 +91,12 @@ const Init = -1
 type Body struct {
 	Exchange
 	Slot    int64
-	Round   int32 // the reads of one segment at one time share it
-	Fresh   bool  // made as soon as a live manifest listed the segment
-	Retried bool  // it was refused, and was sent again
-	Marker  bool  // of the URL under gap/
+	Init    string // its file name, if this is an init segment
+	Part    bool   // Slot counts parts from the epoch
+	Round   int32  // the reads of one segment at one time share it
+	Fresh   bool   // made as soon as a live manifest listed the segment
+	Retried bool   // it was refused, and was sent again
+	Marker  bool   // of the URL under gap/
 	Size    int32
 	Shape   Shape
 }
@@ -114,6 +134,7 @@ type Load struct {
 const (
 	Kill       = "kill"
 	Pause      = "pause"
+	Starve     = "starve" // of an encoder: it is late, but keeps its connections and its frames
 	PowerLoss  = "power-loss"
 	EmptyDisk  = "empty-disk"
 	OldDisk    = "old-disk"
@@ -121,7 +142,12 @@ const (
 	Partition  = "partition"
 	Drop       = "drop"
 	FailedDrop = "failed-drop" // it may have withheld frames, or none
+	Cue        = "cue"         // no fault: the source was told to signal a break that lasts From to To
+	FailedCue  = "failed-cue"  // it may have signalled one that starts between From and To
 )
+
+// CueNotice is how long before its break a cue is first sent.
+const CueNotice = 4 * time.Second
 
 // Fault is something that was done to the cluster. Nodes and Sides name nodes, places or hosts.
 type Fault struct {

@@ -22,13 +22,18 @@ const (
 func (j *judge) bodies() map[key]record.Body {
 	published := map[key]record.Body{}
 	copies := map[int32][]record.Body{}
+	inits := map[initKey]uint64{}
 	for _, b := range j.Bodies {
-		k := key{b.Channel, b.Track, b.Slot}
+		k := key{b.Channel, b.Track, b.Slot, b.Part}
 		if b.Marker {
 			j.marker(k, b)
 			continue
 		}
-		if b.Status == http.StatusOK && b.Slot != record.Init {
+		if b.Slot == record.Init {
+			j.initSegment(k, b, inits)
+			continue
+		}
+		if b.Status == http.StatusOK {
 			want := j.shape(k)
 			j.require(b.Shape == want && b.Problem == "", WrongSegment, k, b.Got(), func() string {
 				return fmt.Sprintf("%s: %+v is not %+v", j.answer(b.Exchange), b.Shape, want)
@@ -54,7 +59,7 @@ func (j *judge) bodies() map[key]record.Body {
 		}
 	}
 	for _, round := range copies {
-		k := key{round[0].Channel, round[0].Track, round[0].Slot}
+		k := key{round[0].Channel, round[0].Track, round[0].Slot, round[0].Part}
 		if body, ok := published[k]; ok && len(round) == 3 {
 			j.saved(k, body.Hash, round)
 			j.sameCopies(k, body.Hash, round)
@@ -62,6 +67,25 @@ func (j *judge) bodies() map[key]record.Body {
 	}
 	j.require(j.report.Tried[Unsaved] > 0, Unobserved, key{}, j.End, func() string { return "no segment was read from all three sites" })
 	return published
+}
+
+type initKey struct {
+	key
+	name string
+}
+
+// initSegment checks that an init segment that a playlist named can be had, and that its name has one body.
+func (j *judge) initSegment(k key, b record.Body, hashes map[initKey]uint64) {
+	describe := func() string { return b.Init + ": " + j.answer(b.Exchange) }
+	j.require(b.Status == http.StatusOK || j.mayRefuse(b), Unfetchable, k, b.Got(), describe)
+	if b.Status != http.StatusOK {
+		return
+	}
+	if first, ok := hashes[initKey{k, b.Init}]; ok {
+		j.require(first == b.Hash, TwoBodies, k, b.Got(), describe)
+	} else {
+		hashes[initKey{k, b.Init}] = b.Hash
+	}
 }
 
 // marker checks the URL that an MPD gives a gap.
@@ -75,10 +99,15 @@ func (j *judge) marker(k key, b record.Body) {
 	})
 }
 
+// differ reports whether a channel's encoders make different bytes.
+func (j *judge) differ(channel int32) bool {
+	return j.cluster.Channels[channel].External || slices.ContainsFunc(j.cluster.Nodes, func(n layout.Node) bool { return n.Differ })
+}
+
 // sameCopies checks that no site shows other bytes than were published. Where encoders differ, a site may show its own
 // until it has had time to learn the outcome.
 func (j *judge) sameCopies(k key, hash uint64, round []record.Body) {
-	differ := slices.ContainsFunc(j.cluster.Nodes, func(n layout.Node) bool { return n.Differ })
+	differ := j.differ(k.channel)
 	for _, b := range round {
 		if b.Status != http.StatusOK {
 			continue
@@ -88,7 +117,7 @@ func (j *judge) sameCopies(k key, hash uint64, round []record.Body) {
 		}
 		if b.Fresh && b.Hash == hash && b.Size > streamed && j.dropped(k, j.site(b.Node), -dropMargin, record.Drop) {
 			name := "streamed segments shown by a site that missed frames"
-			if start, end := j.slotSpan(k.channel, k.slot); !j.allInTouch(k.channel, start, end) {
+			if start, end := j.span(k); !j.allInTouch(k.channel, start, end) {
 				name += ", with a site out"
 			}
 			j.report.Counts[name]++
@@ -143,7 +172,7 @@ func (j *judge) mayRefuse(b record.Body) bool {
 	if b.Slot == record.Init {
 		return false
 	}
-	start, _ := j.slotSpan(b.Channel, b.Slot)
+	start, _ := j.span(key{b.Channel, b.Track, b.Slot, b.Part})
 	var harmed, away int
 	for site, stores := range j.stores[b.Channel] {
 		switch {
@@ -163,7 +192,7 @@ func (j *judge) mayRefuse(b record.Body) bool {
 // saved counts the sites that showed the published bytes, and those that may have had them: one that did not answer,
 // or whose disk was harmed since the slot began.
 func (j *judge) saved(k key, hash uint64, round []record.Body) {
-	start, _ := j.slotSpan(k.channel, k.slot)
+	start, _ := j.span(k)
 	var shown, possible int
 	var at record.Millis
 	for _, b := range round {

@@ -11,7 +11,7 @@ import (
 func (j *judge) caching() {
 	check := func(e record.Exchange, slot int64, longest int32) {
 		if e.Status != 0 && j.site(e.Node) < 0 {
-			j.require(e.MaxAge <= longest, Cacheable, key{e.Channel, e.Track, slot}, e.Got(), func() string {
+			j.require(e.MaxAge <= longest, Cacheable, slotKey(e.Channel, e.Track, slot), e.Got(), func() string {
 				return fmt.Sprintf("%s, and a cache may keep that for %d s", j.answer(e), e.MaxAge)
 			})
 		}

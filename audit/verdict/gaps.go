@@ -21,33 +21,46 @@ const (
 	givenUp = 9000
 )
 
-// gaps checks promise 4 and its converse on every slot.
+// gaps checks promise 4 and its converse on every slot and part.
 func (j *judge) gaps() {
 	for k, s := range j.listed {
-		start, end := j.slotSpan(k.channel, k.slot)
-		if start < 0 {
+		if start, _ := j.span(k); start < 0 {
 			continue // the faults before the record are not known
 		}
 		if !s.Gap {
-			j.report.Counts["segments listed"]++
-			j.media(k, s.At)
+			j.report.Counts["segments and parts listed"]++
+			for _, piece := range j.pieces(k) {
+				j.media(piece, s.At)
+			}
 			continue
 		}
 		j.report.Counts["gaps listed"]++
 		var owners []string
-		for site, name := range j.cluster.Sites {
-			switch {
-			case !j.kept(k, site, s.At):
-			case j.missed(k, site, silence, s.At):
-				j.require(s.At >= end+3*j.segment(k.channel)/2 || j.missed(k, site, givenUp, s.At), EarlyGap, k, s.At, func() string {
-					return fmt.Sprintf("a gap %d ms after its end, while %s, which had every frame, was out of reach", s.At-end, name)
-				})
-			default:
-				owners = append(owners, name)
+		for _, piece := range j.pieces(k) {
+			if owners = j.owners(piece, s.At, piece == k); owners == nil {
+				break
 			}
 		}
 		j.require(owners == nil, AvoidableGap, k, s.At, func() string { return fmt.Sprint("a gap, though these had every frame and were in reach: ", owners) })
 	}
+}
+
+// owners are the sites that could have filled a gap that was listed at a moment. If that moment is the gap's own, one that
+// was out of reach must have been given until the deadline.
+func (j *judge) owners(k key, at record.Millis, timed bool) (owners []string) {
+	start, end := j.span(k)
+	for site, name := range j.cluster.Sites {
+		switch {
+		case !j.kept(k, site, at):
+		case !j.missed(k, site, silence, at) || j.backlog(k, site):
+			owners = append(owners, name)
+		case timed:
+			j.require(at >= end+3*(end-start)/2 || j.missed(k, site, givenUp, at), EarlyGap, k, at, func() string {
+				return fmt.Sprintf("a gap %d ms after its end, while %s, which had every frame, was out of reach", at-end, name)
+			})
+		}
+	}
+	return owners
 }
 
 func (j *judge) media(k key, at record.Millis) {
@@ -71,25 +84,26 @@ func (j *judge) dropped(k key, site int, margin time.Duration, kinds ...string) 
 		return f.From.Before(near.Add(time.Minute)) && f.To.After(near.Add(-time.Second)) &&
 			(f.Only == "" || f.Only == ch.Tracks[k.track].Kind) &&
 			slices.Contains(kinds, f.Kind) && slices.Contains(f.Nodes, j.cluster.Sites[site]) &&
-			ch.Tracks[k.track].HasFrameIn(k.slot, f.From.Add(-margin), f.To.Add(margin))
+			j.grid(k).HasFrameIn(k.slot, f.From.Add(-margin), f.To.Add(margin))
 	})
 }
 
-// kept reports whether a site must have had a complete copy until a moment. An encoder gets one segment to rejoin.
+// kept reports whether a site must have had a complete copy until a moment: its store took it, or its encoder ran on and
+// could send it again. An encoder gets one segment to rejoin.
 func (j *judge) kept(k key, site int, until record.Millis) bool {
-	start, end := j.slotSpan(k.channel, k.slot)
+	start, end := j.span(k)
 	from, to := start-j.segment(k.channel), end+delivery
 	encoders := j.cluster.At(j.cluster.Sites[site], layout.Encoder)
 	return !j.dropped(k, site, dropMargin, record.Drop, record.FailedDrop) &&
 		j.linked(j.cluster.At("", layout.Source), encoders, from, to) &&
-		j.linked(encoders, j.stores[k.channel][site], from, to) &&
+		(j.linked(encoders, j.stores[k.channel][site], from, to) || j.linked(encoders, encoders, from, until)) &&
 		!j.harmed(k.channel, site, from, until)
 }
 
 // missed reports whether the other two sites had been unable to reach a site for so long, at some time between a slot's
 // end and a moment. They must have been in touch themselves for the last second of it.
 func (j *judge) missed(k key, site int, length, until record.Millis) bool {
-	_, end := j.slotSpan(k.channel, k.slot)
+	_, end := j.span(k)
 	s := j.stores[k.channel]
 	me, a, b := s[site], s[(site+1)%3], s[(site+2)%3]
 	var run record.Millis

@@ -39,6 +39,10 @@ func (j *judge) lateness(channel int32, all []*record.Manifest) {
 		if forms[f.form] = true; f.form == liveHLS {
 			regions[j.cluster.Nodes[f.node].Place] = true
 		}
+		owed := j.owedSince
+		if f.form == liveHLS || f.form == liveMPD {
+			owed = j.owedFor
+		}
 		for i, end := range ends {
 			at := j.End
 			if i < len(times) {
@@ -46,18 +50,18 @@ func (j *judge) lateness(channel int32, all []*record.Manifest) {
 			}
 			var waited record.Millis
 			for t := at; t > end; {
-				run := j.owedFor(channel, f.node, t)
+				run := owed(channel, f.node, t)
 				waited = max(waited, min(run, t-end))
 				t -= max(run, tick)
 			}
-			j.require(waited <= bound, Late, key{channel, f.track, first + int64(i)}, at, func() string {
+			j.require(waited <= bound, Late, slotKey(channel, f.track, first+int64(i)), at, func() string {
 				return fmt.Sprintf("%s took %d ms in %s, of which %d on end with two healthy sites", name, at-end, f.form, waited)
 			})
 			if waited > bound {
 				j.report.Counts["late: "+f.form]++
 			}
 			if i < len(times) {
-				j.noteLag(f.form, key{channel, f.track, first + int64(i)}, end, at, waited)
+				j.noteLag(f.form, slotKey(channel, f.track, first+int64(i)), end, at, waited)
 			}
 		}
 	}

@@ -33,12 +33,12 @@ func (j *judge) periods() {
 func (j *judge) samePeriods(sightings []record.Sighting, starts []int64) {
 	first := map[key]record.Period{} // by track and id
 	for _, s := range sightings {
-		id := key{s.Channel, s.Track, s.Period.ID}
+		id := slotKey(s.Channel, s.Track, s.Period.ID)
 		if _, ok := first[id]; !ok {
 			first[id] = s.Period
 		}
 		next, _ := slices.BinarySearch(starts, s.Period.ID+1)
-		k := key{s.Channel, s.Track, s.Slot}
+		k := key{s.Channel, s.Track, s.Slot, s.Part}
 		j.require(next == len(starts) || s.Slot < starts[next], Rewritten, k, s.At, func() string {
 			return fmt.Sprintf("it is in Period %d, but another MPD starts Period %d", s.Period.ID, starts[next])
 		})
@@ -46,8 +46,8 @@ func (j *judge) samePeriods(sightings []record.Sighting, starts []int64) {
 	}
 }
 
-// neededPeriods demands that a Period starts only at a gap, just after one, or within three segments of a time when
-// some store could not decide slots.
+// neededPeriods demands that a Period starts only at a gap, just after one, at a change of init segment, or within
+// three segments of a time when some store could not decide slots.
 func (j *judge) neededPeriods(channel int32, starts map[int64]record.Millis) {
 	ch, around := j.cluster.Channels[channel], 3*j.segment(channel)
 	some, all := j.hindered(channel, j.last)
@@ -60,12 +60,16 @@ func (j *judge) neededPeriods(channel int32, starts map[int64]record.Millis) {
 			return
 		case j.anyGap(channel, slot-1) || j.anyGap(channel, slot):
 			cause = "at a gap"
+		case j.newInit(channel, slot):
+			cause = "at a change of init segment"
+		case ch.Parts > 0 && j.differ(channel): // a change of init segment between two parts is in no playlist
+			cause = "for a reason that cannot be seen"
 		case all.touch(start-around, end+around):
 			cause = "near a pause"
 		case some.touch(start-around, end+around):
 			cause = "with a store out, but no pause"
 		default:
-			j.require(!started, NeedlessPeriod, key{channel, 0, slot}, at, func() string { return "it starts a Period, with no gap and no store out" })
+			j.require(!started, NeedlessPeriod, slotKey(channel, 0, slot), at, func() string { return "it starts a Period, with no gap and no store out" })
 			continue
 		}
 		if started {
@@ -74,9 +78,18 @@ func (j *judge) neededPeriods(channel int32, starts map[int64]record.Millis) {
 	}
 }
 
+func (j *judge) newInit(channel int32, slot int64) bool {
+	for track := range int32(len(j.cluster.Channels[channel].Tracks)) {
+		if j.listed[slotKey(channel, track, slot)].Init != j.listed[slotKey(channel, track, slot-1)].Init {
+			return true
+		}
+	}
+	return false
+}
+
 func (j *judge) anyGap(channel int32, slot int64) bool {
 	for track := range j.cluster.Channels[channel].Tracks {
-		if j.listed[key{channel, int32(track), slot}].Gap {
+		if j.listed[slotKey(channel, int32(track), slot)].Gap {
 			return true
 		}
 	}

@@ -24,6 +24,9 @@ const (
 	Backwards      Check = "backwards"
 	Rewritten      Check = "rewritten"
 	WrongRange     Check = "wrong-range"
+	DroppedEarly   Check = "dropped-early"
+	TooShort       Check = "too-short"
+	NeedlessSkip   Check = "needless-skip"
 	TwoManifests   Check = "two-manifests"
 	AvoidableGap   Check = "avoidable-gap"
 	EarlyGap       Check = "early-gap"
@@ -42,21 +45,51 @@ const (
 	Cacheable      Check = "cacheable"
 	WrongCopy      Check = "wrong-copy"
 	NeedlessPeriod Check = "needless-period"
+	CueChanged     Check = "cue-changed"
+	CueLost        Check = "cue-lost"
+	CueInvented    Check = "cue-invented"
 )
 
 // key names a slot of a track.
 type key struct {
 	channel, track int32
 	slot           int64
+	part           bool // slot counts parts
+}
+
+func slotKey(channel, track int32, slot int64) key { return key{channel, track, slot, false} }
+
+// pieces are what the stores decide of a slot: its parts, or else itself.
+func (j *judge) pieces(k key) (all []key) {
+	parts := j.cluster.Channels[k.channel].Parts
+	if k.part || parts == 0 {
+		return []key{k}
+	}
+	for i := range parts {
+		all = append(all, key{k.channel, k.track, k.slot*parts + i, true})
+	}
+	return all
+}
+
+func (j *judge) grid(k key) *layout.Track {
+	return j.cluster.Channels[k.channel].Tracks[k.track].Grid(k.part)
+}
+
+// span is when a slot or a part starts and ends at the source.
+func (j *judge) span(k key) (start, end record.Millis) {
+	from, to := j.grid(k).Span(k.slot)
+	return j.At(from), j.At(to)
 }
 
 type judge struct {
 	*world
-	report *Report
-	listed map[key]record.Sighting // the first HLS entry
-	cuts   map[key]layout.Cut
-	duties map[[2]int32][]record.Millis
-	last   record.Millis // the end of the last request
+	report  *Report
+	listed  map[key]record.Sighting // the first HLS entry
+	cuts    map[key]layout.Cut
+	duties  map[[2]int32][]record.Millis
+	waited  map[int32]spans
+	skipped map[int32]spans // the stretches of the source that short windows left out
+	last    record.Millis   // the end of the last request
 }
 
 // Judge checks a record, whose list of faults must be complete.
@@ -70,7 +103,7 @@ func Judge(r *record.Record) (*Report, error) {
 		return nil, err
 	}
 	j := &judge{
-		world: w, report: newReport(r, cluster), last: r.End,
+		world: w, report: newReport(r, cluster), last: r.End, waited: map[int32]spans{}, skipped: map[int32]spans{},
 		listed: map[key]record.Sighting{}, cuts: map[key]layout.Cut{}, duties: map[[2]int32][]record.Millis{},
 	}
 	byChannel := make([][]*record.Manifest, len(cluster.Channels))
@@ -85,9 +118,12 @@ func Judge(r *record.Record) (*Report, error) {
 	j.entries()
 	for channel, manifests := range byChannel {
 		slices.SortFunc(manifests, func(a, b *record.Manifest) int { return cmp.Compare(a.Got(), b.Got()) })
+		j.windows(int32(channel), manifests)
 		j.manifests(int32(channel), manifests)
 		j.lateness(int32(channel), manifests)
+		j.cues(int32(channel), manifests)
 	}
+	j.cueTags()
 	j.periods()
 	j.gaps()
 	j.archives(j.bodies())
@@ -98,7 +134,7 @@ func Judge(r *record.Record) (*Report, error) {
 func (j *judge) cut(k key) layout.Cut {
 	cut, ok := j.cuts[k]
 	if !ok {
-		cut = j.cluster.Channels[k.channel].Tracks[k.track].Cut(k.slot)
+		cut = j.grid(k).Cut(k.slot)
 		j.cuts[k] = cut
 	}
 	return cut
@@ -138,8 +174,9 @@ func (j *judge) inService(e record.Exchange) bool {
 func (j *judge) require(holds bool, check Check, k key, at record.Millis, describe func() string) {
 	j.report.Tried[check]++
 	if !holds {
+		unit := map[bool]string{false: "slot", true: "part"}[k.part]
 		ch := j.cluster.Channels[k.channel]
-		text := fmt.Sprintf("%s/%s slot %d: %s", ch.Name, ch.Tracks[k.track].Name, k.slot, describe())
+		text := fmt.Sprintf("%s/%s %s %d: %s", ch.Name, ch.Tracks[k.track].Name, unit, k.slot, describe())
 		j.report.Findings[check] = append(j.report.Findings[check], Finding{at, text})
 	}
 }

@@ -157,6 +157,38 @@ func (s story) dash(e record.Entry) {
 	s.Sightings = append(s.Sightings, record.Sighting{Entry: e})
 }
 
+// halve gives the channel parts of 1 s.
+func (s story) halve() {
+	s.Cluster = bytes.Replace(s.Cluster, []byte("ladder: l,"), []byte("ladder: l, part: 1,"), 1)
+}
+
+// part lists a part of the video as soon as it has ended.
+func (s story) part(number int64, gap bool) *record.Sighting {
+	e := record.Entry{Part: true, Slot: number, Gap: gap, Name: number * 25000, Length: 1e6}
+	s.Sightings = append(s.Sightings, record.Sighting{Entry: e, At: record.Millis(number*1000 + 1300)})
+	return &s.Sightings[len(s.Sightings)-1]
+}
+
+func (s story) readInit(name string, status int32, hash uint64) {
+	s.Bodies = append(s.Bodies, record.Body{Exchange: record.Exchange{Node: south, Sent: 30000, Took: 5, Status: status, Hash: hash}, Slot: record.Init, Init: name})
+}
+
+// cue signals a break from within slot 8 to within slot 10.
+func (s story) cue() { s.fault(record.Cue, 16500, 21500) }
+
+// adBreak signals it, and lists it rightly.
+func (s story) adBreak() {
+	s.cue()
+	for i, m := range s.Manifests {
+		if m.First <= 10 && m.Last >= 8 {
+			s.Manifests[i].Breaks = []record.Break{{ID: "1", Start: 16500, Planned: 5000}}
+		}
+	}
+	for i, e := range s.Sightings {
+		s.Sightings[i].Cues = map[int64]string{8: "#EXT-X-CUE-OUT:5.000\n", 9: "#EXT-X-CUE-OUT-CONT:\n", 10: "#EXT-X-CUE-IN\n"}[e.Slot]
+	}
+}
+
 func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 	const none = Check("")
 	for _, c := range []struct {
@@ -165,6 +197,14 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		change func(story)
 	}{
 		{"flawless", none, func(story) {}},
+		{"a break", none, story.adBreak},
+		{"a break that one answer lacks", CueLost, func(s story) { s.adBreak(); s.Manifests[19].Breaks = nil }},
+		{"a break that was never listed", CueLost, story.cue},
+		{"a cue that two dead sites never heard", none, func(s story) { s.cue(); s.fault(record.Kill, 12000, 17000, "a", "b") }},
+		{"a break with no CUE-IN", CueLost, func(s story) { s.adBreak(); s.Sightings[20].Cues, s.Sightings[21].Cues = "", "" }},
+		{"a break with other bytes in one region", CueChanged, func(s story) { s.adBreak(); s.Manifests[19].Breaks[0].Section++ }},
+		{"tracks with different CUE tags", CueChanged, func(s story) { s.Sightings[7].Cues = "#EXT-X-CUE-IN\n" }},
+		{"a break that nobody signalled", CueInvented, func(s story) { s.adBreak(); s.Faults = nil }},
 		{"name a tick off", WrongCut, func(s story) { s.Sightings[6].Name++ }},
 		{"length a microsecond off", WrongCut, func(s story) { s.Sightings[6].Length++ }},
 		{"date off", WrongCut, func(s story) { s.Sightings[6].Date-- }},
@@ -207,6 +247,7 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"a Period for no reason", NeedlessPeriod, func(s story) { s.period(8, 8) }},
 		{"a Period for no reason, before the window", NeedlessPeriod, func(s story) { s.period(15, 8) }},
 		{"Periods at a gap and after it", none, func(s story) { s.rightGap(); s.period(8, 8); s.period(9, 9) }},
+		{"a Period at a new init segment", none, func(s story) { s.Sightings[16].Init = "b"; s.period(8, 8) }},
 		{"a Period before a gap", NeedlessPeriod, func(s story) { s.rightGap(); s.period(7, 7) }},
 		{"a second Period after a gap", NeedlessPeriod, func(s story) { s.rightGap(); s.period(10, 10) }},
 		{"Periods around a pause", none, func(s story) { s.fault(record.Kill, 17000, 21000, "a", "b"); s.period(5, 5); s.period(13, 13) }},
@@ -247,7 +288,7 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"a blocking reload may be kept for two", Cacheable, func(s story) { s.Manifests[20].MaxAge = 2 }},
 		{"a poll may be kept", Cacheable, func(s story) { s.poll(12400, 5); s.Manifests[len(s.Manifests)-1].MaxAge = 1 }},
 		{"an error may be kept", Cacheable, func(s story) { s.marker(7, 404); s.Bodies[10].MaxAge = 1 }},
-		{"window drops early", WrongRange, func(s story) { s.Manifests[20].First++ }},
+		{"window keeps too much", WrongRange, func(s story) { s.Manifests[20].First-- }},
 		{"append-only form drops", WrongRange, func(s story) { m := &s.Manifests[20]; m.Form, m.Type, m.From = record.Event, "EVENT", 2 }},
 		{"regions render apart", TwoManifests, func(s story) { s.Manifests[20].Hash++ }},
 		{"gap for no reason", AvoidableGap, func(s story) { s.gap(18300) }},
@@ -278,6 +319,12 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		{"a millisecond more", Late, func(s story) { s.stall(24001) }},
 		{"late with one site down", Late, func(s story) { s.stall(25000); s.fault(record.Kill, 17000, 30000, "a") }},
 		{"paused with two sites down", none, func(s story) { s.stall(30000); s.fault(record.Kill, 17000, 29000, "a", "b") }},
+		{"paused with all encoders starved", none, func(s story) { s.stall(30000); s.fault(record.Starve, 17000, 29000, "a", "b", "c") }},
+		{"late with two encoders starved", Late, func(s story) { s.stall(30000); s.fault(record.Starve, 17000, 29000, "a-encoder", "b-encoder") }},
+		{"gap since all encoders were starved", AvoidableGap, func(s story) {
+			s.gap(21000)
+			s.fault(record.Starve, 17000, 29000, "a-encoder", "b-encoder", "c-encoder")
+		}},
 		{"slow to resume", Late, func(s story) { s.stall(36000); s.fault(record.Kill, 17000, 29000, "a", "b") }},
 		{"the live MPD resumes in time", none, func(s story) { s.withhold(liveMPD, 34900) }},
 		{"the live MPD is slow to resume", Late, func(s story) { s.withhold(liveMPD, 35200) }},
@@ -295,6 +342,31 @@ func TestEachCheckCanFailAndOnlyItsExcusesHold(t *testing.T) {
 		}},
 		{"denied a manifest, even in an outage", Refused, func(s story) { s.Manifests[20].Status = 404; s.fault(record.Kill, 20000, 23000, "a", "b") }},
 		{"refused in good health", Refused, func(s story) { s.Manifests[20].Status = 503 }},
+		{"two init segments", none, func(s story) { s.readInit("a", 200, 1); s.readInit("b", 200, 2) }},
+		{"an init segment changes", TwoBodies, func(s story) { s.readInit("a", 200, 1); s.readInit("a", 200, 2) }},
+		{"an init segment is denied", Unfetchable, func(s story) { s.readInit("a", 404, 0) }},
+		{"DASH names another init segment", Rewritten, func(s story) { s.dash(record.Entry{Length: 50000, Init: "b"}) }},
+		{"parts", none, func(s story) { s.halve(); s.rightGap(); s.part(16, true); s.part(17, false) }},
+		{"a part is misnamed", WrongCut, func(s story) { s.halve(); s.part(16, false).Name++ }},
+		{"a part that all had is a gap", AvoidableGap, func(s story) { s.halve(); s.rightGap(); s.part(17, true) }},
+		{"media with a gap among its parts", Rewritten, func(s story) { s.halve(); s.part(16, true); s.fault(record.Kill, 16100, 16200, "source") }},
+		{"a gap, though each part was at some site", AvoidableGap, func(s story) {
+			s.halve()
+			s.gap(18300)
+			s.drop("", "a", "b")
+			s.fault(record.Drop, 17500, 17800, "c")
+		}},
+		{"a part is taken back", Backwards, func(s story) { s.poll(13400, 5); s.Manifests[len(s.Manifests)-1].Open = 1; s.poll(13500, 5) }},
+		{"gap since the fed site's store restarted", AvoidableGap, func(s story) {
+			s.gap(21000)
+			s.drop("", "a", "b")
+			s.fault(record.Kill, 18000, 18200, "c-store")
+		}},
+		{"an old slot is not waited for", AvoidableGap, func(s story) {
+			s.gap(35000)
+			s.fault(record.Kill, 15000, 30000, "a", "b")
+			s.fault(record.Kill, 15000, 39000, "c-store")
+		}},
 		{"a hole", Unfilled, func(s story) { s.Sightings = slices.Delete(s.Sightings, 6, 7) }},
 		{"unreadable", Malformed, func(s story) { s.Manifests[0].Problem = "no #EXTM3U" }},
 		{"nothing seen", Unobserved, func(s story) { s.Manifests = nil }},
@@ -329,6 +401,20 @@ func TestEachFormHasItsOwnTimeToComeBack(t *testing.T) {
 		}
 		if worst != want {
 			t.Errorf("%s: got %d ms, want %d", name, worst, want)
+		}
+	}
+}
+
+func TestOnlyStartWaitsForAnAbsentSite(t *testing.T) {
+	for form, late := range map[string]bool{"start= HLS": false, liveMPD: true} {
+		s := flawless()
+		s.withhold(form, 39000)
+		s.Faults = nil
+		s.fault(record.Kill, 1000, 28000, "a", "b")
+		s.fault(record.Kill, 1000, 38000, "c-store")
+		report, err := Judge(s.Record)
+		if err != nil || (report.Findings[Late] != nil) != late {
+			t.Errorf("%s: %v, %v", form, report.Findings, err)
 		}
 	}
 }

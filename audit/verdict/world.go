@@ -46,29 +46,33 @@ type world struct {
 	down       []spans // by node: dead or paused
 	forgot     []spans // by node: back with an empty or old disk
 	corrupted  []spans
+	starved    []spans // by node: an encoder that is late, but loses nothing
 	partitions []partition
 	drops      map[string][]record.Fault // by channel
-	stores     [][3][]int                // by channel and site: the one that showed a copy, or else all
+	stores     [][3][]int                // by channel and site: those that showed a copy, or else all
 }
 
 func newWorld(r *record.Record, c *layout.Cluster) (*world, error) {
 	w := &world{
 		Record: r, cluster: c, drops: map[string][]record.Fault{}, stores: make([][3][]int, len(c.Channels)),
 		down: make([]spans, len(c.Nodes)), forgot: make([]spans, len(c.Nodes)), corrupted: make([]spans, len(c.Nodes)),
+		starved: make([]spans, len(c.Nodes)),
 	}
 	for _, f := range r.Faults {
 		if err := w.add(f); err != nil {
 			return nil, fmt.Errorf("fault %q at %v: %w", f.Kind, f.From, err)
 		}
 	}
-	for channel := range w.stores {
-		for site, name := range c.Sites {
-			w.stores[channel][site] = c.At(name, layout.Store)
+	for _, b := range r.Bodies {
+		if site := w.site(b.Node); site >= 0 && b.Status == http.StatusOK && !slices.Contains(w.stores[b.Channel][site], int(b.Node)) {
+			w.stores[b.Channel][site] = append(w.stores[b.Channel][site], int(b.Node))
 		}
 	}
-	for _, b := range r.Bodies {
-		if site := w.site(b.Node); site >= 0 && b.Status == http.StatusOK {
-			w.stores[b.Channel][site] = []int{int(b.Node)}
+	for channel := range w.stores {
+		for site, name := range c.Sites {
+			if w.stores[channel][site] == nil {
+				w.stores[channel][site] = c.At(name, layout.Store)
+			}
 		}
 	}
 	return w, nil
@@ -104,6 +108,7 @@ func (w *world) add(f record.Fault) error {
 		for _, name := range f.Channels {
 			w.drops[name] = append(w.drops[name], f)
 		}
+	case record.Cue, record.FailedCue: // they excuse nothing
 	case record.Partition:
 		p := partition{during, map[int]int{}}
 		for side, names := range f.Sides {
@@ -118,6 +123,10 @@ func (w *world) add(f record.Fault) error {
 	case record.Corrupt:
 		for _, node := range nodes {
 			w.corrupted[node] = append(w.corrupted[node], during)
+		}
+	case record.Starve:
+		for _, node := range nodes {
+			w.starved[node] = append(w.starved[node], during)
 		}
 	case record.Kill, record.Pause, record.PowerLoss, record.EmptyDisk, record.OldDisk:
 		for _, node := range nodes {
@@ -190,6 +199,13 @@ func (w *world) unadmitted(channel int32, waiting [3]bool, from, to record.Milli
 	return waiting
 }
 
+// unmade reports whether every site has a starved encoder. No copy has been made yet, so media wins over time.
+func (w *world) unmade(from, to record.Millis) bool {
+	return !slices.ContainsFunc(w.cluster.Sites, func(site string) bool {
+		return !touchAny(w.starved, w.cluster.At(site, layout.Encoder), from, to)
+	})
+}
+
 // hindered gives the times at which some store of a channel could not decide slots, and those at which none could.
 func (w *world) hindered(channel int32, until record.Millis) (some, all spans) {
 	s := w.stores[channel]
@@ -202,6 +218,9 @@ func (w *world) hindered(channel int32, until record.Millis) (some, all spans) {
 			if b := (a + 1) % 3; !waiting[a] && !waiting[b] && w.linked(s[a], s[b], from, to) {
 				pairs++
 			}
+		}
+		if w.unmade(from, to) {
+			pairs = 0
 		}
 		if pairs < 2 {
 			some = some.extend(from, to)
@@ -228,7 +247,7 @@ func (w *world) duty(channel, packager int32, until record.Millis) []record.Mill
 			b := (a + 1) % 3
 			owed = owed || !waiting[a] && !waiting[b] && w.linked(s[a], s[b], from, to) && (w.linked(me, s[a], from, to) || w.linked(me, s[b], from, to))
 		}
-		if run += tick; !owed {
+		if run += tick; !owed || w.unmade(from, to) {
 			run = 0
 		}
 		lasted[i] = run

@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	indexHead = 48
-	indexRow  = 28
+	indexHead  = 48
+	withBreaks = "freeLKAR\x00\x03\x00\x01"
 )
+
+// indexRows are the lengths of one track's row, by the index's version and number of tracks.
+var indexRows = map[string]int{"freeLKAR\x00\x01\x00\x01": 28, "freeLKAR\x00\x02\x00\x01": 74, withBreaks: 74}
 
 // readArchives records what each region's folder holds of every track.
 func (w *watcher) readArchives() error {
@@ -48,15 +51,22 @@ func (w *watcher) readArchives() error {
 // parseObject reads a track's object by the manual's table: an index, and then the segments.
 func parseObject(data []byte, blank record.Filed) (filed []record.Filed, err error) {
 	order := binary.BigEndian
-	if len(data) < indexHead+8 || string(data[4:16]) != "freeLKAR\x00\x01\x00\x01" {
-		return nil, errors.New("no index of one track, version 1")
+	if len(data) < indexHead+8 || indexRows[string(data[4:16])] == 0 {
+		return nil, errors.New("no index of one track, version 1 to 3")
 	}
-	size := int(order.Uint32(data))
-	if size < indexHead+8 || size > len(data) || (size-indexHead-8)%indexRow != 0 || xxh3.Hash(data[:size-8]) != order.Uint64(data[size-8:]) {
+	size, indexRow := int(order.Uint32(data)), indexRows[string(data[4:16])]
+	if size < indexHead+8 || size > len(data) || xxh3.Hash(data[:size-8]) != order.Uint64(data[size-8:]) {
+		return nil, errors.New("its index is damaged")
+	}
+	rows, whole := data[indexHead:size-8], true
+	if string(data[4:16]) == withBreaks {
+		rows, whole = skipBreaks(rows)
+	}
+	if !whole || len(rows)%indexRow != 0 {
 		return nil, errors.New("its index is damaged")
 	}
 	slot, end, segments := int64(order.Uint64(data[32:])), int64(order.Uint64(data[40:])), data[size:]
-	for row := data[indexHead : size-8]; len(row) > 0; row = row[indexRow:] {
+	for row := rows; len(row) > 0; row = row[indexRow:] {
 		slots, length := order.Uint64(row), int(order.Uint32(row[8:]))
 		if slots > uint64(mostSlots-len(filed)) || length > len(segments) || length > 0 && slots != 1 {
 			return nil, fmt.Errorf("slot %d has a bad row", slot)
@@ -67,8 +77,8 @@ func parseObject(data []byte, blank record.Filed) (filed []record.Filed, err err
 			segments, f.Hash = segments[length:], xxh3.Hash(body)
 			if f.Shape, err = parseSegment(body); err != nil {
 				f.Problem = err.Error()
-			} else if xxh3.Hash128(body).Bytes() != [16]byte(row[12:indexRow]) {
-				f.Problem = "its digest is not the index's"
+			} else if xxh3.Hash128(body).Bytes() != [16]byte(row[12:28]) {
+				f.Problem = "its checksum is not the index's"
 			}
 		}
 		for range slots {
@@ -80,4 +90,18 @@ func parseObject(data []byte, blank record.Filed) (filed []record.Filed, err err
 		return nil, errors.New("its rows do not cover its slots and bytes")
 	}
 	return filed, nil
+}
+
+// skipBreaks passes over a count of ad breaks, and each one's place, length and bytes.
+func skipBreaks(data []byte) (rest []byte, whole bool) {
+	r := segmentReader{rest: data}
+	for count := r.word(); count > 0 && !r.bad; count-- {
+		r.word()
+		length := int(r.word())
+		if length > len(r.rest) {
+			return nil, false
+		}
+		r.rest = r.rest[length:]
+	}
+	return r.rest, !r.bad
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"lockstep/audit/layout"
 	"lockstep/audit/record"
 )
@@ -38,12 +40,15 @@ func (w *watcher) consider(ctx context.Context, s record.Sighting, m record.Mani
 	chosen := sample{s, slices.Index(w.cluster.Regions, w.cluster.Nodes[m.Node].Place)}
 	w.reads.TryGo(func() error {
 		w.read(ctx, chosen, m.Form <= record.Blocking, 1, 0, 1)
-		if rand.N(10) == 0 {
+		if !s.Gap && rand.N(4) == 0 {
 			first := chosen
-			first.Slot = record.Init
+			first.Slot, first.Part = record.Init, false
 			w.read(ctx, first, false, 1, rand.N(len(w.packagers)))
 		}
-		if s.Gap || rand.N(10) == 0 {
+		if !s.Part && !s.Gap {
+			w.joinParts(ctx, chosen)
+		}
+		if !s.Part && (s.Gap || rand.N(10) == 0) {
 			w.readMarker(ctx, chosen)
 		}
 		if fragile && !s.Gap {
@@ -61,7 +66,7 @@ func (w *watcher) consider(ctx context.Context, s record.Sighting, m record.Mani
 
 func (w *watcher) touched(s record.Sighting) bool {
 	ch := w.cluster.Channels[s.Channel]
-	start, end := ch.Start(s.Slot), ch.Start(s.Slot+1)
+	start, end := ch.Tracks[s.Track].Grid(s.Part).Span(s.Slot)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.ContainsFunc(w.drops[ch.Name], func(f record.Fault) bool { return f.From.Before(end) && f.To.After(start) })
@@ -81,7 +86,8 @@ func (w *watcher) rereadFragile(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case s := <-w.fragile:
-			due := w.cluster.Channels[s.Channel].Start(s.Slot).Add(w.cluster.Retention - beforeFreed)
+			start, _ := w.cluster.Channels[s.Channel].Tracks[s.Track].Grid(s.Part).Span(s.Slot)
+			due := start.Add(w.cluster.Retention - beforeFreed)
 			if sleep(ctx, time.Until(due)) && sleep(ctx, w.quiet()) {
 				w.read(ctx, s, false, 1, 2)
 			}
@@ -89,10 +95,30 @@ func (w *watcher) rereadFragile(ctx context.Context) {
 	}
 }
 
+// joinParts reads a segment's parts, if it has any, and records them joined as one more body of the segment.
+func (w *watcher) joinParts(ctx context.Context, s sample) {
+	ch := w.cluster.Channels[s.Channel]
+	track := ch.Tracks[s.Track]
+	b := record.Body{Exchange: record.Exchange{Node: w.anyPackager(), Channel: s.Channel, Track: s.Track}, Slot: s.Slot}
+	var joined []byte
+	for part := s.Slot * ch.Parts; part < (s.Slot+1)*ch.Parts; part++ {
+		path := fmt.Sprintf("/live/%s/%s/part/%d.m4s", ch.Name, track.Name, track.Parted.Cut(part).Name)
+		if joined = append(joined, w.get(ctx, w.others, &b.Exchange, path)...); b.Status != http.StatusOK {
+			w.keepBody(ctx, b)
+			return
+		}
+	}
+	if joined != nil {
+		b.Hash = xxh3.Hash(joined)
+		describe(&b, joined)
+		w.keepBody(ctx, b)
+	}
+}
+
 // readMarker asks for the URL that an MPD gives a slot if it is a gap.
 func (w *watcher) readMarker(ctx context.Context, s sample) {
 	ch := w.cluster.Channels[s.Channel]
-	b := record.Body{Exchange: record.Exchange{Node: w.anyPackager(s.Channel), Channel: s.Channel, Track: s.Track}, Slot: s.Slot, Marker: true}
+	b := record.Body{Exchange: record.Exchange{Node: w.anyPackager(), Channel: s.Channel, Track: s.Track}, Slot: s.Slot, Marker: true}
 	body := w.get(ctx, w.others, &b.Exchange, fmt.Sprintf("/live/%s/%s/gap/%d.m4s", ch.Name, ch.Tracks[s.Track].Name, s.Name))
 	if b.Status == http.StatusOK && !isMarker(body) {
 		b.Problem = "not one styp box with the brand miss"
@@ -145,11 +171,14 @@ func (w *watcher) rereads(ctx context.Context) (jobs []func()) {
 func (w *watcher) read(ctx context.Context, s sample, fresh bool, tries int, regions ...int) {
 	ch := w.cluster.Channels[s.Channel]
 	name := fmt.Sprintf("/%s/%s/%d.m4s", ch.Name, ch.Tracks[s.Track].Name, s.Name)
-	blank := record.Body{Exchange: record.Exchange{Channel: s.Channel, Track: s.Track}, Slot: s.Slot, Fresh: fresh, Round: w.rounds.Add(1)}
+	blank := record.Body{Exchange: record.Exchange{Channel: s.Channel, Track: s.Track}, Slot: s.Slot, Part: s.Part, Fresh: fresh, Round: w.rounds.Add(1)}
+	if s.Part {
+		name = fmt.Sprintf("/%s/%s/part/%d.m4s", ch.Name, ch.Tracks[s.Track].Name, s.Name)
+	}
 	var sites sync.WaitGroup
 	if s.Slot == record.Init {
-		name = fmt.Sprintf("/%s/%s/init.mp4", ch.Name, ch.Tracks[s.Track].Name)
-	} else {
+		name, blank.Init = fmt.Sprintf("/%s/%s/%s", ch.Name, ch.Tracks[s.Track].Name, s.Init), s.Init
+	} else if s.Part || ch.Parts == 0 { // each part is saved by itself, so no two sites need have a whole segment
 		for site := range w.cluster.Sites {
 			sites.Go(func() { w.readCopy(ctx, blank, site, "/copies"+name) })
 		}
@@ -169,25 +198,15 @@ func (w *watcher) read(ctx context.Context, s sample, fresh bool, tries int, reg
 
 // readCopy records a site's best answer: a copy, or else a failure, or else that no store of it has one.
 func (w *watcher) readCopy(ctx context.Context, blank record.Body, site int, path string) {
-	state := &w.channels[blank.Channel]
-	state.Lock()
-	stores := state.stores[site]
-	state.Unlock()
-	if stores == nil {
-		stores = w.cluster.At(w.cluster.Sites[site], layout.Store)
-	}
 	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	var best record.Body
-	for i, store := range stores {
+	for i, store := range w.cluster.At(w.cluster.Sites[site], layout.Store) {
 		b := w.readBody(brief, blank, int32(store), path)
 		if i == 0 || b.Status != http.StatusNotFound {
 			best = b
 		}
 		if b.Status == http.StatusOK {
-			state.Lock()
-			state.stores[site] = []int{store}
-			state.Unlock()
 			break
 		}
 	}
@@ -196,7 +215,12 @@ func (w *watcher) readCopy(ctx context.Context, blank record.Body, site int, pat
 
 func (w *watcher) readBody(ctx context.Context, b record.Body, node int32, path string) record.Body {
 	b.Node = node
-	body := w.get(ctx, w.others, &b.Exchange, path)
+	describe(&b, w.get(ctx, w.others, &b.Exchange, path))
+	return b
+}
+
+// describe fills in what a body's boxes say.
+func describe(b *record.Body, body []byte) {
 	b.Size = int32(len(body))
 	if b.Status == http.StatusOK && b.Slot != record.Init {
 		var err error
@@ -204,7 +228,6 @@ func (w *watcher) readBody(ctx context.Context, b record.Body, node int32, path 
 			b.Problem = err.Error()
 		}
 	}
-	return b
 }
 
 func (w *watcher) keepBody(ctx context.Context, b record.Body) {

@@ -1,9 +1,11 @@
 package watch
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -24,9 +26,10 @@ type mpd struct {
 }
 
 type period struct {
-	ID       int64  `xml:"id,attr"`
-	Start    string `xml:"start,attr"`
-	Duration string `xml:"duration,attr"`
+	ID       int64         `xml:"id,attr"`
+	Start    string        `xml:"start,attr"`
+	Duration string        `xml:"duration,attr"`
+	Streams  []eventStream `xml:"EventStream"`
 	Sets     []struct {
 		Essential       *struct{}        `xml:"EssentialProperty"` // players skip such a set
 		Representations []representation `xml:"Representation"`
@@ -105,6 +108,11 @@ func parseDASH(body []byte, ch *layout.Channel, asked record.Manifest) (listing,
 		if err := p.checkTimes(ch, origin, end, l.kind != "VOD" && i+1 == len(doc.Periods)); err != nil {
 			return listing{}, fmt.Errorf("period %d: %w", p.ID, err)
 		}
+		breaks, err := p.breaks(ch)
+		if err != nil {
+			return listing{}, fmt.Errorf("period %d: %w", p.ID, err)
+		}
+		l.breaks = append(l.breaks, breaks...)
 		entries, err := p.entries(ch)
 		if err != nil {
 			return listing{}, fmt.Errorf("period %d: %w", p.ID, err)
@@ -120,6 +128,9 @@ func parseDASH(body []byte, ch *layout.Channel, asked record.Manifest) (listing,
 			}
 			l.entries = append(l.entries, e)
 		}
+	}
+	if l.kind == "" && len(l.entries) > 0 { // a live window may start short of its depth; the verdict says whether rightly
+		l.first = slices.MinFunc(l.entries, func(a, b record.Entry) int { return cmp.Compare(a.Slot, b.Slot) }).Slot
 	}
 	for track := range ch.Tracks {
 		for slot := l.first; slot <= l.last; slot++ {
@@ -149,7 +160,7 @@ func (p period) checkTimes(ch *layout.Channel, origin time.Time, end int64, open
 	return nil
 }
 
-// entries leaves out media that players are told to skip.
+// entries gives media that players are told to skip as Absent.
 func (p period) entries(ch *layout.Channel) (all []record.Entry, err error) {
 	start, err := isoDuration(p.Start)
 	if err != nil {
@@ -161,11 +172,12 @@ func (p period) entries(ch *layout.Channel) (all []record.Entry, err error) {
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", r.ID, err)
 			}
-			for i := range entries {
-				entries[i].Period = record.Period{ID: p.ID, Start: start, Offset: r.Template.Offset}
-			}
-			if set.Essential == nil || r.Template.Failover != nil {
-				all = append(all, entries...)
+			for _, e := range entries {
+				e.Period = record.Period{ID: p.ID, Start: start, Offset: r.Template.Offset}
+				if set.Essential != nil && !e.Gap {
+					e = record.Entry{Track: e.Track, Slot: e.Slot, DASH: true, Absent: true}
+				}
+				all = append(all, e)
 			}
 		}
 	}
@@ -181,7 +193,7 @@ func (r representation) checkSigns() error {
 			return errors.New("its FailoverContent does not mark every entry as a gap")
 		}
 	}
-	if t.Init != folder+"init.mp4" || t.Media != folder+"$Time$.m4s" {
+	if !strings.HasPrefix(t.Init, folder+"init") || !strings.HasSuffix(t.Init, ".mp4") || t.Media != folder+"$Time$.m4s" {
 		return fmt.Errorf("its URLs %q and %q are not under %s", t.Init, t.Media, folder)
 	}
 	return nil
@@ -202,6 +214,10 @@ func (r representation) entries(ch *layout.Channel, periodStart time.Time) ([]re
 	}
 	var entries []record.Entry
 	var at int64
+	var init string
+	if r.Template.Failover == nil {
+		init = path.Base(r.Template.Init)
+	}
 	for _, run := range r.Template.Runs {
 		if run.T != nil {
 			at = *run.T
@@ -211,7 +227,7 @@ func (r representation) entries(ch *layout.Channel, periodStart time.Time) ([]re
 		}
 		for range run.R + 1 {
 			entries = append(entries, record.Entry{
-				Track: int32(index), Slot: ch.Tracks[index].SlotAround(at, run.D), DASH: true, Gap: r.Template.Failover != nil, Name: at, Length: run.D,
+				Track: int32(index), Slot: ch.Tracks[index].SlotAround(at, run.D), DASH: true, Gap: r.Template.Failover != nil, Init: init, Name: at, Length: run.D,
 			})
 			at += run.D
 		}

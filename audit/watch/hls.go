@@ -14,17 +14,21 @@ import (
 // listing is a parsed manifest.
 type listing struct {
 	first, last int64
+	open        int64 // parts after the last segment
 	kind        string
 	entries     []record.Entry
+	breaks      []record.Break
 }
 
-func parseHLS(body []byte, track int32) (listing, error) {
+func parseHLS(body []byte, track int32, parts int64) (listing, error) {
 	text, ok := strings.CutPrefix(string(body), "#EXTM3U\n")
 	if !ok {
 		return listing{}, errors.New("no #EXTM3U")
 	}
 	var l listing
 	var ended bool
+	var init string
+	var segments int64
 	next := record.Entry{Track: track}
 	for line := range strings.Lines(text) {
 		line = strings.TrimSpace(line)
@@ -37,6 +41,26 @@ func parseHLS(body []byte, track int32) (listing, error) {
 			l.kind = value
 		case tag == "#EXT-X-ENDLIST":
 			ended = true
+		case tag == "#EXT-X-MAP":
+			init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)
+		case tag == "#EXT-X-PART":
+			part := record.Entry{Track: track, Part: true, Slot: (l.first+segments)*parts + l.open, Gap: strings.Contains(value, "GAP=YES")}
+			var seconds float64
+			_, err = fmt.Sscanf(value, `DURATION=%f,URI="part/%d.m4s"`, &seconds, &part.Name)
+			part.Length = int64(math.Round(seconds * 1e6))
+			if l.open++; l.open > parts {
+				err = errors.New("too many parts")
+			}
+			if !part.Gap {
+				part.Init = init
+			}
+			l.entries = append(l.entries, part)
+		case strings.HasPrefix(tag, "#EXT-X-CUE-"):
+			next.Cues += line + "\n"
+		case tag == "#EXT-X-DATERANGE" && strings.Contains(value, "SCTE35-OUT="):
+			var b record.Break
+			b, err = parseDateRange(value)
+			l.breaks = append(l.breaks, b)
 		case tag == "#EXT-X-GAP":
 			next.Gap = true
 		case tag == "#EXT-X-PROGRAM-DATE-TIME":
@@ -49,7 +73,11 @@ func parseHLS(body []byte, track int32) (listing, error) {
 			next.Length = int64(math.Round(seconds * 1e6))
 		case line != "" && line[0] != '#':
 			next.Name, err = strconv.ParseInt(strings.TrimSuffix(line, ".m4s"), 10, 64)
-			next.Slot = l.first + int64(len(l.entries))
+			next.Slot = l.first + segments
+			segments, l.open = segments+1, 0
+			if !next.Gap {
+				next.Init = init
+			}
 			l.entries = append(l.entries, next)
 			next = record.Entry{Track: track}
 		}
@@ -60,6 +88,6 @@ func parseHLS(body []byte, track int32) (listing, error) {
 	if ended != (l.kind == "VOD") {
 		return listing{}, fmt.Errorf("type %q, but EXT-X-ENDLIST is %t", l.kind, ended)
 	}
-	l.last = l.first + int64(len(l.entries)) - 1
+	l.last = l.first + segments - 1
 	return l, nil
 }

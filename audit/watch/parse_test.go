@@ -49,15 +49,28 @@ func testChannel(t testing.TB) *layout.Channel {
 }
 
 func TestPlaylist(t *testing.T) {
-	got, err := parseHLS([]byte(playlist), 0)
+	got, err := parseHLS([]byte(playlist), 0, 0)
 	want := listing{first: 3, last: 4, entries: []record.Entry{
 		{Slot: 3, Gap: true, Name: 150000, Length: 2002000, Date: 6000}, {Slot: 4, Name: 200000, Length: 1985317},
 	}}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if _, err := parseHLS([]byte(playlist+"#EXT-X-ENDLIST\n"), 0); err == nil {
+	if _, err := parseHLS([]byte(playlist+"#EXT-X-ENDLIST\n"), 0, 0); err == nil {
 		t.Error("a live playlist may end")
+	}
+}
+
+func TestPlaylistWithParts(t *testing.T) {
+	const part = "#EXT-X-PART:DURATION=1.0,URI=\"part/250000.m4s\""
+	text := playlist + "#EXT-X-MAP:URI=\"init-02.mp4\"\n" + part + "\n" + part + ",GAP=YES\n"
+	got, err := parseHLS([]byte(text), 0, 2)
+	want := []record.Entry{{Slot: 10, Part: true, Init: "init-02.mp4", Name: 250000, Length: 1e6}, {Slot: 11, Part: true, Gap: true, Name: 250000, Length: 1e6}}
+	if err != nil || got.last != 4 || got.open != 2 || !slices.Equal(got.entries[2:], want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if _, err := parseHLS([]byte(text), 0, 1); err == nil {
+		t.Error("a segment may have too many parts")
 	}
 }
 
@@ -65,8 +78,8 @@ func TestMPD(t *testing.T) {
 	got, err := parseDASH([]byte(dynamic), testChannel(t), record.Manifest{})
 	media, gap := record.Period{ID: 2, Start: 4 * time.Second, Offset: 100000}, record.Period{ID: 4, Start: 8 * time.Second, Offset: 200000}
 	want := listing{first: 2, last: 4, entries: []record.Entry{
-		{Slot: 2, DASH: true, Period: media, Name: 100000, Length: 50000},
-		{Slot: 3, DASH: true, Period: media, Name: 150000, Length: 50000},
+		{Slot: 2, DASH: true, Period: media, Init: "init.mp4", Name: 100000, Length: 50000},
+		{Slot: 3, DASH: true, Period: media, Init: "init.mp4", Name: 150000, Length: 50000},
 		{Slot: 4, DASH: true, Period: gap, Name: 200000, Length: 50000, Gap: true},
 	}}
 	if err != nil || !reflect.DeepEqual(got, want) {
@@ -103,6 +116,13 @@ func TestWhatAnMPDHidesIsAbsent(t *testing.T) {
 		if err != nil || !slices.Equal(absent, c.want) {
 			t.Errorf("with %q for %q: absent %v, %v", c.to, c.from, absent, err)
 		}
+	}
+}
+
+func TestALiveMPDStartsWithItsFirstEntry(t *testing.T) {
+	l, err := parseDASH([]byte(strings.Replace(dynamic, `Depth="PT6S"`, `Depth="PT8S"`, 1)), testChannel(t), record.Manifest{})
+	if err != nil || l.first != 2 || len(l.entries) != 3 {
+		t.Errorf("got %+v, %v", l, err)
 	}
 }
 
@@ -197,7 +217,7 @@ func FuzzParsersDoNotPanic(f *testing.F) {
 	}
 	ch := testChannel(f)
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _ = parseHLS(data, 0)
+		_, _ = parseHLS(data, 0, 0)
 		_, _ = parseDASH(data, ch, record.Manifest{})
 		_, _ = parseSegment(data)
 		_, _ = parseObject(data, record.Filed{})

@@ -18,7 +18,6 @@ type channelState struct {
 	oldest, edge int64
 	moved        chan struct{} // closed and replaced when the edge moves
 	entries      map[record.Entry]bool
-	stores       [3][]int // at each site: all of them, until one has shown a copy
 }
 
 func (w *watcher) seen(channel int32) (oldest, edge int64) {
@@ -91,10 +90,11 @@ func (w *watcher) follow(ctx context.Context, e record.Exchange) {
 				m = record.Manifest{Exchange: e, Follower: true} // at once, or the wait would count as lag
 				continue
 			}
-			if m.Status != http.StatusOK || m.Problem != "" || m.Last < m.To {
+			if m.Status != http.StatusOK || m.Problem != "" || !m.Awaited() {
 				break
 			}
-			m = record.Manifest{Exchange: e, Follower: true, Form: record.Blocking, To: m.Last + 1}
+			parts := min(m.Open+1, w.cluster.Channels[e.Channel].Parts)
+			m = record.Manifest{Exchange: e, Follower: true, Form: record.Blocking, To: m.Last + 1, Parts: parts}
 		}
 	}
 }
@@ -132,7 +132,7 @@ func (w *watcher) askAnyhow(ctx context.Context, channel int32) {
 	if edge == 0 {
 		return
 	}
-	m := record.Manifest{Exchange: record.Exchange{Node: w.anyPackager(channel), Channel: channel}, DASH: rand.N(4) == 0}
+	m := record.Manifest{Exchange: record.Exchange{Node: w.anyPackager(), Channel: channel}, DASH: rand.N(4) == 0}
 	past := max(oldest, edge-rand.Int64N(40))
 	switch draw := rand.N(10); {
 	case draw == 0:
@@ -189,6 +189,9 @@ func (w *watcher) path(m record.Manifest) string {
 	middle := func(slot int64) string { return ch.Start(slot).Add(ch.Segment() / 2).UTC().Format(time.RFC3339Nano) }
 	switch m.Form {
 	case record.Blocking:
+		if m.Parts > 0 {
+			return fmt.Sprint(path, "?_HLS_msn=", m.To, "&_HLS_part=", m.Parts-1)
+		}
 		return fmt.Sprint(path, "?_HLS_msn=", m.To)
 	case record.Event:
 		return path + "?start=" + middle(m.From)
@@ -209,13 +212,13 @@ func (w *watcher) ask(ctx context.Context, client *http.Client, m *record.Manife
 	if m.DASH {
 		l, err = parseDASH(body, w.cluster.Channels[m.Channel], *m)
 	} else {
-		l, err = parseHLS(body, m.Track)
+		l, err = parseHLS(body, m.Track, w.cluster.Channels[m.Channel].Parts)
 	}
 	if err != nil {
 		m.Problem = err.Error()
 		return
 	}
-	m.First, m.Last, m.Type = l.first, l.last, l.kind
+	m.First, m.Last, m.Open, m.Type, m.Breaks = l.first, l.last, l.open, l.kind, l.breaks
 	w.notice(ctx, *m, l.entries)
 }
 
@@ -245,7 +248,7 @@ func (w *watcher) notice(ctx context.Context, m record.Manifest, entries []recor
 		return
 	}
 	w.out.Add(func(r *record.Record) { r.Sightings = append(r.Sightings, fresh...) })
-	if m.Last > previous {
+	if m.Last > previous || fresh[len(fresh)-1].Part && m.Track == 0 {
 		w.hops.TryGo(func() error { w.askAnyhow(ctx, m.Channel); return nil })
 	}
 	for _, s := range fresh {

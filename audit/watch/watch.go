@@ -177,6 +177,8 @@ func (w *watcher) packager(region int, channel int32) int32 {
 	return int32(nodes[int(channel)%len(nodes)])
 }
 
-func (w *watcher) anyPackager(channel int32) int32 {
-	return w.packager(rand.N(len(w.packagers)), channel)
+// anyPackager may be one of the channel's homes, or a guest.
+func (w *watcher) anyPackager() int32 {
+	nodes := w.packagers[rand.N(len(w.packagers))]
+	return int32(nodes[rand.N(len(nodes))])
 }

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
 	"lockstep/test/sample"
 )
 
@@ -22,6 +22,7 @@ type load struct {
 	channels  []*config.Channel
 	tracks    []track
 	receivers []receiver
+	live      bool // each slot is sent at its time
 
 	bytes atomic.Int64 // to one receiver
 	mu    sync.Mutex
@@ -120,7 +121,7 @@ func (l *load) sendSegment(ctx context.Context, t track, slot timeline.Slot) err
 	}
 	var await func(int)
 	ready := time.Now()
-	if *live {
+	if l.live {
 		ready = t.channel.Start(slot + 1)
 		await = func(i int) {
 			time.Sleep(time.Until(t.channel.Start(slot).Add(t.channel.Duration() * time.Duration(i+1) / time.Duration(len(pieces)))))

@@ -23,7 +23,7 @@ import (
 var (
 	dir      = flag.String("dir", os.TempDir(), "a folder on the disk to use")
 	channels = flag.Int("channels", 400, "channels of six tracks")
-	slots    = flag.Int64("slots", 20, "slots to measure, after two of warm-up")
+	slots    = flag.Int64("slots", 20, "slots to measure, after three of warm-up")
 	size     = flag.Int("size", 0, "bytes in every segment, at 25 frames a second; 0 for the reference ladder and rates")
 	scale    = flag.Float64("scale", 0.05, "bitrate scale of the reference ladder")
 	clients  = flag.Int("clients", 64, "connections to each receiver; with -chunks, one for each track")
@@ -41,7 +41,7 @@ var (
 	peerPid  = flag.Int("peer-pid", 0, "its process")
 )
 
-const warmUp = 2 // slots
+const warmUp = 3 // slots
 
 func main() {
 	flag.Parse()
@@ -60,9 +60,13 @@ func main() {
 // measure sends the segments and prints what each receiver spent on it. settle returns when the
 // receivers have finished with that many slots.
 func measure(ctx context.Context, l *load, settle func(slots int64) error) error {
+	// Until a site has shown for a slot or two of real time that its encoder delivers, stores send each other
+	// their copies. Flat out, that would last for much of the run.
+	l.live = true
 	if err := l.send(ctx, 0, warmUp); err != nil {
 		return err
 	}
+	l.live = *live
 	before, err := usageOf(l.receivers)
 	if err != nil {
 		return err

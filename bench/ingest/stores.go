@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
 	"lockstep/internal/store"
 	"lockstep/internal/store/storenode"
 )
@@ -83,6 +83,8 @@ func prepare(ctx context.Context, folder string, port int) (*local.Cluster, erro
 	cfg.Channels = makeChannels()
 	// Flat out, the frames' times run ahead of the host's clock.
 	cfg.MaxSourceSkew = time.Hour
+	// Nothing archives. With a longer span the whole run would be the ring's first lap, whose page faults are paid once.
+	cfg.ArchiveSpan = 1
 	file := filepath.Join(folder, "cluster.yaml")
 	if cfg, err = local.Save(file, cfg); err != nil {
 		return nil, err

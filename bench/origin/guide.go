@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/timeline"
 )
 
 const zipfExponent = 1.1

@@ -8,10 +8,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
 )
 
-const heldViewers = 15_000
+const (
+	heldViewers  = 15_000
+	perHandshake = 2500 * time.Microsecond // of one core, at the pace of the packager's door
+)
 
 // held has every viewer follow one channel, so that one slot's arrival releases them all.
 func (b *bench) held(ctx context.Context) error {
@@ -20,7 +23,7 @@ func (b *bench) held(ctx context.Context) error {
 			return err
 		}
 		for range b.rounds {
-			for _, v := range []variant{netHTTP, product} {
+			for _, v := range b.variants() {
 				if err := errors.Join(s.run(ctx, v), s.holdCrowd(ctx, v.name)); err != nil {
 					return err
 				}
@@ -36,7 +39,11 @@ func (s *stage) holdCrowd(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	from := ch.SlotAt(time.Now()) + 1 // by its end, everyone has connected
+	connected := time.Now()
+	if s.protocol != plainHTTP {
+		connected = connected.Add(heldViewers * perHandshake / time.Duration(s.server.count()))
+	}
+	from := ch.SlotAt(connected) + 1 // by its end, everyone has connected
 	to := from + timeline.Slot(s.length/ch.Duration())
 	answered := make([]delays, to-from) // from the slot's end
 	var watching errgroup.Group

@@ -5,33 +5,45 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
+	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/outcome"
-	"lockstep/internal/picture"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/standin/picture"
 )
 
 const (
 	historyChannels = 40
-	recordingSlots  = 300 // ten minutes
-	recordings      = 20  // in a round
+	recordingSlots  = 300             // ten minutes
+	recordings      = 20              // in a round
+	recoverAfter    = 5 * time.Second // for the nodes to link up, and the packager to read its archive
 )
 
 // history restarts a packager, with an empty disk, in a cluster whose channels are old. Those channels'
-// past is gaps, since nothing fed them then. So the packager alone also has a channel whose archive
-// lists media for every slot of that age; of that archive only indexes and init segments are made.
+// past is gaps, since nothing fed them then. So there is also an ended channel whose archive lists
+// media for every slot of that age; of that archive only indexes and init segments are made.
 func (b *bench) history(ctx context.Context) error {
 	for _, age := range []time.Duration{time.Hour, 14 * 24 * time.Hour} {
-		err := b.onStage(ctx, setting{channels: historyChannels, scale: smallScale, age: age}, func(s *stage) error {
-			recorded := local.ReferenceChannel(historyChannels, smallScale, time.Now().Add(-age))
-			recorded.End = recorded.SlotAt(time.Now().Add(-6*time.Minute)) / s.view.ArchiveSpan * s.view.ArchiveSpan
-			s.view.Channels = append(s.view.Channels, recorded)
-			err := writeIndexes(s.view.Regions[0].Archive.Dir, recorded, s.view.ArchiveSpan)
+		recorded := local.ReferenceChannel(historyChannels, smallScale, time.Now().Add(-age))
+		recorded.End = recorded.SlotAt(time.Now().Add(-6*time.Minute)) / config.DefaultArchiveSpan * config.DefaultArchiveSpan
+		set := setting{
+			channels: historyChannels, scale: smallScale, age: age,
+			edit: func(c *config.Cluster) { c.Channels = append(c.Channels, recorded) },
+			archived: func(ctx context.Context, s *stage) error {
+				if err := writeIndexes(s.view.Regions[0].Archive.Dir, recorded, s.view.ArchiveSpan); err != nil {
+					return err
+				}
+				return s.vouchFor(ctx, recorded)
+			},
+		}
+		err := b.onStage(ctx, set, func(s *stage) (err error) {
 			for round := 0; err == nil && round < b.rounds; round++ {
 				err = s.restartAndRead(ctx, fmt.Sprintf("%.0f hours", age.Hours()), recorded)
 			}
@@ -44,6 +56,38 @@ func (b *bench) history(ctx context.Context) error {
 	return nil
 }
 
+// rebuild starts the cluster as after the loss of every store's disk. Formatted stores would decide
+// gaps for the slots that the archive has.
+func (s *stage) rebuild(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	for _, store := range s.view.Groups()[0].AllStores() {
+		if err := os.RemoveAll(store.Data); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(s.startSites(), s.launch(product)); err != nil {
+		return err
+	}
+	time.Sleep(recoverAfter)
+	if output, err := exec.CommandContext(ctx, program("lockstep"), "recover", "--yes", "--dir", s.dir).CombinedOutput(); err != nil {
+		return fmt.Errorf("lockstep recover: %w\n%s", err, output)
+	}
+	return s.AwaitLive(ctx)
+}
+
+// vouchFor confirms the made-up history, which no store could bear out and which has no media to copy.
+func (s *stage) vouchFor(ctx context.Context, recorded *config.Channel) error {
+	creds, err := pki.Load(s.view.Credentials, pki.OperatorName)
+	if err != nil {
+		return err
+	}
+	if _, err = audit.ConfirmOwner(ctx, s.view, s.view.Regions[0], creds); err == nil {
+		_, err = audit.ConfirmHistory(ctx, s.view, s.view.Regions[0], creds, recorded)
+	}
+	return err
+}
+
 func (s *stage) restartAndRead(ctx context.Context, name string, recorded *config.Channel) error {
 	if err := s.launch(product); err != nil {
 		return err
@@ -52,7 +96,7 @@ func (s *stage) restartAndRead(ctx context.Context, name string, recorded *confi
 	if err := awaitListening(ctx, s.packager, s.self.Viewers); err != nil {
 		return err
 	}
-	g := newGuide(s.Config.Channels)
+	g := newGuide(s.Config.Channels[:historyChannels])
 	err := s.crowd(ctx, s.self.Viewers, len(g.playlists), func(v *viewer) error {
 		_, err := g.playlists[v.number].poll(v)
 		return err
@@ -97,8 +141,8 @@ func writeIndexes(dir string, ch *config.Channel, span int64) (err error) {
 	}
 	for track := range ch.Tracks {
 		init := picture.Init(ch, track)
-		write(object.InitKey(ch, track), init)
-		write(object.InitDigestKey(ch, track), []byte(outcome.Of(init).Digest.String()+"\n"))
+		write(object.InitKey(ch, track, outcome.Digest{}), init)
+		write(object.InitChecksumKey(ch, track), []byte(outcome.ChecksumOf(init).String()+"\n"))
 	}
 	for from := ch.First; from < ch.End; {
 		x := object.Index{Fingerprint: ch.Fingerprint(), Span: span, From: from, To: object.SpanEnd(ch, span, from, 1)}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/local"
+	"lockstep/internal/operator/local"
 )
 
 // The viewers poll at a steady rate, so that a slower answer does not lighten the load.

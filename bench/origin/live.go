@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 )
 
 // liveViewers is what the viewers of the live edge saw.
@@ -45,7 +45,7 @@ func (p *playlist) read(v *viewer, n int64) error {
 
 // checkSegment holds the last answer's bytes against its ETag, which is the digest that the stores decided.
 func (v *viewer) checkSegment(path string, body []byte) error {
-	if want := `"` + outcome.Of(body).Digest.String() + `"`; string(v.etag) != want {
+	if want := `"` + outcome.ChecksumOf(body).String() + `"`; string(v.etag) != want {
 		return fmt.Errorf("%s has the digest %s and the ETag %s", path, want, v.etag)
 	}
 	return nil

@@ -22,7 +22,7 @@ import (
 	"syscall"
 	"time"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 )
 
 type benchCase struct {
@@ -34,6 +34,7 @@ var cases = []benchCase{
 	{"playlists", "polled playlists for each core, against nginx", (*bench).playlists},
 	{"segments", "cached segments for each core, against nginx", (*bench).segments},
 	{"held", "memory and delay of 15,000 blocking reloads", (*bench).held},
+	{"rush", "15,000 viewers at once, at real size, on two cores", (*bench).rush},
 	{"leases", "the question alone against leases, direct and behind nginx", (*bench).leases},
 	{"rewind", "live viewers during a storm of rewinds", (*bench).rewind},
 	{"history", "start-up and manifests with an hour and with 14 days of history", (*bench).history},
@@ -48,6 +49,8 @@ type bench struct {
 	span             int64
 	seed             uint64
 	dir, profiles    string
+	protocol         protocol
+	alone            bool
 
 	// The server under test, the rest of the cluster and the viewers each have their own processors.
 	server, cluster, viewers cpus
@@ -66,7 +69,9 @@ func (c cpus) pin(argv ...string) []string {
 }
 
 func main() {
-	var b bench
+	b := bench{protocol: plainHTTP}
+	flag.Var(&b.protocol, "protocol", "http, tls or h2, in the cases playlists, segments, held and rush")
+	flag.BoolVar(&b.alone, "alone", false, "leave out the packager with net/http")
 	flag.IntVar(&b.rounds, "rounds", 3, "times that each figure is measured")
 	flag.IntVar(&b.channels, "channels", 400, "channels, in the cases playlists, leases and channels")
 	flag.Float64Var(&b.scale, "bitrate-scale", 0.002, "in the case channels")
@@ -100,7 +105,7 @@ func (b *bench) run(ctx context.Context, names []string) (err error) {
 	}
 	defer os.RemoveAll(b.dir)
 	for _, argv := range [][]string{
-		{"go", "build", "-o", program(""), "./cmd/lockstep", "./experiments/packager"},
+		{"go", "build", "-o", program(""), "./cmd/lockstep", "./experiments/packager", "./experiments/viewerfloor"},
 		{"taskset", "-a", "-p", "-c", b.viewers.String(), strconv.Itoa(os.Getpid())},
 	} {
 		if output, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); err != nil {

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/local"
+	"lockstep/internal/operator/local"
 )
 
 const (
@@ -20,7 +20,7 @@ func (b *bench) playlists(ctx context.Context) error {
 			return err
 		}
 		for range b.rounds {
-			for _, v := range []variant{netHTTP, product} {
+			for _, v := range b.variants() {
 				if err := s.run(ctx, v); err != nil {
 					return err
 				}
@@ -28,7 +28,7 @@ func (b *bench) playlists(ctx context.Context) error {
 					return err
 				}
 			}
-			if err := s.pollNginx(ctx); err != nil {
+			if err := s.pollRivals(ctx); err != nil {
 				return err
 			}
 		}
@@ -42,7 +42,7 @@ func (s *stage) awaitWindow(ctx context.Context) error {
 	return sleep(ctx, time.Until(ch.Start(ch.First+s.Config.Window))+time.Second)
 }
 
-func (s *stage) pollNginx(ctx context.Context) error {
+func (s *stage) pollRivals(ctx context.Context) error {
 	files := map[string][]byte{}
 	err := s.crowd(ctx, s.self.Viewers, 1, func(v *viewer) error {
 		for _, p := range newGuide(s.Config.Channels).playlists {
@@ -62,13 +62,16 @@ func (s *stage) pollNginx(ctx context.Context) error {
 		{"nginx, static file", s.staticFiles(files, "off"), true},
 		{"nginx, plain cache", s.plainCache, false},
 	} {
-		if err == nil {
+		if inClear := s.protocol == plainHTTP; err == nil && (peer.forward || inClear) { // the cache speaks no TLS to the packager
 			err = s.withNginx(ctx, peer.block, func(p *local.Process, address string) error {
 				return s.pollFlatOut(ctx, peer.name, p, address, peer.forward)
 			})
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.withFloor(ctx, files, func(p *local.Process, address string) error { return s.pollFlatOut(ctx, "floor", p, address, true) })
 }
 
 // pollFlatOut saturates a server with polls. Only if forward is set must its answers never go back.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/local"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/operator/local"
 )
 
 const (
@@ -22,7 +22,7 @@ func (b *bench) segments(ctx context.Context) error {
 	return b.onStage(ctx, setting{channels: segmentChannels, scale: 1}, func(s *stage) error {
 		for range b.rounds {
 			var files map[string][]byte
-			for _, v := range []variant{netHTTP, product} {
+			for _, v := range b.variants() {
 				err := s.run(ctx, v)
 				if err == nil {
 					files, err = s.newestSegments(ctx)
@@ -35,8 +35,11 @@ func (b *bench) segments(ctx context.Context) error {
 				}
 			}
 			err := s.withNginx(ctx, s.staticFiles(files, "on"), func(p *local.Process, address string) error {
-				return s.readFlatOut(ctx, "nginx, sendfile", p, address, files)
+				return s.readFlatOut(ctx, "nginx, static file", p, address, files)
 			})
+			if err == nil {
+				err = s.withFloor(ctx, files, func(p *local.Process, address string) error { return s.readFlatOut(ctx, "floor", p, address, files) })
+			}
 			if err != nil {
 				return err
 			}

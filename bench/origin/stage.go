@@ -12,13 +12,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/drill/relay"
-	"lockstep/internal/local"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
 	"lockstep/internal/packager/packagernode"
-	"lockstep/internal/pki"
-	"lockstep/test/nginx"
+	"lockstep/internal/verify/drill/relay"
 )
 
 // roundTrips is how far the reference load puts a region from each site.
@@ -31,6 +30,8 @@ type setting struct {
 	age      time.Duration // of the channels; what lies before the cluster's start is gaps
 	far      bool          // the packager is roundTrips away from the sites
 	edit     func(*config.Cluster)
+	// archived makes up an archive. The cluster then starts as one that is rebuilt from that.
+	archived func(context.Context, *stage) error
 }
 
 // stage is a running cluster with one region of one packager, which reads a cluster file of its own.
@@ -57,6 +58,14 @@ var (
 	noLeases = variant{"question alone", []string{"-no-leases"}}
 )
 
+// variants returns the servers for viewers to compare. The product is last.
+func (b *bench) variants() []variant {
+	if b.alone {
+		return []variant{product}
+	}
+	return []variant{netHTTP, product}
+}
+
 // onStage runs a cluster, with the product as its packager, for as long as use takes.
 func (b *bench) onStage(ctx context.Context, set setting, use func(*stage) error) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -78,10 +87,19 @@ func (b *bench) onStage(ctx context.Context, set setting, use func(*stage) error
 	for _, p := range s.Processes {
 		p.Argv = b.cluster.pin(p.Argv...)
 	}
-	if err := errors.Join(s.Processes.Where(func(n config.Node) bool { return n.Role != "packager" }).Start(), s.run(ctx, product)); err != nil {
+	if set.archived == nil {
+		err = errors.Join(s.startSites(), s.run(ctx, product))
+	} else if err = set.archived(ctx, s); err == nil {
+		err = s.rebuild(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	return errors.Join(use(s), s.Processes.Failure())
+}
+
+func (s *stage) startSites() error {
+	return s.Processes.Where(func(n config.Node) bool { return n.Role != "packager" }).Start()
 }
 
 func (s *stage) layOut(set setting) error {
@@ -94,6 +112,7 @@ func (s *stage) layOut(set setting) error {
 	if err != nil {
 		return err
 	}
+	s.protocol.secure(c)
 	if set.edit != nil {
 		set.edit(c)
 	}
@@ -158,51 +177,6 @@ func (s *stage) status(ctx context.Context) (status packagernode.Status, err err
 		err = json.Unmarshal(body, &status)
 	}
 	return status, err
-}
-
-// withNginx runs nginx, on the server's processors, for as long as use takes.
-func (s *stage) withNginx(ctx context.Context, block func(listen string) (string, error), use func(*local.Process, string) error) error {
-	dir, listen := filepath.Join(s.dir, "nginx"), s.address(1)
-	defer os.RemoveAll(dir)
-	text, err := block(listen)
-	if err != nil {
-		return err
-	}
-	p, err := nginx.New(dir, s.server.count(), text)
-	if err != nil {
-		return err
-	}
-	p.Argv = s.server.pin(p.Argv...)
-	if err := p.Start(); err != nil {
-		return err
-	}
-	defer p.Stop()
-	if err := awaitListening(ctx, p, listen); err != nil {
-		return err
-	}
-	return use(p, listen)
-}
-
-// reuseport spreads the connections evenly over nginx's workers.
-func (s *stage) shippedCache(listen string) (string, error) {
-	return nginx.Shipped(".", listen+" reuseport backlog=8192", s.self.Viewers, s.self.Viewers)
-}
-
-func (s *stage) plainCache(listen string) (string, error) {
-	return nginx.Plain(listen+" reuseport", s.self.Viewers), nil
-}
-
-// staticFiles returns an http block that serves the given bodies by their paths.
-func (s *stage) staticFiles(bodies map[string][]byte, sendfile string) func(string) (string, error) {
-	return func(listen string) (string, error) {
-		root := filepath.Join(s.dir, "nginx", "root")
-		for path, body := range bodies {
-			if err := errors.Join(os.MkdirAll(filepath.Dir(root+path), 0o750), os.WriteFile(root+path, body, 0o600)); err != nil {
-				return "", err
-			}
-		}
-		return fmt.Sprintf("sendfile %s; tcp_nopush on; open_file_cache max=4000; server { listen %s reuseport; root %s; }", sendfile, listen, root), nil
-	}
 }
 
 func awaitListening(ctx context.Context, p *local.Process, address string) error {

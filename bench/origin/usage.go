@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/local"
+	"lockstep/internal/operator/local"
 )
 
 // cpuSeconds returns the user and system time of some processes and their children, such as nginx's workers.

@@ -9,47 +9,67 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/base/buffers"
 	"lockstep/internal/packager/web"
 )
 
-// viewer is one HTTP/1.1 connection. It parses by hand, since net/http's client costs several times
+// viewer is one connection. It parses HTTP/1.1 by hand, since net/http's client costs several times
 // what the servers under test do.
 type viewer struct {
 	*rand.Rand
-	number    int
-	conn      net.Conn
-	in        *bufio.Reader
-	out, body []byte
-	etag      []byte // of the last answer
-	headers   string // each with its line's end
+	number       int
+	socket, conn net.Conn
+	streams      *streams // nil but for HTTP/2
+	in           *bufio.Reader
+	out          []byte
+	body         bytes.Buffer
+	etag         []byte // of the last answer
+	headers      string // each with its line's end
 }
 
-func (b *bench) dial(address string, number int) (*viewer, error) {
-	conn, err := net.Dial("tcp", address)
-	if err != nil {
+func (b *bench) dial(ctx context.Context, address string, number int) (v *viewer, err error) {
+	v = &viewer{Rand: rand.New(rand.NewPCG(b.seed, uint64(number))), number: number}
+	if v.socket, err = (&net.Dialer{}).DialContext(ctx, "tcp", address); err != nil {
 		return nil, err
 	}
-	random := rand.New(rand.NewPCG(b.seed, uint64(number)))
-	return &viewer{Rand: random, number: number, conn: conn, in: bufio.NewReaderSize(conn, 2048)}, nil
+	if v.conn, err = b.protocol.shake(ctx, v.socket); err != nil {
+		v.close()
+		return nil, err
+	}
+	if v.in = bufio.NewReaderSize(v.conn, 2048); b.protocol == overHTTP2 {
+		v.streams = newStreams(v.in)
+	}
+	return v, nil
 }
+
+func (v *viewer) close() { _ = v.socket.Close() }
 
 // request returns an answer whose body is good until the next.
 func (v *viewer) request(target string) (status int, body []byte, err error) {
+	v.body.Reset()
+	status, err = v.stream(target, &v.body)
+	return status, v.body.Bytes(), err
+}
+
+// stream writes an answer's body as it comes.
+func (v *viewer) stream(target string, body io.Writer) (status int, err error) {
+	if v.streams != nil {
+		return v.streams.request(v, target, body)
+	}
 	v.out = append(append(append(v.out[:0], "GET "...), target...), " HTTP/1.1\r\nHost: origin\r\n"...)
 	v.out = append(append(v.out, v.headers...), "\r\n"...)
 	if _, err := v.conn.Write(v.out); err != nil {
-		return 0, nil, err
+		return 0, err
 	}
 	length := 0
 	for {
 		line, err := v.in.ReadSlice('\n')
 		if err != nil {
-			return 0, nil, fmt.Errorf("%s: %w", target, err)
+			return 0, fmt.Errorf("%s: %w", target, err)
 		}
 		if line = bytes.TrimSpace(line); len(line) == 0 {
 			break
@@ -61,9 +81,15 @@ func (v *viewer) request(target string) (status int, body []byte, err error) {
 			status, _ = web.Number(rest[:min(3, len(rest))])
 		}
 	}
-	v.body = slices.Grow(v.body[:0], length)[:length]
-	_, err = io.ReadFull(v.in, v.body)
-	return status, v.body, err
+	piece := buffers.Get(min(length, 256<<10))
+	defer buffers.Put(piece)
+	for length > 0 && err == nil {
+		var n int
+		n, err = v.in.Read(piece[:min(length, len(piece))])
+		_, _ = body.Write(piece[:n]) // to memory or a hash
+		length -= n
+	}
+	return status, err
 }
 
 // get is request, and takes any status but 200 for an error.
@@ -72,20 +98,25 @@ func (v *viewer) get(target string) ([]byte, error) {
 	if err == nil && status != http.StatusOK {
 		err = fmt.Errorf("%s: %d %.200s", target, status, body)
 	}
-	return body, err
+	if err != nil {
+		return nil, unserved{err}
+	}
+	return body, nil
 }
 
 // crowd connects so many viewers, and returns when each has watched or one has failed.
 func (b *bench) crowd(ctx context.Context, address string, viewers int, watch func(*viewer) error) error {
 	group, ctx := errgroup.WithContext(ctx)
+	dialling := make(chan struct{}, 64) // so few that none waits long enough to be refused
 	for i := 0; i < viewers && ctx.Err() == nil; i++ {
-		v, err := b.dial(address, i)
+		dialling <- struct{}{}
 		group.Go(func() error {
-			if err != nil {
+			v, err := b.dial(ctx, address, i)
+			if <-dialling; err != nil {
 				return err
 			}
-			defer v.conn.Close()
-			defer context.AfterFunc(ctx, func() { _ = v.conn.Close() })()
+			defer v.close()
+			defer context.AfterFunc(ctx, v.close)()
 			return watch(v)
 		})
 	}

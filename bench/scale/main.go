@@ -23,8 +23,8 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/drill"
-	"lockstep/internal/drill/cost"
+	"lockstep/internal/verify/drill"
+	"lockstep/internal/verify/drill/cost"
 )
 
 var (

@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"lockstep/internal/drill"
-	"lockstep/internal/drill/cost"
-	"lockstep/internal/judge"
+	"lockstep/internal/verify/drill"
+	"lockstep/internal/verify/drill/cost"
+	"lockstep/internal/verify/judge"
 )
 
 // result is one run.

@@ -13,9 +13,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/archive"
+	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 )
 
 // verifyAtOnce is how many channels are read at a time.
@@ -23,20 +23,34 @@ const verifyAtOnce = 4
 
 type archiveCmd struct {
 	clusterFlags
-	Region   []string `help:"Which regions' archives (default: all). A folder must be reachable from this machine."`
+	Region   []string `help:"Which regions' archives (default: all). Except for list, a folder must be reachable from this machine."`
 	Channels []string `name:"channel" help:"Which channels (default: all)."`
 
+	List    archiveListCmd    `cmd:"" help:"Show what is recorded, with its gaps, holds and takedowns. It asks the packagers, and reads no media."`
 	Verify  archiveVerifyCmd  `cmd:"" help:"Read every byte and report what is missing or damaged. It writes nothing."`
 	Repair  archiveRepairCmd  `cmd:"" help:"Verify, and rewrite what is missing or damaged from other regions or the stores."`
-	Salvage archiveSalvageCmd `cmd:"" help:"Let recording go on past listed segments whose every copy is lost."`
+	Confirm archiveConfirmCmd `cmd:"" help:"Vouch for what an archive cannot prove: a shorter retention, a lost history, or its owner."`
+	Salvage archiveSalvageCmd `cmd:"" help:"Give up listed segments whose every copy is lost, so that stores can free what follows."`
 	Abandon archiveAbandonCmd `cmd:"" help:"Give up a region's history before a time, when the stores have freed slots that no region has."`
 }
 
-// pick returns the regions and channels that the flags name.
-func (c *archiveCmd) pick(cluster *config.Cluster) ([]config.Region, []*config.Channel, error) {
+// archiveScope is what a subcommand works on.
+type archiveScope struct {
+	cluster  *config.Cluster
+	creds    audit.Credentials
+	regions  []config.Region
+	channels []*config.Channel
+}
+
+// pick returns the running cluster, and those of its regions and channels that the flags name.
+func (c *archiveCmd) pick() (archiveScope, error) {
+	cluster, creds, err := c.operator()
+	if err != nil {
+		return archiveScope{}, err
+	}
 	regions, badRegion := named("region", c.Region, cluster.Regions, func(r config.Region) string { return r.Name })
 	channels, badChannel := named("channel", c.Channels, cluster.Channels, func(ch *config.Channel) string { return ch.Name })
-	return regions, channels, errors.Join(badRegion, badChannel)
+	return archiveScope{cluster, creds, regions, channels}, errors.Join(badRegion, badChannel)
 }
 
 func named[T any](kind string, names []string, all []T, nameOf func(T) string) ([]T, error) {
@@ -71,11 +85,7 @@ func (c *archiveRepairCmd) Run(ctx context.Context, of *archiveCmd) error {
 }
 
 func (f *auditFlags) audit(ctx context.Context, of *archiveCmd, repair bool) error {
-	cluster, creds, err := of.operator()
-	if err != nil {
-		return err
-	}
-	regions, channels, err := of.pick(cluster)
+	on, err := of.pick()
 	if err != nil {
 		return err
 	}
@@ -85,12 +95,12 @@ func (f *auditFlags) audit(ctx context.Context, of *archiveCmd, repair bool) err
 	)
 	audits, ctx := errgroup.WithContext(ctx)
 	audits.SetLimit(verifyAtOnce)
-	for _, region := range regions {
-		verifier, err := archive.NewVerifier(cluster, region, creds, repair)
+	for _, region := range on.regions {
+		verifier, err := audit.NewVerifier(ctx, on.cluster, region, on.creds, repair)
 		if err != nil {
 			return fmt.Errorf("%s: %w", region.Name, err)
 		}
-		for _, ch := range channels {
+		for _, ch := range on.channels {
 			audits.Go(func() error {
 				report, err := verifier.Verify(ctx, ch)
 				if err != nil {
@@ -113,17 +123,26 @@ func (f *auditFlags) audit(ctx context.Context, of *archiveCmd, repair bool) err
 	case repair:
 		return fmt.Errorf("objects that could not be repaired: %d", broken)
 	}
-	return fmt.Errorf("objects missing or damaged: %d; run lockstep archive repair", broken)
+	return fmt.Errorf("objects missing, damaged or unlike another region's: %d; run lockstep archive repair", broken)
 }
 
-func printAudit(ch *config.Channel, r archive.Report) {
+func printAudit(ch *config.Channel, r audit.Report) {
 	if r.From == r.To {
 		fmt.Printf("%s %s: nothing is recorded\n", r.Region, r.Channel)
-		return
+	} else {
+		fmt.Printf("%s %s: %s to %s, %d objects, %s, %d slots with a gap\n", r.Region, r.Channel,
+			ch.Start(r.From).UTC().Format(time.RFC3339), ch.Start(r.To).UTC().Format(time.RFC3339),
+			r.Objects, humanize.IBytes(uint64(r.Bytes)), r.GapSlots)
 	}
-	fmt.Printf("%s %s: %s to %s, %d objects, %s, %d slots with a gap\n", r.Region, r.Channel,
-		ch.Start(r.From).UTC().Format(time.RFC3339), ch.Start(r.To).UTC().Format(time.RFC3339),
-		r.Objects, humanize.IBytes(uint64(r.Bytes)), r.GapSlots)
+	if r.Uncompared != "" {
+		fmt.Printf("  not compared with every region: %s\n", r.Uncompared)
+	}
+	if r.HeldSlots > 0 {
+		fmt.Printf("  slots that holds keep before that: %d\n", r.HeldSlots)
+	}
+	if r.TakenDown > 0 {
+		fmt.Printf("  segments taken down: %d\n", r.TakenDown)
+	}
 	if r.Lost > 0 {
 		fmt.Printf("  segments given up as lost: %d\n", r.Lost)
 	}
@@ -144,21 +163,17 @@ type archiveSalvageCmd struct {
 }
 
 func (c *archiveSalvageCmd) Run(ctx context.Context, of *archiveCmd) error {
-	cluster, creds, err := of.operator()
-	if err != nil {
-		return err
-	}
-	regions, channels, err := of.pick(cluster)
+	on, err := of.pick()
 	if err != nil {
 		return err
 	}
 	lost := 0
-	for _, region := range regions {
-		verifier, err := archive.NewVerifier(cluster, region, creds, c.Yes)
+	for _, region := range on.regions {
+		verifier, err := audit.NewVerifier(ctx, on.cluster, region, on.creds, c.Yes)
 		if err != nil {
 			return fmt.Errorf("%s: %w", region.Name, err)
 		}
-		for _, ch := range channels {
+		for _, ch := range on.channels {
 			losses, err := verifier.Salvage(ctx, ch)
 			for _, l := range losses {
 				lost++
@@ -188,26 +203,22 @@ func (c *archiveAbandonCmd) Run(ctx context.Context, of *archiveCmd) error {
 	if len(of.Region) == 0 || len(of.Channels) == 0 {
 		return errors.New("name what to give up with --region and --channel")
 	}
-	cluster, err := of.load()
+	on, err := of.pick()
 	if err != nil {
 		return err
 	}
-	regions, channels, err := of.pick(cluster)
-	if err != nil {
-		return err
-	}
-	for _, region := range regions {
-		for _, ch := range channels {
+	for _, region := range on.regions {
+		for _, ch := range on.channels {
 			// Stores free whole spans, so that is where recording can go on.
-			from := ch.Start(object.SpanStart(ch, cluster.ArchiveSpan, ch.SlotAt(c.Before))).UTC().Format(time.RFC3339)
-			switch abandoned, err := archive.Abandon(ctx, cluster, region, ch, c.Before); {
+			from := ch.Start(object.SpanStart(ch, on.cluster.ArchiveSpan, ch.SlotAt(c.Before))).UTC().Format(time.RFC3339)
+			switch abandoned, err := audit.Abandon(ctx, on.cluster, region, on.creds, ch, c.Before); {
 			case err != nil:
 				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
 			case abandoned:
-				fmt.Printf("%s %s: recording goes on from %s\n", region.Name, ch.Name, from)
+				fmt.Printf("%s %s: all before %s is given up\n", region.Name, ch.Name, from)
 			default:
 				return fmt.Errorf("%s %s is recorded up to %s, where that time's span starts; "+
-					"if a lost segment stops it there, run lockstep archive salvage", region.Name, ch.Name, from)
+					"if a segment is lost there, run lockstep archive salvage", region.Name, ch.Name, from)
 			}
 		}
 	}

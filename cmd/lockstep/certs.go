@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
-	"lockstep/internal/config"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
 )
 
 type certsCmd struct {
@@ -41,18 +41,18 @@ type certsRenewCmd struct {
 
 func (c *certsRenewCmd) Run(certs *certsCmd) error {
 	renew := func(dir string, cluster *config.Cluster) error { return pki.Renew(dir, cluster, c.Names...) }
-	return certs.change(renew, "Copy each <name>.pem to its node, which picks it up without a restart.")
+	return certs.change(renew, "Copy each <name>.pem to its holder, Prometheus included. Nodes pick theirs up without a restart.")
 }
 
 type certsAddCmd struct{}
 
 func (certsAddCmd) Run(certs *certsCmd) error {
 	add := func(dir string, _ *config.Cluster) error { return pki.AddAuthority(dir) }
-	return certs.change(add, "Copy ca.pem to every node, and only then run `lockstep certs renew`.")
+	return certs.change(add, "Copy ca.pem to every node, encoder, operator and Prometheus, and only then run `lockstep certs renew`.")
 }
 
 type certsRetireCmd struct{}
 
 func (certsRetireCmd) Run(certs *certsCmd) error {
-	return certs.change(pki.RetireAuthority, "Once every node has its renewed <name>.pem, copy ca.pem to all of them.")
+	return certs.change(pki.RetireAuthority, "Once every holder has its renewed <name>.pem, Prometheus included, copy ca.pem to all of them.")
 }

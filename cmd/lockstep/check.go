@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"lockstep/internal/judge"
-	"lockstep/internal/judge/watch"
+	"lockstep/internal/verify/judge"
+	"lockstep/internal/verify/judge/watch"
 )
 
 type checkCmd struct {

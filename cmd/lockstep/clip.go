@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -13,21 +12,32 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
 
-	"lockstep/internal/clip"
+	"lockstep/internal/archive/clip"
+	"lockstep/internal/base/when"
 )
 
 const clipTime = "2006-01-02T15:04:05.000Z07:00"
 
 type clipCmd struct {
 	clusterFlags
-	Origin  string    `placeholder:"URL" help:"A packager or a cache before one (default: the cluster's first packager)."`
-	Channel string    `required:"" help:"The channel."`
-	Start   time.Time `required:"" placeholder:"TIME" help:"RFC 3339. The clip holds the whole slots that overlap the range."`
-	End     time.Time `required:"" placeholder:"TIME" help:"RFC 3339."`
-	Video   string    `placeholder:"TRACK" help:"The video track (default: the highest bitrate)."`
-	Audio   string    `placeholder:"TRACK" help:"The audio track (default: the first)."`
-	Output  string    `short:"o" required:"" type:"path" placeholder:"FILE" help:"The MP4 file to write. It appears only once it is whole."`
-	Force   bool      `help:"Replace the file if it exists."`
+	Origin  string  `placeholder:"URL" help:"A packager or a cache before one (default: the cluster's first packager)."`
+	Channel string  `required:"" help:"The channel."`
+	Start   instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. The clip holds the whole slots that overlap the range."`
+	End     instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds."`
+	Video   string  `placeholder:"TRACK" help:"The video track (default: the highest bitrate)."`
+	Audio   string  `placeholder:"TRACK" help:"The audio track (default: the first)."`
+	Output  string  `short:"o" required:"" type:"path" placeholder:"FILE" help:"The MP4 file to write. It appears only once it is whole."`
+	Force   bool    `help:"Replace the file if it exists."`
+}
+
+// instant is a flag that takes a time in any spelling that start= does.
+type instant struct{ at time.Time }
+
+func (i *instant) UnmarshalText(text []byte) (err error) {
+	if i.at, err = when.Parse(string(text)); err != nil {
+		return fmt.Errorf("%q %w", text, err)
+	}
+	return nil
 }
 
 func (c *clipCmd) Run(ctx context.Context) error {
@@ -46,14 +56,10 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	}
 	defer func() { _ = file.Cleanup() }() // does nothing once the file has its name
 
-	out := bufio.NewWriterSize(file, 1<<20)
 	result, err := clip.Export(ctx, clip.Request{
-		Origin: origin, Channel: c.Channel, Start: c.Start, End: c.End, Video: c.Video, Audio: c.Audio, Progress: clipProgress(),
-	}, out)
+		Origin: origin, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio, Progress: clipProgress(),
+	}, file)
 	if err != nil {
-		return err
-	}
-	if err := out.Flush(); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

@@ -1,13 +1,17 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/edition"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
 )
 
 // clusterFlags say which cluster an operator's command is about.
@@ -31,8 +35,22 @@ func (f *clusterFlags) load() (*config.Cluster, error) {
 	return cluster, err
 }
 
-// operator returns the cluster and the operator's credential for it.
+// operator returns the operator's credential, and the cluster as it runs: by the file in force if a
+// store has one with another plan, and otherwise by the operator's own.
 func (f *clusterFlags) operator() (*config.Cluster, *pki.Credentials, error) {
+	known, creds, err := f.offline()
+	if err != nil {
+		return nil, nil, err
+	}
+	cluster := edition.InForce(context.Background(), creds, known, filepath.Dir(f.path()))
+	if cluster != known {
+		fmt.Fprintf(os.Stderr, "%s is not the cluster file in force; using the stores'.\n", f.path())
+	}
+	return cluster, creds, nil
+}
+
+// offline is operator by the operator's own file alone.
+func (f *clusterFlags) offline() (*config.Cluster, *pki.Credentials, error) {
 	cluster, err := f.load()
 	if err != nil {
 		return nil, nil, err

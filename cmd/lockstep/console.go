@@ -7,8 +7,8 @@ import (
 	"net"
 	"strconv"
 
-	"lockstep/internal/config"
-	"lockstep/internal/console"
+	"lockstep/internal/cluster/edition"
+	"lockstep/internal/operator/console"
 )
 
 type consoleCmd struct {
@@ -18,11 +18,11 @@ type consoleCmd struct {
 }
 
 func (c *consoleCmd) Run(ctx context.Context, log *slog.Logger) error {
-	_, creds, err := c.operator()
+	_, creds, err := c.offline()
 	if err != nil {
 		return err
 	}
-	live, err := config.Watch(ctx, c.path(), nil, log)
+	live, err := edition.Follow(ctx, c.path(), log)
 	if err != nil {
 		return err
 	}

@@ -8,23 +8,26 @@ import (
 	"strconv"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/drill"
-	"lockstep/internal/drill/relay"
-	"lockstep/internal/drill/scenario"
+	"go.yaml.in/yaml/v3"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/verify/drill"
+	"lockstep/internal/verify/drill/relay"
+	"lockstep/internal/verify/drill/scenario"
 )
 
 type drillCmd struct {
 	verdictFlags
 	observerFlags
 
-	Scenario string   `arg:"" type:"existingfile" help:"The scenario's YAML file."`
-	Seed     uint64   `help:"Replaces the scenario's seed."`
-	Set      []string `sep:"none" placeholder:"KEY=VALUE" help:"Replaces a value of the scenario, such as channels=40 or cluster.repair_after=1s."`
-	Dir      string   `xor:"where" type:"path" help:"An empty folder that keeps the cluster's files (default: a temporary one)."`
-	Config   string   `xor:"where,build" type:"existingfile" placeholder:"FILE" help:"Use the running cluster of this cluster file. Faults of nodes and links are then left to you."`
-	Binary   string   `xor:"build" type:"existingfile" placeholder:"FILE" help:"Run the nodes from this build of lockstep, to compare builds under one judge."`
-	Start    moment   `placeholder:"TIME" help:"When the scenario's clock starts, in RFC 3339 or Unix seconds, so that several machines can agree."`
+	Scenario  string   `arg:"" type:"existingfile" help:"The scenario's YAML file."`
+	Seed      uint64   `help:"Replaces the scenario's seed."`
+	Set       []string `sep:"none" placeholder:"KEY=VALUE" help:"Replaces a value of the scenario, such as channels=40 or cluster.repair_after=1s."`
+	Dir       string   `xor:"where" type:"path" help:"An empty folder that keeps the cluster's files (default: a temporary one)."`
+	Config    string   `xor:"where,build" type:"existingfile" placeholder:"FILE" help:"Use the running cluster of this cluster file. Faults of nodes and links are then left to you."`
+	Binary    string   `xor:"build" type:"existingfile" placeholder:"FILE" help:"Run the nodes from this build of lockstep, to compare builds under one judge."`
+	Start     moment   `placeholder:"TIME" help:"When the scenario's clock starts, in RFC 3339 or Unix seconds, so that several machines can agree."`
+	Timetable string   `type:"path" placeholder:"FILE" help:"Run nothing. Print the faults that are left to you, and write them to this file for judge --faults. Needs --config, --start and --seed."`
 }
 
 // moment is a time given in RFC 3339 or as Unix seconds.
@@ -49,6 +52,9 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	if c.Config == "" && c.Shard.Of > 1 {
 		return errors.New("--shard needs --config")
 	}
+	if c.Timetable != "" {
+		return c.writeTimetable(s)
+	}
 	record, err := c.createRecord()
 	if err != nil {
 		return err
@@ -62,6 +68,25 @@ func (c *drillCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return errors.New("the drill was stopped before its end")
+}
+
+func (c *drillCmd) writeTimetable(s *scenario.Scenario) error {
+	if c.Config == "" || time.Time(c.Start).IsZero() || c.Seed == 0 {
+		return errors.New("--timetable needs the --config, --start and --seed that the drill will have")
+	}
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	faults, err := (&drill.Drill{Scenario: s, Progress: os.Stdout, Start: time.Time(c.Start)}).Timetable(cluster)
+	if err != nil {
+		return err
+	}
+	text, err := yaml.Marshal(faults)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(c.Timetable, text, 0o644)
 }
 
 func (c *drillCmd) play(ctx context.Context, d *drill.Drill) (*drill.Report, error) {

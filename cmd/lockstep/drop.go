@@ -7,16 +7,30 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/source"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/standin/source"
 )
+
+const sourceTimeout = 10 * time.Second
+
+// source returns the cluster, and a client of its simulated source.
+func (f *clusterFlags) source() (*config.Cluster, source.Client, error) {
+	cluster, creds, err := f.operator()
+	if err != nil {
+		return nil, source.Client{}, err
+	}
+	if cluster.Source == nil {
+		return nil, source.Client{}, errors.New("the cluster file has no source")
+	}
+	return cluster, source.Client{HTTP: creds.Client(cluster.Source.Name), Address: cluster.Source.Address}, nil
+}
 
 type dropCmd struct {
 	clusterFlags
 	Sites   []string      `required:"" placeholder:"SITE" help:"The sites that lose the frames."`
 	Channel []string      `required:"" placeholder:"NAME" help:"The channels whose frames they are."`
 	For     time.Duration `default:"300ms" help:"How long the drop lasts, starting now."`
-	Kind    config.Kind   `placeholder:"video|audio" help:"Drop only this kind of frame."`
+	Kind    config.Kind   `placeholder:"video|audio|text" help:"Drop only this kind of frame."`
 }
 
 func (c *dropCmd) Run(ctx context.Context) error {
@@ -24,16 +38,12 @@ func (c *dropCmd) Run(ctx context.Context) error {
 	if len(c.Sites) == 0 || len(c.Channel) == 0 {
 		return errors.New("--sites and --channel must each name at least one")
 	}
-	cluster, creds, err := c.operator()
+	cluster, client, err := c.source()
 	if err != nil {
 		return err
 	}
-	if cluster.Source == nil {
-		return errors.New("the cluster file has no source")
-	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	client := source.Client{HTTP: creds.Client(cluster.Source.Name), Address: cluster.Source.Address}
 	applied, err := client.Inject(ctx, source.Fault{Action: source.Drop, Sites: c.Sites, Channels: c.Channel, Kind: c.Kind, For: c.For})
 	if err != nil {
 		return err

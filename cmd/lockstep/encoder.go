@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"lockstep/internal/encoder/encodernode"
+	"lockstep/internal/standin/encoder/encodernode"
 )
 
 type encoderCmd struct{ nodeFlags }

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/store/storenode"
 )
 

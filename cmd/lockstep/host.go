@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 )
 
 type hostCmd struct {

@@ -9,9 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
 )
 
 type initCmd struct {
@@ -21,12 +22,15 @@ type initCmd struct {
 	Packagers []string `sep:"none" group:"Hosts" placeholder:"REGION=HOST,..." help:"A region's packagers. Give it once for each region."`
 	Source    string   `group:"Hosts" placeholder:"HOST" help:"The simulated source. Leave it out if real encoders feed every channel."`
 	Encoders  []string `sep:"none" group:"Hosts" placeholder:"SITE=HOST,..." help:"A site's stand-in encoders (default with a source: one beside each store)."`
+	Groups    int      `group:"Hosts" placeholder:"N" help:"How many groups to deal each place's nodes out to (default: as many as get a store at each site and two packagers in each region)."`
 	Port      int      `group:"Hosts" default:"7100" help:"Each host's nodes take the ports after this one."`
 	Data      string   `group:"Hosts" placeholder:"DIR" help:"Where each host keeps data/ and archive/ (default: beside its copy of the file)."`
 
 	Channels     int           `group:"Channels" default:"4" help:"How many channels of the reference mix to generate."`
 	BitrateScale float64       `group:"Channels" default:"1" help:"A channel is about 16 Mbit/s at 1."`
 	StartIn      time.Duration `group:"Channels" default:"1m" help:"When the channels start. Slots that pass before the nodes run are gaps."`
+	Mix          []string      `sep:"none" group:"Channels" placeholder:"SHARE,SIZE,SEGMENT" help:"One sort of channel in a mix. 9,0.1,2s and 1,1,6s make nine in ten a tenth of the size, and give the tenth 6 s segments."`
+	Part         seconds       `group:"Channels" placeholder:"SECONDS" help:"Give the channels low-latency parts of this length, such as 1/2."`
 	Dropouts     bool          `group:"Channels" help:"Add the reference load's drop-outs to each site's input."`
 	Differ       bool          `group:"Channels" help:"Give each site's stand-in encoders different bytes."`
 	Seed         uint64        `group:"Channels" placeholder:"N" help:"The source's seed (default: a fresh one)."`
@@ -45,10 +49,14 @@ func (c *initCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	mix, err := local.ParseMix(c.Mix)
+	if err != nil {
+		return err
+	}
 	cluster, err := local.Generate(local.Plan{
 		Layout: layout, Dir: c.Data, Port: c.Port,
-		Channels: c.Channels, BitrateScale: c.BitrateScale, Start: time.Now().Add(c.StartIn),
-		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ,
+		Channels: c.Channels, BitrateScale: c.BitrateScale, Mix: mix, Start: time.Now().Add(c.StartIn),
+		Seed: cmp.Or(c.Seed, rand.Uint64()), Dropouts: c.Dropouts, Differ: c.Differ, Part: timeline.Ratio(c.Part),
 		Retention: c.Retention, ArchiveRetention: c.ArchiveRetention, MaxDisk: int64(c.MaxDisk), Cache: int64(c.Cache),
 	})
 	if err != nil {
@@ -74,9 +82,11 @@ func (c *initCmd) Run() error {
 
 func (c *initCmd) layout() (local.Layout, error) {
 	if len(c.Stores)+len(c.Packagers)+len(c.Encoders) == 0 && c.Source == "" {
-		return local.Loopback(local.Size{}.For(c.Channels)), nil
+		return local.Loopback(local.Size{Groups: c.Groups}.For(c.Channels)), nil
 	}
-	return local.ParseLayout(c.Source, c.Stores, c.Encoders, c.Packagers)
+	layout, err := local.ParseLayout(c.Source, c.Stores, c.Encoders, c.Packagers)
+	layout.Groups = cmp.Or(c.Groups, layout.MostGroups(2))
+	return layout, err
 }
 
 // byteSize is a flag such as 512MiB.

@@ -8,7 +8,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"lockstep/internal/judge"
+	"lockstep/internal/verify/judge"
 )
 
 type judgeCmd struct {
@@ -80,8 +80,13 @@ func (f *verdictFlags) judge(faults judge.Faults, records ...*os.File) error {
 	if err != nil {
 		return err
 	}
-	return f.deliver(report)
+	if err = f.deliver(report); errors.Is(err, errBroken) && report.SawNothing() {
+		return errors.New("no slot was listed, so no promise could be judged")
+	}
+	return err
 }
+
+var errBroken = errors.New("the cluster did not keep its promises")
 
 // deliver prints a report, and fails unless it is clean.
 func (f *verdictFlags) deliver(report verdict) error {
@@ -96,7 +101,7 @@ func (f *verdictFlags) deliver(report verdict) error {
 		}
 	}
 	if !report.Clean() {
-		return errors.New("the cluster did not keep its promises")
+		return errBroken
 	}
 	return nil
 }

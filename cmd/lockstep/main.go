@@ -23,15 +23,20 @@ type commands struct {
 	Init     initCmd     `cmd:"" group:"Set up" help:"Write a cluster file and certificates for lists of hosts."`
 	Validate validateCmd `cmd:"" group:"Set up" help:"Check a cluster file, or a change to one."`
 	Certs    certsCmd    `cmd:"" group:"Set up" help:"Issue and rotate certificates."`
+	Offset   offsetCmd   `cmd:"" group:"Set up" help:"Print the rate and offset that fit an MPEG-TS feed."`
 	Format   formatCmd   `cmd:"" group:"Set up" help:"Ready the data folder of a new store."`
 	Host     hostCmd     `cmd:"" group:"Set up" help:"Run all the nodes that a cluster file puts on this machine."`
 
 	Source   sourceCmd   `cmd:"" group:"Nodes" help:"Run the simulator of contribution feeds."`
-	Encoder  encoderCmd  `cmd:"" group:"Nodes" help:"Run a stand-in encoder."`
+	Encoder  encoderCmd  `cmd:"" group:"Nodes" help:"Run an encoder: ffmpeg for channels with a feed, and the stand-in for the source's."`
 	Store    storeCmd    `cmd:"" group:"Nodes" help:"Run a store: a site's copies and its vote."`
 	Packager packagerCmd `cmd:"" group:"Nodes" help:"Run a packager: the origin for a region's viewers."`
 
 	Drop    dropCmd    `cmd:"" group:"Operate" help:"Make the running source withhold frames from some sites."`
+	Cue     cueCmd     `cmd:"" group:"Operate" help:"Make the running source signal an ad break."`
+	Apply   applyCmd   `cmd:"" group:"Operate" help:"Hand a changed cluster file to every node, and report who took it."`
+	Place   placeCmd   `cmd:"" group:"Operate" help:"Propose moves that even out the channels over the groups."`
+	Where   whereCmd   `cmd:"" group:"Operate" help:"Say which store takes a channel at each site, now and after planned moves."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
 	Targets targetsCmd `cmd:"" group:"Operate" help:"Print the stores and packagers as Prometheus targets."`
@@ -42,8 +47,9 @@ type commands struct {
 	Judge judgeCmd `cmd:"" group:"Test" help:"Judge the records of one or more observers together."`
 	Relay relayCmd `cmd:"" hidden:""`
 
-	Clip    clipCmd    `cmd:"" group:"Recordings" help:"Export a range of a channel as one MP4 file."`
-	Archive archiveCmd `cmd:"" group:"Recordings" help:"Verify and repair the regions' archives."`
+	Clip     clipCmd     `cmd:"" group:"Recordings" help:"Export a range of a channel as one MP4 file."`
+	Archive  archiveCmd  `cmd:"" group:"Recordings" help:"List, verify and repair the regions' archives."`
+	Takedown takedownCmd `cmd:"" group:"Recordings" help:"Withdraw a range of a channel for good, and erase it everywhere."`
 }
 
 func main() {

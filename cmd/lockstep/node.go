@@ -8,7 +8,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/edition"
 )
 
 // nodeFlags are the flags of the commands that run one node.
@@ -23,11 +24,8 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 	log = log.With("node", f.Name)
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
-	live, err := config.Watch(ctx, f.Config, reload, log)
+	live, err := edition.Keep(ctx, f.Config, role, f.Name, reload, log)
 	if err != nil {
-		return err
-	}
-	if _, err := live.Current().Node(role, f.Name); err != nil {
 		return err
 	}
 	if err := run(ctx, live, f.Name, log); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"lockstep/internal/source/sourcenode"
+	"lockstep/internal/standin/source/sourcenode"
 )
 
 type sourceCmd struct{ nodeFlags }

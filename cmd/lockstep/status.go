@@ -6,36 +6,57 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/status"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/status"
 )
 
-const recentSlots = 15
+const (
+	recentSlots = 15
+	askAgain    = 500 * time.Millisecond
+)
 
 type statusCmd struct {
 	clusterFlags
 
-	Channel string `help:"Show this channel's recent slots: what each site delivered and what was published."`
-	Slot    string `placeholder:"N|TIME" help:"With --channel: explain one slot, given by its number or an RFC 3339 time in it."`
-	All     bool   `help:"List every channel, not only the worst."`
-	JSON    bool   `name:"json" help:"Print JSON."`
+	Channel   string `help:"Show this channel's recent slots: what each site delivered and what was published."`
+	Slot      string `placeholder:"N|TIME" help:"With --channel: explain one slot and where it spent its time, given by its number or an RFC 3339 time in it."`
+	Incidents bool   `help:"List recent gaps, late slots and lost stores: the cluster's, or with --channel one channel's."`
+	All       bool   `help:"List every channel, not only the worst."`
+	JSON      bool   `name:"json" help:"Print JSON."`
+
+	CanStop string        `placeholder:"SITE" help:"Succeed only if this site can be stopped now: the other two vote, and their encoders deliver."`
+	Wait    time.Duration `help:"With --can-stop: wait up to this long for that."`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
 	if c.Slot != "" && c.Channel == "" {
 		return errors.New("--slot needs --channel")
 	}
+	if c.Incidents && (c.Slot != "" || c.CanStop != "") {
+		return errors.New("--incidents goes with neither --slot nor --can-stop")
+	}
+	if c.Wait != 0 && c.CanStop == "" {
+		return errors.New("--wait needs --can-stop")
+	}
 	cluster, creds, err := c.operator()
 	if err != nil {
 		return err
 	}
 	client := status.Client{Cluster: cluster, HTTP: creds.Client}
-	if c.Channel != "" {
-		return c.history(ctx, client)
+	ch := cluster.Channel(c.Channel)
+	switch {
+	case ch == nil && c.Channel != "":
+		return fmt.Errorf("the cluster file has no channel %q", c.Channel)
+	case c.Incidents:
+		incidents := client.Incidents(ctx, ch)
+		return c.print(incidents, incidents.Text())
+	case ch != nil:
+		return c.history(ctx, client, ch)
+	case c.CanStop != "":
+		return c.awaitStoppable(ctx, client)
 	}
 	report := client.Report(ctx)
 	if err := c.print(report, report.Text(c.All)); err != nil || report.Serving() {
@@ -44,16 +65,29 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	return errors.New("not every channel is being published on time")
 }
 
-func (c *statusCmd) history(ctx context.Context, client status.Client) error {
-	ch := client.Cluster.Channel(c.Channel)
-	if ch == nil {
-		return fmt.Errorf("the cluster file has no channel %q", c.Channel)
+func (c *statusCmd) awaitStoppable(ctx context.Context, client status.Client) error {
+	site, known := client.Cluster.SiteNamed(c.CanStop)
+	if !known {
+		return fmt.Errorf("the cluster file has no site %q", c.CanStop)
 	}
+	for deadline := time.Now().Add(c.Wait); ; time.Sleep(askAgain) {
+		needed := client.Report(ctx).Sites[site].Needed
+		if needed == "" {
+			_, err := fmt.Println(c.CanStop, "can be stopped")
+			return err
+		}
+		if ctx.Err() != nil || !time.Now().Before(deadline) {
+			return fmt.Errorf("%s cannot be stopped now: without it, %s", c.CanStop, needed)
+		}
+	}
+}
+
+func (c *statusCmd) history(ctx context.Context, client status.Client, ch *config.Channel) error {
 	var from, to timeline.Slot
 	if c.Slot == "" {
 		from, to = client.Report(ctx).Recent(ch, recentSlots)
 	} else {
-		n, err := slotOf(ch, c.Slot)
+		n, err := status.ParseSlot(ch, c.Slot)
 		if err != nil {
 			return err
 		}
@@ -61,21 +95,6 @@ func (c *statusCmd) history(ctx context.Context, client status.Client) error {
 	}
 	history := client.History(ctx, ch, from, to)
 	return c.print(history, history.Text())
-}
-
-func slotOf(ch *config.Channel, text string) (timeline.Slot, error) {
-	n, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
-		at, err := time.Parse(time.RFC3339Nano, text)
-		if err != nil {
-			return 0, fmt.Errorf("--slot %q is neither a number nor an RFC 3339 time such as 2027-01-04T22:00:00Z", text)
-		}
-		n = ch.SlotAt(at)
-	}
-	if last := min(ch.End-1, ch.SlotAt(time.Now().Add(time.Hour))); n < ch.First || n > last {
-		return 0, fmt.Errorf("%s has no slot %d: its first is %d, and the clock is in %d", ch.Name, n, ch.First, ch.SlotAt(time.Now()))
-	}
-	return n, nil
 }
 
 func (c *statusCmd) print(value any, text string) error {

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os"
+	"runtime"
 
 	"lockstep/internal/store/storenode"
 )
@@ -14,5 +16,10 @@ type storeCmd struct {
 }
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
-	return c.run(ctx, log, "store", storenode.Options{Restored: c.Restored}.Run)
+	relaxTimers()
+	options := storenode.Options{Restored: c.Restored}
+	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
+		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(min(wanted, cores)) }
+	}
+	return c.run(ctx, log, "store", options.Run)
 }

@@ -17,10 +17,13 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/config"
-	"lockstep/internal/console"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/edition"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/contribution/survey"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/console"
+	"lockstep/internal/operator/local"
 )
 
 // What `up` runs if it is told nothing: little enough for a laptop with two cores.
@@ -36,7 +39,9 @@ type upCmd struct {
 	BitrateScale *float64 `xor:"scale" placeholder:"X" help:"A channel is about 16 Mbit/s at 1 (default: 0.02)."`
 	Dir          string   `type:"path" default:"lockstep-data" help:"Where the cluster keeps everything. Run again on the same folder, it resumes."`
 	Port         *int     `placeholder:"P" help:"The console's port. Generated nodes take some of the next 199 (default: 8000)."`
-	Config       string   `xor:"channels,scale,differ,backups" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
+	Config       string   `xor:"channels,scale,part,differ,backups,feed" type:"existingfile" placeholder:"FILE" help:"Run this cluster file in place of a generated one."`
+	Part         seconds  `xor:"part" placeholder:"SECONDS" help:"Give the generated channels low-latency parts of this length, such as 1/2."`
+	Feed         string   `xor:"feed" placeholder:"URL|FILE" help:"Add a channel named feed, from MPEG-TS at udp://HOST:PORT or from a video file in a loop. It needs ffmpeg."`
 	Differ       bool     `xor:"differ" help:"Give each site's encoders different bytes, as real encoders have."`
 	Backups      bool     `xor:"backups" help:"List every region in the manifests, so that players fail over. ffmpeg then needs -http_persistent 0."`
 }
@@ -47,7 +52,7 @@ func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, folder.Close()) }()
-	cfg, err := u.settle(folder)
+	cfg, err := u.settle(ctx, folder)
 	if err != nil {
 		return err
 	}
@@ -91,7 +96,7 @@ func present(ctx context.Context, folder *local.Folder, cluster *local.Cluster, 
 	if err != nil {
 		return err
 	}
-	live, err := config.Watch(ctx, local.FileIn(folder.Dir), nil, log)
+	live, err := edition.Follow(ctx, local.FileIn(folder.Dir), log)
 	if err != nil {
 		return err
 	}
@@ -118,7 +123,12 @@ func children(cfg *config.Cluster, file, logs string) (*local.Cluster, error) {
 }
 
 // settle returns the cluster to run: the user's, the folder's earlier one, or a new one.
-func (u *upCmd) settle(folder *local.Folder) (*config.Cluster, error) {
+func (u *upCmd) settle(ctx context.Context, folder *local.Folder) (_ *config.Cluster, err error) {
+	if u.Feed != "" && !config.IsURL(u.Feed) {
+		if u.Feed, err = filepath.Abs(u.Feed); err != nil {
+			return nil, err
+		}
+	}
 	if u.Config != "" {
 		cfg, err := config.Load(u.Config)
 		if err != nil {
@@ -129,7 +139,7 @@ func (u *upCmd) settle(folder *local.Folder) (*config.Cluster, error) {
 	cfg, err := config.Load(local.FileIn(folder.Dir))
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !folder.Linked():
-		return u.generate(folder)
+		return u.generate(ctx, folder)
 	case err != nil:
 		return nil, err
 	}
@@ -137,18 +147,30 @@ func (u *upCmd) settle(folder *local.Folder) (*config.Cluster, error) {
 		return nil, fmt.Errorf("%s holds a cluster with another %s: leave that out to resume it, or give a new --dir", folder.Dir, flag)
 	}
 	if u.Port != nil && !folder.Linked() && *u.Port != local.PortOf(cfg) {
-		return folder.MovePorts(cfg, *u.Port)
+		if cfg, err = folder.MovePorts(cfg, *u.Port); err != nil {
+			return nil, err
+		}
 	}
-	return cfg, nil
+	return folder.RefitFeed(ctx, cfg)
 }
 
-func (u *upCmd) generate(folder *local.Folder) (*config.Cluster, error) {
+func (u *upCmd) generate(ctx context.Context, folder *local.Folder) (_ *config.Cluster, err error) {
+	var seen survey.Feed
+	if u.Feed != "" {
+		if seen, err = local.SurveyFeed(ctx, u.Feed); err != nil {
+			return nil, fmt.Errorf("--feed: %w", err)
+		}
+	}
 	channels := *cmp.Or(u.Channels, new(upChannels))
-	cfg, err := local.Generate(local.Plan{
+	plan := local.Plan{
 		Layout: local.Loopback(local.Size{}.For(channels)), Dir: folder.Dir, Port: *cmp.Or(u.Port, new(upPort)),
 		Channels: channels, BitrateScale: *cmp.Or(u.BitrateScale, new(upBitrateScale)), Start: time.Now().Add(local.StartLead),
-		Seed: rand.Uint64(), Differ: u.Differ,
-	})
+		Seed: rand.Uint64(), Differ: u.Differ, Part: timeline.Ratio(u.Part),
+	}
+	cfg, err := local.Generate(plan)
+	if err == nil && u.Feed != "" {
+		err = local.AddFeed(cfg, plan, u.Feed, seen)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -166,12 +188,17 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 	for cfg.Channel(local.ChannelName(generated)) != nil {
 		generated++
 	}
+	feed := cfg.Channel(local.FeedName)
 	switch first := cfg.Channel(local.ChannelName(0)); {
+	case u.Feed != "" && (feed == nil || feed.Feed == nil || feed.Feed.Relay != u.Feed):
+		return "--feed"
 	case u.Channels != nil && *u.Channels != generated:
 		return "--channels"
 	case u.BitrateScale != nil && first != nil &&
 		first.Tracks[0].Bitrate != local.ReferenceChannel(0, *u.BitrateScale, time.Now()).Tracks[0].Bitrate:
 		return "--bitrate-scale"
+	case u.Part.Num > 0 && first != nil && (!first.HasParts() || first.Segment != timeline.Ratio(u.Part)):
+		return "--part"
 	case u.Differ && len(cfg.Sites[0].Encoders) > 0 && !cfg.Sites[0].Encoders[0].Differ:
 		return "--differ"
 	case u.Backups && cfg.Regions[0].URL == "":
@@ -183,7 +210,7 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 func printLive(cfg *config.Cluster, dir, consoleURL string) {
 	fmt.Printf("\n%d channels are live in %d regions.\n  Console  %s\n", len(cfg.Channels), len(cfg.Regions), consoleURL)
 	if len(cfg.Channels) > 0 {
-		live := cfg.Regions[0].Packagers[0].ViewerURL() + "/live/" + cfg.Channels[0].Name
+		live := cfg.Regions[0].Packagers[0].ViewerURL() + "/live/" + cmp.Or(cfg.Channel(local.FeedName), cfg.Channels[0]).Name
 		fmt.Printf("  HLS      %s/master.m3u8\n  DASH     %s/manifest.mpd\n", live, live)
 	}
 	var bits int64

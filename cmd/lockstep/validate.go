@@ -2,9 +2,12 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"time"
 
-	"lockstep/internal/config"
+	"github.com/dustin/go-humanize"
+
+	"lockstep/internal/cluster/config"
 )
 
 type validateCmd struct {
@@ -27,10 +30,30 @@ func (c *validateCmd) Run() error {
 			return fmt.Errorf("running nodes would refuse %s: %w", c.File, err)
 		}
 	}
+	warnOfDisks(next)
 	if c.Print {
 		fmt.Printf("%s", config.Marshal(next))
 	} else {
 		fmt.Printf("%s is valid: %d nodes, %d channels.\n", c.File, len(next.Nodes()), len(next.Channels))
 	}
 	return nil
+}
+
+// warnOfDisks names the stores whose `max_disk` cannot hold their channels for the retention, and says
+// what the others need. A store that is short frees early what is archived, so it is no mistake.
+func warnOfDisks(cluster *config.Cluster) {
+	needed := cluster.DiskNeeded(time.Now())
+	var unbounded config.Store
+	for _, s := range cluster.Stores() {
+		if need := needed[s.Name]; s.MaxDisk > 0 && need > s.MaxDisk {
+			fmt.Fprintf(os.Stderr, "Warning: the disk of %s cannot hold its channels for the retention of %s, and until they are archived: they need %s, and max_disk is %s.\n",
+				s.Name, cluster.Retention, humanize.IBytes(uint64(need)), humanize.IBytes(uint64(s.MaxDisk)))
+		} else if s.MaxDisk == 0 && need > needed[unbounded.Name] {
+			unbounded = s
+		}
+	}
+	if unbounded.Name != "" {
+		fmt.Fprintf(os.Stderr, "Stores with no max_disk need up to %s (%s) to hold their channels for the retention of %s.\n",
+			humanize.IBytes(uint64(needed[unbounded.Name])), unbounded.Name, cluster.Retention)
+	}
 }

@@ -1,4 +1,5 @@
 # docs/runbook.md has a section for each alert. `page` needs someone now; `warn` can wait for the morning.
+# The annotation `channels` names those in trouble: at most ten from each node.
 groups:
   - name: lockstep-viewers
     rules:
@@ -8,16 +9,19 @@ groups:
         labels: {severity: page}
         annotations:
           summary: 'The live edge of {{ $value }} channels has stopped at {{ $labels.instance }}.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,instance=%q})" "stalled" $labels.instance | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepChannelHalted
         expr: lockstep_store_channels_halted > 0 or lockstep_packager_halted_channels > 0
         labels: {severity: page}
         annotations:
           summary: '{{ $labels.instance }} has halted {{ $value }} channels.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,instance=%q})" "halted" $labels.instance | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepGaps
         expr: max by (job) (increase(lockstep_packager_gap_slots_total[5m])) > 0
         labels: {severity: page}
         annotations:
           summary: 'About {{ $value | printf "%.0f" }} slots were published with a gap in 5 minutes.'
+          channels: '{{ range printf "group by (channel) (last_over_time(lockstep_troubled_channel{trouble=%q,job=%q}[5m]))" "gaps" $labels.job | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepSegmentsUnavailable
         expr: increase(lockstep_packager_failed_segment_requests_total[5m]) > 0
         labels: {severity: page}
@@ -32,6 +36,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: '{{ $labels.instance }} turns viewers away.'
+      - alert: LockstepBandwidthExceeded
+        expr: increase(lockstep_packager_oversized_segments_total[10m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} lists segments that are larger than its manifests say.'
       - alert: LockstepLagHigh
         expr: histogram_quantile(0.99, rate(lockstep_packager_lag_seconds_bucket[2m])) > 1
         for: 5m
@@ -71,6 +80,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: 'The encoders at {{ $labels.place }} deliver no complete copies of {{ $value }} channels.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "unfed" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepLinkDown
         expr: |
           (
@@ -89,11 +99,11 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has yet to fetch {{ $value }} decided segments.'
       - alert: LockstepUploadsRefused
-        expr: rate(lockstep_store_uploads_total{code=~"4..", code!="412"}[2m]) > 0
+        expr: increase(lockstep_store_refusals_total[2m]) > 0
         for: 3m
         labels: {severity: warn}
         annotations:
-          summary: '{{ $labels.instance }} keeps answering uploads with {{ $labels.code }}.'
+          summary: '{{ $labels.instance }} keeps refusing uploads; the cause is "{{ $labels.cause }}".'
 
   - name: lockstep-storage
     rules:
@@ -117,13 +127,17 @@ groups:
       - alert: LockstepCorruption
         expr: |
           increase(lockstep_store_corrupt_copies_total[1h]) > 0
+          or lockstep_store_suspect_copies > 0
           or increase(lockstep_packager_corrupt_fetches_total[1h]) > 0
           or increase(lockstep_archive_damaged_reads_total[1h]) > 0
         labels: {severity: warn}
         annotations:
-          summary: '{{ $labels.instance }} read bytes that failed their digest.'
+          summary: '{{ $labels.instance }} read bytes that failed their checksum, or could not read them.'
       - alert: LockstepDeletesFailing
-        expr: increase(lockstep_store_failed_deletes_total[15m]) > 0 or increase(lockstep_archive_failed_deletes_total[15m]) > 0
+        expr: |
+          increase(lockstep_store_failed_deletes_total[15m]) > 0
+          or increase(lockstep_archive_failed_deletes_total[15m]) > 0
+          or lockstep_archive_frees_nothing == 1
         for: 30m
         labels: {severity: warn}
         annotations:
@@ -134,11 +148,33 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: '{{ $labels.instance }} is not recording everything.'
-      - alert: LockstepArchiveMissedSlots
-        expr: increase(lockstep_archive_missed_slots_total[1h]) > 0
+      - alert: LockstepArchiveUnclaimed
+        expr: lockstep_archive_unclaimed > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: 'The archive of {{ $labels.place }} is refused or out of reach, and does not count.'
+      - alert: LockstepArchivesDisagree
+        expr: lockstep_archive_disagreeing_channels > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'The archive of {{ $labels.place }} has other outcomes than the rest, on {{ $value }} channels.'
+      - alert: LockstepArchiveIncomplete
+        expr: lockstep_archive_holed_channels > 0 or lockstep_archive_filling_channels > 0
+        for: 30m
         labels: {severity: warn}
         annotations:
-          summary: 'The archive of {{ $labels.place }} lacks slots that are now deleted everywhere.'
+          summary: 'The archive of {{ $labels.place }} lacks recordings of {{ $value }} channels.'
+      - alert: LockstepRetentionShortened
+        expr: lockstep_archive_retention_pending > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'The archive of {{ $labels.place }} will start deleting more within a day.'
+      - alert: LockstepRecordingsInOnePlace
+        expr: lockstep_store_channels_in_one_place > 0
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} made room by leaving recordings of {{ $value }} channels in one archive.'
 
   - name: lockstep-upkeep
     rules:
@@ -148,12 +184,19 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: '{{ $labels.instance }} refused the cluster file, and runs on an earlier one.'
+      - alert: LockstepConfigBehind
+        expr: lockstep_config_behind == 1 or lockstep_config_pending == 1
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.instance }} has another cluster file than the one in force.'
       - alert: LockstepConfigMismatch
         expr: lockstep_store_channels_mismatched > 0 or lockstep_packager_mismatched_channels > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: '{{ $labels.instance }} and another node configure {{ $value }} channels differently.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,instance=%q})" "mismatched" $labels.instance | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepClockSkew
         expr: lockstep_store_source_offset_max_seconds > 30
         for: 5m

@@ -25,11 +25,11 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/config"
-	"lockstep/internal/encoder"
-	"lockstep/internal/encoder/encodernode"
-	"lockstep/internal/judge"
-	"lockstep/internal/local"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/standin/encoder"
+	"lockstep/internal/standin/encoder/encodernode"
+	"lockstep/internal/verify/judge"
 )
 
 type flags struct {

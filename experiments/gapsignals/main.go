@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/manifest"
+	"lockstep/internal/packager/manifest"
 	"lockstep/test/players/audience"
 )
 
@@ -122,6 +122,7 @@ func trial(browser *audience.Browser, p audience.Player, v variant, gap audience
 		script.Rewrite = func(manifest []byte) []byte { return []byte(v.rewrite(string(manifest))) }
 	}
 	p.Setup, p.Advised, script.Channel.Slate, script.Unmarked = v.setup, v.advised, v.slate, v.unmarked
+	script.Whole = v.whole
 	ctx, cancel := context.WithTimeout(context.Background(), 45*time.Second+script.Channel.Segment.Times(max(0, gap.Ahead+gap.Slots)))
 	defer cancel()
 	return browser.Across(ctx, p, script, gap)

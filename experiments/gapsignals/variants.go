@@ -11,6 +11,7 @@ type variant struct {
 	advised, slate bool
 	alone          bool // no backup regions are listed
 	unmarked       bool // a pause starts no Periods
+	whole          bool // the window after a long pause does not start short
 }
 
 const (
@@ -21,6 +22,7 @@ const (
 var variants = []variant{
 	{name: "shipped"},
 	{name: "advised", advised: true},
+	{name: "whole-advised", whole: true, advised: true},
 	{name: "slate", slate: true},
 	{name: "alone", alone: true},
 	{name: "alone-advised", alone: true, advised: true},

@@ -13,13 +13,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/base/disk"
 	"lockstep/internal/store/medialog"
 )
 
@@ -43,28 +44,32 @@ type bufferedFile struct{ *os.File }
 
 func (f bufferedFile) Sync() error { return disk.SyncData(f.File) }
 
-func createBuffered(path string, size int64) (medialog.File, error) {
-	f, err := os.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	return bufferedFile{f}, disk.Allocate(f, size)
+func (f bufferedFile) Allocate(size int64) error { return disk.Allocate(f.File, size) }
+
+type bufferedDir struct{ disk.Dir }
+
+func (d bufferedDir) Create(name string) (disk.File, error) {
+	f, err := os.Create(filepath.Join(string(d.Dir), name))
+	return bufferedFile{f}, err
 }
+
+func direct(data string) disk.Folder   { return medialog.Folder(data) }
+func buffered(data string) disk.Folder { return bufferedDir{medialog.Folder(data).Dir} }
 
 func main() {
 	flag.Parse()
 	fmt.Println("writes    upload    durable after the slot's end: median, worst   CPU s/GB   written/ingested")
 	for _, c := range []struct {
 		name   string
-		create func(string, int64) (medialog.File, error)
+		folder func(data string) disk.Folder
 		chunks int
 	}{
-		{"direct    streamed", medialog.CreateDirect, *chunks},
-		{"buffered  streamed", createBuffered, *chunks},
-		{"direct    whole   ", medialog.CreateDirect, 1},
-		{"buffered  whole   ", createBuffered, 1},
+		{"direct    streamed", direct, *chunks},
+		{"buffered  streamed", buffered, *chunks},
+		{"direct    whole   ", direct, 1},
+		{"buffered  whole   ", buffered, 1},
 	} {
-		result, err := run(c.create, c.chunks)
+		result, err := run(c.folder, c.chunks)
 		if err != nil {
 			result = err.Error()
 		}
@@ -72,7 +77,7 @@ func main() {
 	}
 }
 
-func run(create func(string, int64) (medialog.File, error), chunks int) (result string, err error) {
+func run(folder func(data string) disk.Folder, chunks int) (result string, err error) {
 	data, err := os.MkdirTemp(*dir, "medialog-writes")
 	if err != nil {
 		return "", err
@@ -84,7 +89,7 @@ func run(create func(string, int64) (medialog.File, error), chunks int) (result 
 		sizes = append(sizes, int(ladderKbits[i%len(ladderKbits)]*1000/8*segment.Seconds()**scale))
 		perSlot += int64(sizes[i])
 	}
-	media, err := medialog.Open(medialog.Options{Data: data, Rate: perSlot / 2, Log: slog.Default(), Create: create})
+	media, err := medialog.Open(medialog.Options{Data: data, Rate: perSlot / 2, Log: slog.Default(), Folder: folder(data)})
 	if err != nil {
 		return "", err
 	}

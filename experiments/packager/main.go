@@ -11,12 +11,14 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	_ "net/http/pprof"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/packager/packagernode"
+	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 )
 
@@ -27,11 +29,13 @@ func main() {
 	standard := flag.Bool("net-http", false, "serve viewers with net/http, not the event loop")
 	profiler := flag.String("pprof", "", "a loopback `address` for /debug/pprof/")
 	flag.BoolVar(&options.NoLeases, "no-leases", false, "ask the stores for every request")
+	keep := flag.String("keep", "spool", "where a home keeps watched segments for its archive: spool, memory or none")
 	flag.Parse()
+	debug.SetGCPercent(50) // as the product does
 
 	if *standard {
 		options.Serve = func(ctx context.Context, s *web.Server, listener *net.TCPListener) error {
-			return s.ServeStandard(ctx, listener, nil)
+			return s.ServeStandard(ctx, listener)
 		}
 	}
 	if *profiler != "" {
@@ -40,6 +44,10 @@ func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	cluster, err := config.Load(*file)
 	if err == nil {
+		options.Keeper = map[string]segments.Keeper{
+			"none":   segments.NoKeeper{},
+			"memory": &memory{keepFor: cluster.Channels[0].Segment.Times(2*cluster.ArchiveSpan + 2)},
+		}[*keep]
 		err = options.Run(ctx, config.Fixed(cluster), *name, slog.Default())
 	}
 	if err != nil {

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/link"
-	"lockstep/internal/outcome"
-	"lockstep/internal/pki"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/link"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 // allowedLag is the fifth promise.
@@ -93,7 +93,7 @@ func (j *judge) list(region int, k channelSlot, choices []outcome.Choice, at tim
 	for track, choice := range choices {
 		if choice.IsGap() {
 			gaps |= 1 << track
-		} else if choice.Value != j.input.segment(k.ch, track, k.slot) || bits.OnesCount8(uint8(choice.Holders)) < 2 {
+		} else if want := j.input.segment(k.ch, track, k.slot); choice.Digest != want.Digest || choice.Size != want.Size || bits.OnesCount8(uint8(choice.Holders)) < 2 {
 			wrong = true
 		}
 	}

@@ -12,14 +12,14 @@ import (
 	"path/filepath"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/disk"
-	"lockstep/internal/drill/relay"
-	"lockstep/internal/local"
-	"lockstep/internal/outcome"
-	"lockstep/internal/pki"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
 	"lockstep/internal/store"
 	"lockstep/internal/store/statelog"
+	"lockstep/internal/verify/drill/relay"
 )
 
 const (
@@ -136,7 +136,7 @@ func (l *lane) format(dir string) error {
 	if err := disk.MakeDir(dir); err != nil || l.who.kind != voting {
 		return err
 	}
-	votes, _, err := statelog.Open(statelog.Dir(dir))
+	votes, _, err := statelog.Open(disk.Dir(dir))
 	if err != nil {
 		return err
 	}

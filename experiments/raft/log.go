@@ -12,9 +12,9 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
-	"lockstep/internal/timeline"
 )
 
 const (

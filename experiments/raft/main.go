@@ -16,8 +16,8 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/local"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/operator/local"
 )
 
 type raceCmd struct {

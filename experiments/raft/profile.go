@@ -7,10 +7,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
 )
 
 const slotLength = 2 * time.Second
@@ -37,7 +37,7 @@ func (in input) key(ch *config.Channel, n timeline.Slot, more int) []byte {
 
 // segment returns the digest and size of a complete copy. The bytes themselves are never made.
 func (in input) segment(ch *config.Channel, track int, n timeline.Slot) outcome.Value {
-	return outcome.Value{Digest: xxh3.Hash128(in.key(ch, n, track)).Bytes(), Size: uint32(ch.Tracks[track].Bitrate / 4)}
+	return outcome.Value{Digest: outcome.DigestOf(in.key(ch, n, track)), Size: uint32(ch.Tracks[track].Bitrate / 4)}
 }
 
 // arrival returns how long after a slot's end a site has its last frame, and whether any is missing.

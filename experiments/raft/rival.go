@@ -3,12 +3,13 @@ package main
 import (
 	"time"
 
-	"lockstep/internal/codec"
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/base/codec"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/fields"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
 )
 
 // These match the product's.
@@ -59,7 +60,7 @@ func codeClaims(c *codec.Coder, claims *[]claim) {
 		codec.Uint(c, &m.channel)
 		codec.Uint(c, &m.track)
 		codec.Int(c, &m.slot)
-		codec.Choice(c, &m.Choice)
+		fields.Choice(c, &m.Choice)
 	})
 }
 
@@ -96,12 +97,15 @@ func newRival(o store.Options, me outcome.Site, who contender, now timeline.Inst
 // The rival is spared init segments and the source's clock.
 func (*rival) PutInit(*config.Channel, int, []byte, timeline.Instant) error { return nil }
 func (*rival) Begin(store.Ref, timeline.Instant) (bool, error)              { return true, nil }
-func (*rival) Progress(store.Ref, time.Duration, timeline.Instant)          {}
+func (*rival) Progress(store.Ref, timeline.Instant)                         {}
+func (*rival) State(*config.Channel, store.Statement, timeline.Instant)     {}
 
 func (r *rival) Complete(ref store.Ref, c store.Copy, _ []byte, now timeline.Instant) error {
 	r.report(ref, c.Value, now)
 	return nil
 }
+
+func (*rival) Spoil(store.Ref, timeline.Instant) {} // a log has no routes to turn
 
 func (r *rival) Short(ref store.Ref, now timeline.Instant) { r.report(ref, outcome.Value{}, now) }
 

@@ -18,21 +18,22 @@ import (
 	"syscall"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/disk"
-	"lockstep/internal/link"
-	"lockstep/internal/outcome"
-	"lockstep/internal/pki"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/link"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/statelog"
-	"lockstep/internal/timeline"
 )
 
 // decider is the part of a store that the race is about. *store.Store is one.
 type decider interface {
 	PutInit(*config.Channel, int, []byte, timeline.Instant) error
 	Begin(store.Ref, timeline.Instant) (bool, error)
-	Progress(store.Ref, time.Duration, timeline.Instant)
+	Progress(store.Ref, timeline.Instant)
+	State(*config.Channel, store.Statement, timeline.Instant)
 	Complete(store.Ref, store.Copy, []byte, timeline.Instant) error
 	Short(store.Ref, timeline.Instant)
 	Fetched(store.Fetch, store.Location, timeline.Instant)
@@ -86,7 +87,7 @@ func (c *siteCmd) Run() error {
 	}
 	self := cluster.Sites[c.Site].Stores[0]
 	creds, badCreds := pki.Load(cluster.Credentials, self.Name)
-	votes, saved, badLog := statelog.Open(statelog.Dir(filepath.Join(self.Data, "votes")))
+	votes, saved, badLog := statelog.Open(disk.Dir(filepath.Join(self.Data, "votes")))
 	media, badMedia := os.Create(filepath.Join(self.Data, "media"))
 	if err := errors.Join(badCreds, badLog, badMedia); err != nil {
 		return err
@@ -164,6 +165,7 @@ func (h *host) syncMedia() {
 func (h *host) Send(to string, envelope []byte) { h.mesh.Send(to, envelope) }
 func (h *host) Write(w store.Write)             { h.writes <- w }
 func (h *host) Release(map[uint32]bool)         {}
+func (h *host) Stream(store.Stream)             {}
 
 // Fetch costs a round trip and a sync. It leaves out the time that the bytes take.
 func (h *host) Fetch(f store.Fetch) {
@@ -248,7 +250,9 @@ func (h *host) encode(cluster *config.Cluster, site outcome.Site, in input) {
 					_, err := h.decider.Begin(ref, now)
 					must(err)
 				}
-				h.decider.Progress(ref, now.Wall.Sub(clock.Epoch)-delay, now)
+				if h.decider.Progress(ref, now); ref.Track == 0 {
+					h.decider.State(ref.Channel, store.Statement{Now: now.Wall.Sub(clock.Epoch) - delay}, now)
+				}
 			})
 		}
 		for len(uploads) > 0 {

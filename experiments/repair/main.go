@@ -20,24 +20,27 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/drill"
+	"lockstep/internal/verify/drill"
 )
 
 // A change replaces one piece of the product's source.
 type change struct{ file, old, new string }
 
-const ownCopyDue = "func (c *Contest) ownCopyDue(sc *Scene) bool {"
+const (
+	ownCopyDue  = "func (c *Contest) ownCopyDue(sc *Scene) bool {"
+	streamOpens = "func (l *life) Stream(wanted store.Stream) {"
+)
 
 // The product waits by the site's own view of the source. "timer" waits a fixed time from the first
 // offer that it hears of. "unleased" does so with no leases, since a slow site's hold its vote back.
-// "whole" is the product with no prefetch: it moves a copy only once the peer has offered it.
+// "whole" is the product with no streams: it moves a copy only once the peer has offered it.
 var (
-	timer = change{"internal/agreement/fetch.go", ownCopyDue,
-		ownCopyDue + "\nreturn !c.Mine().Offered() && c.Mine().Stage == Waiting && sc.Now-c.offeredAt < sc.RepairAfter\n"}
-	noLeases   = change{"internal/packager/packager.go", "!o.NoLeases", "false"}
-	noPrefetch = change{"internal/store/storenode/lookout.go", "if p.start(l) {", "if false {"}
+	timer = change{"internal/store/policy/fetch.go", ownCopyDue,
+		ownCopyDue + "\nreturn !c.Mine().Offered() && c.Mine().Stage == paxos.Waiting && !sc.over(sc.Now-c.firstCopy.at, sc.RepairAfter)\n"}
+	noLeases  = change{"internal/packager/packager.go", "!o.NoLeases", "false"}
+	noStreams = change{"internal/store/storenode/streams.go", streamOpens, streamOpens + "\nreturn\n"}
 
-	rules    = map[string][]change{"product": nil, "whole": {noPrefetch}, "timer": {timer}, "unleased": {timer, noLeases}}
+	rules    = map[string][]change{"product": nil, "whole": {noStreams}, "timer": {timer}, "unleased": {timer, noLeases}}
 	policies = []struct{ rule, repairAfter string }{
 		{"unleased", "0s"}, {"unleased", "250ms"}, {"timer", "250ms"}, {"product", "50ms"}, {"product", "250ms"}, {"product", "1s"},
 		{"whole", "250ms"},

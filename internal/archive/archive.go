@@ -1,107 +1,131 @@
-// Package archive records every channel into a region's archive, and reads history back from this
-// region or any other.
+// Package archive runs one packager's part in its region's archive. It holds the claim, decides which
+// channels this packager records, and gives each job its turns. The jobs are packages of their own:
 //
-// A channel's archive is a chain of indexes, each starting where the one before ends. They are
-// written in order, each only after the track objects and init segments that it refers to are
-// durable. So the newest index alone proves that every slot below its end is archived, and is all
-// that a packager needs in order to resume.
+//	record    extends each channel's chain as slots are decided
+//	mend      fills holes, and keeps checking the rest
+//	expire    deletes what has passed the retention
+//	playback  reads for viewers
+//	audit     is the operator's tools
+//
+// They stand on claim (whose an archive is), shelf (checked reads), object (the format) and blob.
 package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/config"
-	"lockstep/internal/monitor"
-	"lockstep/internal/outcome"
-	"lockstep/internal/packager/segments"
-	"lockstep/internal/timeline"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/mend"
+	"lockstep/internal/archive/playback"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
 )
 
-// Live is what the packager knows from the stores. It is called from many goroutines.
+// harmQueue bounds what viewers' reads may ask to have mended. The patrol or a later read finds the rest.
+const harmQueue = 64
+
+var errUnclaimed = errors.New("this region's archive is not claimed")
+
+// Live is the packager's side of the archive. It is called from many goroutines.
 type Live interface {
-	// Rows returns the outcomes of [from, to), or false unless all are decided and none is below Floor.
-	Rows(ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, bool)
-	// Floor returns the slot below which only archives know the outcomes.
-	Floor(ch *config.Channel) timeline.Slot
-	// Inits returns the decided init segments in ladder order; nil where there is none yet.
-	Inits(ch *config.Channel) [][]byte
-	// Segments fetches a segments.Run at the lowest priority: its first at least, and maybe not all.
-	Segments(ctx context.Context, run []segments.Decided) ([][]byte, error)
-	// Archived says that this region durably holds every slot below the given one, or has held it
-	// until its retention ran out.
-	Archived(ch *config.Channel, below timeline.Slot)
+	record.Live
+	// End returns the slot at which the channel was decided to end, or config.Forever.
+	End(ch *config.Channel) timeline.Slot
+	// Archived says that the archive with this id durably holds all that the stores have below a slot.
+	// With id 0, this packager no longer speaks for the channel.
+	Archived(ch *config.Channel, id uint64, below timeline.Slot)
+}
+
+// Credentials is how a packager proves who it is, and which cluster's.
+type Credentials interface {
+	shelf.Credentials
+	ClusterID() string
 }
 
 // Archive is one packager's access to its region's archive. It is safe for concurrent use.
 type Archive struct {
+	*playback.Reader
+
 	config     *config.Live
 	packager   string
 	span       int64 // fixed for the life of the process
 	live       Live
 	creds      Credentials
+	log        *slog.Logger
 	complaints *monitor.Complaints
+	open       func(config.Archive) (blob.Store, error)
+	confirmed  func() bool // two sites follow this node's cluster file
 
-	store   blob.Store
-	own     *shelf
-	others  atomic.Pointer[shelves]
-	indexes *lru.Cache[cacheKey, cachedIndex]
+	others  atomic.Pointer[shelf.Set]
+	stint   atomic.Pointer[stint]   // nil while the archive is not claimed
+	trouble atomic.Pointer[trouble] // with the claim; nil if there is none
+	newest  atomic.Int64            // Unix seconds at the end of the newest slot decided on any channel
+	changed chan struct{}
+	harms   chan mend.Harm
 
-	colleagues sync.Map // *colleague by name
-
-	turns  *semaphore.Weighted
-	pace   *pace
-	counts counts
-
-	mu         sync.Mutex
-	channels   map[string]*recorder // replaced, never changed
-	troubledAt time.Duration        // when a turn on a channel of its own last failed or was slow
-	newest     time.Time            // the end of the newest slot archived on any channel
+	recording, mending *semaphore.Weighted // memory for turns
+	pace               *record.Pace
+	counts             counts
 }
 
 // New returns a packager's archive. It does no I/O, so a packager starts while its archive is down.
 func New(cfg *config.Live, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
-	region, ok := regionOf(cfg.Current(), packager)
+	return newOn(blob.Open, cfg, packager, live, creds, log)
+}
+
+func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
+	cluster := cfg.Current()
+	region, ok := regionOf(cluster, packager)
 	if !ok {
 		return nil, fmt.Errorf("no region has a packager named %q", packager)
 	}
-	store, err := blob.Open(region.Archive)
-	if err != nil {
-		return nil, err
-	}
-	return newOn(store, cfg, packager, live, creds, log)
-}
-
-func newOn(store blob.Store, cfg *config.Live, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
-	cluster := cfg.Current()
-	region, _ := regionOf(cluster, packager)
-	indexes, err := lru.New[cacheKey, cachedIndex](int(max(cachedSlots/cluster.ArchiveSpan, 2*readAhead)))
-	if err != nil {
+	if _, err := open(region.Archive); err != nil {
 		return nil, err
 	}
 	a := &Archive{
-		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, complaints: monitor.NewComplaints(log),
-		store: store, own: &shelf{Reader: store, region: region.Name}, indexes: indexes,
-		turns: semaphore.NewWeighted(turnBudget), pace: newPace(),
+		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, log: log,
+		complaints: monitor.NewComplaints(log), open: open, confirmed: cfg.Confirmed,
+		changed: make(chan struct{}, 1), harms: make(chan mend.Harm, harmQueue),
+		recording: semaphore.NewWeighted(turnBudget), mending: semaphore.NewWeighted(mendBudget), pace: record.NewPace(),
 	}
-	a.meetRegions(cluster)
+	a.Reader = playback.NewReader(&shelf.Shelf{Reader: claimed{a}, Region: thisRegion}, a.otherRegions, a.span, func(h mend.Harm) {
+		select {
+		case a.harms <- h:
+		default:
+		}
+	})
+	cfg.OnChange(a.reconfigure)
+	a.reconfigure(cfg.Current())
 	return a, nil
 }
 
-func (a *Archive) meetRegions(cluster *config.Cluster) {
-	others := otherRegions(cluster, a.own.region, a.packager, a.creds)
+// thisRegion names the packager's own shelf. No region can have this name.
+const thisRegion = "this region"
+
+func (a *Archive) reconfigure(cluster *config.Cluster) {
+	region, _ := regionOf(cluster, a.packager)
+	others := shelf.Others(cluster, region.Name, a.packager, a.creds)
 	a.others.Store(&others)
+	select {
+	case a.changed <- struct{}{}:
+	default:
+	}
 }
+
+func (a *Archive) otherRegions() shelf.Set { return *a.others.Load() }
 
 func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {
 	for _, region := range cluster.Regions {
@@ -112,14 +136,55 @@ func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {
 	return config.Region{}, false
 }
 
-// Handler serves this region's objects to other regions, under /archive/. It checks no credential.
+// claimed reads the region's archive only while it is claimed, so that no viewer and no other region
+// is given what another cluster wrote there.
+type claimed struct{ *Archive }
+
+func (c claimed) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if t := c.stint.Load(); t != nil {
+		return t.writer.Store.Get(ctx, key, offset, length)
+	}
+	return nil, errUnclaimed
+}
+
+func (c claimed) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
+	if t := c.stint.Load(); t != nil {
+		return t.writer.Store.List(ctx, dir, after, limit)
+	}
+	return nil, errUnclaimed
+}
+
+// Handler serves this region's objects to other packagers, under /archive/. It checks no credential.
 func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/", blob.Handler(a.store))
-	mux.HandleFunc("GET "+alivePath, answerAlive)
+	mux.Handle("/", blob.Handler(claimed{a}))
+	mux.HandleFunc("GET "+stuckPath, a.answerStuck)
 	return mux
 }
 
 func (a *Archive) complain(message string, err error) {
 	a.complaints.Add("archive: "+message, "error", err)
+}
+
+// trouble is why a packager cannot vouch for its archive.
+type trouble struct {
+	cause error
+	since time.Duration
+}
+
+func (a *Archive) noteTrouble(cause error) {
+	if cause == nil {
+		a.trouble.Store(nil)
+		return
+	}
+	now := trouble{cause, timeline.Mono()}
+	if before := a.trouble.Load(); before != nil {
+		now.since = before.since
+	}
+	a.trouble.Store(&now)
+	if errors.Is(cause, claim.ErrRefused) {
+		a.complain("nothing is recorded in this region", cause)
+	} else {
+		a.complain("its claim cannot be checked", cause)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"path"
 	"runtime"
 	"slices"
@@ -19,21 +20,22 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/segments"
-	"lockstep/internal/timeline"
 )
 
-// distant is stores, and an object store, that take a round trip to answer. It keeps only indexes.
+// distant is stores, and an object store, that take a round trip to answer. It keeps no media.
 type distant struct {
 	blob.Store
 	trip time.Duration
 
 	mu             sync.Mutex
 	indexes        map[string][]byte
-	newest         map[string]string // by channel
-	perSecond      map[int64]int     // segments fetched
+	keys           map[string][]string // by folder
+	perSecond      map[int64]int       // segments fetched
 	fetching, most int
 	down           bool
 }
@@ -50,16 +52,17 @@ func (d *distant) Rows(ch *config.Channel, from, to timeline.Slot) (rows []outco
 	return rows, true
 }
 
-func (*distant) Floor(ch *config.Channel) timeline.Slot { return ch.First }
-func (*distant) Inits(ch *config.Channel) [][]byte {
-	return slices.Repeat([][]byte{tiny}, len(ch.Tracks))
-}
-func (*distant) Archived(*config.Channel, timeline.Slot) {}
-func (*distant) Settle(context.Context, string) error    { return nil }
-func (*distant) Sweep(context.Context) error             { return nil }
+func (*distant) Floor(ch *config.Channel) timeline.Slot          { return ch.First }
+func (*distant) End(ch *config.Channel) timeline.Slot            { return ch.End }
+func (*distant) Init(*config.Channel, outcome.InitName) []byte   { return tiny }
+func (*distant) Archived(*config.Channel, uint64, timeline.Slot) {}
+func (*distant) ClusterID() string                               { return "ours" }
+func (*distant) Client(string) *http.Client                      { return nil }
+func (*distant) Settle(context.Context, string) error            { return nil }
+func (*distant) Sweep(context.Context) error                     { return nil }
 
 // Segments gives one at a time, as when each is too large to share a request.
-func (d *distant) Segments(context.Context, []segments.Decided) ([][]byte, error) {
+func (d *distant) Segments(context.Context, []segments.Decided, *segments.Scratch) ([][]byte, error) {
 	d.mu.Lock()
 	d.perSecond[time.Now().Unix()]++
 	d.fetching++
@@ -92,14 +95,17 @@ func (d *distant) Get(_ context.Context, key string, _, _ int64) (body io.ReadCl
 	return body, err
 }
 
-func (d *distant) List(_ context.Context, dir, _ string, _ int) (keys []string, err error) {
+func (d *distant) List(_ context.Context, dir, after string, limit int) (keys []string, err error) {
 	err = d.answer(func() error {
-		if key := d.newest[path.Dir(dir)]; strings.HasPrefix(key, dir) {
-			keys = []string{key}
-		}
+		keys = slices.DeleteFunc(slices.Clone(d.keys[dir]), func(key string) bool { return key <= after })
 		return nil
 	})
-	return keys, err
+	slices.Sort(keys)
+	return keys[:min(limit, len(keys))], err
+}
+
+func (d *distant) Replace(ctx context.Context, key string, size int64, body io.Reader) error {
+	return d.Put(ctx, key, size, body)
 }
 
 func (d *distant) Put(_ context.Context, key string, _ int64, body io.Reader) error {
@@ -108,8 +114,12 @@ func (d *distant) Put(_ context.Context, key string, _ int64, body io.Reader) er
 		return err
 	}
 	return d.answer(func() error {
-		if channel, _, isIndex := strings.Cut(key, "/index/"); isIndex {
-			d.indexes[key], d.newest[channel] = b, key
+		dir := path.Dir(key)
+		if numbered := strings.HasSuffix(key, ".idx") || strings.HasSuffix(key, ".m4s"); numbered {
+			dir = path.Dir(path.Dir(dir))
+		}
+		if d.keys[dir] = append(d.keys[dir], key); !strings.HasSuffix(key, ".m4s") {
+			d.indexes[key] = b
 		}
 		return nil
 	})
@@ -120,11 +130,14 @@ func newLoaded(t testing.TB, channels int, bitrate int64, trip time.Duration) (*
 	cluster := &config.Cluster{ArchiveSpan: config.DefaultArchiveSpan, Regions: []config.Region{{Name: "a", Packagers: []config.Packager{{Name: "a1"}}}}}
 	for i := range channels {
 		ch := testChannel(fmt.Sprint("ch", i), time.Now())
-		ch.Tracks = slices.Repeat([]config.Track{{Name: "video", Bitrate: bitrate}}, 6)
+		ch.Tracks = slices.Repeat([]config.Track{{Bitrate: bitrate, Grid: ch.Tracks[0].Grid}}, 6)
+		for track := range ch.Tracks {
+			ch.Tracks[track].Name = fmt.Sprint("video", track)
+		}
 		cluster.Channels = append(cluster.Channels, ch)
 	}
-	d := &distant{trip: trip, indexes: map[string][]byte{}, newest: map[string]string{}, perSecond: map[int64]int{}}
-	a, err := newOn(d, config.Fixed(cluster), "a1", d, nil, slog.New(slog.DiscardHandler))
+	d := &distant{trip: trip, indexes: map[string][]byte{}, keys: map[string][]string{}, perSecond: map[int64]int{}}
+	a, err := newOn(func(config.Archive) (blob.Store, error) { return d, nil }, config.Fixed(cluster), "a1", d, d, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -145,10 +158,10 @@ func BenchmarkRecorder(b *testing.B) {
 			a, _ := newLoaded(b, channels, 100_000, 10*time.Millisecond)
 			go a.Run(b.Context())
 			time.Sleep(2 * time.Minute)
-			cpu, objects := used(), a.counts.objects.Load()
+			cpu, objects := used(), a.counts.written.Objects.Load()
 			time.Sleep(time.Minute)
 			b.ReportMetric((used()-cpu).Seconds()*1000/60, "millicores")
-			b.ReportMetric(float64(a.counts.objects.Load()-objects)/float64(7*channels), "of-real-time")
+			b.ReportMetric(float64(a.counts.written.Objects.Load()-objects)/float64(7*channels), "of-real-time")
 			var memory runtime.MemStats
 			runtime.GC()
 			runtime.ReadMemStats(&memory)
@@ -164,7 +177,7 @@ func TestTheReferenceLoadIsRecordedEvenlyWithinBounds(t *testing.T) {
 		peak         int // segments in one second
 	}{
 		{80 * time.Millisecond, 0, 2 * 1200},
-		{10 * time.Millisecond, 2 * time.Minute, catchUpFactor*1200 + paceBurst},
+		{10 * time.Millisecond, 2 * time.Minute, 3*1200 + wire.MaxRun},
 	} {
 		inWorld(t, func(w *world) {
 			a, d := newLoaded(w.t, 400, 7_500_000, load.trip)

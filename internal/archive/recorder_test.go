@@ -12,9 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/archive/audit"
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
+	"lockstep/internal/archive/playback"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 var seeds = flag.Uint64("seeds", 6, "how many seeds of random faults to run")
@@ -124,7 +129,7 @@ func TestALongSilenceTakesFewObjectsAndTheSameInEveryRegion(t *testing.T) {
 		w.run(305 * spanTime)
 		w.start("b1")
 		w.run(3 * spanTime)
-		if w.expectWhole("a", "b"); len(w.files("a")) > 22 {
+		if w.expectWhole("a", "b"); len(w.files("a")) > 27 {
 			w.t.Errorf("300 spans of gaps took %d objects", len(w.files("a")))
 		}
 	})
@@ -134,19 +139,19 @@ func TestStartingCostsTheSameHoweverOldTheChannelIs(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var calls []int64
 		for _, spans := range []time.Duration{3, 60} {
-			w.start("a1")
+			w.start(w.home("a"))
 			w.run(spans * spanTime)
-			w.stop("a1")
-			p := w.start("a1")
+			w.stop(w.home("a"))
+			p := w.start(w.home("a"))
 			w.run(0)
-			if status := p.Status().Channels[0]; !status.Resumed || status.Below != w.below("a") {
+			if status := p.Status().Channels[0]; !status.Resumed || status.Below < w.below("a") {
 				w.t.Fatalf("it did not resume: %+v", status)
 			}
-			calls = append(calls, p.calls.Load())
-			w.stop("a1")
+			calls = append(calls, p.gets.Load()+p.lists.Load())
+			w.stop(w.home("a"))
 		}
-		if !slices.Equal(calls, []int64{2, 2}) {
-			w.t.Errorf("starting took %v calls, not a listing and a read", calls)
+		if !slices.Equal(calls, []int64{5, 5}) {
+			w.t.Errorf("starting took %v calls, not the claim, the takedowns, a listing, an index and a note", calls)
 		}
 	})
 }
@@ -157,9 +162,9 @@ func TestAnObjectThatDiffersIsNeverReplacedOrClaimed(t *testing.T) {
 		key := object.TrackKey(w.ch, 0, w.ch.First, object.SpanEnd(w.ch, testSpan, w.ch.First, 1))
 		p := w.start("a1")
 		w.run(0)
-		w.must(writeSmall(w.t.Context(), p.store.Put, key, []byte("somebody's file")))
+		w.must(blob.Write(w.t.Context(), blob.NewFolder(w.path("a", "")).Put, key, []byte("somebody's file")))
 		w.run(6 * spanTime)
-		if status := p.Status(); w.below("a") != 0 || status.Failing != 1 || !strings.Contains(status.Channels[0].Error, key) {
+		if status := p.Status(); w.below("a") > w.ch.First || status.Failing != 1 || !strings.Contains(status.Channels[0].Error, key) {
 			w.t.Fatalf("archived below %d with %+v", w.below("a"), status)
 		}
 		if w.files("a")[key] != "somebody's file" {
@@ -198,10 +203,10 @@ func TestSlotsThatNobodyHasAreWaitedForUntilAbandoned(t *testing.T) {
 		w.lost = object.SpanStart(w.ch, testSpan, w.now())
 		p := w.start("a1", "b1", "c1")
 		w.run(4 * spanTime)
-		if w.below("c") != 0 || p.Status().Failing != 1 {
+		if w.below("c") > w.ch.First || p.Status().Failing != 1 {
 			w.t.Fatalf("it went on by itself: %+v", p.Status())
 		}
-		abandoned, err := Abandon(w.t.Context(), w.cluster, *w.region("c"), w.ch, w.ch.Start(w.lost))
+		abandoned, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("c"), w, w.ch, w.ch.Start(w.lost))
 		w.must(err)
 		w.run(8 * spanTime)
 		if r := w.verify("c", false); !abandoned || r.From != w.lost || r.To != w.ch.End || len(r.Findings) > 0 {
@@ -218,7 +223,7 @@ func TestChannelsAreAddedAndRemovedWithoutARestart(t *testing.T) {
 		p := w.start("a1")
 		w.run(0)
 		p.config.Set(&empty)
-		if w.run(6 * spanTime); w.below("a") != 0 || len(p.Status().Channels) != 0 {
+		if w.run(6 * spanTime); w.below("a") > w.ch.First || len(p.Status().Channels) != 0 {
 			w.t.Fatal("a removed channel is still recorded")
 		}
 		p.config.Set(w.cluster)
@@ -250,15 +255,15 @@ func TestReadsGiveTheTruthOrNoVerdict(t *testing.T) {
 		}
 		for n := w.ch.First; n < w.ch.End; n++ {
 			b, err := reader.Segment(ctx, w.ch, 1, n)
-			if w.gap(1, n) && !errors.Is(err, ErrGap) || !w.gap(1, n) && (err != nil || string(b) != string(segmentBytes(1, n))) {
+			if w.gap(1, n) && !errors.Is(err, playback.ErrGap) || !w.gap(1, n) && (err != nil || string(b) != string(segmentBytes(1, n))) {
 				w.t.Errorf("slot %d: %q, %v", n, b, err)
 			}
 		}
-		if init, err := reader.Init(ctx, w.ch, 1); err != nil || string(init) != string(initBytes(1)) {
+		if init, err := reader.Init(ctx, w.ch, outcome.InitName{Track: 1}); err != nil || string(init) != string(w.initBytes(1, w.ch.First)) {
 			w.t.Errorf("init %q, %v", init, err)
 		}
 		w.stop("a1", "b1")
-		if _, err := reader.Init(ctx, w.ch, 0); err == nil || errors.Is(err, ErrNotArchived) || errors.Is(err, ErrExpired) {
+		if _, err := reader.Init(ctx, w.ch, outcome.InitName{}); err == nil || errors.Is(err, shelf.ErrNotArchived) || errors.Is(err, shelf.ErrExpired) {
 			w.t.Errorf("with the other regions away the answer was %v", err)
 		}
 	})

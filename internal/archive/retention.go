@@ -1,116 +1,203 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
 )
 
-// expireBatch is how many spans one turn deletes, so that recording is not held up.
-const expireBatch = 16
-
-// expire applies the archive's retention to the channel, when that is due. What is left to delete
-// is read from the archive each time, so a failed delete is retried, also after a restart.
-func (r *recorder) expire(ctx context.Context, ch *config.Channel, place placing) {
-	a := r.archive
-	every := min(max(place.retention/16, ch.Segment.Times(a.span)), time.Hour) + place.wait
-	now := timeline.Mono()
-	if place.retention == 0 || r.head == nil || now-r.expiredAt < every {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	// The newest index is kept whatever its age, since it is where recording resumes; only that of
-	// an ended channel loses its media.
-	cutoff := ch.SlotAt(a.present().Add(-place.retention))
-	if r.head.To < ch.End || cutoff < ch.End {
-		cutoff = min(cutoff, r.head.From)
-	}
-	done, err := a.deleteBelow(ctx, ch, min(cutoff, ch.End), r.head.From)
-	if err != nil {
-		a.counts.failedDeletes.Add(1)
-		a.complain("deleting failed and is retried", fmt.Errorf("%s: %w", ch.Name, err))
-	}
-	if done || err != nil {
-		r.expiredAt = now
+// Witness says that a slot which ends at this time has been decided, on any channel.
+func (a *Archive) Witness(end time.Time) {
+	for known := a.newest.Load(); end.Unix() > known && !a.newest.CompareAndSwap(known, end.Unix()); {
+		known = a.newest.Load()
 	}
 }
 
-// present is the time that retention counts back from: the host's clock, but no later than the
-// newest slot archived on any channel, so that a clock that jumps ahead deletes nothing early.
-func (a *Archive) present() time.Time {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if now := time.Now(); now.Before(a.newest) {
-		return now
-	}
-	return a.newest
+// outlook also returns the cluster file that it speaks of, and the packager's region in it.
+func (a *Archive) outlook() (claim.Outlook, *config.Cluster, config.Region) {
+	confirmed := a.confirmed() // before the file is read, or it might confirm a later one
+	cluster := a.config.Current()
+	region, _ := regionOf(cluster, a.packager)
+	return claim.Outlook{Wanted: region.Archive.Retention, Confirmed: confirmed, Host: time.Now(), Newest: time.Unix(a.newest.Load(), 0)}, cluster, region
 }
 
-// deleteBelow deletes a batch of the spans that end at or before cutoff. It first marks them as
-// expired, so that nobody takes them for lost, and deletes each index after its objects, so that
-// whatever a failure leaves can be found again.
-func (a *Archive) deleteBelow(ctx context.Context, ch *config.Channel, cutoff, head timeline.Slot) (done bool, err error) {
-	if cutoff <= ch.First {
-		return true, nil
-	}
-	indexes, mark := object.Indexes(ch), cutoff
-	if cutoff < ch.End {
-		if mark, _, err = a.own.last(ctx, indexes, cutoff); err != nil || mark <= ch.First {
-			return true, err
+// recorded is what an archive says about how long it keeps things.
+type recorded struct {
+	own      claim.Retention
+	channels claim.AllTerms
+}
+
+func (r *recorded) of(ch *config.Channel) claim.Terms { return r.channels.Of(ch.Name, r.own) }
+
+// releasing returns the channels of which more may be deleted once a notice has run out.
+func (r *recorded) releasing() (names []string) {
+	for name, terms := range r.channels {
+		if terms.Waiting() {
+			names = append(names, name)
 		}
 	}
-	expired, err := a.own.list(ctx, indexes, mark-1, expireBatch)
-	if err != nil || len(expired) == 0 {
-		return true, err
-	}
-	if err := markExpired(ctx, a.store, ch, mark); err != nil {
-		return true, err
-	}
-	var failed error
-	for _, from := range slices.Backward(expired) {
-		failed = errors.Join(failed, a.deleteSpan(ctx, ch, from, from == head))
-	}
-	return len(expired) < expireBatch, failed
+	slices.Sort(names)
+	return names
 }
 
-func (a *Archive) deleteSpan(ctx context.Context, ch *config.Channel, from timeline.Slot, keepIndex bool) error {
-	for track := range ch.Tracks {
-		if err := a.store.Delete(ctx, object.TrackKey(ch, track, from, object.SpanEnd(ch, a.span, from, 1))); err != nil {
-			return err
-		}
-	}
-	if keepIndex {
+// keepRetention reads the retention and holds that the archive records, and moves them towards what the cluster file
+// wants. Once the two agree there is nothing to read until the next file, even if that wants the same:
+// another packager may have recorded one that this one missed.
+func (t *stint) keepRetention(ctx context.Context) error {
+	file := t.config.Standing().Number
+	outlook, cluster, region := t.outlook()
+	if known := t.retention.Load(); known != nil && t.retentionOf == file &&
+		known.own == (claim.Retention{InForce: outlook.Wanted}) && known.channels.Equal(claim.WantedTerms(cluster, region)) {
 		return nil
 	}
-	if err := a.store.Delete(ctx, object.Indexes(ch).Key(from)); err != nil {
+	c, store := t.writer.Claim, t.writer.Store
+	own, err := c.Retention(ctx, store)
+	if err != nil {
 		return err
 	}
-	a.counts.expiredSpans.Add(1)
+	channels, err := claim.ReadTerms(ctx, store)
+	if err != nil {
+		return err
+	}
+	outlook, cluster, region = t.outlook()
+	next := &recorded{own.Next(outlook), channels.Next(own, cluster, region, outlook)}
+	if !next.channels.Equal(channels) {
+		if err := claim.SetTerms(ctx, store, next.channels); err != nil {
+			return err
+		}
+		if waiting := next.releasing(); len(waiting) > 0 {
+			t.log.Warn("archive: the cluster file shortens a channel's retention or drops a hold; that waits for a day, or for lockstep archive confirm --retention", "channels", waiting)
+		} else {
+			t.log.Info("archive: channels' retention or holds have changed")
+		}
+	}
+	if next.own != own {
+		if err := c.SetRetention(ctx, store, next.own); err != nil {
+			return err
+		}
+		if next.own.Pending != 0 {
+			t.log.Warn("archive: the cluster file shortens the retention; that waits for a day, or for lockstep archive confirm --retention",
+				"in_force", lasting(next.own.InForce), "pending", next.own.Pending, "due", next.own.Due)
+		} else {
+			t.log.Info("archive: the retention has changed", "in_force", lasting(next.own.InForce))
+		}
+	}
+	t.retention.Store(next)
+	t.retentionOf = file
 	return nil
 }
 
-// markExpired records that this archive no longer holds the slots below the given one.
-func markExpired(ctx context.Context, store blob.Store, ch *config.Channel, below timeline.Slot) error {
-	marks := object.Expiries(ch)
-	// Empty, so that a disk with no free block can still take it.
-	if err := writeSmall(ctx, store.Put, marks.Key(below), nil); errors.Is(err, blob.ErrExists) {
-		if err := store.Settle(ctx, marks.Key(below)); err != nil {
-			return err
+func lasting(retention time.Duration) string {
+	if retention == 0 {
+		return "for ever"
+	}
+	return retention.String()
+}
+
+// inFile returns a cluster file's own entry for a channel, which may have newer terms than ch.
+func inFile(cluster *config.Cluster, ch *config.Channel) *config.Channel {
+	return cmp.Or(cluster.Channel(ch.Name), ch)
+}
+
+// keeps returns how long the archive keeps a channel, which is never less than this node's file says.
+// Zero is for ever.
+func (t *stint) keeps(cluster *config.Cluster, ch *config.Channel) time.Duration {
+	region, _ := regionOf(cluster, t.packager)
+	if recorded := t.retention.Load(); recorded != nil {
+		return claim.Longer(recorded.of(ch).InForce, inFile(cluster, ch).RetentionIn(region))
+	}
+	return 0
+}
+
+// before returns the start of the span that a retention reaches back to.
+func (a *Archive) before(ch *config.Channel, retention time.Duration) timeline.Slot {
+	outlook, _, _ := a.outlook()
+	oldest := outlook.Present().Add(-retention)
+	if retention == 0 || oldest.Before(ch.Start(ch.First)) {
+		return ch.First
+	}
+	if slot := ch.SlotAt(oldest); slot < ch.End {
+		return object.SpanStart(ch, a.span, slot)
+	}
+	return ch.End
+}
+
+// cutoff returns the slot below which a channel's recordings may be deleted now, but for those that are
+// held. Every rule on what must be kept belongs here.
+func (t *stint) cutoff(ch *config.Channel) (timeline.Slot, object.Held) {
+	recorded := t.retention.Load()
+	outlook, cluster, region := t.outlook()
+	wanted := cluster.Channel(ch.Name)
+	if recorded == nil || t.trouble.Load() != nil || wanted == nil {
+		return ch.First, nil
+	}
+	terms := recorded.of(ch)
+	outlook.Wanted = wanted.RetentionIn(region)
+	return t.before(ch, terms.Keeps(outlook)), object.HeldBy(ch, t.span, terms.HoldsOn(wanted))
+}
+
+// Held reports whether holds keep all the slots [from, to), which may be a channel's segments or its parts.
+// It never waits.
+func (a *Archive) Held(ch *config.Channel, from, to timeline.Slot) bool {
+	var terms claim.Terms
+	if t := a.stint.Load(); t != nil && t.retention.Load() != nil {
+		terms = t.retention.Load().of(ch)
+	}
+	return object.AllHeld(object.HeldBy(ch, a.span, terms.HoldsOn(inFile(a.config.Current(), ch))), from, to)
+}
+
+// KeptFrom returns the slot below which this region has let a channel go, or is about to, and no other
+// is meant to keep it longer. Holds apart, that is. It never waits.
+func (a *Archive) KeptFrom(ch *config.Channel) timeline.Slot {
+	t, cluster := a.stint.Load(), a.config.Current()
+	if t == nil {
+		return ch.First
+	}
+	longest := t.keeps(cluster, ch)
+	for _, region := range cluster.Regions {
+		longest = claim.Longer(longest, inFile(cluster, ch).RetentionIn(region))
+	}
+	return a.before(ch, longest)
+}
+
+// expire applies the retention to the channel, when that is due.
+func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Index) {
+	now, retention := timeline.Mono(), d.keeps(d.config.Current(), ch)
+	if d.expiredAt != 0 && now-d.expiredAt < min(max(retention/16, d.spanTime()), time.Hour) {
+		return
+	}
+	cutoff, held := d.cutoff(ch)
+	if !slices.Equal(held, d.expiredPast) {
+		d.expiredBelow, d.expiredPast = 0, held // a hold may have lapsed
+	}
+	if cutoff <= max(d.expiredBelow, ch.First) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	deleted, err := expire.Below(ctx, d.writer.Store, ch, cutoff, held, head)
+	if deleted.Indexes > 0 {
+		d.counts.expiredIndexes.Add(uint64(deleted.Indexes))
+		d.log.Info("archive: deleted recordings", "channel", ch.Name, "from", ch.Start(deleted.From).UTC(), "to", ch.Start(deleted.To).UTC(), "retention", retention)
+	}
+	switch {
+	case err != nil:
+		d.expiredAt = now
+		d.counts.failedDeletes.Add(1)
+		d.complain("deleting failed and is retried", fmt.Errorf("%s: %w", ch.Name, err))
+	case !deleted.More:
+		d.expiredAt, d.expiredBelow = now, min(cutoff, head.To-1)
+		if head.To >= ch.End {
+			d.expiredBelow = cutoff
 		}
-	} else if err != nil {
-		return err
 	}
-	older, err := (&shelf{Reader: store}).list(ctx, marks, below-1, expireBatch)
-	for _, slot := range older {
-		err = errors.Join(err, store.Delete(ctx, marks.Key(slot)))
-	}
-	return err
 }

@@ -6,13 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/archive/audit"
+	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
 )
 
 const testRetention = 6 * spanTime
 
 // expectRetained checks that a region holds its retention's worth, and no object from long before.
-func (w *world) expectRetained(region string) Report {
+func (w *world) expectRetained(region string) audit.Report {
 	w.t.Helper()
 	r := w.verify(region, false)
 	if age := time.Since(w.ch.Start(r.From)); age < testRetention || age > testRetention+6*spanTime || len(r.Findings) > 0 {
@@ -65,10 +68,10 @@ func TestWhatEveryRegionHasDeletedIsExpiredAndANewRegionStartsAfterIt(t *testing
 		if r := w.verify("c", false); r.From > oldest+3*testSpan || w.now()-r.To > 3*testSpan || len(r.Findings) > 0 {
 			w.t.Errorf("the others start at slot %d, and the new region has %+v", oldest, r)
 		}
-		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.ch.First); !errors.Is(err, ErrExpired) {
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.ch.First); !errors.Is(err, shelf.ErrExpired) {
 			w.t.Errorf("an expired slot gave %v", err)
 		}
-		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.now()); !errors.Is(err, ErrNotArchived) {
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.now()); !errors.Is(err, shelf.ErrNotArchived) {
 			w.t.Errorf("a live slot gave %v", err)
 		}
 	})
@@ -83,8 +86,8 @@ func TestARegionDoesNotCopyWhatItsRetentionWouldDelete(t *testing.T) {
 		w.run(50 * spanTime)
 		p := w.start("c1")
 		w.run(5 * spanTime)
-		if w.expectRetained("c"); p.counts.objects.Load() > 15*3 {
-			w.t.Errorf("it wrote %d objects", p.counts.objects.Load())
+		if w.expectRetained("c"); p.counts.written.Objects.Load() > 15*3 {
+			w.t.Errorf("it wrote %d objects", p.counts.written.Objects.Load())
 		}
 	})
 }
@@ -105,9 +108,7 @@ func TestAnEndedChannelLosesItsMediaAndIsNotRecordedAgain(t *testing.T) {
 		w.endAfter(4)
 		p := w.start("a1")
 		w.run(20 * spanTime)
-		p.mu.Lock()
-		p.newest = time.Now() // as a channel that runs on would set it
-		p.mu.Unlock()
+		p.Witness(time.Now()) // as a channel that runs on would
 		w.run(4 * spanTime)
 		w.stop("a1")
 		w.start("a1")
@@ -118,5 +119,51 @@ func TestAnEndedChannelLosesItsMediaAndIsNotRecordedAgain(t *testing.T) {
 				w.t.Errorf("%s is left", key)
 			}
 		}
+	})
+}
+
+func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
+	for _, confirms := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.endAfter(12)
+			w.region("a").Archive.Retention = 720 * time.Hour
+			w.start("a1")
+			w.run(15 * spanTime)
+			w.change(func() { w.region("a").Archive.Retention = testRetention })
+			w.run(3 * spanTime)
+			w.stop("a1")
+			p := w.start("a1") // which never saw the old value
+			w.run(3 * spanTime)
+			p.Witness(time.Now())
+			w.run(3 * spanTime)
+			if w.expectWhole("a"); p.Status().Retention.Pending != testRetention || p.KeptFrom(w.ch) != w.ch.First {
+				w.t.Fatalf("%+v", p.Status())
+			}
+			if w.stop("a1"); confirms {
+				_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w)
+				w.must(err)
+			} else {
+				w.run(claim.Notice)
+			}
+			p = w.start("a1")
+			p.Witness(time.Now())
+			if w.run(3 * spanTime); w.verify("a", false).From == w.ch.First {
+				w.t.Errorf("nothing was deleted: %+v", p.Status())
+			}
+		})
+	}
+}
+
+func TestANodeWhoseFileIsNotConfirmedDeletesNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("a").Archive.Retention = testRetention
+		w.stale.Store(true)
+		w.start("a1")
+		if w.run(20 * spanTime); w.verify("a", false).From != w.ch.First {
+			w.t.Fatal("it has deleted")
+		}
+		w.stale.Store(false)
+		w.run(2 * spanTime)
+		w.expectRetained("a")
 	})
 }

@@ -1,12 +1,13 @@
 package archive
 
 import (
+	"encoding/binary"
 	"maps"
 	"os"
 	"testing"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 )
 
 func rewrite(w *world, region, key string, change func([]byte) []byte) {
@@ -43,6 +44,9 @@ func TestEveryHarmToEveryObjectIsFoundAndRepaired(t *testing.T) {
 				whole := w.files("a")
 				newest := object.Indexes(w.ch).Key(object.SpanStart(w.ch, testSpan, w.ch.End-1))
 				for key := range whole {
+					if key == object.EndKey(w.ch) {
+						continue // it holds no recording
+					}
 					for name, harm := range harms {
 						if key == newest && name == "removed" {
 							continue // that is an archive that is behind, which the recorder mends
@@ -71,7 +75,7 @@ func TestAnObjectIsRepairedFromTwoDamagedCopiesAndOtherwiseLeftAsItIs(t *testing
 		key, whole := object.TrackKey(w.ch, 0, from, from+testSpan), w.files("a")
 
 		damage(w, "b", key)
-		rewrite(w, "a", key, func(b []byte) []byte { b[object.MaxHeaderBytes(testSpan)] ^= 1; return b })
+		rewrite(w, "a", key, func(b []byte) []byte { b[binary.BigEndian.Uint32(b)] ^= 1; return b })
 		if r := w.verify("a", true); len(r.Findings) != 1 || r.Broken() != 0 || !maps.Equal(whole, w.files("a")) {
 			w.t.Fatalf("with different segments damaged: %+v", r)
 		}

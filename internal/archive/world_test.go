@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,12 +21,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/segments"
-	"lockstep/internal/timeline"
 )
 
 const (
@@ -43,12 +47,16 @@ type world struct {
 	ch      *config.Channel
 	gap     func(track int, n timeline.Slot) bool
 
-	mu        sync.Mutex
-	packagers map[string]*packager
-	archived  map[string]timeline.Slot // by region
-	lost      timeline.Slot            // the stores have nothing below, whatever is archived
-	keep      bool                     // the stores free nothing
-	fault     func(region, op, key string) error
+	mu          sync.Mutex
+	packagers   map[string]*packager
+	archived    map[string]report // by region
+	freed       timeline.Slot
+	id          string        // the cluster's
+	stale       atomic.Bool   // no two sites confirm the cluster file
+	lost        timeline.Slot // the stores have nothing below, whatever is archived
+	forgotFirst bool          // the stores no longer know the first init segments
+	keep        bool          // the stores free nothing
+	fault       func(region, op, key string) error
 }
 
 // inWorld runs a test with a channel that starts in mid-span.
@@ -56,7 +64,7 @@ func inWorld(t *testing.T, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		// A bubble's clock starts in the past, where timeline.Mono is negative.
 		time.Sleep(time.Until(time.Date(2200, 1, 1, 0, 0, 4, 0, time.UTC)))
-		w := &world{t: t, packagers: map[string]*packager{}, archived: map[string]timeline.Slot{}}
+		w := &world{t: t, packagers: map[string]*packager{}, archived: map[string]report{}, id: "ours"}
 		w.gap = func(track int, n timeline.Slot) bool { return n%11 == 0 || track == 1 && n%7 == 0 }
 		w.ch = testChannel("news", time.Now())
 		w.cluster = &config.Cluster{ArchiveSpan: testSpan, Channels: []*config.Channel{w.ch}}
@@ -64,11 +72,15 @@ func inWorld(t *testing.T, test func(*world)) {
 		for _, name := range []string{"a", "b", "c"} {
 			w.cluster.Regions = append(w.cluster.Regions, config.Region{
 				Name: name, Archive: config.Archive{Dir: filepath.Join(dir, name)},
-				Packagers: []config.Packager{{Name: name + "1", Address: name + "1"}, {Name: name + "2", Address: name + "2"}},
+				Packagers: []config.Packager{{Name: name + "1", Address: name + "1", Region: name}, {Name: name + "2", Address: name + "2", Region: name}},
 			})
 		}
-		defer func() { w.stop(slices.Collect(maps.Keys(w.packagers))...) }()
+		defer func() {
+			w.stop(slices.Collect(maps.Keys(w.packagers))...)
+			time.Sleep(time.Hour) // for the calls that were abandoned
+		}()
 		test(w)
+		w.inject(nil)
 	})
 }
 
@@ -83,7 +95,16 @@ func segmentBytes(track int, n timeline.Slot) []byte {
 	return []byte(strings.Repeat(fmt.Sprintf("track %d slot %d;", track, n), 2+int(n%3)))
 }
 
-func initBytes(track int) []byte { return fmt.Appendf(nil, "init %d", track) }
+// initBytes is the init segment of a slot. It changes now and then, as when encoders differ.
+func (w *world) initBytes(track int, n timeline.Slot) []byte {
+	return fmt.Appendf(nil, "init %d of %d", (n-w.ch.First)/13%2, track)
+}
+
+func (w *world) value(track int, n timeline.Slot) outcome.Value {
+	v := outcome.Of(segmentBytes(track, n))
+	v.Init = outcome.DigestOf(w.initBytes(track, n))
+	return v
+}
 
 func (w *world) must(err error) {
 	w.t.Helper()
@@ -112,15 +133,19 @@ func (w *world) now() timeline.Slot { return min(w.ch.SlotAt(time.Now()), w.ch.E
 func (w *world) floor() timeline.Slot {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	floor := max(w.ch.First, w.lost)
-	if marks := slices.Sorted(maps.Values(w.archived)); len(marks) >= 2 && !w.keep {
-		floor = max(floor, marks[len(marks)-2])
+	w.freed = max(w.freed, w.ch.First, w.lost)
+	byID := map[uint64]timeline.Slot{}
+	for _, r := range w.archived {
+		byID[r.id] = max(byID[r.id], r.below)
 	}
-	return floor
+	if marks := slices.Sorted(maps.Values(byID)); len(marks) >= 2 && !w.keep {
+		w.freed = max(w.freed, marks[len(marks)-2])
+	}
+	return w.freed
 }
 
 func (w *world) below(region string) (below timeline.Slot) {
-	w.locked(func() { below = w.archived[region] })
+	w.locked(func() { below = w.archived[region].below })
 	return below
 }
 
@@ -130,8 +155,11 @@ func (w *world) rows(from, to timeline.Slot, holders outcome.SiteSet) []outcome.
 	for n := from; n < to; n++ {
 		row := outcome.Row{From: n, To: n + 1, Tracks: make([]outcome.Choice, len(w.ch.Tracks))}
 		for track := range row.Tracks {
-			if !w.gap(track, n) {
-				row.Tracks[track] = outcome.Choice{Value: outcome.Of(segmentBytes(track, n)), Holders: holders}
+			choice := &row.Tracks[track]
+			if choice.Marks = w.ch.MarksAt(track, n); !w.ch.Carries(track, n) {
+				choice.Marks = outcome.Absent
+			} else if !w.gap(track, n) {
+				choice.Value, choice.Holders = w.value(track, n), holders
 			}
 		}
 		rows = append(rows, row)
@@ -141,35 +169,41 @@ func (w *world) rows(from, to timeline.Slot, holders outcome.SiteSet) []outcome.
 
 func (w *world) region(name string) *config.Region { return &w.cluster.Regions[name[0]-'a'] }
 
+// home returns the first home of the world's channel in a region.
+func (w *world) home(region string) string { return w.cluster.Homes(region, w.ch)[0] }
+
 // packager is one running Archive, its view of the stores, and its faulty disk.
 type packager struct {
 	*Archive
-	w       *world
-	name    string
-	region  string
-	end     func()
-	broken  atomic.Bool // its own writes fail
-	cutOff  atomic.Bool // from the stores
-	fetched atomic.Int64
-	calls   atomic.Int64 // to its own archive
+	w           *world
+	name        string
+	region      string
+	end         func()
+	broken      atomic.Bool // its own writes fail
+	silent      atomic.Bool // to other packagers
+	cutOff      atomic.Bool // from the stores
+	fetched     atomic.Int64
+	gets, lists atomic.Int64 // of its own archive
 }
 
-func (w *world) start(names ...string) *packager {
-	var p *packager
+func (w *world) start(names ...string) (last *packager) {
 	for _, name := range names {
-		p = &packager{w: w, name: name, region: name[:1]}
+		p := &packager{w: w, name: name, region: name[:1]}
+		last = p
 		var err error
-		store := faulty{blob.NewFolder(w.region(name).Archive.Dir), p}
-		p.Archive, err = newOn(store, config.Fixed(w.cluster), name, stores{p}, w, slog.New(slog.DiscardHandler))
+		open := func(at config.Archive) (blob.Store, error) {
+			return blob.Abandoning(faulty{blob.NewFolder(at.Dir), p}), nil
+		}
+		p.Archive, err = newOn(open, config.Fixed(w.cluster), name, stores{p}, w, slog.New(slog.DiscardHandler))
 		w.must(err)
+		p.confirmed = func() bool { return !w.stale.Load() }
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		p.end = func() { cancel(); running.Wait() }
 		w.locked(func() { w.packagers[name] = p })
-		archive := p.Archive
-		running.Go(func() { archive.Run(ctx) })
+		running.Go(func() { p.Run(ctx) })
 	}
-	return p
+	return last
 }
 
 func (w *world) stop(names ...string) {
@@ -202,15 +236,31 @@ func (s stores) Floor(ch *config.Channel) timeline.Slot {
 	return s.w.floor()
 }
 
-func (s stores) Inits(*config.Channel) [][]byte {
-	if s.cutOff.Load() {
+func (s stores) End(ch *config.Channel) timeline.Slot {
+	if ch.Name == s.w.ch.Name {
+		return s.w.ch.End
+	}
+	return ch.End
+}
+
+func (s stores) Init(_ *config.Channel, name outcome.InitName) []byte {
+	if s.cutOff.Load() || s.w.forgotFirst && name.Digest.IsZero() {
 		return nil
 	}
-	return [][]byte{initBytes(0), initBytes(1)}
+	return s.w.initNamed(name)
+}
+
+func (w *world) initNamed(name outcome.InitName) []byte {
+	for _, n := range []timeline.Slot{w.ch.First, w.ch.First + 13} {
+		if init := w.initBytes(name.Track, n); name.Digest.IsZero() || outcome.DigestOf(init) == name.Digest {
+			return init
+		}
+	}
+	return nil
 }
 
 // Segments gives only a part of every other run.
-func (s stores) Segments(ctx context.Context, run []segments.Decided) (bodies [][]byte, err error) {
+func (s stores) Segments(ctx context.Context, run []segments.Decided, _ *segments.Scratch) (bodies [][]byte, err error) {
 	if run[0].Slot%2 == 0 {
 		run = run[:(len(run)+1)/2]
 	}
@@ -226,7 +276,7 @@ func (s stores) Segments(ctx context.Context, run []segments.Decided) (bodies []
 
 func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte, error) {
 	time.Sleep(10 * time.Millisecond)
-	if s.cutOff.Load() || n < s.w.floor() || ctx.Err() != nil {
+	if s.cutOff.Load() || n < s.w.floor() || ctx.Err() != nil || s.trouble("find", fmt.Sprint(n)) != nil {
 		return nil, io.EOF
 	}
 	s.fetched.Add(1)
@@ -236,28 +286,43 @@ func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte
 	return segmentBytes(track, n), nil
 }
 
-// Archived checks the claim before the stores act on it.
-func (s stores) Archived(ch *config.Channel, below timeline.Slot) {
+// Archived checks the report before the stores act on it: the archive has all that they have below.
+func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot) {
 	w := s.w
-	if ch.Name != w.ch.Name {
+	if ch.Name != w.ch.Name || id == 0 {
 		return
 	}
-	own := &shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
-	for n := max(below-testSpan, ch.First); n < below; n++ {
+	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
+	before := report{id, ch.First}
+	if w.locked(func() { before = w.archived[s.region] }); before.id != id {
+		before.below = ch.First
+	}
+	for n := max(before.below, w.floor()); n < below; n++ {
 		for track := range ch.Tracks {
-			if err := w.holds(own, track, n); err != nil && !errors.Is(err, ErrExpired) {
+			err := w.holds(own, track, n)
+			erased := errors.Is(err, object.ErrTakenDown) && s.config.Takedowns().Touch(ch, n, n+1)
+			if err != nil && !errors.Is(err, shelf.ErrExpired) && !erased {
 				w.t.Errorf("%s claims slot %d: %v", s.region, n, err)
 			}
 		}
 	}
-	w.locked(func() { w.archived[s.region] = max(w.archived[s.region], below) })
+	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below)} })
 }
 
-func (w *world) holds(s *shelf, track int, n timeline.Slot) error {
+// report is a region's last word to the stores.
+type report struct {
+	id    uint64
+	below timeline.Slot
+}
+
+func (w *world) holds(s *shelf.Shelf, track int, n timeline.Slot) error {
 	ctx := context.Background()
-	x, err := s.indexOver(ctx, w.ch, n, object.SpanStart(w.ch, testSpan, n))
+	x, err := s.IndexOver(ctx, w.ch, n, object.SpanStart(w.ch, testSpan, n))
 	if err != nil {
 		return err
+	}
+	if !w.ch.Carries(track, n) {
+		return nil
 	}
 	seg, ok := x.Track(track).Find(n)
 	if ok == w.gap(track, n) {
@@ -265,11 +330,11 @@ func (w *world) holds(s *shelf, track int, n timeline.Slot) error {
 	} else if !ok {
 		return nil
 	}
-	b, err := s.segment(ctx, w.ch, x, track, seg)
+	b, err := s.Segment(ctx, w.ch, x, track, seg)
 	if err == nil && string(b) != string(segmentBytes(track, n)) {
 		return errors.New("wrong bytes")
 	} else if err == nil {
-		_, err = s.init(ctx, w.ch, track)
+		_, err = s.Init(ctx, w.ch, track, seg.Init)
 	}
 	return err
 }
@@ -289,7 +354,7 @@ type faulty struct {
 }
 
 func (f faulty) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	f.p.calls.Add(1)
+	f.p.gets.Add(1)
 	if err := f.p.trouble("get", key); err != nil {
 		return nil, err
 	}
@@ -297,7 +362,7 @@ func (f faulty) Get(ctx context.Context, key string, offset, length int64) (io.R
 }
 
 func (f faulty) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
-	f.p.calls.Add(1)
+	f.p.lists.Add(1)
 	if err := f.p.trouble("list", dir); err != nil {
 		return nil, err
 	}
@@ -305,7 +370,6 @@ func (f faulty) List(ctx context.Context, dir, after string, limit int) ([]strin
 }
 
 func (f faulty) Put(ctx context.Context, key string, size int64, body io.Reader) error {
-	f.p.calls.Add(1)
 	if err := f.p.trouble("put", key); err != nil {
 		return err
 	} else if f.p.broken.Load() {
@@ -317,12 +381,21 @@ func (f faulty) Put(ctx context.Context, key string, size int64, body io.Reader)
 	return f.p.trouble("answer", key)
 }
 
+func (f faulty) Replace(ctx context.Context, key string, size int64, body io.Reader) error {
+	if err := f.p.trouble("put", key); err != nil {
+		return err
+	}
+	return f.Store.Replace(ctx, key, size, body)
+}
+
 func (f faulty) Delete(ctx context.Context, key string) error {
 	if err := f.p.trouble("delete", key); err != nil {
 		return err
 	}
 	return f.Store.Delete(ctx, key)
 }
+
+func (w *world) ClusterID() string { return w.id }
 
 // Client implements Credentials, with no network.
 func (w *world) Client(string) *http.Client { return &http.Client{Transport: w} }
@@ -331,35 +404,36 @@ func (w *world) RoundTrip(req *http.Request) (*http.Response, error) {
 	answer := httptest.NewRecorder()
 	var p *packager
 	switch w.locked(func() { p = w.packagers[req.URL.Host] }); {
+	case p != nil && p.silent.Load():
+		<-req.Context().Done()
+		return nil, req.Context().Err()
 	case p != nil:
-		p.Handler().ServeHTTP(answer, httptest.NewRequest(req.Method, req.URL.String(), nil))
+		p.Handler().ServeHTTP(answer, httptest.NewRequestWithContext(req.Context(), req.Method, req.URL.String(), nil))
 	case req.URL.Host == "store":
-		w.serveCopy(answer, req.FormValue("digest"))
+		w.serveCopy(answer, req.URL.Path, req.FormValue("digest"))
 	default:
 		return nil, errors.New("connection refused")
 	}
 	return answer.Result(), nil
 }
 
-func (w *world) serveCopy(answer io.Writer, digest string) {
-	for track := range w.ch.Tracks {
-		copies := [][]byte{initBytes(track)}
-		for n := w.floor(); n < w.now(); n++ {
-			copies = append(copies, segmentBytes(track, n))
-		}
-		for _, b := range copies {
-			if outcome.Of(b).Digest.String() == digest {
-				_, _ = answer.Write(b)
-			}
+func (w *world) serveCopy(answer io.Writer, url, digest string) {
+	track := w.ch.Track(path.Base(path.Dir(url)))
+	if named, isInit := outcome.ParseInitFile(path.Base(url)); isInit && !named.IsZero() {
+		_, _ = answer.Write(w.initNamed(outcome.InitName{Track: track, Digest: named}))
+	}
+	for n := w.floor(); n < w.now(); n++ {
+		if w.value(track, n).Digest.String() == digest {
+			_, _ = answer.Write(segmentBytes(track, n))
 		}
 	}
 }
 
-// files returns a region's objects by key.
+// files returns a region's objects by key, less its notes on itself.
 func (w *world) files(region string) map[string]string {
 	files, dir := map[string]string{}, os.DirFS(w.region(region).Archive.Dir)
 	w.must(fs.WalkDir(dir, ".", func(key string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil || entry.IsDir() || strings.HasPrefix(key, claim.Dir) || key[0] == '.' {
 			return err
 		}
 		b, err := fs.ReadFile(dir, key)
@@ -373,9 +447,9 @@ func (w *world) path(region, key string) string {
 	return filepath.Join(w.region(region).Archive.Dir, key)
 }
 
-func (w *world) verify(region string, repair bool) Report {
+func (w *world) verify(region string, repair bool) audit.Report {
 	w.t.Helper()
-	v, err := NewVerifier(w.cluster, *w.region(region), w, repair)
+	v, err := audit.NewVerifier(w.t.Context(), w.cluster, *w.region(region), w, repair)
 	w.must(err)
 	report, err := v.Verify(w.t.Context(), w.ch)
 	w.must(err)
@@ -392,12 +466,18 @@ func (w *world) expectWhole(regions ...string) {
 		if r := w.verify(region, false); r.From != w.ch.First || r.To != w.ch.End || len(r.Findings) > 0 {
 			w.t.Fatalf("%s should hold slots %d to %d: %+v", region, w.ch.First, w.ch.End, r)
 		}
-		own := &shelf{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
+		own := &shelf.Shelf{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
 		for n := w.ch.First; n < w.ch.End; n++ {
 			w.must(errors.Join(w.holds(own, 0, n), w.holds(own, 1, n)))
 		}
-		if !maps.Equal(w.files(region), w.files(regions[0])) {
-			w.t.Fatalf("the files of %s and %s differ", region, regions[0])
+		if ours, theirs := w.files(region), w.files(regions[0]); !maps.Equal(ours, theirs) {
+			for key, b := range ours {
+				if theirs[key] == b {
+					delete(ours, key)
+					delete(theirs, key)
+				}
+			}
+			w.t.Fatalf("%s and %s differ in %v and %v", region, regions[0], slices.Sorted(maps.Keys(ours)), slices.Sorted(maps.Keys(theirs)))
 		}
 	}
 }

@@ -1,15 +1,17 @@
 package packager
 
 import (
-	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 const (
+	// Wants that go unmet slow down from one in wantEvery to one in pollEvery. Their rows are mostly
+	// undecided, and asking would only add to the work of stores that are late.
 	wantEvery = 200 * time.Millisecond
 	// pollEvery is how often a channel that has stopped is asked about.
 	pollEvery = time.Second
@@ -17,24 +19,39 @@ const (
 
 // wants is the asking for rows whose announcements were lost or never made.
 type wants struct {
-	liveAt, pastAt time.Duration // when each kind was last asked for
-	grewAt         time.Duration // when the newest row came
-	hinted         timeline.Slot // a store has voted up to here on every track
-	next           timeline.Slot // where to look for the next old hole
-	liveTurn       int           // sites are asked in turn
-	pastTurn       int
+	liveAt, pastAt   time.Duration // when each kind was last asked for
+	liveGap, pastGap time.Duration // how long until it may be again
+	pastWhole        timeline.Slot // the channel's whole, at pastAt
+	grewAt           time.Duration // when the newest row came
+	hinted           timeline.Slot // a store has voted up to here on every track
+	next             timeline.Slot // where to look for the next old hole
+	liveTurn         int           // sites are asked in turn
+	pastTurn         int
+
+	inits   []outcome.InitName // named by a row, and not here
+	initsAt time.Duration
 }
 
 // catchUp asks for what the live edge lacks, and for older rows back to the floor.
 func (ch *channel) catchUp() {
 	p, w, top := ch.p, &ch.wants, ch.top()
-	live := max(top-p.cluster.Window, ch.floor.Below)
-	if p.since(w.liveAt) >= wantEvery {
-		ch.wantLive(live, top)
-	}
-	if ch.whole >= live || p.since(w.pastAt) < wantEvery {
+	live := max(ch.windowFrom(top), ch.floor.Below)
+	if p.since(max(w.liveAt, w.pastAt)) < 3*pollEvery && ch.storesInArrears() {
 		return
 	}
+	if p.since(w.liveAt) >= max(w.liveGap, wantEvery) {
+		w.liveGap = slower(w.liveGap)
+		if ch.wantLive(live, top); w.liveAt != p.now.Mono {
+			w.liveGap = 0
+		}
+	}
+	if ch.whole != w.pastWhole {
+		w.pastWhole, w.pastGap = ch.whole, 0
+	}
+	if ch.whole >= live || p.since(w.pastAt) < max(w.pastGap, wantEvery) {
+		return
+	}
+	w.pastGap = slower(w.pastGap)
 	from, to := ch.rows.Hole(max(w.next, ch.whole), live)
 	if from >= to {
 		from, to = ch.rows.Hole(ch.whole, live)
@@ -46,19 +63,21 @@ func (ch *channel) catchUp() {
 	w.next = to
 }
 
+func slower(gap time.Duration) time.Duration { return min(max(2*gap, wantEvery), pollEvery) }
+
 func (ch *channel) wantLive(live, top timeline.Slot) {
 	p, w := ch.p, &ch.wants
-	want := wire.Want{Inits: slices.ContainsFunc(ch.view.Inits, func(b []byte) bool { return b == nil })}
+	var want wire.Want
 	want.From, want.To = ch.rows.Hole(max(live, ch.whole), top)
 	quiet := p.since(w.grewAt) - ch.cfg.Duration()
 	switch {
 	case want.From < want.To:
 		want.To = top
-	case top >= ch.cfg.End && !want.Inits:
+	case top >= ch.cfg.End:
 		return
 	case w.hinted > top, top > ch.view.Edge+1:
 		want.Newest = true
-	case quiet < 2*wantEvery && !want.Inits, quiet > 2*pollEvery && p.since(w.liveAt) < pollEvery:
+	case quiet < 2*wantEvery, quiet > 2*pollEvery && p.since(w.liveAt) < pollEvery:
 		return
 	default:
 		want.Newest = true
@@ -73,31 +92,36 @@ func (ch *channel) wantLive(live, top timeline.Slot) {
 }
 
 // choose returns the next site's store for slot n that is in reach, and the end of its tenure.
-func (ch *channel) choose(n timeline.Slot, turn *int) (*store, timeline.Slot) {
+// A guest asks its homes instead.
+func (ch *channel) choose(n timeline.Slot, turn *int) (*peer, timeline.Slot) {
+	if !ch.followsStores() {
+		return ch.chooseHome(turn), config.Forever
+	}
 	for range outcome.Sites {
 		*turn++
 		tenure := ch.tenures[*turn%outcome.Sites].At(min(n, ch.cfg.End-1))
-		if s := ch.p.stores[tenure.Store]; ch.p.live(s) {
+		if s := ch.ownerOrStandIn(outcome.Site(*turn%outcome.Sites), tenure, *turn/outcome.Sites); s != nil {
 			return s, tenure.To
 		}
+	}
+	if ch.visit != nil {
+		return ch.chooseHome(turn), config.Forever
 	}
 	return nil, 0
 }
 
 // hearWant answers a store that an operator is recovering.
-func (ch *channel) hearWant(s *store, m *wire.Want) {
+func (ch *channel) hearWant(s *peer, m *wire.Want) {
 	if s.out.Crowded() || ch.view.Halted {
 		return
 	}
 	floor := ch.floor
 	if below := ch.archive.below; below > ch.whole {
-		floor = outcome.Mark{Below: below, Run: below} // only the archive knows these now
+		floor = outcome.Bookmark{Below: below, PeriodStart: below} // only the archive knows these now
 	}
-	ch.tell(s, &wire.Floor{Mark: floor})
-	for track, segment := range ch.view.Inits {
-		if m.Inits && segment != nil {
-			ch.tell(s, &wire.Init{Track: uint8(track), Decided: true, Bytes: segment})
-		}
+	ch.tell(s, &wire.Floor{Bookmark: floor})
+	if ch.cfg.End != config.Forever {
+		ch.tell(s, &wire.End{Slot: ch.cfg.End, Stage: wire.EndDecided})
 	}
 	rows := ch.rows.Within(m.From, m.To)
 	for _, row := range rows[:min(len(rows), wire.MaxRows)] {

@@ -1,14 +1,13 @@
 package packager
 
 import (
-	"bytes"
 	"slices"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 // channel is what a packager knows of one channel.
@@ -20,25 +19,31 @@ type channel struct {
 	mismatched wire.Mismatches
 
 	rows  span.Map[[]outcome.Choice] // a row's choices never change, so Views share them
-	floor outcome.Mark
+	floor outcome.Bookmark
 	whole timeline.Slot // there is no hole from the floor to here
 
 	view     View
 	changed  bool
-	run      outcome.Mark // the last that was worked out for a View
+	run      outcome.Bookmark // the last that was worked out for a View
+	unfed    outcome.Bookmark // how far findFirstInits has come
 	listedAt timeline.Instant
+
+	homes  []*peer // those to ask before the stores: none for the first home, and both for a guest
+	visit  *visit  // nil at a home
+	guests []*guest
 
 	wants     wants
 	archive   archive
 	freshness freshness
+	trouble   trouble
 }
 
 func (p *Packager) newChannel(cfg *config.Channel) *channel {
-	start := outcome.Mark{Below: cfg.First, Run: cfg.First}
+	start := outcome.Outset(cfg.First)
 	return &channel{
 		p: p, topic: wire.Topic{ID: cfg.ID(), Fingerprint: cfg.Fingerprint()},
-		floor: start, whole: cfg.First, run: start, listedAt: p.now,
-		view:      View{Edge: cfg.First - 1, Inits: make([][]byte, len(cfg.Tracks)), FreshUntil: never},
+		floor: start, whole: cfg.First, run: start, unfed: start, listedAt: p.now,
+		view:      NoView(cfg),
 		wants:     wants{liveAt: never, pastAt: never, grewAt: never},
 		archive:   archive{mark: start, toldAt: p.now.Mono},
 		freshness: freshness{neededAt: never, askedAt: never, doubtAt: never},
@@ -46,22 +51,38 @@ func (p *Packager) newChannel(cfg *config.Channel) *channel {
 }
 
 func (ch *channel) configure(cfg *config.Channel) {
-	ch.cfg, ch.view.Channel = cfg, cfg
+	ch.adopt(cfg)
 	for site := range ch.tenures {
-		ch.tenures[site] = ch.p.cluster.Tenures(outcome.Site(site), cfg)
+		ch.tenures[site] = ch.p.cluster.Lineage(outcome.Site(site), cfg)
 	}
+	ch.findHomes()
 	ch.touch()
 }
 
-func (ch *channel) tell(s *store, m wire.Message) {
-	if s != nil {
-		s.out.Add(ch.topic, m)
+func (ch *channel) tell(s *peer, m wire.Message) {
+	if s == nil {
+		return
 	}
+	if len(s.out.Bodies) == 0 {
+		ch.p.owed = append(ch.p.owed, s)
+	}
+	s.out.Add(ch.topic, m)
+}
+
+// informants returns whom to ask about the slots from n on.
+func (ch *channel) informants(n timeline.Slot) []*peer {
+	switch {
+	case ch.visit == nil:
+		return ch.withPredecessors(ch.voters(n))
+	case ch.visit.direct:
+		return append(ch.withPredecessors(ch.voters(n)), ch.homes...)
+	}
+	return ch.homes
 }
 
 // voters returns the stores that vote on any slot from n on.
-func (ch *channel) voters(n timeline.Slot) []*store {
-	stores := make([]*store, 0, outcome.Sites)
+func (ch *channel) voters(n timeline.Slot) []*peer {
+	stores := make([]*peer, 0, outcome.Sites)
 	for _, tenures := range ch.tenures {
 		for _, t := range tenures {
 			if s := ch.p.stores[t.Store]; s != nil && t.To > n && !slices.Contains(stores, s) {
@@ -82,8 +103,8 @@ func (ch *channel) top() timeline.Slot {
 
 func (ch *channel) hearRow(row outcome.Row) {
 	from, to := max(row.From, ch.floor.Below), min(row.To, ch.cfg.End)
-	if len(row.Tracks) != len(ch.cfg.Tracks) {
-		return
+	if row = row.Trimmed().Padded(len(ch.cfg.Tracks)); len(row.Tracks) != len(ch.cfg.Tracks) {
+		return // it has a track that this packager's cluster file lacks
 	}
 	for _, known := range ch.rows.Within(from, to) {
 		if !slices.EqualFunc(known.Val, row.Tracks, func(a, b outcome.Choice) bool { return a.Value == b.Value }) {
@@ -100,54 +121,22 @@ func (ch *channel) hearRow(row outcome.Row) {
 			return
 		}
 		ch.rows.Set(start, end, row.Tracks)
+		ch.noteInits(row)
+		ch.noteGaps(outcome.Row{From: start, To: end, Tracks: row.Tracks})
+		ch.tellGuests(&wire.Row{Row: outcome.Row{From: start, To: end, Tracks: row.Tracks}})
 		ch.whole, _ = ch.rows.Hole(ch.whole, config.Forever)
 		ch.touch()
 	}
 }
 
-func (ch *channel) hearInit(m *wire.Init) {
-	if !m.Decided || int(m.Track) >= len(ch.view.Inits) {
-		return
-	}
-	if known := ch.view.Inits[m.Track]; known == nil {
-		ch.view.Inits = slices.Clone(ch.view.Inits)
-		ch.view.Inits[m.Track] = m.Bytes
-		ch.touch()
-	} else if !bytes.Equal(known, m.Bytes) {
-		ch.halt("a track has two init segments", "track", ch.cfg.Tracks[m.Track].Name)
-	}
-}
-
-func (ch *channel) raiseFloor(mark outcome.Mark) {
+func (ch *channel) raiseFloor(mark outcome.Bookmark) {
 	if mark.Below > ch.floor.Below {
 		ch.floor = mark
 		ch.rows.Delete(config.Always, mark.Below)
 		ch.whole, _ = ch.rows.Hole(max(ch.whole, mark.Below), config.Forever)
+		ch.pruneInits()
 		ch.touch()
 	}
-}
-
-// markAt carries a mark forward to slot n, if every row is known back to it or to the start of a Period.
-func (ch *channel) markAt(mark outcome.Mark, n timeline.Slot) (outcome.Mark, bool) {
-	if mark.Below < ch.floor.Below {
-		mark = ch.floor
-	}
-	known := n // every row from here to n is, and none starts a Period
-	for _, sp := range slices.Backward(ch.rows.Within(mark.Below, n)) {
-		switch row := (outcome.Row{Tracks: sp.Val}); {
-		case sp.To < known:
-			return mark, false
-		case row.HasGap():
-			return outcome.Mark{Below: n, Run: known}, true
-		case row.Paused():
-			return outcome.Mark{Below: n, Run: sp.From}, true
-		}
-		known = sp.From
-	}
-	if known != mark.Below {
-		return mark, false
-	}
-	return outcome.Mark{Below: n, Run: mark.Run}, true
 }
 
 func (ch *channel) halt(why string, args ...any) {
@@ -158,10 +147,10 @@ func (ch *channel) halt(why string, args ...any) {
 	}
 }
 
-func (ch *channel) refuse(s *store) {
+func (ch *channel) refuse(s *peer) {
 	ch.mismatched.Note(s.name, ch.p.now.Mono)
 	if ch.p.since(s.warnedAt) >= wire.MismatchLasts {
 		s.warnedAt = ch.p.now.Mono
-		ch.p.log.Warn("refusing a store that has another timeline or ladder for a channel", "store", s.name, "channel", ch.cfg.Name)
+		ch.p.log.Warn("refusing a peer that has another timeline or ladder for a channel", "peer", s.name, "channel", ch.cfg.Name)
 	}
 }

@@ -1,14 +1,15 @@
 package packager
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 const (
@@ -29,18 +30,20 @@ const (
 //
 // A newer edge needs a slot above ours that is decided on every track, and so two sites' votes on
 // each. There was none at a given time if, for any one track, two sites had cast no such vote.
-// Nor was there while two had left out the very next slot, which every newer window would need.
+// Nor was there while two had left out the very next slot, and one slot of every window above it.
 type freshness struct {
 	neededAt, askedAt time.Duration
 	doubtAt           time.Duration // of the first question that has not made this edge fresh
 	asking            bool
+	sourceSlot        timeline.Slot // by the last answer
 	stores            map[deponent]*testimony
 }
 
-// deponent is a store before or after its peers have admitted it.
+// deponent is a store as a member of one bench, which has the slots [from, until) for all that it knows.
 type deponent struct {
-	name       string
-	unadmitted bool
+	store       *peer
+	bench       uint64
+	from, until timeline.Slot
 }
 
 // testimony is what one store's answers show.
@@ -53,19 +56,28 @@ type testimony struct {
 // Ask says that a request, which has arrived by now, is waiting for a fresher View.
 func (p *Packager) Ask(channel string, now timeline.Instant) {
 	p.advance(now)
-	if ch := p.channels[config.NameID(channel)]; ch != nil {
-		if ch.freshness.neededAt = p.now.Mono; ch.view.FreshUntil < p.now.Mono {
-			ch.ask()
-		}
+	if ch := p.use(channel); ch != nil {
+		ch.need()
+	}
+}
+
+func (ch *channel) need() {
+	if ch.freshness.neededAt = ch.p.now.Mono; ch.view.FreshUntil < ch.p.now.Mono {
+		ch.ask()
 	}
 }
 
 func (ch *channel) renewLeases() {
 	p, f := ch.p, &ch.freshness
+	if refused := ch.view.FreshUntil <= f.askedAt && ch.askedOfThisEdge(); refused {
+		return // stores that gave no lease for this edge will give none
+	}
 	if p.leases && p.since(f.neededAt) < watchedFor && p.since(f.askedAt) >= renewWithin && ch.view.FreshUntil < p.now.Mono+renewWithin {
 		ch.ask()
 	}
 }
+
+func (ch *channel) askedOfThisEdge() bool { return ch.listedAt.Mono <= ch.freshness.askedAt }
 
 func (ch *channel) ask() {
 	if f := &ch.freshness; !f.asking {
@@ -78,10 +90,18 @@ func (ch *channel) mayAsk() bool {
 	p, f := ch.p, &ch.freshness
 	doubted := ch.view.FreshUntil < f.doubtAt && ch.listedAt.Mono <= f.doubtAt && p.since(f.askedAt) < 2*maxQuestionGap
 	gap := minQuestionGap
-	if doubted {
-		gap = min(max(gap, (f.askedAt-f.doubtAt-relayAfter)/2), maxQuestionGap)
+	if ch.storesInArrears() {
+		gap = maxQuestionGap / 2
 	}
-	if p.since(f.askedAt) < gap {
+	if doubted {
+		gap = max(gap, (f.askedAt-f.doubtAt-relayAfter)/2)
+	}
+	// An edge that trails gets no leases, so each request needs an answer of its own. A viewer
+	// loses little by waiting a part of the time that it trails by, and stores that are late gain much.
+	if trails := f.sourceSlot - ch.view.Edge - ch.cfg.Slots(2); trails > 0 && ch.askedOfThisEdge() {
+		gap = max(gap, ch.cfg.Segment.Times(trails)/4)
+	}
+	if p.since(f.askedAt) < min(gap, maxQuestionGap) {
 		return false
 	}
 	if !doubted {
@@ -95,7 +115,7 @@ func (p *Packager) askQuestions() {
 		if !ch.mayAsk() {
 			return false
 		}
-		// A store may be in reach and still give no answer, so a question that failed is relayed too.
+		// A store may be in reach and still give no answer, so after a failure one site out of reach is enough for a relay.
 		last := ch.freshness.askedAt
 		failed := ch.view.FreshUntil < last && p.since(last) >= relayAfter && p.since(last) < watchedFor
 		ch.freshness.asking, ch.freshness.askedAt = false, p.now.Mono
@@ -107,10 +127,14 @@ func (p *Packager) askQuestions() {
 			}
 		}
 		twoLacking := lacking&(lacking-1) != 0
-		question := wire.Question{Boot: p.boot, Asked: p.now.Mono, Next: ch.view.Edge + 1, Lease: p.leases, Relay: twoLacking || failed}
-		for _, s := range voters {
+		question := wire.Question{Boot: p.boot, Asked: p.now.Mono, Next: ch.view.Edge + 1, Lease: p.leases}
+		if twoLacking || failed {
+			question.Relay = lacking
+		}
+		for _, s := range ch.informants(ch.view.Edge + 1) {
 			ch.tell(s, &question)
 		}
+		ch.visit.noteQuestion(p.now.Mono)
 		p.questions++
 		return true
 	})
@@ -118,14 +142,16 @@ func (p *Packager) askQuestions() {
 
 func (ch *channel) hearAnswer(a *wire.Answer) {
 	s, f := ch.p.stores[a.Store], &ch.freshness
-	if a.Boot != ch.p.boot || s == nil || len(a.Clear) != len(ch.cfg.Tracks) {
+	if a.Boot != ch.p.boot || s == nil || len(a.Clear) == 0 {
 		return
 	}
-	// A store that knows of a move which this cluster file lacks says nothing of its successor's votes.
-	if a.Slot+int64(len(a.Leases)) >= a.Until && a.Until != config.Forever && ch.tenures[s.site].At(a.Until).Store == s.name {
-		return
-	}
-	t := f.stores[deponent{s.name, a.Unadmitted}]
+	a.Clear = a.Clear[:min(len(a.Clear), len(ch.cfg.Tracks))] // of tracks that it lacks, it says nothing
+	// What was said of earlier benches is kept until the leases in it have run out.
+	maps.DeleteFunc(f.stores, func(d deponent, t *testimony) bool {
+		return d.bench < a.Bench && a.From <= ch.view.Edge && ch.p.since(t.latest.Asked) > watchedFor
+	})
+	who := deponent{s, a.Bench, a.From, a.Until}
+	t := f.stores[who]
 	if t == nil {
 		t = new(testimony)
 		for i := range t.clearUntil {
@@ -134,13 +160,13 @@ func (ch *channel) hearAnswer(a *wire.Answer) {
 		if f.stores == nil {
 			f.stores = map[deponent]*testimony{}
 		}
-		f.stores[deponent{s.name, a.Unadmitted}] = t
+		f.stores[who] = t
 	}
 	t.pending = slices.DeleteFunc(t.pending, func(old *wire.Answer) bool {
 		return old.Asked <= a.Asked && old.Slot == a.Slot && slices.Equal(old.Clear, a.Clear) && (a.Leases[1] > 0 || old.Leases[1] == 0)
 	})
 	t.pending = append(t.pending[max(0, len(t.pending)-maxPending+1):], a)
-	t.latest = a
+	t.latest, f.sourceSlot = a, a.Slot
 	ch.wants.hinted = max(ch.wants.hinted, slices.Min(a.Clear))
 	ch.touch()
 }
@@ -151,55 +177,67 @@ func (ch *channel) freshUntil() time.Duration {
 	if next >= ch.cfg.End && len(ch.view.Rows) > 0 {
 		return math.MaxInt64
 	}
-	var sites [config.MaxTracks][outcome.Sites]time.Duration
-	for site, tenures := range ch.tenures {
-		for i := range ch.cfg.Tracks {
-			sites[i][site] = math.MaxInt64
-		}
-		for _, tenure := range tenures {
-			if tenure.To <= next {
-				continue
-			}
-			t := ch.freshness.stores[deponent{name: tenure.Store}]
-			var early *testimony // counts only beside that of the store before it
-			if tenure.From > next {
-				early = ch.freshness.stores[deponent{tenure.Store, true}]
-			}
-			t.apply(next)
-			early.apply(next)
-			for i := range ch.cfg.Tracks {
-				sites[i][site] = min(sites[i][site], max(t.until(i, next), early.until(i, next)))
-			}
-		}
+	for _, t := range ch.freshness.stores {
+		t.apply(next)
 	}
-	best := never
-	for _, times := range sites[:len(ch.cfg.Tracks)] {
-		slices.Sort(times[:])
-		best = max(best, times[outcome.Sites-2])
+	best := ch.shownUntil(next, 0)
+	for _, t := range ch.freshness.stores {
+		if a := t.latest; a.Next == next && a.Shift != 0 {
+			best = max(best, ch.shownUntil(next, a.Shift))
+		}
 	}
 	return best
 }
 
-func (t *testimony) until(track int, next timeline.Slot) time.Duration {
-	if t == nil {
-		return never
+// shownUntil is freshUntil, by the holes of one shift. Two sites must have left out the same slots.
+func (ch *channel) shownUntil(next, shift timeline.Slot) time.Duration {
+	best := never
+	for track := range ch.cfg.Tracks {
+		best = max(best, ch.freshness.shownFrom(0, next, func(t *testimony) time.Duration { return t.until(track, next, shift) }))
 	}
-	if a := t.latest; a.Next == next && a.Holes&(1<<track) != 0 {
+	return best
+}
+
+// shownFrom returns until when the benches from a number on had decided nothing from slot n on. That takes two
+// members of each bench, up to one of which two had voted for no successor.
+func (f *freshness) shownFrom(first uint64, n timeline.Slot, shown func(*testimony) time.Duration) time.Duration {
+	best := never
+	for a, x := range f.stores {
+		for b, y := range f.stores {
+			if a.bench != b.bench || a.store.site >= b.store.site || a.bench < first || a.from > n {
+				continue
+			}
+			pair := min(shown(x), shown(y))
+			if until := min(a.until, b.until); until != config.Forever && pair > best {
+				pair = min(pair, f.shownFrom(a.bench+1, max(n, until), shown))
+			}
+			best = max(best, pair)
+		}
+	}
+	return best
+}
+
+func (t *testimony) until(track int, next, shift timeline.Slot) time.Duration {
+	if a := t.latest; a.Next == next && a.Shift == shift && next < a.End && a.Holes&(1<<track) != 0 {
 		return max(t.clearUntil[track], a.Asked)
 	}
 	return t.clearUntil[track]
 }
 
+// relied returns how much of a lease may be counted on here. A host that corrects its time slews its
+// monotonic clock too, by up to a tenth on Linux. The store's may run that fast while this one runs that slow.
+func relied(lease time.Duration) time.Duration { return lease - lease/5 - 5*time.Millisecond }
+
 // apply takes from the pending answers what they show about the slots from next on.
 func (t *testimony) apply(next timeline.Slot) {
-	if t == nil {
-		return
-	}
 	t.pending = slices.DeleteFunc(t.pending, func(a *wire.Answer) bool {
+		if next >= a.End {
+			return true // another region may be showing that the channel has ended
+		}
 		until := a.Asked
 		for i, d := range a.Leases {
 			if a.Slot+int64(i) <= next {
-				until = max(until, a.Asked+d-d/100-5*time.Millisecond) // clocks run at slightly different rates
+				until = max(until, a.Asked+relied(d))
 			}
 		}
 		for i, clearFrom := range a.Clear {

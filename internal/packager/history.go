@@ -3,39 +3,59 @@ package packager
 import (
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 const reportEvery = 5 * time.Second
 
 // archive is how far this packager's region has archived a channel.
 type archive struct {
+	id     uint64 // the archive's; 0 while this packager does not speak for the channel
 	below  timeline.Slot
-	mark   outcome.Mark // the last that the stores were told
+	mark   outcome.Bookmark // the last that the stores were told
 	toldAt time.Duration
 }
 
-// Archived says that this region's archive holds every slot below the given one.
-func (p *Packager) Archived(cfg *config.Channel, below timeline.Slot) {
-	if ch := p.channels[cfg.ID()]; ch != nil {
-		ch.archive.below = max(ch.archive.below, below)
+// ArchivedIn says that this region's archive, which has that id, holds all that the stores have below a
+// slot. What was said of another id no longer holds. With id 0 the packager stops reporting.
+func (p *Packager) ArchivedIn(cfg *config.Channel, id uint64, below timeline.Slot) {
+	ch := p.channels[cfg.ID()]
+	if ch == nil {
+		return
 	}
+	if id != ch.archive.id {
+		ch.archive = archive{id: id, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - reportEvery}
+	}
+	ch.archive.below = max(ch.archive.below, below)
+}
+
+// IsArchived reports whether ArchivedIn has covered a slot.
+func (p *Packager) IsArchived(cfg *config.Channel, n timeline.Slot) bool {
+	ch := p.channels[cfg.ID()]
+	return ch != nil && n < ch.archive.below
 }
 
 // reportArchived tells the stores what they may free. They answer with their floors.
 func (ch *channel) reportArchived() {
 	a := &ch.archive
+	if a.id == 0 || ch.visit != nil {
+		return
+	}
+	if a.mark.Below < ch.floor.Below && ch.floor.Below <= a.below {
+		a.mark = ch.floor
+	}
 	if a.below > max(a.mark.Below, ch.floor.Below) && a.below <= ch.whole {
 		a.mark, _ = ch.markAt(a.mark, a.below)
+		a.mark.Unfed = ch.unfedBelow(a.mark.Below)
 	} else if ch.p.since(a.toldAt) < reportEvery {
 		return
 	}
 	a.toldAt = ch.p.now.Mono
 	for _, s := range ch.voters(config.Always) {
-		ch.tell(s, &wire.Archived{Mark: a.mark})
+		ch.tell(s, &wire.Archived{Bookmark: a.mark, Archive: a.id})
 	}
 }
 
@@ -47,12 +67,16 @@ func (p *Packager) Floor(cfg *config.Channel) timeline.Slot {
 	return cfg.First
 }
 
-// Inits returns the decided init segments in ladder order; nil where there is none yet.
-func (p *Packager) Inits(cfg *config.Channel) [][]byte {
-	if ch := p.channels[cfg.ID()]; ch != nil {
-		return ch.view.Inits
+// Init returns an init segment, or nil if it is not known. The zero digest stands for the track's first.
+func (p *Packager) Init(cfg *config.Channel, name outcome.InitName) []byte {
+	ch := p.channels[cfg.ID()]
+	if ch == nil {
+		return nil
 	}
-	return make([][]byte, len(cfg.Tracks))
+	if first := ch.view.FirstInits[name]; first != nil {
+		return first
+	}
+	return ch.view.Inits[name]
 }
 
 // Choice returns the outcome of one track's slot, if it is known.

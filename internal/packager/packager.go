@@ -1,5 +1,8 @@
 // Package packager follows the stores' outcomes, and finds out when its live edge is safe to show.
 //
+// A packager follows the stores of the channels whose home it is. Any other channel it follows only
+// while viewers ask for it, as a guest of that channel's homes (see guest.go and host.go).
+//
 // A Packager is a state machine. It starts no goroutine, reads no clock and does no I/O: its host
 // calls it under one lock, and it acts through Env. It casts no votes and keeps nothing that the
 // stores and archives could not give it again.
@@ -10,9 +13,9 @@ import (
 	"log/slog"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 const (
@@ -26,7 +29,9 @@ const (
 
 // Env is the world outside a Packager. No method may block, or call the Packager before it returns.
 type Env interface {
-	// Send hands an envelope to a store. It may be lost.
+	// Link replaces the peers to which this packager keeps a link, given as name to address.
+	Link(peers map[string]string)
+	// Send hands an envelope to such a peer, or to a guest that has made the link. It may be lost.
 	Send(to string, envelope []byte)
 	Publish(View)
 }
@@ -42,7 +47,7 @@ type Options struct {
 	Log       *slog.Logger
 }
 
-// Packager is one origin's knowledge of every channel.
+// Packager is one origin's knowledge of the channels that it follows.
 type Packager struct {
 	env     Env
 	log     *slog.Logger
@@ -50,14 +55,19 @@ type Packager struct {
 	boot    uint64
 	leases  bool
 	cluster *config.Cluster
+	region  config.Region
 	now     timeline.Instant
 
 	// Each map has a list beside it, so that every walk is in a repeatable order.
-	stores      map[string]*store
-	storeList   []*store
+	stores      map[string]*peer
+	storeList   []*peer
+	colleagues  map[string]*peer // the region's other packagers
 	channels    map[uint64]*channel
 	channelList []*channel
 
+	linked    []*peer    // those that the followed channels need
+	relink    bool       // linked is out of date
+	owed      []*peer    // something has gathered for them
 	changed   []*channel // their Views are to be published
 	asking    []*channel // a question is due
 	choresAt  time.Duration
@@ -68,7 +78,7 @@ type Packager struct {
 func New(o Options, now timeline.Instant) *Packager {
 	p := &Packager{
 		env: o.Env, log: o.Log, name: o.Name, boot: o.Boot, leases: !o.NoLeases,
-		now: now, stores: map[string]*store{},
+		now: now, stores: map[string]*peer{}, colleagues: map[string]*peer{},
 	}
 	p.Reconfigure(o.Cluster, now)
 	p.loadWitnesses(o.Witnesses)
@@ -79,17 +89,31 @@ func New(o Options, now timeline.Instant) *Packager {
 func (p *Packager) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	p.advance(now)
 	p.cluster = cluster
-	p.meetStores()
-	before := p.channels
-	p.channels, p.channelList = make(map[uint64]*channel, len(cluster.Channels)), nil
-	for _, cfg := range cluster.Channels {
+	p.meetPeers()
+	before, followed := p.channels, p.channelList
+	p.channels, p.channelList, p.relink = map[uint64]*channel{}, nil, true
+	for _, cfg := range cluster.ShareOf(p.name).Channels {
 		ch := before[cfg.ID()]
 		if ch == nil || ch.topic.Fingerprint != cfg.Fingerprint() {
 			ch = p.newChannel(cfg)
 		}
-		ch.configure(cfg)
-		p.channels[ch.topic.ID], p.channelList = ch, append(p.channelList, ch)
+		p.follow(ch, cfg)
 	}
+	for _, ch := range followed {
+		cfg := cluster.Channel(ch.cfg.Name)
+		if p.channels[ch.topic.ID] == nil && cfg != nil && cfg.Fingerprint() == ch.topic.Fingerprint {
+			p.follow(ch, cfg)
+		}
+	}
+}
+
+func (p *Packager) follow(ch *channel, cfg *config.Channel) {
+	homes := p.cluster.Homes(p.region.Name, cfg)
+	for _, name := range append(p.cluster.Voters(cfg), homes[:]...) {
+		p.meet(name)
+	}
+	ch.configure(cfg)
+	p.channels[ch.topic.ID], p.channelList = ch, append(p.channelList, ch)
 }
 
 // Tick runs the timers.
@@ -97,14 +121,19 @@ func (p *Packager) Tick(now timeline.Instant) {
 	p.advance(now)
 	if p.now.Mono >= p.choresAt {
 		p.choresAt = p.now.Mono + choresEvery
+		p.leaveIdle()
+		p.noteUnheard()
 		for _, ch := range p.channelList {
+			ch.keepVisiting()
+			ch.dropAbsentGuests()
 			ch.catchUp()
+			ch.wantInits()
 			ch.reportArchived()
 			ch.renewLeases()
 		}
 	}
 	p.Flush(now)
-	for _, s := range p.storeList {
+	for _, s := range p.linked {
 		if p.since(s.sentAt) >= heartbeatEvery {
 			p.send(s, nil)
 		}
@@ -119,19 +148,22 @@ func (p *Packager) Flush(now timeline.Instant) {
 	}
 	p.changed = p.changed[:0]
 	p.askQuestions()
-	for _, s := range p.storeList {
+	p.updateLinks()
+	for _, s := range p.owed {
 		for _, body := range s.out.Take() {
 			p.send(s, body)
+			s.out.Reuse(body)
 		}
 	}
+	p.owed = p.owed[:0]
 }
 
-// Receive takes an envelope from a store.
+// Receive takes an envelope from a store, a home or a guest.
 func (p *Packager) Receive(from string, envelope []byte, now timeline.Instant) error {
 	p.advance(now)
-	s := p.stores[from]
+	s := p.meet(from)
 	if s == nil {
-		return fmt.Errorf("%s is not a store", from)
+		return fmt.Errorf("%s is neither a store nor a packager of this region", from)
 	}
 	header, items, err := wire.Open(envelope)
 	if err != nil {
@@ -150,18 +182,30 @@ func (p *Packager) Receive(from string, envelope []byte, now timeline.Instant) e
 	return nil
 }
 
-func (ch *channel) hear(s *store, message wire.Message) {
+func (ch *channel) hear(s *peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Row:
 		ch.hearRow(m.Row)
 	case *wire.Init:
 		ch.hearInit(m)
 	case *wire.Floor:
-		ch.raiseFloor(m.Mark)
+		ch.raiseFloor(m.Bookmark)
+	case *wire.End:
+		ch.hearEnd(m)
 	case *wire.Answer:
 		ch.hearAnswer(m)
+	case *wire.Vouch:
+		ch.hearVouch(m)
+	case *wire.Question:
+		ch.hearGuestQuestion(s, m)
 	case *wire.Want:
-		ch.hearWant(s, m)
+		if s.isStore {
+			ch.hearWant(s, m)
+		} else {
+			ch.hearGuestWant(s, m)
+		}
+	case *wire.WantInit:
+		ch.hearWantInit(s, m)
 	}
 }
 

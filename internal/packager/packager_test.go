@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
-	"lockstep/internal/witness"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/cluster/witness"
+	"lockstep/internal/media/timeline"
 )
 
 // rig is a packager whose stores a test speaks for. Faults are the business of test/sim.
@@ -30,12 +30,14 @@ func newRig(witnesses []byte) *rig {
 	for i, name := range []string{"a", "b", "c"} {
 		cluster.Sites[i].Stores = []config.Store{{Name: name, Site: outcome.Site(i)}}
 	}
+	cluster.Regions = []config.Region{{Name: "east", Packagers: []config.Packager{{Name: "p", Region: "east"}}}}
 	r.Packager = New(Options{Cluster: cluster, Name: "p", Env: r, Witnesses: witnesses, Boot: 7, Log: slog.New(slog.DiscardHandler)}, start)
 	return r
 }
 
-func (r *rig) Send(string, []byte) {}
-func (r *rig) Publish(v View)      { r.view = v }
+func (r *rig) Link(map[string]string) {}
+func (r *rig) Send(string, []byte)    {}
+func (r *rig) Publish(v View)         { r.view = v }
 
 func (r *rig) body(m wire.Message) []byte {
 	return wire.Append(nil, wire.Topic{ID: r.cfg.ID(), Fingerprint: r.cfg.Fingerprint()}, m)
@@ -51,7 +53,7 @@ func gaps(from, to timeline.Slot) *wire.Row {
 }
 
 func answer(store string, clearFrom timeline.Slot) *wire.Answer {
-	return &wire.Answer{Question: wire.Question{Boot: 7, Asked: start.Mono}, Store: store, Clear: []timeline.Slot{clearFrom}, Until: config.Forever}
+	return &wire.Answer{Question: wire.Question{Boot: 7, Asked: start.Mono}, Store: store, Clear: []timeline.Slot{clearFrom}, Until: config.Forever, End: config.Forever}
 }
 
 func TestAViewIsFreshOnceItsEdgeReachesTwoSitesVotes(t *testing.T) {
@@ -86,7 +88,7 @@ func TestTheMarkOfAPauseAloneHaltsNothing(t *testing.T) {
 	r := newRig(nil)
 	for _, paused := range []bool{false, true} {
 		row := gaps(100, 101)
-		row.Tracks[0] = outcome.Choice{Value: outcome.Of([]byte("x")), Paused: paused}
+		row.Tracks[0] = outcome.Choice{Value: outcome.Of([]byte("x")), Marks: outcome.Paused.If(paused)}
 		if r.hear("a", r.body(row)); r.view.Halted {
 			t.Fatal("the channel is halted")
 		}
@@ -95,14 +97,14 @@ func TestTheMarkOfAPauseAloneHaltsNothing(t *testing.T) {
 
 func TestAPeriodsStartIsKnownPastUndecidedSlotsOnlyFromAGapOrAPause(t *testing.T) {
 	media := outcome.Choice{Value: outcome.Of([]byte("x"))}
-	marked := outcome.Choice{Value: media.Value, Paused: true}
+	marked := outcome.Choice{Value: media.Value, Marks: outcome.Paused}
 	for _, c := range []struct {
 		slot   timeline.Slot
 		choice outcome.Choice
 		run    timeline.Slot // 0 if it cannot be known
 	}{{110, media, 0}, {110, outcome.Choice{}, 111}, {110, marked, 110}, {112, marked, 112}, {113, marked, 0}, {108, marked, 0}} {
 		r := newRig(nil)
-		body := r.body(&wire.Init{Decided: true, Bytes: []byte("moov")})
+		body := r.body(&wire.Init{Bytes: []byte("moov")})
 		for _, n := range []timeline.Slot{108, 110, 111, 112, 113, 114, 115, 116, 117} {
 			row := gaps(n, n+1)
 			if row.Tracks[0] = media; n == c.slot {
@@ -110,7 +112,7 @@ func TestAPeriodsStartIsKnownPastUndecidedSlotsOnlyFromAGapOrAPause(t *testing.T
 			}
 			body = append(body, r.body(row)...)
 		}
-		if r.hear("a", body); r.view.Edge != 117 || r.view.RunKnown != (c.run != 0) || r.view.RunKnown && r.view.Run != c.run {
+		if r.hear("a", body); r.view.Edge != 117 || r.view.PeriodKnown != (c.run != 0) || r.view.PeriodKnown && r.view.PeriodStart != c.run {
 			t.Errorf("with %+v in slot %d, the view is %+v", c.choice, c.slot, r.view)
 		}
 	}
@@ -120,8 +122,8 @@ func TestAPeriodsStartIsKnownPastUndecidedSlotsOnlyFromAGapOrAPause(t *testing.T
 func FuzzReceive(f *testing.F) {
 	r := newRig(nil)
 	for _, m := range []wire.Message{
-		gaps(100, 200), answer("a", 101), &wire.Floor{Mark: outcome.Mark{Below: 103, Run: 100}},
-		&wire.Init{Decided: true, Bytes: []byte("moov")}, &wire.Want{From: 100, To: 200, Inits: true},
+		gaps(100, 200), answer("a", 101), &wire.Floor{Bookmark: outcome.Bookmark{Below: 103, PeriodStart: 100}},
+		&wire.Init{Bytes: []byte("moov")}, &wire.Want{From: 100, To: 200},
 	} {
 		f.Add(append(r.body(gaps(100, 105)), r.body(m)...))
 	}
@@ -186,5 +188,20 @@ func TestQuestionsSlowDownInAPauseAndResumeWhenTheEdgeMoves(t *testing.T) {
 	r.hear("a", r.body(gaps(100, 110)))
 	if again := askFor(2 * TickEvery); again == 0 {
 		t.Error("it asked nothing about the new edge")
+	}
+}
+
+func TestTwoSitesMustHaveLeftOutTheSameSlots(t *testing.T) {
+	for _, shifts := range [][2]timeline.Slot{{2, 2}, {2, 3}, {0, 2}} {
+		r := newRig(nil)
+		r.hear("a", r.body(gaps(100, 101)))
+		for i, store := range []string{"a", "b"} {
+			a := answer(store, 130)
+			a.Next, a.Holes, a.Shift = 101, 1, shifts[i]
+			r.hear(store, r.body(a))
+		}
+		if fresh := r.view.FreshUntil >= start.Mono; fresh != (shifts[0] == shifts[1]) {
+			t.Errorf("with shifts %d, fresh is %t", shifts, fresh)
+		}
 	}
 }

@@ -3,7 +3,7 @@ package packager
 import (
 	"time"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
 )
 
 // Status is a packager's account of itself.
@@ -12,6 +12,8 @@ type Status struct {
 	Region    string          `json:"region"`
 	Stores    []StoreStatus   `json:"stores"`
 	Channels  []ChannelStatus `json:"channels"`
+	Visiting  int             `json:"visiting"`  // channels that it follows as a guest
+	Bypassing int             `json:"bypassing"` // those of them whose homes do not deliver
 	Questions int64           `json:"questions"` // asked since the start
 }
 
@@ -29,9 +31,10 @@ type ChannelStatus struct {
 	Listed     bool          `json:"listed"` // there is an edge
 	Ended      bool          `json:"ended,omitempty"`
 	Edge       timeline.Slot `json:"edge"`
-	Lag        time.Duration `json:"lag_ns"`   // from the edge's end to its listing
-	Still      time.Duration `json:"still_ns"` // since the edge last moved, or was first due
-	Gaps       int           `json:"gaps"`     // slots of the live window with a gap on any track
+	Lag        time.Duration `json:"lag_ns"`          // from the edge's end to its listing
+	Still      time.Duration `json:"still_ns"`        // since the edge last moved, or was first due
+	Gaps       int           `json:"gaps"`            // slots of the live window with a gap on any track
+	Blank      int64         `json:"blank,omitempty"` // how many slots at its end have a gap on every track
 	Halted     bool          `json:"halted,omitempty"`
 	Mismatched []string      `json:"mismatched,omitempty"` // stores that configure it differently
 }

@@ -1,23 +1,29 @@
 package packager
 
 import (
-	"lockstep/internal/timeline"
+	"slices"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
-// Status describes the packager, the stores as it sees them, and each channel's live edge.
+// Status describes the packager, its stores as it sees them, and the live edge of each channel whose home it is.
 func (p *Packager) Status(now timeline.Instant) Status {
 	p.advance(now)
-	status := Status{Name: p.name, Questions: p.questions}
-	for _, node := range p.cluster.Packagers() {
-		if node.Name == p.name {
-			status.Region = node.Region
+	status := Status{Name: p.name, Region: p.region.Name, Questions: p.questions}
+	for _, s := range p.linked {
+		if s.isStore {
+			status.Stores = append(status.Stores, StoreStatus{s.name, p.cluster.Sites[s.site].Name, p.live(s), s.roundTrip})
 		}
 	}
-	for _, s := range p.storeList {
-		status.Stores = append(status.Stores, StoreStatus{s.name, p.cluster.Sites[s.site].Name, p.live(s), s.roundTrip})
-	}
 	for _, ch := range p.channelList {
-		status.Channels = append(status.Channels, ch.status())
+		if ch.visit == nil || ch.view.Halted {
+			status.Channels = append(status.Channels, ch.status())
+			continue
+		}
+		if status.Visiting++; ch.visit.direct {
+			status.Bypassing++
+		}
 	}
 	return status
 }
@@ -36,6 +42,9 @@ func (ch *channel) status() ChannelStatus {
 	for _, row := range v.Rows {
 		if row.HasGap() {
 			status.Gaps++
+		}
+		if status.Blank++; slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return !c.IsGap() }) {
+			status.Blank = 0
 		}
 	}
 	status.Mismatched = ch.mismatched.Recent(p.now.Mono)

@@ -3,25 +3,47 @@ package packager
 import (
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
+
+// Role is how a packager follows a channel.
+type Role uint8
+
+// The roles.
+const (
+	Home       Role = iota
+	Guest           // through its homes
+	Unfollowed      // nobody has asked for it lately, and its View says nothing
+)
+
+// NoView returns the View of a channel that is not followed. Only an outcome can end it.
+func NoView(cfg *config.Channel) View {
+	return View{Channel: cfg.EndingAt(config.Forever), Edge: cfg.First - 1, FreshUntil: never, Role: Unfollowed}
+}
+
+// Arriving reports whether a guest has yet to hear what its homes know.
+func (v *View) Arriving() bool { return v.Role != Home && len(v.Rows) == 0 && v.FreshUntil == never }
 
 // View is what a packager may tell viewers about a channel. Nothing in it changes once published.
 type View struct {
 	Channel *config.Channel
 	Edge    timeline.Slot // the newest slot listed
 	Rows    []outcome.Row // the live window up to Edge, one Row a slot; empty until there is one
-	Inits   [][]byte      // decided init segments, in ladder order
+	Inits   outcome.Inits // all that Rows name, and those of older rows as they come
+	// FirstInits has each track's first init segment, under the zero digest. It lacks one that only
+	// the archives know.
+	FirstInits outcome.Inits
 
-	// Run is the start of the DASH Period that Rows[0] is in, unless that has a gap.
-	Run      timeline.Slot
-	RunKnown bool
+	// PeriodStart is the start of the DASH Period that Rows[0] is in, unless that has a gap.
+	PeriodStart timeline.Slot
+	PeriodKnown bool
 
 	// FreshUntil is a reading of timeline.Mono. A request that arrived at or before it may be
 	// answered from this View or any later one.
 	FreshUntil time.Duration
 
+	Role   Role
 	Halted bool // two outcomes were seen for one slot
 }

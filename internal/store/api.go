@@ -1,9 +1,3 @@
-// Package store is a site's voter: it keeps track of the site's copies, decides each slot with its
-// peers, and tells packagers the outcomes.
-//
-// A Store is a state machine. It starts no goroutine, reads no clock and does no I/O: its host calls
-// it under one lock, and it acts through Env. Nothing that it says leaves before the records behind
-// it are on disk.
 package store
 
 import (
@@ -11,24 +5,25 @@ import (
 	"log/slog"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/statelog"
 )
 
 // TickEvery is how often the host calls Tick.
-const TickEvery = 20 * time.Millisecond
+const TickEvery = policy.Tick
 
 // A SmallSegment crosses in a round trip or two, and is not worth a connection, or in bulk a request, of its own.
 const SmallSegment = 64 << 10
 
 // Why a store refuses an upload.
 var (
-	ErrNotMine     = errors.New("another store of this site takes the slot")
-	ErrOutOfTime   = errors.New("the slot is too far from this site's time")
-	ErrWrongInit   = errors.New("the init segment is missing, or is not the one decided for the track")
-	ErrInitPending = errors.New("the track's init segment is not decided yet")
-	ErrHalted      = errors.New("the channel is halted")
+	ErrNotMine   = errors.New("another store of this site takes the slot")
+	ErrOutOfTime = errors.New("the slot is too far from this site's time")
+	ErrHalted    = errors.New("the channel is halted")
 )
 
 // Env is the world outside a Store. No method may block, or call the Store before it returns.
@@ -40,6 +35,9 @@ type Env interface {
 	Write(Write)
 	// Fetch starts getting a peer's bytes. The host ends it with Fetched or FetchFailed.
 	Fetch(Fetch)
+	// Stream starts reading a peer's upload as it is made. A later Fetch of that slot from that peer
+	// is served from it if the digest matches. The store is told nothing else of it.
+	Stream(Stream)
 	// Release names the media files that the store still needs. The map is valid during the call.
 	Release(inUse map[uint32]bool)
 }
@@ -55,31 +53,14 @@ type Options struct {
 	Log      *slog.Logger
 }
 
-// Write is one batch of records for the votes log. With a Checkpoint, it replaces all earlier ones.
-type Write struct {
-	Records    []byte
-	Checkpoint *Checkpoint
-}
-
-// Checkpoint moves the outcomes of the log that it replaces into a ledger file.
-type Checkpoint struct {
-	Number uint32
-	Ledger []byte
-	Keep   []uint32 // earlier ledgers that are still needed
-}
-
-// Ledger is a file of outcomes.
-type Ledger struct {
-	Number  uint32
-	Records []byte
-}
-
-// Saved is what a disk holds. The zero Saved is an empty disk.
-type Saved struct {
-	Ledgers []Ledger // in order of number
-	Batches [][]byte // the Records of the last checkpoint and of each Write since
-	Damaged bool     // something that was once synced cannot be read
-}
+// What the two logs keep, in their own terms.
+type (
+	Write      = statelog.Write
+	Checkpoint = statelog.Checkpoint
+	Ledger     = statelog.Ledger
+	Saved      = statelog.Saved
+	Location   = medialog.Location
+)
 
 // Ref names one track's slot.
 type Ref struct {
@@ -87,9 +68,6 @@ type Ref struct {
 	Track   int
 	Slot    timeline.Slot
 }
-
-// Location is where the media log keeps a copy: in the files First to File, and at Offset in the last.
-type Location struct{ First, File, Offset uint32 }
 
 // Copy is a complete segment on this store's disk.
 type Copy struct {
@@ -103,20 +81,30 @@ type Fetch struct {
 	Value      outcome.Value
 	From       string // the store to ask
 	Background bool   // no live slot waits for it
-	Bulk       bool   // it is one of many, and would crawl if they shared a connection
+	Spare      bool   // the segment is in two places without it
+	Bulk       bool   // it is one of many, which must not hold up the live edge
 
-	site  outcome.Site
-	lane  lane
-	began time.Duration
+	site     outcome.Site
+	class    fetchClass
+	began    time.Duration // running time
+	failures int           // of a repair, before this attempt
 }
 
-// lane is a kind of fetch. Each has its own limit, so that catching up never delays the live edge.
-type lane uint8
+// Stream asks the host for a head start on a Fetch that is expected to follow.
+type Stream struct {
+	Ref
+	From    string
+	Standby bool // the Fetch is unlikely, so the bytes go after others, and stay in memory until it comes
+	Cancel  bool // no Fetch will follow after all, so the slot's stream from that peer ends
+}
+
+// fetchClass is a kind of fetch. Each has its own limit, so that catching up never delays the live edge.
+type fetchClass uint8
 
 const (
-	liveLane    lane = iota
-	catchUpLane      // slots of the live window that a pause has left undecided
-	backlogLane
-	repairLane
-	lanes
+	liveFetch    fetchClass = iota
+	catchUpFetch            // slots of the live window that a pause has left undecided
+	backlogFetch
+	repairFetch
+	fetchClasses
 )

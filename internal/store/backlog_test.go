@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/paxos"
+	"lockstep/internal/store/policy"
 )
 
 const day timeline.Slot = 43200
@@ -26,7 +27,7 @@ func TestABacklogInPiecesIsDecidedAsARange(t *testing.T) {
 		for _, i := range split {
 			tr := r.hosts[i].channels[r.ch.ID()].tracks[0]
 			for n := timeline.Slot(101); n < day; n++ {
-				tr.runAt(n, n+1)
+				tr.rangeAt(n, n+1)
 			}
 		}
 		r.run(5 * time.Second)
@@ -46,8 +47,8 @@ func TestTheSlotsBelowAVoteFarBeyondTheHorizonStayOneRun(t *testing.T) {
 	r.supply(100, 101, 1, r.hosts...)
 	r.hosts = r.hosts[1:2]
 	tr := r.hosts[0].channels[r.ch.ID()].tracks[0]
-	tr.open.Set(101, day, tr.newRun())
-	tr.runAt(day, day+1).Val.Vote(agreement.NewBallot(1, 1), outcome.Decree{})
+	tr.open.Set(101, day, tr.newRange())
+	tr.rangeAt(day, day+1).Val.Vote(paxos.NewBallot(1, 1), outcome.Decree{})
 	r.sent = nil
 	if r.run(time.Second); len(tr.open) > 10 || len(r.messagesSent()) > 100 {
 		t.Fatalf("it has %d runs, and sent %d messages", len(tr.open), len(r.messagesSent()))
@@ -55,23 +56,23 @@ func TestTheSlotsBelowAVoteFarBeyondTheHorizonStayOneRun(t *testing.T) {
 }
 
 func TestRunsThatDifferAreNotJoined(t *testing.T) {
-	for name, change := range map[string]func(*run){
-		"promise":     func(r *run) { r.Records[0].Promised = agreement.NewBallot(1, 0) },
-		"incarnation": func(r *run) { r.heardIn[1]++ },
-		"copy":        func(r *run) { r.copies[0].Value = outcome.Of([]byte("x")) },
-		"turn":        func(r *run) { r.queued[backlogLane] = 1 },
-		"fetch":       func(r *run) { r.FetchBegan(1, 1) },
-		"loan":        func(r *run) { r.Lent[1] = outcome.Of([]byte("x")) },
+	for name, change := range map[string]func(*openRange){
+		"promise":     func(r *openRange) { r.Records[0].Promised = paxos.NewBallot(1, 0) },
+		"incarnation": func(r *openRange) { r.heardIn[1]++ },
+		"copy":        func(r *openRange) { r.copies[0].Value = outcome.Of([]byte("x")) },
+		"turn":        func(r *openRange) { r.queued[backlogFetch] = 1 },
+		"fetch":       func(r *openRange) { r.FetchBegan(1, 1) },
+		"loan":        func(r *openRange) { r.Lent[1] = outcome.Of([]byte("x")) },
 	} {
 		r := afterADay(t)
 		a := r.hosts[0]
 		a.advance(r.now)
 		tr := a.channels[r.ch.ID()].tracks[0]
 		for n := timeline.Slot(200); n < 210; n++ {
-			tr.runAt(n, n+1)
+			tr.rangeAt(n, n+1)
 		}
 		change(&tr.open.At(205).Val)
-		if below, at := tr.runAt(200, 210).To, tr.runAt(205, 210).To; below != 205 || at != 206 {
+		if below, at := tr.rangeAt(200, 210).To, tr.rangeAt(205, 210).To; below != 205 || at != 206 {
 			t.Errorf("with another %s at slot 205, runs end at %d and %d", name, below, at)
 		}
 	}
@@ -82,6 +83,7 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 	for name, c := range map[string]struct {
 		missed           timeline.Slot // by a, from 110 on, between two that it has
 		restarts, filler bool
+		away             bool          // a did not run meanwhile; otherwise it was cut off
 		headStart        time.Duration // of a, before b
 		gap              bool
 	}{
@@ -89,14 +91,18 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 		"a was down, and starts well before b":   {restarts: true, headStart: 11 * time.Second},
 		"a has only short copies":                {filler: true, headStart: 11 * time.Second},
 		"a missed one slot":                      {missed: 1, headStart: 11 * time.Second, gap: true},
-		"a missed a few":                         {missed: maxDropOut, headStart: 11 * time.Second, gap: true},
-		"a missed more":                          {missed: maxDropOut + 1, headStart: 11 * time.Second},
-		"a missed one, but has just been paused": {missed: 1},
+		"a missed a few":                         {missed: policy.MaxDropOut, headStart: 11 * time.Second, gap: true},
+		"a missed more":                          {missed: policy.MaxDropOut + 1, headStart: 11 * time.Second},
+		"a missed one, but has just been paused": {missed: 1, away: true},
+		"a missed one while it was away":         {missed: 1, away: true, headStart: 11 * time.Second},
 	} {
 		r := afterOneSlot(t)
 		all := r.hosts
-		r.hosts = all[2:]
+		if r.hosts = all[2:]; c.missed > 0 && !c.away {
+			r.hosts, all[0].losing, all[2].losing = []*host{all[0], all[2]}, true, true
+		}
 		r.supply(101, 131, 1, all[2])
+		all[0].losing, all[2].losing = false, false
 		if r.hosts = all[:1]; c.restarts {
 			all[0].mustOpen()
 		} else if c.missed > 0 {
@@ -107,10 +113,10 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 		for n := timeline.Slot(102); c.filler && n < 131; n++ {
 			all[0].Short(Ref{r.ch, 0, n}, r.now)
 		}
-		r.run(c.headStart)
+		r.feed(c.headStart)
 		r.hosts = all[:2]
 		all[1].mustOpen()
-		r.run(4 * time.Second)
+		r.feed(4 * time.Second)
 		r.hosts = all
 		all[2].mustOpen()
 		r.run(5 * time.Second)
@@ -127,9 +133,9 @@ func TestAJoinedRunIsShortOnlyIfEachSlotIs(t *testing.T) {
 	a := r.hosts[0]
 	a.advance(r.now)
 	tr := a.channels[r.ch.ID()].tracks[0]
-	tr.runAt(200, 201).Val.own = ownShort
-	tr.runAt(201, 202)
-	if joined := tr.runAt(200, 202); joined.To == 202 && joined.Val.own == ownShort {
+	tr.rangeAt(200, 201).Val.own = ownShort
+	tr.rangeAt(201, 202)
+	if joined := tr.rangeAt(200, 202); joined.To == 202 && joined.Val.own == ownShort {
 		t.Fatal("slot 201 counts as closed short")
 	}
 }
@@ -137,6 +143,9 @@ func TestAJoinedRunIsShortOnlyIfEachSlotIs(t *testing.T) {
 func TestTheSlotsThatAnEndedChannelsLastPeriodMayDependOnStayLive(t *testing.T) {
 	r := newTrio(t)
 	r.ch.End = 120
+	for _, h := range r.hosts {
+		h.Reconfigure(r.cluster, h.Store.now)
+	}
 	r.deliver(130)
 	oldest := r.ch.End - r.cluster.Window - (outcome.PauseSlots - 1)
 	if live := r.hosts[0].channels[r.ch.ID()].liveFrom(); live > oldest {

@@ -5,24 +5,25 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
 func TestAReturningSiteFetchesTheNewestSlotsFirstAndFewAtOnce(t *testing.T) {
-	r, a, b := afterOnlyASupplied(t, 121, firstFlow/2)
+	r, a, b := afterOnlyASupplied(t, 121, policy.FirstFlow/2)
 
 	r.hosts, b.stalled = []*host{a, b}, true
 	b.mustOpen()
-	r.run(startDelay / 2)
-	if got := b.fetchedSlots(); !slices.Equal(got, []timeline.Slot{120, 119, 101, 102}) { // the last two trickle
+	r.run(policy.MaxLease / 2)
+	if got := b.fetchedSlots(); !slices.Equal(got, []timeline.Slot{120, 119, 101}) { // the last one trickles
 		t.Fatalf("it began with %v", got)
 	}
 	b.stalled = false
 	for _, f := range b.fetched {
 		b.finishFetch(f)
 	}
-	r.run(startDelay * 3 / 4)
+	r.run(policy.MaxLease * 3 / 4)
 	if got := slices.DeleteFunc(b.fetchedSlots(), func(n timeline.Slot) bool { return n < 112 }); !slices.Equal(got[:6], []timeline.Slot{120, 119, 118, 117, 116, 115}) {
 		t.Fatalf("it went on with %v", got)
 	}
@@ -39,9 +40,9 @@ func TestTheBacklogTricklesUntilTheWindowHasArrivedAndIsThenAnnounced(t *testing
 
 	r.hosts, b.stalled = []*host{a, b}, true
 	b.mustOpen()
-	r.run(startDelay + time.Second/2)
+	r.run(policy.MaxLease + time.Second/2)
 	old := slices.DeleteFunc(slices.Clone(b.fetched), func(f Fetch) bool { return !f.Background })
-	if len(old) > trickle || len(b.fetched)-len(old) < int(r.cluster.Window) {
+	if len(old) > policy.Trickle || len(b.fetched)-len(old) < int(r.cluster.Window) {
 		t.Fatalf("with none of the window in hand, it has asked for %v", b.fetchedSlots())
 	}
 	b.stalled = false
@@ -60,16 +61,16 @@ func TestTheBacklogTricklesUntilTheWindowHasArrivedAndIsThenAnnounced(t *testing
 func TestAFlowSettlesAtWhatItsLinkDeliversPromptly(t *testing.T) {
 	const size = 1 << 20
 	for _, rate := range []int64{40 << 20, 200 << 20} { // bytes a second
-		var f fetches
+		var s Store
 		var began []time.Duration
-		from, flow := &peer{}, &f.flows[catchUpLane][0]
+		from, flow := &peer{}, &s.fetches.flows[catchUpFetch][0]
 		for now := time.Duration(0); now < 20*time.Second; began = began[1:] {
-			for ; f.hasRoom(catchUpLane, from); began = append(began, now) {
+			for ; s.hasRoom(catchUpFetch, from); began = append(began, now) {
 				flow.begin(size)
 			}
 			now += time.Second * size / time.Duration(rate)
 			flow.end(size, now-began[0])
-			if queued := time.Duration(flow.bytes * int64(time.Second) / rate); now > 5*time.Second && (queued < flowTime/4 || queued > 2*flowTime) {
+			if queued := time.Duration(flow.bytes * int64(time.Second) / rate); now > 5*time.Second && (queued < policy.FlowTime/4 || queued > 2*policy.FlowTime) {
 				t.Fatalf("at %d MiB/s, %v of bytes are under way after %v", rate>>20, queued, now)
 			}
 		}
@@ -81,8 +82,7 @@ func TestAReturningSiteFetchesWhileItsOwnNewUploadsQueue(t *testing.T) {
 
 	r.hosts = []*host{a, b}
 	b.mustOpen()
-	b.queueUntil = r.now.Mono + time.Minute
-	r.run(startDelay / 2)
+	r.feed(policy.MaxLease/2, Slots{114, 116})
 	if got := b.fetchedSlots(); !slices.Contains(got, 106) || !slices.Contains(got, 112) || slices.Contains(got, 114) {
 		t.Fatalf("expected the overdue slots, and not the one that its encoder may have; it fetched %v", got)
 	}
@@ -92,7 +92,7 @@ func TestTheGapsOfAPauseAreDecidedAsRanges(t *testing.T) {
 	r := afterOneSlot(t)
 	r.cluster.Window = 100
 	r.restartAllAfter(3 * time.Minute)
-	r.run(startDelay + time.Second/2)
+	r.run(policy.MaxLease + time.Second/2)
 	for _, slot := range r.hosts[1].Slots(r.ch, 101, 190) {
 		if slot.Tracks[0].State != "gap" {
 			t.Fatalf("slot %d is %s", slot.Slot, slot.Tracks[0].State)
@@ -113,8 +113,8 @@ func TestNoRangeBecomesGapsWhileOneOfItsSlotsIsBeingUploaded(t *testing.T) {
 	}
 	for range 16 {
 		r.run(time.Second / 4)
-		a.Progress(ref, 0, r.now)
-		r.hosts[1].Progress(ref, 0, r.now)
+		a.Progress(ref, r.now)
+		r.hosts[1].Progress(ref, r.now)
 	}
 	a.complete(r.ch, 103, 1)
 	r.run(time.Second)

@@ -1,59 +1,84 @@
 package store
 
 import (
+	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/bench"
+	"lockstep/internal/store/policy"
 )
 
-// choresEvery is how often a channel with no open slot is looked at.
-const choresEvery = 100 * time.Millisecond
-
 // channel is a store's state for one channel, whether or not it has a share in it.
+//
+// Invariants: it steps slots and hears messages only while it is active. Once it has an outcome, or has
+// said anything that binds it, its fingerprint never changes and its floor only rises.
 type channel struct {
 	s               *Store
 	id, fingerprint uint64
 	cfg             *config.Channel // nil while the cluster file lacks it, or has it differently
 	misfit          bool            // the cluster file has it differently from the disk
+	agreed          bool            // a peer has it with the same fingerprint; see wipe
 	halted          string
 	tracks          []*track
 	mismatched      wire.Mismatches
 
-	seats         []seat
-	standoffUntil time.Duration                   // a peer waits for it, as it waits for that peer
-	grants        span.Map[timeline.Slot]         // for the slots that it speaks for: where its votes begin
-	fences        [outcome.Sites]span.Map[uint64] // the store that it deals with, for each other site
+	subscribers []subscriber
+
+	tenures    [outcome.Sites]config.Tenures
+	benches    bench.Chain // empty until the cluster file has had the channel
+	founding   founding
+	seats      []seat
+	token      uint64      // of this life; see bench.Member
+	seized     uint64      // another that it answers to: 0 if it has forgotten no vote on the channel, or one from `recover`
+	renounced  uint64      // a fingerprint under which it left its first seat to another or took part in a succession, and was wiped
+	admissions *admissions // from a record of version 1, until it has benches
+	disputed   bool        // a peer founded the channel with another store of this site
+	reminded   reminder
+
+	succession    bench.Record  // on the last bench
+	promisedAt    time.Duration // running time
+	joiners       [outcome.Sites]joiner
+	standoffUntil time.Duration // a peer waits for a seat, as it does itself
+	ending        ending
+	ladder        ladderTurns
+	cues          *cue.Board // nil while it knows of no ad break
 
 	segment     time.Duration
 	clock       timeline.Clock
-	newest      frame   // since the last tick
-	doubted     []frame // far from the clock, since the last that was not
+	feeder      feeder
+	shunning    shunning
+	lagging     lagging
 	savedOffset time.Duration
-	doubtAt     time.Duration // when an upload last disagreed with a clock that has no anchor
-	doubtBy     time.Duration // the least that such an upload was behind it
 	opened      timeline.Slot // every slot of its seats below this is open or decided
 	leases      []lease
+	resumed     shortWindow
 
-	floor    outcome.Mark
-	archived []outcome.Mark // those above the floor that two regions have passed, in order
-	namedAt  time.Duration  // when the cluster file last had the channel
-	recalled outcome.Mark   // the highest floor that a packager gave in a recovery
-	regions  map[string]outcome.Mark
-	missed   outcome.SiteSet // sites presumed down, whose copies are being made up for
+	floor    outcome.Bookmark
+	archives archives
+	bare     bare
+	namedAt  time.Duration    // when the cluster file last had the channel
+	recalled outcome.Bookmark // the highest floor that a packager gave in a recovery
+	missed   outcome.SiteSet  // sites presumed down, whose copies are being made up for
 
-	busy              bool // some slot may be open
-	choresAt, askedAt time.Duration
-	unrepaired        int
+	dueAt      [ages]time.Duration // its place in each agenda
+	restsUntil [ages]time.Duration
+	stale      [ages]bool    // every range in play needs a step
+	wantedAt   time.Duration // running time; when a Want was last answered
+	choresAt   time.Duration // running time
+	askedAt    time.Duration
+	unrepaired int
 }
 
 func (s *Store) channel(id uint64) *channel {
 	ch := s.channels[id]
 	if ch == nil {
-		ch = &channel{s: s, id: id, doubtAt: never, askedAt: never, namedAt: s.now.Mono, busy: true}
+		ch = &channel{s: s, id: id, feeder: s.newFeeder(), askedAt: never, namedAt: s.now.Mono, dueAt: [ages]time.Duration{notDue, notDue}}
+		ch.reconsider()
 		s.channels[id], s.channelList = ch, append(s.channelList, ch)
 	}
 	return ch
@@ -70,95 +95,115 @@ func (ch *channel) track(i uint8) *track {
 
 func (ch *channel) grow(tracks int) {
 	for len(ch.tracks) < tracks {
-		ch.tracks = append(ch.tracks, &track{ch: ch, index: uint8(len(ch.tracks)), resentAt: never})
+		ch.tracks = append(ch.tracks, &track{ch: ch, index: uint8(len(ch.tracks))})
 	}
 }
 
-// configure takes the channel from a new cluster file. earlier is the one before, or nil at a start.
-func (ch *channel) configure(cfg *config.Channel, earlier *config.Cluster) {
+// configure takes the channel from a new cluster file.
+func (ch *channel) configure(cfg *config.Channel) {
 	s, fingerprint := ch.s, cfg.Fingerprint()
 	isNew := ch.fingerprint == 0
-	if !isNew && ch.fingerprint != fingerprint && !ch.wipe() {
+	differs := ch.fingerprint != fingerprint || len(ch.tracks) > len(cfg.Tracks)
+	if !isNew && differs && !ch.wipe() {
 		ch.misfit = true
 		s.log.Error("a channel is halted: "+misfitReason, "channel", cfg.Name)
 		return
 	}
-	ch.cfg, ch.fingerprint, ch.segment = cfg, fingerprint, cfg.Duration()
+	ch.cfg, ch.fingerprint, ch.segment = cfg, fingerprint, cfg.SegmentDuration()
 	ch.grow(len(cfg.Tracks))
+	ch.agreed = ch.agreed || ch.isBound()
 	c := &ch.clock
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.segment, s.cluster.MaxSourceSkew
-	c.Damping = clockDamping
 	if ch.floor.Below <= cfg.First {
-		ch.floor = outcome.Mark{Below: cfg.First, Run: cfg.First}
+		ch.floor = outcome.Outset(cfg.First)
 	}
-	ch.opened = ch.floor.Below
-	ch.takeSeats()
-	// Only a store that has forgotten something can have voted on a channel that its disk lacks. A
-	// tenure that follows or displaces another is claimed, since that store may not know of the move.
-	if isNew && (s.history.Now.Incarnation == 0 || !s.forgot && ch.slot() < cfg.First) && ch.seats[0].mine && !ch.displaces(earlier) {
-		ch.grant(wire.InitSlot, ch.seats[0].until, wire.InitSlot)
+	for site := range ch.tenures {
+		ch.tenures[site] = s.cluster.Tenures(outcome.Site(site), cfg)
 	}
+	ch.drawLines()
+	if len(ch.benches) == 0 {
+		// Only a store that has forgotten something can have voted on a channel that its disk lacks.
+		// A channel that is changed before it starts, as when its start is put off, begins afresh.
+		afresh := differs && !s.hindsight.outdated && ch.slot() < cfg.First && fingerprint != ch.renounced
+		ch.found(isNew && s.history.Now.Incarnation == 0 || afresh)
+	}
+	ch.drawSeats()
+	ch.meetHomes()
+	ch.markAbsent(ch.floor.Below, config.Forever)
+	if e := &ch.ending; e.planned != cfg.End { // a file that changes something else must not put the end off
+		e.planned, e.voteFrom = cfg.End, s.now.Mono+policy.MaxLease
+	}
+	ch.aim()
 	ch.save()
 }
 
-// wipe drops what was done under a mistaken configuration, unless some of it was voted or decided.
-func (ch *channel) wipe() bool {
-	for _, t := range ch.tracks {
-		if len(t.ledger) > 0 || t.inits.decided != nil || t.reach(func(r *run) bool { return r.Mine().Voted }) > wire.InitSlot {
-			return false
+// isBound reports whether the store has an outcome of the channel, or has said anything that binds it.
+func (ch *channel) isBound() bool {
+	floorHasRisen := ch.floor != outcome.Bookmark{} && ch.floor != outcome.Outset(ch.floor.Below)
+	return floorHasRisen || ch.votedToEnd() || ch.ending.decided != 0 || slices.ContainsFunc(ch.tracks, func(t *track) bool {
+		return len(t.ledger) > 0 || t.reach(func(r *openRange) bool { return r.Mine().Binding() }) > beforeAll
+	})
+}
+
+// greet draws a word about the channel from each peer, until one has shown that it has the same one.
+func (ch *channel) greet() {
+	for _, p := range ch.seatAt(ch.slot()).peers {
+		if !ch.agreed && ch.s.live(p) {
+			ch.tell(p, &wire.Want{From: beforeAll, To: beforeAll + 1})
 		}
 	}
-	for _, t := range ch.tracks {
-		t.closeRuns(wire.InitSlot, config.Forever, outcome.Value{})
+}
+
+// wipe drops what was done under a mistaken configuration. It never drops an offer, promise or vote,
+// since the store could come back to that configuration and make another. So that a mistake can still
+// be mended, a store binds itself to nothing until a peer has agreed on the channel.
+func (ch *channel) wipe() bool {
+	if ch.isBound() {
+		return false
 	}
-	*ch = channel{s: ch.s, id: ch.id, doubtAt: never, askedAt: never}
+	for _, t := range ch.tracks {
+		t.closeRanges(beforeAll, config.Forever, outcome.Value{})
+	}
+	ch.dropSuspects()
+	if len(ch.benches) > 0 && (ch.benches.Last().Number > 0 || ch.succession.Sealed() || ch.founding.leftToAnother()) {
+		ch.renounced = ch.fingerprint
+	}
+	*ch = channel{s: ch.s, id: ch.id, renounced: ch.renounced, feeder: ch.feeder, askedAt: never, dueAt: ch.dueAt}
 	ch.s.commits.checkpointDue = true
 	return true
 }
 
-func (ch *channel) tick() {
-	ch.followSource()
-	if ch.s.now.Mono >= ch.choresAt {
-		ch.choresAt = ch.s.now.Mono + choresEvery
-		ch.chores()
-	}
-}
-
+// chores is what a channel does whether or not it has open slots.
 func (ch *channel) chores() {
+	ch.choresAt = ch.s.running() + policy.IdleChores
 	ch.moveFloor()
 	if !ch.active() {
 		return
 	}
+	ch.forgetCues()
+	ch.pursueFounding()
 	if !ch.hasSeat() {
 		ch.askForFloor()
 		return
 	}
+	ch.aim()
+	ch.choresAt = ch.s.running() + policy.Chores
 	ch.openExpired()
+	ch.tellShuns()
+	ch.compareInputs()
+	ch.subscribe()
+	for _, t := range ch.tracks {
+		t.noteOldest()
+		t.shareInit()
+	}
 	ch.watchHolders()
-	if ch.s.since(ch.askedAt) >= resendEvery {
+	if ch.s.since(ch.askedAt) >= policy.Repeat {
 		ch.askedAt = ch.s.now.Mono
-		ch.claim()
-		ch.warnUnseated()
-		ch.pursueInits()
+		ch.greet()
+		ch.pursueSuccession()
 	}
 	if (ch.clock.Offset - ch.savedOffset).Abs() > ch.segment/4 {
 		ch.save()
-	}
-}
-
-// warnUnseated tells a store that took a channel's first tenure on trust, after a move, that this one
-// had already trusted its predecessor. It would otherwise find out only from its first offer.
-func (ch *channel) warnUnseated() {
-	if ch.slot() >= ch.cfg.First || ch.grants.At(wire.InitSlot) == nil {
-		return
-	}
-	for _, p := range ch.seats[0].peers {
-		if !ch.s.live(p) {
-			continue
-		}
-		if seated, _ := ch.dealsWith(p, wire.InitSlot); !seated {
-			ch.tell(p, &wire.Unseated{Slot: wire.InitSlot})
-		}
 	}
 }
 

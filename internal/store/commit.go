@@ -3,18 +3,13 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/timeline"
-	"lockstep/internal/witness"
+	"lockstep/internal/cluster/witness"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
-const (
-	// A checkpoint is due once the log holds checkpointAfter bytes more than twice the last one.
-	checkpointAfter = 16 << 20
-	// blockSize is the least that a write adds to the log.
-	blockSize = 4096
-	// lull is a pause in writes that suggests the burst at a slot's end is over.
-	lull = 100 * time.Millisecond
-)
+// blockSize is the least that a write adds to the log.
+const blockSize = 4096
 
 // batch is records, and what must wait until they are durable.
 type batch struct {
@@ -53,7 +48,7 @@ func (s *Store) Flush(now timeline.Instant) {
 	}
 	if len(c.next.records) == 0 && !c.checkpointDue {
 		done := c.next
-		c.next = batch{}
+		c.next = batch{records: done.records}
 		s.finish(&done)
 		return
 	}
@@ -61,7 +56,7 @@ func (s *Store) Flush(now timeline.Instant) {
 	w := s.nextWrite()
 	writing := c.next
 	writing.stamp = s.history.Now
-	c.next, c.writing, c.beganAt = batch{}, &writing, s.now.Mono
+	c.next, c.writing, c.beganAt = batch{records: make([]byte, 0, len(writing.records))}, &writing, s.now.Mono
 	s.counters.Writes++
 	s.env.Write(w)
 }
@@ -89,7 +84,7 @@ func (s *Store) nextWrite() Write {
 	checkpoint := &Checkpoint{Number: c.ledgerNumber, Ledger: s.appendFingerprints(c.ledger), Keep: s.files.ledgersInUse()}
 	c.ledger, c.ledgerNumber = nil, c.ledgerNumber+1
 	snapshot := s.snapshot()
-	c.checkpointDue, c.logged, c.limit = false, 0, checkpointAfter+2*len(snapshot)
+	c.checkpointDue, c.logged, c.limit = false, 0, policy.CheckpointAfter+2*len(snapshot)
 	s.counters.Checkpoints++
 	return Write{Records: snapshot, Checkpoint: checkpoint}
 }
@@ -98,11 +93,12 @@ func (s *Store) finish(b *batch) {
 	for _, p := range s.peerList {
 		for _, body := range p.writing {
 			s.send(p, body)
+			p.next.Reuse(body)
 		}
 		p.writing = nil
 	}
 	for _, at := range b.freed {
-		s.files.countMedia(at, -1)
+		s.files.media.Freed(at)
 	}
 	for _, f := range b.waiters {
 		f()
@@ -111,7 +107,7 @@ func (s *Store) finish(b *batch) {
 
 // planCheckpoint waits for a lull if it can, because votes queue behind a checkpoint.
 func (s *Store) planCheckpoint() {
-	if c := &s.commits; c.logged > c.limit && (s.since(c.beganAt) >= lull || c.logged > 2*c.limit) {
+	if c := &s.commits; c.logged > c.limit && (s.since(c.beganAt) >= policy.Lull || c.logged > 2*c.limit) {
 		c.checkpointDue = true
 	}
 }

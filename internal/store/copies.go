@@ -1,19 +1,17 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // Begin says that this site's encoder has started to upload a slot. If keep is false the bytes are
-// not needed, but the upload is no mistake and still tells the time.
+// not needed, but the upload is no mistake.
 func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	s.advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
@@ -31,57 +29,48 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	case !ch.seatAt(n).mine:
 		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, s.cluster.Tenures(s.site, ch.cfg).At(n).Store)
-	case !t.inits.usable():
-		return false, ErrWrongInit
-	case !ch.cfg.Trusts(s.site, n):
+	}
+	if n >= ch.slot()-2 && !t.outwaited(n, n+1) {
+		t.begun = n // even a copy that is ruled out shows that the encoder will deliver the next
+	}
+	if !ch.cfg.Trusts(s.site, n) || !ch.cfg.Carries(ref.Track, n) {
 		return false, nil
 	}
-	t.noteUpload(n)
 	if e := t.ledger.At(n); e != nil {
-		// The bytes are of use only to a store that lacks them, or to tell what its own encoder made.
-		return !e.Val.IsGap() && (!e.Val.held || e.Val.own == ownAbsent), nil
+		// The bytes are of use only to a store that lacks the chosen ones and may have made the same, or
+		// while they are on time, to tell what its own encoder makes.
+		mayMatch, tells := !e.Val.held && (!t.differs || t.begun == n), e.Val.own == ownAbsent && t.begun == n
+		return !e.Val.IsGap() && (mayMatch || tells), nil
 	}
 	if r := t.open.At(n); r != nil && r.Val.own == ownComplete {
 		return false, nil
 	}
-	*t.upload(n) = upload{n, s.now.Mono}
+	*t.upload(n) = upload{n, s.running()}
 	return true, nil
 }
 
-// Progress says that an upload has reached the frame at mediaTime after the epoch.
-func (s *Store) Progress(ref Ref, mediaTime time.Duration, now timeline.Instant) {
+// Progress says that an upload is still coming.
+func (s *Store) Progress(ref Ref, now timeline.Instant) {
 	s.advance(now)
-	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil {
-		return
-	}
-	if upload := t.upload(ref.Slot); upload.slot == ref.Slot {
-		upload.at = s.now.Mono
-	}
-	if newest := &t.ch.newest; mediaTime > newest.time && !t.isRetry(ref.Slot) {
-		*newest = frame{time: mediaTime, at: s.now}
+	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil && t.upload(ref.Slot).slot == ref.Slot {
+		t.upload(ref.Slot).at = s.running()
 	}
 }
 
-// Complete takes this site's copy of a slot, which must be durable, and the init segment that it was
-// read with: the encoder may have sent another since.
+// Complete takes this site's copy of a slot, which must be durable, and the init segment that it decodes with.
 func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) error {
 	s.advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	if err != nil {
 		return err
 	}
-	t.ch.followSource() // the copy's own frames may bring its slot within the horizon
-	switch {
-	case t.inits.decided == nil:
-		t.turnAway(ref.Slot)
-		return ErrInitPending
-	case !bytes.Equal(init, t.inits.decided):
-		return ErrWrongInit
-	case ref.Slot >= t.ch.horizon() && ref.Slot < t.ch.cfg.End:
-		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until more uploads bear that out", ErrOutOfTime, ref.Slot, t.ch.slot())
+	if ref.Slot >= t.ch.horizon() && ref.Slot < t.ch.cfg.End {
+		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until its feeder says otherwise", ErrOutOfTime, ref.Slot, t.ch.slot())
 	}
 	s.counters.Complete++
+	t.ch.noteCopied(ref.Slot)
+	*t.upload(ref.Slot), t.delivered = upload{}, max(t.delivered, ref.Slot+1)
+	c.Init = t.keepInit(init)
 	t.keep(ref.Slot, c, true)
 	return nil
 }
@@ -94,69 +83,65 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 		return
 	}
 	s.counters.Short++
+	t.spoil(ref.Slot)
 	*t.upload(ref.Slot) = upload{}
-	if ch := t.ch; ch.slotAt(ch.newest.time) == ref.Slot {
-		ch.newest.short = true
-	}
 	if e := t.ledger.At(ref.Slot); e != nil && e.To == e.From+1 && e.Val.own == ownAbsent {
 		e.Val.own = ownShort
 	} else if r := t.undecided(ref.Slot, t.ch.horizon()); r != nil {
 		r.Val.own = max(r.Val.own, ownShort)
+		t.saveRange(r) // the encoder will not say it again after a restart
 		t.step(r)
 	}
 }
 
-// Refused is Short for an upload that the store could not keep, and that the encoder may send again.
+// Refused says that the store could not keep an upload. That rules nothing out: the feeder may still owe the slot.
 func (s *Store) Refused(ref Ref, now timeline.Instant) {
-	s.Short(ref, now)
+	s.advance(now)
 	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
-		t.turnAway(ref.Slot)
+		*t.upload(ref.Slot) = upload{}
+		if ref.Slot >= t.ch.slot()-t.ch.window() {
+			t.ch.feeder.refusedAt = s.now.Mono
+		}
 	}
 }
 
 // Lookup finds a copy by its digest. With a zero digest it finds the decided copy, or while this
 // store knows of no decision, the one that it voted for or else the first.
 func (s *Store) Lookup(ref Ref, want outcome.Digest) (Copy, bool) {
+	copies, voted := s.copiesOf(ref)
+	if want.IsZero() {
+		want = voted // a peer may have announced it already
+	}
+	return firstCopy(copies, func(c Copy) bool { return want.IsZero() || want == c.Digest })
+}
+
+// LookupChecksum finds a copy by its checksum, which is what viewers see of it.
+func (s *Store) LookupChecksum(ref Ref, want outcome.Checksum) (Copy, bool) {
+	copies, _ := s.copiesOf(ref)
+	return firstCopy(copies, func(c Copy) bool { return want == c.Checksum })
+}
+
+// copiesOf returns the decided copy of a slot, or else all its copies and this store's vote.
+func (s *Store) copiesOf(ref Ref) (copies [outcome.Sites]Copy, voted outcome.Digest) {
 	t, _ := s.trackOf(ref.Channel, ref.Track)
 	if t == nil || ref.Slot < 0 {
-		return Copy{}, false
+		return copies, voted
 	}
-	var copies [outcome.Sites]Copy
 	if e := t.ledger.At(ref.Slot); e != nil && e.Val.held {
 		copies[0] = Copy{e.Val.Value, e.Val.at}
 	} else if r := t.open.At(ref.Slot); r != nil {
-		if copies = r.Val.copies; want == (outcome.Digest{}) {
-			want = r.Val.Mine().Vote.Digest // a peer may have announced it already
-		}
+		copies, voted = r.Val.copies, r.Val.Mine().Vote.Digest
 	}
+	return copies, voted
+}
+
+func firstCopy(copies [outcome.Sites]Copy, matches func(Copy) bool) (Copy, bool) {
 	for _, c := range copies {
-		if !c.IsGap() && (want == outcome.Digest{} || want == c.Digest) {
+		if !c.IsGap() && matches(c) {
 			return c, true
 		}
 	}
 	return Copy{}, false
-}
-
-// Corrupt drops a copy that failed its check, so that it is fetched again.
-func (s *Store) Corrupt(ref Ref, c Copy, now timeline.Instant) {
-	s.advance(now)
-	t, _ := s.trackOf(ref.Channel, ref.Track)
-	if found, ok := s.Lookup(ref, c.Digest); !ok || found != c {
-		return
-	}
-	s.counters.Corrupt++
-	s.scrub.alarm(s.now.Mono)
-	s.free(c.At)
-	if r := t.open.At(ref.Slot); r != nil {
-		_ = slices.DeleteFunc(r.Val.copies[:], func(held Copy) bool { return held == c }) // shifts and clears in place
-		r.Val.own = ownShort
-		t.saveRun(r)
-		return
-	}
-	e := t.ledger.At(ref.Slot).Val
-	e.held, e.at = false, Location{}
-	t.put(ref.Slot, ref.Slot+1, e)
-	t.queueRepair(ref.Slot)
 }
 
 // trackOf returns the track even with an error, if the channel is only halted.
@@ -173,12 +158,12 @@ func (s *Store) trackOf(cfg *config.Channel, i int) (*track, error) {
 	}
 }
 
-// undecided returns the run of slot n alone, or nil from horizon on or if the store takes no part in deciding it.
-func (t *track) undecided(n, horizon timeline.Slot) *span.Span[run] {
+// undecided returns the range of slot n alone, or nil from horizon on or if the store takes no part in deciding it.
+func (t *track) undecided(n, horizon timeline.Slot) *openSpan {
 	if n >= horizon || !t.awaits(n) {
 		return nil
 	}
-	return t.runAt(n, n+1)
+	return t.rangeAt(n, n+1)
 }
 
 // awaits reports whether slot n is this store's, and it has still to learn the outcome.
@@ -191,6 +176,7 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 	s := t.ch.s
 	if sp := t.ledger.At(n); sp != nil {
 		if isOwn && sp.To == sp.From+1 {
+			t.compare(c.Value, sp.Val.Value, sp.Val.own == ownChosen)
 			sp.Val.own = max(sp.Val.own, ownComplete)
 			if sp.Val.Value == c.Value {
 				sp.Val.own = ownChosen
@@ -198,7 +184,7 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 		}
 		if e := sp.Val; e.Value == c.Value && !e.held {
 			t.hold(n, &e, c.At)
-			s.files.countMedia(c.At, 1)
+			t.retain(n, c)
 			t.put(n, n+1, e)
 		}
 		return
@@ -210,22 +196,25 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 	r := &sp.Val
 	if isOwn {
 		r.own, r.ownValue = ownComplete, c.Value
+		for _, peer := range r.Others() {
+			t.compare(c.Value, r.Records[peer].Offer.Value, r.Mine().Offered())
+		}
 	}
 	if !slices.ContainsFunc(r.copies[:], func(held Copy) bool { return held.Value == c.Value }) {
-		s.files.countMedia(c.At, 1)
+		t.retain(n, c)
 		if displaced := r.add(c); !displaced.IsGap() {
-			s.free(displaced.At)
+			s.free(displaced)
 		}
-		t.saveRun(sp)
+		t.saveRange(sp)
 	}
 	t.step(sp)
 }
 
 // add takes a copy. With no room, it displaces one that the site has neither offered nor voted for.
-func (r *run) add(c Copy) (displaced Copy) {
+func (r *openRange) add(c Copy) (displaced Copy) {
 	i := slices.IndexFunc(r.copies[:], Copy.IsGap)
 	if i < 0 {
-		i = 1 + slices.IndexFunc(r.copies[1:], func(held Copy) bool { return held.Value != r.Mine().Vote.Value })
+		i = slices.IndexFunc(r.copies[:], func(held Copy) bool { return !r.Mine().Holds(held.Value) })
 	}
 	displaced, r.copies[i] = r.copies[i], c
 	return displaced

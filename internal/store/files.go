@@ -4,24 +4,45 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/space"
 )
 
-const releaseEvery = time.Second
-
-// files counts what refers to each file on disk. A file that nothing refers to can be deleted.
+// files counts what refers to each file on disk, so that one which nothing refers to can be deleted.
 type files struct {
-	media      map[uint32]int   // copies
+	media      space.Files[place]
 	ledgers    map[uint32]int64 // slots
 	releasedAt time.Duration
 }
 
-func (f *files) countMedia(at Location, by int) {
-	for file := at.First; file <= at.File; file++ {
-		count(f.media, file, by)
-	}
+// place is one track's slot.
+type place struct {
+	t    *track
+	slot timeline.Slot
 }
 
-func count[N int | int64](uses map[uint32]N, file uint32, by N) {
+// in returns the slot's entry if its decided copy lies in that file, and otherwise nil.
+func (p place) in(file uint32) *entry {
+	if e := p.t.ledger.At(p.slot); e != nil && e.Val.held && e.Val.at.First <= file && file <= e.Val.at.File {
+		return &e.Val
+	}
+	return nil
+}
+
+// retain keeps the files of a copy of slot n until a matching call of free.
+func (t *track) retain(n timeline.Slot, c Copy) {
+	t.ch.s.files.media.Retain(place{t, n}, c.At, c.Size, t.ch.s.now.Mono)
+}
+
+// free lets go of a copy once the record that drops it is durable.
+func (s *Store) free(c Copy) {
+	s.files.media.Free(c.At, c.Size)
+	s.commits.next.freed = append(s.commits.next.freed, c.At)
+}
+
+func count(uses map[uint32]int64, file uint32, by int64) {
 	if n := uses[file] + by; n != 0 {
 		uses[file] = n
 	} else {
@@ -31,17 +52,16 @@ func count[N int | int64](uses map[uint32]N, file uint32, by N) {
 
 func (f *files) ledgersInUse() []uint32 { return slices.Sorted(maps.Keys(f.ledgers)) }
 
-// free lets go of a copy once the record that drops it is durable.
-func (s *Store) free(at Location) { s.commits.next.freed = append(s.commits.next.freed, at) }
-
 func (s *Store) releaseFiles() {
-	if s.since(s.files.releasedAt) < releaseEvery || s.commits.synced.Boot == 0 {
+	every := policy.ReleaseEvery
+	if s.disk.room.Spare < 0 {
+		every /= 10
+	}
+	if s.since(s.files.releasedAt) < every || s.commits.synced.Boot == 0 {
 		return
 	}
-	s.files.releasedAt = s.now.Mono
-	inUse := make(map[uint32]bool, len(s.files.media))
-	for file := range s.files.media {
-		inUse[file] = true
+	if inUse, known := s.files.media.InUse(s.disk.room); known {
+		s.files.releasedAt = s.now.Mono
+		s.env.Release(inUse)
 	}
-	s.env.Release(inUse)
 }

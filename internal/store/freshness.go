@@ -4,15 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
-)
-
-const (
-	maxLease = 2 * time.Second
-	// leaseMargin ends a lease before its slot does, since a last frame starts early and inputs jitter.
-	leaseMargin = 150 * time.Millisecond
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
 // lease is a promise to cast no vote at or above a slot until a time.
@@ -21,21 +16,37 @@ type lease struct {
 	until time.Duration
 }
 
-func (ch *channel) leased(n timeline.Slot) bool {
-	return slices.ContainsFunc(ch.leases, func(l lease) bool { return l.from <= n && ch.s.now.Mono < l.until })
+// longestLease bounds the channel's leases in every life of a store, since its slots never change their
+// length. An answer leases two slots, each until its end at most.
+func (ch *channel) longestLease() time.Duration {
+	return min(policy.MaxLease, ch.segment, time.Duration(len(wire.Answer{}.Leases))*ch.cfg.Duration())
+}
+
+// leasedFor returns how long the store must still refrain from voting on slot n. It does not know what
+// leases an earlier life gave, so it assumes the longest.
+func (ch *channel) leasedFor(n timeline.Slot) time.Duration {
+	until := ch.s.startedAt + ch.longestLease()
+	for _, l := range ch.leases {
+		if l.from <= n {
+			until = max(until, l.until)
+		}
+	}
+	return until - ch.s.now.Mono
 }
 
 func (ch *channel) hearQuestion(p *peer, q wire.Question) {
 	q.For = ""
 	ch.answer(p, q)
-	if !q.Relay {
+	// A store that is behind seems out of reach to packagers, and so do its peers. Relaying would triple their work.
+	if q.Relay == 0 || ch.s.behind() {
 		return
 	}
 	q.For = p.name
 	var asked []*peer
 	for _, seat := range ch.seats {
 		for _, other := range seat.peers {
-			if seat.to > ch.floor.Below && ch.s.live(other) && !slices.Contains(asked, other) {
+			wanted := ch.s.live(other) && q.Relay.Has(other.site)
+			if wanted && seat.to > ch.floor.Below && !slices.Contains(asked, other) {
 				asked = append(asked, other)
 				ch.tell(other, &q)
 			}
@@ -43,53 +54,79 @@ func (ch *channel) hearQuestion(p *peer, q wire.Question) {
 	}
 }
 
-// answer says how far this store has voted. Slots that it may have forgotten count as voted on.
+// answer says how far this store has voted, once for each bench of its own that the question concerns.
+// Of the last it says nothing once it has voted for a successor, which may be deciding slots by now.
 func (ch *channel) answer(p *peer, q wire.Question) {
-	a := wire.Answer{Question: q, Store: ch.s.name}
-	unknown := ch.floor.Below
-	for _, seat := range ch.seats {
-		if !seat.mine {
-			continue
-		}
-		switch a.Until = seat.to; {
-		case ch.granted(seat.from, seat.to):
-		case ch.s.history.Now.Incarnation > 0:
-			unknown = max(unknown, seat.to)
-		default:
-			a.Unadmitted = true
-		}
-	}
-	if !ch.s.started() || !ch.hasSeat() || unknown == config.Forever {
+	ch.remindOfEnd(p)
+	if !ch.s.started() {
 		return
 	}
-	for _, grant := range ch.grants {
-		if grant.Val > grant.From {
-			unknown = max(unknown, grant.Val)
+	for i, b := range ch.benches {
+		until, succeeded := config.Forever, i+1 < len(ch.benches) && !ch.benches[i+1].IsEnd()
+		if succeeded {
+			until = ch.benches[i+1].From
+		}
+		mayBeSucceeded := i+1 == len(ch.benches) && ch.succession.VotedIn != 0 && !ch.votedToEnd()
+		if ch.sitsOn(b) && max(q.Next, b.From) < until && !mayBeSucceeded {
+			ch.tell(p, ch.testify(wire.Answer{Question: q, Store: ch.s.name, End: ch.cfg.End, Bench: b.Number, From: b.From, Until: until}))
 		}
 	}
+}
+
+// testify fills in an answer. Slots below the floor count as voted on.
+func (ch *channel) testify(a wire.Answer) *wire.Answer {
+	q, unknown := a.Question, ch.floor.Below
+	mayBeShort := ch.mayResumeFrom(q.Next) // holes a whole window apart would not break such a one
 	a.Clear = make([]timeline.Slot, len(ch.tracks))
 	for i, t := range ch.tracks {
-		a.Clear[i] = max(unknown, t.clear)
-		r := t.open.At(q.Next)
-		if q.Next >= unknown && a.Clear[i]-ch.s.cluster.Window <= q.Next && t.ledger.At(q.Next) == nil && (r == nil || !r.Val.Mine().Voted) {
+		absentBelow := t.votedAbsentBelow()
+		a.Clear[i] = max(unknown, t.clear, absentBelow)
+		if q.Next < max(unknown, absentBelow) || !t.leftOut(q.Next) || mayBeShort {
+			continue
+		}
+		if shift, ok := t.breaksEveryWindow(q.Next, a.Clear[i]); ok && (a.Holes == 0 || shift == a.Shift) {
+			a.Shift = shift
 			a.Holes |= 1 << i
 		}
 	}
-	margin := min(leaseMargin, ch.segment/4)
+	margin := min(policy.LeaseMargin, ch.segment/4)
 	a.Slot = ch.slotAt(ch.now() + margin)
 	for i := range a.Leases {
-		if n := a.Slot + int64(i); q.Lease && !ch.mayHaveJumped() {
-			a.Leases[i] = ch.lease(n, min(-ch.late(n)-margin, ch.segment, maxLease))
+		if n := a.Slot + int64(i); q.Lease {
+			a.Leases[i] = ch.lease(n, min(-ch.late(n)-margin, ch.longestLease()))
 		}
 	}
-	ch.tell(p, &a)
+	return &a
+}
+
+// leftOut reports whether the store has neither voted on slot n nor learned its outcome.
+func (t *track) leftOut(n timeline.Slot) bool {
+	r := t.open.At(n)
+	return t.ledger.At(n) == nil && (r == nil || !r.Val.Mine().Voted)
+}
+
+// breaksEveryWindow looks for slots a window apart, above next, that the store has all left out. A source
+// that jumped forward and back leaves a few decided slots far ahead, which must not pass for a newer edge.
+func (t *track) breaksEveryWindow(next, clearFrom timeline.Slot) (shift timeline.Slot, ok bool) {
+	const mostLookups = 256
+	window, lookups := t.ch.window(), 0
+	for shift = range window {
+		n := next + window - shift
+		for ; n < clearFrom && lookups < mostLookups && t.leftOut(n); n += window {
+			lookups++
+		}
+		if n >= clearFrom {
+			return shift, true
+		}
+	}
+	return 0, false
 }
 
 // lease promises no vote from slot n on, unless one may be due. So a site whose clock is behind
 // holds a slot up by one lease at most.
 func (ch *channel) lease(n timeline.Slot, d time.Duration) time.Duration {
 	for _, t := range ch.tracks {
-		if d <= 0 || t.reach(func(*run) bool { return true }) > n {
+		if d <= 0 || t.reach(func(*openRange) bool { return true }) > n {
 			return 0
 		}
 	}

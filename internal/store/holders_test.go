@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
 // Sites a and b hold slot 100. Site a's entry names c in place of b, as it does once c has held the
@@ -33,13 +33,13 @@ func TestAStoreThatForgotTakesNoPeersWordForTheOtherHolder(t *testing.T) {
 			switch how {
 			case "restart during the refill":
 				b.stalled = true
-				r.run(startDelay + time.Second)
+				r.run(policy.MaxLease + time.Second)
 				b.stalled = false
 				b.mustOpen()
 			case "archived":
-				b.channels[r.ch.ID()].hearArchived("north", outcome.Mark{Below: 102, Run: 100})
+				b.channels[r.ch.ID()].hearArchived("north", archivedTo(102, 1))
 			}
-			if r.run(startDelay + time.Second); !entryAt(b).held {
+			if r.run(policy.MaxLease + time.Second); !entryAt(b).held {
 				t.Fatalf("only site a holds the segment; b has %+v", entryAt(b))
 			}
 		})
@@ -54,7 +54,7 @@ func TestOnlyAStoreThatForgotFetchesWhatBothPeersHoldAndOnlyOnce(t *testing.T) {
 		t.Helper()
 		c.fetched = nil
 		c.mustOpen()
-		if r.run(startDelay + time.Second); len(c.fetched) != want || c.Status(r.now).Channels[0].Unrepaired > 0 {
+		if r.run(policy.MaxLease + time.Second); len(c.fetched) != want || c.Status(r.now).Channels[0].Unrepaired > 0 {
 			t.Fatalf("it fetched %v, and has %d to repair", c.fetchedSlots(), c.Status(r.now).Channels[0].Unrepaired)
 		}
 	}
@@ -63,6 +63,7 @@ func TestOnlyAStoreThatForgotFetchesWhatBothPeersHoldAndOnlyOnce(t *testing.T) {
 	restart(5)
 	n := r.ch.SlotAt(r.now.Wall) + 1
 	r.supply(n, n+5, 1, r.hosts[:2]...)
+	r.run(TickEvery * 3) // it may fetch a slot that is still open, to vote on it
 	restart(0)
 }
 
@@ -75,16 +76,19 @@ func TestWhichOutcomesAStoreCountsItselfAHolderOf(t *testing.T) {
 	elsewhere := outcome.Choice{Value: outcome.Of([]byte("x")), Holders: 0b011}
 	r.supply(100, 101, 1, r.hosts[:2]...)
 	r.run(time.Second)
-	if track().ch.grants.Delete(200, 201); track().ch.mayHaveForgotten(200) || named(100) {
+	if track().ch.mayHaveForgotten(200) || named(100) {
 		t.Fatal("a store that never forgot counts itself in")
 	}
 
 	c.forget(c.history.Now, "a test")
-	r.run(startDelay)
+	r.run(policy.MaxLease)
 	if c.mustOpen(); !named(100) {
 		t.Fatal("a restart undid it")
 	}
-	track().ch.grants.Set(300, 400, 350)
+	next := track().ch.benches.Last()
+	next.Number, next.From, next.Members[c.site].Token = next.Number+1, 350, track().ch.token+1
+	track().ch.token, track().ch.seized = track().ch.token+1, track().ch.token+1
+	track().ch.learnBenches(next)
 	track().learn(349, 350, elsewhere)
 	track().learn(350, 351, elsewhere)
 	if !named(349) || named(350) {
@@ -98,9 +102,9 @@ func TestAStoreThatForgetsRestoresArchivedSegmentsWhileTheirHolderIsAway(t *test
 	r.supply(100, 101, 1, r.hosts[:2]...)
 	r.run(time.Second)
 	ch := c.channels[r.ch.ID()]
-	ch.hearArchived("north", outcome.Mark{Below: 101, Run: 100})
+	ch.hearArchived("north", archivedTo(101, 1))
 	r.hosts = r.hosts[1:]
-	r.run(agreement.LongPatience + time.Second)
+	r.run(policy.PresumedDown + time.Second)
 	c.forget(c.history.Now, "a test")
 	if r.run(time.Second); !ch.tracks[0].ledger.At(100).Val.held {
 		t.Fatal("it counts itself a holder, and has not fetched the segment")
@@ -114,7 +118,7 @@ func TestOnlyOtherBytesHaltAChannel(t *testing.T) {
 		bytes         string
 		paused, halts bool
 	}{{"x", false, false}, {"x", true, false}, {"y", false, true}} {
-		if tr.learn(100, 101, outcome.Choice{Value: outcome.Of([]byte(c.bytes)), Paused: c.paused}); tr.ch.active() == c.halts {
+		if tr.learn(100, 101, outcome.Choice{Value: outcome.Of([]byte(c.bytes)), Marks: outcome.Paused.If(c.paused)}); tr.ch.active() == c.halts {
 			t.Fatalf("after %+v, the channel is halted for %q", c, tr.ch.halted)
 		}
 	}

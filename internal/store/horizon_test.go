@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/paxos"
 )
 
 // Each test leaves slot ahead as a source that has jumped back would.
@@ -19,7 +19,7 @@ func TestAVoteBeyondTheHorizonIsSeenThrough(t *testing.T) {
 	r.supply(100, 101, 1, r.hosts...)
 	r.hosts = r.hosts[:2]
 	a := r.hosts[0]
-	a.channels[r.ch.ID()].tracks[0].runAt(ahead, ahead+1).Val.Vote(agreement.NewBallot(1, 0), outcome.Decree{})
+	a.channels[r.ch.ID()].tracks[0].rangeAt(ahead, ahead+1).Val.Vote(paxos.NewBallot(1, 0), outcome.Decree{})
 	if r.run(time.Second); a.channels[r.ch.ID()].tracks[0].ledger.At(ahead) == nil {
 		t.Fatal("the slot is still open")
 	}
@@ -30,7 +30,7 @@ func TestAPeerThatIsAheadIsToldThatThisSiteStillWaits(t *testing.T) {
 	r.supply(100, 101, 1, r.hosts...)
 	b := r.hosts[1]
 	r.sent = nil
-	b.channels[r.ch.ID()].tracks[0].hearPart(b.peers["a"], &wire.Part{From: ahead, To: ahead + 1, Record: agreement.Record{Stage: agreement.GivenUp}})
+	b.channels[r.ch.ID()].tracks[0].hearPart(b.peers["a"], &wire.Part{From: ahead, To: ahead + 1, Record: paxos.Record{Stage: paxos.GivenUp}})
 	r.run(5 * TickEvery)
 	for _, envelope := range r.sent {
 		_, items, err := wire.Open(envelope)

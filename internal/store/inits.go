@@ -2,163 +2,253 @@ package store
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
-// maxHeardInits bounds the undecided init segments that a track keeps for its peers.
-const maxHeardInits = 8
+// spareInits is how many init segments a track may gain before it drops those that nothing names.
+const spareInits = 8
 
-// inits is a track's init segments. They are decided like a slot, but their bytes travel with the
-// votes and are kept in the votes log.
+// inits is a track's init segments. An outcome names one by its digest, so they need no agreement.
+// They are small: they travel in messages, and are kept in the votes log.
+//
+// Invariant: a store takes a copy of an undecided slot only if it has that copy's init segment. So
+// whatever is saved at two sites can be decoded at both.
 type inits struct {
-	own     []byte // what this site's encoder sent last
-	decided []byte
-	held    [][]byte      // the bytes of the open run's copies
-	heard   [][]byte      // from peers, and not on disk
-	heardAt time.Duration // when the latest of those came
+	asked   outcome.Digest        // what the other sites were last asked for
+	askedAt time.Duration         // running time
+	told    outcome.Digest        // what was last announced
+	toldAt  time.Duration         // running time
+	shared  [outcome.Sites]uint64 // the boot of each peer that was live when it was given that
+
+	known  []namedInit                  // oldest first
+	own    outcome.Digest               // what this site's encoder sent last; zero until it has sent one
+	fresh  bool                         // it has sent own since this store started
+	needed int                          // how many were known after the last pruning
+	sites  [outcome.Sites]announcedInit // not kept on disk
 }
 
-func (in *inits) usable() bool {
-	return in.own != nil && (in.decided == nil || bytes.Equal(in.own, in.decided))
+// announcedInit is what another site has said that its encoder sends.
+type announcedInit struct {
+	bytes   []byte
+	heardAt time.Duration
 }
 
-func (in *inits) find(v outcome.Value) []byte {
-	for _, segment := range slices.Concat(in.held, in.heard) {
-		if outcome.Of(segment) == v {
-			return segment
+type namedInit struct {
+	digest outcome.Digest
+	bytes  []byte
+}
+
+func (in *inits) find(d outcome.Digest) []byte {
+	for _, known := range in.known {
+		if known.digest == d {
+			return known.bytes
 		}
 	}
 	return nil
 }
 
-// PutInit takes an init segment from this site's encoder, and keeps the slice.
+// add reports whether the segment is new.
+func (in *inits) add(d outcome.Digest, segment []byte) bool {
+	isNew := in.find(d) == nil
+	if isNew {
+		in.known = append(in.known, namedInit{d, segment})
+	}
+	return isNew
+}
+
+// PutInit keeps the init segment that this site's encoder sent last, as it was sent, and keeps the slice.
+// Outcomes name its canonical form; see AnnounceInit.
 func (s *Store) PutInit(cfg *config.Channel, track int, segment []byte, now timeline.Instant) error {
 	s.advance(now)
 	t, err := s.trackOf(cfg, track)
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(t.inits.own, segment) {
-		t.inits.own = segment
-		t.saveInits()
+	d, in := outcome.DigestOf(segment), &t.inits
+	if in.fresh = true; in.own == d {
+		return nil
 	}
-	t.offerInit()
-	if !t.inits.usable() {
-		return fmt.Errorf("%w: expected %d bytes with digest %s; every site's encoder needs the same settings",
-			ErrWrongInit, len(t.inits.decided), outcome.Of(t.inits.decided).Digest)
-	}
+	in.own = d
+	in.add(d, segment)
+	t.saveInit(d)
+	t.pruneInits()
 	return nil
 }
 
-// Init returns the init segment of this site's encoder, or nil if it has sent none or a wrong one.
-func (s *Store) Init(cfg *config.Channel, track int) []byte {
-	if t, err := s.trackOf(cfg, track); err == nil && t.inits.usable() {
-		return t.inits.own
-	}
-	return nil
-}
-
-// DecidedInit returns a track's init segment, or nil if none is decided yet.
-func (s *Store) DecidedInit(cfg *config.Channel, track int) []byte {
-	if t, err := s.trackOf(cfg, track); err == nil {
-		return t.inits.decided
-	}
-	return nil
-}
-
-// offerInit puts the encoder's init segment forward, once the site is trusted.
-func (t *track) offerInit() {
-	if ch := t.ch; t.inits.own == nil || t.inits.decided != nil || !ch.seats[0].mine || !ch.cfg.Trusts(ch.s.site, ch.slot()) {
+// AnnounceInit gives peers and packagers the canonical form of this site's init segment, so that the
+// first slot which names it waits for nothing.
+func (s *Store) AnnounceInit(cfg *config.Channel, track int, segment []byte, now timeline.Instant) {
+	s.advance(now)
+	t, err := s.trackOf(cfg, track)
+	if err != nil {
 		return
 	}
-	if r := t.runAt(wire.InitSlot, wire.InitSlot+1); r.Val.copies[0].IsGap() {
-		t.holdInit(r, t.inits.own)
-		t.step(r)
+	m, in := &wire.Init{Track: t.index, Digest: t.keepInit(segment), Bytes: segment, Own: true}, &t.inits
+	if m.Digest == in.told && s.ranSince(in.toldAt) < t.ch.segment {
+		return // encoders probe a store that has stalled with their init segments, which then arrive all at once
+	}
+	if m.Digest != in.told {
+		clear(in.shared[:])
+	}
+	in.told, in.toldAt = m.Digest, s.running()
+	for _, p := range t.ch.seatAt(t.ch.slot()).peers {
+		t.ch.tell(p, m)
+	}
+	t.ch.tellPackagers(m)
+}
+
+// shareInit makes up for an announcement that a peer missed. It would otherwise learn of this site's init segment
+// only when a route turns here, and a stream that was through before the answer would be fetched all over again.
+func (t *track) shareInit() {
+	in := &t.inits
+	if !t.differs || in.told.IsZero() {
+		return
+	}
+	for _, p := range t.ch.seatAt(t.ch.slot()).peers {
+		if t.ch.s.live(p) && in.shared[p.site] != p.stamp.Boot {
+			in.shared[p.site] = p.stamp.Boot
+			t.ch.hearWantInit(p, &wire.WantInit{Track: t.index, Digest: in.told})
+		}
 	}
 }
 
-func (t *track) holdInit(r *span.Span[run], segment []byte) {
-	t.inits.held = append(t.inits.held, segment)
-	r.Val.add(Copy{Value: outcome.Of(segment)})
-	t.saveInits()
-	t.saveRun(r)
+// RivalInits is the init segments that players would have to cross to reach this site's.
+type RivalInits struct {
+	OnAir []byte   // that of the newest media in the live window; nil if it has none
+	Sites [][]byte // what other sites have lately said that their encoders send
 }
 
-// adoptInit stands in for a fetch: the bytes came with the peer's offer.
-func (t *track) adoptInit(r *span.Span[run], v outcome.Value) bool {
-	segment := t.inits.find(v)
-	if segment == nil || len(t.inits.held) >= maxHeardInits {
-		return false
+// RivalInits returns a track's.
+func (s *Store) RivalInits(cfg *config.Channel, track int) (rivals RivalInits) {
+	t, err := s.trackOf(cfg, track)
+	if err != nil {
+		return rivals
 	}
-	t.holdInit(r, segment)
-	return true
+	for _, sp := range slices.Backward(t.ledger.Within(t.ch.liveFrom(), config.Forever)) {
+		if !sp.Val.IsGap() {
+			rivals.OnAir = t.inits.find(sp.Val.Init)
+			break
+		}
+	}
+	for _, other := range t.inits.sites {
+		if other.bytes != nil && s.since(other.heardAt) < time.Duration(s.cluster.Window)*t.ch.segment {
+			rivals.Sites = append(rivals.Sites, other.bytes)
+		}
+	}
+	return rivals
+}
+
+func (ch *channel) hearSitesInit(p *peer, m *wire.Init) {
+	t := ch.track(m.Track)
+	if t == nil {
+		return
+	}
+	if t.hearInit(m); m.Own {
+		t.inits.sites[p.site] = announcedInit{m.Bytes, ch.s.now.Mono}
+	}
+}
+
+// doubtOwnInit makes the encoder send its init segment again, unless it has since the start.
+func (t *track) doubtOwnInit() {
+	if !t.inits.fresh {
+		t.inits.own = outcome.Digest{}
+	}
+}
+
+// OwnInit returns the init segment that this site's encoder sent last, or nil. One that the store only
+// remembers may be from an old disk, and replaced since. So it is sure only once witnesses have had their say.
+func (s *Store) OwnInit(cfg *config.Channel, track int) (segment []byte, sure bool) {
+	t, err := s.trackOf(cfg, track)
+	if err != nil {
+		return nil, false
+	}
+	witnessesHeard := s.started() || s.since(s.startedAt) >= policy.WitnessWait
+	return t.inits.find(t.inits.own), t.inits.fresh || witnessesHeard
+}
+
+// Init returns the init segment that an outcome names, or nil if this store does not have it.
+func (s *Store) Init(cfg *config.Channel, track int, d outcome.Digest) []byte {
+	if t, _ := s.trackOf(cfg, track); t != nil {
+		return t.inits.find(d)
+	}
+	return nil
+}
+
+// OldestInit returns the digest of the init segment that the oldest outcome here names.
+func (s *Store) OldestInit(cfg *config.Channel, track int) outcome.Digest {
+	if t, _ := s.trackOf(cfg, track); t != nil {
+		for i := range t.ledger {
+			if e := &t.ledger[i].Val; !e.IsGap() {
+				return e.Init
+			}
+		}
+	}
+	return outcome.Digest{}
+}
+
+// keepInit makes sure that the track has an init segment, and returns its digest.
+func (t *track) keepInit(segment []byte) outcome.Digest {
+	if in := &t.inits; !in.own.IsZero() && bytes.Equal(in.find(in.own), segment) {
+		return in.own
+	}
+	d := outcome.DigestOf(segment)
+	t.hearInit(&wire.Init{Digest: d, Bytes: segment})
+	return d
 }
 
 func (t *track) hearInit(m *wire.Init) {
-	in := &t.inits
-	switch {
-	case in.decided == nil && m.Decided:
-		t.learnInit(m.Bytes)
-	case in.decided == nil && in.find(outcome.Of(m.Bytes)) == nil:
-		in.heard = append(in.heard[max(0, len(in.heard)-maxHeardInits+1):], m.Bytes)
-		in.heardAt = t.ch.s.now.Mono
-	case m.Decided && !bytes.Equal(in.decided, m.Bytes):
-		t.ch.halt(fmt.Sprintf("track %s has two init segments", t.ch.cfg.Tracks[t.index].Name))
+	if t.inits.add(m.Digest, m.Bytes) {
+		t.saveInit(m.Digest)
+		t.pruneInits()
 	}
 }
 
-func (t *track) decideInit(v outcome.Value) bool {
-	segment := t.inits.find(v)
-	if segment == nil {
-		return false
-	}
-	t.learnInit(segment)
-	for _, p := range t.ch.seats[0].peers {
-		t.tellInit(p)
-	}
-	return true
-}
-
-func (t *track) learnInit(segment []byte) {
-	t.inits = inits{own: t.inits.own, decided: segment}
-	t.open.Delete(wire.InitSlot, wire.InitSlot+1)
-	t.saveInits()
-	t.ch.tellPackagers(&wire.Init{Track: t.index, Decided: true, Bytes: segment})
-}
-
-// tellInit sends the decided init segment, or else those that this site's record may name.
-func (t *track) tellInit(p *peer) {
-	if t.inits.decided != nil {
-		t.ch.tell(p, &wire.Init{Track: t.index, Decided: true, Bytes: t.inits.decided})
-	}
-	for _, segment := range t.inits.held {
-		t.ch.tell(p, &wire.Init{Track: t.index, Bytes: segment})
-	}
-}
-
-func (ch *channel) initsDecided() bool {
-	return !slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.inits.decided == nil })
-}
-
-// pursueInits offers the undecided init segments, and asks in case the store missed their decision.
-func (ch *channel) pursueInits() {
-	if ch.initsDecided() {
-		return
-	}
-	for _, t := range ch.tracks {
-		t.offerInit()
-	}
-	for _, p := range ch.seatAt(ch.slot()).peers {
-		if ch.s.live(p) {
-			ch.tell(p, &wire.Want{From: wire.InitSlot, To: wire.InitSlot + 1, Inits: true})
+// wantInit asks the other sites for the init segment that v names, unless it is here.
+func (t *track) wantInit(n timeline.Slot, v outcome.Value) {
+	in, s := &t.inits, t.ch.s
+	justAsked := in.asked == v.Init && s.ranSince(in.askedAt) < policy.Repeat // for another slot
+	if !v.IsGap() && !justAsked && in.find(v.Init) == nil {
+		in.asked, in.askedAt = v.Init, s.running()
+		for _, p := range t.ch.seatAt(n).peers {
+			t.ch.tell(p, &wire.WantInit{Track: t.index, Digest: v.Init})
 		}
 	}
+}
+
+func (ch *channel) hearWantInit(p *peer, m *wire.WantInit) {
+	if t := ch.track(m.Track); t != nil {
+		if segment := t.inits.find(m.Digest); segment != nil {
+			ch.tell(p, &wire.Init{Track: m.Track, Digest: m.Digest, Bytes: segment})
+		}
+	}
+}
+
+// pruneInits drops the init segments that no slot names, but for the newest few, whose slots may be
+// still to come. Their records go with the next checkpoint.
+func (t *track) pruneInits() {
+	in := &t.inits
+	if len(in.known) <= 2*in.needed+spareInits {
+		return
+	}
+	named := map[outcome.Digest]bool{in.own: true}
+	for _, recent := range in.known[len(in.known)-spareInits:] {
+		named[recent.digest] = true
+	}
+	for i := range t.ledger {
+		named[t.ledger[i].Val.Init] = true
+	}
+	for i := range t.open {
+		for _, c := range t.open[i].Val.copies {
+			named[c.Init] = true
+		}
+	}
+	in.known = slices.DeleteFunc(in.known, func(known namedInit) bool { return !named[known.digest] })
+	in.needed = len(in.known)
 }

@@ -2,28 +2,59 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
 )
 
-func TestAnInitSegmentThatCameWhileItsSiteWasDistrustedIsOfferedLater(t *testing.T) {
-	r := newTrio(t)
-	for site := range outcome.Site(outcome.Sites) {
-		r.ch.Distrust = append(r.ch.Distrust, config.Distrust{Site: site, From: 0, To: 102})
-	}
-	for _, h := range r.hosts {
-		h.saved = Saved{Batches: [][]byte{Format().Records}}
-		h.mustOpen()
-		r.check(h.PutInit(r.ch, 0, initSegment, r.now))
-	}
-	if r.deliver(100); r.hosts[0].DecidedInit(r.ch, 0) != nil {
-		t.Fatal("a distrusted site's init segment was decided")
-	}
+// valueOf returns the Value of a copy that was made with the rig's init segment.
+func valueOf(segment string) outcome.Value {
+	v := outcome.Of([]byte(segment))
+	v.Init = outcome.DigestOf(initSegment)
+	return v
+}
+
+func TestTheOnlyCopyIsSavedWithItsOwnInitSegment(t *testing.T) {
+	r := afterOneSlot(t)
+	a, other := r.hosts[0], []byte("another moov")
+	ref := Ref{r.ch, 0, 101}
 	r.deliver(101)
-	if r.run(time.Second); !bytes.Equal(r.hosts[0].DecidedInit(r.ch, 0), initSegment) {
-		t.Fatal("none is decided")
+	r.check(a.Complete(ref, Copy{outcome.Of([]byte("x")), Location{First: 1, File: 2, Offset: 101}}, other, r.now))
+	r.run(2 * time.Second)
+	holders := 0
+	for _, h := range r.hosts {
+		h.mustOpen()
+		if c, held := h.Lookup(ref, outcome.Digest{}); held && bytes.Equal(h.Init(r.ch, 0, c.Init), other) {
+			holders++
+		}
+	}
+	if state := a.Slots(r.ch, 101, 102)[0].Tracks[0].State; holders < 2 || state != "media" {
+		t.Errorf("the slot is %s, and %d sites hold it with its init segment", state, holders)
+	}
+}
+
+func TestInitSegmentsThatNoSlotNamesAreDropped(t *testing.T) {
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	for i := range 1000 {
+		r.check(a.PutInit(r.ch, 0, fmt.Append(nil, i), r.now))
+	}
+	if known := len(a.channels[r.ch.ID()].tracks[0].inits.known); known > 4*spareInits || a.Init(r.ch, 0, valueOf("").Init) == nil {
+		t.Errorf("%d are kept; want a few, and slot 100's among them", known)
+	}
+}
+
+func TestARememberedInitSegmentIsGivenAtOnceAndIsSureLater(t *testing.T) {
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	a.mustOpen()
+	if segment, sure := a.OwnInit(r.ch, 0); !bytes.Equal(segment, initSegment) || sure {
+		t.Errorf("at the start it has %q; sure: %v", segment, sure)
+	}
+	r.run(2 * time.Second)
+	if segment, sure := a.OwnInit(r.ch, 0); !bytes.Equal(segment, initSegment) || !sure {
+		t.Errorf("after its witnesses it has %q; sure: %v", segment, sure)
 	}
 }

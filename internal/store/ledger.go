@@ -2,13 +2,17 @@ package store
 
 import (
 	"fmt"
+	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 // entry is a decided slot, or a range of gaps.
+//
+// Invariants: its Value never changes, unless the track turns out to be absent. While it is held, its bytes are
+// durable and their files retained. Holders is only a hint: nothing is freed on it without those sites' word.
 type entry struct {
 	outcome.Choice
 	held  bool
@@ -16,6 +20,8 @@ type entry struct {
 	shown outcome.SiteSet // peers that have said since that they hold the bytes; not stored
 	at    Location        // if held
 	file  uint32          // the ledger file that has this entry's latest record
+
+	learnedAt time.Duration // running time; for media, and not stored
 }
 
 // sites returns those that are known to hold the bytes. Holders alone often leaves out the slowest.
@@ -35,15 +41,13 @@ func (t *track) tellOutcome(from, to timeline.Slot, choice outcome.Choice) {
 	}
 }
 
-// decide takes an outcome that this store has counted itself, and tells its peers. It reports false
-// for an init segment whose bytes have not come yet.
-func (t *track) decide(from, to timeline.Slot, choice outcome.Choice) bool {
-	if from == wire.InitSlot {
-		return t.decideInit(choice.Value)
+// decide takes an outcome that this store has counted itself, and tells its peers.
+func (t *track) decide(from, to timeline.Slot, choice outcome.Choice) {
+	if t == t.ch.lead() {
+		choice.Marks |= t.ch.turnedAt(from)
 	}
 	t.learn(from, to, choice)
 	t.tellOutcome(from, to, choice)
-	return true
 }
 
 // learn enters an outcome for those slots of [from, to) that are this store's.
@@ -51,7 +55,7 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 	ch := t.ch
 	from = max(from, ch.floor.Below)
 	for _, e := range t.ledger.Within(from, to) {
-		if e.Val.Value != choice.Value {
+		if e.Val.Value != choice.Value && !e.Val.IsAbsent() && !choice.IsAbsent() {
 			ch.halt(fmt.Sprintf("slot %d of track %s has two outcomes", max(from, e.From), ch.cfg.Tracks[t.index].Name))
 			return
 		}
@@ -63,6 +67,9 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 		}
 		seat := ch.seatAt(start)
 		if from = min(end, seat.to); seat.mine {
+			if choice.Marks.Has(outcome.Resumes) {
+				ch.noteResumed(start)
+			}
 			t.enter(start, from, choice)
 		}
 	}
@@ -72,29 +79,35 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	s := t.ch.s
 	open := t.open.At(from)
 	voted := open != nil && open.Val.Mine().Voted
-	kept, delivered := t.closeRuns(from, to, choice.Value)
+	kept, delivered := t.closeRanges(from, to, choice.Value)
 	e := entry{Choice: choice, own: delivered}
 	if !kept.IsGap() {
 		t.hold(from, &e, kept.At)
 	} else if !choice.IsGap() && t.ch.mayHaveForgotten(from) {
 		e.Holders = e.Holders.With(s.site)
 	}
+	if !choice.IsGap() {
+		e.learnedAt = s.running()
+	}
 	t.put(from, to, e)
+	t.wantInit(from, choice.Value)
+	t.ch.learnCues(choice.Cues)
 	t.clear = max(t.clear, to)
-	if choice.IsGap() {
-		s.counters.Gaps += to - from
-	} else {
+	if !choice.IsGap() {
 		s.counters.Media++
+	} else if choice.IsLost() {
+		s.counters.Gaps += to - from
+	} else if !choice.IsAbsent() {
+		s.counters.NoText += to - from
 	}
 	if t.needs(&e) {
 		t.queueRepair(from)
 	}
-	// A catch-up comes in helpings, so ask for the next one without waiting for the resend.
-	if next := t.open.At(to); next != nil && next.To > to+1 {
-		next.Val.sentAt, next.Val.stepAt = never, never
-	}
 	if s.recovery.running && t.ch.late(from) > s.since(s.recovery.beganAt) {
-		s.recovery.learnedAt = s.now.Mono // later slots do not count: the other sites may be publishing
+		s.recovery.learnedAt = s.running() // later slots do not count: the other sites may be publishing
+	}
+	if t == t.ch.lead() {
+		t.ch.markAbsent(from, to)
 	}
 	t.ch.announce(from, to, voted)
 }

@@ -3,11 +3,10 @@ package store
 import (
 	"fmt"
 
-	"lockstep/internal/codec"
-	"lockstep/internal/config"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/base/codec"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // load replays a disk in the order that it was written: the ledgers are older than the snapshot,
@@ -37,11 +36,14 @@ func (s *Store) load(saved Saved) error {
 	s.history.Now.Position = position + uint64(len(later))
 	for _, ch := range s.channelList {
 		for _, t := range ch.tracks {
-			t.open.Delete(0, ch.floor.Below)
+			t.open.Delete(beforeAll, ch.floor.Below) // version 1 decided the init segment as slot -1
 			t.ledger.Delete(0, ch.floor.Below)
-			t.countFiles()
+			for _, e := range t.ledger {
+				count(s.files.ledgers, e.Val.file, e.To-e.From)
+			}
 		}
 	}
+	s.eachCopy(func(p place, c Copy) { p.t.retain(p.slot, c) })
 	return nil
 }
 
@@ -51,11 +53,16 @@ func (s *Store) replay(records []byte, file uint32) error {
 	for c.More() {
 		record := c.Buf
 		var kind uint8
-		switch codec.Uint(c, &kind); kind {
+		var frame codec.Frame
+		codec.Uint(c, &kind)
+		if c.Version = 1; kind >= framed {
+			c.Version, frame = 0, c.BeginFrame()
+		}
+		switch kind % framed {
 		case selfRecord:
 			var version uint8
 			var name string
-			if codec.Uint(c, &version); version != recordsVersion {
+			if codec.Uint(c, &version); version > recordsVersion {
 				return fmt.Errorf("records have version %d; this build reads %d", version, recordsVersion)
 			}
 			if s.codeSelf(c, &name); name != "" && name != s.name {
@@ -69,24 +76,32 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).code(c)
 		case fingerprintRecord:
 			codec.Fixed(c, &s.readChannel(c).fingerprint)
-		case initsRecord:
+		case onlyInitRecord:
+			s.readTrack(c).inits.readOnlyInit(c)
+		case initRecord:
+			s.readTrack(c).inits.code(c, outcome.Digest{})
+		case rangeRecord:
 			t := s.readTrack(c)
-			if t.inits.code(c); t.inits.decided != nil {
-				t.open.Delete(wire.InitSlot, wire.InitSlot+1)
-			}
-		case runRecord:
-			t := s.readTrack(c)
-			r := span.Span[run]{Val: t.newRun()}
-			codeRun(c, &r)
+			r := openSpan{Val: t.newRange()}
+			codeRange(c, &r)
 			c.Check(len(t.ledger.Within(r.From, r.To)) == 0, "a slot is open after it was decided")
 			t.open.Set(r.From, r.To, r.Val)
 		case entryRecord:
 			s.readTrack(c).replayEntry(c, file)
-			if file == s.commits.ledgerNumber {
-				s.commits.ledger = append(s.commits.ledger, record[:len(record)-len(c.Buf)]...)
-			}
-		default:
-			c.Check(false, "a record's kind is unknown")
+		case archivesRecord:
+			s.readChannel(c).archives.code(c)
+		case suspectRecord:
+			s.readTrack(c).replaySuspect(c)
+		case damageRecord:
+			s.codeDamage(c)
+		default: // a later release's, which has a length
+			c.Check(kind >= framed, "a record's kind is unknown")
+		}
+		if kind >= framed {
+			c.EndFrame(frame)
+		}
+		if kind%framed == entryRecord && file == s.commits.ledgerNumber {
+			s.commits.ledger = append(s.commits.ledger, record[:len(record)-len(c.Buf)]...)
 		}
 	}
 	return c.Err()
@@ -120,20 +135,23 @@ func (t *track) replayEntry(c *codec.Coder, file uint32) {
 	}
 }
 
-func (t *track) countFiles() {
-	files := &t.ch.s.files
-	for i := range t.ledger {
-		e := &t.ledger[i]
-		count(files.ledgers, e.Val.file, e.To-e.From)
-		if e.Val.held {
-			files.countMedia(e.Val.at, 1)
-		}
-	}
-	for _, r := range t.open[t.open.Search(0):] {
-		for _, c := range r.Val.copies {
-			if !c.IsGap() {
-				files.countMedia(c.At, 1)
+// eachCopy visits every copy that the records name.
+func (s *Store) eachCopy(visit func(place, Copy)) {
+	s.eachTrack(func(t *track) {
+		for _, e := range t.ledger {
+			if e.Val.held {
+				visit(place{t, e.From}, Copy{e.Val.Value, e.Val.at})
 			}
 		}
+		for _, r := range t.open[t.open.Search(0):] {
+			for _, c := range r.Val.copies {
+				if !c.IsGap() {
+					visit(place{t, r.From}, c)
+				}
+			}
+		}
+	})
+	for _, u := range s.disk.suspects.queue {
+		visit(u.place, u.Copy)
 	}
 }

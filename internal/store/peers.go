@@ -2,94 +2,159 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/wire"
-	"lockstep/internal/witness"
-)
-
-const (
-	heartbeatEvery = 100 * time.Millisecond
-	// A packager needs fewer, since its own are answered at once, so that it can time them.
-	packagerHeartbeatEvery = 3 * heartbeatEvery
-	// A store is live if it was heard within heardWithin and had heard us within echoWithin.
-	heardWithin = 500 * time.Millisecond
-	echoWithin  = 2 * time.Second
-	// rejoinSpread is how far apart links may come back after a partition.
-	rejoinSpread = time.Second
-	// stuckAfter is how long a write may take before the store falls silent, so peers do without it.
-	stuckAfter = 2 * time.Second
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/cluster/witness"
+	"lockstep/internal/store/policy"
 )
 
 // peer is a store of another site, or a packager.
 type peer struct {
 	name     string
 	id       uint64
-	present  bool // in the cluster file; a peer that is not is kept only for its stamp
+	present  bool // in the store's share, or a visitor; any other peer is kept only for its stamp
+	visitor  bool // a packager that is home to none of its channels
 	isStore  bool
 	site     outcome.Site
 	place    string
 	starting bool
+	behind   bool
+	stalled  bool
+	edition  uint64 // of its cluster file
+	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
+	arrears time.Duration
+
+	testimony wire.Testimony // its last
 
 	stamp, savedStamp witness.Stamp // of the peer
 	checked           witness.Stamp // its record of us, last found in our history
 
 	heardAt, sentAt, warnedAt time.Duration
+	metAt                     time.Duration // liveSince, on this clock
 	echo                      time.Duration // the peer's clock in its last envelope
-	liveSince, liveUntil      time.Duration
-	readyAt                   time.Duration // when it was last live and able to vote
+	standing                  standing      // at the last tick
 
+	// In running time.
+	heardUs   time.Duration // when the newest envelope that it has read was sent
+	roundTrip time.Duration // how old that was when it said so
+	liveSince time.Duration
+	promptAt  time.Duration // when it was last heard while live
+	readyAt   time.Duration // the same, while it was also able to vote
+
+	pace       pace
+	inbound    inbound
+	yield      yield
+	lapse      penalty
+	graveUntil time.Duration // the end of its penalty for being stalled or out of reach
+
+	unsent  unsent
 	next    wire.Outbox // waits for the next write
 	writing [][]byte    // waits for the write under way
+}
+
+// standing is what open slots may be waiting for a store to become.
+type standing uint8
+
+const (
+	unreachable standing = iota
+	suspected
+	starting
+	ready
+)
+
+func (s *Store) standingOf(p *peer) standing {
+	switch {
+	case !s.live(p):
+		return unreachable
+	case s.ranSince(p.promptAt) > policy.Suspect:
+		return suspected
+	case p.starting:
+		return starting
+	}
+	return ready
+}
+
+// watchStandings has each channel reconsider when this store, or one of its peers, changes standing
+// or begins a lapse.
+func (s *Store) watchStandings() {
+	var changed []*peer
+	for _, p := range s.peerList {
+		lapsed := s.judge(p)
+		if now := s.standingOf(p); lapsed || p.isStore && now != p.standing {
+			p.standing, changed = now, append(changed, p)
+		}
+	}
+	self := [...]bool{s.started(), s.starting()}
+	ownLapse := s.stalled() && s.disk.lapse.impose(s.now.Mono, policy.FirstLapse)
+	selfChanged := self != s.wasStarted || ownLapse
+	if len(changed) == 0 && !selfChanged {
+		return
+	}
+	for _, ch := range s.channelList {
+		concerned := func(seat seat) bool {
+			return seat.mine && (selfChanged || slices.ContainsFunc(seat.peers[:], func(p *peer) bool { return slices.Contains(changed, p) }))
+		}
+		if slices.ContainsFunc(ch.seats, concerned) {
+			ch.reconsider()
+		}
+	}
+	s.wasStarted = self
 }
 
 func (s *Store) peer(name string) *peer {
 	p := s.peers[name]
 	if p == nil {
-		p = &peer{name: name, id: config.NameID(name), heardAt: never, sentAt: never, warnedAt: never, liveUntil: never, readyAt: never}
+		p = &peer{name: name, id: config.NameID(name), heardAt: never, sentAt: never, warnedAt: never, heardUs: never, readyAt: s.running()}
 		s.peers[name], s.peerList = p, append(s.peerList, p)
 	}
 	return p
 }
 
-func (s *Store) meetPeers() {
+// meetPeers takes the peers from the store's share of the cluster.
+func (s *Store) meetPeers(share *config.Share) {
 	for _, p := range s.peerList {
-		p.present = false
+		p.visitor = !p.isStore && s.cluster.Packager(p.name) != nil
+		p.present = p.visitor
 	}
-	for _, node := range s.cluster.Stores() {
+	for _, node := range share.Stores {
 		if node.Site != s.site {
 			p := s.peer(node.Name)
 			p.present, p.isStore, p.site, p.place = true, true, node.Site, s.cluster.Sites[node.Site].Name
 		}
 	}
-	s.packagers = nil
-	for _, node := range s.cluster.Packagers() {
+	for _, node := range share.Packagers {
 		p := s.peer(node.Name)
-		p.present, p.isStore, p.place = true, false, node.Region
-		s.packagers = append(s.packagers, p)
+		p.present, p.isStore, p.visitor, p.place = true, false, false, node.Region
 	}
 }
 
-func (s *Store) live(p *peer) bool { return p != nil && s.now.Mono <= p.liveUntil }
+// live reports whether p talks and hears this store. It goes by running time, so two stores that are
+// both starved stay live to each other. What a peer said before a pause may be out of date.
+func (s *Store) live(p *peer) bool {
+	return p != nil && p.heardUs >= s.stopwatch.resumedAt && s.ranSince(p.promptAt) <= policy.HeardWithin+p.arrears
+}
 
 // look returns how p looks. A store that starts again and again is no better than a silent one.
 // Silence counts only while this store runs and has the other site, since until then the fault may be here.
-func (s *Store) look(p, other *peer) agreement.Peer {
-	look, readyAt := agreement.Peer{}, never
+func (s *Store) look(p, other *peer) policy.Peer {
+	var look policy.Peer
+	var readyAt, promptAt time.Duration
 	if p != nil {
 		look.Live, look.Starting, readyAt = s.live(p), s.live(p) && p.starting, p.readyAt
-		look.Since = p.liveSince
+		look.Since, look.Prompt = p.liveSince, s.standingOf(p) > suspected
+		promptAt = p.promptAt
 	}
 	if !look.Live || look.Starting {
-		look.Missed = s.since(max(readyAt, s.resumedAt))
+		look.Missed, look.Unheard = s.ranSince(readyAt), s.ranSince(promptAt)
 	}
 	if s.live(other) {
 		// Links come back one by one after a partition. Later than that, a flapping one buys no time.
-		look.Since = min(look.Since, other.liveSince+rejoinSpread)
-		look.Silent = min(look.Missed, s.since(other.liveSince))
+		look.Since = min(look.Since, other.liveSince+policy.RejoinSpread)
+		look.Silent = min(look.Missed, s.ranSince(other.liveSince))
 	}
 	return look
 }
@@ -103,27 +168,34 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 	if p.isStore && !p.stamp.Follow(h.Mine, h.Checked) {
 		return false
 	}
-	p.heardAt, p.echo, p.starting = s.now.Mono, h.Sent, h.Starting
+	p.heardAt, p.echo, p.starting, p.stalled = s.now.Mono, h.Sent, h.Starting, h.Stalled
+	wasLive := s.live(p)
+	p.edition, p.behind, p.arrears = h.Edition, h.Behind, min(h.Arrears, policy.MaxArrears)
+	p.testimony = h.Testimony
+	if !s.heardAll {
+		s.heardAll = !slices.ContainsFunc(s.peerList, func(p *peer) bool { return p.present && p.heardAt == never })
+	}
 	knowsUs := h.Yours.Boot == s.history.Now.Boot && h.Yours.Incarnation == s.history.Now.Incarnation
 	if knowsUs && p.isStore && !h.Forgot {
 		s.vouched = true
 	}
-	if knowsUs && s.since(h.Echo) <= echoWithin {
-		if !s.live(p) {
-			if p.liveSince = s.now.Mono; p.isStore {
-				s.retellAt = s.now.Mono
-			}
+	if knowsUs && h.Echo >= s.stopwatch.resumedAt && s.ranSince(h.Echo) <= policy.EchoWithin+p.arrears {
+		if !wasLive {
+			p.liveSince, p.metAt, p.standing = s.running(), s.now.Mono, unreachable
 		}
-		if p.liveUntil = s.now.Mono + heardWithin; !p.starting {
-			p.readyAt = s.now.Mono
+		p.heardUs, p.promptAt = max(p.heardUs, h.Echo), s.running()
+		if p.roundTrip = s.ranSince(p.heardUs); !p.starting {
+			p.readyAt = s.running()
 		}
+		p.pace.note(p.roundTrip, s.running())
+		p.inbound.note(s.running()-h.Sent, p.roundTrip-p.pace.best)
 	}
 	return true
 }
 
 // beat sends an empty envelope if nothing has gone to p for the given time.
 func (s *Store) beat(p *peer, every time.Duration) {
-	stuck := s.commits.writing != nil && s.since(s.commits.beganAt) > stuckAfter
+	stuck := s.commits.writing != nil && s.since(s.commits.beganAt) > policy.StuckWrite
 	if p.present && !stuck && s.since(p.sentAt) >= every {
 		s.send(p, nil)
 	}
@@ -137,7 +209,7 @@ func (s *Store) send(p *peer, body []byte) {
 	p.sentAt = s.now.Mono
 	s.env.Send(p.name, wire.Seal(wire.Header{
 		Mine: synced, Yours: p.stamp, Checked: p.checked,
-		Sent: s.now.Mono, Echo: p.echo,
-		Starting: !s.started() || s.forgot, Forgot: s.forgot,
+		Sent: s.running(), Echo: p.echo, Edition: s.cluster.Edition, Testimony: s.testimony(),
+		Starting: s.starting() || s.forgot, Forgot: s.forgot, Behind: s.behind(), Stalled: s.stalled(), Arrears: s.arrears(),
 	}, body))
 }

@@ -3,16 +3,17 @@ package store
 import (
 	"fmt"
 
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
 // Receive takes an envelope from a store of another site, or from a packager.
 func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) error {
 	s.advance(now)
-	p := s.peers[from]
-	if p == nil || !p.present {
-		return fmt.Errorf("%s is neither a packager nor a store of another site", from)
+	p := s.caller(from)
+	if p == nil {
+		return fmt.Errorf("%s is neither a packager nor a store that shares a group with this one from another site", from)
 	}
 	header, items, err := wire.Open(envelope)
 	if err != nil {
@@ -22,7 +23,7 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 		return nil
 	}
 	if !p.isStore {
-		s.beat(p, heartbeatEvery/2)
+		s.beat(p, policy.Heartbeat/2)
 	}
 	for _, item := range items {
 		switch ch := s.channels[item.ID]; {
@@ -39,22 +40,48 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 }
 
 func (ch *channel) hearStore(p *peer, message wire.Message) {
+	if !ch.agreed {
+		ch.agreed = true
+		ch.reconsider()
+	}
 	switch m := message.(type) {
 	case *wire.Part:
 		if t := ch.track(m.Track); t != nil {
 			t.hearPart(p, m)
 		}
+		if m.To > ch.cfg.End {
+			ch.remindOfEnd(p)
+		}
 	case *wire.Outcome:
 		if t := ch.track(m.Track); t != nil {
 			t.hearOutcome(p, m)
 		}
-	case *wire.Claim:
-		ch.noteStandoff(m)
-		ch.hearClaim(p, m)
-	case *wire.Admit:
-		ch.hearAdmit(p, m)
-	case *wire.Unseated:
-		ch.hearUnseated(p, m.Slot)
+	case *wire.Leaving, *wire.Staying, *wire.Bare:
+		ch.hearOfDisk(p, message)
+	case *wire.Signals:
+		ch.hearSignals(m.All)
+	case *wire.Shun:
+		ch.hearShun(p, m)
+	case *wire.Input:
+		ch.hearInput(p, m)
+	case *wire.Spoiled:
+		if t := ch.track(m.Track); t != nil {
+			t.noteSpoiled(p.site, m.Slot)
+		}
+	case *wire.Lack:
+		if t := ch.track(m.Track); t != nil {
+			t.hearLack(p, m)
+		}
+	case *wire.Founding:
+		ch.hearFounding(p, m)
+	case *wire.Join:
+		ch.hearJoin(p, m)
+	case *wire.Motion:
+		ch.hearMotion(p, m)
+	case *wire.Benches:
+		ch.hearBenches(p, m)
+	case *wire.End:
+		ch.hearEnd(m)
 	case *wire.Question:
 		ch.answer(p, *m)
 	case *wire.Answer:
@@ -63,20 +90,28 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		}
 	case *wire.Want:
 		ch.hearWant(p, m)
+	case *wire.WantInit:
+		ch.hearWantInit(p, m)
+	case *wire.Init:
+		ch.hearSitesInit(p, m)
 	default:
 		ch.hearFact(message)
 	}
 }
 
 func (ch *channel) hearPackager(p *peer, message wire.Message) {
+	ch.subscriber(p)
 	switch m := message.(type) {
+	case *wire.Subscribe:
 	case *wire.Question:
 		ch.hearQuestion(p, *m)
 	case *wire.Want:
 		ch.hearWant(p, m)
+	case *wire.WantInit:
+		ch.hearWantInit(p, m)
 	case *wire.Archived:
-		ch.hearArchived(p.place, m.Mark)
-		ch.tell(p, &wire.Floor{Mark: ch.floor})
+		ch.hearArchived(p.place, m)
+		ch.tell(p, &wire.Floor{Bookmark: ch.floor})
 	default:
 		// A packager's word on outcomes counts only when an operator has asked for it.
 		if ch.s.recovery.running {
@@ -89,10 +124,14 @@ func (ch *channel) hearPackager(p *peer, message wire.Message) {
 func (ch *channel) hearFact(message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Floor:
-		ch.raiseFloor(m.Mark)
+		ch.raiseFloor(m.Bookmark)
 	case *wire.Init:
 		if t := ch.track(m.Track); t != nil {
 			t.hearInit(m)
+		}
+	case *wire.End:
+		if m.Stage == wire.EndDecided {
+			ch.learnEnd(m.Slot)
 		}
 	case *wire.Row:
 		for i, choice := range m.Tracks[:min(len(m.Tracks), len(ch.tracks))] {

@@ -1,17 +1,23 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
-	"lockstep/internal/codec"
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
+	"lockstep/internal/base/codec"
+	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/fields"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // recordsVersion is in the first record of every snapshot.
-const recordsVersion = 1
+const recordsVersion = 2
+
+// framed is added to the kind of every record since version 2, whose fields are a codec.Frame. A file
+// may hold records of both versions, since a checkpoint moves entries into its ledger unchanged.
+const framed uint8 = 64
 
 // A record is a kind and its fields, and replaces what earlier records said of the same thing. The
 // numbers and layouts are a released format.
@@ -19,14 +25,24 @@ const (
 	selfRecord uint8 = iota + 1
 	stampRecord
 	channelRecord
-	initsRecord
-	runRecord
+	onlyInitRecord // read, and no longer written
+	rangeRecord
 	entryRecord
 	fingerprintRecord
+	initRecord
 )
 
-// maxRanges bounds the lists of grants, fences and marks in a record.
+// maxRanges bounds the lists of grants and marks in a record.
 const maxRanges = 1 << 20
+
+// appendRecord adds a record to b.
+func appendRecord(b []byte, kind uint8, code func(*codec.Coder)) []byte {
+	c := codec.Coder{Buf: append(b, framed+kind)}
+	frame := c.BeginFrame()
+	code(&c)
+	c.EndFrame(frame)
+	return c.Buf
+}
 
 // Format returns the first write for a store of a new cluster.
 func Format() Write {
@@ -39,33 +55,29 @@ func (ch *channel) save() {
 	ch.s.commits.next.records = ch.appendState(ch.s.commits.next.records)
 }
 
-func (t *track) saveInits() {
-	t.ch.s.commits.next.records = t.appendInits(t.ch.s.commits.next.records)
+func (t *track) saveInit(d outcome.Digest) {
+	t.ch.s.commits.next.records = t.appendInit(t.ch.s.commits.next.records, d)
 }
 
-func (t *track) saveRun(r *span.Span[run]) {
-	t.ch.s.commits.next.records = t.appendRun(t.ch.s.commits.next.records, r)
+func (t *track) saveRange(r *openSpan) {
+	t.ch.s.commits.next.records = t.appendRange(t.ch.s.commits.next.records, r)
 }
 
 func (t *track) saveEntry(from, to timeline.Slot, e entry) {
 	commits := &t.ch.s.commits
-	c := t.begin(commits.next.records, entryRecord)
-	codeEntry(&c, &from, &to, &e)
-	commits.ledger = append(commits.ledger, c.Buf[len(commits.next.records):]...)
-	commits.next.records = c.Buf
+	records := t.appendRecord(commits.next.records, entryRecord, func(c *codec.Coder) { codeEntry(c, &from, &to, &e) })
+	commits.ledger = append(commits.ledger, records[len(commits.next.records):]...)
+	commits.next.records = records
 }
 
 // appendFingerprints names the timelines of a ledger's entries, for a disk that loses its snapshot.
 func (s *Store) appendFingerprints(ledger []byte) []byte {
-	c := codec.Coder{Buf: ledger}
 	for _, ch := range s.channelList {
-		if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 || t.inits.decided != nil }) {
-			c.Buf = append(c.Buf, fingerprintRecord)
-			codec.Fixed(&c, &ch.id)
-			codec.Fixed(&c, &ch.fingerprint)
+		if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 }) {
+			ledger = ch.appendRecord(ledger, fingerprintRecord, func(c *codec.Coder) { codec.Fixed(c, &ch.fingerprint) })
 		}
 	}
-	return c.Buf
+	return ledger
 }
 
 // snapshot returns records for everything but the ledger.
@@ -77,24 +89,25 @@ func (s *Store) snapshot() []byte {
 	for _, ch := range s.channelList {
 		b = ch.appendState(b)
 		for _, t := range ch.tracks {
-			if t.inits.own != nil || t.inits.decided != nil || t.inits.held != nil {
-				b = t.appendInits(b)
+			for _, known := range t.inits.known {
+				b = t.appendInit(b, known.digest)
 			}
 			for i := range t.open {
 				if r := &t.open[i]; r.Val.Mine().Binding() || !r.Val.copies[0].IsGap() {
-					b = t.appendRun(b, r)
+					b = t.appendRange(b, r)
 				}
 			}
 		}
 	}
-	return b
+	return s.appendKeeping(b)
 }
 
 func (s *Store) appendSelf(b []byte) []byte {
-	c, version, name := codec.Coder{Buf: append(b, selfRecord)}, uint8(recordsVersion), s.name
-	codec.Uint(&c, &version)
-	s.codeSelf(&c, &name)
-	return c.Buf
+	version, name := uint8(recordsVersion), s.name
+	return appendRecord(b, selfRecord, func(c *codec.Coder) {
+		codec.Uint(c, &version)
+		s.codeSelf(c, &name)
+	})
 }
 
 func (s *Store) codeSelf(c *codec.Coder, name *string) {
@@ -102,101 +115,135 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 	s.history.Code(c)
 	codec.Bool(c, &s.forgot)
 	codec.Uint(c, &s.commits.ledgerNumber)
+	if c.Version != 1 {
+		s.hindsight.code(c)
+	} else {
+		s.hindsight = hindsight{through: s.now.Wall.UnixNano(), outdated: s.forgot} // version 1 went by its file
+	}
 }
 
 func (p *peer) appendStamp(b []byte) []byte {
-	c := codec.Coder{Buf: append(b, stampRecord)}
-	codec.Bytes(&c, &p.name)
-	p.stamp.Code(&c)
 	p.savedStamp = p.stamp
-	return c.Buf
+	return appendRecord(b, stampRecord, func(c *codec.Coder) {
+		codec.Bytes(c, &p.name)
+		p.stamp.Code(c)
+	})
 }
 
-func (ch *channel) appendState(b []byte) []byte {
-	c := codec.Coder{Buf: append(b, channelRecord)}
-	codec.Fixed(&c, &ch.id)
-	ch.code(&c)
-	return c.Buf
+func (ch *channel) appendRecord(b []byte, kind uint8, code func(*codec.Coder)) []byte {
+	return appendRecord(b, kind, func(c *codec.Coder) {
+		codec.Fixed(c, &ch.id)
+		code(c)
+	})
 }
+
+func (ch *channel) appendState(b []byte) []byte { return ch.appendRecord(b, channelRecord, ch.code) }
 
 func (ch *channel) code(c *codec.Coder) {
 	codec.Fixed(c, &ch.fingerprint)
 	codec.Bytes(c, &ch.halted)
 	codec.Int(c, &ch.clock.Offset)
 	ch.savedOffset = ch.clock.Offset
-	codec.Mark(c, &ch.floor)
-	codec.Slice(c, &ch.archived, maxRanges, codec.Mark)
-	codeSpans(c, &ch.grants, codec.Int)
-	for site := range ch.fences {
-		codeSpans(c, &ch.fences[site], codec.Fixed)
+	fields.Bookmark(c, &ch.floor)
+	codec.Slice(c, &ch.archives.marks, maxRanges, fields.Bookmark)
+	if c.Version == 1 {
+		ch.admissions = new(admissions)
+		ch.admissions.code(c)
+		return
 	}
+	ch.benches.Code(c)
+	codec.Uint(c, &ch.token)
+	codec.Uint(c, &ch.seized)
+	codec.Uint(c, &ch.renounced)
+	ch.founding.code(c)
+	ch.succession.Code(c)
+	codec.Int(c, &ch.ending.decided)
+	awaitsUpgrade := ch.admissions != nil
+	if codec.Bool(c, &awaitsUpgrade); !awaitsUpgrade {
+		ch.admissions = nil
+		return
+	}
+	ch.admissions = cmp.Or(ch.admissions, new(admissions))
+	ch.admissions.code(c)
 }
 
 func codeSpans[T any](c *codec.Coder, m *span.Map[T], value func(*codec.Coder, *T)) {
 	end := config.Always
 	codec.Slice(c, m, maxRanges, func(c *codec.Coder, s *span.Span[T]) {
-		codec.Range(c, &s.From, &s.To)
+		fields.Range(c, &s.From, &s.To)
 		value(c, &s.Val)
 		c.Check(s.From >= end, "ranges of slots are out of order")
 		end = s.To
 	})
 }
 
-func (t *track) begin(b []byte, kind uint8) codec.Coder {
-	c := codec.Coder{Buf: append(b, kind)}
-	codec.Fixed(&c, &t.ch.id)
-	codec.Uint(&c, &t.index)
-	return c
+func (t *track) appendRecord(b []byte, kind uint8, code func(*codec.Coder)) []byte {
+	return t.ch.appendRecord(b, kind, func(c *codec.Coder) {
+		codec.Uint(c, &t.index)
+		code(c)
+	})
 }
 
-func (t *track) appendInits(b []byte) []byte {
-	c := t.begin(b, initsRecord)
-	t.inits.code(&c)
-	return c.Buf
+func (t *track) appendInit(b []byte, d outcome.Digest) []byte {
+	return t.appendRecord(b, initRecord, func(c *codec.Coder) { t.inits.code(c, d) })
 }
 
-// code spares the bytes of own in the usual case, in which they are the decided ones.
-func (in *inits) code(c *codec.Coder) {
-	ownDecided := in.decided != nil && in.usable()
-	codec.Bytes(c, &in.decided)
-	if codec.Bool(c, &ownDecided); ownDecided {
-		in.own = in.decided
-	} else {
-		codec.Bytes(c, &in.own)
-	}
-	codec.Slice(c, &in.held, maxRanges, codec.Bytes)
-	for _, segment := range []*[]byte{&in.own, &in.decided} {
-		if len(*segment) == 0 {
-			*segment = nil
+// code covers one init segment, and whether it is the encoder's own.
+func (in *inits) code(c *codec.Coder, d outcome.Digest) {
+	segment, isOwn := in.find(d), !d.IsZero() && in.own == d
+	fields.Digest(c, &d)
+	codec.Bytes(c, &segment)
+	codec.Bool(c, &isOwn)
+	if c.Check(len(segment) > 0, "an init segment is empty"); c.Reading() && c.Err() == nil {
+		if in.add(d, segment); isOwn {
+			in.own = d
 		}
 	}
 }
 
-func (t *track) appendRun(b []byte, r *span.Span[run]) []byte {
-	c := t.begin(b, runRecord)
-	codeRun(&c, r)
-	return c.Buf
+// readOnlyInit reads version 1's record of the one init segment that a track had for life.
+func (in *inits) readOnlyInit(c *codec.Coder) {
+	var decided, own []byte
+	var ownIsDecided bool
+	codec.Bytes(c, &decided)
+	if codec.Bool(c, &ownIsDecided); ownIsDecided {
+		own = decided
+	} else {
+		codec.Bytes(c, &own)
+	}
+	codec.Slice(c, new([][]byte), maxRanges, codec.Bytes) // candidates for the decision
+	if len(decided) > 0 {
+		in.add(outcome.Digest{}, decided)
+	}
+	if len(own) > 0 {
+		in.own = outcome.DigestOf(own)
+		in.add(in.own, own)
+	}
 }
 
-func codeRun(c *codec.Coder, sp *span.Span[run]) {
+func (t *track) appendRange(b []byte, r *openSpan) []byte {
+	return t.appendRecord(b, rangeRecord, func(c *codec.Coder) { codeRange(c, r) })
+}
+
+func codeRange(c *codec.Coder, sp *openSpan) {
 	r := &sp.Val
-	codec.Range(c, &sp.From, &sp.To)
-	codec.Record(c, &r.Records[r.Me])
+	fields.Range(c, &sp.From, &sp.To)
+	fields.Record(c, &r.Records[r.Me])
 	codeOwn(c, &r.own)
-	codec.Value(c, &r.ownValue)
+	fields.Value(c, &r.ownValue)
 	for i := range r.copies {
-		if codec.Value(c, &r.copies[i].Value); !r.copies[i].IsGap() {
-			r.copies[i].At.code(c)
+		if fields.Value(c, &r.copies[i].Value); !r.copies[i].IsGap() {
+			codeLocation(c, &r.copies[i].At)
 		}
 	}
 }
 
 func codeEntry(c *codec.Coder, from, to *timeline.Slot, e *entry) {
-	codec.Range(c, from, to)
-	codec.Choice(c, &e.Choice)
+	fields.Range(c, from, to)
+	fields.Choice(c, &e.Choice)
 	codeOwn(c, &e.own)
 	if codec.Bool(c, &e.held); e.held {
-		e.at.code(c)
+		codeLocation(c, &e.at)
 	}
 	c.Check(*to == *from+1 || e.Value == outcome.Value{}, "one segment is named for many slots")
 }
@@ -206,7 +253,7 @@ func codeOwn(c *codec.Coder, o *own) {
 	c.Check(*o <= ownChosen, "a copy's state is unknown")
 }
 
-func (at *Location) code(c *codec.Coder) {
+func codeLocation(c *codec.Coder, at *Location) {
 	codec.Uint(c, &at.First)
 	codec.Uint(c, &at.File)
 	codec.Uint(c, &at.Offset)

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/hex"
-	"flag"
 	"os"
 	"reflect"
 	"slices"
@@ -11,11 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/wire"
+	"lockstep/internal/base/codec"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/store/bench"
+	"lockstep/internal/store/policy"
 )
-
-var update = flag.Bool("update", false, "write the records of this build to testdata, for a new version of the format")
 
 // The file has a line of hex for a ledger, one for a snapshot and one for the writes after it.
 const goldenPath = "testdata/records-v1.hex"
@@ -28,7 +28,7 @@ func busyTrio(tb testing.TB) (*trio, *host) {
 	r.deliver(100, "x", "x", "x")
 	r.run(10 * TickEvery)
 	a.mustOpen()
-	r.run(startDelay)
+	r.run(policy.MaxLease)
 	r.deliver(101, "", "y", "")
 	r.deliver(102, "", "", "")
 	r.deliver(103, "z")
@@ -52,21 +52,20 @@ func goldenDisk(tb testing.TB) (lines [][]byte) {
 }
 
 func diskOf(ledger, snapshot, writes []byte) Saved {
-	return Saved{Ledgers: []Ledger{{2, ledger}}, Batches: [][]byte{snapshot, writes}}
+	return Saved{Ledgers: []Ledger{{Number: 2, Records: ledger}}, Batches: [][]byte{snapshot, writes}}
 }
 
 func TestADiskOfVersionOneIsRead(t *testing.T) {
 	r, a := busyTrio(t)
-	if *update {
-		var text []byte
-		for _, records := range [][]byte{a.saved.Ledgers[0].Records, a.saved.Batches[0], slices.Concat(a.saved.Batches[1:]...)} {
-			text = append(hex.AppendEncode(text, records), '\n')
-		}
-		r.check(os.WriteFile(goldenPath, text, 0o600))
-	}
 	golden := goldenDisk(t)
-	x, y, z := outcome.Of([]byte("x")), outcome.Of([]byte("y")), outcome.Of([]byte("z"))
 	for name, saved := range map[string]Saved{"version 1": diskOf(golden[0], golden[1], golden[2]), "this build": a.saved} {
+		value := func(text string) outcome.Value {
+			if name == "version 1" {
+				return outcome.VersionOne(outcome.ChecksumOf([]byte(text)), 1)
+			}
+			return valueOf(text)
+		}
+		x, y, z := value("x"), value("y"), value("z")
 		a.saved = saved
 		a.mustOpen()
 		var got []string
@@ -76,33 +75,27 @@ func TestADiskOfVersionOneIsRead(t *testing.T) {
 		if want := []string{"complete media", "short media", "short gap", "complete open"}; !slices.Equal(got, want) {
 			t.Errorf("%s: slots are %q, want %q", name, got, want)
 		}
-		for n, want := range map[int64]Copy{100: {x, Location{1, 2, 100}}, 101: {y, Location{3, 3, 101}}, 103: {z, Location{1, 2, 103}}} {
+		for n, want := range map[int64]Copy{100: {x, Location{First: 1, File: 2, Offset: 100}}, 101: {y, Location{First: 3, File: 3, Offset: 101}}, 103: {z, Location{First: 1, File: 2, Offset: 103}}} {
 			if got, _ := a.Lookup(Ref{r.ch, 0, n}, outcome.Digest{}); got != want {
 				t.Errorf("%s: the copy of slot %d is %+v, want %+v", name, n, got, want)
 			}
 		}
 		ch := a.channels[r.ch.ID()]
-		if ch.tracks[0].open.At(103).Val.Mine().Offer.Value != z || !bytes.Equal(a.DecidedInit(r.ch, 0), initSegment) || !ch.granted(100, 200) || a.peers["b"].stamp.Position == 0 {
-			t.Errorf("%s: the offer, the init segment, the grant or a peer's stamp is lost", name)
+		if ch.tracks[0].open.At(103).Val.Mine().Offer.Value != z || !bytes.Equal(a.Init(r.ch, 0, z.Init), initSegment) || !ch.seatAt(100).member || a.peers["b"].stamp.Position == 0 {
+			t.Errorf("%s: the offer, the init segment, the seat or a peer's stamp is lost", name)
 		}
 	}
 }
 
-// Reading alone would not notice a change that an earlier build could not read back.
-func TestVersionOneIsWrittenAsItWasRead(t *testing.T) {
-	_, a := busyTrio(t)
-	golden := goldenDisk(t)
-	s := &Store{name: "a", peers: map[string]*peer{}, channels: map[uint64]*channel{}}
-	a.check(s.replay(golden[1], 0))
-	if got := s.snapshot(); !bytes.Equal(got, golden[1]) {
-		t.Errorf("the snapshot is written as %x", got)
+func TestRecordsOfALaterReleaseAreSkipped(t *testing.T) {
+	r, a := busyTrio(t)
+	want := a.Slots(r.ch, 100, 104)
+	unknown := appendRecord(nil, 63, func(c *codec.Coder) { codec.Fixed(c, new(uint64)) })
+	for i, batch := range a.saved.Batches {
+		a.saved.Batches[i] = slices.Concat(unknown, batch, unknown)
 	}
-	s.commits.ledgerNumber = 0
-	a.check(s.replay(golden[0], 2))
-	track := s.channelList[0].tracks[0]
-	track.saveEntry(100, 101, track.ledger[0].Val)
-	if got := s.appendFingerprints(s.commits.ledger); !bytes.Equal(got, golden[0]) {
-		t.Errorf("the ledger is written as %x", got)
+	if a.mustOpen(); !reflect.DeepEqual(a.Slots(r.ch, 100, 104), want) {
+		t.Errorf("slots are %+v, want %+v", a.Slots(r.ch, 100, 104), want)
 	}
 }
 
@@ -110,8 +103,8 @@ func TestADiskThatIsNotThisStoresIsRefused(t *testing.T) {
 	r, a := busyTrio(t)
 	for cause, saved := range map[string]Saved{
 		"store b's":       r.hosts[1].saved,
-		"version 2":       {Batches: [][]byte{{selfRecord, 2}}},
-		"kind is unknown": {Batches: [][]byte{Format().Records, {99}}},
+		"version 3":       {Batches: [][]byte{{framed + selfRecord, 1, 3}}},
+		"kind is unknown": {Batches: [][]byte{Format().Records, {framed - 1}}},
 	} {
 		a.saved = saved
 		if err := a.open(); err == nil || !strings.Contains(err.Error(), cause) {
@@ -134,7 +127,7 @@ func FuzzOpen(f *testing.F) {
 		r.run(200 * time.Millisecond)
 		states := func() (all []string) {
 			for _, slot := range a.Slots(r.ch, 100, 104) {
-				all = append(all, slot.Tracks[0].State+slot.Tracks[0].Digest)
+				all = append(all, slot.Tracks[0].State+slot.Tracks[0].Digest.String())
 			}
 			return all
 		}
@@ -155,8 +148,8 @@ func FuzzReceive(f *testing.F) {
 		}
 	}
 	topic := wire.Topic{ID: r.ch.ID(), Fingerprint: r.ch.Fingerprint()}
-	mark := outcome.Mark{Below: 101, Run: 100}
-	for _, m := range []wire.Message{&wire.Question{Lease: true, Relay: true}, &wire.Want{From: 1, To: 200}, &wire.Archived{Mark: mark}, &wire.Floor{Mark: mark}, &wire.Claim{From: -1, To: 200}} {
+	mark := outcome.Bookmark{Below: 101, PeriodStart: 100}
+	for _, m := range []wire.Message{&wire.Question{Lease: true, Relay: 7}, &wire.Want{From: 1, To: 200}, &wire.Archived{Bookmark: mark}, &wire.Floor{Bookmark: mark}, &wire.Join{Token: 7}, &wire.Motion{Record: bench.Record{Promised: 4, Seal: 104, Clear: 104}}} {
 		f.Add(wire.Append(nil, topic, m), true)
 		f.Add(wire.Append(nil, topic, m), false)
 	}

@@ -4,13 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/paxos"
+	"lockstep/internal/store/policy"
 )
-
-// recoverAfter is how long nobody must have had anything to add before a recovery ends.
-const recoverAfter = 3 * time.Second
 
 // recovery is an operator's order to vote again without both peers' word.
 type recovery struct {
@@ -22,7 +21,7 @@ type recovery struct {
 // rest. An outcome that only a node out of reach knows may then be decided differently.
 func (s *Store) Recover(now timeline.Instant) {
 	s.advance(now)
-	s.recovery = recovery{running: true, beganAt: s.now.Mono, learnedAt: s.now.Mono, askedAt: never}
+	s.recovery = recovery{running: true, beganAt: s.now.Mono, learnedAt: s.running(), askedAt: never}
 	s.log.Warn("recovering: adopting what the nodes in reach know")
 }
 
@@ -31,7 +30,7 @@ func (s *Store) tickRecovery() {
 	if !r.running {
 		return
 	}
-	done, ask := s.since(max(r.learnedAt, s.resumedAt)) >= recoverAfter, s.since(r.askedAt) >= resendEvery
+	done, ask := s.ranSince(r.learnedAt) >= policy.RecoverAfter, s.since(r.askedAt) >= policy.Repeat
 	for _, ch := range s.channelList {
 		switch {
 		case !ch.active() || !ch.hasSeat():
@@ -43,7 +42,7 @@ func (s *Store) tickRecovery() {
 		}
 	}
 	if done {
-		r.running, s.forgot, s.vouched = false, false, true
+		r.running, s.forgot, s.vouched, s.hindsight.outdated = false, false, true, false
 		s.saveSelf()
 		s.log.Warn("recovered: this store votes again")
 	}
@@ -53,17 +52,26 @@ func (s *Store) tickRecovery() {
 func (ch *channel) recall() {
 	ask := func(from, to timeline.Slot) {
 		for _, p := range ch.s.peerList {
-			if ch.s.since(p.heardAt) < echoWithin {
-				ch.tell(p, &wire.Want{From: from, To: to, Inits: !ch.initsDecided()})
+			if ch.s.since(p.heardAt) < policy.EchoWithin {
+				ch.tell(p, &wire.Want{From: from, To: to})
 			}
 		}
 	}
-	ask(ch.top(), ch.top()+wire.MaxRows)
-	for i, t := range ch.tracks {
+	var unknown span.Map[bool]
+	unknown.Set(ch.top(), ch.top()+wire.MaxRows, true)
+	for _, t := range ch.tracks {
 		for _, r := range t.open[:min(len(t.open), wire.MaxRows)] {
-			if i == 0 || ch.tracks[0].open.At(r.From) == nil {
-				ask(r.From, r.To)
-			}
+			unknown.Set(r.From, r.To, true)
+		}
+	}
+	// Ranges that touch are one question, so that a longer pause makes no more work.
+	from := unknown[0].From
+	for i, r := range unknown {
+		if i > 0 && unknown[i-1].To < r.From {
+			from = r.From
+		}
+		if i+1 == len(unknown) || r.To < unknown[i+1].From {
+			ask(from, r.To)
 		}
 	}
 }
@@ -74,7 +82,7 @@ func (ch *channel) hearRecalled(message wire.Message) {
 	if floor, ok := message.(*wire.Floor); !ok {
 		ch.hearFact(message)
 	} else if floor.Below > ch.recalled.Below {
-		ch.recalled = floor.Mark
+		ch.recalled = floor.Bookmark
 	}
 }
 
@@ -82,18 +90,28 @@ func (ch *channel) voteOnAll() {
 	if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.open.Within(0, ch.recalled.Below)) > 0 }) {
 		ch.raiseFloor(ch.recalled)
 	}
-	ch.grants = nil
-	for _, seat := range ch.seats {
-		if seat.mine {
-			ch.grant(seat.from, seat.to, seat.from)
-		}
-	}
-	ch.save()
+	ch.agreed = true
+	ch.seize()
 	for _, t := range ch.tracks {
 		for i := range t.open {
-			if r := &t.open[i].Val; r.Mine().Stage == agreement.Abstains {
-				r.Records[r.Me].Stage = agreement.Waiting
+			if r := &t.open[i].Val; r.Mine().Stage == paxos.Abstains {
+				r.Records[r.Me].Stage = paxos.Waiting
 			}
 		}
 	}
+}
+
+// seize takes the seats of this store's earlier lives. If the cluster file gives it a seat that the last
+// bench does not, or the benches have lost a change of tracks, it first adds the benches that the file plans. Any store that recovers adds the same.
+func (ch *channel) seize() {
+	if last, due := ch.benches.Last(), ch.dueSlot(); ch.awaitsSeat(due) && !ch.namedOn(last) || ch.lostTurns() {
+		ch.followFile(due)
+	}
+	for i, b := range ch.benches {
+		if me := &ch.benches[i].Members[ch.s.site]; ch.namedOn(b) && !ch.sitsOn(b) {
+			ch.seized, me.Token = me.Token, ch.token // later benches may copy the old token from a peer's chain
+		}
+	}
+	ch.noteOwnFounding()
+	ch.learnBenches()
 }

@@ -1,21 +1,27 @@
 package store
 
 import (
+	"slices"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
-
-const retryRepairsEvery = time.Second
 
 // repair is a decided slot whose bytes this store may need.
 type repair struct {
-	t       *track
-	slot    timeline.Slot
-	askedAt time.Duration // when peers were asked whether they hold it; 0 if they were not
+	t        *track
+	slot     timeline.Slot
+	askedAt  time.Duration // when peers were asked whether they hold it; 0 if they were not
+	failures int
+}
+
+// stalledRepair waits for room to fetch from a peer.
+type stalledRepair struct {
+	repair
+	from *peer
 }
 
 // needs reports whether a segment would be at fewer than two sites without this store: its site was
@@ -24,12 +30,22 @@ func (t *track) needs(e *entry) bool {
 	return !e.IsGap() && !e.held && e.Holders&t.ch.missed.With(t.ch.s.site) != 0
 }
 
+// wants is needs, less what the archives have made needless since the repair was queued.
+func (t *track) wants(n timeline.Slot, e *entry) bool {
+	ch := t.ch
+	if n < min(ch.archives.givenUp, ch.recordedBelow()) && ch.cfg != nil && n < ch.expiredBelow() {
+		return false // the floor of a channel that has ended may never pass it
+	}
+	coversForAnother := !e.Holders.Has(ch.s.site)
+	return t.needs(e) && n >= ch.bare.below[ch.s.site] && (!coversForAnother || n >= ch.archivedBelow())
+}
+
 func (t *track) queueRepair(n timeline.Slot) {
 	t.ch.unrepaired++
 	t.ch.s.fetches.repairs = append(t.ch.s.fetches.repairs, repair{t: t, slot: n})
 }
 
-// takeStock queues, after a start, the repairs that the ledger calls for.
+// takeStock queues, after a start or when there is room again, the repairs that the ledger calls for.
 func (t *track) takeStock() {
 	for i := range t.ledger {
 		if t.needs(&t.ledger[i].Val) {
@@ -41,8 +57,7 @@ func (t *track) takeStock() {
 // mayHaveForgotten reports whether the store could have held slot n before it forgot. It then counts
 // itself a holder: each store has its own Holders, and one peer's may name it where the other's does not.
 func (ch *channel) mayHaveForgotten(n timeline.Slot) bool {
-	grant := ch.grants.At(n)
-	return ch.s.history.Now.Incarnation > 0 && (grant == nil || n < grant.Val)
+	return ch.s.history.Now.Incarnation > 0 && !ch.seatAt(n).member
 }
 
 // answerForAll does the same for the outcomes that a store still has when it forgets.
@@ -62,7 +77,7 @@ func (t *track) answerForAll() {
 func (ch *channel) watchHolders() {
 	missed := outcome.SiteSet(0)
 	for site, look := range ch.looks(ch.slot()) {
-		if look.Silent >= agreement.LongPatience || !look.Live && ch.missed.Has(outcome.Site(site)) {
+		if look.Silent >= policy.PresumedDown || !look.Live && ch.missed.Has(outcome.Site(site)) {
 			missed = missed.With(outcome.Site(site))
 		}
 	}
@@ -84,12 +99,15 @@ func (ch *channel) watchHolders() {
 
 func (s *Store) tickRepairs() {
 	f := &s.fetches
-	for ; len(f.asked) > 0 && s.since(f.asked[0].askedAt) >= resendEvery; f.asked = f.asked[1:] {
+	if s.now.Mono >= f.rateDueAt {
+		f.liveRate, f.rateDueAt = s.liveRate(), s.now.Mono+policy.Chores
+	}
+	for ; len(f.asked) > 0 && s.since(f.asked[0].askedAt) >= policy.Repeat; f.asked = f.asked[1:] {
 		f.repairs = append(f.repairs, f.asked[0])
 	}
-	if s.since(f.retriedAt) >= retryRepairsEvery && len(f.retries) > 0 {
+	if s.since(f.retriedAt) >= policy.RetryRepairsEvery && len(f.retries) > 0 {
 		f.repairs, f.retries = append(f.retries, f.repairs...), nil
-		f.retriedAt, f.rounds = s.now.Mono, f.rounds+1
+		f.retriedAt = s.now.Mono
 	}
 	s.startRepairs()
 }
@@ -97,27 +115,31 @@ func (s *Store) tickRepairs() {
 // startRepairs restores the segments that may be at one site only, and then the rest.
 func (s *Store) startRepairs() {
 	f := &s.fetches
-	if s.since(s.startedAt) < rejoinSpread {
-		return // until both peers can be asked, every segment looks alone
-	}
-	for len(f.repairs) > 0 || len(f.spares) > 0 && len(f.asked) == 0 {
+	for s.takeBack() || len(f.repairs) > 0 || f.sparesMayStart() {
 		queue := &f.repairs
 		if len(f.repairs) == 0 {
 			queue = &f.spares
 		}
 		next := (*queue)[len(*queue)-1]
 		t, e := next.t, next.t.ledger.At(next.slot)
-		archived := next.slot < t.ch.archivedBelow()
-		if e == nil || !t.needs(&e.Val) || !e.Val.Holders.Has(s.site) && archived {
+		optional := queue == &f.spares || next.slot < t.ch.archives.once // a full disk would give it up again
+		if e == nil || !t.wants(next.slot, &e.Val) {
 			t.ch.unrepaired--
-		} else if queue == &f.repairs && (archived || t.safeElsewhere(&e.Val)) {
+		} else if optional && !s.roomy() {
+			t.ch.unrepaired--
+			s.disk.refillDue = true
+		} else if optional && s.roomIsSpokenFor() {
+			return
+		} else if queue == &f.repairs && t.spare(next.slot) {
 			f.spares = append(f.spares, next)
 		} else if queue == &f.repairs && next.askedAt == 0 && t.askWhoHolds(next.slot, &e.Val) {
-			f.asked = append(f.asked, repair{t, next.slot, s.now.Mono})
-		} else if from := t.supplier(next.slot, &e.Val); from == nil {
+			f.asked = append(f.asked, repair{t: t, slot: next.slot, askedAt: s.now.Mono})
+		} else if from := next.supplier(&e.Val); from == nil {
 			f.retries = append(f.retries, next)
-		} else if f.hasRoom(repairLane, from) {
-			t.startFetch(next.slot, e.Val.Value, from, repairLane)
+		} else if s.hasRoom(repairFetch, from) {
+			t.startFetch(next.slot, e.Val.Value, from, repairFetch, next.failures)
+		} else if aside := &f.aside[from.site]; queue == &f.repairs && len(*aside) < policy.SetAside {
+			*aside = append(*aside, stalledRepair{next, from})
 		} else {
 			return
 		}
@@ -125,9 +147,35 @@ func (s *Store) startRepairs() {
 	}
 }
 
+func (f *fetches) sparesMayStart() bool {
+	waiting := len(f.asked)
+	for _, aside := range f.aside {
+		waiting += len(aside)
+	}
+	return len(f.spares) > 0 && waiting == 0
+}
+
+// takeBack returns one repair that was set aside to the head of the queue, if its link has room again.
+// Segments of one channel come from one site, so a single queue would use one link at a time.
+func (s *Store) takeBack() bool {
+	f := &s.fetches
+	for site, aside := range f.aside {
+		if last := len(aside) - 1; last >= 0 && s.hasRoom(repairFetch, aside[last].from) {
+			f.repairs, f.aside[site] = append(f.repairs, aside[last].repair), aside[:last]
+			return true
+		}
+	}
+	return false
+}
+
 // safeElsewhere reports whether both other sites are known to hold a segment, and neither is presumed down.
 func (t *track) safeElsewhere(e *entry) bool {
 	return (e.sites() &^ t.ch.missed).With(t.ch.s.site) == 1<<outcome.Sites-1
+}
+
+// spare reports whether a decided segment is in two places already, so that its repair can wait.
+func (t *track) spare(n timeline.Slot) bool {
+	return n < t.ch.archivedBelow() || t.safeElsewhere(&t.ledger.At(n).Val)
 }
 
 // askWhoHolds reports whether there was a live peer to ask that is not known to hold a segment.
@@ -145,27 +193,29 @@ func (t *track) askWhoHolds(n timeline.Slot, e *entry) (asked bool) {
 	return asked
 }
 
-// supplier returns a live peer to fetch from, if there is one.
-func (t *track) supplier(n timeline.Slot, e *entry) *peer {
-	s := t.ch.s
-	if !t.ch.active() {
+// supplier returns a live peer to fetch from, if there is one. Who holds a segment is only a hint, and so
+// is who voted on it. So each failure moves a repair on to the next store that might have it.
+func (r repair) supplier(e *entry) *peer {
+	ch, s := r.t.ch, r.t.ch.s
+	if !ch.active() {
 		return nil
 	}
-	// Who holds a segment is only a hint, so every fourth round of retries goes against it.
-	const contraryEvery = 4
-	contrary := s.fetches.rounds%contraryEvery == contraryEvery-1
-	peers := t.ch.seatAt(n).peers
-	first, second := peers[(s.site+1)%outcome.Sites], peers[(s.site+2)%outcome.Sites]
-	if !e.sites().Has((s.site + 1) % outcome.Sites) {
-		first, second = second, first
+	a, b := (s.site+1)%outcome.Sites, (s.site+2)%outcome.Sites
+	if !e.sites().Has(a) {
+		a, b = b, a
 	}
-	if contrary {
-		first, second = second, first
-	}
-	for _, p := range []*peer{first, second} {
-		if s.live(p) {
-			return p
+	voters, named := ch.seatAt(r.slot).peers, func(site outcome.Site) *peer { return s.peers[ch.tenures[site].At(r.slot).Store] }
+	live := make([]*peer, 0, 4)
+	for _, p := range [...]*peer{voters[a], voters[b], named(a), named(b)} {
+		if s.live(p) && !slices.Contains(live, p) {
+			live = append(live, p)
 		}
 	}
-	return nil
+	switch either := len(live) > 1 && r.failures == 0 && r.t.safeElsewhere(e); {
+	case len(live) == 0:
+		return nil
+	case either && !s.hasRoom(repairFetch, live[0]):
+		return live[1]
+	}
+	return live[r.failures%len(live)]
 }

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/paxos"
+	"lockstep/internal/store/policy"
 )
 
 // unevenTrio has slots 100 and 101 at sites a and b alone, and 102 to 119 everywhere. Site c's
@@ -25,28 +25,44 @@ func unevenTrio(t *testing.T, size uint32) *trio {
 }
 
 func TestARefillStartsWithTheSegmentsAtOneSite(t *testing.T) {
-	r := unevenTrio(t, firstFlow/2)
+	r := unevenTrio(t, policy.HushFlow)
 	a := r.hosts[0]
 	a.saved, a.stalled = Saved{}, true
 	a.mustOpen()
-	r.run(startDelay)
-	if got := a.fetchedSlots(); !slices.Equal(slices.Sorted(slices.Values(got)), []timeline.Slot{100, 101}) || a.fetched[0].From != "b" {
+	r.run(policy.MaxLease)
+	if got := a.fetchedSlots(); len(got) != 1 || a.fetched[0].From != "b" {
 		t.Fatalf("it began with %v", got)
 	}
 	a.stalled = false
 	a.finishFetch(a.fetched[0])
-	a.finishFetch(a.fetched[1])
-	if r.run(3 * time.Second); len(a.fetched) != 20 || a.Status(r.now).Channels[0].Unrepaired != 0 {
+	r.run(3 * time.Second)
+	if got := a.fetchedSlots(); !slices.Equal(slices.Sorted(slices.Values(got[:2])), []timeline.Slot{100, 101}) || len(got) != 20 || a.Status(r.now).Channels[0].Unrepaired != 0 {
 		t.Fatalf("it fetched %v", a.fetchedSlots())
 	}
 }
 
+func TestARefillUsesBothLinksAtOnce(t *testing.T) {
+	r := newTrio(t)
+	a := r.hosts[0]
+	r.hosts[1].stalled, r.hosts[2].stalled = true, true // so that neither gets what the other has
+	for n := timeline.Slot(100); n < 120; n++ {
+		r.supply(n, n+1, policy.HushFlow, a, r.hosts[1+n/110])
+		r.run(5 * TickEvery)
+	}
+	a.saved, a.stalled = Saved{}, true
+	a.mustOpen()
+	r.run(policy.MaxLease)
+	if len(a.fetched) != 2 || a.fetched[0].From == a.fetched[1].From {
+		t.Fatalf("with half of its segments at each peer, it began with %v", a.fetchedSlots())
+	}
+}
+
 func TestTheScrubStartsWithTheCopiesAtTwoSitesAndKeepsToItsRate(t *testing.T) {
-	const size = 2 * scrubBytes
+	const size = 2 * policy.ScrubBytes
 	r := unevenTrio(t, size)
 	a := r.hosts[0]
 	ch := a.channels[r.ch.ID()]
-	ch.hearArchived("north", outcome.Mark{Below: 101, Run: 100})
+	ch.hearArchived("north", archivedTo(101, 1))
 
 	var slots []timeline.Slot
 	const calls = 16
@@ -54,19 +70,19 @@ func TestTheScrubStartsWithTheCopiesAtTwoSitesAndKeepsToItsRate(t *testing.T) {
 		for _, held := range a.ToScrub(r.now) {
 			slots = append(slots, held.Slot)
 		}
-		r.run(ScrubEvery)
+		r.run(policy.ScrubEvery)
 	}
 	if want := []timeline.Slot{101, 102, 103, 104, 105, 106, 107, 108}; !slices.Equal(slots, want) {
 		t.Fatalf("%d calls scrubbed %v, want %v", calls, slots, want)
 	}
-	r.run(scarcePassEvery)
+	r.run(policy.ScarcePassEvery)
 	if batch := a.ToScrub(r.now); len(batch) != 1 || batch[0].Slot != 101 {
 		t.Fatalf("the next pass began with %+v", batch)
 	}
 }
 
 func TestOneBadCopyHurriesTheScrubForAWhile(t *testing.T) {
-	r := unevenTrio(t, scrubBytes)
+	r := unevenTrio(t, policy.ScrubBytes)
 	a := r.hosts[0]
 	found := a.ToScrub(r.now)
 	if len(found) != 1 {
@@ -74,10 +90,10 @@ func TestOneBadCopyHurriesTheScrubForAWhile(t *testing.T) {
 	}
 	a.stalled = true
 	a.Corrupt(found[0].Ref, found[0].Copy, r.now)
-	if got := len(a.ToScrub(r.now)); got != 19 {
-		t.Fatalf("after damage it scrubbed %d of the other 19", got)
+	if got := len(a.ToScrub(r.now)); got != 20 {
+		t.Fatalf("after damage it scrubbed %d of the suspect and the other 19", got)
 	}
-	if r.run(hurryFor); len(a.ToScrub(r.now)) != 1 {
+	if r.run(policy.HurryFor); len(a.ToScrub(r.now)) != 1 {
 		t.Fatal("it is still in a hurry")
 	}
 }
@@ -95,14 +111,14 @@ func TestAStoreThatItsPeersCannotDoWithoutAsksForRecovery(t *testing.T) {
 
 	r.hosts, a.saved = []*host{a, b, c}, Saved{}
 	a.mustOpen()
-	if r.run(stuckFor / 2); a.Status(r.now).Forgot {
+	if r.run(policy.StuckFor / 2); a.Status(r.now).Forgot {
 		t.Fatal("it was not admitted")
 	}
-	if r.run(stuckFor); !a.Status(r.now).Forgot {
+	if r.run(policy.StuckFor); !a.Status(r.now).Forgot {
 		t.Fatalf("it does not ask, though the slot is %+v", b.Slots(r.ch, 101, 102))
 	}
 	a.Recover(r.now)
-	if r.run(stuckFor); a.Status(r.now).Forgot || b.Slots(r.ch, 101, 102)[0].Tracks[0].State != "media" {
+	if r.run(policy.StuckFor); a.Status(r.now).Forgot || b.Slots(r.ch, 101, 102)[0].Tracks[0].State != "media" {
 		t.Fatalf("after the recovery the slot is %+v", b.Slots(r.ch, 101, 102))
 	}
 }
@@ -116,7 +132,7 @@ func TestAnOfferThatItsSiteForgotOpensNoBallot(t *testing.T) {
 	r.hosts, c.stalled = []*host{a, c}, true
 	r.supply(101, 102, 1, a)
 	r.run(time.Second)
-	records := func() [3]agreement.Record { return c.channels[r.ch.ID()].tracks[0].open.At(101).Val.Records }
+	records := func() [3]paxos.Record { return c.channels[r.ch.ID()].tracks[0].open.At(101).Val.Records }
 	if !records()[0].Offered() {
 		t.Fatal("the offer was not heard")
 	}

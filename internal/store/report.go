@@ -3,7 +3,8 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // Status is a store's account of itself.
@@ -37,8 +38,11 @@ type ChannelStatus struct {
 	Floor        timeline.Slot `json:"floor"` // slots below it are left to the archives
 	Open         int64         `json:"open"`  // undecided slots, summed over tracks
 	Unrepaired   int           `json:"unrepaired"`
-	SourceOffset time.Duration `json:"source_offset_ns"` // source time less this host's
-	Unfed        bool          `json:"unfed,omitempty"`  // on some track, this site has had no complete copy of late
+	SourceOffset time.Duration `json:"source_offset_ns"`    // source time less this host's
+	Unfed        bool          `json:"unfed,omitempty"`     // on some track, this site has had no complete copy of late
+	Delivered    timeline.Slot `json:"delivered"`           // one past the newest slot that its encoder has completed on every track since the start
+	Ended        bool          `json:"ended,omitempty"`     // its end is decided, and so is its last slot
+	StandsIn     bool          `json:"stands_in,omitempty"` // inside the retention, it has voted on slots that the cluster file gives to another store
 	Halted       string        `json:"halted,omitempty"`
 	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
 }
@@ -47,7 +51,9 @@ type ChannelStatus struct {
 type Counters struct {
 	Media         int64 `json:"media"`   // slots decided for a segment
 	Gaps          int64 `json:"gaps"`    // slots decided for a gap
+	NoText        int64 `json:"no_text"` // slots of a text track decided to have no subtitles
 	Ballots       int64 `json:"ballots"` // slots in which this store took part in a ballot above 0
+	Shuns         int64 `json:"shuns"`   // times that a channel passed over a site for being late
 	Complete      int64 `json:"complete"`
 	Short         int64 `json:"short"`
 	Fetches       int64 `json:"fetches"`
@@ -66,10 +72,10 @@ type SlotReport struct {
 
 // TrackReport is what this site's encoder delivered for one track's slot, and what became of it.
 type TrackReport struct {
-	Own     string   `json:"own"`   // "complete", "short", "distrusted" or "absent"
-	State   string   `json:"state"` // "open", "media", "gap" or "archived"
-	Digest  string   `json:"digest,omitempty"`
-	Size    uint32   `json:"size,omitempty"`
+	Own   string `json:"own"`   // "complete", "short", "distrusted" or "absent"
+	State string `json:"state"` // "open", "media", "gap" or "archived"
+	outcome.Value
+	Cues    []byte   `json:"cues,omitempty"`    // the ad breaks that were decided with it, as outcome.Cues codes them
 	Holders []string `json:"holders,omitempty"` // sites known to hold the chosen bytes
 	Chosen  bool     `json:"chosen,omitempty"`  // this site's encoder made the chosen bytes
 	Held    bool     `json:"held,omitempty"`    // they are on this store's disk

@@ -1,15 +1,16 @@
 package store
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 // trio is three stores with a perfect network and disk. Faults are the business of test/sim.
@@ -22,6 +23,8 @@ type trio struct {
 	queue   []func()
 	sent    [][]byte        // every envelope from b to a
 	listed  []timeline.Slot // the first slot of every row from a to the packager
+
+	cut map[[2]string]bool // what the first sends the second is lost
 }
 
 type host struct {
@@ -30,9 +33,11 @@ type host struct {
 	name  string
 	saved Saved
 
-	fetched []Fetch
-	stalled bool // fetches do not end
-	losing  bool // what it sends is lost
+	fetched  []Fetch
+	streamed []Stream
+	stalled  bool // fetches do not end
+	losing   bool // what it sends is lost
+	hung     bool // writes do not end
 }
 
 var initSegment = []byte("moov")
@@ -49,7 +54,8 @@ func newTrio(tb testing.TB) *trio {
 	}
 	r.cluster = &config.Cluster{
 		Channels: []*config.Channel{r.ch}, Regions: []config.Region{{Name: "north", Packagers: []config.Packager{{Name: "p", Region: "north"}}}},
-		Window: 6, MaxSourceSkew: config.DefaultMaxSourceSkew, RepairAfter: config.DefaultRepairAfter, Retention: config.DefaultRetention,
+		Window: 6, MaxSourceSkew: config.DefaultMaxSourceSkew, RepairAfter: config.DefaultRepairAfter,
+		WaitForSite: config.DefaultWaitForSite, Retention: config.DefaultRetention,
 	}
 	for i, name := range []string{"a", "b", "c"} {
 		r.cluster.Sites[i] = config.Site{Name: name, Stores: []config.Store{{Name: name, Site: outcome.Site(i)}}}
@@ -60,6 +66,23 @@ func newTrio(tb testing.TB) *trio {
 		h.check(h.PutInit(r.ch, 0, initSegment, r.now))
 	}
 	return r
+}
+
+// addChannels adds so many copies of the first channel to the cluster file.
+func (r *trio) addChannels(count int) {
+	cluster := *r.cluster
+	for i := range count {
+		ch := *r.ch
+		ch.Name = fmt.Sprint("more", i)
+		cluster.Channels = append(cluster.Channels, &ch)
+	}
+	r.cluster = &cluster
+}
+
+func (h *host) putInits() {
+	for _, ch := range h.trio.cluster.Channels {
+		h.check(h.PutInit(ch, 0, initSegment, h.trio.now))
+	}
 }
 
 // afterOneSlot returns a trio that has decided slot 100.
@@ -142,13 +165,13 @@ func (r *trio) deliver(n timeline.Slot, copies ...string) {
 		if h, ref := r.hosts[i], (Ref{r.ch, 0, n}); bytes == "" {
 			h.Short(ref, r.now)
 		} else {
-			r.check(h.Complete(ref, Copy{outcome.Of([]byte(bytes)), Location{1, 2, uint32(n)}}, initSegment, r.now))
+			r.check(h.Complete(ref, Copy{outcome.Of([]byte(bytes)), Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
 		}
 	}
 }
 
 func (h *host) Send(to string, envelope []byte) {
-	if h.losing {
+	if h.losing || h.cut[[2]string{h.name, to}] {
 		return
 	}
 	if h.name == "b" && to == "a" {
@@ -173,10 +196,12 @@ func (h *host) Send(to string, envelope []byte) {
 func (h *host) Write(w Write) {
 	if c := w.Checkpoint; c != nil {
 		kept := slices.DeleteFunc(h.saved.Ledgers, func(l Ledger) bool { return !slices.Contains(c.Keep, l.Number) })
-		h.saved = Saved{Ledgers: append(kept, Ledger{c.Number, c.Ledger})}
+		h.saved = Saved{Ledgers: append(kept, Ledger{Number: c.Number, Records: c.Ledger})}
 	}
 	h.saved.Batches = append(h.saved.Batches, w.Records)
-	h.queue = append(h.queue, func() { h.Synced(h.trio.now) })
+	if !h.hung {
+		h.queue = append(h.queue, func() { h.Synced(h.trio.now) })
+	}
 }
 
 func (h *host) Fetch(f Fetch) {
@@ -185,8 +210,10 @@ func (h *host) Fetch(f Fetch) {
 	}
 }
 
+func (h *host) Stream(s Stream) { h.streamed = append(h.streamed, s) }
+
 func (h *host) finishFetch(f Fetch) {
-	h.queue = append(h.queue, func() { h.Fetched(f, Location{3, 3, uint32(f.Slot)}, h.trio.now) })
+	h.queue = append(h.queue, func() { h.Fetched(f, Location{First: 3, File: 3, Offset: uint32(f.Slot)}, h.trio.now) })
 }
 
 // fetchedSlots returns the slots that the host has begun to fetch, in order.
@@ -201,7 +228,7 @@ func (h *host) fetchedSlots() (slots []timeline.Slot) {
 func (h *host) complete(ch *config.Channel, n timeline.Slot, size uint32) {
 	v := outcome.Of([]byte{byte(n)})
 	v.Size = size
-	h.check(h.Complete(Ref{ch, 0, n}, Copy{v, Location{1, 2, uint32(n)}}, initSegment, h.trio.now))
+	h.check(h.Complete(Ref{ch, 0, n}, Copy{v, Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, h.trio.now))
 }
 
 // supply runs to the end of each slot of [from, to), and gives only the named hosts a copy.

@@ -1,10 +1,11 @@
 package store
 
 import (
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
 // rowFrom returns the first row within [from, to) that is decided on every track.
@@ -23,7 +24,8 @@ func (ch *channel) rowFrom(from, to timeline.Slot) (outcome.Row, bool) {
 			choices[i], end = e.Val.Choice, min(end, e.To)
 		}
 	}
-	return outcome.Row{From: from, To: end, Tracks: append([]outcome.Choice(nil), choices[:len(ch.tracks)]...)}, true
+	row := outcome.Row{From: from, To: end, Tracks: append([]outcome.Choice(nil), choices[:len(ch.tracks)]...)}
+	return row, ch.knowsTracksOf(choices[ch.cfg.Lead()].Marks)
 }
 
 // top returns one past the newest slot that every track has reached.
@@ -41,7 +43,8 @@ func (ch *channel) top() timeline.Slot {
 // announce tells packagers of the live rows that a new outcome completes, and of some older ones if
 // this store has voted on them. They ask for the rest.
 func (ch *channel) announce(from, to timeline.Slot, voted bool) {
-	for told, live := 0, ch.top()-2*ch.s.cluster.Window; ; told++ {
+	ch.noteDecided(from, to)
+	for told, live := 0, ch.top()-2*ch.window(); ; told++ {
 		if !voted || told >= wire.MaxRows {
 			from = max(from, live)
 		}
@@ -54,28 +57,21 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 	}
 }
 
-func (ch *channel) tellPackagers(m wire.Message) {
-	for _, p := range ch.s.packagers {
-		if ch.s.since(p.heardAt) < echoWithin {
-			ch.tell(p, m)
-		}
-	}
-}
-
 func (ch *channel) hearWant(p *peer, m *wire.Want) {
+	// Packagers ask often while a channel is paused, which must not keep a store that is behind from ending the pause.
+	if !p.isStore && ch.s.behind() && ch.s.ranSince(ch.wantedAt) < policy.RepeatWhenBehind {
+		return
+	}
+	ch.wantedAt = ch.s.running()
 	from, to := m.From, m.To
 	if m.Newest {
 		to = ch.top()
-		from = to - min(ch.s.cluster.Window, wire.MaxRows)
+		from = to - min(ch.window(), wire.MaxRows)
 	} else if to < ch.liveFrom() && p.next.Crowded() {
 		return
 	}
-	ch.tell(p, &wire.Floor{Mark: ch.floor})
-	for _, t := range ch.tracks {
-		if m.Inits && t.inits.decided != nil {
-			t.tellInit(p)
-		}
-	}
+	ch.tell(p, &wire.Floor{Bookmark: ch.floor})
+	ch.remindOfEnd(p)
 	for range wire.MaxRows {
 		row, ok := ch.rowFrom(from, to)
 		if !ok {

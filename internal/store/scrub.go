@@ -3,26 +3,20 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
-// ScrubEvery is how often the host calls ToScrub.
-const ScrubEvery = 250 * time.Millisecond
-
-const (
-	// One call of ToScrub returns so many copies and bytes, and looks at so many entries, at most.
-	// A copy that goes over the bytes is paid for by the next calls.
-	scrubCopies, scrubBytes, scrubEffort = 64, 2 << 20, 4096
-	// A pass over the copies that may be at two sites only starts so often at most, and one over the rest.
-	scarcePassEvery, amplePassEvery = 5 * time.Second, 30 * time.Second
-	// Damage seldom comes alone, so for hurryFor after any is found those limits are hurry times higher.
-	hurry, hurryFor = 32, 30 * time.Second
-)
-
-// Held is a decided segment on this store's disk.
+// Held is a copy on this store's disk. Its Channel is nil if that has left the cluster file.
 type Held struct {
 	Ref
 	Copy
+	Suspect bool
+	place   place
+}
+
+func (p place) held(c Copy) Held {
+	return Held{Ref: Ref{p.t.ch.cfg, int(p.t.index), p.slot}, Copy: c, place: p}
 }
 
 // scrub is the search for bad copies among those that two archives do not have yet.
@@ -37,7 +31,7 @@ func (c *scrub) alarm(now time.Duration) {
 	if now >= c.hurryUntil {
 		c.scarce, c.ample = pass{}, pass{}
 	}
-	c.hurryUntil = now + hurryFor
+	c.hurryUntil = now + policy.HurryFor
 }
 
 // pass is a walk through every track's ledger.
@@ -47,8 +41,9 @@ type pass struct {
 	nextAt         time.Duration // when the next may start; 0 before the first
 }
 
-// ToScrub returns the next copies to read back from the disk. The host reports bad ones with Corrupt.
-// Those that are not known to be at all three sites come first, since one more loss would be the last.
+// ToScrub returns the next copies to read back from the disk. The host reports good suspects with Intact,
+// and other copies that are bad with Unreadable.
+// Suspects come first, and then those that are not known to be at all three sites, since one more loss would be the last.
 func (s *Store) ToScrub(now timeline.Instant) (batch []Held) {
 	if s.advance(now); !s.started() {
 		return nil
@@ -56,17 +51,21 @@ func (s *Store) ToScrub(now timeline.Instant) (batch []Held) {
 	c := &s.scrub
 	speed := 1
 	if s.now.Mono < c.hurryUntil {
-		speed = hurry
+		speed = policy.Hurry
 	}
-	c.credit = min(c.credit, 0) + int64(speed)*scrubBytes
-	batch = s.walk(&c.scarce, scarcePassEvery, speed, batch)
-	return s.walk(&c.ample, amplePassEvery, speed, batch)
+	c.credit = min(c.credit, 0) + int64(speed)*policy.ScrubBytes
+	batch = s.suspectsToTry(speed*policy.ScrubCopies/2, c.credit/2)
+	for _, h := range batch {
+		c.credit -= int64(h.Size)
+	}
+	batch = s.walk(&c.scarce, policy.ScarcePassEvery, speed, batch)
+	return s.walk(&c.ample, policy.AmplePassEvery, speed, batch)
 }
 
 // walk adds copies of a pass's kind to the batch until that is full, or the pass is over.
 func (s *Store) walk(p *pass, every time.Duration, speed int, batch []Held) []Held {
 	c := &s.scrub
-	for effort := 0; effort < speed*scrubEffort && len(batch) < speed*scrubCopies && c.credit > 0; effort++ {
+	for effort := 0; effort < speed*policy.ScrubEffort && len(batch) < speed*policy.ScrubCopies && c.credit > 0; effort++ {
 		if p.nextAt == 0 || p.channel >= len(s.channelList) {
 			if s.now.Mono < p.nextAt {
 				break
@@ -92,7 +91,7 @@ func (s *Store) walk(p *pass, every time.Duration, speed int, batch []Held) []He
 		e := &t.ledger[i]
 		ample := e.From < ch.archivedBelow() || t.safeElsewhere(&e.Val)
 		if p.slot = e.To; e.Val.held && ample == (p == &c.ample) {
-			batch = append(batch, Held{Ref{ch.cfg, p.track, e.From}, Copy{e.Val.Value, e.Val.at}})
+			batch = append(batch, place{t, e.From}.held(Copy{e.Val.Value, e.Val.at}))
 			c.credit -= int64(e.Val.Size)
 		}
 	}

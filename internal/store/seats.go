@@ -3,80 +3,74 @@ package store
 import (
 	"slices"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/bench"
+	"lockstep/internal/store/policy"
 )
 
-// seat is a range of slots in which the cluster file names the same three voters.
+// beforeAll is below every slot. A channel's first bench begins there.
+const beforeAll timeline.Slot = -1
+
+// seat is a range of slots in which a store has the same bench and the same part.
 //
-// The file only proposes. A store speaks for its site where it has a grant, and hears another site
-// only from the store that its fence names. A store that a channel moves to, and one that forgot,
-// get a grant alike: both peers move their fences to it and say how far they have got, and it votes
-// only above that.
+// Who votes follows from the benches alone. The cluster file says where the site's encoder sends, and a
+// store follows those slots too, so that it can lend its copies to a bench that it is not on.
 type seat struct {
 	from, to timeline.Slot
-	mine     bool
-	until    timeline.Slot        // the end of this site's tenure, which may span later seats
-	peers    [outcome.Sites]*peer // nil for this site, and for a site with no store
-
-	nonce    uint64
-	admitted outcome.SiteSet
-	clear    timeline.Slot // the highest that the sites in admitted have given
+	bench    uint64
+	turned   outcome.Marks        // by its ladder
+	member   bool                 // this life of the store is on the bench
+	named    bool                 // some life of it is
+	mine     bool                 // it is named, or the cluster file gives it the slots
+	peers    [outcome.Sites]*peer // nil for this site, and for a store that the cluster file lacks
 }
 
 // role is what a store does about a slot.
 type role uint8
 
 const (
-	learner   role = iota // asks for the outcome, and no more
+	learner   role = iota // asks for the outcome, and lends its copy
 	abstainer             // also tells its peers not to wait for it
 	voter
 )
 
-func (ch *channel) takeSeats() {
+// drawSeats brings the seats into line with the benches and the cluster file.
+func (ch *channel) drawSeats() {
 	s := ch.s
-	var tenures [outcome.Sites]config.Tenures
-	for site := range tenures {
-		tenures[site] = s.cluster.Tenures(outcome.Site(site), ch.cfg)
-	}
-	for from := wire.InitSlot; from < config.Forever; {
-		next := seat{from: from, to: config.Forever}
-		for site := range tenures {
-			tenure := tenures[site].At(from)
-			next.to = min(next.to, tenure.To)
-			if outcome.Site(site) == s.site {
-				next.mine, next.until = tenure.Store == s.name, tenure.To
-			} else {
-				next.peers[site] = s.peers[tenure.Store]
-			}
+	ch.benches, ch.seats = ch.benches.Above(ch.floor.Below), nil
+	from := beforeAll
+	for i, b := range ch.benches {
+		to := config.Forever
+		if i+1 < len(ch.benches) && !ch.benches[i+1].IsEnd() {
+			to = ch.benches[i+1].From
 		}
-		if !next.mine {
-			ch.grants.Delete(next.from, next.to)
+		for from < to {
+			tenure := ch.tenures[s.site].At(from)
+			next := seat{from: from, to: min(to, tenure.To), bench: b.Number, turned: b.Ladder.Marks(), member: ch.sitsOn(b), named: ch.namedOn(b), peers: ch.peersOn(b)}
+			next.mine = next.named || tenure.Store == s.name
+			ch.seats, from = append(ch.seats, next), next.to
 		}
-		ch.seats, from = append(ch.seats, next), next.to
 	}
-	ch.resetClaims()
+	ch.opened, ch.ladder.planned = ch.floor.Below, ch.plannedTurn()
+	ch.reconsider()
 }
 
-// displaces reports whether a file that this store never saw may have given a new channel's first
-// slots to another store of its site. If two sites differ so, neither could admit the other.
-func (ch *channel) displaces(earlier *config.Cluster) bool {
-	s, then := ch.s, *ch.cfg
-	if earlier == nil {
-		earlier, then.First = s.cluster, min(then.First, then.SlotFrom(s.settled))
-		if from := earlier.Tenures(s.site, &then).At(ch.cfg.First).From; from > then.First {
-			then.First = from - 1 // other sites' earlier moves do not count
+func (ch *channel) namedOn(b bench.Bench) bool { return b.Members[ch.s.site].Store == ch.s.id }
+
+func (ch *channel) sitsOn(b bench.Bench) bool {
+	token := b.Members[ch.s.site].Token
+	return ch.namedOn(b) && (token == ch.token || token == ch.seized)
+}
+
+func (ch *channel) peersOn(b bench.Bench) (peers [outcome.Sites]*peer) {
+	for _, p := range ch.s.peerList {
+		if p.isStore && p.id == b.Members[p.site].Store {
+			peers[p.site] = p
 		}
 	}
-	for site := range outcome.Site(outcome.Sites) {
-		if moved := earlier.Tenures(site, &then)[0].Store != s.cluster.Tenures(site, ch.cfg)[0].Store; moved != (site == s.site) {
-			return false
-		}
-	}
-	return true
+	return peers
 }
 
 func (ch *channel) seatAt(n timeline.Slot) *seat {
@@ -91,68 +85,52 @@ func (ch *channel) hasSeat() bool {
 	return slices.ContainsFunc(ch.seats, func(s seat) bool { return s.mine })
 }
 
-// roleAt returns the store's role in slot n, and the slot at which that may change.
+// roleAt returns the store's role in slot n, and the slot at which that, or what it would propose, may change.
 func (ch *channel) roleAt(n timeline.Slot) (role, timeline.Slot) {
-	switch grant := ch.grants.At(n); {
-	case grant == nil:
-		_, end := ch.grants.Hole(n, config.Forever)
-		return learner, end
-	case !ch.s.started():
-		return learner, grant.To
-	case n < grant.Val:
-		return abstainer, min(grant.Val, grant.To)
-	default:
-		return voter, grant.To
+	closed := ch.closedFrom()
+	if n >= closed {
+		return learner, config.Forever
 	}
+	seat := ch.seatAt(n)
+	end := min(seat.to, closed, ch.cfg.NextChange(n))
+	switch {
+	case !ch.s.started() || !ch.agreed || ch.s.starting() && ch.hasReadyPair(n):
+	case seat.member:
+		return voter, end
+	case seat.named && seat.bench < ch.benches.Last().Number:
+		return abstainer, end
+	}
+	return learner, end
 }
 
-// dealsWith reports whether p speaks for its site on slot n, and the slot at which that may change.
-func (ch *channel) dealsWith(p *peer, n timeline.Slot) (bool, timeline.Slot) {
-	if fence := ch.fences[p.site].At(n); fence != nil {
-		return fence.Val == p.id, fence.To
+// closedFrom returns the slot from which this store may not vote, for its seal, a change of tracks or the channel's end.
+func (ch *channel) closedFrom() timeline.Slot {
+	closed := ch.turnFrom()
+	if ch.succession.Sealed() {
+		closed = min(closed, ch.succession.Seal)
 	}
-	_, end := ch.fences[p.site].Hole(n, config.Forever)
-	return false, end
+	if ch.ending.decided != 0 {
+		closed = min(closed, ch.ending.decided)
+	}
+	return closed
 }
 
-// granted reports whether the store has a grant for all of [from, to) that is still to be decided.
-func (ch *channel) granted(from, to timeline.Slot) bool {
-	if ch.initsDecided() {
-		from = max(from, ch.floor.Below)
-	}
-	from, to = ch.grants.Hole(from, to)
-	return from >= to
-}
-
-// grant fills the holes in the store's grants within [from, to), and trusts the cluster file on who
-// its peers there are.
-func (ch *channel) grant(from, to, votesFrom timeline.Slot) {
-	for {
-		start, end := ch.grants.Hole(from, to)
-		if start >= end {
-			return
-		}
-		ch.grants.Set(start, end, max(start, votesFrom))
-		for _, seat := range ch.seats {
-			for site, p := range seat.peers {
-				if p != nil {
-					ch.fences[site].Set(max(start, seat.from), min(end, seat.to), p.id)
-				}
-			}
+// hasReadyPair reports whether both peers can decide slot n without this store. While its old leases
+// run out it can offer and promise but not vote, which would only slow such a pair down.
+func (ch *channel) hasReadyPair(n timeline.Slot) bool {
+	count := 0
+	for _, p := range ch.seatAt(n).peers {
+		if ch.s.standingOf(p) == ready {
+			count++
 		}
 	}
+	return count == 2
 }
 
 // looks returns how the peers of slot n look.
-func (ch *channel) looks(n timeline.Slot) (looks [outcome.Sites]agreement.Peer) {
+func (ch *channel) looks(n timeline.Slot) (looks [outcome.Sites]policy.Peer) {
 	s, peers := ch.s, &ch.seatAt(n).peers
 	a, b := (s.site+1)%outcome.Sites, (s.site+2)%outcome.Sites
 	looks[a], looks[b] = s.look(peers[a], peers[b]), s.look(peers[b], peers[a])
-	for site, p := range peers {
-		if looks[site].Live {
-			seated, _ := ch.dealsWith(p, n)
-			looks[site].Starting = looks[site].Starting || !seated
-		}
-	}
 	return looks
 }

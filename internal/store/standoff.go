@@ -4,18 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
-// stuckFor is how long both peers may fail to decide a slot that this store abstains from.
-const stuckFor = 30 * time.Second
-
-// noteStandoff notes a claim to slots that this store has yet to be admitted to itself. Neither
-// store can admit the other.
-func (ch *channel) noteStandoff(m *wire.Claim) {
-	if seat := ch.seatAt(m.From); seat.mine && !ch.granted(seat.from, seat.to) {
-		ch.standoffUntil = ch.s.now.Mono + echoWithin
+// noteStandoff notes that a store of another site asks for a seat while this one does. If both were
+// members, the third cannot seat them alone.
+func (ch *channel) noteStandoff() {
+	if ch.awaitsSeat(ch.slot()) {
+		ch.standoffUntil = ch.s.now.Mono + policy.EchoWithin
 	}
 }
 
@@ -25,8 +22,7 @@ func (ch *channel) needsRecovery() bool {
 	if !ch.active() {
 		return false
 	}
-	unadmitted := slices.ContainsFunc(ch.seats, func(s seat) bool { return s.mine && !ch.granted(s.from, s.to) })
-	return unadmitted && ch.s.now.Mono < ch.standoffUntil || slices.ContainsFunc(ch.tracks, (*track).stuck)
+	return ch.awaitsSeat(ch.slot()) && ch.s.now.Mono < ch.standoffUntil || slices.ContainsFunc(ch.tracks, (*track).stuck)
 }
 
 // oldest is a track's oldest open slot, and since when it has been that.
@@ -36,8 +32,8 @@ type oldest struct {
 }
 
 func (t *track) noteOldest() {
-	if n := t.open[0].From; n != t.oldest.slot {
-		t.oldest = oldest{n, t.ch.s.now.Mono}
+	if len(t.open) > 0 && t.open[0].From != t.oldest.slot {
+		t.oldest = oldest{t.open[0].From, t.ch.s.now.Mono}
 	}
 }
 
@@ -49,12 +45,12 @@ func (t *track) stuck() bool {
 		return false
 	}
 	n := t.open[0].From
-	if role, _ := ch.roleAt(n); role != abstainer || n != t.oldest.slot || s.since(t.oldest.since) < stuckFor {
+	if role, _ := ch.roleAt(n); role != abstainer || n != t.oldest.slot || s.since(t.oldest.since) < policy.StuckFor {
 		return false
 	}
 	able := 0
 	for _, p := range ch.seatAt(n).peers {
-		if s.live(p) && s.since(p.liveSince) >= stuckFor {
+		if s.live(p) && s.ranSince(p.liveSince) >= policy.StuckFor {
 			able++
 		}
 	}

@@ -3,14 +3,16 @@ package store
 import (
 	"slices"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
 const misfitReason = "the cluster file gives it another timeline or ladder than this disk has"
 
-const unfedSlots = 4
+// unfedSegments is more than a drop-out costs, so that only an encoder which has stopped raises an alarm.
+const unfedSegments = 4
 
 // MaxSlotReports is the most slots that one call of Slots describes.
 const MaxSlotReports = 1000
@@ -29,10 +31,10 @@ func (s *Store) Status(now timeline.Instant) Status {
 			role = "store"
 		}
 		if p.present {
-			status.Peers = append(status.Peers, PeerStatus{p.name, role, p.place, s.live(p) || !p.isStore && s.since(p.heardAt) < echoWithin, p.starting})
+			status.Peers = append(status.Peers, PeerStatus{p.name, role, p.place, s.live(p) || !p.isStore && s.since(p.heardAt) < policy.EchoWithin, p.starting})
 		}
 	}
-	for _, cfg := range s.cluster.Channels {
+	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
 		if ch := s.channels[cfg.ID()]; ch.misfit {
 			status.Channels = append(status.Channels, ChannelStatus{Name: cfg.Name, Halted: misfitReason})
 		} else if ch.hasSeat() {
@@ -44,7 +46,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 		status.Reason = "it is recovering"
 	case !s.vouched:
 		status.Reason = "no store of another site has confirmed yet that its disk is current"
-	case !s.started():
+	case s.starting():
 		status.Reason = "it is waiting for the leases of its last run to end"
 	case slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return ch.Halted != "" }):
 		status.Reason = "a channel is halted"
@@ -61,10 +63,17 @@ func (ch *channel) status() ChannelStatus {
 		Name: ch.cfg.Name, Now: ch.slot(), Top: ch.top(), Floor: ch.floor.Below,
 		Unrepaired: ch.unrepaired, SourceOffset: ch.clock.Offset, Halted: ch.halted,
 	}
-	status.Voting = ch.active() && ch.s.started() && !slices.ContainsFunc(ch.seats, func(s seat) bool {
-		return s.mine && s.to > status.Now && !ch.granted(s.from, s.to)
+	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
+	status.Voting = ch.active() && !ch.s.starting() && !ch.awaitsSeat(status.Now)
+	status.StandsIn = slices.ContainsFunc(ch.seats, func(s seat) bool {
+		kept := max(s.from, ch.expiredBelow()) < min(s.to, status.Now+1, ch.cfg.End)
+		return kept && s.named && ch.tenures[ch.s.site].At(s.from).Store != ch.s.name
 	})
+	status.Delivered = config.Forever
 	for _, t := range ch.tracks {
+		if ch.cfg.Carries(int(t.index), status.Now-1) {
+			status.Delivered = min(status.Delivered, t.delivered)
+		}
 		for i := range t.open {
 			status.Open += t.open[i].To - t.open[i].From
 		}
@@ -74,13 +83,16 @@ func (ch *channel) status() ChannelStatus {
 	return status
 }
 
-// unfed reports whether the last unfedSlots slots before now were all due from this site's encoder,
-// and none came complete.
+// unfed reports whether the slots of the last unfedSegments before now were all due from this site's encoder,
+// and it has delivered none. It is Delivered, with the reasons for silence left out.
 func (t *track) unfed(now timeline.Slot) bool {
-	for n := now - unfedSlots; n < now; n++ {
-		r, sp := t.open.At(n), t.ledger.At(n)
-		due := t.ch.cfg.First <= n && n < t.ch.cfg.End && t.ch.seatAt(n).mine && t.ch.cfg.Trusts(t.ch.s.site, n)
-		if !due || r != nil && r.Val.own >= ownComplete || sp != nil && sp.Val.own >= ownComplete {
+	ch := t.ch
+	from := now - ch.cfg.Slots(unfedSegments)
+	if justStarted := ch.s.since(ch.s.startedAt) < unfedSegments*ch.segment; justStarted || t.delivered > from {
+		return false
+	}
+	for n := from; n < now; n++ {
+		if due := ch.cfg.Carries(int(t.index), n) && n < ch.cfg.End && ch.seatAt(n).mine; !due || !ch.cfg.Trusts(ch.s.site, n) {
 			return false
 		}
 	}
@@ -116,7 +128,7 @@ func (t *track) report(n timeline.Slot) TrackReport {
 		delivered, report.State = sp.Val.own, "gap"
 	} else if sp != nil {
 		e := sp.Val
-		delivered, report = e.own, TrackReport{State: "media", Digest: e.Digest.String(), Size: e.Size, Held: e.held}
+		delivered, report = e.own, TrackReport{State: "media", Value: e.Value, Held: e.held}
 		for site := range outcome.Site(outcome.Sites) {
 			if e.Holders.Has(site) {
 				report.Holders = append(report.Holders, s.cluster.Sites[site].Name)
@@ -124,6 +136,9 @@ func (t *track) report(n timeline.Slot) TrackReport {
 		}
 	} else if n < t.ch.floor.Below {
 		report.State = "archived"
+	}
+	if sp := t.ledger.At(n); sp != nil {
+		report.Cues = append(report.Cues, sp.Val.Cues.Coded()...)
 	}
 	report.Own, report.Chosen = [...]string{"absent", "short", "complete", "complete"}[delivered], delivered == ownChosen
 	if !t.ch.cfg.Trusts(s.site, n) {

@@ -6,62 +6,53 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/witness"
-)
-
-const (
-	// startDelay lets the leases of an earlier life run out, and every witness in reach be heard.
-	startDelay = maxLease
-	// pauseGap is a time between calls that only a paused or starved process sees.
-	pauseGap = time.Second
-	// resendEvery is how often a store repeats what has had no effect.
-	resendEvery = 300 * time.Millisecond
-	// never is a monotonic time long before any other.
-	never = -1000 * time.Hour
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/witness"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/space"
 )
 
 // Store is one site's voter for its share of the channels.
+//
+// Invariants: nothing that it says leaves before the records behind it are durable (commits). It
+// offers and promises only once started, and votes only once it is no longer starting.
 type Store struct {
 	env     Env
 	log     *slog.Logger
 	name    string
+	id      uint64 // by config.NameID
 	site    outcome.Site
 	cluster *config.Cluster
-	settled time.Time // moves up to then are taken to be older than any channel that was new at the start
 
 	now       timeline.Instant
 	startedAt time.Duration
-	resumedAt time.Duration // the start, or the end of the last pause
-	retellAt  time.Duration // when a store last came within reach, or this one began to vote
+	stopwatch stopwatch
+	offAirAt  time.Duration // when an encoder last owed a slot for want of which its channel has no live window
 
-	resentAt   time.Duration // the last of an unbroken series of overdue uploads since resumedAt
-	resentBy   *channel      // whose that was
-	queueUntil time.Duration // until then, uploads are taken to be queueing for this store
-
-	history witness.History
-	forgot  bool // no peers have admitted this incarnation yet
-	vouched bool // a peer has found nothing missing from this disk
-	nonce   uint64
+	history   witness.History
+	hindsight hindsight
+	forgot    bool // no peers have admitted this incarnation yet
+	vouched   bool // a peer has found nothing missing from this disk
+	heardAll  bool // every witness has been heard since the start
+	nonce     uint64
 
 	// Each map has a list beside it, so that every walk is in a repeatable order.
 	peers       map[string]*peer
 	peerList    []*peer
-	packagers   []*peer
 	channels    map[uint64]*channel
 	channelList []*channel
 
-	laps    [paces]lap
-	outlook outlook // at the last sweep
+	agendas    [ages]agenda
+	wasStarted [2]bool // started and starting, at the last tick
 
 	commits  commits
 	files    files
 	fetches  fetches
 	scrub    scrub
 	recovery recovery
-	pressure bool
+	disk     keeping
 	counters Counters
 }
 
@@ -73,21 +64,20 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		return nil, fmt.Errorf("the cluster has no store named %q", o.Name)
 	}
 	s := &Store{
-		env: o.Env, log: o.Log, name: o.Name, site: stores[i].Site,
-		now: now, startedAt: now.Mono, resumedAt: now.Mono, resentAt: never, nonce: o.Boot,
+		env: o.Env, log: o.Log, name: o.Name, id: config.NameID(o.Name), site: stores[i].Site,
+		now: now, startedAt: now.Mono, stopwatch: stopwatch{tickedAt: now.Mono, lateAt: never}, offAirAt: never, nonce: o.Boot,
 		peers: map[string]*peer{}, channels: map[uint64]*channel{},
-		files: files{media: map[uint32]int{}, ledgers: map[uint32]int64{}},
+		files: files{ledgers: map[uint32]int64{}}, disk: newKeeping(),
 	}
+	s.cluster = o.Cluster
 	if err := s.load(o.Saved); err != nil {
 		return nil, err
-	}
-	if s.settled = now.Wall.Add(-o.Cluster.Retention); len(s.channelList) > 0 && stores[i].From.After(s.settled) {
-		s.settled = stores[i].From // it has run before, so with a file that had it and no channel that its disk lacks
 	}
 	s.history.Start(o.Boot)
 	s.eachTrack((*track).takeStock)
 	switch {
 	case o.Saved.Damaged:
+		s.files.media.KeptThrough = space.Unlisted
 		s.forget(witness.Stamp{}, "its votes log is damaged")
 	case len(o.Saved.Batches) == 0:
 		s.forget(witness.Stamp{}, "its disk is empty")
@@ -95,7 +85,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		s.forget(witness.Stamp{}, "its disk was restored")
 	}
 	s.Reconfigure(o.Cluster, now)
-	s.eachTrack(func(t *track) { t.clear = t.reach(func(r *run) bool { return r.Mine().Voted }) })
+	s.eachTrack(func(t *track) { t.clear = t.reach(func(r *openRange) bool { return r.Mine().Voted }) })
 	s.commits.checkpointDue = true
 	return s, nil
 }
@@ -103,47 +93,48 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 // Reconfigure adopts a new cluster file. A channel that it leaves out keeps its state.
 func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.advance(now)
-	earlier := s.cluster
 	s.cluster = cluster
-	s.meetPeers()
+	share := cluster.ShareOf(s.name)
+	s.meetPeers(share)
+	s.hindsight.read(cluster, s.name)
 	for _, ch := range s.channelList {
 		ch.cfg, ch.seats, ch.misfit = nil, nil, false
 	}
-	for _, cfg := range cluster.Channels {
-		s.channel(cfg.ID()).configure(cfg, earlier)
+	for _, cfg := range share.Channels {
+		s.channel(cfg.ID()).configure(cfg)
 	}
 }
 
 // Tick runs the timers.
 func (s *Store) Tick(now timeline.Instant) {
 	s.advance(now)
-	for _, ch := range s.channelList {
-		ch.tick()
+	s.stopwatch.tick(s.now.Mono)
+	s.dropVisitors()
+	s.watchStandings()
+	s.keepAppointments()
+	for _, p := range s.peerList {
+		s.serveUnsent(p)
 	}
-	s.sweep()
 	s.tickRecovery()
+	s.noteReturn()
+	s.lookBack()
 	s.callTurns()
 	s.tickRepairs()
-	s.releaseFiles()
+	s.tickDisk()
 	s.planCheckpoint()
 	s.Flush(now)
 	for _, p := range s.peerList {
 		if p.isStore {
-			s.beat(p, heartbeatEvery)
+			s.beat(p, policy.Heartbeat)
 		} else {
-			s.beat(p, packagerHeartbeatEvery)
+			s.beat(p, policy.PackagerHeartbeat)
 		}
 	}
 }
 
-// SetPressure says whether the disk is filling, so that all that is archived should go at once.
-func (s *Store) SetPressure(filling bool) { s.pressure = filling }
-
 func (s *Store) advance(now timeline.Instant) {
-	if now.Mono-s.now.Mono > pauseGap {
-		s.resumedAt = now.Mono
-	}
 	if now.Mono >= s.now.Mono {
+		s.stopwatch.call(s.now.Mono, now.Mono)
 		s.now = now
 	}
 }
@@ -156,26 +147,32 @@ func (s *Store) eachTrack(do func(*track)) {
 	}
 }
 
-func (s *Store) since(t time.Duration) time.Duration { return s.now.Mono - t }
-
 // started reports whether the store may trust its disk and act on it.
-func (s *Store) started() bool { return s.vouched && s.since(s.startedAt) >= startDelay }
+// That takes one peer's word, and time for every other witness in reach to speak against it.
+func (s *Store) started() bool {
+	return s.vouched && (s.heardAll || s.since(s.startedAt) >= policy.WitnessWait)
+}
+
+// starting reports whether the store may not vote yet, if only for the leases of an earlier life.
+func (s *Store) starting() bool { return !s.started() || s.since(s.startedAt) < policy.MaxLease }
 
 // forget disowns every offer, promise and vote. Outcomes and copies stay, since they are still true.
 func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
-	s.forgot, s.vouched = true, false
+	s.forgot, s.vouched, s.hindsight.outdated = true, false, true
 	s.scrub.alarm(s.now.Mono) // what is left of its records may name copies that are gone
 	for _, p := range s.peerList {
 		p.next.Take()
 		p.writing = nil
 	}
 	for _, ch := range s.channelList {
-		ch.grants = nil
-		ch.resetClaims()
+		if ch.renounce(); ch.cfg != nil {
+			ch.drawSeats()
+		}
 	}
 	s.eachTrack((*track).disown)
+	s.eachTrack((*track).doubtOwnInit)
 	s.eachTrack((*track).answerForAll)
 	s.commits.checkpointDue = true
 }

@@ -4,47 +4,70 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/paxos"
+	"lockstep/internal/store/policy"
 )
 
-// maxDropOut is the most slots in a row that a site may miss without its counting as an outage.
-const maxDropOut = 5
-
-// track is one rendition's slots. A slot is in open or in ledger, never both.
+// track is one rendition's slots.
+//
+// Invariants: a slot is in open or in ledger, never both, and in neither below the channel's floor.
+// Every overdue slot of the store's seats is in one of them.
 type track struct {
 	ch    *channel
 	index uint8
 
-	open   span.Map[run]
+	open   span.Map[openRange]
 	ledger span.Map[entry]
 	inits  inits
 	oldest oldest
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
-	windowPace pace // at the last sweep
+	uploads    [4]upload        // by slot number, modulo their count
+	begun      timeline.Slot    // the last slot whose upload began on time
+	delivered  timeline.Slot    // one past the newest slot that the encoder has completed since the start
+	differs    bool             // the site's last copy was unlike another site's
+	subscribed [2]subscriptions // by slot number, modulo their count
+	spoils     spoils
 
-	resentAt time.Duration // of its last overdue upload
-	lateAt   time.Duration // of the last that counted towards queueUntil
-	retries  retries
-	uploads  [4]upload                    // by slot number, modulo their count
-	busyAt   [outcome.Sites]time.Duration // when each peer last spoke of the backlog
+	timings span.Map[Timing] // of all the channel's tracks, and kept by the first; see timing.go
 }
 
-// run is undecided slots that all stand alike. Only a run of one slot has copies or offers.
-type run struct {
-	agreement.Contest
+// openRange is undecided slots that all stand alike. It is a range-length encoding and no more, so
+// that a day's outage costs one.
+//
+// Invariants: only a range of one slot has copies or offers. The site's offer, and its vote for
+// media, name copies that were durable first.
+type openRange struct {
+	policy.Contest
 	copies   [outcome.Sites]Copy // oldest first
 	own      own
 	ownValue outcome.Value
 
-	heardIn        [outcome.Sites]uint32 // the incarnation that each peer's record is from
-	stepAt, sentAt time.Duration
-	queued         [lanes]outcome.SiteSet // whose bytes it waits its turn for
+	lackedElsewhere bool // the store that this one stands in for has no copy
+	regard          regard
+	plan            wire.Plan // the newest that a peer has told of
+
+	lenders [outcome.Sites]*peer          // of the copies in Lent
+	heardIn [outcome.Sites]uint32         // the incarnation that each peer's record is from
+	queued  [fetchClasses]outcome.SiteSet // whose bytes it waits its turn for
+
+	// As of the last step. Times are running time.
+	role   role
+	lent   bool
+	supply policy.Supply
+	dueAt  time.Duration
+	toldAt [outcome.Sites]time.Duration
 }
+
+// openSpan is an openRange with its slots.
+type openSpan = span.Span[openRange]
+
+// untold is the toldAt of a range that no peer has heard of from here.
+var untold = [outcome.Sites]time.Duration{never, never, never}
 
 // own is what this site's encoder delivered for a slot.
 type own uint8
@@ -67,7 +90,7 @@ func (t *track) upload(n timeline.Slot) *upload { return &t.uploads[n&3] }
 // uploading reports whether a copy of any slot of [from, to) is on its way in.
 func (t *track) uploading(from, to timeline.Slot) bool {
 	return slices.ContainsFunc(t.uploads[:], func(u upload) bool {
-		return from <= u.slot && u.slot < to && t.ch.s.since(u.at) < t.ch.segment/2
+		return from <= u.slot && u.slot < to && t.ch.s.ranSince(u.at) < policy.Patience(t.ch.segment, false)
 	})
 }
 
@@ -78,9 +101,13 @@ func (t *track) completed(n timeline.Slot) bool {
 }
 
 // inDropOut reports whether [from, to) lies between two complete copies of this site's encoder that
-// are at most maxDropOut slots apart.
+// are at most policy.MaxDropOut slots apart, and the store has run since it began. Otherwise the whole site
+// may have been down, which is an outage however short.
 func (t *track) inDropOut(from, to timeline.Slot) bool {
-	for to-from <= maxDropOut {
+	if s := t.ch.s; t.ch.late(from-1) > s.ranSince(s.stopwatch.resumedAt) {
+		return false
+	}
+	for to-from <= policy.MaxDropOut {
 		switch {
 		case !t.completed(from - 1):
 			from--
@@ -93,21 +120,22 @@ func (t *track) inDropOut(from, to timeline.Slot) bool {
 	return false
 }
 
-func (t *track) newRun() run {
-	t.ch.busy = true
-	return run{Contest: agreement.Contest{Slot: agreement.Slot{Me: t.ch.s.site}}, sentAt: t.ch.s.now.Mono}
+func (t *track) newRange() openRange {
+	return openRange{Contest: policy.Contest{Slot: paxos.Slot{Me: t.ch.s.site}}, toldAt: untold}
 }
 
-// runAt returns a run that starts at the undecided slot n and ends by limit, making, splitting or
-// joining runs as needed. Its slots share a seat and a role. Live slots are never joined, since
-// each has its own timers, and share a run only if they were all overdue when it was made.
-func (t *track) runAt(n, limit timeline.Slot) *span.Span[run] {
+// rangeAt returns a range that starts at the undecided slot n and ends by limit, making, splitting or
+// joining ranges as needed. Its slots share a seat and a role. Live slots are never joined, since
+// each has its own timers, and share a range only if they were all overdue when it was made.
+func (t *track) rangeAt(n, limit timeline.Slot) *openSpan {
 	ch, joins := t.ch, false
 	if limit > n+1 {
 		_, roleEnd := ch.roleAt(n)
 		limit, joins = min(limit, ch.seatAt(n).to, roleEnd), true
 		if live := ch.liveFrom(); n < live {
 			limit = min(limit, live)
+		} else if window := ch.windowFrom(); n < window {
+			limit, joins = min(limit, window), false
 		} else if n < ch.horizon() {
 			limit, joins = max(n+1, min(limit, ch.overdueBelow())), false
 		}
@@ -115,7 +143,7 @@ func (t *track) runAt(n, limit timeline.Slot) *span.Span[run] {
 	if t.open.At(n) == nil {
 		_, limit = t.open.Hole(n, limit)
 		_, limit = t.ledger.Hole(n, limit)
-		t.open.Set(n, limit, t.newRun())
+		t.open.Set(n, limit, t.newRange())
 	}
 	if t.open.Split(n); joins {
 		t.join(t.open.Search(n), limit)
@@ -126,36 +154,27 @@ func (t *track) runAt(n, limit timeline.Slot) *span.Span[run] {
 	return t.open.At(n)
 }
 
-// openHoles makes runs for the slots of [from, to) that are neither decided nor open.
+// openHoles makes ranges for the slots of [from, to) that are neither decided nor open.
 func (t *track) openHoles(from, to timeline.Slot) {
 	for from < to {
 		start, end := t.ledger.Hole(from, to)
 		for start < end {
-			r := t.runAt(start, end)
-			r.Val.sentAt, start = never, r.To
+			start = t.rangeAt(start, end).To
 		}
 		from = end
 	}
 }
 
-// mergeBacklog joins runs that stand alike as they leave the live window.
-func (t *track) mergeBacklog() {
-	last := t.open.Search(t.ch.liveFrom()) - 1
-	for i := last; i > max(0, last-3); i-- {
-		t.join(i-1, t.open[i].To)
-	}
-}
-
-// join extends the i-th run over those after it that stand alike and end by limit.
+// join extends the i-th range over those after it that stand alike and end by limit.
 func (t *track) join(i int, limit timeline.Slot) {
 	first := &t.open[i]
-	if first.To >= limit || first.From == wire.InitSlot || first.Val.hasMedia() {
+	if first.To >= limit || t.standsAlone(first) {
 		return
 	}
 	end, own := first.To, first.Val.own
 	for j := i + 1; j < len(t.open) && t.open[j].From == end && t.open[j].To <= limit; j++ {
 		next := &t.open[j].Val
-		if next.Records != first.Val.Records || next.heardIn != first.Val.heardIn || next.hasMedia() {
+		if !next.heardAlike(&first.Val) || t.standsAlone(&t.open[j]) {
 			break
 		}
 		end, own = t.open[j].To, min(own, next.own)
@@ -164,23 +183,32 @@ func (t *track) join(i int, limit timeline.Slot) {
 	t.open.Set(first.From, end, first.Val)
 }
 
+func (r *openRange) heardAlike(other *openRange) bool {
+	sameFiles := r.regard == other.regard && r.plan == other.plan
+	return r.Records == other.Records && r.heardIn == other.heardIn && r.lackedElsewhere == other.lackedElsewhere && sameFiles
+}
+
+// standsAlone reports whether a range is one slot with media, if only a copy that cannot be read just now.
+func (t *track) standsAlone(sp *openSpan) bool { return sp.Val.hasMedia() || t.mayRecover(sp.From) }
+
 // hasMedia reports whether any site is known to have a copy, or this one is still after one.
-func (r *run) hasMedia() bool {
+func (r *openRange) hasMedia() bool {
 	for site := range r.Records {
 		if record := &r.Records[site]; record.Offered() || !record.Vote.IsGap() || !r.Lent[site].IsGap() {
 			return true
 		}
 	}
-	return !r.copies[0].IsGap() || r.Fetching() || r.queued != [lanes]outcome.SiteSet{}
+	return !r.copies[0].IsGap() || r.Fetching() || r.queued != [fetchClasses]outcome.SiteSet{}
 }
 
-// closeRuns drops the runs of [from, to) and frees their copies, but for one of the value kept.
+// closeRanges drops the ranges of [from, to) and frees their copies, but for one of the value kept.
 // It returns that copy, and what the site's encoder delivered.
-func (t *track) closeRuns(from, to timeline.Slot, keep outcome.Value) (kept Copy, delivered own) {
+func (t *track) closeRanges(from, to timeline.Slot, keep outcome.Value) (kept Copy, delivered own) {
 	runs := t.open.Within(from, to)
 	for i := range runs {
 		r := &runs[i].Val
 		if to == from+1 {
+			t.compare(r.ownValue, keep, r.Mine().Offered())
 			delivered = r.own
 			if delivered == ownComplete && r.ownValue == keep {
 				delivered = ownChosen
@@ -188,24 +216,28 @@ func (t *track) closeRuns(from, to timeline.Slot, keep outcome.Value) (kept Copy
 		}
 		for _, c := range r.copies {
 			switch {
-			case c.IsGap() || runs[i].From == wire.InitSlot:
+			case c.IsGap():
 			case c.Value == keep:
 				kept = c
 			default:
-				t.ch.s.free(c.At)
+				t.ch.s.free(c)
 			}
 		}
 	}
 	t.open.Delete(from, to)
+	if i := t.open.Search(to); i < len(t.open) && t.ch.cfg != nil && t.open[i].From < t.ch.liveFrom() {
+		t.ch.wake(oldSlots, t.ch.s.running()) // another range comes into play
+	}
+	// The outcomes of a long range come in helpings, so ask for the next one without waiting.
+	if rest := t.open.At(to); rest != nil && rest.To > to+1 {
+		rest.Val.toldAt, rest.Val.dueAt = untold, 0
+	}
 	return kept, delivered
 }
 
-// reach returns one past the highest slot that is decided, or is in a run that counts.
-func (t *track) reach(counts func(*run) bool) timeline.Slot {
-	reach := wire.InitSlot
-	if t.inits.decided != nil {
-		reach++
-	}
+// reach returns one past the highest slot that is decided, or is in a range that counts.
+func (t *track) reach(counts func(*openRange) bool) timeline.Slot {
+	reach := beforeAll
 	if len(t.ledger) > 0 {
 		reach = t.ledger[len(t.ledger)-1].To
 	}
@@ -233,17 +265,17 @@ func (t *track) mediaEnd(n timeline.Slot) timeline.Slot {
 func (t *track) horizon() timeline.Slot {
 	horizon := t.mediaEnd(t.ch.horizon())
 	for i := len(t.open) - 1; i >= 0 && t.open[i].To > horizon; i-- {
-		if slices.ContainsFunc(t.open[i].Val.Records[:], func(r agreement.Record) bool { return r.Voted }) {
+		if slices.ContainsFunc(t.open[i].Val.Records[:], func(r paxos.Record) bool { return r.Voted }) {
 			return t.open[i].To
 		}
 	}
 	return horizon
 }
 
-// disown clears the site's own record in every run.
+// disown clears the site's own record in every range.
 func (t *track) disown() {
 	for i := range t.open {
 		r := &t.open[i].Val
-		r.Records[r.Me] = agreement.Record{}
+		r.Records[r.Me] = paxos.Record{}
 	}
 }

@@ -3,18 +3,11 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
-)
-
-const (
-	// backlogRuns is how many of a track's runs below the live window are worked on at once.
-	backlogRuns = 16
-	// maxStepGap is the longest that an open run in play goes without a step.
-	maxStepGap = 100 * time.Millisecond
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/paxos"
+	"lockstep/internal/store/policy"
 )
 
 // hearPart answers for the slots that are decided, and takes the peer's record for the rest.
@@ -23,30 +16,27 @@ func (t *track) hearPart(p *peer, m *wire.Part) {
 	from, to := max(m.From, ch.floor.Below), min(m.To, t.horizon())
 	if m.Record.Voted {
 		to = min(m.To, ch.cfg.End)
-	} else if stage := m.Record.Stage; to < m.To && (stage == agreement.NoCopy || stage == agreement.GivenUp) {
+	} else if stage := m.Record.Stage; to < m.To && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
 		// The peer's clock is ahead, and it may remember a stage from when this one's was too.
-		ch.tell(p, &wire.Part{Track: t.index, From: max(m.From, to), To: m.To})
+		ch.tell(p, &wire.Part{Track: t.index, From: max(m.From, to), To: m.To, Bench: m.Bench})
 	}
-	switch {
-	case m.From == wire.InitSlot && t.inits.decided != nil:
-		t.tellInit(p)
-		return
-	case m.From == wire.InitSlot:
-		from, to = wire.InitSlot, wire.InitSlot+1
-	case m.From < ch.floor.Below:
-		ch.tell(p, &wire.Floor{Mark: ch.floor})
+	if m.From < ch.floor.Below {
+		ch.tell(p, &wire.Floor{Bookmark: ch.floor})
+	}
+	// Outcomes alone would never tell a store that it has been replaced.
+	if m.To > ch.floor.Below && ch.seatAt(m.To-1).bench != m.Bench {
+		ch.remindOfBenches(p)
 	}
 	live := ch.liveFrom()
-	backlog := from != wire.InitSlot && from < live
-	if backlog && m.Record != (agreement.Record{}) {
-		t.busyAt[p.site] = ch.s.now.Mono
-	}
+	old := from < live
 	for budget := wire.MaxRows; from < to && budget > 0 && ch.active(); {
 		if e := t.ledger.At(from); e == nil {
-			if from = t.hearRecord(p, from, to, m.Record); from <= live {
-				budget -= wire.MaxRows / backlogRuns
+			if from = t.hearRecord(p, from, to, m); from <= live {
+				budget -= wire.MaxRows / oldRanges
 			}
-		} else if backlog && p.next.Crowded() {
+		} else if crossed := e.Val.learnedAt > max(p.heardUs, p.liveSince); crossed {
+			from = e.To // the outcome is on its way there
+		} else if old && p.next.Crowded() {
 			return
 		} else {
 			end := min(e.To, to)
@@ -57,24 +47,36 @@ func (t *track) hearPart(p *peer, m *wire.Part) {
 }
 
 // hearRecord takes a peer's record for some undecided slots from n on, and returns where it stopped.
-func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Record) timeline.Slot {
-	ch := t.ch
+func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeline.Slot {
+	ch, record := t.ch, m.Record
 	seat := ch.seatAt(n)
-	seated, fenceEnd := ch.dealsWith(p, n)
-	blank := record == agreement.Record{}
-	if open := t.open.At(n); !seat.mine || !seated || blank && (open == nil || open.Val.Records[p.site].Stage == agreement.Waiting) {
-		if ch.grants.At(n) != nil && !seated && !blank {
-			ch.tell(p, &wire.Unseated{Slot: n})
-		}
-		_, end := t.ledger.Hole(n, min(limit, seat.to, fenceEnd))
+	seated := seat.peers[p.site] == p && seat.bench == m.Bench
+	blank, open := record == paxos.Record{}, t.open.At(n)
+	if seat.bench != m.Bench || !seated && !blank {
+		ch.remindOfBenches(p)
+	}
+	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.site].Stage == paxos.Waiting)
+	if !seat.mine || saysNothing && m.Lent.IsGap() {
+		_, end := t.ledger.Hole(n, min(limit, seat.to))
 		return end
 	}
-	r := t.runAt(n, min(limit, fenceEnd))
-	end, before := r.To, r.Val.Records[p.site]
+	r := t.rangeAt(n, limit)
+	end, before, lentBefore, wasDistrusted := r.To, r.Val.Records[p.site], r.Val.Lent[p.site], t.distrusted(&r.Val, n)
 	r.Val.dropForgotten(seat)
-	if r.Val.Lent[p.site] = (outcome.Value{}); record.Stage == agreement.Abstains {
-		// It may have offered something else before it forgot, so this must not count as its offer.
-		r.Val.Lent[p.site], record.Offer = record.Offer.Value, outcome.Decree{}
+	heard := t.screen(&r.Val, p.site, *m)
+	if r.Val.hearLoan(p, heard.Lent); !seated {
+		t.step(r)
+		return end
+	}
+	if record = heard.Record; !blank { // a mere question may say nothing of the sender's file
+		r.Val.regard.hear(p.site, m.Distrusts)
+		r.Val.plan = newer(r.Val.plan, m.Plan)
+	}
+	if record.Offered() {
+		t.compare(r.Val.ownValue, record.Offer.Value, r.Val.Mine().Offered())
+	}
+	if record.Offered() && !before.Offered() {
+		t.wantInit(n, record.Offer.Value) // so that it is here before the bytes are
 	}
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
@@ -82,40 +84,65 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, record agreement.Rec
 	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. An answer
 	// may be lost, so while both peers are, and could agree on one, each is answered every time.
 	atRisk := record.Stage > before.Stage && !record.Offered() || r.Val.PeersEmpty()
-	answer := atRisk && r.Val.Mine().Offered() && ch.s.since(r.Val.sentAt) >= resendEvery
-	if answer {
-		r.Val.sentAt = never
+	if atRisk && r.Val.Mine().Offered() && ch.s.ranSince(r.Val.toldAt[p.site]) >= policy.Repeat {
+		t.tellPart(p, r)
 	}
-	// After an outage most messages are repeats. The sweep reaches every live run, but not every old one.
-	if answer || r.Val.Records[p.site] != before || n < ch.liveFrom() {
+	// After an outage most messages are repeats. An old range may be out of play here, and in play there.
+	news := r.Val.Records[p.site] != before || heard.Lent != lentBefore || t.distrusted(&r.Val, n) != wasDistrusted
+	if news || n < ch.liveFrom() {
+		if n < ch.liveFrom() && r.Val.Mine() != (paxos.Record{}) && ch.s.mayLack(p, &r.Val) && !p.next.Crowded() {
+			t.tellPart(p, r)
+		}
 		t.step(r)
 	}
 	return end
 }
 
+// hearLoan notes a copy that a store lends, or no longer does. It need not be its site's voter.
+func (r *openRange) hearLoan(p *peer, lent outcome.Value) {
+	if !lent.IsGap() || r.lenders[p.site] == p {
+		r.Lent[p.site], r.lenders[p.site] = lent, p
+	}
+}
+
 // dropForgotten clears what a peer said before it forgot. After a recovery it offers and votes
 // afresh, so its old word and its new could open one ballot for two values.
-func (r *run) dropForgotten(seat *seat) {
+func (r *openRange) dropForgotten(seat *seat) {
 	for site, p := range seat.peers {
 		if p != nil && r.heardIn[site] != p.stamp.Incarnation {
-			r.heardIn[site], r.Records[site] = p.stamp.Incarnation, agreement.Record{}
+			r.heardIn[site], r.Records[site] = p.stamp.Incarnation, paxos.Record{}
 		}
 	}
 }
 
-// step makes the site's moves in a run, and then records and tells them. The run may be gone after.
-func (t *track) step(sp *span.Span[run]) {
+// step makes the site's moves in a range, and then records and tells them. The range may be gone after.
+func (t *track) step(sp *openSpan) {
 	ch, s, r := t.ch, t.ch.s, &sp.Val
-	r.dropForgotten(ch.seatAt(sp.From))
-	before := r.Mine()
+	seat := ch.seatAt(sp.From)
+	r.dropForgotten(seat)
+	before, scene := r.Mine(), t.scene(sp)
 	role, _ := ch.roleAt(sp.From)
+	var wanted policy.Fetch
+	var fetches bool
 	switch role {
 	case voter:
-		t.contest(sp)
+		if t.awaitsSkips(sp) {
+			scene.Due = scene.Now + policy.Tick
+			break
+		}
+		wanted, fetches = r.Step(&scene)
+		if !t.isText() { // late subtitles say nothing of a site's pictures
+			ch.shun(r.Tardy, &scene.Sites)
+		}
 	case abstainer:
-		r.Hear(r.Me, agreement.Record{Stage: agreement.Abstains})
+		r.Hear(r.Me, paxos.Record{Stage: paxos.Abstains})
 	case learner:
-		t.fetchAhead(sp)
+		if s.vouched && seat.member && sp.From < ch.closedFrom() {
+			wanted, fetches = r.StepAhead(&scene)
+		}
+	}
+	if fetches {
+		t.fetch(sp, wanted, &scene)
 	}
 	mine := r.Mine()
 	if mine.Promised > 0 && before.Promised == 0 {
@@ -124,85 +151,67 @@ func (t *track) step(sp *span.Span[run]) {
 	if mine.Voted {
 		t.clear = max(t.clear, sp.To)
 	}
-	if choice, ok := r.Decided(); ok && t.decide(sp.From, sp.To, choice) {
+	if choice, ok := r.Decided(); ok {
+		t.decide(sp.From, sp.To, choice)
 		return
 	}
-	changed := mine != before
-	if changed && mine.Binding() {
-		t.saveRun(sp)
+	if mine != before && mine.Binding() {
+		t.saveRange(sp)
 	}
-	r.stepAt = s.now.Mono + min(r.Quiet(s.now.Mono)/8, maxStepGap)
-	if changed || t.repeatDue(sp) {
-		switch role {
-		case learner:
-			mine = agreement.Record{}
-		case abstainer:
-			mine.Offer = outcome.Decree{Value: r.copies[0].Value}
-		case voter:
+	lends := role != voter && !r.copies[0].IsGap()
+	news := mine != before || lends != r.lent || role != r.role && mine != paxos.Record{}
+	news = news || seat.lacksForStandIn(r, scene.Own) && r.supply != scene.Own
+	r.role, r.lent, r.supply, r.dueAt = role, lends, scene.Own, scene.Due
+	for _, p := range seat.peers {
+		switch {
+		case p == nil:
+		case r.toldAt[p.site] == never && !news && (!scene.Overdue || scene.Own == policy.Arriving):
+			r.toldAt[p.site] = scene.Now // there is nothing to tell yet, and no need to ask
+		case news || s.live(p) && r.toldAt[p.site] < p.liveSince:
+			t.tellPart(p, sp)
 		}
-		r.sentAt = s.now.Mono
-		t.tellPart(sp, mine, changed)
+	}
+	if scene.Old {
+		ch.wake(oldSlots, r.dueAt)
+	} else {
+		ch.wake(liveSlots, r.dueAt)
 	}
 }
 
-func (t *track) contest(sp *span.Span[run]) {
-	scene := t.scene(sp)
-	wanted, ok := sp.Val.Step(&scene)
-	switch {
-	case !ok:
-	case sp.From != wire.InitSlot:
-		t.fetch(sp, wanted, scene.Backlog)
-	case t.adoptInit(sp, wanted.Value):
-		t.contest(sp)
+// scene gathers what the policy needs to know of a range.
+func (t *track) scene(sp *openSpan) policy.Scene {
+	ch, s, last := t.ch, t.ch.s, sp.To-1
+	now, late := s.running(), ch.late(last)
+	scene := policy.Scene{
+		Now: now, Due: now + policy.Recheck,
+		Segment: ch.segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
+		Sites: t.sites(sp.From), Own: t.supply(sp), Marks: t.marksAt(&sp.Val, last) | t.resumeMarks(sp), Cues: t.cuesOf(sp),
+		Late: ch.late(sp.From), Overdue: late >= ch.deadline(), Old: last < ch.liveFrom(),
+		Paused: t.awaits(last - ch.cfg.Slots(outcome.PauseSlots)),
 	}
-}
-
-func (t *track) scene(sp *span.Span[run]) agreement.Scene {
-	ch, s, r, last := t.ch, t.ch.s, &sp.Val, sp.To-1
-	scene := agreement.Scene{
-		Now: s.now.Mono, Segment: ch.segment, RepairAfter: s.cluster.RepairAfter,
-		Order: s.cluster.Preference(ch.cfg, last), Peers: ch.looks(sp.From),
+	if late >= ch.segment/2 && ch.allBehind(sp.From) {
+		scene.FallBehind()
 	}
-	for site := range scene.Peers {
-		scene.Peers[site].BusyAt, scene.Held[site] = t.busyAt[site], r.copies[site].Value
+	if late >= ch.segment {
+		ch.markBarren(&scene.Sites, sp.From)
 	}
-	if sp.From == wire.InitSlot {
-		if len(t.inits.heard) > 0 {
-			scene.Trailing = s.since(t.inits.heardAt)
+	scene.Rank()
+	for site, p := range sp.Val.lenders {
+		scene.Peers[site].Lends = s.live(p)
+	}
+	scene.Held, scene.InLine = t.usable(sp), sp.Val.queued[catchUpFetch]
+	scene.Unmatched = t.unmatched(&scene.Sites)
+	scene.OnStandby = s.cluster.Standby
+	scene.Aged = last < ch.windowFrom() && !t.holdsUpPeriod(sp)
+	scene.Witnessed = scene.Aged && t.inDropOut(sp.From, sp.To)
+	scene.Passed = scene.Late <= -ch.cfg.Duration() && t.mediaEnd(sp.To) > sp.To
+	leasedFor := ch.leasedFor(last)
+	scene.Leased = leasedFor > 0
+	for _, in := range [...]time.Duration{leasedFor, ch.shortFrom() - late, ch.deadline() - late} {
+		if in > 0 {
+			scene.Due = min(scene.Due, now+in)
 		}
-		return scene
 	}
-	late := ch.late(last)
-	scene.Late = ch.late(sp.From)
-	scene.Overdue, scene.Expired = t.expiry(late, r.own != ownShort && t.awaitsResend(sp.From))
-	scene.Backlog, scene.Paused = last < ch.liveFrom(), t.awaits(last-outcome.PauseSlots)
-	// A copy may be ruled out long before its slot ends, but no gap is published early.
-	scene.Short = (r.own == ownShort || sp.From == last && !ch.cfg.Trusts(s.site, last)) && late > -ch.segment/4
-	scene.DropOut = scene.Backlog && t.inDropOut(sp.From, sp.To)
-	scene.Arriving = t.uploading(sp.From, sp.To) || r.own == ownAbsent && !scene.Backlog && t.queueing(last)
-	scene.Passed = scene.Late <= -ch.segment && t.mediaEnd(sp.To) > sp.To
-	scene.Leased = ch.leased(last)
+	t.hurryText(sp, &scene)
 	return scene
-}
-
-// tellPart sends the site's record to the stores that speak for the other sites. A store that does
-// not may not count it, so it is only asked for the outcome.
-func (t *track) tellPart(sp *span.Span[run], mine agreement.Record, news bool) {
-	for _, p := range t.ch.seatAt(sp.From).peers {
-		if p == nil || !news && !t.ch.s.live(p) {
-			continue
-		}
-		if sp.From == wire.InitSlot {
-			t.tellInit(p)
-		}
-		for from := sp.From; from < sp.To; {
-			seated, end := t.ch.dealsWith(p, from)
-			part := wire.Part{Track: t.index, From: from, To: min(end, sp.To)}
-			if seated {
-				part.Record = mine
-			}
-			t.ch.tell(p, &part)
-			from = part.To
-		}
-	}
 }

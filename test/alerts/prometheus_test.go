@@ -21,8 +21,9 @@ import (
 
 // prometheus is a real server that runs the shipped configuration against a cluster.
 type prometheus struct {
-	t   *testing.T
-	url string
+	t      *testing.T
+	url    string
+	tracks int // of all channels
 }
 
 func shipped(t *testing.T, name string) string {
@@ -49,7 +50,10 @@ func startPrometheus(t *testing.T, c *rig.Cluster) prometheus {
 	address := fmt.Sprintf("127.0.0.1:%d", c.Port+100)
 	rig.Background(t, "prometheus", "--config.file", filepath.Join(dir, "prometheus.yml"),
 		"--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", address)
-	p := prometheus{t, "http://" + address}
+	p := prometheus{t: t, url: "http://" + address}
+	for _, ch := range c.Config.Channels {
+		p.tracks += len(ch.Tracks)
+	}
 	rig.Eventually(t, time.Minute, func() error {
 		up, err := p.query("up == 1")
 		if want := len(c.Config.Stores()) + len(c.Config.Packagers()); err == nil && len(up) != want {
@@ -70,11 +74,13 @@ func (p prometheus) query(expression string) (model.Vector, error) {
 	return answer.Data.Result, err
 }
 
-// await waits until exactly these alerts are pending or firing.
+// await waits until exactly these alerts are pending or firing. An encoder that is killed may cut off an upload
+// on each track, which leaves an alert pending that never fires. More refusals than that count.
 func (p prometheus) await(want ...string) {
 	p.t.Helper()
+	cutOff := fmt.Sprintf(`lockstep_store_refusals_total{cause="broken"} <= %d`, p.tracks)
 	rig.Eventually(p.t, 30*time.Second, func() error {
-		alerts, err := p.query("count by (alertname) (ALERTS)")
+		alerts, err := p.query("count by (alertname) (ALERTS unless on (instance, cause) " + cutOff + ")")
 		var got []string
 		for _, alert := range alerts {
 			got = append(got, strings.TrimPrefix(string(alert.Metric["alertname"]), "Lockstep"))
@@ -88,6 +94,28 @@ func (p prometheus) await(want ...string) {
 	})
 }
 
+// awaitChannels waits until an alert names at least these channels.
+func (p prometheus) awaitChannels(alert, want string) {
+	p.t.Helper()
+	rig.Eventually(p.t, 30*time.Second, func() error {
+		var answer struct {
+			Data struct {
+				Alerts []struct{ Labels, Annotations map[string]string }
+			}
+		}
+		_, body, err := rig.Get(p.t, http.DefaultClient, p.url+"/api/v1/alerts")
+		if err == nil {
+			err = json.Unmarshal(body, &answer)
+		}
+		for _, a := range answer.Data.Alerts {
+			if a.Labels["alertname"] == "Lockstep"+alert && strings.Contains(a.Annotations["channels"], want) {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s does not name %q in %s: %w", alert, want, body, err)
+	})
+}
+
 func TestRealFaultsRaiseTheirAlerts(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, rig.Options{Channels: 2})
@@ -97,6 +125,7 @@ func TestRealFaultsRaiseTheirAlerts(t *testing.T) {
 	encoders := c.Processes.At("coralline").Of("encoder")
 	encoders.Kill()
 	p.await("SiteUnfed")
+	p.awaitChannels("SiteUnfed", "ch001 ch002 ")
 	rig.Must(t, encoders.Start())
 	p.await()
 
@@ -105,12 +134,14 @@ func TestRealFaultsRaiseTheirAlerts(t *testing.T) {
 
 	c.Run("drop", "--channel", "ch001", "--sites", "brennan-point,coralline")
 	p.await("Gaps", "NodeDown")
+	p.awaitChannels("Gaps", "ch001 ")
 
 	c.Processes.At("brennan-point").Kill()
 	p.await("EdgeStalled", "Gaps", "NodeDown")
+	p.awaitChannels("EdgeStalled", "ch001 ch002 ")
 	// The alert needs only one channel. The other may have got a slot further, as it had no gap to decide.
 	rig.Eventually(t, 2*c.Config.Channels[0].Duration(), func() error {
-		if report, err := rig.Lockstep(t, "status", "--dir", c.Dir); err == nil || !strings.HasPrefix(report, "LATE: ashford is down; brennan-point is down; 2 channels late") {
+		if report, err := rig.Lockstep(t, "status", "--dir", c.Dir); err == nil || !strings.HasPrefix(report, "PAUSED: publishing is paused on 2 channels: ashford-store-1 does not answer; brennan-point-store-1 does not answer") {
 			return fmt.Errorf("status ended with %w and said:\n%s", err, report)
 		}
 		return nil

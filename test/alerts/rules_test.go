@@ -53,8 +53,8 @@ var faults = []fault{
 	{"LinkDown", set("lockstep_store_peer_up", store, zero)},
 	{"LinkDown", set("lockstep_packager_store_up", packager, zero)},
 	{"CopiesUnrepaired", set("lockstep_store_unrepaired_copies", store, one)},
-	{"UploadsRefused", set("lockstep_store_uploads_total", `code="404"`, rising)},
-	{"", set("lockstep_store_uploads_total", `code="200"`, rising)},
+	{"UploadsRefused", set("lockstep_store_refusals_total", `cause="init"`, rising)},
+	{"BandwidthExceeded", set("lockstep_packager_oversized_segments_total", packager, rising)},
 	{"DiskFailing", set("lockstep_store_disk_refusing", store, one)},
 	{"DiskFailing", set("lockstep_store_write_failures_total", store, rising)},
 	{"DiskFilling", set("lockstep_store_disk_filling", store, one)},
@@ -64,9 +64,18 @@ var faults = []fault{
 	{"Corruption", set("lockstep_archive_damaged_reads_total", packager, rising)},
 	{"DeletesFailing", set("lockstep_store_failed_deletes_total", store, rising)},
 	{"DeletesFailing", set("lockstep_archive_failed_deletes_total", packager, rising)},
+	{"DeletesFailing", set("lockstep_archive_frees_nothing", packager, one)},
 	{"ArchiveBehind", set("lockstep_archive_failing_channels", packager, one)},
 	{"ArchiveBehind", set("lockstep_archive_waiting_seconds", packager, rising)},
-	{"ArchiveMissedSlots", set("lockstep_archive_missed_slots_total", packager, rising)},
+	{"ArchiveUnclaimed", set("lockstep_archive_unclaimed", packager, one)},
+	{"ArchivesDisagree", set("lockstep_archive_disagreeing_channels", packager, one)},
+	{"ArchiveIncomplete", set("lockstep_archive_holed_channels", packager, one)},
+	{"ArchiveIncomplete", set("lockstep_archive_filling_channels", packager, one)},
+	{"RetentionShortened", set("lockstep_archive_retention_pending", packager, one)},
+	{"RecordingsInOnePlace", set("lockstep_store_channels_in_one_place", store, one)},
+	{"Corruption", set("lockstep_store_suspect_copies", store, one)},
+	{"ConfigBehind", set("lockstep_config_behind", packager, one)},
+	{"ConfigBehind", set("lockstep_config_pending", store, one)},
 	{"ConfigRefused", set("lockstep_config_refused", store, one)},
 	{"ConfigRefused", set("lockstep_config_refused", packager, one)},
 	{"ConfigMismatch", set("lockstep_store_channels_mismatched", store, one)},
@@ -90,7 +99,6 @@ func TestEachRuleFires(t *testing.T) {
 	t.Parallel()
 	rules := read(t, shipped(t, "alerts.yml"))
 	c := rig.Start(t, rig.Options{})
-	refuseAnUpload(t, c)
 	p := startPrometheus(t, c)
 	p.await()
 	used := `{__name__=~"up|` + strings.Join(metricName.FindAllString(rules, -1), "|") + `"}`
@@ -139,14 +147,6 @@ func unitTest(f fault, values map[string]string) map[string]any {
 	}
 }
 
-// refuseAnUpload makes the series of a status code, which a store exports only once it has used it.
-func refuseAnUpload(t *testing.T, c *rig.Cluster) {
-	s := c.Config.Stores()[0]
-	answer, err := c.Credentials("operator").Client(s.Name).Post("https://"+s.Address+"/ingest/none/none", "video/mp4", nil)
-	rig.Must(t, err)
-	rig.Must(t, answer.Body.Close())
-}
-
 func TestEachRuleHasATestAndARunbook(t *testing.T) {
 	rules, runbook := read(t, shipped(t, "alerts.yml")), read(t, filepath.Join(rig.Root(t), "docs", "runbook.md"))
 	for _, match := range alertName.FindAllStringSubmatch(rules, -1) {
@@ -157,7 +157,8 @@ func TestEachRuleHasATestAndARunbook(t *testing.T) {
 			t.Errorf("no fault raises %s", match[1])
 		}
 	}
-	for _, metric := range metricName.FindAllString(rules, -1) {
+	// TestRealFaultsRaiseTheirAlerts shows what the annotation `channels` reads.
+	for _, metric := range metricName.FindAllString(regexp.MustCompile(`(?m)^ +channels: .*`).ReplaceAllString(rules, ""), -1) {
 		if !strings.Contains(fmt.Sprint(faults), metric+"{") {
 			t.Errorf("no fault changes %s, so nothing shows that a node exports it", metric)
 		}

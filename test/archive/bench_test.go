@@ -14,7 +14,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/test/rig"
 )
 

@@ -21,14 +21,16 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/archive"
+	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
 	"lockstep/internal/store"
-	"lockstep/internal/timeline"
 	"lockstep/test/rig"
 )
 
@@ -103,7 +105,7 @@ func (r *recording) backend(t *testing.T, region int) blob.Store {
 	return backend
 }
 
-// archived reports whether a region's newest index reaches a slot.
+// archived reports whether a region's newest index reaches a slot, with nothing left to copy below it.
 func (r *recording) archived(t *testing.T, region int, ch *config.Channel, below timeline.Slot) error {
 	keys, err := r.backend(t, region).List(t.Context(), object.Indexes(ch).Dir, "", 1)
 	if err != nil || len(keys) == 0 {
@@ -114,8 +116,19 @@ func (r *recording) archived(t *testing.T, region int, ch *config.Channel, below
 		return err
 	}
 	x, _, err := object.Decode(b)
-	if err == nil && x.To < below {
-		return fmt.Errorf("region %d has %s up to slot %d, not %d", region, ch.Name, x.To, below)
+	if err != nil {
+		return err
+	}
+	claimed, err := claim.Read(t.Context(), r.backend(t, region))
+	if err != nil {
+		return err
+	}
+	filled, err := claimed.Filled(t.Context(), r.backend(t, region), ch)
+	if err == nil && min(x.To, filled) < below {
+		return fmt.Errorf("region %d has %s up to slot %d, not %d", region, ch.Name, min(x.To, filled), below)
+	}
+	if err == nil && below == ch.End {
+		_, err = blob.Read(t.Context(), r.backend(t, region), object.EndKey(ch), 0, 1)
 	}
 	return err
 }
@@ -267,7 +280,7 @@ func (r *recording) testArchivesEqualLive(t *testing.T) {
 
 	reports := strings.Split(strings.TrimSpace(r.Run("archive", "verify", "--json")), "\n")
 	for _, line := range reports {
-		var report archive.Report
+		var report audit.Report
 		rig.Must(t, json.Unmarshal([]byte(line), &report))
 		if ch := r.Config.Channel(report.Channel); report.From != ch.First || report.To != ch.End {
 			t.Errorf("verify says %s", line)
@@ -285,14 +298,27 @@ func (r *recording) testRepair(t *testing.T) {
 	flipped := object.TrackKey(ch, 0, from, from+span)
 	rotten := slices.Clone(whole[flipped])
 	rotten[len(rotten)/2] ^= 1
-	rig.Must(t, os.WriteFile(filepath.Join(region.Archive.Dir, flipped), rotten, 0o600))
-	rig.Must(t, r.backend(t, crashing).Delete(t.Context(), object.Indexes(ch).Key(from+span)))
-	rig.Must(t, r.backend(t, inS3).Delete(t.Context(), object.InitKey(ch, 1)))
+	harm := func() {
+		rig.Must(t, os.WriteFile(filepath.Join(region.Archive.Dir, flipped), rotten, 0o600))
+		rig.Must(t, r.backend(t, crashing).Delete(t.Context(), object.Indexes(ch).Key(from+span)))
+	}
 
+	harm()
 	recorded := listing{}
 	rig.Must(t, recorded.read(t, trackURL(region.Packagers[1].ViewerURL(), ch, 0), rangeQuery(ch, ch.First, ch.End)))
 	rig.Must(t, recorded.equal(r.live(t, ch, 0))) // viewers are served from other regions meanwhile
+	rig.Eventually(t, time.Minute, func() error {
+		if !maps.EqualFunc(whole, r.objects(t, crashing), bytes.Equal) {
+			return errors.New("the archive has not mended itself")
+		}
+		return nil
+	})
 
+	// With their packagers down, only an operator mends them.
+	r.packagers(crashing).Kill()
+	r.packagers(inS3).Kill()
+	harm()
+	rig.Must(t, r.backend(t, inS3).Delete(t.Context(), object.InitKey(ch, 1, outcome.Digest{})))
 	if output, err := rig.Lockstep(t, "archive", "verify", "--dir", r.Dir); err == nil || strings.Count(output, "BROKEN") != 3 {
 		t.Errorf("verify: %v\n%s", err, output)
 	}

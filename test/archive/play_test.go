@@ -13,8 +13,9 @@ import (
 	"testing"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/test/rig"
 )
 
@@ -39,12 +40,14 @@ func decode(t *testing.T, file, stream string) []int64 {
 }
 
 // expectFrames checks that a file has every frame that was listed live, at its true distance from the first.
+// A clip also has silence in place of the sound that was not.
 func (r *recording) expectFrames(t *testing.T, file string, ch *config.Channel, track int, from, to timeline.Slot) {
 	t.Helper()
 	got, grid, live := decode(t, file, string(ch.Tracks[track].Kind[:1])), ch.Tracks[track].Grid, r.live(t, ch, track)
+	filled := filepath.Base(file) == "clip.mp4" && ch.Tracks[track].Kind == config.Audio
 	var want []int64
 	for k := grid.FirstFrame(from); k < grid.FirstFrame(to); k++ {
-		if live[grid.SlotOf(k)] != nil {
+		if live[grid.SlotOf(k)] != nil || filled && len(want) > 0 {
 			want = append(want, grid.DecodeTime(k))
 		}
 	}
@@ -58,7 +61,7 @@ func (r *recording) testObjectsPlay(t *testing.T) {
 	from := object.SpanEnd(ch, span, ch.First, 1)
 	for track := range ch.Tracks {
 		file := filepath.Join(t.TempDir(), "two-spans.mp4")
-		rig.Must(t, os.WriteFile(file, slices.Concat(objects[object.InitKey(ch, track)],
+		rig.Must(t, os.WriteFile(file, slices.Concat(objects[object.InitKey(ch, track, outcome.Digest{})],
 			objects[object.TrackKey(ch, track, from, from+span)], objects[object.TrackKey(ch, track, from+span, from+2*span)]), 0o600))
 		r.expectFrames(t, file, ch, track, from, from+2*span)
 	}

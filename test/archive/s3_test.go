@@ -3,6 +3,7 @@
 package archive_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -23,7 +24,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 	"lockstep/test/rig"
 )
 
@@ -61,6 +62,8 @@ func startSeaweed(t *testing.T) *seaweed {
 	server := exec.CommandContext(t.Context(), "weed", args...)
 	server.Dir, server.SysProcAttr = dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	server.Env = append(os.Environ(), "TMPDIR="+dir) // for its logs
+	var log bytes.Buffer
+	server.Stderr = &log
 	started, ended := make(chan error), make(chan struct{})
 	go func() {
 		// Pdeathsig comes when the thread that forked ends, which another goroutine may make it do.
@@ -70,7 +73,11 @@ func startSeaweed(t *testing.T) *seaweed {
 		_ = server.Wait() // it is killed when the test ends
 	}()
 	rig.Must(t, <-started)
-	t.Cleanup(func() { <-ended })
+	t.Cleanup(func() {
+		if <-ended; t.Failed() {
+			t.Logf("the end of SeaweedFS's log:\n%s", log.Bytes()[max(0, log.Len()-8<<10):])
+		}
+	})
 
 	direct := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", port)}
 	proxy := httputil.NewSingleHostReverseProxy(direct)
@@ -89,8 +96,11 @@ func startSeaweed(t *testing.T) *seaweed {
 	admin, err := minio.New(direct.Host, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	rig.Must(t, err)
 	rig.Eventually(t, time.Minute, func() error { return admin.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}) })
-	// SeaweedFS holds its first conditional write for about 20 s.
-	rig.Must(t, s.open(t, "ready").Put(t.Context(), "ready", 4096, strings.NewReader(strings.Repeat("x", 4096))))
+	// A new SeaweedFS may take one write at once. It then holds the next for up to 20 s while it warms up, and fails some.
+	ready := s.open(t, "ready")
+	for range 2 {
+		rig.Eventually(t, time.Minute, func() error { return blob.Write(t.Context(), ready.Replace, "ready", make([]byte, 4096)) })
+	}
 	return s
 }
 

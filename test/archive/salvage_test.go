@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/operator/local"
 	"lockstep/test/rig"
 )
 
@@ -38,11 +38,17 @@ func TestSalvageGivesUpOnlyTheSegmentsThatTwoLostDisksHeld(t *testing.T) {
 	if output, err := rig.Lockstep(t, "archive", "salvage", "--yes", "--dir", r.Dir); err == nil || !strings.Contains(output, "may hold") {
 		t.Fatalf("with stores down: %v\n%s", err, output)
 	}
+	if output, err := rig.Lockstep(t, "recover", "--yes", "--dir", r.Dir); err == nil || !strings.Contains(output, "nothing was recovered") {
+		t.Fatalf("recover, with stores down: %v\n%s", err, output)
+	}
 	rig.Must(t, r.Processes.Start())
 	rig.Eventually(t, 30*time.Second, func() error {
-		_, err := rig.Lockstep(t, "recover", "--yes", "--dir", r.Dir)
-		return err
+		if output, _ := rig.Lockstep(t, "recover", "--dir", r.Dir); strings.Count(output, "forgot, and is waiting") != len(emptied) {
+			return fmt.Errorf("not every store is back:\n%s", output)
+		}
+		return nil
 	})
+	r.Run("recover", "--yes")
 	r.Change(func(c *config.Cluster) {
 		c.Channels[0].End = ch.SlotFrom(time.Now().Add(config.MinNotice + 6*time.Second))
 	})
@@ -52,7 +58,7 @@ func TestSalvageGivesUpOnlyTheSegmentsThatTwoLostDisksHeld(t *testing.T) {
 	listed := r.Run("archive", "salvage", "--region", r.Config.Regions[0].Name)
 	lost := strings.Count(listed, ": lost ")
 	if lost == 0 || lost > 2*len(ch.Tracks) || r.archived(t, 0, ch, ch.End) == nil {
-		t.Fatalf("recording should have stopped at one or two slots:\n%s", listed)
+		t.Fatalf("the archive should be held back by one or two slots:\n%s", listed)
 	}
 	r.Run("archive", "salvage", "--region", r.Config.Regions[0].Name, "--yes")
 	for region := range r.Config.Regions {

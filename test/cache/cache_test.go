@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/drill/relay"
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/verify/drill/relay"
 	"lockstep/test/nginx"
 	"lockstep/test/rig"
 )
@@ -206,7 +206,7 @@ func TestHTTPThroughTheCache(t *testing.T) {
 	}{
 		{"GET", s.playlist, "Accept-Encoding: br, gzip", 200, "Content-Encoding: gzip"},
 		{"GET", s.playlist, "Accept-Encoding: gzip;q=0", 200, "Content-Encoding: "},
-		{"GET", s.playlist, "Lockstep-Period: nonsense", 400, "Cache-Control: no-store"},
+		{"GET", s.playlist, "Lockstep-Period: nonsense", 400, "Cache-Control: no-store, max-age=0"},
 		{"HEAD", s.playlist, "Origin: https://player.example", 200, "Access-Control-Allow-Origin: *"},
 		{"OPTIONS", s.playlist, "Origin: https://player.example", 204, "Access-Control-Allow-Headers: *"},
 		{"GET", s.segment(edge), "Range: bytes=0-9", 206, "Content-Length: 10"},

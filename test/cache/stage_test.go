@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/drill/relay"
-	"lockstep/internal/judge/parse"
-	"lockstep/internal/local"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/verify/drill/relay"
+	"lockstep/internal/verify/judge/parse"
 	"lockstep/test/nginx"
 	"lockstep/test/rig"
 )

@@ -18,10 +18,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/picture"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/standin/picture"
 	"lockstep/test/rig"
 )
 

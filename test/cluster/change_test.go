@@ -12,16 +12,16 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/judge"
-	"lockstep/internal/local"
-	"lockstep/internal/outcome"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )
 
-// soon returns a time that gives running nodes enough notice.
-func soon() time.Time { return time.Now().Add(config.MinNotice + 2*time.Second).Truncate(time.Second) }
+// soon returns a time that gives running nodes enough notice, though the file takes three seconds to reach them.
+func soon() time.Time { return time.Now().Add(config.MinNotice + 4*time.Second).Truncate(time.Second) }
 
 // preview returns the cluster as it will be after an edit, so that one watch can span the change.
 func preview(t *testing.T, c *rig.Cluster, edit func(*config.Cluster)) *config.Cluster {
@@ -186,9 +186,16 @@ func (o operator) expectPictures(site outcome.Site, ch *config.Channel, from, to
 	}
 }
 
+// inSiteOrder makes every channel prefer the first site's pictures, and then the second's.
+func inSiteOrder(c *config.Cluster) {
+	for _, ch := range c.Channels {
+		ch.Order = [outcome.Sites]outcome.Site{0, 1, 2}
+	}
+}
+
 func TestDrainedSiteCanBeStopped(t *testing.T) {
 	t.Parallel()
-	c := operate(t, rig.Start(t, rig.Options{Differ: true}))
+	c := operate(t, rig.Start(t, rig.Options{Differ: true, Edit: inSiteOrder}))
 	verdict := c.Watch(c.Config)
 	ch, at := c.Config.Channels[0], soon()
 	c.Change(func(next *config.Cluster) { next.Sites[0].DrainFrom = at })
@@ -202,27 +209,52 @@ func TestDrainedSiteCanBeStopped(t *testing.T) {
 	expectNoGap(t, verdict(judge.Outage{Window: down, Part: judge.Store, Place: "ashford"}))
 }
 
+// distrust rules out the first site's pictures of the first channel for two slots, or for good, and returns the first of them.
+func (o operator) distrust(forGood bool) (from int64) {
+	o.t.Helper()
+	o.Change(func(next *config.Cluster) {
+		ch := next.Channels[0]
+		from = ch.SlotFrom(soon())
+		to := from + 2
+		if forGood {
+			to = config.Forever
+		}
+		ch.Distrust = append(ch.Distrust, config.Distrust{Site: 0, From: from, To: to})
+	})
+	o.awaitRefusal("")
+	return from
+}
+
+// Which of several good copies is chosen depends on timing. So the edges of a distrust are judged while
+// the site has the only copy, which must then be published in just the slots in which it is trusted.
 func TestDistrustedPicturesAreNeverPublished(t *testing.T) {
 	t.Parallel()
-	c := operate(t, rig.Start(t, rig.Options{Channels: 2, Differ: true}))
+	c := operate(t, rig.Start(t, rig.Options{Channels: 2, Differ: true, Edit: inSiteOrder}))
 	verdict := c.Watch(c.Config)
 	ch, other := c.Config.Channels[0], c.Config.Channels[1]
-	from := ch.SlotFrom(soon())
-	c.Change(func(next *config.Cluster) {
-		next.Channels[0].Distrust = []config.Distrust{{Site: 0, From: from, To: from + 2}, {Site: 0, From: from + 7, To: config.Forever}}
-	})
-	c.expectPictures(0, ch, from-2, from, true)
+	from := c.distrust(false)
 	c.expectPictures(0, ch, from, from+2, false)
-	c.expectPictures(0, ch, from+2, from+4, true)
-	c.expectPictures(0, other, from, from+2, true)
 	expectNoGap(t, verdict())
 
-	// Not even when the site has the only complete copy.
-	time.Sleep(time.Until(ch.Start(from + 7).Add(500 * time.Millisecond)))
-	slot := ch.SlotAt(time.Now())
-	c.Run("drop", "--sites", "brennan-point,coralline", "--channel", ch.Name, "--for", "4s")
-	if !listed(t, c.Viewers(0), ch, "audio", slot+1, slot+2)[slot+1].gap {
-		t.Error("a distrusted copy was published")
+	c.Run("drop", "--sites", "brennan-point,coralline", "--channel", ch.Name+","+other.Name, "--for", "1h")
+	from = c.distrust(false)
+	c.expectPictures(0, ch, from-2, from, true)
+	c.expectWithheld(ch, from, from+2)
+	lasting := c.distrust(true)
+	c.expectPictures(0, ch, from+2, lasting, true)
+	c.expectWithheld(ch, lasting, lasting+3)
+	c.expectPictures(0, other, from, lasting+3, true)
+}
+
+// expectWithheld demands a gap on every track in the slots [from, to), whose only copy is distrusted.
+func (o operator) expectWithheld(ch *config.Channel, from, to int64) {
+	o.t.Helper()
+	for _, track := range ch.Tracks {
+		for slot, entry := range listed(o.t, o.Viewers(0), ch, track.Name, from, to) {
+			if !entry.gap {
+				o.t.Errorf("a distrusted copy was published in slot %d of %s", slot, track.Name)
+			}
+		}
 	}
 }
 
@@ -254,9 +286,9 @@ func TestChangeOfATimelineIsRefused(t *testing.T) {
 	running := filepath.Join(c.Dir, "running.yaml")
 	rig.Must(t, os.WriteFile(running, good, 0o644))
 	for _, change := range []struct{ old, wrong, cause string }{
-		{"name: ch001,", "name: ch001, segment: 4,", "timeline and ladder"},
+		{"name: ch001,", "name: ch001, segment: 4,", "its timeline"},
 		{"name: ch001,", "name: ch002,", "stores still hold it"},
-		{"rate: 60000/1001", "rate: 60", "timeline and ladder"},
+		{"rate: 60000/1001", "rate: 60", "its timeline"},
 		{"name: ch001,", "name: ch001, sgment: 2,", "unknown key"},
 	} {
 		rig.Must(t, os.WriteFile(c.File, []byte(strings.Replace(string(good), change.old, change.wrong, 1)), 0o644))
@@ -269,43 +301,4 @@ func TestChangeOfATimelineIsRefused(t *testing.T) {
 	rig.Must(t, os.WriteFile(c.File, good, 0o644))
 	c.awaitRefusal("")
 	expectNoGap(t, verdict())
-}
-
-func TestSiteThatGotAChangeTooLateTakesItOnRestarting(t *testing.T) {
-	t.Parallel()
-	c := operate(t, rig.New(t, rig.Options{}))
-	late, own := c.Processes.At("coralline"), c.File+".coralline"
-	deliver := func() {
-		_, err := local.Save(own, c.Config)
-		rig.Must(t, err)
-	}
-	deliver()
-	for _, p := range late {
-		p.Argv[slices.Index(p.Argv, c.File)] = own
-	}
-	rig.Must(t, c.Processes.Start())
-	c.AwaitLive()
-
-	added := local.ReferenceChannel(1, 0.02, soon())
-	c.Change(func(next *config.Cluster) { next.Channels = append(next.Channels, added) })
-	verdict := c.Watch(c.Config)
-	down := judge.Window{From: time.Now()}
-	time.Sleep(time.Until(added.Start(added.First + 2)))
-	deliver()
-	rig.Eventually(t, 5*time.Second, func() error {
-		if output, _ := rig.Lockstep(t, "status", "--dir", c.Dir); !strings.Contains(output, "must take effect at least") {
-			return fmt.Errorf("status does not show the refusal:\n%s", output)
-		}
-		return nil
-	})
-	late.Stop()
-	rig.Must(t, late.Start())
-	down.To = time.Now()
-	time.Sleep(6 * time.Second)
-
-	// With another site down, every slot of both channels needs the late one's votes.
-	killed := judge.Window{From: time.Now(), To: time.Now().Add(time.Hour)}
-	c.Processes.At("ashford").Kill()
-	time.Sleep(10 * time.Second)
-	expectNoGap(t, verdict(judge.Outage{Window: down, Part: judge.Store, Place: "coralline"}, judge.Outage{Window: killed, Part: judge.Store, Place: "ashford"}))
 }

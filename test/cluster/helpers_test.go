@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/judge"
-	"lockstep/internal/outcome"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
 	"lockstep/internal/store"
+	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )
 
@@ -71,7 +71,9 @@ func listed(t *testing.T, viewers string, ch *config.Channel, track string, from
 	time.Sleep(time.Until(ch.Start(to)))
 	var text []byte
 	rig.Eventually(t, 10*time.Second, func() (err error) {
-		text, err = fetch(t, http.DefaultClient, url)
+		if text, err = fetch(t, http.DefaultClient, url); err == nil && !strings.HasSuffix(string(text), "#EXT-X-ENDLIST\n") {
+			return fmt.Errorf("%s is still on air:\n%s", url, text)
+		}
 		return err
 	})
 	entries := parsePlaylist(text)

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/judge"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
-	"lockstep/internal/source"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/standin/source"
+	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )
 

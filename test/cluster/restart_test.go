@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/judge"
-	"lockstep/internal/local"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )
 

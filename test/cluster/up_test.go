@@ -20,8 +20,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/operator/local"
 	"lockstep/test/rig"
 )
 

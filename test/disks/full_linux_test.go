@@ -10,15 +10,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/storenode"
-	"lockstep/internal/timeline"
 	"lockstep/test/rig"
 	"lockstep/test/sample"
 )
@@ -52,6 +53,11 @@ func (c cluster) copyAt(s config.Store, slot timeline.Slot) []byte {
 	return body
 }
 
+func (c cluster) health(s config.Store) int {
+	status, _, _ := rig.Get(c.t, c.creds.Client(s.Name), "https://"+s.Address+"/healthz")
+	return status
+}
+
 // awaitHealth waits until a store's /healthz has that status and text.
 func (c cluster) awaitHealth(s config.Store, want int, says string) {
 	c.t.Helper()
@@ -78,7 +84,17 @@ func (c cluster) awaitServed(slot timeline.Slot, want []byte) {
 	}
 }
 
-// With no region archiving, a store may free nothing, and must refuse.
+// copiesOf returns the stores' copies of a slot.
+func (c cluster) copiesOf(slot timeline.Slot) (copies [][]byte) {
+	for _, s := range c.Config.Stores() {
+		if segment := c.copyAt(s, slot); segment != nil {
+			copies = append(copies, segment)
+		}
+	}
+	return copies
+}
+
+// With no region archiving, a store may give up only third copies, and must then refuse.
 func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 	c := newCluster(t, rig.Options{BitrateScale: 0.75, Edit: func(c *config.Cluster) {
 		c.Window, c.ArchiveSpan = config.MinWindow, 2
@@ -95,30 +111,43 @@ func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 		c.awaitHealth(s, http.StatusServiceUnavailable, "max_disk of 64 MiB")
 	}
 	full := c.now()
-	time.Sleep(time.Until(c.channel().Start(full + 1).Add(time.Second)))
-	upload := sample.Segment{Track: &c.channel().Tracks[0], Slot: full + 1}.Bytes()
-	url := "https://" + stores[0].Address + "/ingest" + c.segmentPath(full+1)
-	response, err := c.creds.Client(stores[0].Name).Post(url, "video/mp4", bytes.NewReader(upload))
-	rig.Must(t, err)
-	if response.Body.Close(); response.StatusCode != http.StatusInsufficientStorage {
-		t.Errorf("a full store answers an upload with %s", response.Status)
-	}
+	rig.Eventually(t, time.Minute, func() error {
+		var answers []string
+		for _, s := range stores {
+			slot := c.now()
+			upload := sample.Segment{Track: &c.channel().Tracks[0], Slot: slot}.Bytes()
+			if c.health(s) == http.StatusOK {
+				continue
+			}
+			response, err := c.creds.Client(s.Name).Post("https://"+s.Address+"/ingest"+c.segmentPath(slot), "video/mp4", bytes.NewReader(upload))
+			if err != nil {
+				return err
+			}
+			if response.Body.Close(); response.StatusCode == http.StatusInsufficientStorage {
+				return nil
+			}
+			answers = append(answers, response.Status)
+		}
+		return fmt.Errorf("full stores answer an upload with %q", answers)
+	})
 
 	// A crash on a full disk loses nothing either.
-	time.Sleep(time.Until(c.channel().Start(full + 5)))
+	time.Sleep(time.Until(c.channel().Start(full + 8)))
 	c.Processes.Of("store").Kill()
 	rig.Must(t, c.Processes.Of("store").Start())
 	saved := map[timeline.Slot][]byte{}
-	for _, s := range stores {
-		c.awaitHealth(s, http.StatusServiceUnavailable, "nearly full")
-		for slot := from; slot < full-1; slot++ {
-			if saved[slot] = c.copyAt(s, slot); saved[slot] == nil {
-				t.Fatalf("%s has lost slot %d, of %d to %d", s.Name, slot, from, full)
+	for slot := from; slot < full-1; slot++ {
+		rig.Eventually(t, 10*time.Second, func() error {
+			copies := c.copiesOf(slot)
+			if len(copies) < 2 {
+				return fmt.Errorf("slot %d, of %d to %d, is at %d sites", slot, from, full, len(copies))
 			}
-		}
+			saved[slot] = copies[0]
+			return nil
+		})
 	}
-	if len(saved) < 8 {
-		t.Fatalf("only %d slots fitted", len(saved))
+	if len(saved) < 8 || len(c.copiesOf(from)) != 2 {
+		t.Fatalf("%d slots fitted, and the oldest is at %d sites", len(saved), len(c.copiesOf(from)))
 	}
 
 	rig.Must(t, c.Processes.Of("packager").Start())
@@ -126,11 +155,51 @@ func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 		c.awaitHealth(s, http.StatusOK, "ok")
 	}
 	c.awaitServed(c.now()+2, nil)
-	if c.copyAt(stores[0], from) != nil {
+	if len(c.copiesOf(from)) > 1 {
 		t.Error("the oldest slot was not freed")
 	}
 	for slot, segment := range saved {
 		c.awaitServed(slot, segment)
+	}
+}
+
+// With one of two regions down, nothing expires. Live goes on, at the cost of an alarm.
+func TestLiveOutlastsOneOfTwoRegions(t *testing.T) {
+	c := newCluster(t, rig.Options{BitrateScale: 0.75, Edit: func(c *config.Cluster) {
+		c.Regions, c.Window, c.ArchiveSpan = c.Regions[:2], config.MinWindow, 2
+		ch := c.Channels[0]
+		start := ch.Start(ch.First)
+		ch.Segment = timeline.NewRatio(1, 1)
+		ch.First = ch.SlotFrom(start)
+		for i := range c.Sites {
+			c.Sites[i].Stores[0].MaxDisk = 64 << 20
+		}
+	}})
+	rig.Must(t, c.Processes.Start())
+	c.AwaitLive()
+	away := c.Processes.At(c.Config.Regions[1].Name)
+	away.Kill()
+	from, stores := c.now()+1, c.Config.Stores()
+	time.Sleep(time.Until(c.channel().Start(from + 2)))
+	first := c.copiesOf(from)[0]
+
+	rig.Eventually(t, 2*time.Minute, func() error {
+		if copies := len(c.copiesOf(from)); copies > 0 {
+			return fmt.Errorf("the first slot that only one archive holds is at %d sites", copies)
+		}
+		return nil
+	})
+	if !slices.ContainsFunc(stores, func(s config.Store) bool { return c.health(s) == http.StatusServiceUnavailable }) {
+		t.Error("a recording is in one place, and every store says that it is well")
+	}
+	last := c.now()
+	rig.Must(t, away.Start())
+	for _, s := range stores {
+		c.awaitHealth(s, http.StatusOK, "ok") // so the second archive has caught up from the first
+	}
+	c.awaitServed(from, first)
+	for slot := from; slot <= last; slot++ {
+		c.awaitServed(slot, nil)
 	}
 }
 

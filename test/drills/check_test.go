@@ -21,9 +21,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/judge"
-	"lockstep/internal/local"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )
 

@@ -11,8 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/drill"
-	"lockstep/internal/judge"
+	"go.yaml.in/yaml/v3"
+
+	"lockstep/internal/verify/drill"
+	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )
 
@@ -25,8 +27,10 @@ func TestScenarios(t *testing.T) {
 	t.Parallel()
 	paused := func(r drill.Report) bool { return r.PausedSeconds > 10 && r.Lag.Excused.Worst > 10_000 }
 	repaired := func(r drill.Report) bool { return r.Cost.MediaBetweenSites > 0 }
+	hit := func(r drill.Report) bool { return r.Lag.WindowMedia.Count > 0 && r.PausedSeconds == 0 }
+	whole := func(r drill.Report) bool { return r.Seen.Gaps == 0 && r.PausedSeconds > 0 }
 	for name, tookHold := range map[string]func(drill.Report) bool{
-		"kill-sites":           func(r drill.Report) bool { return r.Lag.WindowMedia.Count > 0 && r.PausedSeconds == 0 },
+		"kill-sites":           hit,
 		"two-down-one-back":    paused,
 		"partition-whole":      paused,
 		"partition-partial":    repaired,
@@ -36,6 +40,16 @@ func TestScenarios(t *testing.T) {
 		"differing-encoders":   func(r drill.Report) bool { return r.Cost.MediaBetweenSites > r.PublishedBytes/2 },
 		"one-kind-gaps":        func(r drill.Report) bool { return r.Seen.Gaps > 0 },
 		"input-lost-in-outage": func(r drill.Report) bool { return r.Seen.Gaps == 0 && repaired(r) },
+		"all-stores-down":      whole,
+		"failing-reads":        whole,
+		"restarting-holder":    func(r drill.Report) bool { return r.Seen.Gaps == 0 && hit(r) },
+		"quick-turns":          func(r drill.Report) bool { return r.Seen.Gaps > 0 && hit(r) },
+		"only-copy-away":       paused,
+		"skewed-tracks":        func(r drill.Report) bool { return r.Seen.Gaps > 0 && r.Lag.Media.Median > 400 },
+		"changing-inits":       hit,
+		"parts":                func(r drill.Report) bool { return r.Seen.Gaps == 0 && hit(r) },
+		"sick-sites":           hit,
+		"full-disk-then-cut":   hit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -85,5 +99,25 @@ func TestObserversShareAClusterThatIsBrokenFromOutside(t *testing.T) {
 	var report judge.Report
 	if readJSON(t, file, &report); report.Seen.Playlists != channels*6*4 || report.Seen.Gaps == 0 || report.Lag.WindowMedia.Count == 0 || len(report.Faults.Outages) == 0 {
 		t.Error("the merged report lacks playlists, the source's gaps or the loss of the site")
+	}
+}
+
+func TestATimetableIsWhatTheJudgeReads(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	cluster, file := filepath.Join(dir, "cluster.yaml"), filepath.Join(dir, "faults.yaml")
+	_, err := rig.Lockstep(t, "init", cluster)
+	rig.Must(t, err)
+	_, err = rig.Lockstep(t, "drill", scenario(t, "all-stores-down"), "--config", cluster, "--start", "2000000000", "--seed", "1", "--timetable", file)
+	rig.Must(t, err)
+	text, err := os.ReadFile(file)
+	rig.Must(t, err)
+	var faults judge.Faults
+	rig.Must(t, yaml.Unmarshal(text, &faults))
+	if !faults.Complete || len(faults.Outages) != 3 {
+		t.Fatalf("got %+v", faults)
+	}
+	if o := faults.Outages[0]; o.Part != judge.Store || !o.Resent || o.From.Unix() != 2000000003 || o.To.Sub(o.From) != time.Minute {
+		t.Errorf("got %+v", o)
 	}
 }

@@ -13,30 +13,32 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/pki"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/media/timeline"
 	"lockstep/test/rig"
 )
 
 // externalCluster runs stores and packagers for one channel at each rate, as docs/encoders.md has it.
 func externalCluster(t *testing.T, rates ...timeline.Ratio) *rig.Cluster {
-	c := rig.New(t, rig.Options{Channels: len(rates), Edit: func(c *config.Cluster) {
-		c.Source = nil
-		for i := range c.Sites {
-			c.Sites[i].Encoders = nil
-		}
-		for i, ch := range c.Channels {
-			video, audio := ch.Tracks[ch.Track("360p")], ch.Tracks[ch.Track("audio")]
-			grid, err := timeline.NewGrid(ch.Segment, rates[i], timeline.Ratio{}, 0)
-			rig.Must(t, err)
-			video.Grid, video.Bitrate, audio.Bitrate = grid, 800_000, 96_000
-			ch.External, ch.Tracks = true, []config.Track{video, audio}
-		}
-	}})
+	c := rig.New(t, rig.Options{Channels: len(rates), Edit: func(c *config.Cluster) { makeExternal(t, c, rates...) }})
 	rig.Must(t, c.Processes.Start())
 	c.AwaitLive()
 	return c
+}
+
+func makeExternal(t *testing.T, c *config.Cluster, rates ...timeline.Ratio) {
+	c.Source = nil
+	for i := range c.Sites {
+		c.Sites[i].Encoders = nil
+	}
+	for i, ch := range c.Channels {
+		video, audio := ch.Tracks[ch.Track("360p")], ch.Tracks[ch.Track("audio")]
+		grid, err := timeline.NewGrid(ch.Segment, rates[i], timeline.Ratio{}, 0)
+		rig.Must(t, err)
+		video.Grid, video.Bitrate, audio.Bitrate = grid, 800_000, 96_000
+		ch.External, ch.Tracks = true, []config.Track{video, audio}
+	}
 }
 
 // startFFmpeg runs the documented script for one channel at one site, and returns what kills it.
@@ -125,6 +127,9 @@ func recording(t *testing.T, c *rig.Cluster, region int, ch *config.Channel, tra
 	var playlist []byte
 	rig.Eventually(t, 20*time.Second, func() (err error) {
 		playlist, err = get("media.m3u8?start=" + ch.Start(from).UTC().Format(time.RFC3339) + "&end=" + ch.Start(to).UTC().Format(time.RFC3339))
+		if err == nil && !bytes.Contains(playlist, []byte("#EXT-X-ENDLIST")) {
+			err = fmt.Errorf("the recording is still growing:\n%s", playlist)
+		}
 		return err
 	})
 	if bytes.Contains(playlist, []byte("EXT-X-GAP")) || int64(bytes.Count(playlist, []byte("#EXTINF"))) != to-from {

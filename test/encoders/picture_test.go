@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/picture"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/slate"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/standin/picture"
 )
 
 // decode returns what ffmpeg makes of a track, which it must decode without complaint.
@@ -37,7 +38,7 @@ func TestTheStandInsPicturesShowTheirFrameNumbers(t *testing.T) {
 				// Two sites' pictures with a slate between them, as a viewer may get.
 				media := bytes.Join([][]byte{
 					picture.Init(ch, index), picture.Segment(ch, index, ch.First, 1, 0),
-					picture.Slate(ch, index, ch.First+1), picture.Segment(ch, index, ch.First+2, 1, 2),
+					slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.Segment(ch.First + 1), picture.Segment(ch, index, ch.First+2, 1, 2),
 				}, nil)
 				first, end := track.Grid.FirstFrame(ch.First), track.Grid.FirstFrame(ch.First+3)
 				if track.Kind == config.Audio {

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
 	"lockstep/test/rig"
 )
 
@@ -52,7 +52,7 @@ func TestAWrongEncoderIsToldWhatWasExpected(t *testing.T) {
 	}{
 		{"no init segment", mistake{skipInit: true, status: 412, message: "send it, and then this segment again"}},
 		{"another size", mistake{flags: "-s 320x180", status: 412, message: "expected 640x360"}},
-		{"another timescale", mistake{flags: "-video_track_timescale 90000", status: 412, message: "expected 25000"}},
+		{"another timescale", mistake{flags: "-video_track_timescale 90000", status: 200}},
 		{"video on the audio track", mistake{path: "ch001/audio", status: 412, message: "expected audio"}},
 		{"another codec", mistake{flags: "-c:v mpeg4", status: 415}},
 		{"a transport stream", mistake{flags: "-f mpegts", status: 400, message: "expected CMAF"}},
@@ -60,10 +60,10 @@ func TestAWrongEncoderIsToldWhatWasExpected(t *testing.T) {
 		{"an unknown channel", mistake{path: "ch002/360p", status: 404, message: "ch002"}},
 		{"an unknown track", mistake{path: "ch001/720p", status: 404, message: "720p"}},
 		{"nothing", mistake{status: 200}},
-		{"keyframes off the boundary", mistake{flags: "-g 48", status: 400, message: "a new segment at tfdt"}},
-		{"another frame rate", mistake{flags: "-r 50 -g 100", status: 400, message: "expected 1000"}},
+		{"keyframes off the boundary", mistake{flags: "-g 48", status: 400, message: "does not start with a keyframe"}},
+		{"another frame rate", mistake{flags: "-r 50 -g 100", status: 400, message: "the rate 50; expected 25"}},
 		{"time from zero", mistake{flags: "-output_ts_offset 0", status: 400, message: "count from the channel's epoch"}},
-		{"frames off the grid", mistake{flags: fmt.Sprintf("-output_ts_offset %d.013", time.Now().Unix()), status: 400, message: "between two frames"}},
+		{"frames off the grid", mistake{flags: fmt.Sprintf("-output_ts_offset %d.013", time.Now().Unix()), status: 400, message: "from the nearest frame"}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			url := "https://" + store.Address + "/ingest/" + cmp.Or(test.path, "ch001/360p") + "/stream.cmfv"

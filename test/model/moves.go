@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/store/paxos"
 )
 
 // expand makes every move that any site can make.
@@ -30,10 +30,10 @@ func (m *search) expand(s state) {
 
 // agree tries every step of the production rules, on every pair of records that may have been heard.
 func (m *search) agree(s state, me outcome.Site) {
-	slot := agreement.Slot{Me: me}
+	slot := paxos.Slot{Me: me}
 	mine, others := m.last(s.sites[me].sent), slot.Others()
-	tried := []agreement.Record{mine}
-	try := func(step func(*agreement.Slot)) {
+	tried := []paxos.Record{mine}
+	try := func(step func(*paxos.Slot)) {
 		after := slot
 		step(&after)
 		r := after.Mine()
@@ -46,11 +46,11 @@ func (m *search) agree(s state, me outcome.Site) {
 		next.sites[me].sent = m.publish(s.sites[me].sent, r)
 		m.reach(next)
 	}
-	vote := func(b agreement.Ballot, v outcome.Decree) { try(func(s *agreement.Slot) { s.Vote(b, v) }) }
+	vote := func(b paxos.Ballot, v outcome.Decree) { try(func(s *paxos.Slot) { s.Vote(b, v) }) }
 
 	slot.Records[me] = mine
 	for _, v := range values[1 : 1+m.Digests] {
-		try(func(s *agreement.Slot) { s.Offer(v) })
+		try(func(s *paxos.Slot) { s.Offer(v) })
 	}
 	seconds := m.audible(s, me, others[1])
 	for _, first := range m.audible(s, me, others[0]) {
@@ -59,12 +59,12 @@ func (m *search) agree(s state, me outcome.Site) {
 			if mine.Clashes(first) || mine.Clashes(second) || first.Clashes(second) {
 				m.fail(s, "one ballot has votes for two values")
 			}
-			try((*agreement.Slot).Prepare)
+			try((*paxos.Slot).Prepare)
 			if b, v, ok := slot.Joinable(); ok {
 				vote(b, v)
 			}
 			for _, peer := range others {
-				try(func(s *agreement.Slot) { s.Promise(peer) })
+				try(func(s *paxos.Slot) { s.Promise(peer) })
 				if v, bound, ok := slot.Proposal(peer); ok && bound {
 					vote(mine.Promised, v)
 				} else if ok {
@@ -88,8 +88,8 @@ func (m *search) agree(s state, me outcome.Site) {
 
 // audible returns all that a site may hold as a peer's record. What it heard from an earlier
 // incarnation may be merged with what it hears from this one, which allows more than the store does.
-func (m *search) audible(s state, me, peer outcome.Site) (heard []agreement.Record) {
-	for _, old := range append([]agreement.Record{{}}, m.lists[s.sites[me].stale[peer]]...) {
+func (m *search) audible(s state, me, peer outcome.Site) (heard []paxos.Record) {
+	for _, old := range append([]paxos.Record{{}}, m.lists[s.sites[me].stale[peer]]...) {
 		heard = append(heard, old)
 		for _, r := range m.lists[s.sites[peer].sent] {
 			heard = append(heard, old.Merge(r))
@@ -144,7 +144,7 @@ func (m *search) claim(s state, me outcome.Site) {
 		if peer == me || s.sites[me].admitted.Has(peer) || s.sites[peer].standing == claiming {
 			continue
 		}
-		for _, heard := range append([]agreement.Record{{}}, m.lists[s.sites[peer].stale[me]]...) {
+		for _, heard := range append([]paxos.Record{{}}, m.lists[s.sites[peer].stale[me]]...) {
 			next := s
 			at, witness := &next.sites[me], &next.sites[peer]
 			if m.Flaw != OldIncarnation {
@@ -165,7 +165,7 @@ func (m *search) claim(s state, me outcome.Site) {
 	}
 }
 
-func (m *search) holdsAnything(at site, heard agreement.Record) bool {
+func (m *search) holdsAnything(at site, heard paxos.Record) bool {
 	switch at.standing {
 	case voting:
 		return m.last(at.sent).Binding() || heard.Binding() && m.Flaw != HeardIsNothing

@@ -1,6 +1,6 @@
 // Package model searches every order of events in one slot's agreement, within a bound.
 //
-// Offers, promises, votes and decisions are made by the production agreement.Slot. Forgetting, the
+// Offers, promises, votes and decisions are made by the production paxos.Slot. Forgetting, the
 // clean-up floor, the freshness question and leases are restated here from the store's rules, and
 // the simulator checks the store's own code for them.
 //
@@ -13,8 +13,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/store/paxos"
 )
 
 // The slot's possible outcomes. Two that differ only in the mark of a pause count as two digests.
@@ -56,20 +56,20 @@ type recordSet uint16
 
 // library interns lists of records, which keeps a state small.
 type library struct {
-	lists [][]agreement.Record
+	lists [][]paxos.Record
 	next  map[extension]recordSet
 }
 
 type extension struct {
 	set    recordSet
-	record agreement.Record
+	record paxos.Record
 }
 
 func newLibrary() *library {
-	return &library{lists: [][]agreement.Record{nil}, next: map[extension]recordSet{}}
+	return &library{lists: [][]paxos.Record{nil}, next: map[extension]recordSet{}}
 }
 
-func (l *library) with(set recordSet, r agreement.Record) recordSet {
+func (l *library) with(set recordSet, r paxos.Record) recordSet {
 	id, ok := l.next[extension{set, r}]
 	if !ok {
 		if id = recordSet(len(l.lists)); id == 0 {
@@ -83,9 +83,9 @@ func (l *library) with(set recordSet, r agreement.Record) recordSet {
 
 // publish adds a site's new record. Earlier records take on its offer, and so lose their order with
 // it: that allows more than reality does, and merges many states.
-func (l *library) publish(set recordSet, r agreement.Record) (out recordSet) {
+func (l *library) publish(set recordSet, r paxos.Record) (out recordSet) {
 	if r.Offered() {
-		out = l.with(out, agreement.Record{Offer: r.Offer})
+		out = l.with(out, paxos.Record{Offer: r.Offer})
 	}
 	for _, earlier := range append(slices.Clip(l.lists[set]), r) {
 		if earlier.Offer = r.Offer; earlier != l.last(out) {
@@ -95,15 +95,15 @@ func (l *library) publish(set recordSet, r agreement.Record) (out recordSet) {
 	return out
 }
 
-func (l *library) last(set recordSet) agreement.Record {
+func (l *library) last(set recordSet) paxos.Record {
 	if set == 0 {
-		return agreement.Record{}
+		return paxos.Record{}
 	}
 	return l.lists[set][len(l.lists[set])-1]
 }
 
-func describe(r agreement.Record) string {
-	ballot := func(b agreement.Ballot) string { return fmt.Sprintf("%d.%d", b.Round(), b.Leader()) }
+func describe(r paxos.Record) string {
+	ballot := func(b paxos.Ballot) string { return fmt.Sprintf("%d.%d", b.Round(), b.Leader()) }
 	text := "promised " + ballot(r.Promised)
 	if r.Offered() {
 		text += ", offered " + name(r.Offer)

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/operator/local"
 )
 
 // New writes a configuration with the given http block into dir. It does not start the process.
@@ -40,7 +40,7 @@ func New(dir string, workers int, http string) (*local.Process, error) {
 func Shipped(checkout, listen, packager, backup string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(checkout, "deploy", "nginx", "lockstep.conf"))
 	return strings.NewReplacer(
-		"listen 80;", "listen "+listen+";", "127.0.0.1:8040", packager, "127.0.0.1:8050", backup, "/var/cache/nginx/", "",
+		"listen 80 ", "listen "+listen+" ", "127.0.0.1:8040", packager, "127.0.0.1:8050", backup, "/var/cache/nginx/", "",
 	).Replace(string(text)), err
 }
 

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/local"
+	"lockstep/internal/operator/local"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )
@@ -88,7 +88,7 @@ func TestPlayersCrossARealGap(t *testing.T) {
 	t.Parallel()
 	h := open(t, false)
 	h.awaitSlots(settled)
-	h.seat(h.Viewers(0), audience.Players...)
+	h.seat(h.Viewers(0), atGaps...)
 	lost := h.drop(300*time.Millisecond, local.SiteNames[:]...)
 	h.watchThrough(lost + 2)
 	h.leave(h.crossed(1))

@@ -31,6 +31,19 @@ async function drop(...sites) {
   await page.getByRole("button", { name: "Drop input" }).click();
 }
 
+/** @param {string} site @param {string} [warning] */
+async function kill(site, warning) {
+  await page.getByRole("button", { name: `Kill ${site}` }).click();
+  await see("dialog[open]", warning);
+  await page.getByRole("dialog").getByRole("button", { name: "Kill" }).click();
+}
+
+/** @param {string} selector */
+const isInView = (selector) => page.locator(selector).evaluate((e) => {
+  const { left, top, height } = e.getBoundingClientRect();
+  return e.contains(document.elementFromPoint(left + 2, top + height / 2));
+});
+
 try {
   await page.goto(url);
   await see("#counts", `${channels} ok`);
@@ -45,10 +58,19 @@ try {
   await drop("brennan-point");
   await see("#why", "published as encoded at ashford and coralline (frames missing at brennan-point)");
 
-  await page.getByRole("button", { name: "Kill ashford" }).click();
+  // Kill asks first, and Enter alone says no.
+  let kills = 0;
+  page.on("request", (r) => r.url().includes("/kill") && kills++);
+  await page.getByRole("button", { name: "Kill coralline" }).click();
+  await see("dialog[open]", "Kill coralline?");
+  await page.keyboard.press("Enter");
+  await kill("ashford");
   await see(".place.down", "ashford");
   await see("#counts", `${channels} degraded`);
+  assert.equal(kills, 1);
+  await see("#reasons", "degraded: 2 of 3 sites vote");
   await see("#strip .unknown");
+  await see("#incidents .degraded", "ashford-store-1");
   await seePlaying();
   await page.getByRole("button", { name: "Start ashford" }).click();
   await see("#counts", `${channels} ok`);
@@ -56,7 +78,7 @@ try {
   await seePlaying();
 
   await drop("ashford", "brennan-point", "coralline");
-  await see(".tile.gap", "ch002");
+  await see(".tile.gap:not(.ok ~ *)", "ch002");
   await see("#why", "a gap, because no site delivered a complete copy in time");
   await seePlaying();
   await seePlaying();
@@ -64,9 +86,62 @@ try {
 
   await page.locator("#strip button:has(.absent)").last().click();
   await see("#why", "nothing from the encoder at ashford");
+
+  // The keyboard reaches a channel, and the wall is one stop for Tab.
+  for (const key of ["/", "0", "0", "7", "Enter"]) await page.keyboard.press(key);
+  await see("#name", "ch007");
+  await page.getByRole("searchbox").fill("ch01");
+  for (const key of ["ArrowDown", "ArrowRight", "Enter"]) await page.keyboard.press(key);
+  await see("#name", "ch01");
+  await page.getByRole("searchbox").clear();
+  assert.equal(await page.locator('.tile[tabindex="0"]').count(), 1);
+
+  // An incident leads back to its slot, and so does its time.
+  const incident = page.locator("#incidents .gap", { hasText: "ch002" }).first();
+  const began = await incident.locator("time").innerText();
+  await incident.click();
+  await see("#why", `${began.slice(-8)} UTC`);
+  await see("#why", "a gap, because");
+  await page.getByLabel("Go to a time").fill("yesterday");
+  await page.keyboard.press("Enter");
+  await see("#why", '"yesterday" is neither');
+  await page.getByLabel("Go to a time").fill(new Date(Date.parse(`2027-01-01T${began.slice(-8)}Z`) - 4000).toISOString().slice(11, 19));
+  await page.keyboard.press("Enter");
+  await see("#why", "waiting for copies");
+  await see("#strip .gap");
+  await page.getByRole("button", { name: "Live" }).click();
+  await see("#slots-title", "Recent slots");
+
+  // A narrow window shows the chosen channel, under the headline.
+  await page.setViewportSize({ width: 420, height: 700 });
+  await page.locator(".tile", { hasText: "ch003" }).click();
+  await see("#name", "ch003");
+  assert.ok(await isInView("#name") && await isInView("#summary"), "the channel or the headline is out of view");
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the narrow page scrolls sideways");
+  await page.setViewportSize({ width: 1600, height: 910 });
+
+  await page.getByLabel("Whose incidents").selectOption("ch003");
+  await see("#incidents", "ashford-store-1");
+  await incident.waitFor({ state: "detached" });
+
+  await page.goto(`${url}#nope`);
+  await see("#unknown", 'There is no channel "nope"');
+  assert.ok(await page.getByRole("button", { name: "Drop input" }).isHidden(), "input can be dropped on a channel that was not chosen");
+  await page.goto(`${url}#ch001`);
+  await see("#why", "ch001, slot");
+
   const overflowing = await page.locator("html, .tile > *").evaluateAll((all) => all.filter((e) => e.scrollWidth > e.clientWidth).length);
   assert.equal(overflowing, 0, "text is cut off");
   assert.ok(await page.evaluate(() => document.documentElement.scrollHeight <= innerHeight), "the wall does not fit the screen");
+
+  await kill("ashford");
+  await see(".place.down", "ashford");
+  await kill("coralline", "would pause: ashford-store-1 does not answer");
+  await see("#summary.paused", "publishing is paused");
+  await see("#mend", "start ashford-store-1");
+  assert.equal(await page.locator("#regions .ok").count(), 0, "a region is green");
+  await page.route("**/api/**", (route) => route.abort());
+  await see("#summary.down", "may have stopped");
   assert.deepEqual(complaints, []);
 } finally {
   await browser.close();

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )

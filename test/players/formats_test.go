@@ -16,7 +16,7 @@ import (
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 
-	"lockstep/internal/local"
+	"lockstep/internal/operator/local"
 	"lockstep/test/rig"
 )
 
@@ -65,7 +65,7 @@ func TestManifestsAsServed(t *testing.T) {
 		if schema == "" {
 			t.Skipf("set %s to the path of DASH-MPD.xsd from MPEG's DASHSchema repository", schemaSetting)
 		}
-		golden, err := filepath.Glob("../../internal/manifest/testdata/*.mpd")
+		golden, err := filepath.Glob("../../internal/packager/manifest/testdata/*.mpd")
 		rig.Must(t, err)
 		mpds := map[string][]byte{}
 		for _, path := range golden {
@@ -82,6 +82,13 @@ func TestManifestsAsServed(t *testing.T) {
 			if validate(t, schema, bytes.Replace(mpd, []byte("minBufferTime"), []byte("bufferTime"), 1)) == nil {
 				t.Errorf("%s passes with a misspelt attribute too", name)
 			}
+		}
+	})
+
+	// Last, since it is slow, and the others need the gap to be in the live window.
+	t.Run("an I-frame playlist shows each slot's first picture", func(t *testing.T) {
+		for region, query := range forms {
+			rig.ExpectIFrames(t, h.folder(h.Viewers(region))+h.channel.Tracks[2].Name+"/", query)
 		}
 	})
 }

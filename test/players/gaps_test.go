@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/manifest"
+	"lockstep/internal/packager/manifest"
 	"lockstep/test/players/audience"
 )
 
@@ -29,7 +29,7 @@ const (
 // that race. So no other test runs meanwhile, and each page has a few cores.
 func TestGaps(t *testing.T) {
 	all := audience.AllTracks
-	defaults := audience.Players
+	defaults := atGaps
 	withAdvice := []audience.Player{advised(audience.HLSJS), advised(audience.ShakaHLS), advised(audience.DashJS), advised(audience.ShakaDASH)}
 	dash, sound, pictures := defaults[2:], []int{2}, []int{0, 1}
 	browser := launch(t)
@@ -55,7 +55,7 @@ func TestGaps(t *testing.T) {
 		{"joining where players start", audience.Gap{Ahead: -2, Slots: 1, Tracks: all}, defaults},
 		{"a gap at the window's start", audience.Gap{Ahead: -9, Slots: 3, Tracks: all}, defaults},
 		{"across six slots", audience.Gap{Ahead: 2, Slots: 6, Tracks: all}, []audience.Player{audience.DashJS}},
-		{"across eight slots", audience.Gap{Ahead: 2, Slots: 8, Tracks: all}, []audience.Player{audience.HLSJS, audience.ShakaHLS, audience.ShakaDASH}},
+		{"across eight slots", audience.Gap{Ahead: 2, Slots: 8, Tracks: all}, []audience.Player{audience.HLSJS, mendedShaka, audience.ShakaDASH}},
 		duringGap,
 		{"joining a silent channel", audience.Gap{Ahead: -14, Slots: 16, Tracks: all}, slices.Concat(withAdvice, dash)},
 		{"a start-over that opens on a gap", audience.Gap{Ahead: -12, Slots: 2, Tracks: all, Form: manifest.Event}, defaults},
@@ -71,9 +71,10 @@ func TestGaps(t *testing.T) {
 		{"a recording with no sound for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: sound, Form: manifest.Recording}, dash},
 		{"a recording with no pictures for a while", audience.Gap{Ahead: -12, Slots: 3, Lead: 6, Tracks: pictures, Form: manifest.Recording}, dash},
 	})
-	// After a late join dash.js waits a second longer, and Shaka, joining during a gap in HLS, may skip one more slot.
-	play(joinLate, allowances{audience.DashJS: second}, []trial{threeSlots})
-	play(joinLate, allowances{audience.DashJS: second, audience.ShakaHLS: {skip: slot}}, []trial{duringGap})
+	// After a late join dash.js waits a second longer.
+	play(joinLate, allowances{audience.DashJS: second}, []trial{threeSlots, duringGap})
+	// Shaka as released is exact with the advised settings. Without them it gets across, but its races decide what it skips.
+	play(joinAt, allowances{audience.ShakaHLS: {skip: time.Minute}}, []trial{{duringGap.name, duringGap.gap, []audience.Player{withAdvice[1], audience.ShakaHLS}}})
 	_ = playing.Wait() // trials report to t
 }
 

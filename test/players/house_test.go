@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )
@@ -33,6 +33,13 @@ func launch(t *testing.T) *audience.Browser {
 	return browser
 }
 
+// mendedShaka has default settings. As released, it skips media at one gap in fifty by a race of its own,
+// which would hide a slot that our playlists lose.
+var mendedShaka = audience.Player{Name: "shaka-hls-mended", Library: "shaka", Manifest: "master.m3u8", Mended: true}
+
+// atGaps are the players, with default settings, whose crossing of a gap is judged to the slot.
+var atGaps = []audience.Player{audience.HLSJS, mendedShaka, audience.DashJS, audience.ShakaDASH}
+
 func advised(p audience.Player) audience.Player {
 	p.Name, p.Advised = p.Name+"-advised", true
 	return p
@@ -51,12 +58,18 @@ type house struct {
 func open(t *testing.T, slate bool) *house {
 	t.Helper()
 	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
-		ch := local.ReferenceChannel(1, 0.02, c.Channels[0].Start(c.Channels[0].First))
-		ch.Tracks, ch.Slate = ch.Tracks[2:], slate
-		ch.Tracks[2].Name, ch.Tracks[2].Width, ch.Tracks[2].Height = "234p", 416, 234
-		c.Channels[0] = ch
+		c.Channels[0] = barCoded(c.Channels[0])
+		c.Channels[0].Slate = slate
 	}})
 	return &house{Cluster: c, t: t, channel: c.Config.Channels[0]}
+}
+
+// barCoded returns a channel that starts when the given one does.
+func barCoded(like *config.Channel) *config.Channel {
+	ch := local.ReferenceChannel(1, 0.02, like.Start(like.First))
+	ch.Tracks = ch.Tracks[2:]
+	ch.Tracks[2].Name, ch.Tracks[2].Width, ch.Tracks[2].Height = "234p", 416, 234
+	return ch
 }
 
 // awaitSlots waits until the first region lists the channel's first n slots.

@@ -12,7 +12,8 @@ import (
 	"lockstep/test/players/audience"
 )
 
-// TestPauses has players wait out a pause in publishing, and join on the short DASH Periods that one leaves.
+// TestPauses has players wait out a pause in publishing, and join on the short window and short DASH Periods
+// that a long one leaves.
 func TestPauses(t *testing.T) {
 	browser := launch(t)
 	var playing sync.WaitGroup
@@ -29,8 +30,9 @@ func TestPauses(t *testing.T) {
 	}
 	for _, p := range []audience.Player{advised(audience.HLSJS), advised(audience.DashJS), audience.ShakaHLS, audience.ShakaDASH} {
 		play(p, audience.Gap{Ahead: 2, Slots: 8}, 30*time.Second)
+		play(p, audience.Gap{Ahead: 2, Slots: 11}, 36*time.Second)
 	}
-	for _, p := range []audience.Player{audience.DashJS, audience.ShakaDASH} {
+	for _, p := range []audience.Player{audience.HLSJS, audience.DashJS, audience.ShakaHLS, audience.ShakaDASH} {
 		play(p, audience.Gap{Ahead: -14, Slots: 15}, 4*hiccup)
 	}
 	playing.Wait()

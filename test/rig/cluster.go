@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
 )
 
 // Options describe a test's cluster. The zero Options is one small channel at three sites and in four regions.
@@ -29,7 +29,8 @@ type Cluster struct {
 	File string
 	Port int // the first of its local.Ports ports; the nodes take the lowest
 
-	t testing.TB
+	t    testing.TB
+	made time.Time
 }
 
 // Ports returns the first of local.Ports ports that are the test's own.
@@ -45,8 +46,7 @@ func Ports(t testing.TB) int {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := New(t, options)
-	Must(t, c.Processes.Start())
-	c.AwaitLive()
+	c.Begin()
 	return c
 }
 
@@ -54,7 +54,7 @@ func Start(t testing.TB, options Options) *Cluster {
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	Binary(t) // before the channels' start is fixed
-	c := &Cluster{Dir: t.TempDir(), Port: Ports(t), t: t}
+	c := &Cluster{Dir: t.TempDir(), Port: Ports(t), t: t, made: time.Now()}
 	c.File = local.FileIn(c.Dir)
 	channels := cmp.Or(options.Channels, 1)
 	generated, err := local.Generate(local.Plan{

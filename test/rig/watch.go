@@ -6,10 +6,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"lockstep/internal/config"
-	"lockstep/internal/judge"
-	"lockstep/internal/judge/watch"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/verify/judge"
+	"lockstep/internal/verify/judge/watch"
 )
 
 // Watch starts to follow every playlist of cfg in every region, and to read every segment from every

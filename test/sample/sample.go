@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"lockstep/internal/cmaf"
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
 )
 
 // MaxSize is the most bytes of frames that a Segment holds.
@@ -47,13 +47,14 @@ func (s Segment) Chunks(n int) [][]byte {
 	frameSize := max(s.Size/frames, 1)
 	data := noise()[rand.New(rand.NewPCG(s.Seed, uint64(s.Slot))).IntN(MaxSize):]
 
+	isSound := s.Track.Kind == config.Audio
 	chunks := make([][]byte, n)
 	chunks[0] = cmaf.AppendSegmentType(nil)
 	for i := range chunks {
 		from, to := frames*i/n, frames*(i+1)/n
 		chunks[i] = cmaf.AppendChunkHeader(chunks[i], cmaf.Chunk{
-			Sequence: uint32(s.Slot), DecodeTime: grid.DecodeTime(first + int64(from)), SampleDuration: grid.FrameTicks,
-			Sizes: slices.Repeat([]uint32{uint32(frameSize)}, to-from), FirstIsSync: i == 0,
+			Sequence: uint32(first + int64(from) + 1), DecodeTime: grid.DecodeTime(first + int64(from)), SampleDuration: grid.FrameTicks,
+			Sizes: slices.Repeat([]uint32{uint32(frameSize)}, to-from), FirstIsSync: i == 0 || isSound, RestAreSync: isSound,
 		})
 		chunks[i] = append(chunks[i], data[from*frameSize:to*frameSize]...)
 	}

@@ -4,38 +4,45 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/config"
-	"lockstep/internal/feed"
-	"lockstep/internal/outcome"
-	"lockstep/internal/picture"
-	"lockstep/internal/span"
-	"lockstep/internal/timeline"
+	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/standin/feed"
+	"lockstep/internal/store/paxos"
 )
 
 // channel is the truth about one channel, which no node knows.
 type channel struct {
 	*config.Channel // as in the newest file
 
+	plan
+
 	id, fingerprint uint64
 	lead            time.Duration // from the epoch to the start of the run
 	added           time.Duration
 	streams         []feed.Stream
-	inits           [][]byte
 	tenures         [outcome.Sites]config.Tenures
 
-	fates   []span.Map[fate] // for each track
-	edges   []edge           // each rise of the newest slot listed anywhere
-	ailing  timeline.Slot    // the source's slot when two sites last had not been healthy for long
-	freed   timeline.Slot    // a store has let go of an archived segment just below, so its floor has been here
-	settled timeline.Slot    // every slot below has been found decided, archived and saved
+	fates        []span.Map[fate]                 // for each track
+	firstInits   [config.MaxTracks]outcome.Digest // of each track's first media, once a packager has named it
+	unarchivable int                              // faults that keep every region from recording it
+	made         [outcome.Sites][]made
+	sacred       [2]timeline.Slot   // a scene demands media from the first up to the second
+	edges        []edge             // each rise of the newest slot listed anywhere
+	shown        span.Map[struct{}] // by any live window
+	leftOut      span.Map[struct{}] // of short ones
+	ailing       timeline.Slot      // the source's slot when two sites last had not been healthy for long
+	freed        timeline.Slot      // a store has let go of an archived segment just below, so its floor has been here
+	settled      timeline.Slot      // every slot below has been found decided, archived and saved
 }
 
 // fate is all that has happened to one track's slot.
 type fate struct {
-	copies []*heldCopy
-	said   [outcome.Sites][outcome.Sites]saying // by one site to another
-	votes  []vote
+	copies   []*heldCopy
+	said     [outcome.Sites][outcome.Sites]saying // by one site to another
+	votes    []vote
+	promised [outcome.Sites]paxos.Ballot // the highest that each site has sent
 
 	chosen, announced bool
 	value             outcome.Decree
@@ -46,13 +53,13 @@ type fate struct {
 
 // saying is the latest record that a site has sent, and the disk that it came from.
 type saying struct {
-	agreement.Record
+	paxos.Record
 	by  *storeNode
 	era int
 }
 
 type vote struct {
-	ballot agreement.Ballot
+	ballot paxos.Ballot
 	value  outcome.Decree
 	site   outcome.Site
 }
@@ -65,13 +72,10 @@ type edge struct {
 func (w *world) addChannel(cfg *config.Channel) {
 	ch := &channel{
 		id: cfg.ID(), fingerprint: cfg.Fingerprint(), lead: w.began.Sub(cfg.Epoch), added: w.now,
-		streams: feed.Streams(cfg), fates: make([]span.Map[fate], len(cfg.Tracks)), settled: cfg.First, Channel: cfg,
+		plan: plan{soonest: config.Forever}, fates: make([]span.Map[fate], len(cfg.Tracks)), settled: cfg.First, Channel: cfg,
 	}
 	ch.configure(w.cluster)
-	for track := range cfg.Tracks {
-		ch.inits = append(ch.inits, picture.Init(cfg, track))
-	}
-	w.channels = append(w.channels, ch)
+	w.channels, w.byID[ch.id] = append(w.channels, ch), ch
 	w.tracef("%s: %d tracks, segment %v, first slot %d, now in %d, order %v", cfg.Name, len(cfg.Tracks), cfg.Duration(), cfg.First, w.liveSlot(ch), cfg.Order)
 	for i := range ch.streams {
 		w.emit(ch, i)
@@ -79,15 +83,18 @@ func (w *world) addChannel(cfg *config.Channel) {
 }
 
 func (ch *channel) configure(c *config.Cluster) {
+	if ch.Channel != nil && ch.soonest == config.Forever && len(ch.Changes) == 0 {
+		ch.unsure, ch.stale = 0, 0 // there was no plan to be unsure of, and no site is sure while a cluster starts
+	}
 	ch.Channel = c.Channel(ch.Name)
+	ch.streams, ch.soonest = feed.Streams(ch.Channel), min(ch.soonest, ch.End)
+	ch.growTracks()
 	for site := range ch.tenures {
 		ch.tenures[site] = c.Tenures(outcome.Site(site), ch.Channel)
 	}
 }
 
-func (w *world) channel(id uint64) *channel {
-	return w.channels[slices.IndexFunc(w.channels, func(ch *channel) bool { return ch.id == id })]
-}
+func (w *world) channel(id uint64) *channel { return w.byID[id] }
 
 func (w *world) liveSlot(ch *channel) timeline.Slot { return ch.Segment.Into(w.live(ch)) }
 
@@ -118,12 +125,24 @@ func (ch *channel) update(track int, from, to timeline.Slot, change func(f *fate
 	}
 }
 
-// archivedBelow returns the slot below which two regions have archived, or the only one.
+// archivedBelow returns the slot below which two archives hold everything, or the only region's does.
 func (w *world) archivedBelow(ch *channel) timeline.Slot {
 	var marks []timeline.Slot
-	for _, r := range w.regions {
-		marks = append(marks, r.below(ch))
+	for i, r := range w.regions {
+		if i > 0 && r.id == w.regions[0].id {
+			marks = append(marks, ch.First) // it is the same archive again
+		} else {
+			marks = append(marks, r.below(ch))
+		}
 	}
 	slices.Sort(marks)
 	return marks[max(0, len(marks)-2)]
+}
+
+// fingerprint is cfg.Fingerprint, which is too slow to work out for every statement.
+func (w *world) fingerprint(cfg *config.Channel) uint64 {
+	if w.prints[cfg] == 0 {
+		w.prints[cfg] = cfg.Fingerprint()
+	}
+	return w.prints[cfg]
 }

@@ -4,24 +4,19 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
-func (w *world) hasUsualInits(ch *channel) bool {
-	for track := range ch.fates {
-		if f := ch.fate(track, wire.InitSlot); f.chosen && f.value.Value != ch.initOf(track, false) {
-			return false
-		}
-	}
-	return true
-}
+// offerMargin is time enough for an offer to be synced and heard.
+const offerMargin = 500 * ms
 
 // checkGap judges the first vote for a gap by the converse of promise 4.
 func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *fate) {
-	w, segment := s.world, ch.Duration()
-	const margin = 500 * ms // for an offer to be synced and heard
+	if !ch.Carries(track, from) || from >= ch.soonest && ch.unsure != 0 {
+		return // some encoders' files may not ask for the slot
+	}
+	w, segment := s.world, ch.SegmentDuration()
 	// reachable reports whether a site and one peer have been healthy and linked for d.
 	reachable := func(site outcome.Site, n timeline.Slot, d time.Duration) bool {
 		for peer := range outcome.Site(outcome.Sites) {
@@ -37,24 +32,25 @@ func (s *storeNode) checkGap(ch *channel, track int, from, to timeline.Slot, f *
 	w.mark("gap judged")
 	for _, c := range f.copies {
 		site, age := c.at.site, w.now-c.savedAt
-		if c.savedAt == 0 || !c.intact() || !ch.Trusts(site, from) || c.init != ch.fate(track, wire.InitSlot).value.Value || age < margin {
+		if c.savedAt == 0 || !c.intact() || !ch.Trusts(site, from) || age < offerMargin {
 			continue
 		}
-		if c.lateBy < segment*3/2-margin && reachable(site, from, age+segment) && w.source.steady.lasted(w.now, age+2*segment) {
+		if c.lateBy < segment*3/2-offerMargin && reachable(site, from, age+segment) && w.source.steady.lasted(w.now, age+2*segment) {
 			avoidable(from, "%s had a copy in time", c.at.name)
 		}
 		if d := segment + 2500*ms; age > d && w.wellFor(ch, site, from, from, d) && s.healthy.lasted(w.now, d) && w.linkedFor(int(site), s.place, d) {
 			avoidable(from, "%s kept a copy, and has been within reach for %v", c.at.name, d)
 		}
 	}
-	// An encoder has one segment to rejoin. After that, a site that is well makes every slot.
-	n := to - 1
-	start := ch.Segment.Times(n)
-	if d := max(w.live(ch)-start, 0) + segment + margin; w.source.flawless.lasted(w.now, d) && start > ch.lead+w.source.highest && w.hasUsualInits(ch) {
-		for _, site := range w.sites {
-			if site.fed.lasted(w.now, d) && ch.Trusts(site.index, n) && reachable(site.index, n, d) {
-				avoidable(n, "site %d got every frame", site.index)
-			}
+	for _, site := range w.sites {
+		n := to - 1
+		d := max(w.live(ch)-ch.Segment.Times(n), 0) + segment + offerMargin
+		if w.gotEveryFrame(ch, site, n) && ch.Trusts(site.index, n) && reachable(site.index, n, d) {
+			avoidable(n, "site %d got every frame", site.index)
 		}
 	}
+	if from < ch.sacred[1] && to > ch.sacred[0] {
+		avoidable(max(from, ch.sacred[0]), "the scene leaves a way to save it")
+	}
+	s.checkKept(ch, track, from, to)
 }

@@ -3,55 +3,72 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
+
+// comeback is how long a pair of sites may take to publish again. An encoder that states nothing may be
+// about to resend any slot, so its store waits for its first upload and then for a deadline: media wins.
+func (w *world) comeback(a, b outcome.Site) time.Duration {
+	if w.sites[a].habits.NoStatements || w.sites[b].habits.NoStatements {
+		return grace + w.catchUp + w.segment()*3/2
+	}
+	return grace + w.catchUp
+}
 
 // checkLag demands promise 5 of each packager that reaches one of two healthy sites.
 func (w *world) checkLag(ch *channel) {
 	n := w.liveSlot(ch)
-	due := min(n-4, ch.End-1) // the newest slot that ended three segments ago
-	var well, paired outcome.SiteSet
-	for site := range outcome.Site(outcome.Sites) {
-		if w.source.steady.lasted(w.now, grace) && w.wellFor(ch, site, due-w.cluster.Window, config.Forever, grace) {
-			well = well.With(site)
-		}
-	}
+	due := min(n-ch.Slots(3)-1, ch.end()-1) // the newest slot that ended three segments ago
+	var paired outcome.SiteSet
 	for a := range outcome.Site(outcome.Sites) {
-		if b := (a + 1) % outcome.Sites; well.Has(a) && well.Has(b) && w.linkedFor(int(a), int(b), grace) {
+		b := (a + 1) % outcome.Sites
+		d := w.comeback(a, b)
+		well := func(site outcome.Site) bool {
+			return w.wellFor(ch, site, due-ch.Slots(w.cluster.Window+1)+1, config.Forever, d)
+		}
+		if w.source.steady.lasted(w.now, d) && w.linkedFor(int(a), int(b), d) && well(a) && well(b) {
 			paired = paired.With(a).With(b)
 		}
 	}
+	siteDown, grace := paired != 1<<outcome.Sites-1, grace+w.catchUp
 	if paired == 0 {
 		ch.ailing = max(ch.ailing, n)
+	}
+	if w.onTime {
+		paired = 1<<outcome.Sites - 1
 	}
 	for _, p := range w.packagers {
 		owed := false
 		for site := range outcome.Site(outcome.Sites) {
 			owed = owed || paired.Has(site) && w.linkedFor(p.place, int(site), grace) && p.healthy.lasted(w.now, grace)
 		}
-		if owed && due >= ch.First {
-			if w.mark("lag judged"); well != 1<<outcome.Sites-1 {
+		// A guest follows a channel only for its viewers, so it is judged by what they wait for.
+		patience := time.Second
+		if p.isGuest(ch) {
+			patience += time.Second // in which it passes over homes that are down
+		} else if owed && due >= ch.First {
+			if w.mark("lag judged"); siteDown {
 				w.mark("lag judged with a site down")
 			}
 			if at := edgeOf(p.views[ch]); at < due {
 				w.failf("late", "%s lists %s up to %d while the source is in %d; sites %03b are healthy; %s",
-					p.name, ch.Name, at, n, paired, ch.undecided(max(ch.First, due-w.cluster.Window+1), due+1))
+					p.name, ch.Name, at, n, paired, ch.undecided(max(ch.First, due-ch.Slots(w.cluster.Window+1)+2), due+1))
 			}
-			if v := p.views[ch]; !v.RunKnown {
+			if v := p.views[ch]; !v.PeriodKnown {
 				w.failf("late in DASH", "%s lists %s from %d, and does not know where that Period starts; sites %03b are healthy; %s",
-					p.name, ch.Name, v.Rows[0].From, paired, ch.undecided(max(ch.First, v.Rows[0].From-outcome.PauseSlots), due+1))
+					p.name, ch.Name, v.Rows[0].From, paired, ch.undecided(max(ch.First, v.Rows[0].From-ch.Slots(outcome.PauseSlots)), due+1))
 			}
 		}
 		if visit := p.waiting[ch]; visit != nil {
 			// A request waits for slots that have been voted on, and a source that went back holds those up.
 			visit.owed = visit.owed && owed && w.sourceTime() > w.source.highest
-			if visit.owed && visit.edge < due && due >= ch.First && p.mono()-visit.arrived > time.Second {
+			if visit.owed && (visit.edge < due || w.promptViewers) && due >= ch.First && p.mono()-visit.arrived > patience {
 				w.failf("late for a viewer", "%s holds a request for %s from edge %d, and the source is in %d; %s",
 					p.name, ch.Name, visit.edge, n, ch.undecided(max(ch.First, visit.edge+1), n))
 			}
-			if p.mono()-visit.arrived <= 2*ch.Duration() {
+			if p.mono()-visit.arrived <= 2*ch.SegmentDuration() {
 				continue
 			}
 			if delete(p.waiting, ch); visit.owed {
@@ -64,10 +81,10 @@ func (w *world) checkLag(ch *channel) {
 
 // checkPause allows the mark of a pause, which starts a DASH Period, only where promise 5 was not owed.
 func (w *world) checkPause(ch *channel, track int, n timeline.Slot, d outcome.Decree) {
-	if !d.Paused {
+	if !d.Marks.Has(outcome.Paused) {
 		return
 	}
-	if w.mark("paused"); n-outcome.PauseSlots > ch.ailing {
+	if w.mark("paused"); n-ch.Slots(outcome.PauseSlots) > ch.ailing {
 		w.failf("needless period", "%s %d/%d is marked as paused, and two sites have been healthy since slot %d", ch.Name, track, n, ch.ailing)
 	}
 }

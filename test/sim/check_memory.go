@@ -4,11 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/cluster/witness"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
-	"lockstep/internal/witness"
 )
 
 // memory follows what a store's disk has lost, and who could tell.
@@ -109,9 +108,19 @@ func (s *storeNode) lose(kept uint64) {
 	}
 }
 
+// unseatFrom notes that the store may have lost its votes. If another site's has too, only `recover` may help.
 func (s *storeNode) unseatFrom(t time.Duration) {
+	s.awaitSeatFrom(t)
+	s.lostVotes = true
+	s.twoForgot = s.twoForgot || slices.ContainsFunc(s.stores, func(other *storeNode) bool {
+		return other.site != s.site && other.lostVotes && !other.seated.on
+	})
+}
+
+// awaitSeatFrom notes that a move gives the store a seat. That never calls for `recover`.
+func (s *storeNode) awaitSeatFrom(t time.Duration) {
+	s.lostVotes = s.lostVotes && !s.seated.on
 	s.seated.on, s.unseat = false, max(s.unseat, t)
-	s.twoForgot = s.twoForgot || s.forgetful((s.site+1)%outcome.Sites) || s.forgetful((s.site+2)%outcome.Sites)
 }
 
 func (s *storeNode) wipe() {

@@ -2,11 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // awaitRecovery runs a healed cluster until nothing is left of its faults.
@@ -14,14 +15,15 @@ func (w *world) awaitRecovery() {
 	patience := time.Minute + w.cluster.Retention
 	var targets []timeline.Slot
 	for _, ch := range w.channels {
-		targets = append(targets, min(w.liveSlot(ch), ch.End))
+		targets = append(targets, w.liveSlot(ch))
 	}
-	for began := w.now; ; {
+	for began, excusedTo := w.now, w.now; ; {
+		w.visitGuests()
 		w.runFor(time.Second)
 		var lacking string
 		for i, target := range targets {
 			if lacking == "" {
-				lacking = w.unrecovered(w.channels[i], target)
+				lacking = w.unrecovered(w.channels[i], min(target, w.channels[i].end()))
 			}
 		}
 		if lacking == "" {
@@ -32,8 +34,43 @@ func (w *world) awaitRecovery() {
 		if waited := w.now - began; w.twoForgot && (waited == 20*time.Second || waited == 40*time.Second) {
 			w.recoverForgetful()
 		}
-		if w.now-began > patience {
+		if w.now-began < w.cluster.WaitForSite && w.awaitsRuinedCopy() {
+			excusedTo = w.now
+		}
+		if w.now-excusedTo > patience {
 			w.failf("no recovery", "%v after the last fault, %s", patience, lacking)
+		}
+	}
+}
+
+// awaitsRuinedCopy reports whether an undecided slot has copies, and none can be read. It is waited for as
+// their site would be, since the read may work again.
+func (w *world) awaitsRuinedCopy() bool {
+	for _, ch := range w.channels {
+		for _, fates := range ch.fates {
+			for _, s := range fates.Within(ch.settled, w.liveSlot(ch)) {
+				ruined := slices.ContainsFunc(s.Val.copies, func(c *heldCopy) bool { return c.ruined && !c.released })
+				if !s.Val.announced && ruined && !slices.ContainsFunc(s.Val.copies, (*heldCopy).intact) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// visitGuests has every packager follow every channel: a guest follows only what is asked for, and
+// leaves what is not used. In a crowd, some guest would otherwise have just left at every look.
+func (w *world) visitGuests() {
+	for _, p := range w.packagers {
+		for _, ch := range w.channels {
+			switch {
+			case !p.up:
+			case p.views[ch] == nil:
+				p.core.Ask(ch.Name, p.instant())
+			default:
+				p.core.Use(ch.Channel, p.instant())
+			}
 		}
 	}
 }
@@ -52,13 +89,15 @@ func (w *world) unrecovered(ch *channel, below timeline.Slot) string {
 		}
 	}
 	for i, r := range w.regions {
-		if span := w.cluster.ArchiveSpan; r.below(ch) < below/span*span {
+		if span := ch.Slots(w.cluster.ArchiveSpan); r.below(ch) < below/span*span {
 			return fmt.Sprintf("region %d has archived %s only below %d", i, ch.Name, r.below(ch))
 		}
 	}
 	for _, p := range w.packagers {
-		if v := p.views[ch]; below > ch.First && (edgeOf(v) < below-1 || !v.RunKnown) {
+		if v := p.views[ch]; below > ch.First && (edgeOf(v) < below-1 || !v.PeriodKnown) {
 			return fmt.Sprintf("%s has no whole view of %s up to %d", p.name, ch.Name, below)
+		} else if below == ch.end() && (v == nil || v.Channel.End != below) {
+			return fmt.Sprintf("%s does not know that %s has ended at %d", p.name, ch.Name, below)
 		}
 	}
 	for site := range outcome.Site(outcome.Sites) {
@@ -70,7 +109,7 @@ func (w *world) unrecovered(ch *channel, below timeline.Slot) string {
 	for _, s := range w.stores {
 		for _, c := range s.media.copies {
 			// Retention goes by the store's clock. An ended channel keeps its last windows, and any file that it shares.
-			if c.ch == ch && !c.ruined && !s.misled && c.At.File != s.media.file && w.channels[0].End == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) {
+			if c.ch == ch && !c.ruined && !s.misled && c.At.File != s.media.file && w.channels[0].end() == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) {
 				return fmt.Sprintf("%s has not freed %s %d/%d", s.name, ch.Name, c.track, c.slot)
 			}
 		}
@@ -108,6 +147,9 @@ func (w *world) freeable(ch *channel) timeline.Slot {
 	floor := max(ch.First, ch.freed)
 	for _, s := range w.stores {
 		floor = max(floor, s.floors[ch])
+		if s.pressed { // only what is inside the retention comes back
+			floor = max(floor, min(w.archivedBelow(ch), w.liveSlot(ch)-ch.Segment.Into(w.cluster.Retention)))
+		}
 	}
 	return floor
 }

@@ -5,10 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
 )
 
 const unlisted timeline.Slot = math.MinInt64
@@ -35,14 +36,17 @@ func (p *packagerNode) checkView(ch *channel, v *packager.View) {
 	if now > was {
 		p.checkWindow(ch, v)
 	}
-	if now != unlisted && v.RunKnown {
+	if before := p.views[ch]; before == nil || len(v.FirstInits) != len(before.FirstInits) || now > was {
+		p.checkFirstInits(ch, v)
+	}
+	if now != unlisted && v.PeriodKnown {
 		p.checkRun(ch, v)
 	}
 	for _, seen := range slices.Backward(ch.edges) {
 		if seen.slot <= now {
 			break
 		}
-		if age := seen.at - p.born; age+age/1e6*p.monoPPM < v.FreshUntil && v.FreshUntil > 0 {
+		if p.monoAt(seen.at) < v.FreshUntil && v.FreshUntil > 0 {
 			p.failf("viewer goes back", "%s calls edge %d of %s fresh, and %d was listed at %v", p.name, now, ch.Name, seen.slot, seen.at)
 		}
 	}
@@ -58,7 +62,8 @@ func (p *packagerNode) checkView(ch *channel, v *packager.View) {
 }
 
 func (p *packagerNode) checkWindow(ch *channel, v *packager.View) {
-	first := max(ch.First, v.Edge-p.cluster.Window+1)
+	first := max(ch.First, ch.SegmentStart(v.Edge+1)-ch.Slots(p.cluster.Window))
+	first = p.checkShortWindow(ch, first, v.Edge)
 	if int64(len(v.Rows)) != v.Edge+1-first {
 		p.failf("wrong window", "%s lists %d rows of %s up to %d", p.name, len(v.Rows), ch.Name, v.Edge)
 	}
@@ -68,14 +73,34 @@ func (p *packagerNode) checkWindow(ch *channel, v *packager.View) {
 		}
 		p.checkRow(ch, row)
 		for track, choice := range row.Tracks {
-			if !choice.IsGap() && (len(v.Inits) <= track || outcome.Of(v.Inits[track]) != ch.fate(track, wire.InitSlot).value.Value) {
-				p.failf("wrong init segment", "%s lists media of %s track %d without the decided one", p.name, ch.Name, track)
+			if !choice.IsGap() && outcome.DigestOf(v.Inits.Of(track, choice.Value)) != choice.Init {
+				p.failf("wrong init segment", "%s lists media of %s track %d without the one that it names", p.name, ch.Name, track)
 			}
 		}
 	}
 }
 
+// checkFirstInits demands that init.mp4 is the init segment of a track's first media, in every region and for ever.
+func (p *packagerNode) checkFirstInits(ch *channel, v *packager.View) {
+	for track, fates := range ch.fates {
+		served := v.FirstInits[outcome.InitName{Track: track}]
+		if served == nil {
+			continue
+		}
+		p.mark("first init judged")
+		if ch.firstInits[track].IsZero() {
+			if i := slices.IndexFunc(fates, func(s span.Span[fate]) bool { return s.Val.announced && !s.Val.value.IsGap() }); i >= 0 {
+				ch.firstInits[track] = fates[i].Val.value.Init
+			}
+		}
+		if outcome.DigestOf(served) != ch.firstInits[track] {
+			p.failf("wrong init segment", "%s has another init.mp4 for %s track %d than its first media names", p.name, ch.Name, track)
+		}
+	}
+}
+
 func (p *packagerNode) checkRow(ch *channel, row outcome.Row) {
+	row = row.Padded(len(ch.fates))
 	for track, fates := range ch.fates {
 		wrong := len(row.Tracks) != len(ch.fates)
 		if from, to := fates.Hole(row.From, row.To); from < to {
@@ -95,27 +120,38 @@ func (p *packagerNode) checkRun(ch *channel, v *packager.View) {
 	hasGap := func(n timeline.Slot) (gap bool) {
 		for track := range ch.fates {
 			f := ch.fate(track, n)
-			gap = gap || !f.announced || f.value.IsGap()
+			gap = gap || !f.announced || f.value.IsGap() && !f.absent() && ch.Tracks[track].Kind != config.Text
 		}
 		return gap
 	}
 	paused := func(n timeline.Slot) (paused bool) {
 		for track := range ch.fates {
-			paused = paused || ch.fate(track, n).value.Paused
+			paused = paused || ch.fate(track, n).value.Marks.Has(outcome.Paused)
 		}
 		return paused
+	}
+	changesInit := func(n timeline.Slot) (changes bool) {
+		for track := range ch.fates {
+			this, last := ch.fate(track, n), ch.fate(track, n-1)
+			if ch.Tracks[track].Kind == config.Text {
+				changes = changes || this.absent() != last.absent()
+			} else {
+				changes = changes || this.value.Init != last.value.Init
+			}
+		}
+		return changes
 	}
 	first := v.Rows[0].From
 	if hasGap(first) {
 		return
 	}
-	for n := first - 1; n >= max(v.Run, first-100); n-- {
-		if hasGap(n) || paused(n+1) {
-			p.failf("wrong period", "%s says that %s has no gap or pause from %d to %d; see %d", p.name, ch.Name, v.Run, first, n)
+	for n := first - 1; n >= max(v.PeriodStart, first-100); n-- {
+		if hasGap(n) || paused(n+1) || changesInit(n+1) {
+			p.failf("wrong period", "%s says that %s has no gap, pause or change of init segment from %d to %d; see %d", p.name, ch.Name, v.PeriodStart, first, n)
 		}
 	}
-	if v.Run > first || v.Run < ch.First || v.Run > ch.First && !hasGap(v.Run-1) && !paused(v.Run) {
-		p.failf("wrong period", "%s says that the run of %s which reaches %d starts at %d", p.name, ch.Name, first, v.Run)
+	if v.PeriodStart > first || v.PeriodStart < ch.First || v.PeriodStart > ch.First && !hasGap(v.PeriodStart-1) && !paused(v.PeriodStart) && !changesInit(v.PeriodStart) {
+		p.failf("wrong period", "%s says that the run of %s which reaches %d starts at %d", p.name, ch.Name, first, v.PeriodStart)
 	}
 }
 

@@ -4,12 +4,13 @@ import (
 	"math/big"
 	"slices"
 
-	"lockstep/internal/agreement"
-	"lockstep/internal/feed"
-	"lockstep/internal/outcome"
-	"lockstep/internal/store/ingest"
-	"lockstep/internal/timeline"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/standin/encoder"
+	"lockstep/internal/standin/feed"
+	"lockstep/internal/store/paxos"
 )
 
 // checkSaid judges all that a store sends, whether or not it arrives.
@@ -22,23 +23,24 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 		}
 		switch m := item.Message.(type) {
 		case *wire.Part:
-			if m.Record.Binding() && m.From != wire.InitSlot && m.From < s.floors[ch] && s.now > s.flooredAt {
+			if m.Record.Binding() && m.From < s.floors[ch] && s.now > s.flooredAt {
 				s.failf("vote below the floor", "%s on slot %d, with floor %d", s.name, m.From, s.floors[ch])
 			}
 			ch.update(int(m.Track), m.From, m.To, func(f *fate, from, to timeline.Slot) { s.checkRecord(hearer, ch, int(m.Track), from, to, f, m.Record) })
 		case *wire.Outcome:
 			s.checkOutcome(ch, int(m.Track), m.From, m.To, m.Choice.Decree())
 		case *wire.Row:
+			s.checkOutcome(ch, ch.Lead(), m.From, m.To, m.Tracks[ch.Lead()].Decree())
 			for track, choice := range m.Tracks {
 				s.checkOutcome(ch, track, m.From, m.To, choice.Decree())
 				ch.update(track, m.From, m.To, func(f *fate, _, _ timeline.Slot) { f.inRow = true })
 			}
-		case *wire.Init:
-			if m.Decided {
-				s.checkOutcome(ch, int(m.Track), wire.InitSlot, wire.InitSlot+1, outcome.Decree{Value: outcome.Of(m.Bytes)})
+		case *wire.End:
+			if m.Stage == wire.EndDecided {
+				s.checkEnd(ch, m.Slot)
 			}
 		case *wire.Floor:
-			if archived := s.archivedBelow(ch); m.Below > archived {
+			if archived := s.archivedBelow(ch); m.Below > archived && !s.leftToOneArchive(ch, m.Below) {
 				s.failf("floor above the archives", "%s has floor %d; two regions have archived below %d", s.name, m.Below, archived)
 			}
 			if m.Below > max(ch.First, s.floors[ch]) {
@@ -50,16 +52,16 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 }
 
 // checkRecord holds a site to its word, and works out from the votes alone what has been chosen.
-func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to timeline.Slot, f *fate, r agreement.Record) {
-	if !r.Binding() {
+func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to timeline.Slot, f *fate, r paxos.Record) {
+	if !r.Binding() || f.absent() {
 		return
 	}
 	was := f.said[s.site][hearer]
 	f.said[s.site][hearer] = saying{r, s, s.era}
 	if was.by != s || was.era != s.era {
-		was.Record = agreement.Record{}
+		was.Record = paxos.Record{}
 	}
-	if r.Stage == agreement.Abstains {
+	if r.Stage == paxos.Abstains {
 		r.Offer = was.Offer // the field then names a copy to lend, which no peer counts as an offer
 		f.said[s.site][hearer].Record = r
 	}
@@ -68,12 +70,19 @@ func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to tim
 		isNew && (r.VotedIn < was.Promised || was.Voted && r.VotedIn <= was.VotedIn) {
 		s.failf("word taken back", "%s on %s %d/%d: %+v after %+v", s.name, ch.Name, track, from, r, was.Record)
 	}
+	f.promised[s.site] = max(f.promised[s.site], r.Promised)
 	cast := vote{r.VotedIn, r.Vote, s.site}
 	if !isNew || slices.Contains(f.votes, cast) {
 		return
 	}
-	if !r.Vote.IsGap() && from != wire.InitSlot && !f.savedAt(r.Vote.Value).Has(s.site) {
+	if !f.backs((s.site+1)%outcome.Sites, cast, s.amnesia) && !f.backs((s.site+2)%outcome.Sites, cast, s.amnesia) {
+		s.failf("vote without a promise", "%s on %s %d/%d in ballot %d", s.name, ch.Name, track, from, r.VotedIn)
+	}
+	if !r.Vote.IsGap() && !f.savedAt(r.Vote.Value).Has(s.site) {
 		s.failf("vote without the bytes", "%s on %s %d/%d", s.name, ch.Name, track, from)
+	}
+	if cfg := s.loaded.Channel(ch.Name); !r.Vote.IsGap() && cfg != nil && s.core.Init(cfg, track, r.Vote.Init) == nil {
+		s.failf("vote without the init segment", "%s on %s %d/%d", s.name, ch.Name, track, from)
 	}
 	if r.Vote.IsGap() && !f.gapVoted {
 		f.gapVoted = true
@@ -81,34 +90,59 @@ func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to tim
 	}
 	for _, other := range f.votes {
 		if other.ballot == r.VotedIn && other.site != s.site && !s.amnesia {
-			if other.value != r.Vote || f.chosen && f.value != r.Vote {
+			if other.value != r.Vote || f.chosen && voted(f.value) != r.Vote {
 				s.failf("two outcomes", "%s %d/%d: votes %+v, then %s in %d", ch.Name, track, from, f.votes, short(r.Vote), r.VotedIn)
 			}
-			f.chosen, f.value = true, r.Vote
+			if !f.announced {
+				f.value = r.Vote
+			}
+			f.chosen = true
 		}
 	}
 	f.votes = append(slices.Clip(f.votes), cast)
 }
 
+// backs reports whether a site's promise leaves room for another's vote: it has promised that ballot, and
+// the latest earlier vote of the two, if there is one, is for the same value. Old disks excuse the second half.
+func (f *fate) backs(site outcome.Site, cast vote, amnesia bool) bool {
+	var latest *vote
+	for i, v := range f.votes {
+		if v.ballot == cast.ballot {
+			return true // it only joins that vote
+		}
+		if ofTheTwo := v.site == site || v.site == cast.site; ofTheTwo && v.ballot < cast.ballot && (latest == nil || v.ballot > latest.ballot) {
+			latest = &f.votes[i]
+		}
+	}
+	return f.promised[site] >= cast.ballot && (latest == nil || latest.value == cast.value || amnesia)
+}
+
 // checkOutcome judges an announcement, which any packager would list.
 func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot, v outcome.Decree) {
+	if track == ch.Lead() {
+		defer s.checkTurnsOnce(ch)
+		defer ch.noteLadder(from, to, v.Marks)
+	}
 	ch.update(track, from, to, func(f *fate, from, to timeline.Slot) {
-		if s.recovered && !f.listed && from != wire.InitSlot && f.value != v {
+		if f.absent() {
+			return
+		}
+		if s.recovered && !f.listed && f.value != v {
 			f.announced = false // recover keeps what a packager could have listed, and no more
 		}
-		if (f.announced || f.chosen && !s.amnesia) && f.value != v {
+		if f.announced && f.value != v || f.chosen && !s.amnesia && voted(f.value) != voted(v) {
 			s.failf("two outcomes", "%s %d/%d: %s announces %s after %s", ch.Name, track, from, s.name, short(v), short(f.value))
 		}
 		if f.announced {
 			return
 		}
-		f.announced, f.chosen, f.value = true, true, v
+		if f.announced, f.chosen, f.value = true, true, v; track == ch.Lead() {
+			s.checkLadder(ch, from, to, v.Marks)
+		}
+		s.checkSkipped(ch, to-1, v)
 		switch {
-		case from == wire.InitSlot && v.IsGap():
-			s.failf("gap for an init segment", "%s track %d", ch.Name, track)
-		case from == wire.InitSlot:
-		case from < ch.First || to > ch.End:
-			s.failf("slot outside the channel", "%s announces [%d, %d) of [%d, %d)", s.name, from, to, ch.First, ch.End)
+		case from < ch.First || ch.ended != 0 && to > ch.ended:
+			s.failf("slot outside the channel", "%s announces [%d, %d) of [%d, %d)", s.name, from, to, ch.First, ch.ended)
 		case v.IsGap():
 			s.mark("gap")
 		default:
@@ -121,8 +155,7 @@ func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot,
 
 // checkRows notes what has reached a packager, which no `recover` may change. A row that was still on
 // its way when one did change it is a second outcome.
-func (p *packagerNode) checkRows(envelope []byte) {
-	_, items, _ := wire.Open(envelope)
+func (p *packagerNode) checkRows(items []wire.Item) {
 	for _, item := range items {
 		row, ok := item.Message.(*wire.Row)
 		if ch := p.channel(item.ID); ok && item.Fingerprint == ch.fingerprint {
@@ -153,22 +186,10 @@ func (w *world) checkSaved(ch *channel, track int, n timeline.Slot, f *fate) {
 	if sites := f.savedAt(f.value.Value); !several(sites) {
 		w.failf("listed but not saved", "%s %d/%d is at sites %03b", ch.Name, track, n, sites)
 	}
-	init := ch.fate(track, wire.InitSlot)
 	if !slices.ContainsFunc(f.copies, func(c *heldCopy) bool {
-		return c.Value == f.value.Value && !c.init.IsGap() && (c.init == init.value.Value || !init.chosen) && ch.Trusts(c.at.site, n)
+		return c.Value == f.value.Value && c.init == c.Init && ch.Trusts(c.at.site, n)
 	}) {
-		w.failf("wrong pictures", "%s %d/%d was made by no trusted encoder with the track's init segment", ch.Name, track, n)
-	}
-}
-
-func (w *world) checkReleased(c *heldCopy) {
-	w.mark("copy freed")
-	f := c.ch.fate(c.track, c.slot)
-	if f.value.Value == c.Value && !c.ruined && !c.disowned && c.slot < w.archivedBelow(c.ch) {
-		c.ch.freed = max(c.ch.freed, c.slot+1)
-	}
-	if f.announced && f.value.Value == c.Value && c.slot >= w.archivedBelow(c.ch) && !several(f.savedAt(c.Value)) {
-		w.failf("freed too soon", "%s deletes %s %d/%d, which two regions have not archived", c.at.name, c.ch.Name, c.track, c.slot)
+		w.failf("wrong pictures", "%s %d/%d was made by no trusted encoder with that init segment", ch.Name, track, n)
 	}
 }
 
@@ -194,7 +215,7 @@ func (r *request) checkFrames(c ingest.Copy) {
 			}
 		}
 	}
-	if !slices.Equal(r.part.Tokens, want) || c.Frames != int64(len(want)) {
-		r.to.failf("wrong frames", "%s %d/%d at %s has %d frames %v; want %v", ch.Name, r.ref.Track, c.Slot, r.to.name, c.Frames, r.part.Tokens, want)
+	if tokens := r.part.BodyOf(c.Slot).(*encoder.Frames).Tokens; !slices.Equal(tokens, want) || c.Frames != int64(len(want)) {
+		r.to.failf("wrong frames", "%s %d/%d at %s has %d frames %v; want %v", ch.Name, r.ref.Track, c.Slot, r.to.name, c.Frames, tokens, want)
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // wrap is the time between two wraps of the timestamps, to a nanosecond.
@@ -19,6 +19,7 @@ type habits struct {
 	tick    time.Duration // how often stores and packagers get to run their timers
 	minPart int
 	leases  bool
+	ordered bool          // links are connections; otherwise they lose, repeat and reorder single envelopes
 	asking  time.Duration // the longest that a viewer waits between requests
 	cunning float64       // the share of faults that wait for a bad moment
 }
@@ -28,6 +29,7 @@ func (w *world) drawCluster() *config.Cluster {
 	w.habits = habits{
 		sync: pick(d, ms, 5*ms, 30*ms), tick: pick(d, 20*ms, 40*ms, 50*ms), minPart: pick(d, 400, 1<<20),
 		leases: d.chance(0.8), asking: pick(d, 300*ms, 2*time.Second, 6*time.Second), cunning: pick(d, 0, 0.5, 1),
+		ordered: d.chance(0.6),
 	}
 	// Any date up to 2100, and often just before the timestamps wrap.
 	since := d.between(0, 130*365*24*time.Hour)
@@ -38,9 +40,11 @@ func (w *world) drawCluster() *config.Cluster {
 
 	c := &config.Cluster{
 		Window: pick[int64](d, 3, 6, 10), MaxSourceSkew: config.DefaultMaxSourceSkew,
+		WaitForSite: config.DefaultWaitForSite,
 		RepairAfter: pick(d, 100*ms, config.DefaultRepairAfter, config.DefaultRepairAfter), ArchiveSpan: pick[int64](d, 2, 5),
 	}
-	differ := pick(d, 0, 0, 0.3, 1)
+	c.Standby = newDice(w.seed, 1).chance(0.25)
+	differ := pick(d, 0, 0.3, 1, 1, 1)
 	for i := range c.Sites {
 		name := string(rune('a' + i))
 		c.Sites[i] = config.Site{
@@ -56,15 +60,16 @@ func (w *world) drawCluster() *config.Cluster {
 		name := fmt.Sprint("r", i)
 		c.Regions = append(c.Regions, config.Region{Name: name, Packagers: []config.Packager{{Name: name + "p", Region: name}}})
 	}
-	if first := &c.Regions[0]; len(c.Regions) == 1 {
-		first.Packagers = append(first.Packagers, config.Packager{Name: "r0q", Region: first.Name})
+	if first := &c.Regions[0]; len(c.Regions) == 1 { // each channel has two homes and a guest
+		first.Packagers = append(first.Packagers, config.Packager{Name: "r0q", Region: first.Name}, config.Packager{Name: "r0s", Region: first.Name})
 	}
 	segment := pick(d, ratio(2, 1), ratio(2, 1), ratio(1, 1), ratio(48, 25), ratio(1001, 500))
-	for range pick(d, 1, 1, 1, 1, 2) {
+	for range w.drawCrowd() {
 		// A channel that began before its cluster ran has a backlog of gaps.
 		start := w.began.Add(pick(d, 2*time.Second, 2*time.Second, 0, -30*time.Second, -time.Hour))
 		c.Channels = append(c.Channels, w.drawChannel(len(c.Channels), segment, start))
 	}
+	w.drawHabits(c)
 	c.Retention = segment.Times(2*c.Window) + pick(d, 0, 0, time.Minute)
 	return c
 }
@@ -77,6 +82,9 @@ func (w *world) drawChannel(number int, segment timeline.Ratio, start time.Time)
 	ch := &config.Channel{
 		Name: fmt.Sprint("ch", number), Epoch: time.Unix(0, 0), Segment: segment, Offset: pick(d, ratio(0, 1), ratio(0, 1), ratio(37, 1)),
 		End: config.Forever, Order: pick(d, [...]outcome.Site{0, 1, 2}, [...]outcome.Site{2, 0, 1}),
+	}
+	if number%2 == 1 {
+		clear(ch.Order[:]) // the stores then pass over a site whose input lags
 	}
 	if d.chance(0.6) {
 		ch.Epoch = w.began.Add(-time.Hour - d.between(0, 1000*time.Second))
@@ -110,35 +118,58 @@ func must[T any](v T, err error) T {
 
 // build makes every node of a new cluster, and starts each within a moment.
 func (w *world) build(c *config.Cluster) {
+	w.cutIntoParts(c)
+	w.addSubtitles(c)
 	w.cluster = c
-	w.tracef("%+v window %d repair %v retention %v span %d", w.habits, c.Window, c.RepairAfter, c.Retention, c.ArchiveSpan)
-	w.net = newNetwork(outcome.Sites+len(c.Regions), pick(w.dice, 40*ms, 40*ms, 40*ms, c.Channels[0].Duration()/16), w.dice)
+	w.drawLoad(c)
+	w.tracef("%+v %+v window %d repair %v retention %v span %d", w.habits, w.load, c.Window, c.RepairAfter, c.Retention, c.ArchiveSpan)
+	w.net = newNetwork(outcome.Sites+len(c.Regions), pick(w.dice, 40*ms, 40*ms, 40*ms, c.Channels[0].SegmentDuration()/16), w.dice)
 	for range w.net {
 		w.links = append(w.links, make([]spell, len(w.net)))
+		w.delayedUntil = append(w.delayedUntil, make([]time.Duration, len(w.net)))
+		w.linkFree = append(w.linkFree, make([]time.Duration, len(w.net)))
 	}
 	for i := range w.sites {
-		w.sites[i] = &site{index: outcome.Site(i), input: input{delay: w.dice.between(0, 200*ms)}}
+		w.markHabits(c.Sites[i].Encoders[0].Habits)
+		w.tracef("site %d: %+v", i, c.Sites[i].Encoders[0])
+		w.sites[i] = &site{index: outcome.Site(i), habits: c.Sites[i].Encoders[0].Habits, input: input{delay: w.dice.between(0, 200*ms)}}
 		w.sites[i].encoder = w.newEncoder(w.sites[i], c.Sites[i].Encoders[0].Name)
 	}
 	for _, s := range c.Stores() {
-		w.newStore(s)
+		w.addStore(s)
 	}
 	for i, r := range c.Regions {
-		w.regions = append(w.regions, &region{place: outcome.Sites + i, archived: map[*channel]timeline.Slot{}})
+		w.regions = append(w.regions, &region{place: outcome.Sites + i, id: w.dice.Uint64() | 1, archived: map[*channel]timeline.Slot{}})
+		var colleagues []*process
 		for _, p := range r.Packagers {
 			w.newPackager(w.regions[i], p.Name)
+			w.connect(w.processes[p.Name], slices.Concat(w.storeProcesses(), colleagues))
+			colleagues = append(colleagues, w.processes[p.Name])
 		}
 	}
 	for _, ch := range c.Channels {
 		w.addChannel(ch)
 	}
 	w.source.ppm = pick[time.Duration](w.dice, 0, 0, 300, -300)
+	if w.dice.chance(0.1) {
+		w.mark("clocks slew throughout")
+		faultNamed("clocks slew everywhere").begin(w, 0)
+	}
 	w.watch()
+}
+
+// addStore makes a store, and connects it to the other stores and the packagers.
+func (w *world) addStore(c config.Store) *storeNode {
+	peers := w.everyProcess()[outcome.Sites:]
+	s := w.newStore(c)
+	w.connect(s.process, peers)
+	return s
 }
 
 // newProcess adds a host, whose process starts once its node is built.
 func (w *world) newProcess(name string, place int) *process {
-	p := &process{world: w, name: name, place: place, file: w.cluster, monoPPM: w.dice.between(-100, 100)}
+	p := &process{world: w, name: name, place: place, file: w.cluster, connections: map[*process]*connection{}}
+	p.clock = oscillator{{ppm: w.dice.between(-100, 100)}}
 	w.processes[name] = p
 	w.after(w.dice.between(0, 300*ms), p.start)
 	return p
@@ -179,7 +210,7 @@ func (w *world) publishFile(c *config.Cluster) bool {
 	if config.CheckChange(w.cluster, c, w.began.Add(w.now)) != nil {
 		return false
 	}
-	w.cluster = c
+	c.Edition, w.cluster = w.cluster.Edition+1, c
 	for _, ch := range w.channels {
 		ch.configure(c)
 	}
@@ -190,4 +221,4 @@ func (w *world) publishFile(c *config.Cluster) bool {
 }
 
 // segment is the length of a slot, which is the same on every channel of a run.
-func (w *world) segment() time.Duration { return w.channels[0].Duration() }
+func (w *world) segment() time.Duration { return w.channels[0].SegmentDuration() }

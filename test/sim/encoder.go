@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
 
-	"lockstep/internal/encoder"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/standin/encoder"
+	"lockstep/internal/store"
 )
 
 // uploadPatience is how long past a segment's length an encoder waits for an answer.
@@ -18,7 +22,14 @@ type encoderNode struct {
 	site     *site
 	core     *encoder.Encoder
 	requests map[*encoder.Upload]*request
-	retuned  bool // it runs with other settings, so its init segments differ
+	inits    map[madeTrack]outcome.Digest // of the init segment that each track's copies need
+	stating  map[string]int               // the life of each store that has a statement waiting
+	retuned  bool                         // it runs with other settings, so its init segments differ
+}
+
+type madeTrack struct {
+	channel uint64
+	track   int
 }
 
 func (w *world) newEncoder(s *site, name string) *encoderNode {
@@ -29,12 +40,16 @@ func (w *world) newEncoder(s *site, name string) *encoderNode {
 
 func (e *encoderNode) boot() {
 	e.requests = map[*encoder.Upload]*request{}
-	e.core = encoder.New(encoder.Options{Cluster: e.settings(), Name: e.name, Send: e.upload, MinPart: e.minPart, Log: e.log.With("node", e.name)})
+	e.inits, e.stating = map[madeTrack]outcome.Digest{}, map[string]int{}
+	e.core = encoder.New(encoder.Options{
+		Cluster: e.settings(), Name: e.name, Life: uint64(e.life), Send: e.upload, State: e.state, MinPart: e.minPart, Log: e.log.With("node", e.name),
+	})
 	e.every(encoder.TickEvery, func() { e.core.Tick(e.instant()) })
 }
 
 func (e *encoderNode) die() {
 	for _, s := range e.stores {
+		s.later(e.net[e.place][e.place].delay+ms, func() { s.core.Dismiss(e.name) }) // its connection closes
 		for _, r := range slices.Clone(s.requests) {
 			if r.from == e {
 				s.later(ms, r.abort)
@@ -47,12 +62,14 @@ func (e *encoderNode) reload()                { e.core.Reconfigure(e.settings())
 func (e *encoderNode) receive(string, []byte) {}
 
 func (e *encoderNode) upload(p encoder.Part) {
-	r := e.requests[p.Upload]
+	r, made := e.requests[p.Upload], madeTrack{p.Channel.ID(), p.Track}
 	if r == nil {
-		r = &request{from: e, life: e.life, upload: p.Upload, to: e.processes[p.Store].node.(*storeNode), retuned: e.retuned}
+		r = &request{from: e, life: e.life, upload: p.Upload, to: e.processes[p.Store].node.(*storeNode), needs: e.inits[made]}
 		e.requests[p.Upload] = r
-		r.storeLife = r.to.life
-		e.later(p.Channel.Duration()+uploadPatience, func() { r.answer(encoder.NoAnswer) })
+		if r.storeLife = r.to.life; r.to.up { // its kernel resets the connection if it dies, even with the request unread
+			r.to.requests = append(r.to.requests, r)
+		}
+		e.later(p.Channel.SegmentDuration()+uploadPatience, func() { r.answer(encoder.NoAnswer) })
 	}
 	if !r.to.up || r.to.life != r.storeLife || !e.net.open(e.place, e.place) {
 		r.answer(encoder.NoAnswer)
@@ -62,18 +79,51 @@ func (e *encoderNode) upload(p encoder.Part) {
 	if p.Init && e.retuned {
 		body = retune(body)
 	}
+	if p.Init {
+		canonical, _ := cmaf.Canonical(body, p.Channel.Tracks[p.Track].Grid.Timescale, 0)
+		e.inits[made] = outcome.DigestOf(canonical)
+	}
 	r.to.later(e.net[e.place][e.place].delay, func() { r.take(p, body) })
 }
 
-// retune makes a valid init segment that differs: it has an empty box after its first.
+// retune makes an init segment that means something else: pictures of a higher level, or sound in a language.
 func retune(init []byte) []byte {
-	return slices.Insert(slices.Clone(init), int(binary.BigEndian.Uint32(init)), []byte("\x00\x00\x00\x08free")...)
+	const levelAt, languageAt, english = 7, 24, 0x15c7
+	init = slices.Clone(init)
+	if avcC := bytes.Index(init, []byte("avcC")); avcC >= 0 {
+		init[avcC+levelAt]++
+	} else {
+		binary.BigEndian.PutUint16(init[bytes.Index(init, []byte("mdhd"))+languageAt:], english)
+	}
+	return init
 }
 
-// initOf returns the init segment that a copy needs.
-func (ch *channel) initOf(track int, retuned bool) outcome.Value {
-	if retuned {
-		return outcome.Of(retune(ch.inits[track]))
+// state posts statements. As on the real connection, the next post waits for the answer to the last.
+func (e *encoderNode) state(to string, all []wire.Statement) {
+	s := e.processes[to].node.(*storeNode)
+	life, waiting := e.stating[to]
+	if !s.up || waiting && life == s.life || !e.net.open(e.place, e.place) {
+		return
 	}
-	return outcome.Of(ch.inits[track])
+	stating, asker := e.stating, e.life
+	stating[to] = s.life
+	s.later(e.net[e.place][e.place].delay, func() {
+		delete(stating, to)
+		s.spend(time.Duration(len(all)) * messageCost / 6) // a real channel has six tracks
+		s.core.Dismiss(e.name)
+		var replies []wire.Reply
+		for _, st := range all {
+			if cfg := s.loaded.Channel(s.channel(st.Channel).Name); cfg != nil && st.Fingerprint == s.fingerprint(cfg) {
+				s.intake(cfg).feeder.Yield(cfg, s.instant())
+				s.core.State(cfg, store.Stated(e.name, st), s.instant())
+				if reply, some := s.core.Reply(cfg); some {
+					replies = append(replies, reply)
+				}
+			}
+		}
+		s.spend(time.Duration(len(replies)) * messageCost / 6)
+		if e.life == asker {
+			e.later(ms/4, func() { e.core.Replied(to, replies) })
+		}
+	})
 }

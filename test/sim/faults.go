@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
 )
 
 // maxClockError and maxJump together stay within the allowed skew between a host and the source.
@@ -23,7 +23,7 @@ type activeFault struct {
 	undo func()
 }
 
-var faults = slices.Concat(processFaults, networkFaults, diskFaultKinds, clockFaults, inputFaults, operatorFaults)
+var faults = slices.Concat(processFaults, networkFaults, diskFaultKinds, clockFaults, inputFaults, operatorFaults, planFaults, groupFaults, loadFaults)
 
 // disturb starts faults for a while, at one site only if one is given.
 func (w *world) disturb(menu []fault, d time.Duration, only *outcome.Site) {

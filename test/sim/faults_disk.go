@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
 )
 
 // destroying returns a fault that loses data. Two copies survive that only at one site at a time.
@@ -16,7 +18,9 @@ func destroying(name string, begin func(s *storeNode) func()) fault {
 	}}
 }
 
-var diskFaultKinds = []fault{
+const lostGoBetween = "empty disk at the only site that both others hear"
+
+var diskFaultKinds = append(roomFaults, []fault{
 	{"slow disk", true, func(w *world, site outcome.Site) func() {
 		d, slower := &w.storeAt(site).disk, pick(w.dice, 300*ms, 2*time.Second, 6*time.Second)
 		return together(add(&d.slowVotes, pick(w.dice, 0, slower)), add(&d.slowMedia, pick(w.dice, 0, slower, slower)))
@@ -36,7 +40,7 @@ var diskFaultKinds = []fault{
 		defer s.wipe()
 		return s.kill()
 	}),
-	{"empty disk at the only site that both others hear", false, func(w *world, _ outcome.Site) func() {
+	{lostGoBetween, false, func(w *world, _ outcome.Site) func() {
 		undo := w.splitOthers(w.unlucky)
 		w.observe()
 		w.runFor(w.segment())
@@ -60,6 +64,18 @@ var diskFaultKinds = []fault{
 		s.votes.corrupt(s.dice)
 		return undo
 	}),
+	destroying("unreadable votes log", func(s *storeNode) func() {
+		undo := s.cutPower()
+		s.lose(s.stamp.Position + 1000)
+		s.amnesia = true
+		back := s.dice.between(time.Second, 15*time.Second)
+		for _, name := range slices.Sorted(maps.Keys(s.votes.names)) {
+			f := s.votes.names[name]
+			f.unreadable = true
+			s.after(back, func() { f.unreadable = false })
+		}
+		return undo
+	}),
 	destroying("corrupt media", func(s *storeNode) func() {
 		s.unseatFrom(s.now)
 		for _, c := range s.media.copies {
@@ -69,4 +85,4 @@ var diskFaultKinds = []fault{
 		}
 		return nothing
 	}),
-}
+}...)

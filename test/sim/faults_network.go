@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
 )
 
 // harm does something to the ways between a place and some others, in one direction or both.
@@ -55,7 +55,7 @@ var networkFaults = []fault{
 				}
 			}
 			flap()
-			return together(add(&r.repeat, 1), func() { r.cuts -= down })
+			return together(add(&r.flaps, 1), func() { r.cuts -= down })
 		}))
 	}},
 	{"slow and lossy links", true, func(w *world, site outcome.Site) func() {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 )
 
 // soon is a time at which a change of the cluster file may take effect.
@@ -64,48 +64,25 @@ var operatorFaults = []fault{
 		return undo
 	}},
 	changing("drain a site", func(w *world, c *config.Cluster, site outcome.Site) { c.Sites[site].DrainFrom = w.soon() }),
-	{"add a channel", false, func(w *world, _ outcome.Site) func() {
-		ch := w.drawChannel(len(w.channels), w.channels[0].Segment, w.soon())
-		if len(w.channels) > 1 || !w.publishFile(edited(w.cluster, func(c *config.Cluster) { c.Channels = append(c.Channels, ch) })) {
+	{"add a channel", false, func(w *world, _ outcome.Site) func() { return w.addChannelAt(w.soon()) }},
+	// One site may miss this file, and no more: it would not be in force.
+	{"distrust a site", false, func(w *world, site outcome.Site) func() {
+		if slices.ContainsFunc(w.stores, func(s *storeNode) bool { return s.staleFile > 0 || s.misled }) {
 			return nil
 		}
-		w.addChannel(ch)
-		for _, s := range w.stores {
-			s.misled = s.misled || s.wallError != 0 || w.source.shift != 0
-			if s.era > 0 {
-				s.unseatFrom(w.now) // it cannot know that it never voted on the channel
-			}
+		undo := each(pick(w.dice, nil, w.processesAt(int(site)), w.processesAt(int(w.anySite()))), (*process).missFiles)
+		if w.observe(); w.distrust(site, 5) {
+			w.runFor(w.dice.between(time.Second, 2*config.MinNotice))
 		}
-		return nothing
+		return undo
 	}},
-	// These two bind every host, so an operator first sees that each can take the file.
-	{"end a channel", false, whenAllReachable(changing("", func(w *world, c *config.Cluster, _ outcome.Site) {
-		ch := c.Channels[0]
-		ch.End = min(ch.End, max(ch.SlotFrom(w.soon()), ch.First+1))
-	}))},
-	{"distrust a site", false, whenAllReachable(changing("", func(w *world, c *config.Cluster, site outcome.Site) {
-		ch := c.Channels[0]
-		from := ch.SlotFrom(w.soon())
-		ch.Distrust = append(ch.Distrust, config.Distrust{Site: site, From: from, To: from + 5})
-	}))},
 }
 
 func (p *process) missFiles() (undo func()) { return together(add(&p.staleFile, 1), p.refreshFile) }
 
-func whenAllReachable(f fault) func(*world, outcome.Site) func() {
-	return func(w *world, site outcome.Site) func() {
-		if slices.ContainsFunc(w.stores, func(s *storeNode) bool { return s.staleFile > 0 || s.misled }) {
-			return nil
-		}
-		undo := f.begin(w, site)
-		w.runFor(time.Second)
-		return undo
-	}
-}
-
-// moveStore adds a store to a site, and may retire the others, once in a run.
+// moveStore adds a store to a site, and may retire the others, once for each site.
 func (w *world) moveStore(site outcome.Site) (undo func()) {
-	if slices.ContainsFunc(w.cluster.Stores(), func(s config.Store) bool { return !s.From.IsZero() }) {
+	if slices.ContainsFunc(w.cluster.Sites[site].Stores, isAdded) {
 		return nil
 	}
 	at := w.soon()
@@ -122,6 +99,21 @@ func (w *world) moveStore(site outcome.Site) (undo func()) {
 	if !w.publishFile(next) {
 		return nil
 	}
-	w.newStore(added).unseatFrom(w.now)
+	w.addStore(added).awaitSeatFrom(w.now)
+	return nothing
+}
+
+func (w *world) addChannelAt(start time.Time) (undo func()) {
+	ch := w.drawChannel(len(w.channels), w.channels[0].Joined().Segment, start)
+	if len(w.channels) > 1 || !w.publishFile(edited(w.cluster, func(c *config.Cluster) { c.Channels = append(c.Channels, ch) })) {
+		return nil
+	}
+	w.addChannel(ch)
+	for _, s := range w.stores {
+		s.misled = s.misled || s.wallError != 0 || w.source.shift != 0
+		if s.lostVotes && !s.seated.on {
+			s.unseatFrom(w.now) // it cannot know that it never voted on the channel
+		}
+	}
 	return nothing
 }

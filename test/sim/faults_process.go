@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
 )
 
 // cutPower is a kill that also takes what was not synced.

@@ -6,19 +6,21 @@ import (
 	"slices"
 	"syscall"
 
-	"lockstep/internal/store/statelog"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/disk/disktest"
 )
 
-// folder is a statelog.FS that knows what has been synced, so that a power cut can take the rest.
+// folder is a disk.Folder that knows what has been synced, so that a power cut can take the rest.
 type folder struct {
 	names, durable map[string]*file
 	failIn         int // operations until each one fails; negative for never
 }
 
 type file struct {
-	folder *folder
-	writes []extent
-	synced int // how many of the writes are durable
+	folder     *folder
+	writes     []extent
+	unreadable bool
+	synced     int // how many of the writes are durable
 }
 
 type extent struct {
@@ -41,10 +43,13 @@ func (d *folder) operate(change func()) error {
 
 func (d *folder) List() ([]string, error) { return slices.Sorted(maps.Keys(d.names)), nil }
 
-func (d *folder) ReadFile(name string) ([]byte, error) {
+func (d *folder) Open(name string) (disk.Reader, error) {
 	f := d.names[name]
 	if f == nil {
 		return nil, fs.ErrNotExist
+	}
+	if f.unreadable {
+		return nil, syscall.EIO
 	}
 	var size int64
 	for _, w := range f.writes {
@@ -54,10 +59,10 @@ func (d *folder) ReadFile(name string) ([]byte, error) {
 	for _, w := range f.writes {
 		copy(content[w.offset:], w.bytes)
 	}
-	return content, nil
+	return disktest.Bytes(content), nil
 }
 
-func (d *folder) Create(name string) (statelog.File, error) {
+func (d *folder) Create(name string) (disk.File, error) {
 	f := &file{folder: d}
 	return f, d.operate(func() { d.names[name] = f })
 }

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // spell is how long something has been true.
@@ -28,8 +28,17 @@ const grace = 5 * time.Second
 // watch judges the run's timing ten times a second.
 func (w *world) watch() {
 	w.after(100*ms, w.watch)
+	if w.ordered {
+		for _, c := range w.connections {
+			c.tend()
+		}
+	}
+	if w.trace != nil && w.crowded() {
+		w.traceQueues()
+	}
 	w.observe()
 	for _, ch := range w.channels {
+		w.noteMade(ch)
 		w.checkLag(ch)
 	}
 }
@@ -39,7 +48,7 @@ func (w *world) observe() {
 	allLinked := true
 	for a := range w.links {
 		for b := range w.links {
-			w.links[a][b].set(w.net.sound(a, b), w.now)
+			w.links[a][b].set(w.net.sound(a, b) && w.now >= max(w.delayedUntil[a][b], w.delayedUntil[b][a]), w.now)
 			allLinked = allLinked && (a >= outcome.Sites || b >= outcome.Sites || a == b || w.links[a][b].lasted(w.now, w.admission()))
 		}
 	}
@@ -50,7 +59,8 @@ func (w *world) observe() {
 	}
 	for _, s := range w.sites {
 		e := s.encoder
-		s.fed.set(e.fit() && !e.retuned && s.input.sound() && w.now >= s.lateUntil && w.links[e.place][e.place].on, w.now)
+		s.owing.set(owes(s.habits) && e.fit() && w.links[e.place][e.place].on, w.now)
+		s.fed.set(e.fit() && s.input.sound() && w.now >= s.lateUntil && w.links[e.place][e.place].on, w.now)
 	}
 	allWell := allLinked && !w.twoForgot
 	for _, s := range w.stores {
@@ -58,11 +68,21 @@ func (w *world) observe() {
 		allWell = allWell && s.healthy.lasted(w.now, w.admission())
 		// A store cannot tell uploads that are held up from a source that is behind.
 		at := w.sites[s.site]
-		s.misled = s.misled || at.input.late > 0 || at.encoder.pauses > 0 || !w.links[s.place][s.place].on || w.now < s.slowUntil
+		s.misled = s.misled || at.input.late > 0 || at.encoder.pauses+at.encoder.starved > 0 || !w.links[s.place][s.place].on || w.now < s.slowUntil
+		// With nothing to set it by, a clock that slews loses the source's time.
+		s.misled = s.misled || (s.slewing || at.encoder.slewing) && (!at.fed.on || !w.source.flawless.on || !w.feeds(s))
 		if s.misled && w.sites[s.site].fed.lasted(w.now, grace) && w.source.flawless.lasted(w.now, grace) && s.healthy.lasted(w.now, grace) && w.feeds(s) {
 			s.misled = false
 		}
 		s.timely.set(!s.misled, w.now)
+		s.configured.set(s.wrongFile == nil && s.staleFile == 0 && s.wallError.Abs() <= maxClockError, w.now)
+		if !s.healthy.on || s.misled || !s.seated.on || !allLinked {
+			w.channels[0].unsure = w.channels[0].unsure.With(s.site)
+		}
+		if s.staleFile > 0 || s.misled {
+			w.channels[0].stale = w.channels[0].stale.With(s.site)
+		}
+		s.noteAbsence()
 		s.watchWitnesses()
 	}
 	for _, s := range w.stores {
@@ -73,7 +93,7 @@ func (w *world) observe() {
 // fit reports whether a process runs, with the right file and a clock within the allowed skew.
 // A new file has a second to arrive.
 func (p *process) fit() bool {
-	return p.running() && p.wrongFile == nil && p.staleFile == 0 && p.wallError.Abs() <= maxClockError
+	return p.running() && p.starved+p.draining == 0 && p.wrongFile == nil && p.staleFile == 0 && p.wallError.Abs() <= maxClockError
 }
 
 // feeds reports whether a store gets uploads on all its channels, which tell it the source's time.
@@ -81,7 +101,7 @@ func (w *world) feeds(s *storeNode) bool {
 	for _, ch := range w.channels {
 		n := w.liveSlot(ch)
 		for _, t := range ch.tenures[s.site] {
-			if t.Store == s.name && (n < max(ch.First, t.From)+3 || n >= min(ch.End, t.To)) || !w.hasUsualInits(ch) {
+			if t.Store == s.name && (n < max(ch.First, t.From)+3 || n >= min(ch.end(), t.To)) {
 				return false
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 )
 
 // RunLong plays a channel of 30000/1001 video and 48 kHz audio for so long, frame by frame, from

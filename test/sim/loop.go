@@ -3,8 +3,6 @@ package sim
 import (
 	"math/rand/v2"
 	"time"
-
-	"lockstep/internal/minheap"
 )
 
 const ms = time.Millisecond
@@ -12,27 +10,22 @@ const ms = time.Millisecond
 // loop is the only source of time and order. Events at one instant run in the order they were made.
 type loop struct {
 	now    time.Duration // true time since the run began
-	events minheap.Heap[event]
-	made   uint64
+	events queue
 }
 
 type event struct {
 	at    time.Duration
-	order uint64
 	owner *process // nil for an event of the world itself
 	life  int
 	run   func()
 }
 
-func (e event) Before(o event) bool { return e.at < o.at || e.at == o.at && e.order < o.order }
-
 // after runs f in d, whatever has died meanwhile.
 func (l *loop) after(d time.Duration, f func()) { l.push(event{at: l.now + d, run: f}) }
 
 func (l *loop) push(e event) {
-	l.made++
-	e.order, e.at = l.made, max(e.at, l.now)
-	l.events.Push(e)
+	e.at = max(e.at, l.now)
+	l.events.push(e)
 }
 
 // runFor runs the events of the next d.
@@ -41,8 +34,8 @@ func (l *loop) runFor(d time.Duration) { l.runUntil(d, new(bool)) }
 // runUntil runs events for d, or until one has set done.
 func (l *loop) runUntil(d time.Duration, done *bool) {
 	end := l.now + max(d, 0)
-	for len(l.events) > 0 && l.events[0].at <= end {
-		e := l.events.Pop()
+	for l.events.dueBy(end) {
+		e := l.events.pop()
 		l.now = e.at
 		if e.owner == nil {
 			e.run()

@@ -4,21 +4,22 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
-	"lockstep/internal/timeline"
 )
 
 const fileEvery = 3 * time.Second
 
 // mediaLog stands in for package medialog. It keeps each copy's digest in place of its bytes.
 type mediaLog struct {
-	copies  []*heldCopy
-	file    uint32 // being written
-	rolled  time.Duration
-	offset  uint32
-	pinned  []uint32 // files with a copy that the core has yet to hear of
-	numbers uint32   // the highest file number used
+	copies            []*heldCopy
+	file              uint32 // being written
+	rolled            time.Duration
+	offset            uint32
+	written, rolledAt int64    // bytes
+	pinned            []uint32 // files with a copy that the core has yet to hear of
+	numbers           uint32   // the highest file number used
 }
 
 // heldCopy is a durable copy, and what has become of it.
@@ -33,9 +34,9 @@ type heldCopy struct {
 	ruined   bool // a fault did, or changed its bytes
 	disowned bool // a fault took the store's record of it
 
-	init    outcome.Value // the init segment that it was made for; zero if it was fetched
-	savedAt time.Duration // when the site's own upload was acknowledged; 0 if it never was
-	lateBy  time.Duration // the source's time since the slot's end, then
+	init    outcome.Digest // the init segment that it was made for; zero if it was fetched
+	savedAt time.Duration  // when the site's own upload was acknowledged; 0 if it never was
+	lateBy  time.Duration  // the source's time since the slot's end, then
 }
 
 func (c *heldCopy) intact() bool { return !c.released && !c.ruined && !c.disowned }
@@ -53,12 +54,13 @@ func (m *mediaLog) open() {
 
 // writeMedia calls durable once a copy is on the disk. Its file is safe from Release until done.
 func (s *storeNode) writeMedia(ref store.Ref, v outcome.Value, durable func(held *heldCopy, done func())) {
+	s.spend(copyCost)
 	m := &s.media
-	if s.now-m.rolled > fileEvery {
+	if isFull := s.disk.size > 0 && m.written-m.rolledAt > s.disk.size/32; isFull || s.now-m.rolled > fileEvery {
 		m.numbers++
-		m.file, m.rolled = m.numbers, s.now
+		m.file, m.rolled, m.rolledAt = m.numbers, s.now, m.written
 	}
-	m.offset++
+	m.offset, m.written = m.offset+1, m.written+int64(v.Size)
 	file := m.file
 	held := &heldCopy{
 		Copy: store.Copy{Value: v, At: store.Location{First: file, File: file, Offset: m.offset}},
@@ -78,7 +80,7 @@ func (s *storeNode) writeMedia(ref store.Ref, v outcome.Value, durable func(held
 // Release implements store.Env.
 func (s *storeNode) Release(inUse map[uint32]bool) {
 	m := &s.media
-	limit := slices.Min(append(slices.Clip(m.pinned), m.file))
+	limit := m.firstOpen()
 	var gone []*heldCopy
 	m.copies = slices.DeleteFunc(m.copies, func(c *heldCopy) bool {
 		if c.released = c.At.File < limit && !inUse[c.At.File]; c.released {
@@ -104,9 +106,8 @@ func (s *storeNode) serves(ch *channel, track int, slot timeline.Slot, v outcome
 	if !ok {
 		return false
 	}
-	i := slices.IndexFunc(s.media.copies, func(c *heldCopy) bool { return c.Copy == want })
-	if i >= 0 && !s.media.copies[i].ruined {
-		return want.Value == v
+	if s.readable(ch.fate(track, slot), want) {
+		return want.Digest == v.Digest
 	}
 	s.tracef("%s finds %d/%d corrupt", s.name, track, slot)
 	s.mark("corrupt copy found")

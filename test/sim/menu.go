@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
 )
 
 // themes are faults that are dangerous together, and that chance alone would seldom combine.
@@ -18,21 +18,39 @@ var themes = [][]string{
 	{"archive down", "every disk full", "cut off a site", "kill a region, with its disks", "old disk"},
 	{"crash loop", "input lost at two sites or all"},
 	{"kill every store", "crash loop", "kill an encoder", "input lost at two sites or all", "end a channel"},
-	{"encoder with other settings", "restart a store"},
+	{"starve every store", "starve a store", "pause every store", "input lost"},
+	{"sick site", "thin links", "connections reset", "input lost at two sites or all"},
+	{"extra time", "change of ladder or slate", "restart a store", "partial partition", "input lost"},
+	{"move to another group", "move to a store that comes late", "cut off a site", "restart a store", "empty disk"},
+	{"move that is called off", "source jumps", "wrong clock", "kill a store"},
+	{"encoder with other settings", "restart a store", "kill an encoder", "old disk"},
 }
+
+// focus names a scene, a kind of fault or "load" that every seed plays. The tests' -focus flag sets it.
+var focus string
 
 // drawMenu picks a few kinds for a round, so that over many seeds each is seen alone and with any other.
 func (w *world) drawMenu() (menu []fault) {
 	if w.dice.chance(0.3) {
 		for _, name := range pick(w.dice, themes...) {
-			menu = append(menu, faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })])
+			menu = append(menu, faultNamed(name))
 		}
-		return menu
+	} else {
+		for range pick(w.dice, 1, 2, 3, 4, 6, 10, 40) {
+			menu = append(menu, pick(w.dice, faults...))
+		}
 	}
-	for range pick(w.dice, 1, 2, 3, 4, 6, 10, 40) {
-		menu = append(menu, pick(w.dice, faults...))
+	if slices.ContainsFunc(faults, func(f fault) bool { return f.name == focus }) {
+		menu = append(menu, slices.Repeat([]fault{faultNamed(focus)}, (len(menu)+1)/2)...)
+	}
+	if len(menu) == 0 {
+		return w.drawMenu()
 	}
 	return menu
+}
+
+func faultNamed(name string) fault {
+	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
 }
 
 // ambush waits for a site's store to say something whose loss would matter.
@@ -50,7 +68,12 @@ var moments = []func(wire.Message) bool{
 		answer, ok := m.(*wire.Answer)
 		return ok && answer.Leases[0] > time.Second/2
 	},
-	func(m wire.Message) bool { _, ok := m.(*wire.Admit); return ok },
+	isMotion,
+}
+
+func isMotion(m wire.Message) bool {
+	motion, ok := m.(*wire.Motion)
+	return ok && motion.Record.Sealed()
 }
 
 func isOutcome(m wire.Message) bool { _, ok := m.(*wire.Outcome); return ok }

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/wire"
 )
 
 // route is the way from one place to another. Faults stack, so each is a count or a sum.
@@ -13,9 +13,11 @@ type route struct {
 	slower time.Duration // a random extra of up to this much, which also reorders
 	loss   int           // percent
 	repeat int           // percent
+	thin   int           // it carries less than the channels need
+	flaps  int
 }
 
-// network joins the places. It is worse than the real links, which keep order and never repeat.
+// network joins the places.
 type network [][]route
 
 func newNetwork(places int, farthest time.Duration, d dice) network {
@@ -34,10 +36,10 @@ func newNetwork(places int, farthest time.Duration, d dice) network {
 // open reports whether a connection, which needs both directions, works between two places.
 func (n network) open(a, b int) bool { return n[a][b].cuts == 0 && n[b][a].cuts == 0 }
 
-// sound reports whether no fault at all lies between two places.
-func (n network) sound(a, b int) bool {
-	return n[a][b] == route{delay: n[a][b].delay} && n[b][a] == route{delay: n[b][a].delay}
-}
+// sound reports whether a route does its job. One that only repeats envelopes does.
+func (r *route) sound() bool { return *r == route{delay: r.delay, repeat: r.repeat} }
+
+func (n network) sound(a, b int) bool { return n[a][b].sound() && n[b][a].sound() }
 
 // transit is how long one trip takes.
 func (w *world) transit(from, to int) time.Duration {
@@ -60,35 +62,51 @@ func (p *process) Send(to string, envelope []byte) {
 		s.checkSaid(peer.place, header, items)
 		s.ambush.watch(s.site, items)
 	}
-	r := &p.net[p.place][peer.place]
-	lost := !peer.up || r.cuts > 0 || p.dice.chance(float64(r.loss)/100)
-	if p.trace != nil {
-		p.traceItems(p.name, to, items, lost)
-	}
-	if lost {
-		return
-	}
-	life := p.life
+	work := time.Duration(len(items)) * messageCost
+	p.spend(work)
+	r, life := &p.net[p.place][peer.place], p.life
 	deliver := func() {
-		if (r.cuts > 0 || !p.up || p.life != life) && p.dice.chance(0.5) {
+		if !p.ordered && (r.cuts > 0 || !p.up || p.life != life) && p.dice.chance(0.5) {
 			return
 		}
 		if s, ok := p.node.(*storeNode); ok && p.life == life {
 			s.noteWitness(peer, header)
 		}
+		if reader, ok := peer.node.(*packagerNode); ok {
+			reader.checkRows(items)
+		}
+		peer.spend(work)
 		peer.node.receive(p.name, envelope)
 	}
-	peer.later(p.transit(p.place, peer.place), deliver)
-	if p.dice.chance(float64(r.repeat) / 100) {
-		peer.later(p.dice.skewed(0, 5*time.Second), deliver)
+	var sent bool
+	if p.ordered {
+		sent = p.connections[peer].send(p, len(envelope), deliver)
+	} else {
+		sent = p.sendAlone(peer, len(envelope), deliver)
+	}
+	if p.trace != nil {
+		p.traceItems(p.name, to, items, !sent)
 	}
 }
 
-// exchange is how long a request and its answer take over a connection, which resends what is lost.
-func (w *world) exchange(a, b int) time.Duration {
-	took := w.transit(a, b) + w.transit(b, a)
+// sendAlone is worse than the real links: it may lose, repeat and reorder any envelope.
+func (p *process) sendAlone(peer *process, size int, deliver func()) (sent bool) {
+	r := &p.net[p.place][peer.place]
+	if !peer.up || r.cuts > 0 || p.dice.chance(float64(r.loss)/100) {
+		return false
+	}
+	peer.later(p.carry(p.place, peer.place, size), deliver)
+	if p.dice.chance(float64(r.repeat) / 100) {
+		peer.later(p.dice.skewed(0, 5*time.Second), deliver)
+	}
+	return true
+}
+
+// exchange is how long a takes to get so many bytes of media from b over a connection, which resends what is lost.
+func (w *world) exchange(a, b int, size uint32) time.Duration {
+	took := w.carry(a, b, 200) + w.carry(b, a, int(size))
 	for w.dice.chance(float64(min(w.net[a][b].loss+w.net[b][a].loss, 90)) / 100) {
-		took += 200 * ms
+		took += retransmit
 	}
 	return took
 }

@@ -1,16 +1,21 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
-	"lockstep/internal/timeline"
 )
 
 // packagerNode hosts the production packager, with a viewer and a recorder for each channel.
 type packagerNode struct {
 	*process
+	guestIn *config.Cluster // the file by which guestOf was worked out
+	guestOf map[string]bool
+
 	region    *region
 	core      *packager.Packager
 	witnesses []byte
@@ -18,11 +23,13 @@ type packagerNode struct {
 	waiting   map[*channel]*visit
 }
 
-// region is an archive, which never fails to keep what it has taken.
+// region is an archive, which keeps what it has taken until a fault wipes it.
 type region struct {
 	place    int
 	archived map[*channel]timeline.Slot
 	outages  int
+	id       uint64
+	unfilled int // faults that keep it from taking anything, though it says who it is
 }
 
 func (r *region) below(ch *channel) timeline.Slot { return max(r.archived[ch], ch.First) }
@@ -65,7 +72,6 @@ func (p *packagerNode) die() { p.views, p.waiting = nil, nil }
 func (p *packagerNode) reload() { p.core.Reconfigure(p.settings(), p.instant()) }
 
 func (p *packagerNode) receive(from string, envelope []byte) {
-	p.checkRows(envelope)
 	now := p.instant()
 	if err := p.core.Receive(from, envelope, now); err != nil {
 		p.tracef("%s refuses an envelope from %s: %v", p.name, from, err)
@@ -73,13 +79,26 @@ func (p *packagerNode) receive(from string, envelope []byte) {
 	p.core.Flush(now)
 }
 
+// Link implements packager.Env. Every link is there from the start.
+func (p *packagerNode) Link(map[string]string) {}
+
 // Publish implements packager.Env.
 func (p *packagerNode) Publish(v packager.View) {
 	ch := p.channel(v.Channel.ID())
-	p.tracef("%s publishes %s edge %d of %d rows, fresh for %v", p.name, ch.Name, v.Edge, len(v.Rows), v.FreshUntil-p.mono())
+	if v.Role == packager.Unfollowed {
+		p.mark("a guest left")
+		delete(p.views, ch)
+		return
+	}
+	if p.trace != nil {
+		p.tracef("%s publishes %s edge %d of %d rows, fresh for %v", p.name, ch.Name, v.Edge, len(v.Rows), v.FreshUntil-p.mono())
+	}
 	p.checkView(ch, &v)
+	p.checkEndShown(ch, &v)
 	if visit := p.waiting[ch]; visit != nil && visit.arrived <= v.FreshUntil {
-		p.mark("viewer answered")
+		if p.mark("viewer answered"); v.Role == packager.Guest {
+			p.mark("viewer answered by a guest")
+		}
 		delete(p.waiting, ch)
 	}
 	p.views[ch] = &v
@@ -91,16 +110,31 @@ func (p *packagerNode) browse() {
 	ch := pick(p.dice, p.channels...)
 	v := p.views[ch]
 	switch {
-	case v == nil:
-	case p.mono() <= v.FreshUntil:
+	case v == nil && !p.isGuest(ch):
+	case v != nil && p.mono() <= v.FreshUntil:
 		p.mark("viewer answered under a lease")
 		p.checkFetchable(ch, v)
 	case p.waiting[ch] == nil:
 		p.waiting[ch] = &visit{arrived: p.mono(), edge: edgeOf(v), owed: true}
 		p.core.Ask(ch.Name, p.instant())
-		p.core.Flush(p.instant())
-		p.checkFetchable(ch, v)
+		if p.core.Flush(p.instant()); v != nil {
+			p.checkFetchable(ch, v)
+		}
 	}
+}
+
+// isGuest reports whether the packager's own file has a channel, and gives it other homes.
+func (p *packagerNode) isGuest(ch *channel) bool {
+	if p.guestIn != p.file {
+		placed := *p.file
+		placed.Place()
+		p.guestIn, p.guestOf = p.file, map[string]bool{}
+		for _, cfg := range placed.Channels {
+			homes := placed.Homes(placed.Packager(p.name).Region, cfg)
+			p.guestOf[cfg.Name] = !slices.Contains(homes[:], p.name)
+		}
+	}
+	return p.guestOf[ch.Name]
 }
 
 // fetch tries the stores that the core names.
@@ -117,7 +151,11 @@ func (p *packagerNode) fetch(ch *channel, track int, slot timeline.Slot, choice 
 // from another region.
 func (p *packagerNode) record(ch *channel) {
 	r, cfg := p.region, p.file.Channel(ch.Name)
-	if r.outages > 0 || cfg == nil {
+	if r.outages+ch.unarchivable > 0 || cfg == nil || p.isGuest(ch) {
+		return
+	}
+	if r.unfilled > 0 {
+		p.core.ArchivedIn(cfg, r.id, cfg.First)
 		return
 	}
 	for range 20 {
@@ -127,7 +165,7 @@ func (p *packagerNode) record(ch *channel) {
 			break
 		}
 	}
-	if r.below(ch) < p.core.Floor(cfg) {
+	if r.below(ch) < p.core.Floor(cfg) || slices.ContainsFunc(p.stores, func(s *storeNode) bool { return s.pressed }) {
 		for _, other := range p.regions {
 			if other.outages == 0 && other.below(ch) > r.below(ch) && p.net.open(r.place, other.place) {
 				p.mark("archive filled from another region")
@@ -135,16 +173,14 @@ func (p *packagerNode) record(ch *channel) {
 			}
 		}
 	}
-	if r.below(ch) > ch.First {
-		p.core.Archived(cfg, r.below(ch))
-	}
+	p.core.ArchivedIn(cfg, r.id, r.below(ch))
 }
 
 // nextSpan returns the end of the next span, or of a run of spans with no media, if it can be written.
 func (p *packagerNode) nextSpan(ch *channel) (to timeline.Slot, ok bool) {
-	cfg, from, span := p.file.Channel(ch.Name), p.region.below(ch), p.cluster.ArchiveSpan
-	for length := span; from < cfg.End; length *= 2 {
-		end := min((from+length)/span*span, cfg.End)
+	cfg, from, span := p.file.Channel(ch.Name), p.region.below(ch), ch.Slots(p.cluster.ArchiveSpan)
+	for length := span; from < p.core.End(cfg); length *= 2 {
+		end := min((from+length)/span*span, p.core.End(cfg))
 		rows, known := p.core.Rows(cfg, from, end)
 		if !known || end == to {
 			break

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
 )
 
 // node is a role's host code, as far as its process needs to know it.
@@ -26,21 +26,21 @@ type process struct {
 	staleFile int             // faults that keep a newer one from it
 	wrongFile func(*config.Cluster)
 
-	up      bool
-	kills   int // faults that keep it down
-	pauses  int
-	life    int // counts starts; an event made for one life never reaches the next
-	born    time.Duration
-	held    []event // what fell due during a pause
-	healthy spell
+	up         bool
+	kills      int // faults that keep it down
+	pauses     int
+	life       int // counts starts; an event made for one life never reaches the next
+	born       time.Duration
+	healthy    spell
+	configured spell // it has the right file, and a clock within the allowed skew
+	absences   []absence
+	processor
+	connections map[*process]*connection
 
 	wallError time.Duration
-	monoPPM   time.Duration // how much too fast the monotonic clock runs
-}
-
-func (p *process) mono() time.Duration {
-	age := p.now - p.born
-	return age + age/1e6*p.monoPPM
+	clock     oscillator
+	bornAt    time.Duration // its reading at this start
+	slewing   bool
 }
 
 func (p *process) instant() timeline.Instant {
@@ -79,22 +79,12 @@ func (p *process) every(period time.Duration, f func()) {
 	p.later(p.dice.between(0, period), again)
 }
 
-func (p *process) handle(e event) {
-	switch {
-	case !p.up || e.life != p.life:
-	case p.pauses > 0:
-		p.held = append(p.held, e)
-	default:
-		e.run()
-	}
-}
-
 func (p *process) start() {
 	if p.up || p.kills > 0 {
 		return
 	}
 	p.tracef("%s starts", p.name)
-	p.up, p.born = true, p.now
+	p.up, p.born, p.bornAt = true, p.now, p.clock.at(p.now)
 	p.life++
 	p.node.boot()
 }
@@ -105,7 +95,7 @@ func (p *process) crash() {
 		return
 	}
 	p.tracef("%s dies", p.name)
-	p.up, p.held = false, nil
+	p.up, p.queue, p.draining, p.busyUntil = false, nil, 0, 0
 	p.node.die()
 	p.observe()
 }
@@ -125,13 +115,7 @@ func (p *process) pause() (undo func()) {
 	p.pauses++
 	p.observe()
 	return func() {
-		if p.pauses--; p.pauses > 0 {
-			return
-		}
-		for _, e := range p.held {
-			e.at = p.now
-			p.push(e)
-		}
-		p.held = nil
+		p.pauses--
+		p.awaitBacklog()
 	}
 }

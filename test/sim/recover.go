@@ -4,12 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
 )
 
 // disaster leaves fewer than two sites that remember, so that publishing waits for an operator's
 // `lockstep recover`. Every node that knows an outcome is within reach, so none may change.
 func (w *world) disaster() {
+	if w.runFor(w.segment()); w.dice.chance(0.3) {
+		w.moveStore(w.anySite())
+	}
 	w.runFor(w.dice.between(8*time.Second, 20*time.Second))
 	a := w.anySite()
 	b := (a + 1 + outcome.Site(w.dice.IntN(2))) % outcome.Sites
@@ -39,7 +42,7 @@ func (w *world) disaster() {
 		p.node.(*storeNode).core.Recover(p.instant())
 		w.runFor(w.dice.between(0, 2*time.Second))
 	}
-	w.runFor(2 * grace)
+	w.runFor(2*grace + w.catchUp)
 	for _, p := range lost {
 		p.node.(*storeNode).seated.on = true
 	}
@@ -55,7 +58,7 @@ func (w *world) lostForGood() bool {
 	for _, ch := range w.channels {
 		for _, fates := range ch.fates {
 			for _, s := range fates.Within(ch.First, w.liveSlot(ch)) {
-				if f := &s.Val; f.announced && !f.value.IsGap() && f.intactAt(false) == 0 && s.From >= w.freeable(ch) {
+				if f := &s.Val; f.announced && !f.value.IsGap() && !slices.ContainsFunc(f.copies, f.healsFrom) && s.From >= w.freeable(ch) {
 					return true
 				}
 			}
@@ -65,11 +68,11 @@ func (w *world) lostForGood() bool {
 }
 
 // recoverForgetful is `lockstep recover`, which acts on the stores that say that they forgot. It is
-// needed when a store lost its disk while another site's new store was still to be admitted.
+// needed when a store lost its votes while one of another site was still to be admitted.
 func (w *world) recoverForgetful() {
 	for _, s := range w.stores {
 		if s.core.Status(s.instant()).Forgot {
-			w.mark("recover: a loss during a move")
+			w.mark("recover: one loss soon after another")
 			w.amnesia, w.recovered = true, true
 			w.listWhatStoresKnow()
 			s.core.Recover(s.instant())
@@ -90,4 +93,10 @@ func (w *world) listWhatStoresKnow() {
 			}
 		}
 	}
+}
+
+// healsFrom reports whether a copy is the chosen one, and its store took it. Bytes that came without
+// their init segment lie on a disk, but were never a copy.
+func (f *fate) healsFrom(c *heldCopy) bool {
+	return c.Value == f.value.Value && c.intact() && c.known()
 }

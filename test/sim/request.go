@@ -4,33 +4,31 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
-	"lockstep/internal/cmaf"
-	"lockstep/internal/encoder"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/standin/encoder"
 	"lockstep/internal/store"
-	"lockstep/internal/store/ingest"
 )
 
 var errNoRoom = errors.New("the disk takes no copy")
 
-// request is one upload, which the store's side handles as package storenode does.
+// request is one upload, which goes through the production adapter.
 type request struct {
 	from            *encoderNode
 	to              *storeNode
 	life, storeLife int
 	upload          *encoder.Upload
-	retuned         bool
+	needs           outcome.Digest // the init segment that it was made under
 
-	inspector *ingest.Inspector
-	ref       store.Ref
-	init      []byte
-	part      encoder.Part // the latest
-	keep      bool
-	refused   error
-	ended     bool // at the store
-	answered  bool
+	adapter  *ingest.Upload
+	ref      store.Ref
+	part     encoder.Part // the latest
+	saving   int          // copies
+	ended    bool         // at the store
+	answered bool
 }
 
 // answer ends the request at the encoder, once.
@@ -42,7 +40,7 @@ func (r *request) answer(status int) {
 	r.answered = true
 	e.later(ms/4, func() {
 		delete(e.requests, r.upload)
-		if status != http.StatusOK {
+		if status/100 != 2 {
 			e.tracef("%s: upload of %d/%d to %s ends with %d", e.name, r.upload.Track, r.upload.Slot, r.to.name, status)
 		}
 		e.core.Answered(r.upload, status, "", e.instant())
@@ -54,23 +52,17 @@ func (r *request) answer(status int) {
 
 // abort ends the request at the store.
 func (r *request) abort() {
+	if r.adapter != nil && !r.ended {
+		r.adapter.Abort()
+	}
 	r.ended = true
 	r.to.requests = slices.DeleteFunc(r.to.requests, func(other *request) bool { return other == r })
 }
 
 func (r *request) refuse(err error) {
 	r.abort()
-	r.to.tracef("%s refuses %d/%d: %v", r.to.name, r.ref.Track, r.ref.Slot, err)
-	switch {
-	case errors.Is(err, ingest.ErrInit), errors.Is(err, store.ErrWrongInit):
-		r.answer(http.StatusPreconditionFailed)
-	case errors.Is(err, ingest.ErrBroken), errors.Is(err, ingest.ErrMisaligned), errors.Is(err, store.ErrOutOfTime):
-		r.answer(http.StatusBadRequest)
-	case errors.Is(err, store.ErrNotMine):
-		r.answer(http.StatusNotFound)
-	default:
-		r.answer(http.StatusServiceUnavailable)
-	}
+	r.to.tracef("%s refuses %d/%d: %v", r.to.name, r.upload.Track, r.upload.Slot, err)
+	r.answer(ingest.CauseOf(err).Status)
 }
 
 // take runs at the store, for each part of the body.
@@ -79,106 +71,175 @@ func (r *request) take(p encoder.Part, body []byte) {
 	if r.ended {
 		return
 	}
-	if r.inspector == nil {
+	if r.adapter == nil {
 		r.ref = store.Ref{Channel: s.loaded.Channel(p.Channel.Name), Track: p.Track}
-		if r.ref.Channel == nil {
+		if r.ref.Channel == nil || p.Track >= len(r.ref.Channel.Tracks) {
 			r.refuse(store.ErrNotMine)
 			return
 		}
-		r.inspector, s.requests = ingest.New(&r.ref.Channel.Tracks[p.Track], r), append(s.requests, r)
+		in := s.intake(r.ref.Channel)
+		r.adapter = new(ingest.Upload)
+		r.adapter.Reset(ingest.Request{Host: requestHost{storeHost{s}, r}, Channel: r.ref.Channel, Index: p.Track, Track: in.tracks[p.Track], Feeder: &in.feeder})
 	}
 	r.part = p
-	err := r.inspector.Write(body)
+	err := r.adapter.Write(body)
 	if err == nil && p.Last {
-		err = r.inspector.Close()
+		err = r.adapter.Close()
 	}
 	if err != nil {
 		r.refuse(err)
-	} else if p.Last && p.Init {
+	} else if p.Last {
 		r.finish()
-	} else if p.Last && r.ref.Slot != p.Slot {
-		r.finish() // a copy with no frames
 	}
 	s.core.Flush(s.instant())
 }
 
+// finish answers once the adapter can. While a copy is being saved, that calls it again.
 func (r *request) finish() {
-	if r.refused != nil {
-		r.refuse(r.refused)
+	s := r.to
+	if r.ended || r.saving > 0 {
 		return
 	}
-	r.to.core.AfterSync(func() { r.answer(http.StatusOK) })
-}
-
-// PutInit implements ingest.Sink.
-func (r *request) PutInit(segment []byte, _ cmaf.Init) error {
-	return r.to.core.PutInit(r.ref.Channel, r.ref.Track, segment, r.to.instant())
-}
-
-// Init implements ingest.Sink.
-func (r *request) Init() (cmaf.Init, bool) {
-	r.init = r.to.core.Init(r.ref.Channel, r.ref.Track)
-	in, err := cmaf.ParseInit(r.init)
-	return in, err == nil
-}
-
-// Begin implements ingest.Sink.
-func (r *request) Begin(slot int64) (err error) {
-	r.ref.Slot = slot
-	if r.keep, err = r.to.core.Begin(r.ref, r.to.instant()); errors.Is(err, store.ErrInitPending) || errors.Is(err, store.ErrHalted) {
-		r.refused, err = err, nil
-	} else if r.keep && r.to.disk.full+r.to.disk.mediaFails > 0 {
-		r.keep, r.refused = false, errNoRoom
-	}
-	return err
-}
-
-// Bytes implements ingest.Sink. The simulated media log keeps only a copy's digest.
-func (r *request) Bytes([]byte) error { return nil }
-
-// Progress implements ingest.Sink.
-func (r *request) Progress(mediaTime time.Duration) error {
-	r.to.core.Progress(r.ref, mediaTime, r.to.instant())
-	return nil
-}
-
-// End implements ingest.Sink.
-func (r *request) End(c ingest.Copy) error {
-	s := r.to
-	s.tracef("%s ingests %s %d/%d: %s %s", s.name, r.ref.Channel.Name, r.ref.Track, c.Slot, c.Verdict, short(outcome.Decree{Value: c.Value}))
-	if c.Verdict == ingest.Complete && r.keep {
-		r.checkFrames(c)
-		s.writeMedia(r.ref, c.Value, func(held *heldCopy, done func()) {
-			held.init = held.ch.initOf(held.track, r.retuned)
-			r.complete(held, done, 0)
+	switch answer, ready := r.adapter.Answer(); {
+	case !ready:
+		s.later(ingest.RecheckEvery, r.finish)
+	case answer.Err != nil:
+		r.refuse(answer.Err)
+	default:
+		s.core.AfterSync(func() {
+			if s.core.Overworked(s.instant()) {
+				r.answer(http.StatusAccepted)
+			} else {
+				r.answer(http.StatusOK)
+			}
 		})
-		return nil
 	}
-	if r.refused != nil {
-		s.core.Refused(r.ref, s.instant())
-	} else if c.Verdict != ingest.Complete {
-		s.core.Short(r.ref, s.instant())
+	s.core.Flush(s.instant())
+}
+
+// intake is the adapter's state for one channel, in one life of a store.
+type intake struct {
+	feeder ingest.Feeder
+	tracks []*ingest.Track
+}
+
+func (s *storeNode) intake(ch *config.Channel) *intake {
+	in := s.intakes[ch.Name]
+	if in == nil {
+		in = new(intake)
+		s.intakes[ch.Name] = in
 	}
-	r.finish()
+	for len(in.tracks) < len(ch.Tracks) {
+		in.tracks = append(in.tracks, new(ingest.Track))
+	}
+	return in
+}
+
+func (s *storeNode) tickAdapter() {
+	for _, ch := range s.loaded.Channels {
+		in := s.intake(ch)
+		in.feeder.Tick(storeHost{s}, ch, s.loaded.MaxSourceSkew)
+		for _, track := range in.tracks {
+			track.Tick(storeHost{s}, ch)
+		}
+	}
+}
+
+// storeHost is the adapter's ingest.Host, outside any request.
+type storeHost struct{ *storeNode }
+
+func (h storeHost) Now() timeline.Instant              { return h.instant() }
+func (h storeHost) Life() ingest.Life                  { return h }
+func (storeHost) Open(store.Ref) (ingest.Draft, error) { return nil, errNoRoom }
+func (storeHost) PassOn(store.Ref) ingest.Draft        { return nil }
+
+func (h storeHost) Do(call func(ingest.Store, timeline.Instant) error) error {
+	return call(watchedCore{h.core, h.storeNode}, h.instant())
+}
+
+func (h storeHost) Dropped(ref store.Ref, err error) {
+	h.tracef("%s drops %d/%d: %v", h.name, ref.Track, ref.Slot, err)
+}
+
+// watchedCore notes what the adapter tells a store, for the trace and the checks.
+type watchedCore struct {
+	*store.Store
+	node *storeNode
+}
+
+func (c watchedCore) Short(ref store.Ref, now timeline.Instant) {
+	c.node.tracef("%s ingests %s %d/%d: short", c.node.name, ref.Channel.Name, ref.Track, ref.Slot)
+	c.Store.Short(ref, now)
+}
+
+func (c watchedCore) Complete(ref store.Ref, saved store.Copy, init []byte, now timeline.Instant) error {
+	saved.Value = c.node.weighed(saved.Value)
+	s, err := c.node, c.Store.Complete(ref, saved, init, now)
+	if err != nil {
+		return err
+	}
+	for _, held := range slices.Backward(s.media.copies) {
+		if held.At == saved.At {
+			c.AfterSync(func() { held.savedAt, held.lateBy = s.now, s.live(held.ch)-held.ch.Segment.Times(held.slot+1) })
+			break
+		}
+	}
 	return nil
 }
 
-// complete holds a copy that comes too soon for up to half a segment.
-func (r *request) complete(held *heldCopy, done func(), waited time.Duration) {
-	const again = 50 * ms
-	s := r.to
-	err := s.core.Complete(r.ref, held.Copy, r.init, s.instant())
-	early := errors.Is(err, store.ErrInitPending) || errors.Is(err, store.ErrOutOfTime)
-	if early && waited < r.ref.Channel.Duration()/2 {
-		s.later(again, func() { r.complete(held, done, waited+again) })
-		return
+type requestHost struct {
+	storeHost
+	request *request
+}
+
+func (h requestHost) Open(ref store.Ref) (ingest.Draft, error) {
+	if h.disk.full+h.disk.mediaFails > 0 {
+		return nil, errNoRoom
 	}
-	if r.refused = err; early {
-		r.refused = errors.New(err.Error()) // 503, so that it is sent again
-	} else if err == nil {
-		s.core.AfterSync(func() { held.savedAt, held.lateBy = s.now, s.live(held.ch)-held.ch.Segment.Times(held.slot+1) })
+	return &draft{request: h.request, ref: ref, unpin: func() {}, reserve: h.core.MayReserve(ref, h.instant())}, nil
+}
+
+// draft is an ingest.Draft. The simulated media log keeps only a copy's digest.
+type draft struct {
+	*request
+	ref     store.Ref // its own: the request may have gone on to the next part
+	unpin   func()
+	reserve bool
+}
+
+func (*draft) Write([]byte) error { return nil }
+func (*draft) Pause() error       { return nil }
+func (d *draft) Close()           { d.unpin() }
+
+func (d *draft) Save(c ingest.Copy, done func(store.Location, error)) {
+	s := d.to
+	s.tracef("%s ingests %s %d/%d: complete %s", s.name, d.ref.Channel.Name, d.ref.Track, c.Slot, short(outcome.Decree{Value: c.Value}))
+	d.checkFrames(c)
+	d.saving++
+	d.settle(c, func(at store.Location) {
+		done(at, nil)
+		if d.saving--; d.part.Last {
+			d.finish()
+		}
+		s.core.Flush(s.instant())
+	})
+}
+
+// settle writes a copy, unless it is a reserve that the store turns out not to need.
+func (d *draft) settle(c ingest.Copy, done func(store.Location)) {
+	s, need := d.to, store.Needed
+	if d.reserve {
+		need = s.core.NeedOf(d.ref, c.Value.Digest, s.instant())
 	}
-	r.finish()
-	done()
-	s.core.Flush(s.instant())
+	switch need {
+	case store.NotYet:
+		s.later(store.TickEvery, func() { d.settle(c, done) })
+	case store.Superseded:
+		s.later(0, func() { done(store.Location{}) })
+	case store.Needed:
+		s.writeMedia(d.ref, s.weighed(c.Value), func(held *heldCopy, unpin func()) {
+			held.init, d.unpin = d.needs, unpin
+			done(held.At)
+		})
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,7 @@ import (
 	"time"
 )
 
-const sample = 600
+const sample = 672
 
 var (
 	seeds  = flag.Uint64("seeds", sample, "how many seeds to run")
@@ -25,9 +24,12 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(-1) // a run leaves nothing behind, so collect by size alone
-	debug.SetMemoryLimit(512 << 20)
-	os.Exit(m.Run())
+	flag.StringVar(&focus, "focus", "", "a scene, a kind of fault or `load`, for every seed to play")
+	// Most runs keep almost nothing, so pages that are never touched make collections rare. Under a
+	// memory limit, the collector would never rest while a few runs of hundreds of channels overlap.
+	ballast := make([]byte, 256<<20)
+	m.Run()
+	runtime.KeepAlive(ballast)
 }
 
 func TestSeeds(t *testing.T) {
@@ -64,12 +66,16 @@ func TestSeeds(t *testing.T) {
 	}
 	// A run that never gets to a fault or a check proves nothing about it.
 	wanted := []string{"gap judged", "lag judged with a site down", "viewer answered under a lease", "copy freed", "floor", "torn write",
-		"prefetch", "paused", "corrupt copy found", "old disk left to its witnesses", "recover: two sites forgot", "recovered"}
+		"prefetch", "paused", "corrupt copy found", "old disk left to its witnesses", "recover: two sites forgot", "recovered",
+		"end decided", "a missed file is fetched", "a shorter retention deletes", "load", "connection broken", "encoder: whole segments", "encoder: no resends", "encoder: no statements", "encoder: skewed tracks", "encoder: changing inits"}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)
 	}
+	for _, s := range scenes {
+		wanted = append(wanted, "scene: "+s.name)
+	}
 	for _, mark := range wanted {
-		if reached[mark] == 0 && ran >= sample {
+		if reached[mark] == 0 && ran >= sample && focus == "" {
 			t.Errorf("no seed reached %q", mark)
 		}
 	}

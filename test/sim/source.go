@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/feed"
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/standin/feed"
 )
 
 // source is the clock that every channel's frames are stamped by.
@@ -28,12 +28,14 @@ func (w *world) live(ch *channel) time.Duration { return ch.lead + w.sourceTime(
 
 // input is the path from the source to one site. Faults stack, as on a route.
 type input struct {
-	delay   time.Duration
-	late    time.Duration // a steady extra
-	jitter  time.Duration
-	loss    int // percent
-	double  int // percent
-	dropped [2]int
+	delay      time.Duration
+	late       time.Duration // a steady extra
+	jitter     time.Duration
+	loss       int // percent
+	double     int // percent
+	dropped    [2]int
+	dropsText  int
+	dropsFirst int // of the first channel alone
 }
 
 func (in *input) sound() bool { return *in == input{delay: in.delay, double: in.double} }
@@ -67,16 +69,19 @@ func (w *world) send(f feed.Frame) {
 	frames := []feed.Frame{f}
 	for _, s := range w.sites {
 		in, e := &s.input, s.encoder
-		if !e.up || in.dropped[f.Stream] > 0 || w.dice.chance(float64(in.loss)/100) {
+		if !e.up || in.drops(w.channel(f.Channel), f.Stream) || in.dropsFirst > 0 && f.Channel == w.channels[0].id || w.dice.chance(float64(in.loss)/100) {
 			continue
 		}
 		if in.late > 0 {
 			s.lateUntil = w.now + in.late
 		}
-		deliver := func() { e.core.Receive(frames, e.instant()) }
-		e.later(in.delay+in.late+w.dice.between(0, 20*ms+in.jitter), deliver)
+		deliver := func(d time.Duration) {
+			arrives := w.now + d
+			e.later(d, func() { e.core.Receive(frames, w.now-arrives, e.instant()) })
+		}
+		deliver(in.delay + in.late + w.dice.between(0, 20*ms+in.jitter))
 		if w.dice.chance(float64(in.double) / 100) {
-			e.later(in.delay+w.dice.between(0, 500*ms), deliver)
+			deliver(in.delay + w.dice.between(0, 500*ms))
 		}
 	}
 }

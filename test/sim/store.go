@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/encoder"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/standin/encoder"
 	"lockstep/internal/store"
 	"lockstep/internal/store/statelog"
-	"lockstep/internal/timeline"
 )
 
 // storeNode hosts the production store and its votes log.
@@ -25,8 +25,11 @@ type storeNode struct {
 	writing   bool         // set by each write, for a fault that waits for one
 	media     mediaLog
 	disk      diskFaults
+	pressed   bool          // its disk has been under pressure
 	slowUntil time.Duration // when the last slow write ends
 	requests  []*request
+	intakes   map[string]*intake             // by channel
+	streams   map[store.Stream]time.Duration // when what has been sent of each arrives
 
 	traced time.Duration // its view of the source, when last traced
 
@@ -35,13 +38,18 @@ type storeNode struct {
 	timely spell // not misled
 	seated spell // it has had the chance to be admitted since it last forgot or took over a channel
 	unseat time.Duration
+
+	lostVotes bool // which is why it is not seated, if it is not
 }
 
 // diskFaults stack, as those of a route do.
 type diskFaults struct {
 	slowVotes, slowMedia  time.Duration
+	slowReads             time.Duration // of media, for peers
 	votesFail, mediaFails int
 	full, noRoomToFetch   int
+	readsFail             int   // of media that is intact
+	size                  int64 // in bytes; 0 for no limit
 }
 
 func (w *world) newStore(c config.Store) *storeNode {
@@ -67,6 +75,7 @@ func (s *storeNode) boot() {
 	}
 	s.votesLog, s.loaded = log, s.settings()
 	s.media.open()
+	s.streams = map[store.Stream]time.Duration{}
 	s.core, err = store.Open(store.Options{
 		Cluster: s.loaded, Name: s.name, Env: s, Saved: saved, Boot: s.dice.Uint64() | 1,
 		Restored: s.mustDeclare(saved), Log: s.log.With("node", s.name),
@@ -75,18 +84,15 @@ func (s *storeNode) boot() {
 		s.failf("store does not start", "%s: %v", s.name, err)
 	}
 	s.core.Flush(s.instant())
+	s.intakes = map[string]*intake{}
+	s.every(store.StateEvery, s.tickAdapter)
 	s.every(s.tick, func() {
-		s.core.SetPressure(s.disk.full > 0)
+		s.core.SetRoom(s.room())
 		if s.core.Tick(s.instant()); s.trace != nil {
 			s.traceClock()
 		}
 	})
-	s.every(60*ms, s.guess)
-	s.every(store.ScrubEvery, func() {
-		for _, held := range s.core.ToScrub(s.instant()) {
-			s.serves(s.channel(held.Channel.ID()), held.Track, held.Slot, held.Value)
-		}
-	})
+	s.keepDisk()
 }
 
 func (s *storeNode) traceClock() {
@@ -107,6 +113,7 @@ func (s *storeNode) die() {
 	}
 	for _, r := range slices.Clone(s.requests) {
 		r.answer(encoder.NoAnswer)
+		r.ended = true
 	}
 	s.requests = nil
 }
@@ -176,7 +183,7 @@ func (s *storeNode) Fetch(f store.Fetch) {
 		return
 	}
 	peer := s.processes[f.From].node.(*storeNode)
-	took := s.exchange(s.place, peer.place) + s.dice.between(0, peer.disk.slowMedia)
+	took := s.exchange(s.place, peer.place, s.unstreamed(f)) + s.dice.between(0, peer.disk.slowMedia) + peer.disk.slowReads + max(peer.busyUntil-s.now, 0)
 	if took > patience || !s.net.open(s.place, peer.place) || peer.pauses > 0 {
 		fail(patience, true)
 		return

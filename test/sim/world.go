@@ -10,13 +10,14 @@ import (
 	"io"
 	"log/slog"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
 )
 
 // Result is the end of one run.
@@ -37,6 +38,7 @@ func (v *Violation) String() string { return fmt.Sprintf("%s at %v: %s", v.Kind,
 
 type world struct {
 	loop
+	seed  uint64
 	dice  dice
 	trace io.Writer // nil for none
 	log   *slog.Logger
@@ -45,6 +47,11 @@ type world struct {
 	cluster *config.Cluster // the operator's newest file
 	net     network
 	habits
+	load
+	linkRate     int64             // bytes a second between any two places; 0 for no limit
+	linkFree     [][]time.Duration // when each link has sent all that it holds
+	delayedUntil [][]time.Duration // when the last thing that a fault held up on each link arrives
+	connections  []*connection
 
 	source    source
 	processes map[string]*process
@@ -53,14 +60,19 @@ type world struct {
 	packagers []*packagerNode
 	regions   []*region
 	channels  []*channel
+	byID      map[uint64]*channel
+	prints    map[*config.Channel]uint64 // see fingerprint
 
-	ambush    ambush
-	faults    []*activeFault
-	unlucky   outcome.Site // the one site that may lose data in this round
-	links     [][]spell    // between places
-	twoForgot bool         // two sites have waited for admission at once
-	recovered bool         // an operator has run recover after a loss during a move
-	amnesia   bool         // a vote that nobody heard of may have been lost unnoticed
+	onTime        bool   // a scene demands promise 5, whatever the sites' health
+	promptViewers bool   // a scene demands that no viewer waits for a slot which is still undecided
+	afterScene    func() // ends what a scene has left in force
+	ambush        ambush
+	faults        []*activeFault
+	unlucky       outcome.Site // the one site that may lose data in this round
+	links         [][]spell    // between places
+	twoForgot     bool         // two sites have waited for admission at once
+	recovered     bool         // an operator has run recover after a loss during a move
+	amnesia       bool         // a vote that nobody heard of may have been lost unnoticed
 
 	digest uint64
 	marks  map[string]int
@@ -70,27 +82,38 @@ type world struct {
 type site struct {
 	index     outcome.Site
 	encoder   *encoderNode
+	habits    config.Habits
 	input     input
 	lateUntil time.Duration // when the last frame that was held up arrives
+	owing     spell         // its encoder runs, resends, and tells the stores what it owes
 	fed       spell         // its encoder runs as configured, gets every frame, and reaches the stores
 }
 
 // Run plays one seed. With a trace, it writes every event there.
 func Run(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(w *world) {
-		w.build(w.drawCluster())
-		if w.dice.chance(0.02) {
+		if focus == daysOfFiles || focus == "" && seed < PartSeeds && seed%filesEvery == filesEvery-1 {
+			w.playDaysOfFiles()
+			return
+		}
+		c := w.drawCluster()
+		if s, ok := w.drawScene(); ok {
+			w.perform(s, c)
+			return
+		}
+		w.build(c)
+		if w.dice.chance(0.02) || strings.HasPrefix(focus, "recover") {
 			w.disaster()
 			return
 		}
-		for range pick(w.dice, 1, 1, 1, 1, 1, 1, 1, 2) {
+		if w.round(w.drawMenu()); w.dice.chance(0.125) && !w.crowded() {
 			w.round(w.drawMenu())
 		}
 	})
 }
 
 func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
-	w := &world{dice: newDice(seed, 0), trace: trace, processes: map[string]*process{}, marks: map[string]int{}}
+	w := &world{seed: seed, dice: newDice(seed, 0), trace: trace, processes: map[string]*process{}, byID: map[uint64]*channel{}, marks: map[string]int{}, prints: map[*config.Channel]uint64{}}
 	if w.log = slog.New(slog.DiscardHandler); trace != nil {
 		w.log = slog.New(slog.NewTextHandler(trace, nil))
 	}
@@ -170,16 +193,20 @@ func describe(m wire.Message) string {
 		}
 		return text
 	case *wire.Init:
-		return fmt.Sprintf("Init %d decided %t %s", m.Track, m.Decided, short(outcome.Decree{Value: outcome.Of(m.Bytes)}))
+		return fmt.Sprintf("Init %d %.6s", m.Track, m.Digest)
 	}
 	return fmt.Sprintf("%T %+v", m, m)
 }
 
 func short(v outcome.Decree) string {
-	if v.IsGap() {
-		return "-"
-	} else if v.Paused {
-		return v.Digest.String()[:4] + "*"
+	text := "-"
+	if !v.IsGap() {
+		text = v.Digest.String()[2:6]
 	}
-	return v.Digest.String()[:4]
+	for i, mark := range [...]outcome.Marks{outcome.Paused, outcome.Skipped, outcome.Resumes} {
+		if v.Marks.Has(mark) {
+			text += "*SR"[i : i+1]
+		}
+	}
+	return text
 }

@@ -3,14 +3,16 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"strings"
+	"time"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 )
 
 // Errors that every Store reports alike. Any other error means that the answer is not known.
@@ -39,7 +41,7 @@ type Store interface {
 	// Put makes an object of size bytes durable, or returns ErrExists and changes nothing.
 	Put(ctx context.Context, key string, size int64, body io.Reader) error
 
-	// Replace is Put over whatever is there. Only a repair may use it.
+	// Replace is Put over whatever is there. Recordings are replaced only to repair them.
 	Replace(ctx context.Context, key string, size int64, body io.Reader) error
 
 	// Settle makes durable an object that is visible, but whose writer may have died before its
@@ -49,7 +51,7 @@ type Store interface {
 	// Delete removes an object. A missing one is no error.
 	Delete(ctx context.Context, key string) error
 
-	// Sweep removes what killed writers left behind.
+	// Sweep removes what killed writers left behind, and reports whatever else keeps space from being freed.
 	Sweep(ctx context.Context) error
 }
 
@@ -58,17 +60,38 @@ func Open(archive config.Archive) (Store, error) {
 	if archive.S3 != nil {
 		return NewS3(*archive.S3)
 	}
-	return NewFolder(archive.Dir), nil
+	return Abandoning(NewFolder(archive.Dir)), nil
+}
+
+// wholeReader is a Reader that has a cheaper way than a stream to bytes which are all wanted at once.
+type wholeReader interface {
+	readWhole(ctx context.Context, key string, offset, length int64) ([]byte, error)
 }
 
 // Read returns up to length bytes from offset.
 func Read(ctx context.Context, r Reader, key string, offset, length int64) ([]byte, error) {
+	if whole, ok := r.(wholeReader); ok {
+		return whole.readWhole(ctx, key, offset, length)
+	}
 	body, err := r.Get(ctx, key, offset, length)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = body.Close() }()
 	return io.ReadAll(io.LimitReader(body, length))
+}
+
+// WriteTimeout is how long a small object may take to write.
+const WriteTimeout = time.Minute
+
+// PutFunc is a Store's Put or Replace.
+type PutFunc func(ctx context.Context, key string, size int64, body io.Reader) error
+
+// Write stores a small object.
+func Write(ctx context.Context, put PutFunc, key string, b []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
+	defer cancel()
+	return put(ctx, key, int64(len(b)), bytes.NewReader(b))
 }
 
 // checkKey keeps a key inside its store and away from the folder's own hidden files.

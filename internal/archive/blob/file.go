@@ -5,24 +5,21 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
-	"unsafe"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/spare"
 )
 
 const (
 	// directFrom is the size from which a file bypasses the page cache. Hardly any of an archive is
 	// ever read, and filling the cache with it costs more than the write itself.
 	directFrom = 256 << 10
-	chunkBytes = 1 << 20
+	chunkBytes = 2 << 20
+	// A file of up to tinyBytes takes no chunk. Many are written at once, and each would pin a whole one.
+	tinyBytes = 4 << 10
 )
 
-var chunks = sync.Pool{New: func() any {
-	b := make([]byte, chunkBytes+disk.Block)
-	skip := -uintptr(unsafe.Pointer(unsafe.SliceData(b))) % disk.Block
-	return (*[chunkBytes]byte)(b[skip:])
-}}
+var chunks = spare.New(func() *[chunkBytes]byte { return (*[chunkBytes]byte)(disk.Aligned(chunkBytes)) })
 
 // writeSynced creates a file of exactly size bytes, durable but for its name.
 func writeSynced(name string, size int64, body io.Reader) error {
@@ -33,6 +30,7 @@ func writeSynced(name string, size int64, body io.Reader) error {
 	if err = fill(file, size, body); err == nil {
 		err = file.Sync()
 	}
+	disk.Uncache(file) // so that the next small file takes the same pages
 	return errors.Join(err, file.Close())
 }
 
@@ -45,8 +43,14 @@ func fill(file *os.File, size int64, body io.Reader) error {
 		}
 		disk.BypassCache(file)
 	}
-	chunk := chunks.Get().(*[chunkBytes]byte)
-	defer chunks.Put(chunk)
+	var chunk []byte
+	if size <= tinyBytes {
+		chunk = make([]byte, size)
+	} else {
+		pooled := chunks.Get()
+		defer chunks.Put(pooled)
+		chunk = pooled[:]
+	}
 	for left := size; left > 0; left -= chunkBytes {
 		n := min(left, chunkBytes)
 		if _, err := io.ReadFull(body, chunk[:n]); err != nil {

@@ -16,7 +16,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/base/disk"
 )
 
 const (
@@ -45,8 +45,7 @@ func (f *Folder) path(key string) (string, error) {
 	return filepath.Join(f.root, filepath.FromSlash(key)), checkKey(key)
 }
 
-// Get implements Reader.
-func (f *Folder) Get(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+func (f *Folder) open(key string) (*os.File, error) {
 	name, err := f.path(key)
 	if err != nil {
 		return nil, err
@@ -54,13 +53,35 @@ func (f *Folder) Get(_ context.Context, key string, offset, length int64) (io.Re
 	file, err := os.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", key, ErrNotFound)
-	} else if err != nil {
+	}
+	return file, err
+}
+
+// Get implements Reader.
+func (f *Folder) Get(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	file, err := f.open(key)
+	if err != nil {
 		return nil, err
 	}
 	return struct {
 		io.Reader
 		io.Closer
 	}{io.NewSectionReader(file, offset, length), file}, nil
+}
+
+func (f *Folder) readWhole(_ context.Context, key string, offset, length int64) ([]byte, error) {
+	file, err := f.open(key)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	b := make([]byte, max(0, min(length, info.Size()-offset)))
+	_, err = file.ReadAt(b, offset)
+	return b, err
 }
 
 // List implements Reader. It opens only the folders on the way to the keys that it returns.

@@ -1,8 +1,11 @@
 package blob
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -14,18 +17,25 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
 )
 
+// attempts is how often a request is made while S3 answers 500 or SlowDown, as it expects of clients.
+// Readers do not wait for that: they ask another region meanwhile.
+const attempts = 4
+
+// ErrKeepsVersions says that deleting from a bucket frees nothing.
+var ErrKeepsVersions = errors.New("the bucket keeps versions, so retention frees nothing; give it a lifecycle rule that expires noncurrent versions")
+
 // S3 is a Store in a bucket. An object goes up in a single streamed PUT: that is atomic, needs no
-// buffer, and leaves no parts behind when its writer dies. Nothing is retried here, since a stream
-// cannot be rewound; callers retry, and a PUT whose answer was lost then gets ErrExists.
+// buffer, and leaves no parts behind when its writer dies. A stream cannot be rewound, so callers
+// retry those. A PUT whose answer was lost gets ErrExists the next time.
 type S3 struct {
 	client         minio.Core
 	bucket, prefix string
 }
 
-// NewS3 returns the store in a bucket. Keys come from the environment and nowhere else.
+// NewS3 returns the store in a bucket.
 func NewS3(where config.S3) (*S3, error) {
 	endpoint, err := url.Parse(where.Endpoint)
 	if err != nil {
@@ -34,9 +44,9 @@ func NewS3(where config.S3) (*S3, error) {
 	if strings.HasSuffix(where.Bucket, "--x-s3") {
 		return nil, fmt.Errorf("%s is a directory bucket, which does not list in order; an archive needs a general purpose bucket", where.Bucket)
 	}
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	if id == "" || secret == "" {
-		return nil, errors.New("an archive in S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+	keys, err := keysFor(where)
+	if err != nil {
+		return nil, err
 	}
 	secure := endpoint.Scheme == "https"
 	transport, err := minio.DefaultTransport(secure)
@@ -45,11 +55,12 @@ func NewS3(where config.S3) (*S3, error) {
 	}
 	transport.MaxIdleConnsPerHost = 128
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure:     secure,
-		Transport:  transport,
-		Region:     cmp.Or(where.Region, "us-east-1"),
-		MaxRetries: 1,
+		Creds:           keys,
+		Secure:          secure,
+		Transport:       transport,
+		Region:          where.Region, // if empty, the endpoint's or the bucket's own
+		MaxRetries:      attempts,
+		TrailingHeaders: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the archive's S3 endpoint: %w", err)
@@ -59,6 +70,19 @@ func NewS3(where config.S3) (*S3, error) {
 		prefix += "/"
 	}
 	return &S3{client: *client, bucket: where.Bucket, prefix: prefix}, nil
+}
+
+// keysFor looks for a role only where the cluster file asks for one, since that may mean calling the
+// host's metadata service. A role's keys are renewed before they expire.
+func keysFor(where config.S3) (*credentials.Credentials, error) {
+	if where.Role {
+		return credentials.NewIAM(""), nil
+	}
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if id == "" || secret == "" {
+		return nil, errors.New("an archive in S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment, or role: true")
+	}
+	return credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), nil
 }
 
 // Get implements Reader. A missing bucket is an outage, not a missing object.
@@ -119,11 +143,24 @@ func (s *S3) Replace(ctx context.Context, key string, size int64, body io.Reader
 	return s.put(ctx, key, size, body, minio.PutObjectOptions{})
 }
 
+// put sends a checksum with every object, which buckets with Object Lock insist on. A small object is
+// read first, so it has the oldest kind and can be retried. A large one streams, with a trailer.
 func (s *S3) put(ctx context.Context, key string, size int64, body io.Reader, options minio.PutObjectOptions) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, size, "", "", options)
+	var contentMD5 string
+	if size > chunkBytes {
+		options.Checksum = minio.ChecksumCRC32C
+	} else {
+		whole := make([]byte, size)
+		if _, err := io.ReadFull(body, whole); err != nil {
+			return fmt.Errorf("reading an object of %d bytes: %w", size, err)
+		}
+		sum := md5.Sum(whole)
+		body, contentMD5 = bytes.NewReader(whole), base64.StdEncoding.EncodeToString(sum[:])
+	}
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, size, contentMD5, "", options)
 	return err
 }
 
@@ -138,5 +175,24 @@ func (s *S3) Delete(ctx context.Context, key string) error {
 	return s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{})
 }
 
-// Sweep implements Store. A broken PUT leaves nothing.
-func (s *S3) Sweep(context.Context) error { return nil }
+// Sweep implements Store. A broken PUT leaves nothing. In a bucket with versions a DELETE only hides
+// an object. Those versions are the bucket owner's safety net, so a lifecycle rule must remove them.
+func (s *S3) Sweep(ctx context.Context) error {
+	versioning, _ := s.client.GetBucketVersioning(ctx, s.bucket) // keys that may not ask learn nothing
+	if !versioning.Enabled() && !versioning.Suspended() {
+		return nil
+	}
+	rules, err := s.client.GetBucketLifecycle(ctx, s.bucket)
+	if minio.ToErrorResponse(err).Code == "NoSuchLifecycleConfiguration" {
+		return ErrKeepsVersions
+	} else if err != nil {
+		return fmt.Errorf("the bucket keeps versions, and its lifecycle rules cannot be read: %w", err)
+	}
+	for _, rule := range rules.Rules {
+		covers := strings.HasPrefix(s.prefix, cmp.Or(rule.RuleFilter.Prefix, rule.RuleFilter.And.Prefix, rule.Prefix))
+		if rule.Status == "Enabled" && covers && !rule.NoncurrentVersionExpiration.IsDaysNull() {
+			return nil
+		}
+	}
+	return ErrKeepsVersions
+}

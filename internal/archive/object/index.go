@@ -6,8 +6,12 @@
 //
 //	u32 size, "free", "LKAR", u16 version, u16 tracks
 //	u64 fingerprint, u64 span, u64 from, u64 to
-//	rows: u64 slots, then for each track u32 size and 16 bytes of digest (all zero for a gap)
+//	rows: u64 slots, then for each track a choice (all zero for a gap)
 //	u64 XXH3-64 of everything before
+//
+// A choice is u32 size and 16 bytes of checksum. In version 2 there follow 21 bytes of digest, 21 of
+// the init segment's digest, and u32 marks. cues.go has what version 3 adds. An index has the lowest version that can express it, so
+// outcomes of the first release keep the bytes that it gave them.
 package object
 
 import (
@@ -18,19 +22,19 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 const (
-	version    = 1
-	magic      = "freeLKAR"
-	headBytes  = 48
-	valueBytes = 20
-	sumBytes   = 8
+	newestVersion = 3
+	magic         = "freeLKAR"
+	headBytes     = 48
+	sumBytes      = 8
 
 	// MaxIndexBytes is more than any span and ladder that the configuration allows can need.
-	MaxIndexBytes = 16 << 20
+	MaxIndexBytes = 64 << 20
 )
 
 // ErrDamaged marks bytes that are not what was written.
@@ -45,6 +49,20 @@ type Index struct {
 	Rows        []outcome.Row // as Append makes them
 }
 
+// NewIndex returns the index of [from, to). It has a column for each track up to the last that any of
+// its slots has, so it does not depend on what a node has heard of tracks to come.
+func NewIndex(ch *config.Channel, span int64, from, to timeline.Slot, rows []outcome.Row) *Index {
+	x := &Index{Fingerprint: ch.Fingerprint(), Span: ch.Slots(span), From: from, To: to, Rows: Append(nil, rows, from, to)}
+	columns := 0
+	for _, row := range x.Rows {
+		columns = max(columns, len(row.Trimmed().Tracks))
+	}
+	for i, row := range x.Rows {
+		x.Rows[i] = row.Trimmed().Padded(columns)
+	}
+	return x
+}
+
 // Append adds the part of rows that lies in [from, to) to dst, in the one form that an index
 // allows: no holders, and neighbouring rows of gaps merged.
 func Append(dst, rows []outcome.Row, from, to timeline.Slot) []outcome.Row {
@@ -53,14 +71,14 @@ func Append(dst, rows []outcome.Row, from, to timeline.Slot) []outcome.Row {
 		if row.From >= row.To {
 			continue
 		}
-		if last := len(dst) - 1; last >= 0 && dst[last].To == row.From && Blank(row) && Blank(dst[last]) {
+		if last := len(dst) - 1; last >= 0 && dst[last].To == row.From && SameGap(dst[last], row) {
 			dst[last].To = row.To
 			continue
 		}
-		if slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return c != outcome.Choice{Value: c.Value} }) {
+		if slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return c.Holders != 0 || c.Marks&outcome.LiveOnly != 0 }) {
 			row.Tracks = slices.Clone(row.Tracks)
 			for i := range row.Tracks {
-				row.Tracks[i] = outcome.Choice{Value: row.Tracks[i].Value}
+				row.Tracks[i] = archived(row.Tracks[i])
 			}
 		}
 		dst = append(dst, row)
@@ -68,13 +86,48 @@ func Append(dst, rows []outcome.Row, from, to timeline.Slot) []outcome.Row {
 	return dst
 }
 
+// Compare returns the first slot of the index for which rows hold another outcome, if there is one.
+// Otherwise it counts the segments on which they agree.
+func (x *Index) Compare(rows []outcome.Row) (agreed int, at timeline.Slot, differ bool) {
+	for _, ours := range x.Rows {
+		for _, theirs := range rows {
+			if theirs.To <= ours.From || ours.To <= theirs.From {
+				continue
+			}
+			for track := range min(len(ours.Tracks), len(theirs.Tracks)) {
+				if v := ours.Tracks[track].Value; v != theirs.Tracks[track].Value {
+					return 0, max(ours.From, theirs.From), true
+				} else if !v.IsGap() {
+					agreed++
+				}
+			}
+		}
+	}
+	return agreed, 0, false
+}
+
 // Blank reports whether every track of a row has a gap.
 func Blank(row outcome.Row) bool {
 	return !slices.ContainsFunc(row.Tracks, func(c outcome.Choice) bool { return !c.IsGap() })
 }
 
-// Blank reports whether the index holds only gaps. Such an index has no track objects.
+// SameGap reports whether two rows are blank with the same marks, so that one row can stand for both.
+func SameGap(a, b outcome.Row) bool {
+	return Blank(a) && slices.EqualFunc(a.Trimmed().Tracks, b.Trimmed().Tracks, func(a, b outcome.Choice) bool { return archived(a) == archived(b) })
+}
+
+// Blank reports whether the index is a single run of gaps. Such an index has no track objects.
 func (x *Index) Blank() bool { return len(x.Rows) == 1 && Blank(x.Rows[0]) }
+
+// Rest returns the index less any slots before from, if it holds only gaps; otherwise all of it.
+func (x *Index) Rest(from timeline.Slot) *Index {
+	if x.From >= from || !x.Blank() {
+		return x
+	}
+	rest := *x
+	rest.From, rest.Rows = from, Append(nil, x.Rows, from, x.To)
+	return &rest
+}
 
 // Tracks returns how many tracks each row has.
 func (x *Index) Tracks() int { return len(x.Rows[0].Tracks) }
@@ -91,7 +144,7 @@ func (x *Index) Check() error {
 			return fmt.Errorf("slot %d has no row", next)
 		case !Blank(row) && row.To != row.From+1:
 			return fmt.Errorf("the row of slot %d has media for several slots", next)
-		case i > 0 && Blank(row) && Blank(x.Rows[i-1]):
+		case i > 0 && SameGap(x.Rows[i-1], row):
 			return fmt.Errorf("the gap at slot %d is split", next)
 		}
 		next = row.To
@@ -102,11 +155,40 @@ func (x *Index) Check() error {
 	return nil
 }
 
-func encodedSize(rows, tracks int) int { return headBytes + rows*(8+tracks*valueBytes) + sumBytes }
+// choiceBytes is indexed by version.
+var choiceBytes = [newestVersion + 1]int{1: 20, 2: 66, 3: 66}
+
+// encodedSize returns the size of an index; or for the version with cues, the most that it can be.
+func encodedSize(version uint16, rows, tracks int) int {
+	if version == cuedVersion {
+		return encodedSize(version-1, rows, tracks) + 4 + rows*(cueHeadBytes+outcome.MaxCues)
+	}
+	return headBytes + rows*(8+tracks*choiceBytes[version]) + sumBytes
+}
+
+func (x *Index) version() uint16 {
+	for _, row := range x.Rows {
+		for _, c := range row.Tracks {
+			if c != (outcome.Choice{Value: outcome.VersionOne(c.Checksum, c.Size)}) {
+				return 2
+			}
+		}
+	}
+	return 1
+}
+
+// archived returns the part of a choice that an archive keeps.
+func archived(c outcome.Choice) outcome.Choice {
+	return outcome.Choice{Value: c.Value, Marks: c.Marks &^ outcome.LiveOnly, Cues: c.Cues}
+}
 
 // Encode returns the index's bytes.
 func (x *Index) Encode() []byte {
-	size := encodedSize(len(x.Rows), x.Tracks())
+	version, cues := x.version(), x.cueTable()
+	size := encodedSize(version, len(x.Rows), x.Tracks()) + len(cues)
+	if cues != nil {
+		version = cuedVersion
+	}
 	b := binary.BigEndian.AppendUint32(make([]byte, 0, size), uint32(size))
 	b = append(b, magic...)
 	b = binary.BigEndian.AppendUint16(b, version)
@@ -114,10 +196,14 @@ func (x *Index) Encode() []byte {
 	for _, n := range []uint64{x.Fingerprint, uint64(x.Span), uint64(x.From), uint64(x.To)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
+	b = append(b, cues...)
 	for _, row := range x.Rows {
 		b = binary.BigEndian.AppendUint64(b, uint64(row.To-row.From))
 		for _, c := range row.Tracks {
-			b = append(binary.BigEndian.AppendUint32(b, c.Size), c.Digest[:]...)
+			b = append(binary.BigEndian.AppendUint32(b, c.Size), c.Checksum[:]...)
+			if version > 1 {
+				b = binary.BigEndian.AppendUint32(append(append(b, c.Digest[:]...), c.Init[:]...), uint32(c.Marks))
+			}
 		}
 	}
 	return binary.BigEndian.AppendUint64(b, xxh3.Hash(b))
@@ -133,12 +219,19 @@ func Decode(b []byte) (x *Index, rest []byte, err error) {
 	if size < headBytes+sumBytes || size > int64(len(b)) || be.Uint64(b[size-sumBytes:]) != xxh3.Hash(b[:size-sumBytes]) {
 		return nil, nil, fmt.Errorf("%w: the index does not match its checksum", ErrDamaged)
 	}
-	if v := be.Uint16(b[12:]); v != version {
-		return nil, nil, fmt.Errorf("the index has format version %d, and this release reads %d", v, version)
+	version := be.Uint16(b[12:])
+	if version < 1 || version > newestVersion {
+		return nil, nil, fmt.Errorf("the index has format version %d, and this release reads up to %d", version, newestVersion)
 	}
 	x = &Index{Fingerprint: be.Uint64(b[16:]), Span: int64(be.Uint64(b[24:])), From: int64(be.Uint64(b[32:])), To: int64(be.Uint64(b[40:]))}
 	tracks, rows := int(be.Uint16(b[14:])), b[headBytes:size-sumBytes]
-	rowBytes := 8 + tracks*valueBytes
+	var cues map[int]outcome.Cues
+	if version == cuedVersion {
+		if cues, rows, err = readCueTable(rows); err != nil {
+			return nil, nil, err
+		}
+	}
+	rowBytes := 8 + tracks*choiceBytes[version]
 	if len(rows)%rowBytes != 0 {
 		return nil, nil, fmt.Errorf("%w: the index ends inside a row", ErrDamaged)
 	}
@@ -147,8 +240,17 @@ func Decode(b []byte) (x *Index, rest []byte, err error) {
 	for next := x.From; len(rows) > 0; rows, choices = rows[rowBytes:], choices[tracks:] {
 		row := outcome.Row{From: next, To: next + int64(be.Uint64(rows)), Tracks: choices[:tracks:tracks]}
 		for i := range row.Tracks {
-			value := rows[8+i*valueBytes:]
-			row.Tracks[i].Value = outcome.Value{Size: be.Uint32(value), Digest: outcome.Digest(value[4:])}
+			value := rows[8+i*choiceBytes[version]:]
+			c := &row.Tracks[i]
+			if version == 1 {
+				c.Value = outcome.VersionOne(outcome.Checksum(value[4:]), be.Uint32(value))
+				continue
+			}
+			c.Cues = cues[len(x.Rows)*tracks+i]
+			if c.Size = be.Uint32(value); !c.IsGap() {
+				c.Checksum = outcome.Checksum(value[4:])
+			}
+			c.Digest, c.Init, c.Marks = outcome.Digest(value[20:]), outcome.Digest(value[41:]), outcome.Marks(be.Uint32(value[62:]))
 		}
 		x.Rows, next = append(x.Rows, row), row.To
 	}

@@ -6,8 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"lockstep/internal/config"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // MaxSlot is the highest slot that a name can hold.
@@ -19,19 +20,33 @@ func numbered(dir string, n int64) string {
 	return dir + "/" + digits[:7] + "/" + digits[7:10] + "/" + digits
 }
 
-func trackDir(ch *config.Channel, track int) string {
+// TrackDir names the folder of a track's objects and init segments.
+func TrackDir(ch *config.Channel, track int) string {
 	return ch.Name + "/tracks/" + ch.Tracks[track].Name
 }
 
-// InitKey names a track's init segment, which is stored as it is served.
-func InitKey(ch *config.Channel, track int) string { return trackDir(ch, track) + "/init.mp4" }
+// InitKey names an init segment, which is stored as it is served. The zero digest stands for the
+// track's first.
+func InitKey(ch *config.Channel, track int, digest outcome.Digest) string {
+	return TrackDir(ch, track) + "/" + outcome.InitFile(digest)
+}
 
-// InitDigestKey names the init segment's digest, in hex.
-func InitDigestKey(ch *config.Channel, track int) string { return trackDir(ch, track) + "/init.xxh128" }
+// InitChecksumKey names the checksum, in hex, of a track's first init segment.
+func InitChecksumKey(ch *config.Channel, track int) string {
+	return TrackDir(ch, track) + "/init.xxh128"
+}
 
 // TrackKey names a track's object for the slots [from, to).
 func TrackKey(ch *config.Channel, track int, from, to timeline.Slot) string {
-	return fmt.Sprintf("%s_%d.m4s", numbered(trackDir(ch, track), from), to-from)
+	return fmt.Sprintf("%s_%d.m4s", numbered(TrackDir(ch, track), from), to-from)
+}
+
+// EndKey names the object that holds, in decimal, the slot at which a channel was decided to end.
+func EndKey(ch *config.Channel) string { return ch.Name + "/end.txt" }
+
+// TracksFrom returns where a listing starts so that it holds a track's objects from a slot on.
+func TracksFrom(ch *config.Channel, track int, from timeline.Slot) string {
+	return numbered(TrackDir(ch, track), from)
 }
 
 // Series is a set of objects that are each named for a slot and sort newest first. S3 lists only
@@ -64,13 +79,13 @@ func (s Series) Slot(key string) (slot timeline.Slot, ok bool) {
 	return MaxSlot - n, s.Key(MaxSlot-n) == key
 }
 
-// SpanStart returns the first slot of the span that slot lies in. Spans are anchored at the epoch,
-// so a channel's first one is usually partial.
+// SpanStart returns the first slot of the span that slot lies in. A span is so many segments, whether or
+// not they have parts. Spans are anchored at the epoch, so a channel's first one is usually partial.
 func SpanStart(ch *config.Channel, span int64, slot timeline.Slot) timeline.Slot {
-	return max(slot-slot%span, ch.First)
+	return max(slot-slot%ch.Slots(span), ch.First)
 }
 
 // SpanEnd returns the end of the count spans that begin with the one that slot lies in.
 func SpanEnd(ch *config.Channel, span int64, slot timeline.Slot, count int64) timeline.Slot {
-	return min(slot-slot%span+count*span, ch.End)
+	return min(slot-slot%ch.Slots(span)+ch.Slots(count*span), ch.End)
 }

@@ -13,9 +13,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"pgregory.net/rapid"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 func segment(track int, n timeline.Slot) []byte {
@@ -23,13 +23,18 @@ func segment(track int, n timeline.Slot) []byte {
 }
 
 // indexOf makes an index from one string for each track, with "-" for a gap.
+// An "x" is an outcome of format version 1, and a "y" is a later one.
 func indexOf(from timeline.Slot, tracks ...string) *Index {
 	x := &Index{Fingerprint: 0x0123456789abcdef, Span: 30, From: from, To: from + int64(len(tracks[0]))}
 	for n := x.From; n < x.To; n++ {
 		row := outcome.Row{From: n, To: n + 1, Tracks: make([]outcome.Choice, len(tracks))}
 		for track, slots := range tracks {
-			if slots[n-from] != '-' {
-				row.Tracks[track] = outcome.Choice{Value: outcome.Of(segment(track, n)), Paused: true, Holders: 5}
+			v := outcome.Of(segment(track, n))
+			switch v.Init = outcome.DigestOf([]byte("init")); slots[n-from] {
+			case 'x':
+				row.Tracks[track] = outcome.Choice{Value: outcome.VersionOne(v.Checksum, v.Size), Marks: outcome.Paused, Holders: 5}
+			case 'y':
+				row.Tracks[track] = outcome.Choice{Value: v, Marks: outcome.Paused | 1<<9, Holders: 5}
 			}
 		}
 		x.Rows = Append(x.Rows, []outcome.Row{row}, x.From, x.To)
@@ -51,7 +56,7 @@ func TestVersion1IsUnchanged(t *testing.T) {
 		t.Fatal(err)
 	}
 	ch := &config.Channel{Name: "news", Tracks: []config.Track{{Name: "audio"}}}
-	names := fmt.Appendf(nil, "%s\n%s\n%s\n%s\n%s\n", InitKey(ch, 0), InitDigestKey(ch, 0),
+	names := fmt.Appendf(nil, "%s\n%s\n%s\n%s\n%s\n", InitKey(ch, 0, outcome.Digest{}), InitChecksumKey(ch, 0),
 		TrackKey(ch, 0, sample.From, sample.To), Indexes(ch).Key(sample.From), Expiries(ch).Key(sample.From))
 	for name, got := range map[string][]byte{"span.idx": sample.Encode(), "audio.m4s": audio, "names.txt": names} {
 		if want, err := os.ReadFile("testdata/v1/" + name); err != nil || !bytes.Equal(got, want) {
@@ -62,7 +67,7 @@ func TestVersion1IsUnchanged(t *testing.T) {
 
 func TestAnIndexSurvivesEncodingAndIsRebuiltFromItsTracks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		slots := rapid.StringMatching(fmt.Sprintf("[-x]{%d}", rapid.IntRange(1, 30).Draw(t, "slots")))
+		slots := rapid.StringMatching(fmt.Sprintf("[-xy]{%d}", rapid.IntRange(1, 30).Draw(t, "slots")))
 		x := indexOf(rapid.Int64Range(0, MaxSlot-30).Draw(t, "from"), rapid.SliceOfN(slots, 1, 4).Draw(t, "tracks")...)
 		if got, rest, err := Decode(x.Encode()); err != nil || len(rest) > 0 || !reflect.DeepEqual(got, x) {
 			t.Fatalf("decoded %+v, %v", got, err)
@@ -113,7 +118,7 @@ func seal(b []byte) []byte {
 // A repair must not "mend" what a newer release wrote.
 func TestALaterVersionIsRefusedAndIsNotDamage(t *testing.T) {
 	b := sample.Encode()
-	b[13]++
+	b[13] = newestVersion + 1
 	if _, _, err := Decode(seal(b[:len(b)-sumBytes])); err == nil || errors.Is(err, ErrDamaged) {
 		t.Error(err)
 	}

@@ -8,8 +8,8 @@ import (
 	"io"
 	"slices"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // Track is the layout of a track object: the index of that track alone, then its segments in order.
@@ -20,7 +20,7 @@ type Track struct {
 }
 
 // MaxHeaderBytes returns the most that the index at the start of a track object can take.
-func MaxHeaderBytes(span int64) int64 { return int64(encodedSize(int(span), 1)) }
+func MaxHeaderBytes(span int64) int64 { return int64(encodedSize(newestVersion, int(span), 1)) }
 
 // Segment is where one slot's bytes lie in a track object.
 type Segment struct {
@@ -57,10 +57,28 @@ func (t Track) Find(slot timeline.Slot) (Segment, bool) {
 	return Segment{}, false
 }
 
+// Inits returns the digests of the init segments that the object needs beside it. If it has any
+// media they start with the zero digest, since the track's first init segment is kept for ever.
+func (t Track) Inits() (digests []outcome.Digest) {
+	for _, s := range t.Segments {
+		for _, digest := range []outcome.Digest{{}, s.Init} {
+			if !slices.Contains(digests, digest) {
+				digests = append(digests, digest)
+			}
+		}
+	}
+	return digests
+}
+
+// Names reports whether any of the object's segments is decoded with an init segment.
+func (t Track) Names(init outcome.Digest) bool {
+	return slices.ContainsFunc(t.Segments, func(s Segment) bool { return s.Init == init })
+}
+
 // Join rebuilds a span's index from the indexes at the start of its track objects.
 func Join(tracks []*Index) (*Index, error) {
 	x := *tracks[0]
-	if x.To-x.From > x.Span || x.Span > MaxIndexBytes/valueBytes {
+	if x.To-x.From > x.Span || x.Span > MaxIndexBytes/int64(choiceBytes[newestVersion]) {
 		return nil, fmt.Errorf("%w: a track object covers more than a span", ErrDamaged)
 	}
 	rows := make([]outcome.Row, x.To-x.From)
@@ -84,19 +102,32 @@ func Join(tracks []*Index) (*Index, error) {
 // ErrLost marks a segment that an operator has given up. A filler holds its place.
 var ErrLost = errors.New("the segment was lost before it was archived")
 
+// ErrTakenDown marks a segment that has been erased for good. It is an ErrLost, with a filler of its own.
+var ErrTakenDown error = takenDown{}
+
+type takenDown struct{}
+
+func (takenDown) Error() string        { return "the segment has been taken down" }
+func (takenDown) Is(target error) bool { return target == ErrLost }
+
 // filler is a "free" box of the segment's size, so offsets stay true and players skip it.
-func (s Segment) filler() []byte {
-	b := make([]byte, s.Size)
-	copy(b, append(binary.BigEndian.AppendUint32(nil, s.Size), "freeLOST"...))
+func (s Segment) filler(why error) []byte {
+	b, kind := make([]byte, s.Size), "freeLOST"
+	if errors.Is(why, ErrTakenDown) {
+		kind = "freeGONE"
+	}
+	copy(b, append(binary.BigEndian.AppendUint32(nil, s.Size), kind...))
 	return b
 }
 
 // Check reports bytes that are not this segment's.
 func (s Segment) Check(b []byte) error {
 	switch {
-	case outcome.Of(b) == s.Value:
+	case s.Matches(b):
 		return nil
-	case bytes.Equal(b, s.filler()):
+	case bytes.Equal(b, s.filler(ErrTakenDown)):
+		return fmt.Errorf("slot %d: %w", s.Slot, ErrTakenDown)
+	case bytes.Equal(b, s.filler(ErrLost)):
 		return fmt.Errorf("slot %d: %w", s.Slot, ErrLost)
 	}
 	return fmt.Errorf("%w: slot %d does not match its digest", ErrDamaged, s.Slot)
@@ -140,7 +171,7 @@ func (b *body) fill() error {
 	}
 	next, err := b.fetch(b.rest[0])
 	if errors.Is(err, ErrLost) {
-		next, err = b.rest[0].filler(), nil
+		next, err = b.rest[0].filler(err), nil
 	} else if err == nil {
 		err = b.rest[0].Check(next)
 	}

@@ -4,17 +4,17 @@ import (
 	"net/http"
 	"time"
 
-	"lockstep/internal/manifest"
 	"lockstep/internal/packager/web"
 )
 
-// The values of Cache-Control.
+// The values of Cache-Control. Some CDNs ignore no-cache without a max-age, and some serve a stale
+// answer in place of a 503 unless told stale-if-error=0.
 const (
 	forever       = "public, max-age=31536000, immutable"
-	recordingLife = "public, max-age=3600" // its slots are final, but the list of backup regions is not
-	briefly       = "public, max-age=10, must-revalidate"
-	oneSecond     = "public, max-age=1, must-revalidate"
-	revalidate    = "no-cache"
+	recordingLife = "public, max-age=60" // its slots are final, but retention ends it, and the backup regions may change
+	briefly       = "public, max-age=10, must-revalidate, stale-if-error=0"
+	oneSecond     = "public, max-age=1, must-revalidate, stale-if-error=0"
+	revalidate    = "no-cache, max-age=0, must-revalidate, stale-if-error=0"
 )
 
 // cacheTransit allows for an answer's way to a cache.
@@ -24,14 +24,17 @@ var (
 	halted = web.Text(http.StatusServiceUnavailable, "the channel is halted: two different outcomes were seen for one slot")
 	offAir = web.Text(http.StatusNotFound, "the channel is not on air")
 	notYet = web.Text(http.StatusNotFound, "no region has published that yet")
-	tooFar = web.Text(http.StatusBadRequest, "_HLS_msn is more than two segments past the live edge")
+	tooFar = web.Text(http.StatusBadRequest, "_HLS_msn is more than two segments past the live edge, or _HLS_part more than three seconds")
 )
 
 // answer responds to a request that is ready in state s: s is fresh for it, or it is final.
 func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
+	s = s.of(q)
 	switch final := c.isFinal(s, q); {
 	case s.Halted:
 		return halted
+	case c.isTakenDown(s, q):
+		return takenDown
 	case q.kind == initSegment:
 		return c.initSegment(s, q, later)
 	case final && q.kind == segment:
@@ -43,7 +46,7 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 			return offAir
 		}
 		return paused
-	case q.kind == segment, q.form() == manifest.Recording, q.shift != nil && q.shift.from > s.Edge+reloadReach:
+	case q.kind == segment, q.shift != nil && q.shift.from > s.Edge:
 		return notYet
 	case q.blocking && q.slot > s.Edge && !s.ended():
 		return tooFar

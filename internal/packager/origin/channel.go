@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/manifest"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/timeline"
 )
 
 const (
@@ -37,6 +39,7 @@ type channel struct {
 	state        atomic.Pointer[state]
 	due          atomic.Int64 // when to review the waiters without news, by timeline.Mono; 0 if there are none
 	reviewQueued atomic.Bool
+	expiry       expiry
 
 	mu      sync.Mutex
 	waiters []waiter
@@ -50,18 +53,24 @@ type state struct {
 	backups   []string
 	documents []document    // shared by the states of one slot
 	advanced  time.Duration // when the edge last moved
+
+	parts, joined *state         // the channel's other state, if it has parts
+	window        manifest.Parts // of the state whose slots are parts
 }
 
 func (s *state) listed() bool { return len(s.Rows) > 0 }
 func (s *state) ended() bool  { return s.listed() && s.Edge+1 >= s.Channel.End }
 
-func (s *state) hasInits() bool {
-	for _, init := range s.Inits {
-		if init == nil {
-			return false
-		}
+// init returns the init segment that q asks for, or nil if only an archive can have it.
+func (s *state) init(q *request) []byte {
+	if track := &s.Channel.Tracks[q.track]; track.Kind == config.Text && q.init.IsZero() {
+		return manifest.Subtitles(track).Init()
 	}
-	return len(s.Inits) == len(s.Channel.Tracks)
+	name := outcome.InitName{Track: int(q.track), Digest: q.init}
+	if segment := s.Inits[name]; segment != nil {
+		return segment
+	}
+	return s.FirstInits[name]
 }
 
 type waiter struct {
@@ -69,9 +78,9 @@ type waiter struct {
 	later web.Replier
 }
 
-func (c *channel) publish(view packager.View) {
+// stateOf returns the state that follows last, which may be nil.
+func (c *channel) stateOf(view packager.View, last *state) *state {
 	next := &state{View: view, backups: c.origin.backups}
-	last := c.state.Load()
 	if last != nil && last.Edge == view.Edge && len(last.Rows) == len(view.Rows) {
 		if next.advanced = last.advanced; last.Channel == view.Channel {
 			next.documents = last.documents
@@ -79,13 +88,37 @@ func (c *channel) publish(view packager.View) {
 	} else {
 		next.advanced = c.origin.options.Now().Mono
 	}
-	if next.documents == nil {
+	if next.documents == nil && next.listed() {
 		next.documents = newDocuments(view.Channel)
 	}
-	c.state.Store(next)
-	if c.due.Load() != 0 {
-		c.reviewSoon()
+	return next
+}
+
+func (c *channel) publish(view packager.View) {
+	last := c.state.Load()
+	if view.Channel.HasParts() {
+		c.state.Store(c.joinedState(view, last))
+	} else {
+		c.state.Store(c.stateOf(view, last))
 	}
+	if follows := view.Role != packager.Unfollowed; follows && (last == nil || last.Role == packager.Unfollowed) {
+		c.origin.followed.Store(c, nil)
+	} else if !follows && last != nil && last.Role != packager.Unfollowed {
+		c.origin.followed.Delete(c)
+	}
+	if c.due.Load() == 0 {
+		return
+	}
+	if c.reviewSoon(); view.Role == packager.Unfollowed { // no sweep would come to ask again
+		c.origin.options.Core.Ask(c.name)
+	}
+}
+
+// continuesAs reports whether what is known of the channel holds under a new configuration. Of one that
+// is not followed, nothing is known.
+func (c *channel) continuesAs(ch *config.Channel) bool {
+	s := c.state.Load()
+	return c.segment == ch.SegmentDuration() && (s.Role == packager.Unfollowed || s.given().Channel.Fingerprint() == ch.Fingerprint())
 }
 
 // standing is what a request is waiting for.
@@ -98,14 +131,16 @@ const (
 )
 
 func (c *channel) standing(s *state, q *request) standing {
-	switch {
-	case s.Halted || c.isFinal(s, q):
+	switch s = s.of(q); {
+	case s.Arriving() && !s.Halted:
+		return stale
+	case s.Halted || c.isFinal(s, q) || c.isTakenDown(s, q):
 		return ready
 	case q.cover() > s.FreshUntil:
 		return stale
 	case !s.listed():
 		return ready
-	case q.kind == mpd && q.shift == nil && !s.RunKnown:
+	case q.kind == mpd && q.shift == nil && !s.PeriodKnown:
 		return stale
 	case s.ended():
 		return ready
@@ -114,10 +149,12 @@ func (c *channel) standing(s *state, q *request) standing {
 	switch {
 	case q.kind == segment:
 		ahead, reach = q.slot-s.Edge, segmentReach
-	case q.form() == manifest.Event && q.kind != master && q.shift.from > s.Edge:
+	case q.shift != nil && q.shift.from > s.Edge:
 		ahead, reach = q.shift.from-s.Edge, reloadReach
+	case q.namesPart:
+		ahead, reach = q.slot-s.Edge, partReach(s.Channel)
 	case q.blocking:
-		ahead, reach = q.slot-s.Edge, reloadReach
+		ahead, reach = q.slot-s.Edge, s.Channel.Slots(reloadReach)
 	}
 	if 0 < ahead && ahead <= reach {
 		return early
@@ -127,13 +164,13 @@ func (c *channel) standing(s *state, q *request) standing {
 
 // isFinal reports whether q asks for something that is decided and will never change.
 func (c *channel) isFinal(s *state, q *request) bool {
-	switch {
+	switch s = s.of(q); {
 	case q.kind == initSegment:
-		return q.standIn != noStandIn || s.hasInits()
+		return q.standIn != noStandIn || s.init(q) != nil
 	case q.kind == segment:
 		return c.isPast(s, q.slot)
-	case q.form() == manifest.Recording:
-		return c.isPast(s, q.shift.to-1)
+	case q.shift != nil && q.shift.to != config.Forever:
+		return c.isPast(s, min(q.shift.to, s.Channel.End)-1)
 	}
 	return false
 }
@@ -259,9 +296,7 @@ func (c *channel) review() {
 	o.Stats.Held.Add(-int64(len(done)))
 	for i := range done {
 		w := &done[i]
-		if response := c.conclude(s, w); !response.IsLater() {
-			w.later.Reply(response)
-		}
+		reply(w.later, c.conclude(s, w))
 	}
 }
 
@@ -273,7 +308,7 @@ var (
 // conclude answers a waiter that will wait no longer.
 func (c *channel) conclude(s *state, w *waiter) web.Response {
 	switch why := c.standing(s, &w.request); {
-	case why == ready || w.kind == initSegment: // the archive may have it
+	case why == ready || w.kind == initSegment || c.isFinal(s, &w.request): // the archive may have it
 		return c.answer(s, &w.request, w.later)
 	case why == early:
 		return paused

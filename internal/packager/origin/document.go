@@ -10,15 +10,18 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/config"
-	"lockstep/internal/manifest"
+	"lockstep/internal/base/spare"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
 )
 
 // body is a manifest in one encoding.
 type body struct {
-	bytes []byte
-	etag  string
+	bytes   []byte
+	etag    string
+	passing bool // it may be otherwise soon, and is not kept
 }
 
 // document is one live manifest for one slot. Each encoding is made when it is first asked for.
@@ -27,29 +30,42 @@ type document struct {
 	rendered, deflated sync.Once
 }
 
-// newDocuments makes room for the master, the MPD, and each track's playlist and delta update.
+// trackDocuments is a track's playlist and I-frame playlist, each whole and as a delta update.
+const trackDocuments = 4
+
+// newDocuments makes room for the master, the MPD, each track's documents, and last the MPD of a window
+// that has closed.
 func newDocuments(ch *config.Channel) []document {
-	return make([]document, int(media)+2*len(ch.Tracks))
+	return make([]document, int(media)+trackDocuments*len(ch.Tracks)+1)
 }
 
 // live answers with a manifest of the live window. After the first request for a slot it takes no
 // lock and allocates nothing.
 func (c *channel) live(s *state, q *request) web.Response {
-	i := int(q.kind) + 2*int(q.track)
+	i := int(q.kind) + trackDocuments*int(q.track)
 	if q.skip {
-		i++
+		i += 2
+	}
+	l := s.listing(q.kind)
+	if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
+		return notCarried
+	}
+	if q.kind == mpd && s.closed(c.origin.options.Now) {
+		i, l.Form = len(s.documents)-1, manifest.Recording
 	}
 	d := &s.documents[i]
-	d.rendered.Do(func() {
-		d.plain = c.render(q, manifest.Listing{
-			Channel: s.Channel, Inits: s.Inits, Rows: s.Rows, Run: s.Run, Backups: s.backups, Ended: s.ended(),
-		})
-	})
+	d.rendered.Do(func() { d.plain = c.render(q, l) })
 	if !q.gzip {
 		return q.manifest(&d.plain, c.life(s, q))
 	}
 	d.deflated.Do(func() { d.gzipped = d.plain.compress() })
 	return q.manifest(&d.gzipped, c.life(s, q))
+}
+
+// closed reports whether an ended channel's last window has expired by a DASH player's clock. A dynamic
+// MPD would then offer nothing, so latecomers get the window as a recording, which is what HLS gives them.
+func (s *state) closed(now func() timeline.Instant) bool {
+	return s.ended() && now().Wall.Sub(s.Channel.Start(s.Edge+1)) > manifest.Depth(s.Channel, int64(len(s.Rows)))
 }
 
 func (c *channel) render(q *request, l manifest.Listing) body {
@@ -59,6 +75,8 @@ func (c *channel) render(q *request, l manifest.Listing) body {
 		return newBody(manifest.Master(l))
 	case mpd:
 		return newBody(manifest.MPD(l))
+	case iFrames:
+		return newBody(manifest.IFrames(l, int(q.track), q.skip))
 	default:
 		return newBody(manifest.Media(l, int(q.track), q.skip))
 	}
@@ -76,13 +94,15 @@ func (q *request) manifest(b *body, cacheControl string) web.Response {
 }
 
 // newBody tags bytes with their hash, so that a tag means the same in every region.
-func newBody(b []byte) body { return body{b, `"` + strconv.FormatUint(xxh3.Hash(b), 36) + `"`} }
+func newBody(b []byte) body {
+	return body{bytes: b, etag: `"` + strconv.FormatUint(xxh3.Hash(b), 36) + `"`}
+}
 
-var compressors = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+var compressors = spare.New(func() *gzip.Writer { return gzip.NewWriter(nil) })
 
 func (b *body) compress() body {
 	var out bytes.Buffer
-	w := compressors.Get().(*gzip.Writer)
+	w := compressors.Get()
 	defer compressors.Put(w)
 	w.Reset(&out)
 	_, _ = w.Write(b.bytes) // a bytes.Buffer cannot fail

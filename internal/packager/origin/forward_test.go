@@ -2,15 +2,14 @@ package origin_test
 
 import (
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/config"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/timeline"
 )
 
 const ms = time.Millisecond
@@ -65,7 +64,7 @@ func TestACutOffRegionFailsAfterTwoSegments(t *testing.T) {
 			r.Errorf("a lost question must be asked again, but there were %d", r.asks.Load())
 		}
 		r.pass(20 * ms)
-		equal(t, "Cache-Control", c.is(503).CacheControl, "no-store")
+		equal(t, "Cache-Control", c.is(503).CacheControl, "no-store, max-age=0")
 		r.get(r.segmentPath(r.edge)).is(200) // what is decided needs no confirming
 
 		c = r.send(playlist)
@@ -125,7 +124,7 @@ func TestAnAnswerThatACacheSharesIsFreshUntilItsPeriodEnds(t *testing.T) {
 		}
 		r.publish(1, 0)
 		c.endsAt(r.edge)
-		equal(t, "Cache-Control", c.is(200).CacheControl, "no-cache")
+		equal(t, "Cache-Control", c.is(200).CacheControl, "no-cache, max-age=0, must-revalidate, stale-if-error=0")
 	})
 }
 
@@ -133,14 +132,14 @@ func TestCachesMayKeepOnlyWhatCannotSendAViewerBack(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.publish(0, 2*time.Second)
 		for target, want := range map[string]string{
-			playlist: "no-cache", mpd: "no-cache", playlist + "?start=" + r.timeOf(r.edge): "no-cache",
-			reload(r.edge): "public, max-age=1, must-revalidate",
-			master:         "public, max-age=1, must-revalidate",
+			playlist: "no-cache, max-age=0, must-revalidate, stale-if-error=0", mpd: "no-cache, max-age=0, must-revalidate, stale-if-error=0", playlist + "?start=" + r.timeOf(r.edge): "no-cache, max-age=0, must-revalidate, stale-if-error=0",
+			reload(r.edge): "public, max-age=1, must-revalidate, stale-if-error=0",
+			master:         "public, max-age=1, must-revalidate, stale-if-error=0",
 		} {
 			equal(t, target, r.get(target).is(200).CacheControl, want)
 		}
 		r.pass(800 * ms)
-		equal(t, "near the lease's end", r.get(reload(r.edge)).is(200).CacheControl, "no-cache")
+		equal(t, "near the lease's end", r.get(reload(r.edge)).is(200).CacheControl, "no-cache, max-age=0, must-revalidate, stale-if-error=0")
 	})
 }
 
@@ -197,6 +196,9 @@ func TestAnEndedChannelBlocksNothing(t *testing.T) {
 		ended.End = r.edge + 1
 		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{&ended}})
 		synctest.Wait()
+		waiting.held() // a file only proposes an end
+		r.ch = &ended
+		r.publish(0, time.Hour)
 		waiting.has("#EXT-X-ENDLIST")
 		r.send(reload(r.edge + 9)).has("#EXT-X-ENDLIST")
 		r.pass(time.Minute)
@@ -219,25 +221,25 @@ func TestAHaltedChannelServesNothing(t *testing.T) {
 		view := r.view(time.Hour)
 		view.Halted = true
 		r.origin.Publish(view)
-		for _, target := range []string{playlist, r.segmentPath(r.edge), "/healthz"} {
+		for _, target := range []string{playlist, r.segmentPath(r.edge)} {
 			r.get(target).is(503)
 		}
+		r.get("/healthz").is(200)
 	})
 }
 
-func TestHealthFollowsTheLiveEdge(t *testing.T) {
+func TestHealthIsThePackagersOwn(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.get("/healthz").is(503)
+		r.get("/healthz").is(503) // it has not caught up
 		r.publish(0, 0)
 		r.pass(5900 * ms)
 		r.publish(0, 0) // a lease is no progress
-		r.get("/healthz").is(200)
+		equal(t, "stalled channels", len(r.origin.Stalled()), 0)
 		r.pass(200 * ms)
-		if body := string(r.get("/healthz").is(503).Body); strings.Contains(body, "news") {
-			r.Errorf("a stranger was told a channel's name: %s", body)
-		}
-		r.publish(3, 0)
+		equal(t, "stalled channels", len(r.origin.Stalled()), 1)
 		r.get("/healthz").is(200)
+		r.cutOff.Store(true)
+		r.get("/healthz").is(503)
 		r.get("/metrics").is(403)
 	})
 }

@@ -7,67 +7,130 @@ import (
 	"sort"
 	"sync"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/weighted"
+	"golang.org/x/sync/singleflight"
+
+	"lockstep/internal/base/weighted"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
 )
 
 const (
-	historyBytes = 256 << 20
+	historyBytes = 32 << 20
 
-	// What a row weighs: itself, with room to append, and each track's choice.
-	rowBytes, choiceBytes = 64, 24
+	// What a folded row weighs: itself, with room to append, and each track's choice.
+	rowBytes, choiceBytes = 80, 88
+
+	// Rows are read readSlots at a time and folded, by at most archiveReaders from the archives.
+	readSlots      = 1024
+	archiveReaders = 32
 )
 
 // history keeps one stretch of consecutive rows for each channel that viewers are rewinding. All
-// the tracks and starts of a match share it, and each new slot adds one row: the archive is read
-// once, and only for the range that was asked for.
+// the tracks and starts of a match share it, so the archive is read once, and only for the range that
+// was asked for. The rows are folded: a stretch weighs by its gaps, and not by its length.
 type history struct {
-	mu        *sync.Mutex // only the latest stretch is appended to, so readers' slices never change
-	stretches *weighted.LRU[string, []outcome.Row]
+	mu        *sync.Mutex // orders the changes to stretches, which replace a slice and never alter one
+	stretches *weighted.LRU[ladder, []outcome.Row]
+	readers   turns
+	reads     *singleflight.Group
+}
+
+// ladder names a channel's rows. They grow wider when a track is added.
+type ladder struct {
+	channel *channel
+	tracks  int
 }
 
 func newHistory() history {
-	return history{new(sync.Mutex), weighted.New[string, []outcome.Row](historyBytes, nil)}
+	return history{new(sync.Mutex), weighted.New[ladder, []outcome.Row](historyBytes, nil), make(turns, archiveReaders), new(singleflight.Group)}
 }
 
-// rows returns the rows of exactly [from, to), which must not be empty.
-func (h history) rows(ctx context.Context, core Core, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
-	known, _ := h.stretches.Get(ch.Name)
-	missing := [][2]timeline.Slot{{from, to}}
-	if touches(known, from, to) {
-		missing = [][2]timeline.Slot{{from, first(known)}, {end(known), to}}
-	} else {
-		known = nil
+// rows returns the folded rows of exactly [from, to), which must not be empty.
+func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeline.Slot) ([]outcome.Row, error) {
+	var rows []outcome.Row
+	key := ladder{c, len(s.Channel.Tracks)}
+	core := c.core(s)
+	// kept looks afresh, since a job that waited for its turn may find that another has read its rows.
+	kept := func(n timeline.Slot) (known []outcome.Row, next timeline.Slot) {
+		stretch, _ := h.stretches.Get(key)
+		for _, source := range [][]outcome.Row{stretch, s.Rows} {
+			if len(source) > 0 && first(source) <= n && n < end(source) {
+				return clip(source, n, to), 0
+			}
+		}
+		if next = min(n+readSlots, to); len(stretch) > 0 && first(stretch) > n {
+			next = min(next, first(stretch))
+		}
+		return nil, next
 	}
-	parts := [][]outcome.Row{known}
-	for _, m := range missing {
-		if m[0] >= m[1] {
-			continue
+	for n := from; n < to; n = end(rows) {
+		more, next := kept(n)
+		if more == nil {
+			// Every track of a range asks at once. They share a read, and a turn if it needs an archive.
+			shared, err, _ := h.reads.Do(fmt.Sprint(c.name, " ", key.tracks, n, next), func() (read any, err error) {
+				work := func() error {
+					piece, _ := kept(n)
+					if piece == nil {
+						piece, err = readRows(ctx, core, s.Channel, n, next)
+					}
+					if err == nil {
+						piece = manifest.AppendFolded(nil, piece...)
+						h.keep(key, piece)
+					}
+					read = piece
+					return err
+				}
+				if n < core.Floor(s.Channel) {
+					err = h.readers.take(work)
+				} else {
+					err = work()
+				}
+				return read, err
+			})
+			if err != nil {
+				return nil, err
+			}
+			more = clip(shared.([]outcome.Row), n, to)
 		}
-		rows, err := core.Rows(ctx, ch, m[0], m[1])
-		if err != nil {
-			return nil, err
-		}
-		if rows = clip(rows, m[0], m[1]); !covers(rows, m[0], m[1], len(ch.Tracks)) {
-			return nil, fmt.Errorf("the rows read for slots %d to %d of %s have a hole", m[0], m[1], ch.Name)
-		}
-		parts = append(parts, rows)
+		rows = manifest.AppendFolded(rows, more...)
+		h.keep(key, rows)
 	}
+	return rows, nil
+}
 
+func readRows(ctx context.Context, core Core, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
+	rows, err := core.Rows(ctx, ch, from, to)
+	if err != nil {
+		return nil, err
+	}
+	if rows = clip(rows, from, to); !covers(rows, from, to, len(ch.Tracks)) {
+		return nil, fmt.Errorf("the rows read for slots %d to %d of %s have a hole", from, to, ch.Name)
+	}
+	return rows, nil
+}
+
+// keep joins rows to the channel's stretch. If the two are apart it keeps the newer, so that an old
+// recording does not displace a match.
+func (h history) keep(key ladder, rows []outcome.Row) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	latest, _ := h.stretches.Get(ch.Name)
-	stretch := latest
-	for _, part := range parts {
-		stretch = merge(stretch, part)
+	stretch, _ := h.stretches.Get(key)
+	switch {
+	case !touches(stretch, first(rows), end(rows)):
+		if len(stretch) > 0 && end(rows) < first(stretch) {
+			return
+		}
+		stretch = slices.Clone(rows)
+	case first(rows) < first(stretch) || end(rows) > end(stretch):
+		before, after := clip(rows, first(rows), first(stretch)), clip(rows, end(stretch), end(rows))
+		stretch = manifest.AppendFolded(nil, slices.Concat(before, stretch, after)...)
+	default:
+		return
 	}
-	if len(latest) == 0 || end(stretch) >= end(latest) { // an old recording does not displace a match
-		keep := stretch[search(stretch, end(stretch)-MaxSpan):]
-		h.stretches.Put(ch.Name, keep, int64(len(keep)*(rowBytes+choiceBytes*len(ch.Tracks))))
-	}
-	return clip(stretch, from, to), nil
+	stretch = clip(stretch, end(stretch)-MaxSpan, end(stretch))
+	h.stretches.Put(key, stretch, int64(len(stretch)*(rowBytes+choiceBytes*key.tracks)))
 }
 
 func first(rows []outcome.Row) timeline.Slot { return rows[0].From }
@@ -83,20 +146,7 @@ func search(rows []outcome.Row, n timeline.Slot) int {
 	return sort.Search(len(rows), func(i int) bool { return rows[i].To > n })
 }
 
-// merge returns stretch extended by more, or only more if the two are apart.
-func merge(stretch, more []outcome.Row) []outcome.Row {
-	switch {
-	case len(more) == 0:
-		return stretch
-	case !touches(stretch, first(more), end(more)):
-		return slices.Clip(more)
-	case first(more) < first(stretch):
-		stretch = slices.Concat(clip(more, first(more), first(stretch)), stretch)
-	}
-	return append(stretch, clip(more, end(stretch), end(more))...)
-}
-
-// clip returns the part of rows within [from, to). It copies only to cut a run of gaps.
+// clip returns the part of rows within [from, to). It copies only to cut a row of several slots.
 func clip(rows []outcome.Row, from, to timeline.Slot) []outcome.Row {
 	if from >= to {
 		return nil

@@ -4,8 +4,10 @@ import (
 	"context"
 	"net/http"
 
-	"lockstep/internal/config"
-	"lockstep/internal/manifest"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 )
@@ -23,8 +25,12 @@ var missing = newBody([]byte(manifest.MissingContent))
 
 func mediaResponse(track *config.Track, b body) web.Response {
 	contentType := "video/mp4"
-	if track.Kind == config.Audio {
+	switch track.Kind {
+	case config.Audio:
 		contentType = "audio/mp4"
+	case config.Text:
+		contentType = "application/mp4"
+	default:
 	}
 	return web.Response{Status: http.StatusOK, Type: contentType, CacheControl: forever, ETag: b.etag, Body: b.bytes}
 }
@@ -33,62 +39,115 @@ func (c *channel) initSegment(s *state, q *request, later web.Replier) web.Respo
 	ch, track := s.Channel, int(q.track)
 	switch {
 	case q.standIn != noStandIn:
-		return mediaResponse(&ch.Tracks[track], newBody(manifest.SlateInit(ch, track)))
-	case s.hasInits():
-		return mediaResponse(&ch.Tracks[track], newBody(s.Inits[track]))
+		return c.standIn(s, recipe{kind: initSegment, track: q.track}, later)
+	case s.init(q) != nil:
+		return mediaResponse(&ch.Tracks[track], newBody(s.init(q)))
 	}
-	return c.made(recipe{kind: initSegment, track: q.track}, later, func(ctx context.Context) (body, error) {
-		init, err := c.origin.options.Core.ArchivedInit(ctx, ch, track)
+	name := outcome.InitName{Track: track, Digest: q.init}
+	return c.made(recipe{channel: ch, kind: initSegment, track: q.track, init: q.init}, later, func(ctx context.Context) (body, error) {
+		init, err := c.core(s).ArchivedInit(ctx, ch, name)
 		return newBody(init), err
 	}, func(b *body) web.Response { return mediaResponse(&ch.Tracks[track], *b) })
 }
 
 // mediaSegment answers for a slot at or behind the edge.
 func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Response {
+	if q.firstFrame {
+		return c.firstFrame(s, *q, later)
+	}
 	shelf := c.origin.options.Shelf
 	ref := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}
-	behind := s.Edge - q.slot
-	live := s.listed() && behind < min(int64(len(s.Rows)), liveSlots)
+	age := s.Edge - q.slot
+	live := s.listed() && age < min(int64(len(s.Rows)), s.Channel.Slots(liveSlots))
 	if !live && q.busy {
 		return c.origin.shed(later)
 	}
+	if live && q.delay != 0 && q.delay != s.delay(q) {
+		return noName
+	}
+	if !s.isStored(q, live) {
+		return c.joint(s, q, live, later)
+	}
 	wanted := q.standIn
 	if found := shelf.Cached(ref, live); found != nil {
-		return c.segmentResponse(ref, found, wanted, live, later)
+		return c.segmentResponse(s, ref, found, wanted, live, later)
 	}
-	done := func(found *segments.Segment, err error) {
-		if err != nil {
-			c.origin.fail(later, err)
-		} else if response := c.segmentResponse(ref, found, wanted, live, later); !response.IsLater() {
-			later.Reply(response)
-		}
-	}
+	done := c.whenLoaded(s, ref, wanted, live, later)
 	if live {
-		shelf.Live(ref, s.Rows[int64(len(s.Rows))-1-behind].Tracks[q.track], done)
+		shelf.Live(ref, s.Rows[int64(len(s.Rows))-1-age].Tracks[q.track], done)
 	} else {
 		shelf.Rewind(ref, done)
 	}
 	return web.Later
 }
 
+// whenLoaded returns what answers a request once the shelf has its segment.
+func (c *channel) whenLoaded(s *state, ref segments.Ref, wanted standIn, live bool, later web.Replier) func(*segments.Segment, error) {
+	return func(found *segments.Segment, err error) {
+		if err != nil {
+			c.origin.fail(later, err)
+		} else {
+			reply(later, c.segmentResponse(s, ref, found, wanted, live, later))
+		}
+	}
+}
+
 // segmentResponse serves media under a segment's URL, and a stand-in only for a gap.
-func (c *channel) segmentResponse(ref segments.Ref, found *segments.Segment, wanted standIn, live bool, later web.Replier) web.Response {
+func (c *channel) segmentResponse(s *state, ref segments.Ref, found *segments.Segment, wanted standIn, live bool, later web.Replier) web.Response {
 	track := &ref.Channel.Tracks[ref.Track]
 	switch {
+	case track.Kind == config.Text:
+		return textResponse(ref, found, wanted)
 	case !found.IsGap() && wanted != noStandIn:
 		return noGap
 	case wanted == missingContent:
 		return mediaResponse(track, missing)
 	case wanted == slate:
-		return c.made(recipe{kind: segment, track: int32(ref.Track), from: ref.Slot}, later,
-			func(context.Context) (body, error) {
-				return newBody(manifest.Slate(ref.Channel, ref.Track, ref.Slot)), nil
-			},
-			func(b *body) web.Response { return mediaResponse(track, *b) })
+		return c.standIn(s, recipe{kind: segment, track: int32(ref.Track), from: ref.Slot}, later)
 	case found.IsGap():
 		return gap
 	}
-	response := mediaResponse(track, body{found.Bytes, found.ETag})
+	response := mediaResponse(track, body{bytes: found.Bytes, etag: found.ETag})
 	response.File, response.Low = found.Mirror(), !live
 	return response
+}
+
+// delay returns the ticks by which a segment of the live window is presented late.
+func (s *state) delay(q *request) int64 {
+	init, _ := cmaf.ParseInit(s.Inits.Of(int(q.track), s.Rows[q.slot-s.Rows[0].From].Tracks[q.track].Value))
+	return init.Delay
+}
+
+// standIn responds with a slate, or with its init segment.
+func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
+	ch, name := s.Channel, outcome.InitName{Track: int(r.track)}
+	track := &ch.Tracks[r.track]
+	like, _ := manifest.AnyInit(s.Inits, name.Track)
+	if like == nil {
+		like = s.FirstInits[name]
+	}
+	render := func(like []byte) body {
+		if r.kind == initSegment {
+			return newBody(manifest.Slate(track, like).Init())
+		}
+		return newBody(manifest.Slate(track, like).Segment(r.from))
+	}
+	r.channel, r.slate = ch, true
+	return c.made(r, later, func(ctx context.Context) (body, error) {
+		if like != nil || !ch.External {
+			return render(like), nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, expiryLimits.Timeout)
+		defer cancel()
+		first, err := c.core(s).ArchivedInit(ctx, ch, name)
+		b := render(first)
+		b.passing = err != nil // nobody knows the track's codec yet
+		return b, nil
+	}, func(b *body) web.Response {
+		response := mediaResponse(track, *b)
+		if b.passing {
+			response.CacheControl = oneSecond
+		}
+		return response
+	})
 }

@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/cmaf"
-	"lockstep/internal/picture"
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
 )
 
 func (c *call) isSegment(n timeline.Slot) {
@@ -64,7 +64,7 @@ func TestASlateIsOnlyWhereThereIsAGap(t *testing.T) {
 		r.gaps[r.edge] = true
 		r.publish(0, time.Hour)
 		slatePath := func(n timeline.Slot) string { return strings.Replace(r.segmentPath(n), "360p/", "360p/slate/", 1) }
-		if !bytes.Equal(r.get(slatePath(r.edge)).is(200).Body, picture.Slate(ch, 0, r.edge)) {
+		if !bytes.Equal(r.get(slatePath(r.edge)).is(200).Body, manifest.Slate(&ch.Tracks[0], nil).Segment(r.edge)) {
 			t.Error("the slate has other bytes")
 		}
 		r.get(r.segmentPath(r.edge)).is(410)
@@ -92,7 +92,7 @@ func TestAnEarlyRequestIsHeldOrGetsA404ThatNoCacheKeeps(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.publish(0, 2*time.Second)
 		next := r.send(r.segmentPath(r.edge + 1)).held()
-		equal(t, "Cache-Control", r.send(r.segmentPath(r.edge+2)).is(404).CacheControl, "no-store")
+		equal(t, "Cache-Control", r.send(r.segmentPath(r.edge+2)).is(404).CacheControl, "no-store, max-age=0")
 		r.pass(2 * time.Second)
 		r.publish(1, 0)
 		r.pass(30 * ms)
@@ -107,7 +107,7 @@ func TestASegmentOutlivesTheStores(t *testing.T) {
 		r.get(r.segmentPath(r.edge - 8000)).isSegment(r.edge - 8000)
 		equal(t, "reads of the store", r.storeReads.Load(), 0)
 		r.get(r.segmentPath(r.edge - 5)).isSegment(r.edge - 5) // freed while still in the window
-		equal(t, "Cache-Control", r.get(r.segmentPath(r.edge-9001)).is(410).CacheControl, "no-store")
+		equal(t, "Cache-Control", r.get(r.segmentPath(r.edge-9001)).is(410).CacheControl, "no-store, max-age=0")
 	})
 }
 

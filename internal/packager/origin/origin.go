@@ -9,16 +9,17 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/manifest"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/timeline"
 )
 
 // ErrExpired says that the archives no longer keep a slot.
@@ -30,8 +31,14 @@ type Core interface {
 	Ask(channel string)
 	// Rows returns the decided rows that cover [from, to), from the stores' outcomes or an archive.
 	Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error)
-	// ArchivedInit returns a track's init segment from an archive.
-	ArchivedInit(ctx context.Context, ch *config.Channel, track int) ([]byte, error)
+	// Floor returns the slot below which Rows needs an archive.
+	Floor(ch *config.Channel) timeline.Slot
+	// Oldest returns the first slot that retention has left in any archive.
+	Oldest(ctx context.Context, ch *config.Channel) (timeline.Slot, error)
+	// HearsStores reports whether any store is being heard, or any home if this packager needs no store.
+	HearsStores() bool
+	// ArchivedInit returns an init segment from an archive: for the zero digest, the track's first.
+	ArchivedInit(ctx context.Context, ch *config.Channel, name outcome.InitName) ([]byte, error)
 }
 
 // Options is what an Origin needs.
@@ -39,8 +46,13 @@ type Options struct {
 	Cluster *config.Cluster
 	Core    Core
 	Shelf   *segments.Shelf
-	Metrics func() []byte           // the page at /metrics, or nil if it is not public; it may block
-	Now     func() timeline.Instant // timeline.Now, outside tests
+	Metrics func() []byte // the page at /metrics, or nil if it is not public; it may block
+	// Confirmed reports whether the cluster file is known to be the one in force. Nil stands for always.
+	Confirmed func() bool
+	// Takedowns returns those that are decided, and Held whether holds keep some slots past the retention. Nil stands for none.
+	Takedowns func() config.Takedowns
+	Held      func(ch *config.Channel, from, to timeline.Slot) bool
+	Now       func() timeline.Instant // timeline.Now, outside tests
 }
 
 // Stats counts what an Origin has done.
@@ -57,7 +69,8 @@ type Origin struct {
 	Stats Stats
 
 	options  Options
-	channels atomic.Pointer[map[string]*channel]
+	roster   roster
+	followed sync.Map // of the channels, as keys, those that the packager follows
 	backups  []string
 	past     past
 	pages    pages
@@ -66,7 +79,6 @@ type Origin struct {
 // New returns an Origin whose background work ends with ctx. Call Sweep regularly.
 func New(ctx context.Context, options Options) *Origin {
 	o := &Origin{options: options, past: newPast(ctx), pages: newPages(ctx)}
-	o.channels.Store(&map[string]*channel{})
 	o.Reconfigure(options.Cluster)
 	return o
 }
@@ -74,44 +86,31 @@ func New(ctx context.Context, options Options) *Origin {
 // Reconfigure adopts a new list of channels and of backup regions.
 func (o *Origin) Reconfigure(cluster *config.Cluster) {
 	o.backups = manifest.BackupsOf(cluster)
-	before := *o.channels.Load()
-	after := make(map[string]*channel, len(cluster.Channels))
-	for _, ch := range cluster.Channels {
-		c, view := before[ch.Name], packager.View{FreshUntil: -1}
-		if c == nil || c.state.Load().Channel.Fingerprint() != ch.Fingerprint() {
-			c = &channel{origin: o, name: ch.Name, segment: ch.Duration()}
-			target := ch.TargetDuration()
-			c.patience = holdTargets * time.Duration(target) * time.Second
-		} else {
-			view = c.state.Load().View
-		}
-		view.Channel = ch
-		c.publish(view)
-		after[ch.Name] = c
-	}
-	o.channels.Store(&after)
-	for name, c := range before {
-		if after[name] != c {
-			c.remove()
-		}
-	}
+	o.carryOver(cluster)
 }
 
 // Publish takes a channel's new View. It does not block, and renders nothing.
 func (o *Origin) Publish(view packager.View) {
-	if c := (*o.channels.Load())[view.Channel.Name]; c != nil {
+	if c := o.channel([]byte(view.Channel.Name)); c != nil {
 		c.publish(view)
 	}
 }
 
 // Sweep times out held requests, and repeats the question for those that need it.
 func (o *Origin) Sweep() {
+	if o.Stats.Held.Load() == 0 {
+		return
+	}
 	now := o.options.Now().Mono
-	for _, c := range *o.channels.Load() {
+	for c := range o.eachFollowed {
 		if due := c.due.Load(); due != 0 && now >= time.Duration(due) {
 			c.review()
 		}
 	}
+}
+
+func (o *Origin) eachFollowed(yield func(*channel) bool) {
+	o.followed.Range(func(c, _ any) bool { return yield(c.(*channel)) })
 }
 
 // Serve implements web.Handler.
@@ -120,13 +119,15 @@ func (o *Origin) Serve(r *web.Request, later web.Replier) web.Response {
 	if !ok {
 		return o.page(r, later)
 	}
-	c := (*o.channels.Load())[string(name)]
+	c := o.channel(name)
 	if c == nil {
-		return noChannel
+		return o.unknown(noChannel)
 	}
 	s := c.state.Load()
 	q := request{arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy}
-	if refusal := q.parse(s.Channel, rest, r); refusal != nil {
+	if refusal := q.parse(s, rest, r); refusal == &noTrack || refusal == &noSlate {
+		return o.unknown(*refusal)
+	} else if refusal != nil {
 		return *refusal
 	}
 	if c.standing(s, &q) != ready {
@@ -135,4 +136,15 @@ func (o *Origin) Serve(r *web.Request, later web.Replier) web.Response {
 	return c.answer(s, &q, later)
 }
 
-var noChannel = web.Text(http.StatusNotFound, "no such channel")
+var (
+	noChannel = web.Text(http.StatusNotFound, "no such channel")
+	behind    = web.Text(http.StatusServiceUnavailable, "this packager does not know that name, but may have missed a cluster file; try another")
+)
+
+// unknown refuses a name that the cluster file lacks. It may be in a newer file.
+func (o *Origin) unknown(refusal web.Response) web.Response {
+	if o.options.Confirmed != nil && !o.options.Confirmed() {
+		return behind
+	}
+	return refusal
+}

@@ -2,12 +2,12 @@ package origin
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
-	"lockstep/internal/flight"
+	"lockstep/internal/base/flight"
+	"lockstep/internal/packager"
 	"lockstep/internal/packager/web"
 )
 
@@ -40,7 +40,7 @@ func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 			return noMetrics
 		}
 		build = func() web.Response {
-			return web.Response{Status: http.StatusOK, Type: "text/plain; version=0.0.4; charset=utf-8", CacheControl: "no-store", Body: o.options.Metrics()}
+			return web.Response{Status: http.StatusOK, Type: "text/plain; version=0.0.4; charset=utf-8", CacheControl: web.Unstorable, Body: o.options.Metrics()}
 		}
 	default:
 		return noPath
@@ -55,31 +55,47 @@ func (o *Origin) page(r *web.Request, later web.Replier) web.Response {
 	return web.Later
 }
 
-// Health is the answer to /healthz. It fails while any channel is stalled. Anyone may ask, so it
-// names none.
+// Health is the answer to /healthz: whether this packager is as good as any other. A channel that has
+// stalled, or a cluster that has paused, is the same at all of them, and a balancer must not drop them for it.
 func (o *Origin) Health() web.Response {
-	stalled := o.Stalled()
-	if len(stalled) == 0 {
-		return web.Text(http.StatusOK, "ok")
+	if !o.options.Core.HearsStores() {
+		return web.Text(http.StatusServiceUnavailable, "this packager hears no store")
 	}
-	return web.Text(http.StatusServiceUnavailable, fmt.Sprintf("the live edge has stopped on %d of %d channels",
-		len(stalled), len(*o.channels.Load())))
+	now, starting := o.options.Now().Wall, false
+	for c := range o.eachFollowed {
+		s := c.state.Load()
+		if s.listed() {
+			return healthy
+		}
+		starting = starting || s.Role == packager.Home && s.due(now)
+	}
+	if starting {
+		return web.Text(http.StatusServiceUnavailable, "this packager lists no channel yet")
+	}
+	return healthy
 }
 
-// Stalled returns the sorted names of the channels that are halted, or are on air with an edge that
-// is missing or has stopped.
+var healthy = web.Text(http.StatusOK, "ok")
+
+// due reports whether a channel should have a live edge by now.
+func (s *state) due(now time.Time) bool {
+	slot := s.Channel.SlotAt(now)
+	return slot > s.Channel.First+stalledSegments && slot < s.Channel.End
+}
+
+// Stalled returns the sorted names of the channels that are halted, or have their home here and are on
+// air with an edge that is missing or has stopped.
 func (o *Origin) Stalled() []string {
 	now := o.options.Now()
 	var stalled []string
-	for name, c := range *o.channels.Load() {
+	for c := range o.eachFollowed {
 		s := c.state.Load()
 		stopped := !s.ended() && now.Mono-s.advanced > stalledSegments*c.segment
 		if !s.listed() {
-			slot := s.Channel.SlotAt(now.Wall)
-			stopped = slot > s.Channel.First+stalledSegments && slot < s.Channel.End
+			stopped = s.due(now.Wall)
 		}
-		if stopped || s.Halted {
-			stalled = append(stalled, name)
+		if stopped && s.Role == packager.Home || s.Halted {
+			stalled = append(stalled, c.name)
 		}
 	}
 	slices.Sort(stalled)

@@ -7,10 +7,12 @@ import (
 	"net/url"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/manifest"
+	"lockstep/internal/base/when"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/timeline"
 )
 
 // MaxSpan is the most slots in a manifest with ?start=: 48 hours of 2 s segments.
@@ -23,32 +25,43 @@ const (
 	master kind = iota
 	mpd
 	media
+	iFrames
 	initSegment
 	segment
 )
 
-// standIn is what a path asks for in place of a gap's segment.
+// isPlaylist reports whether the kind is one that lists a track's slots.
+func (k kind) isPlaylist() bool { return k == media || k == iFrames }
+
+// standIn is what a path asks for in place of a gap's segment, or of one of WebVTT.
 type standIn uint8
 
 const (
 	noStandIn standIn = iota
 	slate
 	missingContent
+	textFile
 )
 
 // request is a viewer's request for something of one channel, parsed. It holds none of its bytes.
 type request struct {
+	init               outcome.Digest // of an init segment; zero for the first
 	arrived, sharedFor time.Duration
 
 	slot  timeline.Slot // the segment's, or _HLS_msn if blocking
 	shift *shift        // nil for a live manifest
+	delay int64         // ticks by which the segment's name is after its decode time
 	track int32
 	kind  kind
 
-	standIn standIn
+	standIn    standIn
+	firstFrame bool // of the segment, and no more of it
 
 	blocking, skip bool
 	gzip, busy     bool
+
+	inParts   bool // slot counts parts, and the answer may change with each
+	namesPart bool // it has _HLS_part
 }
 
 // shift is the range that ?start= and ?end= ask for.
@@ -60,24 +73,16 @@ type shift struct {
 // cover returns until when a View must be fresh, if the answer depends on the edge.
 func (q *request) cover() time.Duration { return q.arrived + q.sharedFor }
 
-func (q *request) form() manifest.Form {
-	switch {
-	case q.shift == nil:
-		return manifest.Live
-	case q.shift.to == config.Forever:
-		return manifest.Event
-	}
-	return manifest.Recording
-}
-
 var (
 	noPath      = web.Text(http.StatusNotFound, "no such path")
 	noTrack     = web.Text(http.StatusNotFound, "no such track")
 	noName      = web.Text(http.StatusNotFound, "no segment of this track starts at that time")
+	notCarried  = web.Text(http.StatusNotFound, "the channel does not have this track in those slots")
 	noSlate     = web.Text(http.StatusNotFound, "there is no slate here")
 	noGap       = web.Text(http.StatusNotFound, "this slot is not a gap")
 	noSlots     = web.Text(http.StatusNotFound, "the channel has no slot in that range")
 	badSequence = web.Text(http.StatusBadRequest, "_HLS_msn must be a number, and _HLS_part needs it")
+	badPart     = web.Text(http.StatusBadRequest, "_HLS_part must be a number")
 	badRange    = web.Text(http.StatusBadRequest, "end needs a start that is before it")
 	tooLong     = web.Text(http.StatusBadRequest, fmt.Sprintf("a manifest holds at most %d slots: ask for a later start", MaxSpan))
 )
@@ -100,23 +105,34 @@ func unescape(b []byte) []byte {
 }
 
 // parse reads the path below the channel's folder, and the query. It returns a refusal or nil.
-func (q *request) parse(ch *config.Channel, path []byte, r *web.Request) *web.Response {
+func (q *request) parse(s *state, path []byte, r *web.Request) *web.Response {
+	ch := s.Channel
 	track, file, nested := bytes.Cut(path, []byte{'/'})
 	switch {
 	case string(path) == "master.m3u8":
 		q.kind = master
 	case string(path) == "manifest.mpd":
 		q.kind = mpd
+	case string(path) == manifest.PartsMPD && s.parts != nil:
+		q.kind, q.inParts = mpd, true
 	case !nested:
 		return &noPath
 	default:
 		if q.track = int32(ch.Track(string(track))); q.track < 0 {
 			return &noTrack
 		}
-		if string(file) != "media.m3u8" {
-			return q.parseFile(ch, file)
+		if part, ok := bytes.CutPrefix(file, []byte(manifest.PartFolder)); ok && s.parts != nil {
+			q.inParts = true
+			return q.parseFile(s.parts.Channel, part)
 		}
-		q.kind = media
+		switch file, q.firstFrame = cutIFrameFolder(&ch.Tracks[q.track], file); {
+		case string(file) != "media.m3u8":
+			return q.parseFile(ch, file)
+		case q.firstFrame:
+			q.kind = iFrames
+		default:
+			q.kind, q.inParts = media, s.parts != nil
+		}
 	}
 	if q.kind != master {
 		q.sharedFor = r.SharedFor
@@ -124,27 +140,46 @@ func (q *request) parse(ch *config.Channel, path []byte, r *web.Request) *web.Re
 	if len(r.Query) == 0 {
 		return nil
 	}
-	return q.parseQuery(ch, r.Query)
+	return q.parseQuery(s, r.Query)
 }
 
 func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
 	if rest, ok := bytes.CutPrefix(file, []byte(manifest.SlateFolder)); ok {
-		if file, q.standIn = rest, slate; !ch.Slate {
+		if file, q.standIn = rest, slate; !ch.EverSlate() {
 			return &noSlate
 		}
 	} else if rest, ok := bytes.CutPrefix(file, []byte(manifest.GapFolder)); ok {
 		file, q.standIn = rest, missingContent
 	}
-	if string(file) == "init.mp4" {
+	track := &ch.Tracks[q.track]
+	if track.Kind == config.Text && q.standIn != noStandIn {
+		return &noGap
+	}
+	if bytes.HasPrefix(file, []byte("init")) {
+		var named bool
+		if q.init, named = outcome.ParseInitFile(string(file)); !named {
+			return &noPath
+		}
 		q.kind = initSegment
 		return nil
 	}
 	digits, suffixed := bytes.CutSuffix(file, []byte(".m4s"))
+	if !suffixed && track.Codec == config.WebVTT {
+		digits, suffixed = bytes.CutSuffix(file, []byte(manifest.WebVTTSuffix))
+		q.standIn = textFile
+	}
 	name, numeric := web.Number(digits)
 	if !suffixed || !numeric || len(digits) > 1 && digits[0] == '0' || name >= 1<<62 {
 		return &noPath
 	}
-	slot, named := ch.Tracks[q.track].Grid.SlotNamed(int64(name))
+	// An MPD names a segment by when it is presented, which an encoder may put up to a quarter of a slot late.
+	g := &track.Grid
+	slot, named := g.SlotNamed(int64(name))
+	if !named && ch.External && q.standIn == noStandIn && track.Kind != config.Text {
+		slot = g.SlotOf((int64(name) - g.DecodeTime(0)) / g.FrameTicks)
+		q.delay = int64(name) - g.Name(slot)
+		named = 0 < q.delay && 4*q.delay <= (g.Frames(slot)+1)*g.FrameTicks
+	}
 	if !named || slot < ch.First {
 		return &noName
 	}
@@ -153,8 +188,8 @@ func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
 }
 
 // parseQuery ignores parameters that it does not know, such as a CDN's tokens.
-func (q *request) parseQuery(ch *config.Channel, query []byte) *web.Response {
-	var start, end, sequence []byte
+func (q *request) parseQuery(s *state, query []byte) *web.Response {
+	var start, end, sequence, part []byte
 	var hasStart, hasEnd, hasSequence, hasPart bool
 	for pair := range bytes.SplitSeq(query, []byte{'&'}) {
 		switch name, value, _ := bytes.Cut(pair, []byte{'='}); string(name) {
@@ -165,21 +200,21 @@ func (q *request) parseQuery(ch *config.Channel, query []byte) *web.Response {
 		case "_HLS_msn":
 			sequence, hasSequence = value, true
 		case "_HLS_part":
-			hasPart = true
+			part, hasPart = value, true
 		case "_HLS_skip":
-			q.skip = q.kind == media && string(value) == "YES" // v2 is not advertised
+			q.skip = q.kind.isPlaylist() && (string(value) == "YES" || string(value) == "v2") // v2 permits more, and demands no more
 		}
 	}
 	if hasEnd && !hasStart {
 		return &badRange
 	}
 	if hasStart {
-		if refusal := q.parseShift(ch, start, end, hasEnd); refusal != nil {
+		q.inParts = false // only the live window lists parts
+		if refusal := q.parseShift(s.Channel, start, end, hasEnd); refusal != nil {
 			return refusal
 		}
 	}
-	if q.kind != media || hasEnd {
-		q.skip = false // nothing blocks or skips after EXT-X-ENDLIST
+	if !q.kind.isPlaylist() {
 		return nil
 	}
 	if hasSequence || hasPart {
@@ -189,6 +224,23 @@ func (q *request) parseQuery(ch *config.Channel, query []byte) *web.Response {
 		}
 		q.blocking, q.slot = true, timeline.Slot(n)
 	}
+	if q.blocking && q.inParts {
+		return q.parsePart(s.parts.Channel, part, hasPart)
+	}
+	return nil
+}
+
+// parsePart turns a blocking reload's segment into the part that it waits for: the one named, or else the last.
+func (q *request) parsePart(ch *config.Channel, text []byte, named bool) *web.Response {
+	first, offset := ch.Slots(min(q.slot, config.Forever/config.MaxParts-1)), ch.Parts-1
+	if q.namesPart = named; named {
+		n, ok := web.Number(text)
+		if !ok {
+			return &badPart
+		}
+		offset = min(int64(n), ch.Parts) // one past a segment's last is the next one's first
+	}
+	q.slot = first + offset
 	return nil
 }
 
@@ -220,10 +272,9 @@ func (q *request) parseShift(ch *config.Channel, startText, endText []byte, hasE
 }
 
 func parseTime(name string, text []byte) (time.Time, *web.Response) {
-	t, err := time.Parse(time.RFC3339Nano, string(unescape(text)))
+	t, err := when.Parse(string(unescape(text)))
 	if err != nil {
-		refusal := web.Text(http.StatusBadRequest, fmt.Sprintf("%s=%.64q is not an RFC 3339 time such as 2027-01-04T22:00:00Z", name, text))
-		return t, &refusal
+		return t, new(web.Text(http.StatusBadRequest, fmt.Sprintf("%s=%.64q %v", name, text, err)))
 	}
-	return t.UTC(), nil
+	return t, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,14 +19,14 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/picture"
-	"lockstep/internal/timeline"
+	"lockstep/internal/standin/picture"
 )
 
 const (
@@ -47,6 +48,9 @@ type rig struct {
 	edge    timeline.Slot // of the last View; the first test slot is ch.First+age
 
 	asks, storeReads, archiveReads, rowsRead atomic.Int64
+
+	cutOff atomic.Bool
+	alike  bool // every slot has the same outcome, which spares hashing a long history
 
 	mu      sync.Mutex
 	gaps    map[timeline.Slot]bool
@@ -76,8 +80,10 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r := &rig{T: t, ch: ch, started: time.Now(), edge: ch.First + age, gaps: map[timeline.Slot]bool{}}
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
 	r.origin = origin.New(t.Context(), origin.Options{
-		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Shelf: segments.NewShelf(t.Context(), r, 1<<20), Now: r.now,
+		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Shelf: segments.NewShelf(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
+		Confirmed: func() bool { return !r.cutOff.Load() },
 	})
+	r.origin.Publish(packager.View{Channel: ch, FreshUntil: -1}) // as a home does when it starts
 	return r
 }
 
@@ -96,10 +102,10 @@ func (r *rig) pass(d time.Duration) {
 }
 
 func (r *rig) view(lease time.Duration) packager.View {
-	from := max(r.ch.First, r.edge+1-window)
+	from := max(r.ch.First, r.ch.SegmentStart(r.edge+1)-r.ch.Slots(window))
 	return packager.View{
-		Channel: r.ch, Edge: r.edge, Rows: r.rows(from, r.edge+1), Inits: r.inits,
-		Run: r.ch.First, RunKnown: true, FreshUntil: r.now().Mono + lease,
+		Channel: r.ch, Edge: r.edge, Rows: r.rows(from, r.edge+1), Inits: outcome.Inits{{Track: 0}: r.inits[0], {Track: 1}: r.inits[1]},
+		PeriodStart: r.ch.First, PeriodKnown: true, FreshUntil: r.now().Mono + lease,
 	}
 }
 
@@ -125,9 +131,21 @@ func (r *rig) choice(track int, n timeline.Slot) outcome.Choice {
 
 func (r *rig) rows(from, to timeline.Slot) (rows []outcome.Row) {
 	for n := from; n < to; n++ {
+		if r.alike && n > from {
+			rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: slices.Clone(rows[0].Tracks)})
+			continue
+		}
 		rows = append(rows, outcome.Row{From: n, To: n + 1, Tracks: []outcome.Choice{r.choice(0, n), r.choice(1, n)}})
 	}
 	return rows
+}
+
+func (r *rig) Floor(*config.Channel) timeline.Slot { return r.floor }
+
+func (r *rig) HearsStores() bool { return !r.cutOff.Load() }
+
+func (r *rig) Oldest(ctx context.Context, _ *config.Channel) (timeline.Slot, error) {
+	return r.expired, r.readArchive(ctx, r.expired)
 }
 
 func (r *rig) Ask(string) { r.asks.Add(1) }
@@ -148,16 +166,23 @@ func (r *rig) readArchive(ctx context.Context, n timeline.Slot) error {
 
 func (r *rig) Rows(ctx context.Context, _ *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
 	r.rowsRead.Add(to - from)
+	if from >= r.floor && from >= r.expired {
+		return r.rows(from, to), nil
+	}
 	return r.rows(from, to), r.readArchive(ctx, from)
 }
 
-func (r *rig) ArchivedInit(_ context.Context, _ *config.Channel, track int) ([]byte, error) {
-	return r.inits[track], nil
+func (r *rig) ArchivedInit(_ context.Context, _ *config.Channel, name outcome.InitName) ([]byte, error) {
+	return r.inits[name.Track], nil
 }
 
 func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {
 	return r.choice(ref.Track, ref.Slot), ref.Slot >= r.floor
 }
+
+func (r *rig) Homes(segments.Ref) []segments.Holder { return nil }
+func (r *rig) Strained() bool                       { return false }
+func (r *rig) IsArchived(segments.Ref) bool         { return false }
 
 func (r *rig) Holders(segments.Ref, outcome.Choice) []segments.Holder {
 	client := &http.Client{Transport: r}

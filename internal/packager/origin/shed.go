@@ -5,13 +5,15 @@ import (
 	"net/http"
 	"time"
 
-	"lockstep/internal/flight"
+	"lockstep/internal/base/flight"
 	"lockstep/internal/packager/web"
 )
 
 // shedDelay is how long a refusal for overload is held back. A viewer that ignores Retry-After would
 // otherwise ask again at once, and the refusals themselves would use up the server.
 const shedDelay = 500 * time.Millisecond
+
+var errNotCarried = errors.New("no listed slot has the track")
 
 var (
 	overloaded = web.Text(http.StatusServiceUnavailable, "too many requests are waiting; try again")
@@ -39,6 +41,10 @@ func (o *Origin) fail(later web.Replier, err error) {
 	switch {
 	case errors.Is(err, flight.ErrShed):
 		o.shed(later)
+	case errors.Is(err, errNotCarried):
+		later.Reply(notCarried)
+	case errors.Is(err, ErrTakenDown):
+		later.Reply(takenDown)
 	case errors.Is(err, ErrExpired):
 		later.Reply(expired)
 	default:

@@ -5,25 +5,31 @@ import (
 	"runtime"
 	"time"
 
-	"lockstep/internal/flight"
-	"lockstep/internal/manifest"
+	"lockstep/internal/base/flight"
+	"lockstep/internal/base/weighted"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/timeline"
-	"lockstep/internal/weighted"
 )
 
 const (
 	madeBytes      = 128 << 20 // of manifests with ?start=, slates and archived init segments
 	madeEntryBytes = 512
+
+	// turnWithin is how long a job waits to read an archive, or to render.
+	turnWithin = 1500 * time.Millisecond
 )
 
-// past makes and keeps what is too slow or too various to belong to a slot's documents. Reading
-// rows may wait for an archive, so many jobs run at once; rendering is bound by the processor, so
-// few do that, and the rest of the machine is left to live viewers.
+// past makes and keeps what is too slow or too various to belong to a slot's documents. Jobs take
+// turns only for what is scarce: for the archives, so that a slow one holds up no job that does without
+// it, and for the processor, most of which is left to live viewers.
 type past struct {
 	made      *weighted.LRU[recipe, product]
 	jobs      *flight.Pool[recipe, body]
-	renderers chan struct{}
+	expiries  *flight.Pool[string, struct{}]
+	renderers turns
 	history   history
 }
 
@@ -31,24 +37,41 @@ func newPast(ctx context.Context) past {
 	return past{
 		made: weighted.New[recipe, product](madeBytes, nil),
 		jobs: flight.NewPool[recipe, body](ctx, flight.Limits{
-			Running: 32, Jobs: 4096, Callers: 256 << 10, Queued: 2 * time.Second, Timeout: 20 * time.Second,
+			Running: 8192, Jobs: 8192, Callers: 256 << 10, Queued: turnWithin, Timeout: 20 * time.Second,
 		}),
-		renderers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		expiries:  flight.NewPool[string, struct{}](ctx, expiryLimits),
+		renderers: make(turns, max(1, runtime.GOMAXPROCS(0)/4)),
 		history:   newHistory(),
+	}
+}
+
+// turns lets as many work at once as it has room for.
+type turns chan struct{}
+
+// take runs work in its turn, or fails with flight.ErrShed.
+func (t turns) take(work func() error) error {
+	select {
+	case t <- struct{}{}:
+		defer func() { <-t }()
+		return work()
+	case <-time.After(turnWithin):
+		return flight.ErrShed
 	}
 }
 
 // recipe is everything that the bytes of a made body depend on.
 type recipe struct {
-	channel    string
-	backups    *string // the first; a reload makes a new list
-	query      string
-	from, to   timeline.Slot
-	track      int32
-	kind       kind
-	form       manifest.Form
-	skip, gzip bool
-	ended      bool
+	channel      *config.Channel
+	backups      *string // the first; a reload makes a new list
+	query        string
+	from, to     timeline.Slot
+	until        timeline.Slot // where an Event will stop growing
+	track        int32
+	init         outcome.Digest
+	kind         kind
+	form         manifest.Form
+	skip, gzip   bool
+	ended, slate bool
 }
 
 // product is a made body. An append-only manifest replaces its own version for the slot before.
@@ -60,7 +83,6 @@ type product struct {
 // made responds with a body that is kept from before or is built once for all who ask.
 func (c *channel) made(r recipe, later web.Replier, build func(context.Context) (body, error), respond func(*body) web.Response) web.Response {
 	p := &c.origin.past
-	r.channel = c.name
 	key := r
 	if r.form == manifest.Event {
 		key.to = 0
@@ -73,7 +95,7 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 			return kept.body, nil
 		}
 		b, err := build(ctx)
-		if err == nil {
+		if err == nil && !b.passing {
 			p.made.Put(key, product{b, r.to}, int64(cap(b.bytes))+madeEntryBytes)
 		}
 		return b, err
@@ -87,19 +109,20 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 	return web.Later
 }
 
-// shifted answers a request for a manifest with ?start=.
+// shifted answers a request for a manifest with ?start=. A range grows as an Event until all of it is decided.
 func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Response {
 	q := *asked // outlives this call
-	r := recipe{from: q.shift.from, to: q.shift.to, track: q.track, kind: q.kind, form: q.form(), skip: q.skip, gzip: q.gzip}
-	if r.form == manifest.Event {
-		if r.to, r.ended = s.Edge+1, s.ended(); r.to-r.from > MaxSpan {
-			return tooLong
-		}
+	r := recipe{channel: s.Channel, from: q.shift.from, track: q.track, kind: q.kind, gzip: q.gzip}
+	if c.isFinal(s, &q) {
+		r.form, r.to = manifest.Recording, min(q.shift.to, s.Channel.End)
+		q.blocking, q.skip = false, false // nothing blocks or skips after EXT-X-ENDLIST
+	} else {
+		r.form, r.to, r.until, r.ended, r.skip = manifest.Event, s.Edge+1, q.shift.to, s.ended(), q.skip
 	}
-	if q.kind == master {
-		r.to = 0 // it lists no slot
+	if r.from >= r.to {
+		return noSlots
 	}
-	if q.kind != media { // so playlists are shared by all the starts within a slot
+	if !q.kind.isPlaylist() { // so playlists are shared by all the starts within a slot
 		if r.query = q.shift.query; len(s.backups) > 0 {
 			r.backups = &s.backups[0]
 		}
@@ -108,40 +131,57 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 	if q.busy && low {
 		return c.origin.shed(later)
 	}
-	return c.made(r, later, func(ctx context.Context) (body, error) {
+	build := func(ctx context.Context) (b body, err error) {
 		l := manifest.Listing{Channel: s.Channel, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}
 		if err := c.gather(ctx, s, r, &l); err != nil {
-			return body{}, err
+			return b, err
 		}
-		c.origin.past.renderers <- struct{}{}
-		defer func() { <-c.origin.past.renderers }()
-		b := c.render(&q, l)
-		if q.gzip {
-			b = b.compress()
+		if q.kind.isPlaylist() && !l.Lists(int(q.track)) {
+			return b, errNotCarried
 		}
-		return b, nil
-	}, func(b *body) web.Response {
+		err = c.origin.past.renderers.take(func() error {
+			if b = c.render(&q, l); q.gzip {
+				b = b.compress()
+			}
+			return nil
+		})
+		return b, err
+	}
+	respond := func(b *body) web.Response {
 		response := q.manifest(b, recordingLife)
 		if response.Low = low; r.form != manifest.Recording {
 			response.CacheControl = c.life(s, &q)
 		}
 		return response
+	}
+	return c.unlessExpired(s, r.from, r.to, later, func() web.Response {
+		if r.to-r.from > MaxSpan {
+			return tooLong
+		}
+		return c.made(r, later, build, respond)
 	})
 }
 
 // gather fills in a listing's init segments and rows.
 func (c *channel) gather(ctx context.Context, s *state, r recipe, l *manifest.Listing) (err error) {
-	core := c.origin.options.Core
-	if l.Inits = s.Inits; !s.hasInits() {
-		l.Inits = make([][]byte, len(s.Channel.Tracks))
-		for track := range l.Inits {
-			if l.Inits[track], err = core.ArchivedInit(ctx, s.Channel, track); err != nil {
-				return err
-			}
-		}
+	if l.Rows, err = c.origin.past.history.rows(ctx, c, s, r.from, r.to); err != nil {
+		return err
 	}
-	if r.kind != master {
-		l.Rows, err = c.origin.past.history.rows(ctx, core, s.Channel, r.from, r.to)
-	}
+	l.Inits, err = initsOf(ctx, c.core(s), s, l.Rows)
 	return err
+}
+
+// initsOf returns a state's init segments, and any others that rows name.
+func initsOf(ctx context.Context, core Core, s *state, rows []outcome.Row) (outcome.Inits, error) {
+	for inits := s.Inits; ; {
+		name, lacks := inits.Lacks(rows...)
+		if !lacks {
+			return inits, nil
+		}
+		segment, err := core.ArchivedInit(ctx, s.Channel, name)
+		if err != nil {
+			return nil, err
+		}
+		inits = inits.With(name, segment)
+	}
 }

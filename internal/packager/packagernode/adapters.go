@@ -3,25 +3,60 @@ package packagernode
 import (
 	"context"
 	"errors"
-	"slices"
 
-	"lockstep/internal/archive"
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/playback"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
-	"lockstep/internal/timeline"
 )
 
 // forCore is the packager.Env. Its methods run under the core's lock.
 type forCore struct{ *node }
 
-func (n forCore) Send(to string, envelope []byte) { n.mesh.Send(to, envelope) }
+func (n forCore) Link(peers map[string]string) {
+	n.dialled = peers
+	n.mesh.Dial(peers)
+}
+
+func (n forCore) Send(to string, envelope []byte) {
+	if _, ok := n.dialled[to]; ok {
+		n.mesh.Send(to, envelope)
+	} else {
+		n.guests.Send(to, envelope)
+	}
+}
 
 func (n forCore) Publish(view packager.View) {
 	n.origin.Publish(view)
-	n.metrics.published(view)
+	for _, row := range n.newRows(view) {
+		n.metrics.published(view.Channel, row)
+		if row.From == view.Edge {
+			n.shelf.Expect(view.Channel, row)
+		}
+	}
+	if len(view.Rows) > 0 {
+		n.archive.Witness(view.Channel.Start(view.Edge + 1))
+	}
+}
+
+// newRows returns the rows of a home's channel that a View lists for the first time. Its first View
+// says how late this packager started, not how late the slots were, so it has none.
+func (n forCore) newRows(view packager.View) []outcome.Row {
+	name := view.Channel.Name
+	last, seen := n.edges[name]
+	if len(view.Rows) == 0 || view.Role != packager.Home {
+		delete(n.edges, name)
+		return nil
+	}
+	if n.edges[name] = view.Edge; !seen {
+		return nil
+	}
+	return view.Rows[max(0, len(view.Rows)-int(max(0, view.Edge-last))):]
 }
 
 // forOrigin is the origin.Core.
@@ -32,7 +67,8 @@ func (n forOrigin) Ask(channel string) { n.follower.ask(channel) }
 func (n forOrigin) Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
 	rows, err := rowSources{
 		recent: func() (rows []outcome.Row, floor timeline.Slot, ok bool) {
-			n.follower.do(func(core *packager.Packager, _ timeline.Instant) {
+			n.follower.do(func(core *packager.Packager, now timeline.Instant) {
+				core.Use(ch, now)
 				if floor, ok = min(max(from, core.Floor(ch)), to), true; floor < to {
 					rows, ok = core.Rows(ch, floor, to)
 				}
@@ -46,13 +82,27 @@ func (n forOrigin) Rows(ctx context.Context, ch *config.Channel, from, to timeli
 	return rows, forViewers(err)
 }
 
-func (n forOrigin) ArchivedInit(ctx context.Context, ch *config.Channel, track int) ([]byte, error) {
-	init, err := n.archive.Init(ctx, ch, track)
+func (n forOrigin) Floor(ch *config.Channel) timeline.Slot { return forArchive(n).Floor(ch) }
+
+func (n forOrigin) Oldest(_ context.Context, ch *config.Channel) (timeline.Slot, error) {
+	return n.archive.KeptFrom(ch), nil
+}
+
+func (n forOrigin) HearsStores() (hears bool) {
+	n.follower.do(func(core *packager.Packager, now timeline.Instant) { hears = core.InTouch(now) })
+	return hears
+}
+
+func (n forOrigin) ArchivedInit(ctx context.Context, ch *config.Channel, name outcome.InitName) ([]byte, error) {
+	init, err := n.archive.Init(ctx, ch, name)
 	return init, forViewers(err)
 }
 
 func forViewers(err error) error {
-	if errors.Is(err, archive.ErrExpired) {
+	if errors.Is(err, object.ErrTakenDown) {
+		return origin.ErrTakenDown
+	}
+	if errors.Is(err, shelf.ErrExpired) {
 		return origin.ErrExpired
 	}
 	return err
@@ -62,7 +112,8 @@ func forViewers(err error) error {
 type forShelf struct{ *node }
 
 func (n forShelf) Choice(ref segments.Ref) (choice outcome.Choice, ok bool) {
-	n.follower.do(func(core *packager.Packager, _ timeline.Instant) {
+	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
+		core.Use(ref.Channel, now)
 		choice, ok = core.Choice(ref.Channel, ref.Track, ref.Slot)
 	})
 	return choice, ok
@@ -73,12 +124,25 @@ func (n forShelf) Holders(ref segments.Ref, choice outcome.Choice) []segments.Ho
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
 		names = core.Holders(ref.Channel, ref.Slot, choice, now)
 	})
-	return n.stores.named(names)
+	return n.holders.named(names)
+}
+
+func (n forShelf) Homes(ref segments.Ref) []segments.Holder {
+	var names []string
+	n.follower.do(func(core *packager.Packager, now timeline.Instant) { names = core.Homes(ref.Channel, now) })
+	return n.holders.named(names)
+}
+
+func (n forShelf) Strained() bool { return n.follower.strained() }
+
+func (n forShelf) IsArchived(ref segments.Ref) (archived bool) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { archived = core.IsArchived(ref.Channel, ref.Slot) })
+	return archived
 }
 
 func (n forShelf) Archived(ctx context.Context, ref segments.Ref) ([]byte, error) {
 	body, err := n.archive.Segment(ctx, ref.Channel, ref.Track, ref.Slot)
-	if errors.Is(err, archive.ErrGap) {
+	if errors.Is(err, playback.ErrGap) {
 		return nil, nil
 	}
 	return body, forViewers(err)
@@ -97,15 +161,20 @@ func (n forArchive) Floor(ch *config.Channel) (floor timeline.Slot) {
 	return floor
 }
 
-func (n forArchive) Inits(ch *config.Channel) (inits [][]byte) {
-	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { inits = slices.Clone(core.Inits(ch)) })
-	return inits
+func (n forArchive) End(ch *config.Channel) (end timeline.Slot) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { end = core.End(ch) })
+	return end
 }
 
-func (n forArchive) Segments(ctx context.Context, run []segments.Decided) ([][]byte, error) {
-	return n.shelf.Record(ctx, run)
+func (n forArchive) Init(ch *config.Channel, name outcome.InitName) (init []byte) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { init = core.Init(ch, name) })
+	return init
 }
 
-func (n forArchive) Archived(ch *config.Channel, below timeline.Slot) {
-	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Archived(ch, below) })
+func (n forArchive) Segments(ctx context.Context, run []segments.Decided, scratch *segments.Scratch) ([][]byte, error) {
+	return n.shelf.Record(ctx, run, scratch)
+}
+
+func (n forArchive) Archived(ch *config.Channel, id uint64, below timeline.Slot) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.ArchivedIn(ch, id, below) })
 }

@@ -8,22 +8,31 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/monitor"
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
-	"lockstep/internal/timeline"
 )
 
 // askSpacing is the least time between two rounds of questions, so that a storm of viewers costs the
 // stores a bounded number of messages.
 const askSpacing = 2 * time.Millisecond
 
+// A packager whose ticks wait for strainDelay on average is short of processors, for strainLasts.
+const strainDelay, strainLasts = 50 * time.Millisecond, time.Second
+
 // follower makes the core safe for concurrent use, and gives it its ticks.
 type follower struct {
-	refused    atomic.Int64 // envelopes
-	complaints *monitor.Complaints
+	refused       atomic.Int64 // envelopes
+	strainedUntil atomic.Int64 // by timeline.Mono
+	complaints    *monitor.Complaints
+
+	delay time.Duration // of recent ticks; only run touches it
 
 	mu   sync.Mutex
 	core *packager.Packager
+
+	inbox  chan delivery
+	closed chan struct{} // once nothing takes from the inbox
 
 	// Viewers' goroutines leave their questions here, so that they never wait for the core.
 	askMu sync.Mutex
@@ -34,6 +43,7 @@ type follower struct {
 func newFollower(log *slog.Logger) *follower {
 	return &follower{
 		complaints: monitor.NewComplaints(log), asked: map[string]struct{}{}, wake: make(chan struct{}, 1),
+		inbox: make(chan delivery, inboxSize), closed: make(chan struct{}),
 	}
 }
 
@@ -50,18 +60,6 @@ func (f *follower) do(use func(*packager.Packager, timeline.Instant)) {
 	use(f.core, timeline.Now())
 }
 
-func (f *follower) receive(from string, envelope []byte) {
-	var err error
-	f.do(func(core *packager.Packager, now timeline.Instant) {
-		err = core.Receive(from, envelope, now)
-		core.Flush(now)
-	})
-	if err != nil {
-		f.refused.Add(1)
-		f.complaints.Add("refused a store's message", "store", from, "error", err)
-	}
-}
-
 // ask has the core ask the stores about a channel soon. It does not block.
 func (f *follower) ask(channel string) {
 	f.askMu.Lock()
@@ -74,14 +72,16 @@ func (f *follower) ask(channel string) {
 }
 
 func (f *follower) run(ctx context.Context) {
-	ticker := time.NewTicker(packager.TickEvery)
-	defer ticker.Stop()
+	tick := time.NewTimer(packager.TickEvery)
+	defer tick.Stop()
 	for asked := map[string]struct{}{}; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case due := <-tick.C:
 			f.do((*packager.Packager).Tick)
+			f.noteDelay(time.Since(due))
+			tick.Reset(timeline.OnBeat(1, packager.TickEvery))
 		case <-f.wake:
 			f.askMu.Lock()
 			asked, f.asked = f.asked, asked
@@ -97,6 +97,16 @@ func (f *follower) run(ctx context.Context) {
 		}
 	}
 }
+
+// noteDelay judges the processors by how long a tick took to be run.
+func (f *follower) noteDelay(delay time.Duration) {
+	if f.delay += (min(delay, 4*strainDelay) - f.delay) / 16; f.delay > strainDelay {
+		f.strainedUntil.Store(int64(timeline.Mono() + strainLasts))
+	}
+}
+
+// strained reports whether the packager is short of processors.
+func (f *follower) strained() bool { return timeline.Mono() < time.Duration(f.strainedUntil.Load()) }
 
 func (f *follower) witnesses() (stamps []byte) {
 	f.do(func(core *packager.Packager, _ timeline.Instant) { stamps = core.Witnesses() })

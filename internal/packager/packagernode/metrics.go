@@ -11,23 +11,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/common/expfmt"
 
-	"lockstep/internal/monitor"
-	"lockstep/internal/packager"
-	"lockstep/internal/timeline"
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 )
 
-// metrics is the page at /metrics. No label names a channel or a viewer.
+// metrics is the page at /metrics. No label names a viewer, and only a few series name a channel.
 type metrics struct {
-	node     *node
-	registry *prometheus.Registry
-	lag      prometheus.Histogram
-	gaps     prometheus.Counter
-	edges    map[string]timeline.Slot // guarded by the core's lock
+	node      *node
+	registry  *prometheus.Registry
+	lag       prometheus.Histogram
+	gaps      prometheus.Counter
+	oversized *oversized
 }
 
 func newMetrics(n *node) *metrics {
 	m := &metrics{
-		node: n, registry: prometheus.NewRegistry(), edges: map[string]timeline.Slot{},
+		oversized: newOversized(n.log),
+		node:      n, registry: prometheus.NewRegistry(),
 		lag: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "lockstep_packager_lag_seconds", Help: "From a slot's end to its listing here, by this host's clock.",
 			Buckets: []float64{.1, .2, .3, .4, .5, .75, 1, 2, 4, 6, 10, 30},
@@ -36,24 +37,17 @@ func newMetrics(n *node) *metrics {
 			Name: "lockstep_packager_gap_slots_total", Help: "Slots listed live with a gap on any track.",
 		}),
 	}
-	m.registry.MustRegister(m, m.lag, m.gaps, n.archive, collectors.NewGoCollector(),
+	m.registry.MustRegister(m, m.lag, m.gaps, m.oversized.count, n.archive, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
-// published counts the slots that a View lists for the first time. A channel's first View says how
-// late this packager started, not how late the slots were, so it is left out.
-func (m *metrics) published(view packager.View) {
-	last, seen := m.edges[view.Channel.Name]
-	if len(view.Rows) == 0 || seen && last == view.Edge {
-		return
-	}
-	m.edges[view.Channel.Name] = view.Edge
-	for i := len(view.Rows) - 1; seen && i >= 0 && view.Rows[i].From > last; i-- {
-		m.lag.Observe(time.Since(view.Channel.Start(view.Rows[i].To)).Seconds())
-		if view.Rows[i].HasGap() {
-			m.gaps.Inc()
-		}
+// published counts a slot that has just been listed.
+func (m *metrics) published(ch *config.Channel, row outcome.Row) {
+	m.lag.Observe(time.Since(ch.Start(row.To)).Seconds())
+	m.oversized.check(ch, row)
+	if row.HasGap() {
+		m.gaps.Inc()
 	}
 }
 
@@ -77,6 +71,8 @@ func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	s := monitor.SamplesOf("packager", out)
 	s.Node(m.node.config.Refusal() != nil, m.node.creds.Expires())
+	file := m.node.config.Standing()
+	s.File(file.Number, file.Confirmed, file.Behind, file.Pending)
 	m.collectChannels(s)
 	m.collectViewers(s)
 }
@@ -84,21 +80,24 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 func (m *metrics) collectChannels(s monitor.Samples) {
 	n := m.node
 	status := n.follower.status()
-	var halted, mismatched, gapped float64
+	troubles := monitor.Troubles{"stalled": n.origin.Stalled()}
 	var still time.Duration
 	for _, ch := range status.Channels {
-		halted += monitor.One(ch.Halted)
-		mismatched += monitor.One(len(ch.Mismatched) > 0)
-		gapped += monitor.One(ch.Gaps > 0)
+		troubles.Note("halted", ch.Name, ch.Halted)
+		troubles.Note("mismatched", ch.Name, len(ch.Mismatched) > 0)
+		troubles.Note("gaps", ch.Name, ch.Gaps > 0)
 		if !ch.Ended {
 			still = max(still, ch.Still)
 		}
 	}
-	s.Gauge("channels", "Channels configured.", float64(len(status.Channels)))
-	s.Gauge("stalled_channels", "Channels on air whose live edge has stopped.", float64(len(n.origin.Stalled())))
-	s.Gauge("halted_channels", "Channels halted because a slot had two outcomes.", halted)
-	s.Gauge("mismatched_channels", "Channels that some store configures differently.", mismatched)
-	s.Gauge("gapped_channels", "Channels with a gap in the live window.", gapped)
+	s.Troubles(troubles)
+	s.Gauge("channels", "Channels whose home it is.", float64(len(status.Channels)))
+	s.Gauge("guest_channels", "Other channels that it follows for its viewers.", float64(status.Visiting))
+	s.Gauge("bypassing_channels", "Those of them whose homes do not deliver.", float64(status.Bypassing))
+	s.Gauge("stalled_channels", "Channels on air whose live edge has stopped.", troubles.Count("stalled"))
+	s.Gauge("halted_channels", "Channels halted because a slot had two outcomes.", troubles.Count("halted"))
+	s.Gauge("mismatched_channels", "Channels that some store configures differently.", troubles.Count("mismatched"))
+	s.Gauge("gapped_channels", "Channels with a gap in the live window.", troubles.Count("gaps"))
 	s.Gauge("edge_still_seconds", "The longest that a live edge has not moved.", still.Seconds())
 	s.Counter("questions_total", "Freshness questions asked.", status.Questions)
 	s.Counter("refused_messages_total", "Messages from stores that were refused.", n.follower.refused.Load())
@@ -116,7 +115,11 @@ func (m *metrics) collectViewers(s monitor.Samples) {
 	for class := 2; class < len(web.Responses); class++ {
 		s.Counter("responses_total", "Responses to viewers.", web.Responses[class].Load(), "code", strconv.Itoa(class)+"xx")
 	}
+	if access := m.node.viewers.Access; access != nil {
+		s.Counter("unlogged_responses_total", "Responses that the access log lacks, because its disk was slow or failed.", access.Lost.Load())
+	}
 	s.Counter("sent_bytes_total", "Bytes of bodies for viewers.", web.Bytes.Load())
+	s.Gauge("strained", "1 while it is short of processors, and holds back rewinds and recording.", monitor.One(m.node.follower.strained()))
 	s.Gauge("held_requests", "Requests waiting for a slot or for freshness.", float64(origin.Held.Load()))
 	s.Counter("unconfirmed_requests_total", "Requests refused because freshness could not be confirmed.", origin.Stale.Load())
 	s.Counter("shed_requests_total", "Requests refused under load.", origin.Shed.Load())
@@ -124,6 +127,10 @@ func (m *metrics) collectViewers(s monitor.Samples) {
 	s.Gauge("cache_bytes", "Segments kept in memory.", float64(m.node.shelf.Used()))
 	s.Counter("fetched_segments_total", "Segments fetched.", shelf.FromStores.Load(), "from", "store")
 	s.Counter("fetched_segments_total", "Segments fetched.", shelf.FromArchive.Load(), "from", "archive")
+	s.Counter("fetched_segments_total", "Segments fetched.", shelf.FromHomes.Load(), "from", "home")
+	s.Counter("fetched_segments_total", "Segments fetched.", shelf.FromKeeper.Load(), "from", "spool")
+	s.Gauge("spool_bytes", "Segments kept on disk for the archive.", float64(m.node.spool.Used()))
+	s.Counter("unspooled_segments_total", "Segments that the disk did not take, and so are fetched twice.", m.node.spool.Skipped.Load())
 	s.Counter("fetched_bytes_total", "Bytes of segments fetched from stores.", shelf.Bytes.Load())
 	s.Counter("hedged_fetches_total", "Times a second store was asked because one was slow.", shelf.Hedged.Load())
 	s.Counter("corrupt_fetches_total", "Copies that did not match their digest.", shelf.Corrupt.Load())

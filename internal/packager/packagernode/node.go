@@ -3,6 +3,7 @@
 package packagernode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,25 +15,34 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive"
-	"lockstep/internal/config"
-	"lockstep/internal/link"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/link"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/packager/spool"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/pki"
-	"lockstep/internal/timeline"
 )
 
 // sweepEvery is how late a held request may time out, or have its question asked again. A sweep looks
 // at every channel, so with many it comes less often.
 func sweepEvery(channels int) time.Duration {
-	return max(10*time.Millisecond, time.Duration(channels)*10*time.Microsecond)
+	return packager.TickEvery * time.Duration(1+channels/2000)
 }
 
-// Options is what experiments vary. The zero value is the product.
+// Options is what experiments vary, and the access log. The zero value is the product's default.
 type Options struct {
-	NoLeases bool // ask the stores for every request
+	// AccessLog is the file that gets a line for each reply to a viewer. It is off because it takes
+	// processor time and disk. Turn it on when no cache in front keeps one; see journal/naming-channels.md.
+	AccessLog string
+	// NoLeases asks the stores for every request, and so trusts no clock. It is off because it adds a round
+	// trip to each answer. Turn it on only to measure that; see journal/leases.md.
+	NoLeases bool
+	// Keeper replaces the spool. Memory saves a little processor time, and nothing at all saves the
+	// disk's writes, but they cost gigabytes or twice the wide-area bytes. See journal/homes.md.
+	Keeper segments.Keeper
 	// Serve replaces the server for viewers. It must close the listener.
 	Serve func(context.Context, *web.Server, *net.TCPListener) error
 }
@@ -45,19 +55,20 @@ type node struct {
 	log     *slog.Logger
 	started time.Time
 
-	mesh     *link.Mesh
+	mesh     *link.Mesh // to stores and homes
+	guests   *link.Mesh // apart, since two packagers may each be the other's guest
 	follower *follower
-	stores   *stores
+	holders  *holders
+	spool    *spool.Spool
 	shelf    *segments.Shelf
 	archive  *archive.Archive
 	origin   *origin.Origin
 	viewers  *web.Server
 	metrics  *metrics
-}
 
-// Run runs the named packager until ctx ends.
-func Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
-	return Options{}.Run(ctx, cfg, name, log)
+	// These are guarded by the core's lock.
+	dialled map[string]string
+	edges   map[string]timeline.Slot
 }
 
 // Run runs the named packager with these options until ctx ends.
@@ -80,7 +91,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	n := &node{config: cfg, self: self, options: o, log: log, started: time.Now()}
+	n := &node{config: cfg, self: self, options: o, log: log, started: time.Now(), edges: map[string]timeline.Slot{}}
 	witnesses, err := openWitnessFile(self.Data, log)
 	if err != nil {
 		return err
@@ -89,6 +100,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 		return err
 	}
 	defer n.mesh.Close()
+	defer n.guests.Close()
 	cfg.OnChange(func(*config.Cluster) { n.reconfigure() })
 	n.reconfigure()
 	log.Info("packager started", "viewers", self.ViewerURL(), "address", self.Address, "channels", len(cfg.Current().Channels))
@@ -96,11 +108,25 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	group, ctx := errgroup.WithContext(ctx)
 	background := func(run func(context.Context)) { group.Go(func() error { run(ctx); return nil }) }
 	background(n.follower.run)
+	background(n.follower.listen)
+	background(n.keepRestoring)
 	background(n.archive.Run)
 	background(func(ctx context.Context) {
-		timeline.Every(ctx, sweepEvery(len(cfg.Current().Channels)), n.origin.Sweep)
+		n.spool.Run(ctx, func(err error) {
+			n.follower.complaints.Add("cannot spool segments, so they are fetched twice", "error", err)
+		})
+	})
+	background(func(ctx context.Context) {
+		for beat := sweepEvery(len(cfg.Current().ShareOf(name).Channels)); ctx.Err() == nil; n.origin.Sweep() {
+			time.Sleep(timeline.OnBeat(1, beat))
+		}
 	})
 	background(func(ctx context.Context) { witnesses.keep(ctx, n.follower.witnesses) })
+	if access := n.viewers.Access; access != nil {
+		background(func(ctx context.Context) {
+			access.Run(ctx, func(err error) { log.Warn("cannot write the access log", "error", err) })
+		})
+	}
 	group.Go(func() error { return n.servePrivate(ctx, private) })
 	group.Go(func() error { return n.serveViewers(ctx, public.(*net.TCPListener)) })
 	return group.Wait()
@@ -109,24 +135,30 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 // assemble builds the parts. None of them does anything until reconfigure has dialled the stores.
 func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics bool) error {
 	cluster := n.config.Current()
-	var credsErr, limitsErr error
+	var credsErr, limitsErr, accessErr error
 	n.creds, credsErr = pki.Load(cluster.Credentials, n.self.Name)
 	n.viewers = &web.Server{}
 	n.viewers.Limits, limitsErr = web.DefaultLimits()
-	n.viewers.Limits.Unsent += int(n.self.Cache) // the cache's own segments cost nothing more to send
-	if err := errors.Join(credsErr, limitsErr); err != nil {
+	n.viewers.Limits.Unsent += int(n.self.Cache / 4) // most of what is being sent is in the cache too
+	if n.options.AccessLog != "" {
+		n.viewers.Access, accessErr = web.NewAccessLog(n.options.AccessLog)
+	}
+	if err := errors.Join(credsErr, limitsErr, accessErr); err != nil {
 		return err
 	}
 	n.follower = newFollower(n.log)
 	n.mesh = link.New(n.creds, n.self.Name, n.follower.receive, n.log)
-	n.stores = &stores{creds: n.creds}
-	n.shelf = segments.NewShelf(ctx, forShelf{n}, n.self.Cache)
+	n.guests = link.New(n.creds, n.self.Name, n.follower.receive, n.log)
+	n.holders = &holders{creds: n.creds, config: n.config, known: map[string]segments.Holder{}}
+	n.spool = spool.New(n.self.Data)
+	n.shelf = segments.NewShelf(ctx, forShelf{n}, cmp.Or[segments.Keeper](n.options.Keeper, n.spool), n.self.Cache)
 	var err error
 	if n.archive, err = archive.New(n.config, n.self.Name, forArchive{n}, n.creds, n.log); err != nil {
 		return err
 	}
 	n.metrics = newMetrics(n)
-	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Shelf: n.shelf, Now: timeline.Now}
+	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Shelf: n.shelf, Confirmed: n.config.Confirmed, Now: timeline.Now}
+	options.Takedowns, options.Held = n.config.Takedowns, n.archive.Held
 	if publicMetrics {
 		options.Metrics = n.metrics.page
 	}
@@ -142,15 +174,10 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 func (n *node) reconfigure() {
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
 		cluster := n.config.Current()
-		n.stores.reconfigure(cluster)
 		n.origin.Reconfigure(cluster) // first, so that it takes a new channel's first View
 		core.Reconfigure(cluster, now)
 		core.Flush(now)
-		peers := map[string]string{}
-		for _, s := range cluster.Stores() {
-			peers[s.Name] = s.Address
-		}
-		n.mesh.Dial(peers)
+		n.spool.KeepFor(spoolTime(cluster, n.self.Name))
 
 		self, ok := packagerNamed(cluster, n.self.Name)
 		if !ok {
@@ -162,6 +189,15 @@ func (n *node) reconfigure() {
 			n.log.Warn("a change to this packager's own addresses, folder or certificate files needs a restart")
 		}
 	})
+}
+
+// spoolTime is how long after its decision the archive takes a segment: the rest of its span, the
+// recorder's wait of up to three quarters of one, and time to write.
+func spoolTime(cluster *config.Cluster, packager string) (longest time.Duration) {
+	for _, ch := range cluster.ShareOf(packager).Channels {
+		longest = max(longest, ch.Segment.Times(ch.Slots(max(2*cluster.ArchiveSpan+2, cluster.Window))))
+	}
+	return longest
 }
 
 func packagerNamed(cluster *config.Cluster, name string) (config.Packager, bool) {

@@ -18,10 +18,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/operator/local"
 	"lockstep/internal/packager/packagernode"
-	"lockstep/internal/pki"
 	"lockstep/test/rig"
 )
 
@@ -51,7 +51,7 @@ func layOut(t *testing.T, edit func(*config.Cluster, *config.Packager)) *lone {
 }
 
 func (l *lone) run(ctx context.Context) error {
-	return packagernode.Run(ctx, l.cfg, l.self.Name, slog.New(slog.DiscardHandler))
+	return packagernode.Options{}.Run(ctx, l.cfg, l.self.Name, slog.New(slog.DiscardHandler))
 }
 
 func (l *lone) start() *lone {
@@ -92,6 +92,13 @@ func TestEachRoleMayReadOnlyItsOwnPaths(t *testing.T) {
 	l := layOut(t, nil).start()
 	c := l.cfg.Current()
 	paths := []string{"/status", "/metrics", "/archive/v1/keys/ch001?limit=1", "/healthz"}
+	rig.Eventually(t, patience, func() error { // the packager answers before it has claimed its archive
+		status, body, err := rig.Get(t, l.as(pki.OperatorName), l.private(paths[2]))
+		if status == http.StatusServiceUnavailable {
+			return fmt.Errorf("the archive says %q", body)
+		}
+		return err
+	})
 	for name, statuses := range map[string][]int{
 		pki.OperatorName:            {200, 200, 200, 503},
 		c.Packagers()[1].Name:       {403, 403, 200, 503},
@@ -120,8 +127,12 @@ func TestMetricsArePublicOnlyOnLoopback(t *testing.T) {
 	if problems, err := promlint.New(bytes.NewReader(page)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("the metrics have problems: %v, %v", problems, err)
 	}
-	if !bytes.Contains(page, []byte("\nlockstep_packager_stalled_channels 2\n")) || bytes.Contains(page, []byte("ch001")) {
-		t.Errorf("the metrics miss the stall, or name a channel:\n%s", page)
+	before, after, named := bytes.Cut(page, []byte(`lockstep_troubled_channel{channel="ch001",trouble="stalled"} 1`))
+	if !named || !bytes.Contains(page, []byte("\nlockstep_packager_stalled_channels 2\n")) {
+		t.Errorf("the metrics miss the stall:\n%s", page)
+	}
+	if bytes.Contains(before, []byte("ch001")) || bytes.Contains(after, []byte("ch001")) {
+		t.Errorf("another series names a channel:\n%s", page)
 	}
 }
 

@@ -4,30 +4,36 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"golang.org/x/net/netutil"
 
 	"lockstep/internal/archive"
-	"lockstep/internal/mtls"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/link"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/pki"
 	"lockstep/internal/packager"
-	"lockstep/internal/pki"
+	"lockstep/internal/packager/origin"
+	"lockstep/internal/packager/segments"
 )
 
 const (
-	privateConnections = 1024
+	privateConnections = 2048
 	privateTimeout     = 5 * time.Minute // for a whole archive object to be read
 )
 
 // Status is the answer to GET /status.
 type Status struct {
 	packager.Status
-	Started            time.Time      `json:"started"`
-	Stalled            []string       `json:"stalled,omitempty"` // the channels that fail /healthz
-	Viewers            ViewerStatus   `json:"viewers"`
-	Archive            archive.Status `json:"archive"`
-	CertificateExpires time.Time      `json:"certificate_expires"`
-	ConfigRefused      string         `json:"config_refused,omitempty"` // why the file on disk is not in use
+	Started            time.Time       `json:"started"`
+	Stalled            []string        `json:"stalled,omitempty"` // the channels whose live edge has stopped
+	Viewers            ViewerStatus    `json:"viewers"`
+	Archive            archive.Status  `json:"archive"`
+	CertificateExpires time.Time       `json:"certificate_expires"`
+	File               config.Standing `json:"file"`
+	ConfigRefused      string          `json:"config_refused,omitempty"` // why the file on disk is not in use
 }
 
 // ViewerStatus is the load from viewers.
@@ -41,7 +47,7 @@ func (n *node) status() Status {
 	status := Status{
 		Status: n.follower.status(), Started: n.started, Stalled: n.origin.Stalled(),
 		Viewers: ViewerStatus{n.viewers.Stats.Connections.Load(), n.origin.Stats.Held.Load(), n.shelf.Used()},
-		Archive: n.archive.Status(), CertificateExpires: n.creds.Expires(),
+		Archive: n.archive.Status(), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
 	}
 	if err := n.config.Refusal(); err != nil {
 		status.ConfigRefused = err.Error()
@@ -49,12 +55,18 @@ func (n *node) status() Status {
 	return status
 }
 
-// servePrivate answers operators and other regions, over mutual TLS, until ctx ends.
+// servePrivate answers operators, guests and other regions, over mutual TLS, until ctx ends.
 func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /archive/", pki.Allow(n.archive.Handler(), pki.Packager, pki.Operator))
+	mux.Handle(link.Path, pki.Allow(n.guests, pki.Packager))
+	channel := func(name string) *config.Channel { return n.config.Current().Channel(name) }
+	mux.Handle(segments.GuestPattern, pki.Allow(n.unlessTakenDown(n.shelf.Guests(channel)), pki.Packager))
+	mux.Handle(config.ServicePath, n.config.Service)
 	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Operator))
-	mux.Handle("GET /status", pki.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Operator))
+	mux.Handle("GET /status", pki.Allow(mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Operator))
+	mux.Handle("GET /incidents", pki.Allow(mtls.Compressed(n.serveIncidents), pki.Operator))
+	mux.Handle("GET /slots/{channel}", pki.Allow(http.HandlerFunc(n.serveListings), pki.Operator))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		health := n.origin.Health()
 		w.Header().Set("Content-Type", health.Type)
@@ -63,4 +75,16 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	})
 	server := mtls.Server{Credentials: n.creds, Handler: mux, Log: n.log, Timeout: privateTimeout}
 	return server.Serve(ctx, netutil.LimitListener(listener, privateConnections))
+}
+
+// unlessTakenDown keeps a home's cache from a guest that has yet to hear of a takedown.
+func (n *node) unlessTakenDown(guests http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		slot, err := strconv.ParseInt(r.PathValue("slot"), 10, 64)
+		if ch := n.config.Current().Channel(r.PathValue("channel")); err == nil && ch != nil && n.config.Takedowns().Touch(ch, slot, slot+1) {
+			http.Error(w, origin.ErrTakenDown.Error(), http.StatusGone)
+			return
+		}
+		guests.ServeHTTP(w, r)
+	})
 }

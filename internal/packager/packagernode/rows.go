@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 const recheckRowsEvery = 50 * time.Millisecond

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 func TestRowsComeFromWhicheverHasThemFirst(t *testing.T) {

@@ -8,24 +8,22 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
 )
 
 // rereadCertificateEvery is how soon a renewed certificate for viewers is in use.
 const rereadCertificateEvery = 5 * time.Second
 
-func (n *node) serveViewers(ctx context.Context, listener *net.TCPListener) error {
-	switch {
-	case n.options.Serve != nil:
+func (n *node) serveViewers(ctx context.Context, listener *net.TCPListener) (err error) {
+	if n.self.ViewerCert != "" {
+		if n.viewers.TLS, err = n.viewerTLS(ctx); err != nil {
+			return err
+		}
+	}
+	if n.options.Serve != nil {
 		return n.options.Serve(ctx, n.viewers, listener)
-	case n.self.ViewerCert == "":
-		return n.viewers.Serve(ctx, listener)
 	}
-	secure, err := n.viewerTLS(ctx)
-	if err != nil {
-		return err
-	}
-	return n.viewers.ServeStandard(ctx, listener, secure)
+	return n.viewers.Serve(ctx, listener)
 }
 
 // viewerTLS follows the certificate's files until ctx ends. A pair that does not load, as in the

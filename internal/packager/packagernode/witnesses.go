@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"lockstep/internal/disk"
-	"lockstep/internal/monitor"
-	"lockstep/internal/timeline"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/media/timeline"
 )
 
 const saveEvery = time.Second

@@ -1,16 +1,23 @@
 package segments
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/base/hedge"
+	"lockstep/internal/base/socket"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
 )
 
 const (
@@ -26,15 +33,37 @@ const (
 // errNotHeld is a store's word that it lacks the copy, as opposed to a failure to deliver it.
 var errNotHeld = errors.New("it does not hold the segment")
 
-// fetch gets a choice's bytes from the stores. It tries until ctx ends or all of them lack the copy.
-func (s *Shelf) fetch(ctx context.Context, ref Ref, choice outcome.Choice, low bool) ([]byte, error) {
-	track := &ref.Channel.Tracks[ref.Track]
-	path := fmt.Sprintf("/copies/%s/%s/%d.m4s?digest=%s&size=%d", ref.Channel.Name, track.Name, track.Grid.Name(ref.Slot), choice.Digest, choice.Size)
-	for pause := retryAfter; ; pause *= 2 {
-		r := race{shelf: s, path: path, want: []outcome.Choice{choice}, low: low}
-		bodies, err := r.run(ctx, s.sources.Holders(ref, choice))
+// terms is how a fetch goes about it.
+type terms struct {
+	priority wire.Priority
+	viaHomes bool
+	doubt    func()   // if set, it is called when another source should be asked too
+	scratch  *Scratch // if set, it owns the bytes
+}
+
+// fetch gets a segment's bytes from the stores, or first from its homes. It tries until ctx ends or all
+// the stores lack the copy.
+func (s *Shelf) fetch(ctx context.Context, d Decided, how terms) (body []byte, fromStore bool, err error) {
+	track, choice := &d.Channel.Tracks[d.Track], d.Choice
+	var homes []Holder
+	if how.viaHomes {
+		homes = s.sources.Homes(d.Ref)
+	}
+	holders := s.sources.Holders(d.Ref, choice)
+	if how.priority == wire.Live && len(homes) == 0 && choice.Size <= maxBundled {
+		if body, holders = s.fetchBundled(ctx, d, holders); body != nil {
+			return body, true, nil
+		}
+	}
+	path := fmt.Sprintf("/copies/%s/%s/%d.m4s?digest=%s&size=%d", d.Channel.Name, track.Name, track.Grid.Name(d.Slot), choice.Digest, choice.Size)
+	for pause := retryAfter; ; pause, homes, holders = 2*pause, nil, s.sources.Holders(d.Ref, choice) {
+		r := race{shelf: s, path: path, want: []outcome.Choice{choice}, terms: how}
+		if len(homes) > 0 {
+			r.homePath = guestPath(d.Ref, choice)
+		}
+		bodies, err := r.run(ctx, homes, holders)
 		if err == nil {
-			return bodies[0], nil
+			return bodies[0], r.fromStore.Load(), nil
 		}
 		if r.failures > 0 {
 			select {
@@ -43,91 +72,65 @@ func (s *Shelf) fetch(ctx context.Context, ref Ref, choice outcome.Choice, low b
 			case <-ctx.Done():
 			}
 		}
-		return nil, fmt.Errorf("no store delivered %s: %w", path, err)
+		return nil, false, fmt.Errorf("no store delivered %s: %w", path, err)
 	}
 }
 
-// race is one round of asking. Each route starts when the one before has failed or proved slow,
-// and the first verified copy wins.
+// race is one round of asking the stores, which the first verified copy wins.
 type race struct {
 	shelf    *Shelf
-	path     string
+	path     string // at a store
+	homePath string
 	want     []outcome.Choice // what the answer holds, in order
-	low      bool
+	terms
 	routes   []route  // not yet tried
 	lacking  []string // stores that have said errNotHeld
 	failures int      // other than that
+
+	fromStore atomic.Bool // a store has delivered
 }
 
-type attempt struct {
-	route
-	answering atomic.Bool // the head of its response has come
-	bodies    [][]byte
-	err       error
-}
+func (r *race) low() bool { return r.priority != wire.Live }
 
-func (r *race) run(ctx context.Context, holders []Holder) ([][]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	patience := time.Duration(1)
-	if r.low {
+func (r *race) run(ctx context.Context, homes, holders []Holder) ([][]byte, error) {
+	patience, err, asked := time.Duration(1), errNotHeld, 0
+	if r.low() {
 		patience = lowPatience
 	}
-	var (
-		finished = make(chan *attempt, len(holders)*len(holders))
-		running  []*attempt // oldest first
-		slowAt   time.Time
-		timer    = time.NewTimer(time.Hour)
-		err      = errNotHeld
-	)
-	defer timer.Stop()
-	for _, h := range holders {
+	for _, h := range slices.Concat(homes, holders) {
 		r.routes = append(r.routes, route{h, h.Name})
 	}
-	askNext := func() {
-		if len(r.routes) == 0 {
-			return
-		}
-		i := r.shelf.suspects.best(r.routes, r.low)
-		a := &attempt{route: r.routes[i]}
-		r.routes, running = slices.Delete(r.routes, i, i+1), append(running, a)
-		slowAt = time.Now().Add(patience * slowAfter)
-		timer.Reset(patience * hedgeAfter)
-		go func() {
-			a.bodies, a.err = r.get(ctx, a)
-			finished <- a
-		}()
+	bodies, ok := hedge.Race[route, [][]byte]{
+		Silent: patience * hedgeAfter, Slow: patience * slowAfter, Try: r.get,
+		Next: func() (next route, ok bool) {
+			// An old slot is probably archived, so one letdown is reason enough. A live one seldom is.
+			if r.doubt != nil && (r.low() && asked > 0 || len(r.routes) == 0) {
+				r.doubt()
+			}
+			if len(r.routes) == 0 {
+				return next, false
+			}
+			i := r.shelf.best(r.routes, r.low())
+			next, asked = r.routes[i], asked+1
+			r.routes = slices.Delete(r.routes, i, i+1)
+			return next, true
+		},
+		Failed: func(failed route, why error) {
+			if errors.Is(why, errNotHeld) {
+				r.noteLack(failed, holders)
+				return
+			}
+			r.failures++
+			r.shelf.suspects.Add(failed.suspicion(r.low()))
+			err = fmt.Errorf("%s: %w", failed.via.Name, why)
+		},
+		Overtaken: func(slow route) { r.shelf.suspects.Add(slow.suspicion(r.low())) },
+		Hedged:    func() { r.shelf.Stats.Hedged.Add(1) },
+	}.Run(ctx)
+	if !ok {
+		return nil, cmp.Or(ctx.Err(), err)
 	}
-	for askNext(); len(running) > 0; {
-		select {
-		case <-timer.C:
-			if left := time.Until(slowAt); left > 0 && running[len(running)-1].answering.Load() {
-				timer.Reset(left)
-			} else if len(r.routes) > 0 {
-				r.shelf.Stats.Hedged.Add(1)
-				askNext()
-			}
-		case a := <-finished:
-			i := slices.Index(running, a)
-			if a.err == nil {
-				for _, overtaken := range running[:i] {
-					r.shelf.suspects.add(overtaken.route, r.low)
-				}
-				r.shelf.Stats.FromStores.Add(int64(len(r.want)))
-				r.shelf.Stats.Bytes.Add(r.size())
-				return a.bodies, nil
-			}
-			if running = slices.Delete(running, i, i+1); errors.Is(a.err, errNotHeld) {
-				r.noteLack(a.route, holders)
-			} else {
-				r.failures++
-				r.shelf.suspects.add(a.route, r.low)
-				err = fmt.Errorf("%s: %w", a.via.Name, a.err)
-			}
-			askNext()
-		}
-	}
-	return nil, err
+	return bodies, nil
 }
 
 // noteLack drops the routes to a store that has no copy. If it said so itself it is within reach,
@@ -149,16 +152,23 @@ func (r *race) size() (bytes int64) {
 	return bytes
 }
 
-func (r *race) get(ctx context.Context, a *attempt) ([][]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.url(r.path), nil)
+func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
+	path := r.path
+	if a.via.IsHome {
+		path = r.homePath
+		hedge.Answering(ctx) // it may have to fetch the segment first, so its silence says nothing
+	}
+	var conn net.Conn
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
+	request, err := http.NewRequestWithContext(traced, http.MethodGet, a.url(path), nil)
 	if err != nil {
 		return nil, err
 	}
 	client := a.via.Live
-	if r.low {
+	if r.low() {
 		client = a.via.Low
-		request.Header.Set("Lockstep-Priority", "low")
 	}
+	r.priority.Mark(request)
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
@@ -167,23 +177,46 @@ func (r *race) get(ctx context.Context, a *attempt) ([][]byte, error) {
 		_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // reaching the end keeps the connection
 		_ = response.Body.Close()
 	}()
-	a.answering.Store(true)
-	switch response.StatusCode {
-	case http.StatusOK:
-	case http.StatusNotFound, http.StatusGone:
+	hedge.Answering(ctx)
+	switch status := response.StatusCode; {
+	case status == http.StatusOK:
+	case !a.via.IsHome && (status == http.StatusNotFound || status == http.StatusGone):
 		return nil, errNotHeld
 	default:
 		return nil, errors.New(response.Status)
 	}
-	rest, bodies := make([]byte, r.size()), make([][]byte, len(r.want))
-	if _, err := io.ReadFull(response.Body, rest); err != nil {
+	expectBody(conn, response)
+	bodies := make([][]byte, len(r.want))
+	err = r.scratch.fill(r.size(), func(rest []byte) error {
+		n, err := io.ReadFull(response.Body, rest)
+		if !a.via.IsHome {
+			r.shelf.Stats.Bytes.Add(int64(n)) // the losers of a race have crossed too
+		}
+		for i, choice := range r.want {
+			if bodies[i], rest = rest[:choice.Size], rest[choice.Size:]; err == nil && !choice.Matches(bodies[i]) {
+				r.shelf.Stats.Corrupt.Add(1)
+				return errors.New("its copy does not match the decided digest")
+			}
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	for i, choice := range r.want {
-		if bodies[i], rest = rest[:choice.Size], rest[choice.Size:]; outcome.Of(bodies[i]) != choice.Value {
-			r.shelf.Stats.Corrupt.Add(1)
-			return nil, errors.New("its copy does not match the decided digest")
-		}
+	if a.via.IsHome {
+		r.shelf.Stats.FromHomes.Add(1)
+	} else {
+		r.shelf.Stats.FromStores.Add(int64(len(bodies)))
+		r.fromStore.Store(true)
 	}
 	return bodies, nil
+}
+
+// expectBody spares a wake-up for every few packets, on a connection that carries nothing else.
+func expectBody(conn net.Conn, response *http.Response) {
+	if secure, ok := conn.(*tls.Conn); ok && response.ProtoMajor == 1 && response.ContentLength > 0 {
+		if plain, ok := secure.NetConn().(*socket.Conn); ok {
+			plain.Expect(response.ContentLength)
+		}
+	}
 }

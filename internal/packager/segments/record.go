@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
 )
 
 // Decided is a segment, and what the stores chose for it.
@@ -21,18 +21,36 @@ func Run(all []Decided) []Decided {
 
 // Record returns a Run of one channel for the archive to record: its first segment at least, and
 // maybe not all. The archive bounds its own reads, so none is shed. It leaves nothing in memory, since
-// the archive reads each segment once.
-func (s *Shelf) Record(ctx context.Context, run []Decided) (bodies [][]byte, err error) {
+// the archive reads each segment once. The bytes last until scratch is released.
+func (s *Shelf) Record(ctx context.Context, run []Decided, scratch *Scratch) (bodies [][]byte, err error) {
+	if s.sources.Strained() {
+		if !s.recordTurns.await(ctx) {
+			return nil, ctx.Err()
+		}
+		defer s.recordTurns.release()
+	}
+	how := terms{priority: wire.Recording, scratch: scratch}
 	bodies = make([][]byte, len(run))
-	var lacking []Decided
+	var uncached []outcome.Value
 	for i, d := range run {
 		if segment := s.cached(d.key()); segment != nil {
 			bodies[i] = segment.Bytes
+			segment.unrecorded.Store(false)
 		} else {
+			uncached = append(uncached, d.Choice.Value)
+		}
+	}
+	var lacking []Decided
+	kept := s.kept(uncached, scratch)
+	for i, d := range run {
+		if bodies[i] != nil {
+			continue
+		}
+		if bodies[i], kept = kept[0], kept[1:]; bodies[i] == nil {
 			lacking = append(lacking, d)
 		}
 	}
-	fetched := s.fetchRun(ctx, lacking)
+	fetched := s.fetchRun(ctx, lacking, how)
 	for i, d := range run {
 		switch {
 		case bodies[i] != nil:
@@ -40,7 +58,7 @@ func (s *Shelf) Record(ctx context.Context, run []Decided) (bodies [][]byte, err
 			bodies[i], fetched = fetched[0], fetched[1:]
 		default:
 			ctx, cancel := context.WithTimeout(ctx, rewindLimits.Timeout)
-			bodies[i], err = s.fetch(ctx, d.Ref, d.Choice, true)
+			bodies[i], _, err = s.fetch(ctx, d, how)
 			if cancel(); err != nil && i == 0 {
 				return nil, err
 			} else if err != nil {
@@ -52,19 +70,27 @@ func (s *Shelf) Record(ctx context.Context, run []Decided) (bodies [][]byte, err
 }
 
 // fetchRun asks each store once for all the segments, and returns nil if none delivers them all.
-func (s *Shelf) fetchRun(ctx context.Context, run []Decided) [][]byte {
+func (s *Shelf) fetchRun(ctx context.Context, run []Decided, how terms) [][]byte {
 	if len(run) < 2 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, rewindLimits.Timeout)
 	defer cancel()
-	r, shared := race{shelf: s, low: true}, run[0].Choice
-	names := make([]wire.RunCopy, len(run))
+	shared := run[0].Choice
+	for _, d := range run {
+		shared.Holders &= d.Choice.Holders
+	}
+	bodies, _ := s.raceFor(run, how).run(ctx, nil, s.sources.Holders(run[0].Ref, shared)) // the reads of single segments will tell why
+	return bodies
+}
+
+// raceFor returns a race whose one answer is all the segments.
+func (s *Shelf) raceFor(run []Decided, how terms) *race {
+	r, names := &race{shelf: s, terms: how}, make([]wire.RunCopy, len(run))
 	for i, d := range run {
 		names[i] = wire.RunCopy{Channel: d.Channel.Name, Track: d.Track, Slot: d.Slot, Digest: d.Choice.Digest}
-		r.want, shared.Holders = append(r.want, d.Choice), shared.Holders&d.Choice.Holders
+		r.want = append(r.want, d.Choice)
 	}
 	r.path = wire.RunPath(names)
-	bodies, _ := r.run(ctx, s.sources.Holders(run[0].Ref, shared)) // the reads of single segments will tell why
-	return bodies
+	return r
 }

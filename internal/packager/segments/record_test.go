@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"testing"
 
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/packager/segments"
-	"lockstep/internal/wire"
 )
 
 func (r *rig) decided(count int) (run []segments.Decided) {
@@ -19,7 +19,7 @@ func (r *rig) decided(count int) (run []segments.Decided) {
 // records checks that a run of five comes whole, and how often each store has been asked by then.
 func (r *rig) records(reads ...int64) {
 	r.Helper()
-	bodies, err := r.Record(r.Context(), r.decided(5))
+	bodies, err := r.Record(r.Context(), r.decided(5), new(segments.Scratch))
 	if err != nil || len(bodies) != 5 || !bytes.Equal(bytes.Join(bodies, nil), bytes.Repeat(media, 5)) {
 		r.Fatalf("%d segments came, or wrong ones: %v", len(bodies), err)
 	}
@@ -53,7 +53,7 @@ func TestARunThatNoStoreServesComesSegmentBySegment(t *testing.T) {
 
 func TestARunIsBoundedInBytesAndInSegments(t *testing.T) {
 	simulate(t, nil, func(r *rig) {
-		for size, want := range map[uint32]int{1: wire.MaxRun, 100_000: 10, wire.MaxRunBytes + 1: 1} {
+		for size, want := range map[uint32]int{1: wire.MaxRun, 400_000: 10, wire.MaxRunBytes + 1: 1} {
 			all := r.decided(100)
 			for i := range all {
 				all[i].Choice.Size = size

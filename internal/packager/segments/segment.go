@@ -4,7 +4,7 @@ import (
 	"os"
 	"sync/atomic"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
 )
 
 const (
@@ -23,13 +23,15 @@ type Segment struct {
 	Bytes []byte
 	ETag  string
 
-	value    outcome.Value
-	requests atomic.Int32
-	file     atomic.Pointer[os.File]
+	value      outcome.Value
+	asked      atomic.Bool // by a live viewer
+	unrecorded atomic.Bool // it came from a store, and the archive has not taken it since
+	requests   atomic.Int32
+	file       atomic.Pointer[os.File]
 }
 
 func newSegment(body []byte, value outcome.Value) *Segment {
-	return &Segment{Bytes: body, ETag: `"` + value.Digest.String() + `"`, value: value}
+	return &Segment{Bytes: body, ETag: `"` + value.Checksum.String() + `"`, value: value}
 }
 
 // IsGap reports whether the slot has no segment.

@@ -1,5 +1,5 @@
-// Package segments gets a packager the bytes of decided segments: from memory, else from the
-// nearest store that holds them, else from the archive.
+// Package segments gets a packager the bytes of decided segments: from memory, else from the channel's
+// homes in its own region, else from the nearest store that holds them, else from the archive.
 //
 // Live reads, rewinds and the archive's own reads each have their own share of memory, their own
 // limits and their own connections. So however many viewers rewind, they cannot evict, delay or
@@ -8,15 +8,16 @@ package segments
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/flight"
-	"lockstep/internal/outcome"
-	"lockstep/internal/timeline"
-	"lockstep/internal/weighted"
+	"lockstep/internal/base/flight"
+	"lockstep/internal/base/hedge"
+	"lockstep/internal/base/weighted"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 )
 
 // entryBytes is charged for each cached segment on top of its own bytes.
@@ -39,9 +40,10 @@ type key struct {
 	channel string
 	track   int
 	slot    timeline.Slot
+	joined  int64 // the parts of a Joint; 0 for a slot as it was decided
 }
 
-func (r Ref) key() key { return key{r.Channel.Name, r.Track, r.Slot} }
+func (r Ref) key() key { return key{r.Channel.Name, r.Track, r.Slot, 0} }
 
 // Sources is where segments come from. Its methods may block.
 type Sources interface {
@@ -49,42 +51,90 @@ type Sources interface {
 	Choice(Ref) (outcome.Choice, bool)
 	// Holders returns the stores to ask, best first.
 	Holders(Ref, outcome.Choice) []Holder
+	// Homes returns the packagers to ask before any store, best first.
+	Homes(Ref) []Holder
+	// IsArchived reports whether this region's archive is known to hold the segment.
+	IsArchived(Ref) bool
+	// Strained reports whether the packager is short of processors. It does not block.
+	Strained() bool
 	// Archived returns a segment's verified bytes from an archive, or none for a gap.
 	Archived(context.Context, Ref) ([]byte, error)
 }
 
+// Keeper holds what viewers had fetched from the stores and the cache has dropped, until the archive
+// has had time to take it.
+// Without one, a watched segment crosses the wide area twice.
+type Keeper interface {
+	Put(value outcome.Value, body []byte) // it must not block
+	// Get returns the segments' verified bytes, and nil for each that it has not kept. If it needs memory
+	// it calls lend, which gives read so many bytes, aligned to a disk's blocks unless they are few.
+	Get(values []outcome.Value, lend func(size int64, read func([]byte) error) error) [][]byte
+}
+
+// NoKeeper keeps nothing.
+type NoKeeper struct{}
+
+// Put implements Keeper.
+func (NoKeeper) Put(outcome.Value, []byte) {}
+
+// Get implements Keeper.
+func (NoKeeper) Get(values []outcome.Value, _ func(int64, func([]byte) error) error) [][]byte {
+	return make([][]byte, len(values))
+}
+
 // Stats counts what a Shelf has done.
 type Stats struct {
-	FromStores, FromArchive atomic.Int64 // segments
-	Bytes                   atomic.Int64 // from stores
-	Hedged                  atomic.Int64 // times a second holder was asked because one was slow
-	Corrupt                 atomic.Int64 // copies that did not match their digest
-	Failed                  atomic.Int64 // viewers' requests
+	FromStores, FromHomes, FromKeeper, FromArchive atomic.Int64 // segments
+	Bytes                                          atomic.Int64 // from stores
+	Hedged                                         atomic.Int64 // times a second holder was asked because one was slow
+	Corrupt                                        atomic.Int64 // copies that did not match their digest
+	Failed                                         atomic.Int64 // viewers' requests
 }
 
 // Shelf is a packager's segments. It is safe for concurrent use.
 type Shelf struct {
 	Stats Stats
 
-	sources      Sources
-	live, rewind class
-	mirrors      *weighted.LRU[*Segment, *Segment]
-	suspects     suspects
+	sources                  Sources
+	keeper                   Keeper
+	watched                  watched
+	bundles                  bundles
+	live, rewind             class
+	mirrors                  *weighted.LRU[*Segment, *Segment]
+	archiveReads             *flight.Pool[key, *Segment] // apart from both, so that a slow archive holds up neither
+	rewindTurns, recordTurns strainedTurns
+	suspects                 hedge.Suspects[suspicion]
 }
 
 // class is the memory and the limits for one kind of viewer.
 type class struct {
-	cache   *weighted.LRU[key, *Segment]
-	flights *flight.Pool[key, *Segment]
+	cache    *weighted.LRU[key, *Segment]
+	flights  *flight.Pool[key, *Segment]
+	joins    *flight.Pool[key, *Segment] // apart from flights, which they wait for
+	priority wire.Priority
+}
+
+func newClass(ctx context.Context, limits flight.Limits, priority wire.Priority, keeper Keeper) class {
+	dropped := func(segment *Segment) {
+		if segment.unrecorded.Load() {
+			keeper.Put(segment.value, segment.Bytes)
+		}
+	}
+	return class{weighted.New[key](0, dropped), flight.NewPool[key, *Segment](ctx, limits), flight.NewPool[key, *Segment](ctx, limits), priority}
 }
 
 // NewShelf returns a Shelf that keeps up to cacheBytes in memory and works until ctx ends.
-func NewShelf(ctx context.Context, sources Sources, cacheBytes int64) *Shelf {
+func NewShelf(ctx context.Context, sources Sources, keeper Keeper, cacheBytes int64) *Shelf {
 	s := &Shelf{
-		sources: sources,
-		live:    class{weighted.New[key, *Segment](0, nil), flight.NewPool[key, *Segment](ctx, liveLimits)},
-		rewind:  class{weighted.New[key, *Segment](0, nil), flight.NewPool[key, *Segment](ctx, rewindLimits)},
-		mirrors: weighted.New[*Segment](0, (*Segment).dropMirror),
+		sources:      sources,
+		keeper:       keeper,
+		bundles:      bundles{newest: map[bundleKey]*bundle{}},
+		live:         newClass(ctx, liveLimits, wire.Live, keeper),
+		rewind:       newClass(ctx, rewindLimits, wire.Rewind, keeper),
+		rewindTurns:  make(strainedTurns, strainedReads),
+		recordTurns:  make(strainedTurns, strainedReads),
+		archiveReads: flight.NewPool[key, *Segment](ctx, rewindLimits),
+		mirrors:      weighted.New[*Segment](0, (*Segment).dropMirror),
 	}
 	s.Resize(cacheBytes)
 	context.AfterFunc(ctx, func() { s.Resize(0) })
@@ -102,9 +152,17 @@ func (s *Shelf) Resize(cacheBytes int64) {
 func (s *Shelf) Used() int64 { return s.live.cache.Used() + s.rewind.cache.Used() + s.mirrors.Used() }
 
 // Cached returns a segment if it is in memory, else nil. It does not block.
-func (s *Shelf) Cached(ref Ref, live bool) *Segment {
-	segment := s.cached(ref.key())
-	if segment != nil && live && segment.justBecameHot() {
+func (s *Shelf) Cached(ref Ref, live bool) *Segment { return s.serve(ref, s.cached(ref.key()), live) }
+
+// serve notes a request for a segment, if it was in memory, and returns it.
+func (s *Shelf) serve(ref Ref, segment *Segment, live bool) *Segment {
+	if segment == nil || !live {
+		return segment
+	}
+	if !segment.asked.Load() && !segment.asked.Swap(true) {
+		s.watch(ref)
+	}
+	if segment.justBecameHot() {
 		go s.mirror(segment)
 	}
 	return segment
@@ -116,74 +174,4 @@ func (s *Shelf) cached(k key) *Segment {
 		segment, _ = s.rewind.cache.Get(k)
 	}
 	return segment
-}
-
-// Live loads a segment near the live edge and calls done once. It does not block.
-func (s *Shelf) Live(ref Ref, choice outcome.Choice, done func(*Segment, error)) {
-	s.load(&s.live, ref, done, func(ctx context.Context) (*Segment, error) {
-		return s.chosen(ctx, ref, choice, false)
-	})
-}
-
-// Rewind loads an older segment, or learns that it is a gap, and calls done once. It does not block.
-// The error is flight.ErrShed if too many viewers are rewinding.
-func (s *Shelf) Rewind(ref Ref, done func(*Segment, error)) {
-	s.load(&s.rewind, ref, done, func(ctx context.Context) (*Segment, error) {
-		choice, ok := s.sources.Choice(ref)
-		if !ok {
-			segment, err := s.archived(ctx, ref)
-			// After a pause, another region may have heard of an old slot a moment sooner.
-			if choice, ok = s.sources.Choice(ref); err == nil || !ok {
-				return segment, err
-			}
-		}
-		return s.chosen(ctx, ref, choice, true)
-	})
-}
-
-func (s *Shelf) load(c *class, ref Ref, done func(*Segment, error), get func(context.Context) (*Segment, error)) {
-	k := ref.key()
-	c.flights.Do(k, func(ctx context.Context) (*Segment, error) {
-		if segment := s.cached(k); segment != nil {
-			return segment, nil // another flight landed after the caller looked
-		}
-		segment, err := get(ctx)
-		if err == nil {
-			c.cache.Put(k, segment, int64(cap(segment.Bytes))+entryBytes)
-		}
-		return segment, err
-	}, func(segment *Segment, err error) {
-		if err != nil && !errors.Is(err, flight.ErrShed) {
-			s.Stats.Failed.Add(1)
-		}
-		done(segment, err)
-	})
-}
-
-// chosen gets the bytes of a known choice. A store may have freed them a moment ago, so the archive
-// is the last resort.
-func (s *Shelf) chosen(ctx context.Context, ref Ref, choice outcome.Choice, low bool) (*Segment, error) {
-	if choice.IsGap() {
-		return &Segment{}, nil
-	}
-	deadline, _ := ctx.Deadline()
-	storeCtx, cancel := context.WithTimeout(ctx, time.Until(deadline)*3/4)
-	defer cancel()
-	body, err := s.fetch(storeCtx, ref, choice, low)
-	if err == nil {
-		return newSegment(body, choice.Value), nil
-	}
-	if segment, archiveErr := s.archived(ctx, ref); archiveErr == nil && segment.value == choice.Value {
-		return segment, nil
-	}
-	return nil, err
-}
-
-func (s *Shelf) archived(ctx context.Context, ref Ref) (*Segment, error) {
-	body, err := s.sources.Archived(ctx, ref)
-	if err != nil {
-		return nil, err
-	}
-	s.Stats.FromArchive.Add(1)
-	return newSegment(body, outcome.Of(body)), nil
 }

@@ -15,10 +15,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/segments"
-	"lockstep/internal/timeline"
 )
 
 const (
@@ -40,17 +40,19 @@ type store struct {
 	peers      map[string]*store // those that it can relay
 	runs       *store            // answers for it at /runs; nil if it has no such route
 	reads, low atomic.Int64
+	path       atomic.Pointer[string] // of the last read
 }
 
 func good(after time.Duration) *store { return &store{after: after, status: 200, body: media} }
 
 func (s *store) RoundTrip(r *http.Request) (*http.Response, error) {
-	if s.reads.Add(1); r.Header.Get("Lockstep-Priority") == "low" {
+	s.path.Store(&r.URL.Path)
+	if s.reads.Add(1); r.Header.Get("Lockstep-Priority") != "" {
 		s.low.Add(1)
 	}
 	if r.URL.Path == "/runs" {
 		s = cmp.Or(s.runs, &store{status: http.StatusNotFound})
-	} else if r.URL.Query().Get("digest") != choice.Digest.String() {
+	} else if r.URL.Host == "store" && r.URL.Query().Get("digest") != choice.Digest.String() {
 		return nil, errors.New("the read does not name its digest")
 	}
 	if relayed, ok := strings.CutPrefix(r.URL.Path, "/relay/"); ok {
@@ -68,22 +70,29 @@ func (s *store) RoundTrip(r *http.Request) (*http.Response, error) {
 type rig struct {
 	*testing.T
 	*segments.Shelf
-	ch       *config.Channel
-	stores   []*store
-	archived []byte // nil if the archive has nothing
-	unheard  bool   // the outcome comes only while the archive is asked
+	ch                   *config.Channel
+	stores               []*store
+	homes                []*store
+	kept                 map[outcome.Value][]byte // nil keeps nothing
+	isArchived, strained bool
+	archived             []byte        // nil if the archive has nothing
+	hung                 bool          // the archive answers nothing
+	floor                timeline.Slot // the stores know nothing below it
+	unheard              bool          // the outcome comes only while the archive is asked
 }
 
 func simulate(t *testing.T, stores []*store, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		grid, _ := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
 		r := &rig{T: t, stores: stores, ch: &config.Channel{Name: "news", Tracks: []config.Track{{Name: "360p", Grid: grid}}}}
-		r.Shelf = segments.NewShelf(t.Context(), r, cacheBytes)
+		r.Shelf = segments.NewShelf(t.Context(), r, r, cacheBytes)
 		test(r)
 	})
 }
 
-func (r *rig) Choice(segments.Ref) (outcome.Choice, bool) { return choice, !r.unheard }
+func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {
+	return choice, !r.unheard && ref.Slot >= r.floor
+}
 
 func (r *rig) Holders(segments.Ref, outcome.Choice) (holders []segments.Holder) {
 	for i, s := range r.stores {
@@ -93,7 +102,34 @@ func (r *rig) Holders(segments.Ref, outcome.Choice) (holders []segments.Holder) 
 	return holders
 }
 
-func (r *rig) Archived(context.Context, segments.Ref) ([]byte, error) {
+func (r *rig) Homes(segments.Ref) (homes []segments.Holder) {
+	for i, s := range r.homes {
+		client := &http.Client{Transport: s}
+		homes = append(homes, segments.Holder{Name: strings.Repeat("h", i+1), URL: "https://home", Live: client, Low: client, IsHome: true})
+	}
+	return homes
+}
+
+func (r *rig) Strained() bool               { return r.strained }
+func (r *rig) IsArchived(segments.Ref) bool { return r.isArchived }
+
+func (r *rig) Get(values []outcome.Value, _ func(int64, func([]byte) error) error) (bodies [][]byte) {
+	for _, value := range values {
+		bodies = append(bodies, r.kept[value])
+	}
+	return bodies
+}
+
+func (r *rig) Put(value outcome.Value, body []byte) {
+	if r.kept != nil {
+		r.kept[value] = body
+	}
+}
+
+func (r *rig) Archived(ctx context.Context, _ segments.Ref) ([]byte, error) {
+	if r.hung {
+		<-ctx.Done()
+	}
 	if r.unheard {
 		r.unheard = false
 	}
@@ -157,6 +193,7 @@ func TestAPausedStoreCostsOneHedge(t *testing.T) {
 		r.liveTakes(1, 250*ms+80*ms)
 		r.liveTakes(2, 80*ms)
 		time.Sleep(5 * time.Second)
+		synctest.Wait()
 		r.stores[0].after = 10 * ms
 		r.liveTakes(3, 10*ms)
 	})
@@ -207,7 +244,7 @@ func TestRewindsAndRecordingEvictNothingLive(t *testing.T) {
 		const many = 4 * cacheBytes / 100_000
 		for n := range timeline.Slot(many) {
 			_, rewindErr := r.await(func(done func(*segments.Segment, error)) { r.Rewind(r.ref(n), done) })
-			bodies, recordErr := r.Record(r.Context(), []segments.Decided{{Ref: r.ref(1000 + n), Choice: choice}})
+			bodies, recordErr := r.Record(r.Context(), []segments.Decided{{Ref: r.ref(1000 + n), Choice: choice}}, nil)
 			if err := errors.Join(rewindErr, recordErr); err != nil || !bytes.Equal(bodies[0], media) {
 				t.Fatalf("slot %d: %v", n, err)
 			}

@@ -2,13 +2,13 @@ package web
 
 import (
 	"bytes"
-	"os"
 	"syscall"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
 )
 
 const (
@@ -28,10 +28,14 @@ const (
 type phase uint8
 
 const (
-	reading   phase = iota // the next request
-	held                   // by the Handler, or deferred; nothing is read meanwhile, so responses keep their order
-	writing                // what the socket had no room for
-	lingering              // after the last response
+	reading      phase = iota // the next request
+	held                      // by the Handler, or deferred; nothing is read meanwhile, so responses keep their order
+	writing                   // what the socket had no room for
+	lingering                 // after the last response
+	silent                    // it is to speak TLS, and has sent nothing yet
+	knocking                  // it waits at the door
+	shaking                   // hands
+	multiplexing              // HTTP/2, in which each stream has a state of its own
 	closed
 )
 
@@ -46,6 +50,7 @@ type conn struct {
 	hungUp    bool // the end of the input is in the socket, and gets no edge of its own
 	postponed bool // it is in loop.again
 	waiting   bool // it is in loop.deferred, to send more
+	lowTurn   bool // it is advancing in its turn for Low work
 	fresh     bool // it has not sent a request yet
 
 	since      time.Duration // when the present wait began
@@ -54,20 +59,9 @@ type conn struct {
 	connection string        // the Connection header of the response that is due
 	conditions Conditions    // of the held request
 	unsent     *unsent
+	session    *session   // nil without TLS
+	multiplex  *multiplex // nil but for HTTP/2
 }
-
-// unsent is the rest of a response.
-type unsent struct {
-	head     []byte
-	copied   int    // bytes that head had when it was kept
-	whole    []byte // the Response's Body, of which [from, to) is left
-	file     *os.File
-	from, to int
-	began    time.Duration
-	low      bool
-}
-
-func (u *unsent) sent() bool { return len(u.head) == 0 && u.from == u.to }
 
 // Reply implements Replier.
 func (c *conn) Reply(r Response) { c.loop.post(letter{to: c, response: r}) }
@@ -79,6 +73,11 @@ func (c *conn) advance() {
 			return
 		}
 	}
+	c.postpone()
+}
+
+// postpone has the connection advance in the loop's next turn.
+func (c *conn) postpone() {
 	if !c.postponed {
 		c.postponed = true
 		c.loop.again = append(c.loop.again, c)
@@ -101,13 +100,37 @@ func (c *conn) step() bool {
 		return true
 	case c.phase == reading || c.phase == lingering:
 		return c.readable && c.read()
+	case c.phase == multiplexing:
+		return c.stepStreams()
+	case c.phase == silent && c.readable:
+		c.knock()
+	case c.phase == shaking:
+		return c.shake()
 	}
 	return false
 }
 
+// notice takes note of an edge.
+func (c *conn) notice(events uint32) {
+	c.hungUp = c.hungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+	if events&^unix.EPOLLOUT == 0 {
+		return
+	}
+	if c.readable = true; c.session != nil {
+		c.session.unread = true
+	}
+}
+
+func (c *conn) receive(b []byte) (int, syscall.Errno) {
+	if c.session != nil {
+		return c.session.receive(b)
+	}
+	return recv(c.fd, b)
+}
+
 func (c *conn) read() bool {
 	l := c.loop
-	n, errno := recv(c.fd, l.in)
+	n, errno := c.receive(l.in)
 	switch {
 	case errno == unix.EAGAIN:
 		c.readable = false
@@ -116,8 +139,8 @@ func (c *conn) read() bool {
 		c.close()
 		return false
 	}
-	c.readable = n == len(l.in) || c.hungUp
-	l.now = timeline.Mono() // after the read, so never before the request was sent
+	c.readable = n == len(l.in) || c.hungUp || c.session != nil // which may hold more records
+	l.now = timeline.Mono()                                     // after the read, so never before the request was sent
 	switch {
 	case c.phase == lingering:
 	case len(c.input) > 0:
@@ -148,13 +171,12 @@ func (c *conn) serve(input []byte) (rest []byte) {
 		return input
 	}
 	c.fresh = false
-	r.Arrived, r.Busy = l.now, l.turn > busyTurn
-	switch response := Dispatch(l.server.Handler, r, c); {
+	switch response := c.dispatch(r, &r.Conditions, c); {
 	case response.IsLater():
 		c.phase, c.conditions = held, r.Conditions
 	case response.Low:
 		c.phase, c.conditions = held, r.Conditions
-		l.deliver(c, &response)
+		l.deliver(c, nil, &response)
 	default:
 		c.respond(&r.Conditions, &response)
 	}
@@ -164,119 +186,40 @@ func (c *conn) serve(input []byte) (rest []byte) {
 	return input[parsed.Length:]
 }
 
-// respond sends as much of a response as the socket takes at once.
-func (c *conn) respond(conditions *Conditions, response *Response) {
-	l := c.loop
-	reply := &l.reply
-	reply.Prepare(conditions, response)
-	l.responses[reply.Status/100]++
-	l.bytes += int64(len(reply.Body))
-	u := unsent{head: reply.AppendHead(l.out, l.date, c.connection), began: l.now}
-	if len(reply.Body) <= inlineBody {
-		u.head = append(u.head, reply.Body...)
-	} else {
-		u.whole, u.file, u.from, u.to = response.Body, response.File, reply.Offset, reply.Offset+len(reply.Body)
-	}
-	reply.Body = nil
-	c.since = l.now
-	if c.write(&u); c.phase == closed {
-		return
-	}
-	if u.sent() {
-		c.next()
-		return
-	}
-	c.phase = writing
-	c.unsent = &unsent{head: bytes.Clone(u.head), whole: u.whole, file: u.file, from: u.from, to: u.to, began: u.began, copied: len(u.head), low: response.Low}
-	l.backlog.add(c.unsent)
-}
-
-// write sends the head and one step of the body. It reports whether the socket may take more.
-func (c *conn) write(u *unsent) bool {
-	if len(u.head) > 0 {
-		var more uintptr
-		if u.from < u.to {
-			more = unix.MSG_MORE
-		}
-		n := c.took(send(c.fd, u.head, more))
-		if u.head = u.head[n:]; len(u.head) > 0 {
-			return n > 0
-		}
-	}
-	size := min(u.to-u.from, writeStep)
-	if size == 0 {
-		return true
-	}
-	var (
-		n     int
-		errno syscall.Errno
-		sent  bool
-	)
-	if u.file != nil {
-		n, errno, sent = sendFile(c.fd, u.file, u.from, size)
-	}
-	if !sent {
-		n, errno = send(c.fd, u.whole[u.from:u.from+size], 0)
-	}
-	n = c.took(n, errno)
-	u.from += n
-	c.loop.now = timeline.Mono()
-	return n > 0 // a short write need not mean a full socket, and only a full one gets an edge
-}
-
-// took returns how many bytes a write sent, and closes the connection if it failed.
-func (c *conn) took(n int, errno syscall.Errno) int {
-	switch errno {
-	case 0:
-		c.since = c.loop.now
-		return n
-	case unix.EAGAIN:
-	default:
-		c.close()
-	}
-	return 0
-}
-
 // next follows a response.
 func (c *conn) next() {
 	c.release()
 	c.phase, c.conditions = reading, Conditions{}
 	if c.connection == "close" {
-		c.phase = lingering
+		if c.phase = lingering; c.session != nil {
+			c.session.sayGoodbye()
+		}
 		_ = unix.Shutdown(c.fd, unix.SHUT_WR)
 	}
 }
 
 func (c *conn) release() {
 	if c.unsent != nil {
-		c.loop.backlog.remove(c.unsent)
+		c.loop.backlog.remove(&c.unsent.transfer)
 		c.unsent = nil
 	}
 }
 
-func (c *conn) overdue() bool {
-	limits, waited := &c.loop.server.Limits, c.loop.now-c.since
-	switch {
-	case c.phase == held:
-		return false
-	case c.phase == writing:
-		return waited > limits.Stall
-	case c.phase == lingering:
-		return waited > linger
-	case c.fresh || len(c.input) > 0:
-		return waited > limits.Head
-	}
-	return waited > limits.Idle
-}
-
 func (c *conn) close() {
-	l := c.loop
-	if c.phase == writing {
+	switch {
+	case c.phase == shaking:
+		c.endHandshake()
+	case c.phase == reading && c.session != nil:
+		c.session.sayGoodbye()
+	case c.unsent != nil:
 		// Reset, so that the kernel does not keep the rest for a viewer who is not reading.
 		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	}
 	_ = unix.Close(c.fd)
-	c.release()
+	if c.release(); c.multiplex != nil {
+		c.multiplex.fail(http2.ErrCodeNo)
+	}
+	l := c.loop
 	c.phase, c.input = closed, nil
 	l.conns[c.number] = nil
 	l.free = append(l.free, c.number)

@@ -123,6 +123,9 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 		{request("GET", "/small", "Name : value"), 400},
 		{request("GET", "/small", "Name: a\rb"), 400},
 		{request("GET", "/small", "Content-Length: -1"), 400},
+		{request("GET", "/small", "Content-Length: 0", "Content-Length: 5"), 400},
+		{request("GET", "/small", "Transfer-Encoding: gzip"), 501},
+		{request("GET", "/small", "Transfer-Encoding: chunked", "Transfer-Encoding: chunked"), 501},
 		{request("GET", "/small", "Name: "+strings.Repeat("a", 2*web.MaxHead)), 431},
 	}
 	eachServer(t, nil, func(r *rig) {
@@ -195,30 +198,49 @@ func TestConnectionsOverTheLimitAreRefused(t *testing.T) {
 }
 
 func TestSlowViewersKeepBoundedMemory(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only the event loop weighs unsent bodies")
-	}
-	t.Parallel()
-	r := start(t, eventLoop, func(l *web.Limits) { l.Unsent, l.Stall = 5*len(large)/2, time.Hour })
-	var sharing []*viewer
-	for range 8 {
-		v := r.dial()
-		v.send(request("GET", "/large"))
-		sharing = append(sharing, v)
-	}
-	time.Sleep(2 * time.Second)
-	for _, v := range sharing {
-		v.expect(200, large) // one body among them all is within the limit
-		must(t, v.conn.Close())
-	}
-	r.awaitConnections(0)
-	for range 4 {
-		v := r.dial()
-		v.send(request("GET", "/copy"))
-		_, err := v.in.Peek(1)
-		must(t, err)
-	}
-	r.eventually("two of four distinct bodies are let go", func() bool { return r.server.Stats.Connections.Load() <= 2 })
+	eachServer(t, func(l *web.Limits) { l.Unsent, l.Stall = 5*len(large)/2, time.Hour }, func(r *rig) {
+		var sharing []*viewer
+		for range 8 {
+			v := r.dial()
+			v.send(request("GET", "/large"))
+			sharing = append(sharing, v)
+		}
+		time.Sleep(2 * time.Second)
+		for _, v := range sharing {
+			v.expect(200, large) // one body among them all is within the limit
+			must(r.T, v.conn.Close())
+		}
+		r.awaitConnections(0)
+		for range 4 {
+			v := r.dial()
+			v.send(request("GET", "/copy"))
+			_, err := v.in.Peek(1)
+			must(r.T, err)
+		}
+		r.eventually("two of four distinct bodies are let go", func() bool { return r.server.Stats.Connections.Load() <= 2 })
+		r.eventually("nothing refers to them", func() bool { return r.copiesAlive() <= 2 })
+	})
+}
+
+func TestARushOfStalledRewindsIsRefusedBeforeItCanBeCutOff(t *testing.T) {
+	eachServer(t, func(l *web.Limits) { l.Unsent, l.Stall = len(large), time.Hour }, func(r *rig) {
+		refused := 0
+		for range 8 {
+			v := r.dial()
+			v.send(request("GET", "/low-copy"))
+			status, err := v.in.Peek(len("HTTP/1.1 503"))
+			must(r.T, err)
+			if strings.HasSuffix(string(status), "503") {
+				refused++
+			}
+		}
+		if refused == 0 {
+			r.Error("eight bodies were begun with room for one")
+		}
+		if got := r.dial().ask("GET", "/copy"); got.StatusCode != http.StatusOK {
+			r.Errorf("a live viewer got %d", got.StatusCode)
+		}
+	})
 }
 
 func TestALowResponseGivesWayToOthers(t *testing.T) {

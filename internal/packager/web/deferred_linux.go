@@ -1,10 +1,9 @@
 package web
 
 import (
-	"net/http"
 	"time"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
 )
 
 const (
@@ -16,44 +15,62 @@ const (
 	lowPatience = time.Second
 )
 
-var tooBusy = Text(http.StatusServiceUnavailable, "live viewers come first, and this packager is busy; try again")
-
 // deferred is a Low response to begin, or with no response a connection to send more of one to.
 type deferred struct {
 	to       *conn
+	stream   *stream // nil but for HTTP/2
 	response Response
 	since    time.Duration
 }
 
 // deliver begins a held request's response, now or in its turn.
-func (l *loop) deliver(c *conn, response *Response) {
+func (l *loop) deliver(c *conn, s *stream, response *Response) {
 	if response.Low {
-		l.deferred = append(l.deferred, deferred{c, *response, l.now})
+		l.deferred = append(l.deferred, deferred{c, s, *response, l.now})
 		return
 	}
-	c.respond(&c.conditions, response)
+	c.answer(s, response)
 	l.resume(c)
+}
+
+// answer begins the response to a held request, unless the viewer has gone.
+func (c *conn) answer(s *stream, response *Response) {
+	switch c.phase {
+	case held:
+		c.respond(&c.conditions, response)
+	case multiplexing:
+		c.respondOn(s, response)
+	default:
+	}
 }
 
 // resume lets a connection advance, now or in its turn.
 func (l *loop) resume(c *conn) {
-	switch {
-	case c.phase != writing || !c.unsent.low:
-		c.advance()
-		l.yield()
-	case !c.waiting:
+	if c.phase == writing && c.unsent.low {
+		l.awaitLowTurn(c)
+		return
+	}
+	c.advance()
+	l.yield()
+}
+
+func (l *loop) awaitLowTurn(c *conn) {
+	if !c.waiting {
 		c.waiting = true
 		l.deferred = append(l.deferred, deferred{to: c, since: l.now})
 	}
 }
 
-// serveDeferred takes one slice of the deferred work. Call it when there is no other.
+// serveDeferred takes one slice of the deferred work, and one of handshakes. Call it when there is no other.
 func (l *loop) serveDeferred() {
 	began := timeline.Mono()
 	for l.now = began; len(l.deferred) > 0 && l.now-began < lowSlice; l.now = timeline.Mono() {
 		l.takeDeferred(&l.deferred[0].response)
 	}
-	l.restUntil = l.now + min(l.now-began, lowSlice)
+	opened := l.answerDoor(true)
+	if l.restUntil = l.now + min(l.now-began, lowSlice); !opened && len(l.deferred) == 0 && len(l.knocking) > 0 {
+		l.restUntil = l.now + doorRetry
+	}
 	l.report()
 }
 
@@ -71,8 +88,10 @@ func (l *loop) takeDeferred(response *Response) {
 	if first.response.IsLater() {
 		c.waiting = false
 	} else {
-		c.respond(&c.conditions, response)
+		c.answer(first.stream, l.backlog.admit(response))
 	}
 	*first, l.deferred = deferred{}, l.deferred[1:]
+	c.lowTurn = true
 	c.advance()
+	c.lowTurn = false
 }

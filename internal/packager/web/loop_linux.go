@@ -1,33 +1,27 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
 )
 
 const (
-	maxEvents  = 4096
-	sweepEvery = 250 * time.Millisecond
+	maxEvents = 4096
 
 	// busyTurn is the average length of a turn from which a loop counts as behind.
 	busyTurn = 50 * time.Millisecond
 
 	// yieldAfter is the longest that a loop keeps its processor from the rest of the packager.
 	yieldAfter = 2 * time.Millisecond
-
-	// slowResponse is how long a response may take before it can be cut off to free memory.
-	slowResponse = time.Second
 
 	wakeEvent = -1 // stands in an event for the mailbox
 )
@@ -36,6 +30,7 @@ const (
 type loop struct {
 	server  *Server
 	backlog *backlog
+	door    *door // nil without TLS
 	epollFD int
 	epoll   *os.File // the runtime's own poller watches it, so an idle loop holds no thread
 	wakeFD  int
@@ -47,10 +42,14 @@ type loop struct {
 	deferred  []deferred // oldest first
 	restUntil time.Duration
 
+	knocking, shaking []*conn // those in each phase, oldest first
+
 	// Shared by all connections: one keeps bytes of its own only while it is part-way through.
 	in, out []byte
+	sealed  []byte
 	request Request
 	reply   Reply
+	frames  *frameReader
 	date    []byte
 
 	now, yielded, swept time.Duration
@@ -67,10 +66,11 @@ type loop struct {
 type letter struct {
 	accepted int
 	to       *conn
+	stream   *stream // nil but for HTTP/2
 	response Response
 }
 
-func newLoop(s *Server, b *backlog) (*loop, error) {
+func newLoop(s *Server, b *backlog, d *door) (*loop, error) {
 	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -79,8 +79,8 @@ func newLoop(s *Server, b *backlog) (*loop, error) {
 	err = errors.Join(err, unix.SetNonblock(epollFD, true),
 		unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, wakeFD, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: wakeEvent}))
 	l := &loop{
-		server: s, backlog: b, epollFD: epollFD, epoll: os.NewFile(uintptr(epollFD), "epoll"), wakeFD: wakeFD,
-		in: make([]byte, MaxHead), out: make([]byte, 0, 2*inlineBody),
+		server: s, backlog: b, door: d, epollFD: epollFD, epoll: os.NewFile(uintptr(epollFD), "epoll"), wakeFD: wakeFD,
+		in: make([]byte, MaxHead), out: make([]byte, 0, 2*inlineBody), frames: newFrameReader(),
 	}
 	if err != nil {
 		l.close()
@@ -126,10 +126,11 @@ func (l *loop) work(events []unix.EpollEvent) bool {
 	for l.now = l.yielded; l.now-l.swept < sweepEvery; {
 		if ready := poll(l.epollFD, events); len(ready) > 0 || len(l.again) > 0 {
 			l.takeTurn(ready)
+			l.answerDoor(false)
 			continue
 		}
 		switch l.turn = 0; {
-		case len(l.deferred) == 0:
+		case len(l.deferred) == 0 && len(l.knocking) == 0:
 			return false
 		case l.now < l.restUntil:
 			l.wakeAt(l.restUntil)
@@ -139,6 +140,8 @@ func (l *loop) work(events []unix.EpollEvent) bool {
 	}
 	return true
 }
+
+func (l *loop) readClock() { l.now = timeline.Mono() }
 
 // wakeAt ends the wait for events at a time by timeline.Mono.
 func (l *loop) wakeAt(at time.Duration) {
@@ -154,8 +157,7 @@ func (l *loop) takeTurn(ready []unix.EpollEvent) {
 			l.readMail()
 		} else if c := l.conns[event.Fd]; c != nil {
 			// The event may be that of the number's last owner; then c finds nothing to do.
-			c.readable = c.readable || event.Events&^unix.EPOLLOUT != 0
-			c.hungUp = c.hungUp || event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+			c.notice(event.Events)
 			l.resume(c)
 		}
 	}
@@ -166,6 +168,28 @@ func (l *loop) takeTurn(ready []unix.EpollEvent) {
 	l.now = timeline.Mono()
 	l.turn += (l.now - began - l.turn) / 4
 	l.report()
+}
+
+// dispatch hands over a request. kept is what its reply will be prepared with.
+func (c *conn) dispatch(r *Request, kept *Conditions, later Replier) Response {
+	l := c.loop
+	r.Arrived, r.Busy = l.now, l.turn > busyTurn
+	if l.server.Access != nil {
+		kept.visit = newVisit(r, c.client())
+	}
+	return Dispatch(l.server.Handler, r, later)
+}
+
+// prepare counts a response and returns its reply, which is good until the next.
+func (l *loop) prepare(conditions *Conditions, response *Response) *Reply {
+	l.reply.Prepare(conditions, response)
+	if conditions.visit != nil {
+		l.server.Access.add(conditions.visit, &l.reply)
+		conditions.visit = nil // the log owns it now
+	}
+	l.responses[l.reply.Status/100]++
+	l.bytes += int64(len(l.reply.Body))
+	return &l.reply
 }
 
 // report adds to the server's Stats.
@@ -197,14 +221,17 @@ func (l *loop) readMail() {
 	for i := range mail {
 		if m := &mail[i]; m.to == nil {
 			l.adopt(m.accepted)
-		} else if m.to.phase == held {
-			l.deliver(m.to, &m.response)
+		} else if m.to.phase != closed {
+			l.deliver(m.to, m.stream, &m.response)
 		}
 	}
 }
 
 func (l *loop) adopt(fd int) {
 	c := &conn{loop: l, fd: fd, number: int32(len(l.conns)), since: l.now, fresh: true}
+	if l.door != nil {
+		c.phase = silent
+	}
 	if last := len(l.free) - 1; last >= 0 {
 		c.number, l.free = l.free[last], l.free[:last]
 		l.conns[c.number] = c
@@ -214,31 +241,6 @@ func (l *loop) adopt(fd int) {
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: c.number}
 	if unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, fd, &event) != nil {
 		c.close()
-	}
-}
-
-// sweep closes the connections that are out of time, and the slowest if too many bodies are unsent.
-func (l *loop) sweep() {
-	l.swept, l.date = l.now, AppendDate(l.date[:0])
-	l.expireDeferred()
-	var slow []*conn
-	for _, c := range l.conns {
-		switch {
-		case c == nil:
-		case c.overdue():
-			c.close()
-		case c.phase == writing:
-			slow = append(slow, c)
-		}
-	}
-	if !l.backlog.over() {
-		return
-	}
-	slices.SortFunc(slow, func(a, b *conn) int { return cmp.Compare(a.unsent.began, b.unsent.began) })
-	for _, c := range slow {
-		if l.now-c.unsent.began > slowResponse && l.backlog.over() {
-			c.close()
-		}
 	}
 }
 

@@ -26,6 +26,8 @@ var (
 	badHeader      = refusal(http.StatusBadRequest, "malformed header")
 	badHost        = refusal(http.StatusBadRequest, "an HTTP/1.1 request needs exactly one Host header")
 	badVersion     = refusal(http.StatusHTTPVersionNotSupported, "only HTTP/1.0 and HTTP/1.1 are served")
+	badFraming     = refusal(http.StatusBadRequest, "the request gives two lengths for its body")
+	badCoding      = refusal(http.StatusNotImplemented, "the only transfer coding that is understood is chunked")
 	headTooLarge   = refusal(http.StatusRequestHeaderFieldsTooLarge, "the request's head is over 16 KiB")
 )
 
@@ -78,6 +80,8 @@ type parser struct {
 	request          *Request
 	old              bool // HTTP/1.0
 	hosts            int
+	length           []byte // Content-Length
+	chunked          bool
 	close, keepAlive bool
 }
 
@@ -163,9 +167,15 @@ func (p *parser) header(line []byte) *Response {
 		if !ok {
 			return badHeader
 		}
-		p.close = p.close || length > 0
+		if p.length != nil && !bytes.Equal(p.length, value) {
+			return badFraming
+		}
+		p.length, p.close = value, p.close || length > 0
 	case is(name, "transfer-encoding"):
-		p.close = true
+		if p.chunked || !is(value, "chunked") {
+			return badCoding
+		}
+		p.chunked, p.close = true, true
 	default:
 		p.request.take(name, value)
 	}

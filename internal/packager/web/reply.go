@@ -46,7 +46,7 @@ func (y *Reply) Prepare(c *Conditions, r *Response) {
 	}
 	switch y.Status {
 	case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
-		y.add("Cache-Control", "no-store")
+		y.add("Cache-Control", Unstorable)
 		y.Body = nil
 	case http.StatusNotModified, http.StatusNoContent:
 		y.add("Cache-Control", r.CacheControl)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,6 +42,13 @@ type site struct {
 	file, closedFile atomic.Pointer[os.File]
 	held             chan web.Replier
 	work             atomic.Int64 // how long /slow takes
+	copies           atomic.Int64 // bodies of /copy that have not been collected
+}
+
+func (s *site) copiesAlive() int64 {
+	runtime.GC()
+	time.Sleep(200 * time.Millisecond) // for the cleanups, and so that polling does not starve other tests
+	return s.copies.Load()
 }
 
 func (s *site) Serve(r *web.Request, later web.Replier) web.Response {
@@ -55,6 +64,10 @@ func (s *site) Serve(r *web.Request, later web.Replier) web.Response {
 		return ok(small)
 	case "/copy":
 		response.Body = bytes.Clone(large)
+		s.copies.Add(1)
+		runtime.AddCleanup(&response.Body[0], func(n *atomic.Int64) { n.Add(-1) }, &s.copies)
+	case "/low-copy":
+		response.Body, response.Low = bytes.Clone(large), true
 	case "/file":
 		response.File = s.file.Load()
 	case "/closed-file":
@@ -83,12 +96,12 @@ type rig struct {
 	secure  *tls.Config // the client's; nil for plain HTTP
 }
 
-const eventLoop, standard, overTLS = "event loop", "net/http", "TLS"
+const eventLoop, standard, overTLS, standardTLS = "event loop", "net/http", "TLS", "net/http with TLS"
 
 // eachServer runs a test against every server, since viewers must not be able to tell them apart.
 func eachServer(t *testing.T, limit func(*web.Limits), test func(*rig)) {
 	t.Parallel()
-	for _, kind := range []string{eventLoop, standard, overTLS} {
+	for _, kind := range []string{eventLoop, standard, overTLS, standardTLS} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			test(start(t, kind, limit))
@@ -97,29 +110,34 @@ func eachServer(t *testing.T, limit func(*web.Limits), test func(*rig)) {
 }
 
 func start(t *testing.T, kind string, limit func(*web.Limits)) *rig {
+	return startWith(t, kind, func(s *web.Server) {
+		if limit != nil {
+			limit(&s.Limits)
+		}
+	})
+}
+
+func startWith(t *testing.T, kind string, edit func(*web.Server)) *rig {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	r := &rig{T: t, site: &site{held: make(chan web.Replier, 1000)}, address: listener.Addr().String()}
 	r.server = &web.Server{Handler: r.site}
 	r.server.Limits, err = web.DefaultLimits()
 	must(t, err)
-	if limit != nil {
-		limit(&r.server.Limits)
-	}
-	var secure *tls.Config
-	if kind == overTLS {
+	edit(r.server)
+	if kind == overTLS || kind == standardTLS {
 		lender := httptest.NewTLSServer(nil) // only for its certificate
 		lender.Close()
-		secure = &tls.Config{Certificates: lender.TLS.Certificates}
-		r.secure = lender.Client().Transport.(*http.Transport).TLSClientConfig
+		r.server.TLS = &tls.Config{Certificates: lender.TLS.Certificates}
+		r.secure = &tls.Config{RootCAs: lender.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "127.0.0.1"}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() {
-		if kind == eventLoop {
+		if kind == eventLoop || kind == overTLS {
 			ended <- r.server.Serve(ctx, listener)
 		} else {
-			ended <- r.server.ServeStandard(ctx, listener, secure)
+			ended <- r.server.ServeStandard(ctx, listener)
 		}
 	}()
 	t.Cleanup(func() {
@@ -170,14 +188,16 @@ type viewer struct {
 	in   *bufio.Reader
 }
 
-func (r *rig) dial() *viewer {
+func (r *rig) dial(protocols ...string) *viewer {
 	conn, err := net.Dial("tcp", r.address)
 	must(r, err)
 	must(r, conn.SetDeadline(time.Now().Add(patience)))
 	raw := conn
 	r.Cleanup(func() { _ = raw.Close() })
 	if r.secure != nil {
-		conn = tls.Client(conn, &tls.Config{RootCAs: r.secure.RootCAs, ServerName: "127.0.0.1"})
+		config := r.secure.Clone()
+		config.NextProtos = protocols
+		conn = tls.Client(conn, config)
 	}
 	return &viewer{r, conn, bufio.NewReader(conn)}
 }
@@ -205,11 +225,15 @@ func (v *viewer) receive(method string) answer {
 	v.Helper()
 	response, err := http.ReadResponse(v.in, &http.Request{Method: method})
 	must(v, err)
+	got, err := readAnswer(response)
+	must(v, errors.Join(err, response.Body.Close()))
+	return got
+}
+
+func readAnswer(response *http.Response) (answer, error) {
 	body := bytes.NewBuffer(make([]byte, 0, max(response.ContentLength, 0)+bytes.MinRead)) // growing is slow under -race
-	_, err = body.ReadFrom(response.Body)
-	must(v, err)
-	must(v, response.Body.Close())
-	return answer{response, body.Bytes()}
+	_, err := body.ReadFrom(response.Body)
+	return answer{response, body.Bytes()}, err
 }
 
 func (v *viewer) ask(method, target string, headers ...string) answer {

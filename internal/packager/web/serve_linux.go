@@ -12,8 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Serve serves plain HTTP/1.1 until ctx ends, with one event loop for each processor. It closes
-// listener.
+// Serve serves until ctx ends, with one event loop for each processor. It closes listener.
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 	file, err := listener.File() // a listener's own RawConn cannot wait for a connection
 	if err := errors.Join(err, listener.Close()); err != nil {
@@ -24,10 +23,14 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 	if err != nil {
 		return err
 	}
-	unsent := &backlog{limit: s.Limits.Unsent, readers: map[*byte]int{}}
+	unsent := newBacklog(s.Limits.Unsent)
+	var secure *door
+	if s.TLS != nil {
+		secure = newDoor(s)
+	}
 	loops := make([]*loop, runtime.GOMAXPROCS(0))
 	for i := range loops {
-		if loops[i], err = newLoop(s, unsent); err != nil {
+		if loops[i], err = newLoop(s, unsent, secure); err != nil {
 			return err
 		}
 		defer loops[i].close()
@@ -52,6 +55,8 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 					_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 					turn++
 					loops[turn%len(loops)].post(letter{accepted: fd})
+				case secure != nil: // saying why would take a handshake
+					_ = unix.Close(fd)
 				default:
 					refuse(fd)
 				}

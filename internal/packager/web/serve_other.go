@@ -7,7 +7,7 @@ import (
 	"net"
 )
 
-// Serve serves plain HTTP until ctx ends. The event loop needs epoll, so here it is net/http.
+// Serve serves until ctx ends. The event loop needs epoll, so here it is net/http.
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
-	return s.ServeStandard(ctx, listener, nil)
+	return s.ServeStandard(ctx, listener)
 }

@@ -44,3 +44,13 @@ func sendFile(fd int, file *os.File, offset, size int) (n int, errno syscall.Err
 	})
 	return n, errno, err == nil
 }
+
+// sendRoom returns about how many more bytes the socket would take now. It errs on the low side, as
+// the kernel counts its own bookkeeping against the buffer too.
+func sendRoom(fd int) int {
+	var memory [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(memory))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	return (int(memory[unix.SK_MEMINFO_SNDBUF]) - int(memory[unix.SK_MEMINFO_WMEM_QUEUED])) / 8 * 7
+}

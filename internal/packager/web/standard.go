@@ -8,21 +8,41 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"time"
 
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
 )
 
-// writeChunk is how much of a body a viewer must take within Limits.Stall under net/http.
-const writeChunk = 256 << 10
+const (
+	// writeChunk is how much of a body a viewer must take within Limits.Stall under net/http.
+	writeChunk = 256 << 10
 
-// ServeStandard serves with net/http until ctx ends, over TLS if secure is set. It closes listener.
-func (s *Server) ServeStandard(ctx context.Context, listener net.Listener, secure *tls.Config) error {
+	// smallBody is the largest body that weighs less than its connection, and so is not weighed.
+	smallBody = 16 << 10
+)
+
+type connKey struct{} // under which a request's context has its socket
+
+// ServeStandard serves with net/http until ctx ends. It closes listener.
+func (s *Server) ServeStandard(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sending := &senders{backlog: newBacklog(s.Limits.Unsent), sockets: map[*transfer]net.Conn{}}
+	go timeline.Every(ctx, sweepEvery, sending.sweep)
 	server := &http.Server{
-		Handler: s, TLSConfig: secure, MaxHeaderBytes: MaxHead,
+		Handler:   http.HandlerFunc(func(w http.ResponseWriter, in *http.Request) { s.answer(w, in, sending) }),
+		HTTP2:     &http.HTTP2Config{WriteByteTimeout: s.Limits.Stall},
+		TLSConfig: s.TLS, MaxHeaderBytes: MaxHead,
 		ReadHeaderTimeout: s.Limits.Head, IdleTimeout: s.Limits.Idle,
 		ErrorLog: quiet(),
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			if secured, ok := c.(*tls.Conn); ok {
+				c = secured.NetConn()
+			}
+			return context.WithValue(ctx, connKey{}, c)
+		},
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
 				s.Stats.Connections.Add(-1)
@@ -31,10 +51,10 @@ func (s *Server) ServeStandard(ctx context.Context, listener net.Listener, secur
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	var err error
-	if limited := (limitedListener{listener, s}); secure == nil {
-		err = server.Serve(limited)
+	if listener = (limitedListener{listener, s}); s.TLS == nil {
+		err = server.Serve(listener)
 	} else {
-		err = server.ServeTLS(limited, "", "")
+		err = server.ServeTLS(listener, "", "")
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
@@ -76,20 +96,20 @@ func requestOf(in *http.Request) Request {
 	return r
 }
 
-// ServeHTTP answers one request for net/http.
-func (s *Server) ServeHTTP(w http.ResponseWriter, in *http.Request) {
+// answer answers one request for net/http.
+func (s *Server) answer(w http.ResponseWriter, in *http.Request, sending *senders) {
 	r := requestOf(in)
-	control := http.NewResponseController(w)
 	if in.ContentLength != 0 {
 		// No path takes a body, so do not wait for one.
 		w.Header().Set("Connection", "close")
-		_ = control.SetReadDeadline(time.Now().Add(s.Limits.Head))
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(s.Limits.Head))
 	}
 	later := make(awaited, 1)
 	response := Dispatch(s.Handler, &r, later)
 	if response.IsLater() {
 		response = <-later
 	}
+	response = *sending.admit(&response)
 
 	reply := Reply{Fields: make([]Field, 0, 12)}
 	reply.Prepare(&r.Conditions, &response)
@@ -99,14 +119,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	if reply.Length >= 0 {
 		w.Header().Set("Content-Length", strconv.Itoa(reply.Length))
 	}
+	if s.Access != nil {
+		client, _ := netip.ParseAddrPort(in.RemoteAddr)
+		s.Access.add(newVisit(&r, client), &reply)
+	}
 	s.Stats.Responses[reply.Status/100].Add(1)
 	s.Stats.Bytes.Add(int64(len(reply.Body)))
 	w.WriteHeader(reply.Status)
-	for body := reply.Body; ; {
-		_ = control.SetWriteDeadline(time.Now().Add(s.Limits.Stall))
-		n, err := w.Write(body[:min(len(body), writeChunk)])
-		if body = body[n:]; err != nil || len(body) == 0 {
-			return
-		}
-	}
+	sending.send(w, in.Context().Value(connKey{}).(net.Conn), &response, reply.Body, s.Limits.Stall)
 }

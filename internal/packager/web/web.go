@@ -1,14 +1,16 @@
 // Package web is the HTTP that viewers speak. A Handler says what a URL stands for; this package
 // does the rest: parsing, HEAD, ranges, conditional requests, CORS and the limits on connections.
 //
-// There are two servers. Serve is an event loop for plain HTTP/1.1, in which a held request costs
-// no goroutine and no buffer. ServeStandard is net/http, for TLS and HTTP/2. Both answer through
-// Prepare, so they differ in nothing that a viewer can rely on.
+// There are two servers. Serve is an event loop for HTTP/1.1, TLS and HTTP/2, in which a held request
+// costs no goroutine. ServeStandard is net/http, for systems without epoll.
+// Both answer through Prepare, so they differ in nothing that a viewer can rely on.
 package web
 
 import (
+	"crypto/tls"
 	"net/http"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +43,8 @@ type Request struct {
 type Conditions struct {
 	Method                               Method
 	Range, IfRange, IfMatch, IfNoneMatch string
+
+	visit *visit // nil without an access log
 }
 
 // Method is a request's method.
@@ -64,7 +68,7 @@ type Response struct {
 	File         *os.File // if set, the same bytes as Body; its owner may close it at any time
 	Negotiated   bool     // Body depends on Accept-Encoding
 	Gzipped      bool
-	Low          bool // the event loop sends it in its spare time, or answers 503 if it has none
+	Low          bool // it becomes a 503 if the server lacks memory for it, or the event loop lacks spare time
 }
 
 // Later is what a Handler returns for a request that it holds.
@@ -73,9 +77,12 @@ var Later = Response{}
 // IsLater reports whether r is Later.
 func (r *Response) IsLater() bool { return r.Status == 0 }
 
+// Unstorable is the Cache-Control of what no cache may keep. Some CDNs go by max-age alone.
+const Unstorable = "no-store, max-age=0"
+
 // Text returns a plain-text response that no cache may keep.
 func Text(status int, message string) Response {
-	return Response{Status: status, Type: "text/plain; charset=utf-8", CacheControl: "no-store", Body: []byte(message + "\n")}
+	return Response{Status: status, Type: "text/plain; charset=utf-8", CacheControl: Unstorable, Body: []byte(message + "\n")}
 }
 
 // Limits bounds what viewers can take from a server.
@@ -84,7 +91,13 @@ type Limits struct {
 	Head        time.Duration // for a request's head to arrive
 	Idle        time.Duration // between requests
 	Stall       time.Duration // for a viewer to take more of a response
-	Unsent      int           // bytes of distinct bodies kept alive by slow viewers; event loop only
+	Unsent      int           // bytes of distinct bodies kept alive by slow viewers; half as much again at worst
+
+	// The event loop's door for TLS viewers.
+	Share      float64       // of the processors' time; while the process uses more, no handshake begins
+	Assured    int           // connections that are let in however busy the process is
+	Door       time.Duration // for a viewer to be let in; then it is refused
+	Handshakes int           // under way at once in one loop
 }
 
 // DefaultLimits returns the limits that suit this process. Of the files that it may open, it leaves
@@ -96,14 +109,15 @@ func DefaultLimits() (Limits, error) {
 	return Limits{
 		Connections: max(openFiles/2, openFiles-4096),
 		Head:        10 * time.Second, Idle: 75 * time.Second, Stall: 15 * time.Second,
-		Unsent: 1 << 30,
+		Unsent: 192 << 20,
+		Share:  0.7, Assured: 256 * runtime.GOMAXPROCS(0), Door: 3 * time.Second, Handshakes: 128,
 	}, err
 }
 
 // Stats counts what a server has done.
 type Stats struct {
 	Connections atomic.Int64    // open now
-	Refused     atomic.Int64    // connections over the limit
+	Refused     atomic.Int64    // connections over the limit, or not let in at the door
 	Responses   [6]atomic.Int64 // by the status code's first digit
 	Bytes       atomic.Int64    // of bodies
 }
@@ -111,7 +125,9 @@ type Stats struct {
 // Server is the settings of either server.
 type Server struct {
 	Handler Handler
+	TLS     *tls.Config // nil for plain HTTP
 	Limits  Limits
+	Access  *AccessLog // nil for none
 	Stats   Stats
 }
 

@@ -5,15 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
 )
 
-const (
-	maxPiece = mib // the most that is copied into the ring with the lock held
-	patience = 5 * time.Second
-	// After a failed write, new copies are refused for this long before the disk is tried again.
-	failurePause = 500 * time.Millisecond
-)
+const maxPiece = mib // the most that is copied into the ring with the lock held
 
 // ErrSlow means that the disk has fallen too far behind.
 var ErrSlow = errors.New("the store's disk is not keeping up")
@@ -21,11 +16,14 @@ var ErrSlow = errors.New("the store's disk is not keeping up")
 // Purpose says who may use the last of the disk.
 type Purpose int
 
-// A Repair is a copy fetched from a peer. It is still taken when Ingest is refused.
+// A Repair is a copy fetched from a peer, or moved out of an old file. It is still taken when Ingest is refused.
 const (
 	Ingest Purpose = iota
 	Repair
 )
+
+// Location is where the log keeps a copy: in the files First to File, with its trailer at Offset in the last.
+type Location struct{ First, File, Offset uint32 }
 
 // Copy is a segment on its way into the log. One goroutine uses it, and must Close it.
 type Copy struct {
@@ -33,6 +31,10 @@ type Copy struct {
 	failures int
 	pinned   uint32
 	extents  []extent
+
+	// Once it is sealed.
+	at    Location
+	batch *batch
 }
 
 // batch is the copies that share one sync.
@@ -62,7 +64,7 @@ func (l *Log) Refusal(purpose Purpose) error {
 }
 
 func (l *Log) refusal(purpose Purpose) error {
-	if l.failure != nil && time.Since(l.failedAt) < failurePause {
+	if l.failure != nil && time.Since(l.failedAt) < policy.ReopenAfter {
 		return l.failure
 	}
 	return l.space.refusal(purpose)
@@ -108,38 +110,45 @@ func (c *Copy) append(piece []byte) error {
 	return nil
 }
 
-// Commit returns once the copy is durable. Its files stay until Close, so the caller can tell the
-// core of the Location first.
-func (c *Copy) Commit() (store.Location, error) {
+// Seal ends the copy, unless that has been done, and has the next sync take it up.
+func (c *Copy) Seal() error {
+	if c.batch != nil {
+		return nil
+	}
 	l := c.log
 	trailer := appendTrailer(make([]byte, 0, trailerHeader+extentSize*len(c.extents)), c.extents)
 
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if err := c.awaitRoom(2 * len(trailer)); err != nil {
-		l.mu.Unlock()
-		return store.Location{}, err
+		return err
 	}
 	if left := l.leftInFile(l.head); left < int64(len(trailer)) {
 		l.put(make([]byte, left))
 	}
-	var at store.Location
-	at.File, at.Offset = l.place(l.head)
-	if at.First = at.File; len(c.extents) > 0 {
-		at.First = c.extents[0].file
+	c.at.File, c.at.Offset = l.place(l.head)
+	if c.at.First = c.at.File; len(c.extents) > 0 {
+		c.at.First = c.extents[0].file
 	}
 	l.put(trailer)
 	if l.waiting == nil {
 		l.waiting = &batch{done: make(chan struct{})}
 		wake(l.wakeWriter)
 	}
-	b := l.waiting
-	l.mu.Unlock()
+	c.batch = l.waiting
+	return nil
+}
 
-	<-b.done
-	if b.err != nil {
-		return store.Location{}, b.err
+// Commit seals the copy, and returns once it is durable. Its files stay until Close, so the caller can
+// tell the core of the Location first.
+func (c *Copy) Commit() (Location, error) {
+	if err := c.Seal(); err != nil {
+		return Location{}, err
 	}
-	return at, nil
+	if <-c.batch.done; c.batch.err != nil {
+		return Location{}, c.batch.err
+	}
+	return c.at, nil
 }
 
 // Close lets the copy's files go, unless the core names them in Release.
@@ -153,7 +162,7 @@ func (c *Copy) Close() {
 }
 
 // awaitRoom returns, with the lock still held, once size bytes can be put in the ring. Unwritten
-// bytes take at most half of the ring, which leaves the writer room to pad.
+// bytes take at most half of the firm part, which leaves the writer room to pad.
 func (c *Copy) awaitRoom(size int) error {
 	l := c.log
 	var timeout <-chan time.Time
@@ -163,10 +172,10 @@ func (c *Copy) awaitRoom(size int) error {
 			return ErrClosed
 		case l.failures != c.failures:
 			return l.failure
-		case l.head+int64(size)-l.written <= int64(len(l.ring)/2):
+		case l.head+int64(size)-l.written <= l.firm/2:
 			return nil
 		case timeout == nil:
-			timeout = time.After(patience)
+			timeout = time.After(policy.SyncPatience)
 		}
 		moved := l.moved
 		l.mu.Unlock()

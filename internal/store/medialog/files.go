@@ -3,7 +3,6 @@ package medialog
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,41 +11,12 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/store/policy"
 )
 
-const (
-	markerPrefix      = "media-last-"
-	housekeepingEvery = 500 * time.Millisecond
-)
-
-// File is a file of the log, open for block-aligned writes.
-type File interface {
-	io.WriterAt
-	io.Closer
-	Sync() error
-}
-
-type directFile struct{ *os.File }
-
-func (f directFile) Sync() error { return disk.SyncData(f.File) }
-
-// CreateDirect makes a preallocated file whose writes bypass the page cache.
-func CreateDirect(path string, size int64) (File, error) {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
-	if err != nil {
-		return nil, err
-	}
-	if err := disk.Allocate(f, size); err != nil {
-		return nil, errors.Join(err, f.Close(), os.Remove(path))
-	}
-	disk.BypassCache(f)
-	return directFile{f}, nil
-}
+const markerPrefix = "media-last-"
 
 func fileName(number uint32) string { return fmt.Sprintf("%010d", number) }
-
-func (l *Log) path(number uint32) string { return filepath.Join(l.dir, fileName(number)) }
 
 // findFiles lists the files of earlier runs, picks this run's first number, and returns the path
 // of the marker. The marker is an empty file named for the highest number ever used. It lies
@@ -81,10 +51,7 @@ func (l *Log) findFiles() (marker string, err error) {
 func (l *Log) Release(inUse map[uint32]bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	limit, _ := l.place(l.written)
-	for first := range l.pins {
-		limit = min(limit, first)
-	}
+	limit := l.firstOpen()
 	for number := range l.files {
 		if number < limit && !inUse[number] {
 			l.doomed[number] = true
@@ -93,9 +60,18 @@ func (l *Log) Release(inUse map[uint32]bool) {
 	wake(l.wakeKeeper)
 }
 
+// firstOpen returns the first file that is being written, or is part of an open Copy.
+func (l *Log) firstOpen() uint32 {
+	number, _ := l.place(l.written)
+	for first := range l.pins {
+		number = min(number, first)
+	}
+	return number
+}
+
 // keepHouse deletes released files until each is gone, and keeps Space current.
 func (l *Log) keepHouse() {
-	ticker := time.NewTicker(housekeepingEvery)
+	ticker := time.NewTicker(policy.Housekeeping)
 	defer ticker.Stop()
 	defer l.opened.Purge()
 	failing := false
@@ -121,7 +97,7 @@ func (l *Log) deleteDoomed() (last error) {
 	doomed := slices.Sorted(maps.Keys(l.doomed))
 	l.mu.Unlock()
 	for _, number := range doomed {
-		err := os.Remove(l.path(number))
+		err := l.options.Folder.Remove(fileName(number))
 		l.opened.Remove(number)
 		l.mu.Lock()
 		if err == nil || errors.Is(err, os.ErrNotExist) {

@@ -5,15 +5,13 @@ import (
 	"errors"
 	"os"
 	"testing"
-
-	"lockstep/internal/store"
 )
 
 // testdata/v1 is a data folder in version 1 of the format, cut off after its last write. It must
 // never be rewritten. It holds these two copies, whose pieces arrived in turn.
 var (
 	version1Copies = [2][]byte{[]byte("the first copy, in two pieces"), []byte("a second copy, between them")}
-	version1Places = [2]store.Location{{First: 1, File: 1, Offset: 56}, {First: 1, File: 1, Offset: 4096}}
+	version1Places = [2]Location{{First: 1, File: 1, Offset: 56}, {First: 1, File: 1, Offset: 4096}}
 )
 
 func TestVersion1IsRead(t *testing.T) {

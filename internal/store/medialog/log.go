@@ -14,11 +14,11 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/base/disk"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 
 	minRing, maxRing = 32 * mib, 2048 * mib
 	minFile, maxFile = 16 * mib, 1024 * mib
-	ringSeconds      = 4  // of ingest: a slot, and time for the regions to fetch it
+	ringSeconds      = 4  // of ingest, at least
 	fileSeconds      = 10 // of ingest: how finely the log expires
 	filesOnSmallDisk = 32
 )
@@ -41,8 +41,22 @@ type Options struct {
 	MaxDisk int64  // bytes that the data folder may take; 0 for the whole file system
 	Log     *slog.Logger
 
-	// Create opens a new file of the log. The default is CreateDirect.
-	Create func(path string, size int64) (File, error)
+	// Slot is the longest that a copy takes to arrive. Its first piece must still be in the ring when the
+	// regions fetch it, or the live edge waits for the disk. So the ring holds two such times of ingest.
+	Slot time.Duration
+	// Recall is how long after their arrival the archives read copies. The ring grows to hold that too,
+	// with memory that the host may take back.
+	Recall time.Duration
+
+	// Folder holds the files. The default is Folder(Data).
+	Folder disk.Folder
+}
+
+func (o Options) bytesIn(d time.Duration) int64 { return o.Rate * d.Milliseconds() / 1000 }
+
+// Folder returns where a store's data folder keeps its media.
+func Folder(data string) disk.DirectDir {
+	return disk.DirectDir{Dir: disk.Dir(filepath.Join(data, "media"))}
 }
 
 // Log is an open media log. A position counts bytes from the start of this run's first file.
@@ -52,12 +66,16 @@ type Log struct {
 	firstFile uint32
 	fileSize  int64
 	ring      []byte // position p lies at p % len(ring)
+	firm      int64  // the newest so many bytes of it are never loose; see ring.go
+	maxLag    int64  // unwritten bytes, above which the disk is behind
 	opened    opened
 
-	wakeWriter, wakeKeeper, stop chan struct{}
-	workers                      sync.WaitGroup
-	ringUsers                    sync.RWMutex // shared by reads of the ring; Close takes it to unmap
-	measuring                    sync.Mutex   // keeps an old measurement from replacing a newer one
+	wakeWriter, wakeKeeper, wakeMapper, stop chan struct{}
+	workers                                  sync.WaitGroup
+	ringUsers                                sync.RWMutex // shared by reads of the ring; Close takes it to unmap
+	measuring                                sync.Mutex   // keeps an old measurement from replacing a newer one
+
+	writingSince atomic.Pointer[time.Time] // nil between writes
 
 	mu      sync.Mutex // never held across I/O
 	closed  bool
@@ -86,13 +104,13 @@ type Stats struct {
 
 // Open starts a new file after any that the data folder has ever held.
 func Open(o Options) (*Log, error) {
-	if o.Create == nil {
-		o.Create = CreateDirect
+	if o.Folder == nil {
+		o.Folder = Folder(o.Data)
 	}
 	l := &Log{
-		options: o, dir: filepath.Join(o.Data, "media"), opened: newOpened(),
-		wakeWriter: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1), stop: make(chan struct{}),
-		moved: make(chan struct{}), files: map[uint32]int64{}, pins: map[uint32]int{}, doomed: map[uint32]bool{},
+		options: o, dir: string(Folder(o.Data).Dir), opened: newOpened(),
+		wakeWriter: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1), wakeMapper: make(chan struct{}, 1),
+		stop: make(chan struct{}), moved: make(chan struct{}), files: map[uint32]int64{}, pins: map[uint32]int{}, doomed: map[uint32]bool{},
 	}
 	if err := disk.MakeDir(l.dir); err != nil {
 		return nil, err
@@ -109,26 +127,17 @@ func Open(o Options) (*Log, error) {
 		capacity = min(capacity, o.MaxDisk)
 	}
 	l.fileSize = max(min(max(o.Rate*fileSeconds, minFile), maxFile, capacity/filesOnSmallDisk)/mib, 1) * mib
-	if l.ring, err = disk.Map(min(max(o.Rate*ringSeconds, minRing), maxRing) / mib * mib); err != nil {
+	least := min(max(o.Rate*ringSeconds, minRing), maxRing)
+	l.maxLag = least / 8
+	l.firm = min(max(2*o.bytesIn(o.Slot), least), maxRing) / mib * mib
+	if l.ring, err = disk.Map(max(l.firm, min(o.bytesIn(o.Recall), disk.LooseLimit()/hostShare)/ringStep*ringStep)); err != nil {
 		return nil, err
 	}
 	l.measure()
 	l.workers.Go((&writer{Log: l, maker: &maker{Log: l, marker: marker}}).run)
 	l.workers.Go(l.keepHouse)
-	l.workers.Go(l.populateRing)
+	l.workers.Go(l.mapAhead)
 	return l, nil
-}
-
-// populateRing runs ahead of the first lap, whose page faults would be taken with the lock held.
-func (l *Log) populateRing() {
-	for part := range slices.Chunk(l.ring, 4*mib) {
-		select {
-		case <-l.stop:
-			return
-		default:
-			disk.Populate(part)
-		}
-	}
 }
 
 // Close fails every copy that is not yet durable.
@@ -154,7 +163,7 @@ func (l *Log) Stats() Stats {
 func (l *Log) Behind() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.head-l.written > int64(len(l.ring)/8)
+	return l.head-l.written > l.maxLag
 }
 
 // place returns the file and offset of a position.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/store"
+	"lockstep/internal/base/disk/disktest"
+	"lockstep/internal/cluster/outcome"
 )
 
 // smallDisk gives files of 1 MiB, and roomyDisk of 4.
@@ -45,21 +46,21 @@ func noise(seed byte, size int) []byte {
 	return b
 }
 
-func save(l *Log, purpose Purpose, segment []byte, piece int) (store.Location, error) {
+func save(l *Log, purpose Purpose, segment []byte, piece int) (Location, error) {
 	c, err := l.Begin(purpose)
 	if err != nil {
-		return store.Location{}, err
+		return Location{}, err
 	}
 	defer c.Close()
 	for ; len(segment) > 0; segment = segment[min(piece, len(segment)):] {
 		if err := c.Append(segment[:min(piece, len(segment))]); err != nil {
-			return store.Location{}, err
+			return Location{}, err
 		}
 	}
 	return c.Commit()
 }
 
-func mustSave(t *testing.T, l *Log, segment []byte) store.Location {
+func mustSave(t *testing.T, l *Log, segment []byte) Location {
 	t.Helper()
 	at, err := save(l, Ingest, segment, len(segment))
 	if err != nil {
@@ -68,7 +69,7 @@ func mustSave(t *testing.T, l *Log, segment []byte) store.Location {
 	return at
 }
 
-func read(l *Log, at store.Location, segment []byte) error {
+func read(l *Log, at Location, segment []byte) error {
 	got := make([]byte, len(segment))
 	err := l.Read(got, at, outcome.Of(segment))
 	if err == nil && !bytes.Equal(got, segment) {
@@ -88,26 +89,24 @@ func eventually(t *testing.T, what string, done func() bool) {
 
 func exists(path string) bool { _, err := os.Stat(path); return err == nil }
 
-// faulty is a file whose syncs call a hook first.
-type faulty struct {
-	File
-	beforeSync func() error
+// withFaults returns options for a new log whose folder has those hooks.
+func withFaults(t *testing.T, faults disktest.Faulty) Options {
+	data := t.TempDir()
+	faults.Folder = Folder(data)
+	return Options{Data: data, Folder: faults}
 }
 
-func (f faulty) Sync() error { return errors.Join(f.beforeSync(), f.File.Sync()) }
-
-func withSyncHook(hook func() error) Options {
-	return Options{Create: func(path string, size int64) (File, error) {
-		f, err := CreateDirect(path, size)
-		return faulty{f, hook}, err
-	}}
+func withSyncHook(t *testing.T, hook func() error) Options {
+	return withFaults(t, disktest.Faulty{BeforeSync: hook})
 }
+
+func (l *Log) path(number uint32) string { return filepath.Join(l.dir, fileName(number)) }
 
 func TestInterleavedCopiesSurviveARestart(t *testing.T) {
 	o := Options{Data: t.TempDir(), MaxDisk: roomyDisk}
 	l := open(t, o)
 	var segments [100][]byte // 50 MB: the ring wraps, and copies straddle files
-	var places [len(segments)]store.Location
+	var places [len(segments)]Location
 	var uploads sync.WaitGroup
 	for i := range segments {
 		segments[i] = noise(byte(i), 1+i*i*150)
@@ -197,7 +196,7 @@ func TestFileNumbersAreNeverReused(t *testing.T) {
 
 func TestFailedSyncAcknowledgesNothingAndHeals(t *testing.T) {
 	var failing atomic.Bool
-	l := open(t, withSyncHook(func() error {
+	l := open(t, withSyncHook(t, func() error {
 		if failing.Load() {
 			return syscall.EIO
 		}
@@ -228,7 +227,7 @@ func TestFailedSyncAcknowledgesNothingAndHeals(t *testing.T) {
 
 func TestCommitWaitsForItsSyncAndSharesIt(t *testing.T) {
 	entered, proceed := make(chan struct{}, 100), make(chan struct{})
-	l := open(t, withSyncHook(func() error { entered <- struct{}{}; <-proceed; return nil }))
+	l := open(t, withSyncHook(t, func() error { entered <- struct{}{}; <-proceed; return nil }))
 	var acknowledged atomic.Int32
 	var uploads sync.WaitGroup
 	upload := func() {
@@ -257,13 +256,15 @@ func TestCommitWaitsForItsSyncAndSharesIt(t *testing.T) {
 func TestCopiesDoNotWaitForTheNextFileToBeMade(t *testing.T) {
 	begun, proceed := make(chan string, 10), make(chan struct{})
 	var failed atomic.Bool
-	l := open(t, Options{MaxDisk: smallDisk, Create: func(path string, size int64) (File, error) {
-		if begun <- filepath.Base(path); filepath.Base(path) == fileName(2) && !failed.Swap(true) {
+	o := withFaults(t, disktest.Faulty{BeforeCreate: func(name string) error {
+		if begun <- name; name == fileName(2) && !failed.Swap(true) {
 			<-proceed
-			return nil, syscall.EIO
+			return syscall.EIO
 		}
-		return CreateDirect(path, size)
+		return nil
 	}})
+	o.MaxDisk = smallDisk
+	l := open(t, o)
 	mustSave(t, l, noise(1, mib/4))
 	eventually(t, "the second file is begun", func() bool { return len(begun) == 2 })
 	if first, second := <-begun, <-begun; first != fileName(1) || second != fileName(2) {
@@ -349,4 +350,25 @@ func FuzzTrailer(f *testing.F) {
 			t.Fatalf("%d of %d bytes: %v", filled, size, err)
 		}
 	})
+}
+
+func TestACopyOfALongSlotIsStillInMemoryWhenItEnds(t *testing.T) {
+	const rate, seconds = 8 * mib, 6
+	l := open(t, Options{Rate: rate, Slot: seconds * time.Second, MaxDisk: roomyDisk})
+	long, err := l.Begin(Ingest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer long.Close()
+	segment, others := noise(1, seconds*1000), noise(2, rate)
+	for piece := range slices.Chunk(segment, 1000) {
+		if err := long.Append(piece); err != nil {
+			t.Fatal(err)
+		}
+		mustSave(t, l, others)
+	}
+	at, err := long.Commit()
+	if err != nil || !l.ReadRecent(make([]byte, len(segment)), at, outcome.Of(segment)) {
+		t.Fatalf("the copy must be read from the disk (%v)", err)
+	}
 }

@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/base/disk"
 )
 
 // maker makes the writer's files. It starts on the next while the present one is still filling,
@@ -14,12 +14,12 @@ type maker struct {
 	*Log
 	marker string // see findFiles
 
-	ahead  chan File // nil unless a file was begun; it yields nil if that failed
-	number uint32    // of that file
+	ahead  chan disk.File // nil unless a file was begun; it yields nil if that failed
+	number uint32         // of that file
 }
 
 // take returns a new file, open and with its name durable, and starts on the one after it.
-func (m *maker) take(number uint32) (file File, err error) {
+func (m *maker) take(number uint32) (file disk.File, err error) {
 	if m.ahead != nil && m.number == number {
 		file, m.ahead = <-m.ahead, nil
 	}
@@ -28,7 +28,7 @@ func (m *maker) take(number uint32) (file File, err error) {
 			return nil, err
 		}
 	}
-	ahead := make(chan File, 1)
+	ahead := make(chan disk.File, 1)
 	m.ahead, m.number = ahead, number+1
 	go func() {
 		next, _ := m.create(number + 1) // it is tried again when it is needed, and a failure reported then
@@ -48,7 +48,7 @@ func (m *maker) discard() {
 	m.ahead = nil
 }
 
-func (m *maker) create(number uint32) (File, error) {
+func (m *maker) create(number uint32) (disk.File, error) {
 	if err := m.measure().refusal(Repair); err != nil {
 		return nil, err
 	}
@@ -64,15 +64,18 @@ func (m *maker) create(number uint32) (File, error) {
 	if err := errors.Join(disk.MakeDir(m.dir), disk.SyncDir(m.options.Data)); err != nil {
 		return nil, err
 	}
-	file, err := m.options.Create(m.path(number), m.fileSize)
+	file, err := m.options.Folder.Create(fileName(number))
 	if err != nil {
 		return nil, err
+	}
+	if err := file.Allocate(m.fileSize); err != nil {
+		return nil, errors.Join(err, file.Close(), m.options.Folder.Remove(fileName(number)))
 	}
 	m.mu.Lock()
 	m.files[number] = m.fileSize
 	m.mu.Unlock()
 	m.measure()
-	if err := disk.SyncDir(m.dir); err != nil {
+	if err := m.options.Folder.SyncDir(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -5,21 +5,22 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"syscall"
 
-	"lockstep/internal/disk"
-	"lockstep/internal/outcome"
-	"lockstep/internal/store"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/cluster/outcome"
 )
 
-// ErrCorrupt means that the disk does not hold the bytes asked for: they are damaged, or their
-// file is gone. Any other error of Read says nothing about the copy.
-var ErrCorrupt = errors.New("the copy on disk is damaged")
+// ErrCorrupt means that the disk did not give the bytes asked for: they are damaged, their file is
+// gone, or the device failed. That makes a copy suspect, and is no proof that it is lost. Any other
+// error of Read, such as too many open files, says nothing about the copy.
+var ErrCorrupt = errors.New("the copy on disk is damaged or cannot be read")
 
 var errNotInRing = errors.New("not in the ring")
 
 // ReadRecent fills segment, which has the Value's size, if that needs no disk read.
-func (l *Log) ReadRecent(segment []byte, at store.Location, want outcome.Value) bool {
+func (l *Log) ReadRecent(segment []byte, at Location, want outcome.Value) bool {
 	l.ringUsers.RLock()
 	defer l.ringUsers.RUnlock()
 	l.mu.Lock()
@@ -28,7 +29,7 @@ func (l *Log) ReadRecent(segment []byte, at store.Location, want outcome.Value) 
 
 	// Appends go on meanwhile, and may overwrite the oldest bytes. The digest then differs.
 	read := func(p []byte, file, offset uint32) error { return l.readRing(p, file, offset, head) }
-	if closed || gather(segment, at.File, at.Offset, read) != nil || outcome.Of(segment) != want {
+	if closed || gather(segment, at.File, at.Offset, read) != nil || !want.Matches(segment) {
 		return false
 	}
 	l.mu.Lock()
@@ -38,36 +39,52 @@ func (l *Log) ReadRecent(segment []byte, at store.Location, want outcome.Value) 
 }
 
 func (l *Log) readRing(p []byte, file, offset uint32, head int64) error {
-	position := (int64(file)-int64(l.firstFile))*l.fileSize + int64(offset)
-	if position < max(0, head-int64(len(l.ring))) || position+int64(len(p)) > head {
-		return errNotInRing
+	start, wrapped, err := l.inRing(extent{file, offset, uint32(len(p))}, head)
+	copy(p[copy(p, start):], wrapped)
+	return err
+}
+
+// inRing returns the ring's own memory that holds an extent.
+func (l *Log) inRing(e extent, head int64) (start, wrapped []byte, err error) {
+	position := (int64(e.file)-int64(l.firstFile))*l.fileSize + int64(e.offset)
+	if position < max(0, head-int64(len(l.ring))) || position+int64(e.length) > head {
+		return nil, nil, errNotInRing
 	}
-	n := copy(p, l.ringFrom(position))
-	copy(p[n:], l.ring)
-	return nil
+	start = l.ringFrom(position)
+	start = start[:min(len(start), int(e.length))]
+	return start, l.ring[:int(e.length)-len(start)], nil
 }
 
 // Read fills segment, which has the Value's size, from the disk, and verifies it.
-func (l *Log) Read(segment []byte, at store.Location, want outcome.Value) error {
-	return l.read(segment, at, want, (*os.File).ReadAt)
+func (l *Log) Read(segment []byte, at Location, want outcome.Value) error {
+	return l.read(segment, at, want, disk.Reader.ReadAt)
 }
 
 // Check is Read, but from the device even if the host's cache has the bytes.
-func (l *Log) Check(segment []byte, at store.Location, want outcome.Value) error {
-	return l.read(segment, at, want, disk.ReadUncached)
+func (l *Log) Check(segment []byte, at Location, want outcome.Value) error {
+	return l.read(segment, at, want, disk.Reader.ReadDeviceAt)
 }
 
-func (l *Log) read(segment []byte, at store.Location, want outcome.Value, read fileRead) error {
+func (l *Log) read(segment []byte, at Location, want outcome.Value, read fileRead) error {
 	l.mu.Lock()
 	l.stats.DiskReads++
 	l.mu.Unlock()
 
-	err := gather(segment, at.File, at.Offset, func(p []byte, file, offset uint32) error { return l.readFile(p, file, offset, read) })
+	err := gatherNear(segment, at.File, at.Offset, func(p []byte, file, offset uint32) error { return l.readFile(p, file, offset, read) })
 	switch {
-	case errors.Is(err, os.ErrNotExist), errors.Is(err, io.EOF), errors.Is(err, syscall.EIO):
+	case blamesFile(err):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case err == nil && outcome.Of(segment) != want:
+	case err == nil && !want.Matches(segment):
 		return fmt.Errorf("%w: the bytes at offset %d of media file %d have another digest", ErrCorrupt, at.Offset, at.File)
 	}
 	return err
+}
+
+// blamesFile reports whether a read failed because of the file or its device. Those fail in many ways,
+// such as a file system's own checksums, so it is the host's few shortages that are named.
+func blamesFile(err error) bool {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return !slices.Contains([]syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, syscall.EINTR}, errno)
+	}
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF)
 }

@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/base/disk"
 )
 
 // ErrNoRoom means that a copy was refused because the disk is nearly full.
@@ -20,6 +21,7 @@ const (
 	minVotesRoom = 128 * mib
 	repairFiles  = 1
 	ingestFiles  = 3
+	urgentFiles  = 5
 	fillingFiles = 8
 )
 
@@ -28,23 +30,41 @@ type Space struct {
 	Used int64 // by the data folder
 	Free int64 // before the file system or MaxDisk, whichever comes first
 
-	limit       string // which of the two
-	votes, file int64
+	FileSize int64 // of new files
+	// Closed has the size of each file that Release could delete. The map is never changed.
+	Closed map[uint32]int64
+	// Open is the rest of the files, which are or may yet be written. Nor is it ever changed.
+	Open []uint32
+
+	// Writing is how long the write or sync that is under way has taken.
+	Writing time.Duration
+
+	limit        string // which of the two
+	votes, total int64
 }
 
-// Filling reports whether the core should free all that it safely can. That is so well before any
-// copy is refused.
-func (s Space) Filling() bool { return s.Free < s.votes+fillingFiles*s.file }
+// Spare returns what may be written before the core must make room, or how much it must make. It starts
+// well before any copy is refused, and earlier on a large disk, which takes longer to look through.
+func (s Space) Spare() int64 { return s.Free - s.votes - max(fillingFiles*s.FileSize, s.total/32) }
+
+// Filling reports whether the core must make room.
+func (s Space) Filling() bool { return s.Spare() < 0 }
+
+// Urgent reports whether copies will soon be refused, or are.
+func (s Space) Urgent() bool { return s.Free < s.votes+urgentFiles*s.FileSize }
+
+// Stuck reports whether even a Repair would be refused.
+func (s Space) Stuck() bool { return s.Free < s.votes+repairFiles*s.FileSize }
 
 func (s Space) refusal(purpose Purpose) error {
-	kept, whom := s.votes+ingestFiles*s.file, "votes and repairs"
+	kept, whom := s.votes+ingestFiles*s.FileSize, "votes and repairs"
 	if purpose == Repair {
-		kept, whom = s.votes+repairFiles*s.file, "votes"
+		kept, whom = s.votes+repairFiles*s.FileSize, "votes"
 	}
 	if s.Free >= kept {
 		return nil
 	}
-	return fmt.Errorf("%w: %s is left %s, and the last %s is kept for %s; segments are freed once two regions have archived them",
+	return fmt.Errorf("%w: %s is left %s, and the last %s is kept for %s; a segment is given up only once it is held elsewhere",
 		ErrNoRoom, humanize.IBytes(uint64(s.Free)), s.limit, humanize.IBytes(uint64(kept)), whom)
 }
 
@@ -52,7 +72,11 @@ func (s Space) refusal(purpose Purpose) error {
 func (l *Log) Space() Space {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.space
+	space := l.space
+	if since := l.writingSince.Load(); since != nil {
+		space.Writing = time.Since(*since)
+	}
+	return space
 }
 
 // SetMaxDisk changes Options.MaxDisk.
@@ -67,15 +91,21 @@ func (l *Log) measure() Space {
 	l.measuring.Lock()
 	defer l.measuring.Unlock()
 	total, free, err := disk.Space(l.options.Data)
-	s := Space{Used: l.otherFiles(), Free: free, limit: "on its file system", file: l.fileSize}
+	s := Space{Used: l.otherFiles(), Free: free, limit: "on its file system", FileSize: l.fileSize}
 	if err != nil {
 		s.limit = fmt.Sprintf("as far as is known (%v)", err)
 	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, size := range l.files {
-		s.Used += size
+	s.Closed = make(map[uint32]int64, len(l.files))
+	open := l.firstOpen()
+	for number, size := range l.files {
+		if s.Used += size; number < open {
+			s.Closed[number] = size
+		} else {
+			s.Open = append(s.Open, number)
+		}
 	}
 	if limit := l.options.MaxDisk; limit > 0 {
 		total = min(total, limit)
@@ -83,7 +113,7 @@ func (l *Log) measure() Space {
 			s.Free, s.limit = max(limit-s.Used, 0), "of its max_disk of "+humanize.IBytes(uint64(limit))
 		}
 	}
-	s.votes = min(max(minVotesRoom, l.fileSize), total/16)
+	s.votes, s.total = min(max(minVotesRoom, l.fileSize), total/16), total
 	l.space = s
 	return s
 }

@@ -6,25 +6,24 @@ import (
 	"syscall"
 	"time"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/store/policy"
 )
 
 const (
 	eagerWrite  = 2 * mib  // pieces are written once this much has gathered, with nobody waiting
 	maxWrite    = 8 * mib  // a vote's sync queues behind at most one such write
 	maxUnsynced = 32 * mib // keeps the device's cache small, and so a slot's last sync short
-
-	// syncInterval spaces syncs out on a fast disk, where each would pad and sync only a few copies.
-	syncInterval = 3 * time.Millisecond
 )
 
 // writer is the goroutine that moves the ring to disk. Every file before the open one is synced.
 type writer struct {
 	*Log
 	maker    *maker
-	file     File // holds position Log.written; nil until something is written there
+	file     disk.File // holds position Log.written; nil until something is written there
 	unsynced int64
 	lastSync time.Time
+	loosened int64 // the position up to which the ring has been loosened
 }
 
 func (w *writer) run() {
@@ -52,6 +51,7 @@ func (w *writer) run() {
 			b.err = err
 			close(b.done)
 		}
+		w.loosen()
 	}
 }
 
@@ -59,7 +59,7 @@ func (w *writer) run() {
 func (w *writer) take() (b *batch, from, to int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if early := syncInterval - time.Since(w.lastSync); early > 0 && w.waiting != nil && w.head-w.written < eagerWrite {
+	if early := policy.MediaSyncSpacing - time.Since(w.lastSync); early > 0 && w.waiting != nil && w.head-w.written < eagerWrite {
 		w.mu.Unlock()
 		time.Sleep(early)
 		w.mu.Lock()
@@ -83,11 +83,16 @@ func (w *writer) write(from, to int64) (err error) {
 		}
 		blocks := w.ringFrom(from)
 		size := min(to-from, int64(len(blocks)), w.leftInFile(from), maxWrite)
-		if _, err := w.file.WriteAt(blocks[:size], int64(offset)); err != nil {
+		w.writingSince.Store(new(time.Now()))
+		_, err = w.file.WriteAt(blocks[:size], int64(offset))
+		if w.writingSince.Store(nil); err != nil {
 			return err
 		}
 		from += size
 		w.unsynced += size
+		if from%ringStep < size {
+			wake(w.wakeMapper)
+		}
 		if from%w.fileSize == 0 {
 			if err := errors.Join(w.sync(), w.closeFile()); err != nil {
 				return err
@@ -109,6 +114,8 @@ func (w *writer) sync() error {
 	w.mu.Lock()
 	w.stats.Syncs++
 	w.mu.Unlock()
+	w.writingSince.Store(new(time.Now()))
+	defer w.writingSince.Store(nil)
 	return w.file.Sync()
 }
 

@@ -3,12 +3,13 @@ package statelog
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/disk"
+	"lockstep/internal/base/disk"
 )
 
 const (
@@ -45,28 +46,46 @@ func appendFrame(b []byte, name string, offset int64, payload []byte) []byte {
 	return b
 }
 
+// frame is one that has passed its checksum.
+type frame struct {
+	offset  int64
+	version uint32
+	payload []byte
+}
+
+// goodFrames yields a file's frames, passing over the blocks that start none.
+func goodFrames(name string, file []byte) iter.Seq[frame] {
+	return func(yield func(frame) bool) {
+		for offset := int64(0); offset+headerSize <= int64(len(file)); {
+			rest := file[offset:]
+			length := binary.LittleEndian.Uint64(rest[16:])
+			fits := string(rest[8:12]) == magic && length <= uint64(len(rest)-headerSize)
+			if !fits || binary.LittleEndian.Uint64(rest) != checksum(name, offset, rest[8:headerSize+length]) {
+				offset += disk.Block
+				continue
+			}
+			end := headerSize + int64(length)
+			if !yield(frame{offset, binary.LittleEndian.Uint32(rest[12:]), rest[headerSize:end:end]}) {
+				return
+			}
+			offset += disk.RoundUp(end)
+		}
+	}
+}
+
 // readFrames returns the payloads of a file's frames up to the first bad one, and whether a good
 // frame lies beyond that. Only one write is ever in flight, so a power cut cannot cause that.
 func readFrames(name string, file []byte) (payloads [][]byte, hole bool, err error) {
-	skipped := false
-	for offset := int64(0); offset+headerSize <= int64(len(file)); {
-		frame := file[offset:]
-		length := binary.LittleEndian.Uint64(frame[16:])
-		if string(frame[8:12]) != magic || length > uint64(len(frame)-headerSize) ||
-			binary.LittleEndian.Uint64(frame) != checksum(name, offset, frame[8:headerSize+length]) {
-			skipped = true
-			offset += disk.Block
-			continue
+	var next int64
+	for f := range goodFrames(name, file) {
+		if f.version != version {
+			return nil, false, fmt.Errorf("%s has format version %d, and this release reads only %d", name, f.version, version)
 		}
-		if v := binary.LittleEndian.Uint32(frame[12:]); v != version {
-			return nil, false, fmt.Errorf("%s has format version %d, and this release reads only %d", name, v, version)
-		}
-		if skipped {
+		if f.offset != next {
 			return payloads, true, nil
 		}
-		end := headerSize + int64(length)
-		payloads = append(payloads, frame[headerSize:end:end])
-		offset += disk.RoundUp(end)
+		payloads = append(payloads, f.payload)
+		next += disk.RoundUp(headerSize + int64(len(f.payload)))
 	}
 	return payloads, false, nil
 }

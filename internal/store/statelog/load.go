@@ -3,37 +3,39 @@ package statelog
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 
-	"lockstep/internal/store"
+	"lockstep/internal/base/disk"
 )
 
 // Open reads what a folder holds, and changes nothing. Damage is no error: Saved tells of it, and
 // Log.Damage says where. An empty folder gives the zero Saved.
-func Open(fs FS) (*Log, store.Saved, error) {
-	names, err := fs.List()
+func Open(folder disk.Folder) (*Log, Saved, error) {
+	names, err := folder.List()
 	if err != nil {
-		return nil, store.Saved{}, err
+		return nil, Saved{}, err
 	}
 	slices.Sort(names)
-	l := &Log{fs: fs}
+	l := &Log{folder: folder}
 	var ledgers []uint32
 	for _, name := range names {
-		if n, ok := fileNumber(votesKind, name); ok {
-			l.number = n
+		if n, ok := fileNumber(votesKind, strings.TrimPrefix(name, damagedPrefix)); ok {
+			l.number = max(l.number, n)
 		} else if n, ok := fileNumber(ledgerKind, name); ok {
 			ledgers = append(ledgers, n)
 		}
 	}
-	var saved store.Saved
+	var saved Saved
 	if l.number == 0 && len(ledgers) == 0 {
 		return l, saved, nil
 	}
 
 	frames, err := l.read(names, fileName(votesKind, l.number), 2)
 	if err != nil {
-		return nil, store.Saved{}, err
+		return nil, Saved{}, err
 	}
 	if len(frames) > 0 {
 		// Ledgers that the votes file does not name are left from a checkpoint that a crash cut short.
@@ -42,10 +44,10 @@ func Open(fs FS) (*Log, store.Saved, error) {
 	for _, n := range ledgers {
 		frames, err := l.read(names, fileName(ledgerKind, n), 1)
 		if err != nil {
-			return nil, store.Saved{}, err
+			return nil, Saved{}, err
 		}
 		if len(frames) > 0 {
-			saved.Ledgers = append(saved.Ledgers, store.Ledger{Number: n, Records: frames[0]})
+			saved.Ledgers = append(saved.Ledgers, Ledger{Number: n, Records: frames[0]})
 			l.ledgers = append(l.ledgers, n)
 		}
 	}
@@ -56,24 +58,29 @@ func Open(fs FS) (*Log, store.Saved, error) {
 // Damage describes each damaged file that Open found.
 func (l *Log) Damage() []string { return l.damage }
 
+// Unread reports whether some of the damage is a failed read, which another Open may not meet.
+func (l *Log) Unread() bool { return l.unread }
+
 // read returns the good frames of a file that had at least whole of them when it got its name.
 func (l *Log) read(names []string, name string, whole int) ([][]byte, error) {
 	if _, ok := slices.BinarySearch(names, name); !ok {
 		l.damage = append(l.damage, name+" is missing")
 		return nil, nil
 	}
-	file, err := l.fs.ReadFile(name)
-	if errors.Is(err, syscall.EIO) {
-		l.damage = append(l.damage, name+" has a block that cannot be read")
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
+	file, unread := disk.ReadAll(l.folder, name)
+	if unread != nil && !errors.Is(unread, syscall.EIO) {
+		return nil, unread
 	}
 	frames, hole, err := readFrames(name, file)
-	if hole || len(frames) < whole {
+	switch {
+	case unread != nil:
+		l.damage, l.unread = append(l.damage, fmt.Sprintf("%s cannot be read whole: %v", name, unread)), true
+	case hole || len(frames) < whole:
 		l.damage = append(l.damage, name+" fails its checksum")
+	default:
+		return frames, err
 	}
+	l.damaged = append(l.damaged, name)
 	return frames, err
 }
 

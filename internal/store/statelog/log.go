@@ -17,23 +17,24 @@ import (
 	"errors"
 	"slices"
 
-	"lockstep/internal/disk"
-	"lockstep/internal/store"
+	"lockstep/internal/base/disk"
 )
 
 // growth is how much room the votes file reserves at a time.
-const growth = 1 << 20
+const growth = 256 << 10
 
 // Log writes a store's state. After a failed Write, every Write fails: nobody knows what a failed
 // sync left on the disk.
 type Log struct {
-	fs      FS
+	folder  disk.Folder
 	ledgers []uint32 // the good ledger files that the newest votes file names
-	damage  []string
+	damage  []string // for people
+	damaged []string // the files to set aside
+	unread  bool
 	failed  error
 
-	number         uint32 // of the newest votes file; 0 if there is none
-	votes          File   // nil until the first checkpoint
+	number         uint32    // of the newest votes file; 0 if there is none
+	votes          disk.File // nil until the first checkpoint
 	end, allocated int64
 	frame          []byte // reused
 	written        int64
@@ -41,7 +42,7 @@ type Log struct {
 
 // Write returns once w is durable. The first Write after Open must be a checkpoint, so that
 // nothing is ever appended behind a torn tail.
-func (l *Log) Write(w store.Write) error {
+func (l *Log) Write(w Write) error {
 	switch {
 	case l.failed != nil:
 	case w.Checkpoint != nil:
@@ -81,7 +82,10 @@ func (l *Log) append(records []byte) error {
 	return l.votes.Sync()
 }
 
-func (l *Log) checkpoint(c *store.Checkpoint, records []byte) error {
+func (l *Log) checkpoint(c *Checkpoint, records []byte) error {
+	if err := l.setAside(); err != nil {
+		return err
+	}
 	ledger, _, err := l.publish(fileName(ledgerKind, c.Number), c.Ledger)
 	if err != nil {
 		return err
@@ -104,8 +108,8 @@ func (l *Log) checkpoint(c *store.Checkpoint, records []byte) error {
 }
 
 // publish makes a file appear, whole and durable, and returns it open with the offset of its end.
-func (l *Log) publish(name string, payloads ...[]byte) (f File, end int64, err error) {
-	if f, err = l.fs.Create(unfinished); err != nil {
+func (l *Log) publish(name string, payloads ...[]byte) (f disk.File, end int64, err error) {
+	if f, err = l.folder.Create(unfinished); err != nil {
 		return nil, 0, err
 	}
 	for _, payload := range payloads {
@@ -117,10 +121,10 @@ func (l *Log) publish(name string, payloads ...[]byte) (f File, end int64, err e
 		err = f.Sync()
 	}
 	if err == nil {
-		err = l.fs.Rename(unfinished, name)
+		err = l.folder.Rename(unfinished, name)
 	}
 	if err == nil {
-		err = l.fs.SyncDir()
+		err = l.folder.SyncDir()
 	}
 	if err != nil {
 		return nil, 0, errors.Join(err, f.Close())
@@ -129,7 +133,7 @@ func (l *Log) publish(name string, payloads ...[]byte) (f File, end int64, err e
 }
 
 // put writes a frame and returns where the next one goes.
-func (l *Log) put(f File, frame []byte, offset int64) (int64, error) {
+func (l *Log) put(f disk.File, frame []byte, offset int64) (int64, error) {
 	size := disk.RoundUp(int64(len(frame)))
 	l.written += size
 	_, err := f.WriteAt(frame, offset)
@@ -139,12 +143,12 @@ func (l *Log) put(f File, frame []byte, offset int64) (int64, error) {
 // sweep deletes files that are no longer needed. Open ignores them, so whatever fails here can
 // wait for the next checkpoint's sweep.
 func (l *Log) sweep() {
-	names, _ := l.fs.List()
+	names, _ := l.folder.List()
 	for _, name := range names {
 		votes, isVotes := fileNumber(votesKind, name)
 		ledger, isLedger := fileNumber(ledgerKind, name)
 		if isVotes && votes != l.number || isLedger && !slices.Contains(l.ledgers, ledger) {
-			_ = l.fs.Remove(name)
+			_ = l.folder.Remove(name)
 		}
 	}
 }

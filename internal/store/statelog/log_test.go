@@ -9,42 +9,41 @@ import (
 	"strings"
 	"testing"
 
-	"lockstep/internal/disk"
-	"lockstep/internal/store"
+	"lockstep/internal/base/disk"
 )
 
 func batch(text string, size int) []byte { return bytes.Repeat([]byte(text), size) }
 
 // history has two checkpoints after the first; the last of them drops ledger 1.
-var history = []store.Write{
-	{Records: batch("a", 10), Checkpoint: &store.Checkpoint{Number: 1, Ledger: batch("L", 5000), Keep: []uint32{1}}},
+var history = []Write{
+	{Records: batch("a", 10), Checkpoint: &Checkpoint{Number: 1, Ledger: batch("L", 5000), Keep: []uint32{1}}},
 	{Records: batch("b", 9000)},
-	{Records: batch("c", 700), Checkpoint: &store.Checkpoint{Number: 2, Ledger: batch("M", 10), Keep: []uint32{1, 2}}},
+	{Records: batch("c", 700), Checkpoint: &Checkpoint{Number: 2, Ledger: batch("M", 10), Keep: []uint32{1, 2}}},
 	{Records: batch("d", 1)},
-	{Records: batch("e", 5000), Checkpoint: &store.Checkpoint{Number: 3, Ledger: batch("N", 900), Keep: []uint32{2, 3}}},
+	{Records: batch("e", 5000), Checkpoint: &Checkpoint{Number: 3, Ledger: batch("N", 900), Keep: []uint32{2, 3}}},
 	{Records: batch("f", 4072)},
 	{Records: batch("g", 6000)},
 	{Records: batch("h", 20)},
 }
 
 // after is the obvious model of what a list of writes leaves.
-func after(writes []store.Write) (s store.Saved) {
+func after(writes []Write) (s Saved) {
 	for _, w := range writes {
 		if c := w.Checkpoint; c != nil {
-			s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l store.Ledger) bool { return !slices.Contains(c.Keep, l.Number) })
-			s.Ledgers, s.Batches = append(s.Ledgers, store.Ledger{Number: c.Number, Records: c.Ledger}), nil
+			s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l Ledger) bool { return !slices.Contains(c.Keep, l.Number) })
+			s.Ledgers, s.Batches = append(s.Ledgers, Ledger{Number: c.Number, Records: c.Ledger}), nil
 		}
 		s.Batches = append(s.Batches, w.Records)
 	}
 	return s
 }
 
-func same(a, b store.Saved) bool {
+func same(a, b Saved) bool {
 	return a.Damaged == b.Damaged && slices.EqualFunc(a.Batches, b.Batches, bytes.Equal) &&
-		slices.EqualFunc(a.Ledgers, b.Ledgers, func(a, b store.Ledger) bool { return a.Number == b.Number && bytes.Equal(a.Records, b.Records) })
+		slices.EqualFunc(a.Ledgers, b.Ledgers, func(a, b Ledger) bool { return a.Number == b.Number && bytes.Equal(a.Records, b.Records) })
 }
 
-func open(t testing.TB, fs FS) (*Log, store.Saved) {
+func open(t testing.TB, fs disk.Folder) (*Log, Saved) {
 	t.Helper()
 	l, saved, err := Open(fs)
 	if err != nil {
@@ -53,7 +52,7 @@ func open(t testing.TB, fs FS) (*Log, store.Saved) {
 	return l, saved
 }
 
-func write(t testing.TB, fs FS, writes ...store.Write) {
+func write(t testing.TB, fs disk.Folder, writes ...Write) {
 	t.Helper()
 	l, _ := open(t, fs)
 	for _, w := range writes {
@@ -67,8 +66,8 @@ func write(t testing.TB, fs FS, writes ...store.Write) {
 }
 
 func TestRealFolder(t *testing.T) {
-	dir := Dir(t.TempDir())
-	if _, saved := open(t, dir); !same(saved, store.Saved{}) {
+	dir := disk.Dir(t.TempDir())
+	if _, saved := open(t, dir); !same(saved, Saved{}) {
 		t.Fatal("an empty folder holds something")
 	}
 	write(t, dir, history...)
@@ -101,9 +100,9 @@ func TestPowerCutAtEveryStepKeepsWhatWasAcknowledged(t *testing.T) {
 				t.Fatalf("cut after %d calls and %d writes, seed %d: damaged %v, %d ledgers, %d batches",
 					calls, done, seed, saved.Damaged, len(saved.Ledgers), len(saved.Batches))
 			}
-			next := store.Write{Records: batch("z", 3), Checkpoint: &store.Checkpoint{Number: 3, Ledger: batch("Z", 3), Keep: []uint32{3}}}
+			next := Write{Records: batch("z", 3), Checkpoint: &Checkpoint{Number: 3, Ledger: batch("Z", 3), Keep: []uint32{3}}}
 			write(t, fs, next)
-			if _, saved := open(t, fs); !same(saved, after([]store.Write{next})) {
+			if _, saved := open(t, fs); !same(saved, after([]Write{next})) {
 				t.Fatalf("cut after %d calls, seed %d: the next life's checkpoint did not come back", calls, seed)
 			}
 		}
@@ -176,7 +175,7 @@ func TestFailedDeletesAreRetried(t *testing.T) {
 		t.Fatalf("leftovers changed what is read; %d files", len(fs.names))
 	}
 	fs.failRemove = false
-	write(t, fs, store.Write{Checkpoint: &store.Checkpoint{Number: 4}})
+	write(t, fs, Write{Checkpoint: &Checkpoint{Number: 4}})
 	if len(fs.names) != 2 {
 		t.Fatalf("%d files are left", len(fs.names))
 	}

@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"syscall"
+
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/disk/disktest"
 )
 
 var errPowerCut = errors.New("power cut")
@@ -66,14 +69,14 @@ func (fs *memFS) crash(r *rand.Rand) *memFS {
 
 func (fs *memFS) List() ([]string, error) { return slices.Collect(maps.Keys(fs.names)), nil }
 
-func (fs *memFS) ReadFile(name string) ([]byte, error) {
+func (fs *memFS) Open(name string) (disk.Reader, error) {
 	if fs.names[name].unreadable {
 		return nil, syscall.EIO
 	}
-	return slices.Clone(fs.names[name].bytes), nil
+	return disktest.Bytes(slices.Clone(fs.names[name].bytes)), nil
 }
 
-func (fs *memFS) Create(name string) (File, error) {
+func (fs *memFS) Create(name string) (disk.File, error) {
 	f := &memFile{fs: fs}
 	return f, fs.do(func() { fs.names[name] = f })
 }

@@ -2,11 +2,14 @@ package storenode
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 
-	"lockstep/internal/config"
-	"lockstep/internal/mtls"
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
 )
 
 // Client is an operator's view of one store.
@@ -20,18 +23,22 @@ func NewClient(creds *pki.Credentials, s config.Store) Client { return Client{s,
 
 // Status asks how the store is.
 func (c Client) Status(ctx context.Context) (Status, error) {
-	return c.call(ctx, http.MethodGet, "/status")
+	return c.call(ctx, http.MethodGet, "/status", nil)
 }
 
-// Recover tells a store that forgot to stop waiting for the witnesses that it cannot reach.
-func (c Client) Recover(ctx context.Context) error {
-	_, err := c.call(ctx, http.MethodPost, "/recover")
+// Recover tells a store that forgot to stop waiting for the witnesses that it cannot reach, and
+// what the archives hold, which it must not decide again.
+func (c Client) Recover(ctx context.Context, recorded ...store.Recorded) error {
+	body, err := json.Marshal(recorded)
+	if err == nil {
+		_, err = c.call(ctx, http.MethodPost, "/recover", body)
+	}
 	return err
 }
 
-func (c Client) call(ctx context.Context, method, path string) (s Status, err error) {
-	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+func (c Client) call(ctx context.Context, method, path string, body []byte) (s Status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, policy.ReplyTimeout)
 	defer cancel()
-	err = mtls.Call(ctx, c.http, method, "https://"+c.Address+path, nil, &s)
+	err = mtls.Call(ctx, c.http, method, "https://"+c.Address+path, body, &s)
 	return s, err
 }

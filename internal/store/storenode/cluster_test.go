@@ -15,12 +15,14 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/local"
-	"lockstep/internal/pki"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/disk/disktest"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
 	"lockstep/internal/store/medialog"
-	"lockstep/internal/store/statelog"
-	"lockstep/internal/timeline"
 	"lockstep/test/sample"
 )
 
@@ -50,18 +52,19 @@ type site struct {
 
 // fault is what a disk's syncs do.
 type fault struct {
-	failing atomic.Bool
-	hung    atomic.Pointer[chan struct{}]
+	unreadable atomic.Bool
+	failing    atomic.Bool
+	hung       atomic.Pointer[chan struct{}]
 }
 
-func (f *fault) sync(sync func() error) error {
+func (f *fault) sync() error {
 	if released := f.hung.Load(); released != nil {
 		<-*released
 	}
 	if f.failing.Load() {
 		return syscall.EIO
 	}
-	return sync()
+	return nil
 }
 
 func (f *fault) hang(t *testing.T) (release func()) {
@@ -72,27 +75,15 @@ func (f *fault) hang(t *testing.T) (release func()) {
 	return release
 }
 
-type faultyDir struct {
-	statelog.Dir
-	fault *fault
+func (f *fault) read(string, int64, int) error {
+	if f.unreadable.Load() {
+		return syscall.EIO
+	}
+	return nil
 }
 
-type faultyVotes struct {
-	statelog.File
-	fault *fault
-}
-
-type faultyMedia struct {
-	medialog.File
-	fault *fault
-}
-
-func (f faultyVotes) Sync() error { return f.fault.sync(f.File.Sync) }
-func (f faultyMedia) Sync() error { return f.fault.sync(f.File.Sync) }
-
-func (d faultyDir) Create(name string) (statelog.File, error) {
-	f, err := d.Dir.Create(name)
-	return faultyVotes{f, d.fault}, err
+func (f *fault) in(folder disk.Folder) disk.Folder {
+	return disktest.Faulty{Folder: folder, BeforeSync: f.sync, BeforeRead: f.read}
 }
 
 func must[T any](v T, err error) T {
@@ -157,6 +148,15 @@ func (c *cluster) segment() sample.Segment {
 	time.Sleep(c.track().Grid.FrameTime(1)) // a slot's last frame may be this much over a segment after the previous one's
 	c.next = max(c.next, c.sites[0].now())
 	c.next++
+	statement := wire.Statement{Channel: c.ch.ID(), Fingerprint: c.ch.Fingerprint(), Timed: true, Now: c.ch.Segment.Times(c.next)}
+	for _, s := range c.sites {
+		body := bytes.NewReader(wire.AppendStatements(nil, []wire.Statement{statement}))
+		post := must(http.NewRequest(http.MethodPost, "https://"+s.Address+"/statements", body))
+		post.Close = true                                    // it says no more, and so is not to be waited for
+		if response, err := s.encoder.Do(post); err == nil { // a site may be stopped
+			_ = response.Body.Close()
+		}
+	}
 	return sample.Segment{Track: c.track(), Slot: c.next - 1, Size: 100 << 10}
 }
 
@@ -175,11 +175,7 @@ func (c *cluster) publish(sites ...*site) sample.Segment {
 
 func (s *site) start(o Options) {
 	t := s.c.t
-	o.state = faultyDir{statelog.Dir(stateDir(s.Data)), &s.votesFault}
-	o.createMedia = func(path string, size int64) (medialog.File, error) {
-		f, err := medialog.CreateDirect(path, size)
-		return faultyMedia{f, &s.mediaFault}, err
-	}
+	o.state, o.media = s.votesFault.in(disk.Dir(stateDir(s.Data))), s.mediaFault.in(medialog.Folder(s.Data))
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan struct{})
 	go func() {

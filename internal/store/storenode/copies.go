@@ -1,36 +1,36 @@
 package storenode
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
 
-	"github.com/panjf2000/gnet/v2/pkg/pool/byteslice"
-
-	"lockstep/internal/config"
-	"lockstep/internal/mtls"
-	"lockstep/internal/outcome"
-	"lockstep/internal/pki"
-	"lockstep/internal/socket"
+	"lockstep/internal/base/buffers"
+	"lockstep/internal/base/socket"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
-	"lockstep/internal/timeline"
+	"lockstep/internal/store/policy"
 )
 
-// priorityHeader is "low" on a read that no live viewer or undecided slot waits for.
-const priorityHeader = "Lockstep-Priority"
-
-func priorityOf(r *http.Request) priority {
-	if r.Header.Get(priorityHeader) == "low" {
-		return low
-	}
-	return live
-}
-
 // serveCopy answers with this store's own copy, verified.
-func (n *node) serveCopy(w http.ResponseWriter, r *http.Request) { n.serveFound(w, r, n.findCopy) }
+func (n *node) serveCopy(w http.ResponseWriter, r *http.Request) {
+	if d, isInit := outcome.ParseInitFile(r.PathValue("name")); isInit {
+		n.serveInit(w, r, d)
+		return
+	}
+	n.serveFound(w, r, n.findCopy)
+}
 
 // found is a copy that a request asks for.
 type found struct {
@@ -42,7 +42,7 @@ type found struct {
 type finder func(*http.Request) ([]found, error)
 
 func (n *node) serveFound(w http.ResponseWriter, r *http.Request, find finder) {
-	p := priorityOf(r)
+	p := wire.PriorityOf(r)
 	if err := n.sendCopies(w, r, p, find); err != nil {
 		n.metrics.reads[p].add(fail(w, r, err))
 		return
@@ -52,6 +52,9 @@ func (n *node) serveFound(w http.ResponseWriter, r *http.Request, find finder) {
 
 func (n *node) sendCopies(w http.ResponseWriter, r *http.Request, p priority, find finder) error {
 	copies, err := find(r)
+	for _, c := range copies {
+		err = cmp.Or(n.withheld(r, c.ref), err) // whether or not the store still has it
+	}
 	if err != nil {
 		return err
 	}
@@ -61,24 +64,48 @@ func (n *node) sendCopies(w http.ResponseWriter, r *http.Request, p priority, fi
 		return err
 	}
 	defer memory.leave(amount)
-	answer := byteslice.Get(int(size))
-	defer byteslice.Put(answer)
+	first := copies[0].ref
+	kind := first.Channel.Tracks[first.Track].Kind
+	if areLarge := size >= int64(len(copies))*store.SmallSegment; areLarge && n.sendFromRing(w, r, kind, copies) {
+		return nil
+	}
+	answer := buffers.Get(int(size))
+	defer buffers.Put(answer)
 
-	rest := answer
+	if err := n.readCopies(r.Context(), answer, copies, p); err != nil {
+		return err
+	}
+	n.sendSegment(w, r, kind, answer)
+	return nil
+}
+
+// sendFromRing answers with the copies as they lie in memory, unless one of them does not.
+func (n *node) sendFromRing(w http.ResponseWriter, r *http.Request, kind config.Kind, copies []found) bool {
+	view := n.media.View()
+	defer view.Close()
 	for _, c := range copies {
-		err = n.readCopy(r.Context(), rest[:c.Size], c.Copy, p)
+		if !view.Add(c.At, c.Value) {
+			return false
+		}
+	}
+	n.sendMedia(w, r, kind, int(sizeOf(copies)), view.Send)
+	return true
+}
+
+// readCopies fills answer with the copies, verified.
+func (n *node) readCopies(ctx context.Context, answer []byte, copies []found, p priority) error {
+	for _, c := range copies {
+		err := n.readCopy(ctx, answer[:c.Size], c.Copy, p)
 		if errors.Is(err, medialog.ErrCorrupt) {
-			n.complaints.Add("found a damaged copy; fetching it again", "path", r.URL.Path, "track", c.ref.Track, "slot", c.ref.Slot, "error", err)
+			n.complaints.Add("found a copy that cannot be read; fetching it again", "channel", c.ref.Channel.Name, "track", c.ref.Track, "slot", c.ref.Slot, "error", err)
 			n.voter.current().tell(func(core *store.Store, now timeline.Instant) { core.Corrupt(c.ref, c.Copy, now) })
 			return refusal{http.StatusNotFound, err}
 		}
 		if err != nil {
 			return err
 		}
-		rest = rest[c.Size:]
+		answer = answer[c.Size:]
 	}
-	first := copies[0].ref
-	n.sendSegment(w, r, first.Channel.Tracks[first.Track].Kind, answer)
 	return nil
 }
 
@@ -89,31 +116,41 @@ func sizeOf(copies []found) (bytes int64) {
 	return bytes
 }
 
-// serveInit answers with a track's decided init segment.
-func (n *node) serveInit(w http.ResponseWriter, r *http.Request) {
+// serveInit answers with an init segment, by the name that manifests give it. A store may have
+// let a track's first one go, so here init.mp4 is that of the oldest outcome which it knows.
+func (n *node) serveInit(w http.ResponseWriter, r *http.Request, d outcome.Digest) {
 	ch, track, err := n.lineup.Load().trackOf(r)
 	if err != nil {
 		fail(w, r, err)
 		return
 	}
 	var segment []byte
-	n.voter.current().read(func(core *store.Store, _ timeline.Instant) { segment = core.DecidedInit(ch.Channel, track) })
+	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+		if d.IsZero() {
+			d = core.OldestInit(ch.Channel, track)
+		}
+		segment = core.Init(ch.Channel, track, d)
+	})
 	if segment == nil {
-		fail(w, r, refuse(http.StatusNotFound, "this store knows of no decided init segment for the track"))
+		fail(w, r, refuse(http.StatusNotFound, "this store has no such init segment for the track"))
 		return
 	}
 	n.sendSegment(w, r, ch.Tracks[track].Kind, segment)
 }
 
 func (n *node) sendSegment(w http.ResponseWriter, r *http.Request, kind config.Kind, segment []byte) {
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(replyTimeout + time.Duration(len(segment))*time.Second/minReplyRate))
-	w.Header().Set("Content-Type", string(kind)+"/mp4")
-	w.Header().Set("Content-Length", strconv.Itoa(len(segment)))
-	write := func() error {
+	n.sendMedia(w, r, kind, len(segment), func(w io.Writer) error {
 		_, err := w.Write(segment)
-		return errors.Join(err, control.Flush())
-	}
+		return err
+	})
+}
+
+func (n *node) sendMedia(w http.ResponseWriter, r *http.Request, kind config.Kind, size int, send func(io.Writer) error) {
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(policy.SendTime(size)))
+	w.Header().Set("Content-Type", string(kind)+"/mp4")
+	w.Header().Set("Content-Length", strconv.Itoa(size))
+	write := func() error { return errors.Join(send(w), control.Flush()) }
 	var err error
 	if r.ProtoMajor == 1 {
 		err = mtls.Accepted(r).(*socket.Conn).Gather(write)
@@ -123,7 +160,7 @@ func (n *node) sendSegment(w http.ResponseWriter, r *http.Request, kind config.K
 	if err != nil {
 		panic(http.ErrAbortHandler) // closes the connection
 	}
-	n.metrics.served.Add(float64(len(segment)))
+	n.metrics.served.Add(float64(size))
 }
 
 func (n *node) findCopy(r *http.Request) (copies []found, err error) {
@@ -131,12 +168,31 @@ func (n *node) findCopy(r *http.Request) (copies []found, err error) {
 	if copies[0].ref, _, err = n.lineup.Load().slotOf(r); err != nil {
 		return nil, err
 	}
-	if text := r.URL.Query().Get("digest"); text != "" {
+	var checksum outcome.Checksum
+	switch text := r.URL.Query().Get("digest"); len(text) {
+	case 0:
+	case hex.EncodedLen(len(checksum)): // a segment's ETag
+		if _, err = hex.Decode(checksum[:], []byte(text)); err != nil {
+			return nil, refusal{http.StatusBadRequest, err}
+		}
+		var held bool
+		n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+			copies[0].Copy, held = core.LookupChecksum(copies[0].ref, checksum)
+		})
+		if !held {
+			return copies, notHeld(copies[0].ref)
+		}
+		return copies, nil
+	default:
 		if copies[0].want, err = outcome.ParseDigest(text); err != nil {
 			return nil, refusal{http.StatusBadRequest, err}
 		}
 	}
 	return copies, n.lookUp(copies)
+}
+
+func notHeld(ref store.Ref) error {
+	return refuse(http.StatusNotFound, "this store holds no such copy of slot %d", ref.Slot)
 }
 
 // lookUp fills in where the copies lie.
@@ -145,7 +201,7 @@ func (n *node) lookUp(copies []found) (err error) {
 		for i, c := range copies {
 			var held bool
 			if copies[i].Copy, held = core.Lookup(c.ref, c.want); !held {
-				err = refuse(http.StatusNotFound, "this store holds no such copy of slot %d", c.ref.Slot)
+				err = notHeld(c.ref)
 				return
 			}
 		}
@@ -157,12 +213,10 @@ func (n *node) readCopy(ctx context.Context, segment []byte, c store.Copy, p pri
 	if n.media.ReadRecent(segment, c.At, c.Value) {
 		return nil
 	}
-	if p == low && n.media.Behind() {
-		return errors.New("the disk is busy with ingest; low-priority reads are shed")
-	}
-	if err := n.reads.disk[p].enter(ctx, 1); err != nil {
+	leave, err := n.reads.enterDisk(ctx, p, n.media.Behind())
+	if err != nil {
 		return err
 	}
-	defer n.reads.disk[p].leave(1)
+	defer leave()
 	return n.media.Read(segment, c.At, c.Value)
 }

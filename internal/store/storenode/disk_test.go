@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"lockstep/internal/cluster/outcome"
 	"lockstep/test/sample"
 )
 
@@ -154,7 +155,7 @@ func TestHealthFailsWhenTheLiveEdgeStops(t *testing.T) {
 	s := c.sites[0]
 	c.sites[1].stop()
 	c.sites[2].stop()
-	for range maxLag + 2 {
+	for range outcome.PauseSlots + 2 {
 		s.expect(http.StatusOK, "", s.put(sample.Segment{Track: c.track(), Slot: c.segment().Slot}.Bytes()))
 	}
 	s.expect(http.StatusServiceUnavailable, "the live edge has stopped", s.get("/healthz"))

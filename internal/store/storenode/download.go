@@ -3,117 +3,87 @@ package storenode
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
+	"time"
 
-	"lockstep/internal/outcome"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/trunk"
+	"lockstep/internal/ingest"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 )
 
-var (
-	errNotHeld    = errors.New("the peer does not hold the copy")
-	errOtherBytes = errors.New("the peer's bytes have another digest")
-)
+var errOtherBytes = errors.New("the peer's bytes are not the copy that was asked for")
 
 // ownFault is a failure of this store's disk, for which the peer is not to blame.
 type ownFault struct{ error }
 
-// download is a peer's copy on its way into the media log. Its files stay until it is closed.
-type download struct {
-	node   *node
-	stager stager
-	hasher outcome.Hasher
-	at     store.Location // once it is committed
-}
-
-func (n *node) newDownload(piece int) (*download, error) {
-	c, err := n.media.Begin(medialog.Repair)
+func own(err error) error {
 	if err != nil {
-		return nil, ownFault{err}
-	}
-	return &download{node: n, stager: stager{Copy: c, size: piece}}, nil
-}
-
-func (d *download) Write(p []byte) (int, error) {
-	d.hasher.Add(p)
-	if _, err := d.stager.Write(p); err != nil {
-		return 0, ownFault{err}
-	}
-	return len(p), nil
-}
-
-// receive takes a peer's bytes to their end.
-func (d *download) receive(body io.Reader) error {
-	in := readers.Get().(*reader)
-	defer readers.Put(in)
-	for {
-		size, readErr := body.Read(in.buffer[:])
-		d.node.fetched.Add(int64(size))
-		if _, err := d.Write(in.buffer[:size]); err != nil {
-			return err
-		}
-		if errors.Is(readErr, io.EOF) {
-			return nil
-		}
-		if readErr != nil {
-			return readErr
-		}
-	}
-}
-
-// expect takes the next bytes of an answer, which must be v's.
-func (d *download) expect(body io.Reader, v outcome.Value) error {
-	if err := d.receive(io.LimitReader(body, int64(v.Size))); err != nil {
-		return err
-	}
-	if d.hasher.Value() != v {
-		return errOtherBytes
-	}
-	return nil
-}
-
-func (d *download) commit() (err error) {
-	if d.at, err = d.stager.commit(); err != nil {
 		return ownFault{err}
 	}
 	return nil
 }
 
+// download is a peer's copy or draft on its way into the media log. Its files stay until it is closed.
+//
+// It makes no digest. The sender names the digest of what it sent, and the checksum shows that it came undamaged.
+type download struct {
+	node     *node
+	transfer *trunk.Transfer
+	stager   stager
+	checker  outcome.Checker
+	limit    int64
+}
+
+// order starts a download of about that size. It does not block.
+func (n *node) order(from string, ref store.Ref, class trunk.Class, o trunk.Order, size int64) (*download, error) {
+	peer, known := n.lineup.Load().peers[from]
+	if !known {
+		return nil, trunk.ErrNotHeld
+	}
+	c, err := n.media.Begin(medialog.Repair)
+	if err != nil {
+		return nil, ownFault{err}
+	}
+	d := &download{node: n, stager: stager{Copy: c, pieceSize: pieceSize(size), inMemory: o.Standby}, limit: max(size, ingest.CopyLimit(ref))}
+	o.Channel, o.Track, o.Slot = ref.Channel.ID(), uint8(ref.Track), ref.Slot
+	d.transfer = n.trunks.Ask(peer, class, o, size, d)
+	return d, nil
+}
+
+func (d *download) Write(p []byte) (int, error) {
+	if d.node.fetched.Add(int64(len(p))); d.stager.size+int64(len(p)) > d.limit {
+		return 0, errOtherBytes
+	}
+	d.checker.Add(p)
+	size, err := d.stager.Write(p)
+	return size, own(err)
+}
+
+// End starts the sync at once, since the core is likely to ask for the bytes.
+func (d *download) End() error {
+	if d.stager.inMemory {
+		return nil
+	}
+	return own(d.stager.seal())
+}
+
+// await returns once the download is durable, if it is of v's bytes.
+func (d *download) await(ctx context.Context, v outcome.Value, silence time.Duration) (store.Location, error) {
+	digest, err := d.transfer.Wait(ctx, silence)
+	if err != nil {
+		return store.Location{}, err
+	}
+	if digest != v.Digest || !d.checker.Matches(v) {
+		return store.Location{}, errOtherBytes
+	}
+	at, err := d.stager.commit()
+	return at, own(err)
+}
+
 func (d *download) close() {
 	if d != nil {
+		d.transfer.Cancel()
 		d.stager.close()
 	}
-}
-
-// slotPath names a slot among a peer's "copies" or its "drafts".
-func slotPath(kind string, ref store.Ref, query string) string {
-	track := &ref.Channel.Tracks[ref.Track]
-	return fmt.Sprintf("/%s/%s/%s/%d.m4s?%s", kind, ref.Channel.Name, track.Name, track.Grid.Name(ref.Slot), query)
-}
-
-// ask returns a peer's 200.
-func (n *node) ask(ctx context.Context, client *http.Client, from, path string, p priority) (*http.Response, error) {
-	peer, known := n.lineup.Load().stores[from]
-	if !known {
-		return nil, errNotHeld
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+peer.Address+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	if p == low {
-		request.Header.Set(priorityHeader, p.String())
-	}
-	response, err := client.Do(request)
-	if err != nil || response.StatusCode == http.StatusOK {
-		return response, err
-	}
-	defer response.Body.Close()
-	why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // reaching the end keeps the connection
-	if response.StatusCode == http.StatusNotFound {
-		return nil, errNotHeld
-	}
-	return nil, fmt.Errorf("%s: %.200q", response.Status, why)
 }

@@ -3,101 +3,74 @@ package storenode
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"time"
 
+	"lockstep/internal/cluster/trunk"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
-	"lockstep/internal/timeline"
+	"lockstep/internal/store/policy"
 )
 
-// A fetch fails when its peer sends nothing for a while, and in any case after fetchSpan such whiles.
-const (
-	liveSilence, backgroundSilence = time.Second, 5 * time.Second
-	fetchSpan                      = 8
-)
-
-// fetch makes a peer's copy durable here, and tells the core how it went.
-func (n *node) fetch(l *life, f store.Fetch) {
-	in := n.lineup.Load().intakeOf(f.Ref)
-	watched := in != nil && !f.Background
-	var d *download
-	var err error
-	if watched {
-		if p := in.lookout.claim(f.Slot); p != nil {
-			d = p.await(f)
-		}
-	}
-	if d == nil {
-		if d, err = n.newDownload(min(int(f.Value.Size), maxPiece)); err == nil {
-			err = n.readCopyOf(l.ctx, f, d)
-		}
-	}
-	defer d.close()
-	n.report(l, []store.Fetch{f}, []*download{d}, err)
-	if watched && err == nil && !f.Bulk {
-		in.lookout.fetched(l, f)
-	}
+// Fetch implements store.Env. It joins the slot's stream from that peer, if there is one.
+func (l *life) Fetch(f store.Fetch) {
+	joined := l.claimStream(f.Ref, f.From)
+	l.node.fetches.Go(func() { l.fetch(f, joined) })
 }
 
-// report tells the core of fetches that shared a request.
-func (n *node) report(l *life, fetches []store.Fetch, downloads []*download, err error) {
-	if f := fetches[0]; err != nil && l.ctx.Err() == nil && !errors.Is(err, errNotHeld) {
-		n.complaints.Add("a fetch failed", "from", f.From, "channel", f.Channel.Name, "slot", f.Slot, "error", err)
+// fetch makes a peer's copy durable here, and tells the core how it went.
+func (l *life) fetch(f store.Fetch, d *download) {
+	defer func() { d.close() }()
+	class, p, silence := rank(f)
+	ctx, cancel := context.WithTimeout(l.ctx, policy.FetchSpan*silence)
+	defer cancel()
+
+	var at store.Location
+	var err error
+	if d != nil {
+		d.transfer.Insist(f.Value.Digest)
+		at, err = d.await(ctx, f.Value, silence)
 	}
-	_, own := errors.AsType[ownFault](err)
+	if mayHelp := err != nil && !errors.Is(err, trunk.ErrStalled); d == nil || mayHelp {
+		d.close()
+		if d, err = l.node.order(f.From, f.Ref, class, trunk.Order{Digest: f.Value.Digest, Priority: p}, int64(f.Value.Size)); err == nil {
+			at, err = d.await(ctx, f.Value, silence)
+		}
+	}
+	if err != nil && l.ctx.Err() == nil && !errors.Is(err, trunk.ErrNotHeld) {
+		l.node.complaints.Add("a fetch failed", "from", f.From, "channel", f.Channel.Name, "slot", f.Slot, "error", err)
+	}
+	_, isOwn := errors.AsType[ownFault](err)
 	l.tell(func(core *store.Store, now timeline.Instant) {
-		for i, f := range fetches {
-			if err != nil {
-				core.FetchFailed(f, !own, now)
-			} else {
-				core.Fetched(f, downloads[i].at, now)
-			}
+		if err != nil {
+			core.FetchFailed(f, !isOwn, now)
+		} else {
+			core.Fetched(f, at, now)
 		}
 	})
 }
 
-func (n *node) readCopyOf(ctx context.Context, f store.Fetch, d *download) error {
-	path := slotPath("copies", f.Ref, "digest="+f.Value.Digest.String())
-	if err := n.read(ctx, f, path, int(f.Value.Size), func(body io.Reader) error { return d.expect(body, f.Value) }); err != nil {
-		return err
+// rank returns a fetch's place on the link and at the peer's disk, and how long the peer may be silent.
+func rank(f store.Fetch) (trunk.Class, priority, time.Duration) {
+	switch {
+	case f.Spare:
+		return trunk.Background, wire.Refill, policy.BackgroundSilence
+	case f.Background:
+		return trunk.Background, wire.Single, policy.BackgroundSilence
+	case f.Bulk:
+		return trunk.CatchUp, wire.Live, policy.LiveSilence
 	}
-	return d.commit()
+	return trunk.Live, wire.Live, policy.LiveSilence
 }
 
-// read has take consume an answer of the given size, from f's peer and at f's priority.
-func (n *node) read(ctx context.Context, f store.Fetch, path string, size int, take func(io.Reader) error) (err error) {
-	silence, p := liveSilence, live
-	if f.Background {
-		silence, p = backgroundSilence, low
-	}
-	ctx, cancel := context.WithTimeout(ctx, fetchSpan*silence)
-	defer cancel()
-	watchdog := time.AfterFunc(silence, cancel)
-	defer watchdog.Stop()
-
-	client, leave := n.clientOf(f, size)
-	defer func() { leave(err != nil && !errors.Is(err, errNotHeld)) }()
-	response, err := n.ask(ctx, client, f.From, path, p)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.ContentLength != int64(size) {
-		return fmt.Errorf("the peer's answer has %d bytes; expected %d", response.ContentLength, size)
-	}
-	return take(watchedReader{response.Body, watchdog, silence})
-}
-
-// watchedReader runs a watchdog only during reads, so that a slow disk is not blamed on the peer.
-type watchedReader struct {
-	io.Reader
-	watchdog *time.Timer
-	silence  time.Duration
-}
-
-func (r watchedReader) Read(p []byte) (int, error) {
-	r.watchdog.Reset(r.silence)
-	defer r.watchdog.Stop()
-	return r.Reader.Read(p)
+// keepTrunks keeps the live trunks warm, from each peer that is in reach and shares a channel.
+func (n *node) keepTrunks(ctx context.Context) {
+	timeline.Every(ctx, policy.WarmEvery, func() {
+		peers := n.lineup.Load().peers
+		for _, name := range n.mesh.Stats().Connected {
+			if peer := peers[name]; peer.Rate > 0 {
+				n.trunks.Warm(peer)
+			}
+		}
+	})
 }

@@ -4,19 +4,20 @@ import (
 	"context"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
 	"lockstep/internal/store/statelog"
-	"lockstep/internal/timeline"
 )
 
 // life is one core, from its Open until a write of its votes log fails or the store stops. It is
 // that core's Env. Work begun in one life is never reported to the next.
 type life struct {
 	*voter
-	core     *store.Store
-	disk     *statelog.Log
-	writes   chan store.Write // the core has one under way at most
-	bundlers bundlers         // under the voter's lock
+	core    *store.Store
+	disk    *statelog.Log
+	writes  chan store.Write      // the core has one under way at most
+	streams map[streamKey]*stream // that no Fetch has claimed; under the voter's lock
 
 	ctx context.Context // ends, under the voter's lock, with the reason
 	end context.CancelCauseFunc
@@ -29,7 +30,6 @@ func (l *life) do(call func(core *store.Store, now timeline.Instant) error) erro
 	if l.ctx.Err() != nil {
 		return context.Cause(l.ctx)
 	}
-	defer l.fetchBundles()
 	return call(l.core, timeline.Now())
 }
 
@@ -51,7 +51,7 @@ func (l *life) read(ask func(core *store.Store, now timeline.Instant)) {
 func (l *life) awaitSync() error {
 	synced := make(chan struct{})
 	l.tell(func(core *store.Store, _ timeline.Instant) { core.AfterSync(func() { close(synced) }) })
-	timeout := time.NewTimer(syncPatience)
+	timeout := time.NewTimer(policy.SyncPatience)
 	defer timeout.Stop()
 	select {
 	case <-synced:
@@ -66,23 +66,3 @@ func (l *life) awaitSync() error {
 func (l *life) Send(to string, envelope []byte) { l.node.mesh.Send(to, envelope) }
 func (l *life) Write(w store.Write)             { l.writes <- w }
 func (l *life) Release(inUse map[uint32]bool)   { l.node.media.Release(inUse) }
-
-func (l *life) Fetch(f store.Fetch) {
-	if f.Bulk && f.Value.Size < store.SmallSegment {
-		l.bundlers.add(f)
-	} else {
-		l.node.fetches.Go(func() { l.node.fetch(l, f) })
-	}
-}
-
-// fetchBundles starts what the last call of the core has made ready.
-func (l *life) fetchBundles() {
-	for _, q := range l.bundlers {
-		for b := q.next(); b != nil; b = q.next() {
-			l.node.fetches.Go(func() {
-				l.node.fetchBundle(l, b)
-				l.tell(func(*store.Store, timeline.Instant) { q.running-- })
-			})
-		}
-	}
-}

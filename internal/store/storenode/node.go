@@ -9,64 +9,72 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
-	"lockstep/internal/config"
-	"lockstep/internal/disk"
-	"lockstep/internal/link"
-	"lockstep/internal/monitor"
-	"lockstep/internal/mtls"
-	"lockstep/internal/pki"
-	"lockstep/internal/socket"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/base/socket"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/link"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/cluster/trunk"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
-	"lockstep/internal/store/statelog"
-	"lockstep/internal/timeline"
 )
 
 // Options change how a store starts. The zero Options are an ordinary start.
 type Options struct {
 	Restored bool // the operator says that the disk may be old
+	// UseCores, if set, is told how many cores the store's channels can use, at the start and at each change.
+	UseCores func(wanted int)
 
 	// These replace the real disks when set.
-	state       statelog.FS
-	createMedia func(path string, size int64) (medialog.File, error)
+	state, media disk.Folder
 }
 
 type node struct {
-	name   string
-	config *config.Live
-	lineup atomic.Pointer[lineup]
-	creds  *pki.Credentials
-	log    *slog.Logger
+	name    string
+	config  *config.Live
+	lineup  atomic.Pointer[lineup]
+	creds   *pki.Credentials
+	secrets pki.Secrets
+	log     *slog.Logger
+
+	useCores func(wanted int)
 
 	listener *socket.Listener
 	mesh     *link.Mesh
 	media    *medialog.Log
 	voter    *voter
 	reads    *reads
-	lines    lines
+	reserves reserves
+	trunks   *trunk.Pool
 
 	fetches    sync.WaitGroup
-	fetched    atomic.Int64        // bytes
-	stalls     *semaphore.Weighted // prefetches under way for stalled uploads
+	fetched    atomic.Int64 // bytes
 	complaints *monitor.Complaints
+	refusals   refusals
+	health     health
+	lines      lines
 	metrics    *metrics
 }
 
 // Run is the named store until ctx ends.
 func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
-	n := &node{name: name, config: cfg, log: log, reads: newReads(), stalls: semaphore.NewWeighted(maxStalls), complaints: monitor.NewComplaints(log)}
+	n := &node{name: name, config: cfg, log: log, reads: newReads(), lines: lines{open: map[string]int{}}, complaints: monitor.NewComplaints(log)}
 	changed := make(chan struct{}, 1)
 	cfg.OnChange(func(*config.Cluster) { wake(changed) })
 	if err := n.identify(cfg.Current()); err != nil {
 		return err
 	}
 	self := n.lineup.Load().self
+	n.useCores = o.UseCores
+	n.fitCores()
 
 	lock, err := disk.Lock(self.Data)
 	if err != nil {
@@ -78,17 +86,22 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	}
 	defer n.listener.Close()
 
-	n.media, err = medialog.Open(medialog.Options{Data: self.Data, Rate: n.lineup.Load().rate(), MaxDisk: self.MaxDisk, Log: log, Create: o.createMedia})
+	n.media, err = medialog.Open(medialog.Options{
+		Data: self.Data, MaxDisk: self.MaxDisk, Log: log, Folder: o.media,
+		Rate: n.lineup.Load().rate(), Slot: n.lineup.Load().longestSlot(), Recall: n.lineup.Load().recall(),
+	})
 	if err != nil {
 		return fmt.Errorf("opening the media log: %w", err)
 	}
 	defer n.media.Close()
+	n.trunks = trunk.NewPool(n.creds)
+	defer n.trunks.Close()
 	n.mesh = link.New(n.creds, name, n.receive, log)
 	defer n.mesh.Close()
 	n.metrics = newMetrics(n)
 
 	if o.state == nil {
-		o.state = statelog.Dir(stateDir(self.Data))
+		o.state = disk.Dir(stateDir(self.Data))
 	}
 	if err := disk.MakeDir(stateDir(self.Data)); err != nil {
 		return err
@@ -106,10 +119,11 @@ func (n *node) identify(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	n.lineup.Store(newLineup(cluster, n.name, &lineup{}))
+	n.lineup.Store(newLineup(cluster, n.name, &lineup{live: n.config}))
 	if n.creds, err = pki.Load(cluster.Credentials, n.name); err != nil {
 		return err
 	}
+	n.secrets.Path = pki.SecretFile(cluster.Credentials, self.Place)
 	if id := n.creds.Identity(); id.Role != pki.Store || id.Place != self.Place {
 		return fmt.Errorf("the certificate of %s is for a %s at %q; expected a store at %s", n.name, id.Role, id.Place, self.Place)
 	}
@@ -124,10 +138,13 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	defer stop()
 	workers.Go(func() { n.voter.keepTime(ctx) })
 	workers.Go(func() { n.voter.keepWriting(ctx) })
-	workers.Go(func() { n.voter.keepScrubbing(ctx) })
-	workers.Go(func() { n.keepLines(ctx) })
+	workers.Go(func() { n.keepFeeding(ctx) })
+	workers.Go(func() { n.voter.keepDisk(ctx) })
+	workers.Go(func() { n.keepTrunks(ctx) })
+	workers.Go(func() { n.keepForsaking(ctx) })
+	workers.Go(func() { n.keepReserves(ctx) })
 
-	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log}
+	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log, Guests: http.HandlerFunc(n.serveGuest), Refused: n.refusedConnection}
 	failed := make(chan error, 1)
 	workers.Go(func() { failed <- server.Serve(ctx, n.listener) })
 	n.mesh.Dial(n.lineup.Load().dialed())
@@ -150,6 +167,7 @@ func (n *node) reconfigure(cluster *config.Cluster) {
 	n.voter.reconfigure(next)
 	n.media.SetMaxDisk(next.self.MaxDisk)
 	n.mesh.Dial(next.dialed())
+	n.fitCores()
 }
 
 func (n *node) receive(from string, envelope []byte) {

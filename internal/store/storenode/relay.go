@@ -10,11 +10,13 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/pki"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
 )
 
 const (
-	relayTimeout = 10 * time.Second
 
 	// A relayed read also takes this store's lane at its peer, which repairs need. Charging it several
 	// times over leaves most of that lane free.
@@ -32,15 +34,21 @@ func (n *node) serveRelay(w http.ResponseWriter, r *http.Request) {
 		fail(w, r, refuse(http.StatusBadRequest, "expected /relay/{store}/copies/{channel}/{track}/{tfdt}.m4s?size={bytes}, with configured names"))
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), relayTimeout)
+	if slot, named := ch.Tracks[track].Grid.SlotNamed(int64(tfdt)); named {
+		if err := n.withheld(r, store.Ref{Channel: ch.Channel, Slot: slot}); err != nil {
+			fail(w, r, err)
+			return
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), policy.ReplyTimeout)
 	defer cancel()
-	memory, amount := n.reads.memoryFor(pki.Peer(r).Name+" relayed", priorityOf(r), relayCharge*int64(size))
+	memory, amount := n.reads.memoryFor(pki.Peer(r).Name+" relayed", wire.PriorityOf(r), relayCharge*int64(size))
 	if err := memory.enter(ctx, amount); err != nil {
 		fail(w, r, err)
 		return
 	}
 	defer memory.leave(amount)
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(relayTimeout))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))
 	proxy := httputil.ReverseProxy{
 		Transport: n.creds.Client(peer.Name).Transport,
 		ErrorLog:  slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),

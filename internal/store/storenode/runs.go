@@ -3,8 +3,8 @@ package storenode
 import (
 	"net/http"
 
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store"
-	"lockstep/internal/wire"
 )
 
 // serveRun answers with all the copies that the request names, verified, or with none.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"lockstep/internal/outcome"
-	"lockstep/internal/wire"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
 	"lockstep/test/sample"
 )
 
@@ -32,7 +32,7 @@ func TestARunIsAllItsCopiesOrNone(t *testing.T) {
 	s.expect(http.StatusNotFound, "no such copy", get(name(first, first), name(second, first)))
 	s.expect(http.StatusNotFound, "no channel", get(name(first, first), "x"+name(first, first)))
 	s.expect(http.StatusNotFound, "a track 99", get(strings.Replace(name(first, first), "/0.", "/99.", 1)))
-	s.expect(http.StatusBadRequest, "bytes; expected", get(strings.Repeat(name(first, first)+",", 11)+name(first, first)))
+	s.expect(http.StatusBadRequest, "bytes; expected", get(strings.Repeat(name(first, first)+",", wire.MaxRunBytes/first.Size)+name(first, first)))
 	s.expect(http.StatusBadRequest, "TRACK.SLOT.DIGEST", get(strings.Repeat(name(first, first)+",", wire.MaxRun)+name(first, first)))
 	s.expect(http.StatusForbidden, "", s.send(s.encoder, http.MethodGet, "/runs?copies="+name(first, first), nil))
 }

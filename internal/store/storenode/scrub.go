@@ -3,40 +3,101 @@ package storenode
 import (
 	"context"
 	"errors"
+	"sync"
 
-	"github.com/panjf2000/gnet/v2/pkg/pool/byteslice"
+	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/base/buffers"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
-	"lockstep/internal/timeline"
+	"lockstep/internal/store/policy"
 )
 
-// keepScrubbing reads back the copies that the core names, one at a time, until ctx ends. It rests
-// while the disk is behind with ingest.
-func (v *voter) keepScrubbing(ctx context.Context) {
-	timeline.Every(ctx, store.ScrubEvery, func() {
-		if v.node.media.Behind() {
-			return
-		}
-		var batch []store.Held
-		l := v.current()
-		_ = l.do(func(core *store.Store, now timeline.Instant) error { batch = core.ToScrub(now); return nil })
-		for _, held := range batch {
-			if ctx.Err() == nil {
-				l.scrub(held)
+// movesAtOnce lets small copies share a sync.
+const movesAtOnce = 32
+
+func roomOf(s medialog.Space) store.Room {
+	return store.Room{Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize, Urgent: s.Urgent(), Stuck: s.Stuck(), Writing: s.Writing}
+}
+
+// keepDisk does the disk's own work until ctx ends. That ranks below all other, and rests while the
+// disk is behind with ingest.
+func (v *voter) keepDisk(ctx context.Context) {
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		timeline.Every(ctx, policy.ScrubEvery, func() {
+			l, batch := v.background((*store.Store).ToScrub)
+			for _, held := range batch {
+				if ctx.Err() == nil {
+					l.scrub(held)
+				}
 			}
-		}
+		})
 	})
+	workers.Go(func() {
+		timeline.Every(ctx, policy.MoveEvery, func() {
+			l, batch := v.background((*store.Store).ToMove)
+			var moves errgroup.Group
+			moves.SetLimit(movesAtOnce)
+			for _, held := range batch {
+				moves.Go(func() error { return l.move(held) })
+			}
+			if err := moves.Wait(); err != nil {
+				v.node.complaints.Add("a copy could not be moved out of an old media file", "error", err)
+			}
+		})
+	})
+	workers.Go(func() { v.keepSalvaging(ctx) })
+	workers.Wait()
+}
+
+// background asks the core for the next copies to work on, unless the disk is behind.
+func (v *voter) background(next func(*store.Store, timeline.Instant) []store.Held) (l *life, batch []store.Held) {
+	if l = v.current(); !v.node.media.Behind() {
+		_ = l.do(func(core *store.Store, now timeline.Instant) error { batch = next(core, now); return nil })
+	}
+	return l, batch
 }
 
 // scrub goes to the disk even for a recent copy, which a read would be served from memory.
 func (l *life) scrub(held store.Held) {
-	n, segment := l.node, byteslice.Get(int(held.Size))
-	defer byteslice.Put(segment)
-	err := n.media.Check(segment, held.At, held.Value)
-	n.metrics.scrubbed.Add(float64(held.Size))
-	if errors.Is(err, medialog.ErrCorrupt) {
-		n.complaints.Add("the scrub found a damaged copy; fetching it again", "channel", held.Channel.Name, "slot", held.Slot, "error", err)
-		l.tell(func(core *store.Store, now timeline.Instant) { core.Corrupt(held.Ref, held.Copy, now) })
+	segment := buffers.Get(int(held.Size))
+	defer buffers.Put(segment)
+	l.node.metrics.scrubbed.Add(float64(held.Size))
+	if l.check(segment, held) == nil && held.Suspect {
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Intact(held, now) })
 	}
+}
+
+// check fills segment from the device, and tells the core if that fails.
+func (l *life) check(segment []byte, held store.Held) error {
+	err := l.node.media.Check(segment, held.At, held.Value)
+	if errors.Is(err, medialog.ErrCorrupt) && !held.Suspect {
+		l.node.complaints.Add("found a copy that cannot be read; fetching it again", "slot", held.Slot, "error", err)
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Unreadable(held, now) })
+	}
+	return err
+}
+
+// move appends a copy to the media log again.
+func (l *life) move(held store.Held) error {
+	segment := buffers.Get(int(held.Size))
+	defer buffers.Put(segment)
+	if err := l.check(segment, held); err != nil {
+		return err
+	}
+	c, err := l.node.media.Begin(medialog.Repair)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.Append(segment); err != nil {
+		return err
+	}
+	to, err := c.Commit()
+	if err == nil {
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Moved(held, to, now) })
+	}
+	return err
 }

@@ -10,14 +10,19 @@ import (
 func TestScrubHealsACopyThatNobodyReads(t *testing.T) {
 	c := startCluster(t)
 	s, segment := c.sites[0], c.publish(c.sites[:2]...)
+	s.stop() // or a pass could read the copy while it is still good, and the next is a long way off
 	file := must(os.OpenFile(filepath.Join(s.Data, "media", "0000000001"), os.O_RDWR, 0))
 	defer file.Close()
-	at := bytes.Index(must(os.ReadFile(file.Name())), segment.Bytes()[:1000])
-	must(file.WriteAt(make([]byte, 512), int64(at)))
-
+	// A stream may have brought the same bytes a second time.
+	content, start := must(os.ReadFile(file.Name())), segment.Bytes()[:1000]
+	for at := bytes.Index(content, start); at >= 0; at = bytes.Index(content, start) {
+		clear(content[at : at+512])
+		must(file.WriteAt(content[at:at+512], int64(at)))
+	}
+	s.start(Options{})
 	eventually(t, "the copy is found bad and fetched again", func() bool {
-		counters := s.status().Counters
-		return counters.Corrupt == 1 && counters.FetchedBytes > 0
+		status := s.status()
+		return status.Counters.Corrupt == 1 && status.Counters.FetchedBytes > 0 && status.Disk.Suspects == 0
 	})
 	c.sites[1].stop()
 	s.stop() // and with it the copy in memory

@@ -6,22 +6,25 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"lockstep/internal/link"
-	"lockstep/internal/pki"
-	"lockstep/internal/socket"
-	"lockstep/internal/store/ingest"
+	"lockstep/internal/base/socket"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/link"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/cluster/takedown"
+	"lockstep/internal/cluster/trunk"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/ingest"
+	"lockstep/internal/store/policy"
 )
 
 const (
 	maxConnections = 65536
 	spareFiles     = 2048 // descriptors kept for the logs and for fetches
-	replyTimeout   = 10 * time.Second
-	minReplyRate   = 256 << 10 // bytes a second, on top of replyTimeout
-	drainTimeout   = time.Second
 )
 
 func (n *node) routes() http.Handler {
@@ -29,22 +32,27 @@ func (n *node) routes() http.Handler {
 	allow := func(pattern string, handler http.HandlerFunc, roles ...pki.Role) {
 		mux.Handle(pattern, pki.Allow(handler, roles...))
 	}
-	// Encoders differ on where they put a manifest, so one may stand where a track's name would.
-	allow("/ingest/{channel}/{track}", n.serveIngest, pki.Encoder, pki.Operator)
-	allow("/ingest/{channel}/{track}/{name...}", n.serveIngest, pki.Encoder, pki.Operator)
-	allow("GET /copies/{channel}/{track}/{name}", n.serveCopy, pki.Store, pki.Packager, pki.Operator)
-	allow("GET /copies/{channel}/{track}/init.mp4", n.serveInit, pki.Store, pki.Packager, pki.Operator)
+	allow("POST "+wire.StatementsPath, n.serveStatements, pki.Encoder)
+	allow("GET /copies/{channel}/{track}/part/{name}", n.serveCopy, pki.Operator)
+	allow("GET /copies/{channel}/{track}/{name}", n.serveSegment, pki.Store, pki.Packager, pki.Operator)
 	allow("GET /runs", n.serveRun, pki.Store, pki.Packager, pki.Operator)
 	allow("GET /relay/{store}/copies/{channel}/{track}/{name}", n.serveRelay, pki.Packager)
-	allow("GET /drafts/{channel}/{track}/{name}", n.serveDraft, pki.Store)
-	allow("GET /padding/{size}", servePadding, pki.Store)
+	allow("POST "+trunk.Path, n.serveTrunk, pki.Store)
 	allow("GET /status", n.serveStatus, pki.Operator, pki.Packager)
 	allow("GET /slots/{channel}", n.serveSlots, pki.Operator, pki.Packager)
 	allow("POST /recover", n.serveRecover, pki.Operator)
+	allow("POST "+takedown.SealPath, n.serveSeal, pki.Operator)
 	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Operator)
 	mux.HandleFunc("GET /healthz", n.serveHealth)
+	mux.Handle(config.ServicePath, n.config.Service)
 	mux.Handle(link.Path, n.mesh)
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, ingestPrefix) {
+			n.serveIngest(w, r) // the mux would redirect a path with two slashes, and encoders do not follow
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	})
 }
 
 // listen takes as many connections as leave the store enough descriptors for its files.
@@ -67,14 +75,20 @@ func refuse(status int, format string, args ...any) error {
 	return refusal{status, fmt.Errorf(format, args...)}
 }
 
-// fail answers with a refusal's status, or 503 for any other error, and returns that status.
-func fail(w http.ResponseWriter, r *http.Request, err error) int {
-	status := http.StatusServiceUnavailable
+// statusOf returns a refusal's status, 503 for any other error, and 200 for none.
+func statusOf(err error) int {
 	if refused, ok := errors.AsType[refusal](err); ok {
-		status = refused.status
+		return refused.status
+	} else if err != nil {
+		return http.StatusServiceUnavailable
 	}
-	reply(w, r, status, err.Error())
-	return status
+	return http.StatusOK
+}
+
+// fail answers with an error, and returns its status.
+func fail(w http.ResponseWriter, r *http.Request, err error) int {
+	reply(w, r, statusOf(err), err.Error())
+	return statusOf(err)
 }
 
 // reply answers at once, even while a body is still arriving, and then reads on for a moment: a
@@ -88,14 +102,14 @@ func reply(w http.ResponseWriter, r *http.Request, status int, text string) {
 	if status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
-	_ = control.SetWriteDeadline(time.Now().Add(replyTimeout))
+	_ = control.SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))
 	w.WriteHeader(status)
 	_, _ = io.WriteString(w, text+"\n")
 	_ = control.Flush()
 	if r.ContentLength == 0 {
 		return
 	}
-	_ = control.SetReadDeadline(time.Now().Add(drainTimeout))
+	_ = control.SetReadDeadline(time.Now().Add(policy.DrainTimeout))
 	if _, err := io.CopyN(io.Discard, r.Body, ingest.MaxCopy); err != io.EOF { //nolint:errorlint // EOF is never wrapped
 		panic(http.ErrAbortHandler) // closes the connection
 	}

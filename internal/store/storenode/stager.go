@@ -1,36 +1,46 @@
 package storenode
 
 import (
-	"github.com/panjf2000/gnet/v2/pkg/pool/byteslice"
+	"sync"
 
+	"lockstep/internal/base/buffers"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 )
 
-const (
-	minPiece, maxPiece = 4 << 10, 128 << 10
-)
+const minPiece, wholePiece, maxPiece = 4 << 10, store.SmallSegment, 256 << 10
 
 // pieceSize returns how much of a segment of that size to gather before it goes to the log. Larger
 // pieces make a copy cheaper to read back; smaller ones leave less to write when the slot ends.
-func pieceSize(segment int64) int { return int(min(max(segment/4, minPiece), maxPiece)) }
+// Each piece takes a read of its own, so a small segment gets one, with room to be larger than planned.
+func pieceSize(segment int64) int {
+	return int(min(max(segment/4, min(2*segment, wholePiece), minPiece), maxPiece))
+}
 
-// stager gathers a copy's bytes into pieces. It holds memory only while it holds bytes.
+// stager gathers a copy's bytes into pieces for the media log. One goroutine at a time writes to it,
+// and any may call readAt. It holds memory only while it holds bytes.
 type stager struct {
 	*medialog.Copy
-	size     int
-	piece    []byte
-	appended int64
+	pieceSize int
+	inMemory  bool // nothing goes to the log before seal
+
+	mu       sync.Mutex // around changes of these, and never while waiting for the log
+	appended int64      // the bytes that are in the log
+	pieces   [][]byte   // those that follow
+	size     int64      // of both
 }
 
 func (s *stager) Write(p []byte) (int, error) {
 	for rest := p; len(rest) > 0; {
-		if s.piece == nil {
-			s.piece = byteslice.Get(s.size)[:0]
+		s.mu.Lock()
+		last := len(s.pieces) - 1
+		if last < 0 || len(s.pieces[last]) == s.pieceSize {
+			s.pieces, last = append(s.pieces, buffers.Get(s.pieceSize)[:0]), last+1
 		}
-		n := min(len(rest), s.size-len(s.piece))
-		s.piece, rest = append(s.piece, rest[:n]...), rest[n:]
-		if err := s.flush(s.size); err != nil {
+		n := min(len(rest), s.pieceSize-len(s.pieces[last]))
+		s.pieces[last], rest, s.size = append(s.pieces[last], rest[:n]...), rest[n:], s.size+int64(n)
+		s.mu.Unlock()
+		if err := s.flush(s.pieceSize); err != nil {
 			return 0, err
 		}
 	}
@@ -38,33 +48,67 @@ func (s *stager) Write(p []byte) (int, error) {
 }
 
 // pause is called when no more bytes are due for a while.
-func (s *stager) pause() error { return s.flush(s.size / 2) }
+func (s *stager) pause() error { return s.flush(s.pieceSize / 2) }
+
+// seal starts the copy's sync.
+func (s *stager) seal() error {
+	s.inMemory = false
+	if err := s.flush(1); err != nil {
+		return err
+	}
+	return s.Seal()
+}
 
 func (s *stager) commit() (store.Location, error) {
-	if err := s.flush(1); err != nil {
+	if err := s.seal(); err != nil {
 		return store.Location{}, err
 	}
 	return s.Commit()
 }
 
 func (s *stager) close() {
-	s.drop()
+	s.drop(s.appended)
 	s.Close()
 }
 
 func (s *stager) flush(atLeast int) error {
-	if len(s.piece) < atLeast {
+	if s.inMemory || s.size-s.appended < int64(atLeast) {
 		return nil
 	}
-	defer s.drop()
-	if err := s.Append(s.piece); err != nil {
-		return err
+	for _, piece := range s.pieces {
+		if err := s.Append(piece); err != nil {
+			return err
+		}
 	}
-	s.appended += int64(len(s.piece))
+	s.drop(s.size)
 	return nil
 }
 
-func (s *stager) drop() {
-	byteslice.Put(s.piece)
-	s.piece = nil
+func (s *stager) drop(appended int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, piece := range s.pieces {
+		buffers.Put(piece)
+	}
+	clear(s.pieces)
+	s.pieces, s.appended = s.pieces[:0], appended
+}
+
+// readAt fills p from offset on, which the caller knows to have been written. Like Peek, it verifies nothing.
+func (s *stager) readAt(p []byte, offset int64) error {
+	s.mu.Lock()
+	logged := p[:min(max(s.appended-offset, 0), int64(len(p)))]
+	rest, skip := p[len(logged):], max(offset-s.appended, 0)
+	for _, piece := range s.pieces {
+		rest = rest[copy(rest, piece[min(skip, int64(len(piece))):]):]
+		skip = max(skip-int64(len(piece)), 0)
+	}
+	s.mu.Unlock()
+	if len(rest) > 0 {
+		return errNoDraft // it was closed without being saved
+	}
+	if len(logged) == 0 {
+		return nil
+	}
+	return s.Peek(logged, offset)
 }

@@ -5,28 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/base/disk"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
 	"lockstep/internal/store/statelog"
-	"lockstep/internal/timeline"
-)
-
-const (
-	// In a burst, flushes and syncs are spaced out so that each carries many slots. The first after
-	// a lull does not wait.
-	flushSpacing = time.Millisecond
-	syncSpacing  = 2 * time.Millisecond
-
-	syncPatience = 5 * time.Second
-	reopenAfter  = 500 * time.Millisecond
 )
 
 var (
 	errVotesLog  = errors.New("the store cannot write its votes log")
-	errSlowVotes = fmt.Errorf("%w: a sync has taken more than %v", errVotesLog, syncPatience)
+	errSlowVotes = fmt.Errorf("%w: a sync has taken more than %v", errVotesLog, policy.SyncPatience)
 	errStopping  = fmt.Errorf("%w: it is stopping", errVotesLog)
 )
 
@@ -34,7 +27,7 @@ var (
 // disk when a write fails.
 type voter struct {
 	node      *node
-	folder    statelog.FS
+	folder    disk.Folder
 	restored  bool // until a write has recorded it
 	unflushed chan struct{}
 
@@ -42,10 +35,11 @@ type voter struct {
 	life atomic.Pointer[life]
 
 	writingSince atomic.Int64          // by timeline.Mono; 0 between writes
+	overworked   atomic.Bool           // at the last tick
 	failure      atomic.Pointer[error] // of the last write
 }
 
-func newVoter(n *node, folder statelog.FS, restored bool) *voter {
+func newVoter(n *node, folder disk.Folder, restored bool) *voter {
 	return &voter{node: n, folder: folder, restored: restored, unflushed: make(chan struct{}, 1)}
 }
 
@@ -56,7 +50,7 @@ func (v *voter) trouble() error {
 	if err := v.failure.Load(); err != nil {
 		return *err
 	}
-	if since := v.writingSince.Load(); since != 0 && timeline.Mono()-time.Duration(since) > syncPatience {
+	if since := v.writingSince.Load(); since != 0 && timeline.Mono()-time.Duration(since) > policy.SyncPatience {
 		return errSlowVotes
 	}
 	return nil
@@ -64,14 +58,14 @@ func (v *voter) trouble() error {
 
 // open starts a life from what the disk holds.
 func (v *voter) open() error {
-	disk, saved, err := statelog.Open(v.folder)
+	log, saved, err := v.readVotes()
 	if err != nil {
 		return fmt.Errorf("reading the votes log: %w", err)
 	}
 	if saved.Damaged {
-		v.node.log.Error("the votes log is damaged; this store counts as one that forgot", "damage", disk.Damage())
+		v.node.log.Error("the votes log is damaged; this store counts as one that forgot", "damage", log.Damage())
 	}
-	l := &life{voter: v, disk: disk, writes: make(chan store.Write, 1)}
+	l := &life{voter: v, disk: log, writes: make(chan store.Write, 1), streams: map[streamKey]*stream{}}
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 
 	v.mu.Lock()
@@ -107,15 +101,19 @@ func (v *voter) keepTime(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			filling := v.node.media.Space().Filling()
+			// Ticks measure running time, so one waits its turn behind what has come from the network.
+			runtime.Gosched()
+			room := roomOf(v.node.media.Space())
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
-				core.SetPressure(filling)
+				core.SetRoom(room)
+				core.SetPending(v.node.config.Standing().Pending)
 				core.Tick(now)
+				v.overworked.Store(core.Overworked(now))
 				return nil
 			})
 		case <-v.unflushed:
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error { core.Flush(now); return nil })
-			time.Sleep(flushSpacing)
+			time.Sleep(policy.FlushSpacing)
 		}
 	}
 }
@@ -141,7 +139,7 @@ func (v *voter) keepWriting(ctx context.Context) {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(reopenAfter):
+			case <-time.After(policy.ReopenAfter):
 			}
 			if err = v.open(); err != nil {
 				err = fmt.Errorf("%w: %w", errVotesLog, err)
@@ -165,18 +163,18 @@ func (v *voter) writeFor(ctx context.Context, l *life) error {
 		if v.failure.Swap(nil) != nil {
 			v.node.log.Info("the votes log can be written again")
 		}
-		time.Sleep(lastSync + syncSpacing - timeline.Mono())
+		time.Sleep(lastSync + policy.SyncSpacing - timeline.Mono())
 		lastSync = timeline.Mono()
 		_ = l.do(func(core *store.Store, now timeline.Instant) error { core.Synced(now); return nil })
 	}
 }
 
-func (v *voter) write(disk *statelog.Log, w store.Write) error {
-	began, before := timeline.Mono(), disk.Written()
+func (v *voter) write(log *statelog.Log, w store.Write) error {
+	began, before := timeline.Mono(), log.Written()
 	v.writingSince.Store(int64(began))
 	defer v.writingSince.Store(0)
-	err := disk.Write(w)
+	err := log.Write(w)
 	v.node.metrics.votesSync.Observe((timeline.Mono() - began).Seconds())
-	v.node.metrics.votesWritten.Add(float64(disk.Written() - before))
+	v.node.metrics.votesWritten.Add(float64(log.Written() - before))
 	return err
 }

@@ -22,6 +22,7 @@ import (
 type Player struct {
 	Name, Library, Manifest string
 	Advised                 bool   // it has the settings of web/advised.js
+	Mended                  bool   // it is Shaka without the races of web/mended.js
 	Setup                   string // JavaScript that changes the defaults; it sees player and video
 }
 
@@ -98,7 +99,10 @@ type Viewer struct {
 // Watch opens a page that plays the channel whose URLs start with folder.
 func (b *Browser) Watch(p Player, folder string) (*Viewer, error) {
 	v := &Viewer{b, strconv.FormatInt(b.pages.Add(1), 10)}
-	page := url.Values{"player": {p.Library}, "advised": {strconv.FormatBool(p.Advised)}, "setup": {p.Setup}, "url": {folder + p.Manifest}}
+	page := url.Values{
+		"player": {p.Library}, "advised": {strconv.FormatBool(p.Advised)}, "mended": {strconv.FormatBool(p.Mended)},
+		"setup": {p.Setup}, "url": {folder + p.Manifest},
+	}
 	return v, b.call(map[string]any{"page": v.page, "open": b.site.URL + "/web/?" + page.Encode()}, nil)
 }
 

@@ -105,7 +105,8 @@ func (r Record) Judge(rate float64) Experience {
 		case moved == 0:
 			e.Stall += passed
 		case moved < 0 || moved > passed+slack:
-			e.Jumped += moved.Abs()
+			// A player that reloads leaps to zero and back, by decades. A few such leaps must not overflow.
+			e.Jumped += min(moved.Abs(), 24*time.Hour)
 		}
 	}
 	return e

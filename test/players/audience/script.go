@@ -6,11 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/config"
-	"lockstep/internal/manifest"
-	"lockstep/internal/outcome"
-	"lockstep/internal/picture"
-	"lockstep/internal/timeline"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
+	"lockstep/internal/standin/feed"
+	"lockstep/internal/standin/picture"
 )
 
 // Script is an origin whose gaps are fixed beforehand. It serves the product's manifests and
@@ -19,6 +20,7 @@ type Script struct {
 	Channel  *config.Channel
 	Regions  int                          // how many the manifests list as backups
 	Unmarked bool                         // a pause starts no Periods: for experiments
+	Whole    bool                         // the window after a long pause does not start short: for experiments
 	Rewrite  func(manifest []byte) []byte // if set, changes each manifest: for experiments
 
 	gap     Gap
@@ -55,16 +57,25 @@ func NewChannel() *config.Channel {
 // edge returns the newest slot that is listed now.
 func (s *Script) edge() timeline.Slot { return s.Channel.SlotAt(time.Now().Add(-publishLag)) - 1 }
 
+// coder returns what made a track's slot.
+func (s *Script) coder(track int, n timeline.Slot) *picture.Coder {
+	var setup picture.Setup
+	if s.gap.Retuned && s.from <= n && n < s.from+s.gap.Slots {
+		setup.Tuning = 1
+	}
+	return picture.NewCoder(s.Channel, track, 0).With(setup)
+}
+
 func (s *Script) row(n timeline.Slot) outcome.Row {
 	row := outcome.Row{From: n, To: n + 1, Tracks: make([]outcome.Choice, len(s.Channel.Tracks))}
 	for i := range row.Tracks {
-		row.Tracks[i].Size = 1
+		row.Tracks[i].Value = outcome.Value{Size: 1, Init: outcome.DigestOf(s.coder(i, n).Init())}
 	}
 	if s.from <= n && n < s.from+s.gap.Slots {
 		for _, i := range s.gap.Tracks {
-			row.Tracks[i].Size = 0
+			row.Tracks[i].Value = outcome.Value{}
 		}
-		row.Tracks[0].Paused = s.gap.Pause && !s.Unmarked && n >= s.from+outcome.PauseSlots
+		row.Tracks[0].Marks = outcome.Paused.If(s.gap.Pause && !s.Unmarked && n >= s.from+outcome.PauseSlots)
 	}
 	return row
 }
@@ -75,22 +86,31 @@ func (s *Script) listing() manifest.Listing {
 	switch l.Form {
 	case manifest.Live:
 		from = to - config.DefaultWindow
+		if resumes := s.from + s.gap.Slots - 1; s.gap.Pause && s.gap.Slots >= config.DefaultWindow && to > resumes && !s.Whole {
+			from = max(from, s.Channel.ShortWindowFrom(resumes))
+		}
 	case manifest.Recording:
 		if to = s.from + s.gap.Slots; !s.gap.Last {
 			to += recordedSlots
 		}
 	case manifest.Event:
+		if end := s.from + s.gap.Slots; s.gap.Last && to >= end {
+			l.Form, to = manifest.Recording, end
+		}
 	}
 	for n := from; n < to; n++ {
 		l.Rows = append(l.Rows, s.row(n))
 	}
 	for n := s.from; n <= min(from, s.from+s.gap.Slots); n++ {
-		if s.row(n-1).HasGap() || s.row(n).Paused() {
-			l.Run = n
+		if s.row(n-1).HasGap() || s.row(n).Paused() || s.row(n).Setup() != s.row(n-1).Setup() {
+			l.PeriodStart = n
 		}
 	}
 	for i := range s.Channel.Tracks {
-		l.Inits = append(l.Inits, picture.Init(s.Channel, i))
+		for _, n := range []timeline.Slot{s.from - 1, s.from} {
+			init := s.coder(i, n).Init()
+			l.Inits = l.Inits.With(outcome.InitName{Track: i, Digest: outcome.DigestOf(init)}, init)
+		}
 	}
 	return l
 }
@@ -132,8 +152,13 @@ func (s *Script) answer(r *http.Request) []byte {
 			time.Sleep(time.Until(ch.Start(min(wanted, s.edge()+2) + 1).Add(publishLag)))
 		}
 		return manifest.Media(s.listing(), track, r.FormValue("_HLS_skip") != "")
-	case strings.HasSuffix(file, "init.mp4"):
+	case strings.HasSuffix(file, "/init.mp4"):
+		return manifest.Slate(&ch.Tracks[track], nil).Init()
+	case file == "init.mp4":
 		return picture.Init(ch, track)
+	case strings.HasPrefix(file, "init-"):
+		digest, _ := outcome.ParseInitFile(file)
+		return s.listing().Inits[outcome.InitName{Track: track, Digest: digest}]
 	}
 	file, slate := strings.CutPrefix(file, manifest.SlateFolder)
 	file, missing := strings.CutPrefix(file, manifest.GapFolder)
@@ -146,7 +171,7 @@ func (s *Script) answer(r *http.Request) []byte {
 		return []byte(manifest.MissingContent)
 	}
 	if slate {
-		return manifest.Slate(ch, track, n)
+		return manifest.Slate(&ch.Tracks[track], nil).Segment(n)
 	}
-	return picture.Segment(ch, track, n, 1, 0)
+	return s.coder(track, n).AppendFrames(nil, n, 0, feed.SlotTokens(1, ch, track, n))
 }

@@ -7,19 +7,20 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/manifest"
-	"lockstep/internal/timeline"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/manifest"
 )
 
 // Gap is a trial's gap, placed against the live edge at the moment when the viewer joins.
 type Gap struct {
-	Ahead  int64 // slots from the newest listed one to the gap's first; 0 or less to join on it or after it
-	Slots  int64
-	Tracks []int
-	Form   manifest.Form // Event and Recording start Lead slots before the gap
-	Lead   int64
-	Pause  bool // the slots are not lost, but the origin answers 503 for manifests until the last is listed
-	Last   bool // a Recording ends with the gap
+	Ahead   int64 // slots from the newest listed one to the gap's first; 0 or less to join on it or after it
+	Slots   int64
+	Tracks  []int
+	Form    manifest.Form // Event and Recording start Lead slots before the gap
+	Lead    int64
+	Pause   bool // the slots are not lost, but the origin answers 503 for manifests until the last is listed
+	Last    bool // a Recording or an Event ends with the gap
+	Retuned bool // the slots have other init segments, on the tracks that do not lose them
 	// Into is how far into a slot the viewer joins; 0 for whenever its page has loaded. Players poll
 	// in step with their first request, so this decides how soon they hear of each slot.
 	Into time.Duration
@@ -68,4 +69,10 @@ func (b *Browser) Across(ctx context.Context, p Player, s *Script, gap Gap) (r R
 	}
 	r, err = v.Stop()
 	return r, crossed && (gap.Last || r.endsWithSound()), err
+}
+
+// Past serves a Script whose gap, and the recording around it, are over. The caller closes the server.
+func (s *Script) Past(gap Gap) *httptest.Server {
+	s.gap, s.from = gap, s.edge()-gap.Slots-recordedSlots
+	return httptest.NewServer(http.HandlerFunc(s.serve))
 }

@@ -3,6 +3,8 @@
 const PATIENCE_MS = 8000;
 /** Tracks begin and end up to a frame from a Period's edge. */
 const MARGIN_S = 0.1;
+/** The length of the channel's live window. */
+const WINDOW_S = 20;
 
 /** Calls act whenever the playhead has stood for ms, for want of media.
  * @param {HTMLVideoElement} video @param {number} ms @param {() => void} act */
@@ -43,6 +45,8 @@ export const advised = {
     });
   },
   dashjs(player, video, url) {
+    // While it waits for this API's answer about a new Period, it may switch to a set that it cannot play.
+    player.updateSettings({ streaming: { capabilities: { useMediaCapabilitiesApi: false } } });
     // It stops for good when its retries run out, as they do when publishing pauses.
     let gaveUp = false;
     player.on("error", () => (gaveUp = true));
@@ -75,6 +79,9 @@ export const advised = {
     if (new URL(url).pathname.endsWith(".mpd")) {
       return whenStuck(video, 1000, () => skipGap(video, url, (time) => (video.currentTime = time)).catch(() => {}));
     }
+    // At a gap it tries every backup. Meanwhile it can take the window for empty, and a retry that
+    // is still waiting when media returns makes it skip a segment.
+    player.configure({ manifest: { availabilityWindowOverride: WINDOW_S }, streaming: { retryParameters: { baseDelay: 0 } } });
     // In HLS it stops fetching at a gap that ends the playlist.
     whenStuck(video, 1000, () => player.retryStreaming());
     whenStuck(video, PATIENCE_MS, () => player.load(url).catch(() => {}));

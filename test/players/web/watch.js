@@ -57,7 +57,7 @@ function onPicture() {
 video.autoplay = true;
 video.requestVideoFrameCallback(onPicture);
 for (const name of ["waiting", "seeking", "playing", "ended", "error"]) {
-  video.addEventListener(name, () => log(`${name} at ${video.currentTime.toFixed(3)}`));
+  video.addEventListener(name, () => log(`${name} at ${video.currentTime.toFixed(3)} ${video.error?.message ?? ""}`));
 }
 video.addEventListener("waiting", () => record.waits.push(Date.now()));
 const sound = () => Reflect.get(video, "webkitAudioDecodedByteCount");
@@ -68,6 +68,7 @@ const [library, url] = [query.get("player") ?? "", query.get("url") ?? ""];
 
 /** @param {object} player */
 function setup(player) {
+  Object.assign(globalThis, { player });
   if (query.get("advised") === "true") advised[library](player, video, url);
   new Function("player", "video", query.get("setup") ?? "")(player, video);
 }

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"lockstep/internal/base/disk"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/operator/apply"
+	"lockstep/internal/operator/local"
+)
+
+type applyCmd struct {
+	clusterFlags
+
+	File   string `arg:"" type:"path" help:"The changed cluster file."`
+	DryRun bool   `help:"Only check it against the running cluster."`
+}
+
+func (applyCmd) Help() string {
+	return "The file is in force once two voters of each channel that it changes have accepted it, and every other node then fetches it. " +
+		"It also replaces the file that --config or --dir names, so that other commands see it. " +
+		"With neither, and no cluster in the default folder, it is the cluster whose credentials FILE names."
+}
+
+func (c *applyCmd) Run(ctx context.Context) error {
+	content, err := config.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	c.findCluster()
+	known, creds, err := c.offline()
+	if err != nil {
+		return err
+	}
+	if _, its, err := (&clusterFlags{Config: c.File}).offline(); err == nil && its.ClusterID() != creds.ClusterID() {
+		return fmt.Errorf("%s has the credentials of another cluster than %s; say which with --config", c.File, c.path())
+	}
+	change, err := apply.Prepare(ctx, known, creds, content, filepath.Dir(c.path()))
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	warnOfDisks(change.Next.Cluster())
+	if c.DryRun {
+		fmt.Printf("The running cluster would accept %s.\n", c.File)
+		return nil
+	}
+	takers, inForce := change.Make(ctx)
+	took := 0
+	for _, t := range takers {
+		if t.Took {
+			took++
+			fmt.Printf("%s: took it\n", t.Name)
+		} else {
+			fmt.Printf("%s: has not taken it: %s\n", t.Name, t.Why)
+		}
+	}
+	if !inForce {
+		return errors.New("two voters of each channel that it changes did not accept the file in time, so it was taken back; name a later time and apply it again")
+	}
+	fmt.Printf("The file is in force, and %d of %d nodes follow it.", took, len(takers))
+	if took < len(takers) {
+		fmt.Print(" The others fetch it when they reach a store.")
+	}
+	fmt.Println()
+	return c.replaceOwnFile(content)
+}
+
+// findCluster lets the new file say which cluster is meant, if the flags name none: that of the `up`
+// folder in which it lies, or else its own.
+func (c *applyCmd) findCluster() {
+	exists := func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	}
+	switch beside := (&local.Folder{Dir: filepath.Dir(c.File)}); {
+	case c.Config != "" || exists(c.path()):
+	case exists(beside.DescriptionFile()):
+		c.Dir = beside.Dir
+	default:
+		c.Config = c.File
+	}
+}
+
+func (c *applyCmd) replaceOwnFile(content []byte) error {
+	if c.path() == c.File {
+		return nil
+	}
+	path, err := filepath.EvalSymlinks(c.path())
+	if err == nil {
+		err = disk.WriteFile(path, content, 0o644)
+	}
+	if err != nil {
+		fmt.Printf("%s is now out of date, and could not be replaced: %v\n", c.path(), err)
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+)
+
+type whereCmd struct {
+	clusterFlags
+
+	Channels []string `arg:"" optional:"" help:"The channels (default: all)."`
+}
+
+func (c *whereCmd) Run() error {
+	cluster, _, err := c.operator()
+	if err != nil {
+		return err
+	}
+	channels := cluster.Channels
+	if len(c.Channels) > 0 {
+		channels = nil
+	}
+	for _, name := range c.Channels {
+		ch := cluster.Channel(name)
+		if ch == nil {
+			return fmt.Errorf("the cluster file has no channel %q", name)
+		}
+		channels = append(channels, ch)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CHANNEL\tSITE\tFROM\tSTORE\tINGEST")
+	for _, ch := range channels {
+		now := ch.SlotAt(time.Now())
+		for site := range outcome.Site(outcome.Sites) {
+			for _, tenure := range cluster.Tenures(site, ch) {
+				if store, err := cluster.Node("store", tenure.Store); err == nil && tenure.To > now {
+					fmt.Fprintf(table, "%s\t%s\t%s\t%s\thttps://%s/ingest/%s/\n", ch.Name, store.Place, startOf(ch, tenure, now), store.Name, store.Address, ch.Name)
+				}
+			}
+		}
+	}
+	return table.Flush()
+}
+
+func startOf(ch *config.Channel, tenure config.Tenure, now int64) string {
+	if tenure.From <= now {
+		return "now"
+	}
+	return ch.Start(tenure.From).UTC().Format(time.RFC3339)
+}

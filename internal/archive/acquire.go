@@ -1,0 +1,115 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	minClaimRetry = 250 * time.Millisecond
+	maxClaimRetry = 15 * time.Second
+)
+
+// Run claims the region's archive and looks after it until ctx ends. When the claim is lost or the
+// cluster file moves the archive, all that was known of it is dropped and it starts again. Failures
+// are retried for ever and shown in Status.
+func (a *Archive) Run(ctx context.Context) {
+	var lost *stint
+	for retry := minClaimRetry; ctx.Err() == nil; retry = min(2*retry, maxClaimRetry) {
+		t, err := a.acquire(ctx, lost)
+		if ctx.Err() != nil {
+			return
+		}
+		if a.noteTrouble(err); err == nil {
+			a.log.Info("archive: claimed", "id", t.writer.Claim.ID, "region", t.region.Name)
+			a.stint.Store(t)
+			err = t.run(ctx)
+			a.stint.Store(nil)
+			if a.Forget(); ctx.Err() == nil {
+				a.log.Warn("archive: starting afresh", "id", t.writer.Claim.ID, "cause", err)
+			}
+			lost, retry = t, minClaimRetry
+		}
+		select {
+		case <-time.After(retry):
+		case <-a.changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// acquire returns a stint of the archive that the cluster file names now. lost is the one before, if any.
+func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*record.StallTimeout) // to read, and to write
+	defer cancel()
+	cluster := a.config.Current()
+	region, ok := regionOf(cluster, a.packager)
+	if !ok {
+		return nil, errors.New("this packager has left the cluster file")
+	}
+	store, err := a.open(region.Archive)
+	if err != nil {
+		return nil, err
+	}
+	owner := claim.Owner{Cluster: a.creds.ClusterID(), Region: region.Name}
+	c, err := claim.Read(ctx, store)
+	if errors.Is(err, blob.ErrNotFound) {
+		c, err = a.stake(ctx, store, owner, region.Archive.Retention, lost != nil && lost.isAt(region))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Check(owner, cluster); err != nil {
+		return nil, err
+	}
+	marked, err := claim.Takedowns(ctx, store) // the archive remembers them even if every node has lost its disk
+	if err != nil {
+		return nil, err
+	}
+	a.config.TakeDown(marked...)
+	return a.newStint(region, store, c), nil
+}
+
+// stake claims a place that has no claim, and returns the claim that won. The cluster file's retention
+// is in force from the start unless it could delete recordings that no retention has touched so far.
+// What lies in a place that was wiped under this packager is only what it has written since.
+func (a *Archive) stake(ctx context.Context, store blob.Store, owner claim.Owner, retention time.Duration, wiped bool) (claim.Claim, error) {
+	found, err := claim.Inspect(ctx, &shelf.Shelf{Reader: store}, a.config.Current().Channels, a.decided)
+	if err != nil {
+		return claim.Claim{}, err
+	}
+	ours := claim.New(owner)
+	if wiped || found.Expired || !found.Recordings {
+		ours.FirstRetention = retention
+	}
+	if err := ours.Stake(ctx, store); err != nil {
+		return ours, err
+	}
+	return claim.Read(ctx, store)
+}
+
+// decided returns the outcomes of as much of [from, to) as the stores, or else another region, can tell.
+func (a *Archive) decided(ctx context.Context, ch *config.Channel, from, to timeline.Slot) []outcome.Row {
+	if floor := max(from, a.live.Floor(ch)); floor < to {
+		if rows, ok := a.live.Rows(ch, floor, to); ok {
+			return rows
+		}
+	}
+	rows, _ := shelf.First(ctx, a.otherRegions(), func(ctx context.Context, s *shelf.Shelf) ([]outcome.Row, error) {
+		x, err := s.IndexFrom(ctx, ch, from)
+		if err != nil {
+			return nil, err
+		}
+		return x.Rows, nil
+	}) // with no rows the caller has no proof, and tries again
+	return rows
+}

@@ -1,0 +1,56 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/media/timeline"
+)
+
+// lagSpans is how far one region may trail another in the ordinary course of recording.
+const lagSpans = 3
+
+// dueEnd returns how far the other regions show that this one should have recorded by now. A region
+// that does not answer is noted, and not asked again.
+func (a *audit) dueEnd(ctx context.Context) (due timeline.Slot) {
+	newest, silent := shelf.Each(ctx, a.others, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
+		x, err := s.Newest(ctx, a.ch)
+		if errors.Is(err, object.ErrDamaged) {
+			return nil, nil
+		}
+		return x, err
+	})
+	if silent != nil {
+		a.Uncompared = silent.Error()
+	}
+	a.peers = a.others.Only(func(region string) bool { _, answered := newest[region]; return answered })
+	limit := a.ch.SlotAt(time.Now()) - a.ch.Slots(lagSpans*a.cluster.ArchiveSpan)
+	for _, x := range newest {
+		if x != nil && x.To <= limit {
+			due = max(due, x.To)
+		} else if x != nil {
+			due = max(due, min(x.From, limit))
+		}
+	}
+	return due
+}
+
+// compare notes each region that holds other outcomes than an index does.
+func (a *audit) compare(ctx context.Context, key string, x *object.Index) {
+	theirs, silent := a.peers.Indexes(ctx, a.ch, x.From)
+	if silent != nil {
+		a.Uncompared = silent.Error()
+	}
+	for region, other := range theirs {
+		if _, slot, differ := x.Compare(other.Rows); differ {
+			a.Findings = append(a.Findings, Finding{
+				Key: key, Problem: fmt.Sprintf("region %s has other bytes for slot %d", region, slot),
+				Obstacle: "move away the index and track objects that are wrong, and they are copied again",
+			})
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/expire"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+)
+
+var errUnclaimed = errors.New("no packager has claimed the archive; see lockstep status")
+
+func open(region config.Region) (blob.Store, error) {
+	if region.Archive.S3 == nil {
+		// Or else an unmounted disk, or the wrong machine, would pass as an empty archive.
+		if _, err := os.Stat(region.Archive.Dir); err != nil {
+			return nil, fmt.Errorf("the archive is not on this machine, or nothing is recorded yet: %w", err)
+		}
+	}
+	return blob.Open(region.Archive)
+}
+
+// openClaimed returns a region's archive if it is that region's. With errUnclaimed it returns it too.
+func openClaimed(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (blob.Store, claim.Claim, error) {
+	store, err := open(region)
+	if err != nil {
+		return nil, claim.Claim{}, err
+	}
+	c, err := claim.Read(ctx, store)
+	if errors.Is(err, blob.ErrNotFound) {
+		return store, c, errUnclaimed
+	} else if err != nil {
+		return nil, c, err
+	}
+	return store, c, c.Check(claim.Owner{Cluster: creds.ClusterID(), Region: region.Name}, cluster)
+}
+
+// ConfirmOwner claims an archive for a region on the operator's word: one with no claim, a damaged one,
+// or another cluster's. It never takes one from another region of this cluster.
+func ConfirmOwner(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (claim.Claim, error) {
+	_, c, err := openClaimed(ctx, cluster, region, creds)
+	if c.Cluster == creds.ClusterID() || !errors.Is(err, errUnclaimed) && !errors.Is(err, claim.ErrRefused) {
+		return c, err
+	}
+	store, err := open(region)
+	if err != nil {
+		return c, err
+	}
+	c = claim.New(claim.Owner{Cluster: creds.ClusterID(), Region: region.Name})
+	return c, c.Impose(ctx, store)
+}
+
+// ConfirmRetention puts the cluster file's retention in force at once, with each channel's own and its holds.
+// It returns the archive's own retention before that.
+func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (time.Duration, error) {
+	store, c, err := openClaimed(ctx, cluster, region, creds)
+	if err != nil {
+		return 0, err
+	}
+	before, err := c.Retention(ctx, store)
+	if err != nil {
+		return 0, err
+	}
+	if err := claim.SetTerms(ctx, store, claim.WantedTerms(cluster, region)); err != nil {
+		return 0, err
+	}
+	return before.InForce, c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention})
+}
+
+// ConfirmHistory lets an archive count as a copy of a channel although it has holes, as when it was
+// found empty and nothing can refill it. It reports whether the channel was being held back.
+func ConfirmHistory(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, ch *config.Channel) (bool, error) {
+	store, c, err := openClaimed(ctx, cluster, region, creds)
+	if err != nil {
+		return false, err
+	}
+	if filled, err := c.Filled(ctx, store, ch); err != nil || filled == config.Forever {
+		return false, err
+	}
+	return true, c.SetFilled(ctx, store, ch, config.Forever)
+}
+
+// Abandon tells a region's packagers to stop looking for a channel's slots before a time, when
+// neither the stores nor any archive has them. It deletes nothing. The time is rounded down to a
+// span's start. It reports false, and does nothing, if the region has the span before that.
+func Abandon(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, ch *config.Channel, before time.Time) (bool, error) {
+	if before.After(time.Now()) {
+		return false, fmt.Errorf("%s is in the future", before.Format(time.RFC3339))
+	}
+	store, _, err := openClaimed(ctx, cluster, region, creds)
+	if err != nil {
+		return false, err
+	}
+	own, below := &shelf.Shelf{Reader: store}, min(object.SpanStart(ch, cluster.ArchiveSpan, ch.SlotAt(before)), ch.End)
+	if _, err := own.IndexFrom(ctx, ch, below-1); below <= ch.First || err == nil || errors.Is(err, shelf.ErrExpired) {
+		return false, nil
+	} else if !errors.Is(err, blob.ErrNotFound) {
+		return false, err
+	}
+	return true, expire.Mark(ctx, store, ch, below)
+}

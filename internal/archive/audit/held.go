@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/media/timeline"
+)
+
+// verifyHeld checks what holds keep below the oldest slot of the chain: each span that any region has.
+func (a *audit) verifyHeld(ctx context.Context, oldest timeline.Slot) error {
+	for _, held := range object.HeldBy(a.ch, a.cluster.ArchiveSpan, a.ch.Holds).Within(a.ch.First, oldest) {
+		starts, silent := a.peers.After(a.own).IndexesIn(ctx, a.ch, held.From, min(held.To, oldest))
+		if silent != nil {
+			a.Uncompared = silent.Error()
+		}
+		for _, from := range starts {
+			if from < held.From {
+				continue // at most a run of gaps reaches in from there
+			}
+			if err := a.heldSpan(ctx, from); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *audit) heldSpan(ctx context.Context, from timeline.Slot) error {
+	a.inHold = true
+	defer func() { a.inHold = false }()
+	x, problem := a.own.IndexAt(ctx, a.ch, from)
+	if shelf.IsHarm(problem) {
+		var obstacle error
+		if x, obstacle = a.recoverIndex(ctx, from); x == nil {
+			return a.judge(object.Indexes(a.ch).Key(from), problem, func() error { return obstacle })
+		}
+	} else if problem != nil {
+		return problem
+	}
+	a.HeldSlots += x.To - x.From
+	return a.index(ctx, x, problem)
+}
+
+// explain tells an object that retention has deleted from one that is missing.
+func (a *audit) explain(ctx context.Context, slot timeline.Slot, err error) error {
+	if a.inHold && errors.Is(err, blob.ErrNotFound) {
+		return fmt.Errorf("it is held: %w", err)
+	}
+	return a.own.Explain(ctx, a.ch, slot, err)
+}

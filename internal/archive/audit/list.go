@@ -1,0 +1,213 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// listAtOnce is how many indexes are read at a time.
+const listAtOnce = 64
+
+// State is what an archive has of some slots.
+type State string
+
+// The states of a Stretch.
+const (
+	Whole     State = "recorded"
+	Gap       State = "gap"        // on the tracks that the stretch names
+	Missing   State = "missing"    // the archive lacks their index, and retention is not why
+	Expired   State = "expired"    // by retention, or given up
+	Erasing   State = "taken down" // and not yet found to be erased
+	TakenDown State = "taken down and erased"
+)
+
+// Stretch is a run of slots that are alike.
+type Stretch struct {
+	From   time.Time `json:"from"`
+	To     time.Time `json:"to"`
+	State  State     `json:"state"`
+	Tracks []string  `json:"tracks,omitempty"` // of a Gap, unless it is on all
+}
+
+// Catalogue is what one region has of one channel, in order.
+type Catalogue struct {
+	Region    string           `json:"region"`
+	Channel   string           `json:"channel"`
+	Retention claim.Retention  `json:"retention"`
+	Stretches []Stretch        `json:"stretches"`
+	Holds     []claim.KeptHold `json:"holds,omitempty"`
+}
+
+// kind is a Stretch less its times.
+type kind struct {
+	state  State
+	tracks outcome.TrackSet
+}
+
+// List describes a region's recordings of the slots [from, to), through its packagers. It reads indexes and
+// notes, and no track object.
+func List(ctx context.Context, cluster *config.Cluster, region string, creds shelf.Credentials, ch *config.Channel, from, to timeline.Slot) (Catalogue, error) {
+	l := &lister{ch: ch, shelves: shelf.Others(cluster, "", "", creds).Only(func(name string) bool { return name == region })}
+	notes, err := shelf.First(ctx, l.shelves, l.readNotes)
+	if err != nil {
+		return Catalogue{}, err
+	}
+	from, to = max(from, ch.First), min(to, ch.End)
+	recorded := min(to, notes.end)
+	l.set(from, recorded, kind{state: Missing})
+	l.set(from, min(to, notes.oldest), kind{state: Expired})
+	// Below the oldest slot there is only what holds keep, and what is about to be deleted.
+	for _, held := range object.HeldBy(ch, cluster.ArchiveSpan, notes.terms.HoldsOn(ch)).Within(from, min(recorded, notes.oldest)) {
+		if err := l.readIndexes(ctx, max(from, held.From), min(held.To, recorded, notes.oldest)); err != nil {
+			return Catalogue{}, err
+		}
+	}
+	if err := l.readIndexes(ctx, max(from, notes.oldest), recorded); err != nil {
+		return Catalogue{}, err
+	}
+	for _, state := range []State{TakenDown, Erasing} {
+		for _, t := range notes.takedowns[state] {
+			first, end := t.Slots(ch)
+			l.set(max(from, first), min(to, end), kind{state: state})
+		}
+	}
+	return Catalogue{Region: region, Channel: ch.Name, Retention: notes.terms.Retention, Stretches: l.stretches(), Holds: notes.terms.Holds}, nil
+}
+
+type lister struct {
+	ch      *config.Channel
+	shelves shelf.Set
+	slots   span.Map[kind]
+}
+
+func (l *lister) set(from, to timeline.Slot, k kind) {
+	if from < to {
+		l.slots.Set(from, to, k)
+	}
+}
+
+// notes is what an archive says of a channel, besides its indexes.
+type notes struct {
+	oldest, end timeline.Slot
+	terms       claim.Terms
+	takedowns   map[State][]config.Takedown
+}
+
+func (l *lister) readNotes(ctx context.Context, s *shelf.Shelf) (n notes, err error) {
+	c, err := claim.Read(ctx, s)
+	if err != nil {
+		return n, err
+	}
+	own, badRetention := c.Retention(ctx, s)
+	terms, badTerms := claim.ReadTerms(ctx, s)
+	marked, badMarks := claim.Takedowns(ctx, s)
+	oldest, badOldest := s.Oldest(ctx, l.ch)
+	n = notes{oldest: oldest, end: oldest, terms: terms.Of(l.ch.Name, own), takedowns: map[State][]config.Takedown{}}
+	newest, badNewest := s.Newest(ctx, l.ch)
+	if newest != nil {
+		n.end = max(oldest, newest.To)
+	}
+	for _, t := range marked.Of(l.ch.Name) {
+		state := Erasing
+		if erased, err := c.Erased(ctx, s, t); err != nil {
+			return n, err
+		} else if erased {
+			state = TakenDown
+		}
+		n.takedowns[state] = append(n.takedowns[state], t)
+	}
+	return n, errors.Join(badRetention, badTerms, badMarks, badOldest, badNewest)
+}
+
+func (l *lister) readIndexes(ctx context.Context, from, to timeline.Slot) error {
+	// One request lists a thousand indexes, so each step of a long range has the time of one read.
+	for step := timeline.Slot(0); from < to; from += step {
+		step = min(to-from, 1<<15)
+		starts, err := l.shelves.IndexesIn(ctx, l.ch, from, from+step)
+		if err != nil {
+			return err
+		}
+		for batch := range slices.Chunk(starts, listAtOnce) {
+			if err := l.readBatch(ctx, batch, from, from+step); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *lister) readBatch(ctx context.Context, starts []timeline.Slot, from, to timeline.Slot) error {
+	found := make([]*object.Index, len(starts))
+	var reads errgroup.Group
+	for i, start := range starts {
+		reads.Go(func() (err error) {
+			found[i], err = shelf.First(ctx, l.shelves, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) { return s.IndexAt(ctx, l.ch, start) })
+			if shelf.Lacking(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for _, x := range slices.DeleteFunc(found, func(x *object.Index) bool { return x == nil }) {
+		for _, row := range x.Rows {
+			l.add(max(from, row.From), min(to, row.To), kindOf(row))
+		}
+	}
+	return nil
+}
+
+// add is set, but joins the slots to like ones before them, so that a month of rows takes no more memory than its gaps.
+func (l *lister) add(from, to timeline.Slot, k kind) {
+	if before := l.slots.At(from - 1); from < to && before != nil && before.Val == k {
+		from = before.From
+	}
+	l.set(from, to, k)
+}
+
+func kindOf(row outcome.Row) kind {
+	switch {
+	case object.Blank(row):
+		return kind{state: Gap}
+	case !row.HasGap():
+		return kind{state: Whole}
+	}
+	k := kind{state: Gap}
+	for track, choice := range row.Tracks {
+		if choice.IsLost() {
+			k.tracks |= 1 << track
+		}
+	}
+	return k
+}
+
+func (l *lister) stretches() (all []Stretch) {
+	for i, sp := range l.slots {
+		if i > 0 && l.slots[i-1].To == sp.From && l.slots[i-1].Val == sp.Val {
+			all[len(all)-1].To = l.ch.Start(sp.To).UTC()
+			continue
+		}
+		s := Stretch{From: l.ch.Start(sp.From).UTC(), To: l.ch.Start(sp.To).UTC(), State: sp.Val.state}
+		for track, t := range l.ch.Tracks {
+			if sp.Val.tracks&(1<<track) != 0 {
+				s.Tracks = append(s.Tracks, t.Name)
+			}
+		}
+		all = append(all, s)
+	}
+	return all
+}

@@ -1,0 +1,45 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+// Recording is how far the archives hold a channel. Stores that have lost everything must decide
+// nothing below that again.
+type Recording struct {
+	Below timeline.Slot // the furthest that any region has come; the channel's first slot if none has anything
+	End   timeline.Slot // where it was decided to end; config.Forever if no archive says so
+}
+
+// Recorded asks every region's archive, through its packagers. With an error, which names the regions
+// that did not answer, it still returns what the others said.
+func Recorded(ctx context.Context, cluster *config.Cluster, creds shelf.Credentials, ch *config.Channel) (Recording, error) {
+	none := Recording{Below: ch.First, End: config.Forever}
+	regions, silent := shelf.Each(ctx, shelf.Others(cluster, "", "", creds), func(ctx context.Context, s *shelf.Shelf) (Recording, error) {
+		x, err := s.Newest(ctx, ch)
+		if x == nil {
+			return none, err
+		}
+		r := Recording{Below: x.To, End: config.Forever}
+		text, err := blob.Read(ctx, s, object.EndKey(ch), 0, 32)
+		if err == nil {
+			_, err = fmt.Sscanln(string(text), &r.End)
+		} else if errors.Is(err, blob.ErrNotFound) {
+			err = nil
+		}
+		return r, err
+	})
+	all := none
+	for _, r := range regions {
+		all = Recording{max(all.Below, r.Below), min(all.End, r.End)}
+	}
+	return all, silent
+}

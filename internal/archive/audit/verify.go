@@ -1,0 +1,251 @@
+// Package audit is what an operator does to an archive: verify, repair, salvage and confirm.
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// Finding is one object that is missing or damaged.
+type Finding struct {
+	Key      string `json:"key"`
+	Problem  string `json:"problem"`
+	Repaired bool   `json:"repaired"`
+	Obstacle string `json:"obstacle,omitempty"` // why a repair failed
+}
+
+// Report is what verifying one channel found.
+type Report struct {
+	Region    string        `json:"region"`
+	Channel   string        `json:"channel"`
+	From      timeline.Slot `json:"from"` // the archive claims the slots [From, To)
+	To        timeline.Slot `json:"to"`
+	GapSlots  int64         `json:"gap_slots"`  // with a gap on any track
+	Lost      int64         `json:"lost"`       // segments that were given up
+	TakenDown int64         `json:"taken_down"` // segments that have been erased
+	HeldSlots int64         `json:"held_slots"` // that holds keep before From
+	Objects   int64         `json:"objects"`
+	Bytes     int64         `json:"bytes"`
+	Findings  []Finding     `json:"findings"`
+
+	Uncompared string `json:"uncompared,omitempty"` // why some region's archive could not be compared with this one
+}
+
+// Broken counts the findings that were not repaired.
+func (r Report) Broken() (n int) {
+	for _, f := range r.Findings {
+		if !f.Repaired {
+			n++
+		}
+	}
+	return n
+}
+
+// Credentials is how an operator proves who asks, and for which cluster.
+type Credentials interface {
+	shelf.Credentials
+	ClusterID() string
+}
+
+// Verifier reads every byte of a region's archive. It may run while packagers record and delete.
+type Verifier struct {
+	cluster   *config.Cluster
+	creds     Credentials
+	store     blob.Store
+	claim     claim.Claim // zero if nobody has claimed the archive
+	own       *shelf.Shelf
+	others    shelf.Set
+	repair    bool
+	takedowns config.Takedowns // that are marked in the archive
+}
+
+// NewVerifier returns a Verifier, unless the archive is somebody else's. Without repair it writes nothing.
+func NewVerifier(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, repair bool) (*Verifier, error) {
+	store, c, err := openClaimed(ctx, cluster, region, creds)
+	if err != nil && (repair || !errors.Is(err, errUnclaimed)) {
+		return nil, err
+	}
+	takedowns, err := claim.Takedowns(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return &Verifier{
+		takedowns: takedowns, cluster: cluster, creds: creds, store: store, claim: c, repair: repair,
+		own: &shelf.Shelf{Reader: store, Region: region.Name}, others: shelf.Others(cluster, region.Name, "", creds),
+	}, nil
+}
+
+// audit is the verification of one channel.
+type audit struct {
+	*Verifier
+	Report
+	ch         *config.Channel
+	peers      shelf.Set // the other regions that answer
+	checked    map[outcome.InitName]bool
+	oldestInit map[int]outcome.Digest // by track
+	inHold     bool                   // the span in hand is held, behind the retention
+}
+
+// Verify follows a channel's chain from its oldest index to its newest, and compares it with the other
+// regions'. An error means that the archive could not be read, which says nothing about what is in it.
+func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, error) {
+	oldest, err := v.own.Oldest(ctx, ch)
+	if err != nil {
+		return Report{}, err
+	}
+	a := &audit{
+		Verifier: v, ch: ch, checked: map[outcome.InitName]bool{}, oldestInit: map[int]outcome.Digest{},
+		Report: Report{Region: v.own.Region, Channel: ch.Name, From: oldest, To: oldest},
+	}
+	due := a.dueEnd(ctx) // first, so that recording has all the time that verifying takes
+	newest, found, err := v.own.Last(ctx, object.Indexes(ch), object.MaxSlot)
+	for found && err == nil && a.To <= newest {
+		if err = a.next(ctx, newest); errors.Is(err, shelf.ErrExpired) { // retention has overtaken the check
+			if oldest, err = v.own.Oldest(ctx, ch); err == nil {
+				a.From, a.To = oldest, oldest
+			}
+		}
+	}
+	if err == nil {
+		err = a.verifyHeld(ctx, a.From)
+	}
+	if err == nil && a.To < due {
+		a.Findings = append(a.Findings, Finding{
+			Key: object.Indexes(ch).Key(a.To), Problem: fmt.Sprintf("slots %d to %d are in another region, and not here", a.To, due),
+			Obstacle: "the region's packagers copy them; see lockstep status",
+		})
+	}
+	return a.Report, err
+}
+
+// next checks the index at a.To and all that it refers to, and moves past it.
+func (a *audit) next(ctx context.Context, newest timeline.Slot) error {
+	from := a.To
+	x, problem := a.own.IndexFrom(ctx, a.ch, from)
+	var obstacle error
+	if shelf.IsHarm(problem) {
+		x, obstacle = a.recoverIndex(ctx, from)
+	} else if problem != nil {
+		return problem
+	}
+	if x == nil {
+		next := from + 1
+		if from < newest {
+			var err error
+			if next, err = a.own.Following(ctx, a.ch, from, newest); err != nil {
+				return err
+			}
+		}
+		a.To = next
+		return a.judge(object.Indexes(a.ch).Key(from), fmt.Errorf("slots %d to %d: %w", from, next, problem), func() error { return obstacle })
+	}
+	if err := a.index(ctx, x, problem); err != nil {
+		return err
+	}
+	a.To = x.To
+	return nil
+}
+
+// index checks all that an index refers to. problem is what reading this archive's own copy of it gave.
+func (a *audit) index(ctx context.Context, x *object.Index, problem error) error {
+	for track := 0; track < x.Tracks() && !x.Blank(); track++ {
+		if err := a.track(ctx, x, track); err != nil {
+			return err
+		}
+	}
+	for _, row := range x.Rows {
+		if row.HasGap() {
+			a.GapSlots += row.To - row.From
+		}
+	}
+	key := object.Indexes(a.ch).Key(x.From)
+	a.compare(ctx, key, x)
+	return a.judge(key, problem, func() error { return blob.Write(ctx, a.store.Replace, key, x.Encode()) })
+}
+
+func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
+	t, key := x.Track(track), object.TrackKey(a.ch, track, x.From, x.To)
+	if _, known := a.oldestInit[track]; !known && len(t.Segments) > 0 {
+		a.oldestInit[track] = t.Segments[0].Init
+	}
+	for _, digest := range t.Inits() {
+		name := outcome.InitName{Track: track, Digest: digest}
+		if a.checked[name] {
+			continue
+		}
+		a.checked[name] = true
+		_, problem := a.own.Init(ctx, a.ch, track, digest)
+		if errors.Is(problem, blob.ErrNotFound) && !t.Names(digest) && a.From > a.ch.First {
+			if _, elsewhere := a.peers.Init(ctx, a.ch, track, digest); shelf.Lacking(elsewhere) {
+				continue // the track's first went with history that has been let go
+			}
+		}
+		if err := a.judge(object.InitKey(a.ch, track, digest), problem, func() error { return a.repairInit(ctx, name) }); err != nil {
+			return err
+		}
+	}
+	a.Bytes += t.Size
+	problem := a.explain(ctx, x.From, a.readTrack(ctx, key, t))
+	return a.judge(key, problem, func() error { return a.repairTrack(ctx, x, track) })
+}
+
+func (a *audit) readTrack(ctx context.Context, key string, t object.Track) error {
+	body, err := a.store.Get(ctx, key, 0, t.Size+1)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }()
+	header, err := io.ReadAll(io.LimitReader(body, int64(len(t.Header))))
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(header, t.Header) {
+		return fmt.Errorf("%w: its own index differs from the span's", object.ErrDamaged)
+	}
+	for _, seg := range t.Segments {
+		switch _, err := seg.Take(body); {
+		case errors.Is(err, object.ErrTakenDown):
+			a.TakenDown++
+		case errors.Is(err, object.ErrLost):
+			a.Lost++
+		case err != nil:
+			return err
+		case a.takedowns.Touch(a.ch, seg.Slot, seg.Slot+1):
+			return fmt.Errorf("%w: slot %d is taken down, and not yet erased", object.ErrDamaged, seg.Slot)
+		}
+	}
+	extra, err := io.Copy(io.Discard, body)
+	if extra > 0 {
+		return fmt.Errorf("%w: it goes on after its last segment", object.ErrDamaged)
+	}
+	return err
+}
+
+// judge counts an object that was read with the given result, and repairs it if that is allowed.
+func (a *audit) judge(key string, problem error, repair func() error) error {
+	a.Objects++
+	if !shelf.IsHarm(problem) {
+		return problem
+	}
+	finding := Finding{Key: key, Problem: problem.Error()}
+	if a.repair {
+		if err := repair(); err != nil {
+			finding.Obstacle = err.Error()
+		} else {
+			finding.Repaired = true
+		}
+	}
+	a.Findings = append(a.Findings, finding)
+	return nil
+}

@@ -1,0 +1,69 @@
+package claim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+const inspectAtOnce = 16
+
+// Outcomes returns what this cluster decided for as much of [from, to) as it can tell.
+type Outcomes func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) []outcome.Row
+
+// Contents is what lies in a place that nobody has claimed.
+type Contents struct {
+	Recordings bool // any index
+	Expired    bool // retention has deleted something
+}
+
+// Inspect returns an error unless a place with no claim may be claimed: it has no media, or its
+// newest indexes agree with this cluster's outcomes.
+func Inspect(ctx context.Context, place *shelf.Shelf, channels []*config.Channel, decided Outcomes) (Contents, error) {
+	var (
+		mu            sync.Mutex
+		found         Contents
+		media, proved bool
+	)
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(inspectAtOnce)
+	for _, ch := range channels {
+		reads.Go(func() error {
+			x, err := place.Newest(ctx, ch)
+			if errors.Is(err, object.ErrDamaged) {
+				return nil // it shows nothing either way, and is mended later
+			} else if errors.Is(err, shelf.ErrForeign) {
+				return fmt.Errorf("%w: %w", ErrRefused, err)
+			} else if x == nil {
+				return err
+			}
+			agreed, slot, differ := x.Compare(decided(ctx, ch, x.From, x.To))
+			if differ {
+				return fmt.Errorf("%w: its slot %d of %s is not what this cluster decided, so another cluster wrote it", ErrRefused, slot, ch.Name)
+			}
+			oldest, err := place.Oldest(ctx, ch)
+			mu.Lock()
+			defer mu.Unlock()
+			found = Contents{Recordings: true, Expired: found.Expired || oldest > ch.First}
+			media, proved = media || !x.Blank(), proved || agreed > 0
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return found, err
+	}
+	if media && !proved {
+		return found, errors.New("the archive has no claim, and no store or region can yet show that its recordings are this cluster's; " +
+			"if they are, run lockstep archive confirm --owner")
+	}
+	return found, nil
+}

@@ -1,0 +1,219 @@
+package archive
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/archive/audit"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// change gives every running packager a changed cluster file.
+func (w *world) change(edit func()) {
+	next := *w.cluster
+	next.Regions = slices.Clone(next.Regions)
+	w.cluster = &next
+	edit()
+	for _, p := range w.packagers {
+		p.config.Set(w.cluster)
+	}
+}
+
+func (w *world) expectRefused(p *packager, cause string) {
+	w.t.Helper()
+	if status := p.Status(); !status.Refused || !strings.Contains(status.Problem, cause) {
+		w.t.Fatalf("wanted a refusal that says %q: %+v", cause, status)
+	}
+}
+
+func TestOnePlaceUnderTwoNamesCountsOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a1")
+		w.run(spanTime)
+		w.must(os.Symlink(w.path("a", ""), w.path("b", "")))
+		second := w.start("b1")
+		w.run(8 * spanTime)
+		w.expectRefused(second, "region a's archive")
+		if _, err := audit.ConfirmOwner(w.t.Context(), w.cluster, *w.region("b"), w); err == nil || w.floor() != w.ch.First {
+			w.t.Errorf("confirming gave %v, and the stores have freed %d slots", err, w.floor()-w.ch.First)
+		}
+	})
+}
+
+func TestAnotherClustersArchiveIsNeitherWrittenNorServed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(8)
+		w.start("a1")
+		w.run(4 * spanTime)
+		w.stop("a1")
+		w.id, w.archived = "staging", map[string]report{}
+		before, p := w.files("a"), w.start("a1")
+		w.run(4 * spanTime)
+		w.expectRefused(p, "of cluster ours")
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.ch.First+1); err == nil || len(w.archived) > 0 || !maps.Equal(before, w.files("a")) {
+			w.t.Fatalf("it was used: %v, %v", err, w.archived)
+		}
+		if _, err := audit.NewVerifier(w.t.Context(), w.cluster, *w.region("a"), w, false); err == nil {
+			w.t.Fatal("it can be verified")
+		}
+		_, err := audit.ConfirmOwner(w.t.Context(), w.cluster, *w.region("a"), w)
+		w.must(err)
+		w.run(5 * spanTime)
+		w.expectWhole("a")
+	})
+}
+
+func TestAnArchiveFromBeforeClaimsIsAdoptedOnlyIfItsIndexesMatch(t *testing.T) {
+	for _, matches := range []bool{true, false} {
+		inWorld(t, func(w *world) {
+			w.endAfter(8)
+			w.start("a1")
+			w.run(4 * spanTime)
+			w.stop("a1")
+			w.must(os.RemoveAll(w.path("a", claim.Dir)))
+			if !matches {
+				w.gap = func(int, timeline.Slot) bool { return true }
+			}
+			p := w.start("a1")
+			if w.run(7 * spanTime); !matches {
+				w.expectRefused(p, "another cluster wrote it")
+			} else if w.expectWhole("a"); w.below("a") != w.ch.End {
+				w.t.Errorf("it counts only below %d", w.below("a"))
+			}
+		})
+	}
+}
+
+func TestAnArchiveThatIsWipedAtAnyMomentFillsAgainUnderANewID(t *testing.T) {
+	for puts := range 8 {
+		inWorld(t, func(w *world) {
+			w.endAfter(8)
+			w.start("a1", "b1", "c1")
+			w.run(4 * spanTime)
+			old, left := w.archived["c"].id, puts
+			w.inject(func(region, op, _ string) error {
+				if region == "c" && op == "put" {
+					if left--; left == -1 {
+						w.locked(func() { w.must(os.RemoveAll(w.path("c", ""))) })
+					}
+				}
+				return nil
+			})
+			w.run(9 * spanTime)
+			if w.expectWhole("a", "c"); w.archived["c"].id == old || w.below("c") != w.ch.End {
+				w.t.Errorf("it had id %x, and now reports %+v", old, w.archived["c"])
+			}
+		})
+	}
+}
+
+func TestAnEndedChannelIsCopiedIntoAWipedArchive(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(4)
+		w.start("a1", "b1")
+		w.run(12 * spanTime)
+		w.must(os.RemoveAll(w.path("b", w.ch.Name)))
+		if r := w.verify("b", false); r.Broken() == 0 {
+			w.t.Errorf("verify passes an archive that lacks the channel: %+v", r)
+		}
+		w.must(os.RemoveAll(w.path("b", "")))
+		w.run(3 * spanTime)
+		w.expectWhole("a", "b")
+	})
+}
+
+func TestEmptyArchivesRecordOnButCountOnlyOnceConfirmed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.start("a1", "b1")
+		w.run(6 * spanTime)
+		w.stop("a1", "b1")
+		w.must(os.RemoveAll(w.path("a", "")))
+		w.must(os.RemoveAll(w.path("b", "")))
+		freed := w.floor()
+		w.forgotFirst = true
+		p := w.start("a1", "b1")
+		w.run(8 * spanTime)
+		if ch := p.Status().Channels[0]; w.floor() != freed || w.now()-ch.Below > 3*testSpan || !ch.Filling || !strings.Contains(ch.Error, "confirm --history") {
+			w.t.Fatalf("the stores freed %d slots more, with %+v", w.floor()-freed, ch)
+		}
+		held, err := audit.ConfirmHistory(w.t.Context(), w.cluster, *w.region("a"), w, w.ch)
+		w.must(err)
+		if w.run(5 * spanTime); !held || w.now()-w.floor() > 4*testSpan {
+			w.t.Errorf("after confirming, the stores keep %d slots: %+v", w.now()-w.floor(), p.Status())
+		}
+		if p.Status().Holed != 1 {
+			w.t.Errorf("the loss is not reported: %+v", p.Status())
+		}
+		_, err = audit.Abandon(w.t.Context(), w.cluster, *w.region("b"), w, w.ch, w.ch.Start(freed))
+		w.must(err)
+		if w.run(10 * spanTime); p.Status().Holed != 0 || w.verify("b", false).Broken() != 0 {
+			w.t.Errorf("what was given up is still missed: %+v, %+v", p.Status(), w.verify("b", false))
+		}
+	})
+}
+
+func TestMovingAnArchiveWhileRunningLeavesTheOldOneAlone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a1", "b1", "c1")
+		w.run(12 * spanTime)
+		old, oldDir := w.files("a"), w.region("a").Archive.Dir
+		w.change(func() { w.region("a").Archive = config.Archive{Dir: oldDir + "-new", Retention: testRetention} })
+		w.run(6 * spanTime)
+		w.expectRetained("a")
+		if w.region("a").Archive.Dir = oldDir; !maps.Equal(old, w.files("a")) {
+			w.t.Error("the old folder has changed")
+		}
+	})
+}
+
+func TestARenamedRegionKeepsItsArchiveAndItsID(t *testing.T) {
+	inWorld(t, func(w *world) {
+		p := w.start("a1")
+		w.run(4 * spanTime)
+		id := p.Status().ID
+		w.change(func() {
+			region := w.region("a")
+			region.Name, region.Packagers = "a-eu", slices.Clone(region.Packagers)
+			for i := range region.Packagers {
+				region.Packagers[i].Region = region.Name
+			}
+		})
+		w.run(4 * spanTime)
+		c, err := claim.Read(w.t.Context(), claimed{p.Archive})
+		if w.must(err); c.ID != id || c.Region != "a-eu" || w.now()-w.below("a") > 3*testSpan {
+			w.t.Errorf("archive %s became %+v, with %+v", id, c, p.Status())
+		}
+	})
+}
+
+func TestAnArchiveTellsARecoveryHowFarItCameAndKeepsItsFirstInit(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(6)
+		p := w.start("a1", "a2", "b1", "c1")
+		w.run(10 * spanTime)
+		recorded, err := audit.Recorded(w.t.Context(), w.cluster, w, w.ch)
+		if w.must(err); recorded != (audit.Recording{Below: w.ch.End, End: w.ch.End}) {
+			w.t.Errorf("%+v, for a channel that ended at %d", recorded, w.ch.End)
+		}
+		p.cutOff.Store(true)
+		for _, n := range []timeline.Slot{w.ch.First, w.ch.First + 13} {
+			for _, digest := range []outcome.Digest{{}, w.value(0, n).Init} {
+				name := outcome.InitName{Digest: digest}
+				if init, err := p.Init(w.t.Context(), w.ch, name); err != nil || string(init) != string(w.initNamed(name)) {
+					w.t.Errorf("%s: %q, %v", object.InitKey(w.ch, 0, digest), init, err)
+				}
+			}
+		}
+		if _, err := os.Stat(w.path("a", claim.ClusterFileKey)); err != nil {
+			w.t.Error(err)
+		}
+	})
+}

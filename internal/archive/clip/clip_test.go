@@ -1,0 +1,208 @@
+package clip
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/pmp4"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/operator/local"
+	"lockstep/internal/packager/manifest"
+	"lockstep/internal/standin/picture"
+)
+
+// recording is an origin with one finished range.
+type recording struct {
+	manifest.Listing
+	busy atomic.Int32 // how many requests for segments are still to be shed
+}
+
+// newRecording takes a letter for each slot: "-" is a gap on every track and "v" on the best video.
+func newRecording(slots string) *recording {
+	ch := local.ReferenceChannel(0, 0.01, time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+	r := &recording{Listing: manifest.Listing{Channel: ch, Form: manifest.Recording, Backups: []string{"https://other.example"}}}
+	for track := range ch.Tracks {
+		r.Inits = r.Inits.With(outcome.InitName{Track: track}, picture.Init(ch, track))
+	}
+	for i, kind := range slots {
+		row := outcome.Row{From: ch.First + int64(i), To: ch.First + int64(i) + 1, Tracks: make([]outcome.Choice, len(ch.Tracks))}
+		for track := range row.Tracks {
+			if kind == 'x' || kind == 'v' && track > 0 {
+				row.Tracks[track].Size = 1
+			}
+		}
+		r.Rows = append(r.Rows, row)
+	}
+	return r
+}
+
+func (r *recording) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	ch := r.Channel
+	name, file, _ := strings.Cut(strings.TrimPrefix(req.URL.Path, "/live/"+ch.Name+"/"), "/")
+	track := ch.Track(name)
+	switch {
+	case name == "master.m3u8":
+		_, _ = w.Write(manifest.Master(r.Listing))
+	case track < 0:
+		http.Error(w, "no such channel", http.StatusNotFound)
+	case file == "media.m3u8":
+		_, _ = w.Write(manifest.Media(r.Listing, track, false))
+	case file == "init.mp4":
+		_, _ = w.Write(r.Inits[outcome.InitName{Track: track}])
+	case r.busy.Add(-1) >= 0:
+		http.Error(w, "busy", http.StatusServiceUnavailable)
+	default:
+		tfdt, _ := strconv.ParseInt(strings.TrimSuffix(file, ".m4s"), 10, 64)
+		n, _ := ch.Tracks[track].Grid.SlotNamed(tfdt)
+		_, _ = w.Write(picture.Segment(ch, track, n, 1, 0))
+	}
+}
+
+func (r *recording) request(t *testing.T) Request {
+	server := httptest.NewServer(r)
+	t.Cleanup(server.Close)
+	origin, _ := url.Parse(server.URL)
+	return Request{Origin: origin, Channel: r.Channel.Name, Start: r.Channel.Start(r.Channel.First), End: r.Channel.Start(r.Rows[len(r.Rows)-1].To)}
+}
+
+func TestAClipHoldsEveryFrameAtItsTrueTimeAndNamesTheGaps(t *testing.T) {
+	for _, slate := range []bool{false, true} {
+		r := newRecording("-xx--xvxxxxx")
+		ch := r.Channel
+		ch.Slate = slate
+		r.busy.Store(2)
+		var file memoryFile
+		var progress []int
+		req := r.request(t)
+		req.Progress = func(done, _ int, _ int64) { progress = append(progress, done) }
+		result, err := Export(t.Context(), req, &file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !slices.Equal(progress, []int{8, 11}) || result.Bytes != int64(len(file)) {
+			t.Errorf("progress %v, and %d of %d bytes", progress, result.Bytes, len(file))
+		}
+		var gaps []string
+		for _, gap := range result.Gaps {
+			gaps = append(gaps, fmt.Sprint(gap.Track, " ", gap.Start.Sub(req.Start).Round(time.Second), gap.End.Sub(req.Start).Round(time.Second)))
+		}
+		if got, want := strings.Join(gaps, ", "), "1080p 0s 2s, 1080p 6s 10s, 1080p 12s 14s, audio 0s 2s, audio 6s 10s"; got != want {
+			t.Errorf("gaps: %s; want %s", got, want)
+		}
+		for i, track := range []int{0, len(ch.Tracks) - 1} {
+			expectFrames(t, file, i+1, r, track)
+		}
+	}
+}
+
+// expectFrames reads the file with an independent parser.
+func expectFrames(t *testing.T, file []byte, id int, r *recording, track int) {
+	t.Helper()
+	var movie pmp4.Presentation
+	if err := movie.Unmarshal(bytes.NewReader(file)); err != nil || len(movie.Tracks) != 2 || movie.Tracks[id-1].ID != id {
+		t.Fatalf("the file has tracks %+v: %v", movie.Tracks, err)
+	}
+	var got, want []int64
+	var at int64
+	for _, sample := range movie.Tracks[id-1].Samples {
+		got, at = append(got, at), at+int64(sample.Duration)
+	}
+	ch, first := r.Channel, r.Channel.First+1
+	grid := ch.Tracks[track].Grid
+	for _, row := range r.Rows[1:] {
+		filled := !row.Tracks[track].IsGap() || ch.Tracks[track].Kind == config.Audio
+		for k := grid.FirstFrame(row.From); k < grid.FirstFrame(row.To) && filled; k++ {
+			want = append(want, grid.DecodeTime(k)-grid.Name(first))
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("track %d has %d frames from %v, want %d from %v", id, len(got), got[:3], len(want), want[:3])
+	}
+}
+
+type memoryFile []byte
+
+func (f *memoryFile) WriteAt(b []byte, at int64) (int, error) {
+	*f = append(*f, make([]byte, max(0, int(at)+len(b)-len(*f)))...)
+	return copy((*f)[at:], b), nil
+}
+
+func TestARangeOnAirIsRefused(t *testing.T) {
+	r := newRecording("xx")
+	r.Form = manifest.Event
+	if _, err := Export(t.Context(), r.request(t), new(memoryFile)); !errors.Is(err, errOnAir) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnySlotNumberWillDo(t *testing.T) {
+	r := newRecording("xx")
+	r.Channel.First += 1 << 31
+	for i := range r.Rows {
+		r.Rows[i].From, r.Rows[i].To = r.Rows[i].From+1<<31, r.Rows[i].To+1<<31
+	}
+	if _, err := Export(t.Context(), r.request(t), new(memoryFile)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for want, edit := range map[string]func(*Request){
+		"no such channel":      func(r *Request) { r.Channel = "other" },
+		`no such track "4k"`:   func(r *Request) { r.Video = "4k" },
+		"must be after":        func(r *Request) { r.End = r.Start },
+		"whole range is a gap": func(*Request) {},
+	} {
+		req := newRecording("--").request(t)
+		edit(&req)
+		if _, err := Export(t.Context(), req, new(memoryFile)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func FuzzMovie(f *testing.F) {
+	ch := newRecording("").Channel
+	for _, track := range []int{len(ch.Tracks) - 2, len(ch.Tracks) - 1} {
+		f.Add(picture.Init(ch, track), picture.Segment(ch, track, ch.First, 1, 0))
+	}
+	f.Fuzz(func(t *testing.T, init, segment []byte) {
+		parsed, err := cmaf.ParseInit(init)
+		if err != nil {
+			return
+		}
+		e := entry{end: time.Time{}.Add(2 * time.Second)}
+		var file memoryFile
+		m := newMovie(&file, []*track{{inits: slices.Repeat([]namedInit{{Init: parsed, bytes: init}}, 2), timescale: 48000, frameTicks: 200, entries: []entry{e}}})
+		if m.add(m.tracks[0], e, segment) != nil || m.finish() != nil {
+			return
+		}
+		for _, err := range cmaf.Boxes(file) {
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func FuzzPlaylist(f *testing.F) {
+	f.Add(string(manifest.Media(newRecording("x-x").Listing, 0, false)))
+	f.Fuzz(func(t *testing.T, text string) {
+		if entries, err := readPlaylist(text); err == nil && len(entries) == 0 {
+			t.Error("a recording has no slot")
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package clip
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockstep/internal/packager/manifest"
+)
+
+// entry is one slot of a media playlist.
+type entry struct {
+	file, init string
+	decodeTime int64
+	start, end time.Time
+	gap        bool // a slate counts as the gap that it covers
+}
+
+var errOnAir = errors.New("the end of the range has not been published yet")
+
+// readPlaylist reads a recording's media playlist. The usual libraries refuse a media sequence over
+// 31 bits, which short segments counted from 1970 have.
+func readPlaylist(text string) (entries []entry, err error) {
+	var next entry
+	var length time.Duration
+	for line := range strings.Lines(text) {
+		line = strings.TrimSpace(line)
+		switch tag, value, _ := strings.Cut(line, ":"); {
+		case tag == "#EXT-X-ENDLIST" && len(entries) > 0:
+			return entries, nil
+		case tag == "#EXT-X-MAP":
+			next.init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)
+		case tag == "#EXT-X-PROGRAM-DATE-TIME":
+			next.start, err = time.Parse(time.RFC3339Nano, value)
+		case tag == "#EXTINF":
+			length, err = time.ParseDuration(strings.TrimSuffix(value, ",") + "s")
+		case tag == "#EXT-X-GAP":
+			next.gap = true
+		case line != "" && line[0] != '#':
+			next.file, next.end = line, next.start.Add(length)
+			next.gap = next.gap || strings.HasPrefix(line, manifest.SlateFolder)
+			next.decodeTime, err = strconv.ParseInt(strings.TrimSuffix(path.Base(line), ".m4s"), 10, 64)
+			entries, next = append(entries, next), entry{init: next.init}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%.80q is not from a playlist of this origin: %w", line, err)
+		}
+	}
+	return nil, errOnAir
+}

@@ -1,0 +1,220 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"lockstep/internal/archive/mend"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	// turnBudget bounds memory: a turn holds one segment, or a run of small ones, and one write buffer.
+	// It allows 128 turns on a 16 Mbit/s ladder, enough for 400 such channels from stores that are 80 ms away.
+	turnBudget = 512 << 20
+	// mendBudget is the same for mending, which so can never keep recording waiting.
+	mendBudget    = 128 << 20
+	minTurnWeight = wire.MaxRunBytes
+
+	maxLookEvery = 3 * time.Second
+	maxBeat      = 500 * time.Millisecond
+	minBackoff   = 500 * time.Millisecond
+	maxBackoff   = 5 * time.Second
+)
+
+// duty is this packager's care of one channel: one goroutine records and expires, and another mends.
+type duty struct {
+	*stint
+	channel  atomic.Pointer[config.Channel] // as the cluster file has it
+	first    bool                           // this packager is its first home
+	recorder *record.Recorder
+	stop     context.CancelFunc
+
+	expiredAt    time.Duration // when retention last finished
+	expiredBelow timeline.Slot // how far it came
+	expiredPast  object.Held   // and what it passed over; these three are the recording goroutine's own
+	stalledSince atomic.Int64  // timeline.Mono since which it has tried to write and not succeeded; else 0
+
+	mu       sync.Mutex
+	due      time.Duration // as Recorder.Due
+	failure  error         // of the last turn at recording
+	obstacle error         // to filling, or of the patrol's last step
+	findings mend.Findings
+}
+
+// startDuty starts a duty. A first home waits for the channel's own share of a span before it writes,
+// which spreads a region's writes evenly over time. A second waits half a span more.
+func (t *stint) startDuty(ctx context.Context, running *sync.WaitGroup, ch *config.Channel, first bool) *duty {
+	d := &duty{stint: t, first: first}
+	d.channel.Store(ch)
+	wait := time.Duration(config.NameID(t.region.Name+"\x00"+ch.Name) % uint64(d.spanTime()*3/4+1))
+	if !first {
+		wait += d.spanTime() / 2
+	}
+	d.recorder = t.writer.NewRecorder(wait)
+	ctx, d.stop = context.WithCancel(ctx)
+	running.Go(func() { d.record(ctx) })
+	running.Go(func() { d.mend(ctx) })
+	return d
+}
+
+func (d *duty) spanTime() time.Duration {
+	ch := d.channel.Load()
+	return ch.Segment.Times(ch.Slots(d.span))
+}
+func (d *duty) lookEvery() time.Duration { return min(d.spanTime()/10, maxLookEvery) }
+
+// beat is on what all duties' pauses end, so that their looks and writes share wakings and syncs.
+func (d *duty) beat() time.Duration { return min(d.lookEvery(), maxBeat) }
+
+func (d *duty) untilNextLook() time.Duration {
+	return timeline.OnBeat(d.lookEvery()-d.beat()+1, d.beat())
+}
+
+func (d *duty) stalledFor() time.Duration {
+	if since := d.stalledSince.Load(); since != 0 {
+		return timeline.Mono() - time.Duration(since)
+	}
+	return 0
+}
+
+// turn calls work with the channel as it was decided, within a budget of memory.
+func (d *duty) turn(ctx context.Context, budget *semaphore.Weighted, work func(*config.Channel)) {
+	ch, weight := d.asDecided(d.channel.Load()), int64(minTurnWeight)
+	for track := range ch.Tracks {
+		weight = max(weight, int64(float64(ch.HighestBitrate(track, ch.First, config.Forever))/8*ch.Duration().Seconds()))
+	}
+	if weight = min(weight, mendBudget); budget.Acquire(ctx, weight) == nil {
+		defer budget.Release(weight)
+		work(ch)
+	}
+}
+
+func (d *duty) record(ctx context.Context) {
+	defer d.recorder.Close()
+	for pause, failures := time.Duration(0), 0; sleep(ctx, pause); {
+		var (
+			more, ended bool
+			err         error
+		)
+		began := timeline.Mono()
+		wasWell := d.stalledSince.CompareAndSwap(0, int64(began))
+		d.turn(ctx, d.recording, func(ch *config.Channel) {
+			more, err = d.recorder.Turn(ctx, ch)
+			if head := d.recorder.Head(); head != nil {
+				ended = head.To >= ch.End
+				d.Witness(ch.Start(head.To))
+				d.expire(ctx, ch, head) // also after a failure: deleting may be what makes room
+			}
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		// Finding the work done by the second home does not show that this packager could do it.
+		if err == nil && (wasWell || more || ended) {
+			d.stalledSince.Store(0)
+		}
+		d.noteTurn(err, timeline.Mono()-began)
+		switch due := d.recorder.Due() - timeline.Mono(); {
+		case err != nil:
+			pause, failures = backoff(failures, maxBackoff), failures+1
+		case more:
+			pause, failures = 0, 0
+		case d.recorder.Due() != 0 && due > 0:
+			pause, failures = min(d.untilNextLook(), timeline.OnBeat(due, d.beat())), 0
+		default:
+			pause, failures = d.untilNextLook(), 0
+		}
+	}
+}
+
+// backoff is partly random, so that channels do not all come back at once.
+func backoff(failures int, longest time.Duration) time.Duration {
+	pause := min(minBackoff<<min(failures, 16), longest)
+	return pause/2 + rand.N(pause/2)
+}
+
+func (d *duty) noteTurn(err error, took time.Duration) {
+	if err != nil {
+		d.counts.failures.Add(1)
+		d.complain("recording failed and is retried", fmt.Errorf("%s: %w", d.channel.Load().Name, err))
+	}
+	if d.first && (err != nil || took > d.spanTime()) {
+		d.troubledAt.Store(int64(timeline.Mono()))
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.due, d.failure = d.recorder.Due(), err
+}
+
+// mend fills the chain's holes as fast as the pace allows. While it has none, it patrols: a step a span.
+func (d *duty) mend(ctx context.Context) {
+	filler, patrol := &mend.Filler{Mender: d.mender, Chain: &d.recorder.Chain}, &mend.Patrol{Mender: d.mender}
+	warden := &mend.Warden{Mender: d.mender}
+	findings := func() mend.Findings {
+		found := patrol.Findings()
+		found.Hole = cmp.Or(warden.Hole(), found.Hole)
+		return found
+	}
+	stepAt := timeline.Mono() + rand.N(d.spanTime())
+	for pause, failures := time.Duration(0), 0; sleep(ctx, pause); {
+		var (
+			more bool
+			err  error
+		)
+		switch extent, known := d.recorder.Extent(); {
+		case known && extent.Filled != config.Forever:
+			d.turn(ctx, d.mending, func(ch *config.Channel) {
+				unwanted, _ := d.cutoff(ch) // the warden copies what is held below that
+				more, err = filler.Step(ctx, ch, unwanted)
+			})
+		case known && timeline.Mono() >= stepAt:
+			stepAt = max(stepAt, timeline.Mono()-d.lookEvery()) + d.spanTime()
+			d.turn(ctx, d.mending, func(ch *config.Channel) {
+				err = errors.Join(patrol.Step(ctx, ch, min(extent.End, ch.End)), warden.Step(ctx, ch))
+			})
+		default:
+			if pause = d.untilNextLook(); failures > 0 {
+				failures = 0
+				d.noteMending(nil, findings())
+			}
+			continue
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if more {
+			pause = 0
+			continue
+		}
+		d.noteMending(err, findings())
+		if pause = d.untilNextLook(); err != nil {
+			pause, failures = backoff(failures, d.spanTime()), failures+1
+		}
+	}
+}
+
+func (d *duty) noteMending(obstacle error, findings mend.Findings) {
+	for message, err := range map[string]error{
+		"mending is held up and is retried": obstacle, "recordings are missing": findings.Hole, "archives disagree": findings.Disagreement,
+	} {
+		if err != nil {
+			d.complain(message, fmt.Errorf("%s: %w", d.channel.Load().Name, err))
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.obstacle, d.findings = obstacle, findings
+}

@@ -1,0 +1,111 @@
+package mend
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lockstep/internal/archive/expire"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+// newestSpans is more than a packager writes between its archive being wiped and its noticing.
+const newestSpans = 32
+
+// Filler goes over the part of one channel's chain that is marked as having holes, oldest first, and
+// moves the mark up behind it. The mark stops at a hole that holds the archive back, and the Filler goes on.
+type Filler struct {
+	Mender
+	Chain *record.Chain
+
+	begun    bool
+	at       timeline.Slot // how far this pass has come
+	obstacle error         // the first hole of this pass that holds the archive back
+}
+
+// Step fills one window, and reports whether the pass goes on. The last step of a pass returns what
+// still holds the archive back. Slots below unwanted are not copied: retention would delete them.
+func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline.Slot) (more bool, err error) {
+	over, _ := f.Chain.Extent()
+	if f.at < over.Filled {
+		f.at, f.obstacle = over.Filled, nil
+	}
+	if !f.begun {
+		if err := f.checkNewestInits(ctx, ch, over.End); err != nil {
+			return false, err
+		}
+		f.begun = true
+	}
+	if unwanted = min(unwanted, over.End, f.Live.Floor(ch)); f.at < unwanted {
+		if err := expire.Mark(ctx, f.Store, ch, unwanted); err != nil {
+			return false, err
+		}
+		f.at = unwanted
+	}
+	w := f.windowAt(ch, f.at, over.End)
+	var lacking []timeline.Slot
+	for track := indexes; track < len(ch.Tracks) && w.from < w.to; track++ {
+		some, _, err := f.survey(ctx, ch, track, w)
+		if err != nil {
+			return false, err
+		}
+		lacking = append(lacking, some...)
+	}
+	slices.Sort(lacking)
+	wasClear, clearTo := f.obstacle == nil, w.to
+	seen := func(from timeline.Slot, p passage) {
+		if wasClear && p.hole != nil && !p.final && from < clearTo {
+			f.obstacle, clearTo = p.hole, from
+		}
+	}
+	next, err := f.walk(ctx, ch, slices.Compact(lacking), over.End, seen)
+	// The stores will free what is reported, so there a name in a listing is not proof enough.
+	for from := max(w.from, f.Live.Floor(ch)); err == nil && wasClear && from < clearTo; {
+		from, err = f.walk(ctx, ch, []timeline.Slot{from}, over.End, seen)
+	}
+	if err != nil {
+		return false, err
+	}
+	if f.at = min(max(next, w.to, f.at), over.End); f.obstacle == nil {
+		clearTo = f.at
+	}
+	if wasClear {
+		if err := f.Chain.Fill(ctx, ch, over, clearTo); err != nil {
+			return false, err
+		}
+	}
+	if f.at < over.End {
+		return true, nil
+	}
+	obstacle := f.obstacle
+	if f.at, f.obstacle = 0, nil; obstacle != nil {
+		if err := f.Chain.Reread(ctx, ch); err != nil {
+			return false, err
+		}
+	}
+	return false, obstacle
+}
+
+// checkNewestInits covers spans that were written just after a wipe, by a packager that took their init
+// segments to be there. No listing would show that they lack them.
+func (f *Filler) checkNewestInits(ctx context.Context, ch *config.Channel, end timeline.Slot) error {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	newest, err := f.Own.Slots(ctx, object.Indexes(ch), end-1, newestSpans)
+	for _, from := range newest {
+		x, err := f.Own.IndexAt(ctx, ch, from)
+		for track := 0; err == nil && track < x.Tracks(); track++ {
+			if err = f.EnsureInits(ctx, ch, track, x, false); errors.As(err, new(record.Unobtainable)) {
+				err = nil // the patrol keeps trying, and reports it
+			}
+		}
+		if err != nil && !shelf.IsHarm(err) {
+			return err
+		}
+	}
+	return err
+}

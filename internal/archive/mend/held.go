@@ -1,0 +1,110 @@
+package mend
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+// Warden is the Patrol of what holds keep behind the retention. There a missing object counts as expired, and
+// may well be: a hold can come too late. So it wants only the spans of which some region has an index, or
+// this one a track object. It also refills a wiped archive's holds, which the Filler skips.
+type Warden struct {
+	Mender
+
+	at    timeline.Slot // where the next window starts
+	hole  error         // the first of this lap
+	known error         // the first of the last lap
+}
+
+// Hole returns what is known to be missing for good, or nil.
+func (w *Warden) Hole() error { return w.known }
+
+// Step checks one window of the channel's holds. It costs nothing if there are none.
+func (w *Warden) Step(ctx context.Context, ch *config.Channel) error {
+	held := object.HeldBy(ch, w.Span, ch.Holds)
+	if len(held) == 0 {
+		w.known = nil
+		return nil
+	}
+	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	oldest, err := w.Own.Oldest(reading, ch)
+	if err != nil {
+		return err
+	}
+	if ahead := held.Within(w.at, oldest); w.at < oldest && len(ahead) > 0 {
+		next := w.windowAt(ch, max(w.at, ahead[0].From), min(ahead[0].To, oldest))
+		if err := w.check(ctx, ch, next); err != nil {
+			return err
+		}
+		w.at = next.to
+	}
+	if w.at >= oldest || len(held.Within(w.at, oldest)) == 0 {
+		w.at, w.known, w.hole = 0, w.hole, nil
+	}
+	return nil
+}
+
+func (w *Warden) check(ctx context.Context, ch *config.Channel, over window) error {
+	wanted, _ := w.Others().After(w.Own).IndexesIn(ctx, ch, over.from, over.to) // a silent region is asked again next lap
+	var lacking []timeline.Slot
+	for track := indexes; track < len(ch.Tracks); track++ {
+		some, keys, err := w.survey(ctx, ch, track, over)
+		if err != nil {
+			return err
+		}
+		lacking = append(lacking, some...)
+		for from := over.from; track != indexes && from < over.to; from = object.SpanEnd(ch, w.Span, from, 1) {
+			if _, listed := objectAt(keys, ch, track, from); listed {
+				wanted = append(wanted, from)
+			}
+		}
+	}
+	slices.Sort(wanted)
+	for _, from := range slices.Compact(wanted) {
+		if from < over.from || slices.Contains(lacking, from) {
+			if err := w.restore(ctx, ch, from, over); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// restore makes the index at from whole, with all that it refers to, if it reaches into the window.
+func (w *Warden) restore(ctx context.Context, ch *config.Channel, from timeline.Slot, over window) error {
+	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	note := func(cause error) error {
+		if w.hole == nil {
+			w.hole = slotsError(from, object.SpanEnd(ch, w.Span, from, 1), cause)
+		}
+		return nil
+	}
+	x, err := w.Own.IndexAt(reading, ch, from)
+	lacksIndex := shelf.IsHarm(err)
+	if lacksIndex {
+		if x, err = w.FindIndex(ctx, ch, from); err != nil && from < over.from {
+			return nil
+		} else if err != nil {
+			return note(errors.Join(errors.New("they are held, and have no index"), err))
+		}
+	}
+	if err != nil || x.To <= over.from {
+		return err
+	}
+	if err = w.Objects(ctx, ch, x, true, note); err == nil && lacksIndex {
+		if err = blob.Write(ctx, w.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode()); err == nil {
+			w.Mended.Indexes.Add(1)
+		}
+	}
+	return err
+}

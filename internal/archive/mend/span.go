@@ -1,0 +1,125 @@
+// Package mend keeps a region's archive whole. It fills the holes that recording has left, and keeps
+// checking the rest against the outcomes and the other regions. A hole that cannot be filled is
+// reported and tried again later, and never stops what lies behind it.
+package mend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// Stats counts what mending has done.
+type Stats struct{ Indexes, Objects atomic.Uint64 }
+
+// Mender mends single spans. It is safe for concurrent use.
+type Mender struct {
+	*record.Writer
+	Mended *Stats
+}
+
+// passage is what became of the slots from one that was looked at up to next.
+type passage struct {
+	next    timeline.Slot
+	expired bool
+	gaps    bool  // they have no track objects
+	hole    error // why some of them are still not here
+	final   bool  // the hole need not keep the archive from counting as a copy
+}
+
+// span makes whole the index over a slot, and all that it refers to. An error is the archive's own.
+func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot) (passage, error) {
+	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	x, err := m.Own.IndexFrom(reading, ch, slot)
+	lacksIndex := shelf.IsHarm(err)
+	switch {
+	case errors.Is(err, shelf.ErrExpired):
+		oldest, err := m.Own.Oldest(reading, ch)
+		return passage{next: oldest, expired: true}, err
+	case lacksIndex:
+		if x, err = m.FindIndex(ctx, ch, slot); err != nil {
+			return m.void(ctx, ch, slot, err)
+		}
+	case err != nil:
+		return passage{}, err
+	}
+
+	// What the stores have freed is no safer for their keeping more, so only a hole above their floor,
+	// or one that a silent region might fill, holds the archive back.
+	p := passage{next: x.To, gaps: x.Blank(), final: x.To <= m.Live.Floor(ch)}
+	err = m.Objects(ctx, ch, x, true, func(cause error) error {
+		p.hole, p.final = cause, p.final && shelf.Lacking(cause)
+		return nil
+	})
+	if err == nil && lacksIndex {
+		if err = blob.Write(ctx, m.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode()); err == nil {
+			m.Mended.Indexes.Add(1)
+		}
+	}
+	return p, err
+}
+
+// Harm is an object that a viewer's read found missing or damaged in this region.
+type Harm struct {
+	Channel *config.Channel
+	Slot    timeline.Slot     // the first of its span
+	Track   int               // -1 for an index
+	Init    *outcome.InitName // in place of Slot and Track
+}
+
+// Heal mends one Harm, unless it lies beyond the newest index: that is only yet to be recorded.
+func (m Mender) Heal(ctx context.Context, h Harm) error {
+	ch := h.Channel
+	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	newest, found, err := m.Own.Last(reading, object.Indexes(ch), object.MaxSlot)
+	switch {
+	case !found || h.Slot > newest:
+		return err
+	case h.Init != nil:
+		return m.init(ctx, ch, *h.Init)
+	}
+	if h.Track >= 0 {
+		if x, err := m.Own.IndexFrom(reading, ch, h.Slot); err == nil && !x.Blank() && h.Track < x.Tracks() {
+			return m.rewrite(ctx, ch, x, h.Track)
+		}
+	}
+	p, err := m.span(ctx, ch, h.Slot)
+	return errors.Join(err, p.hole)
+}
+
+// rewrite replaces a track object, taking each segment from wherever it is whole, the damaged object
+// included. If one is whole nowhere, the object stays as it was.
+func (m Mender) rewrite(ctx context.Context, ch *config.Channel, x *object.Index, track int) error {
+	all := m.Others().After(m.Own)
+	err := record.WriteTrack(ctx, m.Store.Replace, object.TrackKey(ch, track, x.From, x.To), x.Track(track),
+		record.Withholding(m.Takedowns, ch, func(ctx context.Context, seg object.Segment) ([]byte, error) {
+			return all.Segment(ctx, ch, x, track, seg)
+		}))
+	if err == nil {
+		m.Mended.Objects.Add(1)
+	}
+	return err
+}
+
+func (m Mender) init(ctx context.Context, ch *config.Channel, name outcome.InitName) error {
+	wrote, err := m.CheckInit(ctx, ch, name.Track, name.Digest)
+	if wrote {
+		m.Mended.Objects.Add(1)
+	}
+	return err
+}
+
+func slotsError(from, to timeline.Slot, cause error) error {
+	return fmt.Errorf("slots %d to %d: %w", from, to, cause)
+}

@@ -1,0 +1,174 @@
+// Package playback reads history for viewers, from this region's archive or whichever other delivers.
+package playback
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/archive/mend"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// ErrGap is the answer for a slot that has no segment.
+var ErrGap = errors.New("the slot is a gap")
+
+const (
+	// MaxRows bounds what one call of Rows holds in memory. A run of gaps is one row.
+	MaxRows = 1 << 20
+
+	cachedSlots = 150_000          // about 75 MB with six tracks
+	cachedFor   = 10 * time.Minute // so that what retention deletes is not listed for ever
+	readAhead   = 64               // indexes
+)
+
+type cacheKey struct {
+	channel string
+	span    timeline.Slot // first slot of a span that the index covers
+}
+
+type cachedIndex struct {
+	*object.Index
+	until time.Duration
+}
+
+// Reader is safe for concurrent use.
+type Reader struct {
+	Stats struct{ Remote, Damaged atomic.Uint64 } // reads
+
+	own     *shelf.Shelf
+	others  func() shelf.Set
+	harmed  func(mend.Harm)
+	span    int64
+	indexes *lru.Cache[cacheKey, cachedIndex]
+}
+
+// NewReader returns a Reader that tells harmed of what another region delivered and its own lacks.
+func NewReader(own *shelf.Shelf, others func() shelf.Set, span int64, harmed func(mend.Harm)) *Reader {
+	indexes, _ := lru.New[cacheKey, cachedIndex](int(max(cachedSlots/span, 2*readAhead))) // fails only for a size below 1
+	return &Reader{own: own, others: others, harmed: harmed, span: span, indexes: indexes}
+}
+
+// Forget drops what has been read so far.
+func (r *Reader) Forget() { r.indexes.Purge() }
+
+// Rows returns the outcomes of exactly the slots [from, to), with neighbouring gaps merged.
+func (r *Reader) Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
+	rows := make([]outcome.Row, 0, max(0, min(to-from, readAhead*r.span)))
+	for next, ahead := from, from; next < to; {
+		x, err := r.index(ctx, ch, next)
+		if err != nil {
+			return nil, err
+		}
+		if rows = object.Append(rows, x.Rows, next, to); len(rows) > MaxRows {
+			return nil, fmt.Errorf("slots %d to %d are more than %d rows", from, to, MaxRows)
+		}
+		if next = x.To; next >= ahead && !x.Blank() {
+			ahead = min(to, next+readAhead*x.Span)
+			r.prefetch(ctx, ch, next, ahead, x.Span)
+		}
+	}
+	for i, row := range rows {
+		rows[i] = row.Padded(len(ch.Tracks))
+	}
+	return rows, nil
+}
+
+// prefetch caches the indexes of the spans in [from, to) at once, to hide the round trips.
+func (r *Reader) prefetch(ctx context.Context, ch *config.Channel, from, to timeline.Slot, span int64) {
+	var reads errgroup.Group
+	for slot := from; slot < to; slot += span {
+		if r.cached(ch, slot) == nil {
+			reads.Go(func() error {
+				_, err := r.index(ctx, ch, slot)
+				return err
+			})
+		}
+	}
+	_ = reads.Wait() // Rows meets the error again, in order
+}
+
+// Segment returns a slot's bytes, checked against their checksum.
+func (r *Reader) Segment(ctx context.Context, ch *config.Channel, track int, slot timeline.Slot) ([]byte, error) {
+	x, err := r.index(ctx, ch, slot)
+	if err != nil {
+		return nil, err
+	}
+	if track >= x.Tracks() {
+		return nil, ErrGap
+	}
+	seg, ok := x.Track(track).Find(slot)
+	if !ok {
+		return nil, ErrGap
+	}
+	return readAnywhere(ctx, r, mend.Harm{Channel: ch, Slot: x.From, Track: track}, func(ctx context.Context, s *shelf.Shelf) ([]byte, error) {
+		return s.Segment(ctx, ch, x, track, seg)
+	})
+}
+
+// Init returns an init segment, checked against its digest.
+func (r *Reader) Init(ctx context.Context, ch *config.Channel, name outcome.InitName) ([]byte, error) {
+	return readAnywhere(ctx, r, mend.Harm{Channel: ch, Init: &name}, func(ctx context.Context, s *shelf.Shelf) ([]byte, error) {
+		return s.Init(ctx, ch, name.Track, name.Digest)
+	})
+}
+
+func (r *Reader) keyOf(ch *config.Channel, slot timeline.Slot) cacheKey {
+	return cacheKey{ch.Name, object.SpanStart(ch, r.span, slot)}
+}
+
+func (r *Reader) cached(ch *config.Channel, slot timeline.Slot) *object.Index {
+	if c, ok := r.indexes.Get(r.keyOf(ch, slot)); ok && c.From <= slot && slot < c.To && timeline.Mono() < c.until {
+		return c.Index
+	}
+	return nil
+}
+
+// index returns the index that covers a slot.
+func (r *Reader) index(ctx context.Context, ch *config.Channel, slot timeline.Slot) (*object.Index, error) {
+	if slot < ch.First || slot >= object.MaxSlot {
+		return nil, shelf.ErrNotArchived
+	}
+	if x := r.cached(ch, slot); x != nil {
+		return x, nil
+	}
+	key := r.keyOf(ch, slot)
+	x, err := readAnywhere(ctx, r, mend.Harm{Channel: ch, Slot: key.span, Track: -1}, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
+		return s.IndexOver(ctx, ch, slot, key.span)
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.indexes.Add(key, cachedIndex{x, timeline.Mono() + cachedFor})
+	return x, nil
+}
+
+// readAnywhere reads an object from this region or else another, and notes what it meets.
+func readAnywhere[T any](ctx context.Context, r *Reader, what mend.Harm, read func(context.Context, *shelf.Shelf) (T, error)) (T, error) {
+	var harmed atomic.Bool
+	answer, err := shelf.First(ctx, r.others().After(r.own), func(ctx context.Context, s *shelf.Shelf) (T, error) {
+		answer, err := read(ctx, s)
+		switch {
+		case s == r.own && shelf.IsHarm(err):
+			if harmed.Store(true); errors.Is(err, object.ErrDamaged) {
+				r.Stats.Damaged.Add(1)
+			}
+		case s != r.own && err == nil:
+			r.Stats.Remote.Add(1)
+		}
+		return answer, err
+	})
+	if harmed.Load() && (err == nil || errors.Is(err, shelf.ErrNoWholeCopy)) {
+		r.harmed(what)
+	}
+	return answer, err
+}

@@ -1,0 +1,57 @@
+package record
+
+import (
+	"context"
+	"fmt"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+// FindIndex returns an index over a slot for which this archive has none: another region's, or one
+// made from the track objects or from the outcomes. Its error is that of the other regions.
+func (w *Writer) FindIndex(ctx context.Context, ch *config.Channel, slot timeline.Slot) (*object.Index, error) {
+	x, elsewhere := w.borrow(ctx, ch, slot, slot)
+	if elsewhere == nil {
+		return x, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, StallTimeout)
+	defer cancel()
+	if x, err := w.Own.Rebuild(ctx, ch, w.Span, slot); err == nil {
+		return x, nil
+	}
+	// Without the index before it, a run of gaps might be cut otherwise than in a region that is silent.
+	var last *object.Index
+	cutIsKnown := slot == ch.First || shelf.Lacking(elsewhere)
+	if slot > ch.First {
+		before, err := w.Own.IndexOver(ctx, ch, slot-1, object.SpanStart(ch, w.Span, slot-1))
+		if err == nil {
+			last, cutIsKnown = before, true
+		}
+	}
+	x, _ = plan(ch, w.Span, slot, last, w.Live.Rows) // outcomes that make no index are no help
+	if x == nil || x.Blank() && !cutIsKnown {
+		return nil, elsewhere
+	}
+	return x, nil
+}
+
+// borrow returns another region's index over a slot, less any gaps before from.
+func (w *Writer) borrow(ctx context.Context, ch *config.Channel, from, slot timeline.Slot) (*object.Index, error) {
+	return shelf.First(ctx, w.Others(), func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
+		x, err := s.IndexOver(ctx, ch, slot, object.SpanStart(ch, w.Span, slot))
+		if err != nil {
+			return nil, err
+		}
+		return x.Rest(from), w.checkSpan(ch, x)
+	})
+}
+
+func (w *Writer) checkSpan(ch *config.Channel, x *object.Index) error {
+	if x.Span != ch.Slots(w.Span) {
+		return fmt.Errorf("%w: it was written in spans of %d slots, not %d; set the span back", shelf.ErrForeign, x.Span, ch.Slots(w.Span))
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package record
+
+import (
+	"context"
+	"fmt"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+)
+
+// EnsureInits archives the init segments that a track of a span needs. Without lookAgain it trusts
+// that those which this Writer has seen are still there.
+// If a track's first is lost with the rest of its early history, media that names another goes on.
+func (w *Writer) EnsureInits(ctx context.Context, ch *config.Channel, track int, x *object.Index, lookAgain bool) error {
+	t := x.Track(track)
+	for _, digest := range t.Inits() {
+		if _, known := w.inits.Load(object.InitKey(ch, track, digest)); known && !lookAgain {
+			continue
+		}
+		_, err := w.CheckInit(ctx, ch, track, digest)
+		if lostEarly := !t.Names(digest) && shelf.Lacking(err) && w.Live.Floor(ch) > ch.First; err != nil && !lostEarly {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckInit reads an init segment, and writes it if it is missing or damaged. One that is whole is
+// never replaced, so a track's first stays its first whatever the stores say after a recovery.
+func (w *Writer) CheckInit(ctx context.Context, ch *config.Channel, track int, digest outcome.Digest) (wrote bool, err error) {
+	reading, cancel := context.WithTimeout(ctx, StallTimeout)
+	defer cancel()
+	key := object.InitKey(ch, track, digest)
+	_, err = w.Own.Init(reading, ch, track, digest)
+	if wrote = shelf.IsHarm(err); wrote {
+		var init []byte
+		if init, err = w.findInit(ctx, ch, track, digest); err != nil {
+			return false, Unobtainable{fmt.Errorf("%s: %w", key, err)}
+		}
+		err = WriteInit(ctx, w.Store, ch, track, digest, init)
+	} else if err == nil {
+		err = w.Store.Settle(reading, key)
+	}
+	if err != nil {
+		return false, err
+	}
+	w.inits.Store(key, nil)
+	return wrote, nil
+}
+
+// findInit asks the stores first, except for the first init segment of a channel that has history
+// in the archives: those have the older word on it.
+func (w *Writer) findInit(ctx context.Context, ch *config.Channel, track int, digest outcome.Digest) ([]byte, error) {
+	live := w.Live.Init(ch, outcome.InitName{Track: track, Digest: digest})
+	if hasHistory := digest.IsZero() && w.Live.Floor(ch) > ch.First; live != nil && !hasHistory {
+		return live, nil
+	}
+	init, err := w.Others().Init(ctx, ch, track, digest)
+	if err != nil && live != nil {
+		return live, nil
+	}
+	return init, err
+}
+
+// WriteInit stores an init segment over whatever has its name.
+func WriteInit(ctx context.Context, store blob.Store, ch *config.Channel, track int, digest outcome.Digest, init []byte) error {
+	if digest.IsZero() {
+		checksum := []byte(outcome.ChecksumOf(init).String() + "\n")
+		if err := blob.Write(ctx, store.Replace, object.InitChecksumKey(ch, track), checksum); err != nil {
+			return err
+		}
+	}
+	return blob.Write(ctx, store.Replace, object.InitKey(ch, track, digest), init)
+}

@@ -1,0 +1,235 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	// Recording goes on without an object after this many tries, once as many later spans are decided.
+	triesBeforeHole = 2
+
+	// minPatience is added to two spans to give how long the stores may be silent before other regions are asked.
+	minPatience = 3 * time.Second
+)
+
+// Recorder extends one channel's chain as its slots are decided. It keeps to the present: what the
+// stores have freed, or nobody delivers, it leaves to a mender. One goroutine takes its turns.
+type Recorder struct {
+	Chain
+	wait time.Duration // from a span being settled to writing it
+
+	head       *object.Index // the newest index; nil if there is none
+	current    bool          // nobody else is known to have written since head was read
+	readySince time.Duration // when the next index was first seen to be settled; 0 if it is not
+	askedAt    time.Duration // when other regions last had nothing to add
+	hurrying   bool          // it wrote head itself and has not been idle since
+	ended      bool          // the archive has the channel's end
+	tries      int           // that have failed, on the next index
+	paced      float64       // its part of the load that sets the pace
+}
+
+// NewRecorder returns a Recorder that writes each span a while after it is settled.
+func (w *Writer) NewRecorder(wait time.Duration) *Recorder {
+	return &Recorder{Chain: Chain{writer: w}, wait: wait}
+}
+
+// Close gives up the Recorder's part of the pace.
+func (r *Recorder) Close() { r.writer.Pace.claim(&r.paced, 0) }
+
+// Head returns the newest index, or nil if there is none.
+func (r *Recorder) Head() *object.Index { return r.head }
+
+// Due returns when, by timeline.Mono, the next span is to be written; 0 if none is settled.
+func (r *Recorder) Due() time.Duration {
+	if r.readySince == 0 {
+		return 0
+	}
+	return r.readySince + r.wait
+}
+
+// Turn does the next piece of work, and reports whether more may be waiting.
+func (r *Recorder) Turn(ctx context.Context, ch *config.Channel) (more bool, err error) {
+	r.writer.Pace.claim(&r.paced, float64(len(ch.Tracks))/ch.Duration().Seconds())
+	if !r.current {
+		if err := r.resume(ctx, ch); err != nil {
+			return false, err
+		}
+	}
+	if more, err = r.step(ctx, ch); err != nil {
+		r.current = false // the other home may get further meanwhile
+		r.tries++
+	}
+	r.hurrying = r.hurrying && more
+	return more, err
+}
+
+func (r *Recorder) step(ctx context.Context, ch *config.Channel) (more bool, err error) {
+	w, from := r.writer, r.known.Load().End
+	if from >= ch.End {
+		return false, r.noteEnd(ctx, ch)
+	}
+	if floor := min(w.Live.Floor(ch), ch.End); from < floor {
+		return true, r.leap(ctx, ch, from, floor)
+	}
+	x, err := plan(ch, w.Span, from, r.head, w.Live.Rows)
+	switch {
+	case err != nil:
+		return false, err
+	case x == nil:
+		r.readySince = 0
+		return r.followOthers(ctx, ch, from)
+	case !r.hasWaited(ch, x):
+		return false, nil
+	}
+	later := min(x.To+ch.Slots(triesBeforeHole*w.Span), ch.End) - 1
+	_, leftBehind := w.Live.Rows(ch, later, later+1)
+	return true, r.write(ctx, ch, x, leftBehind)
+}
+
+// noteEnd archives where the channel ended, which its last index does not show.
+func (r *Recorder) noteEnd(ctx context.Context, ch *config.Channel) (err error) {
+	if !r.ended {
+		_, err = r.writer.ensureSmall(ctx, object.EndKey(ch), fmt.Appendln(nil, ch.End))
+		r.ended = err == nil
+	}
+	return err
+}
+
+// hasWaited reports whether it is time to write x. Nobody waits with a backlog.
+func (r *Recorder) hasWaited(ch *config.Channel, x *object.Index) bool {
+	now := timeline.Mono()
+	if r.readySince == 0 {
+		r.readySince = now
+	}
+	if r.hurrying || now >= r.Due() {
+		return true
+	}
+	later := x.To + ch.Segment.Into(r.wait) + 1
+	_, overdue := r.writer.Live.Rows(ch, later, later+1)
+	return overdue
+}
+
+// leap takes the chain to the stores' floor. Where a run of gaps is cut depends on the index before it,
+// so it copies the one that ends there. While a region that may have it is silent, it leaps to the next
+// media instead, and leaves the gaps to the mender too.
+func (r *Recorder) leap(ctx context.Context, ch *config.Channel, from, floor timeline.Slot) error {
+	w := r.writer
+	x, lacking := w.borrow(ctx, ch, from, floor-1)
+	if lacking == nil && x.From == from {
+		return r.write(ctx, ch, x, true)
+	}
+	if err := r.skip(ctx, ch, from); err != nil {
+		return err
+	}
+	if lacking == nil && x.From > from {
+		return r.write(ctx, ch, x, true)
+	}
+	if silent := lacking != nil && !shelf.Lacking(lacking); silent {
+		var found bool
+		if floor, found = nextMedia(ch, w.Span, floor, w.Live.Rows); !found {
+			return fmt.Errorf("the stores have freed slot %d: %w", from, lacking)
+		}
+	}
+	r.extend(floor)
+	return nil
+}
+
+// followOthers records from another region while the stores say nothing of slots that are long over.
+func (r *Recorder) followOthers(ctx context.Context, ch *config.Channel, from timeline.Slot) (more bool, err error) {
+	w := r.writer
+	patience := r.wait + ch.Segment.Times(ch.Slots(2*w.Span)) + minPatience
+	over := min(ch.SlotAt(time.Now().Add(-patience)), ch.End)
+	if over < object.SpanEnd(ch, w.Span, from, 1) || r.askedAt != 0 && timeline.Mono()-r.askedAt < patience {
+		return false, nil
+	}
+	if _, known := w.Live.Rows(ch, from, over); known {
+		return false, nil // a run of gaps that has not ended
+	}
+	x, _ := w.borrow(ctx, ch, from, from) // the stores may still come back
+	if x == nil || x.From != from {
+		r.askedAt = timeline.Mono()
+		return false, nil
+	}
+	return true, r.write(ctx, ch, x, true)
+}
+
+// write archives the slots of x, the index last. With mayPass, an object that has stayed
+// Unobtainable becomes a hole.
+func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Index, mayPass bool) error {
+	w := r.writer
+	pass := func(cause error) error {
+		if !mayPass || r.tries < triesBeforeHole {
+			return cause
+		}
+		return r.skip(ctx, ch, x.From)
+	}
+	if err := w.Objects(ctx, ch, x, r.tries > 0, pass); err != nil {
+		return err
+	}
+	wrote, err := w.ensureSmall(ctx, object.Indexes(ch).Key(x.From), x.Encode())
+	if err != nil {
+		return err
+	}
+	r.head, r.readySince, r.tries, r.hurrying, r.current = x, 0, 0, wrote, wrote
+	if wrote {
+		r.extend(x.To)
+	}
+	return nil
+}
+
+// resume reads the end of the chain, at the same cost however old the channel is.
+func (r *Recorder) resume(ctx context.Context, ch *config.Channel) error {
+	ctx, cancel := context.WithTimeout(ctx, StallTimeout)
+	defer cancel()
+	w, end := r.writer, ch.First
+	from, found, err := w.Own.Last(ctx, object.Indexes(ch), object.MaxSlot)
+	if err != nil {
+		return err
+	}
+	var head *object.Index
+	if found {
+		if head, err = w.Own.IndexAt(ctx, ch, from); errors.Is(err, object.ErrDamaged) {
+			head, err = r.restore(ctx, ch, from)
+		}
+		if err != nil {
+			return err
+		}
+		if end = object.SpanEnd(ch, w.Span, from, 1); head != nil {
+			end, err = head.To, w.checkSpan(ch, head)
+		}
+		if err = errors.Join(err, w.Store.Settle(ctx, object.Indexes(ch).Key(from))); err != nil {
+			return err
+		}
+	}
+	before, _ := r.Extent()
+	if err := r.load(ctx, ch, end); err != nil {
+		return err
+	}
+	if end > before.End {
+		r.readySince, r.tries = 0, 0
+	}
+	r.head, r.current = head, true
+	return nil
+}
+
+// restore replaces a damaged newest index. If none is to be had, its span becomes a hole.
+func (r *Recorder) restore(ctx context.Context, ch *config.Channel, from timeline.Slot) (*object.Index, error) {
+	w := r.writer
+	if x, err := w.FindIndex(ctx, ch, from); err == nil && x.From == from {
+		return x, blob.Write(ctx, w.Store.Replace, object.Indexes(ch).Key(from), x.Encode())
+	}
+	filled, err := w.Claim.Filled(ctx, w.Store, ch)
+	if err != nil {
+		return nil, err
+	}
+	return nil, w.Claim.SetFilled(ctx, w.Store, ch, min(filled, from))
+}

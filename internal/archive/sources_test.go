@@ -1,0 +1,44 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+)
+
+func TestAReadIsServedFromElsewhereWithinTwoSeconds(t *testing.T) {
+	for _, delay := range []time.Duration{900 * time.Millisecond, 3 * time.Second, 30 * time.Minute} {
+		inWorld(t, func(w *world) {
+			w.endAfter(12)
+			w.region("b").Packagers = nil
+			for i := range 8 {
+				name := fmt.Sprint("b", i)
+				w.region("b").Packagers = append(w.region("b").Packagers, config.Packager{Name: name, Address: name})
+			}
+			for _, p := range w.region("b").Packagers {
+				w.start(p.Name)
+			}
+			reader := w.start("c1", "c2", "a1")
+			w.run(16 * spanTime)
+			for _, p := range w.region("b").Packagers {
+				w.packagers[p.Name].silent.Store(true)
+			}
+			w.inject(func(region, _, _ string) error {
+				if region == "a" {
+					time.Sleep(delay) // as a hard mount does, whatever the deadline
+				}
+				return nil
+			})
+			for n := w.ch.First; n < w.ch.End; n += 3 {
+				w.run(time.Duration(n%4) * 3 * time.Second) // so that some reads come after suspicion has worn off
+				began := time.Now()
+				b, err := reader.Segment(w.t.Context(), w.ch, 0, n)
+				if took := time.Since(began); took > 2*time.Second || !w.gap(0, n) && (err != nil || string(b) != string(segmentBytes(0, n))) {
+					w.t.Fatalf("with a delay of %s, slot %d took %s: %v", delay, n, took, err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,232 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/mend"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	tickEvery  = 500 * time.Millisecond
+	sweepEvery = 5 * time.Minute
+
+	// spansPerCheck is how many spans a packager records for each reading of the claim, at most.
+	spansPerCheck = 4
+)
+
+var errMoved = errors.New("the cluster file has moved the archive, or renamed its region")
+
+// stint is the time for which a packager has found one claim in one place. All that it knows about
+// the archive's contents lives and dies with it.
+type stint struct {
+	*Archive
+	region config.Region // as it was at the start
+	writer *record.Writer
+	mender mend.Mender
+
+	retention   atomic.Pointer[recorded] // nil until it has been read
+	duties      atomic.Pointer[map[string]*duty]
+	described   *config.Cluster // the cluster file of which the archive has a copy
+	retentionOf uint64          // the number of the cluster file at which retention was last read
+
+	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes
+	troubledAt   atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow
+}
+
+func (a *Archive) newStint(region config.Region, store blob.Store, c claim.Claim) *stint {
+	t := &stint{Archive: a, region: region, writer: &record.Writer{
+		Store: store, Own: &shelf.Shelf{Reader: store, Region: thisRegion}, Claim: c, Others: a.otherRegions,
+		Span: a.span, Live: a.live, Pace: a.pace, Stats: &a.counts.written, Takedowns: a.config.Takedowns,
+	}}
+	t.mender = mend.Mender{Writer: t.writer, Mended: &a.counts.mended}
+	t.duties.Store(&map[string]*duty{})
+	return t
+}
+
+// isAt reports whether a region's archive is in the stint's place.
+func (t *stint) isAt(region config.Region) bool {
+	return t.region.Archive.Dir == region.Archive.Dir && reflect.DeepEqual(t.region.Archive.S3, region.Archive.S3)
+}
+
+// hasMoved reports whether a cluster file puts the archive elsewhere, or names its region otherwise.
+func (t *stint) hasMoved(cluster *config.Cluster) bool {
+	region, _ := regionOf(cluster, t.packager)
+	return region.Name != t.region.Name || !t.isAt(region)
+}
+
+// run returns why the stint has ended, once all its work has stopped.
+func (t *stint) run(ctx context.Context) error {
+	ctx, end := context.WithCancelCause(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { end(t.vouch(ctx)) })
+	running.Go(func() { t.heal(ctx) })
+	running.Go(func() { t.sweep(ctx) })
+	running.Go(func() { t.erase(ctx) })
+	end(t.assign(ctx, &running))
+	running.Wait()
+	for _, d := range *t.duties.Load() {
+		t.live.Archived(d.channel.Load(), 0, 0)
+	}
+	return context.Cause(ctx)
+}
+
+// vouch tells the stores how far each channel is archived. It notes that first, and then reads the
+// claim: if that is still the same, so is the place that the writes went to. It returns when it is not.
+func (t *stint) vouch(ctx context.Context) error {
+	var (
+		checkedAt time.Duration
+		checked   *config.Cluster
+		told      = map[*duty]bool{}
+	)
+	for sleep(ctx, tickEvery) {
+		cluster, held, untold := t.config.Current(), map[*duty]timeline.Slot{}, false
+		for _, d := range *t.duties.Load() {
+			if extent, ok := d.recorder.Extent(); ok {
+				held[d], untold = extent.Held(), untold || !told[d]
+			}
+		}
+		if cluster == checked && !untold && timeline.Mono()-checkedAt < t.checkEvery(cluster, len(held)) {
+			continue
+		}
+		checkedAt, checked = timeline.Mono(), cluster
+		lost, err := t.checkClaim(ctx, cluster)
+		if lost != nil || ctx.Err() != nil {
+			return lost
+		}
+		t.noteTrouble(err)
+		id := uint64(t.writer.Claim.ID)
+		if err != nil {
+			id = 0
+		}
+		for d := range told {
+			if _, still := held[d]; !still {
+				t.live.Archived(d.channel.Load(), 0, 0)
+			}
+		}
+		clear(told)
+		for d, below := range held {
+			t.live.Archived(d.channel.Load(), id, below)
+			told[d] = true
+		}
+		if err == nil {
+			t.keepNotes(ctx, cluster)
+		}
+	}
+	return nil
+}
+
+// checkEvery spreads the cost of reading the claim over the channels that wait for it.
+func (t *stint) checkEvery(cluster *config.Cluster, channels int) time.Duration {
+	span := t.shortestSpan(cluster)
+	return min(span, max(spansPerCheck*span/time.Duration(max(channels, 1)), 2*tickEvery))
+}
+
+func (a *Archive) shortestSpan(cluster *config.Cluster) time.Duration {
+	span := time.Minute
+	for _, ch := range cluster.ShareOf(a.packager).Channels {
+		span = min(span, ch.Segment.Times(ch.Slots(a.span)))
+	}
+	return span
+}
+
+// checkClaim returns lost if the place no longer has the stint's claim, and err if that is not known.
+func (t *stint) checkClaim(ctx context.Context, cluster *config.Cluster) (lost, err error) {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	if t.hasMoved(cluster) {
+		return errMoved, nil
+	}
+	owner := claim.Owner{Cluster: t.writer.Claim.Cluster, Region: t.region.Name}
+	found, err := claim.Read(ctx, t.writer.Store)
+	switch {
+	case shelf.IsHarm(err):
+		return fmt.Errorf("its claim has gone, as when a disk is wiped or unmounted: %w", err), nil
+	case err != nil:
+		return nil, err
+	case found.ID != t.writer.Claim.ID:
+		return fmt.Errorf("archive %s has taken its place", found.ID), nil
+	}
+	if lost = found.Check(owner, cluster); lost == nil && found.Owner != owner && t.confirmed() {
+		found.Owner = owner // the region has a new name
+		err = found.Impose(ctx, t.writer.Store)
+	}
+	return lost, err
+}
+
+// keepNotes brings up to date what the archive records of the cluster file. One packager of the
+// region keeps a copy of all of it, from which a cluster can be rebuilt.
+func (t *stint) keepNotes(ctx context.Context, cluster *config.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	region, _ := regionOf(cluster, t.packager)
+	if err := t.keepRetention(ctx); err != nil {
+		t.complain("its retention cannot be recorded", err)
+	}
+	if t.described == cluster || !t.confirmed() || describer(region) != t.packager {
+		return
+	}
+	if err := blob.Write(ctx, t.writer.Store.Replace, claim.ClusterFileKey, config.Marshal(cluster)); err != nil {
+		t.complain("the cluster file cannot be copied to it", err)
+	} else {
+		t.described = cluster
+	}
+}
+
+// heal mends, one at a time, what viewers' reads have found.
+func (t *stint) heal(ctx context.Context) {
+	var last mend.Harm
+	for {
+		select {
+		case harm := <-t.harms:
+			if harm == last && len(t.harms) > 0 {
+				continue // viewers of one span report it many times
+			}
+			last, harm.Channel = harm, t.asDecided(harm.Channel)
+			if err := t.mender.Heal(ctx, harm); err != nil && ctx.Err() == nil {
+				t.complain("an object is missing or damaged, and cannot be mended", fmt.Errorf("%s: %w", harm.Channel.Name, err))
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *stint) sweep(ctx context.Context) {
+	for again := true; again; again = sleep(ctx, sweepEvery) {
+		sweeping, cancel := context.WithTimeout(ctx, record.StallTimeout)
+		err := t.writer.Store.Sweep(sweeping)
+		cancel()
+		region, _ := regionOf(t.config.Current(), t.packager)
+		keepsVersions := errors.Is(err, blob.ErrKeepsVersions)
+		t.freesNothing.Store(keepsVersions && region.Archive.Retention != 0)
+		if t.freesNothing.Load() || err != nil && !keepsVersions && ctx.Err() == nil {
+			t.complain("space is not being freed", err)
+		}
+	}
+}
+
+// asDecided returns a channel with the end that was decided, whatever this node's file says.
+func (a *Archive) asDecided(ch *config.Channel) *config.Channel { return ch.EndingAt(a.live.End(ch)) }
+
+// sleep reports whether it slept for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,73 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	eraseEvery = time.Second
+	// settleTime is how long after a takedown a write that began before it may still land: see record.Withholding.
+	// Twice the bound allows for the region's other packagers, which may have heard later.
+	settleTime = 2 * record.StallTimeout
+)
+
+// erasure is how far this stint has come with one takedown.
+type erasure struct {
+	began, next time.Duration // by timeline.Mono
+	done        bool
+}
+
+// erase carries out the takedowns of the channels that this packager records. Each is marked, erased at once, and
+// gone over again after settleTime. Only a pass that then finds nothing is noted in the archive as the last.
+func (t *stint) erase(ctx context.Context) {
+	erasures := map[config.Takedown]*erasure{}
+	for sleep(ctx, eraseEvery) {
+		for _, takedown := range t.config.Takedowns() {
+			d, e := (*t.duties.Load())[takedown.Channel], erasures[takedown]
+			if d == nil || e != nil && (e.done || timeline.Mono() < e.next) {
+				continue
+			}
+			if e == nil {
+				e = &erasure{began: timeline.Mono()}
+				erasures[takedown] = e
+			}
+			var err error
+			d.turn(ctx, t.mending, func(ch *config.Channel) { err = t.erasePass(ctx, ch, takedown, e) })
+			if err != nil && ctx.Err() == nil {
+				e.next = timeline.Mono() + maxBackoff
+				t.counts.failedDeletes.Add(1)
+				t.complain("deleting failed and is retried", fmt.Errorf("a takedown of %s: %w", takedown.Channel, err))
+			}
+		}
+	}
+}
+
+func (t *stint) erasePass(ctx context.Context, ch *config.Channel, takedown config.Takedown, e *erasure) (err error) {
+	c, store := t.writer.Claim, t.writer.Store
+	noting, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	if err := claim.MarkTakedown(noting, store, takedown); err != nil {
+		return err
+	}
+	if e.done, err = c.Erased(noting, store, takedown); e.done || err != nil {
+		return err
+	}
+	settled := timeline.Mono()-e.began >= settleTime
+	objects, err := t.mender.Erase(ctx, ch, takedown)
+	if from, to := takedown.Slots(ch); objects > 0 {
+		t.log.Info("archive: erased recordings that were taken down", "channel", ch.Name, "from", ch.Start(from).UTC(), "to", ch.Start(to).UTC(), "objects", objects)
+	}
+	if e.next = e.began + settleTime; err != nil || !settled || objects > 0 {
+		return err
+	}
+	err = c.SetErased(ctx, store, takedown)
+	e.done = err == nil
+	return err
+}

@@ -1,0 +1,38 @@
+package disk
+
+import (
+	"os"
+	"unsafe"
+
+	"lockstep/internal/base/buffers"
+)
+
+// Aligned returns memory that a file which bypasses the cache can be read into or written from.
+func Aligned(size int64) []byte { return align(make([]byte, size+Block)) }
+
+// align returns all but a Block of b.
+func align(b []byte) []byte {
+	size := int64(len(b) - Block)
+	skip := int64(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) % Block)
+	return b[skip : skip+size]
+}
+
+// ReadDeviceAt bypasses the cache, which it would fill with bytes that nobody else wants.
+func (f osFile) ReadDeviceAt(p []byte, offset int64) (int, error) {
+	direct, err := os.Open(f.Name())
+	if err != nil {
+		return 0, err
+	}
+	defer direct.Close()
+	BypassCache(direct)
+	uncache(direct, offset, int64(len(p))) // for a file system that declines
+	skip := offset % Block
+	room := buffers.Get(int(RoundUp(skip+int64(len(p))) + Block))
+	defer buffers.Put(room)
+	blocks := align(room)
+	got, err := direct.ReadAt(blocks, offset-skip)
+	if got = copy(p, blocks[min(int(skip), got):got]); got == len(p) {
+		err = nil // the file may end within the last block
+	}
+	return got, err
+}

@@ -1,0 +1,63 @@
+package config
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+)
+
+// Bench is the names of a channel's voters at one time, by site.
+type Bench [outcome.Sites]string
+
+// Benches returns the distinct benches of some channels at a time, in the channels' order.
+func (c *Cluster) Benches(channels []*Channel, at time.Time) []Bench {
+	return benchesBy(c.Tenures, channels, at)
+}
+
+func benchesBy(voters func(outcome.Site, *Channel) Tenures, channels []*Channel, at time.Time) (benches []Bench) {
+	seen := map[Bench]bool{}
+	for _, ch := range channels {
+		var b Bench
+		for site := range outcome.Site(outcome.Sites) {
+			b[site] = voters(site, ch).At(ch.SlotAt(at)).Store
+		}
+		if !seen[b] {
+			seen[b], benches = true, append(benches, b)
+		}
+	}
+	return benches
+}
+
+// Concerned returns the benches, at a time, of the channels whose plan differs between two files. A
+// new channel counts only if the old file has its stores, since no others can be asked. It also
+// concerns the stores that would have it already, whose word later shows their successors that it had not been added.
+func Concerned(old, next *Cluster, at time.Time) []Bench {
+	old, next = old.placedCopy(), next.placedCopy()
+	sameRetention := old.Retention == next.Retention && slices.EqualFunc(old.Regions, next.Regions, func(a, b Region) bool {
+		return a.Archive.Retention == b.Archive.Retention
+	})
+	var changed, added []*Channel
+	for _, was := range old.Channels {
+		if is := next.Channel(was.Name); !sameRetention || is == nil || !reflect.DeepEqual(was, is) || !sameVoters(old, next, was, is) {
+			changed = append(changed, was)
+		}
+	}
+	for _, is := range next.Channels {
+		if old.Channel(is.Name) == nil && !slices.ContainsFunc(next.Voters(is), func(name string) bool { return old.Store(name) == nil }) {
+			added = append(added, is)
+		}
+	}
+	serving := slices.DeleteFunc(benchesBy(next.Lineage, added, at), func(b Bench) bool { return slices.Contains(b[:], "") })
+	return slices.Compact(slices.Concat(old.Benches(changed, at), next.Benches(added, at), serving))
+}
+
+func sameVoters(old, next *Cluster, was, is *Channel) bool {
+	for site := range outcome.Site(outcome.Sites) {
+		if !slices.Equal(old.tenures(site, was), next.tenures(site, is)) {
+			return false
+		}
+	}
+	return true
+}

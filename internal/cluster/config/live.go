@@ -1,0 +1,83 @@
+package config
+
+import (
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+)
+
+// Live is the configuration that a running node follows. It is safe for concurrent use.
+type Live struct {
+	// Service lets other nodes and operators read and change the cluster file. It is set before any use.
+	Service http.Handler
+	// Seal syncs a store's consent to a takedown. It too is set before any use.
+	Seal func(Takedown) error
+
+	current   atomic.Pointer[Cluster]
+	verdict   atomic.Pointer[verdict]
+	takedowns atomic.Pointer[Takedowns]
+
+	mu        sync.Mutex // held while listeners run, so that they see changes one at a time, in order
+	listeners []func(*Cluster)
+}
+
+// Fixed returns a Live that changes only through Set.
+func Fixed(c *Cluster) *Live {
+	l := &Live{Service: http.NotFoundHandler(), Seal: func(Takedown) error { return errors.ErrUnsupported }}
+	l.SetStanding(Standing{Confirmed: true}, nil)
+	l.current.Store(c)
+	return l
+}
+
+// Current returns the newest accepted configuration.
+func (l *Live) Current() *Cluster { return l.current.Load() }
+
+// OnChange calls f after each later change. Call it before Current, so that none is missed.
+func (l *Live) OnChange(f func(*Cluster)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.listeners = append(l.listeners, f)
+}
+
+// Set replaces the configuration, unchecked, and returns when every listener has.
+func (l *Live) Set(c *Cluster) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.current.Store(c)
+	for _, f := range l.listeners {
+		f(c)
+	}
+}
+
+// ServicePath is where stores and packagers serve Live.Service.
+const ServicePath = "/edition/"
+
+// Standing is how the configuration in use stands with the rest of the cluster.
+type Standing struct {
+	Number uint64 `json:"number"` // of the file in use; it grows with each change
+	Digest string `json:"digest"`
+	// Confirmed says that stores at two sites, and two voters of each of the node's channels, have lately
+	// followed the same plan, and that none is ahead.
+	Confirmed bool `json:"confirmed"`
+	Behind    bool `json:"behind"`  // a later file is in force, and this node has yet to get it
+	Pending   bool `json:"pending"` // this node has accepted a later file, and two sites have not
+}
+
+type verdict struct {
+	Standing
+	refusal error
+}
+
+// SetStanding records the Standing, and why the file on disk was refused, if it was.
+func (l *Live) SetStanding(s Standing, refusal error) { l.verdict.Store(&verdict{s, refusal}) }
+
+// Standing returns what was last set. A Live that nobody keeps counts as confirmed.
+func (l *Live) Standing() Standing { return l.verdict.Load().Standing }
+
+// Refusal returns why the file on disk was refused, or nil.
+func (l *Live) Refusal() error { return l.verdict.Load().refusal }
+
+// Confirmed is Standing's. Without it the node may have missed a file, so it deletes no recording,
+// and does not deny that a name exists.
+func (l *Live) Confirmed() bool { return l.Standing().Confirmed }

@@ -1,0 +1,130 @@
+package config
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// MaxHolds is the most holds on one channel.
+const MaxHolds = 64
+
+// Hold keeps a channel's recordings from From to Until, whatever the retention. A zero Until is no end.
+type Hold struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until,omitzero"`
+}
+
+// Equal reports whether two holds are of the same times.
+func (h Hold) Equal(o Hold) bool { return h.From.Equal(o.From) && h.Until.Equal(o.Until) }
+
+// Slots returns the slots that overlap the hold.
+func (h Hold) Slots(ch *Channel) (from, to timeline.Slot) {
+	if from, to = max(ch.SlotAt(h.From), ch.First), ch.End; !h.Until.IsZero() {
+		to = min(to, ch.SlotFrom(h.Until))
+	}
+	return from, to
+}
+
+// RetentionIn returns how long a region's archive is to keep the channel. Zero is for ever.
+func (ch *Channel) RetentionIn(region Region) time.Duration {
+	return cmp.Or(ch.ArchiveRetention, region.Archive.Retention)
+}
+
+func readRights(ch *Channel, retention, holds value) {
+	if ch.ArchiveRetention = retention.duration(0, 0, longest); retention.present() && ch.ArchiveRetention == 0 && !retention.r.failed() {
+		retention.failf("must be above 0; to keep the channel for ever, give it a hold with no `until`")
+	}
+	for _, item := range holds.list(0, MaxHolds) {
+		field := item.fields("from", "until")
+		h := Hold{From: field("from").required().time(time.Time{}).UTC(), Until: field("until").time(time.Time{}).UTC()}
+		if field("until").present() && !h.Until.After(h.From) {
+			field("until").failf("must be after from")
+		}
+		ch.Holds = append(ch.Holds, h)
+	}
+}
+
+func marshalRights(m mapping, ch *Channel) {
+	var holds []mapping
+	for _, h := range ch.Holds {
+		holds = append(holds, line().set("from", h.From).set("until", h.Until))
+	}
+	m.set("archive_retention", ch.ArchiveRetention).set("holds", holds)
+}
+
+// Takedown withdraws the segments [From, To) of a channel for good. It is in no cluster file: the stores
+// decide it (see package takedown), and nodes then follow it through Live.
+type Takedown struct {
+	Channel string `json:"channel"`
+	From    int64  `json:"from"`
+	To      int64  `json:"to"`
+}
+
+// Slots returns the takedown's slots, whether ch's are segments or parts.
+func (t Takedown) Slots(ch *Channel) (from, to timeline.Slot) {
+	return ch.Slots(t.From), ch.Slots(t.To)
+}
+
+// Compare orders takedowns by channel, and then by time.
+func (t Takedown) Compare(o Takedown) int {
+	return cmp.Or(cmp.Compare(t.Channel, o.Channel), cmp.Compare(t.From, o.From), cmp.Compare(t.To, o.To))
+}
+
+// Takedowns is a sorted set. It is never changed once made.
+type Takedowns []Takedown
+
+// With returns the union of the set and more.
+func (ts Takedowns) With(more ...Takedown) Takedowns {
+	all := slices.Concat(ts, more)
+	slices.SortFunc(all, Takedown.Compare)
+	return slices.Compact(all)
+}
+
+// Has reports whether the set has exactly this takedown.
+func (ts Takedowns) Has(t Takedown) bool {
+	_, found := slices.BinarySearchFunc(ts, t, Takedown.Compare)
+	return found
+}
+
+// Of returns one channel's takedowns.
+func (ts Takedowns) Of(channel string) Takedowns {
+	first, _ := slices.BinarySearchFunc(ts, channel, func(t Takedown, name string) int { return cmp.Compare(t.Channel, name) })
+	end := first
+	for end < len(ts) && ts[end].Channel == channel {
+		end++
+	}
+	return ts[first:end]
+}
+
+// Touch reports whether any of the slots [from, to) is taken down.
+func (ts Takedowns) Touch(ch *Channel, from, to timeline.Slot) bool {
+	for _, t := range ts.Of(ch.Name) {
+		if first, end := t.Slots(ch); max(first, from) < min(end, to) {
+			return true
+		}
+	}
+	return false
+}
+
+// Takedowns returns those that the node knows to be decided.
+func (l *Live) Takedowns() Takedowns {
+	if known := l.takedowns.Load(); known != nil {
+		return *known
+	}
+	return nil
+}
+
+// TakeDown adds to them. Nothing takes one away.
+func (l *Live) TakeDown(decided ...Takedown) {
+	for done := len(decided) == 0; !done; {
+		before, after := l.takedowns.Load(), Takedowns(nil)
+		if before != nil {
+			after = *before
+		}
+		after = after.With(decided...)
+		done = l.takedowns.CompareAndSwap(before, &after)
+	}
+}

@@ -1,0 +1,75 @@
+// Package cue turns the SCTE-35 that sites hear into the ad breaks that are decided with a channel's slots.
+//
+// A Signal is one section as it was heard. A store keeps all that any site has heard on a Board, and from
+// that works out the Breaks to propose with a slot. Only what is decided reaches a manifest.
+// Everything here is pure, and every time is since the channel's epoch.
+package cue
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+)
+
+// MaxSignals is how many signals of a channel are kept or sent at once.
+const MaxSignals = 64
+
+// Reach is how far from the source's time a store takes a splice. It keeps signals as long after their
+// breaks, for slots that a pause has left undecided.
+const Reach = time.Hour
+
+// repeatsWithin is how far apart two hearings of the same bytes may put the splice, and be one signal.
+// They differ only for a section with no time of its own.
+const repeatsWithin = 5 * time.Second
+
+// Signal is a section that starts, ends or cancels a break.
+type Signal struct {
+	Section string
+	At      time.Duration // the splice
+	Sent    time.Duration // when it was first heard, by the source's clock
+	Lasts   time.Duration // what its carrier gave as a duration, for a section that gives none; or 0
+}
+
+// FromSection reads a section that arrives now, in a stream whose timestamps are offset behind the channel's time.
+// The Signal is zero if the section has nothing to do with breaks.
+func FromSection(section []byte, offset, now time.Duration) (Signal, error) {
+	parsed, err := scte35.Parse(section)
+	if len(parsed.Actions) == 0 {
+		return Signal{}, err
+	}
+	s := Signal{Section: string(section), At: now, Sent: now}
+	if parsed.Timed {
+		s.At = parsed.Time.Unwrap(now-offset) + offset
+	}
+	return s, nil
+}
+
+// IsZero reports whether s says nothing.
+func (s Signal) IsZero() bool { return s.Section == "" }
+
+// Repeats reports whether two signals are hearings of the same one.
+func (s Signal) Repeats(other Signal) bool {
+	return s.Section == other.Section && (s.At-other.At).Abs() < repeatsWithin
+}
+
+// CodeSignals codes a list of signals.
+func CodeSignals(c *codec.Coder, all *[]Signal) {
+	codec.Slice(c, all, MaxSignals, func(c *codec.Coder, s *Signal) {
+		defer c.EndFrame(c.BeginFrame())
+		codec.Bytes(c, &s.Section)
+		codec.Int(c, &s.At)
+		codec.Int(c, &s.Sent)
+		codec.Int(c, &s.Lasts)
+	})
+	if c.Reading() && len(*all) == 0 {
+		*all = nil
+	}
+}
+
+// Ticks returns the count of 90 kHz ticks that is nearest to a time.
+func Ticks(t time.Duration) int64 {
+	const second = int64(time.Second)
+	return int64(t)/second*timeline.PTSRate + (int64(t)%second*timeline.PTSRate+second/2)/second
+}

@@ -1,0 +1,248 @@
+package edition
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/cluster/takedown"
+)
+
+const (
+	// AskEvery is how often a node asks its informants, and askSoon the same while it has no confirmed file.
+	AskEvery, askSoon = time.Second, 200 * time.Millisecond
+	// ReportLasts is how long a store's word counts.
+	ReportLasts = 5 * time.Second
+)
+
+// keeper is a node's state with the disk, network and clock around it.
+type keeper struct {
+	role, name string
+	path       string // of the node's own file
+	keptAt     string // empty for a node that keeps nothing
+	creds      *pki.Credentials
+	live       *config.Live
+	log        *slog.Logger
+	takedowns  *takedown.Keeper // nil for a node that keeps nothing
+
+	changing sync.Mutex             // held through a whole change, so that Live sees them in order
+	benches  lately[[]config.Bench] // under changing; see ownBenches
+
+	mu        sync.Mutex
+	state     State
+	heard     map[string]lately[Report]
+	followers map[string]lately[string]
+	asking    map[string]bool
+}
+
+type lately[T any] struct {
+	word T
+	at   time.Time
+}
+
+func recent[T any](all map[string]lately[T]) map[string]T {
+	maps.DeleteFunc(all, func(_ string, l lately[T]) bool { return time.Since(l.at) > ReportLasts })
+	words := make(map[string]T, len(all))
+	for name, l := range all {
+		words[name] = l.word
+	}
+	return words
+}
+
+// Keep returns the configuration for the named node to follow until ctx ends. The node's own file is
+// read again when it changes, and whenever reload yields.
+func Keep(ctx context.Context, path, role, name string, reload <-chan os.Signal, log *slog.Logger) (*config.Live, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	k := &keeper{
+		role: role, name: name, path: path, log: log,
+		heard: map[string]lately[Report]{}, followers: map[string]lately[string]{}, asking: map[string]bool{},
+	}
+	edits := config.WatchEdits(path)
+	if err := k.open(ctx); err != nil {
+		return nil, err
+	}
+	go edits.Follow(ctx, reload, k.readOwnFile)
+	go k.follow(ctx)
+	return k.live, nil
+}
+
+// Follow is Keep for an operator's program, such as the console.
+func Follow(ctx context.Context, path string, log *slog.Logger) (*config.Live, error) {
+	return Keep(ctx, path, string(pki.Operator), pki.OperatorName, nil, log)
+}
+
+func (k *keeper) dir() string { return filepath.Dir(k.path) }
+
+// current returns the state and the stores' reports.
+func (k *keeper) current() (State, Reports) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.state, recent(k.heard)
+}
+
+// withOwn adds a store's own word to what it has heard.
+func (k *keeper) withOwn(s State, heard Reports) Reports {
+	if k.role == "store" {
+		heard[k.name] = s.Report()
+	}
+	return heard
+}
+
+// change alters the state, draws what follows, and has it on disk before anyone acts on it.
+func (k *keeper) change(alter func(*State, Reports) error) error {
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	before, heard := k.current()
+	s := before
+	err := alter(&s, heard)
+	s.Hear(k.withOwn(s, heard))
+	if s != before {
+		k.save(s)
+	}
+	if s.InUse.cluster != k.live.Current() {
+		s.InUse.cluster.ShareOf(k.name) // worked out here, so that no listener does it under its lock
+		k.live.Set(s.InUse.cluster)
+		k.benches.at = time.Time{}
+		k.log.Info("cluster file reloaded", "edition", s.InUse.Number, "channels", len(s.InUse.cluster.Channels))
+	}
+	k.mu.Lock()
+	k.state = s
+	k.mu.Unlock()
+	var refusal error
+	if s.Refusal != "" {
+		refusal = errors.New(s.Refusal)
+	}
+	k.live.SetStanding(s.Standing(k.withOwn(s, heard), k.ownBenches(s.InUse.cluster)...), refusal)
+	return err
+}
+
+// ownBenches returns those of the node's own channels, which change only when one moves.
+func (k *keeper) ownBenches(c *config.Cluster) []config.Bench {
+	if now := time.Now(); now.Sub(k.benches.at) > AskEvery {
+		k.benches = lately[[]config.Bench]{c.Benches(c.ShareOf(k.name).Channels, now), now}
+	}
+	return k.benches.word
+}
+
+// readOwnFile judges the node's own file, which has changed since the given time.
+func (k *keeper) readOwnFile(since time.Time) {
+	content, err := config.ReadFile(k.path)
+	_ = k.change(func(s *State, heard Reports) error {
+		text := digest(content)
+		if text == s.OnDisk && s.Refusal == "" {
+			return nil // touching a file must not undo what was applied since
+		}
+		var f *File
+		if err == nil {
+			f, err = Read(content, k.dir(), s.NextNumber(heard))
+		}
+		if err == nil {
+			err = s.Accept(f, since)
+		}
+		if s.OnDisk, s.Refusal = text, ""; err != nil {
+			s.Refusal = k.path + ": " + err.Error()
+			k.log.Error("cluster file refused; the previous one stays in use", "cause", s.Refusal)
+		}
+		return nil
+	})
+}
+
+// follow asks the stores what they have, for as long as the node runs.
+func (k *keeper) follow(ctx context.Context) {
+	ticker := time.NewTicker(askSoon)
+	defer ticker.Stop()
+	var listed *config.Cluster
+	var stores []config.Store
+	for asked := (time.Time{}); ctx.Err() == nil; {
+		if !k.live.Confirmed() || time.Since(asked) >= AskEvery {
+			asked = time.Now()
+			k.reconsider(nil) // reports lapse
+			s, _ := k.current()
+			if listed != s.InUse.cluster {
+				listed, stores = s.InUse.cluster, informants(s.InUse.cluster, k.name)
+			}
+			for _, store := range slices.Concat(stores, s.toCount(k.name)) {
+				k.askOnce(ctx, store)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// askOnce asks a store in the background, unless it has yet to answer the last time.
+func (k *keeper) askOnce(ctx context.Context, store config.Store) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if store.Name == k.name || k.asking[store.Name] {
+		return
+	}
+	k.asking[store.Name] = true
+	go func() {
+		k.ask(ctx, store)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		delete(k.asking, store.Name)
+	}()
+}
+
+// ask takes a store's report, and its file if this node has missed that.
+func (k *keeper) ask(ctx context.Context, informant config.Store) {
+	s, _ := k.current()
+	store := NewClient(k.creds, informant.Name, informant.Address)
+	report, err := store.report(ctx, s.InUse.Text)
+	if err != nil || k.hearTakedowns(ctx, informant, report) != nil {
+		return // its links' health is reported elsewhere
+	}
+	k.mu.Lock()
+	k.heard[store.Name] = lately[Report]{report, time.Now()}
+	k.mu.Unlock()
+	k.reconsider(nil)
+	if s, heard := k.current(); s.Source(heard) != store.Name {
+		return
+	}
+	f, err := store.File(ctx, k.dir())
+	if err != nil {
+		k.log.Warn("this node has missed a cluster file, and cannot fetch it", "from", store.Name, "cause", err)
+		return
+	}
+	// A node that has just been added may have started before the file that adds it came into force.
+	if k.named(f) || s.InUse.Number > 0 {
+		k.reconsider(f)
+	}
+}
+
+// reconsider draws what follows from the reports, and takes a fetched file if one still calls for it.
+func (k *keeper) reconsider(fetched *File) {
+	_ = k.change(func(s *State, heard Reports) error {
+		if fetched != nil && heard[s.Source(heard)].InUse.Text == fetched.Text {
+			s.Use(fetched, true)
+		}
+		return nil
+	})
+}
+
+func (k *keeper) named(f *File) bool {
+	_, err := k.selfIn(f)
+	return err == nil
+}
+
+func (k *keeper) selfIn(f *File) (config.Node, error) {
+	if k.name == pki.OperatorName && k.role == string(pki.Operator) {
+		return config.Node{}, nil
+	}
+	return f.cluster.Node(k.role, k.name)
+}

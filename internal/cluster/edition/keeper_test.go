@@ -1,0 +1,137 @@
+package edition
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/pki"
+)
+
+// host is a store's keeper and server, with a cluster file of its own.
+type host struct {
+	t          *testing.T
+	name, path string
+	listener   net.Listener
+	live       *config.Live
+	stop       func()
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startHosts returns three running hosts, and their file.
+func startHosts(t *testing.T) (hosts []*host, file string) {
+	dir := t.TempDir()
+	file = strings.Replace(text(60), "2029-", "2020-", 1)
+	for i, name := range names[:3] {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		file = strings.Replace(file, fmt.Sprintf("'127.0.0.1:%d'", i+1), "'"+listener.Addr().String()+"'", 1)
+		hosts = append(hosts, &host{t: t, name: name, path: filepath.Join(dir, name+".yaml"), listener: listener})
+	}
+	cluster, err := config.Parse([]byte(file), dir)
+	must(t, err)
+	must(t, pki.Issue(cluster.Credentials, cluster))
+	for _, h := range hosts {
+		h.write(file)
+		h.start()
+	}
+	for _, h := range hosts {
+		h.await("confirmed", func() bool { return h.live.Confirmed() && h.live.Standing().Number == 1 })
+	}
+	return hosts, file
+}
+
+func (h *host) write(file string) { must(h.t, os.WriteFile(h.path, []byte(file), 0o600)) }
+
+func (h *host) start() {
+	ctx, cancel := context.WithCancel(h.t.Context())
+	log := slog.New(slog.DiscardHandler)
+	live, err := Keep(ctx, h.path, "store", h.name, nil, log)
+	must(h.t, err)
+	creds, err := pki.Load(live.Current().Credentials, h.name)
+	must(h.t, err)
+	done := make(chan struct{})
+	go func() {
+		_ = mtls.Server{Credentials: creds, Handler: live.Service, Log: log}.Serve(ctx, lent{h.listener.(*net.TCPListener)})
+		close(done)
+	}()
+	h.live, h.stop = live, func() {
+		cancel()
+		<-done
+		_ = h.listener.(*net.TCPListener).SetDeadline(time.Time{})
+	}
+	h.t.Cleanup(func() { h.stop(); _ = h.listener.Close() })
+}
+
+// lent is a listener whose port stays the test's while its server is stopped.
+type lent struct{ *net.TCPListener }
+
+func (l lent) Close() error { return l.SetDeadline(time.Unix(1, 0)) }
+
+func (h *host) await(what string, is func() bool) {
+	h.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !is(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			h.t.Fatalf("%s is not %s: %+v, %v", h.name, what, h.live.Standing(), h.live.Refusal())
+		}
+	}
+}
+
+func (h *host) refuses(cause string) bool {
+	err := h.live.Refusal()
+	return err != nil && strings.Contains(err.Error(), cause)
+}
+
+func TestAWrongFileChangesNothingEvenAfterARestart(t *testing.T) {
+	t.Parallel()
+	hosts, file := startHosts(t)
+	h := hosts[0]
+	h.write(file + "colour: red\n")
+	h.await("refusing", func() bool { return h.refuses("colour: unknown key") })
+	must(t, os.Remove(h.path))
+	h.await("refusing", func() bool { return h.refuses("no such file") })
+	h.write(strings.Replace(file, "rate: 25,", "rate: 50, ", 1))
+	h.await("refusing", func() bool { return h.refuses("timeline") })
+
+	h.stop()
+	h.start()
+	if rate := h.live.Current().Channels[0].Tracks[0].Grid.Rate; rate.Num != 25 || !h.refuses("timeline") {
+		t.Fatalf("after a restart the rate is %v, and the refusal %v", rate, h.live.Refusal())
+	}
+	h.write(file)
+	h.await("content", func() bool { return h.live.Refusal() == nil })
+}
+
+func TestAMissedFileIsFetchedAndKept(t *testing.T) {
+	t.Parallel()
+	hosts, file := startHosts(t)
+	late := hosts[2]
+	late.stop()
+	for _, h := range hosts[:2] {
+		h.write(file + "retention: 1h\n")
+	}
+	hosts[0].await("changed", func() bool { return hosts[0].live.Current().Retention == time.Hour })
+	late.start()
+	late.await("changed", func() bool { return late.live.Current().Retention == time.Hour && late.live.Confirmed() })
+
+	for _, h := range hosts {
+		h.stop()
+	}
+	if late.start(); late.live.Current().Retention != time.Hour || late.live.Confirmed() {
+		t.Fatalf("alone after a restart, it has the retention %s and %+v", late.live.Current().Retention, late.live.Standing())
+	}
+}

@@ -1,0 +1,51 @@
+package edition
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+)
+
+// newestWithin bounds how long a program that is starting waits to hear what the cluster runs on.
+const newestWithin = 500 * time.Millisecond
+
+// InForce returns the file in force if that has another plan than known, whose relative paths start
+// from dir. Otherwise, or if no store is in reach, it returns known.
+func InForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, dir string) *config.Cluster {
+	store, report := newest(ctx, creds, known, "")
+	if !report.Shared || report.InUse.Plan == digest(known.Plan()) {
+		return known
+	}
+	if f, err := store.File(ctx, dir); err == nil {
+		return f.cluster
+	}
+	return known
+}
+
+// newest returns the store in reach, other than self, that has the highest edition in use.
+func newest(ctx context.Context, creds *pki.Credentials, cluster *config.Cluster, self string) (store Client, its Report) {
+	ctx, cancel := context.WithTimeout(ctx, newestWithin)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, other := range distinct(slices.Concat(informants(cluster, self), cluster.Groups()[0].AllStores())) {
+		if other.Name == self {
+			continue
+		}
+		asking.Go(func() {
+			client := NewClient(creds, other.Name, other.Address)
+			report, err := client.Report(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && report.InUse.Number > its.InUse.Number {
+				store, its = client, report
+			}
+		})
+	}
+	asking.Wait()
+	return store, its
+}

@@ -1,0 +1,99 @@
+package edition
+
+import (
+	"errors"
+	"time"
+
+	"lockstep/internal/cluster/config"
+)
+
+// Accept takes a file that an operator gave the node at the given time, or says why not.
+func (s *State) Accept(f *File, arrived time.Time) error {
+	given := arrived.Round(0) // by the wall clock, which is all that other nodes can compare
+	if last := s.newest().Given; !given.After(last) {
+		given = last.Add(time.Nanosecond)
+	}
+	switch f = f.givenAt(given); {
+	case s.Pending != nil && f.Text == s.Pending.Text:
+		s.Pending = s.Pending.givenAt(given)
+	case f.Text == s.InUse.Text:
+		s.InUse, s.Pending = s.InUse.givenAt(given), nil
+	case f.Number <= s.InUse.Number:
+		return errors.New("another change has come first; apply this one again if it still holds")
+	case f.Plan == s.InUse.Plan:
+		s.Use(f, false)
+		s.Highest = max(s.Highest, f.Number)
+	default:
+		if err := s.propose(f, arrived); err != nil {
+			return err
+		}
+	}
+	s.Own = true
+	return nil
+}
+
+// propose makes a file with another plan the pending one, if it may follow the one in use.
+func (s *State) propose(f *File, arrived time.Time) error {
+	if err := config.CheckChange(s.InUse.cluster, f.cluster, arrived); err != nil {
+		return err
+	}
+	s.hold(f, max(f.Number, s.Highest+1, s.InUse.Number+1))
+	s.Pending.concerned = config.Concerned(s.InUse.cluster, f.cluster, arrived)
+	return nil
+}
+
+func (s *State) hold(f *File, number uint64) { s.Pending, s.Highest = f.numbered(number), number }
+
+// Use has the node follow a file.
+//
+// A store may hear of a change only after an operator has given it a later file, such as an undo. That
+// file is then judged as if the change had been heard of first: it becomes pending, or an edit if it has the
+// same plan. So the order in which news arrives does not decide which of the operator's words stands.
+func (s *State) Use(f *File, shared bool) {
+	mine, wasOwn := s.newest(), s.Own
+	later := s.IsStore && wasOwn && mine.Plan != f.Plan && mine.follows(f)
+	// Only a store keeps a file pending through another change of plan, since a peer may have counted on it.
+	dropped := s.Pending != nil && (s.Pending.Number <= f.Number || f.Plan == s.Pending.Plan || f.Plan != s.InUse.Plan && !s.IsStore)
+	if dropped {
+		s.Pending = nil
+	}
+	if s.Edits = f.Number - s.agreed(); shared || f.Plan != s.InUse.Plan {
+		s.Edits = 0
+	}
+	s.InUse, s.Shared = f, shared
+	if later && s.Pending == nil {
+		dropped = s.propose(mine, mine.Given) != nil
+	}
+	if s.IsStore && wasOwn && mine.Plan == f.Plan && mine.Given.After(f.Given) {
+		s.restate(mine)
+	}
+	s.Own = wasOwn && s.newest().Plan == mine.Plan
+	overtaken := s.newest().Plan != mine.Plan && (dropped || mine.Number >= f.Number)
+	switch {
+	case s.OnDisk == f.Text:
+		s.Refusal = ""
+	case s.OnDisk == mine.Text && overtaken:
+		s.Refusal = "another change to the cluster file came into force in place of this node's own"
+	}
+}
+
+// restate puts an operator's later word back on top of a fetched file with the same plan. The plan may have been
+// changed between the two, and the word is then an undo. When the store hears of that change, it needs the
+// word's time to know so, and its text to share with the other store that was given it.
+func (s *State) restate(word *File) {
+	fetched := s.InUse
+	if word.Text == fetched.Text {
+		s.InUse = fetched.givenAt(word.Given)
+		return
+	}
+	number := max(word.Number, fetched.Number+1)
+	s.Edits += number - fetched.Number
+	s.InUse, s.Shared, s.Highest = word.numbered(number), false, max(s.Highest, number)
+}
+
+// follows reports whether f may have been given after another file. A store that had both knows so by the
+// numbers. One that missed the other has only the clocks to go by. If those mislead it, it is alone with
+// a pending file, since two stores that took the other file have replaced this one.
+func (f *File) follows(other *File) bool {
+	return f.Number > other.Number || f.Given.After(other.Given)
+}

@@ -1,0 +1,63 @@
+package outcome
+
+import (
+	"maps"
+	"strings"
+)
+
+// InitName names one of a channel's init segments. In an outcome of format version 1 the Digest is
+// zero, and stands for the one init segment that the track had then.
+type InitName struct {
+	Track  int
+	Digest Digest
+}
+
+// Inits is some of a channel's init segments. It is shared between goroutines, so it is never
+// changed: With makes another.
+type Inits map[InitName][]byte
+
+// Of returns the init segment that a track's outcome names, or nil if it is not here.
+func (in Inits) Of(track int, v Value) []byte { return in[InitName{track, v.Init}] }
+
+// With returns in and one more init segment.
+func (in Inits) With(name InitName, segment []byte) Inits {
+	more := Inits{name: segment}
+	maps.Copy(more, in)
+	return more
+}
+
+// Lacks returns an init segment that rows name and that is not here, if there is one.
+func (in Inits) Lacks(rows ...Row) (InitName, bool) {
+	var before []Choice
+	for _, row := range rows {
+		for track := range row.Tracks {
+			choice := &row.Tracks[track]
+			looked := track < len(before) && before[track].Init == choice.Init && !before[track].IsGap()
+			if !looked && !choice.IsGap() && in.Of(track, choice.Value) == nil {
+				return InitName{track, choice.Init}, true
+			}
+		}
+		before = row.Tracks
+	}
+	return InitName{}, false
+}
+
+// FirstInitFile is the file name of a track's first init segment: that of its first slot with media.
+const FirstInitFile = "init.mp4"
+
+// InitFile returns the file name, in URLs and archives, of the init segment that an outcome names.
+func InitFile(d Digest) string {
+	if d.IsZero() {
+		return FirstInitFile
+	}
+	return "init-" + d.String() + ".mp4"
+}
+
+// ParseInitFile is the inverse of InitFile.
+func ParseInitFile(file string) (Digest, bool) {
+	if !strings.HasPrefix(file, "init") {
+		return Digest{}, false
+	}
+	d, _ := ParseDigest(strings.TrimSuffix(strings.TrimPrefix(file, "init-"), ".mp4"))
+	return d, InitFile(d) == file
+}

@@ -1,0 +1,85 @@
+package wire
+
+import (
+	"lockstep/internal/base/codec"
+	"lockstep/internal/cluster/fields"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/bench"
+)
+
+// Join asks for the sender's site's seat in the next bench.
+type Join struct {
+	Bench uint64 // the newest that it knows
+	Token uint64
+}
+
+func (*Join) kind() kind { return 5 }
+func (m *Join) code(c *codec.Coder) {
+	codec.Uint(c, &m.Bench)
+	codec.Uint(c, &m.Token)
+}
+
+// Motion is a member's part in deciding the successor of a bench.
+type Motion struct {
+	Bench  uint64
+	Record bench.Record
+	Wish   bench.Wish
+	// Members that cannot reach each other go by way of a store that asks for the third seat. To it, a motion
+	// names the member that it is For; from it, its Author. Both are otherwise 0.
+	For, Author uint64
+}
+
+func (*Motion) kind() kind { return 6 }
+func (m *Motion) code(c *codec.Coder) {
+	codec.Uint(c, &m.Bench)
+	m.Record.Code(c)
+	m.Wish.Code(c)
+	codec.Fixed(c, &m.For)
+	codec.Fixed(c, &m.Author)
+}
+
+// Benches tells a store which benches are decided. Any that it leaves out lie below Floor.
+type Benches struct {
+	Floor outcome.Bookmark
+	Chain bench.Chain
+}
+
+func (*Benches) kind() kind { return 7 }
+func (m *Benches) code(c *codec.Coder) {
+	fields.Bookmark(c, &m.Floor)
+	m.Chain.Code(c)
+	c.Check(len(m.Chain) > 0, "no bench")
+}
+
+// Founding says who is known to have taken a channel's first seats. With Heir, it also hands the first seat
+// of Site to that store, by way of a peer.
+type Founding struct {
+	Founders bench.Founders
+	Site     outcome.Site
+	Heir     uint64
+}
+
+func (*Founding) kind() kind { return 16 }
+func (m *Founding) code(c *codec.Coder) {
+	m.Founders.Code(c)
+	codec.Uint(c, &m.Site)
+	codec.Fixed(c, &m.Heir)
+	c.Check(m.Site < outcome.Sites, "no such site")
+}
+
+// Lack is a late store's word that it will get no copy of the slots [From, To). A peer passes it to the
+// store that stands in at Site. It binds nothing.
+type Lack struct {
+	Site     outcome.Site
+	Track    uint8
+	From, To timeline.Slot
+}
+
+func (*Lack) kind() kind { return 15 }
+func (m *Lack) code(c *codec.Coder) {
+	codec.Uint(c, &m.Site)
+	codec.Uint(c, &m.Track)
+	fields.Range(c, &m.From, &m.To)
+	c.Check(m.Site < outcome.Sites, "no such site")
+}

@@ -1,0 +1,47 @@
+package wire
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// Spoiled says that the sender's own copy of a slot will probably be short, though the slot may not have ended.
+// Like Shun, it steers a route and binds nothing.
+type Spoiled struct {
+	Track uint8
+	Slot  timeline.Slot
+}
+
+func (*Spoiled) kind() kind { return 31 }
+
+func (m *Spoiled) code(c *codec.Coder) {
+	codec.Uint(c, &m.Track)
+	codec.Int(c, &m.Slot)
+}
+
+// Input tells how far a channel's input has got at the sender, and the newest Laggard that it knows of.
+type Input struct {
+	Now    time.Duration // the source's time, since the channel's epoch
+	Differ uint32        // a bit for each track whose copies the sender has found to differ
+	Laggard
+}
+
+// Laggard names the site whose input is well behind both others'. The one with the highest Version holds.
+type Laggard struct {
+	Version uint64
+	Site    outcome.SiteSet // one, or none
+	From    timeline.Slot
+}
+
+func (*Input) kind() kind { return 32 }
+
+func (m *Input) code(c *codec.Coder) {
+	codec.Int(c, &m.Now)
+	codec.Uint(c, &m.Differ)
+	codec.Uint(c, &m.Version)
+	codec.Uint(c, &m.Site)
+	codec.Int(c, &m.From)
+}

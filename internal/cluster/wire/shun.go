@@ -1,0 +1,13 @@
+package wire
+
+import (
+	"lockstep/internal/base/codec"
+	"lockstep/internal/cluster/outcome"
+)
+
+// Shun names the sites with which the sender would rather not exchange a channel's live bytes. It names
+// its own site if its encoder is not delivering. It steers routes, binds nothing, and soon lapses.
+type Shun struct{ Sites outcome.SiteSet }
+
+func (*Shun) kind() kind            { return 30 }
+func (m *Shun) code(c *codec.Coder) { codec.Uint(c, &m.Sites) }

@@ -1,0 +1,33 @@
+package survey
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+func TestTheRateIsFoundThroughRoundingAndAHole(t *testing.T) {
+	for _, text := range []string{"24000/1001", "24", "25", "30000/1001", "30", "50", "60000/1001", "60"} {
+		rate, _ := timeline.ParseRatio(text)
+		frame := timeline.NewRatio(rate.Den, rate.Num)
+		var steps []time.Duration
+		for k := range frame.Into(length) {
+			steps = append(steps, frame.Times(k+1).Round(time.Millisecond)-frame.Times(k).Round(time.Millisecond))
+		}
+		if got := rateOf(append(steps, 300*time.Millisecond)); got != rate {
+			t.Errorf("%s is taken for %s", rate, got)
+		}
+	}
+}
+
+func TestTheOffsetPutsAPictureOnTheGridAndOnTime(t *testing.T) {
+	grid, _ := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(30000, 1001), timeline.Ratio{}, 0)
+	picture, arrived := mpegts.Unit{DTS: timeline.PTSWrap - 1000, PTS: 5006}, 500_000*time.Hour+12*time.Millisecond
+	offset := Offset(picture, arrived, grid)
+	shown, decoded := (picture.PTS + offset).Unwrap(arrived), (picture.DTS + offset).Unwrap(arrived)
+	if shown != grid.FrameTime(grid.NearestFrame(shown)) || (decoded-arrived).Abs() > 17*time.Millisecond {
+		t.Errorf("a picture that came at %s is decoded at %s and shown at %s", arrived, decoded, shown)
+	}
+}

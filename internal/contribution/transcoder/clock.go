@@ -1,0 +1,104 @@
+package transcoder
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/contribution/survey"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+// leap is the least change in a feed's timing that is called a jump, and not jitter.
+const leap = time.Second
+
+// clock is the source's time, by the newest picture.
+type clock struct {
+	timed    bool          // some offset of the cluster file fits the feed
+	offset   timeline.PTS  // that one
+	reading  time.Duration // since the epoch
+	at       time.Duration
+	lastDTS  timeline.PTS
+	lastHost time.Duration // when that picture came, since the epoch; 0 before the first
+}
+
+func (ch *Channel) hostNow() time.Duration { return ch.now.Wall.Sub(ch.cfg.Epoch) }
+
+func (ch *Channel) sourceNow() time.Duration {
+	if !ch.clock.timed {
+		return ch.hostNow()
+	}
+	return ch.clock.reading + ch.now.Mono - ch.clock.at
+}
+
+func (ch *Channel) current() timeline.Slot { return ch.cfg.Segment.Into(ch.sourceNow()) }
+
+// place returns a timestamp's time since the epoch. The host's clock only picks the turn of the 33-bit counter.
+func (ch *Channel) place(t timeline.PTS, offset config.FeedOffset) (at time.Duration, credible bool) {
+	at = (t + offset.Ticks).Unwrap(ch.hostNow())
+	return at, (at - ch.hostNow()).Abs() <= ch.maxSkew
+}
+
+// offsets returns those that a timestamp may be placed by: the newest that it has reached, and any still to come.
+func (ch *Channel) offsets(t timeline.PTS) (usable []config.FeedOffset) {
+	for _, offset := range slices.Backward(ch.cfg.Feed.Offsets) {
+		at, credible := ch.place(t, offset)
+		if _, until := ch.cfg.Feed.OffsetAt(offset.From); credible && ch.cfg.Segment.Into(at) < until {
+			if usable = slices.Insert(usable, 0, offset); ch.cfg.Segment.Into(at) >= offset.From {
+				break
+			}
+		}
+	}
+	return usable
+}
+
+// follow sets the clock by a picture, and says so if the timestamps have jumped.
+func (ch *Channel) follow(u mpegts.Unit) {
+	c, host := &ch.clock, ch.hostNow()
+	fitting := func() timeline.PTS { return survey.Offset(u, host, ch.grid()) }
+	step := mpegts.Between(c.lastDTS, u.DTS)
+	if jump := step - (host - c.lastHost); c.lastHost != 0 && step.Abs() > leap && jump.Abs() > leap {
+		ch.say("the feed's timestamps jumped; `lockstep offset` prints the entry for new_offsets that puts the channel back on time",
+			"by", jump.Round(time.Millisecond), "offset_that_fits", fitting())
+	}
+	c.lastDTS, c.lastHost = u.DTS, host
+	usable := ch.offsets(u.DTS)
+	if c.timed = len(usable) > 0; !c.timed {
+		ch.say("nothing is encoded: by its offset the feed is further from this host's clock than max_source_skew; see `lockstep offset`",
+			"offset_that_fits", fitting())
+		for _, r := range ch.runs {
+			r.cut()
+		}
+		return
+	}
+	c.reading, _ = ch.place(u.DTS, usable[0])
+	c.at, c.offset = ch.now.Mono, usable[0].Ticks
+}
+
+func (ch *Channel) grid() timeline.Grid { return survey.GridOf(ch.cfg) }
+
+// pace finds missing pictures by their decode times. The packets' counter has only four bits, so it
+// misses one loss in sixteen.
+type pace struct {
+	begun bool
+	last  timeline.PTS
+	steps [16]time.Duration // the latest, in no order
+	count int
+}
+
+// follows reports whether a picture comes directly after the one before.
+func (p *pace) follows(dts timeline.PTS) bool {
+	step, begun := mpegts.Between(p.last, dts), p.begun
+	if p.last, p.begun = dts, true; !begun || step <= 0 || step > leap {
+		return false
+	}
+	// The usual step is the second longest, so that one hole does not excuse the next. Pulldown makes
+	// some steps half as long again, and a missing picture makes one twice as long.
+	sorted := p.steps
+	slices.Sort(sorted[:])
+	usual := sorted[len(sorted)-2]
+	p.steps[p.count%len(p.steps)] = step
+	p.count++
+	return usual == 0 || step < usual*7/4
+}

@@ -1,0 +1,145 @@
+package transcoder
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/standin/courier"
+)
+
+// rounding covers a timestamp that its source rounded to a millisecond.
+const rounding = time.Millisecond
+
+// cutter sorts one output's frames into slots. ffmpeg is made to give every frame of the grid from the
+// anchor on, so they are placed by counting, and nothing depends on how a version writes times.
+type cutter struct {
+	run    *Run
+	input  *input
+	index  int
+	track  *config.Track
+	out    *courier.Track
+	anchor int64 // the frame that ffmpeg's filters count as 0
+	init   []byte
+	scale  timeline.Ratio // the init segment's ticks in one of the grid's
+
+	// ffmpeg reports a damaged picture only when it is to be shown, which is after the B-frames that are
+	// predicted from it. So a slot's last frames are held until ffmpeg has got to the time that it rests on.
+	restsOn map[timeline.Slot]time.Duration
+	held    []cmaf.Sample
+
+	next   int64           // frame
+	unowed timeline.Slot   // the first slot that has never been owed
+	owed   []timeline.Slot // in order
+	body   courier.Chunks  // of the first that is owed
+	size   int
+}
+
+func newCutter(r *Run, index int, in *input) *cutter {
+	t := &r.cfg.Tracks[index]
+	c := &cutter{run: r, input: in, index: index, track: t, out: r.channel.out.Track(index), anchor: t.Grid.NearestFrame(r.keyAt)}
+	c.restsOn = map[timeline.Slot]time.Duration{}
+	if c.next, c.unowed = c.anchor, max(r.from, t.Grid.SlotOf(c.anchor-1)+1); t.Kind == config.Audio {
+		c.next-- // AAC starts with a frame of priming
+	} else {
+		// Pictures before the first whole slot are only decoded. That spares a run the most work just when it
+		// has to catch up, and two runs that overlap cost little more than one.
+		c.anchor = t.Grid.FirstFrame(c.unowed)
+		c.next = c.anchor
+	}
+	return c
+}
+
+// whole reports whether slot n may still lie within the run's unbroken input.
+func (c *cutter) whole(n timeline.Slot) bool {
+	g, in := &c.track.Grid, c.input
+	startsInside := g.FrameTime(g.FirstFrame(n))+rounding >= in.from
+	endsInside := !c.run.ending || g.FrameTime(g.FirstFrame(n+1))-rounding <= in.to
+	return startsInside && endsInside && n < c.run.until
+}
+
+// owe tells the courier of the slots up to n, so that the store waits for them.
+func (c *cutter) owe(n timeline.Slot) {
+	for ; c.unowed <= n && c.unowed < c.run.until; c.unowed++ {
+		if c.whole(c.unowed) {
+			c.owed = append(c.owed, c.unowed)
+			c.out.Put(c.unowed, courier.Segment{}, c.run.channel.now.Mono)
+		}
+	}
+}
+
+// take makes one chunk of the frames that come together and share a slot, since a header outweighs a frame of sound.
+func (c *cutter) take(samples []cmaf.Sample) {
+	g := &c.track.Grid
+	c.held = append(c.held, samples...)
+	reached := g.FrameTime(c.next+int64(len(c.held))-1) + rounding
+	for len(c.held) > 0 {
+		k, n := c.next, g.SlotOf(c.next)
+		frames := c.held[:min(int64(len(c.held)), g.FirstFrame(n+1)-k)]
+		if k+int64(len(frames)) == g.FirstFrame(n+1) {
+			if reached < c.restsOn[n] {
+				return
+			}
+			delete(c.restsOn, n)
+		}
+		c.held, c.next = c.held[len(frames):], k+int64(len(frames))
+		c.owe(n)
+		c.giveUp(func(owed timeline.Slot) bool { return owed < n || owed == n && !c.whole(n) })
+		if len(c.owed) == 0 || c.owed[0] != n {
+			continue
+		}
+		if c.add(k, frames); c.next < g.FirstFrame(n+1) {
+			c.put(courier.Growing)
+			continue
+		}
+		c.put(courier.Complete)
+		c.owed = c.owed[1:]
+	}
+}
+
+func (c *cutter) add(first int64, frames []cmaf.Sample) {
+	if c.body == nil {
+		// A segment may be sent again after another run has begun, so it brings its own init segment.
+		c.body = courier.Chunks{c.init}
+		c.out.SetInit(c.init)
+	}
+	g := &c.track.Grid
+	header := cmaf.Chunk{
+		Sequence: uint32(c.owed[0]), DecodeTime: g.DecodeTime(first) * c.scale.Num / c.scale.Den, SampleDuration: g.FrameTicks * c.scale.Num / c.scale.Den,
+		FirstIsSync: frames[0].Sync, RestAreSync: c.track.Kind == config.Audio,
+	}
+	var data []byte
+	for _, s := range frames {
+		header.Sizes, data = append(header.Sizes, uint32(len(s.Data))), append(data, s.Data...)
+	}
+	c.body, c.size = append(c.body, append(cmaf.AppendChunkHeader(nil, header), data...)), c.size+len(data)
+}
+
+// put hands over the first slot that is owed.
+func (c *cutter) put(state courier.State) {
+	s := courier.Segment{State: state, Size: c.size}
+	if c.body != nil {
+		s.Body = c.body
+	}
+	c.out.Put(c.owed[0], s, c.run.channel.now.Mono)
+	if state != courier.Growing {
+		c.body, c.size = nil, 0
+	}
+}
+
+// giveUp closes some of the slots that are owed as short. They lack their last frame at least, so no store takes them for complete.
+func (c *cutter) giveUp(which func(timeline.Slot) bool) {
+	for i, n := range slices.Backward(c.owed) {
+		switch {
+		case !which(n):
+			continue
+		case i == 0:
+			c.put(courier.Short)
+		default:
+			c.out.Put(n, courier.Segment{State: courier.Short}, c.run.channel.now.Mono)
+		}
+		c.owed = slices.Delete(c.owed, i, i+1)
+	}
+}

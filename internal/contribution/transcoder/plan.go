@@ -1,0 +1,94 @@
+package transcoder
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/text/language"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	// lead is how long before its first slot a run may start. With a keyframe in that time, it takes over
+	// from the run before with no frame missing.
+	lead = 10 * time.Second
+	// longestRun keeps the timestamps that ffmpeg sees, which start anew with each run, from wrapping.
+	longestRun = 12 * time.Hour
+	// launchEvery keeps a feed with many keyframes and many losses from starting an ffmpeg for each.
+	launchEvery = 250 * time.Millisecond
+)
+
+// cover starts, at a keyframe, the runs that the slots up to the lead lack.
+func (ch *Channel) cover(key mpegts.Unit) {
+	if ch.now.Mono < ch.launchAt {
+		return
+	}
+	for _, offset := range ch.offsets(key.PTS) {
+		at, _ := ch.place(key.PTS, offset)
+		_, until := ch.cfg.Feed.OffsetAt(offset.From)
+		horizon := min(ch.cfg.Segment.Into(at+lead)+1, until, ch.cfg.End)
+		for n := max(ch.cfg.Segment.Into(at), offset.From, ch.cfg.First); n < horizon; {
+			n = ch.runFor(n, key, at).until
+		}
+	}
+}
+
+// runFor returns the run that makes slot n, and starts it if there is none.
+func (ch *Channel) runFor(n timeline.Slot, key mpegts.Unit, at time.Duration) *Run {
+	sources := ch.sources(n)
+	for _, r := range ch.runs {
+		if r.ending || n < r.from || n >= r.until {
+			continue
+		}
+		if !slices.ContainsFunc(sources, func(s *mpegts.Stream) bool { return s != nil && !r.reads(s) }) {
+			return r
+		}
+		r.cut() // sound has come that it started without
+	}
+	r := newRun(ch, sources, key, at, n, min(ch.planEnd(n), n+ch.cfg.Segment.Into(longestRun)))
+	r.process = ch.launch(r)
+	ch.runs, ch.launchAt = append(ch.runs, r), ch.now.Mono+launchEvery
+	return r
+}
+
+// planEnd returns the first slot after n that needs another ffmpeg, since its ladder or offset differs.
+func (ch *Channel) planEnd(n timeline.Slot) timeline.Slot {
+	_, until := ch.cfg.Feed.OffsetAt(n)
+	return min(until, ch.cfg.NextChange(n), ch.cfg.End)
+}
+
+// sources returns the stream that each track is made from in slot n, or nil for a track that is not made.
+func (ch *Channel) sources(n timeline.Slot) []*mpegts.Stream {
+	sources := make([]*mpegts.Stream, len(ch.cfg.Tracks))
+	for i, t := range ch.cfg.Tracks {
+		switch {
+		case !ch.cfg.Carries(i, n):
+		case t.Kind == config.Video:
+			sources[i] = ch.video
+		case t.Kind == config.Audio:
+			if s := ch.soundIn(t.Language); s != nil && ch.heard(s) {
+				sources[i] = s
+			} else {
+				ch.say("the feed has no sound for a track, which has gaps until it does", "track", t.Name)
+			}
+		}
+	}
+	return sources
+}
+
+// soundIn returns the first sound in that language, or else the first of all, or nil.
+func (ch *Channel) soundIn(tag string) *mpegts.Stream {
+	wanted, _ := language.Make(tag).Base()
+	for _, s := range ch.sounds {
+		if stated, _ := language.All.Make(s.Language).Base(); tag != "" && s.Language != "" && stated == wanted {
+			return s
+		}
+	}
+	if len(ch.sounds) == 0 {
+		return nil
+	}
+	return ch.sounds[0]
+}

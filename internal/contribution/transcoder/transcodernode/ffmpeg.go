@@ -1,0 +1,144 @@
+package transcodernode
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/contribution/ffmpeg"
+	"lockstep/internal/contribution/transcoder"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	// maxQueued is how many units may wait for ffmpeg: more than come before it is taken for stuck.
+	maxQueued = 8192
+	maxBox    = 64 << 20
+)
+
+// process is a transcoder.Process.
+type process struct {
+	lock  sync.Locker
+	run   *transcoder.Run
+	queue chan []byte
+	end   context.CancelCauseFunc
+}
+
+// Launch starts a run's ffmpeg, which ends with ctx. It calls the run with the lock held.
+func Launch(ctx context.Context, lock sync.Locker, r *transcoder.Run) transcoder.Process {
+	ctx, end := context.WithCancelCause(ctx)
+	p, args, outputs := &process{lock, r, make(chan []byte, maxQueued), end}, r.Arguments(), r.Outputs()
+	go func() {
+		err := errors.Join(p.live(ctx, args, outputs), context.Cause(ctx))
+		lock.Lock()
+		defer lock.Unlock()
+		r.Ended(err, timeline.Now())
+	}()
+	return p
+}
+
+func (p *process) Write(b []byte) {
+	if len(p.queue) == maxQueued {
+		p.end(errors.New("it does not read its input"))
+		return
+	}
+	p.queue <- b
+}
+
+func (p *process) Finish() {
+	close(p.queue)
+	time.AfterFunc(transcoder.MaxBehind, p.Kill)
+}
+
+func (p *process) Kill() { p.end(nil) }
+
+// live runs ffmpeg, and returns once it has ended and all that it wrote has been handed over.
+func (p *process) live(ctx context.Context, args []string, outputs int) error {
+	cmd := ffmpeg.Command(ctx, args...)
+	stdin, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	go p.feed(ctx, stdin)
+	var readers errgroup.Group
+	for output := 0; output < outputs && err == nil; output++ {
+		var from, to *os.File
+		if from, to, err = os.Pipe(); err == nil {
+			cmd.ExtraFiles = append(cmd.ExtraFiles, to)
+			readers.Go(func() error {
+				defer from.Close()
+				return p.read(output, bufio.NewReader(from))
+			})
+		}
+	}
+	if err == nil {
+		err = ffmpeg.Run(cmd)
+	}
+	for _, to := range cmd.ExtraFiles {
+		_ = to.Close()
+	}
+	return errors.Join(err, readers.Wait())
+}
+
+func (p *process) feed(ctx context.Context, stdin io.WriteCloser) {
+	defer stdin.Close()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case b, open := <-p.queue:
+			if _, err := stdin.Write(b); err != nil || !open {
+				return
+			}
+		}
+	}
+}
+
+// read hands over one output's init segment and frames, until it ends.
+func (p *process) read(output int, from *bufio.Reader) error {
+	var init cmaf.Init
+	var boxes []byte
+	for {
+		header, err := from.Peek(cmaf.MinHeaderSize)
+		if err != nil {
+			return nil // how ffmpeg ended says why
+		}
+		box, err := cmaf.ReadBoxHeader(header)
+		if err != nil || box.Size > maxBox {
+			return errors.New("ffmpeg wrote something other than fragmented MP4")
+		}
+		boxes = append(boxes, make([]byte, box.Size)...)
+		if _, err := io.ReadFull(from, boxes[len(boxes)-int(box.Size):]); err != nil {
+			return nil
+		}
+		if box.Type == cmaf.Moov || box.Type == cmaf.Mdat {
+			if err := p.handOver(output, boxes, box.Type, &init); err != nil {
+				return fmt.Errorf("ffmpeg's output: %w", err)
+			}
+			boxes = nil
+		}
+	}
+}
+
+func (p *process) handOver(output int, boxes []byte, last cmaf.Type, init *cmaf.Init) (err error) {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	if last == cmaf.Moov {
+		if *init, err = cmaf.ParseInit(boxes); err == nil {
+			p.run.Init(output, boxes, *init)
+		}
+		return err
+	}
+	samples, err := cmaf.Samples(boxes, *init)
+	if err == nil {
+		p.run.Samples(output, samples, timeline.Now())
+	}
+	return err
+}

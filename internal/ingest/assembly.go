@@ -1,0 +1,244 @@
+package ingest
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/store"
+)
+
+const (
+	// A copy may be this many times its configured size, or MinCopyLimit if that is more, so that
+	// one encoder cannot take the disk from the others.
+	oversize = 10
+	// MinCopyLimit is the size of a segment that any track may send.
+	MinCopyLimit = 8 << 20
+
+	// reorderDepth is how many frames decoding may run ahead of presentation. A loss at the end of one
+	// slot leaves a hole in the decode times of that many frames of the next.
+	reorderDepth = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func usualSize(ref store.Ref) int64 {
+	return ref.Channel.BitrateAt(ref.Track, ref.Slot) / 8 * ref.Channel.Duration().Milliseconds() / 1000
+}
+
+// CopyLimit returns the most bytes that a slot's copy may have.
+func CopyLimit(ref store.Ref) int64 { return min(max(oversize*usualSize(ref), MinCopyLimit), MaxCopy) }
+
+// assembly writes one copy of a slot in the channel's own form, as its samples arrive. Each run becomes
+// one chunk, whose header goes out before its samples have come.
+//
+// Any request may carry it on, even from the middle of a sample. Invariant: a request adds bytes only
+// after all that it repeats have proved to be the same, so two encoders' frames are never mixed up.
+type assembly struct {
+	ref      store.Ref
+	track    *config.Track
+	encoding *encoding
+	life     Life
+	draft    Draft // nil if the bytes are not being kept
+	passed   bool  // the draft goes to another store
+	refused  error // why they are not kept, if they are needed
+	shared   bool  // other requests may join it
+	doubted  bool  // the store was not sure of the encoding when it gave it
+
+	first, wanted int64     // the slot's first frame, and how many it has
+	frames        []written // all that a header has named
+	filled        int       // how many of those are whole
+	size, limit   int64
+	hasher        outcome.Hasher
+
+	requests  int // that are feeding it
+	touchedAt time.Duration
+	over      bool // it takes no more bytes
+}
+
+// written is a frame, and what has come of its bytes.
+type written struct {
+	frame
+	got, sum uint32
+}
+
+func (a *assembly) whole() bool { return int64(a.filled) == a.wanted }
+
+// goesBeyond reports whether a has all the whole frames of another copy, and more.
+func (a *assembly) goesBeyond(other *assembly) bool {
+	return a.filled > other.filled && slices.Equal(a.frames[:other.filled], other.frames[:other.filled])
+}
+
+// fit is how a run stands to an assembly.
+type fit uint8
+
+const (
+	joins  fit = iota // it repeats the last frames, or follows them
+	ahead             // frames are missing before it
+	behind            // it is out of order
+)
+
+// find returns the index that a run's first frame has in the copy. inOrder is whether the same request
+// brought the frame before it.
+func (a *assembly) find(f frame, inOrder bool) (int, fit) {
+	count := len(a.frames)
+	if count == 0 {
+		return 0, joins
+	}
+	index, known := slices.BinarySearchFunc(a.frames, f.decoded, func(w written, decoded int64) int { return int(w.decoded - decoded) })
+	switch {
+	case index > a.filled:
+		return 0, ahead
+	case known, index == count && f.decoded == a.frames[count-1].decoded+1:
+		return index, joins
+	case index < count:
+		return 0, behind
+	case inOrder && count <= reorderDepth && a.frames[0].shown > a.frames[0].decoded:
+		return index, joins // the presentation times will tell
+	}
+	return 0, ahead
+}
+
+// scratch is memory for a chunk's header.
+type scratch struct {
+	header  []byte
+	sizes   []uint32
+	offsets []int32
+	sync    []bool
+}
+
+// name writes the header of a chunk of frames, after any events that came with it.
+func (a *assembly) name(frames []frame, events []byte, s *scratch) error {
+	g, k := &a.track.Grid, a.first+int64(len(a.frames))
+	isSound := a.track.Kind == config.Audio
+	if s.header = s.header[:0]; len(a.frames) == 0 && a.ref.Channel.SegmentStart(a.ref.Slot) == a.ref.Slot {
+		s.header = cmaf.AppendSegmentType(s.header)
+	}
+	if int64(len(a.frames)+len(frames)) > a.wanted {
+		return refuse(ErrMisaligned, "slot %d has more than its %d frames at rate %s", a.ref.Slot, a.wanted, g.Rate)
+	}
+	chunk := cmaf.Chunk{Sequence: uint32(k + 1), DecodeTime: g.DecodeTime(k), SampleDuration: g.FrameTicks, FirstIsSync: frames[0].sync, RestAreSync: isSound}
+	s.sizes, s.offsets, s.sync = s.sizes[:0], s.offsets[:0], s.sync[:0]
+	var reordered, moreKeyframes bool
+	for i, f := range frames {
+		if f.shown < a.first {
+			return refuse(ErrMisaligned, "slot %d has a picture that is presented before its start; expected closed groups of pictures", a.ref.Slot)
+		}
+		a.frames = append(a.frames, written{frame: f})
+		offset := int32((f.shown-k-int64(i))*g.FrameTicks) + a.frames[0].lag
+		s.sizes, s.offsets, s.sync = append(s.sizes, f.size), append(s.offsets, offset), append(s.sync, f.sync)
+		reordered, moreKeyframes = reordered || offset != 0, moreKeyframes || i > 0 && f.sync != isSound
+	}
+	if chunk.Sizes = s.sizes; reordered {
+		chunk.Offsets = s.offsets
+	}
+	if moreKeyframes {
+		chunk.Sync = s.sync
+	}
+	s.header = cmaf.AppendChunkHeader(append(s.header, events...), chunk)
+	return a.emit(s.header)
+}
+
+func (a *assembly) emit(p []byte) error {
+	if a.size += int64(len(p)); a.size > a.limit {
+		return refuse(ErrTooLarge, "it is over %d bytes; expected about %d, at the track's configured %d bit/s",
+			a.limit, usualSize(a.ref), a.ref.Channel.BitrateAt(a.ref.Track, a.ref.Slot))
+	}
+	a.hasher.Add(p)
+	if a.draft != nil {
+		a.check(a.draft.Write(p))
+	}
+	return nil
+}
+
+// check stops keeping the copy if its draft has failed.
+func (a *assembly) check(err error) {
+	if err != nil {
+		a.refused = err
+		a.closeDraft()
+	}
+}
+
+func (a *assembly) closeDraft() {
+	if a.draft != nil {
+		a.draft.Close()
+		a.draft = nil
+	}
+}
+
+// judge returns the copy as it stands. One that has as many frames as its slot is complete only if they
+// are presented one after another, which no decode time can show.
+func (a *assembly) judge() Copy {
+	c := Copy{Slot: a.ref.Slot, Verdict: Short, Frames: int64(a.filled), Wanted: a.wanted}
+	if !a.whole() {
+		return c
+	}
+	var usual [128]int64
+	shown := usual[:0]
+	for _, f := range a.frames {
+		shown = append(shown, f.shown)
+	}
+	slices.Sort(shown)
+	for i, k := range shown {
+		if k != shown[0]+int64(i) {
+			return c
+		}
+	}
+	g := &a.track.Grid
+	c.Verdict, c.Value = Complete, a.hasher.Value()
+	c.Init, c.Value.Init = a.encoding.published(g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
+	return c
+}
+
+// cursor is one run's bytes on their way into an assembly.
+type cursor struct {
+	*assembly
+	rest    []frame // from the current one on
+	index   int     // of the current one in the copy
+	at, sum uint32  // what this run has brought of it
+}
+
+// write takes the run's next bytes. same is false if they are not those that the copy has already.
+func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
+	fresh, done := 0, 0 // p[fresh:done] is new to the copy
+	for done < len(p) {
+		if c.index == len(c.frames) {
+			if err := c.emit(p[fresh:done]); err != nil {
+				return true, err
+			}
+			if err := c.name(c.rest, events, s); err != nil {
+				return true, err
+			}
+			fresh = done
+		}
+		w := &c.frames[c.index]
+		if w.frame != c.rest[0] {
+			return false, c.emit(p[fresh:done])
+		}
+		end, repeats := w.size, c.at < w.got
+		if repeats {
+			end = w.got
+		}
+		piece := p[done:min(len(p), done+int(end-c.at))]
+		if c.shared {
+			c.sum = crc32.Update(c.sum, castagnoli, piece)
+		}
+		c.at, done = c.at+uint32(len(piece)), done+len(piece)
+		switch {
+		case !repeats:
+			w.got, w.sum = c.at, c.sum
+		case c.at == w.got && c.sum != w.sum:
+			return false, nil
+		default:
+			fresh = done
+		}
+		if c.at == w.size {
+			c.rest, c.index, c.at, c.sum = c.rest[1:], c.index+1, 0, 0
+			c.filled = max(c.filled, c.index)
+		}
+	}
+	return true, c.emit(p[fresh:done])
+}

@@ -1,0 +1,151 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+)
+
+// binarySCTE35 matches the schemes of events whose data is a whole section: urn:scte:scte35:2013:bin, and its like of other years.
+func binarySCTE35(scheme string) bool {
+	return strings.HasPrefix(scheme, "urn:scte:scte35:") && strings.HasSuffix(scheme, ":bin")
+}
+
+// signal hands a store the SCTE-35 among the boxes of a sample or segment that starts at so many ticks.
+// The splice is at the event's time: the one in its section is on the clock of whatever fed the encoder.
+func signal(life Life, ch *config.Channel, boxes []byte, ticks, timescale int64, offset time.Duration) error {
+	start, err := cmaf.TimeOf(ticks, timescale)
+	if err != nil {
+		return refuse(ErrBroken, "%w", err)
+	}
+	events, err := cmaf.Events(boxes, start, timescale)
+	if err != nil {
+		return refuse(ErrBroken, "%w", err)
+	}
+	var failed error
+	for _, e := range events {
+		if !binarySCTE35(e.Scheme) {
+			continue
+		}
+		s, err := cue.FromSection(e.Data, offset, start+offset)
+		if err != nil {
+			failed = errors.Join(failed, refuse(ErrBroken, "%w", err))
+		} else if s.At, s.Lasts = e.Time+offset, e.Lasts; !s.IsZero() {
+			if start == 0 {
+				s.Sent = 0 // nothing carries it, so the store's clock must say
+			}
+			failed = errors.Join(failed, life.Do(func(store Store, now timeline.Instant) error { return store.Signal(ch, s, now) }))
+		}
+	}
+	return failed
+}
+
+// signalEvents passes on the emsg boxes that came before a fragment of media. A bad one costs no picture.
+func (u *Upload) signalEvents() {
+	g, first := &u.config.Grid, &u.runs[0]
+	u.began = cmp.Or(u.began, g.DecodeTime(first.frames[0].shown))
+	if len(u.events) == 0 || first.slot < 0 {
+		return
+	}
+	// The boxes have the channel's offset already, where they give a time of their own. The others count from the segment's start.
+	start := max(u.began, g.Name(u.Channel.SegmentStart(first.slot)))
+	if err := signal(u.Host.Life(), u.Channel, u.events, start, g.Timescale, 0); err != nil {
+		u.Host.Dropped(u.ref(first.slot), fmt.Errorf("a cue is ignored, and its segment kept: %w", err))
+	}
+}
+
+// EventTrack is what the uploads to a channel's event track share. The zero EventTrack is ready.
+type EventTrack struct{ init atomic.Pointer[cmaf.Init] }
+
+// EventUpload is one request to an event track. The track is never published and nothing waits for it: only
+// its SCTE-35 is kept. Bare emsg boxes of version 1, which need no init segment, are taken too.
+type EventUpload struct {
+	host    Host
+	channel *config.Channel
+	track   *EventTrack
+	body    body
+
+	init    *cmaf.Init
+	samples []cmaf.Sample // from the current one on
+	sample  []byte        // what has come of it
+
+	fragments int
+	failed    func(error)
+}
+
+// NewEventUpload begins a request. failed is told of each cue that is bad, or that the store does not take. The upload goes on.
+func NewEventUpload(host Host, ch *config.Channel, track *EventTrack, failed func(error)) *EventUpload {
+	u := &EventUpload{host: host, channel: ch, track: track, failed: failed}
+	u.body.to = u
+	return u
+}
+
+// Write takes the next bytes of the body, cut anywhere.
+func (u *EventUpload) Write(p []byte) error { return u.body.write(p) }
+
+// Patience is as an Upload's, and starts again with each fragment.
+func (u *EventUpload) Patience() (patience time.Duration, turn int) {
+	return u.channel.SegmentDuration() + streamGrace, u.fragments
+}
+
+// Close says that the body ended as the encoder meant it to.
+func (u *EventUpload) Close() error { return u.body.close() }
+
+func (u *EventUpload) initSegment(segment []byte) error {
+	in, err := cmaf.ParseEventInit(segment)
+	if err != nil {
+		return refuse(ErrBroken, "%w", err)
+	}
+	u.init = &in
+	u.track.init.Store(u.init)
+	return nil
+}
+
+func (u *EventUpload) segment(bool) {}
+
+func (u *EventUpload) event(emsg []byte) {
+	u.body.useful, u.body.since = true, 0
+	u.signal(emsg, 0, 1)
+}
+
+func (u *EventUpload) fragment(moof []byte) (f cmaf.Fragment, err error) {
+	if u.init = cmp.Or(u.init, u.track.init.Load()); u.init == nil {
+		return f, refuse(ErrInit, "this store has none for the event track; send it, and then this segment again")
+	}
+	u.samples, u.fragments = nil, u.fragments+1
+	if f, err = cmaf.ReadFragment(moof, *u.init, &u.samples); err != nil {
+		return f, refuse(ErrBroken, "%w", err)
+	}
+	if f.DataBytes > MaxHeld {
+		return f, refuse(ErrTooLarge, "a fragment has %d bytes of events; the limit is %d", f.DataBytes, MaxHeld)
+	}
+	return f, nil
+}
+
+func (u *EventUpload) data(p []byte) error {
+	u.sample = append(u.sample, p...)
+	for len(u.samples) > 0 && len(u.sample) >= int(u.samples[0].Size) {
+		s := u.samples[0]
+		u.signal(u.sample[:s.Size], s.DecodeTime+s.Offset, u.init.Timescale)
+		u.samples, u.sample = u.samples[1:], u.sample[s.Size:]
+	}
+	return nil
+}
+
+func (u *EventUpload) signal(boxes []byte, ticks, timescale int64) {
+	var offset time.Duration
+	if u.channel.Offset.Num != 0 {
+		offset = u.channel.Offset.Times(1)
+	}
+	if err := signal(u.host.Life(), u.channel, boxes, ticks, timescale, offset); err != nil {
+		u.failed(err)
+	}
+}

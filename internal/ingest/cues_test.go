@@ -1,0 +1,108 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+)
+
+// The time in the section is that of the encoder's own input, and means nothing here.
+var splice, scheme = scte35.Insert(scte35.Action{Event: 7}, 12345), []byte("urn:scte:scte35:2013:bin\x00\x00")
+
+func absoluteEvent(ms int64, data []byte) []byte {
+	return box("emsg", words(1<<24, 1000, 0, ms, 6000, 7), scheme, data)
+}
+
+func relativeEvent(ms int64) []byte {
+	return box("emsg", words(0), scheme, words(1000, ms, 6000, 7), splice)
+}
+
+var eventInit = bytes.Replace(stereo, []byte("soun"), []byte("meta"), 1)
+
+func eventFragment(second int64, samples ...[]byte) []byte {
+	chunk := cmaf.Chunk{Sequence: 1, DecodeTime: second * 48000, SampleDuration: 48000}
+	for _, s := range samples {
+		chunk.Sizes = append(chunk.Sizes, uint32(len(s)))
+	}
+	return join(cmaf.AppendChunkHeader(nil, chunk), join(samples...))
+}
+
+func (r *rig) putEvents(track *EventTrack, body []byte) (failed error) {
+	u := NewEventUpload(r, r.ch, track, func(err error) { failed = err })
+	for p := range slices.Chunk(body, 7) {
+		if err := u.Write(p); err != nil {
+			return err
+		}
+	}
+	return errors.Join(u.Close(), failed)
+}
+
+func (r *rig) expectSplice(at, sent time.Duration) {
+	r.Helper()
+	if want := (cue.Signal{Section: string(splice), At: at, Sent: sent, Lasts: 6 * time.Second}); !slices.Equal(r.signals, []cue.Signal{want}) {
+		r.Errorf("the store heard %+v; want %+v", r.signals, want)
+	}
+}
+
+func TestAnEventTrackBringsCues(t *testing.T) {
+	idle := box("emeb")
+	for name, sample := range map[string][]byte{
+		"emib, half a second old": box("emib", words(0, 0, -1, -24000, 6*48000, 7), scheme, splice),
+		"emsg, beside another's":  join(box("emsg", words(0), []byte("urn:other\x00\x00"), words(1, 0, 0, 0)), absoluteEvent(32500, splice)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, track := newRig(t, true), new(EventTrack)
+			r.ch.Offset = timeline.NewRatio(100, 1)
+			if err := r.putEvents(track, eventFragment(32, idle)); !errors.Is(err, ErrInit) {
+				t.Errorf("before the init segment: %v", err)
+			}
+			if err := errors.Join(r.putEvents(track, eventInit), r.putEvents(track, eventFragment(32, idle, sample, idle))); err != nil {
+				t.Fatal(err)
+			}
+			r.expectSplice(132500*time.Millisecond, 133*time.Second)
+		})
+	}
+}
+
+func TestABadCueDoesNotEndAnEventStream(t *testing.T) {
+	r := newRig(t, true)
+	body := join(eventInit, eventFragment(31, absoluteEvent(1, splice[1:]), []byte("junk")), eventFragment(33, relativeEvent(250)))
+	if err := r.putEvents(new(EventTrack), body); !errors.Is(err, ErrBroken) {
+		t.Errorf("the bad cues got %v", err)
+	}
+	r.expectSplice(33250*time.Millisecond, 33*time.Second)
+}
+
+func TestEventsAmongMediaBringCuesAndCostNoPicture(t *testing.T) {
+	start := newChannel(true).Tracks[audio].Grid.FrameTime(1500)
+	for name, event := range map[string][]byte{"relative": relativeEvent(4000), "absolute": absoluteEvent(36000, splice)} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, true)
+			sound := cmaf.Chunk{Sequence: 1, DecodeTime: 1500 * 1024, SampleDuration: 1024, Sizes: slices.Repeat([]uint32{1}, 94)}
+			r.put(audio, join(styp, absoluteEvent(1, splice[1:]), event, cmaf.AppendChunkHeader(nil, sound), make([]byte, 94)))
+			r.expect("dropped 16: broken, complete 16")
+			r.expectSplice(36*time.Second, start)
+		})
+	}
+}
+
+func FuzzEventTrack(f *testing.F) {
+	f.Add(join(eventInit, eventFragment(32, relativeEvent(1), box("emib", words(0, 0, 0, 0, 1, 7), scheme, splice))))
+	f.Add(absoluteEvent(1, splice))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		r := newRig(t, true)
+		_ = r.putEvents(new(EventTrack), body)
+		for _, s := range r.signals {
+			if _, err := scte35.Parse([]byte(s.Section)); err != nil {
+				t.Errorf("a bad section reached the store: %v", err)
+			}
+		}
+	})
+}

@@ -1,0 +1,220 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+const (
+	// maxOwed is how many segments a track may trail the channel's leading one and still be waited for.
+	maxOwed = 30
+	// firstResend is how soon after its first upload to a store an encoder starts on any that it has kept.
+	firstResend = time.Second
+	// A tick that comes this late shows that the store was not running, and so has witnessed nothing.
+	missedTick = 5 * store.StateEvery
+)
+
+// Feeder states the source's time and the slots that are still owed, for a channel whose encoders
+// say neither. It has only their uploads to go by:
+//
+//   - The time is that of the leading track. A jump is believed once later uploads bear it out.
+//   - A track owes all from its newest slot on, until that slot is overdue by the track's own pace.
+//     So tracks may trail each other, and an encoder that works off a backlog in order loses nothing.
+//   - While a track's encoder is sending older slots, it owes all recent ones, since any may be next.
+//
+// The zero Feeder is ready.
+type Feeder struct {
+	mu                  sync.Mutex
+	clock               timeline.Clock
+	newest              time.Duration // media time of the channel's leading frame
+	newestAt            timeline.Instant
+	unseen              bool          // the clock has yet to see that frame
+	heardAt             time.Duration // of any frame; 0 before the first
+	startedAt, tickedAt time.Duration // of the first tick and the last
+	quietTo             time.Duration // while the encoder states these things itself
+	tracks              []debtor
+}
+
+// debtor is what is known of one track's encoder.
+type debtor struct {
+	head      timeline.Slot // the first slot that it has not finished
+	mediaTime time.Duration // of its newest frame
+	dueBy     time.Duration // when head is overdue
+	resendsBy time.Duration // when it has stopped sending older slots
+	lag       time.Duration // monotonic time less media time, at its newest frame
+	usualLag  time.Duration // the same, at the end of its newest complete copy; 0 before one
+	saving    []timeline.Slot
+}
+
+// patience is how long after its end a slot is overdue, as at the store.
+func patience(ch *config.Channel) time.Duration { return ch.SegmentDuration() * 3 / 2 }
+
+func (d *debtor) due(ch *config.Channel, lag time.Duration) time.Duration {
+	return ch.Segment.Times(d.head+1) + lag + patience(ch)
+}
+
+// Yield notes that the channel's encoder has made a statement of its own, which is better than any guess.
+func (f *Feeder) Yield(ch *config.Channel, now timeline.Instant) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.quietTo, f.heardAt, f.unseen = now.Mono+maxOwed*ch.SegmentDuration(), 0, false
+}
+
+// reached notes that an upload has got to the frame at mediaTime. needed is whether the store lacks its slot.
+func (f *Feeder) reached(ref store.Ref, mediaTime time.Duration, needed bool, now timeline.Instant) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ch := ref.Channel
+	if now.Mono < f.quietTo {
+		return
+	}
+	for len(f.tracks) < len(ch.Tracks) {
+		// A track that is not yet heard may trail this one. If the store has just started, it may have kept older slots too.
+		wait := ch.SegmentDuration() + patience(ch)
+		f.tracks = append(f.tracks, debtor{head: ref.Slot, dueBy: now.Mono + wait, resendsBy: cmp.Or(f.startedAt, now.Mono) + wait})
+	}
+	// Resends and trailing tracks say nothing of the time, unless nothing newer comes any more.
+	if f.heardAt = now.Mono; mediaTime > f.newest || now.Mono-f.newestAt.Mono > patience(ch) {
+		f.newest, f.newestAt, f.unseen = mediaTime, now, true
+	}
+	switch d := &f.tracks[ref.Track]; {
+	case mediaTime > d.mediaTime || now.Mono > d.dueBy:
+		if d.mediaTime == 0 {
+			d.resendsBy = min(d.resendsBy, now.Mono+firstResend)
+		}
+		d.head, d.mediaTime, d.lag = ref.Slot, mediaTime, now.Mono-mediaTime
+		if g := &ch.Tracks[ref.Track].Grid; mediaTime >= g.FrameTime(g.FirstFrame(ref.Slot+1)-1) {
+			d.head++
+		}
+		d.dueBy = d.due(ch, d.lag)
+	case needed && ref.Slot < d.head-ch.Slots(1):
+		d.resendsBy = now.Mono + patience(ch)
+	}
+}
+
+// change calls do with a track's debtor, if the Feeder speaks for it.
+func (f *Feeder) change(ref store.Ref, do func(d *debtor)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if ref.Track < len(f.tracks) {
+		do(&f.tracks[ref.Track])
+	}
+}
+
+// closed notes that the encoder has finished a slot short. It may have waited for the missing frames,
+// so such a copy does not show that the track is trailing, nor that the source is behind.
+func (f *Feeder) closed(ref store.Ref) {
+	f.change(ref, func(d *debtor) {
+		if ref.Channel.Segment.Into(f.newest) == ref.Slot && f.newest < f.clock.Now(f.newestAt) {
+			f.unseen = false
+		}
+		if d.head == ref.Slot {
+			d.head++
+		}
+		if d.dueBy = min(d.dueBy, d.due(ref.Channel, d.usualLag)); d.usualLag == 0 {
+			d.dueBy = 0 // it has yet to show any pace
+		}
+		for i := range f.tracks {
+			if unheard := &f.tracks[i]; unheard.mediaTime == 0 { // its segment's time to begin may have passed in that wait
+				unheard.dueBy = min(unheard.dueBy, f.heardAt+patience(ref.Channel))
+			}
+		}
+	})
+}
+
+// saving notes a complete copy, which is owed until it is settled.
+func (f *Feeder) saving(ref store.Ref) {
+	f.change(ref, func(d *debtor) {
+		if d.saving = append(d.saving, ref.Slot); d.head == ref.Slot+1 {
+			d.usualLag = d.lag
+		}
+	})
+}
+
+func (f *Feeder) settled(ref store.Ref) {
+	f.change(ref, func(d *debtor) {
+		if i := slices.Index(d.saving, ref.Slot); i >= 0 {
+			d.saving = slices.Delete(d.saving, i, i+1)
+		}
+	})
+}
+
+// Tick makes a statement, if the channel's encoders have lately been heard. Call it every store.StateEvery.
+func (f *Feeder) Tick(host Host, ch *config.Channel, maxSkew time.Duration) {
+	now := host.Now().Mono
+	f.mu.Lock()
+	if away := now - f.tickedAt; away > missedTick {
+		for i := range f.tracks {
+			if d := &f.tracks[i]; d.dueBy > f.tickedAt {
+				d.dueBy, d.resendsBy = max(d.dueBy, now+patience(ch)), now+patience(ch)
+			}
+		}
+	}
+	f.startedAt, f.tickedAt, f.clock.MaxSkew = cmp.Or(f.startedAt, now), now, maxSkew
+	heard := f.heardAt != 0 && now-f.heardAt < maxOwed*ch.SegmentDuration()
+	f.mu.Unlock()
+	if heard {
+		_ = host.Life().Do(func(s Store, now timeline.Instant) error { f.state(s, ch, now); return nil })
+	}
+}
+
+func (f *Feeder) state(s Store, ch *config.Channel, now timeline.Instant) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.heardAt == 0 {
+		return
+	}
+	f.follow(ch)
+	st := store.Statement{Owed: make([][]store.Slots, len(ch.Tracks))}
+	if f.clock.Anchored() {
+		st.Now = f.clock.Now(now)
+	}
+	current := ch.Segment.Into(f.clock.Now(now))
+	for i, d := range f.tracks[:min(len(f.tracks), len(ch.Tracks))] {
+		recent := store.Slots{From: current - ch.Slots(maxOwed), To: current + ch.Slots(2)}
+		if !f.clock.Anchored() && d.mediaTime != 0 {
+			recent.From = min(current, d.head) - ch.Slots(maxOwed)
+		}
+		switch {
+		case now.Mono < d.resendsBy:
+		case now.Mono < d.dueBy:
+			recent.From = min(max(recent.From, d.head), recent.To)
+		default:
+			recent.From = recent.To
+		}
+		for _, slot := range slices.Compact(slices.Sorted(slices.Values(d.saving))) {
+			if slot < recent.From {
+				st.Owed[i] = append(st.Owed[i], store.Slots{From: slot, To: slot + 1})
+			}
+		}
+		if recent.From < recent.To {
+			st.Owed[i] = append(st.Owed[i], recent)
+		}
+	}
+	s.State(ch, st, now)
+}
+
+// follow shows the clock the newest frame since the last statement. Frames that came with it, such as
+// the start of a segment that was sent whole, would make the source seem to jump about.
+func (f *Feeder) follow(ch *config.Channel) {
+	// A jump needs two frames, half a slot apart. The damping keeps an upload that was held up from putting deadlines off.
+	c := &f.clock
+	c.Epoch, c.Segment, c.RunLength, c.RunTime, c.Damping = ch.Epoch, ch.SegmentDuration(), 2, ch.SegmentDuration()/2, 16
+	t, at := f.newest, f.newestAt
+	if !f.unseen {
+		return
+	}
+	f.unseen = false
+	// No frame comes early, so a step forward needs no more than the host's clock to bear it out.
+	if borneOut := !c.Anchored() || t <= at.Wall.Sub(ch.Epoch)+c.Segment/4; t > c.Now(at) && borneOut {
+		c.Anchor(at, t)
+	} else {
+		c.Observe(at, t)
+	}
+}

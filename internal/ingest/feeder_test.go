@@ -1,0 +1,118 @@
+package ingest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+func (r *rig) putSlot(track int, n timeline.Slot) {
+	g, samples := r.ch.Tracks[track].Grid, pictures
+	if track == audio {
+		samples = sound
+	}
+	r.put(track, fragment(samples(g.FirstFrame(n), g.FirstFrame(n+1))))
+}
+
+func (r *rig) owes(track int, n timeline.Slot) bool {
+	return slices.ContainsFunc(r.stated.Owed[track], func(s store.Slots) bool { return s.From <= n && n < s.To })
+}
+
+func (r *rig) expectNow(behind time.Duration) {
+	r.Helper()
+	if off := r.now - behind - r.stated.Now; off.Abs() > 100*time.Millisecond {
+		r.Errorf("at %v the stated time is %v off", r.now, off)
+	}
+}
+
+func TestATrailingTrackIsOwedUntilItStops(t *testing.T) {
+	r := newRig(t, true)
+	for n := timeline.Slot(16); n < 30; n++ { // pictures come 7 s after sound
+		r.putSlot(audio, n)
+		r.pass(time.Second)
+		r.putSlot(video, n-3)
+		r.pass(time.Second)
+		if r.expectNow(0); !r.owes(video, n-2) || n > 18 && r.owes(video, n-3) {
+			t.Fatalf("after slot %d: %v", n-3, r.stated.Owed)
+		}
+	}
+	if r.pass(4500 * time.Millisecond); r.owes(video, 27) || r.owes(audio, 30) {
+		t.Errorf("dead encoders owe %v", r.stated.Owed)
+	}
+}
+
+func TestResendsAreOwedAndDoNotMoveTheClock(t *testing.T) {
+	r := newRig(t, true)
+	for n := timeline.Slot(16); n < 24; n++ {
+		r.putSlot(video, n)
+		r.pass(time.Second)
+		r.putSlot(video, 29-n) // newest first
+		r.pass(time.Second)
+		if r.expectNow(0); !r.owes(video, 5) {
+			t.Fatalf("after slot %d: %v", n, r.stated.Owed)
+		}
+	}
+}
+
+func TestAJumpIsBelievedOnceItIsBorneOut(t *testing.T) {
+	for _, jump := range []timeline.Slot{-5, 5} {
+		r := newRig(t, true)
+		for n := timeline.Slot(16); n < 26; n++ {
+			shift := map[bool]timeline.Slot{true: jump}[n == 18 || n >= 21]
+			r.putSlot(video, n+shift)
+			r.pass(time.Second)
+			r.putSlot(video, n-1+shift) // a retry
+			if r.pass(time.Second); n < 22 {
+				r.expectNow(0)
+			}
+		}
+		r.expectNow(time.Duration(-jump) * 2 * time.Second)
+	}
+}
+
+func TestAStoreThatWasPausedGivesNothingUp(t *testing.T) {
+	r := newRig(t, true)
+	for n := timeline.Slot(16); n < 20; n++ {
+		r.putSlot(video, n)
+		r.pass(2 * time.Second)
+	}
+	r.now += 20 * time.Second
+	if r.pass(time.Second); !r.owes(video, 20) {
+		t.Error(r.stated.Owed)
+	}
+}
+
+func TestTheAdapterIsQuietWhileTheEncoderSpeaks(t *testing.T) {
+	r := newRig(t, false)
+	r.feeder.Yield(r.ch, r.Now())
+	r.putSlot(video, 16)
+	if r.pass(time.Second); r.stated.Owed != nil {
+		t.Error(r.stated)
+	}
+}
+
+func TestAShortCopyThatComesLatePutsNoDeadlineOff(t *testing.T) {
+	r := newRig(t, false)
+	r.putSlot(video, 16)
+	r.pass(4 * time.Second)
+	r.put(video, frames(1019, 1078))
+	if r.pass(3500 * time.Millisecond); r.owes(video, 18) {
+		t.Error(r.stated.Owed)
+	}
+	r.expectNow(0)
+}
+
+func TestALateShortCopyPutsNoDeadlineOffForATrackThatIsNeverHeard(t *testing.T) {
+	r := newRig(t, false)
+	r.pass(6 * time.Second)
+	r.put(video, frames(1079, 1100))
+	if r.pass(2500 * time.Millisecond); !r.owes(audio, 18) {
+		t.Error("sound is given up within a deadline:", r.stated.Owed)
+	}
+	if r.pass(time.Second); r.owes(audio, 18) {
+		t.Error(r.stated.Owed)
+	}
+}

@@ -1,0 +1,93 @@
+// Package ingest is the adapter between encoders and a store. It turns whatever a conforming encoder
+// sends into the channel's own form: our timescale and boundaries, and an init segment with only what
+// a decoder needs. It never alters a sample, and never hides a missing one.
+//
+// An Upload is one request. Its body is cut into fragments (body.go), whose samples are placed on the
+// track's grid (placer.go) and go straight on into the copy of their slot (visit.go, assembly.go). A Track lets
+// one copy be made from several requests, and a Feeder speaks to the store for encoders that state
+// nothing themselves (feeder.go).
+//
+// The package does no I/O and has no clock: a Host gives it both, and may call it from many goroutines.
+package ingest
+
+import (
+	"fmt"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+// Store is the part of store.Store that ingest talks to.
+type Store interface {
+	PutInit(cfg *config.Channel, track int, segment []byte, now timeline.Instant) error
+	OwnInit(cfg *config.Channel, track int) (segment []byte, sure bool)
+	AnnounceInit(cfg *config.Channel, track int, segment []byte, now timeline.Instant)
+	RivalInits(cfg *config.Channel, track int) store.RivalInits
+	Begin(ref store.Ref, now timeline.Instant) (keep bool, err error)
+	Progress(ref store.Ref, now timeline.Instant)
+	Complete(ref store.Ref, c store.Copy, init []byte, now timeline.Instant) error
+	Spoil(ref store.Ref, now timeline.Instant)
+	Short(ref store.Ref, now timeline.Instant)
+	Refused(ref store.Ref, now timeline.Instant)
+	Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error
+	State(cfg *config.Channel, st store.Statement, now timeline.Instant)
+}
+
+// Life is one Store, from its opening until it fails. A copy that was begun in one is never reported to the next.
+type Life interface {
+	// Do calls the Store, or returns why its life is over.
+	Do(call func(s Store, now timeline.Instant) error) error
+}
+
+// Host is the process around the adapter.
+type Host interface {
+	Now() timeline.Instant
+	Life() Life
+	// Open returns a place on this store's disk for a slot's copy.
+	Open(ref store.Ref) (Draft, error)
+	// PassOn returns a Draft that goes to the store of this site which takes the slot, or nil if there is none.
+	PassOn(ref store.Ref) Draft
+	// Dropped says why a slot was not kept, when no answer to a request will say it.
+	Dropped(ref store.Ref, err error)
+}
+
+// Draft is a copy on its way to a disk. Close follows last, whatever came before.
+type Draft interface {
+	// Write takes the next bytes, and must not keep the slice.
+	Write(p []byte) error
+	// Pause says that no more bytes are due for a while.
+	Pause() error
+	// Save makes a complete copy durable and then calls done, before or after it returns. It may block.
+	Save(c Copy, done func(at store.Location, err error))
+	Close()
+}
+
+// Verdict is what a well-formed copy turned out to be.
+type Verdict uint8
+
+// A Short or Filler copy closes its slot short at this site.
+const (
+	Complete Verdict = iota // every frame of the slot, from a keyframe
+	Short                   // frames are missing
+	Filler                  // the encoder marked it with the brand slat
+)
+
+func (v Verdict) String() string { return [...]string{"complete", "short", "filler"}[v] }
+
+// Copy is a judged copy of one slot.
+type Copy struct {
+	Slot           timeline.Slot
+	Verdict        Verdict
+	Frames, Wanted int64
+
+	// These are set if it is Complete.
+	Value outcome.Value
+	Init  []byte // the canonical init segment that Value names
+}
+
+func (c Copy) String() string {
+	return fmt.Sprintf("slot %d: %s, %d of %d frames", c.Slot, c.Verdict, c.Frames, c.Wanted)
+}

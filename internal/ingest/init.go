@@ -1,0 +1,123 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/store"
+)
+
+// samplesPerFrame is what one frame of each audio codec may hold.
+var samplesPerFrame = map[string][]int64{
+	"AAC":    {1024, 2048, 960, 1920, 512, 480, 1152}, // the last is MPEG audio, in the same box
+	"AC-3":   {1536},
+	"E-AC-3": {1536, 768, 512, 256},
+}
+
+// encoding is an init segment from an encoder that fits its track. It never changes.
+type encoding struct {
+	cmaf.Init
+	sent      []byte
+	canonical []byte // with no Delay
+	digest    outcome.Digest
+}
+
+// newEncoding parses an init segment and checks it against the cluster file.
+func newEncoding(ch *config.Channel, track *config.Track, segment []byte) (*encoding, error) {
+	in, err := cmaf.ParseInit(segment)
+	e := &encoding{Init: in, sent: segment}
+	if err == nil {
+		e.canonical, err = cmaf.Canonical(segment, track.Grid.Timescale, 0)
+		e.digest = outcome.DigestOf(e.canonical)
+	}
+	rate := track.Grid.Rate
+	fitsRate := func(samples int64) bool { return samples*rate.Num == int64(in.SampleRate)*rate.Den }
+	switch {
+	case errors.Is(err, cmaf.ErrUnsupported):
+		return nil, err
+	case err != nil:
+		return nil, refuse(ErrBroken, "%w", err)
+	case in.Kind != string(track.Kind):
+		return nil, refuse(ErrInit, "this one is %s; expected %s for track %s", in.Kind, track.Kind, track.Name)
+	case track.Kind == config.Text && in.Family() != track.Codec:
+		return nil, refuse(ErrInit, "this one's codec is %s; expected %s for track %s", in.Family(), track.Codec, track.Name)
+	case track.Kind == config.Video && (in.Width != track.Width || in.Height != track.Height):
+		return nil, refuse(ErrInit, "this one's width and height are %dx%d; expected %dx%d for track %s", in.Width, in.Height, track.Width, track.Height, track.Name)
+	case track.Kind == config.Audio && ch.External && !slices.ContainsFunc(samplesPerFrame[in.Family()], fitsRate):
+		return nil, refuse(ErrInit, "this one is %s at a sample rate of %d; track %s has the rate %s, which should be %d/%d",
+			in.Family(), in.SampleRate, track.Name, rate, in.SampleRate, samplesPerFrame[in.Family()][0])
+	}
+	return e, nil
+}
+
+// published returns the canonical init segment for copies that are presented delay ticks late, and its digest.
+func (e *encoding) published(timescale, delay int64) ([]byte, outcome.Digest) {
+	if delay == 0 {
+		return e.canonical, e.digest
+	}
+	segment, _ := cmaf.Canonical(e.canonical, timescale, delay) // it has been through once
+	return segment, outcome.DigestOf(segment)
+}
+
+// barrier names the field in which another init segment differs so that players cannot cross from one
+// to the other, or returns "". Profile, level, parameter sets and Delay may all change.
+func (e *encoding) barrier(segment []byte) string {
+	if segment == nil || bytes.Equal(segment, e.canonical) {
+		return ""
+	}
+	other, err := cmaf.ParseInit(segment)
+	differs := func(field string, own, other any) string {
+		return fmt.Sprintf("%s is %v; expected %v", field, own, other)
+	}
+	switch {
+	case err != nil:
+		return ""
+	case e.Family() != other.Family():
+		return differs("codec", e.Family(), other.Family())
+	case e.Kind == cmaf.Audio && e.Codec != other.Codec:
+		return differs("codec", e.Codec, other.Codec)
+	case e.Channels != other.Channels:
+		return differs("channel count", e.Channels, other.Channels)
+	case e.SampleRate != other.SampleRate:
+		return differs("sample rate", e.SampleRate, other.SampleRate)
+	case dynamicRange(e.Colour) != dynamicRange(other.Colour):
+		return differs("transfer function", dynamicRange(e.Colour), dynamicRange(other.Colour))
+	}
+	return ""
+}
+
+func dynamicRange(c cmaf.Colour) string {
+	const pq, hlg = 16, 18
+	switch c.Transfer {
+	case pq:
+		return "PQ"
+	case hlg:
+		return "HLG"
+	}
+	return "SDR"
+}
+
+// checkRivals refuses an encoding that players could not cross to. What two sites' encoders send outranks
+// what is on air, so one wrong encoder cannot hold a track against the others by being first.
+// contested is whether the other sites need to hear of this one.
+func (e *encoding) checkRivals(rivals store.RivalInits) (contested bool, err error) {
+	var against []string
+	for _, segment := range rivals.Sites {
+		if barrier := e.barrier(segment); barrier != "" {
+			against = append(against, barrier)
+		}
+	}
+	onAir, seconded := e.barrier(rivals.OnAir), len(against) < len(rivals.Sites)
+	switch {
+	case onAir != "" && !seconded:
+		err = refuse(ErrInit, "this one's %s, which is on air; players cannot cross that change", onAir)
+	case len(against) == outcome.Sites-1 && against[0] == against[1]:
+		err = refuse(ErrInit, "this one's %s, as both other sites send; players cannot cross that change", against[0])
+	}
+	return onAir != "", err
+}

@@ -1,0 +1,163 @@
+package ingest
+
+import (
+	"errors"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/subtitle"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+// Subtitles have no frames to count and no keyframes to cut at. Their samples are cut at the slots' ends,
+// and a slot's copy is made whole once they have reached its end. They never tell the Feeder the time,
+// since they may run ahead of the pictures or far behind.
+
+const (
+	// MaxText is the most bytes of subtitles in one fragment, and in one slot.
+	MaxText = 256 << 10
+	// maxTextSlots is how many of a fragment's slots are kept: its last. One blank sample may last for days.
+	maxTextSlots = 32
+	// textSlack is how near a slot's edge counts as on it. Encoders cut text with the pictures, whose
+	// first frame may lie this far into the slot.
+	textSlack = 50 * time.Millisecond
+)
+
+// textSlot is the samples so far of the slot that a text track has reached. Times are the track's ticks.
+type textSlot struct {
+	slot    timeline.Slot
+	samples []cmaf.Sample
+	reached int64
+	size    int
+	made    bool // its copy is made, and it takes no more
+}
+
+func (u *Upload) subtitles() subtitle.Track {
+	return subtitle.Track{Grid: u.config.Grid, Entry: u.config.Codec}
+}
+
+func (u *Upload) textFragment(f cmaf.Fragment) error {
+	const longest = int64(farFuture / time.Second)
+	switch end := f.DecodeTime + f.Duration + max(u.encoding.Edit, 0); {
+	case f.DataBytes > MaxText:
+		return refuse(ErrTooLarge, "a fragment has %d bytes of subtitles; the limit is %d", f.DataBytes, MaxText)
+	case end/u.encoding.Timescale > longest || -u.encoding.Edit/u.encoding.Timescale > longest:
+		return refuse(ErrMisaligned, "tfdt %d is centuries away; expected ticks since the channel's epoch", f.DecodeTime)
+	}
+	u.text, u.left = u.text[:0], f.DataBytes
+	return nil
+}
+
+// textData holds a fragment's bytes until all have come, so that a broken fragment changes nothing.
+func (u *Upload) textData(p []byte) (err error) {
+	if u.text, u.left = append(u.text, p...), u.left-int64(len(p)); u.left > 0 {
+		return nil
+	}
+	rest := u.text
+	for i := range u.samples {
+		s := &u.samples[i]
+		if s.Data, err = u.subtitles().Clean(rest[:s.Size]); err != nil {
+			return refuse(ErrBroken, "%w", err)
+		}
+		from, to := u.textTicks(s.DecodeTime), u.textTicks(s.DecodeTime+s.Duration)
+		s.DecodeTime, s.Duration, rest = from, to-from, rest[s.Size:]
+	}
+	last := u.samples[len(u.samples)-1]
+	return u.cutText(last.DecodeTime + last.Duration)
+}
+
+// textTicks converts one of the encoder's times to the nearest of the track's.
+func (u *Upload) textTicks(sent int64) int64 {
+	at := timeline.Ratio{Num: 1, Den: u.encoding.Timescale}.Times(sent+u.encoding.Edit) + u.offset().Times(1)
+	tick := timeline.Ratio{Num: 1, Den: u.config.Grid.Timescale}
+	return tick.Into(at + tick.Times(1)/2)
+}
+
+// cutText divides the fragment, which ends at that tick, among its slots.
+func (u *Upload) cutText(end int64) error {
+	g, open := &u.config.Grid, &u.Track.text
+	length, slack := g.Name(1), int64(textSlack)*g.Timescale/int64(time.Second)
+	if !u.mayResume() {
+		open = &textSlot{} // each request is one whole slot
+	}
+	start := u.samples[0].DecodeTime
+	for n := max(start/length, end/length-maxTextSlots, 0); g.Name(n) < end; n++ {
+		from, to := max(start, g.Name(n)), min(end, g.Name(n+1))
+		if from >= g.Name(n+1)-slack && (open.slot != n || open.made) {
+			continue // the sliver of a slot that has been dealt with
+		}
+		if isResent := from < open.reached-slack; open.slot != n || isResent {
+			*open = textSlot{slot: n}
+		}
+		if err := open.add(u.samples, max(from, open.reached), to); err != nil {
+			return err
+		}
+		if to >= g.Name(n+1)-slack && !open.made {
+			open.made = true
+			if err := u.keepText(n, open, slack); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// add takes what samples show in the ticks [from, to).
+func (t *textSlot) add(samples []cmaf.Sample, from, to int64) error {
+	for _, s := range samples {
+		start, end := max(from, s.DecodeTime), min(to, s.DecodeTime+s.Duration)
+		if start >= end {
+			continue
+		}
+		if t.size += len(s.Data); t.size > MaxText || len(t.samples) == cmaf.MaxSamples/4 {
+			return refuse(ErrTooLarge, "slot %d has over %d bytes of subtitles, or over %d samples", t.slot, MaxText, cmaf.MaxSamples/4)
+		}
+		t.samples = append(t.samples, cmaf.Sample{DecodeTime: start, Duration: end - start, Data: s.Data})
+	}
+	t.reached = max(t.reached, to)
+	return nil
+}
+
+// keepText saves a slot's copy, if its samples cover it. One with a hole would compete with other sites' whole ones.
+func (u *Upload) keepText(n timeline.Slot, t *textSlot, slack int64) error {
+	ref, covered := u.ref(n), int64(0)
+	for _, s := range t.samples {
+		covered += s.Duration
+	}
+	if covered < u.config.Grid.Name(1)-2*slack {
+		u.note = Copy{Slot: n, Verdict: Short, Frames: covered / u.config.Grid.FrameTicks, Wanted: u.config.Grid.Frames(n)}.String()
+		return nil
+	}
+	u.collect()
+	u.life, u.visits, u.note = u.Host.Life(), u.visits+1, ""
+	a := &assembly{ref: ref, track: u.config, encoding: u.encoding, life: u.life, doubted: u.doubted, limit: CopyLimit(ref)}
+	var keep bool
+	err := u.life.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })
+	switch {
+	case errors.Is(err, store.ErrNotMine) && u.mayResume() && !u.doubted:
+		if a.draft = u.Host.PassOn(ref); a.draft != nil {
+			a.passed, err = true, nil
+		}
+	case err == nil && keep:
+		a.draft, err = u.Host.Open(ref)
+	case err != nil && !mayPass(err):
+		return err
+	}
+	if err == nil && a.draft != nil {
+		segment := u.subtitles().Segment(n, t.samples)
+		if err = a.draft.Write(segment); err == nil {
+			steps := u.config.Grid.Frames(n)
+			c := Copy{Slot: n, Verdict: Complete, Frames: steps, Wanted: steps, Value: outcome.Of(segment), Init: u.encoding.canonical}
+			c.Value.Init = u.encoding.digest
+			u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, feeder: u.Feeder})
+			return nil
+		}
+		a.closeDraft()
+	}
+	if err != nil {
+		u.drop(ref, err)
+	}
+	return nil
+}

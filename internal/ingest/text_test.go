@@ -1,0 +1,95 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/subtitle"
+)
+
+const text = audio // a rig has two tracks
+
+// textRig has been sent an init segment that counts in milliseconds. It is in slot 17.
+func textRig(t *testing.T, codec string) (*rig, subtitle.Track) {
+	r := newRig(t, true)
+	grid, _ := config.TextGrid(r.ch.Segment)
+	r.ch.Tracks[text] = config.Track{Name: "en", Kind: config.Text, Codec: codec, Grid: grid}
+	track := subtitle.Track{Grid: grid, Entry: codec}
+	r.put(text, cmaf.TextInit(track.Codec(), 1000))
+	return r, track
+}
+
+func said(from, to int64, words string) cmaf.Sample {
+	s := cmaf.Sample{DecodeTime: from, Duration: to - from, Sync: true, Data: box("vtte")}
+	if words != "" {
+		s.Data = box("vttc", box("iden", []byte{byte('0' + from%10)}), box("payl", []byte(words)))
+	}
+	return s
+}
+
+func textFragment(samples ...cmaf.Sample) []byte { return fragment(samples) }
+
+func TestSubtitlesAreTheSameBytesHoweverTheyAreCut(t *testing.T) {
+	for name, requests := range map[string][][]byte{
+		"one fragment":  {textFragment(said(30000, 31500, ""), said(31500, 32500, "Hello"), said(32500, 34000, ""))},
+		"at the slots":  {textFragment(said(30000, 31500, ""), said(31500, 32000, "Hello")), textFragment(said(32000, 32500, "Hello"), said(32500, 34000, ""))},
+		"a sample each": {textFragment(said(30000, 31500, "")), textFragment(said(31500, 31701, "Hello")), textFragment(said(31701, 32500, "Hello")), textFragment(said(32500, 34000, ""))},
+		"with pictures": {textFragment(said(30030, 31500, ""), said(31500, 32032, "Hello")), textFragment(said(32032, 32500, "Hello"), said(32500, 34034, ""))},
+		"resent":        {textFragment(said(30000, 31000, "")), textFragment(said(30000, 31500, ""), said(31500, 32500, "Hello"), said(32500, 34000, ""))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, track := textRig(t, config.WebVTT)
+			r.put(text, requests...)
+			r.expect("complete 15, complete 16")
+			for i, want := range [][]byte{track.Saying(15, 31500*90, 32000*90, "Hello"), track.Saying(16, 32000*90, 32500*90, "Hello")} {
+				if !bytes.Equal(r.saved[i].segment, want) || !bytes.Equal(r.saved[i].init, track.Init()) {
+					t.Errorf("copy %d is %q; want %q", i, r.saved[i].segment, want)
+				}
+			}
+		})
+	}
+}
+
+func TestSubtitlesWithAHoleMakeNoCopy(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.put(text, textFragment(said(30000, 30500, "One")), textFragment(said(31500, 34000, "Three")))
+	r.expect("complete 16")
+}
+
+func TestBrokenSubtitlesAreRefusedAndHarmNoOthers(t *testing.T) {
+	document := func(xml string) []byte {
+		return textFragment(cmaf.Sample{DecodeTime: 32000, Duration: 2000, Data: []byte(xml)})
+	}
+	r, _ := textRig(t, config.IMSC)
+	for want, body := range map[string][]byte{
+		"not XML":     document(`<tt xmlns="http://www.w3.org/ns/ttml"><body>`),
+		"expected tt": document(`<html/>`),
+		"the limit":   document(strings.Repeat(" ", MaxText+1)),
+	} {
+		if _, err := r.upload(text, 999, body); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v; want %q", err, want)
+		}
+	}
+	r.put(text, document(`<tt xmlns="http://www.w3.org/ns/ttml"/>`))
+	r.expect("complete 16")
+	if _, err := r.upload(text, 999, cmaf.TextInit(cmaf.WebVTT, 1000)); !errors.Is(err, ErrInit) {
+		t.Errorf("WebVTT for an IMSC track: got %v", err)
+	}
+}
+
+func FuzzSubtitles(f *testing.F) {
+	f.Add(textFragment(said(30000, 31500, ""), said(31500, 34000, "a\n\n00:01.000 --> 00:02.000\nb")))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		r, track := textRig(t, config.WebVTT)
+		_, _ = r.upload(text, 13, body)
+		for _, s := range r.saved {
+			if _, err := track.File(s.Slot, s.segment); err != nil {
+				t.Errorf("slot %d was saved, and cannot be served: %v", s.Slot, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,267 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+const (
+	// An unfinished copy, or a run that lacks its start, waits this many slots for the rest. A complete
+	// copy that is ahead of the site's time waits as long for that.
+	waitSlots = 4
+	// These bound what waits, on each track. The bytes of parked runs are bounded by CopyLimit.
+	maxUnfinished, maxParked, maxEarly = 8, 1024, 8
+)
+
+// Track is what the uploads to one track share. The zero Track is ready.
+type Track struct {
+	mu       sync.Mutex
+	encoding *encoding // the last that was used
+	placer   placer
+	text     textSlot
+
+	unfinished  []*assembly // that any request may carry on; oldest first
+	parked      []parked    // oldest first
+	parkedBytes int64
+	early       []*delivery
+}
+
+// parked is a run that came before the frames that it follows.
+type parked struct {
+	run
+	encoding     *encoding
+	data, events []byte
+	at           time.Duration
+}
+
+// delivery is a complete copy on its way to the store.
+type delivery struct {
+	*assembly
+	copy    Copy
+	at      store.Location
+	savedAt time.Duration
+	feeder  *Feeder
+
+	saved, settled bool
+	err            error
+}
+
+// putInit takes an init segment from the encoder. The store keeps it as it was sent, since some encoders
+// send it only once. It keeps one that is refused too: the media that follows is not the earlier one's.
+func (t *Track) putInit(life Life, ref store.Ref, segment []byte) (*encoding, error) {
+	e, err := t.read(ref, segment)
+	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
+		return nil, err // it was meant for another track
+	}
+	var contest error
+	failed := life.Do(func(s Store, now timeline.Instant) error {
+		if e != nil {
+			s.AnnounceInit(ref.Channel, ref.Track, e.canonical, now)
+			_, contest = e.checkRivals(s.RivalInits(ref.Channel, ref.Track))
+		}
+		return s.PutInit(ref.Channel, ref.Track, segment, now)
+	})
+	return e, errors.Join(err, failed, contest)
+}
+
+// ownInit returns the encoding for a request that does not start with an init segment.
+// A store that has just started is in doubt of it. The media is read and saved all the same, since
+// not every encoder sends anything again, and only its delivery waits.
+func (t *Track) ownInit(life Life, ref store.Ref) (e *encoding, doubted bool, err error) {
+	var segment []byte
+	var sure bool
+	err = life.Do(func(s Store, _ timeline.Instant) error { segment, sure = s.OwnInit(ref.Channel, ref.Track); return nil })
+	switch {
+	case err != nil:
+		return nil, false, err
+	case segment == nil:
+		return nil, false, noInit(ref)
+	}
+	e, err = t.read(ref, segment)
+	return e, !sure, err
+}
+
+func noInit(ref store.Ref) error {
+	return refuse(ErrInit, "this store has none for track %s; send it, and then this segment again", ref.Channel.Tracks[ref.Track].Name)
+}
+
+// inDoubt reports whether the store still doubts an encoding that it gave, or fails if it has disowned it.
+func (e *encoding) inDoubt(s Store, ref store.Ref) (bool, error) {
+	segment, sure := s.OwnInit(ref.Channel, ref.Track)
+	if !bytes.Equal(segment, e.sent) {
+		return true, noInit(ref)
+	}
+	return !sure, nil
+}
+
+func (t *Track) read(ref store.Ref, segment []byte) (*encoding, error) {
+	old := t.encoding
+	if old != nil && bytes.Equal(old.sent, segment) {
+		return old, nil
+	}
+	e, err := newEncoding(ref.Channel, &ref.Channel.Tracks[ref.Track], segment)
+	if err != nil {
+		return nil, err
+	}
+	if old != nil && (old.digest != e.digest || old.Edit != e.Edit) {
+		t.placer = placer{}
+	}
+	t.encoding = e
+	return e, nil
+}
+
+// unfinishedOf returns the copy of a slot that a request with that encoding may carry on, or nil. That
+// is the newest, unless it only repeats the start of an earlier one.
+func (t *Track) unfinishedOf(slot timeline.Slot, e *encoding) (found *assembly) {
+	for _, a := range slices.Backward(t.unfinished) {
+		if a.ref.Slot == slot && a.encoding.digest == e.digest && (found == nil || a.goesBeyond(found)) {
+			found = a
+		}
+	}
+	return found
+}
+
+// share lets other requests carry a copy on.
+func (t *Track) share(a *assembly) {
+	if len(t.unfinished) == maxUnfinished {
+		t.giveUp(t.unfinished[0])
+	}
+	t.unfinished = append(t.unfinished, a)
+}
+
+// forget stops sharing a slot's copies. One lives on only for the requests that are feeding it.
+func (t *Track) forget(slot timeline.Slot) {
+	t.unfinished = slices.DeleteFunc(t.unfinished, func(a *assembly) bool {
+		if a.ref.Slot == slot && a.requests == 0 {
+			a.closeDraft()
+		}
+		return a.ref.Slot == slot
+	})
+}
+
+// end makes a copy take no more bytes.
+func (t *Track) end(a *assembly) {
+	a.over = true
+	t.unfinished = slices.DeleteFunc(t.unfinished, func(other *assembly) bool { return other == a })
+}
+
+// abandon ends a copy, if there is one and it has not ended already, and drops its bytes.
+func (t *Track) abandon(a *assembly) {
+	if a != nil && !a.over {
+		t.end(a)
+		a.closeDraft()
+	}
+}
+
+// release is called by a request that has stopped feeding a copy.
+func (t *Track) release(a *assembly) {
+	if a.requests--; a.requests == 0 && !a.over && !slices.Contains(t.unfinished, a) {
+		a.closeDraft()
+	}
+}
+
+// giveUp closes a slot short, since the rest of it has not come.
+func (t *Track) giveUp(a *assembly) {
+	if a.draft != nil && !a.passed {
+		_ = a.life.Do(func(s Store, now timeline.Instant) error { s.Short(a.ref, now); return nil })
+	}
+	t.abandon(a)
+}
+
+func (t *Track) park(p parked, limit int64) {
+	t.parked, t.parkedBytes = append(t.parked, p), t.parkedBytes+p.bytes
+	for len(t.parked) > maxParked || t.parkedBytes > limit {
+		t.unpark(0)
+	}
+}
+
+func (t *Track) unpark(i int) parked {
+	p := t.parked[i]
+	t.parked, t.parkedBytes = slices.Delete(t.parked, i, i+1), t.parkedBytes-p.bytes
+	return p
+}
+
+// catchUp adds to a copy the parked runs that it has reached.
+func (t *Track) catchUp(a *assembly, s *scratch) error {
+	for i := 0; i < len(t.parked) && !a.whole(); i++ {
+		if p := &t.parked[i]; p.slot != a.ref.Slot || p.encoding.digest != a.encoding.digest {
+			continue
+		}
+		index, fit := a.find(t.parked[i].frames[0], false)
+		if fit == ahead {
+			continue
+		}
+		p := t.unpark(i)
+		if i = -1; fit == joins {
+			c := cursor{assembly: a, rest: p.frames, index: index}
+			if _, err := c.write(p.data, p.events, s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// deliver offers the store a copy whose Draft has been saved. One that is ahead of the site's time, or
+// whose init segment is in doubt, is held: not every encoder sends a segment again.
+func (t *Track) deliver(host Host, d *delivery) {
+	if d.err == nil && d.doubted {
+		d.err = d.life.Do(func(s Store, _ timeline.Instant) (err error) {
+			d.doubted, err = d.encoding.inDoubt(s, d.ref)
+			return err
+		})
+	}
+	if d.err == nil && d.doubted { // for no longer than policy.WitnessWait
+		t.early = append(t.early, d)
+		return
+	}
+	if d.err == nil && !d.passed {
+		d.err = d.life.Do(func(s Store, now timeline.Instant) error {
+			d.feeder.state(s, d.ref.Channel, now) // the copy's own frames may bring its slot near enough
+			return s.Complete(d.ref, store.Copy{Value: d.copy.Value, At: d.at}, d.copy.Init, now)
+		})
+	}
+	waited := host.Now().Mono - d.savedAt
+	if errors.Is(d.err, store.ErrOutOfTime) && waited < waitSlots*d.ref.Channel.SegmentDuration() && int64(len(t.early)) < d.ref.Channel.Slots(maxEarly) {
+		d.err, t.early = nil, append(t.early, d)
+		return
+	}
+	d.settled = true
+	d.closeDraft()
+	d.feeder.settled(d.ref)
+}
+
+// retry offers the early copies again.
+func (t *Track) retry(host Host) {
+	early := t.early
+	t.early = nil
+	for _, d := range early {
+		if t.deliver(host, d); d.err != nil {
+			host.Dropped(d.ref, d.err)
+		}
+	}
+}
+
+// Tick offers early copies again, and drops what has waited too long. Call it every store.StateEvery.
+func (t *Track) Tick(host Host, ch *config.Channel) {
+	if !t.mu.TryLock() {
+		return // an upload may be waiting for the disk, and other tracks must not
+	}
+	defer t.mu.Unlock()
+	t.retry(host)
+	stale := host.Now().Mono - waitSlots*ch.SegmentDuration()
+	for len(t.parked) > 0 && t.parked[0].at < stale {
+		t.unpark(0)
+	}
+	if i := slices.IndexFunc(t.unfinished, func(a *assembly) bool { return a.touchedAt < stale }); i >= 0 {
+		t.giveUp(t.unfinished[i])
+	}
+}

@@ -1,0 +1,254 @@
+package ingest
+
+import (
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+// A slot must end this long after the time that it covers. A stream gets longer, since its encoder may not reconnect.
+const segmentGrace, streamGrace = 10 * time.Second, time.Minute
+
+// RecheckEvery is how often to ask again for an Answer that is not ready.
+const RecheckEvery = 50 * time.Millisecond
+
+// Request says where an upload goes.
+type Request struct {
+	Host    Host
+	Channel *config.Channel
+	Index   int // of the track
+	Track   *Track
+	Feeder  *Feeder
+	// Passed is set if another store of this site sends it: one whole slot, already in the channel's form.
+	Passed bool
+}
+
+// Upload is one request, whose body is any mix of init segments and fragments. Slots come from the
+// samples' times: encoders disagree about names and sequence numbers.
+//
+// When the store cannot keep a copy, the upload goes on and the answer says so at its end: the
+// site's clock needs the frames' times, and a stream's later slots may fare better.
+type Upload struct {
+	Request
+	config   *config.Track
+	body     body
+	encoding *encoding
+	placer   *placer
+	life     Life // the last one that was told something; nil if none was
+	stream   bool // the body began with an init segment
+	doubted  bool // it did not, and the store was not sure of the one that it gave
+
+	// The current fragment.
+	samples []cmaf.Sample
+	frames  []frame
+	runs    []run
+	next    int   // index of the run after the current one
+	left    int64 // bytes of the current run
+	events  []byte
+	began   int64 // the decode time of the first fragment since the last styp; 0 before it
+	filler  int64 // how many more frames are filler
+	scratch scratch
+	text    []byte // its samples so far, if they are subtitles
+
+	visit      visit
+	visits     int
+	completed  bool        // it has made a complete copy
+	unsaved    []*delivery // made by the current Write
+	deliveries []*delivery // saved since, and not known to be settled
+	closedAt   time.Duration
+	refused    error // why its last slot was not kept
+	note       string
+}
+
+// Reset readies the Upload for a request, and keeps its memory. Abort must follow in the end.
+func (u *Upload) Reset(r Request) {
+	*u = Upload{
+		Request: r, config: &r.Channel.Tracks[r.Index], placer: &r.Track.placer, body: body{to: u, held: u.body.held[:0]},
+		samples: u.samples, frames: u.frames, runs: u.runs[:0], events: u.events[:0], scratch: u.scratch,
+	}
+	if !u.mayResume() {
+		u.placer = &placer{proven: true}
+	}
+}
+
+// mayResume reports whether a slot may come in several requests. Our own encoder sends each in one.
+func (u *Upload) mayResume() bool { return u.Channel.External && u.Channel.Feed == nil && !u.Passed }
+
+// Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
+func (u *Upload) Write(p []byte) error {
+	u.Track.mu.Lock()
+	err := u.body.write(p)
+	u.Track.mu.Unlock()
+	for _, d := range u.unsaved { // unlocked, since it waits for the disk
+		host, track := u.Host, u.Track
+		d.draft.Save(d.copy, func(at store.Location, err error) {
+			track.mu.Lock()
+			defer track.mu.Unlock()
+			d.saved, d.savedAt, d.at, d.err = true, host.Now().Mono, at, err
+			if err != nil && !d.passed {
+				_ = d.life.Do(func(s Store, now timeline.Instant) error { s.Refused(d.ref, now); return nil })
+			}
+			track.deliver(host, d)
+		})
+	}
+	u.deliveries, u.unsaved = append(u.deliveries, u.unsaved...), nil
+	return err
+}
+
+// Close says that the body ended as the encoder meant it to.
+func (u *Upload) Close() error {
+	u.Track.mu.Lock()
+	defer u.Track.mu.Unlock()
+	if err := u.body.close(); err != nil {
+		return err
+	}
+	u.leave(!u.mayResume())
+	u.closedAt = u.Host.Now().Mono
+	return nil
+}
+
+// Abort lets go of what the request holds. It closes no slot: another request may bring the rest.
+func (u *Upload) Abort() {
+	u.Track.mu.Lock()
+	defer u.Track.mu.Unlock()
+	u.detach()
+}
+
+// Answer is what to tell the encoder.
+type Answer struct {
+	Note string // why its last slot is not complete, if it is not
+	Err  error
+	Life Life // if not nil, what this was told must be durable before a success is reported
+}
+
+// Answer follows Close. It is not ready until the request's copies are saved, and the store is sure of
+// their init segment. For one that is ahead of the site's time it waits up to half a segment.
+func (u *Upload) Answer() (a Answer, ready bool) {
+	u.Track.mu.Lock()
+	defer u.Track.mu.Unlock()
+	u.Track.retry(u.Host)
+	u.collect()
+	for _, d := range u.deliveries {
+		if !d.saved || d.doubted || u.Host.Now().Mono-u.closedAt < u.Channel.Duration()/2 {
+			return Answer{}, false
+		}
+		u.refused = ErrEarly
+	}
+	return Answer{u.note, u.refused, u.life}, true
+}
+
+// collect notes how the copies that are settled have fared.
+func (u *Upload) collect() {
+	unsettled := u.deliveries[:0]
+	for _, d := range u.deliveries {
+		if !d.settled {
+			unsettled = append(unsettled, d)
+		} else if d.err != nil {
+			u.drop(d.ref, d.err)
+		}
+	}
+	u.deliveries = unsettled
+}
+
+// drop notes a slot that was not kept. A stream's answer is far off, so the host hears at once.
+func (u *Upload) drop(ref store.Ref, err error) {
+	if u.refused = err; u.stream {
+		u.Host.Dropped(ref, err)
+	}
+}
+
+// Patience returns how long the current slot may take, and a number that changes when that time starts again.
+func (u *Upload) Patience() (patience time.Duration, turn int) {
+	if u.stream {
+		return u.Channel.SegmentDuration() + streamGrace, u.visits + 1
+	}
+	return u.Channel.SegmentDuration() + segmentGrace, u.visits
+}
+
+func (u *Upload) ref(slot timeline.Slot) store.Ref {
+	return store.Ref{Channel: u.Channel, Track: u.Index, Slot: slot}
+}
+
+func (u *Upload) initSegment(segment []byte) (err error) {
+	u.detach() // a slot goes on across it only if it means the same
+	u.visit = visit{}
+	if u.Passed {
+		u.encoding, err = newEncoding(u.Channel, u.config, segment)
+		return err
+	}
+	u.life, u.stream, u.doubted = u.Host.Life(), true, false
+	u.encoding, err = u.Track.putInit(u.life, u.ref(0), segment)
+	return err
+}
+
+// segment notes a styp box. Filler lasts until the next, but no longer than a slot: not every segment has one.
+func (u *Upload) segment(isFiller bool) {
+	if u.filler, u.began = 0, 0; isFiller {
+		u.filler = u.config.Grid.Frames(0)
+	}
+}
+
+func (u *Upload) event(emsg []byte) {
+	offset := u.offset()
+	u.events = cmaf.AppendEvent(u.events, emsg, offset.Num, offset.Den)
+}
+
+// offset returns what is added to the encoder's times. The stand-in has added it itself.
+func (u *Upload) offset() timeline.Ratio {
+	if !u.mayResume() || u.Channel.Offset.Num == 0 {
+		return timeline.Ratio{Den: 1}
+	}
+	return u.Channel.Offset
+}
+
+func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
+	if u.encoding == nil {
+		if u.encoding, u.doubted, err = u.Track.ownInit(u.Host.Life(), u.ref(0)); err != nil {
+			return f, err
+		}
+	}
+	u.samples = u.samples[:0]
+	if f, err = cmaf.ReadFragment(moof, u.encoding.Init, &u.samples); err != nil {
+		return f, refuse(ErrBroken, "%w", err)
+	}
+	if u.config.Kind == config.Text {
+		return f, u.textFragment(f)
+	}
+	if err := checkRate(&u.config.Grid, f, u.encoding.Timescale); err != nil {
+		return f, err
+	}
+	u.next = 0
+	u.frames, u.runs, err = u.placer.place(u.config, &u.encoding.Init, u.offset().Times(1), u.samples, u.frames[:0], u.runs[:0])
+	if err == nil {
+		u.signalEvents()
+	}
+	return f, err
+}
+
+func (u *Upload) data(p []byte) error {
+	if u.config.Kind == config.Text {
+		return u.textData(p)
+	}
+	for len(p) > 0 {
+		if u.left == 0 {
+			u.left, u.next = u.runs[u.next].bytes, u.next+1
+			if err := u.startRun(&u.runs[u.next-1]); err != nil {
+				return err
+			}
+		}
+		n := min(int64(len(p)), u.left)
+		if err := u.writeRun(p[:n]); err != nil {
+			return err
+		}
+		if p, u.left = p[n:], u.left-n; u.left > 0 {
+			continue
+		}
+		if err := u.endRun(&u.runs[u.next-1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package ingest
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+const progressEvery = 500 * time.Millisecond
+
+// endRun follows a run's last byte, which may settle its slot.
+func (u *Upload) endRun(r *run) error {
+	v, g := &u.visit, &u.config.Grid
+	u.events, u.filler, v.cursor = u.events[:0], u.filler-int64(len(r.frames)), cursor{}
+	if !v.begun || v.over {
+		return nil
+	}
+	v.frames, v.last = v.frames+int64(len(r.frames)), r.frames[len(r.frames)-1].decoded
+	if now := u.Host.Now(); !v.passed {
+		u.Feeder.reached(v.Ref, g.FrameTime(r.reached), v.keep, now)
+		if now.Mono >= v.reportAt { // so that the store does not give the slot up meanwhile
+			v.reportAt = now.Mono + progressEvery
+			_ = v.life.Do(func(s Store, now timeline.Instant) error { s.Progress(v.Ref, now); return nil })
+		}
+	}
+	a := v.copy
+	if v.parking != nil {
+		u.Track.park(*v.parking, CopyLimit(v.Ref))
+		v.parking, a = nil, u.Track.unfinishedOf(v.Slot, u.encoding) // it may have got there meanwhile
+	}
+	if a != nil && !a.over && v.verdict == Complete {
+		if err := u.advance(a); err != nil {
+			return u.spoil(err)
+		}
+	}
+	if isLast := r.reached+1 == g.FirstFrame(v.Slot+1); isLast && v.verdict != Complete && u.stream {
+		u.leave(true)
+	}
+	return nil
+}
+
+// advance follows a run that has gone into a copy, and finishes the copy if that was all of it.
+func (u *Upload) advance(a *assembly) error {
+	v := &u.visit
+	if a.shared {
+		if err := u.Track.catchUp(a, &u.scratch); err != nil {
+			u.Track.abandon(a)
+			return err
+		}
+	}
+	if !a.whole() {
+		if a.draft != nil {
+			a.check(a.draft.Pause())
+		}
+		return nil
+	}
+	c := a.judge()
+	if c.Verdict != Complete {
+		v.verdict = Short
+		u.leave(true)
+		return nil
+	}
+	u.Track.end(a)
+	u.Track.forget(v.Slot)
+	u.placer.proven, u.completed, u.note, v.over = true, true, "", true
+	if a.draft != nil {
+		u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, feeder: u.Feeder})
+		u.Feeder.saving(a.ref)
+	} else if a.refused != nil {
+		u.closeShort(a.refused)
+	}
+	u.detach()
+	return nil
+}
+
+// leave ends the visit. If final, or if the request itself had a hole, the slot is short at this site.
+// Otherwise another request may bring the rest, and the store's deadline is what closes the slot.
+func (u *Upload) leave(final bool) {
+	v := &u.visit
+	defer u.detach()
+	if endedByAnother := v.copy != nil && v.copy.over && v.verdict == Complete; !v.begun || v.over || endedByAnother {
+		return
+	}
+	v.over = true
+	c := Copy{Slot: v.Slot, Verdict: max(v.verdict, Short), Frames: v.frames, Wanted: u.config.Grid.Frames(v.Slot)}
+	refused := v.refused
+	if a := v.copy; a != nil {
+		c.Frames, refused = max(c.Frames, int64(a.filled)), a.refused
+	}
+	if !final && v.verdict == Complete {
+		if v.keep {
+			u.note = fmt.Sprintf("slot %d: short so far, %d of %d frames", c.Slot, c.Frames, c.Wanted)
+		}
+		if refused != nil {
+			u.drop(v.Ref, refused)
+		}
+		return
+	}
+	u.Track.abandon(v.copy)
+	u.note = c.String()
+	u.closeShort(refused)
+}
+
+// closeShort tells the store that no copy comes of the visit: because of the encoder, or else for that reason.
+func (u *Upload) closeShort(refused error) {
+	v := &u.visit
+	if refused != nil {
+		u.drop(v.Ref, refused)
+	}
+	if v.passed {
+		return
+	}
+	u.Feeder.closed(v.Ref)
+	_ = v.life.Do(func(s Store, now timeline.Instant) error {
+		if refused != nil {
+			s.Refused(v.Ref, now)
+		} else {
+			s.Short(v.Ref, now)
+		}
+		return nil
+	})
+}
+
+func (u *Upload) detach() {
+	v := &u.visit
+	if v.copy != nil {
+		u.Track.release(v.copy)
+	}
+	v.copy, v.cursor, v.parking = nil, cursor{}, nil
+}

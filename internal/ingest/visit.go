@@ -1,0 +1,197 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+var errLifeEnded = errors.New("the store failed during the request, and may have lost its earlier slots")
+
+// visit is one request's passage through one slot.
+type visit struct {
+	store.Ref
+	begun bool
+	over  bool // its verdict is given, and further frames of the slot are ignored
+
+	life    Life
+	keep    bool  // the store needs the slot
+	passed  bool  // another store of the site takes it
+	refused error // why neither can have it
+
+	copy    *assembly // nil while the frames before this request's have not come
+	cursor  cursor    // its assembly is nil unless the current run goes into the copy
+	parking *parked   // set if the current run is kept for later
+	verdict Verdict   // Complete while it still may be
+	spoiled bool      // it is Short for a fault that has been reported
+	frames  int64
+	last    int64 // decoded, of the last of those
+
+	reportAt time.Duration
+}
+
+// startRun decides where a run's bytes go.
+func (u *Upload) startRun(r *run) error {
+	v := &u.visit
+	if r.slot < 0 {
+		u.leave(true)
+		return nil // priming, before the epoch
+	}
+	inOrder := v.begun && r.slot == v.Slot && !r.opens
+	if !inOrder {
+		if err := u.enter(r); err != nil {
+			return err
+		}
+	}
+	if u.filler > 0 {
+		v.verdict = Filler
+	}
+	switch g := &u.config.Grid; {
+	case v.over, v.spoiled, v.verdict == Filler:
+	case r.keyless:
+		return u.spoil(refuse(ErrMisaligned, "slot %d does not start with a keyframe; expected one presented at %d ticks of %d a second", r.slot, g.Name(r.slot), g.Timescale))
+	case v.verdict == Short:
+	case inOrder && r.frames[0].decoded <= v.last:
+		return u.spoil(refuse(ErrMisaligned, "a fragment goes back by %d frames within slot %d", v.last+1-r.frames[0].decoded, r.slot))
+	default:
+		u.route(r, inOrder)
+	}
+	return nil
+}
+
+// enter starts a visit to a run's slot.
+func (u *Upload) enter(r *run) error {
+	v := &u.visit
+	movesOn := v.begun && r.slot > v.Slot
+	u.leave(movesOn && v.copy != nil || !u.mayResume())
+	u.collect()
+	earlier := u.life
+	u.life, u.visits = u.Host.Life(), u.visits+1
+	if u.stream {
+		u.refused = nil
+	} else if earlier != nil && earlier != u.life {
+		u.refused = errLifeEnded // the answer waits only for the newest life's sync
+	}
+	*v = visit{Ref: u.ref(r.slot), begun: true, life: u.life, reportAt: u.Host.Now().Mono + progressEvery}
+	v.refused = u.life.Do(func(s Store, now timeline.Instant) (err error) {
+		if v.keep, err = s.Begin(v.Ref, now); err != nil || !u.Channel.External {
+			return err
+		}
+		contested, err := u.encoding.checkRivals(s.RivalInits(u.Channel, u.Index))
+		if contested {
+			s.AnnounceInit(u.Channel, u.Index, u.encoding.canonical, now)
+		}
+		return err
+	})
+	if u.doubted {
+		if err := u.life.Do(func(s Store, _ timeline.Instant) (err error) {
+			u.doubted, err = u.encoding.inDoubt(s, v.Ref)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	var passOn Draft
+	if errors.Is(v.refused, store.ErrNotMine) && u.mayResume() {
+		if u.doubted {
+			v.refused = errDoubt // what is passed on cannot be held back
+		} else if passOn = u.Host.PassOn(v.Ref); passOn != nil {
+			v.keep, v.passed, v.refused = true, true, nil
+		}
+	}
+	switch {
+	case v.refused != nil && !mayPass(v.refused):
+		return v.refused
+	case r.opens:
+		u.open(passOn)
+	case !u.mayResume(), movesOn && (u.placer.proven || u.config.Kind == config.Audio):
+		v.skipped() // this request would have brought the slot's start
+	}
+	return nil
+}
+
+// open starts a copy from its first frame. It never carries on another: the encoder may be another too.
+func (u *Upload) open(passOn Draft) {
+	v, g := &u.visit, &u.config.Grid
+	a := &assembly{
+		ref: v.Ref, track: u.config, encoding: u.encoding, life: v.life, draft: passOn, passed: v.passed, refused: v.refused,
+		shared: u.mayResume(), doubted: u.doubted, first: g.FirstFrame(v.Slot), wanted: g.Frames(v.Slot), limit: CopyLimit(v.Ref), requests: 1,
+	}
+	a.frames, a.touchedAt = make([]written, 0, a.wanted), u.Host.Now().Mono
+	if v.copy = a; a.shared {
+		u.Track.share(a)
+	}
+	if v.keep && v.refused == nil && !v.passed {
+		a.draft, a.refused = u.Host.Open(v.Ref)
+	}
+}
+
+// route sends a run into the slot's copy, or parks it until the frames before it have come.
+func (u *Upload) route(r *run, inOrder bool) {
+	v, a := &u.visit, u.visit.copy
+	fed := a != nil
+	if !fed {
+		a = u.Track.unfinishedOf(v.Slot, u.encoding)
+	}
+	index, fit := 0, ahead
+	if a != nil {
+		index, fit = a.find(r.frames[0], inOrder)
+	}
+	switch {
+	case fit == joins:
+		if v.copy, v.cursor = a, (cursor{assembly: a, rest: r.frames, index: index}); !fed {
+			a.requests++
+		}
+	case fed:
+		v.skipped()
+	case v.keep && r.bytes <= CopyLimit(v.Ref):
+		v.parking = &parked{run: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono}
+		v.parking.frames = slices.Clone(r.frames)
+	}
+}
+
+// skipped notes that the request itself has left frames out, and tells the store before the slot is over.
+func (v *visit) skipped() {
+	if v.verdict = Short; v.keep && !v.passed {
+		_ = v.life.Do(func(s Store, now timeline.Instant) error { s.Spoil(v.Ref, now); return nil })
+	}
+}
+
+func (u *Upload) writeRun(p []byte) error {
+	switch v := &u.visit; {
+	case v.parking != nil:
+		v.parking.data = append(v.parking.data, p...)
+	case v.cursor.assembly == nil:
+	case v.cursor.over: // another request has ended it
+		u.detach()
+		v.over = true
+	default:
+		v.cursor.touchedAt = u.Host.Now().Mono
+		same, err := v.cursor.write(p, u.events, &u.scratch)
+		if err != nil {
+			return u.spoil(err)
+		}
+		if !same {
+			u.note, v.over = fmt.Sprintf("slot %d: ignored, since it repeats frames with other bytes", v.Slot), true
+			u.detach()
+		}
+	}
+	return nil
+}
+
+// spoil ends a copy that is the encoder's fault. A stream that has done well so far loses only that slot.
+func (u *Upload) spoil(err error) error {
+	v := &u.visit
+	u.Track.abandon(v.copy)
+	if !u.stream || !u.completed {
+		return err
+	}
+	v.verdict, v.spoiled, v.cursor = Short, true, cursor{}
+	u.drop(v.Ref, err)
+	return nil
+}

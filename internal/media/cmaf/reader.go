@@ -1,0 +1,109 @@
+package cmaf
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// reader takes big-endian fields from a box's body. It remembers its first error and reads zeros
+// from then on, so a parser reads straight down and checks once.
+type reader struct {
+	box  Type
+	rest []byte
+	err  error
+}
+
+var zeros [8]byte
+
+// open returns a reader of the box at the end of a path; see descend.
+func open(b []byte, path ...string) reader {
+	body, err := descend(b, path...)
+	return reader{box: typeOf(path[len(path)-1]), rest: body, err: err}
+}
+
+// take returns the next n bytes, or eight zeros after an error.
+func (r *reader) take(n int) []byte {
+	if r.err == nil && n > len(r.rest) {
+		r.err = fmt.Errorf("box %s is cut short", r.box)
+	}
+	if r.err != nil {
+		r.rest = nil
+		return zeros[:]
+	}
+	field := r.rest[:n]
+	r.rest = r.rest[n:]
+	return field
+}
+
+func (r *reader) u8() uint8   { return r.take(1)[0] }
+func (r *reader) u16() uint16 { return binary.BigEndian.Uint16(r.take(2)) }
+func (r *reader) u32() uint32 { return binary.BigEndian.Uint32(r.take(4)) }
+func (r *reader) u64() uint64 { return binary.BigEndian.Uint64(r.take(8)) }
+
+// optional reads a field that is there only if flags has its bit.
+func (r *reader) optional(flags, bit, otherwise uint32) uint32 {
+	if flags&bit == 0 {
+		return otherwise
+	}
+	return r.u32()
+}
+
+// fullBox reads the version and flags that start a full box.
+func (r *reader) fullBox() (version uint8, flags uint32) {
+	word := r.u32()
+	if version = uint8(word >> 24); version > 1 {
+		r.err = fmt.Errorf("box %s has the unknown version %d", r.box, version)
+	}
+	return version, word & 0xffffff
+}
+
+// time reads a field that is 32 bits in version 0 of a box and 64 bits in version 1.
+func (r *reader) time(version uint8) uint64 {
+	if version == 0 {
+		return uint64(r.u32())
+	}
+	return r.u64()
+}
+
+// afterDates reads the field that follows the creation and modification times of a tkhd or mdhd.
+func (r *reader) afterDates() uint32 {
+	version, _ := r.fullBox()
+	r.time(version)
+	r.time(version)
+	return r.u32()
+}
+
+// bitReader takes fields that are not whole bytes.
+type bitReader struct {
+	r    *reader
+	held uint64
+	left int // unread bits at the low end of held
+}
+
+// read returns the next n bits, for n up to 31.
+func (b *bitReader) read(n int) int {
+	for ; b.left < n; b.left += 8 {
+		b.held = b.held<<8 | uint64(b.r.u8())
+	}
+	b.left -= n
+	return int(b.held >> b.left & (1<<n - 1))
+}
+
+func (b *bitReader) flag() bool     { return b.read(1) == 1 }
+func (b *bitReader) remaining() int { return b.left + 8*len(b.r.rest) }
+
+// golomb reads an Exp-Golomb code. A signed one has the same length, so this skips those too.
+func (b *bitReader) golomb() int {
+	zeros := 0
+	for zeros < 31 && !b.flag() {
+		zeros++
+	}
+	return 1<<zeros - 1 + b.read(zeros)
+}
+
+// skipGolombs skips n codes, or all that are left.
+func (b *bitReader) skipGolombs(n int) {
+	for ; n > 0 && b.r.err == nil; n-- {
+		b.golomb()
+	}
+}

@@ -1,0 +1,175 @@
+// Package mpegts reads the first programme of an MPEG transport stream, and says where bytes of it were
+// lost. General demuxers hide that, and it is what a redundant encoder most needs to know.
+package mpegts
+
+import (
+	"bytes"
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// PacketSize is the size of every packet, and Datagram what senders usually put in one.
+const PacketSize, Datagram = 188, 7 * PacketSize
+
+const (
+	syncByte = 0x47
+	// maxUnit bounds the memory of a stream that never starts another unit.
+	maxUnit = 16 << 20
+)
+
+// Unit is one whole PES packet: a picture, or some frames of sound.
+type Unit struct {
+	Stream   *Stream
+	Timed    bool // it has timestamps; if not, it goes on from the one before
+	PTS, DTS timeline.PTS
+	Key      bool // a picture at which decoding can start
+	Data     []byte
+
+	id byte
+}
+
+// Demuxer takes a transport stream in pieces of any size. Set its callbacks, which may be nil, before use.
+type Demuxer struct {
+	// OnProgramme gets the streams, before their first unit and whenever they change.
+	OnProgramme func([]*Stream)
+	OnUnit      func(Unit)
+	// OnLoss says that something of a stream is missing or damaged, after the last unit that it gave.
+	OnLoss func(*Stream)
+	// OnCue gets each SCTE-35 section, unchecked.
+	OnCue func(section []byte)
+
+	partial []byte // the start of a packet
+	pids    map[uint16]*pid
+	mapPID  uint16
+	number  uint16 // of the programme
+	table   []byte // its streams, as last listed
+}
+
+// pid is the state of one packet identifier.
+type pid struct {
+	stream *Stream // nil for a table
+	last   []byte  // packet with a payload
+	open   bool    // the unit or section in body began at its start
+	body   []byte
+}
+
+// Write takes the next bytes. It never fails.
+func (d *Demuxer) Write(p []byte) (int, error) {
+	if d.pids == nil {
+		d.pids = map[uint16]*pid{0: {}}
+	}
+	rest := append(d.partial, p...)
+	for len(rest) >= PacketSize {
+		if rest[0] == syncByte && (len(rest) == PacketSize || rest[PacketSize] == syncByte) {
+			d.packet(rest[:PacketSize])
+			rest = rest[PacketSize:]
+			continue
+		}
+		for _, state := range d.pids {
+			d.lose(state)
+		}
+		if skip := bytes.IndexByte(rest[1:], syncByte); skip >= 0 {
+			rest = rest[1+skip:]
+		} else {
+			rest = nil
+		}
+	}
+	d.partial = append(d.partial[:0], rest...)
+	return len(p), nil
+}
+
+func (d *Demuxer) packet(p []byte) {
+	id := pidAt(p[1:])
+	state := d.pids[id]
+	if state == nil {
+		return
+	}
+	flagged, scrambled, starts := p[1]&0x80 != 0, p[3]&0xc0 != 0, p[1]&0x40 != 0
+	payload := p[4:]
+	if p[3]&0x20 != 0 {
+		payload = payload[min(1+int(p[4]), len(payload)):]
+	}
+	switch {
+	case flagged || scrambled:
+		d.lose(state)
+		return
+	case p[3]&0x10 == 0:
+		return // no payload, so the counter stands still
+	case state.last == nil || (state.last[3]+1)&15 == p[3]&15:
+	case state.last[3] == p[3] && bytes.HasSuffix(state.last, payload):
+		return // the standard lets a packet be sent twice
+	default:
+		d.lose(state)
+	}
+	state.last = append(state.last[:0], p...)
+	if state.stream == nil || state.stream.Kind == Cues {
+		d.sections(id, state, payload, starts)
+	} else {
+		d.units(state, payload, starts)
+	}
+}
+
+func (d *Demuxer) lose(state *pid) {
+	state.open, state.body = false, nil
+	if state.stream != nil && d.OnLoss != nil {
+		d.OnLoss(state.stream)
+	}
+}
+
+// units gathers a PES packet. One that states no length ends where the next starts.
+func (d *Demuxer) units(state *pid, payload []byte, starts bool) {
+	if starts {
+		if state.open {
+			d.finish(state)
+		}
+		state.open = true
+	}
+	if !state.open {
+		return
+	}
+	state.body = append(state.body, payload...)
+	if size := statedSize(state.body); len(state.body) > maxUnit {
+		d.lose(state)
+	} else if size > 0 && len(state.body) >= size {
+		state.body = state.body[:size]
+		d.finish(state)
+	}
+}
+
+func statedSize(pes []byte) int {
+	if len(pes) < 6 || pes[4]|pes[5] == 0 {
+		return 0
+	}
+	return 6 + int(pes[4])<<8 + int(pes[5])
+}
+
+func (d *Demuxer) finish(state *pid) {
+	pes := state.body
+	hasHeader := len(pes) >= 9 && bytes.HasPrefix(pes, startCode) && len(pes) >= 9+int(pes[8])
+	if !hasHeader || statedSize(pes) > len(pes) {
+		d.lose(state)
+		return
+	}
+	state.open, state.body = false, nil
+	u, fields := Unit{Stream: state.stream, Data: pes[9+int(pes[8]):], id: pes[3]}, pes[9:9+int(pes[8])]
+	if u.Timed = pes[7]&0x80 != 0 && len(fields) >= 5; u.Timed {
+		u.PTS, u.DTS = timestamp(fields), timestamp(fields)
+		if pes[7]&0x40 != 0 && len(fields) >= 10 {
+			u.DTS = timestamp(fields[5:])
+		}
+		u.Key = isKey(u.Stream.Type, u.Data)
+	}
+	if d.OnUnit != nil {
+		d.OnUnit(u)
+	}
+}
+
+func timestamp(b []byte) timeline.PTS {
+	return timeline.PTS(b[0]>>1&7)<<30 | timeline.PTS(b[1])<<22 | timeline.PTS(b[2]>>1)<<15 | timeline.PTS(b[3])<<7 | timeline.PTS(b[4]>>1)
+}
+
+func pidAt(b []byte) uint16 { return uint16(b[0]&0x1f)<<8 | uint16(b[1]) }
+
+// Between returns the time from one timestamp to another, the short way round the wrap.
+func Between(from, to timeline.PTS) time.Duration { return (to - from).Unwrap(0) }

@@ -1,0 +1,87 @@
+package mpegts
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"lockstep/internal/media/timeline"
+)
+
+var (
+	video = &Stream{PID: 0x20, Type: typeH264}
+	sound = &Stream{PID: 0x101, Type: typePrivate, descriptors: []byte{0x0a, 4, 'd', 'e', 'u', 0, 0x6a, 1, 0}}
+	cues  = &Stream{PID: 0x102, Type: typeSCTE35}
+	cue   = append([]byte{0xfc, 0x31, 0x2c}, make([]byte, 300)...)
+)
+
+func sample() (stream []byte, units []Unit) {
+	var m Muxer
+	stream = m.AppendTables(nil, []*Stream{video, sound, cues})
+	for i, size := range []int{1, 164, 165, 166, 70_000, 500} {
+		u := Unit{Stream: video, Timed: true, PTS: timeline.PTSWrap - 1 - timeline.PTS(i), DTS: timeline.PTS(i), Data: bytes.Repeat([]byte{syncByte}, size)}
+		stream, units = m.AppendUnit(stream, u, 0), append(units, u)
+	}
+	return m.append(stream, cues.PID, append([]byte{0}, cue...)), units
+}
+
+func TestAStreamIsReadInPiecesOfAnySize(t *testing.T) {
+	stream, want := sample()
+	for _, size := range []int{1, PacketSize, Datagram, 1472} {
+		var units []Unit
+		var streams []*Stream
+		var section []byte
+		d := Demuxer{
+			OnProgramme: func(all []*Stream) { streams = all }, OnUnit: func(u Unit) { units = append(units, u) },
+			OnLoss: func(*Stream) { t.Error("a loss was reported") }, OnCue: func(s []byte) { section = s },
+		}
+		for piece := range slices.Chunk(stream, size) {
+			_, _ = d.Write(piece)
+		}
+		if !slices.EqualFunc(units, want, func(a, b Unit) bool { return a.PTS == b.PTS && a.DTS == b.DTS && bytes.Equal(a.Data, b.Data) }) {
+			t.Errorf("in pieces of %d, the units differ", size)
+		}
+		if len(streams) != 3 || streams[1].Kind != Sound || streams[1].Language != "deu" || !bytes.Equal(section, cue) {
+			t.Errorf("in pieces of %d, the streams are %v and the cue %x", size, streams, section)
+		}
+	}
+}
+
+func TestKeyframesAreToldByTheirHeaders(t *testing.T) {
+	for _, c := range []struct {
+		stream byte
+		data   string
+		key    bool
+	}{
+		{typeH264, "\x00\x00\x01\x65\x88\x80", true},
+		{typeH264, "\x00\x00\x01\x67\x64\x00\x00\x01\x41\x88\x80", true},
+		{typeH264, "\x00\x00\x01\x67\x64\x00\x00\x01\x41\x9a\x80", false},
+		{typeH264, "\x00\x00\x01\x41\x88\x80", false},
+		{typeHEVC, "\x00\x00\x01\x40\x01\x00\x00\x01\x2a\x01\xaf", true},
+		{typeHEVC, "\x00\x00\x01\x02\x01\xaf", false},
+		{typeMPEG2, "\x00\x00\x01\xb3\x10\x00\x00\x01\x00\x00\x0f", true},
+		{typeMPEG2, "\x00\x00\x01\x00\x00\x17", false},
+	} {
+		if isKey(c.stream, []byte(c.data)) != c.key {
+			t.Errorf("type %#x, %x: want %v", c.stream, c.data, c.key)
+		}
+	}
+}
+
+func FuzzDemuxer(f *testing.F) {
+	stream, _ := sample()
+	f.Add(stream[2*PacketSize : 9*PacketSize])
+	f.Add(stream[len(stream)-2*PacketSize:])
+	f.Add([]byte{0x06, 0xe1, 0x01, 0xf0, 3, 0x6a, 1, 0})
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		var m Muxer
+		d := Demuxer{OnUnit: func(u Unit) { m.AppendUnit(nil, u.FromFrameStart(), 1) }}
+		// The bytes are also tried as tables, with a sum that fits.
+		table := data[:min(len(data), 1000)]
+		_, _ = d.Write(m.AppendTables(nil, []*Stream{video, sound, cues}))
+		_, _ = d.Write(data)
+		_, _ = d.Write(m.append(nil, 0x21, section(2, append([]byte{0xff, 0xff, 0xf0, 0}, table...))))
+		_, _ = d.Write(m.append(nil, 0, section(0, table)))
+		_, _ = d.Write(data)
+	})
+}

@@ -1,0 +1,63 @@
+package mpegts
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+var startCode = []byte{0, 0, 1}
+
+// isKey reports whether a picture needs none before it. The packet's own flag for that is optional, and
+// broadcast H.264 may have no IDR picture for hours, so the picture's headers are read.
+func isKey(streamType byte, data []byte) bool {
+	described := false // a sequence header or parameter set has come first
+	for {
+		_, rest, found := bytes.Cut(data, startCode)
+		if data = rest; !found || len(data) < 3 {
+			return false
+		}
+		switch streamType {
+		case typeH264:
+			const slice, idr, sps = 1, 5, 7
+			kind := data[0] & 31
+			if kind == slice || kind == idr {
+				intra := data[1]>>4 == 0b1011 || data[1] == 0b10001000 // macroblock 0, and slice type 2 or 7
+				return kind == idr || described && intra
+			}
+			described = described || kind == sps
+		case typeHEVC:
+			if kind := data[0] >> 1 & 63; kind < 32 {
+				return 16 <= kind && kind <= 21
+			}
+		case typeMPEG1, typeMPEG2:
+			const picture, sequence, intra = 0x00, 0xb3, 1
+			if data[0] == picture {
+				return described && data[2]>>3&7 == intra
+			}
+			described = described || data[0] == sequence
+		default:
+			return false
+		}
+	}
+}
+
+// FromFrameStart returns a unit of sound without what it holds of a frame that began in the unit before.
+// Its timestamp is already that of the first frame to begin in it.
+func (u Unit) FromFrameStart() Unit {
+	word, mask := uint16(0xffe0), uint16(0xffe0) // MPEG audio and ADTS
+	switch {
+	case u.Stream.Type == typeLATM:
+		word = 0x56e0
+	case u.Stream.dolby:
+		word, mask = 0x0b77, 0xffff
+	case u.Stream.Type == typePrivate:
+		return u // the other codecs start a frame with each unit
+	}
+	for rest := u.Data; len(rest) >= 2; rest = rest[1:] {
+		if binary.BigEndian.Uint16(rest)&mask == word {
+			u.Data = rest
+			break
+		}
+	}
+	return u
+}

@@ -1,0 +1,154 @@
+package mpegts
+
+import (
+	"bytes"
+	"encoding/binary"
+	"reflect"
+	"slices"
+)
+
+// Kind is what a stream carries.
+type Kind uint8
+
+// Streams of any other kind are passed over.
+const (
+	Pictures Kind = iota + 1
+	Sound
+	Cues
+)
+
+// Stream types of ISO 13818-1.
+const typeMPEG1, typeMPEG2, typePrivate, typeLATM, typeH264, typeHEVC, typeSCTE35 = 0x01, 0x02, 0x06, 0x11, 0x1b, 0x24, 0x86
+
+// Stream is one entry of the programme's map.
+type Stream struct {
+	PID      uint16
+	Type     byte
+	Kind     Kind
+	Language string // ISO 639-2, if stated
+
+	descriptors []byte
+	dolby       bool
+}
+
+// sections gathers tables, which may start anywhere in a packet and span several.
+func (d *Demuxer) sections(id uint16, state *pid, payload []byte, starts bool) {
+	if starts && len(payload) > 0 {
+		tail := min(1+int(payload[0]), len(payload))
+		d.sections(id, state, payload[1:tail], false)
+		state.open, state.body, payload = true, nil, payload[tail:]
+	}
+	if !state.open {
+		return
+	}
+	state.body = append(state.body, payload...)
+	for len(state.body) >= 3 && state.body[0] != 0xff {
+		size := 3 + lengthAt(state.body[1:])
+		if len(state.body) < size {
+			return
+		}
+		section := state.body[:size]
+		state.body = state.body[size:]
+		d.section(id, state, section)
+	}
+	state.open = len(state.body) > 0 && state.body[0] != 0xff
+}
+
+func lengthAt(b []byte) int { return int(b[0]&15)<<8 | int(b[1]) }
+
+func (d *Demuxer) section(id uint16, state *pid, s []byte) {
+	if state.stream != nil {
+		if d.OnCue != nil {
+			d.OnCue(s)
+		}
+		return
+	}
+	if len(s) < 16 || CRC(s) != 0 || s[5]&1 == 0 {
+		return // tables are repeated, so the next will do
+	}
+	body := s[8 : len(s)-4]
+	switch {
+	case id == 0 && s[0] == 0 && s[6] == 0:
+		d.association(body)
+	case id == d.mapPID && s[0] == 2 && binary.BigEndian.Uint16(s[3:]) == d.number:
+		d.programme(body[min(4+lengthAt(body[2:]), len(body)):])
+	}
+}
+
+func (d *Demuxer) association(entries []byte) {
+	for ; len(entries) >= 4; entries = entries[4:] {
+		number, id := binary.BigEndian.Uint16(entries), pidAt(entries[2:])
+		if number == 0 || id == 0 {
+			continue // the network's table
+		}
+		if d.number = number; id != d.mapPID {
+			d.mapPID, d.table, d.pids = id, nil, map[uint16]*pid{0: d.pids[0], id: {}}
+		}
+		return
+	}
+}
+
+func (d *Demuxer) programme(table []byte) {
+	if bytes.Equal(table, d.table) {
+		return
+	}
+	d.table = slices.Clone(table)
+	before := d.pids
+	d.pids = map[uint16]*pid{0: before[0], d.mapPID: before[d.mapPID]}
+	var streams []*Stream
+	for rest := d.table; len(rest) >= 5 && len(rest) >= 5+lengthAt(rest[3:]); rest = rest[5+lengthAt(rest[3:]):] {
+		s := describe(rest[:5+lengthAt(rest[3:])])
+		if s.Kind == 0 || d.pids[s.PID] != nil {
+			continue
+		}
+		state := before[s.PID]
+		if state == nil || state.stream == nil || !reflect.DeepEqual(state.stream, s) {
+			state = &pid{stream: s}
+		}
+		d.pids[s.PID], streams = state, append(streams, state.stream)
+	}
+	if d.OnProgramme != nil {
+		d.OnProgramme(streams)
+	}
+}
+
+func describe(entry []byte) *Stream {
+	s := &Stream{PID: pidAt(entry[1:]), Type: entry[0], descriptors: entry[5:]}
+	switch s.Type {
+	case typeMPEG1, typeMPEG2, typeH264, typeHEVC:
+		s.Kind = Pictures
+	case 0x03, 0x04, 0x0f, typeLATM: // MPEG audio and AAC
+		s.Kind = Sound
+	case 0x81, 0x87: // ATSC's AC-3 and E-AC-3
+		s.Kind, s.dolby = Sound, true
+	case typeSCTE35:
+		s.Kind = Cues
+	}
+	for rest := s.descriptors; len(rest) >= 2 && len(rest) >= 2+int(rest[1]); rest = rest[2+int(rest[1]):] {
+		const language, registration, dvbAC3, dvbEAC3 = 0x0a, 0x05, 0x6a, 0x7a
+		tag, body := rest[0], string(rest[2:2+int(rest[1])])
+		registered := func(names ...string) bool { return tag == registration && slices.Contains(names, body) }
+		switch {
+		case tag == language && len(body) >= 3:
+			s.Language = body[:3]
+		case s.Type != typePrivate:
+		case tag == dvbAC3, tag == dvbEAC3, registered("AC-3", "EAC3"):
+			s.Kind, s.dolby = Sound, true
+		case registered("Opus", "BSSD"):
+			s.Kind = Sound
+		}
+	}
+	return s
+}
+
+// CRC is the CRC-32 of MPEG-2, whose bits run the other way from hash/crc32's. It is 0 over a sound section.
+func CRC(b []byte) uint32 {
+	sum := ^uint32(0)
+	for _, c := range b {
+		sum ^= uint32(c) << 24
+		for range 8 {
+			sum = sum<<1 ^ sum>>31*0x04c11db7
+		}
+	}
+	return sum
+}

@@ -1,0 +1,177 @@
+// Package scte35 reads the part of an SCTE-35 section that starts, ends or cancels an ad break, and writes
+// the sections that the simulated source sends.
+package scte35
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+// MaxSection is the size of the longest section that is taken. The standard allows four times as much.
+const MaxSection = 1024
+
+const (
+	tableID      = 0xfc
+	spliceInsert = 0x05
+	timeSignal   = 0x06
+	crcBytes     = 4
+	// unknownLength stands for a command's length in sections of the standard's first editions.
+	unknownLength = 0xfff
+
+	segmentationTag = 0x02
+	identifier      = 0x43554549 // "CUEI"
+)
+
+// breakTypes are the segmentation types that start a break, an advertisement, a placement opportunity
+// or an ad block. The type that ends each is one more.
+var breakTypes = []uint8{0x22, 0x30, 0x32, 0x34, 0x36, 0x38, 0x3a, 0x44, 0x46}
+
+// Verb is what an Action does to a break.
+type Verb uint8
+
+// The verbs.
+const (
+	Out    Verb = iota // leave the programme
+	In                 // return to it
+	Cancel             // withdraw an Out or an In that is not yet due
+)
+
+// Action is one thing that a section asks for.
+type Action struct {
+	Verb  Verb
+	Event uint32 // the splice event's id, or the segmentation event's
+	// Type is 0 for a splice_insert. For a segmentation descriptor it is the type that starts the pair, or
+	// Segmentation if it cancels.
+	Type     uint8
+	Duration int64 // of an Out, in 90 kHz ticks; 0 if it is not given
+}
+
+// Segmentation is the Type of a descriptor that cancels, which does not say what type it had.
+const Segmentation = 0xff
+
+// Section is a splice_info_section. One that has nothing to do with breaks has no Actions.
+type Section struct {
+	Timed   bool         // otherwise it takes effect as it arrives
+	Time    timeline.PTS // with the section's adjustment added
+	Actions []Action
+}
+
+// Parse reads one whole section, from its table id to its CRC.
+func Parse(b []byte) (s Section, err error) {
+	const head = 3
+	switch {
+	case len(b) < head+crcBytes || b[0] != tableID:
+		return s, errors.New("an SCTE-35 section must start with the table id 0xFC")
+	case len(b) > MaxSection:
+		return s, fmt.Errorf("an SCTE-35 section of %d bytes; the limit is %d", len(b), MaxSection)
+	case head+int(b[1]&15)<<8+int(b[2]) != len(b):
+		return s, fmt.Errorf("an SCTE-35 section of %d bytes states another length", len(b))
+	case mpegts.CRC(b) != 0:
+		return s, errors.New("an SCTE-35 section does not match its CRC")
+	}
+	r := &bits{rest: b[head : len(b)-crcBytes]}
+	version, encrypted := r.read(8), r.flag()
+	if version != 0 || encrypted {
+		return s, errors.New("an SCTE-35 section is encrypted, or of a protocol version other than 0")
+	}
+	r.read(6)
+	adjustment := timeline.PTS(r.read(33))
+	r.read(8 + 12) // the control word and the tier
+	length, kind, command := int(r.read(12)), r.read(8), r
+	if length != unknownLength {
+		command = r.sub(length)
+	}
+	switch kind {
+	case spliceInsert:
+		s.readInsert(command)
+	case timeSignal:
+		s.readTime(command)
+		s.readDescriptors(r)
+	}
+	if r.short || command.short {
+		return Section{}, errors.New("an SCTE-35 section ends inside a field")
+	}
+	s.Time = (s.Time + adjustment) % timeline.PTSWrap
+	return s, nil
+}
+
+func (s *Section) readTime(r *bits) {
+	if !r.flag() {
+		r.read(7)
+		return
+	}
+	r.read(6)
+	s.Timed, s.Time = true, timeline.PTS(r.read(33))
+}
+
+func (s *Section) readInsert(r *bits) {
+	a := Action{Verb: Cancel, Event: uint32(r.read(32))}
+	if cancels := r.read(8)&0x80 != 0; cancels {
+		s.Actions = append(s.Actions, a)
+		return
+	}
+	out, wholeProgramme, lasts, immediate := r.flag(), r.flag(), r.flag(), r.flag()
+	r.read(4)
+	times := uint64(1)
+	if !wholeProgramme {
+		times = r.read(8)
+	}
+	for range times { // all tracks are cut at the last component's time
+		if !wholeProgramme {
+			r.read(8)
+		}
+		if !immediate {
+			s.readTime(r)
+		}
+	}
+	if lasts {
+		r.read(7)
+		a.Duration = int64(r.read(33))
+	}
+	if a.Verb = In; out {
+		a.Verb = Out
+	}
+	s.Actions = append(s.Actions, a)
+}
+
+func (s *Section) readDescriptors(r *bits) {
+	loop := r.sub(int(r.read(16)))
+	for len(loop.rest) > 0 && !loop.short {
+		tag := loop.read(8)
+		body := loop.sub(int(loop.read(8)))
+		if tag == segmentationTag && body.read(32) == identifier {
+			s.readSegmentation(body)
+		}
+		r.short = r.short || loop.short || body.short
+	}
+}
+
+func (s *Section) readSegmentation(r *bits) {
+	a := Action{Verb: Cancel, Event: uint32(r.read(32)), Type: Segmentation}
+	if cancels := r.read(8)&0x80 != 0; cancels {
+		s.Actions = append(s.Actions, a)
+		return
+	}
+	wholeProgramme, lasts := r.flag(), r.flag()
+	r.read(6)
+	if !wholeProgramme {
+		const componentBytes = 6
+		r.sub(componentBytes * int(r.read(8)))
+	}
+	if lasts {
+		a.Duration = int64(r.read(40))
+	}
+	r.read(8) // the content's id: its type, its length and itself
+	r.sub(int(r.read(8)))
+	kind := uint8(r.read(8))
+	if a.Verb, a.Type = Out, kind&^1; kind != a.Type {
+		a.Verb = In
+	}
+	if slices.Contains(breakTypes, a.Type) {
+		s.Actions = append(s.Actions, a)
+	}
+}

@@ -1,0 +1,76 @@
+// Package slate makes what stands in for a gap: plain grey pictures and silence, in the codec of the
+// track that they interrupt. Every byte is a pure function of the track and the slot.
+//
+// A slate has its own init segment. Some players keep the first one that they saw, so a slate also
+// decodes under the track's: pictures carry their parameter sets, with ids that encoders leave free.
+package slate
+
+import (
+	"slices"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/h264"
+	"lockstep/internal/media/nal"
+	"lockstep/internal/media/timeline"
+)
+
+// Track is what a slate is made for.
+type Track struct {
+	Grid          timeline.Grid
+	Width, Height int // 0 for sound
+	// Like is any of the track's init segments. The zero Init stands for H.264 or stereo AAC.
+	Like cmaf.Init
+}
+
+// Init returns the init segment of the track's slates.
+func (t Track) Init() []byte {
+	switch {
+	case t.Width == 0:
+		return t.sound().init
+	case t.isHEVC():
+		return t.hevc().init(t.Grid.Timescale)
+	}
+	return t.h264().Init(t.Grid.Timescale)
+}
+
+// Segment returns a full-length segment for slot n, with the brand "slat".
+func (t Track) Segment(n timeline.Slot) []byte {
+	g := &t.Grid
+	frames := t.frames(n, int(g.Frames(n)))
+	chunk := cmaf.Chunk{
+		Sequence: uint32(n), DecodeTime: g.Name(n), SampleDuration: g.FrameTicks,
+		FirstIsSync: true, RestAreSync: t.Width == 0 || t.isHEVC(),
+	}
+	for _, frame := range frames {
+		chunk.Sizes = append(chunk.Sizes, uint32(len(frame)))
+	}
+	return append(cmaf.AppendChunkHeader(cmaf.AppendSegmentType(nil, "slat"), chunk), slices.Concat(frames...)...)
+}
+
+func (t Track) frames(n timeline.Slot, count int) [][]byte {
+	switch {
+	case t.Width == 0:
+		return slices.Repeat([][]byte{t.sound().frame}, count)
+	case t.isHEVC():
+		f := t.hevc()
+		frames := slices.Repeat([][]byte{f.grey()}, count)
+		frames[0] = append(nal.AppendUnits(nil, f.parameterSets()...), frames[0]...)
+		return frames
+	}
+	f := t.h264()
+	frames := [][]byte{f.AppendGrey(nal.AppendUnits(nil, f.SPS(), f.PPS()), n, 0)}
+	for position := 1; position < count; position++ {
+		slice := f.BeginSlice(nil, n, position, 0)
+		slice.Golomb(f.Blocks()) // all skipped
+		frames = append(frames, slice.End())
+	}
+	return frames
+}
+
+func (t Track) isHEVC() bool { return t.Like.Codec != "" && t.Like.Family() == "HEVC" }
+
+func (t Track) hevc() hevc { return hevc{t.Width, t.Height, t.Grid.Rate} }
+
+func (t Track) h264() h264.Format {
+	return h264.Format{Width: t.Width, Height: t.Height, Rate: t.Grid.Rate, SequenceID: 31, PictureID: 255}
+}

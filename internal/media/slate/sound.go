@@ -1,0 +1,81 @@
+package slate
+
+import (
+	"fmt"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+)
+
+// sound is one silent frame and an init segment for it.
+type sound struct{ init, frame []byte }
+
+// Silence returns one silent frame that decodes under an audio track's own init segment.
+func Silence(in cmaf.Init) ([]byte, error) {
+	s, err := soundLike(in)
+	return s.frame, err
+}
+
+func soundLike(in cmaf.Init) (sound, error) {
+	switch in.Family() {
+	case "AAC":
+		return aacLike(in)
+	case "AC-3", "E-AC-3":
+		return dolbyLike(in)
+	}
+	return sound{}, fmt.Errorf("there is no silence in %s", in.Codec)
+}
+
+// sound falls back on stereo AAC, which players can still change to.
+func (t Track) sound() sound {
+	if s, err := soundLike(t.Like); t.Like.Codec != "" && err == nil {
+		return s
+	}
+	return sound{StereoAAC(t.Grid).Init(), aacSilence(layouts[2])}
+}
+
+// aacRates is indexed by samplingFrequencyIndex (ISO/IEC 14496-3, 1.6.3.4).
+var aacRates = []int64{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
+
+// StereoAAC describes stereo AAC-LC at the highest sample rate that is not above the grid's own.
+func StereoAAC(g timeline.Grid) cmaf.AAC {
+	const lowComplexity, stereo, samplesPerFrame = 2, 2, 1024
+	index := 0
+	for index < len(aacRates)-1 && aacRates[index]*g.Rate.Den > g.Rate.Num*samplesPerFrame {
+		index++
+	}
+	config := lowComplexity<<11 | index<<7 | stereo<<3
+	return cmaf.AAC{Timescale: g.Timescale, SampleRate: int(aacRates[index]), Channels: stereo, Config: []byte{byte(config >> 8), byte(config)}}
+}
+
+// bits is a string of bits, high bit first. Reading past its end gives zeros.
+type bits struct {
+	bytes []byte
+	at    int
+}
+
+// put appends a value in so many bits.
+func (b *bits) put(value, count int) {
+	for ; count > 0; count, b.at = count-1, b.at+1 {
+		if b.at%8 == 0 {
+			b.bytes = append(b.bytes, 0)
+		}
+		b.bytes[b.at/8] |= byte(value>>(count-1)&1) << (7 - b.at%8)
+	}
+}
+
+// putIf is put for a field that is not always there.
+func (b *bits) putIf(present bool, value, count int) {
+	if present {
+		b.put(value, count)
+	}
+}
+
+func (b *bits) take(count int) (value int) {
+	for ; count > 0; count, b.at = count-1, b.at+1 {
+		if value <<= 1; b.at/8 < len(b.bytes) {
+			value |= int(b.bytes[b.at/8] >> (7 - b.at%8) & 1)
+		}
+	}
+	return value
+}

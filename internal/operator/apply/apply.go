@@ -1,0 +1,162 @@
+// Package apply hands a changed cluster file to a running cluster, and finds out who took it.
+package apply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/edition"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/pki"
+)
+
+const (
+	// spreadWithin is how long nodes get to take a file. They ask the stores every second.
+	spreadWithin = 4 * time.Second
+	// askWithin is how long a node that says nothing holds the others up.
+	askWithin = time.Second
+)
+
+// Change is a file that has been checked against the running cluster.
+type Change struct {
+	Running, Next *edition.File
+	creds         *pki.Credentials
+}
+
+// Taker is what became of a change at one node.
+type Taker struct {
+	Name string
+	Took bool
+	Why  string // if it has not
+}
+
+// Prepare finds the file in force by asking the stores of known, and checks content against it.
+// Relative paths start from dir. It changes nothing.
+func Prepare(ctx context.Context, known *config.Cluster, creds *pki.Credentials, content []byte, dir string) (*Change, error) {
+	c := &Change{creds: creds}
+	reports := c.survey(ctx, known.Nodes())
+	var newest config.Store
+	var number uint64
+	var reached []outcome.Site
+	for _, store := range known.Stores() {
+		r := reports[store.Name]
+		if r.err != nil {
+			continue
+		}
+		if newest.Name == "" || r.InUse.Number > reports[newest.Name].InUse.Number {
+			newest = store
+		}
+		number, reached = max(number, r.Accepted.Number), append(reached, store.Site)
+	}
+	if len(slices.Compact(reached)) < 2 {
+		return nil, errors.Join(errors.New("a change needs stores at two sites, and fewer are in reach"), failures(known, reports))
+	}
+	var err error
+	if c.Running, err = edition.NewClient(creds, newest.Name, newest.Address).File(ctx, dir); err != nil {
+		return nil, fmt.Errorf("fetching the file in force from %s: %w", newest.Name, err)
+	}
+	if c.Next, err = edition.Read(content, dir, number+1); err != nil {
+		return nil, err
+	}
+	if err := config.CheckChange(c.Running.Cluster(), c.Next.Cluster(), time.Now()); err != nil {
+		return nil, fmt.Errorf("the running cluster would refuse it: %w", err)
+	}
+	return c, c.checkStandIns(ctx)
+}
+
+func failures(cluster *config.Cluster, reports map[string]answer) (all error) {
+	for _, store := range cluster.Stores() {
+		if err := reports[store.Name].err; err != nil {
+			all = errors.Join(all, fmt.Errorf("%s: %w", store.Name, err))
+		}
+	}
+	return all
+}
+
+// Make offers the file to the stores, from which every other node fetches it, and waits for that. If
+// it has not come into force by then, it is taken back.
+func (c *Change) Make(ctx context.Context) (takers []Taker, inForce bool) {
+	refusals := c.offer(ctx, c.Next)
+	nodes := c.Next.Cluster().Nodes()
+	for deadline := time.Now().Add(spreadWithin + c.Next.ReadingTime()); ; time.Sleep(100 * time.Millisecond) {
+		takers, inForce = c.takers(nodes, c.survey(ctx, nodes), refusals)
+		if ctx.Err() != nil || time.Now().After(deadline) || !slices.ContainsFunc(takers, func(t Taker) bool { return !t.Took }) {
+			break
+		}
+	}
+	if !inForce {
+		c.offer(context.WithoutCancel(ctx), c.Running)
+	}
+	return takers, inForce
+}
+
+func (c *Change) offer(ctx context.Context, f *edition.File) map[string]answer {
+	stores := slices.DeleteFunc(c.Running.Cluster().Nodes(), func(n config.Node) bool { return n.Role != "store" })
+	return c.each(stores, func(client edition.Client) answer { return answer{err: client.Offer(ctx, f)} })
+}
+
+func (c *Change) takers(nodes []config.Node, reports, refusals map[string]answer) (takers []Taker, inForce bool) {
+	using := map[string]string{}
+	for name, r := range reports {
+		for follower, text := range r.Followers {
+			if using[follower] != c.Next.Text {
+				using[follower] = text
+			}
+		}
+		// A store that the file adds was started on it, and shows nothing by using it.
+		_, wasAsked := refusals[name]
+		inForce = inForce || wasAsked && r.InUse.Text == c.Next.Text
+	}
+	for _, node := range nodes {
+		r, asked := reports[node.Name]
+		t := Taker{Name: node.Name, Took: r.InUse.Text == c.Next.Text || !asked && using[node.Name] == c.Next.Text}
+		switch {
+		case t.Took:
+		case r.err != nil, !asked && using[node.Name] == "":
+			t.Why = "it is out of reach"
+		case refusals[node.Name].err != nil:
+			t.Why = refusals[node.Name].err.Error()
+		default:
+			t.Why = "it still follows the previous file"
+		}
+		takers = append(takers, t)
+	}
+	return takers, inForce
+}
+
+type answer struct {
+	edition.Report
+	err error
+}
+
+// survey asks those of the nodes that can be asked.
+func (c *Change) survey(ctx context.Context, nodes []config.Node) map[string]answer {
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n config.Node) bool { return n.Role != "store" && n.Role != "packager" })
+	return c.each(nodes, func(client edition.Client) answer {
+		report, err := client.Report(ctx)
+		return answer{report, err}
+	})
+}
+
+func (c *Change) each(nodes []config.Node, ask func(edition.Client) answer) map[string]answer {
+	answers := map[string]answer{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			a := ask(edition.NewClient(c.creds, node.Name, node.Address))
+			mu.Lock()
+			defer mu.Unlock()
+			answers[node.Name] = a
+		})
+	}
+	asking.Wait()
+	return answers
+}

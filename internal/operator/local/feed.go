@@ -1,0 +1,82 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/contribution/ffmpeg"
+	"lockstep/internal/contribution/survey"
+	"lockstep/internal/media/timeline"
+)
+
+// FeedName is the channel that `up --feed` adds.
+const FeedName = "feed"
+
+// feedPatience is how long a feed has to show a picture.
+const feedPatience = 20 * time.Second
+
+// SurveyFeed looks at a feed's URL or a video file, once it is sure that there is an ffmpeg to encode it.
+func SurveyFeed(ctx context.Context, relay string) (survey.Feed, error) {
+	if err := ffmpeg.Run(ffmpeg.Command(ctx, "-version")); err != nil {
+		return survey.Feed{}, fmt.Errorf("a real feed needs ffmpeg 5.1 or later: %w", err)
+	}
+	if !config.IsURL(relay) {
+		return survey.File(ctx, relay)
+	}
+	return survey.Listen(ctx, relay, feedPatience)
+}
+
+// AddFeed adds a channel whose feed the source relays to a generated cluster, on its last three ports.
+// The ladder is small, since one machine encodes it three times.
+func AddFeed(c *config.Cluster, p Plan, relay string, seen survey.Feed) (err error) {
+	ch := &config.Channel{Name: FeedName, Epoch: time.Unix(0, 0).UTC(), Segment: timeline.NewRatio(2, 1), End: config.Forever, Group: p.groupOf(0), External: true}
+	// ffmpeg needs a keyframe before the first slot.
+	ch.First = ch.SlotFrom(p.Start.Add(StartLead))
+	ch.Tracks = []config.Track{
+		{Name: "360p", Kind: config.Video, Width: 640, Height: 360, Bitrate: 800_000},
+		{Name: "180p", Kind: config.Video, Width: 320, Height: 180, Bitrate: 250_000},
+	}
+	if seen.HasSound {
+		ch.Tracks = append(ch.Tracks, config.Track{Name: "audio", Kind: config.Audio, Bitrate: 96_000})
+	}
+	for i, t := range ch.Tracks {
+		rate, timescale := seen.Rate, int64(0)
+		if t.Kind == config.Audio {
+			rate, timescale = timeline.NewRatio(config.DefaultAudioClock, 1024), config.DefaultAudioClock
+		}
+		if ch.Tracks[i].Grid, err = timeline.NewGrid(ch.Segment, rate, timeline.Ratio{}, timescale); err != nil {
+			return err
+		}
+	}
+	ch.Feed = &config.Feed{Relay: relay, Offsets: []config.FeedOffset{{}}}
+	if config.IsURL(relay) {
+		ch.Feed.Offsets[0].Ticks = seen.Offset(ch.Epoch, survey.GridOf(ch))
+	}
+	for site := range ch.Feed.Inputs {
+		ch.Feed.Inputs[site] = fmt.Sprintf("udp://%s:%d", loopback, p.Port+Ports-outcome.Sites+site)
+	}
+	if p.Part.Num > 0 {
+		ch, err = ch.InParts(p.Part)
+	}
+	c.Channels = append(c.Channels, ch)
+	return err
+}
+
+// RefitFeed gives a resumed cluster's feed a new offset, if its sender has started again meanwhile.
+func (f *Folder) RefitFeed(ctx context.Context, c *config.Cluster) (*config.Cluster, error) {
+	ch := c.Channel(FeedName)
+	if f.Linked() || ch == nil || ch.Feed == nil || ch.Feed.Relay == "" {
+		return c, nil
+	}
+	seen, err := SurveyFeed(ctx, ch.Feed.Relay)
+	newest := ch.Feed.Offsets[len(ch.Feed.Offsets)-1]
+	if err != nil || !config.IsURL(ch.Feed.Relay) || seen.Ahead(ch.Epoch, newest.Ticks).Abs() < time.Second {
+		return c, err
+	}
+	from := ch.Slots(ch.SegmentFrom(max(ch.SlotFrom(time.Now().Add(config.MinNotice+StartLead)), newest.From+1)))
+	ch.Feed.Offsets = append(ch.Feed.Offsets, config.FeedOffset{From: from, Ticks: seen.Offset(ch.Epoch, survey.GridOf(ch))})
+	return Save(FileIn(f.Dir), c)
+}

@@ -1,0 +1,191 @@
+package local
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	// startsSoon is how far ahead a channel may start and still be waited for.
+	startsSoon = time.Minute
+	// askedAtOnce is how many channels a packager is asked for at a time. Each answer takes it a
+	// round trip to the stores.
+	askedAtOnce = 64
+)
+
+// AwaitLive returns once every store and packager listens, and every packager lists a new segment of
+// each of its home channels that the source is feeding. It fails if a process ends first, or ctx does.
+func (c *Cluster) AwaitLive(ctx context.Context) error {
+	// Viewers' certificates are for public names, and these are our own children.
+	client := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, MaxIdleConnsPerHost: askedAtOnce,
+	}}
+	defer client.CloseIdleConnections()
+
+	began := time.Now() // a resumed cluster first lists its earlier life
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range c.Processes.Of("packager") {
+		group.Go(func() error {
+			if err := c.retry(ctx, func() error { return listens(p.Address) }); err != nil {
+				return err
+			}
+			// A packager keeps renewing leases for a channel that it was asked for. To ask for thousands
+			// would load the cluster more than its viewers do.
+			own := c.Config.ShareOf(p.Name).Channels
+			first := min(len(own), askedAtOnce)
+			if err := c.awaitPlaylists(ctx, client, p, own[:first], began); err != nil {
+				return err
+			}
+			doubtful, err := c.awaitEdges(ctx, p, own[first:], began)
+			if err != nil {
+				return err
+			}
+			return c.awaitPlaylists(ctx, client, p, doubtful, began)
+		})
+	}
+	for _, p := range c.Processes.Of("store") {
+		group.Go(func() error { return c.retry(ctx, func() error { return listens(p.Address) }) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.Processes.Failure()
+}
+
+func (c *Cluster) awaitPlaylists(ctx context.Context, client *http.Client, p *Process, channels []*config.Channel, since time.Time) error {
+	asks, ctx := errgroup.WithContext(ctx)
+	asks.SetLimit(askedAtOnce)
+	for _, ch := range channels {
+		url := fmt.Sprintf("%s/live/%s/%s/media.m3u8", p.URL, ch.Name, ch.Tracks[0].Name)
+		asks.Go(func() error {
+			return c.retry(ctx, func() error { return listsMedia(ctx, client, url, ch, since) })
+		})
+	}
+	return asks.Wait()
+}
+
+// awaitEdges waits until a packager's status has a new edge for each channel. It returns those with a
+// gap in their window, since the new slot may be that gap.
+func (c *Cluster) awaitEdges(ctx context.Context, p *Process, channels []*config.Channel, since time.Time) (doubtful []*config.Channel, err error) {
+	if len(channels) == 0 {
+		return nil, nil
+	}
+	creds, err := pki.Load(c.Config.Credentials, pki.OperatorName)
+	if err != nil {
+		return nil, err
+	}
+	client := creds.Client(p.Name)
+	defer client.CloseIdleConnections()
+	err = c.retry(ctx, func() error {
+		var status struct{ Channels []edge }
+		if err := mtls.Call(ctx, client, http.MethodGet, "https://"+p.Address+"/status", nil, &status); err != nil {
+			return err
+		}
+		edges := map[string]edge{}
+		for _, e := range status.Channels {
+			edges[e.Name] = e
+		}
+		doubtful = nil
+		for _, ch := range channels {
+			if e := edges[ch.Name]; fed(ch) && (!e.Listed || e.Edge < ch.SlotAt(since)) {
+				return fmt.Errorf("%s lists no new slot of %s yet", p.Name, ch.Name)
+			} else if e.Gaps > 0 {
+				doubtful = append(doubtful, ch)
+			}
+		}
+		return nil
+	})
+	return doubtful, err
+}
+
+// edge is what a packager's status says of a channel.
+type edge struct {
+	Name   string
+	Listed bool
+	Edge   timeline.Slot
+	Gaps   int
+}
+
+// fed reports whether the source is feeding a channel, or soon will be.
+func fed(ch *config.Channel) bool {
+	now := time.Now()
+	return ch.FromSource() && ch.First <= ch.SlotAt(now.Add(startsSoon)) && ch.SlotAt(now) < ch.End
+}
+
+func (c *Cluster) retry(ctx context.Context, try func() error) error {
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if failure := c.Processes.Failure(); failure != nil {
+			return failure
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w while waiting for the cluster to publish: %w", ctx.Err(), err)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+func listens(address string) error {
+	conn, err := net.DialTimeout("tcp", address, time.Second)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+func listsMedia(ctx context.Context, client *http.Client, url string, ch *config.Channel, since time.Time) error {
+	if !fed(ch) {
+		return nil
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	answer, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK || newestMedia(answer.Body) < ch.SegmentOf(ch.SlotAt(since)) {
+		return fmt.Errorf("%s lists no new segment yet (%s)", url, answer.Status)
+	}
+	return nil
+}
+
+// newestMedia returns the newest slot that a playlist lists with a segment, or -1.
+func newestMedia(playlist io.Reader) timeline.Slot {
+	newest, slot, gap := timeline.Slot(-1), timeline.Slot(0), false
+	for lines := bufio.NewScanner(playlist); lines.Scan(); {
+		line := lines.Text()
+		if number, ok := strings.CutPrefix(line, "#EXT-X-MEDIA-SEQUENCE:"); ok {
+			slot, _ = strconv.ParseInt(number, 10, 64) // our own packager wrote it
+		} else if line == "#EXT-X-GAP" {
+			gap = true
+		} else if line != "" && !strings.HasPrefix(line, "#") {
+			if !gap {
+				newest = slot
+			}
+			slot, gap = slot+1, false
+		}
+	}
+	return newest
+}

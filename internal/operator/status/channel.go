@@ -1,0 +1,157 @@
+package status
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager"
+	"lockstep/internal/store"
+)
+
+// maxTrail is how many segments a manifest may trail live by.
+const maxTrail = 3
+
+// offAirAfter is how many segments in a row must be gaps on every track, for a channel to be off air.
+const offAirAfter = 2
+
+// Channel is one channel over all sites and regions.
+type Channel struct {
+	Name string `json:"name"`
+	Health
+	Live   timeline.Slot  `json:"live"`            // the slot that the source is in
+	Edge   *timeline.Slot `json:"edge"`            // the newest slot that any region lists; null before the first
+	LagMS  int64          `json:"lag_ms"`          // in the slowest region; it grows while the edge stands still
+	Gaps   int            `json:"gaps"`            // slots of the live window with a gap on any track
+	Voting []string       `json:"voting"`          // sites
+	Unfed  []string       `json:"unfed,omitempty"` // sites whose encoders deliver no complete copies of it
+
+	sites standings
+}
+
+// vote and listing are what one store and one packager say of a channel.
+type (
+	vote struct {
+		site, node string
+		store.ChannelStatus
+	}
+	listing struct {
+		node    string
+		stalled bool // its edge has stopped
+		packager.ChannelStatus
+	}
+)
+
+func channels(c *config.Cluster, got answers, at time.Time) []Channel {
+	votes, listings := map[string][]vote{}, map[string][]listing{}
+	for _, s := range c.Stores() {
+		for _, ch := range got.stores[s.Name].said.Channels {
+			votes[ch.Name] = append(votes[ch.Name], vote{c.Sites[s.Site].Name, s.Name, ch})
+		}
+	}
+	for _, p := range c.Packagers() {
+		said := got.packagers[p.Name].said
+		for _, ch := range said.Channels {
+			_, stalled := slices.BinarySearch(said.Stalled, ch.Name)
+			listings[ch.Name] = append(listings[ch.Name], listing{p.Name, stalled, ch})
+		}
+	}
+	links := linksOf(got)
+	all := make([]Channel, len(c.Channels))
+	for i, ch := range c.Channels {
+		all[i] = judgeChannel(ch, votes[ch.Name], listings[ch.Name], at)
+		all[i].weighSites(c, ch, got, links, votes[ch.Name], listings[ch.Name])
+		all[i].checkInput(ch, listings[ch.Name])
+	}
+	return all
+}
+
+// checkInput tells a channel that has no input now from one that had a drop-out.
+func (c *Channel) checkInput(ch *config.Channel, listings []listing) {
+	isBlank := func(l listing) bool { return !l.Ended && l.Blank >= ch.Slots(offAirAfter) }
+	if c.State == Gap && !c.sites.anyFed() && slices.ContainsFunc(listings, isBlank) {
+		c.worsen(OffAir, "no site has input")
+	}
+}
+
+func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.Time) Channel {
+	c := Channel{Name: ch.Name, Health: Health{State: OK}, Voting: []string{}}
+	// Live is where the slowest site's source is, so one site with a wild clock raises no alarm.
+	c.Live = config.Forever
+	for _, v := range votes {
+		c.addVote(v)
+		c.Live = min(c.Live, v.Now)
+	}
+	if len(votes) == 0 {
+		c.Live = ch.SlotAt(at)
+	}
+	for _, l := range listings {
+		c.addListing(ch, l, min(c.Live, ch.End))
+	}
+	switch {
+	case len(listings) == 0:
+		c.worsen(Down, "no packager answers for it")
+	case c.State == Halted:
+	case !slices.ContainsFunc(listings, func(l listing) bool { return !l.Ended }):
+		c.Health = Health{State: Ended}
+	case c.Edge == nil && c.State != Late:
+		c.Health = Health{Starting, "its first slot starts at " + ch.Start(ch.First).UTC().Format(time.RFC3339)}
+	case len(c.Voting) < outcome.Sites:
+		c.worsen(Degraded, "%d of %d sites vote", len(c.Voting), outcome.Sites)
+	case len(c.Unfed) > 0:
+		c.worsen(Degraded, "no complete copies at %s", list(c.Unfed))
+	}
+	return c
+}
+
+func (c *Channel) addVote(v vote) {
+	if v.Voting && !slices.Contains(c.Voting, v.site) {
+		c.Voting = append(c.Voting, v.site)
+	}
+	if v.Unfed {
+		c.Unfed = append(c.Unfed, v.site)
+	}
+	if v.Halted != "" {
+		c.worsen(Halted, "%s: %s", v.site, v.Halted)
+	}
+	if len(v.Mismatched) > 0 {
+		c.worsen(Degraded, "%s has it configured unlike %s", v.site, list(v.Mismatched))
+	}
+}
+
+func (c *Channel) addListing(ch *config.Channel, l listing, live timeline.Slot) {
+	if l.Halted {
+		c.worsen(Halted, "%s saw two outcomes for one slot", l.node)
+	}
+	if len(l.Mismatched) > 0 {
+		c.worsen(Degraded, "%s has it configured unlike %s", l.node, list(l.Mismatched))
+	}
+	if l.Listed && (c.Edge == nil || l.Edge > *c.Edge) {
+		c.Edge = &l.Edge
+	}
+	if l.Ended {
+		return
+	}
+	if c.Gaps = max(c.Gaps, l.Gaps); l.Gaps > 0 {
+		c.worsen(Gap, "%s in the live window", count(l.Gaps, "gap"))
+	}
+	c.LagMS = max(c.LagMS, (l.Lag + max(0, l.Still-ch.SegmentDuration())).Milliseconds())
+	switch behind := live - 1 - l.Edge; {
+	case l.stalled:
+		c.worsen(Late, "%s has listed nothing for %v", l.node, l.Still.Round(time.Second))
+	case l.Listed && behind > maxTrail:
+		c.worsen(Late, "%s is %s behind", l.node, count(behind, "segment"))
+	}
+}
+
+// Recent returns the range of a channel's last n slots that are over at the source.
+func (r Report) Recent(ch *config.Channel, n int64) (from, to timeline.Slot) {
+	to = ch.SlotAt(r.At)
+	if i := slices.IndexFunc(r.Channels, func(c Channel) bool { return c.Name == ch.Name }); i >= 0 {
+		to = r.Channels[i].Live
+	}
+	to = min(to, ch.End)
+	return to - n, to
+}

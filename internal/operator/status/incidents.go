@@ -1,0 +1,131 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/packager/incident"
+)
+
+// namesShown is how many channels or stores a sentence names.
+const namesShown = 3
+
+// Incidents is the recent trouble of a cluster or a channel.
+type Incidents struct {
+	Incidents []Incident `json:"incidents"` // newest first
+	// Silent is the packagers that did not answer. What only they saw is missing.
+	Silent []string `json:"silent,omitempty"`
+}
+
+// Incident is one stretch of trouble, over all the channels and regions that it touched.
+type Incident struct {
+	Kind incident.Kind `json:"kind"`
+	incident.Run
+	Names   []string `json:"names"` // up to eight of the channels or stores; From is the first one's
+	Count   int      `json:"count"` // of channels or stores; a packager that restarted can make it too low
+	Regions []string `json:"regions"`
+	What    string   `json:"what"`
+}
+
+// Incidents asks a channel's homes, or with no channel every packager.
+func (c Client) Incidents(ctx context.Context, ch *config.Channel) Incidents {
+	path := "/incidents"
+	if ch != nil {
+		path += "?channel=" + url.QueryEscape(ch.Name)
+	}
+	var all sync.WaitGroup
+	asked := askHomes[[]incident.Incident](ctx, c, &all, ch, path)
+	all.Wait()
+	return sumUpIncidents(c.Cluster, asked)
+}
+
+// askHomes asks a channel's homes in every region, or with no channel every packager. The answers are by node.
+func askHomes[T any](ctx context.Context, c Client, all *sync.WaitGroup, ch *config.Channel, path string) map[string]*answer[T] {
+	asked := map[string]*answer[T]{}
+	for _, p := range c.Cluster.Packagers() {
+		if ch != nil {
+			if homes := c.Cluster.Homes(p.Region, ch); !slices.Contains(homes[:], p.Name) {
+				continue
+			}
+		}
+		if node, err := c.Cluster.Node("packager", p.Name); err == nil {
+			asked[p.Name] = ask[T](ctx, c, all, node, path)
+		}
+	}
+	return asked
+}
+
+func sumUpIncidents(c *config.Cluster, asked map[string]*answer[[]incident.Incident]) Incidents {
+	sum := Incidents{Incidents: []Incident{}}
+	var said []incident.Incident
+	for _, p := range c.Packagers() {
+		if a := asked[p.Name]; a != nil && a.err != nil {
+			sum.Silent = append(sum.Silent, p.Name)
+		} else if a != nil {
+			said = append(said, a.said...)
+		}
+	}
+	for _, g := range slices.Backward(incident.Group(said)) {
+		for _, region := range c.Regions {
+			inRegion := 0
+			for _, p := range region.Packagers {
+				inRegion += g.Firsts[p.Name]
+			}
+			g.Count = max(g.Count, inRegion)
+		}
+		// Rounded up, the start still lies in the first slot, so it can be given to --slot.
+		g.From = g.From.Add(time.Millisecond - 1).Truncate(time.Millisecond)
+		sum.Incidents = append(sum.Incidents, Incident{g.Kind, g.Run, g.Names, g.Count, g.Regions, describe(g, len(c.Regions))})
+	}
+	return sum
+}
+
+func describe(g incident.Incident, regions int) string {
+	names := slices.Clone(g.Names[:min(len(g.Names), namesShown)])
+	if more := g.Count - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("%d more", more))
+	}
+	slots, where, nowhere := count(g.Slots, "slot"), "every region", "any region"
+	if g.Count > 1 {
+		slots = "up to " + slots
+	}
+	if len(g.Regions) < regions {
+		where, nowhere = list(g.Regions), list(g.Regions)
+	}
+	switch g.Kind {
+	case incident.Gap:
+		return fmt.Sprintf("%s: %s with a gap", list(names), slots)
+	case incident.Late:
+		return fmt.Sprintf("%s: %s late in %s, with a lag of %v at worst", list(names), slots, where, brief(g.Lag))
+	}
+	return fmt.Sprintf("%s: not heard in %s", list(names), nowhere)
+}
+
+// brief rounds a time to what an operator reads.
+func brief(d time.Duration) time.Duration {
+	if d.Abs() < time.Second {
+		return d.Round(time.Millisecond)
+	}
+	return d.Round(100 * time.Millisecond)
+}
+
+// Text is the incidents for a terminal.
+func (all Incidents) Text() string {
+	rows := [][]any{{"START", "FOR", "KIND", ""}}
+	for _, i := range all.Incidents {
+		rows = append(rows, []any{i.From.Format(time.RFC3339Nano), brief(i.To.Sub(i.From)), i.Kind, i.What})
+	}
+	text := table(rows)
+	if len(all.Incidents) == 0 {
+		text = "No incidents are known.\n"
+	}
+	if len(all.Silent) > 0 {
+		text += fmt.Sprintf("No answer from %s, so the list may lack what was seen only there.\n", list(all.Silent))
+	}
+	return text
+}

@@ -1,0 +1,135 @@
+package status
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/store"
+)
+
+// Place is a site with its stores, or a region with its packagers.
+type Place struct {
+	Name string `json:"name"`
+	Health
+	Nodes []Node `json:"nodes"`
+	// Needed says why a site cannot be stopped now without a pause, a gap or a risk to saved media.
+	Needed string `json:"needed,omitempty"`
+}
+
+// Node is a store or packager.
+type Node struct {
+	Name string `json:"name"`
+	Health
+	Channels int    `json:"channels"`          // that it votes on, or lists
+	Viewers  string `json:"viewers,omitempty"` // a packager's base URL
+}
+
+func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) Place {
+	offAir := map[string]bool{} // no one site is to blame for these
+	for _, ch := range channels {
+		if ch.State == OffAir {
+			offAir[ch.Name] = true
+		}
+	}
+	var nodes []Node
+	for _, s := range site.Stores {
+		a, node := got.stores[s.Name], Node{Name: s.Name, Health: Health{State: OK}}
+		switch {
+		case a.err != nil && !s.Until.IsZero() && at.After(s.Until):
+			node.Reason = "retired"
+		case a.err != nil:
+			node.worsen(Down, "%v", a.err)
+		case a.said.Disk.VotesFailure != "":
+			node.worsen(Degraded, "cannot write its votes: %s", a.said.Disk.VotesFailure)
+		case a.said.Forgot:
+			node.worsen(Degraded, "lost its disk: %s", a.said.Reason)
+		case slices.ContainsFunc(a.said.Channels, func(ch store.ChannelStatus) bool { return ch.Halted != "" }):
+			node.worsen(Degraded, "%s", a.said.Reason)
+		case !a.said.Voting:
+			node.worsen(Starting, "%s", a.said.Reason)
+		}
+		node.checkDisk(a.said.Disk)
+		for _, r := range a.said.Refusals {
+			node.worsen(Degraded, "refused uploads in the last minute: %s", refusal(r))
+		}
+		node.checkUpkeep(a.said.File, a.said.ConfigRefusal, a.said.CertificateExpires, at)
+		// A peer that is down for everyone is reported once, as itself.
+		for _, peer := range a.said.Peers {
+			if other := got.stores[peer.Name]; !peer.Live && other != nil && other.err == nil {
+				node.worsen(Degraded, "does not hear %s", peer.Name)
+			}
+		}
+		unfed := 0
+		for _, ch := range a.said.Channels {
+			if ch.Voting {
+				node.Channels++
+			}
+			if ch.Unfed && !offAir[ch.Name] {
+				unfed++
+			}
+		}
+		if unfed > 0 {
+			node.worsen(Degraded, "gets no complete copies of %s", count(unfed, "channel"))
+		}
+		if n := awaited(s, channels); n > 0 {
+			node.worsen(Starting, "has had no complete copy of %s since it started", count(n, "channel"))
+		}
+		nodes = append(nodes, node)
+	}
+	return newPlace(site.Name, nodes)
+}
+
+func regionPlace(region config.Region, got answers, channels []Channel, at time.Time) Place {
+	states := map[string]State{}
+	for _, ch := range channels {
+		states[ch.Name] = ch.State
+	}
+	var nodes []Node
+	for _, p := range region.Packagers {
+		a, node := got.packagers[p.Name], Node{Name: p.Name, Health: Health{State: OK}, Viewers: p.ViewerURL()}
+		if a.err != nil {
+			node.worsen(Down, "%v", a.err)
+		}
+		node.checkUpkeep(a.said.File, a.said.ConfigRefused, a.said.CertificateExpires, at)
+		for _, s := range a.said.Stores {
+			if other := got.stores[s.Name]; !s.Live && other != nil && other.err == nil {
+				node.worsen(Degraded, "does not hear %s", s.Name)
+			}
+		}
+		node.checkArchive(region.Name, a.said.Archive)
+		var paused, late int
+		for _, ch := range a.said.Channels {
+			switch state := states[ch.Name]; {
+			case state == Paused:
+				paused++
+			case state == Late && slices.Contains(a.said.Stalled, ch.Name):
+				late++
+			case ch.Listed:
+				node.Channels++
+			}
+		}
+		if paused > 0 {
+			node.worsen(Paused, "is well, but has nothing new of %s until two sites are healthy", count(paused, "channel"))
+		}
+		if late > 0 {
+			node.worsen(Late, "lists nothing new of %s", count(late, "channel"))
+		}
+		nodes = append(nodes, node)
+	}
+	return newPlace(region.Name, nodes)
+}
+
+// newPlace is in the state of its nodes if they agree, and degraded if they do not.
+func newPlace(name string, nodes []Node) Place {
+	p := Place{Name: name, Health: Health{State: OK}, Nodes: nodes}
+	for _, node := range nodes {
+		p.worsen(node.State, "%s: %s", node.Name, node.Reason)
+	}
+	for _, node := range nodes {
+		if node.State != p.State {
+			p.State = Degraded
+		}
+	}
+	return p
+}

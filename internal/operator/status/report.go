@@ -1,0 +1,133 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+)
+
+// State is the health of a node, place, channel or cluster.
+type State string
+
+// The states, from best to worst.
+const (
+	OK       State = "ok"
+	Ended    State = "ended"    // the channel's last slot is listed
+	Starting State = "starting" // nothing is due yet, or a store does not vote yet
+	Degraded State = "degraded" // viewers notice nothing, but redundancy is reduced
+	Gap      State = "gap"      // the live window has a gap
+	OffAir   State = "off-air"  // no site has input, and the newest slots are gaps on every track
+	Late     State = "late"     // the live edge has stopped, or trails by more than three segments
+	Paused   State = "paused"   // fewer than two sites can decide slots together, so nothing new is published
+	Halted   State = "halted"   // two outcomes were seen for one slot
+	Down     State = "down"     // no answer
+)
+
+var states = []State{OK, Ended, Starting, Degraded, Gap, OffAir, Late, Paused, Halted, Down}
+
+func (s State) rank() int { return slices.Index(states, s) }
+
+// Health is a state and its cause.
+type Health struct {
+	State  State  `json:"state"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// worsen keeps the first reason for the worst state.
+func (h *Health) worsen(to State, format string, args ...any) {
+	if to.rank() > h.State.rank() {
+		*h = Health{to, fmt.Sprintf(format, args...)}
+	}
+}
+
+// Report is a whole cluster at one moment.
+type Report struct {
+	At time.Time `json:"at"`
+	Health
+	Sites    []Place   `json:"sites"`
+	Regions  []Place   `json:"regions"`
+	Channels []Channel `json:"channels"`
+	// Mend says what would end a pause.
+	Mend string `json:"mend,omitempty"`
+}
+
+// Serving reports whether every channel that is due is published on time wherever a packager answers.
+func (r Report) Serving() bool { return r.State.rank() < Late.rank() }
+
+func sumUp(c *config.Cluster, got answers, at time.Time) Report {
+	r := Report{At: at.UTC(), Channels: channels(c, got, at)}
+	for i, site := range c.Sites {
+		place := sitePlace(site, got, r.Channels, at)
+		place.Needed = needed(outcome.Site(i), r.Channels)
+		r.Sites = append(r.Sites, place)
+	}
+	for _, region := range c.Regions {
+		r.Regions = append(r.Regions, regionPlace(region, got, r.Channels, at))
+	}
+	r.Health, r.Mend = r.overall(), mend(r.Channels)
+	return r
+}
+
+func (r Report) overall() Health {
+	h := Health{State: OK}
+	if paused := slices.IndexFunc(r.Channels, func(ch Channel) bool { return ch.State == Paused }); paused >= 0 {
+		h.worsen(Paused, "publishing is paused on %s: %s", count(r.counts()[Paused], "channel"), r.Channels[paused].Reason)
+		return h
+	}
+	var findings []string
+	for _, p := range slices.Concat(r.Sites, r.Regions) {
+		if p.State != OK {
+			h.worsen(Degraded, "")
+			findings = append(findings, fmt.Sprintf("%s is %s", p.Name, p.State))
+		}
+	}
+	counts := r.counts()
+	for _, state := range slices.Backward(states[Degraded.rank():]) {
+		if n := counts[state]; n > 0 {
+			h.worsen(state, "")
+			findings = append(findings, count(n, "channel")+" "+state.ofChannels())
+		}
+	}
+	if h.Reason = strings.Join(findings, "; "); h.Reason == "" {
+		h.Reason = count(counts[OK], "channel") + " live and on time"
+	}
+	return h
+}
+
+func (r Report) counts() map[State]int {
+	counts := map[State]int{}
+	for _, ch := range r.Channels {
+		counts[ch.State]++
+	}
+	return counts
+}
+
+func (s State) ofChannels() string {
+	switch s {
+	case Gap:
+		return "with a recent gap"
+	case OffAir:
+		return "off air"
+	default:
+		return string(s)
+	}
+}
+
+func count[N int | int64](n N, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+// list joins names as a sentence would.
+func list(names []string) string {
+	if last := len(names) - 1; last > 0 {
+		return strings.Join(names[:last], ", ") + " and " + names[last]
+	}
+	return strings.Join(names, "")
+}

@@ -1,0 +1,165 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+)
+
+// fedWithin is how many segments old a site's newest complete copy may be, for its encoder to count as
+// delivering. It allows for one drop-out, and for the segment that is just ending.
+const fedWithin = 3
+
+// standing is one site's part in one channel.
+type standing struct {
+	store             string
+	hindrance, remedy string // why it cannot decide slots, and what to do; empty if it can
+	hears             outcome.SiteSet
+	fed, everFed      bool // its encoder delivers; or has since the store started
+	repairing         bool
+}
+
+// standings is every site's part in a channel. It is zero for one that has ended.
+type standings [outcome.Sites]standing
+
+// links says which store hears which.
+type links map[[2]string]bool
+
+func linksOf(got answers) links {
+	all := links{}
+	for name, a := range got.stores {
+		for _, peer := range a.said.Peers {
+			all[[2]string{name, peer.Name}] = peer.Live
+		}
+	}
+	return all
+}
+
+// weighSites works out each site's standing, and from those whether the channel is paused.
+func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got answers, links links, votes []vote, listings []listing) {
+	if c.State == Ended {
+		return
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		// A site has two stores for a channel only around a move, and hashing them all is slow.
+		own := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return v.site != cluster.Sites[site].Name })
+		var v vote
+		if len(own) == 1 {
+			v = own[0]
+		} else if v.node = cluster.Tenures(site, ch).At(c.Live).Store; len(own) > 1 {
+			v = own[max(0, slices.IndexFunc(own, func(o vote) bool { return o.node == v.node }))]
+		}
+		c.sites[site] = standingOf(v, ch, got)
+	}
+	for i := range c.sites {
+		for j, other := range c.sites {
+			if links[[2]string{c.sites[i].store, other.store}] {
+				c.sites[i].hears = c.sites[i].hears.With(outcome.Site(j))
+			}
+		}
+	}
+	// Stores that do not answer from here may still reach each other, so an edge that moves prevails.
+	moving := slices.ContainsFunc(listings, func(l listing) bool { return l.Still <= ch.SegmentDuration()*3/2 })
+	if len(listings) > 0 && !moving && !c.sites.havePair() && c.State != Halted {
+		c.Health = Health{Paused, strings.Join(c.sites.obstacles(func(s standing) string { return s.hindrance }, "%s and %s do not hear each other"), "; ")}
+	}
+}
+
+func standingOf(v vote, ch *config.Channel, got answers) standing {
+	s := standing{store: v.node, everFed: v.Delivered > 0, fed: v.Delivered > 0 && v.Now-v.Delivered < ch.Slots(fedWithin), repairing: v.Unrepaired > 0}
+	hinder := func(hindrance, remedy string) { s.hindrance, s.remedy = v.node+" "+hindrance, remedy+" "+v.node }
+	switch a := got.stores[v.node]; {
+	case a == nil || a.err != nil:
+		hinder("does not answer", "start")
+	case a.said.Disk.VotesFailure != "":
+		hinder("cannot write its votes", "repair the disk of")
+	case a.said.Forgot:
+		hinder("has lost its disk, and needs both other sites", "run `lockstep recover` for")
+	case !v.Voting:
+		hinder("does not vote: "+cmp.Or(v.Halted, a.said.Reason), "wait for")
+	case a.said.Disk.Refusal != "":
+		hinder("refuses new copies", "make room on the disk of")
+	}
+	return s
+}
+
+// without returns the two other sites.
+func (all *standings) without(site outcome.Site) (a, b standing, linked bool) {
+	i, j := (site+1)%outcome.Sites, (site+2)%outcome.Sites
+	return all[i], all[j], all[i].hears.Has(j) && all[j].hears.Has(i)
+}
+
+func (all *standings) havePair() bool {
+	for site := range outcome.Site(outcome.Sites) {
+		if a, b, linked := all.without(site); linked && a.hindrance == "" && b.hindrance == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// obstacles words each thing that keeps two sites from deciding: a hindered site, or a broken link.
+func (all *standings) obstacles(ofSite func(standing) string, ofLink string) (words []string) {
+	for site := range outcome.Site(outcome.Sites) {
+		if all[site].hindrance != "" {
+			words = append(words, ofSite(all[site]))
+		}
+		if a, b, linked := all.without(site); !linked && a.hindrance == "" && b.hindrance == "" {
+			words = append(words, fmt.Sprintf(ofLink, a.store, b.store))
+		}
+	}
+	return words
+}
+
+// mend says what would end the first pause.
+func mend(channels []Channel) string {
+	for _, ch := range channels {
+		if ch.State == Paused {
+			remedies := ch.sites.obstacles(func(s standing) string { return s.remedy }, "restore the link between %s and %s")
+			return "Publishing needs two healthy sites. To mend it, " + strings.Join(remedies, ", or ") + "."
+		}
+	}
+	return ""
+}
+
+func (all *standings) anyFed() bool {
+	return slices.ContainsFunc(all[:], func(s standing) bool { return s.fed })
+}
+
+// needed says what would go wrong without a site, or "" if nothing would.
+func needed(site outcome.Site, channels []Channel) string {
+	for _, ch := range channels {
+		if ch.State == Ended {
+			continue
+		}
+		a, b, linked := ch.sites.without(site)
+		for _, s := range []standing{a, b} {
+			switch {
+			case s.hindrance != "":
+				return fmt.Sprintf("%s would pause: %s", ch.Name, s.hindrance)
+			case !s.fed && ch.sites.anyFed():
+				return fmt.Sprintf("%s would lack an encoder: %s gets no complete copies", ch.Name, s.store)
+			case s.repairing:
+				return fmt.Sprintf("segments of %s could be out of reach: %s is still fetching them", ch.Name, s.store)
+			}
+		}
+		if !linked {
+			return fmt.Sprintf("%s would pause: %s and %s do not hear each other", ch.Name, a.store, b.store)
+		}
+	}
+	return ""
+}
+
+// awaited counts the channels that reach other sites, and have not reached a store since it started.
+func awaited(s config.Store, channels []Channel) (n int) {
+	for _, ch := range channels {
+		if own := ch.sites[s.Site]; own.store == s.Name && !own.everFed && ch.sites.anyFed() {
+			n++
+		}
+	}
+	return n
+}

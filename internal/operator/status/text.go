@@ -1,0 +1,123 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+)
+
+// maxListed is how many channels a report lists unless it is asked for all.
+const maxListed = 12
+
+// Text is the report for a terminal. It lists the worst channels first.
+func (r Report) Text(all bool) string {
+	text := table([][]any{{strings.ToUpper(string(r.State)) + ": " + r.Reason}, {cmp.Or(r.Mend, r.stoppable())}, {""}})
+
+	nodes := [][]any{{"PLACE", "NODE", "STATE", "CHANNELS", ""}}
+	for _, place := range slices.Concat(r.Sites, r.Regions) {
+		for _, n := range place.Nodes {
+			nodes = append(nodes, []any{place.Name, n.Name, n.State, n.Channels, cmp.Or(n.Reason, n.Viewers)})
+		}
+	}
+	text += table(nodes) + "\n"
+
+	listed := slices.Clone(r.Channels)
+	slices.SortStableFunc(listed, func(a, b Channel) int { return b.State.rank() - a.State.rank() })
+	if !all {
+		listed = listed[:min(len(listed), maxListed)]
+	}
+	channels := [][]any{{"CHANNEL", "STATE", "EDGE", "LAG", "SITES", ""}}
+	for _, ch := range listed {
+		var edge, lag any = "-", "-"
+		if ch.Edge != nil {
+			edge, lag = *ch.Edge, time.Duration(ch.LagMS)*time.Millisecond
+		}
+		channels = append(channels, []any{ch.Name, ch.State, edge, lag, len(ch.Voting), ch.Reason})
+	}
+	text += table(channels)
+	if left := len(r.Channels) - len(listed); left > 0 {
+		text += fmt.Sprintf("and %d more, none worse (--all lists them)\n", left)
+	}
+	return text
+}
+
+// stoppable says which sites could be stopped now.
+func (r Report) stoppable() string {
+	var free []string
+	for _, site := range r.Sites {
+		if site.Needed == "" {
+			free = append(free, site.Name)
+		}
+	}
+	switch len(free) {
+	case 0:
+		return fmt.Sprintf("No site can be stopped now. Without %s, %s.", r.Sites[0].Name, r.Sites[0].Needed)
+	case len(r.Sites):
+		return "Any one site can be stopped."
+	}
+	return "Of the sites, only " + strings.Join(free, " or ") + " can be stopped now."
+}
+
+// Text is the history for a terminal: a line for each slot, and under it the reasons for any that
+// was not complete at every site. A single slot is always explained, with its timing.
+func (h History) Text() string {
+	header := []any{"SLOT", "START", "OUTCOME"}
+	for _, site := range h.Sites {
+		header = append(header, strings.ToUpper(site))
+	}
+	rows := [][]any{header}
+	var reasons strings.Builder
+	for _, slot := range h.Slots {
+		row := []any{slot.Slot, slot.Start.Format(time.RFC3339Nano), distinct(slot, func(t Track) string { return t.Outcome })}
+		usual := len(h.Slots) > 1 && row[2] == "media"
+		for site := range h.Sites {
+			own := distinct(slot, func(t Track) string { return t.Copies[site].Own })
+			row, usual = append(row, own), usual && (own == Complete || own == Unknown)
+		}
+		rows = append(rows, row)
+		if len(h.Slots) == 1 {
+			slot.Why = slices.Concat(slot.Why, slot.When)
+		}
+		if !usual {
+			fmt.Fprintf(&reasons, "\nSlot %d\n  %s\n", slot.Slot, strings.Join(slot.Why, "\n  "))
+		}
+	}
+	for _, refusal := range h.Refusals {
+		reasons.WriteString(table([][]any{{""}, {refusal}}))
+	}
+	return table(rows) + reasons.String()
+}
+
+// distinct joins the different words that a slot's tracks give.
+func distinct(slot Slot, word func(Track) string) string {
+	var words []string
+	for _, t := range slot.Tracks {
+		if w := word(t); !slices.Contains(words, w) {
+			words = append(words, w)
+		}
+	}
+	return strings.Join(words, "+")
+}
+
+// table lines up columns. Cells may hold a node's words, so control characters are blanked.
+func table(rows [][]any) string {
+	var text strings.Builder
+	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for i, cell := range row {
+			cells[i] = strings.Join(strings.FieldsFunc(fmt.Sprint(cell), unicode.IsControl), " ")
+		}
+		_, _ = fmt.Fprintln(columns, strings.Join(cells, "\t")) // a Builder cannot fail
+	}
+	_ = columns.Flush()
+	var trimmed strings.Builder
+	for line := range strings.Lines(text.String()) {
+		trimmed.WriteString(strings.TrimRight(line, " \n") + "\n")
+	}
+	return trimmed.String()
+}

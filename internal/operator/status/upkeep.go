@@ -1,0 +1,78 @@
+package status
+
+import (
+	"path"
+	"time"
+
+	"lockstep/internal/archive"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/store/storenode"
+)
+
+const certificateNotice = 30 * 24 * time.Hour
+
+// Each check names the worst trouble first, since a node shows one reason.
+
+func (n *Node) checkDisk(d storenode.DiskStatus) {
+	if d.Refusal != "" {
+		n.worsen(Degraded, "refuses new copies: %s", d.Refusal)
+	}
+	if len(d.InOnePlace) > 0 {
+		n.worsen(Degraded, "made room by leaving recordings of %s in one archive", count(len(d.InOnePlace), "channel"))
+	}
+	if d.Suspects > 0 {
+		n.worsen(Degraded, "cannot read %d of its copies", d.Suspects)
+	}
+}
+
+func (n *Node) checkArchive(region string, a archive.Status) {
+	if a.Problem != "" {
+		n.worsen(Degraded, "its archive does not count: %s", a.Problem)
+	}
+	if r := a.Retention; r.Pending != 0 {
+		n.worsen(Degraded, "will delete recordings older than %v from %s; undo that, or run `lockstep archive confirm --retention --region %s`",
+			r.Pending, r.Due.UTC().Format(time.RFC3339), region)
+	}
+	if len(a.Releasing) > 0 {
+		n.worsen(Degraded, "will delete more of channel %s (%d in all), whose retention is shortened or whose hold is dropped; undo that, or run `lockstep archive confirm --retention --region %s`",
+			a.Releasing[0], len(a.Releasing), region)
+	}
+	for _, ch := range a.Channels {
+		switch {
+		case ch.Disagreement != "":
+			n.worsen(Degraded, "its archive of %s disagrees: %s", ch.Channel, ch.Disagreement)
+		case ch.Error != "":
+			n.worsen(Degraded, "cannot archive %s: %s", count(a.Failing, "channel"), ch.Error)
+		case ch.Hole != "":
+			n.worsen(Degraded, "its archive of %s has a hole: %s", ch.Channel, ch.Hole)
+		}
+	}
+	if a.Unfreed != "" {
+		n.worsen(Degraded, "its retention frees nothing: %s", a.Unfreed)
+	}
+	if a.Filling > 0 {
+		n.worsen(Degraded, "is refilling its archive of %s", count(a.Filling, "channel"))
+	}
+}
+
+func (n *Node) checkUpkeep(file config.Standing, configRefusal string, certificateEnds, at time.Time) {
+	switch {
+	case configRefusal != "":
+		n.worsen(Degraded, "refused the cluster file: %s", configRefusal)
+	case file.Behind:
+		n.worsen(Degraded, "has missed a change to the cluster file, and deletes nothing until it has fetched it")
+	case file.Pending:
+		n.worsen(Degraded, "has a changed cluster file that two sites have not accepted")
+	}
+	if !certificateEnds.IsZero() && certificateEnds.Sub(at) < certificateNotice {
+		n.worsen(Degraded, "its certificate ends on %s", certificateEnds.UTC().Format(time.DateOnly))
+	}
+}
+
+// refusal words why a store turned an encoder away.
+func refusal(r storenode.Refusal) string {
+	if r.Channel == "" {
+		return r.Message
+	}
+	return path.Join(r.Channel, r.Track) + ": " + r.Message
+}

@@ -1,0 +1,149 @@
+package manifest
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// cueScheme is that of a DASH event which holds an SCTE-35 section in base64.
+const cueScheme = "urn:scte:scte35:2014:xml+bin"
+
+// breakTags writes one playlist's ad breaks. docs/ad-breaks.md says where each tag falls.
+type breakTags struct {
+	*text
+	started, ended []uint32 // the breaks whose date ranges are written, by ID
+
+	cues   outcome.Cues // the last that were read
+	breaks []cue.Break
+}
+
+func (w *breakTags) read(row outcome.Row) []cue.Break {
+	if cues := row.Cues(); cues != w.cues {
+		w.cues, w.breaks = cues, cue.Unpack(cues)
+	}
+	return w.breaks
+}
+
+// ranges writes the date ranges that the slots [from, to) of a row add: a break's start the first time that
+// the playlist has it, and its end in its last slot.
+func (w *breakTags) ranges(ch *config.Channel, row outcome.Row, from, to timeline.Slot) {
+	for _, b := range w.read(row) {
+		if from >= to || !b.Touches(ch.Segment.Times(from), ch.Segment.Times(to)) {
+			continue
+		}
+		id := b.ID()
+		if !slices.Contains(w.started, id) {
+			w.started = append(w.started, id)
+			if w.dateRange(ch, b); b.Planned > 0 {
+				w.raw(",PLANNED-DURATION=").seconds(b.Planned)
+			}
+			w.section("SCTE35-OUT", b.Out).raw("\n")
+		}
+		if b.Closed() && b.Closes < ch.Segment.Times(to) && !slices.Contains(w.ended, id) {
+			w.ended = append(w.ended, id)
+			w.dateRange(ch, b).raw(",DURATION=").seconds(b.End-b.Start).section("SCTE35-IN", b.In).raw("\n")
+		}
+	}
+}
+
+// skipped writes the date ranges of a row's slots below listFrom, which a delta update keeps.
+func (w *breakTags) skipped(l *Listing, row outcome.Row, listFrom timeline.Slot) {
+	w.ranges(l.Channel, row, row.From, min(row.To, listFrom))
+}
+
+func (t *text) dateRange(ch *config.Channel, b cue.Break) *text {
+	t.raw(`#EXT-X-DATERANGE:ID="`).number(int64(b.Event)).raw("-").number(int64(b.ID()))
+	return t.raw(`",START-DATE="`).date(ch.Epoch.Add(b.Start)).raw(`"`)
+}
+
+func (t *text) seconds(d time.Duration) *text { return t.decimal(int64(d), int64(time.Second), 1000) }
+
+func (t *text) section(attribute, section string) *text {
+	if section != "" {
+		t.b = fmt.Appendf(t.b, ",%s=0x%X", attribute, section)
+	}
+	return t
+}
+
+// markers writes the tags that ad inserters read by their place, ahead of segment n. These cannot nest, so
+// they mark the time during which any break is running.
+func (w *breakTags) markers(ch *config.Channel, row outcome.Row, n timeline.Slot) {
+	if row.Cues().IsZero() {
+		return
+	}
+	from, to := ch.Segment.Times(n), ch.Segment.Times(n+1)
+	var entered, through, opened *cue.Break // the first that runs into the segment, right through it, and on from inside it
+	for i, b := range w.read(row) {
+		earlier, lasts := b.Opens < from, !b.Closed() || b.Closes >= to
+		switch b := &w.breaks[i]; {
+		case !b.Touches(from, to):
+		case earlier && lasts && through == nil:
+			through = b
+		case earlier && entered == nil:
+			entered = b
+		case !earlier && lasts && opened == nil:
+			opened = b
+		}
+	}
+	if through != nil {
+		if w.raw("#EXT-X-CUE-OUT-CONT:ElapsedTime=").seconds(from - through.Start); through.Planned > 0 {
+			w.raw(",Duration=").seconds(through.Planned)
+		}
+		w.raw("\n")
+		return
+	}
+	if entered != nil {
+		w.raw("#EXT-X-CUE-IN\n")
+	}
+	if opened != nil {
+		if w.raw("#EXT-X-CUE-OUT"); opened.Planned > 0 {
+			w.raw(":").seconds(opened.Planned)
+		}
+		w.raw("\n")
+	}
+}
+
+// eventStream writes the breaks that touch a Period. Times count from the epoch, so a break that runs through
+// several Periods is the same Event in each.
+func (t *text) eventStream(ch *config.Channel, p period, rows []outcome.Row) {
+	var written []uint32
+	event := func(id uint32, at, lasts time.Duration, section string) {
+		if slices.Contains(written, id) {
+			return
+		}
+		if written = append(written, id); len(written) == 1 {
+			t.raw(`<EventStream schemeIdUri="` + cueScheme + `" timescale="`).number(timeline.PTSRate)
+			t.raw(`" presentationTimeOffset="`).number(cue.Ticks(ch.Segment.Times(p.start))).raw("\">\n")
+		}
+		if t.raw(`<Event id="`).number(int64(id)).raw(`" presentationTime="`).number(cue.Ticks(at)); lasts > 0 {
+			t.raw(`" duration="`).number(cue.Ticks(lasts))
+		}
+		t.raw(`"><Signal xmlns="http://www.scte.org/schemas/35/2016"><Binary>`)
+		t.raw(base64.StdEncoding.EncodeToString([]byte(section))).raw("</Binary></Signal></Event>\n")
+	}
+	first, _ := slices.BinarySearchFunc(rows, p.listedFrom, func(row outcome.Row, n timeline.Slot) int { return int(row.To - 1 - n) })
+	for _, row := range rows[first:] {
+		if row.From >= p.listedTo {
+			break
+		}
+		for _, b := range cue.Unpack(row.Cues()) {
+			from, to := ch.Segment.Times(max(row.From, p.listedFrom)), ch.Segment.Times(min(row.To, p.listedTo))
+			if !b.Touches(from, to) {
+				continue
+			}
+			if event(b.ID(), b.Start, b.Planned, b.Out); b.In != "" && b.Closes < to {
+				event(b.ID()^1, b.End, 0, b.In)
+			}
+		}
+	}
+	if len(written) > 0 {
+		t.raw("</EventStream>\n")
+	}
+}

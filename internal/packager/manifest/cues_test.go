@@ -1,0 +1,129 @@
+package manifest
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// cued lists some of eight slots, of which 3 and 4 are gaps. A break starts in slot 1, and returns early in slot 5.
+// An advertisement lies within it.
+func cued(form Form, from, to timeline.Slot) (Listing, cue.Break) {
+	ch := news()
+	at := func(ms time.Duration) time.Duration { return ch.Segment.Times(ch.First) + ms*time.Millisecond }
+	whole := cue.Break{Event: 7, Start: at(2500), Opens: at(2500), Planned: 10 * time.Second, Out: "\xfc\x01", End: at(11000), Closes: at(11000), In: "\xfc\x02"}
+	inner := cue.Break{Event: 8, Type: 0x30, Start: at(4000), Opens: at(4000), Out: "\xfc\x03", End: at(7000), Closes: at(7000)}
+	l := history{ch: ch, gaps: []int{0, 0, 0, 0xff, 0xff, 0, 0, 0}}.listing(Live, ch.First+from, ch.First+to, false)
+	for _, row := range l.Rows {
+		var all []cue.Break
+		for _, b := range []cue.Break{whole, inner} {
+			if b.Closes >= ch.Segment.Times(row.To) {
+				b.End, b.Closes, b.In = 0, 0, ""
+			}
+			if b.Touches(ch.Segment.Times(row.From), ch.Segment.Times(row.To)) {
+				all = append(all, b)
+			}
+		}
+		row.Tracks[ch.Lead()].Cues = cue.Pack(all)
+	}
+	if l.Form = form; form != Live {
+		l.Rows = AppendFolded(nil, l.Rows...)
+	}
+	return l, whole
+}
+
+// tagsOf returns a playlist's tags for breaks, with a dot for each segment.
+func tagsOf(playlist []byte) string {
+	var tags []string
+	names := regexp.MustCompile(`#EXT-X-|DATERANGE:ID="|-\d+",START-DATE="[^"]*"`)
+	for line := range strings.Lines(string(playlist)) {
+		if strings.HasPrefix(line, "#EXTINF") {
+			tags = append(tags, ".")
+		} else if strings.Contains(line, "-CUE-") || strings.Contains(line, "-DATERANGE") {
+			tags = append(tags, names.ReplaceAllString(strings.TrimSpace(line), ""))
+		}
+	}
+	return strings.Join(tags, " ")
+}
+
+func TestBreaksInPlaylists(t *testing.T) {
+	const (
+		out  = "7,PLANNED-DURATION=10.000,SCTE35-OUT=0xFC01 "
+		rest = "CUE-OUT-CONT:ElapsedTime=5.500,Duration=10.000 . 7,DURATION=8.500,SCTE35-IN=0xFC02 CUE-IN . . ."
+		all  = ". " + out + "CUE-OUT:10.000 . 8,SCTE35-OUT=0xFC03 CUE-OUT-CONT:ElapsedTime=1.500,Duration=10.000 . " +
+			"8,DURATION=3.000 CUE-OUT-CONT:ElapsedTime=3.500,Duration=10.000 . " + rest
+	)
+	for _, form := range []Form{Live, Event, Recording} {
+		for from, want := range map[timeline.Slot]string{0: all, 4: out + rest, 6: ". ."} {
+			l, b := cued(form, from, 8)
+			for track := range l.Channel.Tracks {
+				playlist := Media(l, track, false)
+				if parseMedia(t, playlist); tagsOf(playlist) != want {
+					t.Errorf("form %d from slot %d:\n%s\nwant\n%s", form, from, tagsOf(playlist), want)
+				}
+				if from < 6 {
+					expectAll(t, playlist, l.Channel.Epoch.Add(b.Start).UTC().Format(`START-DATE="2006-01-02T15:04:05.000Z"`))
+				}
+			}
+		}
+	}
+}
+
+func TestABreakOnlyAppendsToAnEvent(t *testing.T) {
+	var before string
+	for to := range timeline.Slot(8) {
+		l, _ := cued(Event, 0, to+1)
+		now := string(Media(l, 0, false))
+		if !strings.HasPrefix(now, before) {
+			t.Fatalf("slot %d rewrites\n%s\nas\n%s", to, before, now)
+		}
+		before = now
+	}
+}
+
+func TestADeltaUpdateKeepsABreaksDateRanges(t *testing.T) {
+	l, _ := cued(Live, 0, 8)
+	for range 8 {
+		last := l.Rows[len(l.Rows)-1]
+		l.Rows = append(l.Rows, outcome.Row{From: last.To, To: last.To + 1, Tracks: last.Tracks})
+	}
+	if delta := Media(l, 0, true); strings.Count(string(delta), "DATERANGE") != 4 || strings.Contains(string(delta), "CUE-") {
+		t.Errorf("%s", delta)
+	}
+}
+
+func TestEachPeriodThatABreakTouchesHasItsEvent(t *testing.T) {
+	for _, form := range []Form{Live, Event, Recording} {
+		l, b := cued(form, 4, 8)
+		out := fmt.Sprintf(`<Event id="%d" presentationTime="%d" duration="900000"><Signal xmlns="http://www.scte.org/schemas/35/2016"><Binary>/AE=<`, b.ID(), cue.Ticks(b.Start))
+		in := fmt.Sprintf(`presentationTime="%d"><Signal xmlns="http://www.scte.org/schemas/35/2016"><Binary>/AI=<`, cue.Ticks(b.End))
+		mpd := MPD(l)
+		parseMPD(t, mpd)
+		periods := strings.Split(string(mpd), "<Period ")[1:]
+		for i, p := range periods {
+			expectAll(t, []byte(p), out, fmt.Sprintf(`timescale="90000" presentationTimeOffset="%d"`, (l.from()+int64(i))*180000))
+			if strings.Contains(p, in) != (i == 1) || len(periods) != 2 {
+				t.Errorf("form %d, Period %d of %d:\n%s", form, i, len(periods), p)
+			}
+		}
+	}
+}
+
+func TestASegmentHasTheBreaksOfAllItsParts(t *testing.T) {
+	l, b := cued(Live, 0, 8)
+	parts := *l.Channel
+	parts.Parts = 8
+	for i := range l.Rows {
+		l.Rows[i].From, l.Rows[i].To = int64(i), int64(i+1)
+	}
+	if got := cue.Unpack(Join(&parts, l.Rows)[0].Cues()); len(got) != 2 || !slices.Contains(got, b) {
+		t.Errorf("%+v; want %+v and one more", got, b)
+	}
+}

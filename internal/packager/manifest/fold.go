@@ -1,0 +1,38 @@
+package manifest
+
+import (
+	"slices"
+
+	"lockstep/internal/cluster/outcome"
+)
+
+// AppendFolded appends consecutive rows with only what an Event or a Recording is made from, so that
+// the slots from one gap, cue or change of init segment to the next take one row. It may change the last of folded.
+func AppendFolded(folded []outcome.Row, rows ...outcome.Row) []outcome.Row {
+	for _, row := range rows {
+		last := len(folded) - 1
+		if last >= 0 && slices.EqualFunc(folded[last].Tracks, row.Tracks, foldsAlike) {
+			folded[last].To = row.To
+			continue
+		}
+		tracks := make([]outcome.Choice, len(row.Tracks))
+		for i, choice := range row.Tracks {
+			tracks[i] = fold(choice)
+		}
+		folded = append(folded, outcome.Row{From: row.From, To: row.To, Tracks: tracks})
+	}
+	return folded
+}
+
+const foldedMarks = outcome.Absent | outcome.SlateTurned | outcome.Text
+
+func fold(c outcome.Choice) outcome.Choice {
+	return outcome.Choice{Value: outcome.Value{Size: min(c.Size, 1), Init: c.Init}, Marks: c.Marks & foldedMarks, Cues: c.Cues}
+}
+
+func foldsAlike(a, b outcome.Choice) bool {
+	if a.Marks.Has(outcome.Text) && b.Marks.Has(outcome.Text) {
+		return true
+	}
+	return a.Init == b.Init && (a.Size == 0) == (b.Size == 0) && (a.Marks^b.Marks)&foldedMarks == 0 && a.Cues == b.Cues
+}

@@ -1,0 +1,152 @@
+package manifest
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/language"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
+)
+
+// The transfer characteristics of HDR (ITU-T H.273).
+const (
+	transferPQ  = 16
+	transferHLG = 18
+)
+
+// formats reads a listing's init segments, each once.
+type formats struct {
+	*Listing
+	parsed map[outcome.InitName]*cmaf.Init
+	slates map[int]*cmaf.Init
+}
+
+func (l *Listing) formats() *formats {
+	return &formats{l, map[outcome.InitName]*cmaf.Init{}, map[int]*cmaf.Init{}}
+}
+
+// named returns what an init segment says. Stores keep only init segments that parse; for any other,
+// manifests leave the codec out and players find it themselves.
+func (f *formats) named(track int, digest outcome.Digest) *cmaf.Init {
+	name := outcome.InitName{Track: track, Digest: digest}
+	if f.parsed[name] == nil {
+		init, _ := cmaf.ParseInit(f.Inits[name])
+		f.parsed[name] = &init
+	}
+	return f.parsed[name]
+}
+
+// slate returns what the init segment of a track's slates and gaps says.
+func (f *formats) slate(track int) *cmaf.Init {
+	if f.slates[track] == nil {
+		segment, _ := AnyInit(f.Inits, track)
+		init, _ := cmaf.ParseInit(Slate(&f.Channel.Tracks[track], segment).Init())
+		f.slates[track] = &init
+	}
+	return f.slates[track]
+}
+
+// AnyInit returns one of a track's init segments, or nil. They agree in all that groups a track with
+// others or shapes its slate, since ingest refuses a change of codec family, layout or range.
+func AnyInit(inits outcome.Inits, track int) (segment []byte, digest outcome.Digest) {
+	for name, candidate := range inits {
+		if name.Track == track && (segment == nil || bytes.Compare(name.Digest[:], digest[:]) < 0) {
+			segment, digest = candidate, name.Digest
+		}
+	}
+	return segment, digest
+}
+
+// usual returns what a track is like: its newest listed init segment, or else any, or else its slate's.
+func (f *formats) usual(track int) *cmaf.Init {
+	for _, row := range slices.Backward(f.Rows) {
+		if choice := row.Tracks[track]; !choice.IsGap() {
+			return f.named(track, choice.Init)
+		}
+	}
+	if segment, digest := AnyInit(f.Inits, track); segment != nil {
+		return f.named(track, digest)
+	}
+	return f.slate(track)
+}
+
+// codecs adds those that a track's playlist lists, or may list next, newest first.
+func (f *formats) codecs(codecs []string, track int) []string {
+	add := func(init *cmaf.Init) {
+		if !slices.Contains(codecs, init.Codec) {
+			codecs = append(codecs, init.Codec)
+		}
+	}
+	media, slate := false, false
+	for _, row := range slices.Backward(f.Rows) {
+		if choice := row.Tracks[track]; !choice.IsGap() {
+			media = true
+			add(f.named(track, choice.Init))
+		}
+		slate = slate || f.Channel.SlateIn(row) && (!f.finished() || row.Tracks[track].IsGap())
+	}
+	if slate || !media {
+		add(f.slate(track))
+	}
+	return codecs
+}
+
+// coding is what a player must be able to decode. Tracks that differ in it are not bitrates of one another.
+type coding struct {
+	codec    string // for video, the family: players change profile and level as they go
+	channels int
+	hdr      int // the transfer characteristics, or 0 for SDR
+}
+
+func codingOf(init *cmaf.Init) coding {
+	switch transfer := init.Colour.Transfer; {
+	case init.Kind != cmaf.Video:
+		return coding{codec: init.Codec, channels: init.Channels}
+	case transfer == transferPQ, transfer == transferHLG:
+		return coding{codec: init.Family(), hdr: transfer}
+	}
+	return coding{codec: init.Family()}
+}
+
+// content is what a viewer chooses, and a player must never change by itself.
+type content struct {
+	language string
+	role     config.Role
+}
+
+func contentOf(track *config.Track, init *cmaf.Init) content {
+	return content{shortLanguage(cmp.Or(track.Language, init.Language)), track.Role}
+}
+
+// shortLanguage spells a language as BCP 47 wants it: "en" where an init segment says "eng".
+func shortLanguage(tag string) string {
+	if parsed, err := language.Parse(strings.ToLower(tag)); err == nil {
+		return strings.TrimPrefix(parsed.String(), "und")
+	}
+	return tag
+}
+
+// threeLetters spells a language as ISO 639-2 does.
+func threeLetters(tag string) string {
+	base, _, _ := language.Make(tag).Raw()
+	return base.ISO3()
+}
+
+// groupBy puts together the tracks with equal keys. Groups and their members keep the ladder's order.
+func groupBy[K comparable](tracks []int, key func(track int) K) (groups [][]int) {
+	var keys []K
+	for _, track := range tracks {
+		k := key(track)
+		if i := slices.Index(keys, k); i >= 0 {
+			groups[i] = append(groups[i], track)
+		} else {
+			keys, groups = append(keys, k), append(groups, []int{track})
+		}
+	}
+	return groups
+}

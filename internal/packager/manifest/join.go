@@ -1,0 +1,65 @@
+package manifest
+
+import (
+	"slices"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
+)
+
+// Join returns the rows of the whole segments in consecutive rows of parts, which start with a segment.
+//
+// A segment is a gap on a track if any of its parts is. Otherwise it has their size, and the init segment
+// of the first. It has no digest, since it is never decided, stored or fetched as one thing.
+//
+// A DASH Period that would start at a part starts with the first segment that opens at or after that part,
+// which Join marks as Paused. So the Period of a window's first segment follows from that of its first part.
+func Join(ch *config.Channel, parts []outcome.Row) (segments []outcome.Row) {
+	var (
+		open   []outcome.Choice // the segment so far
+		breaks bool             // a Period would have started since the last segment's first part
+	)
+	for i, part := range parts {
+		breaks = breaks || part.Paused() || i > 0 && part.Setup() != parts[i-1].Setup()
+		for n := part.From; n < part.To; {
+			if n == ch.SegmentStart(n) {
+				open, breaks = opened(part.Tracks, breaks), false
+			} else {
+				extend(open, part.Tracks)
+			}
+			// Only gaps come as a row of many slots, and all the segments inside one are alike.
+			from, to := ch.SegmentOf(n), ch.SegmentOf(n)+1
+			if n == ch.SegmentStart(n) {
+				to = max(to, ch.SegmentOf(part.To))
+			}
+			if n = ch.Slots(to); n <= part.To {
+				segments = append(segments, outcome.Row{From: from, To: to, Tracks: open})
+			}
+		}
+	}
+	return segments
+}
+
+func opened(first []outcome.Choice, startsPeriod bool) []outcome.Choice {
+	segment := slices.Clone(first)
+	for i, part := range first {
+		segment[i] = outcome.Choice{
+			Value: outcome.Value{Size: part.Size, Init: part.Init},
+			Marks: part.Marks&^outcome.Paused | outcome.Paused.If(startsPeriod),
+			Cues:  part.Cues,
+		}
+	}
+	return segment
+}
+
+func extend(segment, parts []outcome.Choice) {
+	for i, part := range parts {
+		segment[i].Cues = cue.Merge(segment[i].Cues, part.Cues)
+		if segment[i].IsGap() || part.IsGap() {
+			segment[i].Value = outcome.Value{}
+		} else {
+			segment[i].Size += part.Size
+		}
+	}
+}

@@ -1,0 +1,73 @@
+// Package manifest renders a channel's decided slots as HLS playlists and a DASH MPD.
+//
+// Every function is pure. The bytes depend on the configuration and on the outcomes, and on
+// nothing else: no clock, no site and no holder. So every region renders the same manifest.
+package manifest
+
+import (
+	"slices"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// Form is the kind of presentation that a viewer asked for.
+type Form uint8
+
+// The forms of presentation.
+const (
+	Live      Form = iota // a window that slides
+	Event                 // append-only from a fixed start
+	Recording             // a finished range
+)
+
+// Listing is all that a manifest is made from.
+type Listing struct {
+	Channel *config.Channel
+	Inits   outcome.Inits // all that Rows name; others tell what a track with only gaps is like
+	Rows    []outcome.Row // consecutive and not empty; folded (see AppendFolded) unless the form is Live
+	Form    Form
+	Parts   *Parts // of a live window, if Rows are parts joined
+
+	// PeriodStart is the last slot up to Rows[0].From that follows a gap on any track, changes an init
+	// segment or the ladder, was made during a pause, or is the channel's first. Only the live MPD reads it.
+	PeriodStart timeline.Slot
+
+	Query   string   // "start=…&end=…", URL-encoded, passed on to the URLs of other manifests
+	Backups []string // every region's base URL, in the cluster file's order; see BackupsOf
+	Ended   bool     // the last row is the channel's last slot
+}
+
+// BackupsOf returns the base URLs of the regions that have one.
+func BackupsOf(c *config.Cluster) []string {
+	var urls []string
+	for _, region := range c.Regions {
+		if region.URL != "" {
+			urls = append(urls, region.URL)
+		}
+	}
+	return urls
+}
+
+func (l *Listing) from() timeline.Slot { return l.Rows[0].From }
+func (l *Listing) to() timeline.Slot   { return l.Rows[len(l.Rows)-1].To }
+
+// finished reports whether the manifest will never change again.
+func (l *Listing) finished() bool { return l.Ended || l.Form == Recording }
+
+// Lists reports whether any listed slot has the track.
+func (l *Listing) Lists(track int) bool {
+	return slices.ContainsFunc(l.Rows, func(row outcome.Row) bool { return !row.Tracks[track].IsAbsent() })
+}
+
+// tracksOf returns the ladder positions of the listed tracks of one kind.
+func (l *Listing) tracksOf(kind config.Kind) []int {
+	tracks := make([]int, 0, len(l.Channel.Tracks))
+	for i := range l.Channel.Tracks {
+		if l.Channel.Tracks[i].Kind == kind && l.Lists(i) {
+			tracks = append(tracks, i)
+		}
+	}
+	return tracks
+}

@@ -1,0 +1,182 @@
+package manifest
+
+import (
+	"cmp"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// skipTargets is the least distance from a playlist's end, in target durations, that HLS lets a
+// delta update skip.
+const skipTargets = 6
+
+// Media renders one track's HLS media playlist. With skip it is a delta update (_HLS_skip=YES).
+// The media sequence is the slot number, so every slot is listed, gaps included, and one that
+// does not have the track is listed as a gap.
+//
+// A change of init segment is a new EXT-X-MAP with no EXT-X-DISCONTINUITY. Timestamps run on, and the
+// count of discontinuities would depend on slots that a pause has left undecided.
+func Media(l Listing, track int, skip bool) []byte {
+	// Players place a live playlist by its dates, so a new track's starts with its first slot. They take
+	// the playlists of the other forms to start together.
+	for l.Form == Live && len(l.Rows) > 1 && l.Rows[0].Tracks[track].IsAbsent() {
+		l.Rows = l.Rows[1:]
+	}
+	ch := l.Channel
+	g := &ch.Tracks[track].Grid
+	target := ch.TargetDuration()
+	listFrom := l.from()
+	if skip && !l.finished() {
+		// Slots below the one that holds this frame end more than skipTargets before the last.
+		boundary := g.FirstFrame(l.to()) - 1 - skipTargets*target*g.Timescale/g.FrameTicks
+		listFrom = max(listFrom, g.SlotOf(boundary))
+	}
+
+	t := newText(320 + 96*(l.to()-listFrom) + l.Parts.room())
+	formats, init := l.formats(), l.initAt(track, listFrom)
+	t.mediaHeader(&l, target, listFrom, init)
+	breaks := breakTags{text: t}
+	// begin writes all of segment n that can be listed before it is whole.
+	begin := func(n timeline.Slot, row outcome.Row) {
+		if own := l.mapOf(track, row); own != "" && own != init {
+			init = own
+			t.initMap(init)
+		}
+		t.segmentDate(ch, g, n, formats.delay(track, l.opening(row)))
+		if l.Parts != nil {
+			t.parts(l.Parts, &breaks, track, n, target)
+		} else {
+			breaks.ranges(ch, row, n, n+1)
+		}
+	}
+	opening, steer := l.openingSlot()
+	for _, row := range l.Rows {
+		from, flagged := max(row.From, listFrom), ch.SlateIn(row) && row.HasGap()
+		for n := row.From; flagged && n < min(row.To, listFrom); n++ {
+			t.slateRange(ch, row, n) // a delta update keeps date ranges
+		}
+		breaks.skipped(&l, row, listFrom)
+		folder, own := initOf(ch, track, row)
+		for n := from; n < row.To; n++ {
+			if steer && n == max(opening, listFrom) {
+				t.startAt(ch, opening-l.from())
+			}
+			if flagged {
+				t.slateRange(ch, row, n)
+			}
+			begin(n, row)
+			breaks.markers(ch, row, n)
+			if ch.Tracks[track].Kind == config.Text {
+				t.textSegment(&ch.Tracks[track], n, row.Tracks[track])
+			} else {
+				t.segment(g, n, folder, own == "")
+			}
+		}
+	}
+	switch {
+	case l.finished():
+		t.raw("#EXT-X-ENDLIST\n")
+	case l.Parts != nil:
+		if unjoined := l.to(); len(l.Parts.of(unjoined)) > 0 {
+			begin(unjoined, outcome.Row{From: unjoined})
+		}
+		t.outlook(&l, track)
+	}
+	return t.b
+}
+
+func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, init string) {
+	skipped := listFrom - l.from()
+	version := int64(6)
+	if skipped > 0 {
+		version = 9
+	}
+	t.raw("#EXTM3U\n#EXT-X-VERSION:").number(version)
+	t.raw("\n#EXT-X-TARGETDURATION:").number(target).raw("\n")
+	if l.Form != Recording {
+		t.raw("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=").number(skipTargets * target)
+		if l.Parts != nil {
+			t.partControl(l.Parts)
+		}
+		t.raw("\n")
+	}
+	switch l.Form {
+	case Live:
+	case Event:
+		t.raw("#EXT-X-PLAYLIST-TYPE:EVENT\n")
+	case Recording:
+		t.raw("#EXT-X-PLAYLIST-TYPE:VOD\n")
+	}
+	t.raw("#EXT-X-MEDIA-SEQUENCE:").number(l.from()).raw("\n")
+	if init != "" {
+		t.initMap(init)
+	}
+	if skipped > 0 {
+		t.raw("#EXT-X-SKIP:SKIPPED-SEGMENTS=").number(skipped).raw("\n")
+	}
+}
+
+func (t *text) initMap(file string) { t.raw(`#EXT-X-MAP:URI="`).raw(file).raw("\"\n") }
+
+// initOf returns the folder of a track's segments in a row, and their init segment. A gap has none.
+func initOf(ch *config.Channel, track int, row outcome.Row) (folder, init string) {
+	switch choice := row.Tracks[track]; {
+	case ch.Tracks[track].Kind == config.Text: // its map never changes
+	case !choice.IsGap():
+		return "", outcome.InitFile(choice.Init)
+	case ch.SlateIn(row) && !choice.IsAbsent():
+		return SlateFolder, SlateFolder + outcome.FirstInitFile
+	}
+	return "", ""
+}
+
+// initAt returns the init segment in force at slot n. A gap keeps the one before it. Gaps that open a
+// live window take the one after them; in the other forms that would rewrite the playlist when it came.
+func (l *Listing) initAt(track int, n timeline.Slot) (init string) {
+	if l.Channel.Tracks[track].Codec == config.WebVTT {
+		return "" // it is listed as text files
+	}
+	for _, row := range l.Rows {
+		if row.From > n && (init != "" || l.Form != Live) {
+			break
+		}
+		init = cmp.Or(l.mapOf(track, row), init)
+	}
+	return cmp.Or(init, outcome.FirstInitFile)
+}
+
+func (t *text) segmentDate(ch *config.Channel, g *timeline.Grid, n timeline.Slot, delay int64) {
+	shown := g.FrameTime(g.FirstFrame(n)) + time.Duration(delay*int64(time.Second)/g.Timescale)
+	t.raw("#EXT-X-PROGRAM-DATE-TIME:").date(ch.Epoch.Add(shown)).raw("\n")
+}
+
+func (t *text) segment(g *timeline.Grid, n timeline.Slot, folder string, gap bool) {
+	t.segmentAs(g, n, folder, ".m4s", gap)
+}
+
+func (t *text) segmentAs(g *timeline.Grid, n timeline.Slot, folder, suffix string, gap bool) {
+	first := g.FirstFrame(n)
+	if gap {
+		t.raw("#EXT-X-GAP\n")
+	}
+	t.raw("#EXTINF:").decimal((g.FirstFrame(n+1)-first)*g.FrameTicks, g.Timescale, 1e6).raw(",\n")
+	t.raw(folder).number(g.DecodeTime(first)).raw(suffix).raw("\n")
+}
+
+// slateRange flags slot n. HLS wants the same date ranges in every playlist, so the tag names the
+// tracks that show the slate.
+func (t *text) slateRange(ch *config.Channel, row outcome.Row, n timeline.Slot) {
+	t.raw(`#EXT-X-DATERANGE:ID="slate-`).number(n).raw(`",CLASS="` + slateClass + `",START-DATE="`).date(ch.Start(n))
+	t.raw(`",DURATION=`).decimal(ch.Segment.Num, ch.Segment.Den, 1e6)
+	separator := `,X-TRACKS="`
+	for i, choice := range row.Tracks {
+		if choice.IsLost() {
+			t.raw(separator).name(ch.Tracks[i].Name)
+			separator = ","
+		}
+	}
+	t.raw("\"\n")
+}

@@ -1,0 +1,133 @@
+package manifest
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+// delaySlots is how far behind live a DASH player should stay: a segment's own length, the three
+// that publishing may trail by, and one update period.
+const delaySlots = 5
+
+// suggestedDelay gives an MPD of parts one more. When another site's part takes over, it comes late and may
+// start a Period, and with five dash.js then ran dry.
+func suggestedDelay(ch *config.Channel) time.Duration {
+	if ch.HasParts() {
+		return ch.Segment.Times(delaySlots + 1)
+	}
+	return ch.Segment.Times(delaySlots)
+}
+
+// MPD renders the DASH manifest. Like HLS it lists every slot of every track, and marks the gaps.
+func MPD(l Listing) []byte {
+	ch := l.Channel
+	all, formats := periods(&l), l.formats()
+
+	// A live MPD keeps to the epoch's timeline. The others start at zero, so that an Event can
+	// become a Recording under its viewers.
+	var zero timeline.Slot
+	if l.Form != Live {
+		zero = l.from()
+	}
+	if l.Form == Event && l.Ended {
+		l.Form = Recording
+	}
+
+	t := newText(1024 + 512*int64(len(l.Backups)+len(all)*len(ch.Tracks)) + 24*min(l.to()-l.from(), 1<<16))
+	t.mpdHeader(&l, zero)
+	t.backups(&l)
+	for i, p := range all {
+		start := ch.Segment.Times(p.start - zero)
+		t.raw(`<Period id="`).number(p.start).raw(`" start="`).period(start)
+		// The last Period stays open: it may grow, and dash.js ends for good at the end of a sole Period.
+		if i < len(all)-1 || l.finished() {
+			t.raw(`" duration="`).period(ch.Segment.Times(p.listedTo-zero) - start)
+		}
+		t.raw("\">\n")
+		t.eventStream(ch, p, l.Rows)
+		periodWriter{t, formats, p}.sets()
+		t.raw("</Period>\n")
+	}
+	if l.Form != Recording {
+		// The first clock is that of the region that was asked, under whatever prefix it has.
+		for _, base := range append([]string{"../.."}, l.Backups...) {
+			t.raw(`<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="`).region(base).raw("/time\"/>\n")
+		}
+	}
+	return t.raw("</MPD>\n").b
+}
+
+// Depth returns how long a slot stays on offer in a live MPD that lists so many.
+func Depth(ch *config.Channel, slots int64) time.Duration {
+	return ch.Segment.Times(max(ch.SegmentStart(slots), ch.Slots(2*delaySlots)))
+}
+
+func (t *text) mpdHeader(l *Listing, zero timeline.Slot) {
+	ch := l.Channel
+	t.raw(`<?xml version="1.0" encoding="UTF-8"?>` + "\n")
+	t.raw(`<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" profiles="urn:mpeg:dash:profile:isoff-live:2011" id="`).name(ch.Name)
+	t.raw(`" minBufferTime="`).period(ch.Duration())
+	if l.Form == Recording {
+		t.raw(`" type="static`)
+	} else {
+		t.raw(`" type="dynamic" availabilityStartTime="`).raw(ch.Start(zero).UTC().Format(time.RFC3339Nano))
+		t.raw(`" publishTime="`).date(ch.Start(l.to()))
+		t.raw(`" suggestedPresentationDelay="`).period(suggestedDelay(ch))
+	}
+	if l.Form == Live {
+		t.raw(`" timeShiftBufferDepth="`).period(Depth(ch, l.to()-l.from()))
+	}
+	if l.finished() {
+		t.raw(`" mediaPresentationDuration="`).period(ch.Segment.Times(l.to() - zero))
+	} else {
+		t.raw(`" minimumUpdatePeriod="`).period(ch.Duration())
+	}
+	t.raw("\">\n")
+}
+
+// backups lists the region that the viewer asked and then all regions, for segments and for updates.
+func (t *text) backups(l *Listing) {
+	if len(l.Backups) == 0 {
+		return
+	}
+	t.raw("<BaseURL serviceLocation=\"nearest\">./</BaseURL>\n")
+	for i, base := range l.Backups {
+		t.raw(`<BaseURL serviceLocation="backup-`).number(int64(i+1)).raw(`">`).folder(base, l.Channel.Name).raw("</BaseURL>\n")
+	}
+	if l.finished() {
+		return
+	}
+	name := "manifest.mpd"
+	if l.Channel.HasParts() {
+		name = PartsMPD
+	}
+	// dash.js reads only the first Location, and older ExoPlayers only the last.
+	for _, base := range slices.Concat([]string{""}, l.Backups, []string{""}) {
+		t.raw("<Location>").folder(base, l.Channel.Name).raw(name).query(l.Query, "&amp;").raw("</Location>\n")
+	}
+}
+
+// segmentTimeline writes the slots [from, to) as runs of equal length, at the times when they are presented.
+func (t *text) segmentTimeline(g *timeline.Grid, from, to timeline.Slot, delay int64) {
+	t.raw("<SegmentTimeline>")
+	for n := from; n < to; {
+		frames, run := g.Frames(n), int64(1)
+		for n+run < to && g.Frames(n+run) == frames {
+			run++
+		}
+		t.raw("<S")
+		if n == from {
+			t.raw(` t="`).number(g.Name(n) + delay).raw(`"`)
+		}
+		t.raw(` d="`).number(frames * g.FrameTicks)
+		if run > 1 {
+			t.raw(`" r="`).number(run - 1)
+		}
+		t.raw(`"/>`)
+		n += run
+	}
+	t.raw("</SegmentTimeline>\n")
+}

@@ -1,0 +1,110 @@
+package manifest
+
+import (
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	// PartFolder is the folder, inside a track's, of its parts. It is laid out as the track's own is.
+	PartFolder = "part/"
+	// PartsMPD is the name of the MPD that lists a channel's parts as short segments.
+	PartsMPD = "low-latency.mpd"
+
+	// A playlist lists the parts of its last partTargets target durations, and has players stay
+	// holdBackParts of them from its end. HLS advises both numbers.
+	partTargets, holdBackParts = 3, 3
+)
+
+// Parts is the live window of a channel that has parts, as it was decided.
+type Parts struct {
+	Channel *config.Channel // its slots are parts
+	Rows    []outcome.Row   // one for each part of the listed segments, and for the parts after them
+}
+
+func (p *Parts) to() timeline.Slot { return p.Rows[len(p.Rows)-1].To }
+
+// room returns about how many bytes parts add to a playlist.
+func (p *Parts) room() int64 {
+	if p == nil {
+		return 0
+	}
+	return 96 * (p.Channel.Slots(partTargets+1) + int64(len(p.Channel.Tracks)))
+}
+
+// of returns the rows of as many of segment n's parts as there are.
+func (p *Parts) of(n int64) []outcome.Row {
+	rows := p.Rows[p.Channel.Slots(n)-p.Rows[0].From:]
+	return rows[:min(p.Channel.Parts, int64(len(rows)))]
+}
+
+// mapOf returns the init segment that a row's segment is listed under, or "" if it has no media. With parts
+// it is that of the first saved one, even if another makes the segment a gap, so that no saved part changes its init.
+func (l *Listing) mapOf(track int, row outcome.Row) string {
+	rows := []outcome.Row{row}
+	if l.Parts != nil {
+		rows = l.Parts.of(row.From)
+	}
+	for _, r := range rows {
+		if _, init := initOf(l.Channel, track, r); init != "" {
+			return init
+		}
+	}
+	return ""
+}
+
+// opening returns the row that settles a segment's date, which is listed with its first part.
+func (l *Listing) opening(row outcome.Row) outcome.Row {
+	if l.Parts == nil {
+		return row
+	}
+	return l.Parts.of(row.From)[0]
+}
+
+// partControl continues EXT-X-SERVER-CONTROL.
+func (t *text) partControl(p *Parts) {
+	target := p.Channel.PartTarget().Milliseconds()
+	t.raw(",PART-HOLD-BACK=").decimal(holdBackParts*target, 1000, 1000)
+	t.raw("\n#EXT-X-PART-INF:PART-TARGET=").decimal(target, 1000, 1000)
+}
+
+// parts lists those of segment n, if it is near enough to the playlist's end. A break's date range comes with its part.
+func (t *text) parts(p *Parts, breaks *breakTags, track int, n, target int64) {
+	ch, rows := p.Channel, p.of(n)
+	far := ch.Segment.Times(p.to()-rows[len(rows)-1].To) >= time.Duration(partTargets*target)*time.Second
+	g := &ch.Tracks[track].Grid
+	for _, row := range rows {
+		if breaks.ranges(ch, row, row.From, row.To); far {
+			continue
+		}
+		t.raw("#EXT-X-PART:DURATION=").decimal(g.Frames(row.From)*g.FrameTicks, g.Timescale, 1e6).raw(",").partURI(g, row.From)
+		if row.Tracks[track].IsGap() {
+			t.raw(",GAP=YES\n")
+		} else {
+			t.raw(",INDEPENDENT=YES\n")
+		}
+	}
+}
+
+func (t *text) partURI(g *timeline.Grid, n timeline.Slot) *text {
+	return t.raw(`URI="` + PartFolder).number(g.Name(n)).raw(`.m4s"`)
+}
+
+// outlook ends a live playlist with the part that comes next, and with where the other tracks are. A
+// part is listed on all tracks at once, so they are all where this one is.
+func (t *text) outlook(l *Listing, track int) {
+	p := l.Parts
+	ch, last := p.Channel, p.Rows[len(p.Rows)-1]
+	if !last.Tracks[track].IsAbsent() {
+		t.raw("#EXT-X-PRELOAD-HINT:TYPE=PART,").partURI(&ch.Tracks[track].Grid, last.To).raw("\n")
+	}
+	for other, choice := range last.Tracks {
+		if other != track && !choice.IsAbsent() && l.Lists(other) {
+			t.raw(`#EXT-X-RENDITION-REPORT:URI="../`).name(ch.Tracks[other].Name).raw(`/media.m3u8",LAST-MSN=`).number(ch.SegmentOf(last.From))
+			t.raw(",LAST-PART=").number(last.From - ch.SegmentStart(last.From)).raw("\n")
+		}
+	}
+}

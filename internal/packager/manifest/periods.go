@@ -1,0 +1,53 @@
+package manifest
+
+import (
+	"slices"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// period is a DASH Period: slots in which each track either has every segment, under one init segment,
+// or has none, since a Representation has one template for all its URLs.
+type period struct {
+	start                timeline.Slot // its id and start; below listedFrom once its first slots have left the window
+	listedFrom, listedTo timeline.Slot
+	row                  outcome.Row // its first listed, which stands for all
+}
+
+// periods cuts a listing wherever its rows change, and leaves no slot out. A Period's start must never change,
+// and PeriodStart is all that is known of the slots that have left a live window: so there, each slot with a gap
+// stands alone. A slot that was made during a pause starts a live Period too, since those before it may be undecided.
+func periods(l *Listing) []period {
+	var all []period
+	live := l.Form == Live
+	for i, row := range l.Rows {
+		if live && row.HasGap() {
+			for n := row.From; n < row.To; n++ {
+				all = append(all, period{n, n, n + 1, row})
+			}
+			continue
+		}
+		if last := len(all) - 1; last >= 0 && (!live || !row.Paused()) && sharePeriod(l.Channel, all[last].row, row) {
+			all[last].listedTo = row.To
+			continue
+		}
+		p := period{row.From, row.From, row.To, row}
+		if i == 0 && live {
+			p.start = l.PeriodStart
+		}
+		all = append(all, p)
+	}
+	return all
+}
+
+func sharePeriod(ch *config.Channel, a, b outcome.Row) bool {
+	sameSlate := !a.HasGap() || ch.SlateIn(a) == ch.SlateIn(b)
+	return sameSlate && slices.EqualFunc(a.Tracks, b.Tracks, func(x, y outcome.Choice) bool {
+		if x.Marks.Has(outcome.Text) && y.Marks.Has(outcome.Text) {
+			return true
+		}
+		return x.IsGap() == y.IsGap() && x.IsAbsent() == y.IsAbsent() && x.Init == y.Init
+	})
+}

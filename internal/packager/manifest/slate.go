@@ -1,0 +1,31 @@
+package manifest
+
+import (
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/slate"
+)
+
+// SlateFolder is the folder, inside a track's, of its slate's init.mp4 and {tfdt}.m4s.
+const SlateFolder = "slate/"
+
+// slateClass marks a slate: an HLS date range's class, and a DASH property's scheme.
+const slateClass = "urn:lockstep:slate:1"
+
+// GapFolder is the folder, inside a track's, to which an MPD points for a gap. Its init.mp4 is
+// the slate's, and each {tfdt}.m4s is MissingContent.
+const GapFolder = "gap/"
+
+// MissingContent is a segment with no media in it: one styp box with the brand "miss". DASH players
+// fetch whatever a timeline lists, and an error would hold them up.
+const MissingContent = "\x00\x00\x00\x14stypmiss\x00\x00\x00\x00miss"
+
+// gapScheme marks an AdaptationSet that holds only gaps. No player knows it, so most leave the set alone.
+const gapScheme = "urn:lockstep:gap:1"
+
+// Slate returns what stands in for a track's gaps. init is any of the track's init segments, or nil
+// if it has had none.
+func Slate(track *config.Track, init []byte) slate.Track {
+	like, _ := cmaf.ParseInit(init)
+	return slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height, Like: like}
+}

@@ -1,0 +1,66 @@
+package origin
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/base/flight"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/web"
+)
+
+const (
+	// What the archives said of their oldest slot is asked again, in the background, after recheckAfter.
+	// After trustFor a request waits for the answer, though not for an archive that hangs.
+	recheckAfter = time.Second
+	trustFor     = 3 * time.Second
+)
+
+var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Queued: 500 * time.Millisecond, Timeout: 500 * time.Millisecond}
+
+// expiry is how far retention has come in a channel. It outranks every manifest and row in memory:
+// a range that starts before it is gone whole, and never trimmed, unless that part is held.
+type expiry struct {
+	oldest  atomic.Int64 // a slot
+	askedAt atomic.Int64 // by timeline.Mono; 0 for never
+}
+
+// unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention.
+func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Replier, answer func() web.Response) web.Response {
+	o, e := c.origin, &c.expiry
+	decide := func() web.Response {
+		if oldest := e.oldest.Load(); from < oldest && (o.options.Held == nil || !o.options.Held(s.Channel, from, min(to, oldest))) {
+			return expired
+		}
+		return answer()
+	}
+	askedAt := time.Duration(e.askedAt.Load())
+	age := o.options.Now().Mono - askedAt
+	trusted := askedAt != 0 && age < trustFor
+	if trusted && age < recheckAfter {
+		return decide()
+	}
+	o.past.expiries.Do(c.name, func(ctx context.Context) (struct{}, error) {
+		if oldest, err := c.core(s).Oldest(ctx, s.Channel); err == nil {
+			e.oldest.Store(oldest)
+		}
+		e.askedAt.Store(int64(o.options.Now().Mono))
+		return struct{}{}, nil
+	}, func(struct{}, error) {
+		if !trusted {
+			reply(later, decide())
+		}
+	})
+	if trusted {
+		return decide()
+	}
+	return web.Later
+}
+
+// reply sends a response, unless whoever made it has undertaken to.
+func reply(later web.Replier, response web.Response) {
+	if !response.IsLater() {
+		later.Reply(response)
+	}
+}

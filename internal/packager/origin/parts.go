@@ -1,0 +1,168 @@
+package origin
+
+import (
+	"context"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager"
+	"lockstep/internal/packager/manifest"
+	"lockstep/internal/packager/segments"
+	"lockstep/internal/packager/web"
+)
+
+// A channel that has parts has two states, made from one View and so equally fresh. In one the slots are
+// its parts, as the stores decided them. In the other they are its segments, and that is what ordinary
+// players are answered from. A request belongs to one of the two, and is then handled as any other.
+
+// partReach is how far past the edge a blocking reload may name a part: HLS's Advance Part Limit.
+func partReach(ch *config.Channel) timeline.Slot { return max(3, -ch.Segment.Into(-3*time.Second)) }
+
+// joinedState returns the state of a channel's segments, given the View of its parts.
+func (c *channel) joinedState(view packager.View, last *state) *state {
+	ch, joined := view.Channel, view
+	var lastParts *state
+	if last != nil {
+		lastParts = last.parts
+	}
+	if lastParts != nil && lastParts.Channel == ch {
+		joined.Channel = last.Channel
+	} else {
+		joined.Channel = ch.Joined()
+	}
+	joined.Edge, joined.PeriodStart = ch.SegmentOf(view.Edge+1)-1, ch.SegmentFrom(view.PeriodStart)
+	if last != nil && last.listed() && last.Edge == joined.Edge && last.Channel == joined.Channel {
+		joined.Rows = last.Rows
+	} else {
+		joined.Rows = manifest.Join(ch, view.Rows)
+	}
+	if len(joined.Rows) == 0 { // a playlist starts with a whole segment
+		view.Edge, view.Rows = ch.First-1, nil
+	}
+	s := c.stateOf(joined, last)
+	s.parts = c.stateOf(view, lastParts)
+	s.parts.joined, s.parts.window = s, manifest.Parts{Channel: ch, Rows: view.Rows}
+	return s
+}
+
+// given returns the View that the state was made from, but for parts that come before any whole segment.
+func (s *state) given() packager.View {
+	if s.parts != nil {
+		return s.parts.View
+	}
+	return s.View
+}
+
+// of returns the state that answers a request.
+func (s *state) of(q *request) *state {
+	if q.inParts && s.parts != nil {
+		return s.parts
+	}
+	return s
+}
+
+// listing returns what a live manifest of that kind is made from. A media playlist changes with each
+// part, but lists segments.
+func (s *state) listing(k kind) manifest.Listing {
+	if k == media && s.joined != nil {
+		s = s.joined
+	}
+	l := manifest.Listing{
+		Channel: s.Channel, Inits: s.Inits, Rows: s.Rows, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
+	}
+	if s.parts != nil {
+		l.Parts = &s.parts.window
+	}
+	return l
+}
+
+// isStored reports whether a request for a slot is for just the bytes that were decided for it.
+func (s *state) isStored(q *request, live bool) bool {
+	switch {
+	case s.parts != nil:
+		return false
+	case s.joined == nil:
+		return true
+	case !live:
+		return false // only its rows can tell, and they may be in an archive
+	}
+	var room [config.MaxParts]outcome.Choice
+	rows := clip(s.Rows, s.Channel.SegmentStart(q.slot), q.slot+1)
+	return !segments.NeedsParameterSets(&s.Channel.Tracks[q.track], column(room[:0], rows, int(q.track)))
+}
+
+// column appends a track's choice in each slot of rows.
+func column(choices []outcome.Choice, rows []outcome.Row, track int) []outcome.Choice {
+	for _, row := range rows {
+		for range row.To - row.From {
+			choices = append(choices, row.Tracks[track])
+		}
+	}
+	return choices
+}
+
+// joint answers for a segment of parts, or for a part that may need its parameter sets.
+func (c *channel) joint(s *state, q *request, live bool, later web.Replier) web.Response {
+	ref, wanted := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}, q.standIn
+	j, parts := segments.Joint{Ref: ref, Parts: 1}, s
+	if s.parts != nil {
+		parts = s.parts
+		j.Channel, j.Slot, j.Parts = parts.Channel, parts.Channel.Slots(q.slot), parts.Channel.Parts
+	}
+	shelf := c.origin.options.Shelf
+	if found := shelf.CachedJoint(j, live); found != nil {
+		return c.segmentResponse(s, ref, found, wanted, live, later)
+	}
+	shelf.Join(j, live, func(ctx context.Context) (segments.Ancestry, error) { return c.trace(ctx, parts, j) }, c.whenLoaded(s, ref, wanted, live, later))
+	return web.Later
+}
+
+// trace finds what was decided for a Joint's parts, and for those before them in their segment.
+func (c *channel) trace(ctx context.Context, s *state, j segments.Joint) (a segments.Ancestry, err error) {
+	core, from, to := c.origin.options.Core, s.Channel.SegmentStart(j.Slot), j.Slot+j.Parts
+	rows := clip(s.Rows, from, to)
+	if !covers(rows, from, to, len(s.Channel.Tracks)) {
+		if rows, err = readRows(ctx, core, s.Channel, from, to); err != nil {
+			return a, err
+		}
+	}
+	a.Choices, a.Inits = column(nil, rows, j.Track), s.Inits
+	if segments.NeedsParameterSets(&s.Channel.Tracks[j.Track], a.Choices) {
+		a.Inits, err = initsOf(ctx, core, s, rows)
+	}
+	return a, err
+}
+
+// core returns the Core that knows a state's slots.
+func (c *channel) core(s *state) Core {
+	if s.parts != nil {
+		return joiner{c.origin.options.Core, s.parts.Channel}
+	}
+	return c.origin.options.Core
+}
+
+// joiner is a Core that speaks of one channel's segments, made from one that speaks of its parts.
+type joiner struct {
+	Core
+	parts *config.Channel
+}
+
+func (j joiner) Rows(ctx context.Context, _ *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
+	rows, err := readRows(ctx, j.Core, j.parts, j.parts.Slots(from), j.parts.Slots(to))
+	return manifest.Join(j.parts, rows), err
+}
+
+func (j joiner) Floor(*config.Channel) timeline.Slot {
+	return j.parts.SegmentFrom(j.Core.Floor(j.parts))
+}
+
+func (j joiner) Oldest(ctx context.Context, _ *config.Channel) (timeline.Slot, error) {
+	oldest, err := j.Core.Oldest(ctx, j.parts)
+	return j.parts.SegmentFrom(oldest), err
+}
+
+func (j joiner) ArchivedInit(ctx context.Context, _ *config.Channel, name outcome.InitName) ([]byte, error) {
+	return j.Core.ArchivedInit(ctx, j.parts, name)
+}

@@ -1,0 +1,32 @@
+package origin
+
+import (
+	"errors"
+	"net/http"
+
+	"lockstep/internal/packager/web"
+)
+
+// ErrTakenDown says that an archive has erased a segment.
+var ErrTakenDown = errors.New("an operator has taken that down")
+
+var takenDown = web.Text(http.StatusGone, ErrTakenDown.Error())
+
+// isTakenDown reports whether q asks for a slot that has been taken down, or for a manifest that would list one.
+// It is asked before any cache, so it outranks them all. s is the state that answers q.
+func (c *channel) isTakenDown(s *state, q *request) bool {
+	if c.origin.options.Takedowns == nil {
+		return false
+	}
+	takedowns := c.origin.options.Takedowns()
+	switch {
+	case len(takedowns) == 0 || q.kind == initSegment:
+		return false
+	case q.kind == segment:
+		return takedowns.Touch(s.Channel, q.slot, q.slot+1)
+	case q.shift != nil:
+		return takedowns.Touch(s.Channel, q.shift.from, q.shift.to)
+	}
+	// The last window of a channel that has ended stays in its live manifests.
+	return s.ended() && takedowns.Touch(s.Channel, first(s.Rows), end(s.Rows))
+}

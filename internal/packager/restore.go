@@ -1,0 +1,51 @@
+package packager
+
+import (
+	"maps"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+)
+
+// Stores keep a channel's last windows for good, unless they have all lost their disks. An ended
+// channel then has no later slot to list, and its last manifests must come from an archive.
+
+// Unlisted returns the ended channels whose last window reaches below the stores' floor.
+func (p *Packager) Unlisted() (channels []*config.Channel) {
+	for _, ch := range p.channelList {
+		if ch.unlisted() {
+			channels = append(channels, ch.cfg)
+		}
+	}
+	return channels
+}
+
+func (ch *channel) unlisted() bool {
+	end := ch.cfg.End
+	return end != config.Forever && ch.view.Edge+1 < end && ch.floor.Below > ch.windowFrom(end)
+}
+
+// Restore lists an Unlisted channel from its last rows, and the init segments that its last window
+// names. The rows should reach back to the start of that window's DASH Period, which otherwise starts
+// with them.
+func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcome.Inits) {
+	ch := p.channels[cfg.ID()]
+	if ch == nil || !ch.unlisted() || len(rows) == 0 {
+		return
+	}
+	past := &channel{p: p, cfg: ch.cfg, floor: outcome.Outset(rows[0].From), view: View{Inits: maps.Clone(inits)}}
+	for _, row := range rows {
+		past.rows.Set(row.From, row.To, row.Trimmed().Padded(len(ch.cfg.Tracks)).Tracks)
+	}
+	window := past.window(ch.windowFrom(ch.cfg.End), ch.cfg.End)
+	if window == nil {
+		return
+	}
+	v := &ch.view
+	for name, segment := range inits {
+		v.Inits = v.Inits.With(name, segment)
+	}
+	period, _ := past.markAt(past.floor, window[0].To)
+	v.Edge, v.Rows, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, period.PeriodStart, true
+	ch.touch()
+}

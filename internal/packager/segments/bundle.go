@@ -1,0 +1,113 @@
+package segments
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/cluster/wire"
+)
+
+// All channels end their slots together, and a request costs both ends more than a small segment's bytes
+// do. So the small live segments that are wanted from one store at about the same time share a request.
+//
+// A bundle is only a short cut. Whatever it does not bring is fetched alone, with hedges and relays.
+const (
+	maxBundled = wire.MaxRunBytes / wire.MaxRun
+	// bundleSpacing is the least time between two bundles to a store. The first after a lull does not wait.
+	bundleSpacing = 10 * time.Millisecond
+)
+
+// bundleKey keeps apart what a store is sure to have, since a run is answered whole or not at all.
+type bundleKey struct {
+	store string
+	voted bool
+}
+
+type bundle struct {
+	// These are under the lock of the bundles, and fixed once it has left.
+	wanted []Decided
+	leaves time.Time
+	left   bool
+
+	done   chan struct{}
+	bodies [][]byte
+	err    error
+}
+
+// bundles is the newest bundle of each key.
+type bundles struct {
+	mu     sync.Mutex
+	newest map[bundleKey]*bundle
+}
+
+var errAlone = errors.New("nothing shares its request")
+
+// fetchBundled returns a small live segment, or else the order in which to ask its holders for it alone.
+func (s *Shelf) fetchBundled(ctx context.Context, d Decided, holders []Holder) (body []byte, rest []Holder) {
+	for i, store := range holders {
+		if s.suspects.Has(route{store, store.Name}.suspicion(false)) {
+			break
+		}
+		key := bundleKey{store.Name, d.Choice.Holders.Has(store.Site)}
+		b, place := s.bundles.join(key, d)
+		if place == 0 {
+			time.Sleep(time.Until(b.leaves))
+			s.bundles.close(b)
+			b.bodies, b.err = s.bring(ctx, store, b.wanted)
+			close(b.done)
+		}
+		if <-b.done; b.err == nil {
+			return bytes.Clone(b.bodies[place]), nil // so that a cached segment keeps no other alive
+		}
+		if key.voted || !errors.Is(b.err, errNotHeld) {
+			return nil, slices.Concat(holders[i:], holders[:i])
+		}
+	}
+	return nil, holders
+}
+
+// join returns a segment's bundle and its place in that. The first is to send it.
+func (all *bundles) join(key bundleKey, d Decided) (b *bundle, place int) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if b = all.newest[key]; b == nil || b.left || len(b.wanted) == wire.MaxRun {
+		leaves := time.Now()
+		if b != nil && b.left && leaves.Sub(b.leaves) < bundleSpacing {
+			leaves = b.leaves.Add(bundleSpacing)
+		} else if b != nil && !b.left {
+			leaves = b.leaves // with the one that is full
+		}
+		b = &bundle{leaves: leaves, done: make(chan struct{})}
+		all.newest[key] = b
+	}
+	b.wanted = append(b.wanted, d)
+	return b, len(b.wanted) - 1
+}
+
+func (all *bundles) close(b *bundle) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	b.left = true
+}
+
+// bring asks one store for a bundle, and gives up when a single read would ask the next.
+func (s *Shelf) bring(ctx context.Context, store Holder, wanted []Decided) ([][]byte, error) {
+	if len(wanted) == 1 {
+		return nil, errAlone
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := s.raceFor(wanted, terms{priority: wire.Live, doubt: cancel})
+	bodies, err := r.run(ctx, nil, []Holder{store})
+	if len(r.lacking) > 0 {
+		return nil, errNotHeld
+	}
+	if err != nil {
+		s.suspects.Add(route{store, store.Name}.suspicion(false))
+	}
+	return bodies, err
+}

@@ -1,0 +1,102 @@
+package segments_test
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/segments"
+)
+
+// small is the bytes of a small segment, which differ from slot to slot.
+func small(n timeline.Slot) []byte { return bytes.Repeat([]byte{byte(n)}, 1000+int(n)) }
+
+// smallStore has every small segment.
+type smallStore struct {
+	runs store // how it answers a run, but for the body
+
+	mu    sync.Mutex
+	asked map[string]int // by the path's first word
+}
+
+func (s *smallStore) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := &store{after: 5 * ms, status: http.StatusOK}
+	run, err := wire.ParseRun(r.URL.Query().Get("copies"))
+	word := "copies"
+	if err == nil {
+		word, answer.after, answer.status = "runs", s.runs.after, s.runs.status
+		for _, c := range run {
+			answer.body = append(answer.body, small(c.Slot)...)
+		}
+		answer.body = slices.Concat(s.runs.body, answer.body)
+	}
+	for n := range timeline.Slot(100) {
+		if outcome.Of(small(n)).Digest.String() == r.URL.Query().Get("digest") {
+			answer.body = small(n)
+		}
+	}
+	s.mu.Lock()
+	s.asked[word]++
+	s.mu.Unlock()
+	plain, _ := http.NewRequestWithContext(r.Context(), http.MethodGet, "https://any/", nil)
+	return answer.RoundTrip(plain)
+}
+
+type smallSources struct {
+	*rig
+	near, far *smallStore
+}
+
+func (s smallSources) Holders(segments.Ref, outcome.Choice) []segments.Holder {
+	return []segments.Holder{
+		{Name: "near", Site: 0, URL: "https://store", Live: &http.Client{Transport: s.near}},
+		{Name: "far", Site: 1, URL: "https://store", Live: &http.Client{Transport: s.far}},
+	}
+}
+
+func TestSmallLiveSegmentsShareARequest(t *testing.T) {
+	const wanted = 40
+	for name, c := range map[string]struct {
+		near         *store
+		voters       outcome.SiteSet
+		runs, copies int // at most, at both stores; the first after a lull may go alone
+		took         time.Duration
+	}{
+		"the nearest has them":    {&store{after: 5 * ms, status: 200}, 0b011, 1, 1, 15 * ms},
+		"it did not vote":         {&store{after: 5 * ms, status: 404}, 0b110, 2, 2, 30 * ms},
+		"it voted, and lacks one": {&store{after: 5 * ms, status: 404}, 0b011, 1, wanted, 20 * ms},
+		"it sends other bytes":    {&store{after: 5 * ms, status: 200, body: []byte{0}}, 0b011, 1, wanted, 20 * ms},
+		"it is paused":            {&store{after: never}, 0b011, 1, wanted, 265 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, nil, func(r *rig) {
+				near, far := &smallStore{asked: map[string]int{}}, &smallStore{asked: map[string]int{}}
+				near.runs.after, near.runs.status, near.runs.body = c.near.after, c.near.status, c.near.body
+				far.runs.after, far.runs.status = 5*ms, http.StatusOK
+				shelf, began := segments.NewShelf(r.Context(), smallSources{r, near, far}, r, cacheBytes), time.Now()
+				var loads sync.WaitGroup
+				for n := range timeline.Slot(wanted) {
+					loads.Add(1)
+					shelf.Live(r.ref(n), outcome.Choice{Value: outcome.Of(small(n)), Holders: c.voters}, func(s *segments.Segment, err error) {
+						defer loads.Done()
+						if err != nil || !bytes.Equal(s.Bytes, small(n)) {
+							t.Errorf("slot %d has other bytes, or none: %v", n, err)
+						}
+					})
+					time.Sleep(ms / 10)
+				}
+				loads.Wait()
+				runs, copies := near.asked["runs"]+far.asked["runs"], near.asked["copies"]+far.asked["copies"]
+				if took := time.Since(began); runs > c.runs || copies > c.copies || took > c.took {
+					t.Errorf("%d runs and %d single reads took %v", runs, copies, took)
+				}
+			})
+		})
+	}
+}

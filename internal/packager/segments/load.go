@@ -1,0 +1,168 @@
+package segments
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"lockstep/internal/base/flight"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+)
+
+var (
+	// errArchiveOnly ends a flight to the stores, none of which has the segment. Its callers go on to
+	// wait for the archive, but the flight's turn is free again.
+	errArchiveOnly = errors.New("only an archive can have the segment")
+	errOtherBytes  = errors.New("the archive holds other bytes than were chosen")
+)
+
+// Live loads a segment near the live edge and calls done once. It does not block.
+func (s *Shelf) Live(ref Ref, choice outcome.Choice, done func(*Segment, error)) {
+	s.watch(ref)
+	s.load(read{class: &s.live, Ref: ref, chosen: known(choice), viaHomes: true}, s.counted(done))
+}
+
+// Rewind loads an older segment, or learns that it is a gap, and calls done once. It does not block.
+// The error is flight.ErrShed if too many viewers are rewinding.
+func (s *Shelf) Rewind(ref Ref, done func(*Segment, error)) {
+	chosen := func() (outcome.Choice, bool) { return s.sources.Choice(ref) }
+	s.load(read{class: &s.rewind, Ref: ref, chosen: chosen, viaHomes: true}, s.counted(done))
+}
+
+func (s *Shelf) counted(done func(*Segment, error)) func(*Segment, error) {
+	return func(segment *Segment, err error) {
+		if err != nil && !errors.Is(err, flight.ErrShed) {
+			s.Stats.Failed.Add(1)
+		}
+		done(segment, err)
+	}
+}
+
+// chooser returns what the stores decided for a segment, if that is known. It may block.
+type chooser func() (outcome.Choice, bool)
+
+func known(choice outcome.Choice) chooser {
+	return func() (outcome.Choice, bool) { return choice, true }
+}
+
+// read is one viewer's or guest's need of a segment.
+type read struct {
+	*class
+	Ref
+	chosen   chooser
+	viaHomes bool
+}
+
+func (s *Shelf) load(r read, done func(*Segment, error)) {
+	r.flights.Do(r.key(), func(ctx context.Context) (*Segment, error) {
+		if segment := s.cached(r.key()); segment != nil {
+			return segment, nil // another flight landed after the caller looked
+		}
+		if r.priority != wire.Live && s.sources.Strained() {
+			if !s.rewindTurns.try() {
+				return nil, flight.ErrShed
+			}
+			defer s.rewindTurns.release()
+		}
+		return s.fromHolders(ctx, r)
+	}, func(segment *Segment, err error) {
+		if errors.Is(err, errArchiveOnly) {
+			s.fromArchive(r.Ref, r.chosen, done)
+		} else {
+			done(segment, err)
+		}
+	})
+}
+
+// fromHolders asks the archive too as soon as the holders are in doubt, and takes the first answer.
+// What the region has archived need not cross the wide area again, so then the archive has a head start.
+func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
+	choice, known := r.chosen()
+	switch {
+	case !known:
+		return nil, errArchiveOnly
+	case choice.IsGap():
+		return r.keep(r.Ref, &Segment{}), nil
+	}
+	if body := s.kept([]outcome.Value{choice.Value}, nil)[0]; body != nil {
+		return r.keep(r.Ref, newSegment(body, choice.Value)), nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	archived, unarchived := make(chan *Segment, 1), make(chan struct{})
+	askArchive := sync.OnceFunc(func() {
+		s.fromArchive(r.Ref, r.chosen, func(segment *Segment, err error) {
+			if err != nil {
+				close(unarchived)
+				return
+			}
+			archived <- segment
+			cancel()
+		})
+	})
+	if r.priority != wire.Live && s.sources.IsArchived(r.Ref) {
+		askArchive()
+		select {
+		case segment := <-archived:
+			return segment, nil
+		case <-unarchived:
+		case <-time.After(lowPatience * hedgeAfter):
+		}
+	}
+	body, fromStore, err := s.fetch(ctx, Decided{r.Ref, choice}, terms{priority: r.priority, viaHomes: r.viaHomes, doubt: askArchive})
+	switch {
+	case err == nil:
+		segment := newSegment(body, choice.Value)
+		segment.unrecorded.Store(fromStore)
+		return r.keep(r.Ref, segment), nil
+	case len(archived) > 0:
+		return <-archived, nil
+	case errors.Is(err, errNotHeld):
+		return nil, errArchiveOnly
+	}
+	return nil, err
+}
+
+func (s *Shelf) fromArchive(ref Ref, chosen chooser, done func(*Segment, error)) {
+	s.archiveReads.Do(ref.key(), func(ctx context.Context) (*Segment, error) {
+		if segment := s.cached(ref.key()); segment != nil {
+			return segment, nil
+		}
+		_, knownBefore := chosen()
+		body, err := s.sources.Archived(ctx, ref)
+		choice, known := chosen()
+		switch {
+		case err != nil && known && !knownBefore:
+			// After a pause, another region may have heard of an old slot a moment sooner.
+			if choice.IsGap() {
+				return &Segment{}, nil
+			}
+			body, _, err = s.fetch(ctx, Decided{ref, choice}, terms{priority: wire.Rewind})
+		case err == nil && known && len(body)+int(choice.Size) > 0 && !choice.Matches(body):
+			err = errOtherBytes
+		case err == nil:
+			s.Stats.FromArchive.Add(1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return s.rewind.keep(ref, newSegment(body, outcome.Value{Checksum: outcome.ChecksumOf(body), Size: uint32(len(body))})), nil
+	}, done)
+}
+
+func (s *Shelf) kept(values []outcome.Value, scratch *Scratch) [][]byte {
+	bodies := s.keeper.Get(values, scratch.fill)
+	for _, body := range bodies {
+		if body != nil {
+			s.Stats.FromKeeper.Add(1)
+		}
+	}
+	return bodies
+}
+
+func (c *class) keep(ref Ref, segment *Segment) *Segment {
+	c.cache.Put(ref.key(), segment, int64(cap(segment.Bytes))+entryBytes)
+	return segment
+}

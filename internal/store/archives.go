@@ -1,0 +1,122 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+)
+
+// archivesNeeded is how many archives must hold a slot before it may expire, if the cluster file has
+// that many regions. It never depends on how many archives have been heard of.
+const archivesNeeded = 2
+
+// archives is what a store has been told of one channel's recordings.
+type archives struct {
+	reports []report           // at most one for a region
+	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
+
+	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
+	givenUp     timeline.Slot // the store has given up no copy from here on
+	alone       timeline.Slot // below this, the store gave up copies that only one archive held
+}
+
+// report is a region's word that the archive with that id holds every slot below the given one.
+type report struct {
+	region string
+	id     uint64
+	below  timeline.Slot
+	heard  bool // since this store started; while it was down, the archive may have been replaced
+}
+
+// hearArchived takes a region's report.
+func (ch *channel) hearArchived(region string, m *wire.Archived) {
+	ch.s.meetArchive(region, m.Archive)
+	if m.Archive == 0 {
+		return
+	}
+	a := &ch.archives
+	i := slices.IndexFunc(a.reports, func(r report) bool { return r.region == region })
+	if i < 0 {
+		i, a.reports = len(a.reports), append(a.reports, report{region: region, id: m.Archive})
+	}
+	r := &a.reports[i]
+	if r.heard = true; m.Below > r.below {
+		r.below = m.Below
+		ch.saveArchives()
+	}
+	at, known := slices.BinarySearchFunc(a.marks, m.Below, func(b outcome.Bookmark, n timeline.Slot) int { return cmp.Compare(b.Below, n) })
+	if !known && m.Below > ch.floor.Below {
+		a.marks = slices.Insert(a.marks, at, m.Bookmark)
+		ch.save()
+	}
+	ch.countArchives()
+}
+
+// meetArchive notes which archive a region has now. What any other one reported is void, on every channel.
+func (s *Store) meetArchive(region string, id uint64) {
+	if known, ok := s.disk.archiveIDs[region]; ok && known == id {
+		return
+	}
+	s.disk.archiveIDs[region] = id
+	voided := 0
+	for _, ch := range s.channelList {
+		a := &ch.archives
+		if i := slices.IndexFunc(a.reports, func(r report) bool { return r.region == region && r.id != id }); i >= 0 {
+			a.reports = slices.Delete(a.reports, i, i+1)
+			ch.saveArchives()
+			ch.countArchives()
+			voided++
+		}
+	}
+	if voided > 0 {
+		s.disk.refillDue = true
+		s.log.Warn("a region no longer has the archive that it had; what that one held does not count", "region", region, "channels", voided)
+	}
+}
+
+// countArchives works out once and twice. Two regions that share an archive count as one.
+func (ch *channel) countArchives() {
+	a := &ch.archives
+	a.once, a.twice = 0, 0
+	for i, r := range a.reports {
+		if !ch.believes(r) {
+			continue
+		}
+		a.once = max(a.once, r.below)
+		for _, other := range a.reports[:i] {
+			if other.id != r.id && ch.believes(other) {
+				a.twice = max(a.twice, min(r.below, other.below))
+			}
+		}
+	}
+}
+
+// believes reports whether a report counts. One from before the start does only for a channel that has
+// left the cluster file, since nobody will repeat it.
+func (ch *channel) believes(r report) bool {
+	inFile := slices.ContainsFunc(ch.s.cluster.Regions, func(region config.Region) bool { return region.Name == r.region })
+	return inFile && (r.heard || ch.cfg == nil && !ch.misfit)
+}
+
+// recordedBelow returns the slot below which enough archives are known to hold everything.
+func (ch *channel) recordedBelow() timeline.Slot {
+	if len(ch.s.cluster.Regions) < archivesNeeded {
+		return ch.archives.once
+	}
+	return ch.archives.twice
+}
+
+// archivedBelow returns the slot below which no recording depends on this store.
+func (ch *channel) archivedBelow() timeline.Slot { return max(ch.recordedBelow(), ch.floor.Below) }
+
+// inOnePlace reports whether, for all this store knows, a copy that it gave up is still in only one place.
+func (ch *channel) inOnePlace() bool {
+	if len(ch.s.cluster.Regions) < archivesNeeded {
+		return ch.archives.alone > ch.floor.Below // past the retention, one place is all that such a cluster has
+	}
+	return ch.archives.alone > ch.archives.twice
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+)
+
+// Ad breaks are decided with the lead track, as the slate is. A store passes on each signal as it hears it, and
+// again ahead of each part that the signal could bear on. No ballot has a value before two sites have spoken, so a
+// signal that two stores have is never left out, and one store's is enough once either peer has heard from it.
+//
+// Signals are kept in memory only. A break outlives a restart because each of its slots' outcomes repeats it.
+
+// Signal takes SCTE-35 that this site's encoder has heard. One that does not say when it was sent was sent now.
+func (s *Store) Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error {
+	s.advance(now)
+	t, err := s.trackOf(cfg, 0)
+	if err != nil {
+		return err
+	}
+	if !t.ch.inReach(signal) {
+		return fmt.Errorf("%w: a cue is due in %v; the limit is %v either way", ErrOutOfTime, signal.At-t.ch.now(), cue.Reach)
+	}
+	signal.Sent = cmp.Or(signal.Sent, t.ch.now())
+	t.ch.hearSignals([]cue.Signal{signal})
+	return nil
+}
+
+func (ch *channel) inReach(s cue.Signal) bool {
+	return s.At > 0 && (s.At-ch.now()).Abs() <= cue.Reach
+}
+
+func (ch *channel) hearSignals(all []cue.Signal) {
+	var news []cue.Signal
+	for _, s := range all {
+		if ch.inReach(s) && ch.board().Hear(s) {
+			news = append(news, s)
+		}
+	}
+	if len(news) == 0 {
+		return
+	}
+	for _, p := range ch.seatAt(ch.slot()).peers {
+		ch.tell(p, &wire.Signals{All: news})
+	}
+}
+
+func (ch *channel) board() *cue.Board {
+	if ch.cues == nil {
+		ch.cues = new(cue.Board)
+	}
+	return ch.cues
+}
+
+// learnCues takes the breaks of an outcome.
+func (ch *channel) learnCues(cues outcome.Cues) {
+	if !cues.IsZero() {
+		ch.board().Learn(cues)
+	}
+}
+
+// tellSignals goes ahead of a part from slot n on.
+func (t *track) tellSignals(p *peer, n timeline.Slot) {
+	ch := t.ch
+	if ch.cues != nil && t == ch.lead() && ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
+		ch.tell(p, &wire.Signals{All: ch.cues.Signals()})
+	}
+}
+
+// cuesOf returns the breaks that this store proposes with a range.
+func (t *track) cuesOf(sp *openSpan) outcome.Cues {
+	ch := t.ch
+	if t != ch.lead() {
+		return outcome.Cues{}
+	}
+	var before outcome.Cues
+	var settled timeline.Slot
+	if i := t.ledger.Search(sp.From); i > 0 {
+		before, settled = t.ledger[i-1].Val.Cues, t.ledger[i-1].To
+	}
+	if ch.learnCues(before); ch.cues == nil { // after a start, the ledger is all that it knows
+		return outcome.Cues{}
+	}
+	at := ch.cfg.Segment.Times
+	return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
+}
+
+// forgetCues drops a board that has long been quiet.
+func (ch *channel) forgetCues() {
+	if ch.cues != nil && ch.now() > ch.cues.Quiet()+cue.Reach {
+		ch.cues = nil
+	}
+}

@@ -1,0 +1,153 @@
+package store
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/store/policy"
+)
+
+// departure is a copy that this store will give up once enough peers have said that they keep theirs.
+//
+// Stores may be under pressure together, and must not each rely on the other. So from the start of a
+// departure a store no longer says that it keeps that copy, unless it calls the departure off, and only
+// answers to this departure's own question count. Whoever began last therefore has the word of stores
+// that are not leaving.
+type departure struct {
+	place
+	kind             step
+	size             int64
+	nonce            uint64
+	asked, keepers   outcome.SiteSet
+	beganAt, askedAt time.Duration
+}
+
+func (h *departure) keepersNeeded() int {
+	if h.kind == inArchiveAndStore {
+		return 1
+	}
+	return outcome.Sites - 1
+}
+
+func countSites(sites outcome.SiteSet) int { return bits.OnesCount8(uint8(sites)) }
+
+func (sh *shedding) departureOf(p place) int {
+	return slices.IndexFunc(sh.departures, func(h *departure) bool { return h.place == p })
+}
+
+// depart starts a departure, if enough peers can be asked.
+func (p place) depart(e *entry, kind step) bool {
+	ch, s := p.t.ch, p.t.ch.s
+	sh := &s.disk.shedding
+	if !ch.active() {
+		return false
+	}
+	h := departure{place: p, kind: kind, size: int64(e.Size), beganAt: s.running()}
+	for _, peer := range ch.seatAt(p.slot).peers {
+		if s.live(peer) && !sh.passedOver[peer] {
+			h.asked = h.asked.With(peer.site)
+		}
+	}
+	if countSites(h.asked) < h.keepersNeeded() || sh.departureOf(p) >= 0 {
+		return false
+	}
+	sh.serial++
+	h.nonce = s.history.Now.Boot + sh.serial
+	sh.departures = append(sh.departures, new(h))
+	sh.departures[len(sh.departures)-1].ask()
+	return true
+}
+
+func (h *departure) ask() {
+	ch := h.t.ch
+	h.askedAt = ch.s.now.Mono
+	for _, peer := range h.awaited() {
+		ch.tell(peer, &wire.Leaving{Track: h.t.index, Slot: h.slot, Nonce: h.nonce, Take: h.kind == handedOver})
+	}
+}
+
+func (h *departure) awaited() (peers []*peer) {
+	for _, peer := range h.t.ch.seatAt(h.slot).peers {
+		if peer != nil && (h.asked &^ h.keepers).Has(peer.site) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// tendDepartures repeats questions, and does without a peer that is too slow for the rest of the step.
+func (s *Store) tendDepartures() {
+	sh := &s.disk.shedding
+	sh.departures = slices.DeleteFunc(sh.departures, func(h *departure) bool {
+		switch {
+		case !h.t.ch.active():
+			return true
+		case s.ranSince(h.beganAt) > policy.HandOver:
+			for _, peer := range h.awaited() {
+				sh.passedOver[peer] = true
+			}
+			return true
+		case s.since(h.askedAt) >= policy.Repeat:
+			h.ask()
+		}
+		return false
+	})
+}
+
+// hearLeaving tells a peer whether it can rely on this store's copy.
+func (t *track) hearLeaving(p *peer, m *wire.Leaving) {
+	s, answer := t.ch.s, &wire.Staying{Leaving: *m}
+	defer t.ch.tell(p, answer)
+	sp := t.ledger.At(m.Slot)
+	if sp == nil || sp.Val.IsGap() {
+		return
+	}
+	sh, e := &s.disk.shedding, &sp.Val
+	if i := sh.departureOf(place{t, m.Slot}); i >= 0 {
+		if p.site > s.site {
+			return
+		}
+		sh.departures = slices.Delete(sh.departures, i, i+1) // of two that would leave, the earlier site may
+	}
+	switch {
+	case !s.started() || s.forgot: // its records may name copies that are gone
+		answer.Full = true
+	case e.held:
+		answer.Keeps = true
+	case m.Take && s.roomy():
+		if answer.Taking = true; !t.needs(e) {
+			e.Holders = e.Holders.With(s.site)
+			t.queueRepair(m.Slot)
+		}
+	default:
+		answer.Full = m.Take
+	}
+}
+
+// hearStaying takes a peer's answer.
+func (t *track) hearStaying(p *peer, m *wire.Staying) {
+	sh := &t.ch.s.disk.shedding
+	i := sh.departureOf(place{t, m.Slot})
+	if i < 0 || sh.departures[i].nonce != m.Nonce || m.Taking {
+		return
+	}
+	h, site := sh.departures[i], outcome.SiteSet(0).With(p.site)
+	if m.Keeps {
+		h.keepers |= site
+	} else {
+		h.asked, h.keepers = h.asked&^site, h.keepers&^site
+		sh.passedOver[p] = sh.passedOver[p] || m.Full
+	}
+	if archiveIsGone := h.kind == inArchiveAndStore && h.slot >= t.ch.archives.once; archiveIsGone {
+		h.asked, h.keepers = 0, 0
+	}
+	if countSites(h.keepers) >= h.keepersNeeded() {
+		h.giveUp(h.kind, h.keepers)
+	} else if countSites(h.asked) >= h.keepersNeeded() {
+		return
+	}
+	sh.departures = slices.Delete(sh.departures, i, i+1)
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/store/space"
+)
+
+// What a store keeps and frees. A decided copy leaves the disk in only three ways:
+//
+//   - it expires, once enough archives hold it and the retention is over (floor.go, archives.go);
+//   - it is replaced by another copy of the same bytes, already durable (suspects.go, emptying.go);
+//   - the disk is under pressure, and it is proved to be held elsewhere (shed.go, departure.go).
+//
+// Only the first drops the slot's outcome too.
+
+// Room is how full the disk is.
+type Room = space.Room
+
+// keeping is the state of all this.
+type keeping struct {
+	lapse      penalty
+	room       Room
+	archiveIDs map[string]uint64 // by region
+	suspects   suspects
+	shedding   shedding
+	refillDue  bool // some copies that it should hold are neither held nor queued for repair
+
+	salvaged map[uint64]uint64 // each channel's fingerprint, as the damaged files last gave it
+}
+
+func newKeeping() keeping {
+	return keeping{
+		salvaged: map[uint64]uint64{}, archiveIDs: map[string]uint64{}, suspects: suspects{known: map[suspect]bool{}, since: map[place]time.Duration{}},
+	}
+}
+
+// DiskStatus says what the disk's troubles have cost.
+type DiskStatus struct {
+	Suspects int    `json:"suspects,omitempty"`  // copies that could not be read, and are not replaced yet
+	Damaged  bool   `json:"damaged,omitempty"`   // the votes log was, and older media is kept until all is repaired
+	GivingUp string `json:"giving_up,omitempty"` // which copies it is giving up for room
+	// InOnePlace names the channels of which it gave up copies that only one archive holds.
+	InOnePlace []string `json:"in_one_place,omitempty"`
+	Moved      int64    `json:"moved"` // copies moved out of files that were mostly unused
+	// GivenUp counts the copies given up since the start, by where else they were.
+	GivenUp map[string]int64 `json:"given_up,omitempty"`
+}
+
+// SetRoom says how full the disk is. The host calls it before each Tick.
+func (s *Store) SetRoom(room Room) {
+	s.disk.room = room
+	s.boundDamage()
+}
+
+func (s *Store) roomy() bool { return s.disk.room.Ample(0) }
+
+// roomIsSpokenFor reports whether the repairs under way may use up the room that makes the disk roomy.
+func (s *Store) roomIsSpokenFor() bool {
+	var coming int64
+	for _, flow := range s.fetches.flows[repairFetch] {
+		coming += flow.bytes
+	}
+	return !s.disk.room.Ample(coming)
+}
+
+func (s *Store) tickDisk() {
+	if s.started() {
+		s.shed()
+	}
+	if s.disk.refillDue && s.roomy() {
+		s.disk.refillDue = false
+		s.eachTrack((*track).takeStock)
+	}
+	s.endDamage()
+	s.releaseFiles()
+}
+
+// DiskStatus describes the store's side of its disk.
+func (s *Store) DiskStatus() DiskStatus {
+	d := &s.disk
+	status := DiskStatus{
+		Suspects: len(d.suspects.known), Damaged: s.Damaged(), GivingUp: d.shedding.step.String(),
+		Moved: d.shedding.moved, GivenUp: map[string]int64{},
+	}
+	for step := atTwoSites; step < steps; step++ {
+		status.GivenUp[step.String()] = d.shedding.givenUp[step]
+	}
+	for _, ch := range s.channelList {
+		if ch.cfg != nil && ch.inOnePlace() {
+			status.InOnePlace = append(status.InOnePlace, ch.cfg.Name)
+		}
+	}
+	return status
+}
+
+func (ch *channel) hearOfDisk(p *peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Leaving:
+		if t := ch.track(m.Track); t != nil {
+			t.hearLeaving(p, m)
+		}
+	case *wire.Staying:
+		if t := ch.track(m.Track); t != nil {
+			t.hearStaying(p, m)
+		}
+	case *wire.Bare:
+		ch.bare.below[p.site] = m.Below
+	}
+}

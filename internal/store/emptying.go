@@ -1,0 +1,46 @@
+package store
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// Media files are deleted whole, and every channel writes to the same ones. So that a few copies
+// which must stay do not hold a file of other channels' bytes, they are moved to the head of the log.
+
+// ToMove returns copies that the host should read and append to the media log again. It reports each
+// with Moved or Unreadable, or drops it, before it asks again.
+func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
+	s.advance(now)
+	if !s.started() {
+		return nil
+	}
+	number, found := s.files.media.ToEmpty(s.disk.room, s.now.Mono-policy.Outstay(s.cluster.Retention))
+	if !found {
+		return nil
+	}
+	bytes := 0
+	for _, p := range s.files.media.Slots(number) {
+		if e := p.in(number); e != nil && bytes < policy.MoveBytes && len(batch) < policy.MoveCopies {
+			batch, bytes = append(batch, p.held(Copy{e.Value, e.at})), bytes+int(e.Size)
+		}
+	}
+	if len(batch) == 0 {
+		s.files.media.Fix(number) // all that is left is undecided or suspect
+	}
+	return batch
+}
+
+// Moved says that the bytes of a copy from ToMove are durable at another place too.
+func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
+	s.advance(now)
+	p := h.place
+	if e := p.in(h.At.File); e != nil && e.at == h.At {
+		moved := *e
+		moved.at = to
+		p.t.retain(p.slot, Copy{h.Value, to})
+		p.t.put(p.slot, p.slot+1, moved)
+		s.free(h.Copy)
+		s.disk.shedding.moved++
+	}
+}

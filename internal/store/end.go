@@ -1,0 +1,131 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// ending is where a store means a channel to end. The cluster file only proposes that. The last bench
+// decides it, as a successor with no members, so it is one decision for all the tracks.
+//
+// A slot of 0 stands for none.
+type ending struct {
+	decided timeline.Slot // on disk
+
+	planned  timeline.Slot // by the cluster file
+	seconded timeline.Slot // the highest at which a peer's end is due, or has passed
+	joining  timeline.Slot // a ballot binds this store to an end here, whatever its own file says
+	voteFrom time.Duration // until then a lease may have told a packager that the channel goes on
+}
+
+// aim sets ch.cfg.End to where this store means to stop. An end that the file gave too late, with
+// votes already beyond it, moves to the first segment that has none.
+func (ch *channel) aim() {
+	e, end := &ch.ending, config.Forever
+	switch {
+	case e.decided != 0:
+		end = e.decided
+	case e.joining != 0:
+		end = e.joining
+	case e.planned != config.Forever:
+		end = ch.cfg.Slots(ch.cfg.SegmentFrom(max(e.planned, e.seconded, ch.votedBelow(), ch.benches.Last().From)))
+	}
+	if e.decided == 0 && ch.votedToEnd() {
+		end = min(end, ch.succession.Vote.From)
+	}
+	if end < ch.cfg.End {
+		e.voteFrom = ch.s.now.Mono + policy.MaxLease
+	}
+	ch.cfg = ch.cfg.EndingAt(end)
+}
+
+func (ch *channel) votedToEnd() bool { return ch.succession.VotedIn != 0 && ch.succession.Vote.IsEnd() }
+
+// mayEndAt reports whether the store may vote for an end now. If not, it soon may.
+func (ch *channel) mayEndAt(end timeline.Slot) bool {
+	ch.ending.joining = end
+	ch.aim()
+	return ch.s.now.Mono >= ch.ending.voteFrom
+}
+
+// votedBelow returns the slot from which this store has neither voted nor learned an outcome.
+func (ch *channel) votedBelow() timeline.Slot {
+	return ch.reach(func(r *openRange) bool { return r.Mine().Voted })
+}
+
+// reach is track.reach for all the tracks, and at least the floor.
+func (ch *channel) reach(counts func(*openRange) bool) timeline.Slot {
+	reach := ch.floor.Below
+	for _, t := range ch.tracks {
+		reach = max(reach, t.reach(counts))
+	}
+	return reach
+}
+
+// decidedBelow returns the slot from which this store knows no outcome.
+func (ch *channel) decidedBelow() timeline.Slot {
+	return ch.reach(func(*openRange) bool { return false })
+}
+
+// dueEnd returns the end that the store would vote for, or 0. The cluster file must have the channel
+// over by now, or within policy.EndLead.
+func (ch *channel) dueEnd() timeline.Slot {
+	e := &ch.ending
+	due := e.decided != 0 || e.planned != config.Forever && ch.late(e.planned-1) >= -policy.EndLead
+	if !due || ch.s.now.Mono < e.voteFrom {
+		return 0
+	}
+	return ch.cfg.End
+}
+
+// hearDueEnd takes a peer's wish to end the channel. If that cannot be, the peer has missed a file.
+func (ch *channel) hearDueEnd(p *peer, end timeline.Slot) {
+	if passed := max(ch.decidedBelow(), ch.benches.Last().From); passed > end {
+		ch.tell(p, &wire.End{Slot: passed - 1, Stage: wire.EndPassed})
+	}
+	ch.ending.seconded = max(ch.ending.seconded, end)
+	ch.aim()
+}
+
+// remindOfEnd tells a node that still asks about the channel where it has ended, if it has.
+func (ch *channel) remindOfEnd(p *peer) {
+	if end := ch.ending.decided; end != 0 {
+		ch.tell(p, &wire.End{Slot: end, Stage: wire.EndDecided})
+	}
+}
+
+func (ch *channel) hearEnd(m *wire.End) {
+	if m.Stage == wire.EndDecided {
+		ch.learnEnd(m.Slot)
+		return
+	}
+	ch.ending.seconded = max(ch.ending.seconded, m.Slot+1)
+	ch.aim()
+}
+
+func (ch *channel) learnEnd(end timeline.Slot) {
+	e := &ch.ending
+	switch {
+	case e.decided == end:
+		return
+	case e.decided != 0 || ch.decidedBelow() > end:
+		ch.halt(fmt.Sprintf("it has ended at slot %d, and has another end or later outcomes", end))
+		return
+	}
+	e.decided = end
+	ch.aim()
+	for _, t := range ch.tracks {
+		t.closeRanges(end, config.Forever, outcome.Value{})
+	}
+	ch.save()
+	ch.tellPackagers(&wire.End{Slot: end, Stage: wire.EndDecided})
+	if end < e.planned {
+		ch.s.log.Warn("a channel has ended before the cluster file says, and stays ended: the file came too late", "channel", ch.cfg.Name)
+	}
+}

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/paxos"
+	"lockstep/internal/store/policy"
+)
+
+// StateEvery is the longest that a feeder may leave between two statements on a channel.
+const StateEvery = policy.StateEvery
+
+// Statement is what a site's feeder says of one channel. The feeder is the encoder, or the ingest
+// adapter on its behalf. Each statement replaces the last.
+type Statement struct {
+	// Now is the source's time since the channel's epoch, as the statement is made. The store believes
+	// it, forwards or back. It is 0 while the feeder has seen no frame.
+	Now time.Duration
+	// Owed has, for each track, the slots of which the feeder has, or still expects, a complete copy
+	// that the store has not acknowledged. The store does not say "no copy" of those.
+	Owed [][]Slots
+	// Spoiled has the tracks' slots that frames are missing from so far, and that will probably be short.
+	Spoiled []wire.Spoiled
+	// Signals has the SCTE-35 that the feeder has heard lately.
+	Signals []cue.Signal
+	// From names the encoder, if it keeps a connection whose end the host reports with Dismiss.
+	From string
+}
+
+// Slots is the range [From, To).
+type Slots struct{ From, To timeline.Slot }
+
+// feeder is what a store has been told of one channel.
+//
+// Invariant: a site says "no copy" of a slot only on its feeder's word, once the feeder is gone, or
+// when it is passed over. The passing of the deadline is never enough.
+type feeder struct {
+	Statement
+	heard     bool
+	heardAt   time.Duration // running time; after a start, when a feeder has had time to connect
+	refusedAt time.Duration // when the store last could not keep a copy
+}
+
+// State takes a feeder's statement. The store keeps st.Owed, so the caller must not change it.
+func (s *Store) State(cfg *config.Channel, st Statement, now timeline.Instant) {
+	s.advance(now)
+	t, err := s.trackOf(cfg, 0)
+	if err != nil {
+		return
+	}
+	ch := t.ch
+	// One that is read at the end of a pause may be as old as the pause, and no other need follow.
+	resumedAt := s.stopwatch.resumedAt
+	stale := resumedAt > 0 && s.ranSince(resumedAt) < StateEvery && st.Now < ch.now()
+	if ch.feeder.Statement, ch.feeder.heard, ch.feeder.heardAt = st, true, s.running(); st.Now != 0 && !stale {
+		ch.clock.Anchor(s.now, st.Now)
+		ch.expectAgain()
+		ch.spoil(st.Spoiled)
+	}
+	ch.hearSignals(st.Signals)
+}
+
+// Dismiss says that an encoder no longer stands behind its statements: its last connection has closed,
+// or a post that replaces them all follows.
+func (s *Store) Dismiss(encoder string) {
+	for _, ch := range s.channelList {
+		if ch.feeder.From == encoder {
+			ch.feeder.From = ""
+		}
+	}
+}
+
+// owes reports whether the last statement has any of a track's slots [from, to).
+func (f *feeder) owes(track uint8, from, to timeline.Slot) bool {
+	return int(track) < len(f.Owed) && slices.ContainsFunc(f.Owed[track], func(owed Slots) bool { return owed.From < to && from < owed.To })
+}
+
+func (s *Store) newFeeder() feeder {
+	return feeder{heardAt: s.running() + policy.RejoinSpread, refusedAt: never}
+}
+
+func (ch *channel) feederSilent(old bool) bool {
+	return ch.s.ranSince(ch.feeder.heardAt) >= policy.Patience(ch.segment, old)
+}
+
+// feederGone reports whether nothing more can be expected of the feeder. One that is silent with its
+// connection open has not died. It is short of processors, and still has all that it had.
+func (ch *channel) feederGone(old bool) bool {
+	if ch.feeder.From != "" {
+		return ch.s.ranSince(ch.feeder.heardAt) >= policy.StalledFeeder
+	}
+	return ch.feederSilent(old)
+}
+
+// refusing reports whether the store could not keep the channel's last copies.
+func (ch *channel) refusing() bool {
+	return ch.s.since(ch.feeder.refusedAt) < policy.Deadline(ch.segment)
+}
+
+// shortFrom is how late a slot must be for a short copy to count. A copy may be ruled out long before
+// its slot ends, but no gap is published early.
+func (ch *channel) shortFrom() time.Duration { return -ch.cfg.Duration() / 4 }
+
+// passedOver reports whether time wins over a silent feeder, which may only be slow. That needs a site whose encoder is
+// on time and lacks the slot, and a gap that would still keep promise 5. Otherwise every encoder may be short of processors.
+func (t *track) passedOver(sp *openSpan) bool {
+	ch, r := t.ch, &sp.Val
+	if !ch.feederSilent(false) || ch.late(sp.From) >= outcome.PauseSlots*ch.segment || ch.allBehind(sp.From) {
+		return false
+	}
+	sites := ch.sites(sp.From)
+	for _, site := range r.Others() {
+		look, stage := sites.Peers[site], r.Records[site].Stage
+		if fed := look.Live && !look.Shuns.Has(site); fed && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
+			return true
+		}
+	}
+	return false
+}
+
+// supply says where this site's own copies of an open range stand.
+func (t *track) supply(sp *openSpan) policy.Supply {
+	ch, last := t.ch, sp.To-1
+	late, gone := ch.late(last), ch.feederGone(last < ch.liveFrom())
+	ruledOut := sp.Val.own == ownShort || sp.From == last && t.distrusted(&sp.Val, last)
+	owed := !gone && ch.feeder.owes(t.index, sp.From, sp.To)
+	if t.textMissing(sp, late, owed) && !t.mayRecover(sp.From) {
+		return policy.Missing
+	}
+	owed = owed || t.isText() && !gone && ch.feeder.owes(ch.lead().index, sp.From, sp.To) // subtitles may come with a backlog
+	// A statement speaks only of slots that were well over when it was made, however long ago that was.
+	spoken := ch.feeder.Now >= ch.cfg.Segment.Times(sp.To+ch.cfg.Slots(1)) || ch.feeder.heard && ch.feeder.Now == 0
+	switch {
+	case t.mayRecover(sp.From), t.sentElsewhere(sp):
+		return policy.Withheld
+	case ruledOut && late >= ch.shortFrom(), late >= ch.deadline() && t.passedOver(sp):
+		return policy.Missing
+	case owed && (ch.refusing() || ch.feederSilent(last < ch.liveFrom())):
+		return policy.Withheld
+	case owed || t.uploading(sp.From, sp.To):
+		return policy.Arriving
+	case late >= ch.deadline() && (spoken || gone):
+		return policy.Missing
+	}
+	return policy.Expected
+}

@@ -1,0 +1,191 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// feed runs for d while each site's feeder states the time, and owes the given slots.
+func (r *trio) feed(d time.Duration, owed ...Slots) {
+	for end := r.now.Mono + d; r.now.Mono < end; r.run(StateEvery) {
+		for _, h := range r.hosts {
+			h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{owed}}, r.now)
+		}
+	}
+}
+
+// stateOf returns what the first store knows of a slot.
+func (r *trio) stateOf(n timeline.Slot) string {
+	return r.hosts[0].Slots(r.ch, n, n+1)[0].Tracks[0].State
+}
+
+// starve runs for d with a tick only every so often.
+func (r *trio) starve(d, every time.Duration) {
+	for end := r.now.Mono + d; r.now.Mono < end; r.run(TickEvery) {
+		r.now = timeline.Instant{Mono: r.now.Mono + every, Wall: r.now.Wall.Add(every)}
+	}
+}
+
+func TestAnOwedSlotWaitsAndHoldsUpNoOther(t *testing.T) {
+	r := afterOneSlot(t)
+	r.feed(time.Minute, Slots{101, 102})
+	if owed, lost := r.stateOf(101), r.stateOf(127); owed != "open" || lost != "gap" {
+		t.Fatalf("the owed slot is %s, and a lost one is %s", owed, lost)
+	}
+	r.hosts[1].complete(r.ch, 101, 1)
+	r.feed(time.Second)
+	r.hosts[0].expectMedia(101, 102)
+}
+
+func TestAnUnowedSlotIsAGapAtItsDeadline(t *testing.T) {
+	r := afterOneSlot(t)
+	deadline := r.ch.Start(102).Add(policy.Deadline(r.ch.Duration()))
+	for _, step := range []struct {
+		until time.Duration
+		want  string
+	}{{-2 * StateEvery, "open"}, {StateEvery, "gap"}} {
+		if r.feed(deadline.Add(step.until).Sub(r.now.Wall)); r.stateOf(101) != step.want {
+			t.Fatalf("%v from the deadline the slot is %s", step.until, r.stateOf(101))
+		}
+	}
+}
+
+func TestAFeedersSilenceCountsOnlyInRunningTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		tickEvery time.Duration
+		want      string
+	}{"running": {0, "gap"}, "starved": {900 * time.Millisecond, "open"}, "paused": {10 * time.Second, "open"}} {
+		r := afterOneSlot(t)
+		r.feed(StateEvery)
+		if r.starve(10*time.Second, c.tickEvery); r.stateOf(102) != c.want {
+			t.Errorf("%s: after 10 s without a statement the slot is %s", name, r.stateOf(102))
+		}
+	}
+}
+
+func TestRefusedCopiesThatAreStillOwedAreNoGap(t *testing.T) {
+	r := afterOneSlot(t)
+	for range 10 {
+		for _, h := range r.hosts {
+			h.Refused(Ref{r.ch, 0, 101}, r.now)
+		}
+		r.feed(time.Second, Slots{101, 102})
+	}
+	if got := r.stateOf(101); got != "open" {
+		t.Fatalf("the slot is %s", got)
+	}
+}
+
+func TestTheClockFollowsStatementsAndNotUploads(t *testing.T) {
+	r := newTrio(t)
+	r.deliver(119)
+	a := r.hosts[0]
+	ch := a.channels[r.ch.ID()]
+	for n := timeline.Slot(112); n < 116; n++ {
+		a.Progress(Ref{r.ch, 0, n}, r.now)
+		a.Refused(Ref{r.ch, 0, n}, r.now)
+		r.run(r.ch.Duration())
+	}
+	if want := r.ch.SlotAt(r.now.Wall); ch.slot() != want {
+		t.Fatalf("resends moved the store to slot %d from %d", ch.slot(), want)
+	}
+	for _, n := range []timeline.Slot{112, 140} {
+		if a.State(r.ch, Statement{Now: r.ch.Segment.Times(n)}, r.now); ch.slot() != n {
+			t.Errorf("told of slot %d, the store is at %d", n, ch.slot())
+		}
+	}
+}
+
+func TestAStoreSaysThatItIsOverworkedOnlyWhileItsTicksComeLate(t *testing.T) {
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	r.now.Mono += 200 * time.Millisecond
+	if a.Tick(r.now); !a.Overworked(r.now) {
+		t.Error("with a tick 200 ms late, it says that it has time to spare")
+	}
+	if r.run(2 * TickEvery); a.Overworked(r.now) {
+		t.Error("it holds its encoder back though its ticks are on time again")
+	}
+}
+
+func TestAStoreThatKeepsRestartingLendsItsCopy(t *testing.T) {
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	r.deliver(101)
+	a.mustOpen()
+	a.complete(r.ch, 101, 1)
+	for _, h := range r.hosts[1:] {
+		h.Short(Ref{r.ch, 0, 101}, r.now)
+	}
+	for range 4 {
+		r.run(policy.MaxLease * 3 / 4)
+		a.mustOpen()
+	}
+	r.hosts[1].expectMedia(101, 102)
+}
+
+func TestAHungEncoderHoldsUpNoSlotThatAPunctualOneLacks(t *testing.T) {
+	for punctual, want := range map[bool]string{true: "gap", false: "open"} {
+		r := afterOneSlot(t)
+		hung, other := r.hosts[1], r.hosts[2]
+		r.hosts[0].losing, r.hosts = true, r.hosts[1:]
+		hung.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Owed: [][]Slots{{{101, 102}}}}, r.now)
+		r.deliver(101)
+		other.Short(Ref{r.ch, 0, 101}, r.now)
+		for range 5 * time.Second / StateEvery {
+			if r.run(StateEvery); punctual {
+				other.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+				_, err := other.Begin(Ref{r.ch, 0, r.ch.Segment.Into(r.now.Wall.Sub(r.ch.Epoch))}, r.now)
+				r.check(err)
+			}
+		}
+		if got := r.stateOf(101); got != want {
+			t.Errorf("with the other encoder punctual: %t, the slot is %s", punctual, got)
+		}
+	}
+}
+
+// It dies with the fetches under way, and is back only after the deadline, in time for promise 5.
+func TestAHolderThatIsDownAtTheDeadlineIsWaitedFor(t *testing.T) {
+	r := afterOneSlot(t)
+	all, a := r.hosts, r.hosts[0]
+	all[1].stalled, all[2].stalled = true, true
+	r.deliver(101)
+	a.mustOpen()
+	a.complete(r.ch, 101, 1)
+	for _, h := range all[1:] {
+		h.Short(Ref{r.ch, 0, 101}, r.now)
+	}
+	r.run(1800 * time.Millisecond)
+	r.hosts = all[1:]
+	for _, h := range r.hosts {
+		for _, f := range h.fetched {
+			h.FetchFailed(f, true, r.now)
+		}
+	}
+	all[0].losing = true
+	r.run(1800 * time.Millisecond)
+	for _, h := range r.hosts {
+		h.stalled = false
+	}
+	r.hosts, a.losing = all, false
+	a.mustOpen()
+	r.run(time.Second)
+	all[1].expectMedia(101, 102)
+}
+
+// The others' encoders made nothing of the slot, so they do not say "no copy" before its deadline.
+func TestALoanIsTakenBeforeTheDeadline(t *testing.T) {
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	r.deliver(101)
+	a.mustOpen()
+	a.complete(r.ch, 101, 1)
+	r.run(policy.MaxLease * 3 / 4)
+	r.hosts = r.hosts[1:]
+	r.feed(10 * time.Second)
+	r.hosts[0].expectMedia(101, 102)
+}

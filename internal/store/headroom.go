@@ -1,0 +1,88 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/store/policy"
+)
+
+// Background bytes take what a link has to spare. Nobody tells a store how much that is, so it watches how long
+// a peer's envelopes queue on the way here, which is the way that fetched bytes come. journal/backlog.md says why.
+
+// inbound is how long a peer's envelopes take to come. The two clocks are unrelated, so only differences mean anything.
+type inbound struct {
+	least time.Duration // this store's clock less the peer's, for an envelope that met no queue
+	queue time.Duration // what the last one took more
+}
+
+// note takes an envelope's arrival less its sending. It cannot have queued for longer than its round trip was over
+// the best: the rest is a clock that stood still or began again.
+func (in *inbound) note(transit, roundTripExcess time.Duration) {
+	in.queue = max(0, min(transit-in.least, roundTripExcess))
+	in.least = transit - in.queue
+}
+
+// headroom is the bytes that a background flow may have under way beyond its least.
+type headroom struct {
+	bytes int64
+	at    time.Duration // running time; when the flow's last fetch ended
+}
+
+// judge takes the end of a fetch. In a round with no queue a full flow grows by a quarter, and in one with a queue it loses one.
+func (h *headroom) judge(charge int64, full bool, queue, now time.Duration) {
+	h.bytes, h.at = h.left(now), now
+	if queue > policy.HushTime {
+		h.bytes = max(h.bytes-charge/4, 0)
+	} else if full {
+		h.bytes = min(h.bytes+charge/4, policy.MaxFlow)
+	}
+}
+
+// left forgets what a link had to spare before the flow went idle.
+func (h *headroom) left(now time.Duration) int64 {
+	if now-h.at > policy.FlowTime {
+		return 0
+	}
+	return h.bytes
+}
+
+// ceiling returns how many bytes a background class may have under way from a peer.
+func (s *Store) ceiling(l fetchClass, from *peer) int64 {
+	// Rewinds and archives wait for the backlog, so it may always go half as fast again as live. Repairs are of slots that are served already.
+	least := policy.HushTime
+	if l == backlogFetch {
+		least += from.pace.best * 3 / 2
+	}
+	ceiling := max(policy.HushFlow, int64(float64(s.fetches.liveRate)*least.Seconds()))
+	if s.hushed() {
+		return ceiling
+	}
+	return ceiling + s.fetches.flows[l][from.site].headroom.left(s.running())
+}
+
+// hush keeps the links clear for the end of a slot whose last bytes must cross, in so much time. Its offers, bytes
+// and votes cross one after another, so they would each wait in any queue.
+func (s *Store) hush(in time.Duration) {
+	if in < policy.FlowTime {
+		s.fetches.hushedUntil = max(s.fetches.hushedUntil, s.now.Mono+in+policy.Suspect)
+	}
+}
+
+func (s *Store) hushed() bool { return s.now.Mono < s.fetches.hushedUntil }
+
+// liveRate returns how many bytes a second the store's channels make: as configured, or as last decided if that is more.
+func (s *Store) liveRate() (rate int64) {
+	for _, ch := range s.channelList {
+		if !ch.active() {
+			continue
+		}
+		for i, t := range ch.tracks {
+			var decided int64
+			if last := len(t.ledger) - 1; last >= 0 {
+				decided = int64(float64(t.ledger[last].Val.Size) / ch.cfg.Duration().Seconds())
+			}
+			rate += max(ch.cfg.Tracks[i].Bitrate/8, decided)
+		}
+	}
+	return rate
+}

@@ -1,0 +1,37 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/store/policy"
+)
+
+// The link has one queue, which envelopes share. Its peer's clock has another origin, and stands still once.
+func TestBackgroundBytesFillALinkAndKeepItsQueueShort(t *testing.T) {
+	const size, roundTrip, span = 256 << 10, 60 * time.Millisecond, 10 * time.Second
+	for _, rate := range []int64{40 << 20, 400 << 20} { // bytes a second
+		var h headroom
+		var in inbound
+		var arrivals []time.Duration
+		var now, free, worst time.Duration
+		var moved int64
+		for offset := time.Hour; now < span; arrivals = arrivals[1:] {
+			for int64(len(arrivals))*size < policy.HushFlow+h.left(now) {
+				free = max(free, now) + time.Duration(size*int64(time.Second)/rate)
+				arrivals = append(arrivals, free+roundTrip)
+				worst = max(worst, free-now)
+			}
+			if now = arrivals[0]; now > span/2 {
+				offset = time.Hour + time.Second
+			}
+			queue := max(0, free-now)
+			in.note(offset+queue, queue+time.Duration(moved/size%4)*policy.Heartbeat/3)
+			h.judge(size, true, in.queue, now)
+			moved += size
+		}
+		if share := float64(moved) / float64(rate) / span.Seconds(); share < 0.85 || worst > 5*policy.HushTime {
+			t.Errorf("at %d MiB/s they took %.0f%% of the link, and queued for up to %v", rate>>20, 100*share, worst)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package medialog
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"lockstep/internal/cluster/outcome"
+)
+
+// ErrOvertaken means that a View's bytes changed while they were being written.
+var ErrOvertaken = errors.New("the copy left the ring while it was being sent")
+
+// View is copies as they lie in the ring, to be sent without being gathered first. Nothing keeps them
+// there: appends may overwrite them, and the host may take them. One goroutine uses it, and must Close it.
+type View struct {
+	log    *Log
+	head   int64
+	closed bool
+	copies []viewed
+}
+
+type viewed struct {
+	pieces [][]byte
+	want   outcome.Value
+}
+
+func (c viewed) intact() bool {
+	var checker outcome.Checker
+	for _, piece := range c.pieces {
+		checker.Add(piece)
+	}
+	return checker.Matches(c.want)
+}
+
+// View returns an empty one.
+func (l *Log) View() *View {
+	l.ringUsers.RLock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &View{log: l, head: l.head, closed: l.closed}
+}
+
+// Close lets the log close.
+func (v *View) Close() { v.log.ringUsers.RUnlock() }
+
+// Add takes a copy, if it is in the ring and undamaged.
+func (v *View) Add(at Location, want outcome.Value) bool {
+	if v.closed || want.IsGap() {
+		return false
+	}
+	l, c := v.log, viewed{want: want}
+	extents, _ := readTrailer(int(want.Size), at.File, at.Offset, func(p []byte, file, offset uint32) error {
+		return l.readRing(p, file, offset, v.head)
+	})
+	for _, e := range extents {
+		start, wrapped, _ := l.inRing(e, v.head)
+		c.pieces = append(c.pieces, start, wrapped)
+	}
+	c.pieces = slices.DeleteFunc(c.pieces, func(piece []byte) bool { return len(piece) == 0 })
+	if !c.intact() { // which it is not if any of that failed
+		return false
+	}
+	v.copies = append(v.copies, c)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stats.RingReads++
+	return true
+}
+
+// Send writes the copies. Each is verified again before its last byte goes, so no wrong one ever arrives whole.
+func (v *View) Send(w io.Writer) error {
+	for _, c := range v.copies {
+		var last [1]byte
+		for i, piece := range c.pieces {
+			if i == len(c.pieces)-1 {
+				piece, last[0] = piece[:len(piece)-1], piece[len(piece)-1]
+			}
+			if _, err := w.Write(piece); err != nil {
+				return err
+			}
+		}
+		if !c.intact() {
+			return ErrOvertaken
+		}
+		if _, err := w.Write(last[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package policy
+
+// The amounts by which a store's core rations its work. None bears on safety. Durations are in timing.go.
+
+// Deciding slots.
+const (
+	// LiveSteps and OldSteps are how many steps a tick takes for each age of slot: a few milliseconds in all.
+	LiveSteps, OldSteps = 4096, 512
+	// MaxDropOut is the most slots in a row that a site may miss without its counting as an outage.
+	MaxDropOut = 5
+	// OldRanges is how many of a track's old ranges are in play at once. The rest cost nothing.
+	OldRanges = 16
+	// maxBackOff bounds how many times longer a site waits before it leads again. The wait grows so that
+	// two leaders cannot outbid each other for ever, however slow their link.
+	maxBackOff = 4
+	// CheckpointAfter is how many bytes more than twice its last checkpoint the votes log may hold.
+	CheckpointAfter = 16 << 20
+)
+
+// Moving bytes between sites.
+const (
+	// So many fetches from one site may be under way in each class. Outside the live class, small ones
+	// count only by their bytes.
+	LiveFetches, CatchUpFetches, BackgroundFetches = 1024, 512, 128
+	// Every class but the live one has only as many bytes under way as arrive within FlowTime. That
+	// starts at FirstFlow, and stays within these bounds.
+	MinFlow, FirstFlow, MaxFlow = 8 << 20, 32 << 20, 128 << 20
+	// MinCharge is what a smaller segment counts as, since it too takes a read and a sync.
+	MinCharge = 32 << 10
+	// HushFlow is the least that HushTime allows, so that a store with few channels still makes headway.
+	HushFlow = 1 << 20
+	// Trickle is how many background fetches from a site go on while the live window waits for it.
+	Trickle = 2
+	// TrickleShare is how many bytes the live window then fetches for each of theirs.
+	TrickleShare = 32
+	// SetAside is how many repairs may wait for one site's link while later ones are tried on the other's.
+	SetAside = 8192
+	// FetchSpan is how many times its allowed silence a fetch may take in all.
+	FetchSpan = 8
+	// minReplyRate is the slowest that a reader may take media, in bytes a second.
+	minReplyRate = 256 << 10
+)
+
+// Looking after the disk.
+const (
+	// One round of the scrub reads so many copies and bytes, and looks at so many entries, at most.
+	// A copy that goes over the bytes is paid for by the next rounds.
+	ScrubCopies, ScrubBytes, ScrubEffort = 64, 2 << 20, 4096
+	// Hurry is how many times higher those are during HurryFor.
+	Hurry = 32
+	// One round of moves takes so many copies and bytes at most, or else one copy.
+	MoveCopies, MoveBytes = 256, 16 << 20
+	// ShedEffort is how many copies a tick considers giving up, which takes a millisecond or two.
+	ShedEffort = 8192
+	// MaxDepartures is how many copies may be waiting for peers' promises to keep theirs.
+	MaxDepartures = 512
+	// RefillFiles is the spare room, in files, that a store wants before it takes copies that are safe
+	// without it. It is more than shedding leaves, so that the two do not take turns.
+	RefillFiles = 4
+)
+
+// Comparisons is how many in a row must show that a site's input has fallen behind, or caught up, since pictures then change.
+const Comparisons = 3

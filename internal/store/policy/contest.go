@@ -1,0 +1,259 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/store/paxos"
+)
+
+// Contest is an undecided Slot with the timers that drive it. The timers are never stored.
+//
+// Invariant: it changes its records only through Slot's methods, but for Stage, which binds nothing.
+// So no timer, however wrong, can bring about two outcomes.
+type Contest struct {
+	paxos.Slot
+	Lent  [outcome.Sites]outcome.Value // copies at sites that cannot offer them: they are starting, or abstain
+	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be shunned
+
+	seen       [outcome.Sites]paxos.Record // the records at the last Step
+	changedAt  time.Duration
+	firstCopy  moment // a complete copy became known, here or by an offer
+	offered    [outcome.Sites]moment
+	overdue    moment
+	inLine     moment // for a barren site's bytes
+	route      Route  // the last that it followed
+	routedAt   time.Duration
+	prepared   int          // how many ballots this site has started
+	followed   paxos.Ballot // the last that it promised while in touch with the leader
+	deliveries [outcome.Sites]delivery
+}
+
+// moment is since when something has been true.
+type moment struct {
+	set bool
+	at  time.Duration
+}
+
+func (m *moment) note(holds bool, now time.Duration) {
+	if holds != m.set {
+		*m = moment{holds, now}
+	}
+}
+
+// OfferedFor returns how long a complete copy has been known of, or 0 if none is.
+func (c *Contest) OfferedFor(now time.Duration) time.Duration {
+	if !c.firstCopy.set {
+		return 0
+	}
+	return now - c.firstCopy.at
+}
+
+// quiet reports whether the records have stood still for so long.
+func (c *Contest) quiet(sc *Scene, d time.Duration) bool { return sc.over(sc.Now-c.changedAt, d) }
+
+// Step makes every move that the scene calls for. If the site needs a peer's bytes to go on, it
+// returns them; the caller reports its attempt with FetchBegan and FetchEnded.
+func (c *Contest) Step(sc *Scene) (Fetch, bool) {
+	c.Tardy = 0
+	c.watch(sc)
+	c.forgive(sc)
+	c.advanceStage(sc)
+	route, routed := c.follow(sc)
+	if routed && route.Sender != c.Me && c.Mine().Stage == paxos.Waiting {
+		// The third site too keeps its one offer, since it is the next receiver if either end dies.
+		c.offer(sc, c.Records[route.Sender].Offer.Value)
+	} else {
+		c.offer(sc, c.bestHeld(sc))
+	}
+	c.watch(sc)
+	c.join(sc)
+	if route, routed = c.follow(sc); routed {
+		c.watch(sc)
+		return c.fetchAlong(sc, route)
+	}
+	for _, peer := range c.Others() {
+		if c.takesPart(sc, peer) && !c.overlooks(sc, c.Records[peer].Promised.Leader()) {
+			c.Promise(peer)
+		}
+	}
+	if b := c.Mine().Promised; c.inTouch(sc, b.Leader()) {
+		c.followed = b
+	}
+	if c.shouldPrepare(sc) {
+		c.Prepare()
+		c.prepared++
+	}
+	c.propose(sc)
+	c.watch(sc)
+	return c.nextFetch(sc)
+}
+
+func (c *Contest) watch(sc *Scene) {
+	c.overdue.note(sc.Overdue, sc.Now)
+	if c.seen != c.Records {
+		c.seen, c.changedAt = c.Records, sc.Now
+	}
+	anyCopy, inLine := sc.hasCopy(), false
+	for site := range c.Records {
+		c.offered[site].note(c.Records[site].Offered(), sc.Now)
+		anyCopy = anyCopy || c.offered[site].set
+		inLine = inLine || sc.inBarrenLine(outcome.Site(site))
+	}
+	c.inLine.note(inLine, sc.Now)
+	c.firstCopy.note(anyCopy, sc.Now)
+}
+
+// bestHeld returns a copy here that a peer has offered, since that opens ballot 0, or else the first.
+func (c *Contest) bestHeld(sc *Scene) outcome.Value {
+	for _, site := range sc.Order {
+		if v := c.Records[site].Offer.Value; sc.holds(v) {
+			return v
+		}
+	}
+	return sc.Held[0]
+}
+
+func (c *Contest) join(sc *Scene) {
+	if b, v, ok := c.Joinable(); ok {
+		c.voteIfAble(sc, b, v)
+	}
+}
+
+func (c *Contest) propose(sc *Scene) {
+	if v, ok := c.plan(sc, true); ok {
+		c.voteIfAble(sc, c.Mine().Promised, v)
+	}
+}
+
+func (c *Contest) voteIfAble(sc *Scene, b paxos.Ballot, v outcome.Decree) {
+	if !sc.Leased && (v.IsGap() || sc.holds(v.Value)) {
+		c.Vote(b, v)
+	}
+}
+
+// plan returns a value that this site could see through a ballot of its own. With promised, only
+// peers that have promised its present ballot count.
+func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
+	peers := c.Others()
+	if sc.Peers[peers[0]].Barren {
+		slices.Reverse(peers[:]) // its vote would bind the ballot to bytes that do not come
+	}
+	for _, peer := range peers {
+		v, bound, ok := c.Proposal(peer)
+		if promised && !ok || !promised && !c.mayVote(sc, peer) {
+			continue
+		}
+		if !bound {
+			// After a pause, a "no copy" from a peer that is not yet live may be long out of date.
+			if v, ok = c.preferred(sc); ok || sc.Peers[peer].Live && c.gapAgreed(sc) {
+				return v, true
+			}
+		} else if v.IsGap() || c.obtainable(sc, v.Value) {
+			return v, true
+		}
+	}
+	return outcome.Decree{}, false
+}
+
+// preferred returns the obtainable offer that is first in the order of sites.
+func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
+	for _, site := range sc.Order {
+		if v := c.Records[site].Offer.Value; c.obtainable(sc, v) {
+			return c.decree(sc, v, sc.Paused), true
+		}
+	}
+	return outcome.Decree{Marks: sc.Marks, Cues: sc.Cues}, false
+}
+
+// shouldPrepare starts the first ballot at once on the one site that is next in line. Any other
+// waits until the slot has stood still: later for each place in line and each ballot already tried.
+func (c *Contest) shouldPrepare(sc *Scene) bool {
+	mine := c.Mine()
+	if c.Leading() || c.awaitsSecondVote() || mine.Promised == 0 && !c.differingOffers(sc) && !c.gapAgreed(sc) {
+		return false
+	}
+	v, ok := c.plan(sc, false)
+	if !ok {
+		return false
+	}
+	_, joinable, open := c.Joinable()
+	open = open && (joinable.IsGap() || c.atHand(sc, joinable.Value))
+	if open && sc.Leased {
+		return false // its own vote is all that is missing
+	}
+	first := !open && (mine.Promised == 0 && !mine.Voted || c.orphaned(sc))
+	couldLead := func(r paxos.Record) bool { return r.Holds(v.Value) || v.IsGap() && r.Stage >= paxos.NoCopy }
+	if first && c.firstInLine(sc, couldLead) {
+		return true
+	}
+	wait := sc.stall()
+	for _, site := range sc.Order[:slices.Index(sc.Order[:], c.Me)] {
+		if c.takesPart(sc, site) {
+			wait += sc.RepairAfter
+		}
+	}
+	if v.IsGap() {
+		wait /= 4 // nobody is fetching, and a gap is late already
+	}
+	return c.quiet(sc, wait*time.Duration(min(max(c.prepared, 1), maxBackOff)))
+}
+
+// orphaned reports whether the leader of this site's ballot has dropped out since this site promised. Nobody is left to
+// wait for then. One that it was never in touch with does not count, or two sites with a bad link would duel through the third.
+func (c *Contest) orphaned(sc *Scene) bool {
+	b := c.Mine().Promised
+	return b > 0 && b == c.followed && !c.takesPart(sc, b.Leader())
+}
+
+// awaitsSecondVote reports whether this site has voted in the highest ballot that it knows of. A new one
+// would have to carry the same value, so it would only add to the work of a peer that is slow to join.
+func (c *Contest) awaitsSecondVote() bool {
+	mine := c.Mine()
+	return mine.Voted && !slices.ContainsFunc(c.Records[:], func(r paxos.Record) bool { return r.Promised > mine.VotedIn || r.Clashes(mine) })
+}
+
+// firstInLine reports whether this site is the best placed of those that take part and qualify.
+func (c *Contest) firstInLine(sc *Scene, qualifies func(paxos.Record) bool) bool {
+	for _, site := range sc.Order {
+		if c.takesPart(sc, site) && qualifies(c.Records[site]) {
+			return site == c.Me
+		}
+	}
+	return false
+}
+
+// mayVote reports whether a site can be counted on for a ballot. One that is starting can, once it has
+// spoken of the slot: it does so only when it is needed, and votes when its old leases have run out.
+func (c *Contest) mayVote(sc *Scene, site outcome.Site) bool {
+	if site == c.Me {
+		return true
+	}
+	peer, r := sc.Peers[site], c.Records[site]
+	pairReady := sc.Peers[c.Me].ready() && sc.Peers[c.Third(site)].ready()
+	needed := r != paxos.Record{} && !pairReady
+	return peer.Live && (!peer.Starting || needed) && r.Stage != paxos.Abstains
+}
+
+// takesPart reports whether a site can be left to lead or to fetch.
+func (c *Contest) takesPart(sc *Scene, site outcome.Site) bool {
+	return c.mayVote(sc, site) && c.inTouch(sc, site)
+}
+
+// inTouch reports whether both a site's words and its bytes reach this one.
+func (c *Contest) inTouch(sc *Scene, site outcome.Site) bool {
+	if site == c.Me {
+		return true
+	}
+	// With no third site to vote, two that found each other barren would each refuse the other's ballot.
+	passedOver := sc.Peers[site].Barren && c.mayVote(sc, c.Third(site))
+	return sc.Peers[site].Live && !passedOver && !c.failing(sc, site)
+}
+
+// offerExpected reports whether a site's own copy is worth waiting for a little longer.
+func (c *Contest) offerExpected(sc *Scene, site outcome.Site) bool {
+	r := c.Records[site]
+	undeclared := !r.Offered() && r.Stage == paxos.Waiting && !sc.Dispensable[site]
+	return undeclared && c.takesPart(sc, site) && (!c.firstCopy.set || !sc.over(sc.Now-c.firstCopy.at, sc.RepairAfter))
+}

@@ -1,0 +1,46 @@
+package policy
+
+import "lockstep/internal/cluster/outcome"
+
+// decree returns v with its mark. A needless mark of a pause costs viewers a
+// DASH Period, so any site's word that there was no pause prevails.
+func (c *Contest) decree(sc *Scene, v outcome.Value, paused bool) outcome.Decree {
+	for _, r := range c.Records {
+		paused = paused && (!r.Offered() || r.Offer.Marks.Has(outcome.Paused))
+	}
+	return outcome.Decree{Cues: sc.Cues, Value: v, Marks: sc.Marks | outcome.Paused.If(paused)}
+}
+
+// offer offers v, if the site holds it and has made no offer. If the slot is itself as late as a pause, or stores are behind,
+// it follows the mark on a peer's offer of the same bytes, since a difference in that alone would cost a ballot.
+func (c *Contest) offer(sc *Scene, v outcome.Value) {
+	if c.Mine().Offered() || !sc.holds(v) {
+		return
+	}
+	offer := c.decree(sc, v, sc.Paused)
+	for _, peer := range c.Others() {
+		theirs, late := c.Records[peer].Offer, sc.Late > outcome.PauseSlots*sc.Segment || sc.Behind
+		if marked := (outcome.Decree{Value: v, Marks: sc.Marks | outcome.Paused, Cues: sc.Cues}); late && sc.Peers[peer].Live && theirs == marked {
+			offer = theirs
+		}
+	}
+	for _, r := range c.Records {
+		if plain := c.decree(sc, v, false); r.Offer == plain {
+			offer = plain
+		}
+	}
+	c.Offer(offer)
+}
+
+// differingOffers reports whether two offers call for a higher ballot. A site that is cut off takes
+// every slot for paused, which must not slow the others down.
+func (c *Contest) differingOffers(sc *Scene) bool {
+	for a := range outcome.Site(outcome.Sites) {
+		b := (a + 1) % outcome.Sites
+		if x, y := c.Records[a].Offer, c.Records[b].Offer; !x.IsGap() && !y.IsGap() &&
+			(x.Value != y.Value || x != y && c.mayVote(sc, a) && c.mayVote(sc, b)) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,134 @@
+package policy
+
+import (
+	"slices"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/store/paxos"
+)
+
+// Route is the way that a slot's bytes take when encoders differ. The sender offers its own copy. The
+// receiver reads that copy as it is made and offers it too, in place of its own, so ballot 0 decides.
+//
+// Each site works the route out alone. Sites that disagree lose time and bytes, and then hold a ballot.
+type Route struct{ Sender, Receiver outcome.Site }
+
+// Route returns the first pair of sites, in order of preference, that can both vote and do not shun
+// each other. If all such pairs do, the first is as good as any. No site in empty is the sender.
+func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
+	const (
+		unfed = 2 // a sender with nothing to send is worse than a slow pair
+		slow  = 1
+	)
+	least := unfed + slow + 1
+	for _, sender := range s.Order {
+		for _, receiver := range s.Order {
+			from, to := &s.Peers[sender], &s.Peers[receiver]
+			if sender == receiver || empty.Has(sender) || !from.ready() || !to.ready() {
+				continue
+			}
+			flaws := 0
+			if from.Shuns.Has(sender) {
+				flaws += unfed
+			}
+			if from.Shuns.Has(receiver) || to.Shuns.Has(sender) {
+				flaws += slow
+			}
+			if flaws < least {
+				best, found, least = Route{sender, receiver}, true, flaws
+			}
+		}
+	}
+	return best, found
+}
+
+// Standby returns the ends of a route whose bytes the third site should have at hand, so that whichever
+// end dies, the next route's stream is already running. It spares a link that is shunned.
+func (s *Sites) Standby(r Route, third outcome.Site) (from outcome.SiteSet) {
+	for _, end := range [...]outcome.Site{r.Sender, r.Receiver} {
+		if !s.Peers[end].Shuns.Has(third) && !s.Peers[third].Shuns.Has(end) {
+			from = from.With(end)
+		}
+	}
+	return from
+}
+
+// Empty returns the sites that have said that they have no copy of the slot to send.
+func (c *Contest) Empty() (empty outcome.SiteSet) {
+	for site, r := range c.Records {
+		if !r.Offered() && r.Stage != paxos.Waiting {
+			empty = empty.With(outcome.Site(site))
+		}
+	}
+	return empty
+}
+
+func (p *Peer) ready() bool { return p.Prompt && !p.Starting && !p.Barren }
+
+// Rank puts the route's ends first in the order, so that a ballot too passes over a site that is shunned.
+func (s *Sites) Rank() {
+	if r, ok := s.Route(0); ok {
+		s.Order = [...]outcome.Site{r.Sender, r.Receiver, 0 + 1 + 2 - r.Sender - r.Receiver}
+		return
+	}
+	if i := slices.IndexFunc(s.Order[:], func(site outcome.Site) bool { return s.Peers[site].Barren }); i >= 0 {
+		s.Order[i], s.Order[outcome.Sites-1] = s.Order[outcome.Sites-1], s.Order[i]
+	}
+	// A leader votes first. One that is starting would keep a site that can vote now from doing so, and that site may not stay.
+	if i := slices.IndexFunc(s.Order[:], func(site outcome.Site) bool { return s.Peers[site].ready() }); i > 0 {
+		s.Order[0], s.Order[i] = s.Order[i], s.Order[0]
+	}
+}
+
+// follow returns the slot's route while that is still the way to decide it, and notes in c.Tardy a
+// site that has let this one wait too long.
+func (c *Contest) follow(sc *Scene) (Route, bool) {
+	if c.Mine().Promised > 0 || !c.firstCopy.set || !sc.Unmatched && !c.differingOffers(sc) {
+		return Route{}, false
+	}
+	r, ok := sc.Route(c.Empty())
+	// The third site's ballot is no reason to leave it. That site may be just back, and know no better.
+	if !ok || c.Records[r.Sender].Promised > 0 || c.Records[r.Receiver].Promised > 0 {
+		return Route{}, false
+	}
+	// A route that has just replaced another has its own time to wait.
+	if r != c.route && sc.onTime() {
+		c.route, c.routedAt = r, sc.Now
+	}
+	sent, received := c.Records[r.Sender], c.Records[r.Receiver]
+	switch {
+	case received.Offered() && received.Offer != sent.Offer:
+		return Route{}, false
+	case !sent.Offered():
+		if sc.over(sc.Now-max(c.firstCopy.at, c.routedAt), sc.routeWait()) {
+			c.blame(sc, r.Sender)
+			return Route{}, false
+		}
+	case sc.over(sc.Now-max(c.offered[r.Sender].at, c.routedAt), sc.routeWait()):
+		if c.Me == r.Sender && !received.Offered() {
+			c.blame(sc, r.Receiver)
+		}
+		return Route{}, false
+	}
+	return r, true
+}
+
+// onTime reports whether the slot is at the live edge. Later ones come in crowds, and say nothing of a site.
+func (sc *Scene) onTime() bool { return sc.Late < sc.Segment }
+
+// blame notes a late site, unless there is no other to turn to: the two are then carrying the third's share.
+func (c *Contest) blame(sc *Scene, site outcome.Site) {
+	if site != c.Me && sc.onTime() && sc.Peers[c.Third(site)].ready() {
+		c.Tardy = c.Tardy.With(site)
+	}
+}
+
+// stepsIn reports whether a third site on standby should do what the receiver is slow to. It has the
+// sender's bytes at hand, so this costs a write to disk, and does not wait for anyone to be suspected.
+func (c *Contest) stepsIn(sc *Scene, r Route) bool {
+	if c.Records[r.Receiver].Offered() {
+		return false
+	}
+	hasBytes := sc.OnStandby && sc.onTime() && c.Me != r.Sender && sc.Standby(r, c.Me).Has(r.Sender)
+	return hasBytes && sc.over(sc.Now-c.offered[r.Sender].at, StepIn)
+}

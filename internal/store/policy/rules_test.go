@@ -1,0 +1,231 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/store/paxos"
+)
+
+// Each test here fails without one rule of timing that random faults seldom need.
+
+const repairAfter = 250 * time.Millisecond
+
+// stage is one site at the end of a slot, with two live peers whose records stand still.
+type stage struct {
+	Contest
+	Scene
+}
+
+func newStage(me outcome.Site, records ...paxos.Record) *stage {
+	s := &stage{Scene: Scene{Now: time.Hour, Segment: segment, RepairAfter: repairAfter, WaitForSite: waitForSite, Own: Missing}}
+	s.Me, s.Order = me, [...]outcome.Site{0, 1, 2}
+	for site, r := range records {
+		s.Hear(outcome.Site(site), r)
+		s.Peers[site].Live = true
+	}
+	return s
+}
+
+// until steps the site until done, which is told whether it wants a fetch, and returns how long that took.
+func (s *stage) until(done func(fetches bool) bool) (took time.Duration) {
+	for ; took < 10*segment; took += step {
+		if _, fetches := s.Step(&s.Scene); done(fetches) {
+			break
+		}
+		s.Now, s.Late = s.Now+step, s.Late+step
+	}
+	return took
+}
+
+func (s *stage) untilFetch() time.Duration {
+	return s.until(func(fetches bool) bool { return fetches })
+}
+
+func (s *stage) untilBallot() time.Duration {
+	return s.until(func(bool) bool { return s.Leading() })
+}
+
+func expectWait(t *testing.T, what string, got, want time.Duration) {
+	t.Helper()
+	if got < want || got > want+step {
+		t.Errorf("%s after %v; expected %v", what, got, want)
+	}
+}
+
+var (
+	silent  paxos.Record
+	noCopy  = paxos.Record{Stage: paxos.NoCopy}
+	offersX = paxos.Record{Offer: x}
+	offersY = paxos.Record{Offer: y}
+)
+
+func TestSitesLeadOneAfterAnother(t *testing.T) {
+	for site, want := range []time.Duration{0, time.Second + repairAfter, time.Second + 2*repairAfter} {
+		expectWait(t, "it leads for media", newStage(outcome.Site(site), offersX, offersY, offersY).leading(), want)
+		expectWait(t, "it leads for a gap", newStage(outcome.Site(site), noCopy, noCopy, noCopy).untilBallot(), want/4)
+	}
+}
+
+// leading is untilBallot for a site that holds its offer, where no two offers match.
+func (s *stage) leading() time.Duration {
+	s.Records[2].Offer.Value = outcome.Of([]byte("z"))
+	s.Held[0] = s.Mine().Offer.Value
+	return s.untilBallot()
+}
+
+func TestALeaderThatIsOutbidWaitsLongerEachTime(t *testing.T) {
+	s := newStage(0, offersX, offersY, offersY)
+	s.leading()
+	for _, want := range []time.Duration{1, 2, 3, 4, 4} {
+		s.Hear(1, paxos.Record{Promised: paxos.NewBallot(s.Mine().Promised.Round()+1, 1)})
+		s.Step(&s.Scene)
+		expectWait(t, "it leads again", s.untilBallot(), want*time.Second)
+	}
+}
+
+func TestAFetchWaitsForACopyThatMayMatch(t *testing.T) {
+	expectWait(t, "with no other copy to come, it fetches", newStage(1, offersX, noCopy, noCopy).untilFetch(), 0)
+	expectWait(t, "with a peer's to come, it fetches", newStage(1, offersX, noCopy, silent).untilFetch(), repairAfter)
+
+	s := newStage(1, offersX, silent, noCopy)
+	s.Own = Arriving
+	expectWait(t, "with its own to come, it fetches", s.untilFetch(), segment)
+}
+
+func TestAnOverdueSlotIsFetchedOutOfTurn(t *testing.T) {
+	expectWait(t, "in its turn, it fetches", newStage(2, offersX, noCopy, noCopy).untilFetch(), time.Second)
+
+	s := newStage(2, offersX, noCopy, noCopy)
+	s.Overdue = true
+	expectWait(t, "past the deadline, it fetches", s.untilFetch(), 0)
+}
+
+func TestASiteThatFailedToDeliverIsTriedAgainAndThenForgiven(t *testing.T) {
+	s := newStage(1, offersX, noCopy, noCopy)
+	s.FetchEnded(0, time.Second, s.Now)
+	expectWait(t, "it tries again", s.untilFetch(), time.Second)
+	expectWait(t, "it forgives", s.until(func(bool) bool { return !s.failing(&s.Scene, 0) }), 2*time.Second)
+}
+
+func TestFailuresWhileTheThirdSiteWasOutOfReachDoNotCount(t *testing.T) {
+	s := newStage(1, offersX, noCopy, noCopy)
+	s.Peers[2].Live = false
+	s.FetchEnded(0, time.Second, s.Now)
+	s.Step(&s.Scene)
+	if s.Peers[2].Live = true; s.failing(&s.Scene, 0) {
+		t.Error("it blames the only holder for what may have been its own link")
+	}
+}
+
+func TestAGapDoesNotWaitForASiteThatIsPresumedDown(t *testing.T) {
+	s := newStage(0, noCopy, noCopy)
+	s.Peers[2].Silent, s.Peers[2].Unheard = PresumedDown, PresumedDown
+	if s.Step(&s.Scene); s.Mine().Stage != paxos.GivenUp {
+		t.Error("it waits for the deadline")
+	}
+}
+
+func TestALeaderThatHasVotedStartsNoNewBallot(t *testing.T) {
+	ballot := paxos.NewBallot(1, 0)
+	s := newStage(0, paxos.Record{Offer: x, Promised: ballot, Voted: true, VotedIn: ballot, Vote: x}, paxos.Record{Offer: y, Promised: ballot}, noCopy)
+	s.Held[0] = x.Value
+	if took := s.until(func(bool) bool { return s.Mine().Promised != ballot }); took < 10*segment {
+		t.Errorf("after %v it leads again, though its peer has only to fetch the bytes", took)
+	}
+}
+
+func TestASiteThatWasHeardAfterTheSlotHasPatiencePastTheDeadline(t *testing.T) {
+	deadline, patience := Deadline(segment), Patience(segment, false)
+	for name, c := range map[string]struct {
+		third Peer
+		want  time.Duration
+	}{
+		"it keeps restarting, and is down": {Peer{Silent: 2 * PresumedDown, Unheard: patience / 2}, patience},
+		"it keeps restarting, and is up":   {Peer{Live: true, Starting: true, Silent: 2 * PresumedDown}, patience},
+		"it went as the slot ended":        {Peer{Silent: deadline + step, Unheard: deadline + step}, 0},
+	} {
+		s := newStage(0, noCopy, noCopy)
+		s.Late, s.Overdue, s.Peers[2] = deadline, true, c.third
+		expectWait(t, name+": gave up", s.until(func(bool) bool {
+			s.Peers[2].Unheard += step
+			return s.Mine().Stage == paxos.GivenUp
+		}), c.want)
+	}
+}
+
+func TestALenderThatFailedIsAskedAgain(t *testing.T) {
+	s := newStage(0, noCopy, noCopy, silent)
+	s.Lent[2], s.Peers[2].Lends = x.Value, true
+	s.FetchEnded(2, Patience(segment, false), s.Now)
+	expectWait(t, "asked again", s.untilFetch(), s.deliveries[2].pause())
+}
+
+func TestFailuresThatASitesDeathExplainsDoNotCountWhenItIsBack(t *testing.T) {
+	s := newStage(0, noCopy, noCopy, offersX)
+	s.FetchEnded(2, Patience(segment, false), s.Now)
+	s.Peers[2].Live = false
+	s.Step(&s.Scene)
+	if s.Peers[2].Live = true; s.failing(&s.Scene, 2) {
+		t.Error("it is taken for failing before it has been asked")
+	}
+}
+
+// following is site 1 with a copy of its own, once it has promised site 0's ballot.
+func following(leader paxos.Record) *stage {
+	leader.Promised = paxos.NewBallot(1, 0)
+	s := newStage(1, leader, offersY, paxos.Record{Stage: paxos.NoCopy, Promised: leader.Promised})
+	s.Held[0] = y.Value
+	return s
+}
+
+func TestABallotIsTakenOverAsItsLeaderGoes(t *testing.T) {
+	s := following(offersX)
+	s.Step(&s.Scene)
+	s.Peers[0].Live = false
+	expectWait(t, "having heard the leader, it leads", s.untilBallot(), 0)
+
+	s = following(offersX)
+	s.Peers[0].Live = false
+	expectWait(t, "having only heard of the leader, it leads", s.untilBallot(), time.Second)
+}
+
+func TestABarrenSiteIsPassedOverButNotWrittenOff(t *testing.T) {
+	s := following(paxos.Record{Offer: x, Voted: true, VotedIn: paxos.NewBallot(1, 0), Vote: x})
+	s.Step(&s.Scene)
+	s.Peers[0].Barren = true
+	s.Rank()
+	expectWait(t, "it leads", s.untilBallot(), 0)
+	s.Hear(0, paxos.Record{Promised: s.Mine().Promised})
+	s.Hear(2, paxos.Record{Promised: s.Mine().Promised})
+	if s.Step(&s.Scene); s.Mine().Vote != y {
+		t.Errorf("it votes for %v, and not for the copy that it has", s.Mine().Vote)
+	}
+
+	s = newStage(1, offersX, noCopy, noCopy)
+	s.Peers[0].Barren, s.Overdue = true, true
+	if expectWait(t, "it fetches the only copy", s.untilFetch(), 0); s.Mine().Stage == paxos.GivenUp {
+		t.Error("it gives up a copy that it has not tried to get")
+	}
+}
+
+func TestATurnBehindFailingFetchesCountsAsAnAttempt(t *testing.T) {
+	givesUp := func(deliveredAfter time.Duration) time.Duration {
+		s := newStage(1, offersX, noCopy, noCopy)
+		s.Overdue, s.InLine = true, outcome.SiteSet(0).With(0)
+		s.Peers[0].Barren, s.Peers[0].BarrenSince = true, s.Now+deliveredAfter
+		return s.until(func(bool) bool { return s.Mine().Stage == paxos.GivenUp })
+	}
+	expectWait(t, "it gives up", givesUp(-time.Minute), time.Second)
+	expectWait(t, "if some bytes came meanwhile, it gives up", givesUp(time.Second/2), 3*time.Second/2)
+}
+
+func TestABarrenSiteGetsItsPromiseIfTheThirdCannotVote(t *testing.T) {
+	ballot := paxos.NewBallot(1, 0)
+	s := newStage(1, paxos.Record{Offer: x, Promised: ballot}, offersY, paxos.Record{Stage: paxos.Abstains})
+	s.Held[0], s.Peers[0].Barren = y.Value, true
+	if s.Step(&s.Scene); s.Mine().Promised != ballot {
+		t.Errorf("it has promised %v; expected %v", s.Mine().Promised, ballot)
+	}
+}

@@ -1,0 +1,101 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+)
+
+// Scene is everything outside the records that a site's next move depends on.
+type Scene struct {
+	Now         time.Duration // running time
+	Segment     time.Duration
+	RepairAfter time.Duration
+	WaitForSite time.Duration
+	Sites
+
+	Late      time.Duration // the source's time since the slot's end, as this site sees it; in a range, the first slot's
+	Overdue   bool          // the deadline has passed; the wait for a peer's word runs from then
+	Old       bool          // no live manifest can be waiting for the slot
+	Aged      bool          // it is Old, or had left the live window before this site and a peer met
+	Paused    bool          // the slot outcome.PauseSlots earlier is undecided here
+	Witnessed bool          // this site's encoder had the source around the slot, and lost only some of it
+	Passed    bool          // the slot has not begun by this site's clock, but a later one has media
+	Leased    bool          // a lease forbids voting just now
+	Behind    bool          // the slot is late, and every pair of sites has one that is behind
+	Unmatched bool          // no two sites' own copies are expected to match
+	OnStandby bool          // the third site of a route streams from both its ends
+
+	Dispensable [outcome.Sites]bool // the slot is of subtitles, and no longer waits for that site's word
+
+	Marks outcome.Marks // what the channel's plan adds to any decree that starts here
+	Cues  outcome.Cues  // and the ad breaks that it adds
+
+	InLine outcome.SiteSet // sites whose bytes for this slot wait their turn behind others of the live window
+
+	Own  Supply
+	Held [outcome.Sites]outcome.Value // complete copies on this site's disk, oldest first; zero if unused
+
+	// Due is when a step could next come out differently with no news. Each step lowers it.
+	Due time.Duration
+}
+
+// Supply is where a site's own copy of a slot stands, until it is on disk.
+type Supply uint8
+
+const (
+	// Expected copies have not been ruled out by the feeder's word or its silence.
+	Expected Supply = iota
+	// Arriving copies are being uploaded, or are owed by the feeder.
+	Arriving
+	// Withheld copies are owed by the feeder, but it cannot send them now, or the store cannot take them.
+	Withheld
+	// Missing copies will not come. Only then does a site say "no copy".
+	Missing
+)
+
+// Sites is how all three sites look from here. This site is live and prompt to itself.
+type Sites struct {
+	Order [outcome.Sites]outcome.Site // whose pictures to prefer
+	Peers [outcome.Sites]Peer
+}
+
+// Peer is how a site looks from here. Its times are running time.
+type Peer struct {
+	Live     bool            // it talks, and hears us
+	Prompt   bool            // it is live, and not suspected of having just died
+	Starting bool            // it is live, but may not vote yet
+	Barren   bool            // its bytes for other slots have not come, so it is passed over if another will do
+	Lends    bool            // the store that lends the site's copy is live; it may be another than the voter
+	Shuns    outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
+	Silent   time.Duration   // how long it has been starting or not live, while this site had the other peer
+	Missed   time.Duration   // the same, with or without the other peer
+	Unheard  time.Duration   // how long it has not been live at all
+	Since    time.Duration   // when it came within reach, or soon after the other peer did if that is earlier
+
+	BarrenSince time.Duration // nothing that was asked of it has come since then
+}
+
+// FallBehind sets Behind. Whom sites shun or suspect then changes from moment to moment, and they would disagree
+// about the route, so it goes by the order alone.
+func (sc *Scene) FallBehind() {
+	sc.Behind = true
+	for site := range sc.Peers {
+		peer := &sc.Peers[site]
+		peer.Shuns, peer.Prompt = 0, peer.Live
+	}
+}
+
+func (sc *Scene) holds(v outcome.Value) bool { return !v.IsGap() && slices.Contains(sc.Held[:], v) }
+
+func (sc *Scene) hasCopy() bool { return !sc.Held[0].IsGap() }
+
+// over reports whether a time that grows with the clock has reached its limit, and otherwise makes the
+// slot due when it will. Every timer of this package goes through it, so none has to be polled.
+func (sc *Scene) over(elapsed, limit time.Duration) bool {
+	if elapsed < limit {
+		sc.Due = min(sc.Due, sc.Now+limit-elapsed)
+	}
+	return elapsed >= limit
+}

@@ -1,0 +1,204 @@
+package policy
+
+import "time"
+
+// Every duration of a store is in this file, or is one of the cluster file's repair_after and wait_for_site.
+// None bears on safety but MaxLease and WitnessWait. A test holds docs/timeouts.md to these values.
+//
+// Waits for someone else are counted in running time, which passes only while the store gets to
+// run: a store that is paused or starved has heard nothing, so silence proves nothing to it.
+const (
+	// Tick is how often a store looks at its queue of due times.
+	Tick = 20 * time.Millisecond
+	// MaxTickCredit is the most running time that one tick adds, however late it comes.
+	MaxTickCredit = 3 * Tick
+	// Pause is a time between two calls that only a store which was not running sees.
+	Pause = time.Second
+	// CaughtUp is how long its ticks must come on time before a store stops putting old slots off.
+	CaughtUp = 500 * time.Millisecond
+	// MaxArrears bounds how much longer a store stays behind for the time that it has lost. It spans the lull between two slots' ends.
+	MaxArrears = 2500 * time.Millisecond
+	// PutOff is how long after another site's offer a store still has its own encoder hold a slot back.
+	PutOff = 4 * time.Second
+	// Chores is how often a store looks after each channel that it has a share in, and IdleChores each other.
+	Chores, IdleChores = 100 * time.Millisecond, time.Second
+	// Recheck is the longest that an open slot goes without a step, in case nothing woke it.
+	Recheck = time.Second
+	// Repeat is how long a message has to take effect before it is sent again. It is above any round trip.
+	Repeat = 300 * time.Millisecond
+	// RepeatWhenBehind is for a store whose slots are open because work is queueing, and not because messages
+	// were lost. It repeats its records, and answers a channel's Wants, no more often.
+	RepeatWhenBehind = 2 * time.Second
+	// RepeatInArrears is for one record, when a slot takes seconds to get through the queues.
+	RepeatInArrears = 8 * time.Second
+
+	// StateEvery lets a store miss several of a feeder's statements before it takes it for silent.
+	StateEvery = 200 * time.Millisecond
+	// StalledFeeder is how long an encoder may be silent with its connection open. It ends the wait for one
+	// that hangs, or whose machine has gone without a word.
+	StalledFeeder = time.Minute
+	// Heartbeat is the longest that a store is silent towards a store of another site.
+	Heartbeat = 60 * time.Millisecond
+	// PackagerHeartbeat may be longer, since a packager's own heartbeats are answered at once.
+	PackagerHeartbeat = 300 * time.Millisecond
+	// Suspect is three missed heartbeats. It only moves routes, so a mistake costs some bytes.
+	Suspect = 200 * time.Millisecond
+	// A store is live if it was heard within HeardWithin, and had heard this one within EchoWithin.
+	HeardWithin, EchoWithin = 500 * time.Millisecond, 2 * time.Second
+	// StuckWrite is how long a write may take before the store falls silent, so that peers do without it.
+	StuckWrite = 2 * time.Second
+	// RejoinSpread is how far apart links may come back after a partition.
+	RejoinSpread = time.Second
+	// PresumedDown is longer than a restart. After it, the others make up for a site's copies.
+	PresumedDown = 10 * time.Second
+
+	// MaxLease bounds a promise not to vote. A store that starts casts no vote for so long.
+	MaxLease = 2 * time.Second
+	// LeaseMargin ends a lease before its slot does, since a last frame starts early and inputs jitter.
+	LeaseMargin = 150 * time.Millisecond
+	// WitnessWait is how long a starting store listens for witnesses that it has not heard yet.
+	WitnessWait = 2 * time.Second
+
+	// TextGrace is how long after its pictures and sound a slot waits for subtitles, if the last slot's came in time.
+	TextGrace = 100 * time.Millisecond
+
+	// StepIn is how long after a sender's offer the third site, if it is on standby, waits for the receiver's.
+	StepIn = 100 * time.Millisecond
+	// RetryFetch spaces the attempts to get one slot's bytes from one site.
+	RetryFetch = 100 * time.Millisecond
+	// A site that was late is shunned for FirstShun. That doubles while it stays late, since each
+	// new try costs one slow slot.
+	FirstShun, LongestShun = 20 * time.Second, 320 * time.Second
+	// FirstLapse takes the place of FirstShun for a fault that shows before any slot is late.
+	FirstLapse = 4 * time.Second
+	// LongQueue is how much longer than its best, within PaceMemory, a round trip may take. It allows for
+	// a peer that answers only with its next heartbeat.
+	LongQueue, PaceMemory = Suspect + Heartbeat, time.Minute
+	// ShunRepeat is how often a store says whom it shuns. Its word lapses if two repeats are lost.
+	ShunRepeat = time.Second
+	// CompareEvery is how often at most the stores of a channel tell each other how far its input has got.
+	CompareEvery = time.Second
+	// Lagging is how far behind both others a site's input must be for it to send no slots, until a quarter of that is
+	// left. Less would gain no more than the longer way to another receiver can cost.
+	Lagging = 60 * time.Millisecond
+	// HandOver is how long a peer has to say that it keeps a copy which a full disk would give up, fetching it first if need be.
+	HandOver = 3 * time.Second
+	// FlowTime is how much of a link's time may be taken by bytes that no on-time slot waits for. More
+	// would queue in the network, ahead of votes.
+	FlowTime = 400 * time.Millisecond
+
+	// ResumeWait is how long after two sites meet the deadline of a short window's edge may fall. With Patience,
+	// a gap there is still listed within 5 s.
+	ResumeWait = 3100 * time.Millisecond
+
+	// RecoverAfter is how long nobody must have had anything to add before a recovery ends.
+	RecoverAfter = 3 * time.Second
+	// StuckFor is how long both peers may fail to decide a slot that this store abstains from.
+	StuckFor = 30 * time.Second
+	// EndLead is how long before its time an end is decided, so that packagers know it by the last slot.
+	// It is well inside config.MinNotice, so no file that puts the end off can still be accepted.
+	EndLead = time.Second
+	// MoveLead is how long before a move it is decided. That is inside config.MinNotice, so
+	// until the last moment at which a move can be taken back, nothing has been done about it.
+	MoveLead = 3 * time.Second
+
+	// AskFloorEvery is how often stores compare what they no longer need.
+	AskFloorEvery = 10 * time.Second
+	// Lull is a pause in writes that suggests the burst at a slot's end is over, and a checkpoint may begin.
+	Lull = 100 * time.Millisecond
+	// ReleaseEvery is how often files that nothing refers to are let go.
+	ReleaseEvery = time.Second
+)
+
+// Work in the background.
+const (
+	// RetryRepairsEvery spaces the rounds of repairs that failed, so that a site which lacks the bytes is not pestered.
+	RetryRepairsEvery = time.Second
+	// HushTime is how much of its channels' bitrate a store may have under way in the background as slots end.
+	// Links are sized by the bitrate, so that is about the most by which those bytes delay a slot's last ones.
+	// At other times it asks for more, until a link's queue is this long.
+	HushTime = 20 * time.Millisecond
+	// ScrubEvery and MoveEvery are how often the host asks for copies to check and to move. Moves are
+	// the more pressing, since they make room.
+	ScrubEvery, MoveEvery = 250 * time.Millisecond, 50 * time.Millisecond
+	// A pass of the scrub starts so often at most: over copies that may be at two sites only, where one more
+	// loss would be the last, and over the rest.
+	ScarcePassEvery, AmplePassEvery = 5 * time.Second, 30 * time.Second
+	// HurryFor is how long the scrub hurries once it has found damage, which seldom comes alone.
+	HurryFor = 30 * time.Second
+)
+
+// The host's disks. These are in ordinary time, and so are the next group.
+const (
+	// In a burst, flushes of the core and syncs of its votes are spaced out so that each carries many
+	// slots. The first after a lull does not wait.
+	FlushSpacing, SyncSpacing = time.Millisecond, 2 * time.Millisecond
+	// MediaSyncSpacing does the same on a fast disk, where each sync would pad and cover only a few copies.
+	MediaSyncSpacing = 3 * time.Millisecond
+	// SyncPatience is how long an upload waits for either log. It is then refused, and its encoder keeps it.
+	SyncPatience = 5 * time.Second
+	// ReopenAfter is how long either log rests after a failed write, so that a full disk is not hammered.
+	ReopenAfter = 500 * time.Millisecond
+	// Housekeeping is how often the media log measures its room, which other programs may be using up.
+	Housekeeping = 500 * time.Millisecond
+	// A votes log that cannot be read is tried so often, and for so long, before the store goes on as one
+	// that forgot. That is longer than a multipath device takes to fail over.
+	RereadEvery, RereadFor = 250 * time.Millisecond, 10 * time.Second
+	// SalvageEvery is how often damaged votes files are read again, in case more of them can be.
+	SalvageEvery = 2 * time.Second
+	// ReadWait is how long a read queues for the disk or for memory. By then its sender has asked another site.
+	ReadWait = 2 * time.Second
+)
+
+// The host's connections.
+const (
+	// A fetch fails when its peer sends nothing for so long. In the background it waits behind all else.
+	LiveSilence, BackgroundSilence = time.Second, 5 * time.Second
+	// WarmEvery is how often trunks are looked after, so that no live slot waits for a new connection.
+	WarmEvery = 250 * time.Millisecond
+	// ReplyTimeout bounds a small answer, or one that is relayed, so that a stuck reader holds nothing for long.
+	ReplyTimeout = 10 * time.Second
+	// DrainTimeout is how long a refused upload is read on, so that its sender sees the answer and not a reset.
+	DrainTimeout = time.Second
+	// RefusalLasts is how long a refusal stays in the status: long enough for an operator to come and look.
+	RefusalLasts = time.Minute
+)
+
+// SendTime is how long a reader has to take so many bytes of media.
+func SendTime(bytes int) time.Duration {
+	return ReplyTimeout + time.Duration(bytes)*time.Second/minReplyRate
+}
+
+// StreamTime is how long a stream waits for a fetch to claim it: its slot, and then one more to be decided.
+func StreamTime(slot time.Duration) time.Duration { return 2*slot + time.Second }
+
+// Outstay is the age of a media file whose last copies are not about to expire by themselves.
+func Outstay(retention time.Duration) time.Duration { return 2*retention + time.Minute }
+
+// Deadline is how long after a slot's end a site's own copy may come. With Patience for the third
+// site, it leaves a gap one segment to be decided and listed within the promised three.
+func Deadline(segment time.Duration) time.Duration { return segment * 3 / 2 }
+
+// Patience is how long silence is borne, from a feeder or a peer, before a slot does without it.
+// An old slot is in no hurry.
+func Patience(segment time.Duration, old bool) time.Duration {
+	if old {
+		return PresumedDown
+	}
+	return min(time.Second, segment/2)
+}
+
+func (sc *Scene) patience() time.Duration { return Patience(sc.Segment, sc.Old) }
+
+// routeWait is how long each end of a route waits for the other. It covers sites whose inputs are
+// some hundred milliseconds apart, and the last chunk's crossing. When stores are behind, each of a route's
+// steps waits in a queue, and the ballot and second fetch that would replace it would wait in the same one.
+func (sc *Scene) routeWait() time.Duration {
+	if sc.Behind {
+		return 2 * max(2*sc.RepairAfter, Patience(sc.Segment, false))
+	}
+	return 2 * sc.RepairAfter
+}
+
+// stall is how long nothing must happen before a site does what it had left to another.
+func (sc *Scene) stall() time.Duration { return max(sc.routeWait(), Patience(sc.Segment, false)) }

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// Recorded is how far the archives hold a channel, as an operator has found out for a recovery.
+type Recorded struct {
+	Channel string        `json:"channel"`
+	Below   timeline.Slot `json:"below"`
+	End     timeline.Slot `json:"end"` // config.Forever unless an archive has its decided end
+}
+
+// Recall adds the archives' word to a recovery, so that nothing which they hold is decided again even
+// if no store or packager remembers it.
+func (s *Store) Recall(all []Recorded) {
+	for _, r := range all {
+		ch := s.channels[config.NameID(r.Channel)]
+		if ch == nil || !ch.active() {
+			continue
+		}
+		if r.Below > max(ch.recalled.Below, ch.cfg.First) {
+			ch.recalled = outcome.Bookmark{Below: r.Below, PeriodStart: r.Below, Unfed: ch.startingFrom(r.Below)}
+		}
+		if r.End > ch.cfg.First && r.End != config.Forever {
+			ch.learnEnd(r.End)
+		}
+	}
+}
+
+// startingFrom returns the tracks that cannot have had media below slot n. The first init segment of
+// any other is for the archives to say.
+func (ch *channel) startingFrom(n timeline.Slot) outcome.TrackSet {
+	tracks := outcome.Outset(n).Unfed
+	for i := range ch.cfg.Tracks {
+		if from, _ := ch.cfg.Span(i); from < n {
+			tracks &^= 1 << i
+		}
+	}
+	return tracks
+}

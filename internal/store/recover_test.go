@@ -1,0 +1,70 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/store/policy"
+)
+
+// afterTwoLosses returns a trio in which b and c have lost their disks, and a alone has slots 101 to 109.
+func afterTwoLosses(t *testing.T) *trio {
+	r := afterOneSlot(t)
+	for _, h := range r.hosts[1:] {
+		h.saved = Saved{}
+		h.mustOpen()
+	}
+	r.supply(101, 110, 1, r.hosts[0])
+	return r
+}
+
+func TestARecoveryAsksOnceForSlotsInARow(t *testing.T) {
+	r := afterTwoLosses(t)
+	r.hosts[1].Recover(r.now)
+	r.sent = nil
+	r.run(2 * time.Second)
+	wants := 0
+	for _, item := range r.messagesSent() {
+		if _, ok := item.Message.(*wire.Want); ok {
+			wants++
+		}
+	}
+	if most := int(2*time.Second/policy.Repeat) + 1; wants == 0 || wants > most {
+		t.Errorf("it asked %d times; want at most %d", wants, most)
+	}
+}
+
+// Otherwise it could write the survivor off before that had repeated them.
+func TestARecoveringStoreKeepsTheOffersThatItHears(t *testing.T) {
+	r := afterTwoLosses(t)
+	b := r.hosts[1]
+	b.Recover(r.now)
+	r.run(policy.RecoverAfter / 2)
+	if open := b.channels[r.ch.ID()].tracks[0].open.At(109); open == nil || !open.Val.Records[0].Offered() {
+		t.Errorf("its range is %+v", open)
+	}
+}
+
+// The old group is gone for good, so nobody is left to seat the new one.
+func TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
+	r := afterOneSlot(t)
+	late, old := r.addLateGroup(), r.hosts
+	r.play(101, 145)
+	r.hosts = nil
+	r.join(late...)
+	r.run(5 * time.Second)
+	for _, h := range late {
+		if !h.Status(r.now).Forgot {
+			t.Errorf("%s does not ask for `recover`", h.name)
+		}
+		h.Recover(r.now)
+	}
+	r.run(2 * policy.RecoverAfter)
+	r.expectVoters(155, "a2", "b2", "c2")
+
+	// Stand-ins that went on would be a second set of voters.
+	r.join(old...)
+	r.run(5 * time.Second)
+	r.expectVoters(160, "a2", "b2", "c2")
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// Reply answers the statement that State has just taken, if it shows a backlog.
+//
+// When encoders differ only one copy of a slot is of use, and taking in the other two is half of a store's
+// work. So a store that is short of time puts them off, and then has them dropped: catching up costs less than living.
+//
+// Invariant: a slot that is put off stays owed, so it cannot become a gap for that.
+func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
+	t, err := s.trackOf(cfg, 0)
+	if err != nil {
+		return reply, false
+	}
+	ch := t.ch
+	var sends sending
+	var resume resumption
+	lateBelow := ch.slotAt(ch.now() - ch.segment)
+	for i, owed := range ch.feeder.Owed[:min(len(ch.feeder.Owed), len(ch.tracks))] {
+		if len(owed) == 0 || owed[0].From >= lateBelow {
+			continue
+		}
+		if !some {
+			sends, resume = ch.sending(), ch.resumption()
+			lists := func() [][]wire.Owed { return make([][]wire.Owed, len(ch.tracks)) }
+			reply, some = wire.Reply{Channel: ch.id, Done: lists(), Later: lists(), Urgent: lists()}, true
+		}
+		reply.Done[i], reply.Later[i], reply.Urgent[i] = ch.tracks[i].sortOwed(owed, &sends, resume)
+	}
+	return reply, some
+}
+
+// sortOwed returns which of a backlog's slots are of no use, which of none just now, and which are at risk.
+// It looks only at those that the encoder could send next, the oldest and the live, so a long backlog costs no more.
+func (t *track) sortOwed(owed []Slots, sends *sending, resume resumption) (done, later, urgent []wire.Owed) {
+	ch, oldLeft := t.ch, policy.OldRanges
+	current, live, horizon := ch.slot(), ch.liveFrom(), ch.horizon()
+	for i, slots := range owed {
+		if i == len(owed)-1 {
+			slots.To++ // which it may begin before the next reply
+		}
+		for n := max(slots.From, ch.floor.Below); n < min(slots.To, horizon); n++ {
+			if oldLeft--; oldLeft < 0 && n < live {
+				n = live - 1
+				continue
+			}
+			if e := t.ledger.At(n); e != nil {
+				if n < current && (e.Val.IsGap() || e.Val.held || t.differs) {
+					done = appendSlot(done, n)
+				}
+				continue
+			}
+			if pause := ch.cfg.Slots(outcome.PauseSlots); live+pause <= n && n < current-pause {
+				ch.s.offAirAt = ch.s.now.Mono
+			}
+			if r := t.open.At(n); r != nil && n >= live && r.Val.PeersEmpty() {
+				urgent = appendSlot(urgent, n) // they will give it up if it is long in coming
+			} else if t.differs && t.comesFromPeer(r, sends) || t != ch.lead() && resume.leavesOut(n) {
+				later, t.begun = appendSlot(later, n), max(t.begun, min(n, current))
+			} else if t == ch.lead() && resume.skips(n) {
+				urgent = appendSlot(urgent, n)
+			}
+		}
+	}
+	return done, later, urgent
+}
+
+// resumption is a short window that a store which is short of time is trying for or has, or else zero. A try lapses
+// unless the lead track's whole window is decided within three segments, and the other tracks would then need theirs too.
+// So the lead's goes first, and theirs wait.
+type resumption struct{ whole, short, edge timeline.Slot }
+
+func (ch *channel) resumption() resumption {
+	edge, ok := ch.resuming()
+	switch s := ch.s; {
+	case !s.behind():
+	case ok:
+		return resumption{s.cluster.WindowFrom(ch.cfg, edge), ch.cfg.ShortWindowFrom(edge), edge}
+	case s.since(s.offAirAt) < policy.Recheck:
+		return resumption{short: ch.resumedFrom()} // it has its window, and another channel has none yet
+	}
+	return resumption{}
+}
+
+func (r resumption) leavesOut(n timeline.Slot) bool { return n < r.short }
+func (r resumption) skips(n timeline.Slot) bool     { return r.whole <= n && n < r.edge }
+
+// sending says whether this site is to send a slot, for each set of sites that lack it.
+type sending [1 << outcome.Sites]bool
+
+// sending goes by two routes. Sites may disagree about whom to shun, but the first in the plain order always sends, so one does.
+func (ch *channel) sending() (sends sending) {
+	shunning := policy.Scene{Sites: ch.sites(ch.slot())}
+	ch.markBarren(&shunning.Sites, ch.slot())
+	plain := shunning
+	plain.FallBehind()
+	for empty := range outcome.SiteSet(len(sends)) {
+		route, ok := shunning.Route(empty)
+		plainRoute, _ := plain.Route(empty)
+		sends[empty] = !ok || route.Sender == ch.s.site || plainRoute.Sender == ch.s.site
+	}
+	return sends
+}
+
+// comesFromPeer reports whether another site is to send an undecided slot, and has not kept it waiting. r may be nil.
+func (t *track) comesFromPeer(r *openSpan, sends *sending) bool {
+	var empty outcome.SiteSet
+	var offeredFor time.Duration
+	if r != nil {
+		empty, offeredFor = r.Val.Empty(), r.Val.OfferedFor(t.ch.s.running())
+	}
+	// A store with time to spare does not wait for an offer from one that may have none.
+	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || t.ch.s.behind())
+}
+
+func appendSlot(ranges []wire.Owed, n timeline.Slot) []wire.Owed {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].To == n {
+		ranges[last].To++
+	} else if len(ranges) < wire.MaxOwed {
+		ranges = append(ranges, wire.Owed{From: n, To: n + 1})
+	}
+	return ranges
+}

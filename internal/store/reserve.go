@@ -1,0 +1,67 @@
+package store
+
+import (
+	"slices"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/paxos"
+)
+
+// Need is whether a store has use for a reserve: an upload that its host keeps in memory, because the
+// site is at neither end of the slot's route. That saves one of four writes of each published byte.
+//
+// Invariant: a reserve is neither acknowledged nor offered. To the core it is an upload that is still
+// arriving, so losing it is no worse than losing that.
+type Need uint8
+
+const (
+	NotYet     Need = iota // ask again after TickEvery
+	Needed                 // make it durable, and then call Complete
+	Superseded             // other bytes are decided, and so are durable at two sites; call Complete with no Location
+)
+
+// MayReserve reports whether an upload that has just begun may be kept as a reserve.
+func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
+	s.advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil || !t.differs {
+		return false
+	}
+	sites := t.sites(ref.Slot)
+	route, ok := sites.Route(0)
+	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.late(ref.Slot) < t.ch.segment/2
+}
+
+// NeedOf says what to do with a reserve that is complete.
+func (s *Store) NeedOf(ref Ref, own outcome.Digest, now timeline.Instant) Need {
+	s.advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return Needed
+	}
+	if e := t.ledger.At(ref.Slot); e != nil && e.Val.Digest != own {
+		return Superseded
+	} else if e == nil && t.goesOnWithout(ref.Slot) {
+		return NotYet
+	}
+	return Needed
+}
+
+// goesOnWithout reports whether an undecided slot is well on its way with another site's bytes.
+func (t *track) goesOnWithout(n timeline.Slot) bool {
+	ch, patience := t.ch, 2*t.ch.s.cluster.RepairAfter
+	var empty outcome.SiteSet
+	if r := t.open.At(n); r != nil {
+		records := r.Val.Records[:]
+		if slices.ContainsFunc(records, func(r paxos.Record) bool { return r.Promised > 0 }) {
+			return false
+		}
+		if empty = r.Val.Empty(); slices.ContainsFunc(records, paxos.Record.Offered) {
+			patience *= 2
+		}
+	}
+	sites := t.sites(n)
+	route, ok := sites.Route(empty)
+	return ok && route.Sender != ch.s.site && -ch.segment/2 < ch.late(n) && ch.late(n) < patience
+}

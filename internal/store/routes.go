@@ -1,0 +1,143 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// shunning is one channel's judgement of the sites. A site is judged by what it delivers, whatever
+// the cause: a slow link, disk, processor or input all show as a slot that had to wait for it. Each
+// store tells its peers whom it shuns, so that all three choose the same policy.Route.
+type shunning struct {
+	late   [outcome.Sites]penalty
+	said   [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
+	saidAt [outcome.Sites]time.Duration
+
+	lateSlot timeline.Slot // the last whose own upload began later than a route waits
+}
+
+// shun passes over sites that were late. One that has just died is passed over anyway, until it is back.
+// A store that is behind blames nobody.
+func (ch *channel) shun(tardy outcome.SiteSet, sites *policy.Sites) {
+	now := ch.s.now.Mono
+	for site := range outcome.Site(outcome.Sites) {
+		p := &ch.shunning.late[site]
+		if !tardy.Has(site) || ch.s.behind() || !sites.Peers[site].Prompt || p.holds(now) {
+			continue
+		}
+		p.impose(now, policy.FirstShun)
+		ch.s.counters.Shuns++
+		ch.reconsider()
+	}
+}
+
+// tellShuns works out whom this store shuns, and says so if that is news or is due again.
+func (ch *channel) tellShuns() {
+	s, sh := ch.s, &ch.shunning
+	ch.judgeOwnUploads()
+	shuns := ch.shuns()
+	// A shun that is lifted as another is imposed is lifted at once, since the route is moving anyway.
+	if graver := shuns&^sh.said[s.site] != 0; !graver && !ch.mayPardon() {
+		shuns |= sh.said[s.site]
+	}
+	if shuns == sh.said[s.site] && (shuns == 0 || s.since(sh.saidAt[s.site]) < policy.ShunRepeat) {
+		return
+	}
+	sh.said[s.site], sh.saidAt[s.site] = shuns, s.now.Mono
+	for _, p := range ch.seatAt(ch.slot()).peers {
+		ch.tell(p, &wire.Shun{Sites: shuns})
+	}
+}
+
+// shuns returns the sites that this store has reason to shun.
+func (ch *channel) shuns() outcome.SiteSet {
+	s, shuns := ch.s, ch.lapsed()
+	if ch.refusing() {
+		return 1<<outcome.Sites - 1
+	}
+	if !ch.fed() || ch.shunning.late[s.site].holds(s.now.Mono) {
+		shuns = shuns.With(s.site)
+	}
+	return shuns
+}
+
+// judgeOwnUploads has the site shun itself as a sender while its uploads queue. Only it can tell that from a
+// slow link, so this works with no third site to turn to, and no slot has to wait to show when it is over.
+// One late slot may be a drop-out, so it takes two in a row.
+func (ch *channel) judgeOwnUploads() {
+	s, sh, n := ch.s, &ch.shunning, ch.slot()-1
+	awaited := func(t *track) bool { return t.differs && t.begun < n && ch.cfg.Carries(int(t.index), n) }
+	if n == sh.lateSlot || ch.late(n) < 2*s.cluster.RepairAfter || !slices.ContainsFunc(ch.tracks, awaited) {
+		return
+	}
+	if n == sh.lateSlot+1 {
+		sh.late[s.site].impose(s.now.Mono, max(policy.FirstLapse, 2*ch.segment))
+	}
+	sh.lateSlot = n
+}
+
+// mayPardon reports whether a route could move back now at no cost in lag: the last slot has had time
+// to be decided, and the new stream has time to catch up with this one.
+func (ch *channel) mayPardon() bool {
+	left, slot := -ch.late(ch.slot()), ch.cfg.Duration()
+	return slot <= 4*policy.Chores || slot/2 <= left && left <= slot*3/4
+}
+
+// fed reports whether this site's encoder can be expected to deliver the slot that is being made.
+func (ch *channel) fed() bool {
+	n := ch.slot()
+	due := n - 2 // the slot after it may have only just ended
+	missed := func(t *track) bool { return t.begun < due && ch.cfg.Carries(int(t.index), due) }
+	// A shun is not for one slot, and the slot that has just ended may still be undecided.
+	trusted := ch.cfg.Trusts(ch.s.site, n) || ch.cfg.Trusts(ch.s.site, n-1)
+	return trusted && !ch.feederSilent(false) && (due < ch.cfg.First || !slices.ContainsFunc(ch.tracks, missed))
+}
+
+func (ch *channel) hearShun(p *peer, m *wire.Shun) {
+	sh := &ch.shunning
+	if sh.said[p.site] != m.Sites {
+		ch.reconsider()
+	}
+	sh.said[p.site], sh.saidAt[p.site] = m.Sites, ch.s.now.Mono
+}
+
+// sites returns how the three voters of slot n look.
+func (ch *channel) sites(n timeline.Slot) policy.Sites {
+	s := ch.s
+	sites := policy.Sites{Order: ch.order(n, 1), Peers: ch.looks(n)}
+	sites.Peers[s.site] = policy.Peer{Live: true, Prompt: true, Starting: s.starting()}
+	for site := range sites.Peers {
+		if s.since(ch.shunning.saidAt[site]) < 3*policy.ShunRepeat {
+			sites.Peers[site].Shuns = ch.shunning.said[site]
+		}
+		if site := outcome.Site(site); !ch.cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
+			sites.Peers[site].Shuns = sites.Peers[site].Shuns.With(site)
+		}
+	}
+	return sites
+}
+
+// unmatched reports whether the track's bytes must cross between sites: its encoders differ, or
+// fewer than two of them deliver.
+func (t *track) unmatched(sites *policy.Sites) bool {
+	fed := 0
+	for site, look := range sites.Peers {
+		if look.Prompt && !look.Starting && !look.Shuns.Has(outcome.Site(site)) {
+			fed++
+		}
+	}
+	return t.differs || fed < 2
+}
+
+// compare notes whether the site's own copy of a slot is like the one that another site offered or that was chosen.
+// Once this site has offered its copy, a like one says nothing: it may have come from here.
+func (t *track) compare(own, other outcome.Value, offered bool) {
+	if !own.IsGap() && !other.IsGap() && (own != other || !offered) {
+		t.differs = own != other
+	}
+}

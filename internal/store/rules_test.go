@@ -1,0 +1,49 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/store/policy"
+)
+
+// Each test here fails without one rule of timing that random faults seldom need.
+
+func TestASiteWhoseDiskHangsIsMadeUpFor(t *testing.T) {
+	r := afterOneSlot(t)
+	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+	r.supply(101, 102, 1, a, b)
+	r.run(time.Second)
+	if b.hung = true; c.holds(101) {
+		t.Fatal("the third site has the segment from the start")
+	}
+	r.supply(102, 103, 1, a, b, c)
+	if r.run(policy.StuckWrite + policy.PresumedDown + time.Second); !c.holds(101) {
+		t.Error("the segment is left at one site that works")
+	}
+}
+
+func TestAStoreThatRestartsWithNoFeederRemembersTheSourcesTime(t *testing.T) {
+	const ahead = 30 * time.Second
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	a.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch) + ahead}, r.now)
+	r.run(time.Second)
+	a.mustOpen()
+	if offset := a.Status(r.now).Channels[0].SourceOffset; offset != ahead {
+		t.Errorf("it takes the source to be %v ahead", offset)
+	}
+}
+
+func TestNoGapIsDecidedLongBeforeItsSlotEnds(t *testing.T) {
+	r := afterOneSlot(t) // half way through the next
+	for _, h := range r.hosts {
+		h.Short(Ref{r.ch, 0, 101}, r.now)
+	}
+	if r.run(r.ch.Duration() / 5); r.stateOf(101) != "open" {
+		t.Fatal("it is decided early")
+	}
+	if r.run(r.ch.Duration() / 5); r.stateOf(101) != "gap" {
+		t.Error("it waits for the deadline")
+	}
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/cluster/witness"
+)
+
+// addGroups adds so many groups of 50 channels, with a store at each site and a packager.
+func (r *trio) addGroups(count int) {
+	c := *r.cluster
+	c.Regions = []config.Region{r.cluster.Regions[0]}
+	for g := range count {
+		group := fmt.Sprint("g", g)
+		for site := range outcome.Site(outcome.Sites) {
+			c.Sites[site].Stores = append(c.Sites[site].Stores, config.Store{Name: c.Sites[site].Name + group, Site: site, Group: group})
+		}
+		c.Regions[0].Packagers = append(c.Regions[0].Packagers, config.Packager{Name: "p" + group, Region: "north", Group: group})
+		for i := range 50 {
+			ch := *r.ch
+			ch.Name, ch.Group = fmt.Sprint(group, "-", i), group
+			c.Channels = append(c.Channels, &ch)
+		}
+	}
+	c.Place()
+	r.cluster = &c
+	for _, h := range r.hosts {
+		h.Reconfigure(r.cluster, r.now)
+	}
+}
+
+func TestAnotherGroupsPackagerIsAPeerOnlyWhileItTalks(t *testing.T) {
+	r := afterOneSlot(t)
+	r.addGroups(20)
+	a := r.hosts[0]
+	if len(a.peerList) != 3 || len(a.channelList) != 1 {
+		t.Fatalf("it has %d peers and %d channels", len(a.peerList), len(a.channelList))
+	}
+	ch := a.channelList[0]
+	subscribe := wire.Append(nil, wire.Topic{ID: ch.id, Fingerprint: ch.fingerprint}, &wire.Subscribe{})
+	r.check(a.Receive("pg7", wire.Seal(wire.Header{}, subscribe), r.now))
+	if err := a.Receive("bg7", wire.Seal(wire.Header{}, nil), r.now); err == nil {
+		t.Error("it hears another group's store")
+	}
+	if ch.dropLapsed(); len(a.peerList) != 4 || len(ch.subscribers) != 2 {
+		t.Errorf("with a visitor it has %d peers and %d subscribers", len(a.peerList), len(ch.subscribers))
+	}
+	r.run(wire.SubscriptionLasts + time.Second)
+	if ch.dropLapsed(); len(a.peerList) != 3 || len(ch.subscribers) != 1 {
+		t.Errorf("after the visit it has %d peers and %d subscribers", len(a.peerList), len(ch.subscribers))
+	}
+}
+
+func TestAHomeOrAVisitorShowsThatADiskIsOld(t *testing.T) {
+	for _, name := range []string{"p", "pg1"} {
+		r := afterOneSlot(t)
+		r.addGroups(2)
+		a := r.hosts[0]
+		heard := a.history.Now
+		heard = witness.Stamp{Incarnation: heard.Incarnation, Boot: heard.Boot, Position: heard.Position + 100}
+		if r.check(a.Receive(name, wire.Seal(wire.Header{Yours: heard}, nil), r.now)); !a.forgot {
+			t.Errorf("%s heard more than the disk holds, and the store goes on voting", name)
+		}
+	}
+}
+
+// BenchmarkReconfigure is how long a reload holds the lock of a store with 50 channels.
+func BenchmarkReconfigure(b *testing.B) {
+	for _, channels := range []int{400, 4000, 40000} {
+		b.Run(fmt.Sprint(channels), func(b *testing.B) {
+			r := newTrio(b)
+			r.addChannels(49)
+			r.addGroups(channels/50 - 1)
+			for a := r.hosts[0]; b.Loop(); {
+				a.Reconfigure(r.cluster, r.now)
+				a.commits.next.records = a.commits.next.records[:0]
+			}
+		})
+	}
+}

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// step is a kind of copy that a disk under pressure gives up. A step begins only when the one before
+// has been through the whole disk, and there is still too little room.
+type step uint8
+
+const (
+	notShedding       step = iota
+	atTwoSites             // both other sites hold it
+	handedOver             // one does, and the third takes it first
+	inTwoArchives          // two archives hold it
+	inArchiveAndStore      // one archive and another store hold it
+	inOneArchive           // only one archive does: the one exception to keeping everything in two places
+	steps
+)
+
+func (s step) String() string {
+	return [...]string{"", "two_sites", "handed_over", "two_archives", "archive_and_store", "one_archive"}[s]
+}
+
+// shedding is a walk through the media files, oldest first, so that whole files come free.
+type shedding struct {
+	step    step
+	beganAt time.Duration // the step
+	files   []uint32      // still to walk
+	next    int           // in the places of the first of them
+
+	departures []*departure
+	serial     uint64
+	passedOver map[*peer]bool // they did not deliver in this step
+
+	givenUp [steps]int64
+	moved   int64
+}
+
+// shed gives up copies until what is free, or about to be, is a file more than the disk must keep.
+func (s *Store) shed() {
+	sh, room := &s.disk.shedding, s.disk.room
+	s.tendDepartures()
+	if room.Spare >= 0 {
+		sh.step = notShedding
+		return
+	}
+	unused, movable := s.files.media.Garbage(room)
+	short := -room.Spare - unused - movable
+	if sh.step != notShedding {
+		short += room.FileSize
+	}
+	if short <= 0 {
+		sh.step = notShedding
+		return
+	}
+	if sh.step == handedOver && room.Urgent && s.ranSince(sh.beganAt) > policy.HandOver {
+		sh.files, sh.departures = nil, nil // live media cannot wait for the wide area
+	}
+	if sh.step == notShedding || len(sh.files) == 0 && len(sh.departures) == 0 {
+		sh.step = sh.step%inOneArchive + 1
+		sh.beganAt, sh.files, sh.next, sh.passedOver = s.running(), slices.Sorted(maps.Keys(room.Files)), 0, map[*peer]bool{}
+	}
+	for _, h := range sh.departures {
+		short -= h.size
+	}
+	s.shedFiles(short)
+}
+
+// shedFiles takes the walk on until so many bytes are given up or asked about.
+func (s *Store) shedFiles(bytes int64) {
+	sh, liveFrom := &s.disk.shedding, map[*channel]timeline.Slot{}
+	for effort := 0; effort < policy.ShedEffort && bytes > 0 && len(sh.files) > 0 && len(sh.departures) < policy.MaxDepartures; effort++ {
+		places := s.files.media.Slots(sh.files[0])
+		if sh.next >= len(places) {
+			sh.files, sh.next = sh.files[1:], 0
+			continue
+		}
+		p := places[sh.next]
+		sh.next++
+		ch, e := p.t.ch, p.in(sh.files[0])
+		if e == nil || ch.cfg == nil {
+			continue
+		}
+		if _, known := liveFrom[ch]; !known {
+			liveFrom[ch] = ch.keptFrom()
+		}
+		if size := int64(e.Size); p.slot < liveFrom[ch] && p.shed(e, sh.step) {
+			bytes -= size
+		}
+	}
+}
+
+// shed gives up a copy, or starts to, if it is of the step's kind. Who else holds it is only a hint
+// here, and a departure asks for their word.
+func (p place) shed(e *entry, kind step) bool {
+	a := &p.t.ch.archives
+	others := e.sites() &^ outcome.SiteSet(0).With(p.t.ch.s.site)
+	switch kind {
+	case atTwoSites:
+		return p.t.safeElsewhere(e) && p.depart(e, kind)
+	case handedOver:
+		return p.depart(e, kind)
+	case inArchiveAndStore:
+		return p.slot < a.once && others != 0 && p.depart(e, kind)
+	case inTwoArchives:
+		return p.slot < a.twice && p.giveUp(kind, 0)
+	default:
+		return p.slot < a.once && p.giveUp(kind, 0)
+	}
+}
+
+// giveUp drops a copy's bytes, unless they are gone already, and keeps its outcome. keepers are the
+// sites that have promised to keep theirs.
+func (p place) giveUp(kind step, keepers outcome.SiteSet) bool {
+	ch, s := p.t.ch, p.t.ch.s
+	sp := p.t.ledger.At(p.slot)
+	if sp == nil || !sp.Val.held {
+		return false
+	}
+	e := sp.Val
+	s.free(Copy{e.Value, e.at})
+	e.held, e.at, e.Holders = false, Location{}, e.Holders|keepers
+	// A site that stays among the holders fetches the copy again when it has room.
+	if kind <= handedOver || p.slot < ch.expiredBelow() {
+		e.Holders &^= outcome.SiteSet(0).With(s.site)
+	} else {
+		s.disk.refillDue = true
+	}
+	p.t.put(p.slot, p.slot+1, e)
+	s.disk.shedding.givenUp[kind]++
+	ch.archives.givenUp = max(ch.archives.givenUp, p.slot+1)
+	if kind == inOneArchive && p.slot >= ch.archives.alone {
+		if !ch.inOnePlace() {
+			s.log.Error("the disk is nearly full: giving up copies that only one archive holds", "channel", ch.cfg.Name)
+		}
+		ch.archives.alone = p.slot + 1
+		ch.saveArchives()
+	}
+	return true
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/store/policy"
+)
+
+// While a move is late the old store stands in, but the site's encoder may be sending to the new one, or keeping
+// its copies for it. Only the new store can then say whether the site has a copy. It lends one that it has. If it
+// has none, a peer tells the old store so, since the stores of a site have no link.
+
+// sentElsewhere reports whether this store stands in on a range, and has still to hear of the site's copies.
+// It waits for the late store as for a site.
+func (t *track) sentElsewhere(sp *openSpan) bool {
+	ch, s := t.ch, t.ch.s
+	tenure := ch.tenures[s.site].At(sp.From)
+	keepsSendingHere := t.delivered > tenure.From && t.delivered >= sp.To-1
+	fedHere := tenure.Store == s.name || keepsSendingHere || sp.Val.own != ownAbsent
+	return !fedHere && !sp.Val.lackedElsewhere && ch.late(sp.To-1) < s.cluster.WaitForSite
+}
+
+// lacksForStandIn reports whether another store votes on a range of which this one will get no copy.
+func (seat *seat) lacksForStandIn(r *openRange, supply policy.Supply) bool {
+	return !seat.named && supply == policy.Missing && r.copies[0].IsGap()
+}
+
+func (t *track) hearLack(p *peer, m *wire.Lack) {
+	ch := t.ch
+	if m.Site == p.site {
+		ch.tell(ch.seatAt(m.From).peers[m.Site], m)
+		return
+	}
+	t.open.Split(m.From)
+	t.open.Split(m.To)
+	runs := t.open.Within(m.From, m.To)
+	for i := range runs {
+		if r := &runs[i].Val; m.Site == ch.s.site && !r.lackedElsewhere {
+			r.lackedElsewhere = true
+			ch.reconsider()
+		}
+	}
+}

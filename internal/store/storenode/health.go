@@ -1,0 +1,39 @@
+package storenode
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// health is the last finding of the store's problems. A finding looks at every channel while votes wait,
+// so it serves all probes for a while: their number is up to the operator's monitors.
+type health struct {
+	mu       sync.Mutex
+	problems []string
+	until    time.Duration // by timeline.Mono
+}
+
+// check returns the last finding if that still stands, or else a new one.
+func (h *health) check(find func() []string) []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if timeline.Mono() >= h.until {
+		h.problems = find()
+		h.until = timeline.Mono() + policy.Chores
+	}
+	return h.problems
+}
+
+func (n *node) serveHealth(w http.ResponseWriter, r *http.Request) {
+	problems := n.health.check(func() []string { return n.status().Problems })
+	if len(problems) > 0 {
+		reply(w, r, http.StatusServiceUnavailable, strings.Join(problems, "\n"))
+		return
+	}
+	reply(w, r, http.StatusOK, "ok")
+}

@@ -1,0 +1,67 @@
+package storenode
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/ingest"
+	"lockstep/internal/store"
+)
+
+// PassOn lets an encoder keep its address while its channel moves between the stores of its site.
+func (h ingestHost) PassOn(ref store.Ref) ingest.Draft {
+	lineup := h.lineup.Load()
+	owner, known := lineup.stores[lineup.cluster.Tenures(lineup.self.Site, ref.Channel).At(ref.Slot).Store]
+	if !known || owner.Name == h.name {
+		return nil
+	}
+	return &passing{node: h.node, ref: ref, to: owner}
+}
+
+// passing is a copy for another store. It goes once it is whole, so that a store which is slow or
+// restarting holds up nothing meanwhile, and can be asked again.
+type passing struct {
+	node    *node
+	ref     store.Ref
+	to      config.Store
+	segment []byte
+}
+
+func (p *passing) Write(b []byte) error { p.segment = append(p.segment, b...); return nil }
+func (p *passing) Pause() error         { return nil }
+func (p *passing) Close()               {}
+
+// Save tries for a slot's length, after which the encoder's next copy is due.
+func (p *passing) Save(c ingest.Copy, done func(store.Location, error)) {
+	ctx, cancel := context.WithTimeout(context.Background(), p.ref.Channel.Duration())
+	defer cancel()
+	err := p.send(ctx, c.Init)
+	for deadline, _ := ctx.Deadline(); err != nil && causeOf(err).Status >= http.StatusInternalServerError && time.Until(deadline) > 2*ingest.RecheckEvery; {
+		time.Sleep(ingest.RecheckEvery)
+		err = p.send(ctx, c.Init)
+	}
+	done(store.Location{}, err)
+}
+
+func (p *passing) send(ctx context.Context, init []byte) error {
+	const maxAnswer = 1 << 10
+	url := "https://" + p.to.Address + ingestPrefix + p.ref.Channel.Name + "/" + p.ref.Channel.Tracks[p.ref.Track].Name
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, io.MultiReader(bytes.NewReader(init), bytes.NewReader(p.segment)))
+	if err != nil {
+		return err
+	}
+	response, err := p.node.creds.Client(p.to.Name).Do(request)
+	if err != nil {
+		return fmt.Errorf("passing slot %d on to %s: %w", p.ref.Slot, p.to.Name, err)
+	}
+	defer response.Body.Close()
+	if answer, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswer)); response.StatusCode != http.StatusOK {
+		return refuse(response.StatusCode, "%s refused slot %d, which was passed on to it: %s", p.to.Name, p.ref.Slot, bytes.TrimSpace(answer))
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package storenode
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/ingest"
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
+)
+
+// Refusal is the recent refusals of one cause on one track. Channel and Track are empty where the
+// request named none that is configured.
+type Refusal struct {
+	Channel string    `json:"channel,omitempty"`
+	Track   string    `json:"track,omitempty"`
+	Cause   string    `json:"cause"`   // one of refusalCauses
+	Message string    `json:"message"` // of the latest; it may quote what an encoder sent
+	Count   int64     `json:"count"`
+	Last    time.Time `json:"last"`
+}
+
+var refusalCauses = []string{"address", "broken", "codec", "credential", "disk", "init", "misaligned", "size", "store", "time"}
+
+// causeOf is ingest.CauseOf, for the node's own errors too.
+func causeOf(err error) ingest.Cause {
+	if errors.Is(err, medialog.ErrNoRoom) {
+		return ingest.Cause{Word: "disk", Status: http.StatusInsufficientStorage}
+	}
+	r, ok := errors.AsType[refusal](err)
+	if !ok {
+		return ingest.CauseOf(err)
+	}
+	word := "store"
+	switch r.status {
+	case http.StatusUnauthorized, http.StatusForbidden:
+		word = "credential"
+	case http.StatusNotFound, http.StatusMethodNotAllowed:
+		word = "address"
+	case http.StatusBadRequest, http.StatusRequestTimeout, http.StatusUnsupportedMediaType:
+		word = "broken"
+	}
+	return ingest.Cause{Word: word, Status: r.status}
+}
+
+// refusals is bounded by the configured tracks times the causes.
+type refusals struct {
+	mu     sync.Mutex
+	recent map[[3]string]Refusal
+}
+
+// refused tells the Status, the metrics and the log of a refusal. args are for the log.
+func (n *node) refused(channel, track string, err error, args ...any) {
+	const maxMessage = 400
+	cause, message := causeOf(err).Word, err.Error()
+	n.metrics.refusals.WithLabelValues(cause).Inc()
+	n.complaints.Add("refused an upload: "+cause, append(args, "channel", channel, "track", track, "error", err)...)
+
+	all, key := &n.refusals, [3]string{channel, track, cause}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.recent == nil {
+		all.recent = map[[3]string]Refusal{}
+	}
+	all.recent[key] = Refusal{channel, track, cause, message[:min(len(message), maxMessage)], all.recent[key].Count + 1, time.Now()}
+}
+
+func (all *refusals) list() []Refusal {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	maps.DeleteFunc(all.recent, func(_ [3]string, r Refusal) bool { return time.Since(r.Last) > policy.RefusalLasts })
+	return slices.SortedFunc(maps.Values(all.recent), func(a, b Refusal) int {
+		return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Track, b.Track), b.Last.Compare(a.Last))
+	})
+}

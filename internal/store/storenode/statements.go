@@ -1,0 +1,85 @@
+package storenode
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
+)
+
+// serveStatements takes what one of the site's encoders says of its channels. The body is read and
+// parsed outside the core's lock, which is then taken once for all of them.
+func (n *node) serveStatements(w http.ResponseWriter, r *http.Request) {
+	lineup := n.lineup.Load()
+	from := pki.Peer(r)
+	if from.Place != lineup.site() {
+		fail(w, r, refuse(http.StatusForbidden, "this certificate is for an encoder at %s; expected one at %s", from.Place, lineup.site()))
+		return
+	}
+	all, err := readStatements(w, r)
+	if err != nil {
+		fail(w, r, refuse(http.StatusBadRequest, "expected an encoder's statements: %w", err))
+		return
+	}
+	// An encoder with another timing for a channel says nothing of ours. Its uploads are refused by name.
+	statements := map[*config.Channel]store.Statement{}
+	for _, sent := range all {
+		if ch, ok := lineup.byID[sent.Channel]; ok && ch.fingerprint == sent.Fingerprint {
+			ch.feeder.Yield(ch.Channel, timeline.Now())
+			statements[ch.Channel] = store.Stated(from.Name, sent)
+		}
+	}
+	var replies []wire.Reply
+	n.watchLine(r, from.Name)
+	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
+		core.Dismiss(from.Name)
+		for ch, st := range statements {
+			core.State(ch, st, now)
+			if reply, some := core.Reply(ch); some {
+				replies = append(replies, reply)
+			}
+		}
+	})
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))
+	_, _ = w.Write(wire.AppendReplies(nil, replies))
+}
+
+// lines counts each encoder's open connections that have carried statements.
+type lines struct {
+	mu   sync.Mutex
+	open map[string]int
+}
+
+// watchLine has the core told when the last of an encoder's lines closes, which is how it knows dead from slow.
+func (n *node) watchLine(r *http.Request, encoder string) {
+	all := &n.lines
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	isNew := mtls.WhenClosed(r, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if all.open[encoder]--; all.open[encoder] == 0 {
+			delete(all.open, encoder)
+			n.voter.current().tell(func(core *store.Store, _ timeline.Instant) { core.Dismiss(encoder) })
+		}
+	})
+	if isNew {
+		all.open[encoder]++
+	}
+}
+
+func readStatements(w http.ResponseWriter, r *http.Request) ([]wire.Statement, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, wire.MaxStatementsSize))
+	if err != nil {
+		return nil, err
+	}
+	return wire.ParseStatements(body)
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// suspect is a copy that could not be read. A failed read is no proof that it is lost, so its files
+// stay until another copy is durable here or none is needed, and the scrub keeps trying it. Meanwhile
+// the store acts as if it lacked the copy: it does not serve it or vouch for it, and fetches it again.
+type suspect struct {
+	place
+	Copy
+}
+
+// suspects is a set with a repeatable order.
+type suspects struct {
+	known map[suspect]bool
+	queue []suspect               // the next to be tried is first
+	since map[place]time.Duration // when each slot's first was found, in running time
+}
+
+func (all *suspects) add(c suspect) (isNew bool) {
+	if all.known[c] {
+		return false
+	}
+	all.known[c], all.queue = true, append(all.queue, c)
+	if _, known := all.since[c.place]; !known {
+		all.since[c.place] = c.t.ch.s.running()
+	}
+	return true
+}
+
+func (s *Store) suspect(c suspect) {
+	if s.disk.suspects.add(c) {
+		c.t.retain(c.slot, c.Copy)
+		s.commits.next.records = c.appendRecord(s.commits.next.records)
+	}
+}
+
+// dropSuspects lets go of a channel's, when its slots come to mean other times.
+func (ch *channel) dropSuspects() {
+	all := &ch.s.disk.suspects
+	all.queue = slices.DeleteFunc(all.queue, func(c suspect) bool {
+		if c.t.ch == ch {
+			c.drop()
+		}
+		return c.t.ch == ch
+	})
+}
+
+// drop frees a suspect that is leaving the queue.
+func (c suspect) drop() {
+	s := c.t.ch.s
+	delete(s.disk.suspects.known, c)
+	delete(s.disk.suspects.since, c.place)
+	s.free(c.Copy)
+}
+
+// Corrupt says that a copy from Lookup failed its check, or could not be read.
+func (s *Store) Corrupt(ref Ref, c Copy, now timeline.Instant) {
+	if t, _ := s.trackOf(ref.Channel, ref.Track); t != nil {
+		s.Unreadable(place{t, ref.Slot}.held(c), now)
+	}
+}
+
+// Unreadable says the same of a copy from ToScrub or ToMove.
+func (s *Store) Unreadable(h Held, now timeline.Instant) {
+	s.advance(now)
+	t, n, c := h.place.t, h.Slot, h.Copy
+	if !h.place.holds(c) {
+		return
+	}
+	s.counters.Corrupt++
+	s.scrub.alarm(s.now.Mono)
+	s.suspect(suspect{h.place, c})
+	s.free(c)
+	if r := t.open.At(n); r != nil {
+		_ = slices.DeleteFunc(r.Val.copies[:], func(held Copy) bool { return held == c }) // shifts and clears in place
+		r.Val.own = ownShort
+		t.saveRange(r)
+		return
+	}
+	e := t.ledger.At(n).Val
+	e.held, e.at = false, Location{}
+	t.put(n, n+1, e)
+	t.queueRepair(n)
+}
+
+func (p place) holds(c Copy) bool {
+	e, r := p.t.ledger.At(p.slot), p.t.open.At(p.slot)
+	return e != nil && e.Val.held && e.Val.at == c.At || r != nil && slices.Contains(r.Val.copies[:], c)
+}
+
+// Intact says that a suspect has passed its check.
+func (s *Store) Intact(h Held, now timeline.Instant) {
+	s.advance(now)
+	t := h.place.t
+	playable := t.ledger.At(h.Slot) != nil || t.inits.find(h.Init) != nil
+	if s.disk.suspects.known[suspect{h.place, h.Copy}] && t.ch.active() && playable {
+		t.keep(h.Slot, h.Copy, false)
+	}
+}
+
+// mayRecover reports whether an undecided slot has a suspect that is still worth waiting for. Its site
+// then does not say "no copy": it is treated as a site that has the bytes and cannot be reached.
+func (t *track) mayRecover(n timeline.Slot) bool {
+	s := t.ch.s
+	since, isSuspect := s.disk.suspects.since[place{t, n}]
+	return isSuspect && s.ranSince(since) < s.cluster.WaitForSite
+}
+
+// needless reports whether there is proof that the copy may go.
+func (c suspect) needless() bool {
+	ch := c.t.ch
+	if sp := c.t.ledger.At(c.slot); sp != nil {
+		spare := ch.s.disk.shedding.step >= inTwoArchives && c.slot < ch.archives.twice
+		return sp.Val.held || sp.Val.Value != c.Value || spare
+	}
+	if r := c.t.open.At(c.slot); r != nil {
+		return slices.ContainsFunc(r.Val.copies[:], func(held Copy) bool { return held.Value == c.Value })
+	}
+	return c.slot < ch.floor.Below
+}
+
+// suspectsToTry frees the suspects that are needless, and returns the next of the rest, within limits.
+func (s *Store) suspectsToTry(copies int, bytes int64) (batch []Held) {
+	all := &s.disk.suspects
+	for range min(len(all.queue), policy.ScrubEffort) {
+		if len(batch) >= copies || bytes <= 0 {
+			break
+		}
+		c := all.queue[0]
+		if all.queue = all.queue[1:]; c.needless() {
+			c.drop() // this needs no record: after a restart it is found needless again
+			continue
+		}
+		if all.queue = append(all.queue, c); c.t.ch.active() {
+			h := c.held(c.Copy)
+			h.Suspect = true
+			batch, bytes = append(batch, h), bytes-int64(c.Size)
+		}
+	}
+	return batch
+}

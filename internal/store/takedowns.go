@@ -1,0 +1,48 @@
+package store
+
+import (
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// LiveFrom returns a slot before which nothing is live in any region, so that it may be taken down. While
+// publishing pauses the window stands still. That of an ended channel goes on with the clock, until it has passed the end.
+func (s *Store) LiveFrom(cfg *config.Channel) (timeline.Slot, bool) {
+	ch := s.channels[cfg.ID()]
+	if ch == nil || !ch.active() || !s.started() {
+		return 0, false
+	}
+	edge := ch.slot()
+	if top := ch.top(); top < ch.cfg.End {
+		edge = min(edge, top)
+	}
+	return edge - ch.window() - ch.cfg.Slots(outcome.PauseSlots), true
+}
+
+// Forsake gives up the copies of a takedown that have expired, and returns how many it still has. Most go with the
+// floor, but that never passes the last windows of a channel that has ended. Outcomes stay, and no rule on
+// voting or repair changes: a copy that is archived and past the retention is one that nobody asks for again.
+func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left int, known bool) {
+	s.advance(now)
+	ch := s.channels[config.NameID(takedown.Channel)]
+	if ch == nil || !ch.active() || !s.started() {
+		return 0, false
+	}
+	from, to := takedown.Slots(ch.cfg)
+	expired := min(ch.expiredBelow(), ch.recordedBelow())
+	for _, t := range ch.tracks {
+		var due []place
+		for _, e := range t.ledger.Within(from, to) {
+			if e.Val.held && e.From < expired {
+				due = append(due, place{t: t, slot: e.From})
+			} else if e.Val.held {
+				left++
+			}
+		}
+		for _, p := range due {
+			p.giveUp(inTwoArchives, 0)
+		}
+	}
+	return left, true
+}

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// A row is listed once it is decided on every track, so subtitles that do not come would hold the pictures
+// until the deadline. A text track is therefore decided as any other, but gives up far sooner. These
+// rules only say when a site has "no copy", which binds nothing, so they cannot bring about two outcomes.
+
+func (t *track) isText() bool {
+	return int(t.index) < len(t.ch.cfg.Tracks) && t.ch.cfg.Tracks[t.index].Kind == config.Text
+}
+
+// openText starts a range for each text slot that is nearly over, since no copy or offer may come to start one.
+func (ch *channel) openText() {
+	due := min(ch.slotAt(ch.now()-ch.shortFrom()), ch.cfg.End)
+	for _, t := range ch.tracks {
+		for n := max(ch.overdueBelow(), ch.cfg.First); t.isText() && n < due; n++ {
+			if ch.cfg.Carries(int(t.index), n) {
+				t.undecided(n, due)
+			}
+		}
+	}
+}
+
+// outwaited reports whether the pictures and sound of [from, to) have been decided for policy.TextGrace.
+func (t *track) outwaited(from, to timeline.Slot) bool {
+	if !t.isText() {
+		return false
+	}
+	for _, other := range t.ch.tracks {
+		if other.isText() {
+			continue
+		}
+		if start, end := other.ledger.Hole(from, to); start < end || t.ch.s.ranSince(other.ledger.At(to-1).Val.learnedAt) < policy.TextGrace {
+			return false
+		}
+	}
+	return true
+}
+
+// textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last
+// slot's sound but no subtitles in time, it does not wait at all, and the gap is decided before the pictures.
+// Subtitles that the store could not take are not late: they come with the encoder's backlog, in any order.
+func (t *track) textMissing(sp *openSpan, late time.Duration, owed bool) bool {
+	ch, last := t.ch, sp.To-1
+	if !t.isText() {
+		return false
+	}
+	if storeIsToBlame := late >= ch.deadline() || ch.s.behind() || ch.refusing(); owed && storeIsToBlame {
+		return false
+	}
+	isEnding := ch.shortFrom() <= late && late < ch.segment/2
+	stopped := !owed && t.begun < last-1 && ch.lead().completed(last-1)
+	return isEnding && stopped || t.outwaited(sp.From, sp.To)
+}
+
+// hurryText lets a scene of a text track do without the sites that pictures would wait for.
+func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
+	if !t.isText() {
+		return
+	}
+	outwaited := t.outwaited(sp.From, sp.To)
+	for site, peer := range scene.Peers {
+		if scene.Overdue { // the site may have kept the slot, so it has as long as it has for the pictures
+			scene.Dispensable[site] = outwaited && !peer.Live
+		} else {
+			scene.Dispensable[site] = outwaited || !peer.Live
+		}
+	}
+	if scene.Late >= 0 && scene.Late < outcome.PauseSlots*scene.Segment && !outwaited {
+		scene.Due = min(scene.Due, scene.Now+policy.Tick) // nothing else says when the pictures are decided
+	}
+}

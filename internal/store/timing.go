@@ -1,0 +1,63 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+// Timing is how long after a slot's end, by this host's clock, it passed each step on its slowest
+// track. Zero says that it has not, or did so before the store started. It is only for operators.
+type Timing struct {
+	Copied  time.Duration `json:"copied_ns,omitempty"` // the site's own copy was complete
+	Decided time.Duration `json:"decided_ns,omitempty"`
+}
+
+// TimedSlot is a slot's report, and its timing, which unlike the report does not outlast a restart.
+type TimedSlot struct {
+	SlotReport
+	Timing
+}
+
+// TimedSlots is Slots with each one's Timing.
+func (s *Store) TimedSlots(cfg *config.Channel, from, to timeline.Slot) (slots []TimedSlot) {
+	for _, report := range s.Slots(cfg, from, to) {
+		slot := TimedSlot{SlotReport: report}
+		if known := s.channels[cfg.ID()].tracks[0].timings.At(report.Slot); known != nil {
+			slot.Timing = known.Val
+		}
+		slots = append(slots, slot)
+	}
+	return slots
+}
+
+func (ch *channel) noteCopied(n timeline.Slot) {
+	if timing := ch.timingToSet(n); timing != nil {
+		timing.Copied = ch.s.now.Wall.Sub(ch.cfg.Start(n + 1))
+	}
+}
+
+// noteDecided leaves ranges out, so that a day's outage costs nothing here either.
+func (ch *channel) noteDecided(from, to timeline.Slot) {
+	if to != from+1 {
+		return
+	}
+	if timing := ch.timingToSet(from); timing != nil {
+		timing.Decided = ch.s.now.Wall.Sub(ch.cfg.Start(to))
+	}
+}
+
+// timingToSet returns nil for a slot that is older than the retention, and forgets those.
+func (ch *channel) timingToSet(n timeline.Slot) *Timing {
+	timings := &ch.tracks[0].timings
+	if known := timings.At(n); known != nil {
+		return &known.Val
+	}
+	oldest := ch.expiredBelow()
+	if *timings = (*timings)[timings.Search(oldest):]; n < oldest {
+		return nil
+	}
+	timings.Set(n, n+1, Timing{})
+	return &timings.At(n).Val
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"slices"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+// Version 1 of the records had no benches. Its stores changed where the cluster file said, once both peers
+// had admitted the new one. So an upgraded store takes from the file the moves that its record bears out.
+//
+// It must take no fewer: both peers of an admitted store know of it, so the old one finds nobody to vote with.
+// It must take no more: nobody has agreed to the rest, and peers that were upgraded first may have decided otherwise.
+
+// admissions is what version 1 kept of who votes on a channel.
+type admissions struct {
+	grants span.Map[timeline.Slot]         // the slots that the store spoke for, each with where its votes began
+	fences [outcome.Sites]span.Map[uint64] // the stores that it dealt with
+}
+
+func (a *admissions) code(c *codec.Coder) {
+	codeSpans(c, &a.grants, codec.Int)
+	for site := range a.fences {
+		codeSpans(c, &a.fences[site], codec.Fixed)
+	}
+}
+
+// foundAsUpgraded keeps the first bench that version 1 took on the file's word.
+func (ch *channel) foundAsUpgraded(old *admissions) {
+	for site, member := range ch.benches[0].Members {
+		ch.founding.founders[site] = member.Store
+	}
+	keepsSeats := ch.upgrade(old) && !ch.s.forgot && len(old.grants) > 0
+	if ch.token, ch.seized, ch.admissions = 0, 0, nil; !keepsSeats {
+		ch.renounce()
+	}
+}
+
+// upgrade adds the benches of version 1, and reports whether the store keeps its seats on them.
+func (ch *channel) upgrade(old *admissions) bool {
+	for site, tenures := range ch.tenures {
+		for _, tenure := range tenures[1:] {
+			if ch.admitted(old, outcome.Site(site), tenure) {
+				ch.followFile(tenure.From)
+			}
+		}
+	}
+	return ch.grantedAll(old.grants)
+}
+
+// admitted reports whether the record shows that a tenure's store took over from another.
+func (ch *channel) admitted(old *admissions, site outcome.Site, tenure config.Tenure) bool {
+	switch {
+	case site != ch.s.site:
+		id := config.NameID(tenure.Store)
+		return beginsWithin(old.fences[site], tenure, func(store uint64) bool { return store == id }) && ch.hadSeconder(old, site, tenure.From)
+	case tenure.Store == ch.s.name:
+		return beginsWithin(old.grants, tenure, func(timeline.Slot) bool { return true })
+	}
+	// The old store was told nothing. That matters only if another site's is in the same case, and they make a pair.
+	stopped := old.grants.At(tenure.From-1) != nil && old.grants.At(tenure.From) == nil
+	return stopped && ch.sitesMovingAt(tenure.From) > 1
+}
+
+// hadSeconder reports whether the third site could have admitted a site's new store at slot n too. If its
+// store is new as well, and this one never admitted it, it could not.
+func (ch *channel) hadSeconder(old *admissions, site outcome.Site, n timeline.Slot) bool {
+	third := 0 + 1 + 2 - ch.s.site - site
+	tenure := ch.tenures[third].At(n)
+	id := config.NameID(tenure.Store)
+	return tenure.From == config.Always || tenure.From == n ||
+		slices.ContainsFunc(old.fences[third].Within(tenure.From, tenure.To), func(s span.Span[uint64]) bool { return s.Val == id })
+}
+
+func (ch *channel) sitesMovingAt(n timeline.Slot) (count int) {
+	for _, tenures := range ch.tenures {
+		if tenures.At(n).From == n {
+			count++
+		}
+	}
+	return count
+}
+
+// beginsWithin reports whether a run of matching values begins in a tenure. That need not be at its start,
+// which shifts when a store that has retired is taken out of the file.
+func beginsWithin[T any](m span.Map[T], tenure config.Tenure, matches func(T) bool) bool {
+	return slices.ContainsFunc(m.Within(tenure.From, tenure.To), func(s span.Span[T]) bool {
+		before := m.At(s.From - 1)
+		return s.From >= tenure.From && matches(s.Val) && (before == nil || !matches(before.Val))
+	})
+}
+
+// grantedAll reports whether the grants let the store vote on all the undecided slots of its benches.
+// They may stop after the channel's end, since version 1 went on moving a channel that had ended.
+func (ch *channel) grantedAll(grants span.Map[timeline.Slot]) bool {
+	for _, tenure := range ch.tenures[ch.s.site] {
+		benched := tenure.Store == ch.s.name && tenure.From <= ch.benches.Last().From
+		if from, to := grants.Hole(max(tenure.From, ch.floor.Below), min(tenure.To, ch.cfg.End)); benched && from < to {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(grants, func(g span.Span[timeline.Slot]) bool {
+		return slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.lacksOutcome(max(g.From, ch.floor.Below), g.Val) })
+	})
+}

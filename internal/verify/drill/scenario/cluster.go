@@ -1,0 +1,120 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/operator/local"
+)
+
+// clusterKeys are the keys of the cluster file that a scenario may set.
+var clusterKeys = []string{"window", "max_source_skew", "repair_after", "standby", "retention", "archive_span", "ladders", "channels"}
+
+// Generate returns the scenario's cluster on this machine. Its channels begin at start, less their age.
+func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Cluster, error) {
+	start = start.Add(-s.Age)
+	part, err := timeline.ParseRatio(cmp.Or(s.Part, "0"))
+	if err != nil {
+		return nil, fmt.Errorf("part: %w", err)
+	}
+	generated, err := local.Generate(local.Plan{
+		Layout: local.Loopback(s.Nodes.For(s.Channels)), Dir: dir, Port: port,
+		Channels: s.Channels, BitrateScale: s.BitrateScale, Mix: s.Mix, Part: part, Start: start, Seed: s.Seed, Dropouts: s.Dropouts, Differ: s.Differ,
+		ArchiveRetention: s.ArchiveRetention, Cache: s.CacheMiB << 20, MaxDisk: s.MaxDiskMiB << 20,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.setEncoders(generated); err != nil {
+		return nil, err
+	}
+	var file yaml.Node
+	if err := yaml.Unmarshal(config.Marshal(generated), &file); err != nil {
+		return nil, err
+	}
+	root := file.Content[0]
+	for _, key := range slices.Sorted(maps.Keys(s.Cluster)) {
+		value := s.Cluster[key]
+		if !slices.Contains(clusterKeys, key) {
+			return nil, fmt.Errorf("line %d: cluster: unknown key %q; the keys here are %v", value.Line, key, clusterKeys)
+		}
+		if key == "channels" && value.Kind == yaml.SequenceNode {
+			value.Content = startedAt(value.Content, start)
+		}
+		if old := lookUp(root, key); old != nil && old.Kind == value.Kind && old.Kind != yaml.ScalarNode {
+			value.Content = slices.Concat(old.Content, value.Content)
+		}
+		put(root, key, &value)
+	}
+	for name, input := range s.Inputs {
+		site, ok := generated.SiteNamed(name)
+		if !ok {
+			return nil, fmt.Errorf("line %d: inputs: %q is not one of %v", input.Line, name, local.SiteNames)
+		}
+		put(lookUp(root, "sites").Content[site], "input", &input)
+	}
+	return config.ParseTree(root, dir)
+}
+
+// Encoders gives the stand-in encoders of some sites their habits.
+type Encoders struct {
+	At            Names         `yaml:"at"` // all sites if empty
+	Keep          time.Duration `yaml:"keep"`
+	config.Habits `yaml:",inline"`
+}
+
+func (s *Scenario) setEncoders(c *config.Cluster) error {
+	for _, e := range s.Encoders {
+		if slices.ContainsFunc(e.At, func(name string) bool { return !slices.Contains(local.SiteNames[:], name) }) {
+			return fmt.Errorf("encoders: at: %v are not all among %v", e.At, local.SiteNames)
+		}
+		for _, site := range c.Sites {
+			for i := range site.Encoders {
+				if e.At == nil || slices.Contains(e.At, site.Name) {
+					site.Encoders[i].Keep, site.Encoders[i].Habits = e.Keep, e.Habits
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// startedAt returns the channels with a start for each that has none.
+func startedAt(channels []*yaml.Node, start time.Time) (started []*yaml.Node) {
+	for _, original := range channels {
+		channel := *original
+		if channel.Kind == yaml.MappingNode && lookUp(&channel, "start") == nil {
+			channel.Content = slices.Clone(channel.Content)
+			put(&channel, "start", &yaml.Node{Kind: yaml.ScalarNode, Value: start.UTC().Format(time.RFC3339), Line: channel.Line})
+		}
+		started = append(started, &channel)
+	}
+	return started
+}
+
+func lookUp(mapping *yaml.Node, key string) *yaml.Node {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Value == key {
+			return pair[1]
+		}
+	}
+	return nil
+}
+
+func put(mapping *yaml.Node, key string, value *yaml.Node) {
+	name := &yaml.Node{Kind: yaml.ScalarNode, Value: key, Line: value.Line}
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Value == key {
+			pair[0], pair[1] = name, value
+			return
+		}
+	}
+	mapping.Content = append(mapping.Content, name, value)
+}

@@ -1,0 +1,181 @@
+package judge
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// reordering is how far a frame may be overtaken before an encoder is right to give it up.
+const reordering = 100 * time.Millisecond
+
+// input is what the source's record says of one site's frames for one slot.
+type input uint8
+
+const (
+	delivered input = iota
+	doubtful
+	skipped
+	withheld
+)
+
+// judgeGaps checks promise 4 in both directions.
+func (t *track) judgeGaps() {
+	slots := slices.Sorted(maps.Keys(t.entries))
+	inputs := t.inputs(slots)
+	for _, slot := range slots {
+		got := inputs[slot]
+		if got == nil {
+			got = make([]input, len(t.record.Cluster.Sites))
+		}
+		if t.entries[slot].Gap {
+			t.judgeGap(slot, got)
+		} else if slices.Min(got) >= skipped && !t.channel.Joined() {
+			t.blame(Invented, slot, "listed as media, though every site missed some of its frames")
+		}
+	}
+}
+
+// inputs returns each site's input for those of the slots that any loss hit.
+func (t *track) inputs(slots []int64) map[int64][]input {
+	inputs := map[int64][]input{}
+	for _, loss := range t.source.losses() {
+		if loss.Track != "" && loss.Track != t.name {
+			continue
+		}
+		state := withheld
+		switch {
+		case loss.Late > 0 && loss.Late <= reordering:
+			continue
+		case loss.Late > 0 && loss.Late <= t.grid.Segment()/2:
+			// An encoder waits so long. Only the last of these frames are overtaken by punctual ones.
+			state, loss.From = doubtful, max(loss.From, loss.To-Time(loss.Late+reordering))
+		case loss.Late > 0, loss.Doubtful:
+			state = doubtful
+		case loss.Skipped:
+			state = skipped
+		}
+		first, _ := slices.BinarySearch(slots, t.grid.SlotAt(loss.From))
+		for _, slot := range slots[first:] {
+			if t.grid.Bounds(slot).Start >= loss.To {
+				break
+			}
+			if t.grid.hit(slot, loss.From, loss.To) {
+				if inputs[slot] == nil {
+					inputs[slot] = make([]input, len(t.record.Cluster.Sites))
+				}
+				inputs[slot][loss.Site] = max(inputs[slot][loss.Site], state)
+			}
+		}
+	}
+	return inputs
+}
+
+// judgeGap looks for a site that had a complete copy and could be heard. Either its store shows the
+// copy, or the record shows that it got every frame and was in working order.
+func (t *track) judgeGap(slot int64, got []input) {
+	bounds := t.grid.Bounds(slot)
+	start, end := t.source.wall(bounds.Start), t.end(slot)
+	if end < t.record.Start {
+		return // nothing is known of the faults then
+	}
+	decided := t.firstListed(slot)
+	var able []string
+	best := withheld
+	for site, name := range t.record.Cluster.Sites {
+		h := t.health
+		if !h.madeCopy(site, start, end) || t.outOfReach(site, slot, decided) || h.spoilt[site].touches(start, decided) {
+			continue
+		}
+		if best = min(best, got[site]); got[site] != delivered {
+			continue
+		}
+		if slices.ContainsFunc(t.reads[slot], func(r Read) bool {
+			return r.Copy && int(r.Place) == site && r.Purpose == AtListing && r.Status == http.StatusOK
+		}) {
+			t.blame(AvoidableGap, slot, "%s held a complete copy", name)
+		}
+		able = append(able, name)
+	}
+	if (best == doubtful || best == skipped) && !t.channel.External {
+		t.report.Seen.SourceGaps++
+	}
+	// If there may be faults that nobody declared, one site's encoder gets the benefit of the doubt.
+	if t.source != nil && (len(able) > 1 || len(able) == 1 && t.record.Faults.Complete) {
+		t.blame(AvoidableGap, slot, "%v got every frame and could be reached", able)
+	}
+}
+
+// firstListed returns when a slot was first seen in a live playlist, or else the end of the record. Of a
+// track that nobody follows, only the audience's answers tell.
+func (t *track) firstListed(slot int64) Time {
+	if at, timed := t.listed[slot]; timed {
+		return at
+	}
+	first := t.record.End
+	for _, p := range t.playlists {
+		for _, a := range p.Answers {
+			if a.Status == http.StatusOK && a.First <= slot && slot <= a.Last {
+				first = min(first, a.Got)
+			}
+		}
+	}
+	return first
+}
+
+// outOfReach reports whether the other two sites were right to decide a slot without this one's copy.
+// For a live slot time wins, unless the site could be heard for a while. For an older one that
+// neither of them witnessed, media wins for as long as they must wait.
+func (t *track) outOfReach(site int, slot int64, decided Time) bool {
+	h, end := t.health, t.end(slot)
+	live := min(decided, t.liveUntil(slot))
+	switch {
+	case !h.away[site].touches(end, decided):
+		return false
+	case h.away[site].touches(end, live):
+		return h.voting[site].longest(end, live) < startUp
+	}
+	return h.witnessed(site, end) || h.away[site].longest(end, decided) >= thirdSiteWait
+}
+
+// of returns the part of the account that concerns one channel.
+func (s *Source) of(channel string) *Source {
+	if s == nil {
+		return nil
+	}
+	var part Source
+	for i := range s.Losses {
+		if name := s.Losses[i].Channel; name == "" || name == channel {
+			part.Losses = append(part.Losses, s.Losses[i])
+		}
+	}
+	for _, change := range s.Clock {
+		if change.Channel == channel {
+			part.Clock = append(part.Clock, change)
+		}
+	}
+	return &part
+}
+
+func (s *Source) losses() []Loss {
+	if s == nil {
+		return nil
+	}
+	return s.Losses
+}
+
+// wall returns the moment from which the source's clock stayed at or past t.
+func (s *Source) wall(t Time) Time {
+	if s == nil {
+		return t
+	}
+	until := Time(Endless)
+	for _, c := range slices.Backward(s.Clock) {
+		if c.Source <= t {
+			return min(until, c.Wall+Time(float64(t-c.Source)/(1+c.PPM/1e6)))
+		}
+		until = c.Wall
+	}
+	return min(until, t)
+}

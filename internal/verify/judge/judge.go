@@ -1,0 +1,188 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Kind is a way to break a promise.
+type Kind string
+
+// The kinds of violation.
+const (
+	WrongLength  Kind = "wrong-length"  // promises 1 and 4: a name, length or sample count that is not the slot's
+	Unsaved      Kind = "unsaved"       // promise 2: listed, but not at two sites
+	Different    Kind = "different"     // promises 2 and 3: two answers for one slot or URL
+	Unfetchable  Kind = "unfetchable"   // promise 2: listed, but not served
+	Backwards    Kind = "backwards"     // promise 3: an older manifest after a newer one, or an entry dropped early
+	AvoidableGap Kind = "avoidable-gap" // promise 4: a gap though a reachable site had a copy
+	Invented     Kind = "invented"      // promise 4: media though no site got all its frames
+	Late         Kind = "late"          // promise 5
+	Malformed    Kind = "malformed"     // a manifest that does not parse
+	Unobserved   Kind = "unobserved"    // the record shows nothing to judge
+)
+
+// Kinds lists every Kind in the order of a report.
+var Kinds = []Kind{WrongLength, Unsaved, Different, Unfetchable, Backwards, AvoidableGap, Invented, Late, Malformed, Unobserved}
+
+// examplesOfKind bounds the violations that a report spells out.
+const examplesOfKind = 8
+
+// track is the evidence on one rendition, from every observer.
+type track struct {
+	*trial
+	whole     *Channel
+	channel   *Channel // with only the slots that have this track
+	timescale int64
+	name      string
+	grid      *Grid
+	health    *health
+	playlists []*Playlist
+	source    *Source // its account of this channel
+
+	entries map[int64]Entry // from HLS, which lists every slot
+	reads   map[int64][]Read
+	listed  map[int64]Time // when each slot was first seen in any region
+	blamed  map[int64][]Kind
+}
+
+// trial is the state of one call of Judge.
+type trial struct {
+	record  *Record
+	report  *Report
+	lags    lags
+	windows spans
+	grids   map[string]*Grid
+	healths map[string]*health
+	sizes   map[string]*sizes // by the track's name
+}
+
+// Judge returns the verdict on the records of observers that watched one cluster at the same time.
+// known is what else is known of the faults, by the source host's clock.
+func Judge(known Faults, files ...*File) (*Report, error) {
+	r, err := merge(files, known)
+	if err != nil {
+		return nil, err
+	}
+	tr := &trial{record: r, report: newReport(r), grids: map[string]*Grid{}, healths: map[string]*health{}, sizes: map[string]*sizes{}}
+	for _, w := range r.Faults.Windows {
+		tr.windows = append(tr.windows, spanOf(w))
+	}
+	tr.lags.byWindow = make([]period, len(tr.windows))
+	for c := range r.Cluster.Channels {
+		ch := &r.Cluster.Channels[c]
+		var playlists []*Playlist
+		var source *Source
+		for _, f := range files {
+			seen, err := f.playlists(c)
+			if err != nil {
+				return nil, err
+			}
+			if playlists = append(playlists, seen...); len(seen) > 0 && source == nil {
+				source = f.Source.of(ch.Name)
+			}
+		}
+		if len(playlists) > 0 {
+			tr.report.Channels++
+			seen, bad := tr.report.Seen, tr.report.BadSlots
+			tr.judgeBothWays(ch, playlists, source)
+			tr.noteIdle(ch, seen, bad)
+		}
+	}
+	tr.lags.summarise(tr.report, r)
+	tr.report.PublishedBytes = tr.published()
+	if tr.report.Seen.Slots == 0 {
+		tr.report.add(Violation{Kind: Unobserved, Detail: "no region listed any slot"})
+	}
+	return tr.report, nil
+}
+
+func (tr *trial) judgeChannel(ch *Channel, playlists []*Playlist, source *Source) []*track {
+	tr.report.SourceKnown = tr.report.SourceKnown && source != nil
+	tracks := make([]*track, len(ch.Tracks))
+	for i := range ch.Tracks {
+		grid := tr.gridOf(ch, &ch.Tracks[i])
+		tracks[i] = &track{
+			trial: tr, whole: ch, channel: ch.Carrying(i), name: ch.Tracks[i].Name, timescale: ch.Tracks[i].Timescale,
+			grid: grid, health: tr.healthOf(ch, grid.Segment()), source: source,
+			entries: map[int64]Entry{}, reads: map[int64][]Read{}, listed: map[int64]Time{}, blamed: map[int64][]Kind{},
+		}
+	}
+	for _, p := range playlists {
+		tracks[p.Track].playlists = append(tracks[p.Track].playlists, p)
+	}
+	for _, t := range tracks {
+		t.judgeEntries()
+		t.judgeOrder()
+		t.judgeRefusals()
+		t.judgeLag()
+		t.judgeReads()
+		t.judgeGaps()
+		t.judgeDASH()
+		tr.report.BadSlots += len(t.blamed)
+	}
+	return tracks
+}
+
+// gridOf shares one grid, and so its cache, among tracks with the same timing.
+func (tr *trial) gridOf(ch *Channel, t *Track) *Grid {
+	key := fmt.Sprintln(ch.Epoch, ch.Segment, ch.Slots(1), t.Rate, t.Phase, t.Timescale)
+	if tr.grids[key] == nil {
+		tr.grids[key] = NewGrid(ch, t)
+	}
+	return tr.grids[key]
+}
+
+// healthOf shares one health among channels that the same outages hit.
+func (tr *trial) healthOf(ch *Channel, segment time.Duration) *health {
+	var outages []Outage
+	var numbers []int
+	for i, o := range tr.record.Faults.Outages {
+		if len(o.Channels) == 0 || slices.Contains(o.Channels, ch.Name) {
+			outages, numbers = append(outages, o), append(numbers, i)
+		}
+	}
+	key := fmt.Sprint(segment, numbers)
+	if tr.healths[key] == nil {
+		tr.healths[key] = healthOf(&tr.record.Cluster, outages, segment)
+		tr.report.PausedSeconds = max(tr.report.PausedSeconds, tr.healths[key].paused.seconds(tr.record.Start, tr.record.End))
+	}
+	return tr.healths[key]
+}
+
+// seconds returns how much of [from, to) a set of disjoint periods covers.
+func (ss spans) seconds(from, to Time) (total float64) {
+	for _, s := range ss {
+		total += time.Duration(max(0, min(s.to, to)-max(s.from, from))).Seconds()
+	}
+	return total
+}
+
+// blame counts a slot as bad, once for each kind.
+func (t *track) blame(kind Kind, slot int64, format string, args ...any) {
+	if slices.Contains(t.blamed[slot], kind) {
+		return
+	}
+	t.blamed[slot] = append(t.blamed[slot], kind)
+	v := Violation{Kind: kind, Playlist: t.channel.Name + "/" + t.name, Slot: slot, Detail: fmt.Sprintf(format, args...)}
+	if slot != InitSlot {
+		v.At = t.since(t.end(slot))
+	}
+	t.report.add(v)
+}
+
+// end returns when a slot ended at the source, on the observers' clock.
+func (t *track) end(slot int64) Time { return t.source.wall(t.grid.Bounds(slot).End) }
+
+// liveUntil returns when a slot leaves the live window, if publishing is not behind.
+func (t *track) liveUntil(slot int64) Time {
+	return t.end(slot) + t.record.Cluster.Window*Time(t.grid.Segment())
+}
+
+// since returns a moment as seconds into the record.
+func (t *track) since(at Time) float64 {
+	return time.Duration(at - t.record.Start).Round(time.Millisecond).Seconds()
+}
+
+func (t *track) origin(n int16) string { return t.record.Cluster.Origins[n].Name }

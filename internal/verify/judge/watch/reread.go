@@ -1,0 +1,130 @@
+package watch
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/verify/judge"
+)
+
+const (
+	rereaders = 32
+	// expiryMargin keeps readers clear of slots that an archive is about to delete.
+	expiryMargin = 20 * time.Second
+)
+
+// Reread asks every region for the recording of each followed playlist, and reads the sampled
+// segments once more from a region and from the sites' disks. Whatever is wrong is tried again until
+// the patience has run out, since repairs take time; only the last try is recorded.
+func (w *Watcher) Reread(ctx context.Context) {
+	if w.options.Sampling.Reread == 0 {
+		return
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	r := rereader{w, time.Now().Add(w.options.Patience)}
+	var group errgroup.Group
+	group.SetLimit(rereaders)
+	for _, ch := range w.own {
+		group.Go(func() error {
+			for _, form := range ch.forms() {
+				for _, l := range form.hls {
+					if len(l.followed) > 0 && l.edge().Status != 0 {
+						r.playlist(ctx, form, l)
+					}
+				}
+			}
+			w.writeOut(ch)
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+type rereader struct {
+	*Watcher
+	deadline time.Time
+}
+
+// again waits for the next try, if there is to be one.
+func (r rereader) again(ctx context.Context) bool {
+	return time.Now().Before(r.deadline) && pause(ctx, retryAfter)
+}
+
+func (r rereader) playlist(ctx context.Context, ch *channel, l *log) {
+	from, to := l.first, l.edge().Last
+	for _, origin := range ch.origins {
+		if from = max(from, r.oldest(ch, l)); from > to {
+			return
+		} else if ch.Cut {
+			break // a recording lists segments
+		}
+		r.get(ctx, origin, l.path+"media.m3u8?start="+date(l.grid.Middle(from))+"&end="+date(l.grid.Middle(to)), func(got reply) {
+			l.rewind(got, origin, from, to, true)
+		})
+		for _, name := range l.initNames() {
+			r.get(ctx, origin, l.path+name, func(got reply) { l.init(name, got, origin, judge.AtEnd) })
+		}
+	}
+	for slot := from; slot <= to && ctx.Err() == nil; slot++ {
+		e, ok := l.entry(slot)
+		if !ok || e.Gap || slot < r.oldest(ch, l) || !r.sampled(l.path, slot, r.options.Sampling.Reread) {
+			continue
+		}
+		origin := ch.origins[int(slot)%len(ch.origins)]
+		if !l.hasInit(e.Init, origin) {
+			r.get(ctx, origin, l.path+e.Init, func(got reply) { l.init(e.Init, got, origin, judge.AtEnd) })
+		}
+		var hash uint64
+		r.get(ctx, origin, l.segmentPath(e), func(got reply) {
+			read := readOf(got, slot, origin, judge.AtEnd)
+			read.Essence = l.essence(got.body)
+			hash = read.Content()
+			l.body(e, read, got.body)
+		})
+		if !ch.Joined() && Now()-l.grid.Middle(slot) < judge.Time(r.target.Cluster.Keeps) {
+			r.copies(ctx, ch, l, e, hash)
+		}
+	}
+}
+
+func (r rereader) get(ctx context.Context, origin int, path string, use func(reply)) {
+	for done := false; !done && ctx.Err() == nil; {
+		r.pools[origin].get(ctx, path, func(got reply) {
+			// A denial is final: it is not something that a repair should have to mend.
+			busy := got.status == 0 || got.status >= http.StatusInternalServerError || got.status == http.StatusTooManyRequests
+			if done = !busy || !r.again(ctx); done {
+				use(got)
+			}
+		})
+	}
+}
+
+func (r rereader) copies(ctx context.Context, ch *channel, l *log, e judge.Entry, hash uint64) {
+	for {
+		reads, holders := r.readCopies(ctx, ch, l, e, judge.AtEnd), 0
+		for _, read := range reads {
+			if read.Status == http.StatusOK && read.Content() == hash {
+				holders++
+			}
+		}
+		if holders >= 2 || Now()-l.grid.Middle(e.Slot) > judge.Time(r.target.Cluster.Keeps) || !r.again(ctx) {
+			l.copies(reads)
+			return
+		}
+	}
+}
+
+// oldest returns the first slot that every region must still serve.
+func (w *Watcher) oldest(ch *channel, l *log) int64 {
+	first := ch.Carrying(l.track).First
+	if w.target.History == 0 {
+		return first
+	}
+	return max(first, l.grid.SlotAt(Now()-judge.Time(w.target.History-expiryMargin)))
+}
+
+func date(t judge.Time) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }

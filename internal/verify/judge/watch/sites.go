@@ -1,0 +1,134 @@
+package watch
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"lockstep/internal/verify/judge"
+)
+
+const (
+	copyTimeout  = 5 * time.Second
+	probeEvery   = 250 * time.Millisecond
+	probeTimeout = 2 * time.Second
+)
+
+// site reads copies from one site's stores.
+type site struct {
+	stores []*Store
+	places chan struct{} // bounds the requests in flight
+}
+
+func newSite(t *Target, position int) *site {
+	s := &site{places: make(chan struct{}, poolSize)}
+	for i := range t.Stores {
+		if t.Stores[i].Site == position {
+			s.stores = append(s.stores, &t.Stores[i])
+		}
+	}
+	return s
+}
+
+// readCopies asks all sites at once for their own copy of a segment.
+func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.Entry, purpose judge.Purpose) []judge.Read {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	path := "/copies" + strings.TrimPrefix(l.segmentPath(e), "/live")
+	reads := make([]judge.Read, len(w.sites))
+	var asking sync.WaitGroup
+	for position, s := range w.sites {
+		asking.Go(func() {
+			r := reply{sent: Now(), got: Now()}
+			select {
+			case s.places <- struct{}{}:
+				r = s.read(ctx, ch.Name, path, new(bytes.Buffer))
+				<-s.places
+			case <-ctx.Done():
+			}
+			reads[position] = readOf(r, e.Slot, position, purpose)
+			reads[position].Copy, reads[position].Essence = true, l.essence(r.body)
+		})
+	}
+	asking.Wait()
+	return reads
+}
+
+// read asks each store that has ever voted on the channel, until one has the copy.
+func (s *site) read(ctx context.Context, channel, path string, buffer *bytes.Buffer) reply {
+	best := reply{sent: Now(), status: http.StatusNotFound}
+	for _, store := range s.stores {
+		if !store.Channels[channel] {
+			continue
+		}
+		if status := store.get(ctx, path, buffer); status != http.StatusNotFound {
+			best.status, best.body = status, buffer.Bytes()
+		}
+		if best.status == http.StatusOK {
+			break
+		}
+	}
+	best.got = Now()
+	return best
+}
+
+// get returns the status, or 0 if no whole answer came.
+func (s *Store) get(ctx context.Context, path string, body *bytes.Buffer) int16 {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.URL+path, nil)
+	if err != nil {
+		return 0
+	}
+	response, err := s.Client.Do(request)
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = response.Body.Close() }()
+	if err := readBody(body, response); err != nil {
+		return 0
+	}
+	return int16(response.StatusCode)
+}
+
+// probeAll notes when nodes are out of reach. Any answer counts as reachable: what a node thinks of
+// its own health excuses nothing.
+func (w *Watcher) probeAll(ctx context.Context) {
+	for _, store := range w.target.Stores {
+		var body bytes.Buffer
+		w.tasks.Go(func() {
+			w.probe(ctx, w.target.StoreOutage(store.Name, judge.Store), func() bool {
+				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+				defer cancel()
+				return store.get(ctx, "/healthz", &body) != 0
+			})
+		})
+	}
+	for i, origin := range w.target.Cluster.Origins {
+		c := &client{origin: &w.target.Origins[i]}
+		w.tasks.Go(func() {
+			w.probe(ctx, judge.Outage{Part: judge.Packager, Place: origin.Name}, func() bool { return c.get(ctx, "/healthz", probeTimeout).status != 0 })
+		})
+	}
+}
+
+func (w *Watcher) probe(ctx context.Context, outage judge.Outage, answers func() bool) {
+	outage.From = time.Unix(0, w.record.Start)
+	for down := false; ; pause(ctx, probeEvery) {
+		asked := time.Unix(0, Now())
+		up, over := answers(), ctx.Err() != nil
+		if down && (up || over) {
+			outage.To = time.Unix(0, Now())
+			w.probed.Lock()
+			w.record.Faults.Outages = append(w.record.Faults.Outages, outage)
+			w.probed.Unlock()
+		}
+		if over {
+			return
+		}
+		if down = !up; up {
+			outage.From = asked
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package watch
+
+import (
+	"crypto/tls"
+	"net/http"
+	"slices"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
+	"lockstep/internal/standin/source"
+	"lockstep/internal/verify/judge"
+)
+
+// Target is a cluster, and how to reach it.
+type Target struct {
+	Cluster judge.Cluster
+	Origins []Origin // in the order of Cluster.Origins
+	Stores  []Store
+	Source  *source.Client // nil if real encoders feed every channel
+	History time.Duration  // the shortest time for which a region keeps its archive; 0 if all keep everything
+}
+
+// Origin is where viewers reach one packager.
+type Origin struct {
+	Address string
+	TLS     *tls.Config // nil for plain HTTP
+}
+
+// Store is where an operator reaches one store.
+type Store struct {
+	Name     string
+	Site     int
+	URL      string
+	Client   *http.Client
+	Channels map[string]bool // those that it votes on at any time
+}
+
+// NewTarget describes the cluster of a cluster file, reached with the operator's credential.
+func NewTarget(c *config.Cluster, creds *pki.Credentials) *Target {
+	t := &Target{Cluster: judge.Cluster{Window: c.Window, Keeps: c.Retention}}
+	for _, site := range c.Sites {
+		t.Cluster.Sites = append(t.Cluster.Sites, site.Name)
+	}
+	votesOn := map[string]map[string]bool{}
+	for _, s := range c.Stores() {
+		votesOn[s.Name] = map[string]bool{}
+		t.Stores = append(t.Stores, Store{s.Name, int(s.Site), "https://" + s.Address, creds.Client(s.Name), votesOn[s.Name]})
+	}
+	for _, ch := range c.Channels {
+		t.Cluster.Channels = append(t.Cluster.Channels, describe(ch))
+		for _, site := range c.Sites {
+			for _, tenure := range c.Tenures(site.Stores[0].Site, ch) {
+				votesOn[tenure.Store][ch.Name] = true
+			}
+		}
+	}
+	for _, region := range c.Regions {
+		if keeps := region.Archive.Retention; keeps > 0 && (t.History == 0 || keeps < t.History) {
+			t.History = keeps
+		}
+		for _, p := range region.Packagers {
+			t.Cluster.Origins = append(t.Cluster.Origins, judge.Origin{Name: p.Name, Region: region.Name})
+			t.Origins = append(t.Origins, originOf(p))
+		}
+	}
+	if c.Source != nil {
+		t.Source = &source.Client{HTTP: creds.Client(c.Source.Name), Address: c.Source.Address}
+	}
+	return t
+}
+
+func describe(slots *config.Channel) judge.Channel {
+	ch := slots.Joined()
+	d := judge.Channel{
+		Name: ch.Name, Epoch: ch.Epoch.UnixNano(), Segment: ch.Segment.String(), First: ch.First, End: ch.End,
+		Slate: ch.EverSlate(), External: ch.External, Parts: slots.Parts,
+	}
+	for i, t := range ch.Tracks {
+		if t.Kind == config.Text {
+			continue // promises 4 and 5 are about pictures and sound, which subtitles must not disturb
+		}
+		first, end := ch.Span(i)
+		d.Tracks = append(d.Tracks, judge.Track{
+			Name: t.Name, Rate: t.Grid.Rate.String(), Phase: t.Grid.Phase.String(), Timescale: t.Grid.Timescale, First: first, End: end,
+		})
+	}
+	return d
+}
+
+func originOf(p config.Packager) Origin {
+	origin := Origin{Address: p.ViewerAddress()}
+	if p.ViewerCert != "" {
+		// The certificate is for the public name, which the cluster file does not give. Nothing secret is sent.
+		origin.TLS = &tls.Config{InsecureSkipVerify: true}
+	}
+	return origin
+}
+
+// regions returns each region's origins.
+func (t *Target) regions() (regions [][]int) {
+	for i, origin := range t.Cluster.Origins {
+		if i == 0 || origin.Region != t.Cluster.Origins[i-1].Region {
+			regions = append(regions, nil)
+		}
+		regions[len(regions)-1] = append(regions[len(regions)-1], i)
+	}
+	return regions
+}
+
+// StoreOutage returns an outage, with no times, of the named store's share of its site.
+func (t *Target) StoreOutage(name string, part judge.Part) judge.Outage {
+	store := t.Stores[slices.IndexFunc(t.Stores, func(s Store) bool { return s.Name == name })]
+	return t.ShareOutage(t.Cluster.Sites[store.Site], part, func(channel string) bool { return store.Channels[channel] })
+}
+
+// ShareOutage returns an outage, with no times, of some of a site's channels.
+func (t *Target) ShareOutage(site string, part judge.Part, hit func(channel string) bool) judge.Outage {
+	outage := judge.Outage{Part: part, Place: site}
+	for _, ch := range t.Cluster.Channels {
+		if hit(ch.Name) {
+			outage.Channels = append(outage.Channels, ch.Name)
+		}
+	}
+	switch len(outage.Channels) {
+	case len(t.Cluster.Channels):
+		outage.Channels = nil
+	case 0:
+		outage.Channels = []string{""} // no channel's name, since an empty list means all
+	}
+	return outage
+}

@@ -1,0 +1,125 @@
+# The journal
+
+Each entry gives a problem, the options that were tried, the wrong guesses and the choice. It describes the code of its day, and
+its figures are of that day too. The [manual](../README.md#manual) has today's product, and [docs/performance.md](../docs/performance.md) today's figures.
+
+## Deciding a slot
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [agreement](agreement.md) | A site's only message about a slot is its whole record, so one resend rule serves where Paxos has six. | Its clock, by told-not-guessing; its digest, by formats |
+| [raft](raft.md) | Voting stays leaderless. The best tuned Raft ties on lag and writes less, so the target of half its lag was missed. | |
+| [told-not-guessing](told-not-guessing.md) | Encoders state the time and what they owe, and silence counts in running time. Stores that are down or starved no longer make gaps of kept media. | |
+| [rules](rules.md) | Each rule of timing was switched off in turn. Six went, two were merged, and the table says what fails without the rest. Half as many rules was missed. | |
+| [restarting-holder](restarting-holder.md) | A site that was heard after a slot ended has Patience past the deadline, and a lender that failed is asked again. | |
+| [repair](repair.md) | A site waits 250 ms for its own copy before it fetches. Fetching at once moved 155 to 183% of the published bytes. | For differing encoders, by routes |
+| [prefetch](prefetch.md) | A store guessed that it would need a peer's bytes, and fetched them early. | Whole, by routes |
+| [routes](routes.md) | Differing bytes stream from one site to a second by rule, and ballot 0 decides. The worst lag at a site's death fell from 2.1 s to 0.9. | Its transport and the third site's write, by store-cost; finding a sick site, by lag-through-a-loss |
+| [lag-through-a-loss](lag-through-a-loss.md) | A lapse shuns a sick site as soon as a dead one, and spread preferences stay the default over `standby`. The target of 500 ms at p99.9 was missed. | Its tail and the late site, by late-and-spoiled-inputs |
+| [late-and-spoiled-inputs](late-and-spoiled-inputs.md) | A route turns as soon as a copy is spoiled, and a site whose input lags only receives. With five times the drop-outs, steady p99.9 fell from 1,105 ms to 507. | |
+| [many-small-channels](many-small-channels.md) | Why 4,000 channels failed: four stores were short of processors, and reserves held up small uploads. With 125 channels on 4 cores, one group had p99.9 of 0.7 s through faults. | |
+| [full-size-runs](full-size-runs.md) | Six runs on 160 machines. At real size p99.9 through a loss fell to 0.7 to 0.9 s, but one run broke promise 5, and so did all three of 4,000 channels. | |
+| [benches](benches.md) | A channel's three voters decide their successor. That one decision moves it, seats a store that forgot, and ends it. | |
+| [seats](seats.md) | One admission serves a store that forgot and a channel that moves. | Its claims, fences and first voters, by benches |
+| [stand-ins](stand-ins.md) | The old store votes until a move is committed, so a late new store costs no vote. | How it is committed, by benches |
+
+## Falling behind
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [short-window](short-window.md) | After a pause longer than the window, two marks let it start with three segments. Live is back in about 4 s, not 9. | |
+| [backlog](backlog.md) | Background bytes grow into what a link has to spare, on both links, and make way as slots end. | |
+| [catching-up](catching-up.md) | After a pause the live window comes first, copies at one site are repaired first, and a scrub looks for bad blocks. | Its batched fetches, by store-cost; its whole window after a long pause, by short-window |
+| [falling-behind](falling-behind.md) | Repeated records are bounded, since a returning store spent its processor on them. | In part, by told-not-guessing |
+| [overload](overload.md) | Slots wait while uploads are queueing, and small fetches share a connection. | Its waits, by told-not-guessing; its connection, by store-cost |
+| [overload-feedback](overload-feedback.md) | A store that is behind says so, and late work gets only spare time. At 60% of a processor, 22 of 100 simulated stalls still end late; it was 98. | Its figures, by replies-and-arrears |
+| [replies-and-arrears](replies-and-arrears.md) | A store tells its encoder which of a backlog it needs, and tells others how far behind it is. Simulated stalls that end late fell from 12 of 100 to 2 of 1,000. | |
+| [starved-encoders](starved-encoders.md) | An encoder whose connection is open is slow and not dead, and is waited for. Starving the encoders had made 3,335 gaps in one drill. | |
+| [late-slots](late-slots.md) | Late slots pass over a site whose last fetch failed, and take over a ballot whose leader has gone. A lender is asked for its init segment. Five rare kinds of lateness are understood and remain. | |
+
+## Disks and formats
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [votes-log](votes-log.md) | Votes have their own file of frames, with checkpoints, which tells a torn write from damage. | |
+| [media-log](media-log.md) | Media goes into one log as it arrives, by direct writes from a ring. A slot's end leaves one chunk to sync. | The length of its ring, by store-bytes |
+| [disk-pressure](disk-pressure.md) | Bytes and outcomes are freed apart, spare copies go in a fixed order, and a failed read deletes nothing. | |
+| [formats](formats.md) | Records and messages can grow, a digest resists collisions, and each outcome names its init segment. | SHA-256, by store-cost |
+| [ingest-cost](ingest-cost.md) | The first release took small segments at about twice the rate of a receiver that never syncs. | Its figures, by ingest-adapter and store-cost |
+| [store-cost](store-cost.md) | Bytes cross on trunks, digests are BLAKE3, and the third site holds a reserve. A published byte costs three writes, not four. | Its figures for ingest, by store-bytes |
+| [store-bytes](store-bytes.md) | Archives read from a longer ring that is loose, and uploads have a lean loop. Half the release's time is still missed. | |
+
+## Sources and encoders
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [source](source.md) | The source sends each channel's fewest streams in shared, signed datagrams: 0.17 cores for 400 channels. | |
+| [encoder](encoder.md) | The stand-in keeps frames' tokens, and makes the bytes again for each try. | Its keeping and resending, by courier |
+| [courier](courier.md) | The stand-in keeps three minutes and states what it owes. Its sites differ in ways that a decoder notices. | Its resending of a whole backlog, by replies-and-arrears |
+| [chunk-streaming](chunk-streaming.md) | Segments are uploaded while they are made. At real size median lag fell from 647 to 139 ms. | |
+| [ingest-adapter](ingest-adapter.md) | Every upload is rewritten into the channel's own form, so that real encoders' habits need no second path. | |
+| [ffmpeg-recipe](ffmpeg-recipe.md) | The recipe leaves a loss as a hole. ffmpeg's defaults hide one in four places. | |
+| [contribution-feed](contribution-feed.md) | Our encoder never shows ffmpeg a loss. Each unbroken piece of a feed gets its own, and a slot is complete only within one. | |
+
+## Manifests and viewers
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [freshness-rule](freshness-rule.md) | A packager answers once two sites have no vote above its edge on any one track. | |
+| [leases](leases.md) | Stores grant leases, so most requests wait for no round trip. The question alone is the fallback. | |
+| [caches](caches.md) | A cache puts a period in its key. An ordinary one-second cache sent 20,000 answers back in 16 s. | |
+| [gaps-in-players](gaps-in-players.md) | HLS marks gaps and where to start; DASH gives them Periods. Some cases still need settings or the slate. | |
+| [pauses-in-dash](pauses-in-dash.md) | A mark that is decided with a slot starts a Period, so the MPD does not wait for a pause's backlog. | |
+| [truthful-manifests](truthful-manifests.md) | Manifests describe the real codecs, languages, peaks and init segments. HLS has no discontinuity at a change of init. | |
+| [order-of-adaptation-sets](order-of-adaptation-sets.md) | An MPD lists first the sets that every player keeps, since dash.js finds its own by place. | |
+| [parts](parts.md) | A part is a small slot, joined only in the origin. hls.js is 1.6 s behind the source. | Its costs, by cost-of-a-part |
+| [cost-of-a-part](cost-of-a-part.md) | A segment's parts share an upload, and small live fetches share a request. Parts cost about twice what none do. | |
+| [event-loop](event-loop.md) | Our own event loop serves viewers: three times `net/http`'s playlists, and under 1 KiB for a held reload. | Its leaving TLS to `net/http`, by viewers-tls |
+| [viewers-tls](viewers-tls.md) | TLS and HTTP/2 run in the loop too, at 2.7 times the playlists, and a door refuses handshakes that would make others late. | |
+| [rewinds](rewinds.md) | Rewinds have their own resources, slow refusals and only spare time. | |
+| [trick-play](trick-play.md) | An I-frame is cut from its segment when it is asked for, so no format changed and old recordings have them. | |
+| [ad-breaks](ad-breaks.md) | Each slot's outcome repeats the breaks that touch it, and stores tell each other the cues that they hear. There is no cue track and no second protocol. | |
+| [subtitles](subtitles.md) | A text track is decided as any other, but gives up with the pictures. Its gap is an empty segment that no manifest shows. | |
+
+## Archives
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [archive-format](archive-format.md) | One object for each track and span, and a chain of indexes that any packager may extend. | That the newest index proves all, by archive-proof |
+| [archive-load](archive-load.md) | Channels write at different moments, within a budget of bytes and a pace. | |
+| [archive-proof](archive-proof.md) | An archive has a claim with an id, mends itself, and waits a day before a shorter retention. | |
+| [rights](rights.md) | Two seals decide a takedown, and archives put zeros in its place. Holds stay below the retention's mark. | |
+
+## Scale
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [packager-cost](packager-cost.md) | A channel cost a packager about a millicore, whatever their number. | Whole, by scale-on-one-machine and homes |
+| [scale-on-one-machine](scale-on-one-machine.md) | The first release ran 4,000 channels on one machine within 1.2 times the cost of one at 400, in two runs of three. | |
+| [homes](homes.md) | Two packagers of a region follow a channel, and the rest are guests. Each byte enters once, not 2 to 8.6 times. The aim for processor time was missed. | Spooling every fetched segment, and its processor figures, by packager-wakings |
+| [packager-wakings](packager-wakings.md) | Reused buffers, a spool for only what the cache drops, and timers on one beat. Packagers take 0.44 to 0.96 of the first release's time; the aim was half. | |
+| [groups](groups.md) | A `group` key divides the nodes. Among simulated peers, a store has ten links at 400 channels and at 40,000. | |
+
+## Operating
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [configuration](configuration.md) | One file, in which every change names a future time. | That each node believes its own, by changes-of-plan |
+| [changes-of-plan](changes-of-plan.md) | Outcomes decide ends and ladders, every voter applies a distrust, editions spread the file, and a living store hands its channels over. | When a file is in force, by groups; ends, moves and ladders, by benches |
+| [links-and-credentials](links-and-credentials.md) | Links are frames on mutual TLS that never block a sender. Certificates are checked again while a connection lasts. | |
+| [monitoring](monitoring.md) | Whoever asks gathers the status from every node, and one pure function judges it. | |
+| [running-locally](running-locally.md) | Local clusters are real processes, and `up` formats only when everything is empty. | |
+| [naming-channels](naming-channels.md) | A series names a channel only while it is in trouble, ten at most. The entry also has `check`'s unfed channels and the access log. | |
+
+## Testing
+
+| Entry | Decision and result | Replaced |
+|---|---|---|
+| [simulator](simulator.md) | The pure cores run on a seeded clock, network and disk. The entry lists the holes that this found, and those that it missed. | |
+| [judge](judge.md) | Observers record, and a judge with its own arithmetic gives the verdict afterwards. | |
+| [drills](drills.md) | Faults of links come from TCP relays, so a drill needs no root and no hooks in the product. | |
+| [separate-machines](separate-machines.md) | Runs on virtual machines with power loss and partitions, the failed ones included. | |
+| [audits](audits.md) | A model that has read no source audits each release with its own checker. The entry lists what that found, and how the checker changed. | |
+| [review](review.md) | A model read the code against the specifications that it relies on, and found wrong answers that the tests shared. | |
+| [baseline](baseline.md) | The first build that did the whole job: a median lag of 295 ms at 400 small channels. | |
+| [first-release-figures](first-release-figures.md) | What the first release measured against the baseline, at 4,000 channels and in ingest, with matching encoders. | |

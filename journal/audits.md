@@ -1,0 +1,97 @@
+# Independent audits
+
+The product's own judge was written beside the product, so it may share its blind spots. Each release is therefore audited by a
+model that has read the design and the manual, and none of the source. [audit/README.md](../audit/README.md) has the method
+and today's verdict. This page has what earlier runs taught.
+
+## The first release
+
+No answer was wrong in the last runs: nine on one machine, with 3.8 million manifests and a million bodies, and one on nine
+machines. Promise 5 was missed, and promise 4 was in doubt.
+
+| Left open | Evidence |
+|---|---|
+| Stores that restarted in quick turns held a slot for up to 7.0 s, though two ran at every moment | `quick-turns` was late three times in four. One fix was taken out again, since it turned 126 segments into gaps. |
+| A slot became a gap though one site's encoder had it, if that site's store restarted | The only store had to be back within 2.82 s of the slot's end. The checker excused any site whose store was down then. |
+| On separate machines, publishing took 7.6 to 10.9 s to come back after two or three sites lost power | Four times in four, at 400 channels, on a commit before the last work on catching up |
+| On a link of six times the bitrate, `start=` took 7.3 s to come back from a pause of 45 s | `thin-link`. The backlog cannot cross sooner. |
+| With one archive wiped and another region down, a listed segment got 503 until that region returned | Once, at 400 channels. It was not lost. |
+
+These were found on the way, and fixed. Each is why its episode exists.
+
+| Promise | Finding | Episode |
+|---|---|---|
+| 2 | Damage at one site and a lost disk at another, 20 s later, lost listed segments | `rot-then-loss` |
+| 2 | 27 s after a store came back empty, a segment was still at one site alone | `supplier-emptied` |
+| 2 | A region refused a backlog segment that another had just listed | `thin-link` |
+| 2 | `/copies` showed a losing copy after its store had voted for another | Any, with `--differ` |
+| 2 | One lost segment stopped its channel's archive for good. `archive salvage` came of it. | `two-disks` |
+| 3 | Behind nginx, a blocking reload for a slot already seen could go back | `record` through four caches |
+| 4 | DASH left out a slot's video when its audio was a gap, and marked no gap | `one-kind` |
+| 4 | After a three-way partition, the first two sites to meet made a gap of a slot that the third had | `islands` |
+| 4 | A store that forgot discarded its encoder's copies until it was admitted | `empty-disk` |
+| 5 | With one store in a crash loop, slots at a gap took over 6 s | `crash-loop` |
+| 5 | After a pause, one undecided old slot kept the live MPD at 503 for 10 s | `two-sites`, `long-pause` |
+
+One rehearsal on separate machines had 623 avoidable gaps, 599 of them in one slot. The source shared the observer's machine, and it
+never recurred with the source on its own. Give the source a machine.
+
+## The second release
+
+The checker had to change with the design, and each change is a place where it could have gone soft.
+
+| Change | Stricter or looser | Why |
+|---|---|---|
+| A site counts as having a slot if its encoder ran on, even with its store down | Stricter | Encoders now keep what no store took. This was the first audit's doubt. |
+| An old slot that neither of a pair witnessed may not become a gap | Stricter | The design gives the third site five minutes |
+| `start=` manifests may wait with such a slot; live ones may not | Looser | The same rule. Before it was added, `last-copy` held `start=` for 14 s, until the third store returned, and live for 3.5 s. |
+| A Period may start where the init segment changes | Looser | Encoders that differ now have init segments that differ. HLS and DASH must name the same one, and a name must have one body. |
+| Parts are judged like slots, and a segment must be its parts joined | New | |
+
+| Found | By | Outcome |
+|---|---|---|
+| Saved parts inside a gap segment changed their `EXT-X-MAP` between two answers, since a gap took a neighbour's | `last-copy` with parts | Fixed: a segment is listed under its first saved part's init segment. `long-gap` now aims at it. |
+| With parts, 29 of 250 slots started a Period for no visible reason | Any drop-out at the preferred site | By design: the init segment changed inside the segment before. The check now passes over such channels. |
+| Disks of 200 and 500 MiB, which `validate` accepted, refused uploads and made 90 and 36 gaps. The smaller held live for 37 s. | `one-archive` | Open. The working archive did not hurry for the full stores. |
+| After a pause of 45 s, live took 6.1 s and `start=` 6.7 s | `long-pause`, with 2,200 threads runnable on 32 cores | With 200 runnable they took 3.7 and 4.1 s, on another seed. Nine machines then missed promise 5 after a shorter pause, at 400 channels. |
+
+One guess was wrong. The third site's copy in memory looked like the easiest way to lose a slot, so `reserve` starves the other
+two of a slot's last frames and kills that store within 200 ms of the slot's end. It made no gap.
+
+The upgrade from the first release was run by the changelog's steps under load. The only trace that a viewer could see, besides the
+pause and the new init segments, was that the live MPD for one edge had other bytes after the packagers' restart, with the same entries and Periods.
+
+## Short windows and benches
+
+The checker failed the first short window in two ways: it demanded a whole window of HLS, and took an MPD's first slot from its depth. Allowing any
+later start would have passed a window that drops entries. One rule replaces both: **no live manifest, earlier or later, lists a slot that a short
+window leaves out.** It also forces one start in all regions and formats, kept until the window is whole, so those need no checks of their own.
+The window must have three segments, and the list of faults must show a pause. The slots that it skips must wait for an absent site, which is stricter than before.
+
+| Run that failed | Cause |
+|---|---|
+| `unfed`: 81 of 6,768 listings late, the worst by 3 s | The product. With one site dead, stores waited for a hung encoder, for up to a minute. The check stayed strict, and the wait was changed. Three more `unfed` then had a worst lag of 3.4 s. |
+| `all-disks`, in the same run: 45 of 348 segments were not at two sites again | Every disk was emptied before they were archived, which is a stated limit |
+| The upgrade: one live MPD had two texts | As before |
+| The first run with a pause | The checker, as above |
+| The system test, and a run with parts: 783 and 3,978 late, and many 503s | They shared four cores with a third cluster, and the observer stalled for up to 571 ms. No body was wrong. With four cores each, other seeds passed. |
+
+## Ad breaks, and the last audit of the second release
+
+A slot's `CUE` tags became part of its entry, so the check for rewritten entries covers them in every region and form. Date ranges could not: one moves to a
+playlist's first slot as the window slides. They are kept with each answer instead, and every answer that has one of a break's slots must list it.
+A cue is owed only if the slot before its splice has media and two sites worked meanwhile, since until then it is only in memory. That was 1,259 of about 1,700 cues.
+The system test sends none: the checks had too few runs behind them to show that they never fail wrongly.
+
+| Run that failed, on `aa5d53f` | Cause |
+|---|---|
+| Nine machines, 390 s: 44,029 listings late, 58,067 manifests and 443 segments refused, 38 reads of gaps and markers failed, one segment repaired late | The product. Twice, two sites lost power and one returned after 25 s. `start=` came back after 33 and 35 s, for most channels within the same two seconds. Packagers shed reads at that moment. |
+| Nine machines, 85 s: 20,051 late, 29,698 manifests and 7 segments refused, 7 reads of gaps and markers failed | The same fault, run to test a guess that cues had slowed the backlog. The guess was wrong: `start=` took 28 s in the median and 30 at worst. |
+| `recover`: 40 listings late, by 0.4 s at most, and 40 segments not at two sites again | All three disks were emptied. The checker counts a store as healthy 2 s after it starts, but these voted only 7.6 s after, once `recover` had run. The segments looked at were at no site, which is a stated limit. The checker was left as it is. |
+| The upgrade: one live MPD had two texts | As before |
+
+The audit of `1e0c5e4` had `start=` back in 15.6 and 8.7 s after the same fault, and no segment refused. Since then live slots have been put before the backlog.
+That may be the reason, but it was not tested, and live's worst case is no better: 7.5 s against 7.4. Four channels on one machine do not show it; there `start=` took 4.6 s.
+
+The channels of the nine machines began 9 s before their nodes did, so the list of faults has everything down until then. `archive verify` was stopped after 25 s,
+with 270 or more of each region's 400 channels read, so it gave no verdict.

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/standin/feed"
+)
+
+var cueSeeds = flag.Uint64("cue-seeds", 24, "how many seeds each test of ad breaks plays")
+
+// announced is a break that the source signals on the first channel.
+type announced struct {
+	event      uint32
+	start, end time.Duration
+	cancelled  bool
+	plain      bool // it is not cancelled, and runs its time
+}
+
+// signal repeats a section to some sites from after one wait until after another.
+func (w *world) signal(a scte35.Action, at, from, until time.Duration, sites []outcome.Site) {
+	ch := w.channels[0]
+	c := feed.Cue{Channel: ch.id, Section: scte35.Insert(a, timeline.PTSOf(at-feed.Offset(ch.Channel)))}
+	for wait := from; wait < until; wait += 500 * ms {
+		w.after(wait, func() {
+			for _, site := range sites {
+				if s := w.sites[site]; s.encoder.up {
+					s.encoder.later(s.input.delay, func() { s.encoder.core.Cue(c, s.encoder.instant()) })
+				}
+			}
+		})
+	}
+}
+
+// announce signals a break that starts in 4 s. It may be cancelled, or return early.
+func (w *world) announce(event uint32, sites ...outcome.Site) announced {
+	const notice = 4 * time.Second
+	lasts := w.dice.between(4*time.Second, 12*time.Second).Truncate(ms)
+	start := (w.live(w.channels[0]) + notice).Truncate(ms)
+	b := announced{event: event, start: start, end: start + lasts}
+	w.signal(scte35.Action{Event: event, Duration: cue.Ticks(lasts)}, start, 0, notice/2, sites)
+	switch w.dice.IntN(4) {
+	case 0:
+		b.cancelled = true
+		w.signal(scte35.Action{Verb: scte35.Cancel, Event: event}, 0, notice/2, notice, sites)
+	case 1:
+		b.end -= 2 * time.Second
+		w.signal(scte35.Action{Verb: scte35.In, Event: event}, b.end, lasts-time.Second, lasts+2*time.Second, sites)
+	default:
+		b.plain = true
+	}
+	return b
+}
+
+// eachCuedSlot visits the breaks of each decided slot of the first channel since the run began.
+func (w *world) eachCuedSlot(visit func(from, to time.Duration, breaks []cue.Break)) {
+	ch := w.channels[0]
+	for n := ch.Segment.Into(ch.lead); n < w.liveSlot(ch); n++ {
+		if f := ch.fate(ch.Lead(), n); f.announced {
+			from, to := ch.Segment.Times(n), ch.Segment.Times(n+1)
+			visit(from, to, slices.DeleteFunc(cue.Unpack(f.value.Cues), func(b cue.Break) bool { return !b.Touches(from, to) }))
+		}
+	}
+}
+
+// demand fails unless the break is in exactly the slots that it touches, with its exact times.
+func (w *world) demand(want announced) {
+	var seen bool
+	w.eachCuedSlot(func(from, to time.Duration, breaks []cue.Break) {
+		i := slices.IndexFunc(breaks, func(b cue.Break) bool { return b.Event == want.event })
+		due, ends := !want.cancelled && want.start < to && want.end >= from, want.end < to
+		exact := func(b cue.Break) bool {
+			unended := !ends && !b.Closed() // a range of gaps has the end in all its slots
+			return b.Start == want.start && b.Opens == want.start && (unended || b.End == want.end && b.Closes == want.end)
+		}
+		if due != (i >= 0) || due && !exact(breaks[i]) {
+			w.failf("wrong break", "the slot at %v has %+v; want %+v", from, breaks, want)
+		}
+		seen = seen || due && ends
+	})
+	if seen == want.cancelled {
+		w.failf("wrong break", "the last slot of %+v is undecided", want)
+	}
+}
+
+func playCues(t *testing.T, script func(*world)) {
+	for n := range *cueSeeds {
+		seed := n/4 + 1 + n%4*1000 + n%2*PartSeeds
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if r := play(seed, nil, script); r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}
+
+// One site alone hears each break, and all three take a turn. Then something goes wrong.
+func TestABreakThatOneSiteHeardSurvives(t *testing.T) {
+	playCues(t, func(w *world) {
+		w.perform(scene{"ad breaks", []setting{dutiful}, func(w *world) {
+			for site := range outcome.Site(outcome.Sites) {
+				b := w.announce(uint32(site), site)
+				fault := func() func() { return w.dropOuts(0, 1, 2) }
+				switch other := int(site+1) % outcome.Sites; w.dice.IntN(4) {
+				case 0:
+					fault = func() func() { return each(w.processesAt(other), (*process).kill) }
+				case 1:
+					fault = func() func() { return w.storeAt(outcome.Site(other)).kill() }
+				case 2:
+					fault = func() func() { w.source.silent++; return func() { w.source.silent-- } }
+				}
+				if b.plain && w.dice.chance(0.5) { // nothing more is to be heard of it
+					fault = func() func() { return each(w.processesAt(int(site)), (*process).kill) }
+				}
+				w.runFor(w.dice.between(time.Second, 6*time.Second))
+				w.during(w.dice.between(2*time.Second, 12*time.Second), fault())
+				w.runFor(15*time.Second + 2*grace)
+				w.demand(b)
+			}
+		}}, w.drawCluster())
+	})
+}
+
+// Nothing but outcomes is left of the cue.
+func TestABreakOutlivesEveryStoreAndEncoder(t *testing.T) {
+	playCues(t, func(w *world) {
+		w.perform(scene{"a restart in mid-break", []setting{dutiful}, func(w *world) {
+			start := (w.live(w.channels[0]) + 2*time.Second).Truncate(ms)
+			lasts := 40*time.Second + 3*w.segment()
+			w.signal(scte35.Action{Event: 1, Duration: cue.Ticks(lasts)}, start, 0, time.Second, []outcome.Site{w.anySite()})
+			w.runFor(3*time.Second + 3*w.segment())
+			w.during(w.dice.between(time.Second, 50*time.Second), each(slices.Concat(w.processesAt(0), w.processesAt(1), w.processesAt(2)), (*process).kill))
+			w.runFor(time.Minute)
+			w.demand(announced{event: 1, start: start, end: start + lasts})
+		}}, w.drawCluster())
+	})
+}
+
+// Under any faults a break may be late or missed. But it is never invented, and starts and ends once.
+func TestBreaksUnderAnyFaults(t *testing.T) {
+	playCues(t, func(w *world) {
+		w.build(w.drawCluster())
+		all := map[uint32]announced{}
+		for event := range uint32(8) {
+			w.after(time.Duration(event)*7*time.Second+time.Second, func() { all[event] = w.announce(event, 0, 1, 2) })
+		}
+		w.round(w.drawMenu())
+		opened, closed := map[uint32]time.Duration{}, map[uint32]time.Duration{}
+		w.eachCuedSlot(func(from, to time.Duration, breaks []cue.Break) {
+			for _, b := range breaks {
+				opens, known := opened[b.Event]
+				switch {
+				case b.Start != all[b.Event].start:
+					w.failf("invented break", "the slot at %v has %+v; want %+v", from, b, all[b.Event])
+				case known && opens != b.Opens:
+					w.failf("break opens twice", "the slot at %v has %+v, which opened at %v", from, b, opens)
+				case closed[b.Event] != 0:
+					w.failf("break goes on", "the slot at %v has %+v, which closed at %v", from, b, closed[b.Event])
+				case b.Closed() && b.Closes < to:
+					closed[b.Event] = b.Closes
+				}
+				opened[b.Event] = b.Opens
+			}
+		})
+	})
+}
