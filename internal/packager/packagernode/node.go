@@ -92,7 +92,10 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n := &node{config: cfg, self: self, options: o, log: log, started: time.Now(), edges: map[string]timeline.Slot{}}
-	witnesses, err := openWitnessFile(self.Data, log)
+	if n.creds, err = pki.Load(cfg.Current().Credentials, name); err != nil {
+		return err
+	}
+	witnesses, err := openWitnessFile(self.Data, n.creds.ClusterID(), log)
 	if err != nil {
 		return err
 	}
@@ -135,15 +138,14 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 // assemble builds the parts. None of them does anything until reconfigure has dialled the stores.
 func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics bool) error {
 	cluster := n.config.Current()
-	var credsErr, limitsErr, accessErr error
-	n.creds, credsErr = pki.Load(cluster.Credentials, n.self.Name)
+	var limitsErr, accessErr error
 	n.viewers = &web.Server{}
 	n.viewers.Limits, limitsErr = web.DefaultLimits()
 	n.viewers.Limits.Unsent += int(n.self.Cache / 4) // most of what is being sent is in the cache too
 	if n.options.AccessLog != "" {
 		n.viewers.Access, accessErr = web.NewAccessLog(n.options.AccessLog)
 	}
-	if err := errors.Join(credsErr, limitsErr, accessErr); err != nil {
+	if err := errors.Join(limitsErr, accessErr); err != nil {
 		return err
 	}
 	n.follower = newFollower(n.log)
