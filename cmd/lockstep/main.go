@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -61,7 +62,13 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.Vars{"version": version()})
 
-	log := cli.logger()
+	flush := func() {}
+	if _, ok := parsed.Selected().Target.Addr().Interface().(service); ok {
+		outlet := serviceLog()
+		parsed.Stderr, flush = outlet, func() { outlet.Flush(lastLinesWithin) }
+	}
+	defer flush()
+	log := cli.logger(parsed.Stderr)
 	slog.SetDefault(log)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -69,16 +76,17 @@ func main() {
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	if err := parsed.Run(log); err != nil {
 		parsed.Errorf("%s", err)
+		flush()
 		os.Exit(1)
 	}
 }
 
-func (cli *commands) logger() *slog.Logger {
+func (cli *commands) logger(to io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: cli.LogLevel}
 	if cli.LogJSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(to, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(to, options))
 }
 
 // version is the tag or commit that the Go tool stamped into the binary.
