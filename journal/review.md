@@ -19,8 +19,8 @@ packager's cores found nothing; the model and the simulator are the evidence the
 One guess was wrong. Reusing a removed channel's name looked like a way to get two bodies at one URL, and a check for it
 was half written. Stores already halt such a channel, from the fingerprint on their disk.
 
-Left as it is: leases are timed by Linux's monotonic clock, which stands still while a host is suspended. The clock that
-does not would cost a system call for each request.
+Left at the time: leases were timed by Linux's monotonic clock, which stands still while a host is suspended. They now
+count a suspend too, with no system call for each request.
 
 ## Written twice
 

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package timeline
+
+import "time"
+
+func hostSlept() time.Duration { return 0 }
