@@ -70,6 +70,8 @@ func (c *cutter) picture(bitrate int64) (filters, options string) {
 }
 
 func (c *cutter) sound(bitrate int64) (filters, options string) {
-	filters = fmt.Sprintf("asetpts=PTS-%d,aresample=%d:async=1:min_hard_comp=0.01:first_pts=0,aformat=channel_layouts=stereo", c.zero(), c.track.AACRate())
+	// Without min_comp, sound that starts within a millisecond of the anchor is moved onto it, and is then out
+	// of phase with another site's. The two cancel where a viewer passes from one to the other.
+	filters = fmt.Sprintf("asetpts=PTS-%d,aresample=%d:async=1:min_comp=0:min_hard_comp=0.01:first_pts=0,aformat=channel_layouts=stereo", c.zero(), c.track.AACRate())
 	return filters, fmt.Sprintf("-c:a aac -b:a %d -frag_duration 85000", bitrate)
 }

@@ -28,6 +28,12 @@ func makeFeed(t *testing.T, rate, options string) []byte {
 
 // transcode gives a whole feed to a real ffmpeg, from its second keyframe on, which lies 0.6 s before the slot that it returns.
 func transcode(t *testing.T, stream []byte, rate timeline.Ratio) (*site, timeline.Slot) {
+	slot := time.Now().Unix() / 2
+	return transcodeAt(t, stream, rate, slot, func(*mpegts.Unit, timeline.PTS) bool { return true }), slot
+}
+
+// transcodeAt puts that keyframe before a given slot. Edit may change each unit from there on, or withhold it.
+func transcodeAt(t *testing.T, stream []byte, rate timeline.Ratio, slot timeline.Slot, edit func(u *mpegts.Unit, key timeline.PTS) bool) *site {
 	var keys []timeline.PTS
 	var tables, rest []byte
 	var muxer mpegts.Muxer
@@ -35,12 +41,11 @@ func transcode(t *testing.T, stream []byte, rate timeline.Ratio) (*site, timelin
 		if u.Key {
 			keys = append(keys, u.PTS)
 		}
-		if len(keys) > 1 {
+		if len(keys) > 1 && edit(&u, keys[1]) {
 			rest = muxer.AppendUnit(rest, u, 0)
 		}
 	}}
 	_, _ = demuxer.Write(stream)
-	slot := time.Now().Unix() / 2
 	offset := (timeline.PTS(2*slot*timeline.PTSRate) - 54000 - keys[1]) & (timeline.PTSWrap - 1)
 	s := newSite(t, rate, offset, timeline.Now(), func(s *site, r *transcoder.Run) transcoder.Process { return transcodernode.Launch(t.Context(), s, r) })
 	s.Lock()
@@ -48,7 +53,7 @@ func transcode(t *testing.T, stream []byte, rate timeline.Ratio) (*site, timelin
 	now := timeline.Now()
 	s.Receive(append(tables, rest...), now)
 	s.Tick(now)
-	return s, slot
+	return s
 }
 
 func (s *site) await(t *testing.T, what string, done func() bool) {
