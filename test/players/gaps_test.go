@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/packager/manifest"
+	"lockstep/test/openbug"
 	"lockstep/test/players/audience"
 )
 
@@ -74,7 +75,10 @@ func TestGaps(t *testing.T) {
 	// After a late join dash.js waits a second longer.
 	play(joinLate, allowances{audience.DashJS: second}, []trial{threeSlots, duringGap})
 	// Shaka as released is exact with the advised settings. Without them it gets across, but its races decide what it skips.
-	play(joinAt, allowances{audience.ShakaHLS: {skip: time.Minute}}, []trial{{duringGap.name, duringGap.gap, []audience.Player{withAdvice[1], audience.ShakaHLS}}})
+	play(joinAt, nil, []trial{{duringGap.name, duringGap.gap, []audience.Player{withAdvice[1]}}})
+	duringGap.gap.Into = joinAt
+	racing := openbug.Expect(t, "shaka-skips-past-a-gap", "got past the gap: true; it skipped more than the gap")
+	playing.Go(func() error { duringGap.run(racing, browser, audience.ShakaHLS, allowance{}); return nil })
 	_ = playing.Wait() // trials report to t
 }
 
@@ -86,7 +90,7 @@ type trial struct {
 	players []audience.Player
 }
 
-func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player, extra allowance) {
+func (c trial) run(t testing.TB, browser *audience.Browser, p audience.Player, extra allowance) {
 	ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
 	defer cancel()
 	script := &audience.Script{Channel: audience.NewChannel(), Regions: 4}

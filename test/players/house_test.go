@@ -179,7 +179,9 @@ func (a allowance) crosses(e audience.Experience, gap time.Duration) error {
 		return errors.New("it never played")
 	case e.Stall > gap+4*hiccup+a.stall:
 		return fmt.Errorf("it stalled for %v at a gap of %v", e.Stall, gap)
-	case e.Jumped > gap+2*hiccup+a.skip || e.Slipped > 0:
+	case e.Slipped > 0:
+		return fmt.Errorf("it slipped at the gap of %v", gap)
+	case e.Jumped > gap+2*hiccup+a.skip:
 		return fmt.Errorf("it skipped more than the gap of %v", gap)
 	}
 	return nil
