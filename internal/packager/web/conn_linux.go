@@ -61,6 +61,8 @@ type conn struct {
 	unsent     *unsent
 	session    *session   // nil without TLS
 	multiplex  *multiplex // nil but for HTTP/2
+
+	acknowledged uint64 // bytes, when noteProgress last looked
 }
 
 // Reply implements Replier.

@@ -22,7 +22,7 @@ func (l *loop) sweep() {
 		if c == nil {
 			continue
 		}
-		if c.overdue() {
+		if c.noteProgress(); c.overdue() {
 			c.close()
 		}
 		if c.phase == multiplexing {
