@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/cluster/config"
@@ -27,6 +28,10 @@ type wants struct {
 	next             timeline.Slot // where to look for the next old hole
 	liveTurn         int           // sites are asked in turn
 	pastTurn         int
+
+	recentAt, recentGap time.Duration
+	recentTo            timeline.Slot // the end of what was asked for at recentAt
+	recentTurn          int
 
 	inits   []outcome.InitName // named by a row, and not here
 	initsAt time.Duration
@@ -61,6 +66,45 @@ func (ch *channel) catchUp() {
 		ch.tell(s, &wire.Want{From: from, To: to})
 	}
 	w.next = to
+}
+
+// wantRecent asks, newest first, for the rows that viewers need before all others behind the live
+// window: those that no archive has yet, and those back to the start of the live MPD's Period.
+func (ch *channel) wantRecent() {
+	p, w, v := ch.p, &ch.wants, &ch.view
+	if len(v.Rows) == 0 || ch.whole >= v.Rows[0].From || ch.storesInArrears() {
+		return
+	}
+	oldest := ch.waypoint.Below
+	if !v.PeriodKnown {
+		oldest = ch.run.Below
+	} else if oldest <= ch.whole {
+		return // catchUp has come so far
+	}
+	oldest = max(oldest, ch.whole)
+	to := ch.knownFrom(v.Rows[0].From)
+	if to != w.recentTo {
+		w.recentGap = 0
+	}
+	if to <= oldest || p.since(w.recentAt) < w.recentGap {
+		return
+	}
+	if s, _ := ch.choose(to-1, &w.recentTurn); s != nil {
+		w.recentAt, w.recentTo, w.recentGap = p.now.Mono, to, slower(w.recentGap)
+		from, _ := ch.rows.Hole(max(oldest, to-wire.MaxRows), to)
+		ch.tell(s, &wire.Want{From: from, To: to})
+	}
+}
+
+// knownFrom returns the first slot from which every row is known up to slot n.
+func (ch *channel) knownFrom(n timeline.Slot) timeline.Slot {
+	for _, row := range slices.Backward(ch.rows.Within(ch.floor.Below, max(n, ch.floor.Below))) {
+		if row.To < n {
+			break
+		}
+		n = row.From
+	}
+	return n
 }
 
 func slower(gap time.Duration) time.Duration { return min(max(2*gap, wantEvery), pollEvery) }

@@ -25,6 +25,7 @@ type channel struct {
 	view     View
 	changed  bool
 	run      outcome.Bookmark // the last that was worked out for a View
+	waypoint outcome.Bookmark // the newest that a store or a home has given
 	unfed    outcome.Bookmark // how far findFirstInits has come
 	listedAt timeline.Instant
 
@@ -42,9 +43,9 @@ func (p *Packager) newChannel(cfg *config.Channel) *channel {
 	start := outcome.Outset(cfg.First)
 	return &channel{
 		p: p, topic: wire.Topic{ID: cfg.ID(), Fingerprint: cfg.Fingerprint()},
-		floor: start, whole: cfg.First, run: start, unfed: start, listedAt: p.now,
+		floor: start, whole: cfg.First, run: start, waypoint: start, unfed: start, listedAt: p.now,
 		view:      NoView(cfg),
-		wants:     wants{liveAt: never, pastAt: never, grewAt: never},
+		wants:     wants{liveAt: never, pastAt: never, recentAt: never, grewAt: never},
 		archive:   archive{mark: start, toldAt: p.now.Mono},
 		freshness: freshness{neededAt: never, askedAt: never, doubtAt: never},
 	}

@@ -18,9 +18,11 @@ func (ch *channel) publish() {
 		edge := v.Edge
 		ch.findFirstInits()
 		ch.moveEdge()
+		if v.Unfed = 0; ch.unfed.Below > v.Edge {
+			v.Unfed = ch.unfed.Unfed
+		}
 		if !v.PeriodKnown && len(v.Rows) > 0 {
-			ch.run, v.PeriodKnown = ch.markAt(ch.run, v.Rows[0].To)
-			v.PeriodStart = ch.run.PeriodStart
+			ch.findPeriod()
 		}
 		v.FreshUntil = max(v.FreshUntil, ch.freshUntil(), ch.vouchedUntil())
 		if v.Edge > edge && v.FreshUntil < ch.freshness.neededAt && ch.p.since(ch.freshness.neededAt) < watchedFor {

@@ -89,6 +89,14 @@ func (p *Packager) Choice(cfg *config.Channel, track int, n timeline.Slot) (outc
 	return outcome.Choice{}, false
 }
 
+// KnownFrom returns the first slot from which Rows can give all up to slot n; n if it lacks the one before.
+func (p *Packager) KnownFrom(cfg *config.Channel, n timeline.Slot) timeline.Slot {
+	if ch := p.channels[cfg.ID()]; ch != nil && !ch.view.Halted {
+		return ch.knownFrom(n)
+	}
+	return n
+}
+
 // Rows returns the outcomes of exactly [from, to), if all are known. Their Tracks must not be changed.
 func (p *Packager) Rows(cfg *config.Channel, from, to timeline.Slot) ([]outcome.Row, bool) {
 	ch := p.channels[cfg.ID()]

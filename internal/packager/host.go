@@ -62,6 +62,9 @@ func (ch *channel) hearGuestWant(s *peer, m *wire.Want) {
 		return
 	}
 	ch.tell(s, &wire.Floor{Bookmark: ch.floor})
+	if ch.view.PeriodKnown && ch.run.Below > ch.floor.Below {
+		ch.tell(s, &wire.Waypoint{Bookmark: ch.run})
+	}
 	if ch.cfg.End != config.Forever {
 		ch.tell(s, &wire.End{Slot: ch.cfg.End, Stage: wire.EndDecided})
 	}

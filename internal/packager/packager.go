@@ -127,6 +127,7 @@ func (p *Packager) Tick(now timeline.Instant) {
 			ch.keepVisiting()
 			ch.dropAbsentGuests()
 			ch.catchUp()
+			ch.wantRecent()
 			ch.wantInits()
 			ch.reportArchived()
 			ch.renewLeases()
@@ -190,6 +191,8 @@ func (ch *channel) hear(s *peer, message wire.Message) {
 		ch.hearInit(m)
 	case *wire.Floor:
 		ch.raiseFloor(m.Bookmark)
+	case *wire.Waypoint:
+		ch.hearWaypoint(m.Bookmark)
 	case *wire.End:
 		ch.hearEnd(m)
 	case *wire.Answer:

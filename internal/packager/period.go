@@ -7,6 +7,27 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
+func (ch *channel) hearWaypoint(mark outcome.Bookmark) {
+	if mark.Below > ch.waypoint.Below {
+		if ch.waypoint = mark; !ch.view.PeriodKnown {
+			ch.touch()
+		}
+	}
+}
+
+// findPeriod works out where the Period of the live window's first slot starts, if the rows allow.
+func (ch *channel) findPeriod() {
+	v, n := &ch.view, ch.view.Rows[0].To
+	if ch.run.Below < ch.waypoint.Below && ch.waypoint.Below <= n {
+		ch.run = ch.waypoint
+	}
+	ch.run, v.PeriodKnown = ch.markAt(ch.run, n)
+	v.PeriodStart = ch.run.PeriodStart
+	if !v.PeriodKnown && ch.p.since(ch.freshness.neededAt) < watchedFor {
+		ch.wantRecent() // a viewer waits, so each answer brings the next question
+	}
+}
+
 // markAt carries a mark forward to slot n, if every row is known back to it or to the start of a Period.
 // A Period of the live MPD starts after a gap, at a slot that was made during a pause, and at a slot
 // whose setup is not that of the slot before.

@@ -35,6 +35,7 @@ type View struct {
 	// FirstInits has each track's first init segment, under the zero digest. It lacks one that only
 	// the archives know.
 	FirstInits outcome.Inits
+	Unfed      outcome.TrackSet // tracks that are known to have had no media up to Edge
 
 	// PeriodStart is the start of the DASH Period that Rows[0] is in, unless that has a gap.
 	PeriodStart timeline.Slot

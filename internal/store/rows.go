@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/cluster/wire"
@@ -72,6 +74,7 @@ func (ch *channel) hearWant(p *peer, m *wire.Want) {
 	}
 	ch.tell(p, &wire.Floor{Bookmark: ch.floor})
 	ch.remindOfEnd(p)
+	ch.tellWaypoint(p)
 	for range wire.MaxRows {
 		row, ok := ch.rowFrom(from, to)
 		if !ok {
@@ -79,5 +82,19 @@ func (ch *channel) hearWant(p *peer, m *wire.Want) {
 		}
 		ch.tell(p, &wire.Row{Row: row})
 		from = row.To
+	}
+}
+
+// tellWaypoint gives a packager the newest point that an archive has reported, behind any live window.
+func (ch *channel) tellWaypoint(p *peer) {
+	if p.isStore {
+		return
+	}
+	behind := ch.top() - 2*ch.window()
+	for _, mark := range slices.Backward(ch.archives.marks) {
+		if mark.Below <= behind {
+			ch.tell(p, &wire.Waypoint{Bookmark: mark})
+			return
+		}
 	}
 }

@@ -46,6 +46,7 @@ var blanks = [...]func() Message{
 	33: func() Message { return new(Signals) },
 	40: func() Message { return new(Vouch) },
 	41: func() Message { return new(Subscribe) },
+	42: func() Message { return new(Waypoint) },
 }
 
 func (k kind) blank() Message {
@@ -138,6 +139,12 @@ type Floor struct{ outcome.Bookmark }
 
 func (*Floor) kind() kind            { return 4 }
 func (m *Floor) code(c *codec.Coder) { fields.Bookmark(c, &m.Bookmark) }
+
+// Waypoint is a recent mark, no later than the live window. It spares a packager that has just come the rows before it.
+type Waypoint struct{ outcome.Bookmark }
+
+func (*Waypoint) kind() kind            { return 42 }
+func (m *Waypoint) code(c *codec.Coder) { fields.Bookmark(c, &m.Bookmark) }
 
 // Row announces slots that are decided on every track.
 type Row struct{ outcome.Row }

@@ -67,6 +67,7 @@ var samples = []Message{
 	&Part{From: 7, To: 8, Lent: media, LendsOwn: true, Distrusts: true, Plan: Plan{Edition: 3, Marks: outcome.SlateTurned}},
 	&Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5, Lasts: 6}}},
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.SlateTurned, Cues: outcome.CuesOf("breaks")}},
+	&Waypoint{outcome.Bookmark{Below: 900, PeriodStart: 30}},
 }
 
 func TestMessagesKeepTheirBytes(t *testing.T) {

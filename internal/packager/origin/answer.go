@@ -23,6 +23,7 @@ const cacheTransit = 250 * time.Millisecond
 var (
 	halted = web.Text(http.StatusServiceUnavailable, "the channel is halted: two different outcomes were seen for one slot")
 	offAir = web.Text(http.StatusNotFound, "the channel is not on air")
+	noInit = web.Text(http.StatusNotFound, "the track has had no media yet, and so has no init segment")
 	notYet = web.Text(http.StatusNotFound, "no region has published that yet")
 	tooFar = web.Text(http.StatusBadRequest, "_HLS_msn is more than two segments past the live edge, or _HLS_part more than three seconds")
 )
@@ -35,17 +36,18 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return halted
 	case c.isTakenDown(s, q):
 		return takenDown
+	case q.kind == initSegment && !final && c.neverFed(s, q):
+		return noInit
 	case q.kind == initSegment:
 		return c.initSegment(s, q, later)
 	case final && q.kind == segment:
 		return c.mediaSegment(s, q, later)
 	case final:
 		return c.shifted(s, q, later)
-	case !s.listed():
-		if now := s.Channel.SlotAt(c.origin.options.Now().Wall); now <= s.Channel.First || now >= s.Channel.End {
-			return offAir
-		}
+	case !s.listed() && c.onAir(s):
 		return paused
+	case !s.listed():
+		return offAir
 	case q.kind == segment, q.shift != nil && q.shift.from > s.Edge:
 		return notYet
 	case q.blocking && q.slot > s.Edge && !s.ended():
@@ -54,6 +56,17 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return c.shifted(s, q, later)
 	}
 	return c.live(s, q)
+}
+
+// neverFed reports whether no region had listed any media of a track when q arrived.
+func (c *channel) neverFed(s *state, q *request) bool {
+	switch {
+	case q.cover() > s.FreshUntil:
+		return false
+	case s.listed():
+		return s.Unfed.Has(int(q.track))
+	}
+	return s.Channel.SlotAt(c.origin.options.Now().Wall) <= s.Channel.First
 }
 
 // life returns the Cache-Control for a manifest of an unfinished range.

@@ -94,13 +94,25 @@ func (c *channel) stateOf(view packager.View, last *state) *state {
 	return next
 }
 
+// derive is stateOf for any channel, with parts or without.
+func (c *channel) derive(view packager.View, last *state) *state {
+	if view.Channel.HasParts() {
+		return c.joinedState(view, last)
+	}
+	return c.stateOf(view, last)
+}
+
+// unlisted returns the state as it would be had no slot been listed. An edge that cannot be confirmed
+// says nothing of what the archives have past it.
+func (c *channel) unlisted(s *state) *state {
+	view := s.given()
+	view.Edge, view.Rows = view.Channel.First-1, nil
+	return c.derive(view, s)
+}
+
 func (c *channel) publish(view packager.View) {
 	last := c.state.Load()
-	if view.Channel.HasParts() {
-		c.state.Store(c.joinedState(view, last))
-	} else {
-		c.state.Store(c.stateOf(view, last))
-	}
+	c.state.Store(c.derive(view, last))
 	if follows := view.Role != packager.Unfollowed; follows && (last == nil || last.Role == packager.Unfollowed) {
 		c.origin.followed.Store(c, nil)
 	} else if !follows && last != nil && last.Role != packager.Unfollowed {
@@ -138,6 +150,8 @@ func (c *channel) standing(s *state, q *request) standing {
 		return ready
 	case q.cover() > s.FreshUntil:
 		return stale
+	case !s.listed() && c.onAir(s):
+		return early
 	case !s.listed():
 		return ready
 	case q.kind == mpd && q.shift == nil && !s.PeriodKnown:
@@ -160,6 +174,12 @@ func (c *channel) standing(s *state, q *request) standing {
 		return early
 	}
 	return ready
+}
+
+// onAir reports whether, by this host's clock, a channel's first slot has ended and its last has not.
+func (c *channel) onAir(s *state) bool {
+	now := s.Channel.SlotAt(c.origin.options.Now().Wall)
+	return s.Channel.First < now && now < s.Channel.End
 }
 
 // isFinal reports whether q asks for something that is decided and will never change.
@@ -312,6 +332,9 @@ func (c *channel) conclude(s *state, w *waiter) web.Response {
 		return c.answer(s, &w.request, w.later)
 	case why == early:
 		return paused
+	}
+	if blank := c.unlisted(s); c.isFinal(blank, &w.request) {
+		return c.answer(blank, &w.request, w.later)
 	}
 	c.origin.Stats.Stale.Add(1)
 	return unconfirmed

@@ -3,6 +3,7 @@ package packagernode
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/playback"
@@ -76,7 +77,16 @@ func (n forOrigin) Rows(ctx context.Context, ch *config.Channel, from, to timeli
 			return rows, floor, ok
 		},
 		archived: func(ctx context.Context, below timeline.Slot) ([]outcome.Row, error) {
-			return n.archive.Rows(ctx, ch, from, below)
+			// While the core catches up it has the newest rows, which no archive has yet.
+			var newest []outcome.Row
+			n.follower.do(func(core *packager.Packager, _ timeline.Instant) {
+				if known := max(from, core.KnownFrom(ch, below)); known < below {
+					newest, _ = core.Rows(ch, known, below)
+					below = known
+				}
+			})
+			older, err := n.archive.Rows(ctx, ch, from, below)
+			return append(slices.Clip(older), newest...), err
 		},
 	}.read(ctx, to)
 	return rows, forViewers(err)
