@@ -170,11 +170,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: 'The archive of {{ $labels.place }} will start deleting more within a day.'
-      - alert: LockstepRecordingsInOnePlace
-        expr: lockstep_store_channels_in_one_place > 0
+      - alert: LockstepDiskAwaitsArchives
+        expr: max_over_time(lockstep_store_channels_unarchived[2m]) > 0
         labels: {severity: page}
         annotations:
-          summary: '{{ $labels.instance }} made room by leaving recordings of {{ $value }} channels in one archive.'
+          summary: '{{ $labels.instance }} is running out of room, because too few archives hold {{ $value }} channels.'
 
   - name: lockstep-upkeep
     rules:

@@ -20,8 +20,6 @@ type archives struct {
 	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
 
 	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
-	givenUp     timeline.Slot // the store has given up no copy from here on
-	alone       timeline.Slot // below this, the store gave up copies that only one archive held
 }
 
 // report is a region's word that the archive with that id holds every slot below the given one.
@@ -113,10 +111,18 @@ func (ch *channel) recordedBelow() timeline.Slot {
 // archivedBelow returns the slot below which no recording depends on this store.
 func (ch *channel) archivedBelow() timeline.Slot { return max(ch.recordedBelow(), ch.floor.Below) }
 
-// inOnePlace reports whether, for all this store knows, a copy that it gave up is still in only one place.
-func (ch *channel) inOnePlace() bool {
-	if len(ch.s.cluster.Regions) < archivesNeeded {
-		return ch.archives.alone > ch.floor.Below // past the retention, one place is all that such a cluster has
+// lateRegions returns the regions for want of whose archives the channel's older slots cannot go. A region is
+// late once it lacks a span that another has followed.
+func (ch *channel) lateRegions() (names []string, late bool) {
+	due := ch.top() - 2*ch.cfg.Slots(ch.s.cluster.ArchiveSpan)
+	if ch.archivedBelow() >= due {
+		return nil, false
 	}
-	return ch.archives.alone > ch.archives.twice
+	for _, region := range ch.s.cluster.Regions {
+		hasIt := func(r report) bool { return r.region == region.Name && ch.believes(r) && r.below >= due }
+		if !slices.ContainsFunc(ch.archives.reports, hasIt) {
+			names = append(names, region.Name)
+		}
+	}
+	return names, true
 }

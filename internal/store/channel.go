@@ -60,7 +60,6 @@ type channel struct {
 
 	floor    outcome.Bookmark
 	archives archives
-	bare     bare
 	namedAt  time.Duration    // when the cluster file last had the channel
 	recalled outcome.Bookmark // the highest floor that a packager gave in a recovery
 	missed   outcome.SiteSet  // sites presumed down, whose copies are being made up for

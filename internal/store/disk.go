@@ -1,6 +1,9 @@
 package store
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/cluster/wire"
@@ -41,9 +44,11 @@ type DiskStatus struct {
 	Suspects int    `json:"suspects,omitempty"`  // copies that could not be read, and are not replaced yet
 	Damaged  bool   `json:"damaged,omitempty"`   // the votes log was, and older media is kept until all is repaired
 	GivingUp string `json:"giving_up,omitempty"` // which copies it is giving up for room
-	// InOnePlace names the channels of which it gave up copies that only one archive holds.
-	InOnePlace []string `json:"in_one_place,omitempty"`
-	Moved      int64    `json:"moved"` // copies moved out of files that were mostly unused
+	// While the disk is under pressure, Unarchived names the channels whose older slots it must keep for want of
+	// archives, and LateRegions the regions that have not recorded them.
+	Unarchived  []string `json:"unarchived,omitempty"`
+	LateRegions []string `json:"late_regions,omitempty"`
+	Moved       int64    `json:"moved"` // copies moved out of files that were mostly unused
 	// GivenUp counts the copies given up since the start, by where else they were.
 	GivenUp map[string]int64 `json:"given_up,omitempty"`
 }
@@ -88,11 +93,28 @@ func (s *Store) DiskStatus() DiskStatus {
 		status.GivenUp[step.String()] = d.shedding.givenUp[step]
 	}
 	for _, ch := range s.channelList {
-		if ch.cfg != nil && ch.inOnePlace() {
-			status.InOnePlace = append(status.InOnePlace, ch.cfg.Name)
+		if ch.cfg == nil || d.room.Spare >= 0 || !ch.hasSeat() {
+			continue
+		}
+		if regions, late := ch.lateRegions(); late {
+			status.Unarchived, status.LateRegions = append(status.Unarchived, ch.cfg.Name), append(status.LateRegions, regions...)
 		}
 	}
+	slices.Sort(status.LateRegions)
+	status.LateRegions = slices.Compact(status.LateRegions)
 	return status
+}
+
+// Shortage says why a disk under pressure cannot free its older media, and what ends that. It is empty if the archives keep up.
+func (d DiskStatus) Shortage() string {
+	if len(d.Unarchived) == 0 {
+		return ""
+	}
+	cause := "see that no two regions share an archive"
+	if len(d.LateRegions) > 0 {
+		cause = "get " + strings.Join(d.LateRegions, " and ") + " archiving, or take a lost region out of the cluster file"
+	}
+	return fmt.Sprintf("it keeps older media of %d channels, such as %s, that too few archives hold; %s", len(d.Unarchived), d.Unarchived[0], cause)
 }
 
 func (ch *channel) hearOfDisk(p *peer, message wire.Message) {
@@ -105,7 +127,5 @@ func (ch *channel) hearOfDisk(p *peer, message wire.Message) {
 		if t := ch.track(m.Track); t != nil {
 			t.hearStaying(p, m)
 		}
-	case *wire.Bare:
-		ch.bare.below[p.site] = m.Below
 	}
 }

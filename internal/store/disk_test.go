@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,7 +107,7 @@ func TestACopyIsHandedToTheThirdSiteBeforeAnArchiveIsReliedOn(t *testing.T) {
 	r.expectCopies(100, filledTo, 2)
 }
 
-func TestTheLastStepsComeInOrderAndTheVeryLastRaisesAnAlarm(t *testing.T) {
+func TestTheLastStepsComeInOrderAndLeaveEverySegmentInTwoPlaces(t *testing.T) {
 	r := filled(t, 2)
 	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
 	c.press(100)
@@ -115,20 +116,31 @@ func TestTheLastStepsComeInOrderAndTheVeryLastRaisesAnAlarm(t *testing.T) {
 
 	a.press(4)
 	r.run(2 * time.Second)
-	if got := a.givenUp(); len(got) != 2 || got["two_archives"] != 10 || got["archive_and_store"] < 10 || len(a.DiskStatus().InOnePlace) > 0 {
+	if got := a.givenUp(); len(got) != 2 || got["two_archives"] != 10 || got["archive_and_store"] < 10 {
 		t.Fatalf("it gave up %v", got)
 	}
 	a.press(100)
 	b.press(100)
 	r.run(5 * time.Second)
-	r.expectCopies(100, 138, 0)
+	r.expectCopies(100, 110, 0)
+	r.expectCopies(110, 138, 1)
 	r.expectCopies(144, filledTo, 2) // though one archive has some of the live window
-	b.mustOpen()
-	if len(b.DiskStatus().InOnePlace) != 1 {
-		t.Fatal("no alarm after a restart")
-	}
+}
+
+func TestAFullStoreNamesTheRegionThatItWaitsFor(t *testing.T) {
+	r := filled(t, 3)
+	a := r.hosts[0]
+	r.cluster.ArchiveSpan = 5
 	r.archive("north", 145, 1)
-	if r.archive("south", 145, 2); len(b.DiskStatus().InOnePlace) != 0 {
+	r.archive("south", 110, 2)
+	if why := a.DiskStatus().Shortage(); why != "" {
+		t.Fatalf("with room to spare: %s", why)
+	}
+	a.press(100)
+	if why := a.DiskStatus().Shortage(); !strings.Contains(why, "such as news") || !strings.Contains(why, "get south archiving") {
+		t.Fatalf("it says %q", why)
+	}
+	if r.archive("south", 145, 2); a.DiskStatus().Shortage() != "" {
 		t.Fatal("the alarm outlasts its cause")
 	}
 }
@@ -149,20 +161,29 @@ func TestWhatIsInsideRetentionReturnsToTwoSites(t *testing.T) {
 	r.expectCopies(100, filledTo, 2)
 }
 
-func TestTheFloorFollowsOneArchiveOnlyOnceNoStoreHasACopy(t *testing.T) {
+func TestFullStoresGoOnWithOneArchiveOnlyOnceTheOtherRegionLeavesTheFile(t *testing.T) {
 	r := filled(t, 3)
 	r.cluster.Retention = 30 * time.Second
 	r.archive("north", 120, 1)
-	r.hosts[0].press(100)
-	r.hosts[1].press(100)
-	if r.run(30 * time.Second); r.hosts[0].news().floor.Below != 100 {
-		t.Fatal("the floor passed copies that a store with room still has")
-	}
-	r.hosts[2].press(100)
-	r.run(30 * time.Second)
 	for _, h := range r.hosts {
-		if floor := h.news().floor.Below; floor != 120 {
-			t.Fatalf("%s has floor %d", h.name, floor)
+		h.press(100)
+	}
+	r.run(time.Minute)
+	r.expectCopies(100, 120, 1)
+	r.expectCopies(120, filledTo, 2)
+	r.expectFloor(100)
+
+	r.cluster.Regions = r.cluster.Regions[:1]
+	r.run(time.Second)
+	r.expectCopies(100, 120, 0)
+	r.expectFloor(120)
+}
+
+func (r *trio) expectFloor(want timeline.Slot) {
+	r.tb.Helper()
+	for _, h := range r.hosts {
+		if floor := h.news().floor.Below; floor != want {
+			r.tb.Fatalf("%s has floor %d; want %d", h.name, floor, want)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
@@ -10,14 +9,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
-
-// bare is how far the stores of a channel have given up every copy. It lets the floor follow one
-// archive alone once no store has anything left to lose, so that a region which stays down does not
-// fill every node's memory with outcomes.
-type bare struct {
-	below  [outcome.Sites]timeline.Slot
-	toldAt time.Duration
-}
 
 // moveFloor drops what is archived and older than the retention.
 func (ch *channel) moveFloor() {
@@ -32,8 +23,7 @@ func (ch *channel) moveFloor() {
 	}
 	limit := ch.recordedBelow()
 	if ch.cfg != nil {
-		ch.tellBare()
-		limit = min(max(limit, slices.Min(ch.bare.below[:])), ch.expiredBelow())
+		limit = min(limit, ch.expiredBelow())
 		if a.marks[0].Below <= limit {
 			limit = min(limit, ch.keptFrom())
 		}
@@ -61,27 +51,6 @@ func (ch *channel) keptFrom() timeline.Slot {
 		from = min(from, ch.cfg.SegmentStart(hole)-window)
 	}
 	return from
-}
-
-// tellBare tells the peers how far this store has no copies, if it has given up any above the floor.
-func (ch *channel) tellBare() {
-	s, b := ch.s, &ch.bare
-	if ch.archives.givenUp <= ch.floor.Below || s.since(b.toldAt) < policy.AskFloorEvery || !ch.active() {
-		return
-	}
-	below := min(ch.archives.givenUp, ch.archives.once, ch.expiredBelow())
-	for _, t := range ch.tracks {
-		for _, e := range t.ledger.Within(b.below[s.site], max(below, b.below[s.site])) {
-			if e.Val.held {
-				below = min(below, e.From)
-				break
-			}
-		}
-	}
-	b.below[s.site], b.toldAt = below, s.now.Mono
-	for _, p := range ch.seatAt(ch.floor.Below).peers {
-		ch.tell(p, &wire.Bare{Below: below})
-	}
 }
 
 // askForFloor lets a store free what it took under an earlier cluster file. Packagers report their

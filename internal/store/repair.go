@@ -33,11 +33,11 @@ func (t *track) needs(e *entry) bool {
 // wants is needs, less what the archives have made needless since the repair was queued.
 func (t *track) wants(n timeline.Slot, e *entry) bool {
 	ch := t.ch
-	if n < min(ch.archives.givenUp, ch.recordedBelow()) && ch.cfg != nil && n < ch.expiredBelow() {
+	if n < ch.recordedBelow() && ch.cfg != nil && n < ch.expiredBelow() {
 		return false // the floor of a channel that has ended may never pass it
 	}
 	coversForAnother := !e.Holders.Has(ch.s.site)
-	return t.needs(e) && n >= ch.bare.below[ch.s.site] && (!coversForAnother || n >= ch.archivedBelow())
+	return t.needs(e) && (!coversForAnother || n >= ch.archivedBelow())
 }
 
 func (t *track) queueRepair(n timeline.Slot) {

@@ -11,7 +11,8 @@ import (
 )
 
 // step is a kind of copy that a disk under pressure gives up. A step begins only when the one before
-// has been through the whole disk, and there is still too little room.
+// has been through the whole disk, and there is still too little room. Each leaves the segment in two places,
+// and after the last the disk fills until its host refuses copies.
 type step uint8
 
 const (
@@ -20,12 +21,11 @@ const (
 	handedOver             // one does, and the third takes it first
 	inTwoArchives          // two archives hold it
 	inArchiveAndStore      // one archive and another store hold it
-	inOneArchive           // only one archive does: the one exception to keeping everything in two places
 	steps
 )
 
 func (s step) String() string {
-	return [...]string{"", "two_sites", "handed_over", "two_archives", "archive_and_store", "one_archive"}[s]
+	return [...]string{"", "two_sites", "handed_over", "two_archives", "archive_and_store"}[s]
 }
 
 // shedding is a walk through the media files, oldest first, so that whole files come free.
@@ -64,7 +64,10 @@ func (s *Store) shed() {
 		sh.files, sh.departures = nil, nil // live media cannot wait for the wide area
 	}
 	if sh.step == notShedding || len(sh.files) == 0 && len(sh.departures) == 0 {
-		sh.step = sh.step%inOneArchive + 1
+		if sh.step == inArchiveAndStore && s.ranSince(sh.beganAt) < policy.Repeat {
+			return // there was too little to give up, and the next round would ask the same questions
+		}
+		sh.step = sh.step%inArchiveAndStore + 1
 		sh.beganAt, sh.files, sh.next, sh.passedOver = s.running(), slices.Sorted(maps.Keys(room.Files)), 0, map[*peer]bool{}
 	}
 	for _, h := range sh.departures {
@@ -107,12 +110,10 @@ func (p place) shed(e *entry, kind step) bool {
 		return p.t.safeElsewhere(e) && p.depart(e, kind)
 	case handedOver:
 		return p.depart(e, kind)
-	case inArchiveAndStore:
-		return p.slot < a.once && others != 0 && p.depart(e, kind)
 	case inTwoArchives:
 		return p.slot < a.twice && p.giveUp(kind, 0)
 	default:
-		return p.slot < a.once && p.giveUp(kind, 0)
+		return p.slot < a.once && others != 0 && p.depart(e, kind)
 	}
 }
 
@@ -128,20 +129,12 @@ func (p place) giveUp(kind step, keepers outcome.SiteSet) bool {
 	s.free(Copy{e.Value, e.at})
 	e.held, e.at, e.Holders = false, Location{}, e.Holders|keepers
 	// A site that stays among the holders fetches the copy again when it has room.
-	if kind <= handedOver || p.slot < ch.expiredBelow() {
+	if kind <= handedOver || kind == inTwoArchives && p.slot < ch.expiredBelow() {
 		e.Holders &^= outcome.SiteSet(0).With(s.site)
 	} else {
 		s.disk.refillDue = true
 	}
 	p.t.put(p.slot, p.slot+1, e)
 	s.disk.shedding.givenUp[kind]++
-	ch.archives.givenUp = max(ch.archives.givenUp, p.slot+1)
-	if kind == inOneArchive && p.slot >= ch.archives.alone {
-		if !ch.inOnePlace() {
-			s.log.Error("the disk is nearly full: giving up copies that only one archive holds", "channel", ch.cfg.Name)
-		}
-		ch.archives.alone = p.slot + 1
-		ch.saveArchives()
-	}
 	return true
 }

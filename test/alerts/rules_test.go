@@ -72,7 +72,7 @@ var faults = []fault{
 	{"ArchiveIncomplete", set("lockstep_archive_holed_channels", packager, one)},
 	{"ArchiveIncomplete", set("lockstep_archive_filling_channels", packager, one)},
 	{"RetentionShortened", set("lockstep_archive_retention_pending", packager, one)},
-	{"RecordingsInOnePlace", set("lockstep_store_channels_in_one_place", store, one)},
+	{"DiskAwaitsArchives", set("lockstep_store_channels_unarchived", store, one)},
 	{"Corruption", set("lockstep_store_suspect_copies", store, one)},
 	{"ConfigBehind", set("lockstep_config_behind", packager, one)},
 	{"ConfigBehind", set("lockstep_config_pending", store, one)},

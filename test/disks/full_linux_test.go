@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -163,8 +162,8 @@ func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 	}
 }
 
-// With one of two regions down, nothing expires. Live goes on, at the cost of an alarm.
-func TestLiveOutlastsOneOfTwoRegions(t *testing.T) {
+// With one of two regions down, nothing expires. Stores share out what one archive holds, and then refuse and say why.
+func TestFullStoresKeepWhatOnlyOneOfTwoRegionsHolds(t *testing.T) {
 	c := newCluster(t, rig.Options{BitrateScale: 0.75, Edit: func(c *config.Cluster) {
 		c.Regions, c.Window, c.ArchiveSpan = c.Regions[:2], config.MinWindow, 2
 		ch := c.Channels[0]
@@ -184,18 +183,29 @@ func TestLiveOutlastsOneOfTwoRegions(t *testing.T) {
 	first := c.copiesOf(from)[0]
 
 	rig.Eventually(t, 2*time.Minute, func() error {
-		if copies := len(c.copiesOf(from)); copies > 0 {
+		if copies := len(c.copiesOf(from)); copies > 1 {
 			return fmt.Errorf("the first slot that only one archive holds is at %d sites", copies)
 		}
 		return nil
 	})
-	if !slices.ContainsFunc(stores, func(s config.Store) bool { return c.health(s) == http.StatusServiceUnavailable }) {
-		t.Error("a recording is in one place, and every store says that it is well")
+	last := c.now() - 1 // the stores are only beginning to share out, so none has refused a copy yet
+	rig.Eventually(t, 3*time.Minute, func() error {
+		for _, s := range stores {
+			status, body, _ := rig.Get(t, c.creds.Client(s.Name), "https://"+s.Address+"/healthz")
+			if status == http.StatusServiceUnavailable && bytes.Contains(body, []byte("get "+c.Config.Regions[1].Name+" archiving")) {
+				return nil
+			}
+		}
+		return errors.New("no store refuses copies and names the region")
+	})
+	for slot := from; slot <= last; slot++ {
+		if len(c.copiesOf(slot)) == 0 {
+			t.Fatalf("slot %d, of %d to %d, is left to one archive", slot, from, last)
+		}
 	}
-	last := c.now()
 	rig.Must(t, away.Start())
 	for _, s := range stores {
-		c.awaitHealth(s, http.StatusOK, "ok") // so the second archive has caught up from the first
+		c.awaitHealth(s, http.StatusOK, "ok")
 	}
 	c.awaitServed(from, first)
 	for slot := from; slot <= last; slot++ {

@@ -40,7 +40,7 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 				s.checkEnd(ch, m.Slot)
 			}
 		case *wire.Floor:
-			if archived := s.archivedBelow(ch); m.Below > archived && !s.leftToOneArchive(ch, m.Below) {
+			if archived := s.archivedBelow(ch); m.Below > archived {
 				s.failf("floor above the archives", "%s has floor %d; two regions have archived below %d", s.name, m.Below, archived)
 			}
 			if m.Below > max(ch.First, s.floors[ch]) {

@@ -117,17 +117,6 @@ func (w *world) onceArchivedBelow(ch *channel) (below timeline.Slot) {
 	return below
 }
 
-// leftToOneArchive reports whether a floor may rest on one archive: every site has been under pressure.
-func (w *world) leftToOneArchive(ch *channel, floor timeline.Slot) bool {
-	var pressed outcome.SiteSet
-	for _, s := range w.stores {
-		if s.pressed {
-			pressed = pressed.With(s.site)
-		}
-	}
-	return pressed == 1<<outcome.Sites-1 && floor <= w.onceArchivedBelow(ch)
-}
-
 // checkReleased demands proof for every deletion of a listed segment.
 func (w *world) checkReleased(c *heldCopy) {
 	w.mark("copy freed")
@@ -142,14 +131,10 @@ func (w *world) checkReleased(c *heldCopy) {
 	}
 	switch {
 	case !f.announced || several(sites) || sites.Has(s.site) || c.slot < w.archivedBelow(c.ch):
-	case c.slot >= w.onceArchivedBelow(c.ch) || !s.pressed && !w.leftToOneArchive(c.ch, c.slot):
+	case c.slot >= w.onceArchivedBelow(c.ch) || !s.pressed || sites == 0:
 		w.failf("freed too soon", "%s deletes %s %d/%d, which is left at sites %03b", s.name, c.ch.Name, c.track, c.slot, sites)
-	case sites != 0:
-		w.mark("copy left to an archive and a store")
-	case !s.misled && w.source.shift == 0 && c.slot >= min(w.liveSlot(c.ch), c.ch.end())-c.ch.Slots(w.cluster.Window):
-		w.failf("freed too soon", "%s leaves %s %d/%d to one archive inside the live window", s.name, c.ch.Name, c.track, c.slot)
 	default:
-		w.mark("copy left to one archive")
+		w.mark("copy left to an archive and a store")
 	}
 }
 

@@ -37,10 +37,3 @@ func (m *Staying) code(c *codec.Coder) {
 	codec.Bool(c, &m.Taking)
 	codec.Bool(c, &m.Full)
 }
-
-// Bare says that the sender has no copy of any slot below the given one, and wants none: an archive
-// holds them, the retention is over, and its disk was short of room.
-type Bare struct{ Below timeline.Slot }
-
-func (*Bare) kind() kind            { return 22 }
-func (m *Bare) code(c *codec.Coder) { codec.Int(c, &m.Below) }

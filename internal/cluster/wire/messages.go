@@ -39,7 +39,6 @@ var blanks = [...]func() Message{
 	16: func() Message { return new(Founding) },
 	20: func() Message { return new(Leaving) },
 	21: func() Message { return new(Staying) },
-	22: func() Message { return new(Bare) },
 	30: func() Message { return new(Shun) },
 	31: func() Message { return new(Spoiled) },
 	32: func() Message { return new(Input) },

@@ -54,7 +54,6 @@ var samples = []Message{
 	&Archived{outcome.Bookmark{Below: 900, PeriodStart: 30}, 77},
 	&Leaving{Track: 1, Slot: 7, Nonce: 9, Take: true},
 	&Staying{Leaving: Leaving{Track: 1, Slot: 7, Nonce: 9}, Keeps: true},
-	&Bare{Below: 900},
 	&question,
 	&WantInit{Track: 2, Digest: media.Init},
 	&Answer{Question: question, Store: "ashford", Clear: []int64{7, 8}, Slot: 8, Leases: [2]time.Duration{1, 2}, Until: 99, Holes: 2, Bench: 2, From: 5, End: 98},

@@ -14,11 +14,13 @@ const certificateNotice = 30 * 24 * time.Hour
 // Each check names the worst trouble first, since a node shows one reason.
 
 func (n *Node) checkDisk(d storenode.DiskStatus) {
-	if d.Refusal != "" {
+	switch why := d.Shortage(); {
+	case d.Refusal != "" && why != "":
+		n.worsen(Degraded, "is full and refuses new copies: %s", why)
+	case d.Refusal != "":
 		n.worsen(Degraded, "refuses new copies: %s", d.Refusal)
-	}
-	if len(d.InOnePlace) > 0 {
-		n.worsen(Degraded, "made room by leaving recordings of %s in one archive", count(len(d.InOnePlace), "channel"))
+	case why != "":
+		n.worsen(Degraded, "is running out of room: %s", why)
 	}
 	if d.Suspects > 0 {
 		n.worsen(Degraded, "cannot read %d of its copies", d.Suspects)

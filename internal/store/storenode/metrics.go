@@ -110,7 +110,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.Gauge("disk_used_bytes", "Size of the data folder.", float64(s.Disk.Used))
 	m.Gauge("disk_free_bytes", "Room left, on the file system or under max_disk.", float64(s.Disk.Free))
 	m.Gauge("disk_filling", "1 if the store is making room, by moving copies and giving up spare ones.", monitor.One(s.Disk.Filling))
-	m.Gauge("channels_in_one_place", "Channels of which it gave up copies that only one archive holds.", float64(len(s.Disk.InOnePlace)))
+	m.Gauge("channels_unarchived", "While the disk is under pressure, channels whose older media stays because too few archives hold it.", float64(len(s.Disk.Unarchived)))
 	m.Gauge("suspect_copies", "Copies that cannot be read, and are not replaced yet.", float64(s.Disk.Suspects))
 	m.Counter("moved_copies_total", "Copies moved out of media files that were mostly unused.", s.Disk.Moved)
 	for held, copies := range s.Disk.GivenUp {

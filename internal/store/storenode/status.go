@@ -43,9 +43,9 @@ type DiskStatus struct {
 func (d DiskStatus) problems() (all []string) {
 	if d.Refusal != "" {
 		all = append(all, "refusing copies: "+d.Refusal)
-	}
-	if len(d.InOnePlace) > 0 {
-		all = append(all, fmt.Sprintf("to make room it gave up copies that only one archive holds, on %d channels, such as %s; bring another region's archive back", len(d.InOnePlace), d.InOnePlace[0]))
+		if why := d.Shortage(); why != "" {
+			all = append(all, why)
+		}
 	}
 	if d.Suspects > 0 {
 		all = append(all, fmt.Sprintf("%d copies cannot be read, and are not replaced yet", d.Suspects))
