@@ -45,6 +45,7 @@ type channel struct {
 	joiners       [outcome.Sites]joiner
 	standoffUntil time.Duration // a peer waits for a seat, as it does itself
 	ending        ending
+	legacy        legacy
 	ladder        ladderTurns
 	cues          *cue.Board // nil while it knows of no ad break
 
@@ -181,6 +182,7 @@ func (ch *channel) chores() {
 	}
 	ch.forgetCues()
 	ch.pursueFounding()
+	ch.askForLegacy()
 	if !ch.hasSeat() {
 		ch.askForFloor()
 		return

@@ -134,9 +134,7 @@ func (ch *channel) hearFact(message wire.Message) {
 			ch.learnEnd(m.Slot)
 		}
 	case *wire.Row:
-		for i, choice := range m.Tracks[:min(len(m.Tracks), len(ch.tracks))] {
-			ch.tracks[i].learn(m.From, m.To, choice)
-		}
+		ch.hearRow(m.Row)
 	}
 }
 

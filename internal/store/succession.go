@@ -29,10 +29,11 @@ func (ch *channel) dueSlot() timeline.Slot {
 }
 
 // awaitsSeat reports whether the store is not on the last bench, though that names it, or the cluster
-// file does for slot n.
+// file does for slot n, and there may be something left to vote on.
 func (ch *channel) awaitsSeat(n timeline.Slot) bool {
 	last := ch.benches.Last()
-	return !last.IsEnd() && !ch.sitsOn(last) && (ch.namedOn(last) || ch.tenures[ch.s.site].At(min(n, ch.cfg.End-1)).Store == ch.s.name)
+	called := ch.namedOn(last) || ch.tenures[ch.s.site].At(min(n, ch.cfg.End-1)).Store == ch.s.name
+	return called && !last.IsEnd() && !ch.sitsOn(last) && !ch.isOver()
 }
 
 // pursueSuccession repeats what this store has to say of the next bench.
