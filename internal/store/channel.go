@@ -44,6 +44,7 @@ type channel struct {
 	promisedAt    time.Duration // running time
 	joiners       [outcome.Sites]joiner
 	standoffUntil time.Duration // a peer waits for a seat, as it does itself
+	refusedSince  time.Duration // running time; see noteRefusal
 	ending        ending
 	legacy        legacy
 	ladder        ladderTurns
@@ -122,10 +123,10 @@ func (ch *channel) configure(cfg *config.Channel) {
 	}
 	ch.drawLines()
 	if len(ch.benches) == 0 {
-		// Only a store that has forgotten something can have voted on a channel that its disk lacks.
+		// Only a store that has forgotten something since a channel began can have voted on it if its disk lacks it.
 		// A channel that is changed before it starts, as when its start is put off, begins afresh.
 		afresh := differs && !s.hindsight.outdated && ch.slot() < cfg.First && fingerprint != ch.renounced
-		ch.found(isNew && s.history.Now.Incarnation == 0 || afresh)
+		ch.found(isNew && (s.history.Now.Incarnation == 0 || s.hindsight.predates(cfg)) || afresh)
 	}
 	ch.drawSeats()
 	ch.meetHomes()

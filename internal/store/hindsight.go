@@ -24,6 +24,9 @@ type hindsight struct {
 	// outdated means that the store has forgotten, and may since have had only older files than before.
 	// It may then have voted on such a channel. It is durable.
 	outdated bool
+	// currentSince is when it last ceased to be outdated, in Unix nanoseconds. No earlier life has voted on
+	// a channel that its disk lacks and that starts after that. It is durable.
+	currentSince int64
 
 	// From the cluster file.
 	stores  []config.Store // of its group
@@ -35,6 +38,21 @@ type hindsight struct {
 func (h *hindsight) code(c *codec.Coder) {
 	codec.Int(c, &h.through)
 	codec.Bool(c, &h.outdated)
+	if c.Later() {
+		codec.Int(c, &h.currentSince)
+	}
+}
+
+// catchUp notes that the store has had every channel that an earlier life can have voted on.
+func (h *hindsight) catchUp(now time.Time) {
+	if h.outdated {
+		h.outdated, h.currentSince = false, now.UnixNano()
+	}
+}
+
+// predates reports whether the store's earlier lives were all over before a channel started.
+func (h *hindsight) predates(cfg *config.Channel) bool {
+	return !h.outdated && cfg.Start(cfg.First).UnixNano() > h.currentSince
 }
 
 // read takes in a store's group from its cluster file.
@@ -91,7 +109,9 @@ func (s *Store) testimony() wire.Testimony {
 func (s *Store) lookBack() {
 	h := &s.hindsight
 	through, outdated := h.through, h.outdated
-	h.outdated = h.outdated && !s.hasNewestFile()
+	if h.outdated && s.hasNewestFile() {
+		h.catchUp(s.now.Wall)
+	}
 	if unsettled := h.changes[len(h.upTo(h.through)):]; len(unsettled) > 0 && s.isSettled(unsettled[0]) {
 		h.through = unsettled[0]
 	}

@@ -73,3 +73,26 @@ func TestAStoreThatForgetsIsAdmittedByPeersThatCannotReachEachOther(t *testing.T
 	r.run(5 * time.Second)
 	r.expectVoters(r.ch.SlotAt(r.now.Wall)+1, "a", "b", "c")
 }
+
+func TestAStoreThatWasAdmittedLongAgoFoundsAChannelThatStartedWhileItWasStopped(t *testing.T) {
+	r := afterOneSlot(t)
+	a, c := r.hosts[0], r.hosts[2]
+	a.loseDisk()
+	r.run(5 * time.Second)
+
+	r.hosts = r.hosts[1:]
+	next, added := *r.cluster, *r.ch
+	added.Name, added.First = "added", 110
+	next.Channels, next.Edition = []*config.Channel{r.ch, &added}, next.Edition+1
+	r.cluster, r.ch = &next, &added
+	for _, h := range r.hosts {
+		h.Reconfigure(&next, r.now)
+		h.putInits()
+	}
+	r.play(110, 113)
+
+	r.hosts = []*host{c}
+	r.join(a)
+	r.run(5 * time.Second)
+	r.play(118, 122)
+}

@@ -118,7 +118,8 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 	if c.Version != 1 {
 		s.hindsight.code(c)
 	} else {
-		s.hindsight = hindsight{through: s.now.Wall.UnixNano(), outdated: s.forgot} // version 1 went by its file
+		now := s.now.Wall.UnixNano()
+		s.hindsight = hindsight{through: now, outdated: s.forgot, currentSince: now} // version 1 went by its file
 	}
 }
 

@@ -42,7 +42,8 @@ func (s *Store) tickRecovery() {
 		}
 	}
 	if done {
-		r.running, s.forgot, s.vouched, s.hindsight.outdated = false, false, true, false
+		r.running, s.forgot, s.vouched = false, false, true
+		s.hindsight.catchUp(s.now.Wall)
 		s.saveSelf()
 		s.log.Warn("recovered: this store votes again")
 	}

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/policy"
 )
@@ -67,4 +69,53 @@ func TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
 	r.join(old...)
 	r.run(5 * time.Second)
 	r.expectVoters(160, "a2", "b2", "c2")
+}
+
+// Site a has two stores, and one is gone for good. The other admits b, but only to its own channels.
+func TestAStoreAsksForRecoveryUntilItHasEverySeatBack(t *testing.T) {
+	r := newTrio(t)
+	r.addChannels(7)
+	r.cluster.Sites[0].Stores = []config.Store{{Name: "a"}, {Name: "a2"}}
+	b := r.hosts[1]
+	r.hosts = append(r.hosts, &host{trio: r, name: "a2"})
+	for _, h := range r.hosts {
+		h.saved = Saved{Batches: [][]byte{Format().Records}}
+		h.mustOpen()
+	}
+	r.run(10 * time.Second)
+	r.hosts = r.hosts[:3]
+	b.loseDisk()
+	r.run(10 * time.Second)
+	status := b.Status(r.now)
+	if !slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return ch.Voting }) || status.Voting {
+		t.Fatalf("it should have some seats and lack others: %+v", status)
+	}
+	if !status.Forgot {
+		t.Fatal("it does not ask for `recover`")
+	}
+	b.Recover(r.now)
+	r.run(2 * policy.RecoverAfter)
+	if status = b.Status(r.now); status.Forgot || !status.Voting {
+		t.Fatalf("after `recover` it says %+v", status)
+	}
+}
+
+// Stores a and b are gone for good, so c alone is left to seat a's successor.
+func TestASuccessorThatNoTwoMembersCanSeatAsksForRecovery(t *testing.T) {
+	r := afterOneSlot(t)
+	a2 := r.moveFirstSite(104)
+	r.hosts = r.hosts[2:]
+	r.join(a2)
+	r.run(policy.StuckFor / 2)
+	if a2.Status(r.now).Forgot {
+		t.Fatal("it asks for `recover` at once")
+	}
+	r.run(policy.StuckFor)
+	if !a2.Status(r.now).Forgot {
+		t.Fatal("it does not ask for `recover`")
+	}
+	a2.Recover(r.now)
+	r.run(2 * policy.RecoverAfter)
+	n := r.ch.SlotAt(r.now.Wall) + 1
+	r.play(n, n+3)
 }

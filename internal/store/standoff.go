@@ -16,13 +16,27 @@ func (ch *channel) noteStandoff() {
 	}
 }
 
+// noteRefusal keeps the time since which this store has been asking a member in reach for its seat.
+func (ch *channel) noteRefusal() {
+	s, members := ch.s, ch.peersOn(ch.benches.Last())
+	switch {
+	case !ch.awaitsSeat(ch.slot()) || !slices.ContainsFunc(members[:], s.live):
+		ch.refusedSince = 0
+	case ch.refusedSince == 0:
+		ch.refusedSince = s.running()
+	}
+}
+
 // needsRecovery reports whether the channel waits for a vote of this store's that only an operator
 // can allow. The store then says that it forgot, since that is what `lockstep recover` acts on.
 func (ch *channel) needsRecovery() bool {
 	if !ch.active() {
 		return false
 	}
-	return ch.awaitsSeat(ch.slot()) && ch.s.now.Mono < ch.standoffUntil || slices.ContainsFunc(ch.tracks, (*track).stuck)
+	forgot := ch.namedOn(ch.benches.Last()) // though it may have been admitted to other channels since
+	noSecondMember := ch.refusedSince != 0 && ch.s.ranSince(ch.refusedSince) >= policy.StuckFor
+	unseated := forgot || noSecondMember || ch.s.now.Mono < ch.standoffUntil
+	return unseated && ch.awaitsSeat(ch.slot()) || slices.ContainsFunc(ch.tracks, (*track).stuck)
 }
 
 // oldest is a track's oldest open slot, and since when it has been that.

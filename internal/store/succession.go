@@ -42,6 +42,7 @@ func (ch *channel) pursueSuccession() {
 	if !s.started() {
 		return
 	}
+	ch.noteRefusal()
 	// A founder that one peer does not count keeps its seat, since the other may. The next bench settles it.
 	if ch.awaitsSeat(ch.dueSlot()) || ch.disputed && last.Number == 0 {
 		for _, p := range ch.concerned() {

@@ -93,7 +93,7 @@ const (
 
 	// RecoverAfter is how long nobody must have had anything to add before a recovery ends.
 	RecoverAfter = 3 * time.Second
-	// StuckFor is how long both peers may fail to decide a slot that this store abstains from.
+	// StuckFor is how long peers may fail to decide a slot that this store abstains from, or to seat it.
 	StuckFor = 30 * time.Second
 	// EndLead is how long before its time an end is decided, so that packagers know it by the last slot.
 	// It is well inside config.MinNotice, so no file that puts the end off can still be accepted.
