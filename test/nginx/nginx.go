@@ -40,7 +40,7 @@ func New(dir string, workers int, http string) (*local.Process, error) {
 func Shipped(checkout, listen, packager, backup string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(checkout, "deploy", "nginx", "lockstep.conf"))
 	return strings.NewReplacer(
-		"listen 80 ", "listen "+listen+" ", "127.0.0.1:8040", packager, "127.0.0.1:8050", backup, "/var/cache/nginx/", "",
+		"listen 80;", "listen "+listen+";", "127.0.0.1:8040", packager, "127.0.0.1:8050", backup, "/var/cache/nginx/", "",
 	).Replace(string(text)), err
 }
 

@@ -115,6 +115,13 @@ func (o *Origin) eachFollowed(yield func(*channel) bool) {
 
 // Serve implements web.Handler.
 func (o *Origin) Serve(r *web.Request, later web.Replier) web.Response {
+	if r.Patience > 0 {
+		return o.serveWithin(r, later)
+	}
+	return o.serve(r, later)
+}
+
+func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 	name, rest, ok := cutChannel(r.Path)
 	if !ok {
 		return o.page(r, later)

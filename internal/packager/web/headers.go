@@ -28,7 +28,20 @@ func (r *Request) take(name, value []byte) {
 		r.IfNoneMatch = join(r.IfNoneMatch, value)
 	case is(name, "lockstep-period"):
 		r.SharedFor = max(r.SharedFor, restOfPeriod(value))
+	case is(name, "prefer"):
+		r.Patience = max(r.Patience, preferredWait(value))
 	}
+}
+
+// preferredWait reads "wait=8" from a list of preferences (RFC 7240). Any that makes no sense is ignored.
+func preferredWait(list []byte) time.Duration {
+	for item := range bytes.SplitSeq(list, []byte{','}) {
+		name, value, _ := bytes.Cut(item, []byte{'='})
+		if seconds, ok := Number(trim(value)); ok && is(trim(name), "wait") {
+			return time.Duration(min(seconds, 3600)) * time.Second
+		}
+	}
+	return 0
 }
 
 func join(list string, more []byte) string {

@@ -26,7 +26,7 @@ var (
 	badHeader      = refusal(http.StatusBadRequest, "malformed header")
 	badHost        = refusal(http.StatusBadRequest, "an HTTP/1.1 request needs exactly one Host header")
 	badVersion     = refusal(http.StatusHTTPVersionNotSupported, "only HTTP/1.0 and HTTP/1.1 are served")
-	badFraming     = refusal(http.StatusBadRequest, "the request gives two lengths for its body")
+	badFraming     = refusal(http.StatusBadRequest, "the length of the request's body is ambiguous")
 	badCoding      = refusal(http.StatusNotImplemented, "the only transfer coding that is understood is chunked")
 	headTooLarge   = refusal(http.StatusRequestHeaderFieldsTooLarge, "the request's head is over 16 KiB")
 )
@@ -65,6 +65,8 @@ func Parse(b []byte, r *Request) Parsed {
 			started, refused = true, p.requestLine(line)
 		case len(line) > 0:
 			refused = p.header(line)
+		case p.chunked && (p.length != nil || p.old):
+			refused = badFraming
 		case p.hosts > 1 || p.hosts == 0 && !p.old:
 			refused = badHost
 		default:

@@ -34,6 +34,7 @@ type Request struct {
 	Path, Query []byte
 	Arrived     time.Duration // timeline.Mono, read after the request's last byte
 	SharedFor   time.Duration // a cache will give the answer to requests that arrive this much later
+	Patience    time.Duration // how long the sender waits for an answer; 0 if it has not said
 	Gzip        bool          // the viewer accepts gzip
 	Busy        bool          // requests are queueing for the server
 	Conditions
