@@ -51,6 +51,9 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	defer stop()
 	watcher.Watch(watching)
 	watcher.Reread(ctx)
+	if now, _, err := c.operator(); err == nil { // a file that has become unreadable is in force nowhere
+		watcher.Replan(watch.NewTarget(now, creds))
+	}
 	if err := watcher.Finish(judge.Faults{}); err != nil {
 		return err
 	}

@@ -80,10 +80,16 @@ func (f *verdictFlags) judge(faults judge.Faults, records ...*os.File) error {
 	if err != nil {
 		return err
 	}
-	if err = f.deliver(report); errors.Is(err, errBroken) && report.SawNothing() {
+	switch err = f.deliver(report); {
+	case !errors.Is(err, errBroken) || !report.SawNothing():
+		return err
+	case report.Early():
+		fmt.Println("Every node answered, and no channel has started yet. Check again once one has.")
+		return nil
+	case report.Seen.Slots == 0:
 		return errors.New("no slot was listed, so no promise could be judged")
 	}
-	return err
+	return errors.New("for some of the watch no packager answered, so viewers were off air")
 }
 
 var errBroken = errors.New("the cluster did not keep its promises")

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -208,9 +209,13 @@ func (u *upCmd) contradiction(cfg *config.Cluster) string {
 }
 
 func printLive(cfg *config.Cluster, dir, consoleURL string) {
-	fmt.Printf("\n%d channels are live in %d regions.\n  Console  %s\n", len(cfg.Channels), len(cfg.Regions), consoleURL)
+	onAir := slices.DeleteFunc(slices.Clone(cfg.Channels), func(ch *config.Channel) bool {
+		now := ch.SlotAt(time.Now())
+		return now < ch.First || now >= ch.End
+	})
+	fmt.Printf("\n%d channels are live in %d regions.\n  Console  %s\n", len(onAir), len(cfg.Regions), consoleURL)
 	if len(cfg.Channels) > 0 {
-		live := cfg.Regions[0].Packagers[0].ViewerURL() + "/live/" + cmp.Or(cfg.Channel(local.FeedName), cfg.Channels[0]).Name
+		live := cfg.Regions[0].Packagers[0].ViewerURL() + "/live/" + cmp.Or(cfg.Channel(local.FeedName), append(onAir, cfg.Channels[0])[0]).Name
 		fmt.Printf("  HLS      %s/master.m3u8\n  DASH     %s/manifest.mpd\n", live, live)
 	}
 	var bits int64

@@ -3,6 +3,7 @@ package judge
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAChannelThatIsNotFedIsToldFromABrokenPromise(t *testing.T) {
@@ -32,5 +33,50 @@ func TestAChannelThatIsNotFedIsToldFromABrokenPromise(t *testing.T) {
 	early.hls, early.dash = Playlist{Followed: []int{0, 1}}, Playlist{DASH: true}
 	if report := verdictOn(t, early); !report.SawNothing() || !strings.Contains(report.String(), "Not judged: news.") {
 		t.Errorf("before its start:\n%v", report)
+	}
+}
+
+func TestAWatchFailsIfEveryPackagerFallsSilentUnexplained(t *testing.T) {
+	silence := func(origins ...string) *scene {
+		s := healthy()
+		s.Faults.Complete = false
+		for _, origin := range origins {
+			s.outage(time.Hour.Nanoseconds(), Packager, origin, "")
+		}
+		return s
+	}
+	if report := verdictOn(t, silence("north-1")); !report.Clean() {
+		t.Errorf("with one packager left:\n%v", report)
+	}
+	if report := verdictOn(t, silence("north-1", "south-1")); !report.SawNothing() || report.Early() {
+		t.Errorf("with none:\n%v", report)
+	}
+}
+
+func TestAClusterWhoseChannelsHaveNotStartedIsSoundIfEveryNodeAnswers(t *testing.T) {
+	for _, storeDown := range []bool{false, true} {
+		s := healthy()
+		s.Cluster.Channels[0].First = lastSlot + 100
+		s.hls, s.dash = Playlist{Followed: []int{0, 1}}, Playlist{DASH: true}
+		if storeDown {
+			s.outage(1000*ms, Store, "a", "")
+		}
+		if report := verdictOn(t, s); report.Early() == storeDown {
+			t.Errorf("with a store down: %v\n%v", storeDown, report)
+		}
+	}
+}
+
+func TestAChannelThatIsEndedDuringTheWatchOwesNoLaterSlot(t *testing.T) {
+	s := healthy()
+	s.End += time.Minute.Nanoseconds()
+	if report := verdictOn(t, s); report.ByKind[Late] == 0 {
+		t.Errorf("with no end:\n%v", report)
+	}
+	later := healthy().Cluster
+	later.Channels[0].End = lastSlot + 1
+	s.Cluster = s.Cluster.Replanned(&later)
+	if report := verdictOn(t, s); !report.Clean() {
+		t.Errorf("with one:\n%v", report)
 	}
 }

@@ -95,6 +95,7 @@ func Judge(known Faults, files ...*File) (*Report, error) {
 	if tr.report.Seen.Slots == 0 {
 		tr.report.add(Violation{Kind: Unobserved, Detail: "no region listed any slot"})
 	}
+	tr.judgeBlackout(known)
 	return tr.report, nil
 }
 

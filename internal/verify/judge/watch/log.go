@@ -176,6 +176,8 @@ func (l *log) enter(entries []judge.Entry) {
 // a slot. The judge times an MPD by when it was asked for, so some repeats of those are kept.
 func (l *log) add(a judge.Answer) {
 	switch {
+	case a.Status == http.StatusNotFound && l.grid.SlotAt(a.Sent) <= l.channel.Carrying(l.track).First:
+		return // it is not on air yet
 	case a.Status != http.StatusOK:
 		l.playlist.Refused++
 		// Viewers who are refused try again at once, so only some of the refusals are kept.

@@ -3,6 +3,8 @@
 package watch
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -202,6 +204,10 @@ func (w *Watcher) writeOut(ch *channel) {
 	}
 }
 
+// Replan has the record judged by the starts and ends that the cluster has now, since an operator may have
+// changed them during the watch. Call it after Watch.
+func (w *Watcher) Replan(now *Target) { w.record.Cluster = w.record.Cluster.Replanned(&now.Cluster) }
+
 // Finish ends the record, with the faults that the caller knows of. Call it after Watch and Reread.
 func (w *Watcher) Finish(known judge.Faults) error {
 	for _, ch := range w.channels {
@@ -218,7 +224,8 @@ func (w *Watcher) follow(ctx context.Context, ch *channel, l *log, origin int) {
 	c := &client{origin: &w.target.Origins[origin]}
 	defer c.close()
 	pause(ctx, rand.N(retryAfter)) // or the origin's listen queue overflows
-	for next := int64(0); ctx.Err() == nil && next < ch.Carrying(l.track).End; {
+	// The channel's end may be put off meanwhile, so the playlist must say when it has come.
+	for next := int64(0); ctx.Err() == nil && next < cmp.Or(ch.Tracks[l.track].End, judge.Endless); {
 		r := c.get(ctx, l.playlistPath(next), ch.holdLimit())
 		a := w.heard(ctx, ch, l, r, origin, true)
 		if a.Status != http.StatusOK {
@@ -227,6 +234,9 @@ func (w *Watcher) follow(ctx context.Context, ch *channel, l *log, origin int) {
 			}
 			next = 0
 			continue
+		}
+		if bytes.HasSuffix(r.body, []byte("#EXT-X-ENDLIST\n")) {
+			return
 		}
 		if a.Last < next {
 			pause(ctx, retryAfter/4)
