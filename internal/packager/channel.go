@@ -148,6 +148,16 @@ func (ch *channel) halt(why string, args ...any) {
 	}
 }
 
+// Halted returns the channels that are halted.
+func (p *Packager) Halted() (channels []*config.Channel) {
+	for _, ch := range p.channelList {
+		if ch.view.Halted {
+			channels = append(channels, ch.cfg)
+		}
+	}
+	return channels
+}
+
 func (ch *channel) refuse(s *peer) {
 	ch.mismatched.Note(s.name, ch.p.now.Mono)
 	if ch.p.since(s.warnedAt) >= wire.MismatchLasts {

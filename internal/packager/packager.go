@@ -45,6 +45,8 @@ type Options struct {
 	Boot      uint64 // random
 	NoLeases  bool   // ask the question for every request; for measuring what leases save
 	Log       *slog.Logger
+
+	WasHalted func(*config.Channel) bool // whether Halted returned it in an earlier run; nil for none
 }
 
 // Packager is one origin's knowledge of the channels that it follows.
@@ -57,6 +59,8 @@ type Packager struct {
 	cluster *config.Cluster
 	region  config.Region
 	now     timeline.Instant
+
+	wasHalted func(*config.Channel) bool
 
 	// Each map has a list beside it, so that every walk is in a repeatable order.
 	stores      map[string]*peer
@@ -77,7 +81,7 @@ type Packager struct {
 // New returns a Packager that knows no outcome yet.
 func New(o Options, now timeline.Instant) *Packager {
 	p := &Packager{
-		env: o.Env, log: o.Log, name: o.Name, boot: o.Boot, leases: !o.NoLeases,
+		env: o.Env, log: o.Log, name: o.Name, boot: o.Boot, leases: !o.NoLeases, wasHalted: o.WasHalted,
 		now: now, stores: map[string]*peer{}, colleagues: map[string]*peer{},
 	}
 	p.Reconfigure(o.Cluster, now)
@@ -112,7 +116,9 @@ func (p *Packager) follow(ch *channel, cfg *config.Channel) {
 	for _, name := range append(p.cluster.Voters(cfg), homes[:]...) {
 		p.meet(name)
 	}
-	ch.configure(cfg)
+	if ch.configure(cfg); p.wasHalted != nil && p.wasHalted(cfg) {
+		ch.halt("it was halted before this packager restarted")
+	}
 	p.channels[ch.topic.ID], p.channelList = ch, append(p.channelList, ch)
 }
 

@@ -3,6 +3,7 @@ package packager
 import (
 	"bytes"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -203,5 +204,20 @@ func TestTwoSitesMustHaveLeftOutTheSameSlots(t *testing.T) {
 		if fresh := r.view.FreshUntil >= start.Mono; fresh != (shifts[0] == shifts[1]) {
 			t.Errorf("with shifts %d, fresh is %t", shifts, fresh)
 		}
+	}
+}
+
+func TestAHaltOutlastsARestart(t *testing.T) {
+	r := newRig(nil)
+	r.hear("a", r.body(gaps(100, 101)))
+	r.hear("b", r.body(&wire.Row{Row: outcome.Row{From: 100, To: 101, Tracks: unbroken.Tracks}}))
+	halted := r.Halted()
+	wasHalted := func(ch *config.Channel) bool {
+		return slices.ContainsFunc(halted, func(h *config.Channel) bool { return h.Name == ch.Name })
+	}
+	r.view = View{}
+	r.Packager = New(Options{Cluster: r.cluster, Name: "p", Env: r, WasHalted: wasHalted, Log: r.log}, start)
+	if r.hear("a", r.body(gaps(100, 101))); !r.view.Halted || len(r.view.Rows) > 0 {
+		t.Fatalf("the view is %+v", r.view)
 	}
 }

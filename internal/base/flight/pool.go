@@ -69,14 +69,18 @@ func (p *Pool[K, V]) finish(key K, work func(context.Context) (V, error)) {
 	}
 }
 
-func (p *Pool[K, V]) run(work func(context.Context) (V, error)) (none V, _ error) {
+func (p *Pool[K, V]) run(work func(context.Context) (V, error)) (value V, err error) {
 	select {
 	case p.turns <- struct{}{}:
 		defer func() { <-p.turns }()
 	case <-time.After(p.limits.Queued):
-		return none, ErrShed
+		return value, ErrShed
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, p.limits.Timeout)
 	defer cancel()
-	return work(ctx)
+	err = Contain(func() (err error) {
+		value, err = work(ctx)
+		return err
+	})
+	return value, err
 }

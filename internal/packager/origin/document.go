@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/zeebo/xxh3"
 
+	"lockstep/internal/base/flight"
 	"lockstep/internal/base/spare"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
@@ -39,6 +40,8 @@ func newDocuments(ch *config.Channel) []document {
 	return make([]document, int(media)+trackDocuments*len(ch.Tracks)+1)
 }
 
+var unrendered = web.Text(http.StatusServiceUnavailable, "this manifest could not be rendered; the packager's log says why")
+
 // live answers with a manifest of the live window. After the first request for a slot it takes no
 // lock and allocates nothing.
 func (c *channel) live(s *state, q *request) web.Response {
@@ -54,7 +57,12 @@ func (c *channel) live(s *state, q *request) web.Response {
 		i, l.Form = len(s.documents)-1, manifest.Recording
 	}
 	d := &s.documents[i]
-	d.rendered.Do(func() { d.plain = c.render(q, l) })
+	d.rendered.Do(func() {
+		_ = flight.Contain(func() error { d.plain = c.render(q, l); return nil }) // a failure leaves no bytes
+	})
+	if d.plain.bytes == nil {
+		return unrendered
+	}
 	if !q.gzip {
 		return q.manifest(&d.plain, c.life(s, q))
 	}

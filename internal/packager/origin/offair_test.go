@@ -76,3 +76,17 @@ func TestAHeldStartThatTheChannelEndsBeforeIsNotFound(t *testing.T) {
 		}
 	})
 }
+
+func TestAManifestThatCannotBeRenderedFailsAlone(t *testing.T) {
+	simulate(t, func(r *rig) {
+		view := r.view(time.Hour)
+		view.Rows[window-1].Tracks = view.Rows[window-1].Tracks[:1] // no core publishes such a row
+		r.origin.Publish(view)
+		for range 2 {
+			r.get(mpd).is(503)
+			r.get(mpd, gzipped).is(503)
+		}
+		r.publish(1, time.Hour)
+		r.get(mpd).is(200)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/base/flight"
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
@@ -57,6 +58,7 @@ func (f *follower) open(options packager.Options) {
 func (f *follower) do(use func(*packager.Packager, timeline.Instant)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	defer flight.Vital()
 	use(f.core, timeline.Now())
 }
 

@@ -59,6 +59,7 @@ type node struct {
 	guests   *link.Mesh // apart, since two packagers may each be the other's guest
 	follower *follower
 	holders  *holders
+	halts    *haltFile
 	spool    *spool.Spool
 	shelf    *segments.Shelf
 	archive  *archive.Archive
@@ -99,6 +100,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	if err != nil {
 		return err
 	}
+	n.halts = openHaltFile(self.Data, n.creds.ClusterID(), log)
 	if err := n.assemble(ctx, witnesses.saved, isLoopback(public.Addr())); err != nil {
 		return err
 	}
@@ -113,6 +115,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	background(n.follower.run)
 	background(n.follower.listen)
 	background(n.keepRestoring)
+	background(n.keepHalts)
 	background(n.archive.Run)
 	background(func(ctx context.Context) {
 		n.spool.Run(ctx, func(err error) {
@@ -168,6 +171,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	n.viewers.Handler = n.origin
 	n.follower.open(packager.Options{
 		Cluster: cluster, Name: n.self.Name, Env: forCore{n}, Witnesses: witnesses, NoLeases: n.options.NoLeases, Log: n.log,
+		WasHalted: n.halts.atStart(),
 	})
 	return nil
 }
