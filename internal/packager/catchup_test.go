@@ -71,3 +71,18 @@ func TestATrackIsUnfedOnlyIfEveryRowUpToTheEdgeSaysSo(t *testing.T) {
 		t.Fatalf("with media: %+v", r.view)
 	}
 }
+
+func TestAFirstInitSegmentBelowTheFloorIsTakenFromTheArchives(t *testing.T) {
+	r := newRig(nil)
+	r.cfg.External = true
+	if lacking := r.ArchivedFirstInits(); len(lacking) > 0 {
+		t.Fatalf("before any media it lacks %v", lacking)
+	}
+	r.hear("a", r.body(&wire.Floor{Bookmark: outcome.Bookmark{Below: 110}}))
+	for cfg, names := range r.ArchivedFirstInits() {
+		r.RestoreFirstInit(cfg, names[0], []byte("moov"))
+	}
+	if r.Flush(start); string(r.view.FirstInits[outcome.InitName{}]) != "moov" || len(r.ArchivedFirstInits()) > 0 {
+		t.Fatalf("the view is %+v", r.view)
+	}
+}

@@ -113,6 +113,29 @@ func (ch *channel) findFirstInits() {
 	}
 }
 
+// ArchivedFirstInits returns, for the channels whose encoders may change a track's format, the first init
+// segments that only the archives have.
+func (p *Packager) ArchivedFirstInits() map[*config.Channel][]outcome.InitName {
+	lacking := map[*config.Channel][]outcome.InitName{}
+	for _, ch := range p.channelList {
+		for track := range ch.cfg.Tracks {
+			name := outcome.InitName{Track: track}
+			if ch.cfg.External && ch.cfg.Tracks[track].Kind != config.Text && !ch.floor.Unfed.Has(track) && ch.view.FirstInits[name] == nil {
+				lacking[ch.cfg] = append(lacking[ch.cfg], name)
+			}
+		}
+	}
+	return lacking
+}
+
+// RestoreFirstInit takes one of ArchivedFirstInits.
+func (p *Packager) RestoreFirstInit(cfg *config.Channel, name outcome.InitName, segment []byte) {
+	if ch := p.channels[cfg.ID()]; ch != nil && ch.topic.Fingerprint == cfg.Fingerprint() && len(segment) > 0 {
+		ch.view.FirstInits = ch.view.FirstInits.With(name, segment)
+		ch.touch()
+	}
+}
+
 // unfedBelow returns the tracks that had no media below slot n. Every row from the floor to n must be known.
 func (ch *channel) unfedBelow(n timeline.Slot) outcome.TrackSet {
 	unfed := ch.floor.Unfed

@@ -44,33 +44,42 @@ func (f *formats) named(track int, digest outcome.Digest) *cmaf.Init {
 // slate returns what the init segment of a track's slates and gaps says.
 func (f *formats) slate(track int) *cmaf.Init {
 	if f.slates[track] == nil {
-		segment, _ := AnyInit(f.Inits, track)
-		init, _ := cmaf.ParseInit(Slate(&f.Channel.Tracks[track], segment).Init())
+		init, _ := cmaf.ParseInit(Slate(&f.Channel.Tracks[track], f.model(track)).Init())
 		f.slates[track] = &init
 	}
 	return f.slates[track]
 }
 
-// AnyInit returns one of a track's init segments, or nil. They agree in all that groups a track with
-// others or shapes its slate, since ingest refuses a change of codec family, layout or range.
-func AnyInit(inits outcome.Inits, track int) (segment []byte, digest outcome.Digest) {
+// model returns the init segment that a track's slates and gaps are like. Their URLs name no format, so
+// it is the track's first, which never changes. Any other stands in while that is not known.
+func (f *formats) model(track int) []byte {
+	if first := f.Firsts[outcome.InitName{Track: track}]; first != nil {
+		return first
+	}
+	return AnyInit(f.Inits, track)
+}
+
+// AnyInit returns one of a track's init segments, or nil.
+func AnyInit(inits outcome.Inits, track int) (segment []byte) {
+	var digest outcome.Digest
 	for name, candidate := range inits {
 		if name.Track == track && (segment == nil || bytes.Compare(name.Digest[:], digest[:]) < 0) {
 			segment, digest = candidate, name.Digest
 		}
 	}
-	return segment, digest
+	return segment
 }
 
-// usual returns what a track is like: its newest listed init segment, or else any, or else its slate's.
+// usual returns what a track is like: its newest listed init segment, or else its model, or else its slate's.
 func (f *formats) usual(track int) *cmaf.Init {
 	for _, row := range slices.Backward(f.Rows) {
 		if choice := row.Tracks[track]; !choice.IsGap() {
 			return f.named(track, choice.Init)
 		}
 	}
-	if segment, digest := AnyInit(f.Inits, track); segment != nil {
-		return f.named(track, digest)
+	if segment := f.model(track); segment != nil {
+		init, _ := cmaf.ParseInit(segment)
+		return &init
 	}
 	return f.slate(track)
 }

@@ -26,6 +26,7 @@ const (
 type Listing struct {
 	Channel *config.Channel
 	Inits   outcome.Inits // all that Rows name; others tell what a track with only gaps is like
+	Firsts  outcome.Inits // each track's first, under the zero digest, as far as they are known
 	Rows    []outcome.Row // consecutive and not empty; folded (see AppendFolded) unless the form is Live
 	Form    Form
 	Parts   *Parts // of a live window, if Rows are parts joined

@@ -23,7 +23,7 @@ const MissingContent = "\x00\x00\x00\x14stypmiss\x00\x00\x00\x00miss"
 // gapScheme marks an AdaptationSet that holds only gaps. No player knows it, so most leave the set alone.
 const gapScheme = "urn:lockstep:gap:1"
 
-// Slate returns what stands in for a track's gaps. init is any of the track's init segments, or nil
+// Slate returns what stands in for a track's gaps. init is the track's first init segment, or nil
 // if it has had none.
 func Slate(track *config.Track, init []byte) slate.Track {
 	like, _ := cmaf.ParseInit(init)

@@ -118,13 +118,14 @@ func (s *state) delay(q *request) int64 {
 	return init.Delay
 }
 
-// standIn responds with a slate, or with its init segment.
+// standIn responds with a slate, or with its init segment. Both are like the track's first init segment,
+// since an encoder may change the format, and a URL has one body.
 func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 	ch, name := s.Channel, outcome.InitName{Track: int(r.track)}
 	track := &ch.Tracks[r.track]
-	like, _ := manifest.AnyInit(s.Inits, name.Track)
-	if like == nil {
-		like = s.FirstInits[name]
+	like, other := s.FirstInits[name], manifest.AnyInit(s.Inits, name.Track)
+	if like == nil && !ch.External { // the cluster file fixes the format
+		like = other
 	}
 	render := func(like []byte) body {
 		if r.kind == initSegment {
@@ -140,8 +141,11 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 		ctx, cancel := context.WithTimeout(ctx, expiryLimits.Timeout)
 		defer cancel()
 		first, err := c.core(s).ArchivedInit(ctx, ch, name)
+		if err != nil {
+			first = other
+		}
 		b := render(first)
-		b.passing = err != nil // nobody knows the track's codec yet
+		b.passing = err != nil
 		return b, nil
 	}, func(b *body) web.Response {
 		response := mediaResponse(track, *b)

@@ -70,7 +70,7 @@ func (s *state) listing(k kind) manifest.Listing {
 		s = s.joined
 	}
 	l := manifest.Listing{
-		Channel: s.Channel, Inits: s.Inits, Rows: s.Rows, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
+		Channel: s.Channel, Inits: s.Inits, Firsts: s.FirstInits, Rows: s.Rows, PeriodStart: s.PeriodStart, Backups: s.backups, Ended: s.ended(),
 	}
 	if s.parts != nil {
 		l.Parts = &s.parts.window

@@ -132,7 +132,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		return c.origin.shed(later)
 	}
 	build := func(ctx context.Context) (b body, err error) {
-		l := manifest.Listing{Channel: s.Channel, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}
+		l := manifest.Listing{Channel: s.Channel, Firsts: s.FirstInits, Form: r.form, Query: r.query, Backups: s.backups, Ended: r.ended}
 		if err := c.gather(ctx, s, r, &l); err != nil {
 			return b, err
 		}

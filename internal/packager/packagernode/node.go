@@ -115,6 +115,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	background(n.follower.run)
 	background(n.follower.listen)
 	background(n.keepRestoring)
+	background(n.keepFirstInits)
 	background(n.keepHalts)
 	background(n.archive.Run)
 	background(func(ctx context.Context) {

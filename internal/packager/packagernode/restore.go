@@ -2,6 +2,7 @@ package packagernode
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"lockstep/internal/cluster/config"
@@ -52,4 +53,35 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 	}
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Restore(ch, rows, inits) })
 	return nil
+}
+
+// keepFirstInits reads from the archives the init segments that slates and gaps are modelled on, so that
+// every region describes them alike, and none waits for an archive to serve one.
+func (n *node) keepFirstInits(ctx context.Context) {
+	failedAt := map[string]time.Duration{} // by channel
+	timeline.Every(ctx, restoreEvery, func() {
+		var lacking map[*config.Channel][]outcome.InitName
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { lacking = core.ArchivedFirstInits() })
+		maps.DeleteFunc(failedAt, func(_ string, at time.Duration) bool { return timeline.Mono()-at > restoreWithin })
+		for ch, names := range lacking {
+			if _, failed := failedAt[ch.Name]; failed {
+				continue
+			}
+			for _, name := range names {
+				if err := n.restoreFirstInit(ctx, ch, name); err != nil {
+					failedAt[ch.Name] = timeline.Mono()
+				}
+			}
+		}
+	})
+}
+
+func (n *node) restoreFirstInit(ctx context.Context, ch *config.Channel, name outcome.InitName) error {
+	ctx, cancel := context.WithTimeout(ctx, restoreWithin)
+	defer cancel()
+	segment, err := n.archive.Init(ctx, ch, name)
+	if err == nil {
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.RestoreFirstInit(ch, name, segment) })
+	}
+	return err
 }

@@ -1,0 +1,67 @@
+package origin_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/slate"
+	"lockstep/test/openbug"
+)
+
+// afterAChangeOfCodec is a slate channel whose pictures began as H.264 and are HEVC now, with a gap at the edge.
+// Its packager knows only the new init segment of those that rows name, and perhaps the first.
+func afterAChangeOfCodec(t *testing.T, knowsFirst bool) *rig {
+	ch := newChannel()
+	ch.Slate, ch.External = true, true
+	r := newRig(t, ch)
+	r.gaps[r.edge] = true
+	view, v := r.view(time.Hour), &ch.Tracks[0]
+	hevc := slate.Track{Grid: v.Grid, Width: v.Width, Height: v.Height, Like: cmaf.Init{Kind: cmaf.Video, Codec: "hvc1.1.6.L93.90"}}.Init()
+	if knowsFirst {
+		view.FirstInits = view.Inits
+	}
+	view.Inits = outcome.Inits{{Track: 0}: hevc, {Track: 1}: r.inits[1]}
+	r.origin.Publish(view)
+	return r
+}
+
+func (r *rig) slateFamily() string {
+	init, err := cmaf.ParseInit(r.get("/live/news/360p/slate/init.mp4").is(200).Body)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return init.Family()
+}
+
+func TestASlateHasOneBodyWhateverFormatsAPackagerHasMet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		before := newRig(t, newChannel())
+		before.ch.Slate, before.ch.External, before.gaps[before.edge] = true, true, true
+		before.publish(0, time.Hour)
+		segment := strings.Replace(before.segmentPath(before.edge), "360p/", "360p/slate/", 1)
+		for _, knowsFirst := range []bool{true, false} {
+			after := afterAChangeOfCodec(t, knowsFirst)
+			for _, path := range []string{"/live/news/360p/slate/init.mp4", "/live/news/360p/gap/init.mp4", segment} {
+				if !bytes.Equal(before.get(path).is(200).Body, after.get(path).is(200).Body) {
+					t.Errorf("%s has two bodies; the packager knew the first init segment: %v", path, knowsFirst)
+				}
+			}
+		}
+		onlyGap := fmt.Sprint(mpd, "?start=", before.timeOf(before.edge), "&end=", before.timeOf(before.edge+1))
+		afterAChangeOfCodec(t, true).get(onlyGap).has(`codecs="avc`)
+	})
+}
+
+func TestASlateFollowsAChangeOfCodec(t *testing.T) {
+	var family string
+	synctest.Test(t, func(t *testing.T) { family = afterAChangeOfCodec(t, true).slateFamily() })
+	if family != "HEVC" {
+		openbug.Expect(t, "slate-keeps-first-format", "amid HEVC").Errorf("the slate is %s amid HEVC", family)
+	}
+}
