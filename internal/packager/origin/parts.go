@@ -90,7 +90,7 @@ func (s *state) isStored(q *request, live bool) bool {
 	}
 	var room [config.MaxParts]outcome.Choice
 	rows := clip(s.Rows, s.Channel.SegmentStart(q.slot), q.slot+1)
-	return !segments.NeedsParameterSets(&s.Channel.Tracks[q.track], column(room[:0], rows, int(q.track)))
+	return !segments.NeedsParameterSets(s.Channel, int(q.track), column(room[:0], rows, int(q.track)))
 }
 
 // column appends a track's choice in each slot of rows.
@@ -129,7 +129,7 @@ func (c *channel) trace(ctx context.Context, s *state, j segments.Joint) (a segm
 		}
 	}
 	a.Choices, a.Inits = column(nil, rows, j.Track), s.Inits
-	if segments.NeedsParameterSets(&s.Channel.Tracks[j.Track], a.Choices) {
+	if segments.NeedsParameterSets(s.Channel, j.Track, a.Choices) || segments.NeedsParameterSets(s.Channel, j.Track, a.Choices[:1]) {
 		a.Inits, err = initsOf(ctx, core, s, rows)
 	}
 	return a, err

@@ -32,8 +32,10 @@ type Ancestry struct {
 //
 // A playlist can name another init segment only between segments, but any site's part may follow any
 // other's, and sites may differ in their parameter sets. From such a change on, each part brings its own.
-func NeedsParameterSets(track *config.Track, parts []outcome.Choice) bool {
-	return track.Kind == config.Video && slices.ContainsFunc(parts, func(c outcome.Choice) bool { return c.Init != parts[0].Init })
+// A decoder keeps those into the next segment, so a first part brings its own too, as the stand-in's always do.
+func NeedsParameterSets(ch *config.Channel, track int, parts []outcome.Choice) bool {
+	changed := slices.ContainsFunc(parts, func(c outcome.Choice) bool { return c.Init != parts[0].Init })
+	return ch.Tracks[track].Kind == config.Video && (changed || ch.External && len(parts) == 1)
 }
 
 // CachedJoint is Cached for a Joint.
@@ -93,7 +95,7 @@ func (s *Shelf) join(j Joint, live bool, a Ancestry) (*Segment, error) {
 		}
 	}
 	for i, choice := range a.Choices[before:] {
-		if !NeedsParameterSets(&j.Channel.Tracks[j.Track], a.Choices[:before+i+1]) {
+		if !NeedsParameterSets(j.Channel, j.Track, a.Choices[:before+i+1]) {
 			continue
 		}
 		init, err := cmaf.ParseInit(a.Inits.Of(j.Track, choice.Value))
