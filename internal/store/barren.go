@@ -11,11 +11,37 @@ import (
 // in crowds and blame nobody, so each would wait for it anew, and a short window takes three of them in a row.
 // So they go by how the last fetch from that store ended, whatever its channel.
 
-// yield is how the last fetch from a peer for a live window ended.
+// yield is how the last fetch from a peer for a live window ended, and whether its bytes are coming.
 type yield struct {
 	failed bool          // through the peer's fault
 	began  time.Duration // in running time
 	since  time.Duration // when the first of an unbroken run of failures ended
+
+	flowsUntil time.Duration // see policy.Peer
+}
+
+// Arrived says that so many more bytes of media have come from a store, whether or not they end a fetch.
+func (s *Store) Arrived(from string, bytes int64, now timeline.Instant) {
+	s.advance(now)
+	if p := s.peers[from]; p != nil {
+		earned := max(p.yield.flowsUntil, s.running()) + policy.TimeAtMinRate(bytes)
+		p.yield.flowsUntil = min(earned, s.running()+policy.LiveSilence)
+	}
+}
+
+// noteFlows adds to the scene of slot n what decides whether bytes that are slow to cross are waited for.
+func (ch *channel) noteFlows(scene *policy.Scene, n timeline.Slot) {
+	for site, p := range ch.seatAt(n).peers {
+		if ch.s.live(p) {
+			scene.Peers[site].FlowsUntil = p.yield.flowsUntil
+			scene.Unpaired = scene.Unpaired || ch.beganApart(p, scene.Late)
+		}
+	}
+}
+
+// beganApart reports whether a slot that is so late began before this store and p were well in touch.
+func (ch *channel) beganApart(p *peer, late time.Duration) bool {
+	return late+2*ch.segment > ch.s.ranSince(p.liveSince)
 }
 
 func (y *yield) note(failed bool, began, now time.Duration) {

@@ -78,7 +78,7 @@ func (t *track) fetch(r *openSpan, wanted policy.Fetch, scene *policy.Scene) {
 	// A slot is fetched at once if it is on time, and began after the two stores were well in touch.
 	if scene.Old || scene.Aged && t != ch.lead() { // a peer that met this store earlier awaits more of the lead
 		class = backlogFetch
-	} else if scene.Overdue || scene.Late+2*ch.segment > s.ranSince(from.liveSince) {
+	} else if scene.Overdue || ch.beganApart(from, scene.Late) {
 		class = catchUpFetch
 	}
 	if class == liveFetch && s.hasRoom(class, from) || class != liveFetch && t.takeTurn(r, class, from) {

@@ -31,6 +31,7 @@ func busyTrio(tb testing.TB) (*trio, *host) {
 	r.run(policy.MaxLease)
 	r.deliver(101, "", "y", "")
 	r.deliver(102, "", "", "")
+	r.run(policy.Deadline(r.ch.Duration()) + 10*TickEvery)
 	r.deliver(103, "z")
 	a.Flush(r.now)
 	return r, a

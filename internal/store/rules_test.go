@@ -35,15 +35,26 @@ func TestAStoreThatRestartsWithNoFeederRemembersTheSourcesTime(t *testing.T) {
 	}
 }
 
-func TestNoGapIsDecidedLongBeforeItsSlotEnds(t *testing.T) {
+func TestShortCopiesEverywhereMakeAGapAtTheDeadline(t *testing.T) {
 	r := afterOneSlot(t) // half way through the next
 	for _, h := range r.hosts {
 		h.Short(Ref{r.ch, 0, 101}, r.now)
 	}
-	if r.run(r.ch.Duration() / 5); r.stateOf(101) != "open" {
+	if r.run(r.ch.Duration()/2 + policy.Deadline(r.ch.Duration()) - TickEvery); r.stateOf(101) != "open" {
 		t.Fatal("it is decided early")
 	}
-	if r.run(r.ch.Duration() / 5); r.stateOf(101) != "gap" {
-		t.Error("it waits for the deadline")
+	if r.run(r.ch.Duration() / 20); r.stateOf(101) != "gap" {
+		t.Error("it waits past the deadline")
+	}
+}
+
+func TestACompleteCopyThatFollowsAShortOneInTimeIsPublished(t *testing.T) {
+	for site := range 3 {
+		r := afterOneSlot(t)
+		r.deliver(101, "", "", "")
+		r.run(policy.Deadline(r.ch.Duration()) - 2*TickEvery)
+		r.hosts[site].complete(r.ch, 101, 1)
+		r.run(time.Second)
+		r.hosts[0].expectMedia(101, 102)
 	}
 }

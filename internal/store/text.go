@@ -67,6 +67,7 @@ func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
 		return
 	}
 	outwaited := t.outwaited(sp.From, sp.To)
+	scene.Subtitles = true
 	for site, peer := range scene.Peers {
 		if scene.Overdue { // the site may have kept the slot, so it has as long as it has for the pictures
 			scene.Dispensable[site] = outwaited && !peer.Live

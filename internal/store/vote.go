@@ -196,6 +196,7 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 		ch.markBarren(&scene.Sites, sp.From)
 	}
 	scene.Rank()
+	ch.noteFlows(&scene, sp.From)
 	for site, p := range sp.Val.lenders {
 		scene.Peers[site].Lends = s.live(p)
 	}

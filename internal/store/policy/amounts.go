@@ -36,9 +36,10 @@ const (
 	// SetAside is how many repairs may wait for one site's link while later ones are tried on the other's.
 	SetAside = 8192
 	// FetchSpan is how many times its allowed silence a fetch may take in all.
-	FetchSpan = 8
-	// minReplyRate is the slowest that a reader may take media, in bytes a second.
-	minReplyRate = 256 << 10
+	// It allows for FirstFlow ahead of it on a link of 10 Mbit/s.
+	FetchSpan = 30
+	// MinRate is the slowest that media may move and still count as moving, in bytes a second.
+	MinRate = 256 << 10
 )
 
 // Looking after the disk.

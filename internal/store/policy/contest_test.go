@@ -93,11 +93,11 @@ func TestContestEndsInTimeAndMovesNoNeedlessBytes(t *testing.T) {
 		"all differ":                      {[...]site{{copy: x}, {copy: y}, {copy: z}}, x, 1, 0, soon},
 		"two differ, the best is down":    {[...]site{{down: true}, {copy: y}, {copy: z}}, y, 1, 0, soon},
 		"one copy, at a site that forgot": {[...]site{{short: true}, {short: true}, {copy: x, forgot: true}}, x, 2, 0, soon},
-		"a lent copy is not served":       {[...]site{{short: true}, {short: true}, {copy: x, forgot: true, mute: true}}, gap, 0, 0, segment},
+		"a lent copy is not served":       {[...]site{{short: true}, {short: true}, {copy: x, forgot: true, mute: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
 		"two that have paused":            {[...]site{{down: true}, {copy: x, paused: true}, {short: true, paused: true}}, marked, 1, 0, soon},
 		"one of two has paused":           {[...]site{{down: true}, {copy: x, paused: true}, {copy: x}}, x, 0, 0, soon},
 		"the best copy's site has paused": {[...]site{{copy: x, paused: true}, {copy: y}, {copy: z}}, x, 1, 0, soon},
-		"all short":                       {[...]site{{short: true}, {short: true}, {short: true}}, gap, 0, 0, soon},
+		"all short":                       {[...]site{{short: true}, {short: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
 		"a silent source":                 {[...]site{{}, {}, {}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
 		"two short, one is down":          {[...]site{{short: true}, {down: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
 		"the only copy is not served":     {[...]site{{copy: x, mute: true}, {short: true}, {short: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
@@ -161,7 +161,7 @@ func TestALeaderThatMissedAnOfferGetsItWithThePromise(t *testing.T) {
 
 func TestNoGapIsProposedOnTheWordOfPeersThatAreOutOfTouch(t *testing.T) {
 	var c Contest
-	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing}
+	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Overdue: true}
 	c.Prepare()
 	for _, peer := range c.Others() {
 		c.Hear(peer, paxos.Record{Stage: paxos.NoCopy, Promised: c.Mine().Promised})

@@ -70,6 +70,17 @@ func (c *Contest) failing(sc *Scene, site outcome.Site) bool {
 	return usedUp && sc.Peers[c.Third(site)].Live
 }
 
+// crossing reports whether a site's copy is on its way over a link that is delivering, however slowly it gets
+// to this slot. Such a site may be passed over for another's copy, but not for a gap. Only for a live slot that
+// a healthy pair has seen from its start does time win, at the last moment that leaves a gap time to be listed.
+func (c *Contest) crossing(sc *Scene, site outcome.Site) bool {
+	d := c.deliveries[site]
+	if asked := d.running || sc.InLine.Has(site); !asked || d.wasted >= sc.patience() || sc.over(sc.Now, sc.Peers[site].FlowsUntil) {
+		return false
+	}
+	return sc.Old || sc.Unpaired || !sc.over(sc.Late, outcome.PauseSlots*sc.Segment-sc.patience())
+}
+
 func (sc *Scene) inBarrenLine(site outcome.Site) bool {
 	return sc.Peers[site].Barren && sc.InLine.Has(site)
 }

@@ -37,9 +37,14 @@ func (c *Contest) awaitsAgain(sc *Scene, peer outcome.Site) bool {
 // gapAgreed needs the word of all three sites, or two that have each waited for the third
 // themselves. So no site can force a gap alone, whatever its clock or its links, unless one of
 // its peers abstains and has no word to give.
+//
+// Before the deadline a "no copy" only steers routes: a short copy may yet be followed by a complete one.
 func (c *Contest) gapAgreed(sc *Scene) bool {
 	mine, others := c.Mine(), c.Others()
-	if site, lent := c.lender(sc); lent && !c.failing(sc, site) || mine.Stage < paxos.NoCopy {
+	if !sc.Overdue && !sc.Subtitles || mine.Stage < paxos.NoCopy {
+		return false
+	}
+	if site, lent := c.lender(sc); lent && (!c.failing(sc, site) || c.crossing(sc, site)) {
 		return false
 	}
 	for _, r := range c.Records {
@@ -77,6 +82,9 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	}
 	if sc.Dispensable[site] {
 		return true
+	}
+	if c.crossing(sc, site) {
+		return false
 	}
 	// An absent peer's time runs from when it went. A present one's, from when it could have spoken.
 	absent := !peer.Live || peer.Starting && peer.Silent >= PresumedDown

@@ -64,7 +64,9 @@ var (
 func TestSitesLeadOneAfterAnother(t *testing.T) {
 	for site, want := range []time.Duration{0, time.Second + repairAfter, time.Second + 2*repairAfter} {
 		expectWait(t, "it leads for media", newStage(outcome.Site(site), offersX, offersY, offersY).leading(), want)
-		expectWait(t, "it leads for a gap", newStage(outcome.Site(site), noCopy, noCopy, noCopy).untilBallot(), want/4)
+		empty := newStage(outcome.Site(site), noCopy, noCopy, noCopy)
+		empty.Overdue = true
+		expectWait(t, "it leads for a gap", empty.untilBallot(), want/4)
 	}
 }
 

@@ -23,10 +23,12 @@ type Scene struct {
 	Witnessed bool          // this site's encoder had the source around the slot, and lost only some of it
 	Passed    bool          // the slot has not begun by this site's clock, but a later one has media
 	Leased    bool          // a lease forbids voting just now
+	Unpaired  bool          // the slot began before all the sites that are now live were well in touch
 	Behind    bool          // the slot is late, and every pair of sites has one that is behind
 	Unmatched bool          // no two sites' own copies are expected to match
 	OnStandby bool          // the third site of a route streams from both its ends
 
+	Subtitles   bool                // pictures wait for the slot, so its gap need not wait for the deadline
 	Dispensable [outcome.Sites]bool // the slot is of subtitles, and no longer waits for that site's word
 
 	Marks outcome.Marks // what the channel's plan adds to any decree that starts here
@@ -75,6 +77,7 @@ type Peer struct {
 	Since    time.Duration   // when it came within reach, or soon after the other peer did if that is earlier
 
 	BarrenSince time.Duration // nothing that was asked of it has come since then
+	FlowsUntil  time.Duration // its bytes have lately come at MinRate or more, unless this is past
 }
 
 // FallBehind sets Behind. Whom sites shun or suspect then changes from moment to moment, and they would disagree

@@ -166,8 +166,11 @@ const (
 
 // SendTime is how long a reader has to take so many bytes of media.
 func SendTime(bytes int) time.Duration {
-	return ReplyTimeout + time.Duration(bytes)*time.Second/minReplyRate
+	return ReplyTimeout + TimeAtMinRate(int64(bytes))
 }
+
+// TimeAtMinRate is how long so many bytes take at MinRate.
+func TimeAtMinRate(bytes int64) time.Duration { return time.Duration(bytes) * time.Second / MinRate }
 
 // StreamTime is how long a stream waits for a fetch to claim it: its slot, and then one more to be decided.
 func StreamTime(slot time.Duration) time.Duration { return 2*slot + time.Second }

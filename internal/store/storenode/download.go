@@ -3,6 +3,7 @@ package storenode
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/cluster/outcome"
@@ -29,6 +30,7 @@ func own(err error) error {
 // It makes no digest. The sender names the digest of what it sent, and the checksum shows that it came undamaged.
 type download struct {
 	node     *node
+	arrived  *atomic.Int64 // bytes from its peer
 	transfer *trunk.Transfer
 	stager   stager
 	checker  outcome.Checker
@@ -45,13 +47,23 @@ func (n *node) order(from string, ref store.Ref, class trunk.Class, o trunk.Orde
 	if err != nil {
 		return nil, ownFault{err}
 	}
-	d := &download{node: n, stager: stager{Copy: c, pieceSize: pieceSize(size), inMemory: o.Standby}, limit: max(size, ingest.CopyLimit(ref))}
+	d := &download{node: n, arrived: n.arrivedFrom(from), stager: stager{Copy: c, pieceSize: pieceSize(size), inMemory: o.Standby}, limit: max(size, ingest.CopyLimit(ref))}
 	o.Channel, o.Track, o.Slot = ref.Channel.ID(), uint8(ref.Track), ref.Slot
 	d.transfer = n.trunks.Ask(peer, class, o, size, d)
 	return d, nil
 }
 
+// arrivedFrom returns the count of a store's bytes that the core has yet to hear of.
+func (n *node) arrivedFrom(peer string) *atomic.Int64 {
+	count, known := n.arrived.Load(peer)
+	if !known {
+		count, _ = n.arrived.LoadOrStore(peer, new(atomic.Int64))
+	}
+	return count.(*atomic.Int64)
+}
+
 func (d *download) Write(p []byte) (int, error) {
+	d.arrived.Add(int64(len(p)))
 	if d.node.fetched.Add(int64(len(p))); d.stager.size+int64(len(p)) > d.limit {
 		return 0, errOtherBytes
 	}

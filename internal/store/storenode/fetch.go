@@ -64,12 +64,16 @@ func rank(f store.Fetch) (trunk.Class, priority, time.Duration) {
 }
 
 // keepTrunks keeps the live trunks warm, from each peer that is in reach and shares a channel.
+// It also tells the core what they have brought.
 func (n *node) keepTrunks(ctx context.Context) {
 	timeline.Every(ctx, policy.WarmEvery, func() {
 		peers := n.lineup.Load().peers
 		for _, name := range n.mesh.Stats().Connected {
 			if peer := peers[name]; peer.Rate > 0 {
 				n.trunks.Warm(peer)
+			}
+			if bytes := n.arrivedFrom(name).Swap(0); bytes > 0 {
+				n.voter.current().tell(func(core *store.Store, now timeline.Instant) { core.Arrived(name, bytes, now) })
 			}
 		}
 	})

@@ -57,6 +57,7 @@ type node struct {
 
 	fetches    sync.WaitGroup
 	fetched    atomic.Int64 // bytes
+	arrived    sync.Map     // see arrivedFrom
 	complaints *monitor.Complaints
 	refusals   refusals
 	health     health

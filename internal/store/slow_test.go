@@ -1,0 +1,71 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/store/policy"
+)
+
+// crawl lets time pass in which a's bytes come at that rate, and no fetch ends.
+func (r *trio) crawl(d time.Duration, rate int64) {
+	const report = 10 * TickEvery
+	for range d / report {
+		for _, h := range r.hosts[1:] {
+			h.stalled = true
+			h.Arrived("a", rate*int64(report)/int64(time.Second), r.now)
+		}
+		r.run(report)
+	}
+}
+
+func (r *trio) finishFetches() {
+	for _, h := range r.hosts[1:] {
+		h.stalled = false
+		for _, f := range h.fetched {
+			h.finishFetch(f)
+		}
+	}
+	r.run(time.Second / 2)
+}
+
+func TestAnOnlyCopyThatIsCrossingHasAllTheTimeThatTheEdgeAllows(t *testing.T) {
+	const fast, trickle = 2 * policy.MinRate, policy.MinRate / 8
+	for name, c := range map[string]struct {
+		rate  int64
+		takes time.Duration
+		want  string
+	}{
+		"slow":     {fast, 4800 * time.Millisecond, "media"},
+		"too slow": {fast, 5400 * time.Millisecond, "gap"},
+		"trickle":  {trickle, 3400 * time.Millisecond, "gap"},
+	} {
+		r := newTrio(t)
+		r.supply(100, 105, 1, r.hosts...)
+		r.crawl(r.ch.Duration(), 0)
+		r.deliver(105, "x", "", "")
+		r.crawl(c.takes, c.rate)
+		if c.want == "media" {
+			r.finishFetches()
+		}
+		if got := r.stateOf(105); got != c.want {
+			t.Errorf("%s: the slot is %s; want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestWhatOneSiteKeptThroughAnOutageIsNotGivenUpWhileItCrosses(t *testing.T) {
+	r := afterOneSlot(t)
+	all := r.hosts
+	r.hosts = all[:1]
+	r.supply(101, 111, 1, all[0])
+	r.hosts = all
+	for _, h := range all[1:] {
+		h.mustOpen()
+	}
+	r.crawl(5*outcome.PauseSlots*r.ch.Duration(), 2*policy.MinRate)
+	r.finishFetches()
+	r.run(5 * time.Second)
+	all[0].expectMedia(101, 111)
+}
