@@ -55,6 +55,7 @@ type channel struct {
 	feeder      feeder
 	shunning    shunning
 	lagging     lagging
+	bearings    bearings
 	savedOffset time.Duration
 	opened      timeline.Slot // every slot of its seats below this is open or decided
 	leases      []lease

@@ -19,7 +19,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, err
 	}
 	ch, n := t.ch, ref.Slot
-	host := now.Wall.Sub(ch.cfg.Epoch)
+	host := ch.hostNow()
 	earliest, latest := ch.slotAt(host-s.cluster.MaxSourceSkew)-1, ch.slotAt(host+s.cluster.MaxSourceSkew)+1
 	switch {
 	case n > max(latest, ch.slot()+1), n < min(earliest, ch.floor.Below, ch.liveFrom()):
@@ -29,6 +29,9 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	case !ch.seatAt(n).mine:
 		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, s.cluster.Tenures(s.site, ch.cfg).At(n).Store)
+	}
+	if !t.isText() {
+		ch.noteInput()
 	}
 	if n >= ch.slot()-2 && !t.outwaited(n, n+1) {
 		t.begun = n // even a copy that is ruled out shows that the encoder will deliver the next

@@ -11,6 +11,9 @@ import (
 // now returns the source's time, as this site sees it.
 func (ch *channel) now() time.Duration { return ch.clock.Now(ch.s.now) }
 
+// hostNow returns the same by this host's clock.
+func (ch *channel) hostNow() time.Duration { return ch.s.now.Wall.Sub(ch.cfg.Epoch) }
+
 func (ch *channel) slotAt(t time.Duration) timeline.Slot { return ch.cfg.Segment.Into(t) }
 
 func (ch *channel) slot() timeline.Slot { return ch.slotAt(ch.now()) }

@@ -18,7 +18,7 @@
 // The other files, by the question that they answer:
 //
 //	What does the encoder send?       feeder, stated, reply, rewind, inits, reserve
-//	When is a slot looked at?         agenda, deadline, running, resume, text
+//	When is a slot looked at?         agenda, deadline, bearings, running, resume, text
 //	Who is in reach, and who is well? peers, unsent, lapses, routes, laggard, spoiled, barren
 //	How do bytes cross between sites? streams, fetch, catchup, flow, headroom, repair
 //	What may a packager rely on?      freshness, subscribers

@@ -44,6 +44,7 @@ type feeder struct {
 	Statement
 	heard     bool
 	heardAt   time.Duration // running time; after a start, when a feeder has had time to connect
+	begunAt   time.Duration // the same, of its last upload of pictures or sound
 	refusedAt time.Duration // when the store last could not keep a copy
 }
 
@@ -55,6 +56,9 @@ func (s *Store) State(cfg *config.Channel, st Statement, now timeline.Instant) {
 		return
 	}
 	ch := t.ch
+	if ch.bearings.followed && st.Now != 0 {
+		st.Now = ch.now() // with no input, the feeder only counts on from a time that the peers have corrected
+	}
 	// One that is read at the end of a pause may be as old as the pause, and no other need follow.
 	resumedAt := s.stopwatch.resumedAt
 	stale := resumedAt > 0 && s.ranSince(resumedAt) < StateEvery && st.Now < ch.now()
@@ -82,7 +86,7 @@ func (f *feeder) owes(track uint8, from, to timeline.Slot) bool {
 }
 
 func (s *Store) newFeeder() feeder {
-	return feeder{heardAt: s.running() + policy.RejoinSpread, refusedAt: never}
+	return feeder{heardAt: s.running() + policy.RejoinSpread, begunAt: never, refusedAt: never}
 }
 
 func (ch *channel) feederSilent(old bool) bool {

@@ -47,6 +47,7 @@ func (l *lagging) adopt(next wire.Laggard) {
 // hearInput takes a peer's time. A message that queued makes the peer look later, which never makes this site a laggard.
 func (ch *channel) hearInput(p *peer, m *wire.Input) {
 	ch.lagging.adopt(m.Laggard)
+	ch.takeBearing(p, m.Now)
 	ch.lagging.leads[p.site] = lead{m.Now + p.pace.best/2 - ch.now(), true}
 	// A sender is offered nothing but its own bytes, so it has to be told, or it would take no stream when the route turns.
 	sites := ch.sites(ch.slot())
@@ -61,7 +62,7 @@ func (ch *channel) hearInput(p *peer, m *wire.Input) {
 func (ch *channel) compareInputs() {
 	s, l := ch.s, &ch.lagging
 	due := s.since(l.toldAt) >= policy.CompareEvery && ch.mayPardon() && !s.behind()
-	if !due || ch.differing() == 0 || !ch.fed() {
+	if !due || ch.differing() == 0 && !ch.timeIsWanted() || !ch.fed() {
 		return
 	}
 	ch.judgeInput()

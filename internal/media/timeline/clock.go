@@ -14,7 +14,7 @@ const (
 	ExtendsRun
 	// BorneOut completes a run: the clock has moved to it, and the whole run is credible.
 	BorneOut
-	// Wild is far from now and beyond the allowed skew from the host's clock.
+	// Wild is beyond the allowed skew from the host's clock, and is far from now or has outrun real time.
 	Wild
 )
 
@@ -36,6 +36,7 @@ type Clock struct {
 	anchored bool
 	shift    time.Duration // source time less monotonic time
 	newest   time.Duration
+	ceiling  struct{ time, at time.Duration } // the latest time that could be believed, and when
 	run      struct {
 		length             int
 		began, shift, last time.Duration
@@ -58,7 +59,7 @@ func (c *Clock) Now(at Instant) time.Duration {
 func (c *Clock) Follow(at Instant, t time.Duration) Verdict {
 	now := c.Now(at)
 	switch {
-	case !near(t, now, c.Segment) && !near(t, at.Wall.Sub(c.Epoch), c.MaxSkew):
+	case t > c.raiseCeiling(at), !near(t, now, c.Segment) && !near(t, at.Wall.Sub(c.Epoch), c.MaxSkew):
 		return Wild
 	case !near(t, now, c.Segment):
 		return StartsRun
@@ -70,6 +71,19 @@ func (c *Clock) Follow(at Instant, t time.Duration) Verdict {
 		c.Anchor(at, t)
 	}
 	return Credible
+}
+
+// raiseCeiling returns the latest timestamp that can be believed. That is MaxSkew beyond the host's clock. If the
+// host's clock has stepped back, the ceiling goes on at about the pace of real time, so that the source can still be
+// followed. Timestamps that run faster than that cannot walk the clock past it.
+func (c *Clock) raiseCeiling(at Instant) time.Duration {
+	const drift = 1000 // one part in so many
+	limit := at.Wall.Sub(c.Epoch) + c.MaxSkew
+	if elapsed := at.Mono - c.ceiling.at; c.anchored {
+		limit = max(limit, min(c.ceiling.time+elapsed+elapsed/drift, c.Now(at)+c.MaxSkew))
+	}
+	c.ceiling.time, c.ceiling.at = limit, at.Mono
+	return limit
 }
 
 // Observe is Follow, and also moves the clock to a run of timestamps that bear each other out.

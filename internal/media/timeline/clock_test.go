@@ -107,3 +107,19 @@ func TestClockWithDampingGoesByTheLastFrameOfEachBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestTimestampsThatOutrunRealTimeCannotWalkTheClockPastItsSkew(t *testing.T) {
+	for _, step := range []time.Duration{0, -time.Hour} { // of the host's clock
+		c := newClock()
+		observe(c, 0, 0, 1)
+		var now Instant
+		for i := range time.Duration(600) {
+			now = at(i * frame)
+			now.Wall = now.Wall.Add(step)
+			c.Observe(now, today+i*time.Second)
+		}
+		if ahead := c.Now(now) - today - now.Mono; ahead > c.MaxSkew+time.Second {
+			t.Errorf("with the host's clock %v off, it is %v ahead", step, ahead)
+		}
+	}
+}

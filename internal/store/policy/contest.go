@@ -21,6 +21,7 @@ type Contest struct {
 	changedAt  time.Duration
 	firstCopy  moment // a complete copy became known, here or by an offer
 	offered    [outcome.Sites]moment
+	premature  outcome.SiteSet // sites that had a copy while the scene was Early
 	overdue    moment
 	inLine     moment // for a barren site's bytes
 	route      Route  // the last that it followed
@@ -57,6 +58,7 @@ func (c *Contest) quiet(sc *Scene, d time.Duration) bool { return sc.over(sc.Now
 // returns them; the caller reports its attempt with FetchBegan and FetchEnded.
 func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	c.Tardy = 0
+	c.notePremature(sc)
 	c.watch(sc)
 	c.forgive(sc)
 	c.advanceStage(sc)
@@ -95,10 +97,10 @@ func (c *Contest) watch(sc *Scene) {
 	if c.seen != c.Records {
 		c.seen, c.changedAt = c.Records, sc.Now
 	}
-	anyCopy, inLine := sc.hasCopy(), false
+	anyCopy, inLine := sc.hasCopy() && !sc.Peers[c.Me].Premature, false
 	for site := range c.Records {
 		c.offered[site].note(c.Records[site].Offered(), sc.Now)
-		anyCopy = anyCopy || c.offered[site].set
+		anyCopy = anyCopy || c.offered[site].set && !sc.Peers[site].Premature
 		inLine = inLine || sc.inBarrenLine(outcome.Site(site))
 	}
 	c.inLine.note(inLine, sc.Now)
@@ -247,7 +249,7 @@ func (c *Contest) inTouch(sc *Scene, site outcome.Site) bool {
 		return true
 	}
 	// With no third site to vote, two that found each other barren would each refuse the other's ballot.
-	passedOver := sc.Peers[site].Barren && c.mayVote(sc, c.Third(site))
+	passedOver := (sc.Peers[site].Barren || sc.Peers[site].Premature) && c.mayVote(sc, c.Third(site))
 	return sc.Peers[site].Live && !passedOver && !c.failing(sc, site)
 }
 

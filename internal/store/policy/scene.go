@@ -22,6 +22,7 @@ type Scene struct {
 	Paused    bool          // the slot outcome.PauseSlots earlier is undecided here
 	Witnessed bool          // this site's encoder had the source around the slot, and lost only some of it
 	Passed    bool          // the slot has not begun by this site's clock, but a later one has media
+	Early     bool          // the slot's end is over half a segment off, by the source's time here and by the host's clock
 	Leased    bool          // a lease forbids voting just now
 	Unpaired  bool          // the slot began before all the sites that are now live were well in touch
 	Behind    bool          // the slot is late, and every pair of sites has one that is behind
@@ -65,16 +66,17 @@ type Sites struct {
 
 // Peer is how a site looks from here. Its times are running time.
 type Peer struct {
-	Live     bool            // it talks, and hears us
-	Prompt   bool            // it is live, and not suspected of having just died
-	Starting bool            // it is live, but may not vote yet
-	Barren   bool            // its bytes for other slots have not come, so it is passed over if another will do
-	Lends    bool            // the store that lends the site's copy is live; it may be another than the voter
-	Shuns    outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
-	Silent   time.Duration   // how long it has been starting or not live, while this site had the other peer
-	Missed   time.Duration   // the same, with or without the other peer
-	Unheard  time.Duration   // how long it has not been live at all
-	Since    time.Duration   // when it came within reach, or soon after the other peer did if that is earlier
+	Live      bool            // it talks, and hears us
+	Prompt    bool            // it is live, and not suspected of having just died
+	Starting  bool            // it is live, but may not vote yet
+	Barren    bool            // its bytes for other slots have not come, so it is passed over if another will do
+	Premature bool            // its copy was complete before the slot had happened, so it comes last
+	Lends     bool            // the store that lends the site's copy is live; it may be another than the voter
+	Shuns     outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
+	Silent    time.Duration   // how long it has been starting or not live, while this site had the other peer
+	Missed    time.Duration   // the same, with or without the other peer
+	Unheard   time.Duration   // how long it has not been live at all
+	Since     time.Duration   // when it came within reach, or soon after the other peer did if that is earlier
 
 	BarrenSince time.Duration // nothing that was asked of it has come since then
 	FlowsUntil  time.Duration // its bytes have lately come at MinRate or more, unless this is past
