@@ -47,6 +47,7 @@ var causes = []struct {
 	{ErrMisaligned, Cause{"misaligned", http.StatusBadRequest}},
 	{ErrEarly, Cause{"time", http.StatusServiceUnavailable}},
 	{store.ErrOutOfTime, Cause{"time", http.StatusBadRequest}},
+	{store.ErrTooLate, Cause{"time", http.StatusBadRequest}},
 	{store.ErrNotMine, Cause{"address", http.StatusNotFound}},
 }
 

@@ -28,6 +28,7 @@ type Store interface {
 	RivalInits(cfg *config.Channel, track int) store.RivalInits
 	Begin(ref store.Ref, now timeline.Instant) (keep bool, err error)
 	Progress(ref store.Ref, now timeline.Instant)
+	Discount(ref store.Ref)
 	Complete(ref store.Ref, c store.Copy, init []byte, now timeline.Instant) error
 	Spoil(ref store.Ref, now timeline.Instant)
 	Short(ref store.Ref, now timeline.Instant)

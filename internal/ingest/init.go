@@ -14,9 +14,15 @@ import (
 
 // samplesPerFrame is what one frame of each audio codec may hold.
 var samplesPerFrame = map[string][]int64{
-	"AAC":    {1024, 2048, 960, 1920, 512, 480, 1152}, // the last is MPEG audio, in the same box
+	"AAC":    {1024, 2048, 960, 1920, 512, 480},
 	"AC-3":   {1536},
 	"E-AC-3": {1536, 768, 512, 256},
+}
+
+// aacCodecs is the forms of AAC. Its sample entry may also hold MP3, Vorbis, DTS and more.
+var aacCodecs = []string{
+	"mp4a.40.1", "mp4a.40.2", "mp4a.40.3", "mp4a.40.4", "mp4a.40.5", "mp4a.40.17", "mp4a.40.23", "mp4a.40.29", "mp4a.40.39", "mp4a.40.42",
+	"mp4a.66", "mp4a.68",
 }
 
 // encoding is an init segment from an encoder that fits its track. It never changes.
@@ -42,6 +48,8 @@ func newEncoding(ch *config.Channel, track *config.Track, segment []byte) (*enco
 		return nil, err
 	case err != nil:
 		return nil, refuse(ErrBroken, "%w", err)
+	case in.Family() == "AAC" && !slices.Contains(aacCodecs, in.Codec):
+		return nil, refuse(cmaf.ErrUnsupported, "audio codec %s; expected AAC, AC-3 or E-AC-3", in.Codec)
 	case in.Kind != string(track.Kind):
 		return nil, refuse(ErrInit, "this one is %s; expected %s for track %s", in.Kind, track.Kind, track.Name)
 	case track.Kind == config.Text && in.Family() != track.Codec:

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -123,22 +124,26 @@ func changed(samples []cmaf.Sample, change func(i int, s *cmaf.Sample)) []cmaf.S
 type rig struct {
 	signals []cue.Signal
 
-	spoiled []timeline.Slot
+	spoiled, discounted []timeline.Slot
+	announced           [][]byte
+	from                Sender
+	full                bool // no draft can be opened
 	*testing.T
 	ch     *config.Channel
 	tracks [2]Track
 	feeder Feeder
 	now    time.Duration // since the epoch, by both clocks
 
-	own      [2][]byte
-	sureAt   time.Duration // of those
-	rivals   store.RivalInits
-	horizon  timeline.Slot // if not 0, the first slot that is too far ahead
-	movesAt  timeline.Slot // if not 0, the first slot that another store takes
-	events   []string
-	saved    []saved
-	stated   store.Statement
-	unclosed int // drafts
+	own       [2][]byte
+	sureAt    time.Duration // of those
+	rivals    store.RivalInits
+	horizon   timeline.Slot // if not 0, the first slot that is too far ahead
+	movesAt   timeline.Slot // if not 0, the first slot that another store takes
+	gapsBelow timeline.Slot // the first slot that is not too late
+	events    []string
+	saved     []saved
+	stated    store.Statement
+	unclosed  int // drafts
 }
 
 type saved struct {
@@ -161,6 +166,9 @@ func (r *rig) Now() timeline.Instant {
 func (r *rig) Life() Life                                        { return r }
 func (r *rig) Do(call func(Store, timeline.Instant) error) error { return call(r, r.Now()) }
 func (r *rig) Open(ref store.Ref) (Draft, error) {
+	if r.full {
+		return nil, errors.New("no room")
+	}
 	r.unclosed++
 	return &draft{r, saved{Ref: ref}}, nil
 }
@@ -177,9 +185,12 @@ func (r *rig) PutInit(_ *config.Channel, track int, segment []byte, _ timeline.I
 func (r *rig) OwnInit(_ *config.Channel, track int) ([]byte, bool) {
 	return r.own[track], r.now >= r.sureAt
 }
-func (r *rig) AnnounceInit(*config.Channel, int, []byte, timeline.Instant)     {}
+func (r *rig) AnnounceInit(_ *config.Channel, _ int, segment []byte, _ timeline.Instant) {
+	r.announced = append(r.announced, segment)
+}
 func (r *rig) RivalInits(*config.Channel, int) store.RivalInits                { return r.rivals }
 func (r *rig) Progress(store.Ref, timeline.Instant)                            {}
+func (r *rig) Discount(ref store.Ref)                                          { r.discounted = append(r.discounted, ref.Slot) }
 func (r *rig) Spoil(ref store.Ref, _ timeline.Instant)                         { r.spoiled = append(r.spoiled, ref.Slot) }
 func (r *rig) Short(ref store.Ref, _ timeline.Instant)                         { r.say("short %d", ref.Slot) }
 func (r *rig) Refused(ref store.Ref, _ timeline.Instant)                       { r.say("refused %d", ref.Slot) }
@@ -191,6 +202,9 @@ func (r *rig) Signal(_ *config.Channel, s cue.Signal, _ timeline.Instant) error 
 }
 
 func (r *rig) Begin(ref store.Ref, _ timeline.Instant) (bool, error) {
+	if ref.Slot < r.gapsBelow {
+		return false, store.ErrTooLate
+	}
 	if r.movesAt != 0 && ref.Slot >= r.movesAt {
 		return false, store.ErrNotMine
 	}
@@ -226,7 +240,7 @@ func (d *draft) Save(c Copy, done func(store.Location, error)) {
 
 func (r *rig) begin(track int) *Upload {
 	u := new(Upload)
-	u.Reset(Request{Host: r, Channel: r.ch, Index: track, Track: &r.tracks[track], Feeder: &r.feeder})
+	u.Reset(Request{Host: r, Channel: r.ch, Index: track, Track: &r.tracks[track], Feeder: &r.feeder, From: r.from})
 	return u
 }
 

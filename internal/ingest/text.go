@@ -127,11 +127,12 @@ func (u *Upload) keepText(n timeline.Slot, t *textSlot, slack int64) error {
 		covered += s.Duration
 	}
 	if covered < u.config.Grid.Name(1)-2*slack {
-		u.note = Copy{Slot: n, Verdict: Short, Frames: covered / u.config.Grid.FrameTicks, Wanted: u.config.Grid.Frames(n)}.String()
+		u.shortNote = Copy{Slot: n, Verdict: Short, Frames: covered / u.config.Grid.FrameTicks, Wanted: u.config.Grid.Frames(n)}.String()
 		return nil
 	}
 	u.collect()
-	u.life, u.visits, u.note = u.Host.Life(), u.visits+1, ""
+	u.turnToLife()
+	u.visits, u.note = u.visits+1, ""
 	a := &assembly{ref: ref, track: u.config, encoding: u.encoding, life: u.life, doubted: u.doubted, limit: CopyLimit(ref)}
 	var keep bool
 	err := u.life.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })

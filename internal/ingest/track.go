@@ -24,9 +24,12 @@ const (
 // Track is what the uploads to one track share. The zero Track is ready.
 type Track struct {
 	mu       sync.Mutex
-	encoding *encoding // the last that was used
+	encoding *encoding // the last that was read
+	placed   *encoding // of the last media
 	placer   placer
 	text     textSlot
+	steady   steady
+	failures failures
 
 	unfinished  []*assembly // that any request may carry on; oldest first
 	parked      []parked    // oldest first
@@ -56,7 +59,7 @@ type delivery struct {
 
 // putInit takes an init segment from the encoder. The store keeps it as it was sent, since some encoders
 // send it only once. It keeps one that is refused too: the media that follows is not the earlier one's.
-func (t *Track) putInit(life Life, ref store.Ref, segment []byte) (*encoding, error) {
+func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (*encoding, error) {
 	e, err := t.read(ref, segment)
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
 		return nil, err // it was meant for another track
@@ -64,11 +67,16 @@ func (t *Track) putInit(life Life, ref store.Ref, segment []byte) (*encoding, er
 	var contest error
 	failed := life.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {
-			s.AnnounceInit(ref.Channel, ref.Track, e.canonical, now)
-			_, contest = e.checkRivals(s.RivalInits(ref.Channel, ref.Track))
+			// The other sites must not take a second encoder's word for this site's, and turn their own away.
+			var contested bool
+			contested, contest = e.checkRivals(s.RivalInits(ref.Channel, ref.Track))
+			if !contested || !t.steady.running(from, now.Mono, patience(ref.Channel)) {
+				s.AnnounceInit(ref.Channel, ref.Track, e.canonical, now)
+			}
 		}
 		return s.PutInit(ref.Channel, ref.Track, segment, now)
 	})
+	t.steady.hearInit(from, err != nil || contest != nil)
 	return e, errors.Join(err, failed, contest)
 }
 
@@ -111,11 +119,17 @@ func (t *Track) read(ref store.Ref, segment []byte) (*encoding, error) {
 	if err != nil {
 		return nil, err
 	}
-	if old != nil && (old.digest != e.digest || old.Edit != e.Edit) {
-		t.placer = placer{}
-	}
 	t.encoding = e
 	return e, nil
+}
+
+// hearMedia notes a fragment that has been read. What the placer has learned holds only for one encoding.
+func (t *Track) hearMedia(from Sender, e *encoding, f cmaf.Fragment, now time.Duration) {
+	if old := t.placed; old != nil && (old.digest != e.digest || old.Edit != e.Edit) {
+		t.placer = placer{}
+	}
+	t.placed = e
+	t.steady.hearMedia(from, e, f, now)
 }
 
 // unfinishedOf returns the copy of a slot that a request with that encoding may carry on, or nil. That

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"time"
 
 	"lockstep/internal/cluster/config"
@@ -22,6 +23,7 @@ type Request struct {
 	Index   int // of the track
 	Track   *Track
 	Feeder  *Feeder
+	From    Sender
 	// Passed is set if another store of this site sends it: one whole slot, already in the channel's form.
 	Passed bool
 }
@@ -59,8 +61,9 @@ type Upload struct {
 	unsaved    []*delivery // made by the current Write
 	deliveries []*delivery // saved since, and not known to be settled
 	closedAt   time.Duration
-	refused    error // why its last slot was not kept
-	note       string
+	refused    error  // why a slot was not kept
+	note       string // on the slot that it left unfinished
+	shortNote  string // on the last slot that it closed short
 }
 
 // Reset readies the Upload for a request, and keeps its memory. Abort must follow in the end.
@@ -79,9 +82,7 @@ func (u *Upload) mayResume() bool { return u.Channel.External && u.Channel.Feed 
 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
 func (u *Upload) Write(p []byte) error {
-	u.Track.mu.Lock()
-	err := u.body.write(p)
-	u.Track.mu.Unlock()
+	err := u.take(p)
 	for _, d := range u.unsaved { // unlocked, since it waits for the disk
 		host, track := u.Host, u.Track
 		d.draft.Save(d.copy, func(at store.Location, err error) {
@@ -98,11 +99,22 @@ func (u *Upload) Write(p []byte) error {
 	return err
 }
 
+func (u *Upload) take(p []byte) error {
+	u.Track.mu.Lock()
+	defer u.Track.mu.Unlock()
+	err := u.body.write(p)
+	if err != nil {
+		u.noteFailure(wasRefused)
+	}
+	return err
+}
+
 // Close says that the body ended as the encoder meant it to.
 func (u *Upload) Close() error {
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
 	if err := u.body.close(); err != nil {
+		u.noteFailure(wasRefused)
 		return err
 	}
 	u.leave(!u.mayResume())
@@ -114,12 +126,15 @@ func (u *Upload) Close() error {
 func (u *Upload) Abort() {
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
+	if u.closedAt == 0 {
+		u.noteFailure(brokeOff)
+	}
 	u.detach()
 }
 
 // Answer is what to tell the encoder.
 type Answer struct {
-	Note string // why its last slot is not complete, if it is not
+	Note string // on the last of its slots that is not complete, if there is one
 	Err  error
 	Life Life // if not nil, what this was told must be durable before a success is reported
 }
@@ -135,9 +150,9 @@ func (u *Upload) Answer() (a Answer, ready bool) {
 		if !d.saved || d.doubted || u.Host.Now().Mono-u.closedAt < u.Channel.Duration()/2 {
 			return Answer{}, false
 		}
-		u.refused = ErrEarly
+		u.withhold(ErrEarly)
 	}
-	return Answer{u.note, u.refused, u.life}, true
+	return Answer{cmp.Or(u.note, u.shortNote), u.refused, u.life}, true
 }
 
 // collect notes how the copies that are settled have fared.
@@ -155,8 +170,24 @@ func (u *Upload) collect() {
 
 // drop notes a slot that was not kept. A stream's answer is far off, so the host hears at once.
 func (u *Upload) drop(ref store.Ref, err error) {
-	if u.refused = err; u.stream {
+	if u.withhold(err); u.stream {
 		u.Host.Dropped(ref, err)
+	}
+}
+
+// withhold keeps the answer from being a success, whatever becomes of later slots. A refusal after which a
+// resend may succeed goes before one after which it cannot.
+func (u *Upload) withhold(err error) {
+	if u.refused == nil || !mayPass(u.refused) {
+		u.refused = err
+	}
+}
+
+// turnToLife has the request go on in the store's present life. The answer waits only for that one's sync.
+func (u *Upload) turnToLife() {
+	earlier := u.life
+	if u.life = u.Host.Life(); earlier != nil && earlier != u.life {
+		u.withhold(errLifeEnded)
 	}
 }
 
@@ -179,8 +210,9 @@ func (u *Upload) initSegment(segment []byte) (err error) {
 		u.encoding, err = newEncoding(u.Channel, u.config, segment)
 		return err
 	}
-	u.life, u.stream, u.doubted = u.Host.Life(), true, false
-	u.encoding, err = u.Track.putInit(u.life, u.ref(0), segment)
+	u.turnToLife()
+	u.stream, u.doubted = true, false
+	u.encoding, err = u.Track.putInit(u.life, u.ref(0), u.From, segment)
 	return err
 }
 
@@ -205,6 +237,9 @@ func (u *Upload) offset() timeline.Ratio {
 }
 
 func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
+	if u.encoding == nil && u.mayResume() {
+		u.encoding = u.Track.steady.encodingFor(u.From, moof, &u.samples)
+	}
 	if u.encoding == nil {
 		if u.encoding, u.doubted, err = u.Track.ownInit(u.Host.Life(), u.ref(0)); err != nil {
 			return f, err
@@ -215,9 +250,14 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		return f, refuse(ErrBroken, "%w", err)
 	}
 	if u.config.Kind == config.Text {
-		return f, u.textFragment(f)
+		err = u.textFragment(f)
+	} else {
+		err = checkRate(&u.config.Grid, f, u.encoding.Timescale)
 	}
-	if err := checkRate(&u.config.Grid, f, u.encoding.Timescale); err != nil {
+	if err == nil && !u.Passed && !u.doubted {
+		u.Track.hearMedia(u.From, u.encoding, f, u.Host.Now().Mono)
+	}
+	if err != nil || u.config.Kind == config.Text {
 		return f, err
 	}
 	u.next = 0

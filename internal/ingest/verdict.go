@@ -17,7 +17,7 @@ func (u *Upload) endRun(r *run) error {
 		return nil
 	}
 	v.frames, v.last = v.frames+int64(len(r.frames)), r.frames[len(r.frames)-1].decoded
-	if now := u.Host.Now(); !v.passed {
+	if now := u.Host.Now(); !v.passed && !v.futile {
 		u.Feeder.reached(v.Ref, g.FrameTime(r.reached), v.keep, now)
 		if now.Mono >= v.reportAt { // so that the store does not give the slot up meanwhile
 			v.reportAt = now.Mono + progressEvery
@@ -98,7 +98,7 @@ func (u *Upload) leave(final bool) {
 		return
 	}
 	u.Track.abandon(v.copy)
-	u.note = c.String()
+	u.note, u.shortNote = "", c.String()
 	u.closeShort(refused)
 }
 

@@ -16,8 +16,9 @@ var errLifeEnded = errors.New("the store failed during the request, and may have
 // visit is one request's passage through one slot.
 type visit struct {
 	store.Ref
-	begun bool
-	over  bool // its verdict is given, and further frames of the slot are ignored
+	begun  bool
+	over   bool // its verdict is given, and further frames of the slot are ignored
+	futile bool // it is another try of a slot that has failed, so nothing waits for it
 
 	life    Life
 	keep    bool  // the store needs the slot
@@ -70,16 +71,14 @@ func (u *Upload) enter(r *run) error {
 	movesOn := v.begun && r.slot > v.Slot
 	u.leave(movesOn && v.copy != nil || !u.mayResume())
 	u.collect()
-	earlier := u.life
-	u.life, u.visits = u.Host.Life(), u.visits+1
-	if u.stream {
-		u.refused = nil
-	} else if earlier != nil && earlier != u.life {
-		u.refused = errLifeEnded // the answer waits only for the newest life's sync
-	}
-	*v = visit{Ref: u.ref(r.slot), begun: true, life: u.life, reportAt: u.Host.Now().Mono + progressEvery}
+	u.turnToLife()
+	u.visits++
+	*v = visit{Ref: u.ref(r.slot), begun: true, futile: u.Track.failures.futile(r.slot), life: u.life, reportAt: u.Host.Now().Mono + progressEvery}
 	v.refused = u.life.Do(func(s Store, now timeline.Instant) (err error) {
-		if v.keep, err = s.Begin(v.Ref, now); err != nil || !u.Channel.External {
+		if v.keep, err = s.Begin(v.Ref, now); v.futile {
+			s.Discount(v.Ref)
+		}
+		if err != nil || !u.Channel.External {
 			return err
 		}
 		contested, err := u.encoding.checkRivals(s.RivalInits(u.Channel, u.Index))
@@ -104,8 +103,8 @@ func (u *Upload) enter(r *run) error {
 			v.keep, v.passed, v.refused = true, true, nil
 		}
 	}
-	switch {
-	case v.refused != nil && !mayPass(v.refused):
+	switch catchingUp := u.stream && errors.Is(v.refused, store.ErrTooLate); {
+	case v.refused != nil && !mayPass(v.refused) && !catchingUp:
 		return v.refused
 	case r.opens:
 		u.open(passOn)

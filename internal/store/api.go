@@ -23,6 +23,7 @@ const SmallSegment = 64 << 10
 var (
 	ErrNotMine   = errors.New("another store of this site takes the slot")
 	ErrOutOfTime = errors.New("the slot is too far from this site's time")
+	ErrTooLate   = errors.New("the slot has long been listed as a gap")
 	ErrHalted    = errors.New("the channel is halted")
 )
 

@@ -40,6 +40,10 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	}
 	if e := t.ledger.At(n); e != nil {
+		if e.Val.IsGap() && !t.isText() && n < min(earliest, ch.liveFrom()) {
+			return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps may be at most %v behind the host's clock",
+				ErrTooLate, n, ch.slot(), s.cluster.MaxSourceSkew)
+		}
 		// The bytes are of use only to a store that lacks the chosen ones and may have made the same, or
 		// while they are on time, to tell what its own encoder makes.
 		mayMatch, tells := !e.Val.held && (!t.differs || t.begun == n), e.Val.own == ownAbsent && t.begun == n
@@ -57,6 +61,13 @@ func (s *Store) Progress(ref Ref, now timeline.Instant) {
 	s.advance(now)
 	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil && t.upload(ref.Slot).slot == ref.Slot {
 		t.upload(ref.Slot).at = s.running()
+	}
+}
+
+// Discount says that an upload which has begun is unlikely to give a copy, and is not to be waited for.
+func (s *Store) Discount(ref Ref) {
+	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil && t.upload(ref.Slot).slot == ref.Slot {
+		*t.upload(ref.Slot) = upload{}
 	}
 }
 

@@ -121,7 +121,7 @@ func (t *track) passedOver(sp *openSpan) bool {
 	sites := ch.sites(sp.From)
 	for _, site := range r.Others() {
 		look, stage := sites.Peers[site], r.Records[site].Stage
-		if fed := look.Live && !look.Shuns.Has(site); fed && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
+		if onTime := !look.Shuns.Has(site) || ch.shunning.punctual[site]; look.Live && onTime && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
 			return true
 		}
 	}
@@ -137,7 +137,7 @@ func (t *track) supply(sp *openSpan) policy.Supply {
 	if t.textMissing(sp, late, owed) && !t.mayRecover(sp.From) {
 		return policy.Missing
 	}
-	owed = owed || t.isText() && !gone && ch.feeder.owes(ch.lead().index, sp.From, sp.To) // subtitles may come with a backlog
+	owed = owed || t.isText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
 	// A statement speaks only of slots that were well over when it was made, however long ago that was.
 	spoken := ch.feeder.Now >= ch.cfg.Segment.Times(sp.To+ch.cfg.Slots(1)) || ch.feeder.heard && ch.feeder.Now == 0
 	switch {

@@ -189,3 +189,17 @@ func TestALoanIsTakenBeforeTheDeadline(t *testing.T) {
 	r.feed(10 * time.Second)
 	r.hosts[0].expectMedia(101, 102)
 }
+
+func TestAHungEncoderHoldsUpNoGapWhenThePeersEncoderHasNoInput(t *testing.T) {
+	r := afterOneSlot(t)
+	hung, punctual := r.hosts[0], r.hosts[1]
+	r.hosts = r.hosts[:2]
+	hung.State(r.ch, Statement{From: "hung", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+	for range 30 * time.Second / StateEvery {
+		punctual.State(r.ch, Statement{From: "punctual", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+		r.run(StateEvery)
+		if n := r.ch.SlotAt(r.now.Wall) - 4; n > 100 && r.stateOf(n) != "gap" {
+			t.Fatalf("three segments after its end, slot %d is %s", n, r.stateOf(n))
+		}
+	}
+}

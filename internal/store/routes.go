@@ -14,9 +14,10 @@ import (
 // the cause: a slow link, disk, processor or input all show as a slot that had to wait for it. Each
 // store tells its peers whom it shuns, so that all three choose the same policy.Route.
 type shunning struct {
-	late   [outcome.Sites]penalty
-	said   [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
-	saidAt [outcome.Sites]time.Duration
+	late     [outcome.Sites]penalty
+	said     [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
+	saidAt   [outcome.Sites]time.Duration
+	punctual [outcome.Sites]bool // see wire.Shun
 
 	lateSlot timeline.Slot // the last whose own upload began later than a route waits
 }
@@ -50,7 +51,7 @@ func (ch *channel) tellShuns() {
 	}
 	sh.said[s.site], sh.saidAt[s.site] = shuns, s.now.Mono
 	for _, p := range ch.seatAt(ch.slot()).peers {
-		ch.tell(p, &wire.Shun{Sites: shuns})
+		ch.tell(p, &wire.Shun{Sites: shuns, Punctual: ch.feeder.From != "" && !ch.feederSilent(false) && !ch.refusing()})
 	}
 }
 
@@ -103,7 +104,7 @@ func (ch *channel) hearShun(p *peer, m *wire.Shun) {
 	if sh.said[p.site] != m.Sites {
 		ch.reconsider()
 	}
-	sh.said[p.site], sh.saidAt[p.site] = m.Sites, ch.s.now.Mono
+	sh.said[p.site], sh.saidAt[p.site], sh.punctual[p.site] = m.Sites, ch.s.now.Mono, m.Punctual
 }
 
 // sites returns how the three voters of slot n look.

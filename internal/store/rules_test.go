@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
 
@@ -56,5 +58,15 @@ func TestACompleteCopyThatFollowsAShortOneInTimeIsPublished(t *testing.T) {
 		r.hosts[site].complete(r.ch, 101, 1)
 		r.run(time.Second)
 		r.hosts[0].expectMedia(101, 102)
+	}
+}
+
+func TestAnUploadIsRefusedIfItsSlotHasLongBeenAGap(t *testing.T) {
+	r := afterOneSlot(t)
+	r.run(r.cluster.MaxSourceSkew + time.Minute)
+	for n, want := range map[timeline.Slot]error{100: nil, 105: ErrTooLate, 150: nil} {
+		if _, err := r.hosts[0].Begin(Ref{r.ch, 0, n}, r.now); !errors.Is(err, want) {
+			t.Errorf("slot %d: %v; want %v", n, err, want)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/cluster/config"
@@ -45,8 +46,13 @@ func (t *track) outwaited(from, to timeline.Slot) bool {
 	return true
 }
 
-// textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last
-// slot's sound but no subtitles in time, it does not wait at all, and the gap is decided before the pictures.
+// owesPictures reports whether this site's feeder owes any pictures or sound of [from, to).
+func (ch *channel) owesPictures(from, to timeline.Slot) bool {
+	return slices.ContainsFunc(ch.tracks, func(t *track) bool { return !t.isText() && ch.feeder.owes(t.index, from, to) })
+}
+
+// textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last slot's sound,
+// and that slot has outwaited its subtitles, it does not wait at all, and the gap is decided before the pictures.
 // Subtitles that the store could not take are not late: they come with the encoder's backlog, in any order.
 func (t *track) textMissing(sp *openSpan, late time.Duration, owed bool) bool {
 	ch, last := t.ch, sp.To-1
@@ -57,7 +63,7 @@ func (t *track) textMissing(sp *openSpan, late time.Duration, owed bool) bool {
 		return false
 	}
 	isEnding := ch.shortFrom() <= late && late < ch.segment/2
-	stopped := !owed && t.begun < last-1 && ch.lead().completed(last-1)
+	stopped := !owed && t.begun < last-1 && ch.lead().completed(last-1) && t.outwaited(last-1, last)
 	return isEnding && stopped || t.outwaited(sp.From, sp.To)
 }
 

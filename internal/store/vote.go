@@ -207,7 +207,7 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 	scene.Witnessed = scene.Aged && t.inDropOut(sp.From, sp.To)
 	scene.Passed = scene.Late <= -ch.cfg.Duration() && t.mediaEnd(sp.To) > sp.To
 	ahead := min(-scene.Late, ch.cfg.Segment.Times(sp.From+1)-ch.hostNow())
-	scene.Early = ahead > ch.segment/2 && !scene.Passed && !t.isText() // subtitles may be made in advance
+	scene.Early = ahead > ch.segment && !scene.Passed && !t.isText() // subtitles may be made in advance
 	leasedFor := ch.leasedFor(last)
 	scene.Leased = leasedFor > 0
 	for _, in := range [...]time.Duration{leasedFor, ch.shortFrom() - late, ch.deadline() - late} {

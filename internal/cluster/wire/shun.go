@@ -7,7 +7,14 @@ import (
 
 // Shun names the sites with which the sender would rather not exchange a channel's live bytes. It names
 // its own site if its encoder is not delivering. It steers routes, binds nothing, and soon lapses.
-type Shun struct{ Sites outcome.SiteSet }
+type Shun struct {
+	Sites    outcome.SiteSet
+	Punctual bool // the sender's encoder speaks on time, so if it is not delivering, that is for want of input
+}
 
-func (*Shun) kind() kind            { return 30 }
-func (m *Shun) code(c *codec.Coder) { codec.Uint(c, &m.Sites) }
+func (*Shun) kind() kind { return 30 }
+
+func (m *Shun) code(c *codec.Coder) {
+	codec.Uint(c, &m.Sites)
+	codec.Bool(c, &m.Punctual)
+}

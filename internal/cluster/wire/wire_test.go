@@ -59,7 +59,7 @@ var samples = []Message{
 	&Answer{Question: question, Store: "ashford", Clear: []int64{7, 8}, Slot: 8, Leases: [2]time.Duration{1, 2}, Until: 99, Holes: 2, Bench: 2, From: 5, End: 98},
 	&End{Slot: 98, Stage: EndDecided},
 	&Subscribe{},
-	&Shun{Sites: 5},
+	&Shun{Sites: 5, Punctual: true},
 	&Spoiled{Track: 2, Slot: 7},
 	&Input{Now: time.Hour, Differ: 6, Laggard: Laggard{Version: 3, Site: 4, From: 9}},
 	&Vouch{Boot: 3, Asked: 4, Edge: 7, End: 98, Lease: 5},

@@ -22,7 +22,7 @@ type Scene struct {
 	Paused    bool          // the slot outcome.PauseSlots earlier is undecided here
 	Witnessed bool          // this site's encoder had the source around the slot, and lost only some of it
 	Passed    bool          // the slot has not begun by this site's clock, but a later one has media
-	Early     bool          // the slot's end is over half a segment off, by the source's time here and by the host's clock
+	Early     bool          // the slot's end is over a segment off, by the source's time here and by the host's clock
 	Leased    bool          // a lease forbids voting just now
 	Unpaired  bool          // the slot began before all the sites that are now live were well in touch
 	Behind    bool          // the slot is late, and every pair of sites has one that is behind

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path"
@@ -96,7 +97,7 @@ func (n *node) ingest(w http.ResponseWriter, r *http.Request, to address) (note 
 	defer readers.Put(u)
 	u.Reset(ingest.Request{
 		Host: ingestHost{n}, Channel: to.Channel, Index: to.track, Track: &intake.track, Feeder: to.feeder,
-		Passed: pki.Peer(r).Role == pki.Store,
+		From: senderOf(r), Passed: pki.Peer(r).Role == pki.Store,
 	})
 	defer u.Abort()
 	if err := readBody(u, u.buffer[:], http.NewResponseController(w), r); err != nil {
@@ -112,6 +113,11 @@ func (n *node) ingest(w http.ResponseWriter, r *http.Request, to address) (note 
 		return answer.Note, answer.Err
 	}
 	return answer.Note, answer.Life.(ingestLife).awaitSync()
+}
+
+func senderOf(r *http.Request) ingest.Sender {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return ingest.Sender{Host: host, Agent: r.UserAgent(), Connection: r.RemoteAddr}
 }
 
 // bodyTaker is what a request's body is read into.

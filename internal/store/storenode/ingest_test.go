@@ -151,7 +151,7 @@ func TestStreamOutlivesAFailingDisk(t *testing.T) {
 	must(w.Write(last.Bytes()))
 	s.awaitCopy(last)
 	must(0, w.Close())
-	s.expect(http.StatusOK, "", <-answered)
+	s.expect(http.StatusServiceUnavailable, "input/output error", <-answered) // for the slot that was not kept
 }
 
 func TestChannelIsAddedWithoutARestart(t *testing.T) {

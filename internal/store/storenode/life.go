@@ -2,6 +2,8 @@ package storenode
 
 import (
 	"context"
+	"fmt"
+	"runtime/debug"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -26,7 +28,7 @@ type life struct {
 // do calls the core, unless its life is over.
 func (l *life) do(call func(core *store.Store, now timeline.Instant) error) error {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.leave()
 	if l.ctx.Err() != nil {
 		return context.Cause(l.ctx)
 	}
@@ -43,8 +45,19 @@ func (l *life) tell(call func(core *store.Store, now timeline.Instant)) {
 // served while the votes log is failing.
 func (l *life) read(ask func(core *store.Store, now timeline.Instant)) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.leave()
 	ask(l.core, timeline.Now())
+}
+
+// leave must be deferred, and ends a call of the core. One that panics may leave the core half changed, so it ends
+// the process with the lock still held. The panic moves to a goroutine of its own, since net/http recovers from a handler's.
+func (l *life) leave() {
+	if cause := recover(); cause != nil {
+		stack := debug.Stack()
+		go func() { panic(fmt.Sprintf("in the store's core: %v\n\n%s", cause, stack)) }()
+		select {}
+	}
+	l.mu.Unlock()
 }
 
 // awaitSync returns once all that the core has been told is durable.

@@ -1,0 +1,121 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+func TestARequestIsNotConfirmedIfAnyOfItsSlotsWasDropped(t *testing.T) {
+	keyless := fragments(changed(pictures(1019, 1079), func(_ int, s *cmaf.Sample) { s.Sync = false }), 1)
+	for name, c := range map[string]struct {
+		second []byte
+		fullAt int // the part for which the disk has no room
+		status int
+		note   string
+	}{
+		"no room":             {second: frames(1019, 1079), fullAt: 1, status: http.StatusServiceUnavailable},
+		"misaligned":          {second: keyless, status: http.StatusBadRequest},
+		"misaligned, no room": {second: keyless, fullAt: 2, status: http.StatusServiceUnavailable},
+		"short":               {second: frames(1019, 1039), status: http.StatusOK, note: "slot 17: short, 20 of 60"},
+	} {
+		r := newRig(t, true)
+		u := r.begin(video)
+		for i, part := range [][]byte{join(goodInit, frames(960, 1019)), c.second, frames(1079, 1139), frames(1139, 1199)} {
+			r.full = i > 0 && i == c.fullAt
+			if err := u.Write(part); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := u.Close(); err != nil {
+			t.Fatal(err)
+		}
+		answer, ready := u.Answer()
+		status := http.StatusOK
+		if answer.Err != nil {
+			status = CauseOf(answer.Err).Status
+		}
+		if !ready || status != c.status || !strings.Contains(answer.Note, c.note) {
+			t.Errorf("%s: %+v after %v", name, answer, r.events)
+		}
+	}
+}
+
+func TestASlotThatHasLongBeenAGapIsRefusedAndAStreamGoesOn(t *testing.T) {
+	r := newRig(t, true)
+	r.gapsBelow = 17
+	if _, err := r.upload(video, 100, frames(960, 1019)); !errors.Is(err, store.ErrTooLate) {
+		t.Errorf("a segment: %v", err)
+	}
+	if _, err := r.upload(video, 100, join(goodInit, frames(960, 1019), frames(1019, 1079))); !errors.Is(err, store.ErrTooLate) {
+		t.Errorf("a stream: %v", err)
+	}
+	r.expect("dropped 16: time, refused 16, complete 17")
+}
+
+func TestASegmentThatKeepsFailingIsNotWaitedFor(t *testing.T) {
+	const bad = 17
+	start, rest := frames(1019, 1039), frames(1039, 1079)
+	for name, try := range map[string]func(r *rig){
+		"refused": func(r *rig) { _, _ = r.upload(video, 100, join(start, frames(1030, 1079))) },
+		"cut off": func(r *rig) { _, _ = r.upload(video, 100, join(start, rest[:len(rest)-1])) },
+		"broken off": func(r *rig) {
+			u := r.begin(video)
+			defer u.Abort()
+			_ = u.Write(start)
+		},
+	} {
+		for _, goesOn := range []bool{false, true} {
+			r := newRig(t, true)
+			g := &r.ch.Tracks[video].Grid
+			r.put(video, frames(960, 1019))
+			for n := timeline.Slot(bad); n < bad+4; n++ {
+				for range 4 {
+					if r.pass(time.Second / 2); r.now >= r.ch.Segment.Times(bad+1) {
+						try(r)
+					}
+				}
+				if goesOn && n > bad {
+					r.put(video, frames(g.FirstFrame(n), g.FirstFrame(n+1)))
+				}
+			}
+			owed := slices.ContainsFunc(r.stated.Owed[video], func(s store.Slots) bool { return s.From <= bad && bad < s.To })
+			if owed || !slices.Contains(r.discounted, bad) {
+				t.Errorf("%s, and later slots come: %v; it is owed: %v; discounted are %v", name, goesOn, owed, r.discounted)
+			}
+			if r.put(video, join(start, rest)); r.events[len(r.events)-1] != "complete 17" {
+				t.Errorf("%s: a try that succeeds gives %v", name, r.events)
+			}
+		}
+	}
+}
+
+func TestASegmentThatTheStoreCouldNotKeepIsStillWaitedFor(t *testing.T) {
+	r := newRig(t, true)
+	r.full = true
+	for range 4 {
+		u := r.begin(video)
+		_ = u.Write(frames(960, 990))
+		u.Abort()
+	}
+	if len(r.discounted) > 0 {
+		t.Errorf("%v are discounted", r.discounted)
+	}
+}
+
+func TestOtherCodecsInTheSampleEntryOfAACAreRefused(t *testing.T) {
+	for _, objectType := range []byte{0x69, 0x6b, 0xa9, 0xdd} { // MP2, MP3, DTS and Vorbis
+		init := bytes.Replace(stereo, []byte{0x40, 0x15}, []byte{objectType, 0x15}, 1)
+		if _, err := newRig(t, true).upload(audio, 100, init); !errors.Is(err, cmaf.ErrUnsupported) {
+			t.Errorf("object type %#x: %v", objectType, err)
+		}
+	}
+}
