@@ -21,6 +21,10 @@ var (
 	ErrExists   = errors.New("the object exists")
 )
 
+// ErrUnreadable marks an object that the disk will not give out, though it may yet be whole. That is a
+// reason to write it again from a good copy, and never proof that it is lost.
+var ErrUnreadable = errors.New("the disk cannot read it")
+
 // MaxList is the most keys that one List returns.
 const MaxList = 1000
 
@@ -57,10 +61,14 @@ type Store interface {
 
 // Open returns a region's store. It does no I/O, so it works while the store is down.
 func Open(archive config.Archive) (Store, error) {
-	if archive.S3 != nil {
-		return NewS3(*archive.S3)
+	if archive.S3 == nil {
+		return Abandoning(NewFolder(archive.Dir)), nil
 	}
-	return Abandoning(NewFolder(archive.Dir)), nil
+	bucket, err := NewS3(*archive.S3)
+	if err != nil {
+		return nil, err
+	}
+	return readingBack{bucket}, nil
 }
 
 // wholeReader is a Reader that has a cheaper way than a stream to bytes which are all wanted at once.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"syscall"
 
 	"lockstep/internal/base/disk"
 	"lockstep/internal/base/spare"
@@ -22,16 +24,39 @@ const (
 var chunks = spare.New(func() *[chunkBytes]byte { return (*[chunkBytes]byte)(disk.Aligned(chunkBytes)) })
 
 // writeSynced creates a file of exactly size bytes, durable but for its name.
-func writeSynced(name string, size int64, body io.Reader) error {
+func writeSynced(name string, size int64, body io.Reader, to *owner) error {
 	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 	if err != nil {
 		return err
 	}
-	if err = fill(file, size, body); err == nil {
+	if err = to.give(name); err == nil {
+		err = fill(file, size, body)
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	disk.Uncache(file) // so that the next small file takes the same pages
 	return errors.Join(err, file.Close())
+}
+
+// unreadable marks the errors that concern one file, not the whole disk. File systems that checksum answer
+// with the first two.
+func unreadable(err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return err
+}
+
+// section is a part of an open file.
+type section struct {
+	part io.Reader
+	io.Closer
+}
+
+func (s section) Read(p []byte) (int, error) {
+	n, err := s.part.Read(p)
+	return n, unreadable(err)
 }
 
 func fill(file *os.File, size int64, body io.Reader) error {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -33,6 +34,7 @@ const (
 type Folder struct {
 	root   string
 	rooted *lru.Cache[string, struct{}] // folders whose own names are known to be synced
+	owner  *owner                       // of what it makes; nil for this process's user
 }
 
 // NewFolder returns the store in root, which the first write creates.
@@ -54,7 +56,7 @@ func (f *Folder) open(key string) (*os.File, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", key, ErrNotFound)
 	}
-	return file, err
+	return file, unreadable(err)
 }
 
 // Get implements Reader.
@@ -63,10 +65,7 @@ func (f *Folder) Get(_ context.Context, key string, offset, length int64) (io.Re
 	if err != nil {
 		return nil, err
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(file, offset, length), file}, nil
+	return section{io.NewSectionReader(file, offset, length), file}, nil
 }
 
 func (f *Folder) readWhole(_ context.Context, key string, offset, length int64) ([]byte, error) {
@@ -77,14 +76,15 @@ func (f *Folder) readWhole(_ context.Context, key string, offset, length int64) 
 	defer func() { _ = file.Close() }()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, unreadable(err)
 	}
 	b := make([]byte, max(0, min(length, info.Size()-offset)))
 	_, err = file.ReadAt(b, offset)
-	return b, err
+	return b, unreadable(err)
 }
 
-// List implements Reader. It opens only the folders on the way to the keys that it returns.
+// List implements Reader. It opens only the folders on the way to the keys that it returns, and follows
+// links as Get does.
 func (f *Folder) List(_ context.Context, dir, after string, limit int) ([]string, error) {
 	if err := checkKey(dir); err != nil {
 		return nil, err
@@ -99,7 +99,13 @@ func (f *Folder) walk(keys []string, dir, after string, limit int) ([]string, er
 	}
 	names := make([]string, len(entries))
 	for i, entry := range entries {
-		if names[i] = dir + "/" + entry.Name(); entry.IsDir() {
+		names[i] = dir + "/" + entry.Name()
+		isDir := entry.IsDir()
+		if entry.Type() == fs.ModeSymlink {
+			target, err := os.Stat(filepath.Join(f.root, filepath.FromSlash(names[i])))
+			isDir = err != nil || target.IsDir() // one that leads nowhere lists nothing
+		}
+		if isDir {
 			names[i] += "/"
 		}
 	}
@@ -137,7 +143,7 @@ func (f *Folder) write(ctx context.Context, key string, size int64, body io.Read
 	}
 	partial := filepath.Join(f.root, partialDir, rand.Text())
 	defer func() { _ = os.Remove(partial) }() // or else Sweep does
-	if err := f.inFolder(partial, func() error { return writeSynced(partial, size, body) }); err != nil {
+	if err := f.inFolder(partial, func() error { return writeSynced(partial, size, body, f.owner) }); err != nil {
 		return err
 	}
 	err = f.inFolder(name, func() error { return publish(partial, name) })
@@ -154,7 +160,7 @@ func (f *Folder) inFolder(name string, create func() error) error {
 	dir := filepath.Dir(name)
 	if _, err := os.Stat(dir); err != nil {
 		f.rooted.Remove(dir)
-		if err := os.MkdirAll(dir, 0o750); err != nil {
+		if err := f.owner.makeDirs(dir); err != nil {
 			return err
 		}
 	}
@@ -162,7 +168,8 @@ func (f *Folder) inFolder(name string, create func() error) error {
 }
 
 // Settle implements Store. A file is synced before it is named, so only names are left to sync:
-// its own, and those of the folders above it, the root's included.
+// its own, and those of the folders above it. The root's lies outside the archive, in a folder that
+// may be closed or read-only; then somebody else made the root.
 func (f *Folder) Settle(_ context.Context, key string) error {
 	name, err := f.path(key)
 	if err != nil {
@@ -174,7 +181,9 @@ func (f *Folder) Settle(_ context.Context, key string) error {
 	}
 	for above := dir; above != filepath.Dir(f.root); {
 		above = filepath.Dir(above)
-		if err := disk.SyncDir(above); err != nil {
+		err := disk.SyncDir(above)
+		closed := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
+		if err != nil && (!closed || above != filepath.Dir(f.root)) {
 			return err
 		}
 	}
@@ -182,7 +191,7 @@ func (f *Folder) Settle(_ context.Context, key string) error {
 	return nil
 }
 
-// Delete implements Store. It also removes the folders that it empties.
+// Delete implements Store. It also removes the folders that it empties, but never a link to one.
 func (f *Folder) Delete(_ context.Context, key string) error {
 	name, err := f.path(key)
 	if err != nil {
@@ -192,7 +201,7 @@ func (f *Folder) Delete(_ context.Context, key string) error {
 		return err
 	}
 	for dir := path.Dir(key); dir != "."; dir = path.Dir(dir) {
-		if os.Remove(filepath.Join(f.root, filepath.FromSlash(dir))) != nil {
+		if syscall.Rmdir(filepath.Join(f.root, filepath.FromSlash(dir))) != nil {
 			break
 		}
 	}

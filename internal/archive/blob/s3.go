@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -57,7 +59,7 @@ func NewS3(where config.S3) (*S3, error) {
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:           keys,
 		Secure:          secure,
-		Transport:       transport,
+		Transport:       strictGets{transport},
 		Region:          where.Region, // if empty, the endpoint's or the bucket's own
 		MaxRetries:      attempts,
 		TrailingHeaders: true,
@@ -144,12 +146,13 @@ func (s *S3) Replace(ctx context.Context, key string, size int64, body io.Reader
 }
 
 // put sends a checksum with every object, which buckets with Object Lock insist on. A small object is
-// read first, so it has the oldest kind and can be retried. A large one streams, with a trailer.
+// read first, so it has the oldest kind, goes as a plain body with a length, and can be retried. A large
+// one streams, with a trailer.
 func (s *S3) put(ctx context.Context, key string, size int64, body io.Reader, options minio.PutObjectOptions) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
-	var contentMD5 string
+	var contentMD5, contentSHA256 string
 	if size > chunkBytes {
 		options.Checksum = minio.ChecksumCRC32C
 	} else {
@@ -157,10 +160,11 @@ func (s *S3) put(ctx context.Context, key string, size int64, body io.Reader, op
 		if _, err := io.ReadFull(body, whole); err != nil {
 			return fmt.Errorf("reading an object of %d bytes: %w", size, err)
 		}
-		sum := md5.Sum(whole)
-		body, contentMD5 = bytes.NewReader(whole), base64.StdEncoding.EncodeToString(sum[:])
+		sum, signed := md5.Sum(whole), sha256.Sum256(whole)
+		body, contentMD5, contentSHA256 = bytes.NewReader(whole), base64.StdEncoding.EncodeToString(sum[:]), hex.EncodeToString(signed[:])
+		options.DisableContentSha256 = true // which only turns off signing in chunks
 	}
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, size, contentMD5, "", options)
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, size, contentMD5, contentSHA256, options)
 	return err
 }
 
