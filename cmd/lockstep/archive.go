@@ -90,40 +90,51 @@ func (f *auditFlags) audit(ctx context.Context, of *archiveCmd, repair bool) err
 		return err
 	}
 	var (
+		audits errgroup.Group
 		mu     sync.Mutex
 		broken int
+		failed error // one archive or channel that cannot be read does not stop the others
 	)
-	audits, ctx := errgroup.WithContext(ctx)
+	note := func(ch *config.Channel, report audit.Report, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		broken += report.Broken()
+		switch {
+		case err != nil && len(report.Findings) == 0:
+		case f.JSON:
+			err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(report))
+		default:
+			printAudit(ch, report)
+		}
+		failed = errors.Join(failed, err)
+	}
 	audits.SetLimit(verifyAtOnce)
 	for _, region := range on.regions {
 		verifier, err := audit.NewVerifier(ctx, on.cluster, region, on.creds, repair)
 		if err != nil {
-			return fmt.Errorf("%s: %w", region.Name, err)
+			note(nil, audit.Report{}, fmt.Errorf("%s: %w", region.Name, err))
+			continue
 		}
 		for _, ch := range on.channels {
 			audits.Go(func() error {
 				report, err := verifier.Verify(ctx, ch)
 				if err != nil {
-					return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
+					err = fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
 				}
-				mu.Lock()
-				defer mu.Unlock()
-				broken += report.Broken()
-				if f.JSON {
-					return json.NewEncoder(os.Stdout).Encode(report)
-				}
-				printAudit(ch, report)
-				return nil
+				note(ch, report, err)
+				return ctx.Err()
 			})
 		}
 	}
 	switch err := audits.Wait(); {
-	case err != nil || broken == 0:
+	case err != nil:
 		return err
+	case broken == 0:
+		return failed
 	case repair:
-		return fmt.Errorf("objects that could not be repaired: %d", broken)
+		return errors.Join(failed, fmt.Errorf("objects that could not be repaired: %d", broken))
 	}
-	return fmt.Errorf("objects missing, damaged or unlike another region's: %d; run lockstep archive repair", broken)
+	return errors.Join(failed, fmt.Errorf("objects missing, damaged or unlike another region's: %d; run lockstep archive repair", broken))
 }
 
 func printAudit(ch *config.Channel, r audit.Report) {
@@ -139,6 +150,9 @@ func printAudit(ch *config.Channel, r audit.Report) {
 	}
 	if r.HeldSlots > 0 {
 		fmt.Printf("  slots that holds keep before that: %d\n", r.HeldSlots)
+	}
+	if r.Earlier > 0 {
+		fmt.Printf("  other slots that it has before that: %d\n", r.Earlier)
 	}
 	if r.TakenDown > 0 {
 		fmt.Printf("  segments taken down: %d\n", r.TakenDown)
@@ -215,10 +229,10 @@ func (c *archiveAbandonCmd) Run(ctx context.Context, of *archiveCmd) error {
 			case err != nil:
 				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
 			case abandoned:
-				fmt.Printf("%s %s: all before %s is given up\n", region.Name, ch.Name, from)
+				fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, from)
 			default:
-				return fmt.Errorf("%s %s is recorded up to %s, where that time's span starts; "+
-					"if a segment is lost there, run lockstep archive salvage", region.Name, ch.Name, from)
+				return fmt.Errorf("%s %s misses nothing just before %s, where that time's span starts; "+
+					"give the time at which the hole ends, or if a segment is lost, run lockstep archive salvage", region.Name, ch.Name, from)
 			}
 		}
 	}

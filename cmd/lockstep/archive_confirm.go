@@ -51,7 +51,9 @@ func (c *archiveConfirmCmd) confirm(ctx context.Context, on archiveScope, region
 		if held, err := audit.ConfirmHistory(ctx, on.cluster, region, on.creds, on.channels[i]); err != nil {
 			return fmt.Errorf("%s: %w", on.channels[i].Name, err)
 		} else if held {
-			fmt.Printf("%s %s: counts as archived, with what it has\n", region.Name, on.channels[i].Name)
+			fmt.Printf("%s %s: counts as archived once it has all that the stores still have\n", region.Name, on.channels[i].Name)
+		} else {
+			fmt.Printf("%s %s: no missing past holds it back; nothing was changed\n", region.Name, on.channels[i].Name)
 		}
 	}
 	return nil

@@ -152,6 +152,7 @@ func TestEmptyArchivesRecordOnButCountOnlyOnceConfirmed(t *testing.T) {
 		if p.Status().Holed != 1 {
 			w.t.Errorf("the loss is not reported: %+v", p.Status())
 		}
+		w.addStores(1)
 		_, err = audit.Abandon(w.t.Context(), w.cluster, *w.region("b"), w, w.ch, w.ch.Start(freed))
 		w.must(err)
 		if w.run(10 * spanTime); p.Status().Holed != 0 || w.verify("b", false).Broken() != 0 {

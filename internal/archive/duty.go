@@ -1,9 +1,7 @@
 package archive
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -34,7 +32,7 @@ const (
 	maxBackoff   = 5 * time.Second
 )
 
-// duty is this packager's care of one channel: one goroutine records and expires, and another mends.
+// duty is this packager's care of one channel: one goroutine records and expires, one fills, and one patrols.
 type duty struct {
 	*stint
 	channel  atomic.Pointer[config.Channel] // as the cluster file has it
@@ -50,7 +48,8 @@ type duty struct {
 	mu       sync.Mutex
 	due      time.Duration // as Recorder.Due
 	failure  error         // of the last turn at recording
-	obstacle error         // to filling, or of the patrol's last step
+	obstacle error         // to checking or filling
+	setback  error         // of the patrol's last step
 	findings mend.Findings
 }
 
@@ -66,7 +65,8 @@ func (t *stint) startDuty(ctx context.Context, running *sync.WaitGroup, ch *conf
 	d.recorder = t.writer.NewRecorder(wait)
 	ctx, d.stop = context.WithCancel(ctx)
 	running.Go(func() { d.record(ctx) })
-	running.Go(func() { d.mend(ctx) })
+	running.Go(func() { d.fill(ctx) })
+	running.Go(func() { d.patrol(ctx) })
 	return d
 }
 
@@ -157,64 +157,4 @@ func (d *duty) noteTurn(err error, took time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.due, d.failure = d.recorder.Due(), err
-}
-
-// mend fills the chain's holes as fast as the pace allows. While it has none, it patrols: a step a span.
-func (d *duty) mend(ctx context.Context) {
-	filler, patrol := &mend.Filler{Mender: d.mender, Chain: &d.recorder.Chain}, &mend.Patrol{Mender: d.mender}
-	warden := &mend.Warden{Mender: d.mender}
-	findings := func() mend.Findings {
-		found := patrol.Findings()
-		found.Hole = cmp.Or(warden.Hole(), found.Hole)
-		return found
-	}
-	stepAt := timeline.Mono() + rand.N(d.spanTime())
-	for pause, failures := time.Duration(0), 0; sleep(ctx, pause); {
-		var (
-			more bool
-			err  error
-		)
-		switch extent, known := d.recorder.Extent(); {
-		case known && extent.Filled != config.Forever:
-			d.turn(ctx, d.mending, func(ch *config.Channel) {
-				unwanted, _ := d.cutoff(ch) // the warden copies what is held below that
-				more, err = filler.Step(ctx, ch, unwanted)
-			})
-		case known && timeline.Mono() >= stepAt:
-			stepAt = max(stepAt, timeline.Mono()-d.lookEvery()) + d.spanTime()
-			d.turn(ctx, d.mending, func(ch *config.Channel) {
-				err = errors.Join(patrol.Step(ctx, ch, min(extent.End, ch.End)), warden.Step(ctx, ch))
-			})
-		default:
-			if pause = d.untilNextLook(); failures > 0 {
-				failures = 0
-				d.noteMending(nil, findings())
-			}
-			continue
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		if more {
-			pause = 0
-			continue
-		}
-		d.noteMending(err, findings())
-		if pause = d.untilNextLook(); err != nil {
-			pause, failures = backoff(failures, d.spanTime()), failures+1
-		}
-	}
-}
-
-func (d *duty) noteMending(obstacle error, findings mend.Findings) {
-	for message, err := range map[string]error{
-		"mending is held up and is retried": obstacle, "recordings are missing": findings.Hole, "archives disagree": findings.Disagreement,
-	} {
-		if err != nil {
-			d.complain(message, fmt.Errorf("%s: %w", d.channel.Load().Name, err))
-		}
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.obstacle, d.findings = obstacle, findings
 }

@@ -198,6 +198,7 @@ func TestAnArchiveOfAnotherConfigurationIsLeftAlone(t *testing.T) {
 
 func TestSlotsThatNobodyHasAreWaitedForUntilAbandoned(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.addStores(1)
 		w.endAfter(12)
 		w.run(5 * spanTime)
 		w.lost = object.SpanStart(w.ch, testSpan, w.now())

@@ -70,6 +70,7 @@ func (t *stint) keepRetention(ctx context.Context) error {
 	}
 	outlook, cluster, region = t.outlook()
 	next := &recorded{own.Next(outlook), channels.Next(own, cluster, region, outlook)}
+	t.retention.Store(&recorded{own, channels}) // which stays in force if the disk is too full to take another
 	if !next.channels.Equal(channels) {
 		if err := claim.SetTerms(ctx, store, next.channels); err != nil {
 			return err
@@ -121,14 +122,7 @@ func (t *stint) keeps(cluster *config.Cluster, ch *config.Channel) time.Duration
 // before returns the start of the span that a retention reaches back to.
 func (a *Archive) before(ch *config.Channel, retention time.Duration) timeline.Slot {
 	outlook, _, _ := a.outlook()
-	oldest := outlook.Present().Add(-retention)
-	if retention == 0 || oldest.Before(ch.Start(ch.First)) {
-		return ch.First
-	}
-	if slot := ch.SlotAt(oldest); slot < ch.End {
-		return object.SpanStart(ch, a.span, slot)
-	}
-	return ch.End
+	return expire.Reach(ch, a.span, retention, outlook.Present())
 }
 
 // cutoff returns the slot below which a channel's recordings may be deleted now, but for those that are
@@ -188,6 +182,9 @@ func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Inde
 	if deleted.Indexes > 0 {
 		d.counts.expiredIndexes.Add(uint64(deleted.Indexes))
 		d.log.Info("archive: deleted recordings", "channel", ch.Name, "from", ch.Start(deleted.From).UTC(), "to", ch.Start(deleted.To).UTC(), "retention", retention)
+	}
+	if deleted.Strays > 0 {
+		d.log.Info("archive: deleted objects that had no index", "channel", ch.Name, "objects", deleted.Strays, "retention", retention)
 	}
 	switch {
 	case err != nil:

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -165,5 +166,42 @@ func TestANodeWhoseFileIsNotConfirmedDeletesNothing(t *testing.T) {
 		w.stale.Store(false)
 		w.run(2 * spanTime)
 		w.expectRetained("a")
+	})
+}
+
+func TestRetentionDeletesObjectsThatHaveNoIndex(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("a").Archive.Retention = testRetention
+		w.start("a1")
+		w.run(4 * spanTime)
+		stray := map[string]string{w.trackKey(1, 1): w.files("a")[w.trackKey(1, 1)]}
+		w.run(10 * spanTime)
+		w.restore("a", stray)
+		w.run(3 * spanTime)
+		w.expectRetained("a")
+	})
+}
+
+func TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("a").Archive.Retention = testRetention
+		w.start("a1")
+		w.run(5 * spanTime)
+		full := true
+		w.inject(func(_, op, _ string) (err error) {
+			w.locked(func() {
+				if full = full && op != "delete"; full && op == "put" {
+					err = syscall.ENOSPC
+				}
+			})
+			return err
+		})
+		for range 12 {
+			w.packagers["a1"].Witness(time.Now()) // as the stores' decisions do
+			w.run(spanTime)
+		}
+		if w.now()-w.below("a") > 3*testSpan {
+			w.t.Errorf("it is %d slots behind", w.now()-w.below("a"))
+		}
 	})
 }

@@ -92,7 +92,7 @@ func (d *duty) status() (status ChannelStatus, overdue time.Duration) {
 	defer d.mu.Unlock()
 	ch := d.channel.Load()
 	status = ChannelStatus{
-		Channel: ch.Name, Owner: d.first, Error: text(cmp.Or(d.failure, d.obstacle)),
+		Channel: ch.Name, Owner: d.first, Error: text(cmp.Or(d.failure, d.obstacle, d.setback)),
 		Hole: text(d.findings.Hole), Disagreement: text(d.findings.Disagreement),
 	}
 	if extent, ok := d.recorder.Extent(); ok {

@@ -88,13 +88,14 @@ func (t *stint) vouch(ctx context.Context) error {
 	var (
 		checkedAt time.Duration
 		checked   *config.Cluster
-		told      = map[*duty]bool{}
+		told      = map[*duty]bool{} // and whether all of its chain had been checked by then
 	)
 	for sleep(ctx, tickEvery) {
-		cluster, held, untold := t.config.Current(), map[*duty]timeline.Slot{}, false
+		cluster, held, untold := t.config.Current(), map[*duty]record.Extent{}, false
 		for _, d := range *t.duties.Load() {
 			if extent, ok := d.recorder.Extent(); ok {
-				held[d], untold = extent.Held(), untold || !told[d]
+				whole, before := told[d]
+				held[d], untold = extent, untold || !before || !whole && extent.Unchecked == config.Forever
 			}
 		}
 		if cluster == checked && !untold && timeline.Mono()-checkedAt < t.checkEvery(cluster, len(held)) {
@@ -116,9 +117,9 @@ func (t *stint) vouch(ctx context.Context) error {
 			}
 		}
 		clear(told)
-		for d, below := range held {
-			t.live.Archived(d.channel.Load(), id, below)
-			told[d] = true
+		for d, extent := range held {
+			t.live.Archived(d.channel.Load(), id, extent.Held())
+			told[d] = extent.Unchecked == config.Forever
 		}
 		if err == nil {
 			t.keepNotes(ctx, cluster)

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -30,6 +29,7 @@ import (
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/store"
 )
 
 const (
@@ -57,6 +57,7 @@ type world struct {
 	forgotFirst bool          // the stores no longer know the first init segments
 	keep        bool          // the stores free nothing
 	fault       func(region, op, key string) error
+	says        func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
 }
 
 // inWorld runs a test with a channel that starts in mid-span.
@@ -276,6 +277,7 @@ func (s stores) Segments(ctx context.Context, run []segments.Decided, _ *segment
 
 func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte, error) {
 	time.Sleep(10 * time.Millisecond)
+	_ = s.trouble("dial", "") // which can only take its time
 	if s.cutOff.Load() || n < s.w.floor() || ctx.Err() != nil || s.trouble("find", fmt.Sprint(n)) != nil {
 		return nil, io.EOF
 	}
@@ -409,24 +411,12 @@ func (w *world) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, req.Context().Err()
 	case p != nil:
 		p.Handler().ServeHTTP(answer, httptest.NewRequestWithContext(req.Context(), req.Method, req.URL.String(), nil))
-	case req.URL.Host == "store":
-		w.serveCopy(answer, req.URL.Path, req.FormValue("digest"))
+	case strings.HasPrefix(req.URL.Host, "store"):
+		w.serveStore(answer, req)
 	default:
 		return nil, errors.New("connection refused")
 	}
 	return answer.Result(), nil
-}
-
-func (w *world) serveCopy(answer io.Writer, url, digest string) {
-	track := w.ch.Track(path.Base(path.Dir(url)))
-	if named, isInit := outcome.ParseInitFile(path.Base(url)); isInit && !named.IsZero() {
-		_, _ = answer.Write(w.initNamed(outcome.InitName{Track: track, Digest: named}))
-	}
-	for n := w.floor(); n < w.now(); n++ {
-		if w.value(track, n).Digest.String() == digest {
-			_, _ = answer.Write(segmentBytes(track, n))
-		}
-	}
 }
 
 // files returns a region's objects by key, less its notes on itself.

@@ -79,4 +79,7 @@ type TrackReport struct {
 	Holders []string `json:"holders,omitempty"` // sites known to hold the chosen bytes
 	Chosen  bool     `json:"chosen,omitempty"`  // this site's encoder made the chosen bytes
 	Held    bool     `json:"held,omitempty"`    // they are on this store's disk
+
+	Marks   outcome.Marks `json:"marks,omitzero"`    // that were decided with it
+	Doubted bool          `json:"doubted,omitempty"` // a copy here has lately failed a read, and may yet pass one
 }

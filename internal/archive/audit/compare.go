@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -14,12 +13,12 @@ import (
 // lagSpans is how far one region may trail another in the ordinary course of recording.
 const lagSpans = 3
 
-// dueEnd returns how far the other regions show that this one should have recorded by now. A region
+// dueEnd returns how far the other regions and the stores show that this one should have recorded by now. A region
 // that does not answer is noted, and not asked again.
 func (a *audit) dueEnd(ctx context.Context) (due timeline.Slot) {
 	newest, silent := shelf.Each(ctx, a.others, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
 		x, err := s.Newest(ctx, a.ch)
-		if errors.Is(err, object.ErrDamaged) {
+		if shelf.IsHarm(err) {
 			return nil, nil
 		}
 		return x, err
@@ -29,6 +28,8 @@ func (a *audit) dueEnd(ctx context.Context) (due timeline.Slot) {
 	}
 	a.peers = a.others.Only(func(region string) bool { _, answered := newest[region]; return answered })
 	limit := a.ch.SlotAt(time.Now()) - a.ch.Slots(lagSpans*a.cluster.ArchiveSpan)
+	floor, _ := a.floors.of(ctx, a.ch) // an archive can be verified while the cluster is down
+	due = min(floor, object.SpanStart(a.ch, a.cluster.ArchiveSpan, max(limit, a.ch.First)))
 	for _, x := range newest {
 		if x != nil && x.To <= limit {
 			due = max(due, x.To)

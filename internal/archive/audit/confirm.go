@@ -4,27 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
-	"lockstep/internal/archive/expire"
-	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 )
 
 var errUnclaimed = errors.New("no packager has claimed the archive; see lockstep status")
 
+// open returns a region's archive. What is written to a folder belongs to the user that its packagers run as.
 func open(region config.Region) (blob.Store, error) {
-	if region.Archive.S3 == nil {
-		// Or else an unmounted disk, or the wrong machine, would pass as an empty archive.
-		if _, err := os.Stat(region.Archive.Dir); err != nil {
-			return nil, fmt.Errorf("the archive is not on this machine, or nothing is recorded yet: %w", err)
-		}
+	if region.Archive.S3 != nil {
+		return blob.Open(region.Archive)
 	}
-	return blob.Open(region.Archive)
+	folder, err := blob.NewFolderLike(region.Archive.Dir, claim.Dir)
+	if err != nil { // or else an unmounted disk, or the wrong machine, would pass as an empty archive
+		return nil, fmt.Errorf("the archive is not on this machine, or nothing is recorded yet: %w", err)
+	}
+	return blob.Abandoning(folder), nil
 }
 
 // openClaimed returns a region's archive if it is that region's. With errUnclaimed it returns it too.
@@ -58,7 +56,7 @@ func ConfirmOwner(ctx context.Context, cluster *config.Cluster, region config.Re
 }
 
 // ConfirmRetention puts the cluster file's retention in force at once, with each channel's own and its holds.
-// It returns the archive's own retention before that.
+// It returns the archive's own retention before that. On a full disk it starts the deleting itself.
 func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (time.Duration, error) {
 	store, c, err := openClaimed(ctx, cluster, region, creds)
 	if err != nil {
@@ -68,14 +66,22 @@ func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region confi
 	if err != nil {
 		return 0, err
 	}
-	if err := claim.SetTerms(ctx, store, claim.WantedTerms(cluster, region)); err != nil {
-		return 0, err
+	for {
+		err := claim.SetTerms(ctx, store, claim.WantedTerms(cluster, region))
+		if err == nil {
+			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention})
+		}
+		if !isFull(err) {
+			return before.InForce, err
+		}
+		if made, failed := makeRoom(ctx, store, cluster, region); !made {
+			return 0, errors.Join(fmt.Errorf("%w, and nothing is old enough to delete", err), failed)
+		}
 	}
-	return before.InForce, c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention})
 }
 
 // ConfirmHistory lets an archive count as a copy of a channel although it has holes, as when it was
-// found empty and nothing can refill it. It reports whether the channel was being held back.
+// found empty and nothing can refill it. Holes in what the stores still have go on holding it back. It reports whether the channel was being held back.
 func ConfirmHistory(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, ch *config.Channel) (bool, error) {
 	store, c, err := openClaimed(ctx, cluster, region, creds)
 	if err != nil {
@@ -85,24 +91,4 @@ func ConfirmHistory(ctx context.Context, cluster *config.Cluster, region config.
 		return false, err
 	}
 	return true, c.SetFilled(ctx, store, ch, config.Forever)
-}
-
-// Abandon tells a region's packagers to stop looking for a channel's slots before a time, when
-// neither the stores nor any archive has them. It deletes nothing. The time is rounded down to a
-// span's start. It reports false, and does nothing, if the region has the span before that.
-func Abandon(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, ch *config.Channel, before time.Time) (bool, error) {
-	if before.After(time.Now()) {
-		return false, fmt.Errorf("%s is in the future", before.Format(time.RFC3339))
-	}
-	store, _, err := openClaimed(ctx, cluster, region, creds)
-	if err != nil {
-		return false, err
-	}
-	own, below := &shelf.Shelf{Reader: store}, min(object.SpanStart(ch, cluster.ArchiveSpan, ch.SlotAt(before)), ch.End)
-	if _, err := own.IndexFrom(ctx, ch, below-1); below <= ch.First || err == nil || errors.Is(err, shelf.ErrExpired) {
-		return false, nil
-	} else if !errors.Is(err, blob.ErrNotFound) {
-		return false, err
-	}
-	return true, expire.Mark(ctx, store, ch, below)
 }

@@ -33,17 +33,47 @@ func (a *audit) verifyHeld(ctx context.Context, oldest timeline.Slot) error {
 func (a *audit) heldSpan(ctx context.Context, from timeline.Slot) error {
 	a.inHold = true
 	defer func() { a.inHold = false }()
+	return a.loneSpan(ctx, from, &a.HeldSlots)
+}
+
+// verifyEarlier checks whatever else the archive has below the oldest slot of the chain. It serves that too,
+// as after a backup has been copied in.
+func (a *audit) verifyEarlier(ctx context.Context, oldest timeline.Slot) error {
+	if oldest <= a.ch.First {
+		return nil
+	}
+	a.belowMark = true
+	defer func() { a.belowMark = false }()
+	held := object.HeldBy(a.ch, a.cluster.ArchiveSpan, a.ch.Holds)
+	starts, err := a.own.IndexesIn(ctx, a.ch, a.ch.First, oldest)
+	for i := 0; err == nil && i < len(starts); i++ {
+		if held.At(starts[i]) == nil {
+			err = a.loneSpan(ctx, starts[i], &a.Earlier)
+		}
+	}
+	return err
+}
+
+// loneSpan checks an index that is not reached through the chain, and counts its slots.
+func (a *audit) loneSpan(ctx context.Context, from timeline.Slot, slots *int64) error {
 	x, problem := a.own.IndexAt(ctx, a.ch, from)
-	if shelf.IsHarm(problem) {
+	switch {
+	case a.belowMark && errors.Is(problem, blob.ErrNotFound):
+		return nil // retention has just deleted it
+	case shelf.NeedsRewrite(problem):
 		var obstacle error
 		if x, obstacle = a.recoverIndex(ctx, from); x == nil {
 			return a.judge(object.Indexes(a.ch).Key(from), problem, func() error { return obstacle })
 		}
-	} else if problem != nil {
+	case problem != nil:
 		return problem
 	}
-	a.HeldSlots += x.To - x.From
-	return a.index(ctx, x, problem)
+	before := a.Bytes
+	err := a.index(ctx, x, problem)
+	if !a.belowMark || a.Bytes > before {
+		*slots += x.To - x.From
+	}
+	return err
 }
 
 // explain tells an object that retention has deleted from one that is missing.

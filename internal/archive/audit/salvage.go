@@ -4,16 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/mtls"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
@@ -32,12 +31,27 @@ type SegmentID struct {
 // repair, it writes their track objects with fillers in their place, and packagers go on from there.
 // Every store and region must answer, or else nothing is known to be lost.
 func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID, error) {
+	floor, err := v.floors.of(ctx, ch)
+	if err != nil {
+		return nil, err
+	}
 	from, err := v.end(ctx, ch)
+	if from = max(from, floor); from < ch.End {
+		from = object.SpanStart(ch, v.cluster.ArchiveSpan, from)
+	}
 	var losses []SegmentID
-	for spans := 0; err == nil && spans < salvageSpans && from < min(ch.End, ch.SlotAt(time.Now())); spans++ {
-		var found []SegmentID
-		to := object.SpanEnd(ch, v.cluster.ArchiveSpan, from, 1)
-		found, err = (&audit{Verifier: v, ch: ch}).salvage(ctx, from, to)
+	a := &audit{Verifier: v, ch: ch}
+	for spans := 0; err == nil && spans < salvageSpans && from < ch.End; spans++ {
+		var (
+			to    = object.SpanEnd(ch, v.cluster.ArchiveSpan, from, 1)
+			rows  []outcome.Row
+			found []SegmentID
+		)
+		if rows, _, err = a.askStores(ctx, from, to); rows != nil {
+			found, err = a.salvage(ctx, from, to, rows, floor)
+		} else if to > ch.SlotAt(time.Now()) {
+			break
+		}
 		losses, from = append(losses, found...), to
 	}
 	return losses, err
@@ -53,59 +67,118 @@ func (v *Verifier) end(ctx context.Context, ch *config.Channel) (timeline.Slot, 
 	return min(x.To, filled), err
 }
 
-func (a *audit) salvage(ctx context.Context, from, to timeline.Slot) (losses []SegmentID, err error) {
-	rows, held, err := a.askStores(ctx, from, to)
-	if rows == nil {
+// salvage sees to a span whose rows are decided.
+func (a *audit) salvage(ctx context.Context, from, to timeline.Slot, rows []outcome.Row, floor timeline.Slot) (losses []SegmentID, err error) {
+	// Stores answer one after another, so only a second round is sure to come after the decisions.
+	_, words, err := a.askStores(ctx, from, to)
+	if err != nil {
 		return nil, err
 	}
 	x := object.NewIndex(a.ch, a.cluster.ArchiveSpan, from, to, rows)
 	if recorded, err := a.own.IndexAt(ctx, a.ch, from); err == nil {
-		x = recorded // recording has gone on past the span, and knows its marks
+		x = recorded // recording has gone on past the span
 	}
 	for track := range x.Tracks() {
-		before := len(losses)
+		var lost []SegmentID
 		for _, seg := range x.Track(track).Segments {
-			if held[SegmentID{track, seg.Slot}] || a.takedowns.Touch(a.ch, seg.Slot, seg.Slot+1) {
-				continue
-			}
-			switch _, err := a.others.After(a.own).Segment(ctx, a.ch, x, track, seg); {
-			case errors.Is(err, shelf.ErrNotArchived), errors.Is(err, shelf.ErrExpired), errors.Is(err, object.ErrLost):
-				losses = append(losses, SegmentID{track, seg.Slot})
-			case err != nil:
-				return nil, err
+			id := SegmentID{track, seg.Slot}
+			if isLost, err := a.isLost(ctx, x, track, seg, words[id], floor); err != nil {
+				return losses, fmt.Errorf("slot %d: %w", seg.Slot, err)
+			} else if isLost {
+				lost = append(lost, id)
 			}
 		}
-		if len(losses) == before || !a.repair {
-			continue
-		}
-		err := record.WriteTrack(ctx, a.store.Put, object.TrackKey(a.ch, track, from, x.To), x.Track(track), func(ctx context.Context, seg object.Segment) ([]byte, error) {
-			if slices.Contains(losses, SegmentID{track, seg.Slot}) {
-				return nil, object.ErrLost
+		if len(lost) > 0 && a.repair {
+			if err := a.giveUp(ctx, x, track, lost); err != nil {
+				return losses, err
 			}
-			return a.fromAnywhere(ctx, x, track, seg)
-		})
-		if err != nil && !errors.Is(err, blob.ErrExists) {
-			return nil, err
 		}
+		losses = append(losses, lost...)
 	}
 	return losses, nil
 }
 
-// askStores returns the rows of [from, to), or none unless the stores know them all, and which
-// segments some store holds.
-func (a *audit) askStores(ctx context.Context, from, to timeline.Slot) ([]outcome.Row, map[SegmentID]bool, error) {
-	decided, held := map[SegmentID]outcome.Choice{}, map[SegmentID]bool{}
-	for _, node := range a.stores() {
-		reports, err := a.slots(ctx, node, from, to)
+// word is what the stores together say of a segment.
+type word struct {
+	held    bool
+	doubter string // a store that cannot read its copy just now
+}
+
+// isLost asks every store and then every region for a segment's bytes. In that order it cannot miss one that is on its
+// way from the stores to the archives.
+func (a *audit) isLost(ctx context.Context, x *object.Index, track int, seg object.Segment, said word, floor timeline.Slot) (bool, error) {
+	if said.held || a.takedowns.Touch(a.ch, seg.Slot, seg.Slot+1) {
+		return false, nil
+	}
+	if _, err := a.segmentFromStores(ctx, track, seg); !errors.Is(err, errInNoStore) {
+		return false, err
+	}
+	switch _, err := a.others.After(a.own).Segment(ctx, a.ch, x, track, seg); {
+	case errors.Is(err, object.ErrTakenDown):
+		return false, nil
+	case !shelf.Lacking(err):
+		return false, err
+	case said.doubter != "":
+		return false, fmt.Errorf("%s has a copy that it has only lately failed to read; try again in %s", said.doubter, a.cluster.WaitForSite)
+	}
+	return true, a.requirePasts(ctx, floor)
+}
+
+// requirePasts fails if an archive lacks what the stores have freed. It may be unmounted, and have what is missing.
+func (a *audit) requirePasts(ctx context.Context, floor timeline.Slot) error {
+	filled, err := shelf.Each(ctx, a.others.After(a.own), func(ctx context.Context, s *shelf.Shelf) (timeline.Slot, error) {
+		theirs, err := claim.Read(ctx, s)
 		if err != nil {
-			return nil, nil, fmt.Errorf("%s may hold what is missing: %w", node.Name, err)
+			return 0, err
 		}
-		for _, report := range reports {
-			for track, t := range report.Tracks {
-				at := SegmentID{track, report.Slot}
-				held[at] = held[at] || t.Held
-				if !t.IsGap() || t.State == "gap" {
-					decided[at] = outcome.Choice{Value: t.Value, Cues: outcome.CuesOf(string(t.Cues))}
+		return theirs.Filled(ctx, s, a.ch)
+	})
+	for region, below := range filled {
+		if below < floor {
+			return fmt.Errorf("the archive of %s lacks its past, so it may be unmounted and hold what is missing; see lockstep status", region)
+		}
+	}
+	return err
+}
+
+// giveUp writes a track object with fillers. It replaces only a damaged one, since a packager may have been quicker.
+func (a *audit) giveUp(ctx context.Context, x *object.Index, track int, lost []SegmentID) error {
+	t, key, put := x.Track(track), object.TrackKey(a.ch, track, x.From, x.To), a.store.Put
+	switch _, err := a.readTrack(ctx, key, t); {
+	case err == nil:
+		return nil
+	case errors.Is(err, object.ErrDamaged):
+		put = a.store.Replace
+	case !errors.Is(err, blob.ErrNotFound):
+		return err
+	}
+	return record.WriteTrack(ctx, put, key, t, func(ctx context.Context, seg object.Segment) ([]byte, error) {
+		if slices.Contains(lost, SegmentID{track, seg.Slot}) {
+			return nil, object.ErrLost
+		}
+		return a.fromAnywhere(ctx, x, track, seg)
+	})
+}
+
+// askStores returns the rows of [from, to), or none unless the stores know them all, and their word on each segment.
+func (a *audit) askStores(ctx context.Context, from, to timeline.Slot) ([]outcome.Row, map[SegmentID]word, error) {
+	decided, words := map[SegmentID]outcome.Choice{}, map[SegmentID]word{}
+	for _, node := range storesOf(a.cluster, a.ch) {
+		for page := from; page < to; page += store.MaxSlotReports {
+			var reports []store.SlotReport
+			if err := askStore(ctx, a.creds, node, fmt.Sprintf("/slots/%s?from=%d&to=%d", a.ch.Name, page, min(page+store.MaxSlotReports, to)), &reports); err != nil {
+				return nil, nil, err
+			}
+			for _, report := range reports {
+				for track, t := range report.Tracks {
+					at := SegmentID{track, report.Slot}
+					said := words[at]
+					if said.held = said.held || t.Held; t.Doubted {
+						said.doubter = node.Name
+					}
+					if words[at] = said; !t.IsGap() || t.State == "gap" {
+						decided[at] = outcome.Choice{Value: t.Value, Marks: t.Marks, Cues: outcome.CuesOf(string(t.Cues))}
+					}
 				}
 			}
 		}
@@ -115,20 +188,14 @@ func (a *audit) askStores(ctx context.Context, from, to timeline.Slot) ([]outcom
 		row := outcome.Row{From: n, To: n + 1}
 		for track := range a.ch.Tracks {
 			v, ok := decided[SegmentID{track, n}]
-			if !ok {
-				return nil, nil, nil
+			if !ok && a.ch.Carries(track, n) {
+				return nil, words, nil
+			} else if !ok {
+				v.Marks = outcome.Absent
 			}
 			row.Tracks = append(row.Tracks, v)
 		}
 		rows = append(rows, row)
 	}
-	return rows, held, nil
-}
-
-func (a *audit) slots(ctx context.Context, node config.Store, from, to timeline.Slot) (reports []store.SlotReport, err error) {
-	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
-	defer cancel()
-	url := fmt.Sprintf("https://%s/slots/%s?from=%d&to=%d", node.Address, a.ch.Name, from, to)
-	err = mtls.Call(ctx, a.creds.Client(node.Name), http.MethodGet, url, nil, &reports)
-	return reports, err
+	return rows, words, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
@@ -31,10 +32,11 @@ type Report struct {
 	Channel   string        `json:"channel"`
 	From      timeline.Slot `json:"from"` // the archive claims the slots [From, To)
 	To        timeline.Slot `json:"to"`
-	GapSlots  int64         `json:"gap_slots"`  // with a gap on any track
-	Lost      int64         `json:"lost"`       // segments that were given up
-	TakenDown int64         `json:"taken_down"` // segments that have been erased
-	HeldSlots int64         `json:"held_slots"` // that holds keep before From
+	GapSlots  int64         `json:"gap_slots"`     // with a gap on any track
+	Lost      int64         `json:"lost"`          // segments that were given up
+	TakenDown int64         `json:"taken_down"`    // segments that have been erased
+	HeldSlots int64         `json:"held_slots"`    // that holds keep before From
+	Earlier   int64         `json:"earlier_slots"` // others that it has before From
 	Objects   int64         `json:"objects"`
 	Bytes     int64         `json:"bytes"`
 	Findings  []Finding     `json:"findings"`
@@ -66,6 +68,7 @@ type Verifier struct {
 	claim     claim.Claim // zero if nobody has claimed the archive
 	own       *shelf.Shelf
 	others    shelf.Set
+	floors    *floors
 	repair    bool
 	takedowns config.Takedowns // that are marked in the archive
 }
@@ -76,13 +79,20 @@ func NewVerifier(ctx context.Context, cluster *config.Cluster, region config.Reg
 	if err != nil && (repair || !errors.Is(err, errUnclaimed)) {
 		return nil, err
 	}
+	own := &shelf.Shelf{Reader: store, Region: region.Name}
+	if err != nil && !slices.ContainsFunc(cluster.Channels, func(ch *config.Channel) bool {
+		_, found, err := own.Last(ctx, object.Indexes(ch), object.MaxSlot)
+		return found || err != nil
+	}) {
+		return nil, fmt.Errorf("it is empty, as when a disk is not mounted: %w", err)
+	}
 	takedowns, err := claim.Takedowns(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	return &Verifier{
 		takedowns: takedowns, cluster: cluster, creds: creds, store: store, claim: c, repair: repair,
-		own: &shelf.Shelf{Reader: store, Region: region.Name}, others: shelf.Others(cluster, region.Name, "", creds),
+		own: own, others: shelf.Others(cluster, region.Name, "", creds), floors: &floors{cluster: cluster, creds: creds},
 	}, nil
 }
 
@@ -95,6 +105,7 @@ type audit struct {
 	checked    map[outcome.InitName]bool
 	oldestInit map[int]outcome.Digest // by track
 	inHold     bool                   // the span in hand is held, behind the retention
+	belowMark  bool                   // it is marked as expired, so its missing objects are no loss
 }
 
 // Verify follows a channel's chain from its oldest index to its newest, and compares it with the other
@@ -118,11 +129,11 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 		}
 	}
 	if err == nil {
-		err = a.verifyHeld(ctx, a.From)
+		err = errors.Join(a.verifyHeld(ctx, a.From), a.verifyEarlier(ctx, a.From))
 	}
 	if err == nil && a.To < due {
 		a.Findings = append(a.Findings, Finding{
-			Key: object.Indexes(ch).Key(a.To), Problem: fmt.Sprintf("slots %d to %d are in another region, and not here", a.To, due),
+			Key: object.Indexes(ch).Key(a.To), Problem: fmt.Sprintf("slots %d to %d are in another region or freed by the stores, and not here", a.To, due),
 			Obstacle: "the region's packagers copy them; see lockstep status",
 		})
 	}
@@ -134,18 +145,15 @@ func (a *audit) next(ctx context.Context, newest timeline.Slot) error {
 	from := a.To
 	x, problem := a.own.IndexFrom(ctx, a.ch, from)
 	var obstacle error
-	if shelf.IsHarm(problem) {
+	if shelf.NeedsRewrite(problem) {
 		x, obstacle = a.recoverIndex(ctx, from)
 	} else if problem != nil {
 		return problem
 	}
 	if x == nil {
-		next := from + 1
-		if from < newest {
-			var err error
-			if next, err = a.own.Following(ctx, a.ch, from, newest); err != nil {
-				return err
-			}
+		next, err := a.following(ctx, from, newest)
+		if err != nil {
+			return err
 		}
 		a.To = next
 		return a.judge(object.Indexes(a.ch).Key(from), fmt.Errorf("slots %d to %d: %w", from, next, problem), func() error { return obstacle })
@@ -155,6 +163,24 @@ func (a *audit) next(ctx context.Context, newest timeline.Slot) error {
 	}
 	a.To = x.To
 	return nil
+}
+
+// following returns the first span after a hole of which any region has something.
+func (a *audit) following(ctx context.Context, hole, newest timeline.Slot) (timeline.Slot, error) {
+	if hole >= newest {
+		return hole + 1, nil
+	}
+	next, err := a.own.Following(ctx, a.ch, hole)
+	theirs, silent := shelf.Each(ctx, a.peers, func(ctx context.Context, s *shelf.Shelf) (timeline.Slot, error) {
+		return s.Following(ctx, a.ch, hole)
+	})
+	if silent != nil {
+		a.Uncompared = silent.Error()
+	}
+	for _, slot := range theirs {
+		next = min(next, slot)
+	}
+	return min(next, newest), err
 }
 
 // index checks all that an index refers to. problem is what reading this archive's own copy of it gave.
@@ -195,47 +221,60 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 			return err
 		}
 	}
+	fillers, problem := a.readTrack(ctx, key, t)
+	for _, seg := range fillers {
+		if problem != nil {
+			break
+		} else if _, err := a.fromAnywhere(ctx, x, track, seg); err == nil {
+			problem = fmt.Errorf("%w: slot %d was given up, and is not lost", object.ErrDamaged, seg.Slot)
+		} else {
+			a.Lost++
+		}
+	}
+	if problem = a.explain(ctx, x.From, problem); a.belowMark && errors.Is(problem, shelf.ErrExpired) {
+		return nil
+	}
 	a.Bytes += t.Size
-	problem := a.explain(ctx, x.From, a.readTrack(ctx, key, t))
 	return a.judge(key, problem, func() error { return a.repairTrack(ctx, x, track) })
 }
 
-func (a *audit) readTrack(ctx context.Context, key string, t object.Track) error {
+// readTrack checks every byte of a track object, and returns the segments that have been given up.
+func (a *audit) readTrack(ctx context.Context, key string, t object.Track) (fillers []object.Segment, err error) {
 	body, err := a.store.Get(ctx, key, 0, t.Size+1)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = body.Close() }()
 	header, err := io.ReadAll(io.LimitReader(body, int64(len(t.Header))))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !bytes.Equal(header, t.Header) {
-		return fmt.Errorf("%w: its own index differs from the span's", object.ErrDamaged)
+		return nil, fmt.Errorf("%w: its own index differs from the span's", object.ErrDamaged)
 	}
 	for _, seg := range t.Segments {
 		switch _, err := seg.Take(body); {
 		case errors.Is(err, object.ErrTakenDown):
 			a.TakenDown++
 		case errors.Is(err, object.ErrLost):
-			a.Lost++
+			fillers = append(fillers, seg)
 		case err != nil:
-			return err
+			return nil, err
 		case a.takedowns.Touch(a.ch, seg.Slot, seg.Slot+1):
-			return fmt.Errorf("%w: slot %d is taken down, and not yet erased", object.ErrDamaged, seg.Slot)
+			return nil, fmt.Errorf("%w: slot %d is taken down, and not yet erased", object.ErrDamaged, seg.Slot)
 		}
 	}
 	extra, err := io.Copy(io.Discard, body)
 	if extra > 0 {
-		return fmt.Errorf("%w: it goes on after its last segment", object.ErrDamaged)
+		return nil, fmt.Errorf("%w: it goes on after its last segment", object.ErrDamaged)
 	}
-	return err
+	return fillers, err
 }
 
 // judge counts an object that was read with the given result, and repairs it if that is allowed.
 func (a *audit) judge(key string, problem error, repair func() error) error {
 	a.Objects++
-	if !shelf.IsHarm(problem) {
+	if !shelf.NeedsRewrite(problem) {
 		return problem
 	}
 	finding := Finding{Key: key, Problem: problem.Error()}

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
@@ -39,7 +38,10 @@ func Inspect(ctx context.Context, place *shelf.Shelf, channels []*config.Channel
 	for _, ch := range channels {
 		reads.Go(func() error {
 			x, err := place.Newest(ctx, ch)
-			if errors.Is(err, object.ErrDamaged) {
+			if shelf.NeedsRewrite(err) {
+				mu.Lock()
+				defer mu.Unlock()
+				found.Recordings = true
 				return nil // it shows nothing either way, and is mended later
 			} else if errors.Is(err, shelf.ErrForeign) {
 				return fmt.Errorf("%w: %w", ErrRefused, err)

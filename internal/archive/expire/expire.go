@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
@@ -20,12 +21,26 @@ const batch = 16
 type Deleted struct {
 	From, To timeline.Slot
 	Indexes  int  // with their objects
+	Strays   int  // track objects that had no index
 	More     bool // may be left to delete
+}
+
+// Reach returns the start of the span that a retention reaches back to from a time. Zero is for ever.
+func Reach(ch *config.Channel, span int64, retention time.Duration, present time.Time) timeline.Slot {
+	oldest := present.Add(-retention)
+	if retention == 0 || oldest.Before(ch.Start(ch.First)) {
+		return ch.First
+	}
+	if slot := ch.SlotAt(oldest); slot < ch.End {
+		return object.SpanStart(ch, span, slot)
+	}
+	return ch.End
 }
 
 // Below deletes a batch of the spans that end at or before cutoff. It first marks them as expired, so
 // that nobody takes them for lost, and deletes each index after its objects. What is left is read from
-// the archive each time, so a failed delete is retried, also after a restart.
+// the archive each time, so a failed delete is retried, also after a restart. If the mark cannot be
+// written it deletes all the same, since that may be what makes room for it.
 //
 // head, the newest index, stays whatever its age, since it is where recording resumes. Only that of an
 // ended channel loses its media. What is held stays too, below the mark.
@@ -38,19 +53,18 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 		}
 	}
 	expired, err := unheld(ctx, own, ch, mark, held)
-	if err != nil || len(expired) == 0 {
+	if err != nil {
 		return Deleted{}, err
 	}
-	if oldest, err := own.Oldest(ctx, ch); err != nil {
+	oldest, err := own.Oldest(ctx, ch)
+	if err != nil {
 		return Deleted{}, err
-	} else if oldest < mark {
-		if err := Mark(ctx, store, ch, mark); err != nil {
-			return Deleted{}, err
-		}
 	}
-	deleted := Deleted{From: expired[len(expired)-1], To: object.SpanEnd(ch, ch.SegmentOf(head.Span), expired[0], 1), More: len(expired) == batch}
+	unmarked := oldest < mark && Mark(ctx, store, ch, mark) != nil
+	deleted, span := Deleted{More: len(expired) == batch}, ch.SegmentOf(head.Span)
 	for _, from := range slices.Backward(expired) {
-		failed := deleteTracks(ctx, store, ch, from, object.SpanEnd(ch, ch.SegmentOf(head.Span), from, 1))
+		deleted.From, deleted.To = expired[len(expired)-1], object.SpanEnd(ch, span, from, 1)
+		failed := deleteTracks(ctx, store, ch, from, deleted.To)
 		if failed == nil && from != head.From {
 			failed = store.Delete(ctx, indexes.Key(from))
 		}
@@ -58,7 +72,41 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 			deleted.Indexes++
 		}
 	}
+	for track := 0; err == nil && !deleted.More && track < len(ch.Tracks); track++ {
+		err = deleted.strays(ctx, store, ch, track, mark, held)
+	}
+	if unmarked {
+		err = errors.Join(err, Mark(ctx, store, ch, mark))
+	}
 	return deleted, err
+}
+
+// strays deletes a batch of a track's objects below mark that no index led to, as a write that was cut off leaves them.
+func (d *Deleted) strays(ctx context.Context, store blob.Store, ch *config.Channel, track int, mark timeline.Slot, held object.Held) error {
+	for after := ""; d.Strays < batch; {
+		keys, err := store.List(ctx, object.TrackDir(ch, track), after, batch)
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		for _, key := range keys {
+			after = max(after, key)
+			from, to, ok := object.TrackSlots(ch, track, key)
+			switch holds := held.Within(from, to); {
+			case !ok:
+			case to > mark:
+				return nil
+			case len(holds) > 0:
+				after = max(after, object.TracksFrom(ch, track, min(holds[0].To, mark)))
+			default:
+				if err := store.Delete(ctx, key); err != nil {
+					return err
+				}
+				d.Strays++
+			}
+		}
+	}
+	d.More = true
+	return nil
 }
 
 // unheld returns, newest first, a batch of the indexes below mark that cover no held slot.
@@ -95,8 +143,8 @@ func reachesHold(ctx context.Context, own *shelf.Shelf, ch *config.Channel, from
 		return false, nil
 	}
 	x, err := own.IndexAt(ctx, ch, from)
-	if shelf.IsHarm(err) {
-		return false, nil
+	if shelf.NeedsRewrite(err) {
+		return !shelf.IsHarm(err), nil // one that is only unreadable may
 	}
 	return err == nil && len(held.Within(x.From, x.To)) > 0, err
 }

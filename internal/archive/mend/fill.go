@@ -31,7 +31,7 @@ type Filler struct {
 // still holds the archive back. Slots below unwanted are not copied: retention would delete them.
 func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline.Slot) (more bool, err error) {
 	over, _ := f.Chain.Extent()
-	if f.at < over.Filled {
+	if f.at < over.Filled || f.obstacle == nil { // the mark may also have gone back
 		f.at, f.obstacle = over.Filled, nil
 	}
 	if !f.begun {
@@ -66,6 +66,7 @@ func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline
 	// The stores will free what is reported, so there a name in a listing is not proof enough.
 	for from := max(w.from, f.Live.Floor(ch)); err == nil && wasClear && from < clearTo; {
 		from, err = f.walk(ctx, ch, []timeline.Slot{from}, over.End, seen)
+		from = max(from, f.Live.Floor(ch))
 	}
 	if err != nil {
 		return false, err
@@ -103,7 +104,7 @@ func (f *Filler) checkNewestInits(ctx context.Context, ch *config.Channel, end t
 				err = nil // the patrol keeps trying, and reports it
 			}
 		}
-		if err != nil && !shelf.IsHarm(err) {
+		if err != nil && !shelf.NeedsRewrite(err) {
 			return err
 		}
 	}

@@ -19,6 +19,8 @@ import (
 type Warden struct {
 	Mender
 
+	gleans bool // it works for a Gleaner, which has no use for an index without its objects
+
 	at    timeline.Slot // where the next window starts
 	hole  error         // the first of this lap
 	known error         // the first of the last lap
@@ -34,9 +36,7 @@ func (w *Warden) Step(ctx context.Context, ch *config.Channel) error {
 		w.known = nil
 		return nil
 	}
-	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
-	defer cancel()
-	oldest, err := w.Own.Oldest(reading, ch)
+	oldest, err := w.oldest(ctx, ch)
 	if err != nil {
 		return err
 	}
@@ -83,14 +83,15 @@ func (w *Warden) check(ctx context.Context, ch *config.Channel, over window) err
 func (w *Warden) restore(ctx context.Context, ch *config.Channel, from timeline.Slot, over window) error {
 	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
+	whole := true
 	note := func(cause error) error {
-		if w.hole == nil {
+		if whole = false; w.hole == nil {
 			w.hole = slotsError(from, object.SpanEnd(ch, w.Span, from, 1), cause)
 		}
 		return nil
 	}
 	x, err := w.Own.IndexAt(reading, ch, from)
-	lacksIndex := shelf.IsHarm(err)
+	lacksIndex := shelf.NeedsRewrite(err)
 	if lacksIndex {
 		if x, err = w.FindIndex(ctx, ch, from); err != nil && from < over.from {
 			return nil
@@ -101,7 +102,7 @@ func (w *Warden) restore(ctx context.Context, ch *config.Channel, from timeline.
 	if err != nil || x.To <= over.from {
 		return err
 	}
-	if err = w.Objects(ctx, ch, x, true, note); err == nil && lacksIndex {
+	if err = w.Objects(ctx, ch, x, priorOf(lacksIndex), note); err == nil && lacksIndex && (whole || !w.gleans) {
 		if err = blob.Write(ctx, w.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode()); err == nil {
 			w.Mended.Indexes.Add(1)
 		}

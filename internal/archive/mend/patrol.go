@@ -68,6 +68,9 @@ func (p *Patrol) Findings() Findings {
 	return f
 }
 
+// Oldest returns the slot below which the Patrol has met a mark of expiry, and does not look.
+func (p *Patrol) Oldest() timeline.Slot { return p.oldest }
+
 // Step checks a little more of the slots below end.
 func (p *Patrol) Step(ctx context.Context, ch *config.Channel, end timeline.Slot) error {
 	if p.oldest = max(p.oldest, ch.First); p.oldest >= end {
@@ -179,7 +182,7 @@ func (p *Patrol) read(ctx context.Context, ch *config.Channel, end timeline.Slot
 	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	x, err := p.Own.IndexFrom(reading, ch, slot)
-	if shelf.IsHarm(err) || errors.Is(err, shelf.ErrExpired) {
+	if shelf.NeedsRewrite(err) || errors.Is(err, shelf.ErrExpired) {
 		if slot == p.disputed {
 			p.disagreement = nil
 		}

@@ -41,10 +41,10 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	x, err := m.Own.IndexFrom(reading, ch, slot)
-	lacksIndex := shelf.IsHarm(err)
+	lacksIndex := shelf.NeedsRewrite(err)
 	switch {
 	case errors.Is(err, shelf.ErrExpired):
-		oldest, err := m.Own.Oldest(reading, ch)
+		oldest, err := m.oldest(ctx, ch)
 		return passage{next: oldest, expired: true}, err
 	case lacksIndex:
 		if x, err = m.FindIndex(ctx, ch, slot); err != nil {
@@ -57,16 +57,34 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 	// What the stores have freed is no safer for their keeping more, so only a hole above their floor,
 	// or one that a silent region might fill, holds the archive back.
 	p := passage{next: x.To, gaps: x.Blank(), final: x.To <= m.Live.Floor(ch)}
-	err = m.Objects(ctx, ch, x, true, func(cause error) error {
+	err = m.Objects(ctx, ch, x, priorOf(lacksIndex), func(cause error) error {
 		p.hole, p.final = cause, p.final && shelf.Lacking(cause)
 		return nil
 	})
+	if err == nil && p.hole != nil {
+		if oldest, err := m.oldest(ctx, ch); err != nil || slot < oldest {
+			return passage{next: oldest, expired: true}, err
+		}
+	}
 	if err == nil && lacksIndex {
 		if err = blob.Write(ctx, m.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode()); err == nil {
 			m.Mended.Indexes.Add(1)
 		}
 	}
 	return p, err
+}
+
+func (m Mender) oldest(ctx context.Context, ch *config.Channel) (timeline.Slot, error) {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	return m.Own.Oldest(ctx, ch)
+}
+
+func priorOf(lacksIndex bool) record.Prior {
+	if lacksIndex {
+		return record.Unindexed
+	}
+	return record.Indexed
 }
 
 // Harm is an object that a viewer's read found missing or damaged in this region.
@@ -98,14 +116,8 @@ func (m Mender) Heal(ctx context.Context, h Harm) error {
 	return errors.Join(err, p.hole)
 }
 
-// rewrite replaces a track object, taking each segment from wherever it is whole, the damaged object
-// included. If one is whole nowhere, the object stays as it was.
 func (m Mender) rewrite(ctx context.Context, ch *config.Channel, x *object.Index, track int) error {
-	all := m.Others().After(m.Own)
-	err := record.WriteTrack(ctx, m.Store.Replace, object.TrackKey(ch, track, x.From, x.To), x.Track(track),
-		record.Withholding(m.Takedowns, ch, func(ctx context.Context, seg object.Segment) ([]byte, error) {
-			return all.Segment(ctx, ch, x, track, seg)
-		}))
+	err := m.Rewrite(ctx, ch, x, track)
 	if err == nil {
 		m.Mended.Objects.Add(1)
 	}

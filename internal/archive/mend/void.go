@@ -16,6 +16,7 @@ import (
 // account is one region's word on a slot for which no index could be found.
 type account struct {
 	next    timeline.Slot // the first slot from there on that it has; config.Forever if none
+	resumes timeline.Slot // the same, but for what lies below its mark of expiry
 	expired bool          // it has deleted the slot
 	earlier bool          // it has, or has had, something from before the slot
 	settled bool          // it is not itself still filling there
@@ -33,8 +34,9 @@ func (m Mender) void(ctx context.Context, ch *config.Channel, slot timeline.Slot
 		return passage{}, silent
 	}
 	p, deleted := passage{next: config.Forever, final: own.earlier && silent == nil}, false
+	resumes := config.Forever
 	for region, a := range accounts {
-		p.next, deleted = min(p.next, a.next), deleted || a.expired
+		p.next, resumes, deleted = min(p.next, a.next), min(resumes, a.resumes), deleted || a.expired
 		p.final = p.final || region != m.Own.Region && a.settled && a.next != config.Forever
 	}
 	floor := m.Live.Floor(ch)
@@ -44,8 +46,9 @@ func (m Mender) void(ctx context.Context, ch *config.Channel, slot timeline.Slot
 		p.next = min(p.next, floor)
 	}
 	if p.final = p.final && slot < floor; p.final && deleted && !own.earlier && silent == nil {
-		// A new archive simply starts where the others' history does.
-		return passage{next: p.next, expired: true}, expire.Mark(ctx, m.Store, ch, p.next)
+		// A new archive simply starts where the others' history does. A Gleaner gets what they have before that.
+		resumes = min(resumes, floor)
+		return passage{next: resumes, expired: true}, expire.Mark(ctx, m.Store, ch, resumes)
 	}
 	if p.hole = slotsError(slot, min(p.next, ch.End), cause); !p.final && slot < floor {
 		p.hole = fmt.Errorf("%w; if an archive is unmounted, mount it, and if they are lost, run lockstep archive confirm --history", p.hole)
@@ -54,26 +57,21 @@ func (m Mender) void(ctx context.Context, ch *config.Channel, slot timeline.Slot
 }
 
 func accountOf(ctx context.Context, s *shelf.Shelf, ch *config.Channel, slot timeline.Slot) (a account, err error) {
-	oldest, err := s.Oldest(ctx, ch)
-	if err != nil || slot < oldest {
-		return account{next: oldest, expired: true, settled: true}, err
-	}
 	if _, err := s.IndexFrom(ctx, ch, slot); err == nil {
-		return account{next: slot}, nil
-	} else if !shelf.IsHarm(err) {
+		return account{next: slot, resumes: slot}, nil
+	} else if !shelf.NeedsRewrite(err) && !errors.Is(err, shelf.ErrExpired) {
 		return a, err
 	}
-	_, earlier, listErr := s.Last(ctx, object.Indexes(ch), slot)
-	newest, found, err := s.Last(ctx, object.Indexes(ch), object.MaxSlot)
-	if err = errors.Join(err, listErr); err != nil {
+	oldest, badOldest := s.Oldest(ctx, ch)
+	_, earlier, badEarlier := s.Last(ctx, object.Indexes(ch), slot)
+	next, err := s.Following(ctx, ch, slot)
+	if err = errors.Join(badOldest, badEarlier, err); err != nil {
 		return a, err
 	}
-	a = account{next: config.Forever, earlier: earlier || oldest > ch.First}
-	if found && newest > slot {
-		if a.next, err = s.Following(ctx, ch, slot, newest); err != nil {
-			return a, err
-		}
+	if slot < oldest {
+		return account{next: min(next, oldest), resumes: oldest, expired: true, settled: true}, nil
 	}
+	a = account{next: next, resumes: next, earlier: earlier || oldest > ch.First}
 	theirs, err := claim.Read(ctx, s)
 	if shelf.IsHarm(err) {
 		return a, nil

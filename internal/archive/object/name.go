@@ -41,6 +41,14 @@ func TrackKey(ch *config.Channel, track int, from, to timeline.Slot) string {
 	return fmt.Sprintf("%s_%d.m4s", numbered(TrackDir(ch, track), from), to-from)
 }
 
+// TrackSlots is the inverse of TrackKey. ok is false for anything else that lies in the folder.
+func TrackSlots(ch *config.Channel, track int, key string) (from, to timeline.Slot, ok bool) {
+	first, count, _ := strings.Cut(strings.TrimSuffix(path.Base(key), ".m4s"), "_")
+	from, badFirst := strconv.ParseInt(first, 10, 48)
+	slots, badCount := strconv.ParseInt(count, 10, 48)
+	return from, from + slots, badFirst == nil && badCount == nil && from >= 0 && TrackKey(ch, track, from, from+slots) == key
+}
+
 // EndKey names the object that holds, in decimal, the slot at which a channel was decided to end.
 func EndKey(ch *config.Channel) string { return ch.Name + "/end.txt" }
 

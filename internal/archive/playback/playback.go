@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/mend"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
@@ -158,8 +159,8 @@ func readAnywhere[T any](ctx context.Context, r *Reader, what mend.Harm, read fu
 	answer, err := shelf.First(ctx, r.others().After(r.own), func(ctx context.Context, s *shelf.Shelf) (T, error) {
 		answer, err := read(ctx, s)
 		switch {
-		case s == r.own && shelf.IsHarm(err):
-			if harmed.Store(true); errors.Is(err, object.ErrDamaged) {
+		case s == r.own && shelf.NeedsRewrite(err):
+			if harmed.Store(true); !errors.Is(err, blob.ErrNotFound) {
 				r.Stats.Damaged.Add(1)
 			}
 		case s != r.own && err == nil:

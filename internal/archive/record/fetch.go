@@ -19,15 +19,14 @@ type storeCopy struct {
 	scratch *segments.Scratch  // owns their bytes
 }
 
-func (w *Writer) newStoreCopy(ch *config.Channel, x *object.Index) *storeCopy {
-	// The stores' rows have the hint of which sites hold a segment, which an index never carries.
-	rows, ok := w.Live.Rows(ch, x.From, x.To)
+// newStoreCopy takes the stores' rows, if they are known, for their hint of which sites hold a segment.
+func (w *Writer) newStoreCopy(ch *config.Channel, x *object.Index, rows []outcome.Row) *storeCopy {
 	c := &storeCopy{writer: w, scratch: new(segments.Scratch), rest: make([]segments.Decided, 0, len(ch.Tracks)*len(x.Rows))}
 	takedowns := w.Takedowns().Of(ch.Name) // the stores would refuse a run with one of those
 	for track := range x.Tracks() {
 		for i, row := range x.Rows {
 			choice := outcome.Choice{Value: row.Tracks[track].Value}
-			if ok && len(rows) == len(x.Rows) {
+			if len(rows) == len(x.Rows) {
 				choice.Holders = rows[i].Tracks[track].Holders
 			}
 			if !choice.IsGap() && !takedowns.Touch(ch, row.From, row.To) {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"lockstep/internal/archive/blob"
@@ -13,7 +14,7 @@ import (
 
 // EnsureInits archives the init segments that a track of a span needs. Without lookAgain it trusts
 // that those which this Writer has seen are still there.
-// If a track's first is lost with the rest of its early history, media that names another goes on.
+// If a track's first is lost or out of reach with the rest of its early history, media that names another goes on.
 func (w *Writer) EnsureInits(ctx context.Context, ch *config.Channel, track int, x *object.Index, lookAgain bool) error {
 	t := x.Track(track)
 	for _, digest := range t.Inits() {
@@ -21,7 +22,7 @@ func (w *Writer) EnsureInits(ctx context.Context, ch *config.Channel, track int,
 			continue
 		}
 		_, err := w.CheckInit(ctx, ch, track, digest)
-		if lostEarly := !t.Names(digest) && shelf.Lacking(err) && w.Live.Floor(ch) > ch.First; err != nil && !lostEarly {
+		if lostEarly := !t.Names(digest) && errors.As(err, new(Unobtainable)) && w.Live.Floor(ch) > ch.First; err != nil && !lostEarly {
 			return err
 		}
 	}
@@ -35,9 +36,9 @@ func (w *Writer) CheckInit(ctx context.Context, ch *config.Channel, track int, d
 	defer cancel()
 	key := object.InitKey(ch, track, digest)
 	_, err = w.Own.Init(reading, ch, track, digest)
-	if wrote = shelf.IsHarm(err); wrote {
+	if wrote = shelf.NeedsRewrite(err); wrote {
 		var init []byte
-		if init, err = w.findInit(ctx, ch, track, digest); err != nil {
+		if init, err = w.findInit(reading, ch, track, digest); err != nil {
 			return false, Unobtainable{fmt.Errorf("%s: %w", key, err)}
 		}
 		err = WriteInit(ctx, w.Store, ch, track, digest, init)
@@ -54,12 +55,18 @@ func (w *Writer) CheckInit(ctx context.Context, ch *config.Channel, track int, d
 // findInit asks the stores first, except for the first init segment of a channel that has history
 // in the archives: those have the older word on it.
 func (w *Writer) findInit(ctx context.Context, ch *config.Channel, track int, digest outcome.Digest) ([]byte, error) {
-	live := w.Live.Init(ch, outcome.InitName{Track: track, Digest: digest})
-	if hasHistory := digest.IsZero() && w.Live.Floor(ch) > ch.First; live != nil && !hasHistory {
+	live, proved := w.Live.Init(ch, outcome.InitName{Track: track, Digest: digest}), true
+	if digest.IsZero() && live != nil {
+		fits, known := w.Own.FitsFirstInit(ctx, ch, track)
+		if proved = known || w.Live.Floor(ch) == ch.First; known && !fits(live) {
+			live = nil
+		}
+	}
+	if live != nil && proved {
 		return live, nil
 	}
-	init, err := w.Others().Init(ctx, ch, track, digest)
-	if err != nil && live != nil {
+	init, err := w.Others().InitFor(ctx, w.Own, ch, track, digest)
+	if shelf.Lacking(err) && live != nil {
 		return live, nil
 	}
 	return init, err

@@ -127,7 +127,7 @@ func (r *Recorder) leap(ctx context.Context, ch *config.Channel, from, floor tim
 	if lacking == nil && x.From == from {
 		return r.write(ctx, ch, x, true)
 	}
-	if err := r.skip(ctx, ch, from); err != nil {
+	if err := r.Skip(ctx, ch, from); err != nil {
 		return err
 	}
 	if lacking == nil && x.From > from {
@@ -170,9 +170,13 @@ func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 		if !mayPass || r.tries < triesBeforeHole {
 			return cause
 		}
-		return r.skip(ctx, ch, x.From)
+		return r.Skip(ctx, ch, x.From)
 	}
-	if err := w.Objects(ctx, ch, x, r.tries > 0, pass); err != nil {
+	prior := Absent
+	if r.tries > 0 {
+		prior = Unindexed
+	}
+	if err := w.Objects(ctx, ch, x, prior, pass); err != nil {
 		return err
 	}
 	wrote, err := w.ensureSmall(ctx, object.Indexes(ch).Key(x.From), x.Encode())
@@ -197,7 +201,7 @@ func (r *Recorder) resume(ctx context.Context, ch *config.Channel) error {
 	}
 	var head *object.Index
 	if found {
-		if head, err = w.Own.IndexAt(ctx, ch, from); errors.Is(err, object.ErrDamaged) {
+		if head, err = w.Own.IndexAt(ctx, ch, from); shelf.NeedsRewrite(err) {
 			head, err = r.restore(ctx, ch, from)
 		}
 		if err != nil {
@@ -221,7 +225,7 @@ func (r *Recorder) resume(ctx context.Context, ch *config.Channel) error {
 	return nil
 }
 
-// restore replaces a damaged newest index. If none is to be had, its span becomes a hole.
+// restore replaces a damaged or unreadable newest index. If none is to be had, its span becomes a hole.
 func (r *Recorder) restore(ctx context.Context, ch *config.Channel, from timeline.Slot) (*object.Index, error) {
 	w := r.writer
 	if x, err := w.FindIndex(ctx, ch, from); err == nil && x.From == from {

@@ -4,17 +4,19 @@
 // written only after the objects that it refers to are durable, so the newest alone is all that a
 // packager needs in order to resume. The one exception is noted in the archive beforehand: where
 // recording must go on past something that it cannot get, the chain is marked as having holes from
-// there (see Chain), and package mend fills them.
+// there (see Chain), and package mend fills them. A restore keeps no such order, so the stores are
+// told of nothing that a packager has not written or checked itself.
 package record
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
@@ -59,6 +61,15 @@ type Writer struct {
 	Takedowns func() config.Takedowns
 
 	inits sync.Map // keys of the init segments that are known to be archived
+
+	once  sync.Once
+	fresh *lru.Cache[string, struct{}] // see whole
+}
+
+// whole returns the keys of the track objects that were last written, or checked in full.
+func (w *Writer) whole() *lru.Cache[string, struct{}] {
+	w.once.Do(func() { w.fresh, _ = lru.New[string, struct{}](1 << 13) }) // fails only for a size below 1
+	return w.fresh
 }
 
 // Unobtainable is the error of an object whose bytes no source gave, as opposed to one that the
@@ -92,10 +103,9 @@ func WriteTrack(ctx context.Context, put blob.PutFunc, key string, t object.Trac
 	return err
 }
 
-// Objects archives all that an index refers to, but not the index. With lookFirst it asks for each
-// object before it writes it, which is cheaper if some are there. An object that is Unobtainable is
+// Objects archives all that an index refers to, but not the index. An object that is Unobtainable is
 // given to pass, and the rest go on if that returns nil.
-func (w *Writer) Objects(ctx context.Context, ch *config.Channel, x *object.Index, lookFirst bool, pass func(error) error) error {
+func (w *Writer) Objects(ctx context.Context, ch *config.Channel, x *object.Index, prior Prior, pass func(error) error) error {
 	if x.Blank() {
 		return nil
 	}
@@ -105,94 +115,39 @@ func (w *Writer) Objects(ctx context.Context, ch *config.Channel, x *object.Inde
 		}
 		return err
 	}
-	stored := w.newStoreCopy(ch, x)
-	defer func() { stored.scratch.Release() }()
+	from := w.newSupply(ch, x)
+	defer from.close()
 	for track := range x.Tracks() {
-		if err := settle(w.EnsureInits(ctx, ch, track, x, lookFirst)); err != nil {
+		if err := settle(w.EnsureInits(ctx, ch, track, x, prior != Absent)); err != nil {
 			return err
 		}
-		if err := settle(w.ensureTrack(ctx, ch, x, track, stored, lookFirst)); err != nil {
+		if err := settle(w.ensureTrack(ctx, from, track, prior)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// ensure makes an object that starts with head durable, by calling write unless it is there
-// already. wrote is false if another packager, or an earlier try, wrote it.
-func (w *Writer) ensure(ctx context.Context, key string, head []byte, lookFirst bool, write func() error) (wrote bool, err error) {
-	if lookFirst {
-		if err := w.adopt(ctx, key, head); !errors.Is(err, blob.ErrNotFound) {
-			return false, err
-		}
-	}
-	switch err := write(); {
-	case errors.Is(err, blob.ErrExists):
-		return false, w.adopt(ctx, key, head)
-	case errors.As(err, new(Unobtainable)):
-		return false, err
-	case err != nil:
-		return false, fmt.Errorf("writing %s: %w", key, err)
-	}
-	w.Stats.Objects.Add(1)
-	return true, nil
-}
-
-// ErrDiffers marks an object that is not what was decided.
-var ErrDiffers = errors.New("it exists and differs from what was decided")
-
-// adopt accepts an object that exists as the one that starts with head. A track object's head
-// holds the digest of every segment in it.
-func (w *Writer) adopt(ctx context.Context, key string, head []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, StallTimeout)
-	defer cancel()
-	found, err := blob.Read(ctx, w.Store, key, 0, int64(len(head)))
-	if err != nil {
+// ensureTrack archives one track of a span. One that this Writer has just seen whole is not read again in
+// full while the rest of its span is retried.
+func (w *Writer) ensureTrack(ctx context.Context, from *supply, track int, prior Prior) error {
+	key, exists := object.TrackKey(from.ch, track, from.index.From, from.index.To), false
+	check := func() error {
+		err := w.checkTrack(ctx, key, from.index.Track(track), prior != Indexed && !w.whole().Contains(key))
+		exists = !errors.Is(err, blob.ErrNotFound)
 		return err
 	}
-	if !bytes.Equal(found, head) {
-		return Unobtainable{fmt.Errorf("%s: %w; move it away, or run lockstep archive repair", key, ErrDiffers)}
-	}
-	return w.Store.Settle(ctx, key)
-}
-
-func (w *Writer) ensureSmall(ctx context.Context, key string, b []byte) (wrote bool, err error) {
-	return w.ensure(ctx, key, b, false, func() error { return blob.Write(ctx, w.Store.Put, key, b) })
-}
-
-// ensureTrack archives one track of a span: from the stores, or else from another region.
-func (w *Writer) ensureTrack(ctx context.Context, ch *config.Channel, x *object.Index, track int, stored *storeCopy, lookFirst bool) error {
-	t, key := x.Track(track), object.TrackKey(ch, track, x.From, x.To)
-	own := stored.handOver() // a write that has failed may still read its body
-	wrote, err := w.ensure(ctx, key, t.Header, lookFirst, func() error {
-		copied := &regionCopy{others: w.Others(), ch: ch, index: x, track: track}
-		fromStores := x.From >= w.Live.Floor(ch)
-		return WriteTrack(ctx, w.Store.Put, key, t, Withholding(w.Takedowns, ch, func(ctx context.Context, seg object.Segment) ([]byte, error) {
-			var storeErr error
-			if fromStores {
-				b, err := own.next(ctx, track, seg)
-				if storeErr = err; err == nil {
-					return b, nil
-				}
-			}
-			if err := w.Pace.wait(ctx, 1); err != nil {
-				return nil, err
-			}
-			b, err := copied.next(ctx, seg)
-			if err != nil {
-				if storeErr != nil {
-					err = fmt.Errorf("%w; %w (if its stores' disks are lost, see lockstep archive salvage)", storeErr, err)
-				}
-				return nil, err
-			}
-			fromStores = false
-			w.Stats.CopiedBytes.Add(uint64(len(b)))
-			return b, nil
-		}))
-	})
-	if wrote {
-		*stored = own
-		w.Stats.Bytes.Add(uint64(t.Size))
+	_, err := w.ensure(ctx, key, prior != Absent, check, func(put blob.PutFunc) error { return from.write(ctx, put, track, exists) })
+	if err == nil && prior != Indexed {
+		w.whole().Add(key, struct{}{})
 	}
 	return err
+}
+
+// Rewrite replaces a track object, taking each segment from wherever it is whole, the damaged object
+// included. If one is whole nowhere, the object stays as it was.
+func (w *Writer) Rewrite(ctx context.Context, ch *config.Channel, x *object.Index, track int) error {
+	from := w.newSupply(ch, x)
+	defer from.close()
+	return from.write(ctx, w.Store.Replace, track, true)
 }

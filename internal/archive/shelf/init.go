@@ -3,6 +3,7 @@ package shelf
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"lockstep/internal/archive/blob"
@@ -33,6 +34,16 @@ func (s *Shelf) Init(ctx context.Context, ch *config.Channel, track int, digest 
 		return nil, fmt.Errorf("%s: %w: it does not match its digest", key, object.ErrDamaged)
 	}
 	return b, nil
+}
+
+// FitsFirstInit returns a test of whether bytes are a track's first init segment, which has no digest in its name.
+// They must match whichever of the shelf's copy and its checksum is still whole. known is false if it has neither.
+func (s *Shelf) FitsFirstInit(ctx context.Context, ch *config.Channel, track int) (fits func([]byte) bool, known bool) {
+	checksum, noChecksum := s.InitChecksum(ctx, ch, track) // what cannot be read matches nothing
+	kept, noCopy := blob.Read(ctx, s, object.InitKey(ch, track, outcome.Digest{}), 0, MaxInitBytes)
+	return func(b []byte) bool {
+		return noChecksum == nil && outcome.ChecksumOf(b) == checksum || len(b) > 0 && bytes.Equal(b, kept)
+	}, !IsHarm(noChecksum) || !errors.Is(noCopy, blob.ErrNotFound)
 }
 
 // InitChecksum reads the checksum of a track's first init segment.

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,6 +16,19 @@ import (
 // Init reads an init segment from whichever region delivers it.
 func (set Set) Init(ctx context.Context, ch *config.Channel, track int, digest outcome.Digest) ([]byte, error) {
 	return First(ctx, set, func(ctx context.Context, s *Shelf) ([]byte, error) { return s.Init(ctx, ch, track, digest) })
+}
+
+// InitFor is Init in place of a shelf's own. After a recovery regions may differ on a track's first, so it
+// takes only one that fits what is left of the shelf's.
+func (set Set) InitFor(ctx context.Context, own *Shelf, ch *config.Channel, track int, digest outcome.Digest) ([]byte, error) {
+	fits, known := own.FitsFirstInit(ctx, ch, track)
+	return First(ctx, set, func(ctx context.Context, s *Shelf) ([]byte, error) {
+		init, err := s.Init(ctx, ch, track, digest)
+		if err == nil && digest.IsZero() && known && !fits(init) {
+			return nil, fmt.Errorf("%w: it fits neither this archive's copy nor its checksum; delete both to take it", object.ErrDamaged)
+		}
+		return init, err
+	})
 }
 
 // Segment reads a segment from whichever region delivers it.

@@ -152,7 +152,7 @@ func summarise(said map[string]error) error {
 		return fmt.Errorf("%w (%s)", ErrNoWholeCopy, strings.Join(causes, "; "))
 	case errors.Is(joined, object.ErrLost):
 		return object.ErrLost
-	case errors.Is(joined, ErrExpired):
+	case errors.Is(joined, ErrExpired) && !errors.Is(joined, blob.ErrNotFound): // one that only lacks it may be unmounted
 		return ErrExpired
 	}
 	return ErrNotArchived

@@ -30,6 +30,10 @@ func IsHarm(err error) bool {
 	return errors.Is(err, blob.ErrNotFound) || errors.Is(err, object.ErrDamaged)
 }
 
+// NeedsRewrite reports whether a read's error is a reason to write the object again. Unlike IsHarm, it does
+// not show that the bytes are gone.
+func NeedsRewrite(err error) bool { return IsHarm(err) || errors.Is(err, blob.ErrUnreadable) }
+
 // Shelf is one way to one region's archive.
 type Shelf struct {
 	blob.Reader
@@ -125,22 +129,37 @@ func (s *Shelf) IndexFrom(ctx context.Context, ch *config.Channel, from timeline
 	return x.Rest(from), nil
 }
 
-// Following returns the first slot of the oldest index after the given slot. newest is known to be
-// one. Listings run from new to old, so it bisects.
-func (s *Shelf) Following(ctx context.Context, ch *config.Channel, after, newest timeline.Slot) (timeline.Slot, error) {
-	for none := after; newest-none > 1; {
-		middle := none + (newest-none)/2
+// Following returns the first slot of the oldest span after the given slot of which the shelf has an index, or
+// the objects to rebuild one from. It is config.Forever if there is none.
+func (s *Shelf) Following(ctx context.Context, ch *config.Channel, after timeline.Slot) (timeline.Slot, error) {
+	next, found, err := s.Last(ctx, object.Indexes(ch), object.MaxSlot)
+	if err != nil {
+		return 0, err
+	} else if !found || next <= after {
+		next = config.Forever
+	}
+	keys, err := s.List(ctx, object.TrackDir(ch, 0), object.TracksFrom(ch, 0, after+1), 1)
+	if err != nil {
+		return 0, err
+	}
+	for _, key := range keys {
+		if from, _, ok := object.TrackSlots(ch, 0, key); ok && from > after {
+			next = min(next, from)
+		}
+	}
+	for none := after; next != config.Forever && next-none > 1; { // indexes are listed from new to old, so it bisects
+		middle := none + (next-none)/2
 		from, found, err := s.Last(ctx, object.Indexes(ch), middle)
 		if err != nil {
 			return 0, err
 		}
 		if found && from > after {
-			newest = from
+			next = from
 		} else {
 			none = middle
 		}
 	}
-	return newest, nil
+	return next, nil
 }
 
 // Explain turns "not found" into ErrExpired where retention is the cause.

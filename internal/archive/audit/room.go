@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/expire"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+)
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// makeRoom deletes a batch of each channel that has passed the retention which an operator is confirming, for a disk
+// that is too full to record that. It reports whether it deleted anything. Age counts back from the newest
+// recording, if that is earlier than the clock.
+func makeRoom(ctx context.Context, store blob.Store, cluster *config.Cluster, region config.Region) (made bool, failed error) {
+	own, heads, now := &shelf.Shelf{Reader: store}, map[*config.Channel]*object.Index{}, claim.Outlook{Host: time.Now()}
+	for _, ch := range cluster.Channels {
+		head, err := own.Newest(ctx, ch)
+		if failed = errors.Join(failed, err); head == nil {
+			continue
+		}
+		if heads[ch] = head; ch.Start(head.To).After(now.Newest) {
+			now.Newest = ch.Start(head.To)
+		}
+	}
+	for ch, head := range heads {
+		cutoff := expire.Reach(ch, cluster.ArchiveSpan, ch.RetentionIn(region), now.Present())
+		deleted, err := expire.Below(ctx, store, ch, cutoff, object.HeldBy(ch, cluster.ArchiveSpan, ch.Holds), head)
+		// An ended channel's last index stays, and is counted each time.
+		made = made || deleted.Strays > 0 || deleted.Indexes > 0 && deleted.From < head.From
+		failed = errors.Join(failed, err)
+	}
+	return made, failed
+}

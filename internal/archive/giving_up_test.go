@@ -1,0 +1,138 @@
+package archive
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/archive/audit"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+// withhold keeps the stores from giving one slot's segments to packagers.
+func (w *world) withhold(n timeline.Slot) {
+	w.inject(func(_, op, key string) error {
+		return map[string]error{fmt.Sprint("find ", n): errInjected}[op+" "+key]
+	})
+}
+
+// lose takes one slot's segments out of every store.
+func (w *world) lose(lost timeline.Slot) {
+	w.addStores(3)
+	w.gap = func(int, timeline.Slot) bool { return false }
+	w.withhold(lost)
+	w.says = func(_ string, _ int, n timeline.Slot, r *store.TrackReport) { r.Held = n != lost }
+}
+
+func (w *world) salvage(region string) ([]audit.SegmentID, error) {
+	v, err := audit.NewVerifier(w.t.Context(), w.cluster, *w.region(region), w, true)
+	w.must(err)
+	return v.Salvage(w.t.Context(), w.ch)
+}
+
+func TestSalvageGivesUpNothingThatAStoreMayHave(t *testing.T) {
+	for name, says := range map[string]func(node string, r *store.TrackReport){
+		"its holders have not yet heard of the decision": func(node string, r *store.TrackReport) {
+			if r.Held = false; node != "store2" {
+				*r = store.TrackReport{State: "open"}
+			}
+		},
+		"a read has just failed": func(node string, r *store.TrackReport) { r.Held, r.Doubted = false, node == "store1" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.cluster.Regions = w.cluster.Regions[:1]
+				w.lose(w.span(2))
+				w.says = func(node string, _ int, n timeline.Slot, r *store.TrackReport) {
+					if n == w.span(2) {
+						says(node, r)
+					}
+				}
+				w.start("a1")
+				w.run(7 * spanTime)
+				before := w.files("a")
+				if losses, err := w.salvage("a"); len(losses) > 0 || !maps.Equal(before, w.files("a")) {
+					w.t.Errorf("it gave up %v, with %v", losses, err)
+				}
+			})
+		})
+	}
+}
+
+func TestSalvageWaitsForAnArchiveThatMayBeUnmounted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.lose(w.span(4))
+		w.start("a1", "b1")
+		w.run(9 * spanTime)
+		w.stop("b1")
+		w.must(os.RemoveAll(w.path("b", w.ch.Name)))
+		w.must(os.Remove(w.path("b", "_archive/filled/news.json")))
+		w.inject(func(region, op, key string) error {
+			return map[bool]error{true: errInjected}[region == "b" && op == "put" || op == "find" && key == fmt.Sprint(w.span(4))]
+		})
+		w.start("b1")
+		w.run(spanTime)
+		if losses, err := w.salvage("a"); len(losses) > 0 && err == nil {
+			w.t.Errorf("it gave up %v", losses)
+		}
+	})
+}
+
+func TestALostSegmentIsGivenUpAndRepairedIfItTurnsUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
+		w.endAfter(6)
+		lost := w.span(2)
+		w.lose(lost)
+		w.start("a1")
+		w.run(9 * spanTime)
+		w.stop("a1") // the world takes a report of a filler for a fault
+		if losses, err := w.salvage("a"); err != nil || !slices.Equal(losses, []audit.SegmentID{{Track: 0, Slot: lost}, {Track: 1, Slot: lost}}) {
+			w.t.Fatalf("it gave up %v, with %v", losses, err)
+		}
+		if r := w.verify("a", true); r.Lost != 2 || len(r.Findings) > 0 {
+			w.t.Fatalf("%+v", r)
+		}
+		w.says = nil
+		w.verify("a", true)
+		w.expectWhole("a")
+	})
+}
+
+func TestAbandonRefusesWhatTheStoresStillHave(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.addStores(1)
+		w.start("a1", "b1")
+		w.run(4 * spanTime)
+		w.stop("a1")
+		w.run(6 * spanTime)
+		before := w.files("a")
+		done, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("a"), w, w.ch, w.ch.Start(w.now()))
+		if done || err == nil || !strings.Contains(err.Error(), "may still have") || !maps.Equal(before, w.files("a")) {
+			w.t.Errorf("abandoned: %v, %v", done, err)
+		}
+	})
+}
+
+func TestAnObjectThatNoRegionHasCanBeAbandoned(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.addStores(1)
+		w.cluster.Regions = w.cluster.Regions[:2]
+		p := w.start("b1", "a1")
+		w.run(8 * spanTime)
+		w.must(os.Remove(w.path("b", w.trackKey(0, 2))))
+		harms["removed"](w, w.trackKey(0, 2))
+		if w.run(6 * spanTime); p.Status().Holed != 1 {
+			w.t.Fatalf("%+v", p.Status())
+		}
+		done, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("a"), w, w.ch, w.ch.Start(w.span(3)))
+		if w.run(10 * spanTime); !done || err != nil || p.Status().Holed != 0 || w.verify("a", false).Broken() != 0 {
+			w.t.Errorf("abandoned: %v, %v, %+v", done, err, p.Status())
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"lockstep/internal/archive/expire"
+	"lockstep/internal/archive/mend"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+const heldUp = "mending is held up and is retried"
+
+// fill sees to all that keeps the chain from counting as a copy, as fast as the pace allows.
+func (d *duty) fill(ctx context.Context) {
+	chain := &d.recorder.Chain
+	filler := &mend.Filler{Mender: d.mender, Chain: chain}
+	for pause, failures := d.untilNextLook(), 0; sleep(ctx, pause); {
+		var (
+			more bool
+			err  error
+		)
+		if extent, known := chain.Extent(); known && min(extent.Unchecked, extent.Filled) != config.Forever {
+			d.turn(ctx, d.mending, func(ch *config.Channel) {
+				if more, err = d.mender.Check(ctx, ch, chain); more || extent.Filled == config.Forever {
+					return
+				}
+				unwanted, _ := d.cutoff(ch) // the warden copies what is held below that
+				var obstacle error
+				more, obstacle = filler.Step(ctx, ch, unwanted)
+				err = errors.Join(err, obstacle)
+			})
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if pause = 0; more {
+			continue
+		}
+		d.grumble(heldUp, err)
+		d.mu.Lock()
+		d.obstacle = err
+		d.mu.Unlock()
+		if err != nil {
+			pause, failures = backoff(failures, d.spanTime()), failures+1
+		} else {
+			pause, failures = d.untilNextLook(), 0
+		}
+	}
+}
+
+// patrol takes a step a span over what lies before the holes, however long those take to fill.
+func (d *duty) patrol(ctx context.Context) {
+	patrol, warden, gleaner := &mend.Patrol{Mender: d.mender}, &mend.Warden{Mender: d.mender}, &mend.Gleaner{Mender: d.mender}
+	for stepAt := timeline.Mono() + rand.N(d.spanTime()); sleep(ctx, timeline.OnBeat(max(stepAt-timeline.Mono(), 1), d.beat())); {
+		stepAt = max(stepAt, timeline.Mono()-d.lookEvery()) + d.spanTime()
+		extent, known := d.recorder.Extent()
+		if !known {
+			continue
+		}
+		var err error
+		d.turn(ctx, d.mending, func(ch *config.Channel) {
+			err = errors.Join(
+				patrol.Step(ctx, ch, min(extent.End, extent.Filled, ch.End)),
+				warden.Step(ctx, ch),
+				gleaner.Step(ctx, ch, d.wantedFrom(ch), patrol.Oldest()),
+			)
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		findings := patrol.Findings()
+		findings.Hole = cmp.Or(warden.Hole(), findings.Hole)
+		d.grumble(heldUp, err)
+		d.grumble("recordings are missing", findings.Hole)
+		d.grumble("archives disagree", findings.Disagreement)
+		d.mu.Lock()
+		d.setback, d.findings = err, findings
+		d.mu.Unlock()
+	}
+}
+
+// wantedFrom returns the oldest slot that is worth copying. It is never below cutoff, so nothing is copied
+// only to be deleted.
+func (t *stint) wantedFrom(ch *config.Channel) timeline.Slot {
+	_, cluster, region := t.outlook()
+	return expire.Reach(ch, t.span, inFile(cluster, ch).RetentionIn(region), time.Now())
+}
+
+func (d *duty) grumble(message string, err error) {
+	if err != nil {
+		d.complain(message, fmt.Errorf("%s: %w", d.channel.Load().Name, err))
+	}
+}

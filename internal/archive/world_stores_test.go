@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"fmt"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+)
+
+// addStores lets the operator's tools ask the stores that the world plays.
+func (w *world) addStores(count int) {
+	for site := range count {
+		name := fmt.Sprint("store", site)
+		w.cluster.Sites[site].Stores = []config.Store{{Name: name, Address: name}}
+	}
+}
+
+func (w *world) serveStore(answer http.ResponseWriter, req *http.Request) {
+	switch url := req.URL.Path; {
+	case url == "/status":
+		mtls.Reply(answer, store.Status{Channels: []store.ChannelStatus{{Name: w.ch.Name, Floor: w.floor()}}})
+	case strings.HasPrefix(url, "/slots/"):
+		from, _ := strconv.ParseInt(req.FormValue("from"), 10, 64)
+		to, _ := strconv.ParseInt(req.FormValue("to"), 10, 64)
+		var reports []store.SlotReport
+		for n := from; n < to; n++ {
+			reports = append(reports, store.SlotReport{Slot: n, Tracks: []store.TrackReport{w.report(req.URL.Host, 0, n), w.report(req.URL.Host, 1, n)}})
+		}
+		mtls.Reply(answer, reports)
+	default:
+		if b := w.copyAt(req.URL.Host, url, req.FormValue("digest")); b != nil {
+			_, _ = answer.Write(b)
+		} else {
+			http.NotFound(answer, req)
+		}
+	}
+}
+
+func (w *world) report(node string, track int, n timeline.Slot) store.TrackReport {
+	choice := w.rows(n, n+1, 0)[0].Tracks[track]
+	report := store.TrackReport{State: "media", Value: choice.Value, Marks: choice.Marks, Held: true}
+	switch {
+	case n < w.floor():
+		return store.TrackReport{State: "archived"}
+	case n >= w.now():
+		return store.TrackReport{State: "open"}
+	case choice.IsGap():
+		report.State, report.Held = "gap", false
+	}
+	if w.says != nil {
+		w.says(node, track, n, &report)
+	}
+	return report
+}
+
+func (w *world) copyAt(node, url, digest string) []byte {
+	track := w.ch.Track(path.Base(path.Dir(url)))
+	if named, isInit := outcome.ParseInitFile(path.Base(url)); isInit && !named.IsZero() {
+		return w.initNamed(outcome.InitName{Track: track, Digest: named})
+	}
+	for n := w.floor(); n < w.now(); n++ {
+		if w.value(track, n).Digest.String() != digest {
+			continue
+		}
+		if report := w.report(node, track, n); report.Held || report.State == "open" {
+			return segmentBytes(track, n)
+		}
+	}
+	return nil
+}
