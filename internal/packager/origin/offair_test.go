@@ -90,3 +90,13 @@ func TestAManifestThatCannotBeRenderedFailsAlone(t *testing.T) {
 		r.get(mpd).is(200)
 	})
 }
+
+// The first release's indexes name no init segment, which stands for the track's first.
+func TestARangeUnderAFirstInitSegmentThatIsKnownNeedsNoArchivedOne(t *testing.T) {
+	simulate(t, func(r *rig) {
+		view := r.view(time.Hour)
+		view.FirstInits, view.Inits, r.inits = view.Inits, nil, nil
+		r.origin.Publish(view)
+		r.get(fmt.Sprint(playlist, "?start=", r.timeOf(r.edge-50), "&end=", r.timeOf(r.edge-40))).lists(r.edge-50, r.edge-40)
+	})
+}

@@ -178,9 +178,12 @@ func initsOf(ctx context.Context, core Core, s *state, rows []outcome.Row) (outc
 		if !lacks {
 			return inits, nil
 		}
-		segment, err := core.ArchivedInit(ctx, s.Channel, name)
-		if err != nil {
-			return nil, err
+		segment := s.FirstInits[name]
+		if segment == nil {
+			var err error
+			if segment, err = core.ArchivedInit(ctx, s.Channel, name); err != nil {
+				return nil, err
+			}
 		}
 		inits = inits.With(name, segment)
 	}
