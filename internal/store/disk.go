@@ -59,6 +59,17 @@ func (s *Store) SetRoom(room Room) {
 	s.boundDamage()
 }
 
+// Closes reports whether a slot is in the first span that the archives lack. They record whole spans, so nothing
+// more can be freed until it is decided, and a disk that refuses other uploads keeps some room for it.
+func (s *Store) Closes(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return false
+	}
+	span := t.ch.cfg.Slots(s.cluster.ArchiveSpan)
+	return ref.Slot/span == t.ch.archivedBelow()/span
+}
+
 func (s *Store) roomy() bool { return s.disk.room.Ample(0) }
 
 // roomIsSpokenFor reports whether the repairs under way may use up the room that makes the disk roomy.

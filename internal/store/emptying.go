@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
@@ -21,12 +23,15 @@ func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
 	}
 	bytes := 0
 	for _, p := range s.files.media.Slots(number) {
-		if e := p.in(number); e != nil && bytes < policy.MoveBytes && len(batch) < policy.MoveCopies {
-			batch, bytes = append(batch, p.held(Copy{e.Value, e.at})), bytes+int(e.Size)
+		for _, c := range p.copies() {
+			isHere := !c.IsGap() && c.At.First <= number && number <= c.At.File
+			if isHere && bytes < policy.MoveBytes && len(batch) < policy.MoveCopies && !slices.Contains(batch, p.held(c)) {
+				batch, bytes = append(batch, p.held(c)), bytes+int(c.Size)
+			}
 		}
 	}
 	if len(batch) == 0 {
-		s.files.media.Fix(number) // all that is left is undecided or suspect
+		s.files.media.Fix(number) // all that is left is suspect
 	}
 	return batch
 }
@@ -35,12 +40,19 @@ func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
 func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
 	s.advance(now)
 	p := h.place
-	if e := p.in(h.At.File); e != nil && e.at == h.At {
-		moved := *e
-		moved.at = to
-		p.t.retain(p.slot, Copy{h.Value, to})
-		p.t.put(p.slot, p.slot+1, moved)
-		s.free(h.Copy)
-		s.disk.shedding.moved++
+	if !p.holds(h.Copy) {
+		return
 	}
+	if r := p.t.open.At(p.slot); r != nil {
+		r.Val.copies[slices.Index(r.Val.copies[:], h.Copy)].At = to
+		p.t.saveRange(r)
+	} else {
+		moved := p.t.ledger.At(p.slot).Val
+		moved.at = to
+		p.t.put(p.slot, p.slot+1, moved)
+	}
+	p.t.retain(p.slot, Copy{h.Value, to})
+	s.files.media.Pack(to)
+	s.free(h.Copy)
+	s.disk.shedding.moved++
 }

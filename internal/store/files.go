@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/space"
@@ -29,6 +30,21 @@ func (p place) in(file uint32) *entry {
 		return &e.Val
 	}
 	return nil
+}
+
+// copies returns the slot's decided copy, or else all its undecided ones. The rest are zero.
+func (p place) copies() (all [outcome.Sites]Copy) {
+	if e := p.t.ledger.At(p.slot); e != nil && e.Val.held {
+		all[0] = Copy{e.Val.Value, e.Val.at}
+	} else if r := p.t.open.At(p.slot); r != nil {
+		all = r.Val.copies
+	}
+	return all
+}
+
+func (p place) holds(c Copy) bool {
+	all := p.copies()
+	return slices.Contains(all[:], c)
 }
 
 // retain keeps the files of a copy of slot n until a matching call of free.

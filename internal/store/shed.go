@@ -94,7 +94,9 @@ func (s *Store) shedFiles(bytes int64) {
 		if _, known := liveFrom[ch]; !known {
 			liveFrom[ch] = ch.keptFrom()
 		}
-		if size := int64(e.Size); p.slot < liveFrom[ch] && p.shed(e, sh.step) {
+		// Old media in two archives is worth less than the live media that is about to be refused.
+		mayGo := p.slot < liveFrom[ch] || sh.step == inTwoArchives && s.disk.room.Urgent
+		if size := int64(e.Size); mayGo && p.shed(e, sh.step) {
 			bytes -= size
 		}
 	}

@@ -90,11 +90,6 @@ func (s *Store) Unreadable(h Held, now timeline.Instant) {
 	t.queueRepair(n)
 }
 
-func (p place) holds(c Copy) bool {
-	e, r := p.t.ledger.At(p.slot), p.t.open.At(p.slot)
-	return e != nil && e.Val.held && e.Val.at == c.At || r != nil && slices.Contains(r.Val.copies[:], c)
-}
-
 // Intact says that a suspect has passed its check.
 func (s *Store) Intact(h Held, now timeline.Instant) {
 	s.advance(now)

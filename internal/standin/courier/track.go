@@ -22,9 +22,10 @@ type Track struct {
 	routes  []*route
 	spoiled [2]timeline.Slot // one past the newest, by slot number modulo their count
 
-	retrying bool
-	retryAt  time.Duration
-	backoff  time.Duration
+	retrying   bool
+	crowdedOut bool // the store had no room, and has taken no live segment since
+	retryAt    time.Duration
+	backoff    time.Duration
 }
 
 // route is the store that takes a range of a track's slots.
@@ -176,6 +177,7 @@ func (c *Courier) Answered(u *Upload, status int, message string, now time.Durat
 			t.settle(u, p, status)
 		}
 	}
+	t.crowdedOut = status == http.StatusInsufficientStorage || t.crowdedOut && (!accepted || u.Init || u.class != live)
 	if !accepted {
 		t.backOff(u, status, now)
 		c.Failed(u, status, message)

@@ -16,10 +16,12 @@ var ErrSlow = errors.New("the store's disk is not keeping up")
 // Purpose says who may use the last of the disk.
 type Purpose int
 
-// A Repair is a copy fetched from a peer, or moved out of an old file. It is still taken when Ingest is refused.
+// Each is still taken when the one before is refused.
 const (
-	Ingest Purpose = iota
-	Repair
+	Ingest  Purpose = iota
+	Closing         // an upload without which no more can be archived
+	Repair          // a copy from a peer
+	Move            // a copy out of an old file
 )
 
 // Location is where the log keeps a copy: in the files First to File, with its trailer at Offset in the last.
@@ -28,6 +30,7 @@ type Location struct{ First, File, Offset uint32 }
 // Copy is a segment on its way into the log. One goroutine uses it, and must Close it.
 type Copy struct {
 	log      *Log
+	purpose  Purpose
 	failures int
 	pinned   uint32
 	extents  []extent
@@ -50,7 +53,7 @@ func (l *Log) Begin(purpose Purpose) (*Copy, error) {
 	if err := l.refusal(purpose); err != nil {
 		return nil, err
 	}
-	c := &Copy{log: l, failures: l.failures}
+	c := &Copy{log: l, purpose: purpose, failures: l.failures}
 	c.pinned, _ = l.place(l.head)
 	l.pins[c.pinned]++
 	return c, nil
@@ -67,7 +70,13 @@ func (l *Log) refusal(purpose Purpose) error {
 	if l.failure != nil && time.Since(l.failedAt) < policy.ReopenAfter {
 		return l.failure
 	}
-	return l.space.refusal(purpose)
+	if l.writing() > policy.SyncPatience {
+		return ErrSlow
+	}
+	if s := &l.space; purpose == Ingest && s.Refusing() {
+		return s.shortage("votes and repairs", s.votes+ingestFiles*s.FileSize)
+	}
+	return l.lacksRoom(purpose, l.fileSize/16) // so that few are begun in vain
 }
 
 // Append adds the next piece. It waits only if the disk is far behind.
@@ -88,6 +97,9 @@ func (c *Copy) Append(piece []byte) error {
 func (c *Copy) append(piece []byte) error {
 	l := c.log
 	if err := c.awaitRoom(len(piece)); err != nil {
+		return err
+	}
+	if err := l.lacksRoom(c.purpose, int64(len(piece))); err != nil {
 		return err
 	}
 	for len(piece) > 0 {
@@ -140,12 +152,17 @@ func (c *Copy) Seal() error {
 }
 
 // Commit seals the copy, and returns once it is durable. Its files stay until Close, so the caller can
-// tell the core of the Location first.
+// tell the core of the Location first. It gives up on a disk that hangs.
 func (c *Copy) Commit() (Location, error) {
 	if err := c.Seal(); err != nil {
 		return Location{}, err
 	}
-	if <-c.batch.done; c.batch.err != nil {
+	select {
+	case <-c.batch.done:
+	case <-time.After(policy.HungDisk):
+		return Location{}, ErrSlow
+	}
+	if c.batch.err != nil {
 		return Location{}, c.batch.err
 	}
 	return c.at, nil

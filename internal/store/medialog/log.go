@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/base/monitor"
 )
 
 const (
@@ -134,7 +135,7 @@ func Open(o Options) (*Log, error) {
 		return nil, err
 	}
 	l.measure()
-	l.workers.Go((&writer{Log: l, maker: &maker{Log: l, marker: marker}}).run)
+	l.workers.Go((&writer{Log: l, maker: &maker{Log: l, marker: marker}, complaints: monitor.NewComplaints(o.Log)}).run)
 	l.workers.Go(l.keepHouse)
 	l.workers.Go(l.mapAhead)
 	return l, nil

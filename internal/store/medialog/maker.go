@@ -49,8 +49,8 @@ func (m *maker) discard() {
 }
 
 func (m *maker) create(number uint32) (disk.File, error) {
-	if err := m.measure().refusal(Repair); err != nil {
-		return nil, err
+	if s := m.measure(); s.Free < s.votes+s.FileSize {
+		return nil, s.shortage("votes", s.votes+s.FileSize)
 	}
 	marker := filepath.Join(m.options.Data, markerPrefix+fileName(number))
 	err := os.Rename(m.marker, marker)

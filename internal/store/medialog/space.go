@@ -15,15 +15,17 @@ import (
 // ErrNoRoom means that a copy was refused because the disk is nearly full.
 var ErrNoRoom = errors.New("the store's disk is nearly full")
 
-// Room is kept in this order, from the very end of the disk: for votes, for repairs, and for
-// new copies to go on while the core frees what it can. The last two are counted in files.
+// The very end of the disk is kept for votes. The marks before it are counted in files that are not yet made.
 const (
 	minVotesRoom = 128 * mib
-	repairFiles  = 1
 	ingestFiles  = 3
 	urgentFiles  = 5
 	fillingFiles = 8
 )
+
+// keptFiles is how many files' worth of writable bytes a copy must leave to the purposes after its own.
+// Each of those frees room, or lets the core free some, so a disk that has filled can always empty again.
+var keptFiles = [...]int64{Ingest: 1, Closing: 2, Repair: 1, Move: 0}
 
 // Space is how full the disk is, in bytes.
 type Space struct {
@@ -41,6 +43,8 @@ type Space struct {
 
 	limit        string // which of the two
 	votes, total int64
+	end          int64 // the position at which the log runs out of files that it has or may make
+	writable     int64 // up to there
 }
 
 // Spare returns what may be written before the core must make room, or how much it must make. It starts
@@ -53,19 +57,23 @@ func (s Space) Filling() bool { return s.Spare() < 0 }
 // Urgent reports whether copies will soon be refused, or are.
 func (s Space) Urgent() bool { return s.Free < s.votes+urgentFiles*s.FileSize }
 
-// Stuck reports whether even a Repair would be refused.
-func (s Space) Stuck() bool { return s.Free < s.votes+repairFiles*s.FileSize }
+// Refusing reports whether new copies are refused.
+func (s Space) Refusing() bool { return s.Free < s.votes+ingestFiles*s.FileSize }
 
-func (s Space) refusal(purpose Purpose) error {
-	kept, whom := s.votes+ingestFiles*s.FileSize, "votes and repairs"
-	if purpose == Repair {
-		kept, whom = s.votes+repairFiles*s.FileSize, "votes"
-	}
-	if s.Free >= kept {
-		return nil
-	}
-	return fmt.Errorf("%w: %s is left %s, and the last %s is kept for %s; a segment is given up only once it is held elsewhere",
+// Stuck reports whether there is too little room for any Move.
+func (s Space) Stuck() bool { return s.writable < s.FileSize/16 }
+
+func (s Space) shortage(whom string, kept int64) error {
+	return fmt.Errorf("%w: %s is left %s, and the last %s is kept for %s; a segment is given up only once it is in two other places",
 		ErrNoRoom, humanize.IBytes(uint64(s.Free)), s.limit, humanize.IBytes(uint64(kept)), whom)
+}
+
+// lacksRoom returns an error if so many more bytes would leave too few for the later purposes.
+func (l *Log) lacksRoom(purpose Purpose, size int64) error {
+	if s := &l.space; s.end-l.head-size < keptFiles[purpose]*s.FileSize {
+		return s.shortage("votes", s.votes+s.FileSize)
+	}
+	return nil
 }
 
 // Space returns the latest measurement, which is at most half a second old.
@@ -73,10 +81,17 @@ func (l *Log) Space() Space {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	space := l.space
-	if since := l.writingSince.Load(); since != nil {
-		space.Writing = time.Since(*since)
-	}
+	space.writable = space.end - l.head
+	space.Writing = l.writing()
 	return space
+}
+
+// writing returns how long the write or sync that is under way has taken.
+func (l *Log) writing() time.Duration {
+	if since := l.writingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }
 
 // SetMaxDisk changes Options.MaxDisk.
@@ -99,8 +114,9 @@ func (l *Log) measure() Space {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s.Closed = make(map[uint32]int64, len(l.files))
-	open := l.firstOpen()
+	open, made := l.firstOpen(), l.written-l.written%l.fileSize
 	for number, size := range l.files {
+		made = max(made, (int64(number)-int64(l.firstFile)+1)*l.fileSize)
 		if s.Used += size; number < open {
 			s.Closed[number] = size
 		} else {
@@ -114,6 +130,7 @@ func (l *Log) measure() Space {
 		}
 	}
 	s.votes, s.total = min(max(minVotesRoom, l.fileSize), total/16), total
+	s.end = made + max(s.Free-s.votes, 0)/l.fileSize*l.fileSize
 	l.space = s
 	return s
 }

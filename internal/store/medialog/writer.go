@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/store/policy"
 )
 
@@ -19,11 +20,12 @@ const (
 // writer is the goroutine that moves the ring to disk. Every file before the open one is synced.
 type writer struct {
 	*Log
-	maker    *maker
-	file     disk.File // holds position Log.written; nil until something is written there
-	unsynced int64
-	lastSync time.Time
-	loosened int64 // the position up to which the ring has been loosened
+	maker      *maker
+	complaints *monitor.Complaints
+	file       disk.File // holds position Log.written; nil until something is written there
+	unsynced   int64
+	lastSync   time.Time
+	loosened   int64 // the position up to which the ring has been loosened
 }
 
 func (w *writer) run() {
@@ -41,7 +43,7 @@ func (w *writer) run() {
 			err = w.sync()
 		}
 		if err != nil {
-			w.options.Log.Error("the media log cannot be written; copies in progress are refused", "error", err)
+			w.complaints.Add("the media log cannot be written; copies in progress are refused", "error", err)
 			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 				err = fmt.Errorf("%w: %w", ErrNoRoom, err)
 			}
@@ -77,7 +79,9 @@ func (w *writer) write(from, to int64) (err error) {
 	for from < to {
 		number, offset := w.place(from)
 		if w.file == nil {
-			if w.file, err = w.maker.take(number); err != nil {
+			w.writingSince.Store(new(time.Now()))
+			w.file, err = w.maker.take(number)
+			if w.writingSince.Store(nil); err != nil {
 				return err
 			}
 		}

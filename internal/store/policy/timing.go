@@ -137,6 +137,8 @@ const (
 	MediaSyncSpacing = 3 * time.Millisecond
 	// SyncPatience is how long an upload waits for either log. It is then refused, and its encoder keeps it.
 	SyncPatience = 5 * time.Second
+	// HungDisk is how long a copy waits for its sync, and a store that is told to stop for its disks.
+	HungDisk = 20 * time.Second
 	// ReopenAfter is how long either log rests after a failed write, so that a full disk is not hammered.
 	ReopenAfter = 500 * time.Millisecond
 	// Housekeeping is how often the media log measures its room, which other programs may be using up.

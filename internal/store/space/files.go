@@ -27,6 +27,7 @@ type file[Slot any] struct {
 	slots   []Slot // every one that has had a copy here
 	firstAt time.Duration
 	fixed   bool // what is still needed cannot be moved out
+	packed  bool // moves have filled it, and nothing in it has been freed since
 }
 
 // sparse reports whether a file is worth emptying under pressure: at worst, three bytes move to free one.
@@ -34,6 +35,9 @@ func (f *file[Slot]) sparse(size int64) bool { return !f.fixed && f.bytes <= siz
 
 // nearlyEmpty reports whether emptying a file takes little moving: at worst, one byte to free three.
 func (f *file[Slot]) nearlyEmpty(size int64) bool { return !f.fixed && f.bytes <= size/4 }
+
+// loose reports whether emptying a file frees anything to speak of. That is the last resort of a disk that refuses uploads.
+func (f *file[Slot]) loose(size int64) bool { return !f.fixed && !f.packed && f.bytes <= size-size/16 }
 
 func bytesPerFile(at medialog.Location, size uint32) int64 {
 	return int64(size / (at.File - at.First + 1))
@@ -58,7 +62,7 @@ func (fs *Files[Slot]) Retain(slot Slot, at medialog.Location, size uint32, now 
 func (fs *Files[Slot]) Free(at medialog.Location, size uint32) {
 	for number := at.First; number <= at.File; number++ {
 		f := fs.inUse[number]
-		f.bytes, f.fixed = f.bytes-bytesPerFile(at, size), false
+		f.bytes, f.fixed, f.packed = f.bytes-bytesPerFile(at, size), false, false
 	}
 }
 
@@ -127,7 +131,7 @@ func (fs *Files[Slot]) ToEmpty(room Room, outstayed time.Duration) (best uint32,
 		if f == nil || f.bytes == 0 || number <= fs.KeptThrough {
 			continue
 		}
-		worthwhile := pressed && f.sparse(size) || f.nearlyEmpty(size) && f.firstAt < outstayed
+		worthwhile := pressed && (f.sparse(size) || room.Refusing && f.loose(size)) || f.nearlyEmpty(size) && f.firstAt < outstayed
 		if thousandths := 1000 * f.bytes / max(size, 1); worthwhile && (thousandths < least || thousandths == least && number < best) {
 			best, found, least = number, true, thousandths
 		}
@@ -137,3 +141,6 @@ func (fs *Files[Slot]) ToEmpty(room Room, outstayed time.Duration) (best uint32,
 
 // Fix says that what is still needed of a file cannot be moved. It is tried again once more of it is freed.
 func (fs *Files[Slot]) Fix(number uint32) { fs.inUse[number].fixed = true }
+
+// Pack says that a copy which is retained was moved to where it is.
+func (fs *Files[Slot]) Pack(at medialog.Location) { fs.inUse[at.File].packed = true }

@@ -23,6 +23,7 @@ type Room struct {
 	Open     []uint32 // the other media files
 	FileSize int64    // of new files
 	Urgent   bool     // uploads will soon be refused, or are
+	Refusing bool     // they are
 	Stuck    bool     // there is not even room to move a copy
 	// Writing is how long the write or sync of media that is under way has taken.
 	Writing time.Duration

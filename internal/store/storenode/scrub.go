@@ -18,7 +18,10 @@ import (
 const movesAtOnce = 32
 
 func roomOf(s medialog.Space) store.Room {
-	return store.Room{Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize, Urgent: s.Urgent(), Stuck: s.Stuck(), Writing: s.Writing}
+	return store.Room{
+		Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize,
+		Urgent: s.Urgent(), Refusing: s.Refusing(), Stuck: s.Stuck(), Writing: s.Writing,
+	}
 }
 
 // keepDisk does the disk's own work until ctx ends. That ranks below all other, and rests while the
@@ -87,7 +90,7 @@ func (l *life) move(held store.Held) error {
 	if err := l.check(segment, held); err != nil {
 		return err
 	}
-	c, err := l.node.media.Begin(medialog.Repair)
+	c, err := l.node.media.Begin(medialog.Move)
 	if err != nil {
 		return err
 	}

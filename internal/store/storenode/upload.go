@@ -31,7 +31,7 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 	if intake == nil {
 		return nil, store.ErrNotMine
 	}
-	c, err := h.media.Begin(medialog.Ingest)
+	c, err := h.media.Begin(h.purposeOf(ref))
 	if err != nil {
 		return nil, err
 	}
@@ -39,6 +39,17 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 	h.voter.current().read(func(core *store.Store, now timeline.Instant) { d.inMemory = core.MayReserve(ref, now) })
 	intake.drafts.begin(d)
 	return &upload{draft: d, ref: ref, node: h.node, drafts: &intake.drafts}, nil
+}
+
+func (h ingestHost) purposeOf(ref store.Ref) medialog.Purpose {
+	closes := false
+	if h.media.Space().Refusing() {
+		h.voter.current().read(func(core *store.Store, _ timeline.Instant) { closes = core.Closes(ref) })
+	}
+	if closes {
+		return medialog.Closing
+	}
+	return medialog.Ingest
 }
 
 type ingestLife struct{ *life }
