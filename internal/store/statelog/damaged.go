@@ -38,9 +38,11 @@ func Salvage(folder disk.Folder) (batches [][]byte, final bool) {
 		}
 		file, err := disk.ReadAll(folder, aside)
 		final = final && err == nil
+		var next int64
 		for f := range goodFrames(name, file) {
-			if listsLedgers := f.offset == 0 && strings.HasPrefix(name, votesKind); f.version == version && !listsLedgers {
-				batches = append(batches, f.payload)
+			from, to := f.extent()
+			if listsLedgers := from == 0 && strings.HasPrefix(name, votesKind); f.version <= echoed && from >= next && !listsLedgers {
+				batches, next = append(batches, f.payload), to
 			}
 		}
 	}

@@ -56,8 +56,7 @@ func TestUnreadableFilesOutliveCheckpointsUntilDiscarded(t *testing.T) {
 
 func TestOneBadBlockCostsOnlyItsFrame(t *testing.T) {
 	const bad = 4 * disk.Block
-	fs := newMemFS()
-	write(t, fs, history...)
+	fs := copyOf(t, version1) // which has no echoes
 	_, before := open(t, fs)
 	flaky := disktest.Faulty{Folder: fs, BeforeRead: func(name string, offset int64, length int) error {
 		if offset <= bad && bad < offset+int64(length) && bytes.Contains([]byte(name), []byte(votesKind)) {

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	version    = 1
-	magic      = "LSTL"
-	headerSize = 24
+	// A frame of the first version stands alone. One of the second is followed by its echo.
+	single, echoed   = 1, 2
+	magic, echoMagic = "LSTL", "LSTE"
+	headerSize       = 24
 
 	votesKind  = "votes-"
 	ledgerKind = "ledger-"
@@ -36,21 +37,51 @@ func checksum(name string, offset int64, checked []byte) uint64 {
 
 // appendFrame appends the frame that holds payload at that offset of the named file.
 func appendFrame(b []byte, name string, offset int64, payload []byte) []byte {
-	start := len(b)
-	b = binary.LittleEndian.AppendUint64(b, 0)
-	b = append(b, magic...)
-	b = binary.LittleEndian.AppendUint32(b, version)
-	b = binary.LittleEndian.AppendUint64(b, uint64(len(payload)))
-	b = append(b, payload...)
-	binary.LittleEndian.PutUint64(b[start:], checksum(name, offset, b[start+8:]))
-	return b
+	return frame{offset: offset, version: single, payload: payload}.append(b, name)
 }
 
-// frame is one that has passed its checksum.
+// appendTwice appends a frame and, from the next block, its echo. A bad last frame looks like a write that
+// a power cut tore, and so could never be noticed. With an echo, one bad block loses nothing.
+func appendTwice(b []byte, name string, offset int64, payload []byte) []byte {
+	f := frame{offset: offset, version: echoed, payload: payload}
+	b = append(f.append(b, name), make([]byte, f.size()-headerSize-int64(len(payload)))...)
+	f.offset, f.isEcho = offset+f.size(), true
+	return f.append(b, name)
+}
+
+// frame is one to write, or one that has passed its checksum.
 type frame struct {
 	offset  int64
 	version uint32
+	isEcho  bool
 	payload []byte
+}
+
+func (f frame) size() int64 { return disk.RoundUp(headerSize + int64(len(f.payload))) }
+
+// extent returns the part of the file that the frame's write took.
+func (f frame) extent() (from, to int64) {
+	switch {
+	case f.isEcho:
+		return f.offset - f.size(), f.offset + f.size()
+	case f.version == echoed:
+		return f.offset, f.offset + 2*f.size()
+	}
+	return f.offset, f.offset + f.size()
+}
+
+func (f frame) append(b []byte, name string) []byte {
+	start, mark := len(b), magic
+	if f.isEcho {
+		mark = echoMagic
+	}
+	b = binary.LittleEndian.AppendUint64(b, 0)
+	b = append(b, mark...)
+	b = binary.LittleEndian.AppendUint32(b, f.version)
+	b = binary.LittleEndian.AppendUint64(b, uint64(len(f.payload)))
+	b = append(b, f.payload...)
+	binary.LittleEndian.PutUint64(b[start:], checksum(name, f.offset, b[start+8:]))
+	return b
 }
 
 // goodFrames yields a file's frames, passing over the blocks that start none.
@@ -59,13 +90,14 @@ func goodFrames(name string, file []byte) iter.Seq[frame] {
 		for offset := int64(0); offset+headerSize <= int64(len(file)); {
 			rest := file[offset:]
 			length := binary.LittleEndian.Uint64(rest[16:])
-			fits := string(rest[8:12]) == magic && length <= uint64(len(rest)-headerSize)
+			isEcho := string(rest[8:12]) == echoMagic
+			fits := (isEcho || string(rest[8:12]) == magic) && length <= uint64(len(rest)-headerSize)
 			if !fits || binary.LittleEndian.Uint64(rest) != checksum(name, offset, rest[8:headerSize+length]) {
 				offset += disk.Block
 				continue
 			}
 			end := headerSize + int64(length)
-			if !yield(frame{offset, binary.LittleEndian.Uint32(rest[12:]), rest[headerSize:end:end]}) {
+			if !yield(frame{offset, binary.LittleEndian.Uint32(rest[12:]), isEcho, rest[headerSize:end:end]}) {
 				return
 			}
 			offset += disk.RoundUp(end)
@@ -73,19 +105,20 @@ func goodFrames(name string, file []byte) iter.Seq[frame] {
 	}
 }
 
-// readFrames returns the payloads of a file's frames up to the first bad one, and whether a good
+// readFrames returns the payloads of a file's writes up to the first that is lost, and whether a good
 // frame lies beyond that. Only one write is ever in flight, so a power cut cannot cause that.
 func readFrames(name string, file []byte) (payloads [][]byte, hole bool, err error) {
 	var next int64
 	for f := range goodFrames(name, file) {
-		if f.version != version {
-			return nil, false, fmt.Errorf("%s has format version %d, and this release reads only %d", name, f.version, version)
+		if f.version != single && f.version != echoed {
+			return nil, false, fmt.Errorf("%s has format version %d, and this release reads only up to %d", name, f.version, echoed)
 		}
-		if f.offset != next {
+		switch from, to := f.extent(); {
+		case from == next:
+			payloads, next = append(payloads, f.payload), to
+		case from > next:
 			return payloads, true, nil
 		}
-		payloads = append(payloads, f.payload)
-		next += disk.RoundUp(headerSize + int64(len(f.payload)))
 	}
 	return payloads, false, nil
 }

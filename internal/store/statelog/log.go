@@ -5,8 +5,8 @@
 //
 //	checksum (8) | "LSTL" | version (4) | length (8) | payload
 //
-// A ledger file has one frame. A votes file has a frame that lists its ledger files, and then one
-// for each Write. A file gets its name only once its first frames are synced, so a checkpoint
+// A ledger file has one frame. A votes file has a frame that lists its ledger files, the checkpoint,
+// and then each Write twice. A file gets its name only once its first frames are synced, so a checkpoint
 // takes effect at one instant: when its votes file is renamed.
 //
 // A Log is not goroutine-safe. It starts no goroutine and reads no clock, so that the simulator
@@ -67,7 +67,7 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) append(records []byte) error {
-	l.frame = appendFrame(l.frame[:0], fileName(votesKind, l.number), l.end, records)
+	l.frame = appendTwice(l.frame[:0], fileName(votesKind, l.number), l.end, records)
 	if end := l.end + int64(len(l.frame)); end > l.allocated {
 		l.allocated = end + growth
 		if err := l.votes.Allocate(l.allocated); err != nil {

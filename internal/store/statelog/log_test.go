@@ -109,7 +109,7 @@ func TestPowerCutAtEveryStepKeepsWhatWasAcknowledged(t *testing.T) {
 	}
 }
 
-func TestDamageIsToldFromATornTail(t *testing.T) {
+func TestDamageIsToldFromATornTailInVersion1(t *testing.T) {
 	const votes, ledger = "votes-0000000003", "ledger-0000000002"
 	flip := func(name string, at int) func(*memFS) { return func(fs *memFS) { fs.names[name].bytes[at] ^= 1 } }
 	for name, c := range map[string]struct {
@@ -130,8 +130,7 @@ func TestDamageIsToldFromATornTail(t *testing.T) {
 		"ledger":            {flip(ledger, 30), true, 1, 4},
 		"ledger deleted":    {func(fs *memFS) { delete(fs.names, ledger) }, true, 1, 4},
 	} {
-		fs := newMemFS()
-		write(t, fs, history...)
+		fs := copyOf(t, version1)
 		c.harm(fs)
 		l, saved := open(t, fs)
 		if saved.Damaged != c.damaged || len(saved.Ledgers) != c.ledgers || len(saved.Batches) != c.batches || (len(l.Damage()) > 0) != c.damaged {
@@ -140,14 +139,44 @@ func TestDamageIsToldFromATornTail(t *testing.T) {
 	}
 }
 
+func TestNoBadBlockSilentlyLosesAWrite(t *testing.T) {
+	const votes = "votes-0000000003"
+	for writes := 5; writes <= len(history); writes++ {
+		for block := 0; ; block++ {
+			fs := newMemFS()
+			write(t, fs, history[:writes]...)
+			file := fs.names[votes].bytes
+			if block*disk.Block >= len(file) {
+				break
+			}
+			for i := block * disk.Block; i < min(len(file), (block+1)*disk.Block); i++ {
+				file[i] ^= 0xaa
+			}
+			const checkpointBlocks = 3
+			if _, saved := open(t, fs); block < checkpointBlocks && !saved.Damaged || block >= checkpointBlocks && !same(saved, after(history[:writes])) {
+				t.Fatalf("%d writes, block %d: damaged %v, %d batches", writes, block, saved.Damaged, len(saved.Batches))
+			}
+		}
+	}
+}
+
+func TestAWriteThatIsLostWithItsEchoIsDamage(t *testing.T) {
+	fs := newMemFS()
+	write(t, fs, history...)
+	clear(fs.names["votes-0000000003"].bytes[3*disk.Block : 5*disk.Block])
+	if _, saved := open(t, fs); !saved.Damaged || len(saved.Batches) != 1 {
+		t.Fatalf("damaged %v, %d batches", saved.Damaged, len(saved.Batches))
+	}
+}
+
 func TestLaterVersionIsRefusedNotOverwritten(t *testing.T) {
 	fs := newMemFS()
 	write(t, fs, history[0])
 	const name = "ledger-0000000001"
 	file := fs.names[name].bytes
-	file[12]++
+	file[12] = echoed + 1
 	binary.LittleEndian.PutUint64(file, checksum(name, 0, file[8:]))
-	if _, _, err := Open(fs); err == nil || !strings.Contains(err.Error(), "version 2") {
+	if _, _, err := Open(fs); err == nil || !strings.Contains(err.Error(), "version 3") {
 		t.Fatalf("got %v", err)
 	}
 }
