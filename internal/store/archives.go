@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
@@ -14,12 +15,19 @@ import (
 // that many regions. It never depends on how many archives have been heard of.
 const archivesNeeded = 2
 
+// lasting is a retention that counts as long as any: a region that was away has that long to copy what it missed.
+const lasting = 24 * time.Hour
+
 // archives is what a store has been told of one channel's recordings.
 type archives struct {
 	reports []report           // at most one for a region
 	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
 
 	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
+	relayed     timeline.Slot // a peer's recordedBelow, for a store that has no seat and so gets no reports
+
+	unproven timeline.Slot // so many slots below the floor are still in the ledger; see expire
+	emptied  timeline.Slot // an ended channel has no copy below this
 }
 
 // report is a region's word that the archive with that id holds every slot below the given one.
@@ -76,36 +84,57 @@ func (s *Store) meetArchive(region string, id uint64) {
 	}
 }
 
-// countArchives works out once and twice. Two regions that share an archive count as one.
+// countArchives works out once and twice. Two regions that share an archive count as one. An archive
+// that soon deletes what it has does not stand in for one that is to keep it longer.
 func (ch *channel) countArchives() {
 	a := &ch.archives
-	a.once, a.twice = 0, 0
-	for i, r := range a.reports {
-		if !ch.believes(r) {
+	if a.once, a.twice = 0, 0; ch.hasSeat() {
+		a.relayed = 0
+	}
+	var longest, second time.Duration
+	for _, region := range ch.s.cluster.Regions {
+		keeps := ch.keepsIn(region.Name)
+		longest, second = max(longest, keeps), max(second, min(longest, keeps))
+	}
+	for _, r := range a.reports {
+		if !ch.believes(r) || ch.keepsIn(r.region) < longest {
 			continue
 		}
 		a.once = max(a.once, r.below)
-		for _, other := range a.reports[:i] {
-			if other.id != r.id && ch.believes(other) {
+		for _, other := range a.reports {
+			if other.id != r.id && ch.believes(other) && ch.keepsIn(other.region) >= second {
 				a.twice = max(a.twice, min(r.below, other.below))
 			}
 		}
 	}
 }
 
+// keepsIn returns how long a region's archive keeps the channel, up to lasting, or 0 if the file has no such region.
+func (ch *channel) keepsIn(name string) time.Duration {
+	i := slices.IndexFunc(ch.s.cluster.Regions, func(region config.Region) bool { return region.Name == name })
+	if i < 0 {
+		return 0
+	}
+	region := ch.s.cluster.Regions[i]
+	keeps := region.Archive.Retention
+	if ch.cfg != nil {
+		keeps = ch.cfg.RetentionIn(region)
+	}
+	return min(cmp.Or(keeps, lasting), lasting)
+}
+
 // believes reports whether a report counts. One from before the start does only for a channel that has
 // left the cluster file, since nobody will repeat it.
 func (ch *channel) believes(r report) bool {
-	inFile := slices.ContainsFunc(ch.s.cluster.Regions, func(region config.Region) bool { return region.Name == r.region })
-	return inFile && (r.heard || ch.cfg == nil && !ch.misfit)
+	return ch.keepsIn(r.region) > 0 && (r.heard || ch.cfg == nil && !ch.misfit)
 }
 
 // recordedBelow returns the slot below which enough archives are known to hold everything.
 func (ch *channel) recordedBelow() timeline.Slot {
 	if len(ch.s.cluster.Regions) < archivesNeeded {
-		return ch.archives.once
+		return max(ch.archives.once, ch.archives.relayed)
 	}
-	return ch.archives.twice
+	return max(ch.archives.twice, ch.archives.relayed)
 }
 
 // archivedBelow returns the slot below which no recording depends on this store.

@@ -65,7 +65,6 @@ type channel struct {
 	archives archives
 	namedAt  time.Duration    // when the cluster file last had the channel
 	recalled outcome.Bookmark // the highest floor that a packager gave in a recovery
-	missed   outcome.SiteSet  // sites presumed down, whose copies are being made up for
 
 	dueAt      [ages]time.Duration // its place in each agenda
 	restsUntil [ages]time.Duration

@@ -78,9 +78,10 @@ func (s *Store) nextWrite() Write {
 				c.next.records = p.appendStamp(c.next.records)
 			}
 		}
-		c.logged += len(c.next.records) + blockSize
+		c.logged += 2 * (len(c.next.records) + blockSize) // the log writes it twice
 		return Write{Records: c.next.records}
 	}
+	s.emptyLedgers()
 	checkpoint := &Checkpoint{Number: c.ledgerNumber, Ledger: s.appendFingerprints(c.ledger), Keep: s.files.ledgersInUse()}
 	c.ledger, c.ledgerNumber = nil, c.ledgerNumber+1
 	snapshot := s.snapshot()

@@ -126,7 +126,10 @@ func (s *Store) Lookup(ref Ref, want outcome.Digest) (Copy, bool) {
 	if want.IsZero() {
 		want = voted // a peer may have announced it already
 	}
-	return firstCopy(copies, func(c Copy) bool { return want.IsZero() || want == c.Digest })
+	if c, found := firstCopy(copies, func(c Copy) bool { return want.IsZero() || want == c.Digest }); found {
+		return c, true
+	}
+	return s.strayOf(ref, want)
 }
 
 // LookupChecksum finds a copy by its checksum, which is what viewers see of it.

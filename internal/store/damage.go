@@ -8,10 +8,10 @@ import (
 )
 
 // The media log has no index, so a copy whose record cannot be read cannot be found. It is intact all
-// the same, and the record may be readable again later. After damage to its votes log a store therefore
-// keeps every media file that it had, until it has all that it should from those or from its peers.
+// the same, and the record may be readable again later. A store whose votes log is damaged, missing or old
+// therefore keeps every media file that it had, until it has all that it should from those or from its peers.
 
-// Damaged reports whether the store still has a use for the damaged files of its votes log.
+// Damaged reports whether the store still keeps those media files, and any damaged files of its votes log.
 func (s *Store) Damaged() bool { return s.files.media.KeptThrough > 0 }
 
 // boundDamage limits what is kept to the files that there are now. That includes the one being written: a store
@@ -32,7 +32,7 @@ func (s *Store) endDamage() {
 	if s.Damaged() && s.started() && !s.forgot && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
 		s.files.media.KeptThrough = 0
 		s.saveDamage()
-		s.log.Info("all that the damaged votes log may have named is repaired")
+		s.log.Info("all that its lost records may have named is repaired")
 	}
 }
 
@@ -60,7 +60,7 @@ func (t *track) lacksOutcome(from, to timeline.Slot) bool {
 // may lie: each becomes a suspect, which the scrub checks against its digest.
 func (s *Store) Salvage(records []byte, now timeline.Instant) {
 	s.advance(now)
-	old := &Store{name: s.name, site: s.site, peers: map[string]*peer{}, channels: map[uint64]*channel{}, disk: newKeeping()}
+	old := &Store{name: s.name, site: s.site, peers: map[string]*peer{}, channels: map[uint64]*channel{}, files: newFiles(), disk: newKeeping()}
 	if old.replay(records, 0) != nil {
 		return
 	}

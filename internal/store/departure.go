@@ -118,7 +118,7 @@ func (t *track) hearLeaving(p *peer, m *wire.Leaving) {
 	case e.held:
 		answer.Keeps = true
 	case m.Take && s.roomy():
-		if answer.Taking = true; !t.needs(e) {
+		if answer.Taking = true; !t.needs(m.Slot, e) {
 			e.Holders = e.Holders.With(s.site)
 			t.queueRepair(m.Slot)
 		}

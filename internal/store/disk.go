@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/space"
 )
@@ -16,7 +17,7 @@ import (
 //   - it is replaced by another copy of the same bytes, already durable (suspects.go, emptying.go);
 //   - the disk is under pressure, and it is proved to be held elsewhere (shed.go, departure.go).
 //
-// Only the first drops the slot's outcome too.
+// Only the first drops the slot's outcome too. A peer's floor is no proof of any of them.
 
 // Room is how full the disk is.
 type Room = space.Room
@@ -42,8 +43,10 @@ func newKeeping() keeping {
 // DiskStatus says what the disk's troubles have cost.
 type DiskStatus struct {
 	Suspects int    `json:"suspects,omitempty"`  // copies that could not be read, and are not replaced yet
-	Damaged  bool   `json:"damaged,omitempty"`   // the votes log was, and older media is kept until all is repaired
+	Damaged  bool   `json:"damaged,omitempty"`   // the votes log was, or is missing or old, and older media is kept until all is repaired
 	GivingUp string `json:"giving_up,omitempty"` // which copies it is giving up for room
+	// Missing names the stores out of reach with which this one decided slots that are not archived yet.
+	Missing []string `json:"missing,omitempty"`
 	// While the disk is under pressure, Unarchived names the channels whose older slots it must keep for want of
 	// archives, and LateRegions the regions that have not recorded them.
 	Unarchived  []string `json:"unarchived,omitempty"`
@@ -59,15 +62,20 @@ func (s *Store) SetRoom(room Room) {
 	s.boundDamage()
 }
 
-// Closes reports whether a slot is in the first span that the archives lack. They record whole spans, so nothing
-// more can be freed until it is decided, and a disk that refuses other uploads keeps some room for it.
+// Closes reports whether a slot is overdue, and in the first span that is not wholly decided. Archives record whole
+// spans, so none of it can be freed before that, and a disk that refuses other uploads keeps some room for it.
 func (s *Store) Closes(ref Ref) bool {
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	if err != nil {
 		return false
 	}
-	span := t.ch.cfg.Slots(s.cluster.ArchiveSpan)
-	return ref.Slot/span == t.ch.archivedBelow()/span
+	ch, first := t.ch, config.Forever
+	for _, t := range ch.tracks {
+		hole, _ := t.ledger.Hole(max(ch.archivedBelow(), ch.seatAt(ref.Slot).from), config.Forever)
+		first = min(first, hole)
+	}
+	span := ch.cfg.Slots(s.cluster.ArchiveSpan)
+	return ref.Slot/span == first/span && ref.Slot < ch.overdueBelow()
 }
 
 func (s *Store) roomy() bool { return s.disk.room.Ample(0) }
@@ -97,8 +105,13 @@ func (s *Store) tickDisk() {
 func (s *Store) DiskStatus() DiskStatus {
 	d := &s.disk
 	status := DiskStatus{
-		Suspects: len(d.suspects.known), Damaged: s.Damaged(), GivingUp: d.shedding.step.String(),
+		Missing: s.missingPartners(), Damaged: s.Damaged(), GivingUp: d.shedding.step.String(),
 		Moved: d.shedding.moved, GivenUp: map[string]int64{},
+	}
+	for _, c := range d.suspects.queue {
+		if !c.stray() {
+			status.Suspects++
+		}
 	}
 	for step := atTwoSites; step < steps; step++ {
 		status.GivenUp[step.String()] = d.shedding.givenUp[step]
@@ -137,6 +150,10 @@ func (ch *channel) hearOfDisk(p *peer, message wire.Message) {
 	case *wire.Staying:
 		if t := ch.track(m.Track); t != nil {
 			t.hearStaying(p, m)
+		}
+	case *wire.Archived:
+		if !ch.hasSeat() {
+			ch.archives.relayed = m.Below
 		}
 	}
 }

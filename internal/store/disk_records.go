@@ -17,6 +17,8 @@ func (ch *channel) saveArchives() {
 }
 
 func (a *archives) code(c *codec.Coder) {
+	codec.Int(c, &a.unproven)
+	c.Check(a.unproven >= 0, "a count of slots is negative")
 	codec.Slice(c, &a.reports, maxRanges, func(c *codec.Coder, r *report) {
 		codec.Bytes(c, &r.region)
 		codec.Fixed(c, &r.id)
@@ -42,7 +44,7 @@ func (s *Store) codeDamage(c *codec.Coder) { codec.Uint(c, &s.files.media.KeptTh
 // appendKeeping adds these records to a snapshot.
 func (s *Store) appendKeeping(b []byte) []byte {
 	for _, ch := range s.channelList {
-		if len(ch.archives.reports) > 0 {
+		if len(ch.archives.reports) > 0 || ch.archives.unproven > 0 {
 			b = ch.appendRecord(b, archivesRecord, ch.archives.code)
 		}
 	}

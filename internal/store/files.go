@@ -15,6 +15,7 @@ import (
 type files struct {
 	media      space.Files[place]
 	ledgers    map[uint32]int64 // slots
+	recorded   map[uint32]int64 // the records that each ledger was given
 	releasedAt time.Duration
 }
 
@@ -68,13 +69,38 @@ func count(uses map[uint32]int64, file uint32, by int64) {
 
 func (f *files) ledgersInUse() []uint32 { return slices.Sorted(maps.Keys(f.ledgers)) }
 
+func newFiles() files { return files{ledgers: map[uint32]int64{}, recorded: map[uint32]int64{}} }
+
+// emptyLedgers records again what is left in ledger files that are nearly unused. Otherwise the few outcomes
+// of a channel that has ended or is stuck would keep every other channel's on the disk.
+func (s *Store) emptyLedgers() {
+	f, sparse := &s.files, map[uint32]bool{}
+	for number, records := range f.recorded {
+		if slots := f.ledgers[number]; slots == 0 {
+			delete(f.recorded, number)
+		} else if slots <= records/8 && number != s.commits.ledgerNumber {
+			sparse[number] = true
+		}
+	}
+	if len(sparse) == 0 {
+		return
+	}
+	s.eachTrack(func(t *track) {
+		for i := range t.ledger {
+			if e := t.ledger[i]; sparse[e.Val.file] {
+				t.put(e.From, e.To, e.Val)
+			}
+		}
+	})
+}
+
 func (s *Store) releaseFiles() {
 	every := policy.ReleaseEvery
 	if s.disk.room.Spare < 0 {
 		every /= 10
 	}
-	if s.since(s.files.releasedAt) < every || s.commits.synced.Boot == 0 {
-		return
+	if s.since(s.files.releasedAt) < every || s.commits.synced.Boot == 0 || !s.started() {
+		return // until it has started, its records may be older than its files
 	}
 	if inUse, known := s.files.media.InUse(s.disk.room); known {
 		s.files.releasedAt = s.now.Mono

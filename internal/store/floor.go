@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/cluster/wire"
@@ -16,7 +17,10 @@ func (ch *channel) moveFloor() {
 	if ch.cfg != nil || ch.misfit {
 		ch.namedAt = s.now.Mono
 	}
-	ch.countArchives()
+	if ch.countArchives(); a.unproven > 0 {
+		ch.expire()
+	}
+	ch.emptyEnded()
 	// A channel may be missing from this store's file by mistake, and still be live everywhere else.
 	if len(a.marks) == 0 || ch.cfg == nil && s.since(ch.namedAt) <= s.cluster.Retention {
 		return
@@ -40,7 +44,7 @@ func (ch *channel) moveFloor() {
 // expiredBelow returns the first slot inside the retention.
 func (ch *channel) expiredBelow() timeline.Slot { return ch.slotAt(ch.now() - ch.s.cluster.Retention) }
 
-// keptFrom returns the start of the last two live windows. They always stay, so that a packager can
+// keptFrom returns the start of the last two live windows. Their outcomes always stay, so that a packager can
 // start from the stores alone.
 func (ch *channel) keptFrom() timeline.Slot {
 	window, recorded := ch.window(), max(ch.archives.once, ch.floor.Below)
@@ -54,9 +58,10 @@ func (ch *channel) keptFrom() timeline.Slot {
 }
 
 // askForFloor lets a store free what it took under an earlier cluster file. Packagers report their
-// archives only to stores that have a seat.
+// archives only to stores that have a seat, so those pass on what the reports come to.
 func (ch *channel) askForFloor() {
-	if ch.s.since(ch.askedAt) < policy.AskFloorEvery || !slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger)+len(t.open.Within(0, config.Forever)) > 0 }) {
+	hasSlots := func(t *track) bool { return len(t.ledger)+len(t.open.Within(0, config.Forever)) > 0 }
+	if ch.s.since(ch.askedAt) < policy.AskFloorEvery || len(ch.s.disk.suspects.queue) == 0 && !slices.ContainsFunc(ch.tracks, hasSlots) {
 		return
 	}
 	ch.askedAt = ch.s.now.Mono
@@ -65,23 +70,76 @@ func (ch *channel) askForFloor() {
 	}
 }
 
-// raiseFloor drops every slot below the mark. Their files go only once the new floor is durable.
+// raiseFloor ends the voting on every slot below the mark, which may be another node's word. It is no proof
+// that the archives hold them, so their copies stay until this store has its own.
 func (ch *channel) raiseFloor(mark outcome.Bookmark) {
 	if mark.Below <= ch.floor.Below {
 		return
 	}
-	s := ch.s
+	a := &ch.archives
 	ch.floor = mark
-	ch.archives.marks = slices.DeleteFunc(ch.archives.marks, func(m outcome.Bookmark) bool { return m.Below <= mark.Below })
+	a.marks = slices.DeleteFunc(a.marks, func(m outcome.Bookmark) bool { return m.Below <= mark.Below })
 	for _, t := range ch.tracks {
+		// Any undecided copy may be the chosen one, and this store will never learn which.
+		for _, r := range t.open.Within(min(ch.recordedBelow(), mark.Below), mark.Below) {
+			for _, c := range r.Val.copies {
+				if !c.IsGap() {
+					ch.s.suspect(suspect{place{t, r.From}, c})
+				}
+			}
+		}
 		t.closeRanges(0, mark.Below, outcome.Value{})
-		for _, e := range t.ledger.Within(0, mark.Below) {
-			count(s.files.ledgers, e.Val.file, e.From-min(e.To, mark.Below))
+	}
+	ch.expire()
+	ch.save()
+}
+
+// expire drops the outcomes and copies below the floor, up to the first copy that the archives may lack.
+// Their files go only once that is durable.
+func (ch *channel) expire() {
+	s, a, below := ch.s, &ch.archives, ch.floor.Below
+	for _, t := range ch.tracks {
+		unproven := t.ledger.Within(min(ch.recordedBelow(), below), below)
+		if i := slices.IndexFunc(unproven, func(e span.Span[entry]) bool { return e.Val.held }); i >= 0 {
+			below = unproven[i].From
+		}
+	}
+	for _, t := range ch.tracks {
+		for _, e := range t.ledger.Within(0, below) {
+			count(s.files.ledgers, e.Val.file, e.From-min(e.To, below))
 			if e.Val.held {
 				s.free(Copy{e.Val.Value, e.Val.at})
 			}
 		}
-		t.ledger.Delete(0, mark.Below)
+		t.ledger.Delete(0, below)
 	}
-	ch.save()
+	if unproven := ch.floor.Below - below; unproven != a.unproven {
+		a.unproven = unproven
+		ch.saveArchives()
+	}
+}
+
+// ledgerFrom returns the slot below which the store has dropped every outcome.
+func (ch *channel) ledgerFrom() timeline.Slot { return ch.floor.Below - ch.archives.unproven }
+
+// emptyEnded lets the copies of an ended channel's last windows expire, since the floor never passes those.
+func (ch *channel) emptyEnded() {
+	if !ch.active() || ch.ending.decided == 0 {
+		return
+	}
+	a, below := &ch.archives, min(ch.ending.decided, ch.recordedBelow(), ch.expiredBelow())
+	if below <= a.emptied {
+		return
+	}
+	for _, t := range ch.tracks {
+		t.letExpire(a.emptied, below)
+	}
+	a.emptied = below
+}
+
+// letExpire frees the copies of [from, to), which are archived and past the retention, and keeps their outcomes.
+func (t *track) letExpire(from, to timeline.Slot) {
+	for _, e := range slices.Clone(t.ledger.Within(from, to)) {
+		place{t, e.From}.giveUp(notShedding, 0)
+	}
 }

@@ -100,7 +100,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	} else if !choice.IsAbsent() {
 		s.counters.NoText += to - from
 	}
-	if t.needs(&e) {
+	if t.needs(from, &e) {
 		t.queueRepair(from)
 	}
 	if s.recovery.running && t.ch.late(from) > s.since(s.recovery.beganAt) {
@@ -115,6 +115,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 // hold notes that this store has slot n's bytes, and tells its peers unless the outcome says so.
 func (t *track) hold(n timeline.Slot, e *entry, at Location) {
 	e.held, e.at = true, at
+	t.ch.archives.emptied = min(t.ch.archives.emptied, n)
 	if site := t.ch.s.site; !e.Holders.Has(site) {
 		e.Holders = e.Holders.With(site)
 		t.tellOutcome(n, n+1, e.Choice)
@@ -129,6 +130,7 @@ func (t *track) put(from, to timeline.Slot, e entry) {
 	}
 	e.file = s.commits.ledgerNumber
 	count(s.files.ledgers, e.file, to-from)
+	s.files.recorded[e.file]++
 	t.set(from, to, e)
 	t.saveEntry(from, to, e)
 }

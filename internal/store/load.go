@@ -37,7 +37,7 @@ func (s *Store) load(saved Saved) error {
 	for _, ch := range s.channelList {
 		for _, t := range ch.tracks {
 			t.open.Delete(beforeAll, ch.floor.Below) // version 1 decided the init segment as slot -1
-			t.ledger.Delete(0, ch.floor.Below)
+			t.ledger.Delete(0, ch.ledgerFrom())
 			for _, e := range t.ledger {
 				count(s.files.ledgers, e.Val.file, e.To-e.From)
 			}
@@ -127,7 +127,8 @@ func (t *track) replayEntry(c *codec.Coder, file uint32) {
 	var from, to timeline.Slot
 	e := entry{file: file}
 	codeEntry(c, &from, &to, &e)
-	if from = max(from, t.ch.floor.Below); from < to && c.Err() == nil {
+	t.ch.s.files.recorded[file]++
+	if from = max(from, t.ch.ledgerFrom()); from < to && c.Err() == nil {
 		if len(t.open) > 0 {
 			t.open.Delete(from, to)
 		}

@@ -56,7 +56,7 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		if t := ch.track(m.Track); t != nil {
 			t.hearOutcome(p, m)
 		}
-	case *wire.Leaving, *wire.Staying:
+	case *wire.Leaving, *wire.Staying, *wire.Archived:
 		ch.hearOfDisk(p, message)
 	case *wire.Signals:
 		ch.hearSignals(m.All)

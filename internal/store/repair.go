@@ -26,18 +26,26 @@ type stalledRepair struct {
 
 // needs reports whether a segment would be at fewer than two sites without this store: its site was
 // counted as a holder, or another holder is presumed down.
-func (t *track) needs(e *entry) bool {
-	return !e.IsGap() && !e.held && e.Holders&t.ch.missed.With(t.ch.s.site) != 0
+func (t *track) needs(n timeline.Slot, e *entry) bool {
+	return !e.IsGap() && !e.held && e.Holders&t.ch.missed(n).With(t.ch.s.site) != 0
+}
+
+// missed returns the sites whose store for slot n is presumed down.
+func (ch *channel) missed(n timeline.Slot) outcome.SiteSet {
+	if len(ch.seats) == 0 {
+		return 0
+	}
+	return ch.seatAt(n).missed
 }
 
 // wants is needs, less what the archives have made needless since the repair was queued.
 func (t *track) wants(n timeline.Slot, e *entry) bool {
 	ch := t.ch
-	if n < ch.recordedBelow() && ch.cfg != nil && n < ch.expiredBelow() {
+	if n < ch.floor.Below || n < ch.recordedBelow() && ch.cfg != nil && n < ch.expiredBelow() {
 		return false // the floor of a channel that has ended may never pass it
 	}
 	coversForAnother := !e.Holders.Has(ch.s.site)
-	return t.needs(e) && (!coversForAnother || n >= ch.archivedBelow())
+	return t.needs(n, e) && (!coversForAnother || n >= ch.archivedBelow())
 }
 
 func (t *track) queueRepair(n timeline.Slot) {
@@ -48,7 +56,7 @@ func (t *track) queueRepair(n timeline.Slot) {
 // takeStock queues, after a start or when there is room again, the repairs that the ledger calls for.
 func (t *track) takeStock() {
 	for i := range t.ledger {
-		if t.needs(&t.ledger[i].Val) {
+		if t.needs(t.ledger[i].From, &t.ledger[i].Val) {
 			t.queueRepair(t.ledger[i].From)
 		}
 	}
@@ -64,7 +72,7 @@ func (ch *channel) mayHaveForgotten(n timeline.Slot) bool {
 func (t *track) answerForAll() {
 	for _, sp := range t.ledger {
 		if e := sp.Val; !e.IsGap() && !e.Holders.Has(t.ch.s.site) {
-			if !t.needs(&e) || sp.From < t.ch.archivedBelow() { // otherwise it is queued already
+			if !t.needs(sp.From, &e) || sp.From < t.ch.archivedBelow() { // otherwise it is queued already
 				t.queueRepair(sp.From)
 			}
 			e.Holders = e.Holders.With(t.ch.s.site)
@@ -73,28 +81,55 @@ func (t *track) answerForAll() {
 	}
 }
 
-// watchHolders makes up for a site once it is presumed down.
+// watchHolders makes up for a store once it is presumed down, also for one that has handed its seat on.
 func (ch *channel) watchHolders() {
-	missed := outcome.SiteSet(0)
-	for site, look := range ch.looks(ch.slot()) {
-		if look.Silent >= policy.PresumedDown || !look.Live && ch.missed.Has(outcome.Site(site)) {
-			missed = missed.With(outcome.Site(site))
+	for i := range ch.seats {
+		if seat := &ch.seats[i]; seat.mine && seat.to > ch.archivedBelow() && seat.noteMissed(ch.looks(seat.from)) {
+			ch.makeUpFor(max(seat.from, ch.archivedBelow()), seat.to)
 		}
 	}
-	news := missed &^ ch.missed
-	if ch.missed = missed; news == 0 {
-		return
+}
+
+// noteMissed reports whether another of the seat's peers is now presumed down.
+func (s *seat) noteMissed(looks [outcome.Sites]policy.Peer) bool {
+	before := s.missed
+	s.missed = 0
+	for site, look := range looks {
+		if look.Silent >= policy.PresumedDown || !look.Live && before.Has(outcome.Site(site)) {
+			s.missed = s.missed.With(outcome.Site(site))
+		}
 	}
+	return s.missed&^before != 0
+}
+
+func (ch *channel) makeUpFor(from, to timeline.Slot) {
 	if f := &ch.s.fetches; len(f.spares) > 0 {
 		f.repairs, f.spares = append(f.spares, f.repairs...), nil // some are safe no longer
 	}
 	for _, t := range ch.tracks {
-		for _, e := range t.ledger[t.ledger.Search(ch.archivedBelow()):] {
-			if t.needs(&e.Val) && !e.Val.Holders.Has(ch.s.site) {
+		for _, e := range t.ledger.Within(from, to) {
+			if t.needs(e.From, &e.Val) && !e.Val.Holders.Has(ch.s.site) {
 				t.queueRepair(e.From)
 			}
 		}
 	}
+}
+
+// missingPartners returns the stores out of reach with which this one decided slots that are not archived yet.
+func (s *Store) missingPartners() (names []string) {
+	for _, ch := range s.channelList {
+		for _, seat := range ch.seats {
+			if !seat.mine || max(seat.from, ch.archivedBelow()) >= min(seat.to, ch.top()) {
+				continue
+			}
+			for _, p := range seat.peers {
+				if p != nil && !s.live(p) && !slices.Contains(names, p.name) {
+					names = append(names, p.name)
+				}
+			}
+		}
+	}
+	return names
 }
 
 func (s *Store) tickRepairs() {
@@ -169,13 +204,13 @@ func (s *Store) takeBack() bool {
 }
 
 // safeElsewhere reports whether both other sites are known to hold a segment, and neither is presumed down.
-func (t *track) safeElsewhere(e *entry) bool {
-	return (e.sites() &^ t.ch.missed).With(t.ch.s.site) == 1<<outcome.Sites-1
+func (t *track) safeElsewhere(n timeline.Slot, e *entry) bool {
+	return (e.sites() &^ t.ch.missed(n)).With(t.ch.s.site) == 1<<outcome.Sites-1
 }
 
 // spare reports whether a decided segment is in two places already, so that its repair can wait.
 func (t *track) spare(n timeline.Slot) bool {
-	return n < t.ch.archivedBelow() || t.safeElsewhere(&t.ledger.At(n).Val)
+	return n < t.ch.archivedBelow() || t.safeElsewhere(n, &t.ledger.At(n).Val)
 }
 
 // askWhoHolds reports whether there was a live peer to ask that is not known to hold a segment.
@@ -211,7 +246,7 @@ func (r repair) supplier(e *entry) *peer {
 			live = append(live, p)
 		}
 	}
-	switch either := len(live) > 1 && r.failures == 0 && r.t.safeElsewhere(e); {
+	switch either := len(live) > 1 && r.failures == 0 && r.t.safeElsewhere(r.slot, e); {
 	case len(live) == 0:
 		return nil
 	case either && !s.hasRoom(repairFetch, live[0]):

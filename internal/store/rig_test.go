@@ -35,6 +35,7 @@ type host struct {
 
 	fetched  []Fetch
 	streamed []Stream
+	released []map[uint32]bool
 	stalled  bool // fetches do not end
 	losing   bool // what it sends is lost
 	hung     bool // writes do not end
@@ -241,4 +242,4 @@ func (r *trio) supply(from, to timeline.Slot, size uint32, hosts ...*host) {
 	}
 }
 
-func (*host) Release(map[uint32]bool) {}
+func (h *host) Release(inUse map[uint32]bool) { h.released = append(h.released, inUse) }

@@ -39,7 +39,7 @@ func (ch *channel) top() timeline.Slot {
 		}
 		top = min(top, t.ledger[len(t.ledger)-1].To)
 	}
-	return top
+	return max(top, ch.floor.Below)
 }
 
 // announce tells packagers of the live rows that a new outcome completes, and of some older ones if
@@ -71,6 +71,9 @@ func (ch *channel) hearWant(p *peer, m *wire.Want) {
 		from = to - min(ch.window(), wire.MaxRows)
 	} else if to < ch.liveFrom() && p.next.Crowded() {
 		return
+	}
+	if p.isStore && from == beforeAll && ch.hasSeat() {
+		ch.tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.recordedBelow())}) // see askForFloor
 	}
 	ch.tell(p, &wire.Floor{Bookmark: ch.floor})
 	ch.remindOfEnd(p)

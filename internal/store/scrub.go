@@ -89,7 +89,7 @@ func (s *Store) walk(p *pass, every time.Duration, speed int, batch []Held) []He
 			continue
 		}
 		e := &t.ledger[i]
-		ample := e.From < ch.archivedBelow() || t.safeElsewhere(&e.Val)
+		ample := e.From < ch.archivedBelow() || t.safeElsewhere(e.From, &e.Val)
 		if p.slot = e.To; e.Val.held && ample == (p == &c.ample) {
 			batch = append(batch, place{t, e.From}.held(Copy{e.Val.Value, e.Val.at}))
 			c.credit -= int64(e.Val.Size)

@@ -25,6 +25,7 @@ type seat struct {
 	named    bool                 // some life of it is
 	mine     bool                 // it is named, or the cluster file gives it the slots
 	peers    [outcome.Sites]*peer // nil for this site, and for a store that the cluster file lacks
+	missed   outcome.SiteSet      // peers presumed down, whose copies are being made up for
 }
 
 // role is what a store does about a slot.

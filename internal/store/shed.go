@@ -109,7 +109,7 @@ func (p place) shed(e *entry, kind step) bool {
 	others := e.sites() &^ outcome.SiteSet(0).With(p.t.ch.s.site)
 	switch kind {
 	case atTwoSites:
-		return p.t.safeElsewhere(e) && p.depart(e, kind)
+		return p.t.safeElsewhere(p.slot, e) && p.depart(e, kind)
 	case handedOver:
 		return p.depart(e, kind)
 	case inTwoArchives:

@@ -67,7 +67,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		env: o.Env, log: o.Log, name: o.Name, id: config.NameID(o.Name), site: stores[i].Site,
 		now: now, startedAt: now.Mono, stopwatch: stopwatch{tickedAt: now.Mono, lateAt: never}, offAirAt: never, nonce: o.Boot,
 		peers: map[string]*peer{}, channels: map[uint64]*channel{},
-		files: files{ledgers: map[uint32]int64{}}, disk: newKeeping(),
+		files: newFiles(), disk: newKeeping(),
 	}
 	s.cluster = o.Cluster
 	if err := s.load(o.Saved); err != nil {
@@ -77,7 +77,6 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	s.eachTrack((*track).takeStock)
 	switch {
 	case o.Saved.Damaged:
-		s.files.media.KeptThrough = space.Unlisted
 		s.forget(witness.Stamp{}, "its votes log is damaged")
 	case len(o.Saved.Batches) == 0:
 		s.forget(witness.Stamp{}, "its disk is empty")
@@ -161,7 +160,8 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
 	s.forgot, s.vouched, s.hindsight.outdated = true, false, true
-	s.scrub.alarm(s.now.Mono) // what is left of its records may name copies that are gone
+	s.files.media.KeptThrough = space.Unlisted // see damage.go
+	s.scrub.alarm(s.now.Mono)                  // what is left of its records may name copies that are gone
 	for _, p := range s.peerList {
 		p.next.Take()
 		p.writing = nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
@@ -11,6 +12,7 @@ import (
 // suspect is a copy that could not be read. A failed read is no proof that it is lost, so its files
 // stay until another copy is durable here or none is needed, and the scrub keeps trying it. Meanwhile
 // the store acts as if it lacked the copy: it does not serve it or vouch for it, and fetches it again.
+// The undecided copies that the floor has passed wait here too, until the archives are known to hold their slots.
 type suspect struct {
 	place
 	Copy
@@ -118,7 +120,24 @@ func (c suspect) needless() bool {
 	if r := c.t.open.At(c.slot); r != nil {
 		return slices.ContainsFunc(r.Val.copies[:], func(held Copy) bool { return held.Value == c.Value })
 	}
-	return c.slot < ch.floor.Below
+	return c.slot < min(ch.floor.Below, ch.recordedBelow())
+}
+
+// stray reports whether the copy's slot is below the floor. It is then kept only for want of proof, and is not tried.
+func (c suspect) stray() bool { return c.slot < c.t.ch.floor.Below }
+
+// strayOf finds a stray by its digest.
+func (s *Store) strayOf(ref Ref, want outcome.Digest) (Copy, bool) {
+	t, _ := s.trackOf(ref.Channel, ref.Track)
+	p := place{t, ref.Slot}
+	if _, known := s.disk.suspects.since[p]; known {
+		for _, c := range s.disk.suspects.queue {
+			if c.place == p && c.stray() && c.Digest == want {
+				return c.Copy, true
+			}
+		}
+	}
+	return Copy{}, false
 }
 
 // suspectsToTry frees the suspects that are needless, and returns the next of the rest, within limits.
@@ -133,7 +152,7 @@ func (s *Store) suspectsToTry(copies int, bytes int64) (batch []Held) {
 			c.drop() // this needs no record: after a restart it is found needless again
 			continue
 		}
-		if all.queue = append(all.queue, c); c.t.ch.active() {
+		if all.queue = append(all.queue, c); c.t.ch.active() && !c.stray() {
 			h := c.held(c.Copy)
 			h.Suspect = true
 			batch, bytes = append(batch, h), bytes-int64(c.Size)

@@ -21,7 +21,7 @@ func (s *Store) LiveFrom(cfg *config.Channel) (timeline.Slot, bool) {
 }
 
 // Forsake gives up the copies of a takedown that have expired, and returns how many it still has. Most go with the
-// floor, but that never passes the last windows of a channel that has ended. Outcomes stay, and no rule on
+// floor, but that never passes the last windows of a channel, however long it is paused. Outcomes stay, and no rule on
 // voting or repair changes: a copy that is archived and past the retention is one that nobody asks for again.
 func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left int, known bool) {
 	s.advance(now)
@@ -32,16 +32,11 @@ func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left in
 	from, to := takedown.Slots(ch.cfg)
 	expired := min(ch.expiredBelow(), ch.recordedBelow())
 	for _, t := range ch.tracks {
-		var due []place
+		t.letExpire(from, max(from, min(to, expired)))
 		for _, e := range t.ledger.Within(from, to) {
-			if e.Val.held && e.From < expired {
-				due = append(due, place{t: t, slot: e.From})
-			} else if e.Val.held {
+			if e.Val.held {
 				left++
 			}
-		}
-		for _, p := range due {
-			p.giveUp(inTwoArchives, 0)
 		}
 	}
 	return left, true

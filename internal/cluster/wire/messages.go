@@ -172,6 +172,7 @@ func (m *Want) code(c *codec.Coder) {
 
 // Archived says which archive the sender's region has, and that it holds every slot below the mark.
 // What the region has said of any other archive is void, on every channel.
+// From a store it has no id, and says that the reports which that store has itself allow those slots to expire.
 type Archived struct {
 	outcome.Bookmark
 	Archive uint64 // its id; 0 if the region has none that it can vouch for

@@ -36,7 +36,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 	for _, s := range site.Stores {
 		a, node := got.stores[s.Name], Node{Name: s.Name, Health: Health{State: OK}}
 		switch {
-		case a.err != nil && !s.Until.IsZero() && at.After(s.Until):
+		case a.err != nil && !s.Until.IsZero() && at.After(s.Until) && !got.miss(s.Name):
 			node.Reason = "retired"
 		case a.err != nil:
 			node.worsen(Down, "%v", a.err)

@@ -92,6 +92,10 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) { g.packagers["north-1"] = &answer[packagernode.Status]{err: refused} }, Degraded, "north is down"},
 		{func(g answers) { g.stores["b-1"].said.Channels[0].Unfed = true }, Degraded, "no complete copies at b"},
 		{func(g answers) { g.stores["b-1"].said.Disk.Refusal = "disk full" }, Degraded, "refuses new copies: disk full"},
+		{func(g answers) {
+			d := &g.stores["b-1"].said.Disk
+			d.Refusal, d.Unarchived, d.LateRegions = "disk full", []string{"ch001"}, []string{"south"}
+		}, Degraded, "such as ch001, that too few archives hold; get south archiving"},
 		{func(g answers) { g.stores["b-1"].said.Forgot = true }, Degraded, "lost its disk"},
 		{func(g answers) { g.stores["b-1"].said.ConfigRefusal = "line 3\x1b[2J" }, Degraded, "refused the cluster file: line 3 [2J"},
 		{func(g answers) { g.stores["b-1"].said.CertificateExpires = now.Add(time.Hour) }, Degraded, "certificate ends on 2027-01-05"},

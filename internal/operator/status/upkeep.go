@@ -2,6 +2,7 @@ package status
 
 import (
 	"path"
+	"slices"
 	"time"
 
 	"lockstep/internal/archive"
@@ -77,4 +78,14 @@ func refusal(r storenode.Refusal) string {
 		return r.Message
 	}
 	return path.Join(r.Channel, r.Track) + ": " + r.Message
+}
+
+// miss reports whether a store that answered shares slots with the named one that are not archived yet.
+func (got answers) miss(name string) bool {
+	for _, a := range got.stores {
+		if slices.Contains(a.said.Disk.Missing, name) {
+			return true
+		}
+	}
+	return false
 }

@@ -136,3 +136,13 @@ func TestAStoreEarnsItsChainsByAnsweringInTime(t *testing.T) {
 		t.Errorf("the rounds had %v chains, want %v", got, want)
 	}
 }
+
+func TestAFullStoreIsSentTheOldestSlotsFirst(t *testing.T) {
+	r := newChainRig(t, true)
+	r.make(0, 4, Complete)
+	r.at(4)
+	r.courier.Answered(r.uploads[0], http.StatusInsufficientStorage, "", 0)
+	r.courier.Answered(r.uploads[1], http.StatusInsufficientStorage, "", 0)
+	r.at(5)
+	r.expect("0-1-2-3-.", "0-.", "0-.")
+}

@@ -54,13 +54,14 @@ func TestWhichFileIsEmptiedNext(t *testing.T) {
 		fixed     []uint32
 		want      uint32
 	}{
-		"with room to spare":        {want: none},
-		"one has outstayed":         {outstayed: time.Hour, want: 3},
-		"only a half full one has":  {outstayed: time.Hour, fixed: []uint32{3}, want: none},
-		"under pressure":            {room: Room{Spare: -1}, want: 3},
-		"the emptiest cannot move":  {room: Room{Spare: -1}, fixed: []uint32{3}, want: 2},
-		"the rest is too full":      {room: Room{Spare: -1}, fixed: []uint32{2, 3}, want: none},
-		"there is no room for more": {room: Room{Spare: -1, Stuck: true}, want: none},
+		"with room to spare":         {want: none},
+		"one has outstayed":          {outstayed: time.Hour, want: 3},
+		"only a half full one has":   {outstayed: time.Hour, fixed: []uint32{3}, want: none},
+		"under pressure":             {room: Room{Spare: -1}, want: 3},
+		"the emptiest cannot move":   {room: Room{Spare: -1}, fixed: []uint32{3}, want: 2},
+		"the rest is too full":       {room: Room{Spare: -1}, fixed: []uint32{2, 3}, want: none},
+		"unless uploads are refused": {room: Room{Spare: -1, Refusing: true}, fixed: []uint32{2, 3}, want: 1},
+		"there is no room for more":  {room: Room{Spare: -1, Stuck: true}, want: none},
 	} {
 		var fs Files[int]
 		c.room.Files = map[uint32]int64{}
@@ -74,5 +75,20 @@ func TestWhichFileIsEmptiedNext(t *testing.T) {
 		if got, _ := fs.ToEmpty(c.room, c.outstayed); got != c.want {
 			t.Errorf("%s: it would empty file %d; expected %d", name, got, c.want)
 		}
+	}
+}
+
+func TestAFileThatMovesHaveFilledIsNotEmptiedForItsPadding(t *testing.T) {
+	var fs Files[int]
+	room := Room{Spare: -1, Refusing: true, Files: map[uint32]int64{1: 100}}
+	fs.Retain(0, in(1), 85, 0)
+	fs.Retain(1, in(1), 5, 0)
+	fs.Pack(in(1))
+	if _, found := fs.ToEmpty(room, 0); found {
+		t.Fatal("it would move the same copies for ever")
+	}
+	fs.Free(in(1), 5)
+	if _, found := fs.ToEmpty(room, 0); !found {
+		t.Fatal("what has been freed since cannot be had back")
 	}
 }

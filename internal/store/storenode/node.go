@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lockstep/internal/base/disk"
 	"lockstep/internal/base/monitor"
@@ -25,6 +26,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
 )
 
 // Options change how a store starts. The zero Options are an ordinary start.
@@ -65,8 +67,29 @@ type node struct {
 	metrics    *metrics
 }
 
-// Run is the named store until ctx ends.
+// Run is the named store until ctx ends. A call on a disk that hangs cannot be interrupted, so Run then
+// leaves it behind with an error, and the process must end. All that was acknowledged is synced.
 func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
+	return untilStopped(ctx, func() error { return o.run(ctx, cfg, name, log) })
+}
+
+func untilStopped(ctx context.Context, run func() error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- run() }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(policy.HungDisk):
+		return fmt.Errorf("the store's work had not ended %v after it was told to stop; its disk may hang", policy.HungDisk)
+	}
+}
+
+func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
 	n := &node{name: name, config: cfg, log: log, reads: newReads(), lines: lines{open: map[string]int{}}, complaints: monitor.NewComplaints(log)}
 	changed := make(chan struct{}, 1)
 	cfg.OnChange(func(*config.Cluster) { wake(changed) })
