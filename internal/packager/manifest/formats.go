@@ -56,11 +56,17 @@ func (f *formats) model(track int) []byte {
 	if first := f.Firsts[outcome.InitName{Track: track}]; first != nil {
 		return first
 	}
-	return AnyInit(f.Inits, track)
+	return AnyInit(f.Inits, f.Rows, track)
 }
 
-// AnyInit returns one of a track's init segments, or nil.
-func AnyInit(inits outcome.Inits, track int) (segment []byte) {
+// AnyInit returns one of a track's init segments, or nil. It prefers one that rows name, since any
+// other may be from an encoder that was refused.
+func AnyInit(inits outcome.Inits, rows []outcome.Row, track int) (segment []byte) {
+	for _, row := range rows {
+		if choice := row.Tracks[track]; !choice.IsGap() {
+			return inits.Of(track, choice.Value)
+		}
+	}
 	var digest outcome.Digest
 	for name, candidate := range inits {
 		if name.Track == track && (segment == nil || bytes.Compare(name.Digest[:], digest[:]) < 0) {

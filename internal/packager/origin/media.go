@@ -123,7 +123,7 @@ func (s *state) delay(q *request) int64 {
 func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 	ch, name := s.Channel, outcome.InitName{Track: int(r.track)}
 	track := &ch.Tracks[r.track]
-	like, other := s.FirstInits[name], manifest.AnyInit(s.Inits, name.Track)
+	like, other := s.FirstInits[name], manifest.AnyInit(s.Inits, s.Rows, name.Track)
 	if like == nil && !ch.External { // the cluster file fixes the format
 		like = other
 	}

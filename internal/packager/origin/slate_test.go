@@ -21,14 +21,18 @@ func afterAChangeOfCodec(t *testing.T, knowsFirst bool) *rig {
 	ch.Slate, ch.External = true, true
 	r := newRig(t, ch)
 	r.gaps[r.edge] = true
-	view, v := r.view(time.Hour), &ch.Tracks[0]
-	hevc := slate.Track{Grid: v.Grid, Width: v.Width, Height: v.Height, Like: cmaf.Init{Kind: cmaf.Video, Codec: "hvc1.1.6.L93.90"}}.Init()
+	view := r.view(time.Hour)
 	if knowsFirst {
 		view.FirstInits = view.Inits
 	}
-	view.Inits = outcome.Inits{{Track: 0}: hevc, {Track: 1}: r.inits[1]}
+	view.Inits = outcome.Inits{{Track: 0}: r.hevc(), {Track: 1}: r.inits[1]}
 	r.origin.Publish(view)
 	return r
+}
+
+func (r *rig) hevc() []byte {
+	v := &r.ch.Tracks[0]
+	return slate.Track{Grid: v.Grid, Width: v.Width, Height: v.Height, Like: cmaf.Init{Kind: cmaf.Video, Codec: "hvc1.1.6.L93.90"}}.Init()
 }
 
 func (r *rig) slateFamily() string {
@@ -63,5 +67,28 @@ func TestASlateFollowsAChangeOfCodec(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { family = afterAChangeOfCodec(t, true).slateFamily() })
 	if family != "HEVC" {
 		openbug.Expect(t, "slate-keeps-first-format", "amid HEVC").Errorf("the slate is %s amid HEVC", family)
+	}
+}
+
+// Stores pass on an init segment before they know whether to refuse it.
+func TestAnInitSegmentThatNoSlotNamesChangesNoManifest(t *testing.T) {
+	for _, knowsFirst := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, newChannel())
+			r.ch.Slate, r.ch.External = true, true
+			named := outcome.InitName{Track: 0, Digest: outcome.DigestOf(r.inits[0])}
+			view := r.view(time.Hour)
+			for _, row := range view.Rows {
+				row.Tracks[0].Init = named.Digest
+			}
+			if knowsFirst {
+				view.FirstInits = view.Inits
+			}
+			view.Inits = outcome.Inits{named: r.inits[0], {Track: 0, Digest: outcome.Digest{1}}: r.hevc(), {Track: 1}: r.inits[1]}
+			r.origin.Publish(view)
+			if body := r.get(master).is(200).Body; bytes.Contains(body, []byte("hvc1")) {
+				t.Errorf("the packager knew the first init segment: %v\n%s", knowsFirst, body)
+			}
+		})
 	}
 }
