@@ -17,8 +17,14 @@ func (r *Run) Arguments() []string {
 	// It must end at a frame that does not decode, and not guess. Nor may it rebuild its filters when the
 	// feed changes form, which would start their count of frames anew. It decodes on one thread, since with two
 	// it sometimes fails to report damage.
-	args := strings.Fields(`-nostdin -loglevel error -xerror -copyts -err_detect crccheck+explode -reinit_filter 0
-		-threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
+	checks := "crccheck+explode"
+	if slices.ContainsFunc(r.inputs, func(in *input) bool { return in.stream.IsH264() }) {
+		// An open group releases pictures from before the run, and with explode that is fatal at every keyframe.
+		// A damaged picture still ends ffmpeg when it is to be shown, which a slot waits for.
+		checks = "crccheck"
+	}
+	args := strings.Fields(`-nostdin -loglevel error -xerror -copyts -err_detect:a crccheck+explode -err_detect:v ` + checks + `
+		-reinit_filter 0 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
 	var graph, outputs []string
 	for i, in := range r.inputs {
 		filter, ends := "yadif=mode=send_field:deint=interlaced,settb=1/90000,split", ""
@@ -61,7 +67,7 @@ func (c *cutter) picture(bitrate int64) (filters, options string) {
 	frame, slot := g.Rate.Den*g.Segment.Den, g.Segment.Num*g.Rate.Num
 	into := (c.anchor%slot*frame + g.Phase.Num*g.Segment.Den*g.Rate.Num/g.Phase.Den) % slot
 	options = fmt.Sprintf(`-fps_mode passthrough -c:v libx264 -preset veryfast -tune zerolatency -threads %d -b:v %d -maxrate %[2]d -bufsize %[2]d
-		-g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d) -video_track_timescale %[6]d -frag_duration 1`,
+		-a53cc 0 -g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d) -video_track_timescale %[6]d -frag_duration 1`,
 		1+c.track.Height/200, bitrate, frame, into, slot, g.Timescale)
 	if c.run.cfg.HasParts() {
 		options += " -x264-params repeat-headers=1" // another site's part may come before this one's

@@ -47,6 +47,7 @@ type Channel struct {
 	sounds   []*mpegts.Stream
 	tickedAt time.Duration
 	heardAt  map[*mpegts.Stream]time.Duration
+	meters   map[*mpegts.Stream]*mpegts.SoundMeter
 	pace     pace
 	clock    clock
 
@@ -59,6 +60,7 @@ type Channel struct {
 // New returns a Channel that hands its segments to out. Call Configure next.
 func New(out *courier.Channel, launch func(*Run) Process, log *slog.Logger, now timeline.Instant) *Channel {
 	ch := &Channel{out: out, launch: launch, log: log, now: now, encodingAt: now.Mono, saidAt: map[string]time.Duration{}}
+	ch.meters = map[*mpegts.Stream]*mpegts.SoundMeter{}
 	ch.demuxer = mpegts.Demuxer{OnProgramme: ch.programme, OnUnit: ch.unit, OnLoss: ch.loss, OnCue: ch.cue}
 	return ch
 }
@@ -106,13 +108,18 @@ func (ch *Channel) programme(streams []*mpegts.Stream) {
 		}
 	}
 	for s := range before {
-		if !slices.Contains(streams, s) {
-			ch.loss(s)
+		if slices.Contains(streams, s) {
+			continue
+		}
+		delete(ch.meters, s)
+		for _, r := range ch.runs {
+			r.stop(s)
 		}
 	}
 }
 
 func (ch *Channel) loss(s *mpegts.Stream) {
+	delete(ch.meters, s)
 	for _, r := range ch.runs {
 		if r.reads(s) {
 			ch.say("some of the feed was lost or damaged, so its slots are short at this site until the next keyframe", "slot", ch.current())
@@ -130,9 +137,24 @@ func (ch *Channel) unit(u mpegts.Unit) {
 		ch.loss(u.Stream)
 		return
 	}
+	if u.Stream.Kind == mpegts.Sound {
+		ch.sound(u)
+	}
 	ch.heardAt[u.Stream] = ch.now.Mono
 	for _, r := range ch.runs {
 		r.feed(u)
+	}
+}
+
+func (ch *Channel) sound(u mpegts.Unit) {
+	if ch.meters[u.Stream] == nil {
+		ch.meters[u.Stream] = &mpegts.SoundMeter{}
+	}
+	if missing := ch.meters[u.Stream].Missing(u); missing > 0 {
+		ch.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", ch.current(), "missing", missing.Round(time.Millisecond))
+		for _, r := range ch.runs {
+			r.missSound(u)
+		}
 	}
 }
 

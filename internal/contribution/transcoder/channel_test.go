@@ -25,6 +25,7 @@ const (
 	perSlot    = 50
 	frameTicks = 3600
 	keyEvery   = 20
+	soundTicks = 1920
 	// firstPTS makes the timestamps wrap in the third slot.
 	firstPTS = timeline.PTSWrap - 130*frameTicks
 )
@@ -38,6 +39,8 @@ type headEnd struct {
 	frame   int
 	jump    timeline.PTS
 	ffmpegs []*concealer
+	// beside, unless nil, returns what else is sent with the present frame.
+	beside func() []byte
 }
 
 func (h *headEnd) now() timeline.Instant {
@@ -70,6 +73,9 @@ func (h *headEnd) send(until int, path func(frame int, packets []byte) []byte) {
 		packets := h.muxer.AppendUnit(nil, mpegts.Unit{Stream: h.stream, Timed: true, PTS: pts, DTS: pts, Data: append(data, make([]byte, 2800)...)}, 0)
 		if path != nil {
 			packets = path(h.frame, packets)
+		}
+		if h.beside != nil {
+			packets = append(packets, h.beside()...)
 		}
 		h.Receive(packets, h.now())
 		for _, c := range h.ffmpegs {
@@ -108,6 +114,7 @@ type concealer struct {
 	demuxer  mpegts.Demuxer
 	input    bytes.Buffer
 	shown    *mpegts.Unit
+	sounded  timeline.PTS // frames of sound
 	finished bool
 }
 
@@ -115,17 +122,29 @@ func (c *concealer) Write(p []byte) { c.input.Write(p) }
 func (c *concealer) Finish()        { c.finished = true }
 func (c *concealer) Kill()          { c.finished = true }
 
+// zero returns the timestamp from which a filter counts.
+func (c *concealer) zero(filter string) (zero timeline.PTS) {
+	_, rest, _ := strings.Cut(strings.Join(c.run.Arguments(), " "), "]"+filter+"=PTS-")
+	_, _ = fmt.Sscanf(rest, "%d", &zero)
+	return zero
+}
+
 func (c *concealer) work(now timeline.Instant) {
 	c.run.Init(0, []byte("init"), cmaf.Init{Timescale: 25000})
-	var zero timeline.PTS
-	_, filters, _ := strings.Cut(strings.Join(c.run.Arguments(), " "), "]setpts=PTS-")
-	_, _ = fmt.Sscanf(filters, "%d", &zero)
+	zero := c.zero("setpts")
 	show := func() {
 		if c.shown.PTS >= zero {
 			c.run.Samples(0, []cmaf.Sample{{Data: c.shown.Data[6:10]}}, now)
 		}
 	}
 	c.demuxer.OnUnit = func(u mpegts.Unit) {
+		if u.Stream.Kind == mpegts.Sound {
+			c.run.Init(1, []byte("init"), cmaf.Init{Timescale: 48000})
+			for zero := c.zero("asetpts"); zero+(c.sounded-1)*soundTicks <= u.PTS; c.sounded++ {
+				c.run.Samples(1, []cmaf.Sample{{Data: []byte{0}}}, now)
+			}
+			return
+		}
 		for ; c.shown != nil && c.shown.PTS < u.PTS; c.shown.PTS += frameTicks {
 			show()
 		}

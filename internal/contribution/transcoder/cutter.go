@@ -30,6 +30,8 @@ type cutter struct {
 	restsOn map[timeline.Slot]time.Duration
 	held    []cmaf.Sample
 
+	captions captions
+
 	next   int64           // frame
 	unowed timeline.Slot   // the first slot that has never been owed
 	owed   []timeline.Slot // in order
@@ -55,10 +57,13 @@ func newCutter(r *Run, index int, in *input) *cutter {
 // whole reports whether slot n may still lie within the run's unbroken input.
 func (c *cutter) whole(n timeline.Slot) bool {
 	g, in := &c.track.Grid, c.input
-	startsInside := g.FrameTime(g.FirstFrame(n))+rounding >= in.from
-	endsInside := !c.run.ending || g.FrameTime(g.FirstFrame(n+1))-rounding <= in.to
-	return startsInside && endsInside && n < c.run.until
+	start, end := g.FrameTime(g.FirstFrame(n))+rounding, g.FrameTime(g.FirstFrame(n+1))-rounding
+	inside := start >= in.from && (!c.run.ending || end <= in.to)
+	return inside && n < c.run.until && !slices.ContainsFunc(in.holes, func(h hole) bool { return h.from < end && start < h.to })
 }
+
+// giveUpBroken closes the slots that are owed and can no longer be whole.
+func (c *cutter) giveUpBroken() { c.giveUp(func(n timeline.Slot) bool { return !c.whole(n) }) }
 
 // owe tells the courier of the slots up to n, so that the store waits for them.
 func (c *cutter) owe(n timeline.Slot) {
@@ -73,7 +78,13 @@ func (c *cutter) owe(n timeline.Slot) {
 // take makes one chunk of the frames that come together and share a slot, since a header outweighs a frame of sound.
 func (c *cutter) take(samples []cmaf.Sample) {
 	g := &c.track.Grid
-	c.held = append(c.held, samples...)
+	for _, s := range samples {
+		// A frame takes the captions of its own picture, and of the next if the feed has twice the rate.
+		k := c.next + int64(len(c.held))
+		past := (g.FrameTime(k+1) - g.FrameTime(k)) * 3 / 5
+		s.Data = withCaptions(s.Data, c.captions.take(g.FrameTime(k-1)+past, g.FrameTime(k)+past))
+		c.held = append(c.held, s)
+	}
 	reached := g.FrameTime(c.next+int64(len(c.held))-1) + rounding
 	for len(c.held) > 0 {
 		k, n := c.next, g.SlotOf(c.next)

@@ -1,7 +1,6 @@
 package transcoder
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/text/language"
@@ -15,6 +14,8 @@ const (
 	// lead is how long before its first slot a run may start. With a keyframe in that time, it takes over
 	// from the run before with no frame missing.
 	lead = 10 * time.Second
+	// soundAhead is how long after a keyframe a run that starts there is taken to have whole sound.
+	soundAhead = 500 * time.Millisecond
 	// longestRun keeps the timestamps that ffmpeg sees, which start anew with each run, from wrapping.
 	longestRun = 12 * time.Hour
 	// launchEvery keeps a feed with many keyframes and many losses from starting an ffmpeg for each.
@@ -43,10 +44,13 @@ func (ch *Channel) runFor(n timeline.Slot, key mpegts.Unit, at time.Duration) *R
 		if r.ending || n < r.from || n >= r.until {
 			continue
 		}
-		if !slices.ContainsFunc(sources, func(s *mpegts.Stream) bool { return s != nil && !r.reads(s) }) {
+		// Sound comes and goes at every site at once, so the run goes on until the next can make a whole slot.
+		if !r.makes(sources) {
+			r.handOver(ch.cfg.Segment.Into(at+soundAhead) + 1)
+		}
+		if !r.ending && n < r.until {
 			return r
 		}
-		r.cut() // sound has come that it started without
 	}
 	r := newRun(ch, sources, key, at, n, min(ch.planEnd(n), n+ch.cfg.Segment.Into(longestRun)))
 	r.process = ch.launch(r)

@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	MaxBehind = 15 * time.Second
 	// soundSettles is how long after the first sound its decoder and encoder have both had a whole overlap.
 	soundSettles = 80 * time.Millisecond
+	// soundHeld is the most sound that ffmpeg keeps back until more comes, in its encoder and in a fragment.
+	soundHeld = 250 * time.Millisecond
 )
 
 // Process is a run's ffmpeg. No method blocks, or calls the Run before it returns.
@@ -37,6 +40,7 @@ type Run struct {
 	from, until timeline.Slot
 	key         timeline.PTS // of its first picture
 	keyAt       time.Duration
+	sources     []*mpegts.Stream // of each track
 	inputs      []*input
 	cutters     []*cutter // one for each output
 	muxer       mpegts.Muxer
@@ -45,16 +49,22 @@ type Run struct {
 	over        bool
 }
 
-// input is one stream as a run has read it. Frames in [from, to) have come whole; to counts once the run is ending.
+// input is one stream as a run has read it. Frames in [from, to) have come whole, but for the holes; to counts once the run is ending.
 type input struct {
 	stream   *mpegts.Stream
 	begun    bool
 	from, to time.Duration
+	shown    time.Duration // when the newest picture is
 	furthest time.Duration // the latest that any picture so far is shown
+	holes    []hole
+	stopped  bool // sound whose last hole has no end
 }
 
+// hole is a time in which sound is missing, which ffmpeg fills with silence. It costs only that sound's tracks.
+type hole struct{ from, to time.Duration }
+
 func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
-	r := &Run{channel: ch, cfg: ch.cfg, from: from, until: until, key: key.PTS, keyAt: at}
+	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at}
 	var streams []*mpegts.Stream
 	for i, s := range sources {
 		if s == nil {
@@ -70,7 +80,7 @@ func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Dura
 }
 
 func (r *Run) inputOf(s *mpegts.Stream) *input {
-	if i := slices.IndexFunc(r.inputs, func(in *input) bool { return in.stream == s }); i >= 0 && !r.ending {
+	if i := slices.IndexFunc(r.inputs, func(in *input) bool { return in.stream == s }); i >= 0 && !r.ending && !r.inputs[i].stopped {
 		return r.inputs[i]
 	}
 	return nil
@@ -96,21 +106,75 @@ func (r *Run) feed(u mpegts.Unit) {
 	default:
 		in.begun, in.from = true, r.keyAt
 	}
-	if u.Timed && !isSound {
-		r.noteOrder(in, r.timeOf(u.PTS))
+	if !isSound {
+		r.notePicture(in, u)
 	}
 	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))
 	r.unsent = nil
 }
 
-// noteOrder records what a picture may be predicted from: any that is decoded before it.
-func (r *Run) noteOrder(in *input, shown time.Duration) {
-	in.furthest = max(in.furthest, shown)
+// notePicture records a picture's captions, and what it may be predicted from: any that is decoded before it.
+func (r *Run) notePicture(in *input, u mpegts.Unit) {
+	if u.Timed {
+		in.shown = r.timeOf(u.PTS)
+		in.furthest = max(in.furthest, in.shown)
+	}
+	constructs := u.Captions()
 	for _, c := range r.cutters {
-		if n := r.cfg.Segment.Into(shown + rounding); c.input == in && shown < in.furthest && n >= c.track.Grid.SlotOf(c.next) {
+		if c.input != in {
+			continue
+		}
+		if n := r.cfg.Segment.Into(in.shown + rounding); in.shown < in.furthest && n >= c.track.Grid.SlotOf(c.next) {
 			c.restsOn[n] = in.furthest
 		}
+		if len(constructs) > 0 {
+			c.captions.add(in.shown, constructs)
+		}
 	}
+}
+
+// missSound says that sound is missing before a unit that the run is about to be fed.
+func (r *Run) missSound(u mpegts.Unit) {
+	if in := r.inputOf(u.Stream); in != nil && in.begun {
+		r.spoil(in, hole{in.to, r.timeOf(u.PTS) + soundSettles})
+	}
+}
+
+// stop says that a stream brings no more. The other tracks outlast sound, once ffmpeg has had some to start with.
+func (r *Run) stop(s *mpegts.Stream) {
+	switch in := r.inputOf(s); {
+	case in == nil:
+	case s.Kind == mpegts.Sound && in.to > in.from+soundHeld:
+		in.stopped = true
+		r.spoil(in, hole{in.to - soundHeld, math.MaxInt64})
+	default:
+		r.cut()
+	}
+}
+
+func (r *Run) spoil(in *input, h hole) {
+	// No slot is owed for longer than MaxBehind, so older holes no longer matter.
+	in.holes = append(slices.DeleteFunc(in.holes, func(old hole) bool { return old.to < h.from-2*MaxBehind-r.cfg.Duration() }), h)
+	for _, c := range r.cutters {
+		c.giveUpBroken()
+	}
+}
+
+// makes reports whether the run makes each track from the given stream, and no other track.
+func (r *Run) makes(sources []*mpegts.Stream) bool {
+	return slices.Equal(r.sources, sources) && !slices.ContainsFunc(r.inputs, func(in *input) bool { return in.stopped })
+}
+
+// handOver ends the run before slot n, or as soon after it as nothing is owed.
+func (r *Run) handOver(n timeline.Slot) {
+	if n <= r.from {
+		r.abort()
+		return
+	}
+	for _, c := range r.cutters {
+		n = max(n, c.unowed)
+	}
+	r.until = min(r.until, n)
 }
 
 // cut ends the run's input here. ffmpeg still finishes the slots that came whole.
@@ -119,7 +183,7 @@ func (r *Run) cut() {
 		r.ending = true
 		r.process.Finish()
 		for _, c := range r.cutters {
-			c.giveUp(func(n timeline.Slot) bool { return !c.whole(n) })
+			c.giveUpBroken()
 		}
 	}
 }
@@ -135,9 +199,13 @@ func (r *Run) abort() {
 
 func (r *Run) tick() {
 	ch := r.channel
-	done := r.until <= r.cfg.Segment.Into(ch.clock.reading-silence)
-	if done || slices.ContainsFunc(r.inputs, func(in *input) bool { return !ch.heard(in.stream) }) {
+	if r.until <= r.cfg.Segment.Into(ch.clock.reading-silence) {
 		r.cut()
+	}
+	for _, in := range r.inputs {
+		if !ch.heard(in.stream) {
+			r.stop(in.stream)
+		}
 	}
 	stuckBefore := r.cfg.Segment.Into(ch.clock.reading - MaxBehind)
 	for _, c := range r.cutters {

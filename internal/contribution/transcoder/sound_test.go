@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,4 +75,49 @@ func lagOf(a, b []int16) (lag int) {
 		}
 	}
 	return lag
+}
+
+// The units are cut anew, so that frames and their headers straddle them, as some multiplexers have it.
+func TestOneMissingFrameIsFoundInEveryCodec(t *testing.T) {
+	for _, codec := range []string{
+		"mp2", "mp2 -ar 24000 -b:a 64k", "libmp3lame -ar 44100", "libmp3lame -ar 22050", "aac -ar 44100", "aac -mpegts_flags latm", "ac3 -ar 44100", "eac3 -mpegts_flags system_b",
+	} {
+		var frames []mpegts.Unit
+		demuxer := mpegts.Demuxer{OnUnit: func(u mpegts.Unit) { frames = append(frames, u) }}
+		_, _ = demuxer.Write(makeFeed(t, "25", "-vn -pes_payload_size 0 -muxdelay 0 -c:a "+codec))
+		for _, size := range []int{0, 997, 2930} {
+			for lost, want := range []int{0, 1} {
+				var meter mpegts.SoundMeter
+				holes := 0
+				for _, u := range recut(slices.Concat(frames[:100], frames[100+lost:]), size) {
+					if meter.Missing(u) > 0 {
+						holes++
+					}
+				}
+				if holes != want {
+					t.Errorf("%s in units of %d bytes, with %d frames lost, has %d holes", codec, size, lost, holes)
+				}
+			}
+		}
+	}
+}
+
+// recut packs frames into units of one size, unless that is 0. Each has the time of the first frame that begins in it.
+func recut(frames []mpegts.Unit, size int) []mpegts.Unit {
+	if size == 0 {
+		return frames
+	}
+	units := []mpegts.Unit{{Stream: frames[0].Stream}}
+	for _, frame := range frames {
+		for i, b := range frame.Data {
+			if len(units[len(units)-1].Data) == size {
+				units = append(units, mpegts.Unit{Stream: frame.Stream})
+			}
+			u := &units[len(units)-1]
+			if u.Data = append(u.Data, b); i == 0 && !u.Timed {
+				u.Timed, u.PTS = true, frame.PTS
+			}
+		}
+	}
+	return units
 }

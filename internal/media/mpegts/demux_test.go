@@ -85,3 +85,18 @@ func FuzzDemuxer(f *testing.F) {
 		_, _ = d.Write(data)
 	})
 }
+
+func FuzzInsideUnits(f *testing.F) {
+	f.Add(byte(typeADTS), []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x3f, 0xfc, 0, 0})
+	f.Add(byte(typeH264), []byte("\x00\x00\x01\x06GA94\x03\x41\xff\xfc\x80\x80"))
+	f.Fuzz(func(t *testing.T, streamType byte, data []byte) {
+		var meter SoundMeter
+		u := Unit{Stream: describe([]byte{streamType, 0, 0, 0, 0}), Timed: true, Data: data}
+		if meter.Missing(u) != 0 || meter.Missing(u) != 0 {
+			t.Error("sound is missing between two units of one time")
+		}
+		if len(u.Captions())%3 != 0 {
+			t.Error("a construct is cut off")
+		}
+	})
+}

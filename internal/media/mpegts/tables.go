@@ -18,7 +18,11 @@ const (
 )
 
 // Stream types of ISO 13818-1.
-const typeMPEG1, typeMPEG2, typePrivate, typeLATM, typeH264, typeHEVC, typeSCTE35 = 0x01, 0x02, 0x06, 0x11, 0x1b, 0x24, 0x86
+const (
+	typeMPEG1, typeMPEG2, typeH264, typeHEVC           = 0x01, 0x02, 0x1b, 0x24
+	typeMPEG1Audio, typeMPEG2Audio, typeADTS, typeLATM = 0x03, 0x04, 0x0f, 0x11
+	typePrivate, typeSCTE35                            = 0x06, 0x86
+)
 
 // Stream is one entry of the programme's map.
 type Stream struct {
@@ -30,6 +34,9 @@ type Stream struct {
 	descriptors []byte
 	dolby       bool
 }
+
+// IsH264 reports whether the stream carries H.264.
+func (s *Stream) IsH264() bool { return s.Type == typeH264 }
 
 // sections gathers tables, which may start anywhere in a packet and span several.
 func (d *Demuxer) sections(id uint16, state *pid, payload []byte, starts bool) {
@@ -117,7 +124,7 @@ func describe(entry []byte) *Stream {
 	switch s.Type {
 	case typeMPEG1, typeMPEG2, typeH264, typeHEVC:
 		s.Kind = Pictures
-	case 0x03, 0x04, 0x0f, typeLATM: // MPEG audio and AAC
+	case typeMPEG1Audio, typeMPEG2Audio, typeADTS, typeLATM:
 		s.Kind = Sound
 	case 0x81, 0x87: // ATSC's AC-3 and E-AC-3
 		s.Kind, s.dolby = Sound, true

@@ -1,0 +1,55 @@
+package transcoder_test
+
+import (
+	"slices"
+	"testing"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+// withSound adds ADTS to the feed, in the seconds for which heard is true. The packets' counter never skips.
+func (h *headEnd) withSound(heard func(second float64) bool) *headEnd {
+	sound, sent := &mpegts.Stream{PID: 257, Type: 0x0f}, timeline.PTS(0)
+	h.Receive(h.muxer.AppendTables(nil, []*mpegts.Stream{h.stream, sound}), h.now())
+	h.beside = func() (packets []byte) {
+		for ; sent <= timeline.PTS(h.frame*frameTicks); sent += soundTicks {
+			if frame := []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x3f, 0xfc, 0, 0}; heard(float64(sent) / timeline.PTSRate) {
+				packets = h.muxer.AppendUnit(packets, mpegts.Unit{Stream: sound, Timed: true, PTS: firstPTS + sent, DTS: firstPTS + sent, Data: frame}, 0)
+			}
+		}
+		return packets
+	}
+	return h
+}
+
+func TestSoundThatIsMissingShortensItsOwnSlotsAndNoPictures(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to float64 // seconds with no sound
+		want     []int64
+	}{
+		"none":                          {0, 0, []int64{1, 2, 3, 4, 5, 6, 7, 8}},
+		"one frame":                     {5, 5.02, []int64{1, 3, 4, 5, 6, 7, 8}},
+		"across a boundary":             {5.8, 6.2, []int64{1, 4, 5, 6, 7, 8}},
+		"it stops":                      {5, 99, []int64{1}},
+		"it stops, and comes back":      {5, 10.5, []int64{1, 6, 7, 8}},
+		"it comes back before handover": {4.7, 6.9, []int64{1, 4, 5, 6, 7, 8}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHeadEnd(t).withSound(func(second float64) bool { return second < c.from || second >= c.to })
+			h.send(9*perSlot+5, nil)
+			h.expect(0, 1, 2, 3, 4, 5, 6, 7, 8)
+			if got := h.complete(1, first); !slices.Equal(got, c.want) {
+				t.Errorf("the complete slots of sound are %v, want %v\n%s", got, c.want, &h.log)
+			}
+		})
+	}
+}
+
+func TestSoundThatLeavesTheProgrammeCostsNoPictures(t *testing.T) {
+	h := newHeadEnd(t).withSound(func(second float64) bool { return second < 5 })
+	h.send(125, nil)
+	h.Receive(h.muxer.AppendTables(nil, []*mpegts.Stream{h.stream}), h.now())
+	h.send(6*perSlot+2, nil)
+	h.expect(0, 1, 2, 3, 4, 5)
+}

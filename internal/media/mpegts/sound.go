@@ -1,0 +1,88 @@
+package mpegts
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/eac3"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg1audio"
+
+	"lockstep/internal/media/timeline"
+)
+
+// soundHeader is enough of any frame of sound to tell its size and length.
+const soundHeader = 8
+
+// SoundMeter finds missing frames of one stream's sound, by holding what each unit plays against the next
+// one's timestamp. Steps alone would not show them, since a unit may have any number of frames.
+type SoundMeter struct {
+	pts    timeline.PTS  // of the newest unit that had one
+	played time.Duration // by the frames that have begun since
+	frame  time.Duration // the length of the newest
+	skip   int           // bytes of that frame that are still to come
+	head   []byte        // or too few to read a header from
+}
+
+// Missing takes the stream's next unit, and returns how much sound is missing before it. Less than a
+// frame counts as none, since a splice leaves that. So does a hole in a codec whose frames it cannot read.
+func (m *SoundMeter) Missing(u Unit) (missing time.Duration) {
+	data := slices.Concat(m.head, u.Data)
+	at := m.walk(u.Stream, data, m.skip, len(m.head))
+	if u.Timed {
+		if hole := Between(m.pts, u.PTS) - m.played; m.played > 0 && hole > m.frame*7/8 {
+			missing, at = hole, len(m.head) // the rest of the last frame went with it
+		}
+		m.pts, m.played = u.PTS, 0
+	}
+	at = m.walk(u.Stream, data, at, len(data))
+	m.skip, m.head = max(at-len(data), 0), data[min(at, len(data)):]
+	return missing
+}
+
+// walk counts the frames that begin in data[at:end], and returns where the next may.
+func (m *SoundMeter) walk(s *Stream, data []byte, at, end int) int {
+	for at < end && at+soundHeader <= len(data) {
+		size, length := s.soundFrame(data[at:], m.frame)
+		if at, m.played = at+max(size, 1), m.played+length; length > 0 {
+			m.frame = length
+		}
+	}
+	return at
+}
+
+var aacRates = [16]int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
+
+// soundFrame returns the bytes and the length of the frame that h starts with, or zeros if it starts none.
+func (s *Stream) soundFrame(h []byte, last time.Duration) (size int, length time.Duration) {
+	var mpeg mpeg1audio.FrameHeader
+	var plain ac3.SyncInfo
+	var enhanced eac3.SyncInfo
+	switch {
+	case s.Type == typeADTS && h[0] == 0xff && h[1]&0xf6 == 0xf0:
+		return int(h[3]&3)<<11 | int(h[4])<<3 | int(h[5]>>5), lasts(1024*int(h[6]&3+1), aacRates[h[2]>>2&15])
+	case s.Type == typeLATM && h[0] == 0x56 && h[1]&0xe0 == 0xe0:
+		if h[3]&0xc0 == 0 { // it brings a configuration, of version 0; other frames go by the last
+			last = lasts(1024*int(h[3]&31<<1|h[4]>>7+1), aacRates[h[5]&7<<1|h[6]>>7])
+		}
+		return 3 + int(h[1]&31)<<8 + int(h[2]), last
+	case s.dolby && enhanced.Unmarshal(h) == nil:
+		if enhanced.Strmtyp == 1 || enhanced.Substreamid != 0 {
+			return enhanced.FrameSize(), 0 // more channels or programmes for the same time
+		}
+		return enhanced.FrameSize(), lasts(256*enhanced.NumBlocks(), enhanced.SampleRate())
+	case s.dolby && plain.Unmarshal(h) == nil:
+		return plain.FrameSize(), lasts(1536, plain.SampleRate())
+	case (s.Type == typeMPEG1Audio || s.Type == typeMPEG2Audio) && mpeg.Unmarshal(h) == nil:
+		size = mpeg.SampleCount() / 8 * mpeg.Bitrate / mpeg.SampleRate // a byte of padding is passed over
+		return size, lasts(mpeg.SampleCount(), mpeg.SampleRate)
+	}
+	return 0, 0
+}
+
+func lasts(samples, rate int) time.Duration {
+	if rate == 0 {
+		return 0
+	}
+	return time.Duration(samples) * time.Second / time.Duration(rate)
+}

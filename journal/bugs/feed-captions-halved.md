@@ -1,0 +1,11 @@
+# A track at half a feed's rate lost half of its closed captions
+
+**Found by** a model-run test of real feeds. At 29.97 from 59.94, one of the two CEA-608 fields was missing altogether, though the manifests declared it.
+
+**Cause.** ffmpeg 5.1's `fps` filter drops a picture together with its captions.
+
+**Fix.** The encoder takes the captions out of the feed's pictures itself, and puts them into each track's frames by the time shown. That is the same with every ffmpeg.
+
+**Cost.** One more pass over each picture's bytes, not measured. Only A/53 captions are carried, where ffmpeg also converted MPEG-2's older SCTE 20 and DVD forms.
+
+**Test.** `TestEveryCaptionReachesATrackOfEitherRateOnceAndInOrder`, which reads them back with ffmpeg's decoder.
