@@ -266,6 +266,36 @@ func TestACueIsStatedAtItsTimeBeyondTheWrap(t *testing.T) {
 	h.expect(0, 1)
 }
 
+func TestACueIsStatedUntilAStoreHasTakenItsSlot(t *testing.T) {
+	h := newHeadEnd(t)
+	h.send(perSlot, nil)
+	section := scte35.Insert(scte35.Action{Verb: scte35.Out}, firstPTS+2*perSlot*frameTicks)
+	h.Receive(slices.Concat([]byte{0x47, 0x41, 0x01, 0x10, 0}, section, bytes.Repeat([]byte{0xff}, mpegts.PacketSize))[:mpegts.PacketSize], h.now())
+	signals := 0
+	h.courier.State = func(_ string, all []wire.Statement) { signals = len(all[0].Signals) }
+	for slot := 2; slot <= 30; slot++ {
+		h.away = slot <= 20
+		h.send(slot*perSlot, nil)
+		if h.courier.Report(h.now().Mono); slot <= 22 && signals != 1 || slot == 30 && signals != 0 {
+			t.Fatalf("in slot %d, with the store away until 20, %d cues are stated", slot, signals)
+		}
+	}
+}
+
+func TestASoundOfNoKnownLanguageIsNotTakenForEnglish(t *testing.T) {
+	for _, unknown := range []string{"und", "   ", "qaa"} {
+		var sounds []*mpegts.Stream
+		for _, tag := range []string{unknown, "ger", "eng"} {
+			sounds = append(sounds, &mpegts.Stream{Language: tag})
+		}
+		for tag, want := range map[string]int{"en": 2, "en-GB": 2, "de": 1, "fr": 0, "und": 0, "": 0} {
+			if got := slices.Index(sounds, transcoder.SoundIn(sounds, tag)); got != want {
+				t.Errorf("with %q first, a track in %q takes sound %d, want %d", unknown, tag, got, want)
+			}
+		}
+	}
+}
+
 func TestAnEncoderThatWasPausedLosesNothingThatItsSocketKept(t *testing.T) {
 	h := newHeadEnd(t)
 	h.send(perSlot+10, nil)

@@ -73,7 +73,7 @@ func (ch *Channel) sources(n timeline.Slot) []*mpegts.Stream {
 		case t.Kind == config.Video:
 			sources[i] = ch.video
 		case t.Kind == config.Audio:
-			if s := ch.soundIn(t.Language); s != nil && ch.heard(s) {
+			if s := SoundIn(ch.sounds, t.Language); s != nil && ch.heard(s) {
 				sources[i] = s
 			} else {
 				ch.say("the feed has no sound for a track, which has gaps until it does", "track", t.Name)
@@ -83,16 +83,17 @@ func (ch *Channel) sources(n timeline.Slot) []*mpegts.Stream {
 	return sources
 }
 
-// soundIn returns the first sound in that language, or else the first of all, or nil.
-func (ch *Channel) soundIn(tag string) *mpegts.Stream {
-	wanted, _ := language.Make(tag).Base()
-	for _, s := range ch.sounds {
-		if stated, _ := language.All.Make(s.Language).Base(); tag != "" && s.Language != "" && stated == wanted {
+// SoundIn returns the first sound in that language, or else the first of all, or nil.
+func SoundIn(sounds []*mpegts.Stream, tag string) *mpegts.Stream {
+	// Raw, since Base guesses English for a language that is not stated.
+	wanted, _, _ := language.All.Make(tag).Raw()
+	for _, s := range sounds {
+		if stated, _, _ := language.All.Make(s.Language).Raw(); stated == wanted && wanted != (language.Base{}) {
 			return s
 		}
 	}
-	if len(ch.sounds) == 0 {
+	if len(sounds) == 0 {
 		return nil
 	}
-	return ch.sounds[0]
+	return sounds[0]
 }

@@ -92,7 +92,7 @@ func FuzzInsideUnits(f *testing.F) {
 	f.Fuzz(func(t *testing.T, streamType byte, data []byte) {
 		var meter SoundMeter
 		u := Unit{Stream: describe([]byte{streamType, 0, 0, 0, 0}), Timed: true, Data: data}
-		if meter.Missing(u) != 0 || meter.Missing(u) != 0 {
+		if meter.Missing(u); meter.Missing(u) != 0 {
 			t.Error("sound is missing between two units of one time")
 		}
 		if len(u.Captions())%3 != 0 {

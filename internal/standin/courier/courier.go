@@ -66,6 +66,8 @@ type Channel struct {
 	timed     bool
 	current   timeline.Slot
 	signals   []cue.Signal
+	// backlogAt is the source's time when a slot that is no longer live last waited for a store.
+	backlogAt time.Duration
 }
 
 // Open adds a channel. Call Route next.

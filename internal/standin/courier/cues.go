@@ -7,7 +7,7 @@ import (
 	"lockstep/internal/cluster/cue"
 )
 
-// signalLingers is how long after it is due a signal is still stated, for a store that was away.
+// signalLingers is how long a signal is still stated after it is due, and after a store that was away has caught up.
 const signalLingers = 10 * time.Second
 
 // Cue takes a whole SCTE-35 section that has just arrived, in a stream whose timestamps are offset behind the
@@ -20,8 +20,14 @@ func (ch *Channel) Cue(section []byte, offset time.Duration) error {
 	return err
 }
 
-// dueSignals returns the signals for a statement.
+// dueSignals returns the signals for a statement. One is kept for as long as its slot's media may be.
 func (ch *Channel) dueSignals() []cue.Signal {
-	ch.signals = slices.DeleteFunc(ch.signals, func(s cue.Signal) bool { return ch.sourceNow > max(s.At, s.Sent)+signalLingers })
+	if waiting := ch.tracks[0].parcels; len(waiting) > 0 && ch.classOf(waiting[0].slot) != live {
+		ch.backlogAt = ch.sourceNow
+	}
+	ch.signals = slices.DeleteFunc(ch.signals, func(s cue.Signal) bool {
+		due := max(s.At, s.Sent)
+		return ch.sourceNow > min(max(due, ch.backlogAt), due+ch.cfg.Segment.Times(ch.keep()))+signalLingers
+	})
 	return append([]cue.Signal(nil), ch.signals...)
 }
