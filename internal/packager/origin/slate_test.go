@@ -92,3 +92,16 @@ func TestAnInitSegmentThatNoSlotNamesChangesNoManifest(t *testing.T) {
 		})
 	}
 }
+
+func TestALiveSlateWaitsForNoRewind(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch.Slate, r.gaps[r.edge], r.floor, r.stuck = true, true, r.edge-100, make(chan struct{})
+		r.publish(0, time.Hour)
+		for n := r.edge - 50_000; n < r.edge-49_700; n++ {
+			r.send(fmt.Sprint(playlist, "?start=", r.timeOf(n), "&end=", r.timeOf(n+40_000)))
+		}
+		r.pass(600 * ms)
+		r.get(strings.Replace(r.segmentPath(r.edge), "360p/", "360p/slate/", 1)).is(200)
+		r.pass(time.Minute)
+	})
+}
