@@ -45,6 +45,7 @@ func (p *Packager) newChannel(cfg *config.Channel) *channel {
 		p: p, topic: wire.Topic{ID: cfg.ID(), Fingerprint: cfg.Fingerprint()},
 		floor: start, whole: cfg.First, run: start, waypoint: start, unfed: start, listedAt: p.now,
 		view:      NoView(cfg),
+		trouble:   trouble{countFrom: cfg.SlotAt(p.now.Wall)},
 		wants:     wants{liveAt: never, pastAt: never, recentAt: never, grewAt: never},
 		archive:   archive{mark: start, toldAt: p.now.Mono},
 		freshness: freshness{neededAt: never, askedAt: never, doubtAt: never},

@@ -76,6 +76,7 @@ type Packager struct {
 	asking    []*channel // a question is due
 	choresAt  time.Duration
 	questions int64
+	gapSlots  int64
 }
 
 // New returns a Packager that knows no outcome yet.

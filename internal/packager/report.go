@@ -15,6 +15,7 @@ type Status struct {
 	Visiting  int             `json:"visiting"`  // channels that it follows as a guest
 	Bypassing int             `json:"bypassing"` // those of them whose homes do not deliver
 	Questions int64           `json:"questions"` // asked since the start
+	GapSlots  int64           `json:"gap_slots"` // with a gap on any track, among the slots since the start
 }
 
 // StoreStatus is how a store looks from here.

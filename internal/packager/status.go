@@ -10,7 +10,7 @@ import (
 // Status describes the packager, its stores as it sees them, and the live edge of each channel whose home it is.
 func (p *Packager) Status(now timeline.Instant) Status {
 	p.advance(now)
-	status := Status{Name: p.name, Region: p.region.Name, Questions: p.questions}
+	status := Status{Name: p.name, Region: p.region.Name, Questions: p.questions, GapSlots: p.gapSlots}
 	for _, s := range p.linked {
 		if s.isStore {
 			status.Stores = append(status.Stores, StoreStatus{s.name, p.cluster.Sites[s.site].Name, p.live(s), s.roundTrip})

@@ -22,6 +22,7 @@ const (
 // Gaps come from the rows, so a packager that restarts finds them again, back to the stores' floor.
 type trouble struct {
 	gaps, late incident.Runs
+	countFrom  timeline.Slot // older gaps were there when this packager came, and are no news
 	usualLag   time.Duration
 	listed     span.Map[time.Duration] // when the edge passed each slot, counted from the channel's epoch
 }
@@ -30,6 +31,7 @@ type trouble struct {
 func (ch *channel) noteGaps(row outcome.Row) {
 	if ch.visit == nil && row.HasGap() {
 		ch.trouble.gaps.Add(ch.runOf(row.From, row.To))
+		ch.p.gapSlots += max(0, row.To-max(row.From, ch.trouble.countFrom))
 	}
 }
 
@@ -47,6 +49,7 @@ func (ch *channel) noteListing(end timeline.Slot) {
 	lag := now.Sub(ch.cfg.Start(end))
 	if len(ch.view.Rows) == 0 {
 		t.usualLag = lag // the first window says how late this packager started
+		t.countFrom = min(t.countFrom, end)
 		return
 	}
 	t.listed = t.listed[t.listed.Search(ch.cfg.SlotAt(now.Add(-lag-ch.p.cluster.Retention))):]

@@ -55,3 +55,15 @@ func TestAHomeRemembersGapsAndLateSlots(t *testing.T) {
 		t.Errorf("after a day: %v", left)
 	}
 }
+
+func TestGapsCountWhereverTheyAreDecidedButNotFromBeforeTheStart(t *testing.T) {
+	r := newRig(nil) // in slot 102
+	for i, step := range []struct {
+		from, to timeline.Slot
+		total    int64
+	}{{100, 102, 0}, {150, 160, 10}, {102, 150, 58}, {100, 160, 58}} {
+		if r.hear("a", r.body(gaps(step.from, step.to))); r.Status(start).GapSlots != step.total {
+			t.Fatalf("after step %d there are %d", i, r.Status(start).GapSlots)
+		}
+	}
+}

@@ -21,7 +21,6 @@ type metrics struct {
 	node      *node
 	registry  *prometheus.Registry
 	lag       prometheus.Histogram
-	gaps      prometheus.Counter
 	oversized *oversized
 }
 
@@ -33,11 +32,8 @@ func newMetrics(n *node) *metrics {
 			Name: "lockstep_packager_lag_seconds", Help: "From a slot's end to its listing here, by this host's clock.",
 			Buckets: []float64{.1, .2, .3, .4, .5, .75, 1, 2, 4, 6, 10, 30},
 		}),
-		gaps: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "lockstep_packager_gap_slots_total", Help: "Slots listed live with a gap on any track.",
-		}),
 	}
-	m.registry.MustRegister(m, m.lag, m.gaps, m.oversized.count, n.archive, collectors.NewGoCollector(),
+	m.registry.MustRegister(m, m.lag, m.oversized.count, n.archive, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
@@ -46,9 +42,6 @@ func newMetrics(n *node) *metrics {
 func (m *metrics) published(ch *config.Channel, row outcome.Row) {
 	m.lag.Observe(time.Since(ch.Start(row.To)).Seconds())
 	m.oversized.check(ch, row)
-	if row.HasGap() {
-		m.gaps.Inc()
-	}
 }
 
 func (m *metrics) handler() http.Handler {
@@ -99,6 +92,7 @@ func (m *metrics) collectChannels(s monitor.Samples) {
 	s.Gauge("mismatched_channels", "Channels that some store configures differently.", troubles.Count("mismatched"))
 	s.Gauge("gapped_channels", "Channels with a gap in the live window.", troubles.Count("gaps"))
 	s.Gauge("edge_still_seconds", "The longest that a live edge has not moved.", still.Seconds())
+	s.Counter("gap_slots_total", "Slots with a gap on any track, live or behind the window.", status.GapSlots)
 	s.Counter("questions_total", "Freshness questions asked.", status.Questions)
 	s.Counter("refused_messages_total", "Messages from stores that were refused.", n.follower.refused.Load())
 	for _, store := range status.Stores {
