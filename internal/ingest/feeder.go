@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 )
@@ -105,6 +106,15 @@ func (f *Feeder) change(ref store.Ref, do func(d *debtor)) {
 	if ref.Track < len(f.tracks) {
 		do(&f.tracks[ref.Track])
 	}
+}
+
+// broughtText notes subtitles that the store lacks. If they are old, others of a backlog may follow.
+func (f *Feeder) broughtText(ref store.Ref, now timeline.Instant) {
+	f.change(ref, func(d *debtor) {
+		if ch := ref.Channel; ref.Slot < ch.Segment.Into(f.newest)-ch.Slots(outcome.PauseSlots) {
+			d.resendsBy = now.Mono + patience(ch)
+		}
+	})
 }
 
 // closed notes that the encoder has finished a slot short. It may have waited for the missing frames,

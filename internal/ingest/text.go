@@ -142,6 +142,7 @@ func (u *Upload) keepText(n timeline.Slot, t *textSlot, slack int64) error {
 			a.passed, err = true, nil
 		}
 	case err == nil && keep:
+		u.Feeder.broughtText(ref, u.Host.Now())
 		a.draft, err = u.Host.Open(ref)
 	case err != nil && !mayPass(err):
 		return err
@@ -159,6 +160,7 @@ func (u *Upload) keepText(n timeline.Slot, t *textSlot, slack int64) error {
 	}
 	if err != nil {
 		u.drop(ref, err)
+		_ = u.life.Do(func(s Store, now timeline.Instant) error { s.Refused(ref, now); return nil })
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
@@ -92,4 +93,24 @@ func FuzzSubtitles(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSubtitlesThatTheStoreCannotKeepAreReportedToIt(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.full = true
+	if _, err := r.upload(text, 100, textFragment(said(32000, 34000, "Hello"))); err == nil {
+		t.Error("they are confirmed")
+	}
+	r.expect("refused 16")
+}
+
+func TestABacklogOfSubtitlesIsOwedWhileItComes(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.put(video, frames(960, 1019))
+	r.pass(10 * time.Second)
+	r.put(video, frames(1259, 1319))
+	r.put(text, textFragment(said(20000, 22000, "Hello")))
+	if r.pass(time.Second); len(r.stated.Owed[text]) != 1 || r.stated.Owed[text][0].From > 11 {
+		t.Errorf("%v are owed", r.stated.Owed[text])
+	}
 }

@@ -85,6 +85,9 @@ func (f *feeder) owes(track uint8, from, to timeline.Slot) bool {
 	return int(track) < len(f.Owed) && slices.ContainsFunc(f.Owed[track], func(owed Slots) bool { return owed.From < to && from < owed.To })
 }
 
+// spokeAfter reports whether the last statement was made after that time of the source, or by a feeder that has seen no frame.
+func (f *feeder) spokeAfter(t time.Duration) bool { return f.Now >= t || f.heard && f.Now == 0 }
+
 func (s *Store) newFeeder() feeder {
 	return feeder{heardAt: s.running() + policy.RejoinSpread, begunAt: never, refusedAt: never}
 }
@@ -134,12 +137,12 @@ func (t *track) supply(sp *openSpan) policy.Supply {
 	late, gone := ch.late(last), ch.feederGone(last < ch.liveFrom())
 	ruledOut := sp.Val.own == ownShort || sp.From == last && t.distrusted(&sp.Val, last)
 	owed := !gone && ch.feeder.owes(t.index, sp.From, sp.To)
-	if t.textMissing(sp, late, owed) && !t.mayRecover(sp.From) {
+	if t.textMissing(sp, late, owed) && (gone || ch.feeder.spokeAfter(ch.cfg.Segment.Times(last)+ch.cfg.Duration()/2)) && !t.mayRecover(sp.From) {
 		return policy.Missing
 	}
 	owed = owed || t.isText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
 	// A statement speaks only of slots that were well over when it was made, however long ago that was.
-	spoken := ch.feeder.Now >= ch.cfg.Segment.Times(sp.To+ch.cfg.Slots(1)) || ch.feeder.heard && ch.feeder.Now == 0
+	spoken := ch.feeder.spokeAfter(ch.cfg.Segment.Times(sp.To + ch.cfg.Slots(1)))
 	switch {
 	case t.mayRecover(sp.From), t.sentElsewhere(sp):
 		return policy.Withheld

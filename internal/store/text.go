@@ -30,20 +30,24 @@ func (ch *channel) openText() {
 	}
 }
 
-// outwaited reports whether the pictures and sound of [from, to) have been decided for policy.TextGrace.
-func (t *track) outwaited(from, to timeline.Slot) bool {
-	if !t.isText() {
-		return false
-	}
-	for _, other := range t.ch.tracks {
-		if other.isText() {
+// picturesDecidedAt returns the running time at which the pictures and sound of [from, to) were decided, or notDue.
+func (ch *channel) picturesDecidedAt(from, to timeline.Slot) time.Duration {
+	at := never
+	for _, t := range ch.tracks {
+		if t.isText() {
 			continue
 		}
-		if start, end := other.ledger.Hole(from, to); start < end || t.ch.s.ranSince(other.ledger.At(to-1).Val.learnedAt) < policy.TextGrace {
-			return false
+		if start, end := t.ledger.Hole(from, to); start < end {
+			return notDue
 		}
+		at = max(at, t.ledger.At(to-1).Val.learnedAt)
 	}
-	return true
+	return at
+}
+
+// outwaited reports whether the pictures and sound of [from, to) have been decided for policy.TextGrace.
+func (t *track) outwaited(from, to timeline.Slot) bool {
+	return t.isText() && t.ch.picturesDecidedAt(from, to) <= t.ch.s.running()-policy.TextGrace
 }
 
 // owesPictures reports whether this site's feeder owes any pictures or sound of [from, to).
@@ -54,12 +58,14 @@ func (ch *channel) owesPictures(from, to timeline.Slot) bool {
 // textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last slot's sound,
 // and that slot has outwaited its subtitles, it does not wait at all, and the gap is decided before the pictures.
 // Subtitles that the store could not take are not late: they come with the encoder's backlog, in any order.
+// Nor are those of an encoder that has stalled, and has said nothing since the pictures were decided.
 func (t *track) textMissing(sp *openSpan, late time.Duration, owed bool) bool {
 	ch, last := t.ch, sp.To-1
 	if !t.isText() {
 		return false
 	}
-	if storeIsToBlame := late >= ch.deadline() || ch.s.behind() || ch.refusing(); owed && storeIsToBlame {
+	storeIsToBlame := late >= ch.deadline() || ch.s.behind() || ch.s.starting() || ch.refusing()
+	if owed && (storeIsToBlame || ch.feeder.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
 		return false
 	}
 	isEnding := ch.shortFrom() <= late && late < ch.segment/2
@@ -75,9 +81,12 @@ func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
 	outwaited := t.outwaited(sp.From, sp.To)
 	scene.Subtitles = true
 	for site, peer := range scene.Peers {
-		if scene.Overdue { // the site may have kept the slot, so it has as long as it has for the pictures
+		switch {
+		case sp.Val.Records[site].Offered() || !sp.Val.Lent[site].IsGap(): // it had them in time
+		case peer.Starting: // it may be holding them until it is sure of their init segment
+		case scene.Overdue: // the site may have kept the slot, so it has as long as it has for the pictures
 			scene.Dispensable[site] = outwaited && !peer.Live
-		} else {
+		default:
 			scene.Dispensable[site] = outwaited || !peer.Live
 		}
 	}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+)
+
+const soundTrack, picturesTrack, textTrack = 0, 1, 2
+
+// newTextTrio returns a trio whose channel has sound, pictures and subtitles, and which has decided slots 100 to 102.
+func newTextTrio(t *testing.T) *trio {
+	r := newTrio(t)
+	grid := r.ch.Tracks[0].Grid
+	r.ch.Tracks = []config.Track{{Name: "a", Kind: config.Audio, Grid: grid}, {Name: "v", Kind: config.Video, Grid: grid}, {Name: "t", Kind: config.Text, Grid: grid}}
+	for _, h := range r.hosts {
+		h.saved = Saved{Batches: [][]byte{Format().Records}}
+		h.mustOpen()
+	}
+	for n := timeline.Slot(100); n <= 102; n++ {
+		r.speakUntil(n, 0, nil)
+		r.send(n, r.hosts, soundTrack, picturesTrack, textTrack)
+	}
+	return r
+}
+
+// speakUntil runs to so long after the end of slot n, while every feeder states the time and owes that.
+func (r *trio) speakUntil(n timeline.Slot, after time.Duration, owed [][]Slots) {
+	for r.now.Wall.Before(r.ch.Start(n + 1).Add(after)) {
+		r.run(TickEvery)
+		for _, h := range r.hosts {
+			h.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: owed}, r.now)
+		}
+	}
+}
+
+func (r *trio) send(n timeline.Slot, to []*host, tracks ...int) {
+	for _, h := range to {
+		for _, track := range tracks {
+			ref := Ref{r.ch, track, n}
+			_, err := h.Begin(ref, r.now)
+			r.check(err)
+			r.check(h.Complete(ref, Copy{outcome.Of([]byte{byte(n), byte(track)}), Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
+		}
+	}
+}
+
+func (r *trio) expectSubtitles(what string, n timeline.Slot) {
+	r.tb.Helper()
+	if state := r.hosts[1].Slots(r.ch, n, n+1)[0].Tracks[textTrack].State; state != "media" {
+		r.tb.Errorf("%s: the subtitles of slot %d are %s", what, n, state)
+	}
+}
+
+func TestSubtitlesWaitForPicturesThatTrailTheSound(t *testing.T) {
+	for _, lag := range []timeline.Slot{1, 3} {
+		r := newTextTrio(t)
+		const from, to = 103, 115
+		for n := timeline.Slot(from); n < to+lag; n++ {
+			r.speakUntil(n, 0, [][]Slots{picturesTrack: {{max(n-lag, from), n + 2}}})
+			if r.send(n, r.hosts, soundTrack); n-lag >= from {
+				r.send(n-lag, r.hosts, textTrack, picturesTrack)
+			}
+		}
+		r.run(time.Second)
+		for n := timeline.Slot(from); n < to; n++ {
+			r.expectSubtitles(r.ch.Segment.Times(lag).String()+" behind", n)
+		}
+	}
+}
+
+func TestSubtitlesThatAnEncoderOwesWaitWhileItIsStalled(t *testing.T) {
+	r := newTextTrio(t)
+	r.speakUntil(103, 0, [][]Slots{textTrack: {{103, 104}}})
+	r.send(103, r.hosts, soundTrack, picturesTrack)
+	r.run(2 * time.Second)
+	r.send(103, r.hosts, textTrack)
+	r.run(time.Second)
+	r.expectSubtitles("after the stall", 103)
+}
+
+func TestSubtitlesAtAStoreThatRestartsAreWaitedFor(t *testing.T) {
+	for _, offered := range []bool{true, false} {
+		r := newTextTrio(t)
+		all := r.hosts
+		r.speakUntil(103, 0, nil)
+		if offered {
+			all[1].stalled, all[2].stalled = true, true
+			r.send(103, all[:1], textTrack)
+			r.run(2 * TickEvery)
+			r.hosts = all[1:]
+		} else {
+			all[0].mustOpen()
+		}
+		r.send(103, all[1:], soundTrack, picturesTrack)
+		for range time.Second / TickEvery {
+			all[0].State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{textTrack: {{103, 104}}}}, r.now)
+			r.run(TickEvery)
+		}
+		if state := all[1].Slots(r.ch, 103, 104)[0].Tracks[textTrack].State; state != "open" {
+			t.Errorf("it had offered them: %v; they are %s", offered, state)
+		}
+	}
+}
