@@ -24,6 +24,7 @@ var (
 	ErrNotMine   = errors.New("another store of this site takes the slot")
 	ErrOutOfTime = errors.New("the slot is too far from this site's time")
 	ErrTooLate   = errors.New("the slot has long been listed as a gap")
+	ErrMayGoOn   = errors.New("the channel is over by this store's cluster file, but the sites have yet to agree on that")
 	ErrHalted    = errors.New("the channel is halted")
 )
 

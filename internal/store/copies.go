@@ -25,6 +25,8 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	case n > max(latest, ch.slot()+1), n < min(earliest, ch.floor.Below, ch.liveFrom()):
 		return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps count from the channel's epoch, %s",
 			ErrOutOfTime, n, ch.slot(), ch.cfg.Epoch.UTC().Format(time.RFC3339))
+	case n >= ch.cfg.End && ch.ending.decided == 0 && ch.late(ch.cfg.End-1) > 0 && ch.seatAt(ch.cfg.End-1).mine:
+		return false, ErrMayGoOn // it may have missed a file that puts the end off
 	case n < ch.floor.Below || n >= ch.cfg.End:
 		return false, nil
 	case !ch.seatAt(n).mine:

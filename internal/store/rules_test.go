@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
@@ -68,5 +69,20 @@ func TestAnUploadIsRefusedIfItsSlotHasLongBeenAGap(t *testing.T) {
 		if _, err := r.hosts[0].Begin(Ref{r.ch, 0, n}, r.now); !errors.Is(err, want) {
 			t.Errorf("slot %d: %v; want %v", n, err, want)
 		}
+	}
+}
+
+func TestAnUploadPastTheEndIsConfirmedOnlyOnceTheEndIsDecided(t *testing.T) {
+	r := afterOneSlot(t)
+	all := r.hosts
+	r.replan(func(*config.Cluster) { r.ch.End = 105 })
+	r.hosts = all[:1]
+	r.deliver(105)
+	for _, want := range []error{ErrMayGoOn, nil} {
+		if keep, err := all[0].Begin(Ref{r.ch, 0, 105}, r.now); keep || !errors.Is(err, want) {
+			t.Errorf("keep is %v, with %v; want %v", keep, err, want)
+		}
+		r.hosts = all
+		r.run(5 * time.Second)
 	}
 }
