@@ -35,9 +35,7 @@ func benchesBy(voters func(outcome.Site, *Channel) Tenures, channels []*Channel,
 // concerns the stores that would have it already, whose word later shows their successors that it had not been added.
 func Concerned(old, next *Cluster, at time.Time) []Bench {
 	old, next = old.placedCopy(), next.placedCopy()
-	sameRetention := old.Retention == next.Retention && slices.EqualFunc(old.Regions, next.Regions, func(a, b Region) bool {
-		return a.Archive.Retention == b.Archive.Retention
-	})
+	sameRetention := old.Retention == next.Retention && sameArchiveRetentions(old, next)
 	var changed, added []*Channel
 	for _, was := range old.Channels {
 		if is := next.Channel(was.Name); !sameRetention || is == nil || !reflect.DeepEqual(was, is) || !sameVoters(old, next, was, is) {
@@ -51,6 +49,19 @@ func Concerned(old, next *Cluster, at time.Time) []Bench {
 	}
 	serving := slices.DeleteFunc(benchesBy(next.Lineage, added, at), func(b Bench) bool { return slices.Contains(b[:], "") })
 	return slices.Compact(slices.Concat(old.Benches(changed, at), next.Benches(added, at), serving))
+}
+
+func sameArchiveRetentions(old, next *Cluster) bool {
+	return slices.EqualFunc(old.Regions, next.Regions, func(a, b Region) bool { return a.Archive.Retention == b.Archive.Retention })
+}
+
+// KeepsAlike reports whether archives would delete the same recordings by two files.
+func KeepsAlike(old, next *Cluster) bool {
+	next = next.placedCopy()
+	return sameArchiveRetentions(old, next) && !slices.ContainsFunc(old.Channels, func(was *Channel) bool {
+		is := next.Channel(was.Name)
+		return is != nil && (is.ArchiveRetention != was.ArchiveRetention || !reflect.DeepEqual(is.Holds, was.Holds))
+	})
 }
 
 func sameVoters(old, next *Cluster, was, is *Channel) bool {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,33 +12,34 @@ import (
 )
 
 // CheckChange returns why a cluster that runs on old may not move to next at the time now, or nil.
-// Whatever concerns slots that start before now+MinNotice must stay as it was.
-func CheckChange(old, next *Cluster, now time.Time) error {
+// Whatever concerns slots that start before now+MinNotice must stay as it was. It takes old's Removals, if they are known.
+func CheckChange(old, next *Cluster, now time.Time, removed ...Removal) error {
 	switch {
 	case next.Window != old.Window:
 		return errors.New("window cannot change while the cluster runs: regions would list different slots")
 	case next.ArchiveSpan != old.ArchiveSpan:
 		return errors.New("archive_span cannot change: it names the archive's objects")
 	}
-	c := change{old.placedCopy(), next.placedCopy(), now.Add(-old.Retention), now.Add(MinNotice)}
+	c := change{old.placedCopy(), next.placedCopy(), now.Add(-old.Retention), now.Add(MinNotice), map[string][]Removal{}}
+	for _, r := range removed {
+		c.removed[r.Name] = append(c.removed[r.Name], r)
+	}
 	for site := range outcome.Site(outcome.Sites) {
 		if err := c.checkSite(site); err != nil {
 			return fmt.Errorf("site %s: %w", old.Sites[site].Name, err)
 		}
 	}
-	added := make(map[string]*Channel, len(next.Channels))
-	for _, ch := range next.Channels {
-		added[ch.Name] = ch
-	}
 	for _, was := range old.Channels {
-		if err := c.checkChannel(was, added[was.Name]); err != nil {
+		if err := c.checkChannel(was, c.next.Channel(was.Name)); err != nil {
 			return fmt.Errorf("channel %s: %w", was.Name, err)
 		}
-		delete(added, was.Name)
 	}
-	for _, ch := range next.Channels {
-		if added[ch.Name] != nil && ch.First < ch.SlotFrom(c.horizon) {
-			return fmt.Errorf("channel %s: %w", ch.Name, c.tooSoon("start"))
+	for _, is := range next.Channels {
+		if was := c.old.Channel(is.Name); was != nil && was.Fingerprint() == is.Fingerprint() {
+			continue
+		}
+		if err := c.checkAdded(is); err != nil {
+			return fmt.Errorf("channel %s: %w", is.Name, err)
 		}
 	}
 	return nil
@@ -48,6 +50,7 @@ func CheckChange(old, next *Cluster, now time.Time) error {
 type change struct {
 	old, next     *Cluster
 	kept, horizon time.Time
+	removed       map[string][]Removal
 }
 
 func (c change) tooSoon(what string) error {
@@ -133,7 +136,23 @@ func (c change) checkChannel(was, is *Channel) error {
 			}
 		}
 	}
-	return c.checkVoters(was, is, max(kept, was.First), min(horizon, was.End))
+	return cmp.Or(c.checkVoters(was, is, max(kept, was.First), min(horizon, was.End)), c.checkHeirs(was, is, horizon))
+}
+
+// checkHeirs demands that an ended channel falls only to stores that have had it in their share, and so know
+// how it ended. Any others would take it for a new one, and decide it again.
+func (c change) checkHeirs(was, is *Channel, horizon timeline.Slot) error {
+	if was.End > horizon {
+		return nil
+	}
+	for site := range outcome.Site(outcome.Sites) {
+		for _, t := range c.next.Lineage(site, is) {
+			if heir := c.old.Store(t.Store); t.Store != "" && (heir == nil || !slices.Contains(was.Groups(), heir.Group)) {
+				return fmt.Errorf("it has ended, and store %s knows nothing of it; to change its group, first give it `moves`, and fold those later", t.Store)
+			}
+		}
+	}
+	return nil
 }
 
 // sameStartingStores reports whether a channel starts in the same group, though perhaps under a new name.

@@ -32,6 +32,8 @@ type File struct {
 	Content Packed `json:"packed"`
 	// Given is when an operator last gave it to a node: to this one, or to the one that it was fetched from.
 	Given time.Time `json:"given,omitzero"`
+	// Removed are the channels that earlier files had.
+	Removed []config.Removal `json:"removed,omitempty"`
 
 	cluster   *config.Cluster
 	concerned []config.Bench // while it is pending: those of the channels that it changes
@@ -65,7 +67,8 @@ func (f *File) reread(dir string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return read.givenAt(f.Given), nil
+	read.Given, read.Removed = f.Given, f.Removed
+	return read, nil
 }
 
 func (f *File) givenAt(t time.Time) *File {
@@ -104,6 +107,8 @@ type Report struct {
 	Shared bool `json:"shared"`
 	// Edited says that the node took InUse alone, since it had that plan already. So it may not be in force.
 	Edited bool `json:"edited,omitempty"`
+	// Seen is State's.
+	Seen uint64 `json:"seen,omitempty"`
 	// Takedowns is a digest of those that the node knows of, if there are any.
 	Takedowns string `json:"takedowns,omitempty"`
 	// Followers is the Text in use at each node that has lately asked for this report. Encoders have

@@ -19,7 +19,7 @@ import (
 const (
 	// AskEvery is how often a node asks its informants, and askSoon the same while it has no confirmed file.
 	AskEvery, askSoon = time.Second, 200 * time.Millisecond
-	// ReportLasts is how long a store's word counts.
+	// ReportLasts is how long a store's word counts, from when it was asked for.
 	ReportLasts = 5 * time.Second
 )
 
@@ -33,8 +33,9 @@ type keeper struct {
 	log        *slog.Logger
 	takedowns  *takedown.Keeper // nil for a node that keeps nothing
 
-	changing sync.Mutex             // held through a whole change, so that Live sees them in order
-	benches  lately[[]config.Bench] // under changing; see ownBenches
+	changing   sync.Mutex             // held through a whole change, so that Live sees them in order
+	benches    lately[[]config.Bench] // under changing; see ownBenches
+	unreadable error                  // under changing; why the node's own file cannot be read
 
 	mu        sync.Mutex
 	state     State
@@ -72,7 +73,7 @@ func Keep(ctx context.Context, path, role, name string, reload <-chan os.Signal,
 	if err := k.open(ctx); err != nil {
 		return nil, err
 	}
-	go edits.Follow(ctx, reload, k.readOwnFile)
+	go edits.Follow(ctx, reload, k.judgeOwnFile)
 	go k.follow(ctx)
 	return k.live, nil
 }
@@ -119,11 +120,7 @@ func (k *keeper) change(alter func(*State, Reports) error) error {
 	k.mu.Lock()
 	k.state = s
 	k.mu.Unlock()
-	var refusal error
-	if s.Refusal != "" {
-		refusal = errors.New(s.Refusal)
-	}
-	k.live.SetStanding(s.Standing(k.withOwn(s, heard), k.ownBenches(s.InUse.cluster)...), refusal)
+	k.live.SetStanding(s.Standing(k.withOwn(s, heard), k.ownBenches(s.InUse.cluster)...), k.refusal(s))
 	return err
 }
 
@@ -135,27 +132,33 @@ func (k *keeper) ownBenches(c *config.Cluster) []config.Bench {
 	return k.benches.word
 }
 
-// readOwnFile judges the node's own file, which has changed since the given time.
-func (k *keeper) readOwnFile(since time.Time) {
-	content, err := config.ReadFile(k.path)
+// judgeOwnFile takes or refuses the node's own file. One that cannot be read is no new word: it may be the same when it can.
+func (k *keeper) judgeOwnFile(edit config.Edit) {
 	_ = k.change(func(s *State, heard Reports) error {
-		text := digest(content)
-		if text == s.OnDisk && s.Refusal == "" {
-			return nil // touching a file must not undo what was applied since
+		before := k.refusal(*s)
+		// Touching a file must not undo what was applied since.
+		if k.unreadable = edit.Err; edit.Err == nil && (digest(edit.Content) != s.OnDisk || s.Refusal != "") {
+			f, err := Read(edit.Content, k.dir(), s.NextNumber(heard))
+			if err == nil {
+				err = s.Accept(f, edit.Since)
+			}
+			if s.OnDisk, s.Refusal = digest(edit.Content), ""; err != nil {
+				s.Refusal = k.path + ": " + err.Error()
+			}
 		}
-		var f *File
-		if err == nil {
-			f, err = Read(content, k.dir(), s.NextNumber(heard))
-		}
-		if err == nil {
-			err = s.Accept(f, since)
-		}
-		if s.OnDisk, s.Refusal = text, ""; err != nil {
-			s.Refusal = k.path + ": " + err.Error()
-			k.log.Error("cluster file refused; the previous one stays in use", "cause", s.Refusal)
+		if err := k.refusal(*s); err != nil && (edit.Err == nil || before == nil || err.Error() != before.Error()) {
+			k.log.Error("cluster file refused; the previous one stays in use", "cause", err)
 		}
 		return nil
 	})
+}
+
+// refusal says why the node's own file is not in use, if it is not.
+func (k *keeper) refusal(s State) error {
+	if k.unreadable != nil || s.Refusal == "" {
+		return k.unreadable
+	}
+	return errors.New(s.Refusal)
 }
 
 // follow asks the stores what they have, for as long as the node runs.
@@ -203,12 +206,13 @@ func (k *keeper) askOnce(ctx context.Context, store config.Store) {
 func (k *keeper) ask(ctx context.Context, informant config.Store) {
 	s, _ := k.current()
 	store := NewClient(k.creds, informant.Name, informant.Address)
-	report, err := store.report(ctx, s.InUse.Text)
+	asked := time.Now()
+	report, err := store.report(ctx, s.InUse.Text, s.agreed())
 	if err != nil || k.hearTakedowns(ctx, informant, report) != nil {
 		return // its links' health is reported elsewhere
 	}
 	k.mu.Lock()
-	k.heard[store.Name] = lately[Report]{report, time.Now()}
+	k.heard[store.Name] = lately[Report]{report, asked}
 	k.mu.Unlock()
 	k.reconsider(nil)
 	if s, heard := k.current(); s.Source(heard) != store.Name {

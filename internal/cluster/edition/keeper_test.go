@@ -135,3 +135,64 @@ func TestAMissedFileIsFetchedAndKept(t *testing.T) {
 		t.Fatalf("alone after a restart, it has the retention %s and %+v", late.live.Current().Retention, late.live.Standing())
 	}
 }
+
+func TestAStoreWhoseFolderWasMovedFindsItByTheFileInForce(t *testing.T) {
+	t.Parallel()
+	hosts, file := startHosts(t)
+	moved := hosts[2]
+	for _, h := range hosts[:2] {
+		h.write(strings.Replace(file, "data: c}", "data: big}", 1))
+	}
+	data := func() string { return moved.live.Current().Store(moved.name).Data }
+	from := data()
+	to := filepath.Join(filepath.Dir(from), "big")
+	moved.await("changed", func() bool { return data() == to })
+	for _, h := range hosts[:2] {
+		h.await("sharing it", func() bool { return h.report().Shared && h.report().InUse.Number > 1 })
+	}
+	moved.stop()
+	must(t, os.Rename(from, to))
+	if moved.start(); data() != to {
+		t.Fatalf("it starts in %s", data())
+	}
+	for _, h := range hosts {
+		h.stop()
+	}
+	if moved.start(); data() != to {
+		t.Fatalf("with no store in reach, it starts in %s", data())
+	}
+}
+
+func (h *host) client(as string) Client {
+	creds, err := pki.Load(h.live.Current().Credentials, as)
+	must(h.t, err)
+	return NewClient(creds, h.name, h.listener.Addr().String())
+}
+
+func (h *host) report() Report {
+	report, err := h.client(pki.OperatorName).Report(h.t.Context())
+	must(h.t, err)
+	return report
+}
+
+func TestAStoreHearsUnderWhichNumberItsFollowersHaveTheirFile(t *testing.T) {
+	t.Parallel()
+	hosts, _ := startHosts(t)
+	_, err := hosts[0].client("p").report(t.Context(), "", 7)
+	if must(t, err); hosts[0].report().Seen != 7 {
+		t.Fatalf("its report is %+v", hosts[0].report())
+	}
+}
+
+func TestAnOldFileThatComesBackUnchangedUndoesNothing(t *testing.T) {
+	f, err := Read([]byte(text(90)), "/", 2)
+	must(t, err)
+	old := []byte(text(60))
+	k := &keeper{live: config.Fixed(f.cluster), log: slog.New(slog.DiscardHandler), state: State{InUse: f, OnDisk: digest(old)}}
+	if k.judgeOwnFile(config.Edit{Err: os.ErrPermission, Since: now}); k.live.Refusal() == nil {
+		t.Fatal("it does not say that its file cannot be read")
+	}
+	if k.judgeOwnFile(config.Edit{Content: old, Since: now}); k.live.Refusal() != nil || k.state.Pending != nil {
+		t.Fatalf("the refusal is %v, and pending is %v", k.live.Refusal(), k.state.Pending)
+	}
+}

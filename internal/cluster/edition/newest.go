@@ -16,7 +16,7 @@ const newestWithin = 500 * time.Millisecond
 // InForce returns the file in force if that has another plan than known, whose relative paths start
 // from dir. Otherwise, or if no store is in reach, it returns known.
 func InForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, dir string) *config.Cluster {
-	store, report := newest(ctx, creds, known, "")
+	store, report := newest(ctx, creds, known, "", newestWithin)
 	if !report.Shared || report.InUse.Plan == digest(known.Plan()) {
 		return known
 	}
@@ -26,9 +26,10 @@ func InForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster,
 	return known
 }
 
-// newest returns the store in reach, other than self, that has the highest edition in use.
-func newest(ctx context.Context, creds *pki.Credentials, cluster *config.Cluster, self string) (store Client, its Report) {
-	ctx, cancel := context.WithTimeout(ctx, newestWithin)
+// newest returns the store in reach, other than self, that has the highest edition in use. It waits
+// for a first answer as long as it is told, and for the rest no longer than newestWithin.
+func newest(ctx context.Context, creds *pki.Credentials, cluster *config.Cluster, self string, patience time.Duration) (store Client, its Report) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
@@ -39,6 +40,9 @@ func newest(ctx context.Context, creds *pki.Credentials, cluster *config.Cluster
 		asking.Go(func() {
 			client := NewClient(creds, other.Name, other.Address)
 			report, err := client.Report(ctx)
+			if err == nil {
+				time.AfterFunc(newestWithin, cancel)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil && report.InUse.Number > its.InUse.Number {

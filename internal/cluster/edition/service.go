@@ -35,6 +35,9 @@ func (k *keeper) routes() http.Handler {
 }
 
 func (k *keeper) serveReport(w http.ResponseWriter, r *http.Request) {
+	if number, err := strconv.ParseUint(r.URL.Query().Get("number"), 10, 40); err == nil {
+		k.noteFollowed(number)
+	}
 	k.mu.Lock()
 	report := k.state.Report()
 	if peer, text := pki.Peer(r), r.URL.Query().Get("using"); peer.Role == pki.Operator {
@@ -47,6 +50,15 @@ func (k *keeper) serveReport(w http.ResponseWriter, r *http.Request) {
 		report.Takedowns = k.takedowns.Digest()
 	}
 	mtls.Reply(w, report)
+}
+
+func (k *keeper) noteFollowed(number uint64) {
+	if s, _ := k.current(); number > max(s.Seen, s.InUse.Number) {
+		_ = k.change(func(s *State, _ Reports) error {
+			s.Seen = max(s.Seen, number)
+			return nil
+		})
+	}
 }
 
 func (k *keeper) serveOffer(w http.ResponseWriter, r *http.Request) {
@@ -88,10 +100,10 @@ func NewClient(creds *pki.Credentials, name, address string) Client {
 }
 
 // Report asks what the node has.
-func (c Client) Report(ctx context.Context) (Report, error) { return c.report(ctx, "") }
+func (c Client) Report(ctx context.Context) (Report, error) { return c.report(ctx, "", 0) }
 
-func (c Client) report(ctx context.Context, using string) (r Report, err error) {
-	err = c.call(ctx, reportWithin, http.MethodGet, "report?using="+using, nil, &r)
+func (c Client) report(ctx context.Context, using string, number uint64) (r Report, err error) {
+	err = c.call(ctx, reportWithin, http.MethodGet, fmt.Sprint("report?using=", using, "&number=", number), nil, &r)
 	return r, err
 }
 

@@ -51,7 +51,7 @@ func (k *keeper) open(ctx context.Context) error {
 	k.openTakedowns(ctx, self.Data)
 	k.live.Service = k.routes()
 	if k.state.OnDisk != own.Text {
-		k.readOwnFile(k.editedAt(keptSince))
+		k.judgeOwnFile(config.Edit{Content: content, Since: k.editedAt(keptSince)})
 	}
 	k.reconsider(nil)
 	return nil
@@ -116,14 +116,15 @@ func (k *keeper) write(s State) error {
 }
 
 // join holds a store's first file against the one in force, if it can reach a store that has one. A
-// new store takes its seats on trust, so it must not start on a file that the cluster refuses.
+// new store takes its seats on trust, so it must not start on a file that the cluster refuses. And one whose
+// folder has been moved finds it only by the file in force.
 func (k *keeper) join(ctx context.Context) error {
 	if k.role != "store" {
 		return nil
 	}
 	own := k.state.InUse
-	store, report := newest(ctx, k.creds, own.cluster, k.name)
-	if report.InUse.Number == 0 || report.InUse.Plan == own.Plan {
+	store, report := newest(ctx, k.creds, own.cluster, k.name, reportWithin)
+	if report.InUse.Number == 0 || report.InUse.Plan == own.Plan && k.state.Source(Reports{store.Name: report}) == "" {
 		return nil
 	}
 	running, err := store.File(ctx, k.dir())
@@ -131,7 +132,7 @@ func (k *keeper) join(ctx context.Context) error {
 	case err != nil:
 		return fmt.Errorf("%s runs on another cluster file, which cannot be fetched: %w", store.Name, err)
 	case !k.named(running):
-		if err := config.CheckChange(running.cluster, own.cluster, time.Now()); err != nil {
+		if err := config.CheckChange(running.cluster, own.cluster, time.Now(), running.Removed...); err != nil {
 			return fmt.Errorf("%s would add this store, and the running cluster refuses it: %w", k.path, err)
 		}
 	case report.Shared:

@@ -23,6 +23,9 @@ type State struct {
 	Edits uint64 `json:"edits,omitempty"`
 	// Highest is the highest number that it has accepted. A peer may have counted on that, so none is used twice.
 	Highest uint64 `json:"highest,omitempty"`
+	// Seen is the highest number under which a node that asks this store follows a file. It is above the stores' own
+	// if they have all lost their history, and the next file must outrank it too.
+	Seen uint64 `json:"-"`
 	// Own says that an operator gave this node its newest file, which it has not merely fetched.
 	Own bool `json:"own,omitempty"`
 	// IsStore says that it may bring a file into force. Other nodes go by the stores, which may still drop the file.
@@ -48,12 +51,12 @@ func (s State) agreed() uint64 { return s.InUse.Number - s.Edits }
 
 // Report returns the node's word on its files.
 func (s State) Report() Report {
-	return Report{InUse: s.InUse.Edition, Accepted: s.newest().Edition, Shared: s.Shared, Edited: s.Edits > 0}
+	return Report{InUse: s.InUse.Edition, Accepted: s.newest().Edition, Shared: s.Shared, Edited: s.Edits > 0, Seen: s.Seen}
 }
 
 // NextNumber returns the number for a file that came with none.
 func (s State) NextNumber(heard Reports) uint64 {
-	number := s.newest().Number
+	number := max(s.newest().Number, s.Seen)
 	for _, r := range heard {
 		if r.InUse.Plan == s.InUse.Plan {
 			number = max(number, r.InUse.Number)
@@ -80,7 +83,14 @@ func (s *State) Hear(heard Reports) {
 		s.pursue(heard)
 	}
 	s.share(heard)
+	if s.IsStore && s.Pending != nil && s.Pending.Number <= s.InUse.Number {
+		s.overtake()
+	}
 }
+
+// overtake deals with a pending file whose number the file in use has reached, by what other stores gave that one.
+// It could never come into force so. It came to this store after the file in use, so it goes back on top.
+func (s *State) overtake() { s.hold(s.Pending, max(s.Highest, s.InUse.Number)+1) }
 
 // share notes that two stores have had the file in use, and under which number. As in pursue, nodes go
 // up to the highest, and only a number that two sites have counts against later files.

@@ -34,11 +34,13 @@ type nodes struct {
 	at *time.Time // when the last file was given
 }
 
-func start(t *testing.T) nodes {
+func start(t *testing.T) nodes { return startOn(t, text(60)) }
+
+func startOn(t *testing.T, file string) nodes {
 	n := nodes{t, map[string]*State{}, new(time.Time)}
 	*n.at = now
 	for _, name := range names {
-		n.of[name] = &State{InUse: n.read(text(60), 0), IsStore: name != "p"}
+		n.of[name] = &State{InUse: n.read(file, 0), IsStore: name != "p"}
 	}
 	n.settle(names...)
 	return n

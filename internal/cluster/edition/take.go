@@ -21,6 +21,7 @@ func (s *State) Accept(f *File, arrived time.Time) error {
 	case f.Number <= s.InUse.Number:
 		return errors.New("another change has come first; apply this one again if it still holds")
 	case f.Plan == s.InUse.Plan:
+		f.Removed = s.InUse.Removed
 		s.Use(f, false)
 		s.Highest = max(s.Highest, f.Number)
 	default:
@@ -34,11 +35,12 @@ func (s *State) Accept(f *File, arrived time.Time) error {
 
 // propose makes a file with another plan the pending one, if it may follow the one in use.
 func (s *State) propose(f *File, arrived time.Time) error {
-	if err := config.CheckChange(s.InUse.cluster, f.cluster, arrived); err != nil {
+	if err := config.CheckChange(s.InUse.cluster, f.cluster, arrived, s.InUse.Removed...); err != nil {
 		return err
 	}
 	s.hold(f, max(f.Number, s.Highest+1, s.InUse.Number+1))
 	s.Pending.concerned = config.Concerned(s.InUse.cluster, f.cluster, arrived)
+	s.Pending.Removed = config.Removals(s.InUse.cluster, f.cluster, arrived, s.InUse.Removed)
 	return nil
 }
 

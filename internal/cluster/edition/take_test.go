@@ -28,3 +28,55 @@ func TestAnUndoOutlastsAnEarlierFileWithItsPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatWasCutShortCanBePutRight(t *testing.T) {
+	const ended = "- {name: %s, ladder: l, external: true, start: 2029-01-01T00:00:00Z, end: 2029-01-02T00:00:00Z}\n"
+	half, more := text(60), text(60)+fmt.Sprintf(ended, "first")
+	whole := more + fmt.Sprintf(ended, "second")
+	n := startOn(t, whole)
+	for _, file := range []string{half, "# an edit\n" + half, more} {
+		n.give(file, "a1", "b1")
+		n.settle(names...)
+	}
+	n.give(whole, "b1", "c1") // c1 has only fetched the others
+	n.settle(names...)
+	n.expect(whole, names...)
+}
+
+// The stores start again with no history, and the packager has its own.
+func TestFilesReachEveryNodeAfterTheStoresAreRebuilt(t *testing.T) {
+	for name, c := range map[string]struct{ rebuiltOn, next string }{
+		"the next change":         {text(93), text(120)},
+		"an edit":                 {text(93), "# edited\n" + text(93)},
+		"an edit of another file": {text(70), "# edited\n" + text(70)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			for minutes := range 4 {
+				n.give(text(90+minutes), names...)
+				n.settle(names...)
+			}
+			for _, store := range names[:3] {
+				n.of[store] = &State{InUse: n.read(c.rebuiltOn, 0), IsStore: true, Seen: n.of["p"].agreed()}
+			}
+			n.settle(names...)
+			n.give(c.next, "a1", "b1")
+			n.settle(names...)
+			n.expect(c.next, names...)
+		})
+	}
+}
+
+// c1 has a higher number for an edit than a1 and b1, which are given a change before they hear of that.
+func TestAPendingFileComesIntoForceThoughTheOneInUseIsRenumbered(t *testing.T) {
+	n, edit := start(t), "# edited\n"+text(60)
+	for _, earlier := range []string{"# one\n", "# two\n", "# three\n"} {
+		n.give(earlier+text(60), "c1")
+	}
+	n.give(edit, "a1", "b1", "c1")
+	n.give(text(90), "a1", "b1")
+	n.settle("a1", "c1")
+	n.settle("b1", "c1")
+	n.settle(names...)
+	n.expect(text(90), names...)
+}

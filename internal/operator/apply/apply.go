@@ -51,7 +51,7 @@ func Prepare(ctx context.Context, known *config.Cluster, creds *pki.Credentials,
 		if newest.Name == "" || r.InUse.Number > reports[newest.Name].InUse.Number {
 			newest = store
 		}
-		number, reached = max(number, r.Accepted.Number), append(reached, store.Site)
+		number, reached = max(number, r.Accepted.Number, r.Seen), append(reached, store.Site)
 	}
 	if len(slices.Compact(reached)) < 2 {
 		return nil, errors.Join(errors.New("a change needs stores at two sites, and fewer are in reach"), failures(known, reports))
@@ -60,10 +60,14 @@ func Prepare(ctx context.Context, known *config.Cluster, creds *pki.Credentials,
 	if c.Running, err = edition.NewClient(creds, newest.Name, newest.Address).File(ctx, dir); err != nil {
 		return nil, fmt.Errorf("fetching the file in force from %s: %w", newest.Name, err)
 	}
+	if reports[newest.Name].Seen > c.Running.Number {
+		// Some node has a history that the stores have lost. The file in use, given again, must be news to them to reach it.
+		content = fmt.Appendf(slices.Clip(content), "\n# edition %d\n", number+1)
+	}
 	if c.Next, err = edition.Read(content, dir, number+1); err != nil {
 		return nil, err
 	}
-	if err := config.CheckChange(c.Running.Cluster(), c.Next.Cluster(), time.Now()); err != nil {
+	if err := config.CheckChange(c.Running.Cluster(), c.Next.Cluster(), time.Now(), c.Running.Removed...); err != nil {
 		return nil, fmt.Errorf("the running cluster would refuse it: %w", err)
 	}
 	return c, c.checkStandIns(ctx)
@@ -79,7 +83,7 @@ func failures(cluster *config.Cluster, reports map[string]answer) (all error) {
 }
 
 // Make offers the file to the stores, from which every other node fetches it, and waits for that. If
-// it has not come into force by then, it is taken back.
+// it has not come into force by then, it is taken back. Once Make returns, nothing is deleted by the previous file.
 func (c *Change) Make(ctx context.Context) (takers []Taker, inForce bool) {
 	refusals := c.offer(ctx, c.Next)
 	nodes := c.Next.Cluster().Nodes()
@@ -91,8 +95,22 @@ func (c *Change) Make(ctx context.Context) (takers []Taker, inForce bool) {
 	}
 	if !inForce {
 		c.offer(context.WithoutCancel(ctx), c.Running)
+	} else if c.mayStillDelete(takers) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(edition.ReportLasts + edition.AskEvery):
+		}
 	}
 	return takers, inForce
+}
+
+// mayStillDelete reports whether a packager could delete what the new file keeps. One that has not taken it goes
+// by the stores' last word on the previous file, until that lapses.
+func (c *Change) mayStillDelete(takers []Taker) bool {
+	running, next := c.Running.Cluster(), c.Next.Cluster()
+	return !config.KeepsAlike(running, next) && slices.ContainsFunc(running.Packagers(), func(p config.Packager) bool {
+		return !slices.Contains(takers, Taker{Name: p.Name, Took: true})
+	})
 }
 
 func (c *Change) offer(ctx context.Context, f *edition.File) map[string]answer {

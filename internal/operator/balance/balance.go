@@ -61,7 +61,15 @@ func Propose(c *config.Cluster, from time.Time, vacate []string) (*Proposal, err
 
 func byLoad(a, b *Load) int { return cmp.Compare(a.Bitrate*b.stores, b.Bitrate*a.stores) }
 
+// isOver reports whether a channel ends before a move would be done. It then moves only to let its group go.
+func (p *Proposal) isOver(ch *config.Channel) bool {
+	return ch.End <= ch.SlotFrom(p.From.Add(config.MoveTakes))
+}
+
 func (p *Proposal) bitrate(ch *config.Channel) int64 {
+	if p.isOver(ch) {
+		return 0
+	}
 	return ch.BitrateIn(max(ch.SlotFrom(p.From), ch.First))
 }
 
@@ -75,7 +83,7 @@ func (p *Proposal) loadOf(g *config.Group, vacate bool) *Load {
 	}
 	l.stores = slices.Min(staying[:])
 	for _, ch := range g.Channels {
-		if ch.LastGroup() != g.Name || ch.End <= ch.SlotFrom(p.From.Add(config.MoveTakes)) {
+		if ch.LastGroup() != g.Name || p.isOver(ch) && !vacate {
 			continue
 		}
 		l.Channels, l.Bitrate = l.Channels+1, l.Bitrate+p.bitrate(ch)

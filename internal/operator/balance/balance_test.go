@@ -58,3 +58,18 @@ func TestAProposalIsEvenAcceptedAndKeepsComments(t *testing.T) {
 		t.Errorf("g1 keeps %d channels", len(after.Group("g1").Channels))
 	}
 }
+
+func TestVacatingAGroupMovesItsEndedChannelsToo(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	c, err := local.Generate(local.Plan{Layout: local.Loopback(local.Size{Groups: 2}.For(1)), Port: 7000, Channels: 2, BitrateScale: 0.1, Start: now.Add(-48 * time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ended := c.Channels[0]
+	ended.Group, ended.End = "g1", ended.First+100
+	for vacate, want := range map[string]string{"g1": "g2", "g2": ""} {
+		if p, err := Propose(c, now, []string{vacate}); err != nil || p.To[ended] != want {
+			t.Errorf("with %s vacated it goes to %q: %v", vacate, p.To[ended], err)
+		}
+	}
+}

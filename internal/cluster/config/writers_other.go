@@ -1,0 +1,5 @@
+//go:build !linux
+
+package config
+
+func hasWriter(string) bool { return false }
