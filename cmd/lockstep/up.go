@@ -147,6 +147,9 @@ func (u *upCmd) settle(ctx context.Context, folder *local.Folder) (_ *config.Clu
 	if flag := u.contradiction(cfg); flag != "" {
 		return nil, fmt.Errorf("%s holds a cluster with another %s: leave that out to resume it, or give a new --dir", folder.Dir, flag)
 	}
+	if cfg, err = folder.Rebase(cfg); err != nil {
+		return nil, err
+	}
 	if u.Port != nil && !folder.Linked() && *u.Port != local.PortOf(cfg) {
 		if cfg, err = folder.MovePorts(cfg, *u.Port); err != nil {
 			return nil, err

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
 )
 
 // Folder is where `lockstep up` keeps one cluster. One process at a time has it open.
@@ -100,5 +101,35 @@ func PortOf(c *config.Cluster) int {
 // MovePorts rewrites a generated cluster's file as if Plan.Port had been port.
 func (f *Folder) MovePorts(c *config.Cluster, port int) (*config.Cluster, error) {
 	shiftPorts(c, port-PortOf(c))
+	return Save(FileIn(f.Dir), c)
+}
+
+// Rebase rewrites a generated cluster's file if the folder has been renamed or copied since. Its paths
+// would otherwise lead to the old place, and the cluster would start again there or run on the original.
+func (f *Folder) Rebase(c *config.Cluster) (*config.Cluster, error) {
+	was := filepath.Dir(c.Credentials)
+	_, err := os.Stat(pki.TrustFile(filepath.Join(f.Dir, filepath.Base(c.Credentials))))
+	if ownsCredentials := err == nil; f.Linked() || was == f.Dir || !ownsCredentials {
+		return c, nil
+	}
+	paths := []*string{&c.Credentials}
+	for _, site := range c.Sites {
+		for i := range site.Stores {
+			paths = append(paths, &site.Stores[i].Data)
+		}
+	}
+	for i := range c.Regions {
+		region := &c.Regions[i]
+		paths = append(paths, &region.Archive.Dir)
+		for j := range region.Packagers {
+			p := &region.Packagers[j]
+			paths = append(paths, &p.Data, &p.ViewerCert, &p.ViewerKey)
+		}
+	}
+	for _, path := range paths {
+		if inside, err := filepath.Rel(was, *path); err == nil && filepath.IsLocal(inside) {
+			*path = filepath.Join(f.Dir, inside)
+		}
+	}
 	return Save(FileIn(f.Dir), c)
 }

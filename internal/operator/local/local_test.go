@@ -1,7 +1,10 @@
 package local
 
 import (
+	"encoding/xml"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +12,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/pki"
 )
 
 func must(t *testing.T, err error) {
@@ -100,6 +104,40 @@ func TestOnlyAWhollyNewClusterIsFormatted(t *testing.T) {
 	}
 	must(t, os.MkdirAll(filepath.Join(cfg.Regions[3].Archive.Dir, "ch001"), 0o755))
 	must(t, failing.Prepare())
+}
+
+func TestAClusterWithRecordingsInABucketIsNotFormatted(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = xml.NewEncoder(w).Encode(ListBucketResult{Key: r.URL.Query().Get("prefix") + "0"})
+	}))
+	defer bucket.Close()
+	dir := t.TempDir()
+	cfg := saved(t, Plan{Layout: Loopback(Size{}), Dir: dir, Port: 8000, Channels: 1, BitrateScale: 1, Start: time.Now()})
+	must(t, pki.Issue(cfg.Credentials, cfg))
+	cfg.Regions[0].Archive = config.Archive{S3: &config.S3{Endpoint: bucket.URL, Region: "here", Bucket: "recordings"}}
+	must(t, New(cfg, Options{Binary: "false", Logs: dir, File: OneFile(FileIn(dir))}).Prepare())
+}
+
+// ListBucketResult is S3's answer, with one object.
+type ListBucketResult struct {
+	Key string `xml:"Contents>Key"`
+}
+
+func TestAFolderThatWasRenamedResumesInItsNewPlace(t *testing.T) {
+	top := t.TempDir()
+	was, is := filepath.Join(top, "first"), filepath.Join(top, "second")
+	cfg := saved(t, Plan{Layout: Loopback(Size{}), Dir: was, Port: 8000})
+	must(t, pki.Issue(cfg.Credentials, cfg))
+	must(t, os.Rename(was, is))
+	cfg, err := config.Load(FileIn(is))
+	must(t, err)
+	_, err = (&Folder{Dir: is}).Rebase(cfg)
+	must(t, err)
+	if text, err := os.ReadFile(FileIn(is)); err != nil || strings.Contains(string(text), was) || !strings.Contains(string(text), is) {
+		t.Fatalf("the file is %s (%v)", text, err)
+	}
 }
 
 func TestProcessReportsItsEndAndStartsAgain(t *testing.T) {

@@ -2,15 +2,19 @@ package local
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
 	"lockstep/internal/base/disk"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/pki"
@@ -37,6 +41,8 @@ func Save(path string, c *config.Cluster) (*config.Cluster, error) {
 // and, if the cluster is new, formats the stores. A cluster is new only if no node and no archive
 // holds anything; an empty store among others that do is a store that forgot.
 func (c *Cluster) Prepare() error {
+	_, err := os.Stat(pki.TrustFile(c.Config.Credentials))
+	mayHaveRun := err == nil
 	if err := pki.Issue(c.Config.Credentials, c.Config); err != nil {
 		return err
 	}
@@ -53,7 +59,32 @@ func (c *Cluster) Prepare() error {
 			return err
 		}
 	}
+	for _, region := range c.Config.Regions {
+		if region.Archive.S3 == nil || !mayHaveRun {
+			continue
+		}
+		if has, err := hasRecordings(region.Archive, c.Config.Channels); err != nil {
+			return fmt.Errorf("the stores are empty, and %s's archive cannot say whether the cluster is new: %w", region.Name, err)
+		} else if has {
+			return nil
+		}
+	}
 	return c.Processes.Format()
+}
+
+func hasRecordings(archive config.Archive, channels []*config.Channel) (bool, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	store, err := blob.Open(archive)
+	if err != nil {
+		return false, err
+	}
+	for _, ch := range channels {
+		if keys, err := store.List(ctx, object.Indexes(ch).Dir, "", 1); err != nil || len(keys) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // Format runs `lockstep format` for each store among the processes.
