@@ -43,6 +43,9 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
+	if undone := change.Undoes(known); undone != "" && c.path() != c.File {
+		return c.refuseStale(change, undone)
+	}
 	warnOfDisks(change.Next.Cluster())
 	if c.DryRun {
 		fmt.Printf("The running cluster would accept %s.\n", c.File)
@@ -67,6 +70,19 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	}
 	fmt.Println()
 	return c.replaceOwnFile(content)
+}
+
+// refuseStale leaves the file in force beside the new one, for the operator to start again from.
+func (c *applyCmd) refuseStale(change *apply.Change, undone string) error {
+	stale := fmt.Errorf("%s is not the cluster file in force, and %s would undo a later change to %s", c.path(), c.File, undone)
+	text, err := change.Running.Content.Text()
+	if err == nil {
+		err = disk.WriteFile(c.File+".in-force", text, 0o644)
+	}
+	if err != nil {
+		return errors.Join(stale, err)
+	}
+	return fmt.Errorf("%w; copy %s.in-force over %s, and make the change again", stale, c.File, c.path())
 }
 
 // findCluster lets the new file say which cluster is meant, if the flags name none: that of the `up`

@@ -16,6 +16,8 @@ import (
 type nodeFlags struct {
 	Config string `required:"" type:"path" placeholder:"FILE" help:"The cluster file. Changes to it apply without a restart."`
 	Name   string `required:"" help:"This node's name in the cluster file."`
+
+	restored bool
 }
 
 type runNode func(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error
@@ -24,7 +26,7 @@ func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run 
 	log = log.With("node", f.Name)
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
-	live, err := edition.Keep(ctx, f.Config, role, f.Name, reload, log)
+	live, err := edition.Keep(ctx, edition.Node{Path: f.Config, Role: role, Name: f.Name, Restored: f.restored}, reload, log)
 	if err != nil {
 		return err
 	}

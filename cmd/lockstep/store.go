@@ -17,6 +17,7 @@ type storeCmd struct {
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	relaxTimers()
+	c.restored = c.Restored
 	options := storenode.Options{Restored: c.Restored}
 	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
 		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(min(wanted, cores)) }

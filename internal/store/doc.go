@@ -22,7 +22,7 @@
 //	Who is in reach, and who is well? peers, unsent, lapses, routes, laggard, spoiled, barren
 //	How do bytes cross between sites? streams, fetch, catchup, flow, headroom, repair
 //	What may a packager rely on?      freshness, subscribers
-//	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy
+//	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy, holdings
 //	What else is decided with slots?  cues
 //	Which store votes for a site?     seats, benches, succession, founding, hindsight, standins
 //	What if too much was forgotten?   standoff, recover, recorded

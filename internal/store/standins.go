@@ -1,6 +1,7 @@
 package store
 
 import (
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/policy"
 )
@@ -16,7 +17,15 @@ func (t *track) sentElsewhere(sp *openSpan) bool {
 	tenure := ch.tenures[s.site].At(sp.From)
 	keepsSendingHere := t.delivered > tenure.From && t.delivered >= sp.To-1
 	fedHere := tenure.Store == s.name || keepsSendingHere || sp.Val.own != ownAbsent
-	return !fedHere && !sp.Val.lackedElsewhere && ch.late(sp.To-1) < s.cluster.WaitForSite
+	return !fedHere && !sp.Val.lackedElsewhere && ch.late(sp.To-1) < s.cluster.WaitForSite && !t.holdsUpLive(sp)
+}
+
+// holdsUpLive reports whether time wins over the late store: a range is live and overdue, and the next slot that is
+// decided has media. So another site's encoder is at work, and only this range keeps viewers from what it makes.
+func (t *track) holdsUpLive(sp *openSpan) bool {
+	ch, next := t.ch, t.ledger.Search(sp.To)
+	overdue := ch.late(sp.To-1) >= ch.deadline() && ch.late(sp.From) < outcome.PauseSlots*ch.segment
+	return overdue && next < len(t.ledger) && !t.ledger[next].Val.IsGap()
 }
 
 // lacksForStandIn reports whether another store votes on a range of which this one will get no copy.

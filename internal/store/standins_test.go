@@ -195,3 +195,20 @@ func TestStandInsGoByTheWordOfALateGroup(t *testing.T) {
 		t.Errorf("the slot that was kept is %+v, and the one that was not is %+v", kept, lost)
 	}
 }
+
+// Site c is down, and b's encoder misses one slot. Site a's copy, if there is one, waits for a2.
+func TestAStandInDoesNotHoldUpLiveForItsLateStore(t *testing.T) {
+	r := afterOneSlot(t)
+	a, b := r.hosts[0], r.hosts[1]
+	r.hosts = r.hosts[:2]
+	r.moveFirstSite(104)
+	r.play(101, 104)
+	r.supply(104, 115, 1, b)
+	r.deliver(115)
+	b.Short(Ref{r.ch, 0, 115}, r.now)
+	r.supply(116, 118, 1, b)
+	r.run(time.Second)
+	if e := a.channels[r.ch.ID()].tracks[0].ledger.At(115); e == nil {
+		t.Fatal("the slot is still open 5 s after its end")
+	}
+}

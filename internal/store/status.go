@@ -60,7 +60,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 
 func (ch *channel) status() ChannelStatus {
 	status := ChannelStatus{
-		Name: ch.cfg.Name, Now: ch.slot(), Top: ch.top(), Floor: ch.floor.Below,
+		Name: ch.cfg.Name, Now: ch.slot(), Top: ch.top(), Floor: ch.floor.Below, Archived: ch.lastArchived(),
 		Unrepaired: ch.unrepaired, SourceOffset: ch.clock.Offset, Halted: ch.halted,
 	}
 	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided

@@ -16,6 +16,7 @@ type Live struct {
 
 	current   atomic.Pointer[Cluster]
 	verdict   atomic.Pointer[verdict]
+	holdings  atomic.Pointer[func() []Holding]
 	takedowns atomic.Pointer[Takedowns]
 
 	mu        sync.Mutex // held while listeners run, so that they see changes one at a time, in order
@@ -48,6 +49,17 @@ func (l *Live) Set(c *Cluster) {
 	for _, f := range l.listeners {
 		f(c)
 	}
+}
+
+// SetHolder lets a store have a say in the files that its node accepts.
+func (l *Live) SetHolder(holdings func() []Holding) { l.holdings.Store(&holdings) }
+
+// Holdings returns the store's, once it has started.
+func (l *Live) Holdings() []Holding {
+	if holdings := l.holdings.Load(); holdings != nil {
+		return (*holdings)()
+	}
+	return nil
 }
 
 // ServicePath is where stores and packagers serve Live.Service.

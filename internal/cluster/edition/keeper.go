@@ -58,19 +58,26 @@ func recent[T any](all map[string]lately[T]) map[string]T {
 	return words
 }
 
-// Keep returns the configuration for the named node to follow until ctx ends. The node's own file is
+// Node is the process that keeps a file.
+type Node struct {
+	Path       string // of its own
+	Role, Name string
+	Restored   bool // its data folder comes from a backup
+}
+
+// Keep returns the configuration for a node to follow until ctx ends. The node's own file is
 // read again when it changes, and whenever reload yields.
-func Keep(ctx context.Context, path, role, name string, reload <-chan os.Signal, log *slog.Logger) (*config.Live, error) {
-	path, err := filepath.Abs(path)
+func Keep(ctx context.Context, node Node, reload <-chan os.Signal, log *slog.Logger) (*config.Live, error) {
+	path, err := filepath.Abs(node.Path)
 	if err != nil {
 		return nil, err
 	}
 	k := &keeper{
-		role: role, name: name, path: path, log: log,
+		role: node.Role, name: node.Name, path: path, log: log,
 		heard: map[string]lately[Report]{}, followers: map[string]lately[string]{}, asking: map[string]bool{},
 	}
 	edits := config.WatchEdits(path)
-	if err := k.open(ctx); err != nil {
+	if err := k.open(ctx, node.Restored); err != nil {
 		return nil, err
 	}
 	go edits.Follow(ctx, reload, k.judgeOwnFile)
@@ -80,7 +87,7 @@ func Keep(ctx context.Context, path, role, name string, reload <-chan os.Signal,
 
 // Follow is Keep for an operator's program, such as the console.
 func Follow(ctx context.Context, path string, log *slog.Logger) (*config.Live, error) {
-	return Keep(ctx, path, string(pki.Operator), pki.OperatorName, nil, log)
+	return Keep(ctx, Node{Path: path, Role: string(pki.Operator), Name: pki.OperatorName}, nil, log)
 }
 
 func (k *keeper) dir() string { return filepath.Dir(k.path) }
@@ -140,7 +147,7 @@ func (k *keeper) judgeOwnFile(edit config.Edit) {
 		if k.unreadable = edit.Err; edit.Err == nil && (digest(edit.Content) != s.OnDisk || s.Refusal != "") {
 			f, err := Read(edit.Content, k.dir(), s.NextNumber(heard))
 			if err == nil {
-				err = s.Accept(f, edit.Since)
+				err = k.accept(s, f, edit.Since)
 			}
 			if s.OnDisk, s.Refusal = digest(edit.Content), ""; err != nil {
 				s.Refusal = k.path + ": " + err.Error()
@@ -151,6 +158,21 @@ func (k *keeper) judgeOwnFile(edit config.Edit) {
 		}
 		return nil
 	})
+}
+
+// accept is State's, but for a file that would drop what this store holds.
+func (k *keeper) accept(s *State, f *File, arrived time.Time) error {
+	with := *s
+	if err := with.Accept(f, arrived); err != nil {
+		return err
+	}
+	if with.Pending != nil {
+		if err := config.CheckHoldings(s.InUse.cluster, with.Pending.cluster, arrived, k.live.Holdings()); err != nil {
+			return err
+		}
+	}
+	*s = with
+	return nil
 }
 
 // refusal says why the node's own file is not in use, if it is not.
@@ -167,16 +189,23 @@ func (k *keeper) follow(ctx context.Context) {
 	defer ticker.Stop()
 	var listed *config.Cluster
 	var stores []config.Store
+	heardAt := time.Now()
 	for asked := (time.Time{}); ctx.Err() == nil; {
 		if !k.live.Confirmed() || time.Since(asked) >= AskEvery {
 			asked = time.Now()
 			k.reconsider(nil) // reports lapse
-			s, _ := k.current()
+			s, heard := k.current()
 			if listed != s.InUse.cluster {
 				listed, stores = s.InUse.cluster, informants(s.InUse.cluster, k.name)
 			}
 			for _, store := range slices.Concat(stores, s.toCount(k.name)) {
-				k.askOnce(ctx, store)
+				k.askOnce(store.Name, func() { k.ask(ctx, store) })
+			}
+			if len(heard) > 0 {
+				heardAt = asked
+			} else if time.Since(heardAt) >= AskEvery {
+				heardAt = asked
+				k.askBystanders(ctx, s)
 			}
 		}
 		select {
@@ -186,19 +215,19 @@ func (k *keeper) follow(ctx context.Context) {
 	}
 }
 
-// askOnce asks a store in the background, unless it has yet to answer the last time.
-func (k *keeper) askOnce(ctx context.Context, store config.Store) {
+// askOnce asks a node in the background, unless it has yet to answer the last time.
+func (k *keeper) askOnce(name string, ask func()) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if store.Name == k.name || k.asking[store.Name] {
+	if name == k.name || k.asking[name] {
 		return
 	}
-	k.asking[store.Name] = true
+	k.asking[name] = true
 	go func() {
-		k.ask(ctx, store)
+		ask()
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		delete(k.asking, store.Name)
+		delete(k.asking, name)
 	}()
 }
 

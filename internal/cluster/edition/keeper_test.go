@@ -23,6 +23,7 @@ type host struct {
 	listener   net.Listener
 	live       *config.Live
 	stop       func()
+	restored   bool
 }
 
 func must(t *testing.T, err error) {
@@ -60,7 +61,7 @@ func (h *host) write(file string) { must(h.t, os.WriteFile(h.path, []byte(file),
 func (h *host) start() {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	log := slog.New(slog.DiscardHandler)
-	live, err := Keep(ctx, h.path, "store", h.name, nil, log)
+	live, err := Keep(ctx, Node{h.path, "store", h.name, h.restored}, nil, log)
 	must(h.t, err)
 	creds, err := pki.Load(live.Current().Credentials, h.name)
 	must(h.t, err)
@@ -195,4 +196,58 @@ func TestAnOldFileThatComesBackUnchangedUndoesNothing(t *testing.T) {
 	if k.judgeOwnFile(config.Edit{Content: old, Since: now}); k.live.Refusal() != nil || k.state.Pending != nil {
 		t.Fatalf("the refusal is %v, and pending is %v", k.live.Refusal(), k.state.Pending)
 	}
+}
+
+func TestAStoreRefusesAFileThatDropsWhatOnlyStoresHold(t *testing.T) {
+	whole := text(60) + "- {name: over, ladder: l, external: true, start: 2029-01-01T00:00:00Z, end: 2029-01-02T00:00:00Z}\n"
+	f, err := Read([]byte(whole), "/", 2)
+	must(t, err)
+	k := &keeper{live: config.Fixed(f.cluster), log: slog.New(slog.DiscardHandler), state: State{InUse: f}}
+	over := f.cluster.Channel("over")
+	k.live.SetHolder(func() []config.Holding {
+		return []config.Holding{{Channel: "over", Archived: over.End - 1, Decided: over.End}}
+	})
+	if k.judgeOwnFile(config.Edit{Content: []byte(text(60)), Since: now}); k.live.Refusal() == nil || k.state.Pending != nil {
+		t.Fatalf("the refusal is %v, and pending is %v", k.live.Refusal(), k.state.Pending)
+	}
+}
+
+func TestRestoredStoresTakeAFileFromAfterTheirBackup(t *testing.T) {
+	t.Parallel()
+	hosts, file := startHosts(t)
+	for _, h := range hosts {
+		h.stop()
+	}
+	for _, h := range hosts {
+		h.write(file + "- {name: added, ladder: l, external: true, start: 2021-01-01T00:00:00Z}\n")
+		h.restored = true
+		if h.start(); h.live.Current().Channel("added") == nil || h.live.Refusal() != nil {
+			t.Fatalf("%s lacks the channel; its refusal is %v", h.name, h.live.Refusal())
+		}
+	}
+}
+
+// The own file of p names stores that have all been replaced.
+func TestANodeWhoseStoresAreAllGoneFetchesTheFileFromAPackager(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	dir := t.TempDir()
+	stale := strings.NewReplacer("packagers: [", fmt.Sprintf("packagers: [{name: q, address: '%s', viewers: '127.0.0.1:6', data: q}, ", listener.Addr())).Replace(text(60))
+	old, err := Read([]byte(stale), dir, 0)
+	must(t, err)
+	newest, err := Read([]byte(strings.ReplaceAll(stale, "1, address", "2, address")), dir, 5)
+	must(t, err)
+	must(t, pki.Issue(old.cluster.Credentials, old.cluster))
+	packager := func(name string, s State) *keeper {
+		creds, err := pki.Load(old.cluster.Credentials, name)
+		must(t, err)
+		return &keeper{role: "packager", name: name, path: filepath.Join(dir, "cluster.yaml"), creds: creds, live: config.Fixed(s.InUse.cluster), log: slog.New(slog.DiscardHandler), state: s, asking: map[string]bool{}}
+	}
+	p, q := packager("p", State{InUse: old}), packager("q", State{InUse: newest, Shared: true})
+	go func() {
+		_ = mtls.Server{Credentials: q.creds, Handler: q.routes(), Log: q.log}.Serve(t.Context(), listener)
+	}()
+	go p.follow(t.Context())
+	(&host{t: t, name: "p", live: p.live}).await("on the newest file", func() bool { return p.live.Current().Store("a2") != nil })
 }

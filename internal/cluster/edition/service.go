@@ -67,7 +67,7 @@ func (k *keeper) serveOffer(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if err := k.change(func(s *State, _ Reports) error { return s.Accept(f, time.Now()) }); err != nil {
+	if err := k.change(func(s *State, _ Reports) error { return k.accept(s, f, time.Now()) }); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}

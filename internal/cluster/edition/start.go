@@ -19,7 +19,7 @@ import (
 const KeptFile = "cluster-file.json"
 
 // open finds the file to start on: the one that the node kept, and only failing that its own.
-func (k *keeper) open(ctx context.Context) error {
+func (k *keeper) open(ctx context.Context, restored bool) error {
 	content, err := config.ReadFile(k.path)
 	if err != nil {
 		return err
@@ -39,7 +39,8 @@ func (k *keeper) open(ctx context.Context) error {
 		k.keptAt = filepath.Join(self.Data, KeptFile)
 	}
 	keptSince, kept := k.load()
-	if !kept {
+	// A file that has come since a backup may be in force by now, however late it looks.
+	if !kept || restored && k.state.OnDisk != own.Text {
 		k.state = State{Cluster: k.creds.ClusterID(), InUse: own, OnDisk: own.Text}
 		if err := k.join(ctx); err != nil {
 			return err

@@ -36,8 +36,26 @@ func TestAStoreThatStandsInIsNotRemoved(t *testing.T) {
 }
 
 func TestApplyWaitsOutAPackagerThatMayDeleteByThePreviousFile(t *testing.T) {
-	read := func(retention, more string) *edition.File {
-		f, err := edition.Read([]byte(`
+	for name, c := range map[string]struct {
+		next        *edition.File
+		took, waits bool
+	}{
+		"a longer retention": {next: read(t, "48h", ""), waits: true},
+		"a channel's own":    {next: read(t, "24h", ", archive_retention: 48h"), waits: true},
+		"a hold":             {next: read(t, "24h", ", holds: [{from: 2029-01-02T00:00:00Z, until: 2029-01-03T00:00:00Z}]"), waits: true},
+		"one that it took":   {next: read(t, "48h", ""), took: true},
+		"another change":     {next: read(t, "24h", ", end: 2039-01-01T00:00:00Z")},
+	} {
+		change := Change{Running: read(t, "24h", ""), Next: c.next}
+		if got := change.mayStillDelete([]Taker{{Name: "p", Took: c.took}}); got != c.waits {
+			t.Errorf("%s: it waits: %t", name, got)
+		}
+	}
+}
+
+// read returns a file with an archive's retention, and more keys for its one channel.
+func read(t *testing.T, retention, more string) *edition.File {
+	f, err := edition.Read([]byte(`
 sites:
 - {name: a, stores: [{name: a1, address: 'a:1', data: a}]}
 - {name: b, stores: [{name: b1, address: 'b:1', data: b}]}
@@ -45,24 +63,29 @@ sites:
 regions: [{name: north, archive: {dir: n, retention: `+retention+`}, packagers: [{name: p, address: 'p:1', viewers: 'p:2', data: p}]}]
 ladders: {l: [{name: v, kind: video, rate: 25, bitrate: 1M, width: 64, height: 64}]}
 channels: [{name: news, ladder: l, external: true, start: 2029-01-01T00:00:00Z`+more+`}]`), "/", 1)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return f
+	if err != nil {
+		t.Fatal(err)
 	}
+	return f
+}
+
+func TestAChangeFromAStaleCopyIsKnownByWhatItWouldUndo(t *testing.T) {
+	const end, laterEnd = ", end: 2039-01-01T00:00:00Z", ", end: 2040-01-01T00:00:00Z"
+	const match = "}, {name: match, ladder: l, external: true, start: 2039-01-01T00:00:00Z"
 	for name, c := range map[string]struct {
-		next        *edition.File
-		took, waits bool
+		running, next *edition.File
+		undoes        string
 	}{
-		"a longer retention": {next: read("48h", ""), waits: true},
-		"a channel's own":    {next: read("24h", ", archive_retention: 48h"), waits: true},
-		"a hold":             {next: read("24h", ", holds: [{from: 2029-01-02T00:00:00Z, until: 2029-01-03T00:00:00Z}]"), waits: true},
-		"one that it took":   {next: read("48h", ""), took: true},
-		"another change":     {next: read("24h", ", end: 2039-01-01T00:00:00Z")},
+		"the copy is current":      {read(t, "24h", ""), read(t, "48h", end), ""},
+		"a channel was added":      {read(t, "24h", match), read(t, "48h", ""), "channel match"},
+		"an end was given":         {read(t, "24h", end), read(t, "48h", ""), "channel news"},
+		"the retention was raised": {read(t, "48h", ""), read(t, "24h", end), "the stores, regions or retention"},
+		"the new file keeps it":    {read(t, "24h", match), read(t, "48h", match), ""},
+		"or changes it again":      {read(t, "24h", end), read(t, "24h", laterEnd), ""},
 	} {
-		change := Change{Running: read("24h", ""), Next: c.next}
-		if got := change.mayStillDelete([]Taker{{Name: "p", Took: c.took}}); got != c.waits {
-			t.Errorf("%s: it waits: %t", name, got)
+		change := Change{Running: c.running, Next: c.next}
+		if got := change.Undoes(read(t, "24h", "").Cluster()); got != c.undoes {
+			t.Errorf("%s: it undoes %q", name, got)
 		}
 	}
 }

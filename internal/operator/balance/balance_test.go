@@ -73,3 +73,30 @@ func TestVacatingAGroupMovesItsEndedChannelsToo(t *testing.T) {
 		}
 	}
 }
+
+func TestChannelsThatMergeAMovedOneStayWhereTheyAre(t *testing.T) {
+	text := []byte(`
+sites:
+- {name: a, stores: [{name: a1, address: 'a1:1', data: d}, {name: a2, group: new, address: 'a2:1', data: d}]}
+- {name: b, stores: [{name: b1, address: 'b1:1', data: d}, {name: b2, group: new, address: 'b2:1', data: d}]}
+- {name: c, stores: [{name: c1, address: 'c1:1', data: d}, {name: c2, group: new, address: 'c2:1', data: d}]}
+regions:
+- {name: n, archive: {dir: n}, packagers: [{name: p1, address: 'p1:1', viewers: ':2', data: d}, {name: p2, group: new, address: 'p2:1', viewers: ':2', data: d}]}
+ladders: {l: [{name: v, kind: video, rate: 25, bitrate: 1M, width: 64, height: 64}]}
+channels:
+- &usual {name: ch1, ladder: l, external: true, start: 2029-01-01T00:00:00Z}
+- {<<: *usual, name: ch2}
+`)
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	before, err := config.Parse(text, "/")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &Proposal{From: now, To: map[*config.Channel]string{before.Channels[0]: "new"}}
+	if text, err = p.Write(before, text, now); err != nil {
+		t.Fatal(err)
+	}
+	if after, err := config.Parse(text, "/"); err != nil || after.Channels[0].LastGroup() != "new" || after.Channels[1].LastGroup() != "" {
+		t.Fatalf("the file is %s (%v)", text, err)
+	}
+}

@@ -33,7 +33,11 @@ func (p *Proposal) Write(c *config.Cluster, text []byte, now time.Time) ([]byte,
 		if !isMoved && len(moves) == len(ch.Moves) {
 			continue
 		}
-		entry := valueOf(file.Content[0], "channels").Content[i]
+		entries := valueOf(file.Content[0], "channels").Content
+		if hasAnchor(entries[i]) { // other channels may use it, so it is left as it is and merged into a new entry
+			entries[i] = &yaml.Node{Kind: yaml.MappingNode, Style: entries[i].Style, Content: []*yaml.Node{{Kind: yaml.ScalarNode, Value: "<<"}, entries[i]}}
+		}
+		entry := entries[i]
 		if group != ch.Group {
 			*valueOf(entry, "group") = yaml.Node{Kind: yaml.ScalarNode, Value: config.GroupLabel(group)}
 		}
@@ -56,6 +60,10 @@ func (p *Proposal) Write(c *config.Cluster, text []byte, now time.Time) ([]byte,
 	encoder.SetIndent(2)
 	err := encoder.Encode(&file)
 	return out.Bytes(), err
+}
+
+func hasAnchor(node *yaml.Node) bool {
+	return node.Anchor != "" || slices.ContainsFunc(node.Content, hasAnchor)
 }
 
 // valueOf returns a key's value in a mapping, which gets the key if it lacks it.

@@ -23,7 +23,7 @@ type standing struct {
 	repairing         bool
 }
 
-// standings is every site's part in a channel. It is zero for one that has ended.
+// standings is every site's part in a channel. It is zero for one that has ended, and is in an archive.
 type standings [outcome.Sites]standing
 
 // links says which store hears which.
@@ -41,7 +41,7 @@ func linksOf(got answers) links {
 
 // weighSites works out each site's standing, and from those whether the channel is paused.
 func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got answers, links links, votes []vote, listings []listing) {
-	if c.State == Ended {
+	if c.State == Ended && !slices.ContainsFunc(votes, func(v vote) bool { return v.Archived < v.Top }) {
 		return
 	}
 	for site := range outcome.Site(outcome.Sites) {
@@ -64,13 +64,13 @@ func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got an
 	}
 	// Stores that do not answer from here may still reach each other, so an edge that moves prevails.
 	moving := slices.ContainsFunc(listings, func(l listing) bool { return l.Still <= ch.SegmentDuration()*3/2 })
-	if len(listings) > 0 && !moving && !c.sites.havePair() && c.State != Halted {
+	if len(listings) > 0 && !moving && !c.sites.havePair() && c.State != Halted && c.State != Ended {
 		c.Health = Health{Paused, strings.Join(c.sites.obstacles(func(s standing) string { return s.hindrance }, "%s and %s do not hear each other"), "; ")}
 	}
 }
 
 func standingOf(v vote, ch *config.Channel, got answers) standing {
-	s := standing{store: v.node, everFed: v.Delivered > 0, fed: v.Delivered > 0 && v.Now-v.Delivered < ch.Slots(fedWithin), repairing: v.Unrepaired > 0}
+	s := standing{store: v.node, everFed: v.Delivered > 0, fed: v.Delivered > 0 && !v.Ended && v.Now-v.Delivered < ch.Slots(fedWithin), repairing: v.Unrepaired > 0}
 	hinder := func(hindrance, remedy string) { s.hindrance, s.remedy = v.node+" "+hindrance, remedy+" "+v.node }
 	switch a := got.stores[v.node]; {
 	case a == nil || a.err != nil:
@@ -133,12 +133,14 @@ func (all *standings) anyFed() bool {
 // needed says what would go wrong without a site, or "" if nothing would.
 func needed(site outcome.Site, channels []Channel) string {
 	for _, ch := range channels {
-		if ch.State == Ended {
+		if ch.sites == (standings{}) {
 			continue
 		}
 		a, b, linked := ch.sites.without(site)
 		for _, s := range []standing{a, b} {
 			switch {
+			case s.hindrance != "" && ch.State == Ended:
+				return fmt.Sprintf("segments of %s could be out of reach: no archive has them all, and %s", ch.Name, s.hindrance)
 			case s.hindrance != "":
 				return fmt.Sprintf("%s would pause: %s", ch.Name, s.hindrance)
 			case !s.fed && ch.sites.anyFed():
@@ -147,7 +149,7 @@ func needed(site outcome.Site, channels []Channel) string {
 				return fmt.Sprintf("segments of %s could be out of reach: %s is still fetching them", ch.Name, s.store)
 			}
 		}
-		if !linked {
+		if !linked && ch.State != Ended {
 			return fmt.Sprintf("%s would pause: %s and %s do not hear each other", ch.Name, a.store, b.store)
 		}
 	}

@@ -73,6 +73,17 @@ func TestEachTroubleIsNamed(t *testing.T) {
 			}
 		}
 	}
+	endedWithADown := func(g answers, archived int64) {
+		for i := range 2 {
+			for _, p := range g.packagers {
+				p.said.Channels[i].Ended, p.said.Channels[i].Still = true, time.Hour
+			}
+			for _, s := range g.stores {
+				s.said.Channels[i].Ended, s.said.Channels[i].Top, s.said.Channels[i].Archived = true, 100, archived
+			}
+		}
+		g.stores["a-1"] = &answer[storenode.Status]{err: refused}
+	}
 	blank := func(g answers) {
 		g.packagers["south-1"].said.Channels[0].Gaps, g.packagers["south-1"].said.Channels[0].Blank = 3, 3
 	}
@@ -124,6 +135,8 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) { g.stores["b-1"].said.Channels[0].Delivered = 0 }, Degraded, "only b can be stopped"},
 		{func(g answers) { g.stores["b-1"].said.Peers[2].Live = false }, Degraded, "only b or c can be stopped"},
 		{func(g answers) { g.stores["b-1"].said.Channels[0].Unrepaired = 1 }, OK, "only b can be stopped"},
+		{func(g answers) { endedWithADown(g, 99) }, Degraded, "only a can be stopped"},
+		{func(g answers) { endedWithADown(g, 100) }, Degraded, "Any one site can be stopped"},
 		{twoDown, Paused, "paused on 2 channels: a-1 does not answer; b-1 does not answer"},
 		{twoDown, Paused, "To mend it, start a-1, or start b-1."},
 		{twoDown, Paused, "north-1  paused  0         is well"},

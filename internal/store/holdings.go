@@ -1,0 +1,25 @@
+package store
+
+import (
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+// Holdings says how far each channel has come that the store has a seat on.
+func (s *Store) Holdings() (all []config.Holding) {
+	for _, ch := range s.channelList {
+		if ch.active() && ch.hasSeat() {
+			all = append(all, config.Holding{Channel: ch.cfg.Name, Archived: ch.lastArchived(), Decided: ch.top()})
+		}
+	}
+	return all
+}
+
+// lastArchived returns the slot below which some archive was last heard to have everything, in this run or an earlier one.
+func (ch *channel) lastArchived() timeline.Slot {
+	below := ch.floor.Below
+	for _, r := range ch.archives.reports {
+		below = max(below, r.below)
+	}
+	return below
+}
