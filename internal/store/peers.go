@@ -161,7 +161,10 @@ func (s *Store) look(p, other *peer) policy.Peer {
 
 // hearHeader reports whether the rest of the envelope may be believed.
 func (s *Store) hearHeader(p *peer, h wire.Header) bool {
-	if !s.history.Contains(h.Yours) {
+	// A packager's folder may be left from a cluster that had these names and credentials. Its word on another disk
+	// counts only at a start, when this may be a replacement that was wrongly formatted. Later, peers have vouched for it.
+	leftOver := !p.isStore && s.started() && !h.Yours.SameDisk(s.history.Now)
+	if !leftOver && !s.history.Contains(h.Yours) {
 		s.forget(h.Yours, fmt.Sprintf("%s has heard more from it than its disk holds", p.name))
 	}
 	p.checked = h.Yours

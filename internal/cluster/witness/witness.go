@@ -13,10 +13,13 @@ import (
 // maxBoots is how many starts a History remembers.
 const maxBoots = 256
 
+// lineage masks the bits of a Boot that every start on one disk has from the first.
+const lineage = 0xffffff << 40
+
 // Stamp is a point in a store's life. The zero Stamp means that nothing has been heard.
 type Stamp struct {
 	Incarnation uint32 // rises each time the store forgets
-	Boot        uint64 // random for each start
+	Boot        uint64 // random for each start, but for its lineage
 	Position    uint64 // writes synced, over all starts
 }
 
@@ -27,6 +30,9 @@ func (s *Stamp) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Position)
 }
 
+// SameDisk reports whether two stamps come from one formatting of a store.
+func (s Stamp) SameDisk(other Stamp) bool { return s.Boot&lineage == other.Boot&lineage }
+
 // Follow moves a witness's record of a store on to the stamp just heard, and reports whether that
 // envelope may be believed. A new start is believed only once the store says that it has checked
 // this very record against its disk, so the evidence is never overwritten before it is used.
@@ -34,7 +40,7 @@ func (s *Stamp) Follow(heard, checked Stamp) bool {
 	switch {
 	case heard.Incarnation == s.Incarnation && heard.Boot == s.Boot:
 		s.Position = max(s.Position, heard.Position)
-	case heard.Incarnation > s.Incarnation, heard.Incarnation == s.Incarnation && checked == *s:
+	case heard.Incarnation > s.Incarnation, checked == *s && (heard.Incarnation == s.Incarnation || !s.SameDisk(heard)):
 		*s = heard
 	default:
 		return false
@@ -57,6 +63,9 @@ func (h *History) Code(c *codec.Coder) {
 // Start begins a new life on the same disk.
 func (h *History) Start(boot uint64) {
 	h.earlier = append(h.earlier[max(0, len(h.earlier)-maxBoots+1):], h.Now)
+	if h.Now.Boot != 0 {
+		boot = h.Now.Boot&lineage | boot&^lineage
+	}
 	h.Now.Boot = boot
 }
 

@@ -77,6 +77,14 @@ func TestAWitnessKeepsItsEvidenceUntilItIsChecked(t *testing.T) {
 	}
 }
 
+func TestEveryStartOnOneDiskIsKnownAsThatDisks(t *testing.T) {
+	var one, another History
+	first, other := live(&one, 0xaaaa<<48|1, 1), live(&another, 0xbbbb<<48|1, 1)
+	if second := live(saved(t, &one), 0xbbbb<<48|2, 1); !second.SameDisk(first) || second.SameDisk(other) || second.Boot == first.Boot {
+		t.Fatalf("%+v follows %+v", second, first)
+	}
+}
+
 func FuzzHistory(f *testing.F) {
 	h := new(History)
 	live(h, 9, 9)

@@ -1,0 +1,31 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/cluster/witness"
+)
+
+func TestARunningStoreForgetsOnlyOnAPackagersWordAboutItsOwnDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		stamp   func(own witness.Stamp) witness.Stamp
+		forgets bool
+	}{
+		"a later write":      {func(own witness.Stamp) witness.Stamp { own.Position += 1000; return own }, true},
+		"a later start":      {func(own witness.Stamp) witness.Stamp { own.Boot++; return own }, true},
+		"an earlier cluster": {func(witness.Stamp) witness.Stamp { return witness.Stamp{Incarnation: 2, Boot: 1 << 60, Position: 9} }, false},
+	} {
+		r := afterOneSlot(t)
+		a := r.hosts[0]
+		record := c.stamp(a.history.Now)
+		r.check(a.Receive("p", wire.Seal(wire.Header{Yours: record}, nil), r.now))
+		if a.forgot != c.forgets {
+			t.Errorf("%s: it forgot: %t", name, a.forgot)
+		}
+		if r.run(time.Second); !record.Follow(a.history.Now, a.peers["p"].checked) {
+			t.Errorf("%s: the packager never believes it again", name)
+		}
+	}
+}
