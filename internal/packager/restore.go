@@ -2,6 +2,7 @@ package packager
 
 import (
 	"maps"
+	"math"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
@@ -22,7 +23,15 @@ func (p *Packager) Unlisted() (channels []*config.Channel) {
 
 func (ch *channel) unlisted() bool {
 	end := ch.cfg.End
-	return end != config.Forever && ch.view.Edge+1 < end && ch.floor.Below > ch.windowFrom(end)
+	return end != config.Forever && ch.view.Edge+1 < end && ch.floor.Below > ch.windowFrom(end) && !ch.view.Expired
+}
+
+// Expire gives up listing an Unlisted channel, whose last window has passed the archives' retention.
+func (p *Packager) Expire(cfg *config.Channel) {
+	if ch := p.channels[cfg.ID()]; ch != nil && ch.unlisted() && len(ch.view.Rows) == 0 {
+		ch.view.Expired, ch.view.FreshUntil = true, math.MaxInt64
+		ch.touch()
+	}
 }
 
 // Restore lists an Unlisted channel from its last rows, and the init segments that its last window

@@ -31,7 +31,7 @@ func (p *Packager) Status(now timeline.Instant) Status {
 func (ch *channel) status() ChannelStatus {
 	p, v := ch.p, &ch.view
 	status := ChannelStatus{
-		Name: ch.cfg.Name, Listed: len(v.Rows) > 0, Ended: v.Edge+1 >= ch.cfg.End, Edge: v.Edge,
+		Name: ch.cfg.Name, Listed: len(v.Rows) > 0, Ended: v.Edge+1 >= ch.cfg.End || v.Expired, Edge: v.Edge,
 		Still: p.since(ch.listedAt.Mono), Halted: v.Halted,
 	}
 	if status.Listed {

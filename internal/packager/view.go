@@ -45,6 +45,10 @@ type View struct {
 	// answered from this View or any later one.
 	FreshUntil time.Duration
 
+	// Expired says that the channel has ended, and that neither stores nor archives have its last window any more.
+	// It has no live manifest, but parts of it may be held.
+	Expired bool
+
 	Role   Role
 	Halted bool // two outcomes were seen for one slot
 }

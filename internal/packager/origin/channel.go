@@ -201,6 +201,9 @@ func (c *channel) isPast(s *state, n timeline.Slot) bool {
 	if s.listed() {
 		return n <= s.Edge
 	}
+	if s.Expired {
+		return n < s.Channel.End
+	}
 	return n < min(s.Channel.End, s.Channel.SlotAt(c.origin.options.Now().Wall.Add(-historyAfter)))
 }
 

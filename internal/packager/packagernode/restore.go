@@ -2,6 +2,7 @@ package packagernode
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager"
+	"lockstep/internal/packager/origin"
 )
 
 const (
@@ -38,6 +40,10 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 	rows, err := history.Rows(ctx, ch, max(ch.First, ch.End-ch.Slots(restoreSlots)), ch.End)
 	if err != nil {
 		rows, err = history.Rows(ctx, ch, max(ch.First, ch.End-window), ch.End) // older ones may have expired
+	}
+	if errors.Is(err, origin.ErrExpired) {
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Expire(ch) })
+		return nil
 	}
 	if err != nil {
 		return err
