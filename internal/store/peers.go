@@ -164,7 +164,7 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 	// A packager's folder may be left from a cluster that had these names and credentials. Its word on another disk
 	// counts only at a start, when this may be a replacement that was wrongly formatted. Later, peers have vouched for it.
 	leftOver := !p.isStore && s.started() && !h.Yours.SameDisk(s.history.Now)
-	if !leftOver && !s.history.Contains(h.Yours) {
+	if !s.history.Contains(h.Yours) && !leftOver {
 		s.forget(h.Yours, fmt.Sprintf("%s has heard more from it than its disk holds", p.name))
 	}
 	p.checked = h.Yours

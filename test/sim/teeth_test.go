@@ -49,7 +49,7 @@ var bugs = []bug{
 	{"a restarted store does not wait out its leases", "store/freshness.go",
 		"until := ch.s.startedAt + ch.longestLease()", "until := ch.s.startedAt"},
 	{"witnesses are not heard", "store/peers.go",
-		"if !s.history.Contains(h.Yours) {", "if h.Yours.Incarnation > s.history.Now.Incarnation {"},
+		"if !s.history.Contains(h.Yours) &&", "if h.Yours.Incarnation > s.history.Now.Incarnation &&"},
 	{"an answer leaves out undecided votes", "store/vote.go",
 		"	if mine.Voted {\n		t.clear", "	if mine.Voted && false {\n		t.clear"},
 	{"a request waits for votes beyond an undecided slot", "store/freshness.go",
