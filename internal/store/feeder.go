@@ -143,9 +143,11 @@ func (t *track) supply(sp *openSpan) policy.Supply {
 	owed = owed || t.isText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
 	// A statement speaks only of slots that were well over when it was made, however long ago that was.
 	spoken := ch.feeder.spokeAfter(ch.cfg.Segment.Times(sp.To + ch.cfg.Slots(1)))
-	switch {
-	case t.mayRecover(sp.From), t.sentElsewhere(sp):
+	switch elsewhere := t.sentElsewhere(sp); {
+	case t.mayRecover(sp.From), elsewhere && !t.holdsUpLive(sp):
 		return policy.Withheld
+	case elsewhere:
+		return policy.Missing
 	case ruledOut && late >= ch.shortFrom(), late >= ch.deadline() && t.passedOver(sp):
 		return policy.Missing
 	case owed && (ch.refusing() || ch.feederSilent(last < ch.liveFrom())):

@@ -17,7 +17,7 @@ func (t *track) sentElsewhere(sp *openSpan) bool {
 	tenure := ch.tenures[s.site].At(sp.From)
 	keepsSendingHere := t.delivered > tenure.From && t.delivered >= sp.To-1
 	fedHere := tenure.Store == s.name || keepsSendingHere || sp.Val.own != ownAbsent
-	return !fedHere && !sp.Val.lackedElsewhere && ch.late(sp.To-1) < s.cluster.WaitForSite && !t.holdsUpLive(sp)
+	return !fedHere && !sp.Val.lackedElsewhere && ch.late(sp.To-1) < s.cluster.WaitForSite
 }
 
 // holdsUpLive reports whether time wins over the late store: a range is live and overdue, and the next slot that is

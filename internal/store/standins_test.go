@@ -206,7 +206,10 @@ func TestAStandInDoesNotHoldUpLiveForItsLateStore(t *testing.T) {
 	r.supply(104, 115, 1, b)
 	r.deliver(115)
 	b.Short(Ref{r.ch, 0, 115}, r.now)
-	r.supply(116, 118, 1, b)
+	for n := timeline.Slot(116); n < 118; n++ {
+		a.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{{{104, n + 1}}}, From: "encoder"}, r.now)
+		r.supply(n, n+1, 1, b)
+	}
 	r.run(time.Second)
 	if e := a.channels[r.ch.ID()].tracks[0].ledger.At(115); e == nil {
 		t.Fatal("the slot is still open 5 s after its end")
