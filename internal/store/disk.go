@@ -36,7 +36,8 @@ type keeping struct {
 
 func newKeeping() keeping {
 	return keeping{
-		salvaged: map[uint64]uint64{}, archiveIDs: map[string]uint64{}, suspects: suspects{known: map[suspect]bool{}, since: map[place]time.Duration{}},
+		salvaged: map[uint64]uint64{}, archiveIDs: map[string]uint64{},
+		suspects: suspects{known: map[suspect]bool{}, since: map[place]time.Duration{}, garbled: map[place]bool{}},
 	}
 }
 

@@ -41,7 +41,7 @@ type pass struct {
 	nextAt         time.Duration // when the next may start; 0 before the first
 }
 
-// ToScrub returns the next copies to read back from the disk. The host reports good suspects with Intact,
+// ToScrub returns the next copies to read back from the disk. The host reports suspects with Intact or Garbled,
 // and other copies that are bad with Unreadable.
 // Suspects come first, and then those that are not known to be at all three sites, since one more loss would be the last.
 func (s *Store) ToScrub(now timeline.Instant) (batch []Held) {

@@ -23,6 +23,8 @@ type suspects struct {
 	known map[suspect]bool
 	queue []suspect               // the next to be tried is first
 	since map[place]time.Duration // when each slot's first was found, in running time
+	// garbled has the slots of those that the device gives as other bytes. They are kept and tried like the rest.
+	garbled map[place]bool
 }
 
 func (all *suspects) add(c suspect) (isNew bool) {
@@ -59,6 +61,7 @@ func (c suspect) drop() {
 	s := c.t.ch.s
 	delete(s.disk.suspects.known, c)
 	delete(s.disk.suspects.since, c.place)
+	delete(s.disk.suspects.garbled, c.place)
 	s.free(c.Copy)
 }
 
@@ -102,12 +105,22 @@ func (s *Store) Intact(h Held, now timeline.Instant) {
 	}
 }
 
+// Garbled says that a suspect was read, and failed its check.
+func (s *Store) Garbled(h Held, now timeline.Instant) {
+	if s.advance(now); s.disk.suspects.known[suspect{h.place, h.Copy}] {
+		s.disk.suspects.garbled[h.place] = true
+	}
+}
+
 // mayRecover reports whether an undecided slot has a suspect that is still worth waiting for. Its site
 // then does not say "no copy": it is treated as a site that has the bytes and cannot be reached.
 func (t *track) mayRecover(n timeline.Slot) bool {
 	s := t.ch.s
 	since, isSuspect := s.disk.suspects.since[place{t, n}]
-	return isSuspect && s.ranSince(since) < s.cluster.WaitForSite
+	if !isSuspect || s.disk.suspects.garbled[place{t, n}] && s.ranSince(since) >= policy.GarbledFor {
+		return false
+	}
+	return s.ranSince(since) < s.cluster.WaitForSite
 }
 
 // needless reports whether there is proof that the copy may go.

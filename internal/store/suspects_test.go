@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/store/policy"
 )
 
 func TestTheOnlyCopyIsWaitedForWhileItCannotBeReadAmongSlotsThatAreLost(t *testing.T) {
@@ -29,5 +30,45 @@ func TestTheOnlyCopyIsWaitedForWhileItCannotBeReadAmongSlotsThatAreLost(t *testi
 	r.run(5 * time.Second)
 	if state := a.Slots(r.ch, ref.Slot, ref.Slot+1)[0].Tracks[0].State; state != "media" {
 		t.Errorf("once it can be read, its slot is %s", state)
+	}
+}
+
+// The third site stays down, so nothing shows the second that its fetches fail through the first one's fault.
+func TestAnOfferedCopyThatHasGoneBadBecomesAGapAmongMedia(t *testing.T) {
+	for _, garbled := range []bool{true, false} {
+		r, a, b := afterOnlyASupplied(t, 116, 1)
+		ref := Ref{r.ch, 0, 103}
+		c, _ := a.Lookup(ref, outcome.Digest{})
+		a.Corrupt(ref, c, r.now)
+		r.hosts, b.stalled, b.fetched = []*host{a, b}, true, nil
+		after := func(d time.Duration) (state string) {
+			for range d / (100 * time.Millisecond) {
+				r.run(100 * time.Millisecond)
+				for _, f := range b.fetched {
+					if f.Slot == ref.Slot {
+						r.queue = append(r.queue, func() { b.FetchFailed(f, true, r.now) })
+					} else {
+						b.finishFetch(f)
+					}
+				}
+				b.fetched = nil
+				for _, held := range a.suspectsToTry(1, 1) {
+					if garbled {
+						a.Garbled(held, r.now)
+					}
+				}
+			}
+			return b.Slots(r.ch, ref.Slot, ref.Slot+1)[0].Tracks[0].State
+		}
+		wait := r.cluster.WaitForSite
+		if garbled {
+			wait = policy.GarbledFor
+		}
+		if state := after(wait - time.Second); state != "open" || !b.holds(ref.Slot-1) || !b.holds(ref.Slot+1) {
+			t.Fatalf("garbled: %v; while it may yet be read, the slot is %s", garbled, state)
+		}
+		if state := after(5 * time.Second); state != "gap" {
+			t.Errorf("garbled: %v; after %v the slot is %s", garbled, wait, state)
+		}
 	}
 }

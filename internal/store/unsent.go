@@ -85,7 +85,7 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 	for from := sp.From; from < sp.To; {
 		part := wire.Part{Track: t.index, From: from, To: sp.To, Bench: seat.bench}
 		if role != learner {
-			part.Record = r.Mine()
+			part.Record, part.Lost = r.Mine(), r.Lost[r.Me]
 		} else if seat.member && r.copies[0].IsGap() && !r.Mine().Binding() {
 			part.Record.Stage = r.Mine().Stage // which binds nothing
 		}

@@ -80,7 +80,7 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeli
 	}
 	r.Val.Hear(p.site, record)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
-	r.Val.Records[p.site].Stage = record.Stage
+	r.Val.Records[p.site].Stage, r.Val.Lost[p.site] = record.Stage, m.Lost
 	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. An answer
 	// may be lost, so while both peers are, and could agree on one, each is answered every time.
 	atRisk := record.Stage > before.Stage && !record.Offered() || r.Val.PeersEmpty()
@@ -161,6 +161,9 @@ func (t *track) step(sp *openSpan) {
 	lends := role != voter && !r.copies[0].IsGap()
 	news := mine != before || lends != r.lent || role != r.role && mine != paxos.Record{}
 	news = news || seat.lacksForStandIn(r, scene.Own) && r.supply != scene.Own
+	if lost := mine.Offered() && r.copies[0].IsGap() && scene.Own == policy.Missing; lost != r.Lost[r.Me] {
+		r.Lost[r.Me], news = lost, true
+	}
 	r.role, r.lent, r.supply, r.dueAt = role, lends, scene.Own, scene.Due
 	for _, p := range seat.peers {
 		switch {

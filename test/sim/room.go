@@ -19,6 +19,8 @@ func (s *storeNode) keepDisk() {
 			if s.check(held) && held.Suspect {
 				s.mark("a suspect copy is good again")
 				s.core.Intact(held, s.instant())
+			} else if held.Suspect && s.disk.readsFail+s.disk.mediaFails == 0 {
+				s.core.Garbled(held, s.instant())
 			}
 		}
 		s.core.Flush(s.instant())

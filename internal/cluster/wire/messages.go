@@ -66,6 +66,7 @@ type Part struct {
 	OffersOwn, LendsOwn bool // those bytes came from the site's own encoder
 	Distrusts           bool // the sender's cluster file rules out the receiver's pictures
 	Plan                Plan // on a channel's lead track
+	Lost                bool // the bytes of its offer are gone, and it no longer waits for them
 }
 
 // Plan is the slate's mark that a store's cluster file gives some slots, and the number of that file.
@@ -86,6 +87,7 @@ func (m *Part) code(c *codec.Coder) {
 	codec.Bool(c, &m.Distrusts)
 	codec.Uint(c, &m.Plan.Edition)
 	codec.Uint(c, &m.Plan.Marks)
+	codec.Bool(c, &m.Lost)
 	c.Check(m.To == m.From+1 || !m.Record.Offered() && m.Record.Vote.IsGap() && m.Lent.IsGap(), "one segment is named for many slots")
 }
 

@@ -17,6 +17,9 @@ import (
 // error of Read, such as too many open files, says nothing about the copy.
 var ErrCorrupt = errors.New("the copy on disk is damaged or cannot be read")
 
+// ErrGarbled is an ErrCorrupt in which the device did answer, with other bytes. That seldom mends.
+var ErrGarbled = fmt.Errorf("%w: it reads as other bytes", ErrCorrupt)
+
 var errNotInRing = errors.New("not in the ring")
 
 // ReadRecent fills segment, which has the Value's size, if that needs no disk read.
@@ -75,7 +78,7 @@ func (l *Log) read(segment []byte, at Location, want outcome.Value, read fileRea
 	case blamesFile(err):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case err == nil && !want.Matches(segment):
-		return fmt.Errorf("%w: the bytes at offset %d of media file %d have another digest", ErrCorrupt, at.Offset, at.File)
+		return fmt.Errorf("%w: the bytes at offset %d of media file %d have another digest", ErrGarbled, at.Offset, at.File)
 	}
 	return err
 }

@@ -82,7 +82,7 @@ func readTrailer(size int, file, offset uint32, read readAt) ([]extent, error) {
 	}
 	count := binary.LittleEndian.Uint32(header[4:])
 	if string(header[:4]) != trailerMagic || count > maxExtents {
-		return nil, fmt.Errorf("%w: no trailer at offset %d of media file %d", ErrCorrupt, offset, file)
+		return nil, fmt.Errorf("%w: no trailer at offset %d of media file %d", ErrGarbled, offset, file)
 	}
 	list := header[trailerHeader:]
 	if length := int(count) * extentSize; length > len(list) {
@@ -97,7 +97,7 @@ func readTrailer(size int, file, offset uint32, read readAt) ([]extent, error) {
 		list, total = list[extentSize:], total+int64(extents[i].length)
 	}
 	if total != int64(size) {
-		return nil, fmt.Errorf("%w: the trailer at offset %d of media file %d gives another length", ErrCorrupt, offset, file)
+		return nil, fmt.Errorf("%w: the trailer at offset %d of media file %d gives another length", ErrGarbled, offset, file)
 	}
 	return extents, nil
 }

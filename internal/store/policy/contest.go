@@ -15,6 +15,7 @@ import (
 type Contest struct {
 	paxos.Slot
 	Lent  [outcome.Sites]outcome.Value // copies at sites that cannot offer them: they are starting, or abstain
+	Lost  [outcome.Sites]bool          // sites that have said that the bytes which they offered are gone; an offer cannot be taken back
 	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be shunned
 
 	seen       [outcome.Sites]paxos.Record // the records at the last Step

@@ -86,7 +86,7 @@ func (sc *Scene) inBarrenLine(site outcome.Site) bool {
 }
 
 func (c *Contest) delivers(sc *Scene, site outcome.Site) bool {
-	return sc.Peers[site].Live && c.Records[site].Stage != paxos.Abstains && !c.failing(sc, site)
+	return sc.Peers[site].Live && c.Records[site].Stage != paxos.Abstains && !c.Lost[site] && !c.failing(sc, site)
 }
 
 // lender returns a peer that has a copy but cannot offer it. Whoever fetches it offers it as its own.

@@ -69,7 +69,7 @@ func (c *Contest) PeersEmpty() bool {
 // empty reports whether a site has said that it has nothing to give.
 func (c *Contest) empty(site outcome.Site) bool {
 	r := c.Records[site]
-	return r.Stage == paxos.Abstains || r.Stage >= paxos.NoCopy && !r.Offered()
+	return r.Stage == paxos.Abstains || r.Stage >= paxos.NoCopy && (!r.Offered() || c.Lost[site])
 }
 
 // writtenOff reports whether a peer has had its time to deliver a copy or say that it has none. It

@@ -124,6 +124,9 @@ const (
 	// A pass of the scrub starts so often at most: over copies that may be at two sites only, where one more
 	// loss would be the last, and over the rest.
 	ScarcePassEvery, AmplePassEvery = 5 * time.Second, 30 * time.Second
+	// GarbledFor is how long an undecided slot waits for a copy that keeps reading as other bytes. One whose
+	// reads fail is waited for as long as a site, since the way to a device may come back.
+	GarbledFor = 30 * time.Second
 	// HurryFor is how long the scrub hurries once it has found damage, which seldom comes alone.
 	HurryFor = 30 * time.Second
 )

@@ -68,8 +68,12 @@ func (l *life) scrub(held store.Held) {
 	segment := buffers.Get(int(held.Size))
 	defer buffers.Put(segment)
 	l.node.metrics.scrubbed.Add(float64(held.Size))
-	if l.check(segment, held) == nil && held.Suspect {
+	switch err := l.check(segment, held); {
+	case !held.Suspect:
+	case err == nil:
 		l.tell(func(core *store.Store, now timeline.Instant) { core.Intact(held, now) })
+	case errors.Is(err, medialog.ErrGarbled):
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Garbled(held, now) })
 	}
 }
 
