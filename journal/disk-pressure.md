@@ -22,6 +22,9 @@ It has a cost that we saw only afterwards: with a region down for days, outcomes
 step. We rejected it, because peers adopt each other's floors, so one small disk would make two roomy ones drop their copies with no
 alarm. Instead each store says how far it holds nothing, and the floor follows the least of the three.
 
+That last step, which left a recording to one archive, has since been [taken out](bugs/full-disk-leaves-one-archive.md), and the floor that followed it too.
+Outcomes now pile up only until the disks are full.
+
 ## Choosing the step
 
 | Option | Why not, or why |

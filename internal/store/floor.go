@@ -44,6 +44,11 @@ func (ch *channel) moveFloor() {
 // expiredBelow returns the first slot inside the retention.
 func (ch *channel) expiredBelow() timeline.Slot { return ch.slotAt(ch.now() - ch.s.cluster.Retention) }
 
+// expired reports whether slot n needs no copy at any store. The floor of a channel that has ended may never pass it.
+func (ch *channel) expired(n timeline.Slot) bool {
+	return n < ch.recordedBelow() && ch.cfg != nil && n < ch.expiredBelow()
+}
+
 // keptFrom returns the start of the last two live windows. Their outcomes always stay, so that a packager can
 // start from the stores alone.
 func (ch *channel) keptFrom() timeline.Slot {

@@ -41,8 +41,8 @@ func (ch *channel) missed(n timeline.Slot) outcome.SiteSet {
 // wants is needs, less what the archives have made needless since the repair was queued.
 func (t *track) wants(n timeline.Slot, e *entry) bool {
 	ch := t.ch
-	if n < ch.floor.Below || n < ch.recordedBelow() && ch.cfg != nil && n < ch.expiredBelow() {
-		return false // the floor of a channel that has ended may never pass it
+	if n < ch.floor.Below || ch.expired(n) {
+		return false
 	}
 	coversForAnother := !e.Holders.Has(ch.s.site)
 	return t.needs(n, e) && (!coversForAnother || n >= ch.archivedBelow())

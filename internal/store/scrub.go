@@ -22,7 +22,7 @@ func (p place) held(c Copy) Held {
 // scrub is the search for bad copies among those that two archives do not have yet.
 type scrub struct {
 	scarce, ample pass
-	credit        int64 // bytes
+	credit, extra int64 // bytes: for any copy, and for scarce ones only
 	hurryUntil    time.Duration
 }
 
@@ -58,14 +58,17 @@ func (s *Store) ToScrub(now timeline.Instant) (batch []Held) {
 	for _, h := range batch {
 		c.credit -= int64(h.Size)
 	}
-	batch = s.walk(&c.scarce, policy.ScarcePassEvery, speed, batch)
-	return s.walk(&c.ample, policy.AmplePassEvery, speed, batch)
+	// Scarce copies are read as fast as they are made, or most would be archived or lost before their turn.
+	c.extra = min(c.extra, 0) + max(int64(float64(s.fetches.liveRate)*policy.ScrubEvery.Seconds())-policy.ScrubBytes, 0)
+	batch = s.walk(&c.scarce, policy.ScarcePassEvery, speed, &c.extra, batch)
+	batch = s.walk(&c.scarce, policy.ScarcePassEvery, speed, &c.credit, batch)
+	return s.walk(&c.ample, policy.AmplePassEvery, speed, &c.credit, batch)
 }
 
 // walk adds copies of a pass's kind to the batch until that is full, or the pass is over.
-func (s *Store) walk(p *pass, every time.Duration, speed int, batch []Held) []Held {
+func (s *Store) walk(p *pass, every time.Duration, speed int, credit *int64, batch []Held) []Held {
 	c := &s.scrub
-	for effort := 0; effort < speed*policy.ScrubEffort && len(batch) < speed*policy.ScrubCopies && c.credit > 0; effort++ {
+	for effort := 0; effort < speed*policy.ScrubEffort && len(batch) < speed*policy.ScrubCopies && *credit > 0; effort++ {
 		if p.nextAt == 0 || p.channel >= len(s.channelList) {
 			if s.now.Mono < p.nextAt {
 				break
@@ -92,7 +95,7 @@ func (s *Store) walk(p *pass, every time.Duration, speed int, batch []Held) []He
 		ample := e.From < ch.archivedBelow() || t.safeElsewhere(e.From, &e.Val)
 		if p.slot = e.To; e.Val.held && ample == (p == &c.ample) {
 			batch = append(batch, place{t, e.From}.held(Copy{e.Val.Value, e.Val.at}))
-			c.credit -= int64(e.Val.Size)
+			*credit -= int64(e.Val.Size)
 		}
 	}
 	return batch

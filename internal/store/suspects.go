@@ -128,7 +128,7 @@ func (c suspect) needless() bool {
 	ch := c.t.ch
 	if sp := c.t.ledger.At(c.slot); sp != nil {
 		spare := ch.s.disk.shedding.step >= inTwoArchives && c.slot < ch.archives.twice
-		return sp.Val.held || sp.Val.Value != c.Value || spare
+		return sp.Val.held || sp.Val.Value != c.Value || spare || ch.expired(c.slot)
 	}
 	if r := c.t.open.At(c.slot); r != nil {
 		return slices.ContainsFunc(r.Val.copies[:], func(held Copy) bool { return held.Value == c.Value })

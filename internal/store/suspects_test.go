@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
 
@@ -69,6 +71,41 @@ func TestAnOfferedCopyThatHasGoneBadBecomesAGapAmongMedia(t *testing.T) {
 		}
 		if state := after(5 * time.Second); state != "gap" {
 			t.Errorf("garbled: %v; after %v the slot is %s", garbled, wait, state)
+		}
+	}
+}
+
+func TestAnUnreadableCopyOfAnEndedChannelExpiresToo(t *testing.T) {
+	r := filled(t, 3)
+	r.replan(func(c *config.Cluster) { r.ch.End, c.Retention = filledTo+5, time.Minute })
+	r.play(filledTo, r.ch.End)
+	a, ref := r.hosts[0], Ref{r.ch, 0, r.ch.End - 1}
+	a.stalled = true
+	c, _ := a.Lookup(ref, outcome.Digest{})
+	a.Corrupt(ref, c, r.now)
+	r.archive("north", r.ch.End, 1)
+	r.archive("south", r.ch.End, 2)
+	r.run(2 * time.Minute)
+	if a.ToScrub(r.now); a.DiskStatus().Suspects > 0 {
+		t.Fatal("it waits for a replacement that no store has")
+	}
+}
+
+func TestCopiesAtTwoSitesOnlyAreScrubbedAsFastAsTheyAreMade(t *testing.T) {
+	const size, slots = 60 << 20, 20
+	for sites, want := range map[int]int{2: slots, 3: slots / 3} { // the rest get 8 MiB a second
+		r := newTrio(t)
+		r.ch.Tracks[0].Bitrate = 8 * size / 2
+		r.supply(100, 100+slots, size, r.hosts[:sites]...)
+		read := map[timeline.Slot]bool{}
+		for range slots * 2 * time.Second / policy.ScrubEvery {
+			r.run(policy.ScrubEvery)
+			for _, held := range r.hosts[0].ToScrub(r.now) {
+				read[held.Slot] = true
+			}
+		}
+		if len(read) != want {
+			t.Errorf("of %d copies that are at %d sites it read %d; want %d", slots, sites, len(read), want)
 		}
 	}
 }

@@ -45,7 +45,7 @@ const (
 // Looking after the disk.
 const (
 	// One round of the scrub reads so many copies and bytes, and looks at so many entries, at most.
-	// A copy that goes over the bytes is paid for by the next rounds.
+	// Scarce copies get more bytes. A copy that goes over the bytes is paid for by the next rounds.
 	ScrubCopies, ScrubBytes, ScrubEffort = 64, 2 << 20, 4096
 	// Hurry is how many times higher those are during HurryFor.
 	Hurry = 32
