@@ -181,7 +181,8 @@ func TimeAtMinRate(bytes int64) time.Duration { return time.Duration(bytes) * ti
 func StreamTime(slot time.Duration) time.Duration { return 2*slot + time.Second }
 
 // Outstay is the age of a media file whose last copies are not about to expire by themselves.
-func Outstay(retention time.Duration) time.Duration { return 2*retention + time.Minute }
+// They do so a span at a time, which is a minute by default.
+func Outstay(retention time.Duration) time.Duration { return retention + time.Minute }
 
 // Deadline is how long after a slot's end a site's own copy may come. With Patience for the third
 // site, it leaves a gap one segment to be decided and listed within the promised three.
