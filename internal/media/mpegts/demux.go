@@ -44,6 +44,16 @@ type Demuxer struct {
 	mapPID  uint16
 	number  uint16 // of the programme
 	table   []byte // its streams, as last listed
+
+	clockPID uint16
+	tally    tally
+	held     []event // since the last clock reference, in a stream whose next one may show a loss
+}
+
+// event is a unit, or a loss in its stream.
+type event struct {
+	Unit
+	lost bool
 }
 
 // pid is the state of one packet identifier.
@@ -66,9 +76,9 @@ func (d *Demuxer) Write(p []byte) (int, error) {
 			rest = rest[PacketSize:]
 			continue
 		}
-		for _, state := range d.pids {
-			d.lose(state)
-		}
+		d.loseAll()
+		d.tally = tally{} // bytes that are not packets spoil the count
+		d.release()
 		if skip := bytes.IndexByte(rest[1:], syncByte); skip >= 0 {
 			rest = rest[1+skip:]
 		} else {
@@ -80,6 +90,12 @@ func (d *Demuxer) Write(p []byte) (int, error) {
 }
 
 func (d *Demuxer) packet(p []byte) {
+	if checked, lost := d.tally.count(p, d.clockPID); lost {
+		d.held = nil
+		d.loseAll()
+	} else if checked || !d.tally.steady() {
+		d.release()
+	}
 	id := pidAt(p[1:])
 	state := d.pids[id]
 	if state == nil {
@@ -112,9 +128,32 @@ func (d *Demuxer) packet(p []byte) {
 
 func (d *Demuxer) lose(state *pid) {
 	state.open, state.body = false, nil
-	if state.stream != nil && d.OnLoss != nil {
-		d.OnLoss(state.stream)
+	if state.stream != nil {
+		d.report(event{Unit{Stream: state.stream}, true})
 	}
+}
+
+func (d *Demuxer) loseAll() {
+	for _, state := range d.pids {
+		d.lose(state)
+	}
+}
+
+func (d *Demuxer) report(e event) {
+	if d.held = append(d.held, e); !d.tally.steady() {
+		d.release()
+	}
+}
+
+func (d *Demuxer) release() {
+	for _, e := range d.held {
+		if e.lost && d.OnLoss != nil {
+			d.OnLoss(e.Stream)
+		} else if !e.lost && d.OnUnit != nil {
+			d.OnUnit(e.Unit)
+		}
+	}
+	d.held = nil
 }
 
 // units gathers a PES packet. One that states no length ends where the next starts.
@@ -160,9 +199,7 @@ func (d *Demuxer) finish(state *pid) {
 		}
 		u.Key = isKey(u.Stream.Type, u.Data)
 	}
-	if d.OnUnit != nil {
-		d.OnUnit(u)
-	}
+	d.report(event{Unit: u})
 }
 
 func timestamp(b []byte) timeline.PTS {

@@ -78,6 +78,7 @@ func (d *Demuxer) section(id uint16, state *pid, s []byte) {
 	case id == 0 && s[0] == 0 && s[6] == 0:
 		d.association(body)
 	case id == d.mapPID && s[0] == 2 && binary.BigEndian.Uint16(s[3:]) == d.number:
+		d.clockPID = pidAt(body)
 		d.programme(body[min(4+lengthAt(body[2:]), len(body)):])
 	}
 }
@@ -99,6 +100,7 @@ func (d *Demuxer) programme(table []byte) {
 	if bytes.Equal(table, d.table) {
 		return
 	}
+	d.release()
 	d.table = slices.Clone(table)
 	before := d.pids
 	d.pids = map[uint16]*pid{0: before[0], d.mapPID: before[d.mapPID]}

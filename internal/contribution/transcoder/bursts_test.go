@@ -1,0 +1,57 @@
+//go:build system
+
+package transcoder_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/test/openbug"
+)
+
+// Sixteen packets go from inside a picture, so its counter runs on, and ffmpeg's HEVC decoder would notice nothing.
+func TestABurstInsideAPictureIsNeverPassedOn(t *testing.T) {
+	const hevc = "-an -c:v libx265 -preset ultrafast -x265-params keyint=15:qp=4:log-level=error:pools=none"
+	read := func(stream []byte) (pictures [][]byte, losses int) {
+		d := mpegts.Demuxer{OnUnit: func(u mpegts.Unit) { pictures = append(pictures, u.Data) }, OnLoss: func(*mpegts.Stream) { losses++ }}
+		_, _ = d.Write(stream)
+		return pictures, losses
+	}
+	for name, options := range map[string]string{"constant rate": " -muxrate 6M", "varying rate": ""} {
+		t.Run(name, func(t *testing.T) {
+			stream := makeFeed(t, "25", hevc+options)
+			whole, losses := read(stream)
+			if losses > 0 || len(whole) < 180 {
+				t.Fatalf("the whole feed gives %d pictures and %d losses", len(whole), losses)
+			}
+			judge := testing.TB(t)
+			if options == "" {
+				judge = openbug.Expect(t, "feed-burst-inside-a-picture", "is passed on with packets missing")
+			}
+			for _, after := range []int{len(stream) / 3, len(stream) / 2} {
+				pictures, _ := read(withoutBurst(t, stream, after))
+				for i, got := range pictures {
+					if !slices.ContainsFunc(whole, func(want []byte) bool { return bytes.Equal(got, want) }) {
+						judge.Errorf("picture %d is passed on with packets missing", i)
+					}
+				}
+			}
+		})
+	}
+}
+
+// withoutBurst drops the first sixteen packets in a row, after a place in the stream, that only continue a picture.
+func withoutBurst(t *testing.T, stream []byte, after int) []byte {
+	inRow := 0
+	for at := after - after%mpegts.PacketSize; at < len(stream); at += mpegts.PacketSize {
+		if inRow++; stream[at+1] != 1 || stream[at+2] != 0 {
+			inRow = 0
+		} else if inRow == 16 {
+			return slices.Concat(stream[:at-15*mpegts.PacketSize], stream[at+mpegts.PacketSize:])
+		}
+	}
+	t.Fatal("no picture is large enough")
+	return nil
+}

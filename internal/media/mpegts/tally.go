@@ -1,0 +1,49 @@
+package mpegts
+
+import "lockstep/internal/media/timeline"
+
+const (
+	nullPID = 0x1fff
+	// clockRate and clockWrap are those of the programme's clock references.
+	clockRate, clockWrap = 300 * timeline.PTSRate, 300 * int64(timeline.PTSWrap)
+	// longestInterval is twice what the standard allows between two references.
+	longestInterval = clockRate / 5
+	// steadyAfter is how many intervals of one rate show that a stream keeps it.
+	steadyAfter = 16
+	// hiddenLoss is the fewest packets that can go missing with no counter showing it.
+	hiddenLoss = 16
+)
+
+// tally counts a stream's packets between its clock references. One that is stuffed to a constant rate, as most
+// broadcast feeds are, then shows every loss. Neither the packets' counters nor an HEVC decoder do.
+type tally struct {
+	clock    int64 // the last reference
+	packets  int64 // since then
+	perTick  float64
+	agreeing int  // intervals in a row that had that rate
+	stuffed  bool // and null packets
+}
+
+// steady reports whether the next reference will say if the packets since the last are all there.
+func (t *tally) steady() bool {
+	return t.stuffed && t.agreeing >= steadyAfter && float64(t.packets) < t.perTick*longestInterval
+}
+
+// count takes each packet of the stream, and reports whether it shows that some since the last reference were lost.
+func (t *tally) count(p []byte, clockPID uint16) (checked, lost bool) {
+	id := pidAt(p[1:])
+	t.packets, t.stuffed = t.packets+1, t.stuffed || id == nullPID
+	if id != clockPID || p[1]&0x80 != 0 || p[3]&0x20 == 0 || p[4] < 7 || p[5]&0x10 == 0 {
+		return false, false
+	}
+	base := int64(p[6])<<25 | int64(p[7])<<17 | int64(p[8])<<9 | int64(p[9])<<1 | int64(p[10]>>7)
+	clock := 300*base + int64(p[10]&1)<<8 + int64(p[11])
+	ticks := float64(max((clock-t.clock+clockWrap)%clockWrap, 1))
+	missing := t.perTick*ticks - float64(t.packets)
+	lost = t.steady() && missing > hiddenLoss-1 && p[5]&0x80 == 0 // or else the sender has said that its clock jumps
+	if t.agreeing++; missing < -1 || missing > 1 {
+		t.agreeing, t.stuffed = 0, false
+	}
+	t.clock, t.perTick, t.packets = clock, float64(t.packets)/ticks, 0
+	return true, lost
+}
