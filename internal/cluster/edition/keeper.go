@@ -149,8 +149,11 @@ func (k *keeper) judgeOwnFile(edit config.Edit) {
 			if err == nil {
 				err = k.accept(s, f, edit.Since)
 			}
-			if s.OnDisk, s.Refusal = digest(edit.Content), ""; err != nil {
+			if s.OnDisk, s.Refusal, s.Refused = digest(edit.Content), "", nil; err != nil {
 				s.Refusal = k.path + ": " + err.Error()
+			}
+			if err != nil && f != nil {
+				s.Refused = f.givenAt(edit.Since.Round(0))
 			}
 		}
 		if err := k.refusal(*s); err != nil && (edit.Err == nil || before == nil || err.Error() != before.Error()) {

@@ -251,3 +251,30 @@ func TestANodeWhoseStoresAreAllGoneFetchesTheFileFromAPackager(t *testing.T) {
 	go p.follow(t.Context())
 	(&host{t: t, name: "p", live: p.live}).await("on the newest file", func() bool { return p.live.Current().Store("a2") != nil })
 }
+
+func TestAHostWithItsOwnFoldersTakesALateFileOnceItsPlanIsInForce(t *testing.T) {
+	own := func(minutes int, host string) []byte {
+		return []byte(strings.Replace(text(minutes), "data: p}", "data: p-at-"+host+"}", 1))
+	}
+	read := func(minutes int, host string, number uint64) *File {
+		f, err := Read(own(minutes, host), "/", number)
+		must(t, err)
+		return f
+	}
+	before := read(60, "a", 1)
+	k := &keeper{
+		role: "store", name: "a1", path: "/cluster.yaml", live: config.Fixed(before.cluster), log: slog.New(slog.DiscardHandler),
+		state: State{InUse: before, IsStore: true}, heard: map[string]lately[Report]{},
+	}
+	hear := func(b State) {
+		k.heard["b1"] = lately[Report]{b.Report(), time.Now().Add(time.Hour)}
+		k.reconsider(nil)
+	}
+	k.judgeOwnFile(config.Edit{Content: own(90, "a"), Since: now.Add(time.Hour)})
+	if hear(State{InUse: read(60, "b", 1), Pending: read(90, "b", 2)}); k.live.Refusal() == nil || k.state.InUse != before {
+		t.Fatal("it takes a late file that is not in force")
+	}
+	if hear(State{InUse: read(90, "b", 2)}); k.live.Refusal() != nil || textOf(k.state.InUse) != string(own(90, "a")) {
+		t.Fatalf("its refusal is %v, and it follows %s", k.live.Refusal(), textOf(k.state.InUse))
+	}
+}

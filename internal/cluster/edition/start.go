@@ -53,6 +53,8 @@ func (k *keeper) open(ctx context.Context, restored bool) error {
 	k.live.Service = k.routes()
 	if k.state.OnDisk != own.Text {
 		k.judgeOwnFile(config.Edit{Content: content, Since: k.editedAt(keptSince)})
+	} else if k.state.Refusal != "" {
+		k.state.Refused = own.givenAt(k.editedAt(time.Time{}).Round(0))
 	}
 	k.reconsider(nil)
 	return nil

@@ -34,6 +34,8 @@ type State struct {
 	// restart does not judge it again.
 	OnDisk  string `json:"on_disk"`
 	Refusal string `json:"refusal,omitempty"`
+	// Refused is that file, if it was refused and can be parsed.
+	Refused *File `json:"-"`
 }
 
 // Reports is the stores' latest word, by name. A store's own is among them.
@@ -81,6 +83,9 @@ func (s State) twoSites(heard Reports, says func(Report) bool) bool {
 func (s *State) Hear(heard Reports) {
 	if s.Pending != nil {
 		s.pursue(heard)
+	}
+	if s.Refused != nil {
+		s.relent(heard)
 	}
 	s.share(heard)
 	if s.IsStore && s.Pending != nil && s.Pending.Number <= s.InUse.Number {

@@ -99,3 +99,26 @@ func (s *State) restate(word *File) {
 func (f *File) follows(other *File) bool {
 	return f.Number > other.Number || f.Given.After(other.Given)
 }
+
+// relent follows the node's own file after all, if its plan has come into force without this node. Hosts whose
+// files differ in addresses or folders hand none on, so one that got a change too late has no other way to get it.
+func (s *State) relent(heard Reports) {
+	f := s.Refused
+	follows := func(r Report) bool {
+		return r.InUse.Plan == f.Plan && r.Accepted.Plan == f.Plan && r.InUse.Number > s.agreed()
+	}
+	var number uint64
+	inForce := s.twoSites(heard, follows)
+	for name, r := range heard {
+		if follows(r) && s.InUse.cluster.Store(name) != nil {
+			number, inForce = max(number, r.InUse.Number), inForce || !r.Edited
+		}
+	}
+	if !inForce || f.Plan == s.InUse.Plan || s.Source(heard) != "" {
+		return
+	}
+	f = f.numbered(number)
+	f.Removed = config.Removals(s.InUse.cluster, f.cluster, f.Given, s.InUse.Removed)
+	s.Refused, s.Own, s.Highest = nil, false, max(s.Highest, number)
+	s.Use(f, false)
+}
