@@ -100,3 +100,20 @@ func FuzzInsideUnits(f *testing.F) {
 		}
 	})
 }
+
+// The end of the frame before holds what looks like a header, as tones often do.
+func TestSoundStartsAtAHeaderThatTheNextBearsOut(t *testing.T) {
+	frame := append([]byte{0xff, 0xfd, 0x14, 0xc0}, make([]byte, 92)...) // Layer II, 32 kbit/s at 48 kHz
+	whole := bytes.Repeat(frame, 3)[:250]
+	for _, tail := range []string{"", "\xff\xff\xff\x00", "\xff\xfd\x24\xc0\x00\x00", "\xff\xfd\xe4\xc0\x00\x00"} {
+		u := Unit{Stream: &Stream{Type: typeMPEG1Audio}, Timed: true, Data: append([]byte(tail), whole...)}
+		if got := u.FromFrameStart().Data; !bytes.Equal(got, whole) {
+			t.Errorf("after %q, the sound starts with %x", tail, got[:8])
+		}
+		var meter SoundMeter
+		meter.Missing(u)
+		if u.PTS = 3 * 2160; meter.Missing(u) > 0 {
+			t.Errorf("after %q, three frames are not all counted", tail)
+		}
+	}
+}

@@ -1,9 +1,6 @@
 package mpegts
 
-import (
-	"bytes"
-	"encoding/binary"
-)
+import "bytes"
 
 var startCode = []byte{0, 0, 1}
 
@@ -39,25 +36,4 @@ func isKey(streamType byte, data []byte) bool {
 			return false
 		}
 	}
-}
-
-// FromFrameStart returns a unit of sound without what it holds of a frame that began in the unit before.
-// Its timestamp is already that of the first frame to begin in it.
-func (u Unit) FromFrameStart() Unit {
-	word, mask := uint16(0xffe0), uint16(0xffe0) // MPEG audio and ADTS
-	switch {
-	case u.Stream.Type == typeLATM:
-		word = 0x56e0
-	case u.Stream.dolby:
-		word, mask = 0x0b77, 0xffff
-	case u.Stream.Type == typePrivate:
-		return u // the other codecs start a frame with each unit
-	}
-	for rest := u.Data; len(rest) >= 2; rest = rest[1:] {
-		if binary.BigEndian.Uint16(rest)&mask == word {
-			u.Data = rest
-			break
-		}
-	}
-	return u
 }

@@ -31,7 +31,10 @@ func (m *SoundMeter) Missing(u Unit) (missing time.Duration) {
 	at := m.walk(u.Stream, data, m.skip, len(m.head))
 	if u.Timed {
 		if hole := Between(m.pts, u.PTS) - m.played; m.played > 0 && hole > m.frame*7/8 {
-			missing, at = hole, len(m.head) // the rest of the last frame went with it
+			missing = hole
+		}
+		if missing > 0 || m.played == 0 {
+			at = len(m.head) + u.frameStart()
 		}
 		m.pts, m.played = u.PTS, 0
 	}
@@ -49,6 +52,34 @@ func (m *SoundMeter) walk(s *Stream, data []byte, at, end int) int {
 		}
 	}
 	return at
+}
+
+// FromFrameStart returns a unit of sound without what it holds of a frame that began in the unit before.
+// Its timestamp is already that of the first frame to begin in it.
+func (u Unit) FromFrameStart() Unit {
+	u.Data = u.Data[u.frameStart():]
+	return u
+}
+
+// frameStart returns where the most frames in a row start, since a frame's own bytes can look like a header.
+// That is 0 in a codec whose frames it cannot read, and those start one with each unit.
+func (u Unit) frameStart() (start int) {
+	const enough = 4
+	most := 0
+	for first := 0; first < len(u.Data) && most < enough; first++ {
+		frames := 0
+		for at := first; at+soundHeader <= len(u.Data) && frames < enough; frames++ {
+			size, _ := u.Stream.soundFrame(u.Data[at:], 0)
+			if at += size; size == 0 {
+				frames = 0
+				break
+			}
+		}
+		if frames > most {
+			start, most = first, frames
+		}
+	}
+	return start
 }
 
 var aacRates = [16]int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
@@ -74,7 +105,7 @@ func (s *Stream) soundFrame(h []byte, last time.Duration) (size int, length time
 	case s.dolby && plain.Unmarshal(h) == nil:
 		return plain.FrameSize(), lasts(1536, plain.SampleRate())
 	case (s.Type == typeMPEG1Audio || s.Type == typeMPEG2Audio) && mpeg.Unmarshal(h) == nil:
-		size = mpeg.SampleCount() / 8 * mpeg.Bitrate / mpeg.SampleRate // a byte of padding is passed over
+		size = mpeg.SampleCount()/8*mpeg.Bitrate/mpeg.SampleRate + int(h[2]>>1&1) // with its byte of padding
 		return size, lasts(mpeg.SampleCount(), mpeg.SampleRate)
 	}
 	return 0, 0
