@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
+	"lockstep/internal/packager/manifest"
 	"lockstep/test/openbug"
 )
 
@@ -104,4 +106,11 @@ func TestALiveSlateWaitsForNoRewind(t *testing.T) {
 		r.get(strings.Replace(r.segmentPath(r.edge), "360p/", "360p/slate/", 1)).is(200)
 		r.pass(time.Minute)
 	})
+}
+
+func TestASlateHasTheBytesThatTheFirstReleaseServed(t *testing.T) {
+	const released = "4533d1da3a125de9e4efa44013279a33be058fe841168dcac5222754091c23ae"
+	if got := fmt.Sprintf("%x", sha256.Sum256(manifest.Slate(&newChannel().Tracks[0], nil).Segment(1000))); got != released {
+		openbug.Expect(t, "upgrade-changes-slate-bytes", "other bytes").Errorf("the slate has other bytes: %s", got)
+	}
 }
