@@ -119,3 +119,16 @@ func TestOtherCodecsInTheSampleEntryOfAACAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestFillerLastsForTheWholeOfItsSegment(t *testing.T) {
+	r := newRig(t, true)
+	r.put(video, join(styp, frames(1079, 1139)), join(slat, frames(1139, 1199), frames(1199, 1259), styp, frames(1259, 1319)))
+	r.expect("complete 18, short 19, short 20, complete 21")
+
+	r = newRig(t, true)
+	r.ch.Segment, r.ch.Parts = timeline.NewRatio(1, 2), 4
+	g := &r.ch.Tracks[audio].Grid
+	*g, _ = timeline.NewGrid(r.ch.Segment, g.Rate, g.Phase, g.Timescale)
+	r.put(audio, join(stereo, slat, fragment(sound(g.FirstFrame(64), g.FirstFrame(68))), fragment(sound(g.FirstFrame(68), g.FirstFrame(69)))))
+	r.expect("short 64, short 65, short 66, short 67, complete 68")
+}

@@ -12,7 +12,7 @@ import (
 )
 
 // Subtitles have no frames to count and no keyframes to cut at. Their samples are cut at the slots' ends,
-// and a slot's copy is made whole once they have reached its end. They never tell the Feeder the time,
+// and a slot's copy is made whole once they cover it. They never tell the Feeder the time,
 // since they may run ahead of the pictures or far behind.
 
 const (
@@ -24,15 +24,6 @@ const (
 	// first frame may lie this far into the slot.
 	textSlack = 50 * time.Millisecond
 )
-
-// textSlot is the samples so far of the slot that a text track has reached. Times are the track's ticks.
-type textSlot struct {
-	slot    timeline.Slot
-	samples []cmaf.Sample
-	reached int64
-	size    int
-	made    bool // its copy is made, and it takes no more
-}
 
 func (u *Upload) subtitles() subtitle.Track {
 	return subtitle.Track{Grid: u.config.Grid, Entry: u.config.Codec}
@@ -80,23 +71,26 @@ func (u *Upload) cutText(end int64) error {
 	g, open := &u.config.Grid, &u.Track.text
 	length, slack := g.Name(1), int64(textSlack)*g.Timescale/int64(time.Second)
 	if !u.mayResume() {
-		open = &textSlot{} // each request is one whole slot
+		open = new(textSlots) // each request is one whole slot
 	}
 	start := u.samples[0].DecodeTime
 	for n := max(start/length, end/length-maxTextSlots, 0); g.Name(n) < end; n++ {
 		from, to := max(start, g.Name(n)), min(end, g.Name(n+1))
-		if from >= g.Name(n+1)-slack && (open.slot != n || open.made) {
-			continue // the sliver of a slot that has been dealt with
+		if isSliver := from >= g.Name(n+1)-slack; isSliver && !open.awaits(n) {
+			continue // of a slot that has been dealt with
 		}
-		if isResent := from < open.reached-slack; open.slot != n || isResent {
-			*open = textSlot{slot: n}
-		}
-		if err := open.add(u.samples, max(from, open.reached), to); err != nil {
+		t := open.turnTo(n)
+		if err := t.add(u.samples, from, to); err != nil {
 			return err
 		}
-		if to >= g.Name(n+1)-slack && !open.made {
-			open.made = true
-			if err := u.keepText(n, open, slack); err != nil {
+		// A copy with a hole would compete with other sites' whole ones.
+		switch covered := t.covered(); {
+		case t.end() < g.Name(n+1)-slack:
+		case covered < length-2*slack:
+			u.shortNote = Copy{Slot: n, Verdict: Short, Frames: covered / g.FrameTicks, Wanted: g.Frames(n)}.String()
+		default:
+			t.made = true
+			if err := u.keepText(t); err != nil {
 				return err
 			}
 		}
@@ -104,32 +98,9 @@ func (u *Upload) cutText(end int64) error {
 	return nil
 }
 
-// add takes what samples show in the ticks [from, to).
-func (t *textSlot) add(samples []cmaf.Sample, from, to int64) error {
-	for _, s := range samples {
-		start, end := max(from, s.DecodeTime), min(to, s.DecodeTime+s.Duration)
-		if start >= end {
-			continue
-		}
-		if t.size += len(s.Data); t.size > MaxText || len(t.samples) == cmaf.MaxSamples/4 {
-			return refuse(ErrTooLarge, "slot %d has over %d bytes of subtitles, or over %d samples", t.slot, MaxText, cmaf.MaxSamples/4)
-		}
-		t.samples = append(t.samples, cmaf.Sample{DecodeTime: start, Duration: end - start, Data: s.Data})
-	}
-	t.reached = max(t.reached, to)
-	return nil
-}
-
-// keepText saves a slot's copy, if its samples cover it. One with a hole would compete with other sites' whole ones.
-func (u *Upload) keepText(n timeline.Slot, t *textSlot, slack int64) error {
-	ref, covered := u.ref(n), int64(0)
-	for _, s := range t.samples {
-		covered += s.Duration
-	}
-	if covered < u.config.Grid.Name(1)-2*slack {
-		u.shortNote = Copy{Slot: n, Verdict: Short, Frames: covered / u.config.Grid.FrameTicks, Wanted: u.config.Grid.Frames(n)}.String()
-		return nil
-	}
+// keepText saves a slot's copy, if the store needs it.
+func (u *Upload) keepText(t *textSlot) error {
+	n, ref := t.slot, u.ref(t.slot)
 	u.collect()
 	u.turnToLife()
 	u.visits, u.note = u.visits+1, ""

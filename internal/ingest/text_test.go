@@ -114,3 +114,37 @@ func TestABacklogOfSubtitlesIsOwedWhileItComes(t *testing.T) {
 		t.Errorf("%v are owed", r.stated.Owed[text])
 	}
 }
+
+func TestSubtitlesJoinInAnyOrderAndWithRepeats(t *testing.T) {
+	// Fragments 0 to 3 make slot 16, and 4 and 5 make slot 15.
+	starts := []int64{32000, 32500, 33000, 33500, 30000, 31000}
+	ends := []int64{32500, 33000, 33500, 34000, 31000, 32000}
+	var want []byte
+	for _, order := range [][]int{{0, 1, 2, 3}, {0, 1, 2, 2, 3}, {0, 2, 1, 3}, {3, 2, 1, 0}, {0, 4, 1, 2, 5, 3}} {
+		r, _ := textRig(t, config.WebVTT)
+		for _, i := range order {
+			r.put(text, textFragment(said(starts[i], ends[i], string(rune('a'+i)))))
+		}
+		if len(order) == 6 {
+			r.expect("complete 15, complete 16")
+		} else if r.expect("complete 16"); t.Failed() {
+			t.Fatal(order)
+		}
+		got := r.saved[len(r.saved)-1].segment
+		if want == nil {
+			want = got
+		}
+		if !bytes.Equal(got, want) {
+			t.Errorf("in the order %v the copy is %q; want %q", order, got, want)
+		}
+	}
+}
+
+func TestTheLastFragmentOfSubtitlesIsEnoughToSendAgain(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.put(text, textFragment(said(32000, 33000, "One")))
+	for _, r.full = range []bool{true, false} {
+		_, _ = r.upload(text, 100, textFragment(said(33000, 34000, "Two")))
+	}
+	r.expect("refused 16, complete 16")
+}

@@ -27,7 +27,8 @@ type Track struct {
 	encoding *encoding // the last that was read
 	placed   *encoding // of the last media
 	placer   placer
-	text     textSlot
+	text     textSlots
+	typesAll bool // since its init segment, the encoder has started a segment that is not filler with a styp
 	steady   steady
 	failures failures
 
@@ -64,6 +65,7 @@ func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
 		return nil, err // it was meant for another track
 	}
+	t.typesAll = false
 	var contest error
 	failed := life.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"lockstep/internal/cluster/config"
@@ -216,10 +217,16 @@ func (u *Upload) initSegment(segment []byte) (err error) {
 	return err
 }
 
-// segment notes a styp box. Filler lasts until the next, but no longer than a slot: not every segment has one.
+// segment notes a styp box. Filler lasts until the next. From an encoder that is not known to give other
+// segments one too, it lasts no longer than one of the channel's segments.
 func (u *Upload) segment(isFiller bool) {
-	if u.filler, u.began = 0, 0; isFiller {
-		u.filler = u.config.Grid.Frames(0)
+	switch u.began = 0; {
+	case !isFiller:
+		u.filler, u.Track.typesAll = 0, true
+	case u.Track.typesAll:
+		u.filler = math.MaxInt64
+	default:
+		u.filler = u.config.Grid.FirstFrame(u.Channel.Slots(1)) - u.config.Grid.FirstFrame(0)
 	}
 }
 
