@@ -4,7 +4,7 @@
 //
 // An Upload is one request. Its body is cut into fragments (body.go), whose samples are placed on the
 // track's grid (placer.go) and go straight on into the copy of their slot (visit.go, assembly.go). A Track lets
-// one copy be made from several requests, and a Feeder speaks to the store for encoders that state
+// one copy be made from several requests, even across a restart (remnant.go), and a Feeder speaks to the store for encoders that state
 // nothing themselves (feeder.go).
 //
 // The package does no I/O and has no clock: a Host gives it both, and may call it from many goroutines.
@@ -51,6 +51,10 @@ type Host interface {
 	Open(ref store.Ref) (Draft, error)
 	// PassOn returns a Draft that goes to the store of this site which takes the slot, or nil if there is none.
 	PassOn(ref store.Ref) Draft
+	// KeepRemnant makes what a request brought of an unfinished slot durable, for as long as the slot may need it. It may block.
+	KeepRemnant(ref store.Ref, remnant []byte) error
+	// Remnants returns those of a slot, oldest first.
+	Remnants(ref store.Ref) [][]byte
 	// Dropped says why a slot was not kept, when no answer to a request will say it.
 	Dropped(ref store.Ref, err error)
 }

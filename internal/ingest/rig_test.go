@@ -143,6 +143,7 @@ type rig struct {
 	events    []string
 	saved     []saved
 	stated    store.Statement
+	remnants  map[store.Ref][][]byte
 	unclosed  int // drafts
 }
 
@@ -153,7 +154,7 @@ type saved struct {
 }
 
 func newRig(t *testing.T, external bool) *rig {
-	return &rig{T: t, ch: newChannel(external), now: 34 * time.Second, own: [2][]byte{goodInit, stereo}}
+	return &rig{T: t, ch: newChannel(external), now: 34 * time.Second, own: [2][]byte{goodInit, stereo}, remnants: map[store.Ref][][]byte{}}
 }
 
 func (r *rig) say(format string, args ...any) {
@@ -176,6 +177,18 @@ func (r *rig) PassOn(ref store.Ref) Draft {
 	r.unclosed++
 	return &draft{r, saved{Ref: ref, passed: true}}
 }
+func (r *rig) KeepRemnant(ref store.Ref, remnant []byte) error {
+	if r.full {
+		return errors.New("no room")
+	}
+	r.remnants[ref] = append(r.remnants[ref], remnant)
+	return nil
+}
+func (r *rig) Remnants(ref store.Ref) [][]byte { return r.remnants[ref] }
+
+// restart loses all that is not on disk.
+func (r *rig) restart() { r.tracks, r.feeder, r.unclosed = [2]Track{}, Feeder{}, 0 }
+
 func (r *rig) Dropped(ref store.Ref, err error) { r.say("dropped %d: %s", ref.Slot, CauseOf(err).Word) }
 
 func (r *rig) PutInit(_ *config.Channel, track int, segment []byte, _ timeline.Instant) error {

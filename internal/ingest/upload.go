@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
@@ -57,6 +58,8 @@ type Upload struct {
 	text    []byte // its samples so far, if they are subtitles
 
 	visit      visit
+	recorded   codec.Coder // the visit's runs
+	remnants   []remnant   // to be saved before it is answered
 	visits     int
 	completed  bool        // it has made a complete copy
 	unsaved    []*delivery // made by the current Write
@@ -72,6 +75,7 @@ func (u *Upload) Reset(r Request) {
 	*u = Upload{
 		Request: r, config: &r.Channel.Tracks[r.Index], placer: &r.Track.placer, body: body{to: u, held: u.body.held[:0]},
 		samples: u.samples, frames: u.frames, runs: u.runs[:0], events: u.events[:0], scratch: u.scratch,
+		recorded: codec.Coder{Buf: u.recorded.Buf[:0]},
 	}
 	if !u.mayResume() {
 		u.placer = &placer{proven: true}
@@ -112,6 +116,18 @@ func (u *Upload) take(p []byte) error {
 
 // Close says that the body ended as the encoder meant it to.
 func (u *Upload) Close() error {
+	if err := u.end(); err != nil {
+		return err
+	}
+	for _, r := range u.remnants { // unlocked, since it waits for the disk
+		if err := u.Host.KeepRemnant(r.Ref, r.bytes); err != nil {
+			u.withhold(err)
+		}
+	}
+	return nil
+}
+
+func (u *Upload) end() error {
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
 	if err := u.body.close(); err != nil {
@@ -205,7 +221,7 @@ func (u *Upload) ref(slot timeline.Slot) store.Ref {
 }
 
 func (u *Upload) initSegment(segment []byte) (err error) {
-	u.detach() // a slot goes on across it only if it means the same
+	u.leave(false) // a slot goes on across it only if it means the same
 	u.visit = visit{}
 	if u.Passed {
 		u.encoding, err = newEncoding(u.Channel, u.config, segment)

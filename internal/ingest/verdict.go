@@ -94,6 +94,8 @@ func (u *Upload) leave(final bool) {
 		}
 		if refused != nil {
 			u.drop(v.Ref, refused)
+		} else {
+			u.setAside()
 		}
 		return
 	}

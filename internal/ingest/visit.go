@@ -25,13 +25,14 @@ type visit struct {
 	passed  bool  // another store of the site takes it
 	refused error // why neither can have it
 
-	copy    *assembly // nil while the frames before this request's have not come
-	cursor  cursor    // its assembly is nil unless the current run goes into the copy
-	parking *parked   // set if the current run is kept for later
-	verdict Verdict   // Complete while it still may be
-	spoiled bool      // it is Short for a fault that has been reported
-	frames  int64
-	last    int64 // decoded, of the last of those
+	copy      *assembly // nil while the frames before this request's have not come
+	cursor    cursor    // its assembly is nil unless the current run goes into the copy
+	parking   *parked   // set if the current run is kept for later
+	recording bool      // the current run goes into Upload.recorded
+	verdict   Verdict   // Complete while it still may be
+	spoiled   bool      // it is Short for a fault that has been reported
+	frames    int64
+	last      int64 // decoded, of the last of those
 
 	reportAt time.Duration
 }
@@ -52,6 +53,7 @@ func (u *Upload) startRun(r *run) error {
 	if u.filler > 0 {
 		v.verdict = Filler
 	}
+	v.recording = false
 	switch g := &u.config.Grid; {
 	case v.over, v.spoiled, v.verdict == Filler:
 	case r.keyless:
@@ -60,6 +62,7 @@ func (u *Upload) startRun(r *run) error {
 	case inOrder && r.frames[0].decoded <= v.last:
 		return u.spoil(refuse(ErrMisaligned, "a fragment goes back by %d frames within slot %d", v.last+1-r.frames[0].decoded, r.slot))
 	default:
+		u.record(r)
 		u.route(r, inOrder)
 	}
 	return nil
@@ -72,7 +75,7 @@ func (u *Upload) enter(r *run) error {
 	u.leave(movesOn && v.copy != nil || !u.mayResume())
 	u.collect()
 	u.turnToLife()
-	u.visits++
+	u.visits, u.recorded.Buf = u.visits+1, u.recorded.Buf[:0]
 	*v = visit{Ref: u.ref(r.slot), begun: true, futile: u.Track.failures.futile(r.slot), life: u.life, reportAt: u.Host.Now().Mono + progressEvery}
 	v.refused = u.life.Do(func(s Store, now timeline.Instant) (err error) {
 		if v.keep, err = s.Begin(v.Ref, now); v.futile {
@@ -107,9 +110,13 @@ func (u *Upload) enter(r *run) error {
 	case v.refused != nil && !mayPass(v.refused) && !catchingUp:
 		return v.refused
 	case r.opens:
+		err := u.recall(true)
 		u.open(passOn)
+		return err
 	case !u.mayResume(), movesOn && (u.placer.proven || u.config.Kind == config.Audio):
 		v.skipped() // this request would have brought the slot's start
+	default:
+		return u.recall(false)
 	}
 	return nil
 }
@@ -162,6 +169,9 @@ func (v *visit) skipped() {
 }
 
 func (u *Upload) writeRun(p []byte) error {
+	if u.visit.recording && !u.visit.over {
+		u.recorded.Buf = append(u.recorded.Buf, p...)
+	}
 	switch v := &u.visit; {
 	case v.parking != nil:
 		v.parking.data = append(v.parking.data, p...)

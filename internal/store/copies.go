@@ -73,6 +73,12 @@ func (s *Store) Discount(ref Ref) {
 	}
 }
 
+// AwaitsUpload reports whether a slot is undecided, and this site's encoder has yet to complete it.
+func (s *Store) AwaitsUpload(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	return err == nil && ref.Slot < t.ch.cfg.End && t.awaits(ref.Slot) && !t.completed(ref.Slot)
+}
+
 // Complete takes this site's copy of a slot, which must be durable, and the init segment that it decodes with.
 func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) error {
 	s.advance(now)

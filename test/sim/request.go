@@ -153,6 +153,10 @@ func (h storeHost) Life() ingest.Life                  { return h }
 func (storeHost) Open(store.Ref) (ingest.Draft, error) { return nil, errNoRoom }
 func (storeHost) PassOn(store.Ref) ingest.Draft        { return nil }
 
+// A simulated encoder sends each slot in one request, and again from its start, so remnants are of no use.
+func (storeHost) KeepRemnant(store.Ref, []byte) error { return nil }
+func (storeHost) Remnants(store.Ref) [][]byte         { return nil }
+
 func (h storeHost) Do(call func(ingest.Store, timeline.Instant) error) error {
 	return call(watchedCore{h.core, h.storeNode}, h.instant())
 }

@@ -55,6 +55,7 @@ type node struct {
 	voter    *voter
 	reads    *reads
 	reserves reserves
+	remnants remnants
 	trunks   *trunk.Pool
 
 	fetches    sync.WaitGroup
@@ -130,6 +131,7 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 	if err := disk.MakeDir(stateDir(self.Data)); err != nil {
 		return err
 	}
+	n.remnants.open(self.Data)
 	n.voter = newVoter(n, o.state, o.Restored)
 	if err := n.voter.open(); err != nil {
 		return err
@@ -171,6 +173,7 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.keepTrunks(ctx) })
 	workers.Go(func() { n.keepForsaking(ctx) })
 	workers.Go(func() { n.keepReserves(ctx) })
+	workers.Go(func() { n.keepRemnants(ctx) })
 
 	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log, Guests: http.HandlerFunc(n.serveGuest), Refused: n.refusedConnection}
 	failed := make(chan error, 1)

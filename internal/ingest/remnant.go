@@ -1,0 +1,133 @@
+package ingest
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/store"
+)
+
+// A request may end within a slot, as all do from an encoder whose sound is cut off the slots' ends. Its encoder will not
+// send those frames again once it has a 200, and no copy has them yet. So they go to the disk first, as a remnant, from
+// which a later request carries the copy on if the store has lost it from its memory.
+//
+// A remnant is a version, the digest of its encoding, its runs with their bytes, and a CRC-32C of all that.
+
+const remnantVersion = 1
+
+type remnant struct {
+	store.Ref
+	bytes []byte
+}
+
+func codeRemnantHead(c *codec.Coder, encoding *outcome.Digest) {
+	version := uint8(remnantVersion)
+	codec.Uint(c, &version)
+	c.Check(version == remnantVersion, "a remnant's version")
+	codec.Array(c, encoding[:])
+}
+
+// codeRun codes all of a run but its bytes.
+func codeRun(c *codec.Coder, r *run, events *[]byte) {
+	codec.Bool(c, &r.opens)
+	codec.Bytes(c, events)
+	codec.Slice(c, &r.frames, cmaf.MaxSamples, func(c *codec.Coder, f *frame) {
+		lag := int64(f.lag)
+		codec.Int(c, &f.decoded)
+		codec.Int(c, &f.shown)
+		codec.Int(c, &lag)
+		codec.Uint(c, &f.size)
+		codec.Bool(c, &f.sync)
+		f.lag = int32(lag)
+	})
+}
+
+// record starts on a run of the current visit, whose bytes follow. That is in case the request ends within the slot.
+func (u *Upload) record(r *run) {
+	v, c := &u.visit, &u.recorded
+	if v.recording = v.keep && !v.passed && u.mayResume() && int64(len(c.Buf))+r.bytes <= 2*CopyLimit(v.Ref); !v.recording {
+		return
+	}
+	if len(c.Buf) == 0 {
+		codeRemnantHead(c, &u.encoding.digest)
+	}
+	codeRun(c, r, &u.events)
+}
+
+// setAside makes a remnant of the visit. Only the last few of a long request can still be of use.
+func (u *Upload) setAside() {
+	if b := u.recorded.Buf; len(b) > 0 {
+		sealed := binary.BigEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli))
+		u.remnants = append(u.remnants[max(0, len(u.remnants)+1-maxUnfinished):], remnant{u.visit.Ref, sealed})
+	}
+}
+
+// readRemnant returns a remnant's runs, or none if it is damaged or of another encoding.
+func readRemnant(b []byte, e *encoding) (runs []parked) {
+	end := len(b) - crc32.Size
+	if end < 0 || crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]) {
+		return nil
+	}
+	var digest outcome.Digest
+	c := codec.Reader(b[:end])
+	for codeRemnantHead(c, &digest); c.More() && digest == e.digest; {
+		p := parked{encoding: e}
+		codeRun(c, &p.run, &p.events)
+		for _, f := range p.frames {
+			p.bytes += int64(f.size)
+		}
+		if c.Err() != nil || len(p.frames) == 0 || p.bytes > int64(len(c.Buf)) {
+			return nil
+		}
+		p.data, c.Buf = c.Buf[:p.bytes], c.Buf[p.bytes:]
+		runs = append(runs, p)
+	}
+	return runs
+}
+
+// recall brings back what earlier requests left of the visit's slot, if no copy of it is under way. Each run
+// that opens the slot may be another encoder's, so nothing that came before the last of those follows it.
+func (u *Upload) recall(opening bool) error {
+	v, t := &u.visit, u.Track
+	if !v.keep || v.passed || v.refused != nil || !u.mayResume() || t.unfinishedOf(v.Slot, u.encoding) != nil {
+		return nil
+	}
+	var first *parked
+	var rest []parked
+	for _, b := range u.Host.Remnants(v.Ref) {
+		for _, p := range readRemnant(b, u.encoding) {
+			if p.slot, p.at = v.Slot, u.Host.Now().Mono; !p.opens {
+				rest = append(rest, p)
+				continue
+			}
+			if first != nil {
+				rest = nil
+			}
+			first = &p
+		}
+	}
+	if first != nil && opening {
+		return nil
+	}
+	for _, p := range rest {
+		t.park(p, CopyLimit(v.Ref))
+	}
+	if first == nil {
+		return nil
+	}
+	u.open(nil)
+	defer u.detach()
+	c := cursor{assembly: v.copy, rest: first.frames}
+	_, err := c.write(first.data, first.events, &u.scratch)
+	if err == nil {
+		err = t.catchUp(v.copy, &u.scratch)
+	}
+	if err != nil {
+		t.abandon(v.copy)
+	}
+	return err
+}
