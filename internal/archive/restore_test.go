@@ -6,12 +6,14 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/outcome"
@@ -303,6 +305,28 @@ func TestRepairGoesOnPastAFileThatTheDiskCannotRead(t *testing.T) {
 		damage(w, "a", w.trackKey(0, 3))
 		if r := w.verify("a", true); len(r.Findings) != 2 || r.Broken() != 0 || !maps.Equal(whole, w.files("a")) {
 			w.t.Errorf("%+v", r)
+		}
+	})
+}
+
+func TestTheListGoesByTheObjectsThatAreThere(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.gap = func(int, timeline.Slot) bool { return false }
+		w.endAfter(5)
+		w.start("a1")
+		w.run(8 * spanTime)
+		w.inject(func(_, op, _ string) error { return map[string]error{"put": errInjected}[op] })
+		w.must(expire.Mark(w.t.Context(), blob.NewFolder(w.path("a", "")), w.ch, w.span(2)))
+		harms["removed"](w, w.trackKey(1, 1))
+		harms["removed"](w, w.trackKey(1, 3))
+		list, err := audit.List(w.t.Context(), w.cluster, "a", w, w.ch, w.ch.First, w.ch.End)
+		w.must(err)
+		var states []audit.State
+		for _, s := range list.Stretches {
+			states = append(states, s.State)
+		}
+		if !slices.Equal(states, []audit.State{audit.Whole, audit.Expired, audit.Whole, audit.Missing, audit.Whole}) {
+			w.t.Errorf("%+v", list.Stretches)
 		}
 	})
 }

@@ -15,10 +15,41 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
+// expireAtLeastEvery is how long retention leaves a channel alone.
+const expireAtLeastEvery = time.Hour
+
 // Witness says that a slot which ends at this time has been decided, on any channel.
 func (a *Archive) Witness(end time.Time) {
 	for known := a.newest.Load(); end.Unix() > known && !a.newest.CompareAndSwap(known, end.Unix()); {
 		known = a.newest.Load()
+	}
+}
+
+// keepTime serves a packager that follows nothing on air. Its region's other packagers record what is, so the newest
+// index of such a channel shows a slot to be decided.
+func (t *stint) keepTime(ctx context.Context) {
+	const idleSpans = 3
+	for turn := 0; sleep(ctx, t.shortestSpan(t.config.Current())); turn++ {
+		outlook, cluster, _ := t.outlook()
+		if outlook.Host.Sub(outlook.Newest) < idleSpans*t.shortestSpan(cluster) {
+			continue
+		}
+		later := slices.DeleteFunc(slices.Clone(cluster.Channels), func(ch *config.Channel) bool {
+			return ch.Start(ch.First).After(outlook.Host) || ch.End != config.Forever && !ch.Start(ch.End).After(outlook.Newest)
+		})
+		if len(later) == 0 {
+			continue
+		}
+		// The one that ends last tells most. Every other turn goes to the rest, in case it is not being fed.
+		ch := slices.MaxFunc(later, func(a, b *config.Channel) int { return cmp.Compare(a.End, b.End) })
+		if turn%2 == 1 {
+			ch = later[turn/2%len(later)]
+		}
+		reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
+		from, found, _ := t.writer.Own.Last(reading, object.Indexes(ch), object.MaxSlot) // a later turn tries again
+		if cancel(); found {
+			t.Witness(ch.Start(from))
+		}
 	}
 }
 
@@ -166,12 +197,12 @@ func (a *Archive) KeptFrom(ch *config.Channel) timeline.Slot {
 // expire applies the retention to the channel, when that is due.
 func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Index) {
 	now, retention := timeline.Mono(), d.keeps(d.config.Current(), ch)
-	if d.expiredAt != 0 && now-d.expiredAt < min(max(retention/16, d.spanTime()), time.Hour) {
+	if d.expiredAt != 0 && now-d.expiredAt < min(max(retention/16, d.spanTime()), expireAtLeastEvery) {
 		return
 	}
 	cutoff, held := d.cutoff(ch)
-	if !slices.Equal(held, d.expiredPast) {
-		d.expiredBelow, d.expiredPast = 0, held // a hold may have lapsed
+	if !slices.Equal(held, d.expiredPast) || now-d.expiredAt >= expireAtLeastEvery {
+		d.expiredBelow, d.expiredPast = 0, held // a hold may have lapsed, or a restore brought something back
 	}
 	if cutoff <= max(d.expiredBelow, ch.First) {
 		return
@@ -179,12 +210,9 @@ func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Inde
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	deleted, err := expire.Below(ctx, d.writer.Store, ch, cutoff, held, head)
-	if deleted.Indexes > 0 {
+	if deleted.Any() {
 		d.counts.expiredIndexes.Add(uint64(deleted.Indexes))
 		d.log.Info("archive: deleted recordings", "channel", ch.Name, "from", ch.Start(deleted.From).UTC(), "to", ch.Start(deleted.To).UTC(), "retention", retention)
-	}
-	if deleted.Strays > 0 {
-		d.log.Info("archive: deleted objects that had no index", "channel", ch.Name, "objects", deleted.Strays, "retention", retention)
 	}
 	switch {
 	case err != nil:

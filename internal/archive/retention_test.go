@@ -205,3 +205,44 @@ func TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keep, w.region("a").Archive.Retention = true, testRetention
+		w.endAfter(2)
+		p := w.start("a1")
+		w.run(5 * spanTime)
+		backup := w.files("a")
+		expectNoMedia := func(after time.Duration) {
+			w.run(after)
+			for key := range w.files("a") {
+				if strings.HasSuffix(key, ".m4s") {
+					w.t.Fatalf("%s is there", key)
+				}
+			}
+		}
+		w.run(testRetention)
+		p.Witness(time.Now())
+		expectNoMedia(12 * spanTime)
+		w.restore("a", backup)
+		expectNoMedia(time.Hour + spanTime)
+	})
+}
+
+func TestAPackagerWithNothingOnAirTakesTheTimeFromItsRegionsRecordings(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keep, w.region("a").Archive.Retention = true, testRetention
+		w.endAfter(2)
+		elsewhere := testChannel("elsewhere", time.Now())
+		w.cluster.Channels = append(w.cluster.Channels, elsewhere)
+		w.start("a1")
+		w.run(16 * spanTime)
+		if r := w.verify("a", false); r.From != w.ch.First {
+			w.t.Fatalf("with only its clock to go by: %+v", r)
+		}
+		// Its stores tell this packager nothing of that channel now, but its homes record it.
+		w.restore("a", map[string]string{object.Indexes(elsewhere).Key(elsewhere.SlotAt(time.Now())): ""})
+		w.run(3 * spanTime)
+		w.expectKept("a", w.ch.First, w.span(1), false)
+	})
+}

@@ -74,6 +74,7 @@ func (t *stint) run(ctx context.Context) error {
 	running.Go(func() { t.heal(ctx) })
 	running.Go(func() { t.sweep(ctx) })
 	running.Go(func() { t.erase(ctx) })
+	running.Go(func() { t.keepTime(ctx) })
 	end(t.assign(ctx, &running))
 	running.Wait()
 	for _, d := range *t.duties.Load() {

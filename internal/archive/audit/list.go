@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
@@ -27,7 +28,7 @@ type State string
 const (
 	Whole     State = "recorded"
 	Gap       State = "gap"        // on the tracks that the stretch names
-	Missing   State = "missing"    // the archive lacks their index, and retention is not why
+	Missing   State = "missing"    // the archive lacks their index or an object, and retention is not why
 	Expired   State = "expired"    // by retention, or given up
 	Erasing   State = "taken down" // and not yet found to be erased
 	TakenDown State = "taken down and erased"
@@ -56,8 +57,8 @@ type kind struct {
 	tracks outcome.TrackSet
 }
 
-// List describes a region's recordings of the slots [from, to), through its packagers. It reads indexes and
-// notes, and no track object.
+// List describes a region's recordings of the slots [from, to), through its packagers. It reads indexes,
+// notes and listings, and no track object.
 func List(ctx context.Context, cluster *config.Cluster, region string, creds shelf.Credentials, ch *config.Channel, from, to timeline.Slot) (Catalogue, error) {
 	l := &lister{ch: ch, shelves: shelf.Others(cluster, "", "", creds).Only(func(name string) bool { return name == region })}
 	notes, err := shelf.First(ctx, l.shelves, l.readNotes)
@@ -68,11 +69,8 @@ func List(ctx context.Context, cluster *config.Cluster, region string, creds she
 	recorded := min(to, notes.end)
 	l.set(from, recorded, kind{state: Missing})
 	l.set(from, min(to, notes.oldest), kind{state: Expired})
-	// Below the oldest slot there is only what holds keep, and what is about to be deleted.
-	for _, held := range object.HeldBy(ch, cluster.ArchiveSpan, notes.terms.HoldsOn(ch)).Within(from, min(recorded, notes.oldest)) {
-		if err := l.readIndexes(ctx, max(from, held.From), min(held.To, recorded, notes.oldest)); err != nil {
-			return Catalogue{}, err
-		}
+	if err := l.readEarlier(ctx, from, min(recorded, notes.oldest)); err != nil {
+		return Catalogue{}, err
 	}
 	if err := l.readIndexes(ctx, max(from, notes.oldest), recorded); err != nil {
 		return Catalogue{}, err
@@ -131,16 +129,43 @@ func (l *lister) readNotes(ctx context.Context, s *shelf.Shelf) (n notes, err er
 	return n, errors.Join(badRetention, badTerms, badMarks, badOldest, badNewest)
 }
 
+// listStep is few enough slots for their listings to have the time of one read.
+const listStep = 1 << 15
+
+// readEarlier reads what is left below the mark of expiry: what holds keep, or a backup has brought back.
+func (l *lister) readEarlier(ctx context.Context, from, to timeline.Slot) error {
+	for from < to {
+		last := to - 1
+		newest, err := shelf.First(ctx, l.shelves, func(ctx context.Context, s *shelf.Shelf) ([]timeline.Slot, error) {
+			return s.Slots(ctx, object.Indexes(l.ch), last, 1)
+		})
+		if err != nil || len(newest) == 0 {
+			return err
+		}
+		start := max(from, newest[0]-listStep)
+		if err := l.readIndexes(ctx, start, to); err != nil {
+			return err
+		}
+		to = start
+	}
+	return nil
+}
+
 func (l *lister) readIndexes(ctx context.Context, from, to timeline.Slot) error {
-	// One request lists a thousand indexes, so each step of a long range has the time of one read.
 	for step := timeline.Slot(0); from < to; from += step {
-		step = min(to-from, 1<<15)
+		step = min(to-from, listStep)
 		starts, err := l.shelves.IndexesIn(ctx, l.ch, from, from+step)
+		if err != nil {
+			return err
+		} else if len(starts) == 0 {
+			continue
+		}
+		objects, err := l.objectsIn(ctx, starts[0], from+step)
 		if err != nil {
 			return err
 		}
 		for batch := range slices.Chunk(starts, listAtOnce) {
-			if err := l.readBatch(ctx, batch, from, from+step); err != nil {
+			if err := l.readBatch(ctx, batch, objects, from, from+step); err != nil {
 				return err
 			}
 		}
@@ -148,7 +173,40 @@ func (l *lister) readIndexes(ctx context.Context, from, to timeline.Slot) error 
 	return nil
 }
 
-func (l *lister) readBatch(ctx context.Context, starts []timeline.Slot, from, to timeline.Slot) error {
+// objectsIn returns the keys of the track objects that start in [from, to), and maybe more.
+func (l *lister) objectsIn(ctx context.Context, from, to timeline.Slot) (map[string]bool, error) {
+	objects := map[string]bool{}
+	for track := range l.ch.Tracks {
+		for after, more := object.TracksFrom(l.ch, track, from), true; more; {
+			page := after // a read that has lost its race may still run
+			keys, err := shelf.First(ctx, l.shelves, func(ctx context.Context, s *shelf.Shelf) ([]string, error) {
+				return s.List(ctx, object.TrackDir(l.ch, track), page, blob.MaxList)
+			})
+			if err != nil {
+				return nil, err
+			}
+			for _, key := range keys {
+				objects[key] = true
+			}
+			if more = len(keys) == blob.MaxList && keys[len(keys)-1] < object.TracksFrom(l.ch, track, to); more {
+				after = keys[len(keys)-1]
+			}
+		}
+	}
+	return objects, nil
+}
+
+// isBacked reports whether all the track objects of an index are there.
+func (l *lister) isBacked(x *object.Index, objects map[string]bool) bool {
+	for track := 0; !x.Blank() && track < x.Tracks(); track++ {
+		if !objects[object.TrackKey(l.ch, track, x.From, x.To)] {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *lister) readBatch(ctx context.Context, starts []timeline.Slot, objects map[string]bool, from, to timeline.Slot) error {
 	found := make([]*object.Index, len(starts))
 	var reads errgroup.Group
 	for i, start := range starts {
@@ -163,7 +221,7 @@ func (l *lister) readBatch(ctx context.Context, starts []timeline.Slot, from, to
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	for _, x := range slices.DeleteFunc(found, func(x *object.Index) bool { return x == nil }) {
+	for _, x := range slices.DeleteFunc(found, func(x *object.Index) bool { return x == nil || !l.isBacked(x, objects) }) {
 		for _, row := range x.Rows {
 			l.add(max(from, row.From), min(to, row.To), kindOf(row))
 		}

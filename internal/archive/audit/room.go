@@ -33,8 +33,7 @@ func makeRoom(ctx context.Context, store blob.Store, cluster *config.Cluster, re
 	for ch, head := range heads {
 		cutoff := expire.Reach(ch, cluster.ArchiveSpan, ch.RetentionIn(region), now.Present())
 		deleted, err := expire.Below(ctx, store, ch, cutoff, object.HeldBy(ch, cluster.ArchiveSpan, ch.Holds), head)
-		// An ended channel's last index stays, and is counted each time.
-		made = made || deleted.Strays > 0 || deleted.Indexes > 0 && deleted.From < head.From
+		made = made || deleted.Any()
 		failed = errors.Join(failed, err)
 	}
 	return made, failed

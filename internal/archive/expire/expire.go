@@ -21,8 +21,18 @@ const batch = 16
 type Deleted struct {
 	From, To timeline.Slot
 	Indexes  int  // with their objects
-	Strays   int  // track objects that had no index
+	Strays   int  // other track objects: those with no index, and the last of an ended channel
 	More     bool // may be left to delete
+}
+
+// Any reports whether anything was removed.
+func (d Deleted) Any() bool { return d.Indexes+d.Strays > 0 }
+
+func (d *Deleted) cover(from, to timeline.Slot) {
+	if !d.Any() {
+		d.From, d.To = from, to
+	}
+	d.From, d.To = min(d.From, from), max(d.To, to)
 }
 
 // Reach returns the start of the span that a retention reaches back to from a time. Zero is for ever.
@@ -52,7 +62,7 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 			return Deleted{}, err
 		}
 	}
-	expired, err := unheld(ctx, own, ch, mark, held)
+	expired, err := unheld(ctx, own, ch, min(mark, head.From), held)
 	if err != nil {
 		return Deleted{}, err
 	}
@@ -63,12 +73,13 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 	unmarked := oldest < mark && Mark(ctx, store, ch, mark) != nil
 	deleted, span := Deleted{More: len(expired) == batch}, ch.SegmentOf(head.Span)
 	for _, from := range slices.Backward(expired) {
-		deleted.From, deleted.To = expired[len(expired)-1], object.SpanEnd(ch, span, from, 1)
-		failed := deleteTracks(ctx, store, ch, from, deleted.To)
-		if failed == nil && from != head.From {
+		to := object.SpanEnd(ch, span, from, 1)
+		failed := deleteTracks(ctx, store, ch, from, to)
+		if failed == nil {
 			failed = store.Delete(ctx, indexes.Key(from))
 		}
 		if err = errors.Join(err, failed); failed == nil {
+			deleted.cover(from, to)
 			deleted.Indexes++
 		}
 	}
@@ -81,7 +92,7 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 	return deleted, err
 }
 
-// strays deletes a batch of a track's objects below mark that no index led to, as a write that was cut off leaves them.
+// strays deletes a batch of a track's objects below mark that no deleted index led to.
 func (d *Deleted) strays(ctx context.Context, store blob.Store, ch *config.Channel, track int, mark timeline.Slot, held object.Held) error {
 	for after := ""; d.Strays < batch; {
 		keys, err := store.List(ctx, object.TrackDir(ch, track), after, batch)
@@ -101,6 +112,7 @@ func (d *Deleted) strays(ctx context.Context, store blob.Store, ch *config.Chann
 				if err := store.Delete(ctx, key); err != nil {
 					return err
 				}
+				d.cover(from, to)
 				d.Strays++
 			}
 		}

@@ -38,6 +38,10 @@ type passage struct {
 
 // span makes whole the index over a slot, and all that it refers to. An error is the archive's own.
 func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot) (passage, error) {
+	// An index may outlast its objects, so it does not show that they are still wanted.
+	if oldest, err := m.oldest(ctx, ch); err != nil || slot < oldest {
+		return passage{next: oldest, expired: true}, err
+	}
 	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	x, err := m.Own.IndexFrom(reading, ch, slot)
@@ -61,11 +65,6 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 		p.hole, p.final = cause, p.final && shelf.Lacking(cause)
 		return nil
 	})
-	if err == nil && p.hole != nil {
-		if oldest, err := m.oldest(ctx, ch); err != nil || slot < oldest {
-			return passage{next: oldest, expired: true}, err
-		}
-	}
 	if err == nil && lacksIndex {
 		if err = blob.Write(ctx, m.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode()); err == nil {
 			m.Mended.Indexes.Add(1)
