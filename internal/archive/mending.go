@@ -18,8 +18,9 @@ const heldUp = "mending is held up and is retried"
 
 // fill sees to all that keeps the chain from counting as a copy, as fast as the pace allows.
 func (d *duty) fill(ctx context.Context) {
-	chain := &d.recorder.Chain
-	filler := &mend.Filler{Mender: d.mender, Chain: chain}
+	chain, mender := &d.recorder.Chain, d.mender
+	mender.Wanted = d.wantedFrom
+	filler := &mend.Filler{Mender: mender, Chain: chain}
 	for pause, failures := d.untilNextLook(), 0; sleep(ctx, pause); {
 		var (
 			more bool
@@ -27,7 +28,7 @@ func (d *duty) fill(ctx context.Context) {
 		)
 		if extent, known := chain.Extent(); known && min(extent.Unchecked, extent.Filled) != config.Forever {
 			d.turn(ctx, d.mending, func(ch *config.Channel) {
-				if more, err = d.mender.Check(ctx, ch, chain); more || extent.Filled == config.Forever {
+				if more, err = mender.Check(ctx, ch, chain); more || extent.Filled == config.Forever {
 					return
 				}
 				unwanted, _ := d.cutoff(ch) // the warden copies what is held below that

@@ -330,3 +330,25 @@ func TestTheListGoesByTheObjectsThatAreThere(t *testing.T) {
 		}
 	})
 }
+
+func TestAnArchiveSeededFromOneThatKeepsLessRecordsWhatTheStoresStillHave(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.region("b").Archive.Retention = testRetention
+			w.endAfter(14)
+			if restarts { // its claim and notes are older than the copy
+				w.start("a1")
+				w.run(0)
+				w.stop("a1")
+			}
+			w.start("b1")
+			w.run(16 * spanTime)
+			w.restore("a", w.files("b"))
+			w.start("a1")
+			w.run(5 * spanTime)
+			if w.expectKept("a", w.ch.First, w.ch.End, true); w.floor() != w.ch.End {
+				w.t.Errorf("the stores still keep slots from %d", w.floor())
+			}
+		})
+	}
+}

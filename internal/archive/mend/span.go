@@ -25,6 +25,10 @@ type Stats struct{ Indexes, Objects atomic.Uint64 }
 type Mender struct {
 	*record.Writer
 	Mended *Stats
+	// Wanted is set in a Mender whose work the stores are told of. It returns the oldest slot that the region's
+	// retention would keep. From there on a mark of expiry, which may have come with a copy of another
+	// region's archive, is no excuse for lacking what the stores still have.
+	Wanted func(*config.Channel) timeline.Slot
 }
 
 // passage is what became of the slots from one that was looked at up to next.
@@ -39,15 +43,19 @@ type passage struct {
 // span makes whole the index over a slot, and all that it refers to. An error is the archive's own.
 func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot) (passage, error) {
 	// An index may outlast its objects, so it does not show that they are still wanted.
-	if oldest, err := m.oldest(ctx, ch); err != nil || slot < oldest {
+	oldest, err := m.oldest(ctx, ch)
+	if m.Wanted != nil {
+		oldest = min(oldest, max(m.Wanted(ch), m.Live.Floor(ch)))
+	}
+	if err != nil || slot < oldest {
 		return passage{next: oldest, expired: true}, err
 	}
 	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	x, err := m.Own.IndexFrom(reading, ch, slot)
-	lacksIndex := shelf.NeedsRewrite(err)
+	lacksIndex := shelf.NeedsRewrite(err) || errors.Is(err, shelf.ErrExpired) && m.Wanted != nil
 	switch {
-	case errors.Is(err, shelf.ErrExpired):
+	case errors.Is(err, shelf.ErrExpired) && !lacksIndex: // retention has just come by
 		oldest, err := m.oldest(ctx, ch)
 		return passage{next: oldest, expired: true}, err
 	case lacksIndex:
