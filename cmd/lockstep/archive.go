@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/audit"
-	"lockstep/internal/archive/object"
 	"lockstep/internal/cluster/config"
 )
 
@@ -223,17 +222,11 @@ func (c *archiveAbandonCmd) Run(ctx context.Context, of *archiveCmd) error {
 	}
 	for _, region := range on.regions {
 		for _, ch := range on.channels {
-			// Stores free whole spans, so that is where recording can go on.
-			from := ch.Start(object.SpanStart(ch, on.cluster.ArchiveSpan, ch.SlotAt(c.Before))).UTC().Format(time.RFC3339)
-			switch abandoned, err := audit.Abandon(ctx, on.cluster, region, on.creds, ch, c.Before); {
-			case err != nil:
+			below, err := audit.Abandon(ctx, on.cluster, region, on.creds, ch, c.Before)
+			if err != nil {
 				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
-			case abandoned:
-				fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, from)
-			default:
-				return fmt.Errorf("%s %s misses nothing just before %s, where that time's span starts; "+
-					"give the time at which the hole ends, or if a segment is lost, run lockstep archive salvage", region.Name, ch.Name, from)
 			}
+			fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, ch.Start(below).UTC().Format(time.RFC3339))
 		}
 	}
 	return nil

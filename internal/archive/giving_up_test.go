@@ -113,9 +113,25 @@ func TestAbandonRefusesWhatTheStoresStillHave(t *testing.T) {
 		w.run(6 * spanTime)
 		before := w.files("a")
 		done, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("a"), w, w.ch, w.ch.Start(w.now()))
-		if done || err == nil || !strings.Contains(err.Error(), "may still have") || !maps.Equal(before, w.files("a")) {
+		if err == nil || !strings.Contains(err.Error(), "salvage") || !maps.Equal(before, w.files("a")) {
 			w.t.Errorf("abandoned: %v, %v", done, err)
 		}
+	})
+}
+
+func TestAbandonStopsAtTheStoresFloor(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.addStores(1)
+		w.endAfter(12)
+		w.run(5 * spanTime)
+		w.lost = w.span(3)
+		w.start("a1")
+		w.run(4 * spanTime)
+		below, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("a"), w, w.ch, w.ch.Start(w.now()))
+		if w.run(6 * spanTime); err != nil || below != w.lost || w.below("a") != w.ch.End {
+			w.t.Errorf("abandoned below %d, with %v; it counts below %d", below, err, w.below("a"))
+		}
+		w.expectKept("a", w.lost, w.ch.End, true)
 	})
 }
 
@@ -131,7 +147,7 @@ func TestAnObjectThatNoRegionHasCanBeAbandoned(t *testing.T) {
 			w.t.Fatalf("%+v", p.Status())
 		}
 		done, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("a"), w, w.ch, w.ch.Start(w.span(3)))
-		if w.run(10 * spanTime); !done || err != nil || p.Status().Holed != 0 || w.verify("a", false).Broken() != 0 {
+		if w.run(10 * spanTime); done != w.span(3) || err != nil || p.Status().Holed != 0 || w.verify("a", false).Broken() != 0 {
 			w.t.Errorf("abandoned: %v, %v, %+v", done, err, p.Status())
 		}
 	})

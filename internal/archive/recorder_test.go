@@ -210,7 +210,7 @@ func TestSlotsThatNobodyHasAreWaitedForUntilAbandoned(t *testing.T) {
 		abandoned, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("c"), w, w.ch, w.ch.Start(w.lost))
 		w.must(err)
 		w.run(8 * spanTime)
-		if r := w.verify("c", false); !abandoned || r.From != w.lost || r.To != w.ch.End || len(r.Findings) > 0 {
+		if r := w.verify("c", false); abandoned != w.lost || r.From != w.lost || r.To != w.ch.End || len(r.Findings) > 0 {
 			w.t.Errorf("after abandoning the slots below %d: %+v", w.lost, r)
 		}
 	})

@@ -14,34 +14,32 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-// Abandon tells a region's packagers to stop missing a channel's slots before a time, which a store must have
-// freed. It deletes nothing. The time is rounded down to a span's start. It reports false, and does nothing, if
-// the region misses nothing of the span before that.
-func Abandon(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, ch *config.Channel, before time.Time) (bool, error) {
+// Abandon tells a region's packagers to stop missing a channel's slots before a time, and returns the slot that it
+// took for that: the start of a span, and never past what the stores have freed. It deletes nothing. It fails, and
+// does nothing, if the region misses nothing of the span before that slot.
+func Abandon(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, ch *config.Channel, before time.Time) (timeline.Slot, error) {
 	if before.After(time.Now()) {
-		return false, fmt.Errorf("%s is in the future", before.Format(time.RFC3339))
+		return 0, fmt.Errorf("%s is in the future", before.Format(time.RFC3339))
 	}
 	store, _, err := openClaimed(ctx, cluster, region, creds)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	below := min(object.SpanStart(ch, cluster.ArchiveSpan, ch.SlotAt(before)), ch.End)
-	if ch.SlotAt(before) >= ch.End {
-		below = ch.End
-	}
+	floor, silent := (&floors{cluster: cluster, creds: creds}).of(ctx, ch)
+	below := min(ch.SlotAt(before), floor)
 	if below <= ch.First {
-		return false, nil
+		return 0, errors.Join(errors.New("no store says that it has freed anything before that time"), silent)
+	} else if below < ch.End {
+		below = object.SpanStart(ch, cluster.ArchiveSpan, below)
 	}
-	if err := lookUp(ctx, &shelf.Shelf{Reader: store}, ch, below-1); err == nil || errors.Is(err, shelf.ErrExpired) {
-		return false, nil
-	} else if !shelf.IsHarm(err) {
-		return false, err
+	switch err := lookUp(ctx, &shelf.Shelf{Reader: store}, ch, below-1); {
+	case err == nil || errors.Is(err, shelf.ErrExpired) || below == ch.First:
+		return 0, fmt.Errorf("it misses nothing just before %s, and the stores have what follows %s; give the time at which the hole ends, "+
+			"or if a segment is lost, run lockstep archive salvage", ch.Start(below).UTC().Format(time.RFC3339), ch.Start(floor).UTC().Format(time.RFC3339))
+	case !shelf.IsHarm(err):
+		return 0, err
 	}
-	if floor, silent := (&floors{cluster: cluster, creds: creds}).of(ctx, ch); floor < below {
-		return false, errors.Join(fmt.Errorf("the stores may still have the slots from %s on, so give that time or an earlier one; "+
-			"if a segment is lost after it, run lockstep archive salvage", ch.Start(floor).Add(time.Second-1).UTC().Format(time.RFC3339)), silent)
-	}
-	return true, expire.Mark(ctx, store, ch, below)
+	return below, expire.Mark(ctx, store, ch, below)
 }
 
 // lookUp returns an error unless a shelf has the index over a slot, and the track objects that it refers to.
