@@ -31,7 +31,7 @@ func (d *duty) fill(ctx context.Context) {
 				if more, err = mender.Check(ctx, ch, chain); more || extent.Filled == config.Forever {
 					return
 				}
-				unwanted, _ := d.cutoff(ch) // the warden copies what is held below that
+				unwanted, _ := d.cutoff(ch) // but for what is held
 				var obstacle error
 				more, obstacle = filler.Step(ctx, ch, unwanted)
 				err = errors.Join(err, obstacle)

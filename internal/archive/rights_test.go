@@ -323,3 +323,28 @@ func TestATakedownIsErasedFromTheLastSpanByAPackagerThatDoesNotKnowTheEnd(t *tes
 		w.expectErased("a", takedown)
 	})
 }
+
+func TestARefillIsNotDoneUntilItHasTheHolds(t *testing.T) {
+	for _, retention := range []time.Duration{testRetention, 0} {
+		inWorld(t, func(w *world) {
+			w.cluster.Regions = w.cluster.Regions[:2]
+			w.region("a").Archive.Retention, w.region("b").Archive.Retention = retention, testRetention
+			for n := int64(1); n < 12; n += 2 {
+				w.ch.Holds = append(w.ch.Holds, w.holdOver(w.spanAt(n), w.spanAt(n)+1))
+			}
+			w.start("a1", "b1")
+			w.run(22 * spanTime)
+			w.stop("a1")
+			w.must(os.RemoveAll(w.path("a", "")))
+			p := w.start("a1")
+			for range 100 {
+				if w.run(time.Second); w.below("a") > w.spanAt(21) && p.Status().Filling == 0 && len(w.files("a")) > 12 {
+					break
+				}
+			}
+			for n := int64(1); n < 12; n += 2 {
+				w.expectKept("a", w.spanAt(n), w.spanAt(n+1), true)
+			}
+		})
+	}
+}

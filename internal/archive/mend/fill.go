@@ -3,6 +3,7 @@ package mend
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"lockstep/internal/archive/expire"
@@ -44,6 +45,9 @@ func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline
 		if err := expire.Mark(ctx, f.Store, ch, unwanted); err != nil {
 			return false, err
 		}
+		if err := f.passOver(ctx, ch, window{f.at, unwanted}); err != nil {
+			return false, err
+		}
 		f.at = unwanted
 	}
 	w := f.windowAt(ch, f.at, over.End)
@@ -57,7 +61,11 @@ func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline
 	}
 	slices.Sort(lacking)
 	wasClear, clearTo := f.obstacle == nil, w.to
+	var expired []window
 	seen := func(from timeline.Slot, p passage) {
+		if p.expired {
+			expired = append(expired, window{from, p.next})
+		}
 		if wasClear && p.hole != nil && !p.final && from < clearTo {
 			f.obstacle, clearTo = p.hole, from
 		}
@@ -67,6 +75,12 @@ func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline
 	for from := max(w.from, f.Live.Floor(ch)); err == nil && wasClear && from < clearTo; {
 		from, err = f.walk(ctx, ch, []timeline.Slot{from}, over.End, seen)
 		from = max(from, f.Live.Floor(ch))
+	}
+	for i := 0; err == nil && i < len(expired); i++ {
+		unhindered := f.obstacle == nil
+		if err = f.passOver(ctx, ch, expired[i]); unhindered && f.obstacle != nil {
+			clearTo = expired[i].from
+		}
 	}
 	if err != nil {
 		return false, err
@@ -89,6 +103,31 @@ func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline
 		}
 	}
 	return false, obstacle
+}
+
+// passOver copies what is wanted of slots that are marked as expired: the holds, and whatever else a region has inside
+// the retention. A hold that a silent region may have is an obstacle.
+func (f *Filler) passOver(ctx context.Context, ch *config.Channel, expired window) error {
+	warden := &Warden{Mender: f.Mender}
+	for _, held := range object.HeldBy(ch, f.Span, ch.Holds).Within(expired.from, expired.to) {
+		for from, to := max(held.From, expired.from), min(held.To, expired.to); from < to; {
+			w := f.windowAt(ch, from, to)
+			if err := warden.check(ctx, ch, w); err != nil {
+				return err
+			}
+			from = w.to
+		}
+	}
+	if f.obstacle == nil && warden.silence != nil {
+		f.obstacle = fmt.Errorf("what is held cannot be copied: %w", warden.silence)
+	}
+	from := max(expired.from, f.Wanted(ch))
+	for gleaner := (&Gleaner{Mender: f.Mender, at: expired.to}); gleaner.at > from; {
+		if err := gleaner.Step(ctx, ch, from, expired.to); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkNewestInits covers spans that were written just after a wipe, by a packager that took their init

@@ -1,6 +1,7 @@
 package mend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,11 +16,12 @@ import (
 
 // Warden is the Patrol of what holds keep behind the retention. There a missing object counts as expired, and
 // may well be: a hold can come too late. So it wants only the spans of which some region has an index, or
-// this one a track object. It also refills a wiped archive's holds, which the Filler skips.
+// this one a track object.
 type Warden struct {
 	Mender
 
-	gleans bool // it works for a Gleaner, which has no use for an index without its objects
+	silence error // of a region that may have more, and is asked again next lap
+	gleans  bool  // it works for a Gleaner, which has no use for an index without its objects
 
 	at    timeline.Slot // where the next window starts
 	hole  error         // the first of this lap
@@ -48,13 +50,14 @@ func (w *Warden) Step(ctx context.Context, ch *config.Channel) error {
 		w.at = next.to
 	}
 	if w.at >= oldest || len(held.Within(w.at, oldest)) == 0 {
-		w.at, w.known, w.hole = 0, w.hole, nil
+		w.at, w.known, w.hole, w.silence = 0, w.hole, nil, nil
 	}
 	return nil
 }
 
 func (w *Warden) check(ctx context.Context, ch *config.Channel, over window) error {
-	wanted, _ := w.Others().After(w.Own).IndexesIn(ctx, ch, over.from, over.to) // a silent region is asked again next lap
+	wanted, silent := w.Others().After(w.Own).IndexesIn(ctx, ch, over.from, over.to)
+	w.silence = cmp.Or(w.silence, silent)
 	var lacking []timeline.Slot
 	for track := indexes; track < len(ch.Tracks); track++ {
 		some, keys, err := w.survey(ctx, ch, track, over)
@@ -85,6 +88,9 @@ func (w *Warden) restore(ctx context.Context, ch *config.Channel, from timeline.
 	defer cancel()
 	whole := true
 	note := func(cause error) error {
+		if !shelf.Lacking(cause) && !errors.Is(cause, record.ErrDiffers) {
+			w.silence = cause
+		}
 		if whole = false; w.hole == nil {
 			w.hole = slotsError(from, object.SpanEnd(ch, w.Span, from, 1), cause)
 		}
