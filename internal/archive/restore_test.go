@@ -352,3 +352,39 @@ func TestAnArchiveSeededFromOneThatKeepsLessRecordsWhatTheStoresStillHave(t *tes
 		})
 	}
 }
+
+func TestAnIndexThatDiffersFromTheStoresDoesNotCount(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(4)
+		w.gap = func(track int, n timeline.Slot) bool { return track == 0 && n == w.span(2) }
+		w.start("a1")
+		w.run(7 * spanTime)
+		w.stop("a1")
+		w.forgetReports()
+		w.gap = func(int, timeline.Slot) bool { return false } // as after a recovery that missed this region
+		p := w.start("a1")
+		if w.run(4 * spanTime); w.below("a") != w.span(2) || p.Status().Failing != 1 {
+			w.t.Errorf("it counts below %d, with %+v", w.below("a"), p.Status())
+		}
+	})
+}
+
+func TestALostIndexIsNotReplacedByAnotherRegionsThatDisagreesWithItsObjects(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.endAfter(4)
+		w.start("a1", "b1")
+		w.run(7 * spanTime)
+		key, whole := object.Indexes(w.ch).Key(w.span(1)), w.files("a")
+		rewrite(w, "b", key, func(b []byte) []byte {
+			x, _, err := object.Decode(b)
+			w.must(err)
+			x.Rows[w.firstMedia(0, x.From)-x.From].Tracks[0].Checksum[0] ^= 1
+			return x.Encode()
+		})
+		harms["removed"](w, key)
+		if w.run(8 * spanTime); !maps.Equal(whole, w.files("a")) {
+			w.t.Error("it took the other region's")
+		}
+	})
+}

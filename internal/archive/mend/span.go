@@ -69,6 +69,11 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 	// What the stores have freed is no safer for their keeping more, so only a hole above their floor,
 	// or one that a silent region might fill, holds the archive back.
 	p := passage{next: x.To, gaps: x.Blank(), final: x.To <= m.Live.Floor(ch)}
+	if m.Wanted != nil {
+		if p.hole = m.Contradiction(ch, x); p.hole != nil {
+			return p, nil
+		}
+	}
 	err = m.Objects(ctx, ch, x, priorOf(lacksIndex), func(cause error) error {
 		p.hole, p.final = cause, p.final && shelf.Lacking(cause)
 		return nil

@@ -10,16 +10,16 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-// FindIndex returns an index over a slot for which this archive has none: another region's, or one
-// made from the track objects or from the outcomes. Its error is that of the other regions.
+// FindIndex returns an index over a slot for which this archive has none: one made from its own track
+// objects, another region's, or one made from the outcomes. Its error is that of the other regions.
 func (w *Writer) FindIndex(ctx context.Context, ch *config.Channel, slot timeline.Slot) (*object.Index, error) {
-	x, elsewhere := w.borrow(ctx, ch, slot, slot)
-	if elsewhere == nil {
-		return x, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, StallTimeout)
 	defer cancel()
-	if x, err := w.Own.Rebuild(ctx, ch, w.Span, slot); err == nil {
+	if x, err := w.Own.Rebuild(ctx, ch, w.Span, slot); err == nil && w.Contradiction(ch, x) == nil {
+		return x, nil
+	}
+	x, elsewhere := w.borrow(ctx, ch, slot, slot)
+	if elsewhere == nil {
 		return x, nil
 	}
 	// Without the index before it, a run of gaps might be cut otherwise than in a region that is silent.
@@ -36,6 +36,19 @@ func (w *Writer) FindIndex(ctx context.Context, ch *config.Channel, slot timelin
 		return nil, elsewhere
 	}
 	return x, nil
+}
+
+// Contradiction returns an error if the stores still know an index's slots, and decided otherwise.
+func (w *Writer) Contradiction(ch *config.Channel, x *object.Index) error {
+	from := max(x.From, w.Live.Floor(ch))
+	if from >= x.To {
+		return nil
+	}
+	rows, _ := w.Live.Rows(ch, from, x.To)
+	if _, slot, differ := x.Compare(rows); differ {
+		return fmt.Errorf("slot %d of %s: %w; move it away, with its track objects", slot, object.Indexes(ch).Key(x.From), ErrDiffers)
+	}
+	return nil
 }
 
 // borrow returns another region's index over a slot, less any gaps before from.
