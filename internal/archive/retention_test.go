@@ -246,3 +246,23 @@ func TestAPackagerWithNothingOnAirTakesTheTimeFromItsRegionsRecordings(t *testin
 		w.expectKept("a", w.ch.First, w.span(1), false)
 	})
 }
+
+func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
+		w.endAfter(4)
+		w.start("a1", "b1")
+		w.run(14 * spanTime)
+		w.packagers["a1"].Witness(time.Now())
+		w.packagers["b1"].Witness(time.Now())
+		w.run(3 * spanTime)
+		p := w.start("c1")
+		w.run(12 * spanTime)
+		if s := p.Status(); s.Failing+s.Filling+s.Holed > 0 || w.below("c") != w.ch.End || w.verify("c", false).Broken() > 0 {
+			w.t.Errorf("%+v, %+v", s, w.verify("c", false))
+		}
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.ch.First)); !errors.Is(err, shelf.ErrExpired) {
+			w.t.Errorf("its first segment gave %v", err)
+		}
+	})
+}

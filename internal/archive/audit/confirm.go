@@ -66,18 +66,7 @@ func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region confi
 	if err != nil {
 		return 0, err
 	}
-	for {
-		err := claim.SetTerms(ctx, store, claim.WantedTerms(cluster, region))
-		if err == nil {
-			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention})
-		}
-		if !isFull(err) {
-			return before.InForce, err
-		}
-		if made, failed := makeRoom(ctx, store, cluster, region); !made {
-			return 0, errors.Join(fmt.Errorf("%w, and nothing is old enough to delete", err), failed)
-		}
-	}
+	return before.InForce, putInForce(ctx, store, c, cluster, region)
 }
 
 // ConfirmHistory lets an archive count as a copy of a channel although it has holes, as when it was

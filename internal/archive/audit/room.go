@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -14,7 +15,21 @@ import (
 	"lockstep/internal/cluster/config"
 )
 
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// putInForce records the cluster file's retentions and holds, and makes room for that if it must.
+func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *config.Cluster, region config.Region) error {
+	for {
+		err := claim.SetTerms(ctx, store, claim.WantedTerms(cluster, region))
+		if err == nil {
+			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention})
+		}
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		if made, failed := makeRoom(ctx, store, cluster, region); !made {
+			return errors.Join(fmt.Errorf("%w, and nothing is old enough to delete", err), failed)
+		}
+	}
+}
 
 // makeRoom deletes a batch of each channel that has passed the retention which an operator is confirming, for a disk
 // that is too full to record that. It reports whether it deleted anything. Age counts back from the newest

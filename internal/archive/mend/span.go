@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
@@ -78,6 +79,10 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 		p.hole, p.final = cause, p.final && shelf.Lacking(cause)
 		return nil
 	})
+	if isOldest := m.Wanted != nil && slot == oldest; err == nil && isOldest && p.final && errors.Is(p.hole, shelf.ErrExpired) {
+		// A new archive starts where the others' media does, and an ended channel's last index outlasts that.
+		return passage{next: x.To, expired: true}, expire.Mark(ctx, m.Store, ch, x.To)
+	}
 	if err == nil && lacksIndex {
 		if err = blob.Write(ctx, m.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode()); err == nil {
 			m.Mended.Indexes.Add(1)
