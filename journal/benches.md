@@ -150,6 +150,4 @@ One drill of a group's move under overload once gave 165 bad slots, and its logs
 
 - **Two sites whose old stores are both gone, and whose new ones have no hindsight,** cannot found a channel until an old store returns or `recover` runs. The old ones may have voted together.
   That takes old stores that are stopped while still in the file, before two sites' stores from before the change had run past it.
-- **A channel that is taken out of the file before it starts, and put back with the same name and start** after a store was replaced, looks new to the new store. The old one may have sat.
-  The site then has two founders, which matters only if one peer never heard of the first. This is by reasoning; no test covers it.
 - **The upgrade with moves pending at two sites** can still stall, as above. Those stores have no record of who founded what.

@@ -155,7 +155,7 @@ two stores had reported the old plan 0.6 s and 3.7 s before, and a report lasts 
 The judge allows this after a file that it counted as in force. It had not counted these two, which it allowed only until the next was. The judge is unchanged, and both seeds still fail.
 
 With `second`, three of 15,000 fresh seeds fail, and all three fail without it too. 1910002762 and 1910011604 also delete on reports that still last (0.8 s and 3.6 s old).
-1910005293 is another fault, which is not mended. Two stores hold a file as pending, and `share` then raises the file in use to number 7, which a third store gave it.
+1910005293 was another fault, [since mended](bugs/changed-file-stays-pending.md). Two stores hold a file as pending, and `share` then raises the file in use to number 7, which a third store gave it.
 The pending file's number is no longer above that, so it never comes into force. Both packagers stay unconfirmed and delete nothing.
 
 Reading the code for that story showed that the day's notice for a shorter retention began by the host's clock, so one that was behind cut it short. It now begins at the later of that clock and the newest slot.

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 // afterTwoLosses returns a trio in which b and c have lost their disks, and a alone has slots 101 to 109.
@@ -118,4 +119,21 @@ func TestASuccessorThatNoTwoMembersCanSeatAsksForRecovery(t *testing.T) {
 	r.run(2 * policy.RecoverAfter)
 	n := r.ch.SlotAt(r.now.Wall) + 1
 	r.play(n, n+3)
+}
+
+// Only c knows slot 101 once a and b have lost their disks, and it is away until they have recovered.
+func TestARecoveryDecidesNothingAgainThatAStoreOutOfReachKnows(t *testing.T) {
+	r := afterOneSlot(t)
+	r.play(101, 102)
+	c := r.hosts[2]
+	r.hosts = r.hosts[:2]
+	for _, h := range r.hosts {
+		h.loseDisk()
+		h.Recover(r.now)
+	}
+	r.run(config.DefaultWaitForSite + time.Minute)
+	was, is := c.channels[r.ch.ID()].tracks[0].ledger.At(101), r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(101)
+	if judge := openbug.Expect(t, "recover-decides-slot-again", "two outcomes"); is != nil && is.Val.Value != was.Val.Value {
+		judge.Error("slot 101 has two outcomes")
+	}
 }

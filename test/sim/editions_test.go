@@ -1,5 +1,21 @@
 package sim
 
+import (
+	"testing"
+
+	"lockstep/test/openbug"
+)
+
+// It must not run in parallel, since it sets the focus.
+func TestNothingIsDeletedOnceALongerRetentionIsInForce(t *testing.T) {
+	defer func(before string) { focus = before }(focus)
+	focus = daysOfFiles
+	judge := openbug.Expect(t, "deleting-outlasts-longer-retention", "deleted too soon")
+	if r := Run(1830006900, nil); r.Violation != nil {
+		judge.Error(r.Violation)
+	}
+}
+
 // fileBugs are for the story of daysOfFiles, which is the lair of each.
 var fileBugs = []bug{
 	{"one store's word puts a file in force", "cluster/edition/state.go",

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+)
+
+// That happens when the source is further ahead of the hosts than the notice is long.
+func TestAnEndAmongDecidedSlotsTakesNoneBack(t *testing.T) {
+	r := afterOneSlot(t)
+	r.play(101, 110)
+	r.replan(func(*config.Cluster) { r.ch.End = 105 })
+	r.run(5 * time.Second)
+	r.expectEnd(110, r.hosts...)
+
+	r.replan(func(*config.Cluster) { r.ch.End = 2000 })
+	r.run(5 * time.Second)
+	r.expectEnd(110, r.hosts...)
+}
+
+func TestPlanningStoresAndCallingThemOffChangesNoVoter(t *testing.T) {
+	r := afterOneSlot(t)
+	before := r.cluster.Sites
+	r.replan(func(c *config.Cluster) {
+		for site := range c.Sites {
+			at := r.now.Wall.Add(time.Hour + time.Duration(site)*time.Minute)
+			c.Sites[site].Stores[0].Until, c.Sites[site].Stores[1].From = at, at
+		}
+	}, "a2", "b2", "c2")
+	r.play(101, 105)
+	r.replan(func(c *config.Cluster) { c.Sites = before })
+	r.play(105, 110)
+	r.expectVoters(5000, "a", "b", "c")
+}
+
+func TestAStoreThatIsAddedAfterAChannelsEndOwesItNothing(t *testing.T) {
+	r := afterOneSlot(t)
+	r.replan(func(*config.Cluster) { r.ch.End = 103 })
+	r.play(101, 103)
+	a2 := r.moveFirstSite(110)
+	r.join(a2)
+	r.run(time.Minute)
+	if status := a2.Status(r.now); !status.Voting || len(status.Channels) > 0 {
+		t.Fatalf("it says %+v", status)
+	}
+}
+
+func TestAChannelThatWasNeverFedStartsAfterItsStoresLostTheirDisksAndMoved(t *testing.T) {
+	r := newTrio(t)
+	for _, h := range r.hosts {
+		r.run(10 * time.Second)
+		h.loseDisk()
+	}
+	r.run(10 * time.Second)
+	r.replaceAllStores("a2", "b2", "c2")
+	for _, h := range r.hosts {
+		h.putInits()
+	}
+	n := r.ch.SlotAt(r.now.Wall) + 1
+	r.play(n, n+3)
+}
+
+// The drained site's copy comes first, the next site's encoder is down, and the third's input is late.
+func TestADrainedSitesCopyWaitsForAnySitesThatIsOnItsWay(t *testing.T) {
+	r := afterOneSlot(t)
+	r.replan(func(c *config.Cluster) { c.Sites[0].DrainFrom = r.ch.Start(101) })
+	late := r.hosts[2]
+	for n := int64(101); n < 115; n++ {
+		r.deliver(n, "drained")
+		r.run(600 * time.Millisecond)
+		late.complete(r.ch, n, 7)
+		r.run(time.Second)
+		if e := late.channels[r.ch.ID()].tracks[0].ledger.At(n); e == nil || e.Val.IsGap() || e.Val.Digest == outcome.Of([]byte("drained")).Digest {
+			t.Fatalf("slot %d has %+v", n, e)
+		}
+	}
+}

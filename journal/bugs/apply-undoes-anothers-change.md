@@ -1,0 +1,11 @@
+# `apply` from a stale copy silently undid another operator's change
+
+A model-run test of the operator's tools found it. A planned match never started.
+
+**Cause.** `apply` never compared the operator's copy with the file in force.
+
+**Fix.** It refuses a file that would put back what has changed since that copy, and writes the file in force beside it.
+
+**Cost.** It cannot tell if the copy is edited in place.
+
+**Test.** `TestAChangeFromAStaleCopyIsKnownByWhatItWouldUndo`

@@ -1,0 +1,11 @@
+# A channel, store or move could be removed while no archive had its slots
+
+A model's reading of the code found it, and its kin: a channel whose source is ahead could be changed after it had been published.
+
+**Cause.** Changes were judged by the host's clock alone.
+
+**Fix.** A running store refuses a file that drops slots which it has decided and no archive has, or that changes a channel of which it has outcomes.
+
+**Cost.** While archives are down, such changes wait. `validate` and `--dry-run` cannot tell, and nor can a store that reads the file as it starts.
+
+**Test.** `TestAStoreKeepsInTheFileWhatItHasDecidedAndNoArchiveHas`, `TestAStoreRefusesAFileThatDropsWhatOnlyStoresHold`
