@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"net/http"
 	"slices"
@@ -131,4 +132,14 @@ func TestFillerLastsForTheWholeOfItsSegment(t *testing.T) {
 	*g, _ = timeline.NewGrid(r.ch.Segment, g.Rate, g.Phase, g.Timescale)
 	r.put(audio, join(stereo, slat, fragment(sound(g.FirstFrame(64), g.FirstFrame(68))), fragment(sound(g.FirstFrame(68), g.FirstFrame(69)))))
 	r.expect("short 64, short 65, short 66, short 67, complete 68")
+}
+
+func TestABoxBeforeTheSamplesShiftsNothing(t *testing.T) {
+	whole, odd := frames(960, 1019), box("mfra", make([]byte, 40))
+	mdat := bytes.Index(whole, []byte("mdat")) - 4
+	offset := whole[bytes.Index(whole, []byte("trun"))+12:]
+	binary.BigEndian.PutUint32(offset, binary.BigEndian.Uint32(offset)+uint32(len(odd)))
+	r := newRig(t, true)
+	r.put(video, join(whole[:mdat], odd, whole[mdat:]))
+	r.expectShown(video, 960, 1019, 0)
 }

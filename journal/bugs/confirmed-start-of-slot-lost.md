@@ -1,0 +1,13 @@
+# Frames that had been confirmed were lost in a restart if their request ended within a slot
+
+**Found by** a model reading the manual, which admitted it. With segments cut off the slots' boundaries, killing every store for 12 s left one gap, though the encoders sent again all that had no 200.
+
+**Cause.** An unfinished copy lived only in memory.
+
+**Fix.** Before the answer, the request's part of the slot is synced to a file of its own, a *remnant*. A request that finds no copy under way rebuilds one from the remnants, from the last that opens the slot, so that two encoders' frames are not mixed.
+
+**What stays.** Fragments of subtitles shorter than a slot, and slots that a store passes on during a move, are still gathered in memory.
+
+**Cost.** A new folder, `remnants/`. Each such request makes and syncs a file, and every upload to an external channel is copied once more in memory. Neither was measured.
+
+**Tests.** `TestNoRequestThatWasConfirmedIsLostInARestart`, `TestRemnantsNeverMixTwoEncodersFrames`, `TestRemnantsOutlastARestartInTheirOrder`.
