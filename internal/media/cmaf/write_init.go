@@ -92,6 +92,13 @@ func (w *writer) esds(family byte, config []byte) {
 	})
 }
 
+const handlerName = "Lockstep\x00"
+
+// IsRewritten reports whether an init segment is this package's work, as a canonical one is, and not an encoder's own.
+func IsRewritten(segment []byte) bool {
+	return strings.HasSuffix(string(optionalBox(segment, "moov", "trak", "mdia", "hdlr")), handlerName)
+}
+
 type trackHeader struct {
 	handler       string
 	timescale     int64
@@ -140,7 +147,7 @@ func (w *writer) media(t trackHeader, sampleEntry func()) {
 	w.words("mdhd", 0, 0, 0, uint32(t.timescale), 0, uint32(letters[0]&31)<<26|uint32(letters[1]&31)<<21|uint32(letters[2]&31)<<16)
 	w.box("hdlr", func() {
 		w.u32(0, 0, uint32(typeOf(t.handler)), 0, 0, 0)
-		w.text("Lockstep\x00")
+		w.text(handlerName)
 	})
 	if t.language != "" && t.language != letters {
 		w.box("elng", func() { w.text("\x00\x00\x00\x00" + t.language + "\x00") })

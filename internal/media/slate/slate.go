@@ -20,6 +20,9 @@ type Track struct {
 	Width, Height int // 0 for sound
 	// Like is any of the track's init segments. The zero Init stands for H.264 or stereo AAC.
 	Like cmaf.Init
+	// Plain asks for H.264 or stereo AAC that decodes only under the slate's own init segment. Like is ignored.
+	// Caches hold these bytes from the first release, so they must never change.
+	Plain bool
 }
 
 // Init returns the init segment of the track's slates.
@@ -58,7 +61,11 @@ func (t Track) frames(n timeline.Slot, count int) [][]byte {
 		return frames
 	}
 	f := t.h264()
-	frames := [][]byte{f.AppendGrey(nal.AppendUnits(nil, f.SPS(), f.PPS()), n, 0)}
+	var sets []byte
+	if !t.Plain {
+		sets = nal.AppendUnits(nil, f.SPS(), f.PPS())
+	}
+	frames := [][]byte{f.AppendGrey(sets, n, 0)}
 	for position := 1; position < count; position++ {
 		slice := f.BeginSlice(nil, n, position, 0)
 		slice.Golomb(f.Blocks()) // all skipped
@@ -67,10 +74,14 @@ func (t Track) frames(n timeline.Slot, count int) [][]byte {
 	return frames
 }
 
-func (t Track) isHEVC() bool { return t.Like.Codec != "" && t.Like.Family() == "HEVC" }
+func (t Track) isHEVC() bool { return !t.Plain && t.Like.Codec != "" && t.Like.Family() == "HEVC" }
 
 func (t Track) hevc() hevc { return hevc{t.Width, t.Height, t.Grid.Rate} }
 
 func (t Track) h264() h264.Format {
-	return h264.Format{Width: t.Width, Height: t.Height, Rate: t.Grid.Rate, SequenceID: 31, PictureID: 255}
+	f := h264.Format{Width: t.Width, Height: t.Height, Rate: t.Grid.Rate}
+	if !t.Plain {
+		f.SequenceID, f.PictureID = 31, 255
+	}
+	return f
 }

@@ -1,6 +1,7 @@
 package slate
 
 import (
+	"bytes"
 	"fmt"
 
 	"lockstep/internal/media/cmaf"
@@ -28,11 +29,15 @@ func soundLike(in cmaf.Init) (sound, error) {
 
 // sound falls back on stereo AAC, which players can still change to.
 func (t Track) sound() sound {
-	if s, err := soundLike(t.Like); t.Like.Codec != "" && err == nil {
+	stereo := sound{StereoAAC(t.Grid).Init(), []byte(StereoSilence)}
+	if s, err := soundLike(t.Like); !t.Plain && t.Like.Codec != "" && err == nil && !bytes.Equal(s.init, stereo.init) {
 		return s
 	}
-	return sound{StereoAAC(t.Grid).Init(), aacSilence(layouts[2])}
+	return stereo
 }
+
+// StereoSilence is a frame of StereoAAC: a channel pair with no spectrum, then the element that ends a frame.
+const StereoSilence = "\x21\x10\x04\x60\x8c\x1c"
 
 // aacRates is indexed by samplingFrequencyIndex (ISO/IEC 14496-3, 1.6.3.4).
 var aacRates = []int64{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}

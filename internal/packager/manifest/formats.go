@@ -44,7 +44,7 @@ func (f *formats) named(track int, digest outcome.Digest) *cmaf.Init {
 // slate returns what the init segment of a track's slates and gaps says.
 func (f *formats) slate(track int) *cmaf.Init {
 	if f.slates[track] == nil {
-		init, _ := cmaf.ParseInit(Slate(&f.Channel.Tracks[track], f.model(track)).Init())
+		init, _ := cmaf.ParseInit(Slate(f.Channel, track, f.model(track)).Init())
 		f.slates[track] = &init
 	}
 	return f.slates[track]

@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"bytes"
+
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
@@ -25,7 +27,16 @@ const gapScheme = "urn:lockstep:gap:1"
 
 // Slate returns what stands in for a track's gaps. init is the track's first init segment, or nil
 // if it has had none.
-func Slate(track *config.Track, init []byte) slate.Track {
-	like, _ := cmaf.ParseInit(init)
-	return slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height, Like: like}
+//
+// A URL has one body, so a track that the first release may have served keeps the plain slate for life. That
+// release alone kept an encoder's init segment as it came; the stand-in's are the same in every release.
+func Slate(ch *config.Channel, track int, init []byte) slate.Track {
+	t := &ch.Tracks[track]
+	s := slate.Track{Grid: t.Grid, Width: t.Width, Height: t.Height, Plain: true}
+	if !ch.External || init != nil && (!cmaf.IsRewritten(init) || bytes.Equal(init, s.Init())) {
+		return s
+	}
+	s.Like, _ = cmaf.ParseInit(init)
+	s.Plain = false
+	return s
 }

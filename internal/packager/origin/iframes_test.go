@@ -58,7 +58,7 @@ func TestASlateHasAFirstFrame(t *testing.T) {
 		r.publish(0, lease)
 		entry := fmt.Sprintf("slate/%d.m4s", g.Name(r.edge))
 		r.get(iFrames(playlist)).has("\n" + entry)
-		want, err := cmaf.FirstFrame(manifest.Slate(&ch.Tracks[0], nil).Segment(r.edge), g.Frames(r.edge)*g.FrameTicks)
+		want, err := cmaf.FirstFrame(manifest.Slate(ch, 0, nil).Segment(r.edge), g.Frames(r.edge)*g.FrameTicks)
 		equal(t, "error", err, nil)
 		for range 2 { // made, and then kept
 			equal(t, "frame", string(r.get("/live/news/360p/iframe/"+entry).is(http.StatusOK).Body), string(want))

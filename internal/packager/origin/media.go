@@ -124,14 +124,11 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 	ch, name := s.Channel, outcome.InitName{Track: int(r.track)}
 	track := &ch.Tracks[r.track]
 	like, other := s.FirstInits[name], manifest.AnyInit(s.Inits, s.Rows, name.Track)
-	if like == nil && !ch.External { // the cluster file fixes the format
-		like = other
-	}
 	render := func(like []byte) body {
 		if r.kind == initSegment {
-			return newBody(manifest.Slate(track, like).Init())
+			return newBody(manifest.Slate(ch, name.Track, like).Init())
 		}
-		return newBody(manifest.Slate(track, like).Segment(r.from))
+		return newBody(manifest.Slate(ch, name.Track, like).Segment(r.from))
 	}
 	r.channel, r.slate = ch, true
 	return c.made(r, later, func(ctx context.Context) (body, error) {

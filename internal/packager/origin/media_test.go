@@ -64,7 +64,7 @@ func TestASlateIsOnlyWhereThereIsAGap(t *testing.T) {
 		r.gaps[r.edge] = true
 		r.publish(0, time.Hour)
 		slatePath := func(n timeline.Slot) string { return strings.Replace(r.segmentPath(n), "360p/", "360p/slate/", 1) }
-		if !bytes.Equal(r.get(slatePath(r.edge)).is(200).Body, manifest.Slate(&ch.Tracks[0], nil).Segment(r.edge)) {
+		if !bytes.Equal(r.get(slatePath(r.edge)).is(200).Body, manifest.Slate(ch, 0, nil).Segment(r.edge)) {
 			t.Error("the slate has other bytes")
 		}
 		r.get(r.segmentPath(r.edge)).is(410)

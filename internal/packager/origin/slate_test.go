@@ -110,7 +110,7 @@ func TestALiveSlateWaitsForNoRewind(t *testing.T) {
 
 func TestASlateHasTheBytesThatTheFirstReleaseServed(t *testing.T) {
 	const released = "4533d1da3a125de9e4efa44013279a33be058fe841168dcac5222754091c23ae"
-	if got := fmt.Sprintf("%x", sha256.Sum256(manifest.Slate(&newChannel().Tracks[0], nil).Segment(1000))); got != released {
-		openbug.Expect(t, "upgrade-changes-slate-bytes", "other bytes").Errorf("the slate has other bytes: %s", got)
+	if got := fmt.Sprintf("%x", sha256.Sum256(manifest.Slate(newChannel(), 0, nil).Segment(1000))); got != released {
+		t.Errorf("the slate has other bytes: %s", got)
 	}
 }

@@ -12,9 +12,6 @@ const (
 	maxElementData = 254  // the largest count that needs no escape
 )
 
-// silence is a channel pair with no spectrum, then the element that ends a frame.
-var silence = []byte{0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
-
 // noSBR ends an AudioSpecificConfig by saying that there is no SBR. Some encoders write it and some do not.
 var noSBR = []byte{0x56, 0xe5, 0x00}
 
@@ -32,11 +29,11 @@ func (a aac) init(tuning uint8) []byte {
 func (aac) keyframeExtra() int { return 0 }
 
 func (aac) appendSample(dst []byte, s sample) []byte {
-	paddingEnd := len(dst) + min(s.padTo, maxAACFrame) - len(silence)
+	paddingEnd := len(dst) + min(s.padTo, maxAACFrame) - len(slate.StereoSilence)
 	dst = s.mark.append(append(dst, dataElement, markSize))
 	for len(dst)+2 <= paddingEnd {
 		count := min(paddingEnd-len(dst)-2, maxElementData)
 		dst = nal.AppendRepeated(append(dst, dataElement, byte(count)), 0xff, count)
 	}
-	return append(dst, silence...)
+	return append(dst, slate.StereoSilence...)
 }

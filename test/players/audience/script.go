@@ -153,7 +153,7 @@ func (s *Script) answer(r *http.Request) []byte {
 		}
 		return manifest.Media(s.listing(), track, r.FormValue("_HLS_skip") != "")
 	case strings.HasSuffix(file, "/init.mp4"):
-		return manifest.Slate(&ch.Tracks[track], nil).Init()
+		return manifest.Slate(ch, track, nil).Init()
 	case file == "init.mp4":
 		return picture.Init(ch, track)
 	case strings.HasPrefix(file, "init-"):
@@ -171,7 +171,7 @@ func (s *Script) answer(r *http.Request) []byte {
 		return []byte(manifest.MissingContent)
 	}
 	if slate {
-		return manifest.Slate(&ch.Tracks[track], nil).Segment(n)
+		return manifest.Slate(ch, track, nil).Segment(n)
 	}
 	return s.coder(track, n).AppendFrames(nil, n, 0, feed.SlotTokens(1, ch, track, n))
 }
