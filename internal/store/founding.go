@@ -68,8 +68,10 @@ func (ch *channel) found(neverVoted bool) {
 	s := ch.s
 	ch.benches = bench.Chain{ch.plannedBench(bench.Bench{}, beforeAll)}
 	if old := ch.admissions; old != nil {
-		ch.foundAsUpgraded(old)
-		return
+		if ch.foundAsUpgraded(old) {
+			return
+		}
+		neverVoted = true
 	}
 	if ch.renounce(); !neverVoted {
 		return

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/bench"
 )
 
 // Version 1 of the records had no benches. Its stores changed where the cluster file said, once both peers
@@ -29,15 +30,28 @@ func (a *admissions) code(c *codec.Coder) {
 	}
 }
 
-// foundAsUpgraded keeps the first bench that version 1 took on the file's word.
-func (ch *channel) foundAsUpgraded(old *admissions) {
-	for site, member := range ch.benches[0].Members {
-		ch.founding.founders[site] = member.Store
+// foundAsUpgraded keeps the first bench that version 1 took on the file's word. It reports false, and leaves the
+// channel to be founded like a new one, if version 1 gave this store no seat and the store can never have voted.
+// Stores that were replaced before a channel's start may all be in that case, and then nobody could admit them.
+func (ch *channel) foundAsUpgraded(old *admissions) bool {
+	s, first := ch.s, ch.benches[0]
+	keepsSeats := ch.upgrade(old) && !s.forgot && len(old.grants) > 0
+	ch.token, ch.seized, ch.admissions = 0, 0, nil
+	decided := ch.floor.Below > ch.cfg.First || slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 })
+	if !keepsSeats && !s.forgot && s.history.Now.Incarnation == 0 && !decided && !ch.isBound() {
+		ch.benches = bench.Chain{first}
+		return false
 	}
-	keepsSeats := ch.upgrade(old) && !ch.s.forgot && len(old.grants) > 0
-	if ch.token, ch.seized, ch.admissions = 0, 0, nil; !keepsSeats {
+	// Until something is decided, another site's seat may still have to be handed on.
+	for site, member := range first.Members {
+		if decided || outcome.Site(site) == s.site {
+			ch.founding.founders[site] = member.Store
+		}
+	}
+	if !keepsSeats {
 		ch.renounce()
 	}
+	return true
 }
 
 // upgrade adds the benches of version 1, and reports whether the store keeps its seats on them.

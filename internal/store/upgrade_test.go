@@ -178,3 +178,23 @@ func TestStoresThatVersionOneReplacedAtOnceAreNoPairAfterAnUpgrade(t *testing.T)
 	r.runTo(106)
 	r.expectVoters(104)
 }
+
+// Version 1 let no store in when two were replaced before a channel's start: each waited for the other's admission.
+func TestAChannelThatVersionOneCouldNotSeatStartsAfterAnUpgrade(t *testing.T) {
+	for _, upgradeAt := range []timeline.Slot{102, 112} {
+		r := newTrio(t)
+		r.ch.First = 110
+		old, fresh := r.hosts, r.replaceTwo(104, 108)
+		r.hosts = nil
+		r.runTo(upgradeAt)
+		r.hosts = append(old, fresh...)
+		for _, h := range r.hosts {
+			h.upgrade(nil, nil, always("c"))
+		}
+		for n := upgradeAt + 1; n < 116; n++ {
+			r.runTo(n)
+			r.expectOneSetOfVoters(max(n, 110))
+		}
+		r.expectVoters(116, "a2", "b2", "c")
+	}
+}
