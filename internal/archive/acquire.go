@@ -3,10 +3,12 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
@@ -80,7 +82,7 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 }
 
 // stake claims a place that has no claim, and returns the claim that won. The cluster file's retention
-// is in force from the start unless it could delete recordings that no retention has touched so far.
+// is in force from the start unless it would at once delete recordings that no retention has touched so far.
 // What lies in a place that was wiped under this packager is only what it has written since.
 func (a *Archive) stake(ctx context.Context, store blob.Store, owner claim.Owner, retention time.Duration, wiped bool) (claim.Claim, error) {
 	found, err := claim.Inspect(ctx, &shelf.Shelf{Reader: store}, a.config.Current().Channels, a.decided)
@@ -88,7 +90,8 @@ func (a *Archive) stake(ctx context.Context, store blob.Store, owner claim.Owner
 		return claim.Claim{}, err
 	}
 	ours := claim.New(owner)
-	if wiped || found.Expired || !found.Recordings {
+	passed := func(ch *config.Channel) bool { return expire.Reach(ch, a.span, retention, time.Now()) > ch.First }
+	if wiped || found.Expired || !slices.ContainsFunc(found.Recorded, passed) {
 		ours.FirstRetention = retention
 	}
 	if err := ours.Stake(ctx, store); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/claim"
@@ -217,4 +218,21 @@ func TestAnArchiveTellsARecoveryHowFarItCameAndKeepsItsFirstInit(t *testing.T) {
 			w.t.Error(err)
 		}
 	})
+}
+
+func TestAnArchiveFromBeforeClaimsWaitsOnlyForARetentionThatWouldDeleteSomething(t *testing.T) {
+	for retention, waits := range map[time.Duration]bool{720 * time.Hour: false, testRetention: true} {
+		inWorld(t, func(w *world) {
+			w.endAfter(12)
+			w.start("a1")
+			w.run(15 * spanTime)
+			w.stop("a1")
+			w.must(os.RemoveAll(w.path("a", claim.Dir)))
+			w.change(func() { w.region("a").Archive.Retention = retention })
+			p := w.start("a1")
+			if w.run(3 * spanTime); (p.Status().Retention.Pending != 0) != waits {
+				w.t.Errorf("with %v: %+v", retention, p.Status().Retention)
+			}
+		})
+	}
 }

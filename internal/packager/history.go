@@ -20,16 +20,16 @@ type archive struct {
 }
 
 // ArchivedIn says that this region's archive, which has that id, holds all that the stores have below a
-// slot. What was said of another id no longer holds. With id 0 the packager stops reporting.
+// slot. What was said of another id, or of later slots, no longer holds. With id 0 the packager stops reporting.
 func (p *Packager) ArchivedIn(cfg *config.Channel, id uint64, below timeline.Slot) {
 	ch := p.channels[cfg.ID()]
 	if ch == nil {
 		return
 	}
-	if id != ch.archive.id {
+	if id != ch.archive.id || below < ch.archive.mark.Below {
 		ch.archive = archive{id: id, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - reportEvery}
 	}
-	ch.archive.below = max(ch.archive.below, below)
+	ch.archive.below = below
 }
 
 // IsArchived reports whether ArchivedIn has covered a slot.

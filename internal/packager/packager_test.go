@@ -221,3 +221,13 @@ func TestAHaltOutlastsARestart(t *testing.T) {
 		t.Fatalf("the view is %+v", r.view)
 	}
 }
+
+func TestWhatAnArchiveHasLostIsNoLongerReported(t *testing.T) {
+	r := newRig(nil)
+	a := &r.channels[r.cfg.ID()].archive
+	r.ArchivedIn(r.cfg, 1, 130)
+	a.mark.Below = 130
+	if r.ArchivedIn(r.cfg, 1, 110); a.mark.Below > 110 || r.IsArchived(r.cfg, 110) {
+		t.Errorf("the packager goes on saying %+v", *a)
+	}
+}

@@ -36,6 +36,29 @@ type report struct {
 	id     uint64
 	below  timeline.Slot
 	heard  bool // since this store started; while it was down, the archive may have been replaced
+
+	lastWords map[string]timeline.Slot // of each packager, since this store started
+}
+
+// hearPackagerArchived takes a packager's report for its region. A channel's two homes differ by a little, so a
+// report counts for less only when a packager's word is new or goes back: the archive may be a restored backup.
+func (ch *channel) hearPackagerArchived(p *peer, m *wire.Archived) {
+	ch.hearArchived(p.place, m)
+	a := &ch.archives
+	i := slices.IndexFunc(a.reports, func(r report) bool { return r.region == p.place })
+	if i < 0 {
+		return
+	}
+	r := &a.reports[i]
+	if last, said := r.lastWords[p.name]; m.Below < r.below && (!said || m.Below < last) {
+		r.below = m.Below
+		ch.saveArchives()
+		ch.countArchives()
+	}
+	if r.lastWords == nil {
+		r.lastWords = map[string]timeline.Slot{}
+	}
+	r.lastWords[p.name] = m.Below
 }
 
 // hearArchived takes a region's report.

@@ -303,3 +303,27 @@ func TestADepartureDoesNotRelyOnAnArchiveThatWasWipedMeanwhile(t *testing.T) {
 }
 
 func (h *host) uses(file uint32) bool { return len(h.files.media.Slots(file)) > 0 }
+
+func TestAnArchiveThatIsRestoredCountsOnlyForWhatItHas(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r := filled(t, 3)
+		a := r.hosts[0]
+		say := func(packager string, below timeline.Slot) {
+			a.news().hearPackagerArchived(&peer{name: packager, place: "north"}, archivedTo(below, 1))
+		}
+		expect := func(when string, want timeline.Slot) {
+			if r.archive("south", 140, 2); a.news().recordedBelow() != want {
+				t.Errorf("%s (the store restarted: %t): two archives count below %d; want %d", when, restarts, a.news().recordedBelow(), want)
+			}
+		}
+		say("second", 120)
+		say("first", 130)
+		say("second", 120)
+		expect("one home trails the other", 130)
+		if r.run(time.Second); restarts {
+			a.mustOpen()
+		}
+		say("first", 110)
+		expect("the archive was put back", 110)
+	}
+}

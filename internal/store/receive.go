@@ -110,7 +110,7 @@ func (ch *channel) hearPackager(p *peer, message wire.Message) {
 	case *wire.WantInit:
 		ch.hearWantInit(p, m)
 	case *wire.Archived:
-		ch.hearArchived(p.place, m)
+		ch.hearPackagerArchived(p, m)
 		ch.tell(p, &wire.Floor{Bookmark: ch.floor})
 	default:
 		// A packager's word on outcomes counts only when an operator has asked for it.

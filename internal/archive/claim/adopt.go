@@ -21,8 +21,8 @@ type Outcomes func(ctx context.Context, ch *config.Channel, from, to timeline.Sl
 
 // Contents is what lies in a place that nobody has claimed.
 type Contents struct {
-	Recordings bool // any index
-	Expired    bool // retention has deleted something
+	Recorded []*config.Channel // those that have any index
+	Expired  bool              // retention has deleted something
 }
 
 // Inspect returns an error unless a place with no claim may be claimed: it has no media, or its
@@ -41,7 +41,7 @@ func Inspect(ctx context.Context, place *shelf.Shelf, channels []*config.Channel
 			if shelf.NeedsRewrite(err) {
 				mu.Lock()
 				defer mu.Unlock()
-				found.Recordings = true
+				found.Recorded = append(found.Recorded, ch)
 				return nil // it shows nothing either way, and is mended later
 			} else if errors.Is(err, shelf.ErrForeign) {
 				return fmt.Errorf("%w: %w", ErrRefused, err)
@@ -55,7 +55,7 @@ func Inspect(ctx context.Context, place *shelf.Shelf, channels []*config.Channel
 			oldest, err := place.Oldest(ctx, ch)
 			mu.Lock()
 			defer mu.Unlock()
-			found = Contents{Recordings: true, Expired: found.Expired || oldest > ch.First}
+			found = Contents{Recorded: append(found.Recorded, ch), Expired: found.Expired || oldest > ch.First}
 			media, proved = media || !x.Blank(), proved || agreed > 0
 			return err
 		})

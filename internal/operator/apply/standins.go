@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,8 +14,8 @@ import (
 )
 
 // checkStandIns refuses to take a channel from a store that went on voting after its time, because its
-// successor came late or has not come. The files cannot show that, so the store is asked. One that does
-// not answer may go: a dead store must be removable.
+// successor came late or has not come. It refuses too if no archive has the store's slots yet. The files
+// cannot show either, so the store is asked. One that does not answer may go: a dead store must be removable.
 func (c *Change) checkStandIns(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, spreadWithin)
 	defer cancel()
@@ -27,7 +28,7 @@ func (c *Change) checkStandIns(ctx context.Context) error {
 		}
 		asking.Go(func() error {
 			status, _ := storenode.NewClient(c.creds, s).Status(ctx) // empty if it does not answer
-			return refuseStandIn(status.Status, lost)
+			return cmp.Or(refuseStandIn(status.Status, lost), refuseUnarchived(running, s, status.Status, lost))
 		})
 	}
 	return asking.Wait()
@@ -50,6 +51,20 @@ func refuseStandIn(status store.Status, lost []string) error {
 	for _, ch := range status.Channels {
 		if ch.StandsIn && slices.Contains(lost, ch.Name) {
 			return fmt.Errorf("store %s has been voting on channel %s in place of its successor; start that one, and leave the move in the file for the retention after it takes over", status.Name, ch.Name)
+		}
+	}
+	return nil
+}
+
+func refuseUnarchived(running *config.Cluster, s config.Store, status store.Status, lost []string) error {
+	for _, ch := range status.Channels {
+		if !slices.Contains(lost, ch.Name) {
+			continue
+		}
+		for _, t := range running.Tenures(s.Site, running.Channel(ch.Name)) {
+			if from, to := max(t.From, ch.Archived), min(t.To, ch.Top); t.Store == s.Name && from < to {
+				return fmt.Errorf("store %s has the slots %d to %d of channel %s, which no archive has yet; let the archives catch up first", s.Name, from, to-1, ch.Name)
+			}
 		}
 	}
 	return nil

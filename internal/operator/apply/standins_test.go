@@ -89,3 +89,25 @@ func TestAChangeFromAStaleCopyIsKnownByWhatItWouldUndo(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreIsNotRemovedBeforeAnArchiveHasItsSlots(t *testing.T) {
+	moved := time.Unix(1000, 0) // slot 500
+	old, successor := config.Store{Name: "old", Until: moved}, config.Store{Name: "new", From: moved}
+	running := &config.Cluster{Channels: []*config.Channel{{Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever}}}
+	running.Sites[0].Stores = []config.Store{old, successor}
+	for name, c := range map[string]struct {
+		store         config.Store
+		archived, top timeline.Slot
+		refused       bool
+	}{
+		"the archives are behind":     {old, 490, 500, true},
+		"they have its slots":         {old, 500, 520, false},
+		"its move is yet to come":     {successor, 390, 400, false},
+		"its channel has had no slot": {old, 0, 0, false},
+	} {
+		status := store.Status{Channels: []store.ChannelStatus{{Name: "news", Archived: c.archived, Top: c.top}}}
+		if err := refuseUnarchived(running, c.store, status, []string{"news"}); (err != nil) != c.refused {
+			t.Errorf("%s: the refusal is %v", name, err)
+		}
+	}
+}
