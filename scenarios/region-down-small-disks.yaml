@@ -1,4 +1,4 @@
-about: All regions but one are down, so nothing is archived twice, and the stores' disks fill. Live must go on.
+about: All regions but one are down, so nothing is archived twice, and the stores' disks fill. They must share the segments out, so that live goes on.
 duration: 120s
 channels: 2
 bitrate_scale: 1

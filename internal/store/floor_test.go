@@ -192,7 +192,8 @@ func TestAStoreAboutToRefuseGivesUpArchivedCopiesOfTheLastWindows(t *testing.T) 
 	r.archive("south", 146, 2)
 	a.press(100)
 	a.disk.room.Urgent = true
-	if r.run(5 * time.Second); a.holds(145) || !a.holds(146) {
-		t.Fatalf("it holds 145: %v, and 146: %v", a.holds(145), a.holds(146))
+	if r.run(5 * time.Second); a.holds(147) || !a.holds(148) {
+		t.Fatalf("it holds 147: %v, and 148: %v", a.holds(147), a.holds(148))
 	}
+	r.expectCopies(146, 148, 1)
 }

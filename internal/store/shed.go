@@ -94,8 +94,8 @@ func (s *Store) shedFiles(bytes int64) {
 		if _, known := liveFrom[ch]; !known {
 			liveFrom[ch] = ch.keptFrom()
 		}
-		// Old media in two archives is worth less than the live media that is about to be refused.
-		mayGo := p.slot < liveFrom[ch] || sh.step == inTwoArchives && s.disk.room.Urgent
+		// A spare copy of what is archived is worth less than the live media that is about to be refused.
+		mayGo := p.slot < liveFrom[ch] || sh.step >= inTwoArchives && s.disk.room.Urgent
 		if size := int64(e.Size); mayGo && p.shed(e, sh.step) {
 			bytes -= size
 		}

@@ -72,12 +72,12 @@ func (s *Store) Corrupt(ref Ref, c Copy, now timeline.Instant) {
 	}
 }
 
-// Unreadable says the same of a copy from ToScrub or ToMove.
-func (s *Store) Unreadable(h Held, now timeline.Instant) {
+// Unreadable says the same of a copy from ToScrub or ToMove. It is no news of one that has been moved or freed since.
+func (s *Store) Unreadable(h Held, now timeline.Instant) (isNews bool) {
 	s.advance(now)
 	t, n, c := h.place.t, h.Slot, h.Copy
 	if !h.place.holds(c) {
-		return
+		return false
 	}
 	s.counters.Corrupt++
 	s.scrub.alarm(s.now.Mono)
@@ -87,12 +87,13 @@ func (s *Store) Unreadable(h Held, now timeline.Instant) {
 		_ = slices.DeleteFunc(r.Val.copies[:], func(held Copy) bool { return held == c }) // shifts and clears in place
 		r.Val.own = ownShort
 		t.saveRange(r)
-		return
+		return true
 	}
 	e := t.ledger.At(n).Val
 	e.held, e.at = false, Location{}
 	t.put(n, n+1, e)
 	t.queueRepair(n)
+	return true
 }
 
 // Intact says that a suspect has passed its check.

@@ -6,7 +6,7 @@
 the losing copies could not be moved out of their files. The slots that completed the span had been refused, and the encoder kept resending its newest.
 
 **Fix.** The last room is shared out by purpose, and checked at every write: overdue uploads of the first undecided span, then fetches, then moves. A store that
-refuses uploads empties any file that is a sixteenth unused, and gives up what two archives hold even in the last two windows. After a 507 the stand-in resends
+refuses uploads empties any file that is a sixteenth unused, and gives up spare archived copies even in the last two windows. After a 507 the stand-in resends
 its oldest slots first.
 
 **Wrong guesses.** We first kept room for the first span that the archives lack. Two runs of three still failed: a store hears of a recorded span up to a minute

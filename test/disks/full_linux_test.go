@@ -93,6 +93,15 @@ func (c cluster) copiesOf(slot timeline.Slot) (copies [][]byte) {
 	return copies
 }
 
+// reportsOf returns what each store says of a slot.
+func (c cluster) reportsOf(slot timeline.Slot) (all []byte) {
+	for _, s := range c.Config.Stores() {
+		_, body, _ := rig.Get(c.t, c.creds.Client(s.Name), fmt.Sprintf("https://%s/slots/%s?from=%d&to=%d", s.Address, c.channel().Name, slot, slot+1))
+		all = append(all, body...)
+	}
+	return all
+}
+
 // With no region archiving, a store may give up only third copies, and must then refuse.
 func TestStoresFillWhileNoRegionArchives(t *testing.T) {
 	c := newCluster(t, rig.Options{BitrateScale: 0.75, Edit: func(c *config.Cluster) {
@@ -200,7 +209,7 @@ func TestFullStoresKeepWhatOnlyOneOfTwoRegionsHolds(t *testing.T) {
 	})
 	for slot := from; slot <= last; slot++ {
 		if len(c.copiesOf(slot)) == 0 {
-			t.Fatalf("slot %d, of %d to %d, is left to one archive", slot, from, last)
+			t.Fatalf("slot %d, of %d to %d, is at no store; they say:\n%s", slot, from, last, c.reportsOf(slot))
 		}
 	}
 	rig.Must(t, away.Start())

@@ -108,7 +108,10 @@ func (w *world) unrecovered(ch *channel, below timeline.Slot) string {
 	}
 	for _, s := range w.stores {
 		for _, c := range s.media.copies {
-			// Retention goes by the store's clock. An ended channel keeps its last windows, and any file that it shares.
+			if c.ch == ch && c.intact() && !s.misled && c.slot < w.expiredOfEnded(ch, 30*time.Second) && c.known() {
+				return fmt.Sprintf("%s still holds %s %d/%d, though the channel has ended", s.name, ch.Name, c.track, c.slot)
+			}
+			// Retention goes by the store's clock. Once a channel has ended, no later file may close the one that it shares.
 			if c.ch == ch && !c.ruined && !s.misled && c.At.File != s.media.file && w.channels[0].end() == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) {
 				return fmt.Sprintf("%s has not freed %s %d/%d", s.name, ch.Name, c.track, c.slot)
 			}
@@ -144,7 +147,7 @@ func (f *fate) intactAt(archived bool) (sites outcome.SiteSet) {
 
 // freeable returns the slot below which stores may leave segments to the archives.
 func (w *world) freeable(ch *channel) timeline.Slot {
-	floor := max(ch.First, ch.freed)
+	floor := max(ch.First, ch.freed, w.expiredOfEnded(ch, 0))
 	for _, s := range w.stores {
 		floor = max(floor, s.floors[ch])
 		if s.pressed { // only what is inside the retention comes back
@@ -152,4 +155,13 @@ func (w *world) freeable(ch *channel) timeline.Slot {
 		}
 	}
 	return floor
+}
+
+// expiredOfEnded returns the slot below which a channel that has ended is archived, and older than the retention
+// and a margin. No store needs those copies, though its floor stays below them.
+func (w *world) expiredOfEnded(ch *channel, margin time.Duration) timeline.Slot {
+	if ch.ended == 0 {
+		return ch.First
+	}
+	return min(w.archivedBelow(ch), w.liveSlot(ch)-ch.Segment.Into(w.cluster.Retention+margin))
 }

@@ -165,7 +165,7 @@ func (p *packagerNode) record(ch *channel) {
 			break
 		}
 	}
-	if r.below(ch) < p.core.Floor(cfg) || slices.ContainsFunc(p.stores, func(s *storeNode) bool { return s.pressed }) {
+	if r.below(ch) < max(p.core.Floor(cfg), p.expiredOfEnded(ch, 0)) || slices.ContainsFunc(p.stores, func(s *storeNode) bool { return s.pressed }) {
 		for _, other := range p.regions {
 			if other.outages == 0 && other.below(ch) > r.below(ch) && p.net.open(r.place, other.place) {
 				p.mark("archive filled from another region")

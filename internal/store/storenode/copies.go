@@ -95,18 +95,43 @@ func (n *node) sendFromRing(w http.ResponseWriter, r *http.Request, kind config.
 // readCopies fills answer with the copies, verified.
 func (n *node) readCopies(ctx context.Context, answer []byte, copies []found, p priority) error {
 	for _, c := range copies {
-		err := n.readCopy(ctx, answer[:c.Size], c.Copy, p)
-		if errors.Is(err, medialog.ErrCorrupt) {
-			n.complaints.Add("found a copy that cannot be read; fetching it again", "channel", c.ref.Channel.Name, "track", c.ref.Track, "slot", c.ref.Slot, "error", err)
-			n.voter.current().tell(func(core *store.Store, now timeline.Instant) { core.Corrupt(c.ref, c.Copy, now) })
-			return refusal{http.StatusNotFound, err}
-		}
-		if err != nil {
+		if err := n.readFound(ctx, answer[:c.Size], c, p); err != nil {
 			return err
 		}
 		answer = answer[c.Size:]
 	}
 	return nil
+}
+
+func (n *node) readFound(ctx context.Context, segment []byte, f found, p priority) error {
+	l := n.voter.current()
+	bad, isBad, err := follow(f.Copy, func(c store.Copy) error { return n.readCopy(ctx, segment, c, p) }, func() (c store.Copy, held bool) {
+		l.read(func(core *store.Store, _ timeline.Instant) { c, held = core.Lookup(f.ref, f.Digest) })
+		return c, held
+	})
+	if isBad {
+		n.complaints.Add("found a copy that cannot be read; fetching it again", "channel", f.ref.Channel.Name, "track", f.ref.Track, "slot", f.ref.Slot, "error", err)
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Corrupt(f.ref, bad, now) })
+	}
+	if errors.Is(err, medialog.ErrCorrupt) {
+		return refusal{http.StatusNotFound, err}
+	}
+	return err
+}
+
+// follow reads a copy, which may have been moved or freed since it was found, and its old file deleted.
+// It is bad only if it cannot be read where it still is.
+func follow(c store.Copy, read func(store.Copy) error, find func() (store.Copy, bool)) (last store.Copy, isBad bool, err error) {
+	for {
+		if err = read(c); !errors.Is(err, medialog.ErrCorrupt) {
+			return c, false, err
+		}
+		now, held := find()
+		if !held || now == c {
+			return c, held, err
+		}
+		c = now
+	}
 }
 
 func sizeOf(copies []found) (bytes int64) {

@@ -81,8 +81,11 @@ func (l *life) scrub(held store.Held) {
 func (l *life) check(segment []byte, held store.Held) error {
 	err := l.node.media.Check(segment, held.At, held.Value)
 	if errors.Is(err, medialog.ErrCorrupt) && !held.Suspect {
-		l.node.complaints.Add("found a copy that cannot be read; fetching it again", "slot", held.Slot, "error", err)
-		l.tell(func(core *store.Store, now timeline.Instant) { core.Unreadable(held, now) })
+		isNews := false
+		l.tell(func(core *store.Store, now timeline.Instant) { isNews = core.Unreadable(held, now) })
+		if isNews {
+			l.node.complaints.Add("found a copy that cannot be read; fetching it again", "slot", held.Slot, "error", err)
+		}
 	}
 	return err
 }
