@@ -208,9 +208,13 @@ func TestFullStoresKeepWhatOnlyOneOfTwoRegionsHolds(t *testing.T) {
 		return errors.New("no store refuses copies and names the region")
 	})
 	for slot := from; slot <= last; slot++ {
-		if len(c.copiesOf(slot)) == 0 {
-			t.Fatalf("slot %d, of %d to %d, is at no store; they say:\n%s", slot, from, last, c.reportsOf(slot))
-		}
+		// A copy may change sites between two questions. One that no store has never comes back.
+		rig.Eventually(t, 10*time.Second, func() error {
+			if len(c.copiesOf(slot)) == 0 {
+				return fmt.Errorf("slot %d, of %d to %d, is at no store; they say:\n%s", slot, from, last, c.reportsOf(slot))
+			}
+			return nil
+		})
 	}
 	rig.Must(t, away.Start())
 	for _, s := range stores {
