@@ -96,14 +96,14 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 		if peer.Live && c.Records[site].Offered() {
 			// Its failing has taken a Patience already. Just after a meeting that proves little, since all
 			// that had waited comes in one rush, and the edge is not yet due.
-			return sc.Overdue && c.timeWins(sc) && sc.over(sc.Now-peer.Since, 2*RejoinSpread)
+			return sc.Overdue && sc.timeWins() && sc.over(sc.Now-peer.Since, 2*RejoinSpread)
 		}
 		gone := !peer.Live && sc.over(min(waited, peer.Unheard), PresumedDown) // and not one that keeps restarting
 		if peer.Unheard < sc.Late {
 			// It outlived the slot and has not said "no copy", so it probably has one, and may only be restarting.
 			waited = min(waited, sc.Now-c.overdue.at)
 		}
-		return gone || sc.Overdue && c.timeWins(sc) && sc.over(waited, sc.patience())
+		return gone || sc.Overdue && sc.timeWins() && sc.over(waited, sc.patience())
 	}
 	// A drop-out that one of the pair saw is not an outage, whose media the third site alone may hold.
 	witnessed := sc.Witnessed && sc.over(peer.Missed, PresumedDown) || c.Records[c.Third(site)].Stage == paxos.GivenUp
@@ -112,8 +112,8 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 
 // timeWins reports whether a live slot may be given up to keep the edge on time. That needs a healthy
 // pair. Stores that are all behind would only be blaming each other for a queue that is everywhere.
-func (c *Contest) timeWins(sc *Scene) bool {
-	if !sc.Behind || sc.over(sc.Now-c.overdue.at, PresumedDown) {
+func (sc *Scene) timeWins() bool {
+	if !sc.Behind {
 		return true
 	}
 	sc.Due = min(sc.Due, sc.Now+Chores) // nothing else says when they have caught up

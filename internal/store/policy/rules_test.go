@@ -231,3 +231,16 @@ func TestABarrenSiteGetsItsPromiseIfTheThirdCannotVote(t *testing.T) {
 		t.Errorf("it has promised %v; expected %v", s.Mine().Promised, ballot)
 	}
 }
+
+func TestStoresThatAreAllBehindGiveUpNoSiteThatIsStillThere(t *testing.T) {
+	for name, third := range map[string]Peer{"slow": {Live: true}, "restarting": {Silent: time.Minute, Unheard: time.Second}} {
+		s := newStage(0, noCopy, noCopy, silent)
+		s.Peers[2], s.Late, s.Overdue, s.Behind = third, Deadline(segment), true, true
+		gaveUp := func(bool) bool { return s.Mine().Stage == paxos.GivenUp }
+		if took := s.until(gaveUp); gaveUp(false) {
+			t.Errorf("it gave up a site that is %s after %v", name, took)
+		}
+		s.Behind = false
+		expectWait(t, "once they have caught up, it gives that site up", s.until(gaveUp), 0)
+	}
+}
