@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 // crawl lets time pass in which a's bytes come at that rate, and no fetch ends.
@@ -68,4 +69,22 @@ func TestWhatOneSiteKeptThroughAnOutageIsNotGivenUpWhileItCrosses(t *testing.T) 
 	r.finishFetches()
 	r.run(5 * time.Second)
 	all[0].expectMedia(101, 111)
+}
+
+// A store that is short of processors is slow to start, and its encoder slow to reach it again.
+func TestAnOnlyCopyThatComesWithinThreeSegmentsFromARestartedStoreIsPublished(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 105, 1, r.hosts...)
+	all, a := r.hosts, r.hosts[0]
+	r.deliver(105)
+	r.run(time.Second / 2)
+	r.hosts = all[1:]
+	r.run(4 * time.Second)
+	r.hosts = all
+	a.mustOpen()
+	a.complete(r.ch, 105, 1)
+	open := openbug.Expect(t, "restarting-site-given-up", "the slot is gap")
+	if r.run(time.Second); r.stateOf(105) != "media" {
+		open.Errorf("the slot is %s", r.stateOf(105))
+	}
 }
