@@ -48,17 +48,18 @@ func signal(life Life, ch *config.Channel, boxes []byte, ticks, timescale int64,
 	return failed
 }
 
-// signalEvents passes on the emsg boxes that came before a fragment of media. A bad one costs no picture.
-func (u *Upload) signalEvents() {
-	g, first := &u.config.Grid, &u.runs[0]
-	u.began = cmp.Or(u.began, g.DecodeTime(first.frames[0].shown))
-	if len(u.events) == 0 || first.slot < 0 {
+// signalEvents passes on the emsg boxes that came before a fragment, which starts in that slot at so many ticks.
+// A bad one costs no picture.
+func (u *Upload) signalEvents(slot timeline.Slot, ticks int64) {
+	g := &u.config.Grid
+	u.began = cmp.Or(u.began, ticks)
+	if len(u.events) == 0 || slot < 0 {
 		return
 	}
 	// The boxes have the channel's offset already, where they give a time of their own. The others count from the segment's start.
-	start := max(u.began, g.Name(u.Channel.SegmentStart(first.slot)))
+	start := max(u.began, g.Name(u.Channel.SegmentStart(slot)))
 	if err := signal(u.Host.Life(), u.Channel, u.events, start, g.Timescale, 0); err != nil {
-		u.Host.Dropped(u.ref(first.slot), fmt.Errorf("a cue is ignored, and its segment kept: %w", err))
+		u.Host.Dropped(u.ref(slot), fmt.Errorf("a cue is ignored, and its segment kept: %w", err))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
+	"lockstep/test/openbug"
 )
 
 func (r *rig) putSlot(track int, n timeline.Slot) {
@@ -114,5 +115,16 @@ func TestALateShortCopyPutsNoDeadlineOffForATrackThatIsNeverHeard(t *testing.T) 
 	}
 	if r.pass(time.Second); r.owes(audio, 18) {
 		t.Error(r.stated.Owed)
+	}
+}
+
+func TestATrackThatTrailsFromTheStartIsOwed(t *testing.T) {
+	r := newRig(t, true)
+	for n := timeline.Slot(16); n < 22; n++ { // the pictures of slot 16 come after these
+		r.putSlot(audio, n)
+		r.pass(2 * time.Second)
+	}
+	if !r.owes(video, 16) {
+		openbug.Expect(t, "trailing-track-loses-first-slots", "not waited for").Error("its first slot is not waited for")
 	}
 }

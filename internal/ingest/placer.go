@@ -47,6 +47,7 @@ type placer struct {
 
 	late   int64 // frames from a slot's start to its keyframe
 	proven bool  // a complete copy has had that lateness
+	passed int64 // a keyframe at a slot's start that was taken for a cut in the scene; 0 once a late one has borne that out
 
 	last    int64         // decoded, of the frame before
 	slot    timeline.Slot // of that frame
@@ -71,7 +72,7 @@ func (p *placer) place(track *config.Track, in *cmaf.Init, offset time.Duration,
 		case track.Kind == config.Audio:
 			next = p.placeSound(g, &f, decodeAt, lag)
 		case snapPicture(g, &f, decodeAt, lag):
-			next = p.placePicture(g, f)
+			next = p.placePicture(g, f, samples[i:])
 		default:
 			return frames, runs, refuse(ErrMisaligned, "the picture decoded at %d is %v from the nearest frame at rate %s and phase %s; expected at most a quarter of a frame",
 				s.DecodeTime, decodeAt+lag-g.FrameTime(f.shown), g.Rate, g.Phase)
@@ -130,9 +131,10 @@ func snapPicture(g *timeline.Grid, f *frame, at, lag time.Duration) bool {
 	return (at-g.FrameTime(f.decoded)).Abs() <= tolerance || (at+lag-g.FrameTime(f.shown)).Abs() <= tolerance
 }
 
-func (p *placer) placePicture(g *timeline.Grid, f frame) run {
+// placePicture takes a frame, and its fragment's samples from that frame on.
+func (p *placer) placePicture(g *timeline.Grid, f frame, rest []cmaf.Sample) run {
 	continues := p.opened && f.decoded == p.last+1
-	opens := f.sync && p.opensSlot(g, f, continues)
+	opens := f.sync && !p.isSceneCut(g, f, rest) && p.opensSlot(g, f, continues)
 	r := run{reached: f.shown - p.late, opens: opens}
 	r.slot = g.SlotOf(r.reached)
 	switch {
@@ -155,6 +157,20 @@ func (p *placer) placePicture(g *timeline.Grid, f frame) run {
 // latest returns the most frames that a slot's keyframe may be late: less than a quarter of the slot.
 func latest(g *timeline.Grid) int64 { return min(maxLateFrames, (g.Frames(0)-2)/4) }
 
+// isSceneCut reports whether a keyframe at a slot's very start is only a late encoder's cut in the scene: its fragment
+// has another, or ends, just where the late one is due. If that one then fails to come, the next is not passed over.
+func (p *placer) isSceneCut(g *timeline.Grid, key frame, rest []cmaf.Sample) bool {
+	due := int(p.late)
+	if due == 0 || key.shown != g.FirstFrame(g.SlotOf(key.shown)) || p.passed != 0 && p.passed != key.shown {
+		return false
+	}
+	if guessed := !p.proven && key.shown-key.decoded != p.late; guessed || due > len(rest) || due < len(rest) && !rest[due].Sync {
+		return false
+	}
+	p.passed = key.shown
+	return true
+}
+
 // opensSlot reports whether a keyframe starts a slot, and learns the encoder's lateness from it.
 //
 // A keyframe that is late may also follow a loss, or a cut in the scene. So a lateness that is proven
@@ -164,10 +180,11 @@ func (p *placer) opensSlot(g *timeline.Grid, key frame, continues bool) bool {
 	late := key.shown - first
 	switch plain := late == 0 || key.decoded == first; {
 	case late == p.late:
+		p.passed = 0
 		return true
 	case late > latest(g), p.proven && (continues || !plain), continues && late != 0:
 		return false
 	}
-	p.late, p.proven = late, false
+	p.late, p.proven, p.passed = late, false, 0
 	return true
 }

@@ -163,3 +163,37 @@ func TestAnEncoderWhoseKeyframesSlipIsRefused(t *testing.T) {
 		t.Errorf("got %v after %v", err, r.events)
 	}
 }
+
+// A late encoder's cut in the scene may be presented just where another encoder's slot would start.
+func TestACutAtTheBoundaryDoesNotUnseatALateKeyframe(t *testing.T) {
+	for name, requests := range map[string][][2]int{
+		"in the first slot": {{0, 59}, {59, 119}, {119, 179}},
+		"in one fragment":   {{0, 179}},
+		"out of order":      {{0, 59}, {117, 119}, {59, 117}, {119, 179}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			samples := moved(pictures(960, 1139), 0, 2002)
+			samples[57].Sync, samples[117].Sync = name != "out of order", true
+			r := newRig(t, true)
+			for _, part := range requests {
+				r.put(video, fragment(samples[part[0]:part[1]]))
+			}
+			r.expectShown(video, 960, 1139, 2002)
+		})
+	}
+}
+
+// This one looks late, since it starts two frames into a slot, and its fragments end as a late one's would.
+func TestAnEncoderThatOnlyLookedLateIsFoundOut(t *testing.T) {
+	samples := moved(pictures(962, 1259), -2002, 2002)
+	samples[0].Sync = true
+	r := newRig(t, true)
+	r.put(video, fragment(samples[:59]))
+	if _, err := r.upload(video, 100, fragment(samples[59:119])); err == nil {
+		t.Error("a slot that lacks its late keyframe is confirmed")
+	}
+	r.put(video, fragment(samples[117:179]), fragment(samples[179:239]), fragment(samples[239:]))
+	if r.shown(); !slices.Contains(r.events, "complete 18") || !slices.Contains(r.events, "complete 20") {
+		t.Errorf("the store heard %v", r.events)
+	}
+}

@@ -19,6 +19,7 @@ const (
 	// MaxText is the most bytes of subtitles in one fragment, and in one slot.
 	MaxText = 256 << 10
 	// maxTextSlots is how many of a fragment's slots are kept: its last. One blank sample may last for days.
+	// So many segments are also held until their time.
 	maxTextSlots = 32
 	// textSlack is how near a slot's edge counts as on it. Encoders cut text with the pictures, whose
 	// first frame may lie this far into the slot.
@@ -37,7 +38,9 @@ func (u *Upload) textFragment(f cmaf.Fragment) error {
 	case end/u.encoding.Timescale > longest || -u.encoding.Edit/u.encoding.Timescale > longest:
 		return refuse(ErrMisaligned, "tfdt %d is centuries away; expected ticks since the channel's epoch", f.DecodeTime)
 	}
-	u.text, u.left = u.text[:0], f.DataBytes
+	start := u.textTicks(f.DecodeTime)
+	u.signalEvents(start/u.config.Grid.Name(1), start)
+	u.events, u.text, u.left = u.events[:0], u.text[:0], f.DataBytes
 	return nil
 }
 

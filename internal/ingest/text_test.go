@@ -148,3 +148,28 @@ func TestTheLastFragmentOfSubtitlesIsEnoughToSendAgain(t *testing.T) {
 	}
 	r.expect("refused 16, complete 16")
 }
+
+func TestSubtitlesBringCues(t *testing.T) {
+	for name, emsg := range map[string][]byte{"absolute": absoluteEvent(32500, splice), "relative": relativeEvent(500)} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := textRig(t, config.WebVTT)
+			r.put(text, join(emsg, textFragment(said(32000, 33000, "")), textFragment(said(33000, 34000, ""))))
+			r.expectSplice(32500*time.Millisecond, 32*time.Second)
+		})
+	}
+}
+
+func TestSubtitlesThatRunFarAheadAreHeld(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.horizon = 18
+	for n := int64(18); n < 30; n++ {
+		if _, err := r.upload(text, 100, textFragment(said(n*2000, n*2000+2000, "Hello"))); !errors.Is(err, ErrEarly) {
+			t.Fatalf("slot %d is answered with %v", n, err)
+		}
+		r.pass(time.Second)
+	}
+	r.horizon = 30
+	if r.pass(time.Second); len(r.events) != 12 || r.events[0] != "complete 18" {
+		t.Errorf("the store heard %v", r.events)
+	}
+}

@@ -245,8 +245,11 @@ func (t *Track) deliver(host Host, d *delivery) {
 			return s.Complete(d.ref, store.Copy{Value: d.copy.Value, At: d.at}, d.copy.Init, now)
 		})
 	}
-	waited := host.Now().Mono - d.savedAt
-	if errors.Is(d.err, store.ErrOutOfTime) && waited < waitSlots*d.ref.Channel.SegmentDuration() && int64(len(t.early)) < d.ref.Channel.Slots(maxEarly) {
+	waited, longest, most := host.Now().Mono-d.savedAt, time.Duration(waitSlots), int64(maxEarly)
+	if d.track.Kind == config.Text { // they may be written long before their pictures
+		longest, most = maxTextSlots, maxTextSlots
+	}
+	if errors.Is(d.err, store.ErrOutOfTime) && waited < longest*d.ref.Channel.SegmentDuration() && int64(len(t.early)) < d.ref.Channel.Slots(most) {
 		d.err, t.early = nil, append(t.early, d)
 		return
 	}

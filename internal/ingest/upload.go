@@ -286,7 +286,8 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 	u.next = 0
 	u.frames, u.runs, err = u.placer.place(u.config, &u.encoding.Init, u.offset().Times(1), u.samples, u.frames[:0], u.runs[:0])
 	if err == nil {
-		u.signalEvents()
+		first := &u.runs[0]
+		u.signalEvents(first.slot, u.config.Grid.DecodeTime(first.frames[0].shown))
 	}
 	return f, err
 }

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 const slot = 2 * time.Second
@@ -126,4 +127,13 @@ func FuzzUnpack(f *testing.F) {
 			t.Errorf("%+v does not survive packing", all)
 		}
 	})
+}
+
+// Pictures that trail the sound bring the cue only after the lead track has been decided past its break.
+func TestAShortBreakThatComesWithTrailingPicturesIsListed(t *testing.T) {
+	var board Board
+	board.Hear(sent(6, scte35.Out, 1, 8.5, 2))
+	if board.Propose(seconds(12), seconds(14), outcome.Cues{}, seconds(12)).IsZero() {
+		openbug.Expect(t, "cue-in-trailing-pictures", "never listed").Error("the break is never listed")
+	}
 }
