@@ -109,8 +109,8 @@ func (s *Store) endFetch(f Fetch, peersFault bool, now timeline.Instant) *track 
 	s.advance(now)
 	flow := &s.fetches.flows[f.class][f.site]
 	if from := s.peers[f.From]; f.Background && from != nil {
-		full := flow.bytes >= s.ceiling(f.class, from) && !s.hushed()
-		flow.headroom.judge(max(int64(f.Value.Size), policy.MinCharge), full, from.inbound.queue, s.running())
+		full := flow.onLink >= s.ceiling(f.class, from) && !s.hushed()
+		flow.headroom.judge(onLink(int64(f.Value.Size)), full, from.inbound.queue, s.running())
 	} else if from != nil {
 		from.yield.note(peersFault, f.began, s.running())
 	}

@@ -15,8 +15,9 @@ var maxFetches = [fetchClasses]int{
 // flow is one class's fetches from one site.
 type flow struct {
 	running int
-	large   int // of those
-	bytes   int64
+	large   int   // of those
+	bytes   int64 // as the disk feels them
+	onLink  int64 // as the link does
 	growth  int64 // what it may have under way, less policy.FirstFlow
 
 	headroom headroom // of a background class
@@ -24,7 +25,11 @@ type flow struct {
 
 func (f *flow) begin(size int64) { f.add(1, size) }
 
+// onLink returns how many bytes the fetch of a segment puts on a link.
+func onLink(size int64) int64 { return max(size, policy.MinOnLink) }
+
 func (f *flow) add(fetches int, size int64) {
+	f.onLink += int64(fetches) * onLink(size)
 	if f.running, f.bytes = f.running+fetches, f.bytes+int64(fetches)*max(size, policy.MinCharge); size >= SmallSegment {
 		f.large += fetches
 	}
@@ -52,7 +57,7 @@ func (s *Store) hasRoom(l fetchClass, from *peer) bool {
 		return false
 	case f.catchingUp(from.site) && (flow.running >= policy.Trickle || f.owed[from.site] > 0):
 		return false
-	case flow.bytes >= s.ceiling(l, from):
+	case flow.onLink >= s.ceiling(l, from):
 		return false
 	}
 	return flow.large < maxFetches[l] && flow.bytes < policy.FirstFlow+flow.growth

@@ -70,7 +70,7 @@ func (s *Store) hush(in time.Duration) {
 
 func (s *Store) hushed() bool { return s.now.Mono < s.fetches.hushedUntil }
 
-// liveRate returns how many bytes a second the store's channels make: as configured, or as last decided if that is more.
+// liveRate returns how many bytes a second the store's channels put on a link: as configured, or as last decided if that is more.
 func (s *Store) liveRate() (rate int64) {
 	for _, ch := range s.channelList {
 		if !ch.active() {
@@ -79,9 +79,9 @@ func (s *Store) liveRate() (rate int64) {
 		for i, t := range ch.tracks {
 			var decided int64
 			if last := len(t.ledger) - 1; last >= 0 {
-				decided = int64(float64(t.ledger[last].Val.Size) / ch.cfg.Duration().Seconds())
+				decided = int64(t.ledger[last].Val.Size)
 			}
-			rate += max(ch.cfg.Tracks[i].Bitrate/8, decided)
+			rate += max(ch.cfg.Tracks[i].Bitrate/8, int64(float64(onLink(decided))/ch.cfg.Duration().Seconds()))
 		}
 	}
 	return rate

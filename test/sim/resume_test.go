@@ -20,6 +20,21 @@ const (
 )
 
 func buildReference(w *world, parts int64) {
+	buildChannels(w, referenceChannels, parts, 50)
+	var published int64
+	for _, ch := range w.channels {
+		rows := w.packagers[0].views[ch].Rows
+		for _, row := range rows[len(rows)-int(ch.Slots(2)):] {
+			for _, choice := range row.Tracks {
+				published += int64(choice.Size)
+			}
+		}
+	}
+	w.linkRate = int64(referenceSpare * float64(published) / (2 * w.segment().Seconds()))
+}
+
+// buildChannels puts so many channels on air, over links with no limit. A byte of their media stands for bulk real ones.
+func buildChannels(w *world, channels int, parts int64, bulk int) {
 	c := w.drawCluster()
 	w.habits = habits{sync: 5 * ms, tick: 20 * ms, minPart: 1 << 20, leases: true, ordered: true, asking: 2 * time.Second}
 	c.Window, c.RepairAfter, c.Standby, c.Retention, c.ArchiveSpan = config.DefaultWindow, config.DefaultRepairAfter, false, 10*time.Minute, 1000
@@ -30,7 +45,7 @@ func buildReference(w *world, parts int64) {
 	c.Regions, c.Channels = c.Regions[:1], nil
 	c.Regions[0].Packagers = c.Regions[0].Packagers[:1]
 	orders := [][outcome.Sites]outcome.Site{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}}
-	for i := range referenceChannels {
+	for i := range channels {
 		ch := w.drawChannel(i, ratio(2, 1), w.began.Add(2*time.Second))
 		ch.Epoch, ch.Order, ch.Tracks = time.Unix(0, 0), orders[i%len(orders)], nil
 		ch.First = ch.SlotFrom(w.began.Add(2 * time.Second))
@@ -43,23 +58,13 @@ func buildReference(w *world, parts int64) {
 		c.Channels = append(c.Channels, cutInto(ch, parts))
 	}
 	w.build(c)
-	w.weight, w.bulk, w.linkRate, w.catchUp = 1, 50, 0, time.Minute // lag is judged here
+	w.weight, w.bulk, w.linkRate, w.catchUp = 1, bulk, 0, time.Minute // lag is judged here
 	for a := range outcome.Sites {
 		for b := range a {
 			w.net[a][b].delay, w.net[b][a].delay = 25*ms, 25*ms
 		}
 	}
 	w.runFor(12 * time.Second)
-	var published int64
-	for _, ch := range w.channels {
-		rows := w.packagers[0].views[ch].Rows
-		for _, row := range rows[len(rows)-int(ch.Slots(2)):] {
-			for _, choice := range row.Tracks {
-				published += int64(choice.Size)
-			}
-		}
-	}
-	w.linkRate = int64(referenceSpare * float64(published) / (2 * w.segment().Seconds()))
 }
 
 // trailing returns how long the oldest slot that is not listed has been over.
@@ -171,5 +176,25 @@ func TestCopiesAreMadeUpQuicklyAndCostLiveLittle(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Parts are always about to end, so the backlog gets only its least share of the link, which these small ones are far from filling.
+func TestABacklogOfSmallSegmentsCrossesFasterThanItWasMade(t *testing.T) {
+	t.Parallel()
+	const pause = 26 * time.Second
+	r := play(0, nil, func(w *world) {
+		buildChannels(w, 2*referenceChannels, 4, 1)
+		w.net[1][2].delay, w.net[2][1].delay = 75*ms, 75*ms
+		each(w.processesAt(0), (*process).kill)
+		w.during(pause, each(w.processesAt(1), (*process).kill))
+		live, _ := w.until(w.servesLive)
+		rest, lag := w.until(w.filledIn)
+		if t.Logf("live after %v, and start= after %v; worst lag between %v", live, live+rest, lag); live > grace || lag > 3*w.segment() || live+rest > pause/2 {
+			t.Fail()
+		}
+	})
+	if r.Violation != nil {
+		t.Error(r.Violation)
 	}
 }

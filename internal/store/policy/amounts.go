@@ -27,6 +27,8 @@ const (
 	MinFlow, FirstFlow, MaxFlow = 8 << 20, 32 << 20, 128 << 20
 	// MinCharge is what a smaller segment counts as, since it too takes a read and a sync.
 	MinCharge = 32 << 10
+	// MinOnLink is what it counts as against a link's capacity, with its request, its framing and the votes that follow.
+	MinOnLink = 4 << 10
 	// HushFlow is the least that HushTime allows, so that a store with few channels still makes headway.
 	HushFlow = 1 << 20
 	// Trickle is how many background fetches from a site go on while the live window waits for it.
