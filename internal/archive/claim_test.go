@@ -132,6 +132,7 @@ func TestAnEndedChannelIsCopiedIntoAWipedArchive(t *testing.T) {
 
 func TestEmptyArchivesRecordOnButCountOnlyOnceConfirmed(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.addStores(1)
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.start("a1", "b1")
 		w.run(6 * spanTime)
@@ -153,7 +154,6 @@ func TestEmptyArchivesRecordOnButCountOnlyOnceConfirmed(t *testing.T) {
 		if p.Status().Holed != 1 {
 			w.t.Errorf("the loss is not reported: %+v", p.Status())
 		}
-		w.addStores(1)
 		_, err = audit.Abandon(w.t.Context(), w.cluster, *w.region("b"), w, w.ch, w.ch.Start(freed))
 		w.must(err)
 		if w.run(10 * spanTime); p.Status().Holed != 0 || w.verify("b", false).Broken() != 0 {
