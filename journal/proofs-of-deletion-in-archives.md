@@ -66,8 +66,8 @@ Stores free on this word, so it is the one that loses data. It is the least of t
 
 - Bytes that were whole stay whole. Damage behind an index, in the middle of an object or below the stores' floor, is found by a viewer or by `verify`.
   Reading everything at each start would cost the stores' whole retention, and on an upgrade the whole archive.
-- Stores keep an archive's highest report until its id changes. An archive that is rolled back to a backup with the same claim so counts for what it
-  once had, until it has recorded that again.
+- Objects that vanish under a running packager, while the claim stays, go on counting until the patrol has written them again. A restart checks
+  them, and lowers the region's report meanwhile.
 - A region with a short retention counts as one of the two copies. After that time a slot is in fewer places, as the cluster file asks.
 - A new region that copies oldest first can lose a race with another's retention. The hole is real, and is reported.
 - A channel that leaves the cluster file is recorded no further, even by a region that was behind.
