@@ -13,8 +13,8 @@ packager has neither written nor checked. It checks those spans from the stores'
 **Wrong guesses.** Checking only under a new claim misses a backup that includes the claim. The first version reported a finished check a span late, which the
 test of takeovers caught.
 
-**Cost.** After a start or takeover, about one segment is read for each object that the stores still have, within the recording's pace. The stores hear nothing
-new until then. Not measured.
+**Cost.** After a start or takeover, about one segment is read for each object that the stores still have, within the recording's pace. Meanwhile the archive
+counts only for what has been checked. Not measured.
 
 **Test.** `TestWhatABrokenRestoreLeavesIsRewrittenBeforeItCounts`, `TestConfirmingALostHistoryDoesNotCoverWhatTheStoresStillHave`,
 `TestAnIndexThatDiffersFromTheStoresDoesNotCount`.
