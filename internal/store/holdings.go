@@ -9,7 +9,7 @@ import (
 func (s *Store) Holdings() (all []config.Holding) {
 	for _, ch := range s.channelList {
 		if ch.active() && ch.hasSeat() {
-			all = append(all, config.Holding{Channel: ch.cfg.Name, Archived: ch.lastArchived(), Decided: ch.top()})
+			all = append(all, config.Holding{Channel: ch.cfg.Name, Archived: ch.archivedBelow(), Decided: ch.top()})
 		}
 	}
 	return all

@@ -4,8 +4,8 @@ A model's reading of the code found it, and its kin: a channel whose source is a
 
 **Cause.** Changes were judged by the host's clock alone.
 
-**Fix.** A running store refuses a file that drops slots which it has decided and no archive has, or that changes a channel of which it has outcomes.
+**Fix.** A running store refuses a file that drops slots which it has decided and too few archives have, or that changes a channel of which it has outcomes.
 
-**Cost.** While archives are down, such changes wait. `validate` and `--dry-run` cannot tell, and nor can a store that reads the file as it starts.
+**Cost.** While fewer than two regions archive, such changes wait. `validate` and `--dry-run` cannot tell, and nor can a store that reads the file as it starts.
 
 **Test.** `TestAStoreKeepsInTheFileWhatItHasDecidedAndNoArchiveHas`, `TestAStoreRefusesAFileThatDropsWhatOnlyStoresHold`

@@ -12,7 +12,7 @@ import (
 // may be ahead of that, and the archives any time behind.
 type Holding struct {
 	Channel  string
-	Archived timeline.Slot // some archive has every slot below this
+	Archived timeline.Slot // enough archives have every slot below this for the stores to free it
 	Decided  timeline.Slot // one past the newest slot with an outcome
 }
 
@@ -35,9 +35,9 @@ func (c change) checkHolding(was, is *Channel, h Holding) error {
 	case is == nil && was.End == Forever, is != nil && is.Fingerprint() != was.Fingerprint():
 		return errors.New("it has started by its source's clock, so it stays as it is; give it an `end`")
 	case is == nil && from < h.Decided:
-		return errors.New("no archive has all of it yet, so it cannot be removed; see `lockstep status`")
+		return errors.New("too few archives have all of it yet, so it cannot be removed; see `lockstep status`")
 	case is != nil && c.checkVoters(was, is, from, min(h.Decided, was.SlotFrom(c.kept))) != nil:
-		return errors.New("no archive has all the slots of its earlier stores yet, so those must stay in the file; see `lockstep status`")
+		return errors.New("too few archives have the slots of its earlier stores yet, so those must stay in the file; see `lockstep status`")
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func TestAStoreKeepsInTheFileWhatItHasDecidedAndNoArchiveHas(t *testing.T) {
 		"after the source has passed it": {withGoes(t, ""), putOff, first, first + 1, "by its source's clock"},
 		"or it is removed then":          {withGoes(t, ""), without, first, first + 1, "by its source's clock"},
 		"an ended one is removed":        {withGoes(t, ended), without, end, end, ""},
-		"before it is archived":          {withGoes(t, ended), without, end - 1, end, "no archive has all of it"},
+		"before it is archived":          {withGoes(t, ended), without, end - 1, end, "too few archives have all of it"},
 		"a move is folded":               {withGoes(t, moveAtNoon), withGoes(t, "group: new"), moved, moved + 1000, ""},
 		"before its old slots are":       {withGoes(t, moveAtNoon), withGoes(t, "group: new"), moved - 1, moved + 1000, "its earlier stores"},
 	} {

@@ -1,0 +1,23 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+)
+
+// A channel that leaves the file is never recorded again, so the second region would never have it.
+func TestAStoreHoldsOnToAChannelUntilTwoRegionsHaveIt(t *testing.T) {
+	r := afterOneSlot(t)
+	r.replan(func(c *config.Cluster) { c.Regions = append(slices.Clone(c.Regions), config.Region{Name: "south"}) })
+	a := r.hosts[0]
+	for i, region := range r.cluster.Regions {
+		a.channels[r.ch.ID()].hearArchived(region.Name, &wire.Archived{Bookmark: outcome.Bookmark{Below: 101}, Archive: uint64(i + 1)})
+		if want := []config.Holding{{Channel: r.ch.Name, Archived: int64(100 + i), Decided: 101}}; !slices.Equal(a.Holdings(), want) {
+			t.Errorf("with %d archives it holds %+v", i+1, a.Holdings())
+		}
+	}
+}
