@@ -67,7 +67,7 @@ func (c *cutter) picture(bitrate int64) (filters, options string) {
 	frame, slot := g.Rate.Den*g.Segment.Den, g.Segment.Num*g.Rate.Num
 	into := (c.anchor%slot*frame + g.Phase.Num*g.Segment.Den*g.Rate.Num/g.Phase.Den) % slot
 	options = fmt.Sprintf(`-fps_mode passthrough -c:v libx264 -preset veryfast -tune zerolatency -threads %d -b:v %d -maxrate %[2]d -bufsize %[2]d
-		-a53cc 0 -g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d) -video_track_timescale %[6]d -frag_duration 1`,
+		-g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d) -video_track_timescale %[6]d -frag_duration 1`,
 		1+c.track.Height/200, bitrate, frame, into, slot, g.Timescale)
 	if c.run.cfg.HasParts() {
 		options += " -x264-params repeat-headers=1" // another site's part may come before this one's

@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -9,9 +10,12 @@ import (
 	"lockstep/internal/media/nal"
 )
 
-// captions carries a feed's closed captions round ffmpeg to one track. Through it, those of every picture
-// that a lower rate leaves out would go with the picture.
-type captions []caption // in the order shown
+// captions carries a feed's A/53 captions round ffmpeg to one track. Through it, those of every picture that a
+// lower rate leaves out would go with the picture. The older forms, which only ffmpeg reads, are left to it.
+type captions struct {
+	waiting []caption // in the order shown
+	seen    bool
+}
 
 type caption struct {
 	shown      time.Duration
@@ -19,34 +23,40 @@ type caption struct {
 }
 
 func (c *captions) add(shown time.Duration, constructs []byte) {
-	at := len(*c)
-	for at > 0 && (*c)[at-1].shown > shown {
+	at := len(c.waiting)
+	for at > 0 && c.waiting[at-1].shown > shown {
 		at--
 	}
-	*c = slices.Insert(*c, at, caption{shown, constructs})
+	c.waiting, c.seen = slices.Insert(c.waiting, at, caption{shown, constructs}), true
 }
 
-// take forgets all that is shown before to, and returns what is shown in [from, to).
-func (c *captions) take(from, to time.Duration) (constructs []byte) {
-	for ; len(*c) > 0 && (*c)[0].shown < to; *c = (*c)[1:] {
-		if (*c)[0].shown >= from {
-			constructs = append(constructs, (*c)[0].constructs...)
-		}
-	}
-	return constructs
-}
-
-// withCaptions returns an H.264 sample with captions in SEI units before its first slice.
-func withCaptions(sample, constructs []byte) []byte {
-	const slice, idr, sei, registeredUserData, mostConstructs = 1, 5, 6, 4, 31
-	if len(constructs) == 0 {
+// into returns an H.264 sample with the captions that are shown in [from, to), and forgets all before to.
+func (c *captions) into(sample []byte, from, to time.Duration) []byte {
+	if !c.seen {
 		return sample
 	}
-	at := 0
-	for at+nal.LengthSize < len(sample) && sample[at+nal.LengthSize]&31 != slice && sample[at+nal.LengthSize]&31 != idr {
-		at = min(at+nal.LengthSize+int(binary.BigEndian.Uint32(sample[at:])), len(sample))
+	var constructs []byte
+	for ; len(c.waiting) > 0 && c.waiting[0].shown < to; c.waiting = c.waiting[1:] {
+		if c.waiting[0].shown >= from {
+			constructs = append(constructs, c.waiting[0].constructs...)
+		}
 	}
-	out := slices.Clone(sample[:at])
+	return withCaptions(sample, constructs)
+}
+
+// withCaptions replaces a sample's captions, which are SEI units before its first slice.
+func withCaptions(sample, constructs []byte) (out []byte) {
+	const slice, idr, sei, registeredUserData, mostConstructs = 1, 5, 6, 4, 31
+	for len(sample) > nal.LengthSize {
+		kind, size := sample[nal.LengthSize]&31, min(nal.LengthSize+int(binary.BigEndian.Uint32(sample)), len(sample))
+		if kind == slice || kind == idr {
+			break
+		}
+		if kind != sei || !bytes.Contains(sample[:size], []byte(mpegts.CaptionsMark)) {
+			out = append(out, sample[:size]...)
+		}
+		sample = sample[size:]
+	}
 	for some := range slices.Chunk(constructs, 3*mostConstructs) {
 		// ATSC's codes of country and provider come first, and a byte of marker bits last.
 		payload := slices.Concat([]byte("\xb5\x00\x31"+mpegts.CaptionsMark), []byte{0xc0 | byte(len(some)/3), 0xff}, some, []byte{0xff})
@@ -54,5 +64,5 @@ func withCaptions(sample, constructs []byte) []byte {
 		unit.Bytes(append([]byte{registeredUserData, byte(len(payload))}, payload...))
 		out = unit.End()
 	}
-	return append(out, sample[at:]...)
+	return append(out, sample...)
 }

@@ -49,6 +49,22 @@ func TestEveryCaptionReachesATrackOfEitherRateOnceAndInOrder(t *testing.T) {
 	}
 }
 
+func TestCaptionsInTheFormOfSCTE20AreKept(t *testing.T) {
+	const pair = "\x00\x00\x01\xb2\x03\x81\x08\xae\x0d\x0e\x0f" // one construct, for line 21 of the first field
+	stream := makeFeed(t, "25", "-an -c:v mpeg2video -g 12")
+	withEachFFmpeg(t, func(t *testing.T) {
+		slot := time.Now().Unix() / 2
+		s := transcodeAt(t, stream, timeline.NewRatio(25, 1), slot, func(u *mpegts.Unit, _ timeline.PTS) bool {
+			u.Data = slices.Insert(u.Data, bytes.Index(u.Data, []byte{0, 0, 1, 1}), []byte(pair)...)
+			return true
+		})
+		s.await(t, "a slot", func() bool { return s.copies[0][slot] != nil })
+		if got := bytes.Count(captionsIn(t, s.copies[0][slot]), []byte{0xc1, 0xc2}); got != perSlot {
+			t.Errorf("the slot has %d pairs, want %d", got, perSlot)
+		}
+	})
+}
+
 // captionsIn returns the constructs that ffmpeg's decoder finds in a segment.
 func captionsIn(t *testing.T, chunks [][]byte) []byte {
 	cmd := exec.Command("ffmpeg", strings.Fields("-v error -xerror -f lavfi -i movie=slot.mp4[out0+subcc] -map 0:s -c copy -f data -")...)

@@ -47,7 +47,7 @@ type Channel struct {
 	sounds   []*mpegts.Stream
 	tickedAt time.Duration
 	heardAt  map[*mpegts.Stream]time.Duration
-	meters   map[*mpegts.Stream]*mpegts.SoundMeter
+	heardOf  map[*mpegts.Stream]*sound
 	pace     pace
 	clock    clock
 
@@ -60,7 +60,7 @@ type Channel struct {
 // New returns a Channel that hands its segments to out. Call Configure next.
 func New(out *courier.Channel, launch func(*Run) Process, log *slog.Logger, now timeline.Instant) *Channel {
 	ch := &Channel{out: out, launch: launch, log: log, now: now, encodingAt: now.Mono, saidAt: map[string]time.Duration{}}
-	ch.meters = map[*mpegts.Stream]*mpegts.SoundMeter{}
+	ch.heardOf = map[*mpegts.Stream]*sound{}
 	ch.demuxer = mpegts.Demuxer{OnProgramme: ch.programme, OnUnit: ch.unit, OnLoss: ch.loss, OnCue: ch.cue}
 	return ch
 }
@@ -111,7 +111,7 @@ func (ch *Channel) programme(streams []*mpegts.Stream) {
 		if slices.Contains(streams, s) {
 			continue
 		}
-		delete(ch.meters, s)
+		delete(ch.heardOf, s)
 		for _, r := range ch.runs {
 			r.stop(s)
 		}
@@ -119,7 +119,9 @@ func (ch *Channel) programme(streams []*mpegts.Stream) {
 }
 
 func (ch *Channel) loss(s *mpegts.Stream) {
-	delete(ch.meters, s)
+	if delete(ch.heardOf, s); s == ch.video {
+		clear(ch.heardOf) // the timestamps may have jumped
+	}
 	for _, r := range ch.runs {
 		if r.reads(s) {
 			ch.say("some of the feed was lost or damaged, so its slots are short at this site until the next keyframe", "slot", ch.current())
@@ -138,23 +140,11 @@ func (ch *Channel) unit(u mpegts.Unit) {
 		return
 	}
 	if u.Stream.Kind == mpegts.Sound {
-		ch.sound(u)
+		ch.hearSound(u)
 	}
 	ch.heardAt[u.Stream] = ch.now.Mono
 	for _, r := range ch.runs {
 		r.feed(u)
-	}
-}
-
-func (ch *Channel) sound(u mpegts.Unit) {
-	if ch.meters[u.Stream] == nil {
-		ch.meters[u.Stream] = &mpegts.SoundMeter{}
-	}
-	if missing := ch.meters[u.Stream].Missing(u); missing > 0 {
-		ch.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", ch.current(), "missing", missing.Round(time.Millisecond))
-		for _, r := range ch.runs {
-			r.missSound(u)
-		}
 	}
 }
 

@@ -82,7 +82,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 		// A frame takes the captions of its own picture, and of the next if the feed has twice the rate.
 		k := c.next + int64(len(c.held))
 		past := (g.FrameTime(k+1) - g.FrameTime(k)) * 3 / 5
-		s.Data = withCaptions(s.Data, c.captions.take(g.FrameTime(k-1)+past, g.FrameTime(k)+past))
+		s.Data = c.captions.into(s.Data, g.FrameTime(k-1)+past, g.FrameTime(k)+past)
 		c.held = append(c.held, s)
 	}
 	reached := g.FrameTime(c.next+int64(len(c.held))-1) + rounding

@@ -46,6 +46,26 @@ func TestSoundThatIsMissingShortensItsOwnSlotsAndNoPictures(t *testing.T) {
 	}
 }
 
+func TestSoundThatComesOnlyBrieflyCostsNoPictures(t *testing.T) {
+	for _, length := range []float64{0.05, 0.3, 0.7} {
+		for from := 9.0; from < 9.8; from += 0.1 { // all round one keyframe
+			h := newHeadEnd(t).withSound(func(second float64) bool { return second < 3 || from <= second && second < from+length })
+			h.send(9*perSlot+5, nil)
+			h.expect(0, 1, 2, 3, 4, 5, 6, 7, 8)
+		}
+	}
+}
+
+func TestSoundThatIsListedBeforeItStartsCostsNoPictures(t *testing.T) {
+	h := newHeadEnd(t)
+	h.send(110, nil)
+	h.withSound(func(second float64) bool { return second > 9 }).send(9*perSlot+5, nil)
+	h.expect(0, 1, 2, 3, 4, 5, 6, 7, 8)
+	if got := h.complete(1, first); !slices.Equal(got, []int64{6, 7, 8}) {
+		t.Errorf("the complete slots of sound are %v", got)
+	}
+}
+
 func TestSoundThatLeavesTheProgrammeCostsNoPictures(t *testing.T) {
 	h := newHeadEnd(t).withSound(func(second float64) bool { return second < 5 })
 	h.send(125, nil)

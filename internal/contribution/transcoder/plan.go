@@ -54,6 +54,7 @@ func (ch *Channel) runFor(n timeline.Slot, key mpegts.Unit, at time.Duration) *R
 	}
 	r := newRun(ch, sources, key, at, n, min(ch.planEnd(n), n+ch.cfg.Segment.Into(longestRun)))
 	r.process = ch.launch(r)
+	ch.prime(r)
 	ch.runs, ch.launchAt = append(ch.runs, r), ch.now.Mono+launchEvery
 	return r
 }
@@ -73,7 +74,7 @@ func (ch *Channel) sources(n timeline.Slot) []*mpegts.Stream {
 		case t.Kind == config.Video:
 			sources[i] = ch.video
 		case t.Kind == config.Audio:
-			if s := SoundIn(ch.sounds, t.Language); s != nil && ch.heard(s) {
+			if s := SoundIn(ch.sounds, t.Language); s != nil && ch.usable(s) {
 				sources[i] = s
 			} else {
 				ch.say("the feed has no sound for a track, which has gaps until it does", "track", t.Name)

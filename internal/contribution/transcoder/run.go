@@ -53,6 +53,7 @@ type Run struct {
 type input struct {
 	stream   *mpegts.Stream
 	begun    bool
+	began    time.Duration // the time of its first sound
 	from, to time.Duration
 	shown    time.Duration // when the newest picture is
 	furthest time.Duration // the latest that any picture so far is shown
@@ -103,6 +104,7 @@ func (r *Run) feed(u mpegts.Unit) {
 		in.to = r.timeOf(u.DTS)
 	case isSound:
 		u, in.begun, in.from = u.FromFrameStart(), true, max(r.keyAt, r.timeOf(u.PTS))+soundSettles
+		in.began = r.timeOf(u.PTS)
 	default:
 		in.begun, in.from = true, r.keyAt
 	}
@@ -144,7 +146,7 @@ func (r *Run) missSound(u mpegts.Unit) {
 func (r *Run) stop(s *mpegts.Stream) {
 	switch in := r.inputOf(s); {
 	case in == nil:
-	case s.Kind == mpegts.Sound && in.to > in.from+soundHeld:
+	case s.Kind == mpegts.Sound && in.begun && in.to > in.began+soundPrimes:
 		in.stopped = true
 		r.spoil(in, hole{in.to - soundHeld, math.MaxInt64})
 	default:

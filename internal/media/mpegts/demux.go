@@ -116,6 +116,7 @@ func (d *Demuxer) packet(p []byte) {
 	case state.last[3] == p[3] && bytes.HasSuffix(state.last, payload):
 		return // the standard lets a packet be sent twice
 	default:
+		d.tally.skipped = true
 		d.lose(state)
 	}
 	state.last = append(state.last[:0], p...)

@@ -2,6 +2,7 @@ package mpegts
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -114,6 +115,22 @@ func TestSoundStartsAtAHeaderThatTheNextBearsOut(t *testing.T) {
 		meter.Missing(u)
 		if u.PTS = 3 * 2160; meter.Missing(u) > 0 {
 			t.Errorf("after %q, three frames are not all counted", tail)
+		}
+	}
+}
+
+func TestJitterInTheSoundsTimestampsIsNoHole(t *testing.T) {
+	const frameTicks, jitter, lostAt = 1920, 11 * 90, 1500
+	var meter SoundMeter
+	dice := rand.New(rand.NewPCG(1, 2))
+	for i := range 2000 {
+		pts := timeline.PTS(i*frameTicks + dice.IntN(2*jitter+1) - jitter)
+		if i >= lostAt {
+			pts += 2 * frameTicks
+		}
+		u := Unit{Stream: &Stream{Type: typeADTS}, Timed: true, PTS: pts, Data: []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x3f, 0xfc, 0, 0}}
+		if missing := meter.Missing(u); missing > 0 != (i == lostAt) {
+			t.Fatalf("%v is missing before frame %d", missing, i)
 		}
 	}
 }

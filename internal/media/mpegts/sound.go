@@ -20,6 +20,7 @@ type SoundMeter struct {
 	pts    timeline.PTS  // of the newest unit that had one
 	played time.Duration // by the frames that have begun since
 	frame  time.Duration // the length of the newest
+	early  time.Duration // how far that timestamp was before where those just before it put the sound
 	skip   int           // bytes of that frame that are still to come
 	head   []byte        // or too few to read a header from
 }
@@ -30,7 +31,12 @@ func (m *SoundMeter) Missing(u Unit) (missing time.Duration) {
 	data := slices.Concat(m.head, u.Data)
 	at := m.walk(u.Stream, data, m.skip, len(m.head))
 	if u.Timed {
-		if hole := Between(m.pts, u.PTS) - m.played; m.played > 0 && hole > m.frame*7/8 {
+		// A long step that makes up for a short one is jitter. That credit fades, or drift would hide a hole.
+		hole := Between(m.pts, u.PTS) - m.played - m.early
+		if m.played == 0 {
+			hole = 0
+		}
+		if m.early = max(-hole, 0) * 15 / 16; hole > m.frame*7/8 {
 			missing = hole
 		}
 		if missing > 0 || m.played == 0 {

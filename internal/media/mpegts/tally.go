@@ -8,8 +8,8 @@ const (
 	clockRate, clockWrap = 300 * timeline.PTSRate, 300 * int64(timeline.PTSWrap)
 	// longestInterval is twice what the standard allows between two references.
 	longestInterval = clockRate / 5
-	// steadyAfter is how many intervals of one rate show that a stream keeps it.
-	steadyAfter = 16
+	// steadyAfter is how long at one rate shows that a stream keeps it.
+	steadyAfter = 10 * clockRate
 	// hiddenLoss is the fewest packets that can go missing with no counter showing it.
 	hiddenLoss = 16
 )
@@ -17,16 +17,21 @@ const (
 // tally counts a stream's packets between its clock references. One that is stuffed to a constant rate, as most
 // broadcast feeds are, then shows every loss. Neither the packets' counters nor an HEVC decoder do.
 type tally struct {
-	clock    int64 // the last reference
-	packets  int64 // since then
-	perTick  float64
-	agreeing int  // intervals in a row that had that rate
-	stuffed  bool // and null packets
+	clock   int64 // the last reference
+	packets int64 // since then
+	perTick float64
+	kept    int64 // for how long the stream has had that rate
+	stuffed bool  // and null packets
+
+	// A shortfall with no counter skipping may be a filter's work upstream, which every site would take for a loss.
+	// So the rate must then be kept for twice as long as it was, before it is trusted again.
+	doubt   int64
+	skipped bool // a counter has, since the last reference
 }
 
 // steady reports whether the next reference will say if the packets since the last are all there.
 func (t *tally) steady() bool {
-	return t.stuffed && t.agreeing >= steadyAfter && float64(t.packets) < t.perTick*longestInterval
+	return t.stuffed && t.kept >= max(steadyAfter, t.doubt) && float64(t.packets) < t.perTick*longestInterval
 }
 
 // count takes each packet of the stream, and reports whether it shows that some since the last reference were lost.
@@ -41,9 +46,14 @@ func (t *tally) count(p []byte, clockPID uint16) (checked, lost bool) {
 	ticks := float64(max((clock-t.clock+clockWrap)%clockWrap, 1))
 	missing := t.perTick*ticks - float64(t.packets)
 	lost = t.steady() && missing > hiddenLoss-1 && p[5]&0x80 == 0 // or else the sender has said that its clock jumps
-	if t.agreeing++; missing < -1 || missing > 1 {
-		t.agreeing, t.stuffed = 0, false
+	if t.skipped {
+		t.doubt = 0
+	} else if lost {
+		t.doubt = 2 * t.kept
 	}
-	t.clock, t.perTick, t.packets = clock, float64(t.packets)/ticks, 0
+	if t.kept += int64(ticks); missing < -1 || missing > 1 {
+		t.kept, t.stuffed = 0, false
+	}
+	t.clock, t.perTick, t.packets, t.skipped = clock, float64(t.packets)/ticks, 0, false
 	return true, lost
 }

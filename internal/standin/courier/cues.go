@@ -22,7 +22,7 @@ func (ch *Channel) Cue(section []byte, offset time.Duration) error {
 
 // dueSignals returns the signals for a statement. One is kept for as long as its slot's media may be.
 func (ch *Channel) dueSignals() []cue.Signal {
-	if waiting := ch.tracks[0].parcels; len(waiting) > 0 && ch.classOf(waiting[0].slot) != live {
+	if slices.ContainsFunc(ch.tracks, func(t *Track) bool { return len(t.parcels) > 0 && ch.classOf(t.parcels[0].slot) != live }) {
 		ch.backlogAt = ch.sourceNow
 	}
 	ch.signals = slices.DeleteFunc(ch.signals, func(s cue.Signal) bool {
