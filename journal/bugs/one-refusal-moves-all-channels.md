@@ -11,9 +11,12 @@ of a channel's first slot and its listing.
 count and a longer timeout. It also sends `Prefer: wait=8`, and a packager answers 503 by then, so only one that has stopped times
 out.
 
-**Wrong guesses.** `max_fails=0` everywhere is simpler, but every request would then wait 9 s for a packager that is paused.
+**Wrong guesses.** `max_fails=0` everywhere is simpler, but every request would then wait 9 s for a packager that is paused. At
+first a cut-off packager held each request for its usual 0.5 s, and a model-run test found viewers of half-second parts 8 s behind
+for as long as the cut lasted.
 
-**Cost.** The servers are listed twice. While a region is cut off, each answer from the backup first waits 0.5 s for its 503.
+**Cost.** The servers are listed twice. While a region is cut off, each request still goes there first, and waits for the next
+sweep, 20 ms.
 
 **Test.** `TestOneChannelsRefusalsMoveNoOtherChannel`, `TestACacheThatSaysHowLongItWaitsIsAnsweredInTime`,
-`TestAChannelThatGoesOnAirRefusesNobodyWith503`
+`TestAChannelThatGoesOnAirRefusesNobodyWith503`, `TestARegionThatHasProvedCutOffRefusesSuchACacheAtOnce`

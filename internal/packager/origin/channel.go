@@ -241,10 +241,12 @@ func (c *channel) deadline(s *state, q *request, why standing) time.Duration {
 	switch {
 	case why != stale:
 		return q.arrived + c.patience
-	case c.doubted != nil && *c.doubted == s.FreshUntil:
-		return q.arrived + cutOffWait
+	case c.doubted == nil || *c.doubted != s.FreshUntil:
+		return max(q.arrived+staleSegments*c.segment, q.cover()+c.segment)
+	case q.impatient:
+		return q.arrived
 	}
-	return max(q.arrived+staleSegments*c.segment, q.cover()+c.segment)
+	return q.arrived + cutOffWait
 }
 
 // nextReview returns when a waiter needs attention if no View comes. A question covers only what
@@ -291,7 +293,7 @@ func (c *channel) review() {
 	for i := range c.waiters {
 		w := &c.waiters[i]
 		if why := c.standing(s, &w.request); why == ready || now >= c.deadline(s, &w.request, why) {
-			if why == stale {
+			if why == stale || why == early && s.FreshUntil < now {
 				c.doubted = new(s.FreshUntil)
 			}
 			if done == nil {

@@ -131,7 +131,7 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 		return o.unknown(noChannel)
 	}
 	s := c.state.Load()
-	q := request{arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy}
+	q := request{arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy, impatient: r.Patience > 0}
 	if refusal := q.parse(s, rest, r); refusal == &noTrack || refusal == &noSlate {
 		return o.unknown(*refusal)
 	} else if refusal != nil {

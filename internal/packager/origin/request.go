@@ -59,6 +59,7 @@ type request struct {
 
 	blocking, skip bool
 	gzip, busy     bool
+	impatient      bool // it has said how long it waits, as a cache does that has another region to ask
 
 	inParts   bool // slot counts parts, and the answer may change with each
 	namesPart bool // it has _HLS_part
