@@ -52,7 +52,7 @@ func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
 		p.t.put(p.slot, p.slot+1, moved)
 	}
 	p.t.retain(p.slot, Copy{h.Value, to})
-	s.files.media.Pack(to)
+	s.files.media.Pack(to, h.Size)
 	s.free(h.Copy)
 	s.disk.shedding.moved++
 }

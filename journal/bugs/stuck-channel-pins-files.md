@@ -7,6 +7,9 @@
 **Fix.** The few copies that must stay are moved to the head of the log. That now includes undecided ones, which had still pinned their files, and starts a
 minute after `retention` in place of a minute after twice that. The channel's own bytes stay, since the stores are their second place.
 
+**Wrong guesses.** Starting sooner alone made it worse: 156 MiB against 118 in the same run. The moved copies were spread over the new files, and kept each of
+those waiting in turn. A file that holds nothing else is now emptied at once.
+
 **Cost.** At worst one byte is written again to free three.
 
-**Test.** `TestAFewCopiesAreMovedOutOfAFileThatIsOtherwiseUnused`, `TestUndecidedCopiesAreMovedToo`, and the simulator's scene "one channel is never archived".
+**Test.** `TestAFewCopiesAreMovedOutOfAFileThatIsOtherwiseUnused`, `TestUndecidedCopiesAreMovedToo`, `TestAMovedCopyDoesNotKeepItsNewFileWaiting`, and the simulator's scene "one channel is never archived".

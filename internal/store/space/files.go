@@ -24,6 +24,7 @@ const Unlisted = math.MaxUint32
 type file[Slot any] struct {
 	copies  int    // those that are let go count until the record of that is durable
 	bytes   int64  // still needed; a copy that lies in several files is shared out evenly
+	moved   int64  // the bytes that were moved here
 	slots   []Slot // every one that has had a copy here
 	firstAt time.Duration
 	fixed   bool // what is still needed cannot be moved out
@@ -118,7 +119,8 @@ func (fs *Files[Slot]) Garbage(room Room) (unused, movable int64) {
 }
 
 // ToEmpty returns the file whose copies should be moved out next: of those that are worth it, the one
-// with the least that is needed. Without pressure, only one that was begun before outstayed is worth it.
+// with the least that is needed. Without pressure, only one that was begun before outstayed is worth it,
+// or one with nothing left but what was moved there: that has outstayed one file already.
 func (fs *Files[Slot]) ToEmpty(room Room, outstayed time.Duration) (best uint32, found bool) {
 	// A move takes room before it frees any, so first let the files go that were emptied last.
 	unused, _ := fs.Garbage(room)
@@ -131,7 +133,7 @@ func (fs *Files[Slot]) ToEmpty(room Room, outstayed time.Duration) (best uint32,
 		if f == nil || f.bytes == 0 || number <= fs.KeptThrough {
 			continue
 		}
-		worthwhile := pressed && (f.sparse(size) || room.Refusing && f.loose(size)) || f.nearlyEmpty(size) && f.firstAt < outstayed
+		worthwhile := pressed && (f.sparse(size) || room.Refusing && f.loose(size)) || f.nearlyEmpty(size) && (f.firstAt < outstayed || f.bytes <= f.moved)
 		if thousandths := 1000 * f.bytes / max(size, 1); worthwhile && (thousandths < least || thousandths == least && number < best) {
 			best, found, least = number, true, thousandths
 		}
@@ -143,4 +145,9 @@ func (fs *Files[Slot]) ToEmpty(room Room, outstayed time.Duration) (best uint32,
 func (fs *Files[Slot]) Fix(number uint32) { fs.inUse[number].fixed = true }
 
 // Pack says that a copy which is retained was moved to where it is.
-func (fs *Files[Slot]) Pack(at medialog.Location) { fs.inUse[at.File].packed = true }
+func (fs *Files[Slot]) Pack(at medialog.Location, size uint32) {
+	for number := at.First; number <= at.File; number++ {
+		f := fs.inUse[number]
+		f.packed, f.moved = true, f.moved+bytesPerFile(at, size)
+	}
+}

@@ -83,12 +83,27 @@ func TestAFileThatMovesHaveFilledIsNotEmptiedForItsPadding(t *testing.T) {
 	room := Room{Spare: -1, Refusing: true, Files: map[uint32]int64{1: 100}}
 	fs.Retain(0, in(1), 85, 0)
 	fs.Retain(1, in(1), 5, 0)
-	fs.Pack(in(1))
+	fs.Pack(in(1), 5)
 	if _, found := fs.ToEmpty(room, 0); found {
 		t.Fatal("it would move the same copies for ever")
 	}
 	fs.Free(in(1), 5)
 	if _, found := fs.ToEmpty(room, 0); !found {
 		t.Fatal("what has been freed since cannot be had back")
+	}
+}
+
+func TestAMovedCopyDoesNotKeepItsNewFileWaiting(t *testing.T) {
+	var fs Files[int]
+	room := Room{Files: map[uint32]int64{1: 100}}
+	fs.Retain(0, in(1), 10, time.Hour)
+	fs.Retain(1, in(1), 1, time.Hour)
+	fs.Pack(in(1), 1)
+	if _, found := fs.ToEmpty(room, 0); found {
+		t.Fatal("it would move a copy that is about to expire")
+	}
+	fs.Free(in(1), 10)
+	if _, found := fs.ToEmpty(room, 0); !found {
+		t.Fatal("the file stays for a copy that was moved before")
 	}
 }
