@@ -6,6 +6,6 @@
 
 **Fix.** `gapAgreed` also needs the deadline to have passed. Subtitles are exempt, since pictures wait for them.
 
-**Cost.** A slot that every site lost is listed 1.5 segments after its end, as when the source is silent, and not within 0.3 s.
+**Cost.** A slot that every site lost is listed 1.5 segments after its end, as when the source is silent, and not within 0.3 s. Shaka [may then skip a slot more](shaka-skips-after-a-late-gap.md).
 
 **Test.** `TestACompleteCopyThatFollowsAShortOneInTimeIsPublished`. `TestShortCopiesEverywhereMakeAGapAtTheDeadline` replaces a test that demanded the early gap.
