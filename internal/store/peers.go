@@ -155,6 +155,7 @@ func (s *Store) look(p, other *peer) policy.Peer {
 		// Links come back one by one after a partition. Later than that, a flapping one buys no time.
 		look.Since = min(look.Since, other.liveSince+policy.RejoinSpread)
 		look.Silent = min(look.Missed, s.ranSince(other.liveSince))
+		look.Mute = p != nil && other.heardAt-p.heardAt > policy.MuteAfter
 	}
 	return look
 }

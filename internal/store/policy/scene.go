@@ -68,6 +68,7 @@ type Sites struct {
 type Peer struct {
 	Live      bool            // it talks, and hears us
 	Prompt    bool            // it is live, and not suspected of having just died
+	Mute      bool            // the other peer has been heard for a while since it was, so this store's own queue does not explain its silence
 	Starting  bool            // it is live, but may not vote yet
 	Barren    bool            // its bytes for other slots have not come, so it is passed over if another will do
 	Premature bool            // its copy was complete before the slot had happened, so it comes last
@@ -83,12 +84,12 @@ type Peer struct {
 }
 
 // FallBehind sets Behind. Whom sites shun or suspect then changes from moment to moment, and they would disagree
-// about the route, so it goes by the order alone.
+// about the route, so it goes by the order alone, but round a site that is mute: a dead one stays live to them for many seconds.
 func (sc *Scene) FallBehind() {
 	sc.Behind = true
 	for site := range sc.Peers {
 		peer := &sc.Peers[site]
-		peer.Shuns, peer.Prompt = 0, peer.Live
+		peer.Shuns, peer.Prompt = 0, peer.Live && !peer.Mute
 	}
 }
 

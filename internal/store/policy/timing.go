@@ -43,6 +43,8 @@ const (
 	PackagerHeartbeat = 300 * time.Millisecond
 	// Suspect is three missed heartbeats. It only moves routes, so a mistake costs some bytes.
 	Suspect = 200 * time.Millisecond
+	// MuteAfter takes its place when stores are behind. It is ordinary time, and counts only while the other peer is heard.
+	MuteAfter = time.Second
 	// A store is live if it was heard within HeardWithin, and had heard this one within EchoWithin.
 	HeardWithin, EchoWithin = 500 * time.Millisecond, 2 * time.Second
 	// StuckWrite is how long a write may take before the store falls silent, so that peers do without it.

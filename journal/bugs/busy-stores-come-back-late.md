@@ -1,0 +1,14 @@
+# Stores that have little to spare take over 5 s to publish again after a pause (open)
+
+**Found by** model-run drills and the simulator. In the scene "stores come back with little to spare", which allows for a window's work, about one seed in a hundred is still late.
+
+**How it shows.** Every store is paused for 25 s, and its steady work takes 70% of its processor. Live is back after about 20 s. It came back by itself at every share tried,
+from 50 to 90%, but at 90% it did not stay on time.
+A site that returns to a lone survivor must fetch the window too: with small differing segments that took 7 s at 30%, 13 to 17 s at 45%, and 40 s at 60%.
+
+**Cause.** A window's uploads and fetches must be done in the time that live leaves over. In the two late seeds that were traced, one step of a slot also waited up to 4 s behind uploads,
+and the store first answered some 400 questions that packagers had sent during the pause.
+
+**Tried.** [Pacing](../overload-feedback.md), and [replies, arrears and the short window](../replies-and-arrears.md). Dropping the old questions was not built: by the simulator's costs they are a small part of the time.
+
+**Test.** `TestStoresWithLittleToSpareComeBackFromAPause` is marked for the 5 s. It fails if they are not back in a minute.
