@@ -143,3 +143,22 @@ func TestABoxBeforeTheSamplesShiftsNothing(t *testing.T) {
 	r.put(video, join(whole[:mdat], odd, whole[mdat:]))
 	r.expectShown(video, 960, 1019, 0)
 }
+
+func TestFillerLastsAcrossTheRequestsOfItsSegment(t *testing.T) {
+	r := newRig(t, true)
+	r.ch.Segment, r.ch.Parts = timeline.NewRatio(1, 2), 4
+	g := &r.ch.Tracks[audio].Grid
+	*g, _ = timeline.NewGrid(r.ch.Segment, g.Rate, g.Phase, g.Timescale)
+	part := func(n timeline.Slot) []byte { return fragment(sound(g.FirstFrame(n), g.FirstFrame(n+1))) }
+	r.put(audio, join(slat, part(64)), part(65), part(66), join(slat, part(68)), part(67), part(69), join(styp, part(70)), part(71))
+	r.expect("short 64, short 65, short 66, short 68, short 67, short 69, complete 70, complete 71")
+
+	// A segment of 59 frames does not reach into the next, and programme may be sent in its place.
+	r = newRig(t, true)
+	r.put(video, join(slat, frames(960, 1019)), frames(1019, 1079), frames(960, 990), frames(990, 1019))
+	r.expect("short 16, complete 17, complete 16")
+
+	r = newRig(t, true)
+	r.put(video, join(styp, frames(1079, 1139)), join(slat, frames(1139, 1199)), frames(1199, 1259), join(styp, frames(1259, 1319)))
+	r.expect("complete 18, short 19, short 20, complete 21")
+}

@@ -28,7 +28,8 @@ type Track struct {
 	placed   *encoding // of the last media
 	placer   placer
 	text     textSlots
-	typesAll bool // since its init segment, the encoder has started a segment that is not filler with a styp
+	typesAll bool         // since its init segment, the encoder has started a segment that is not filler with a styp
+	fillers  []fillerSpan // the last few, for requests that begin within one
 	steady   steady
 	failures failures
 

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"lockstep/internal/base/codec"
@@ -53,7 +52,7 @@ type Upload struct {
 	left    int64 // bytes of the current run
 	events  []byte
 	began   int64 // the decode time of the first fragment since the last styp; 0 before it
-	filler  int64 // how many more frames are filler
+	marks   marks
 	scratch scratch
 	text    []byte // its samples so far, if they are subtitles
 
@@ -231,19 +230,6 @@ func (u *Upload) initSegment(segment []byte) (err error) {
 	u.stream, u.doubted = true, false
 	u.encoding, err = u.Track.putInit(u.life, u.ref(0), u.From, segment)
 	return err
-}
-
-// segment notes a styp box. Filler lasts until the next. From an encoder that is not known to give other
-// segments one too, it lasts no longer than one of the channel's segments.
-func (u *Upload) segment(isFiller bool) {
-	switch u.began = 0; {
-	case !isFiller:
-		u.filler, u.Track.typesAll = 0, true
-	case u.Track.typesAll:
-		u.filler = math.MaxInt64
-	default:
-		u.filler = u.config.Grid.FirstFrame(u.Channel.Slots(1)) - u.config.Grid.FirstFrame(0)
-	}
 }
 
 func (u *Upload) event(emsg []byte) {

@@ -12,7 +12,7 @@ const progressEvery = 500 * time.Millisecond
 // endRun follows a run's last byte, which may settle its slot.
 func (u *Upload) endRun(r *run) error {
 	v, g := &u.visit, &u.config.Grid
-	u.events, u.filler, v.cursor = u.events[:0], u.filler-int64(len(r.frames)), cursor{}
+	u.events, v.cursor = u.events[:0], cursor{}
 	if !v.begun || v.over {
 		return nil
 	}

@@ -50,7 +50,7 @@ func (u *Upload) startRun(r *run) error {
 			return err
 		}
 	}
-	if u.filler > 0 {
+	if u.isFiller(r) {
 		v.verdict = Filler
 	}
 	v.recording = false

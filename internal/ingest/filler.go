@@ -1,0 +1,65 @@
+package ingest
+
+import "slices"
+
+// A styp box with the brand slat marks its segment as filler. That lasts until the next styp. From an encoder that is
+// not known to give other segments one too, it lasts no longer than one of the channel's segments.
+//
+// A request goes by its own styp boxes. Before its first, it goes by those of the track's other requests,
+// since each chunk of a segment may be a request.
+
+const maxFillerSpans = 8
+
+// fillerSpan is the frames of a filler segment, by where they are decoded.
+type fillerSpan struct {
+	from, to int64
+	open     bool // no styp has followed it
+}
+
+func (s fillerSpan) has(decoded int64, typesAll bool) bool {
+	return s.from <= decoded && (decoded < s.to || s.open && typesAll)
+}
+
+// marks is what a request's styp boxes have said.
+type marks struct {
+	typed  bool // it has had one
+	fresh  bool // no frame has followed the last
+	filler bool // the last had the brand
+	span   fillerSpan
+}
+
+// segment notes a styp box.
+func (u *Upload) segment(isFiller bool) {
+	u.began, u.marks = 0, marks{typed: true, fresh: true, filler: isFiller}
+	u.Track.typesAll = u.Track.typesAll || !isFiller
+}
+
+// isFiller reports whether a run begins in a filler segment. It must be asked of each run in turn.
+func (u *Upload) isFiller(r *run) bool {
+	m, t, at := &u.marks, u.Track, r.frames[0].decoded
+	if !m.typed {
+		// The start of a filler segment, sent again without the brand, is programme in its place.
+		t.fillers = slices.DeleteFunc(t.fillers, func(s fillerSpan) bool { return s.from == at })
+		return slices.ContainsFunc(t.fillers, func(s fillerSpan) bool { return s.has(at, t.typesAll) })
+	}
+	if m.fresh {
+		m.fresh = false
+		t.endFiller(at)
+		if g := &u.config.Grid; m.filler {
+			m.span = fillerSpan{at, at + g.FirstFrame(r.slot+u.Channel.Slots(1)) - g.FirstFrame(r.slot), true}
+			t.fillers = append(t.fillers[max(0, len(t.fillers)+1-maxFillerSpans):], m.span)
+		}
+	}
+	return m.filler && (t.typesAll || at < m.span.to)
+}
+
+// endFiller notes that a segment starts with that frame.
+func (t *Track) endFiller(decoded int64) {
+	for i := range t.fillers {
+		s := &t.fillers[i]
+		if s.has(decoded, t.typesAll) {
+			s.to = decoded
+		}
+		s.open = s.open && decoded < s.from
+	}
+}
