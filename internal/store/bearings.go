@@ -11,16 +11,19 @@ import (
 // A site with no input has only its encoder's last word on the source's time, which may have been wrong, or
 // the source may have jumped since. So the sites that have input tell it their time, and it takes the middle of
 // three: its own and both peers', or its own, one peer's and the host's. No single wrong site can then move it far.
+// What one peer alone has said never becomes its own time, so it comes back when that peer does.
 
 // bearings is what the peers have said of the source's time.
 type bearings struct {
 	peers    [outcome.Sites]bearing
-	followed bool // the clock has been set by them since this site last had input
+	followed bool          // the clock has been set by them since this site last had input
+	own      time.Duration // if so, the shift that its own input or both peers last gave it
 }
 
 type bearing struct {
-	shift time.Duration // source time less monotonic time
-	until time.Duration // monotonic; when it is out of date
+	shift    time.Duration // source time less monotonic time
+	until    time.Duration // monotonic; when it is out of date
+	agreedAt time.Duration // monotonic; when it last matched this site's own time, or 0
 }
 
 // hasInput reports whether this site's encoder has lately begun an upload.
@@ -44,14 +47,28 @@ func (ch *channel) takeBearing(p *peer, sourceNow time.Duration) {
 	if ch.hasInput() || !s.live(p) || s.behind() {
 		return
 	}
-	b.peers[p.site] = bearing{sourceNow - s.now.Mono, s.now.Mono + 3*max(ch.segment, policy.CompareEvery)}
-	times := []time.Duration{ch.now(), sourceNow, ch.hostNow()}
-	if third := b.peers[0+1+2-s.site-p.site]; s.now.Mono < third.until {
-		times[2] = s.now.Mono + third.shift
+	mono := s.now.Mono
+	if !b.followed {
+		b.own = ch.now() - mono
 	}
-	if slices.Sort(times); (times[1] - ch.now()).Abs() > ch.segment/2 {
-		ch.clock.Anchor(s.now, times[1])
+	said, third := &b.peers[p.site], b.peers[0+1+2-s.site-p.site]
+	said.shift, said.until = sourceNow-mono, mono+3*max(ch.segment, policy.CompareEvery)
+	shift := middle(b.own, said.shift, ch.hostNow()-mono)
+	switch ahead := said.shift - b.own; {
+	case mono < third.until:
+		b.own = middle(b.own, said.shift, third.shift)
+		shift = b.own
+	case said.agreedAt != 0 && mono-said.agreedAt < ahead+ch.deadline():
+		shift = min(shift, b.own) // it has jumped ahead, and may yet come back for the slots that it skipped
+	}
+	if (said.shift - b.own).Abs() <= ch.segment/2 {
+		said.agreedAt = mono
+	}
+	if (mono + shift - ch.now()).Abs() > ch.segment/2 {
+		ch.clock.Anchor(s.now, mono+shift)
 		b.followed = true
 		ch.reconsider()
 	}
 }
+
+func middle(a, b, c time.Duration) time.Duration { return max(min(a, b), min(max(a, b), c)) }

@@ -95,6 +95,26 @@ func TestTwoSitesWithNoInputAndTheWrongTimeMakeNoGapsForTheThird(t *testing.T) {
 	a.expectMedia(n-15, n-1)
 }
 
+func TestSitesWithNoInputComeBackFromTheWrongTimeOfTheOnlyOneThatHasSome(t *testing.T) {
+	for _, source := range []time.Duration{-10 * time.Second, 10 * time.Second} {
+		for _, mistake := range []time.Duration{4 * time.Second, 30 * time.Second} {
+			r := newTrio(t)
+			a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+			right, idle := feeding{off: source}, feeding{off: source, idle: true}
+			r.run(time.Minute)
+			r.feedLive(30*time.Second, map[*host]feeding{a: right, b: right, c: right})
+			r.feedLive(20*time.Second, map[*host]feeding{a: right, b: idle, c: idle})
+			r.feedLive(mistake, map[*host]feeding{a: {}, b: idle, c: idle})
+			from := r.ch.SlotAt(r.now.Wall.Add(source))
+			r.feedLive(30*time.Second, map[*host]feeding{a: right, b: idle, c: idle})
+			if off := b.sourceOffset(); (off - source).Abs() > time.Second {
+				t.Errorf("after a mistake of %v, a source that is %v ahead is taken to be %v ahead", mistake, source, off)
+			}
+			a.expectMedia(from, from+10)
+		}
+	}
+}
+
 func TestCopiesFromTheFutureDisplaceNoLiveOnes(t *testing.T) {
 	const lead = 30 * time.Second
 	for runaway := range 3 {
