@@ -51,6 +51,7 @@ type debtor struct {
 	lag       time.Duration // monotonic time less media time, at its newest frame
 	usualLag  time.Duration // the same, at the end of its newest complete copy; 0 before one
 	saving    []timeline.Slot
+	text      textPace
 }
 
 // patience is how long after its end a slot is overdue, as at the store.
@@ -108,10 +109,12 @@ func (f *Feeder) change(ref store.Ref, do func(d *debtor)) {
 	}
 }
 
-// broughtText notes subtitles that the store lacks. If they are old, others of a backlog may follow.
-func (f *Feeder) broughtText(ref store.Ref, now timeline.Instant) {
+// broughtText notes a slot of subtitles. If the store lacks it and it is old, others of a backlog may follow.
+func (f *Feeder) broughtText(ref store.Ref, needed bool, now timeline.Instant) {
 	f.change(ref, func(d *debtor) {
-		if ch := ref.Channel; ref.Slot < ch.Segment.Into(f.newest)-ch.Slots(outcome.PauseSlots) {
+		ch := ref.Channel
+		isOld := ref.Slot < ch.Segment.Into(f.newest)-ch.Slots(outcome.PauseSlots)
+		if trails := d.text.keepsPace(ch, ref.Slot, now.Mono); needed && isOld && !trails {
 			d.resendsBy = now.Mono + patience(ch)
 		}
 	})

@@ -110,13 +110,13 @@ func (u *Upload) keepText(t *textSlot) error {
 	a := &assembly{ref: ref, track: u.config, encoding: u.encoding, life: u.life, doubted: u.doubted, limit: CopyLimit(ref)}
 	var keep bool
 	err := u.life.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })
+	u.Feeder.broughtText(ref, err == nil && keep, u.Host.Now())
 	switch {
 	case errors.Is(err, store.ErrNotMine) && u.mayResume() && !u.doubted:
 		if a.draft = u.Host.PassOn(ref); a.draft != nil {
 			a.passed, err = true, nil
 		}
 	case err == nil && keep:
-		u.Feeder.broughtText(ref, u.Host.Now())
 		a.draft, err = u.Host.Open(ref)
 	case err != nil && !mayPass(err):
 		return err

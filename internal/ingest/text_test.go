@@ -115,6 +115,24 @@ func TestABacklogOfSubtitlesIsOwedWhileItComes(t *testing.T) {
 	}
 }
 
+func TestSubtitlesThatOnlyKeepPaceAreNoBacklog(t *testing.T) {
+	for _, perSlot := range []int64{1, 2} {
+		r, _ := textRig(t, config.WebVTT)
+		from := int64(0)
+		for n := range int64(6) {
+			r.putSlot(video, 16+n)
+			for range perSlot {
+				r.put(text, textFragment(said(from, from+2000, "Hello")))
+				from += 2000
+			}
+			r.pass(2 * time.Second)
+			if n > 2 && r.owes(text, from/2000) != (perSlot > 1) {
+				t.Errorf("at %d times real time, %v are owed after slot %d", perSlot, r.stated.Owed[text], 16+n)
+			}
+		}
+	}
+}
+
 func TestSubtitlesJoinInAnyOrderAndWithRepeats(t *testing.T) {
 	// Fragments 0 to 3 make slot 16, and 4 and 5 make slot 15.
 	starts := []int64{32000, 32500, 33000, 33500, 30000, 31000}
