@@ -4,7 +4,7 @@ A model-run test of the operator's tools found it. After a second restart all th
 
 **Cause.** A store with nothing kept fetched the file in force before it started only if the plan differed, and folders are no part of the plan.
 
-**Fix.** It takes any later file that two stores share, and waits up to 3 s for a first answer.
+**Fix.** It takes a later file that two stores share if its folder is where that says, and waits up to 3 s for a first answer.
 
 **Cost.** A store on an empty folder starts up to 3 s later if its peers hang.
 

@@ -107,6 +107,8 @@ type Report struct {
 	Shared bool `json:"shared"`
 	// Edited says that the node took InUse alone, since it had that plan already. So it may not be in force.
 	Edited bool `json:"edited,omitempty"`
+	// Removals is how many removed channels InUse lists.
+	Removals int `json:"removals,omitempty"`
 	// Seen is State's.
 	Seen uint64 `json:"seen,omitempty"`
 	// Takedowns is a digest of those that the node knows of, if there are any.

@@ -234,7 +234,7 @@ func (k *keeper) askOnce(name string, ask func()) {
 	}()
 }
 
-// ask takes a store's report, and its file if this node has missed that.
+// ask takes a store's report, and its file if this node has missed that or its removed channels.
 func (k *keeper) ask(ctx context.Context, informant config.Store) {
 	s, _ := k.current()
 	store := NewClient(k.creds, informant.Name, informant.Address)
@@ -247,7 +247,7 @@ func (k *keeper) ask(ctx context.Context, informant config.Store) {
 	k.heard[store.Name] = lately[Report]{report, asked}
 	k.mu.Unlock()
 	k.reconsider(nil)
-	if s, heard := k.current(); s.Source(heard) != store.Name {
+	if s, heard := k.current(); s.Source(heard) != store.Name && !s.lacksRemovals(report) {
 		return
 	}
 	f, err := store.File(ctx, k.dir())
@@ -266,6 +266,8 @@ func (k *keeper) reconsider(fetched *File) {
 	_ = k.change(func(s *State, heard Reports) error {
 		if fetched != nil && heard[s.Source(heard)].InUse.Text == fetched.Text {
 			s.Use(fetched, true)
+		} else if fetched != nil {
+			s.learnRemovals(fetched)
 		}
 		return nil
 	})

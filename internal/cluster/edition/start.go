@@ -138,8 +138,14 @@ func (k *keeper) join(ctx context.Context) error {
 		if err := config.CheckChange(running.cluster, own.cluster, time.Now(), running.Removed...); err != nil {
 			return fmt.Errorf("%s would add this store, and the running cluster refuses it: %w", k.path, err)
 		}
-	case report.Shared:
+	case !report.Shared:
+	case !k.keepsPlace(own, running):
 		k.state.Use(running, true)
+	case own.Plan == running.Plan:
+		// Under the same number it has missed nothing, so it does not fetch the other place for its next start.
+		k.state.InUse, k.state.Highest = own.numbered(running.Number), running.Number
+	default:
+		return fmt.Errorf("%s has other channels, stores or regions than the file in force, and another `data` or address for this store; apply it first, or bring it up to date", k.path)
 	}
 	return nil
 }

@@ -122,3 +122,22 @@ func (s *State) relent(heard Reports) {
 	s.Refused, s.Own, s.Highest = nil, false, max(s.Highest, number)
 	s.Use(f, false)
 }
+
+// lacksRemovals reports whether a peer with this store's plan knows of more removed channels. A file's text does not
+// list them, so a store that started on the newest one with nothing kept has none.
+func (s State) lacksRemovals(r Report) bool {
+	return s.IsStore && r.InUse.Plan == s.InUse.Plan && r.Removals > len(s.InUse.Removed)
+}
+
+// learnRemovals takes a fetched file's removed channels, if this store lacks them.
+func (s *State) learnRemovals(f *File) {
+	if !s.lacksRemovals(State{InUse: f}.Report()) {
+		return
+	}
+	inUse := *s.InUse
+	inUse.Removed, s.InUse = f.Removed, &inUse
+	if s.Pending != nil {
+		pending := *s.Pending
+		pending.Removed, s.Pending = config.Removals(inUse.cluster, pending.cluster, pending.Given, f.Removed), &pending
+	}
+}

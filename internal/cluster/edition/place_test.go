@@ -1,0 +1,87 @@
+package edition
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/pki"
+)
+
+// emptyStore is c1 with nothing kept. Its peer a1 serves a file in force, and never changes.
+type emptyStore struct {
+	t         *testing.T
+	dir, file string
+	running   *File
+}
+
+func newEmptyStore(t *testing.T, removed ...config.Removal) emptyStore {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	e := emptyStore{t: t, dir: t.TempDir(), file: strings.Replace(text(60), "127.0.0.1:1'", listener.Addr().String()+"'", 1)}
+	e.running, err = Read([]byte(e.file), e.dir, 4)
+	must(t, err)
+	e.running.Given, e.running.Removed = time.Now().Add(-time.Hour), removed
+	must(t, pki.Issue(e.running.cluster.Credentials, e.running.cluster))
+	creds, err := pki.Load(e.running.cluster.Credentials, "a1")
+	must(t, err)
+	peer := &keeper{state: State{InUse: e.running, Shared: true}, followers: map[string]lately[string]{}}
+	go func() {
+		_ = mtls.Server{Credentials: creds, Handler: peer.routes(), Log: slog.New(slog.DiscardHandler)}.Serve(t.Context(), listener)
+	}()
+	return e
+}
+
+// start opens the store on its own file, and has it ask its peer once.
+func (e emptyStore) start(own string) (*keeper, error) {
+	k := &keeper{role: "store", name: "c1", path: filepath.Join(e.dir, "own.yaml"), log: slog.New(slog.DiscardHandler), heard: map[string]lately[Report]{}}
+	must(e.t, os.WriteFile(k.path, []byte(own), 0o600))
+	ctx, cancel := context.WithCancel(e.t.Context())
+	defer cancel()
+	err := k.open(ctx, false)
+	if err == nil {
+		k.ask(ctx, *e.running.cluster.Store("a1"))
+	}
+	return k, err
+}
+
+func TestAnEmptyStoreKeepsTheAddressAndFolderOfItsOwnFile(t *testing.T) {
+	for name, edit := range map[string]*strings.Replacer{
+		"a spare":          strings.NewReplacer("127.0.0.1:3'", "127.0.0.1:33'"),
+		"a host's own one": strings.NewReplacer("data: c}", "data: disk}"),
+	} {
+		e := newEmptyStore(t)
+		own, err := Read([]byte(edit.Replace(e.file)), e.dir, 0)
+		must(t, err)
+		for start := range 2 {
+			k, err := e.start(edit.Replace(e.file))
+			if must(t, err); *k.live.Current().Store("c1") != *own.cluster.Store("c1") {
+				t.Errorf("%s: after start %d it is %+v", name, start, k.live.Current().Store("c1"))
+			}
+		}
+	}
+}
+
+func TestASpareWithAnotherPlanWaitsForItsFileToBeApplied(t *testing.T) {
+	e := newEmptyStore(t)
+	k, err := e.start(strings.Replace(e.file, "127.0.0.1:3'", "127.0.0.1:33'", 1) + "retention: 1h\n")
+	if _, kept := k.load(); err == nil || !strings.Contains(err.Error(), "apply it first") || kept {
+		t.Fatalf("its start gives %v, and it has kept a file: %t", err, kept)
+	}
+}
+
+func TestAnEmptyStoreOnTheNewestFileLearnsTheRemovedChannels(t *testing.T) {
+	e := newEmptyStore(t, config.Removal{Name: "match", End: 100})
+	k, err := e.start(e.file)
+	must(t, err)
+	if _, kept := k.load(); !kept || len(k.state.InUse.Removed) != 1 {
+		t.Fatalf("it has kept the removals %v", k.state.InUse.Removed)
+	}
+}
