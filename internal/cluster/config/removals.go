@@ -2,8 +2,11 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
@@ -19,8 +22,9 @@ type Removal struct {
 	Fingerprint uint64    `json:"fingerprint"`
 	Start       time.Time `json:"start"`
 	// End is 0 if the channel had not started.
-	End    timeline.Slot `json:"end,omitempty"`
-	Tracks int           `json:"tracks"`
+	End timeline.Slot `json:"end,omitempty"`
+	// Carried is a digest of its tracks, slate and changes, on which its recording's entries depend.
+	Carried uint64 `json:"carried"`
 	// Stores are those of its last slot or, if it had not started, the first in line to found it.
 	Stores Bench `json:"stores"`
 }
@@ -36,13 +40,17 @@ func Removals(old, next *Cluster, now time.Time, earlier []Removal) []Removal {
 		if is := next.Channel(was.Name); is != nil && is.Fingerprint() == was.Fingerprint() {
 			continue
 		}
-		r := Removal{Name: was.Name, Fingerprint: was.Fingerprint(), Start: was.Start(was.First), Tracks: len(was.Tracks)}
+		r := Removal{Name: was.Name, Fingerprint: was.Fingerprint(), Start: was.Start(was.First), Carried: was.carried()}
 		if r.Stores = old.linedUp(was, Always); was.First < was.SlotFrom(now.Add(MinNotice)) {
 			r.End, r.Stores = was.End, old.linedUp(was, was.End-1)
 		}
 		all = append(all, r)
 	}
 	return all[max(0, len(all)-maxRemovals):]
+}
+
+func (ch *Channel) carried() uint64 {
+	return xxh3.HashString(fmt.Sprint(ch.Tracks, ch.Slate, ch.Changes))
 }
 
 // linedUp returns the stores that have a channel in slot n, or would have had it.
@@ -57,7 +65,7 @@ func (c *Cluster) linedUp(ch *Channel, n timeline.Slot) (b Bench) {
 func (c change) checkAdded(is *Channel) error {
 	for _, r := range c.removed[is.Name] {
 		switch same := r.Fingerprint == is.Fingerprint(); {
-		case r.End != 0 && (!same || r.End != is.End || r.Tracks != len(is.Tracks)):
+		case r.End != 0 && (!same || r.End != is.End || r.Carried != is.carried()):
 			return errors.New("a channel of that name has ended and been removed, and stores and archives still know it; choose a new name, or put it back as it was")
 		case r.End != 0 && r.Stores != c.next.linedUp(is, is.End-1):
 			return errors.New("it cannot be put back, since its stores have changed")

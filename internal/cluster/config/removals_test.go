@@ -24,6 +24,8 @@ func TestARemovedChannelComesBackOnlyAsItsStoresKnowIt(t *testing.T) {
 		"though a store has a successor":    {ended, "", ended, replaced, ""},
 		"but not once that store has gone":  {ended, "", ended, tidied, "its stores have changed"},
 		"with another end":                  {ended, "", strings.Replace(ended, "01-02", "01-03", 1), oldStore, "as it was"},
+		"with a slate":                      {ended, "", strings.Replace(ended, "}", ", slate: true}", 1), oldStore, "as it was"},
+		"with a slate in part":              {ended, "", strings.Replace(ended, "}", ", changes: [{from: 2029-01-01T12:00:00Z, slate: true}]}", 1), oldStore, "as it was"},
 		"its name, for a new channel":       {ended, "", planned, oldStore, "choose a new name"},
 		"a planned one, as it was":          {planned, "", planned, oldStore, ""},
 		"after its store was replaced":      {planned, "", planned, replaced, "another `start`"},
