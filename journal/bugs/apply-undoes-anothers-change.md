@@ -6,6 +6,8 @@ A model-run test of the operator's tools found it. A planned match never started
 
 **Fix.** It refuses a file that would put back what has changed since that copy, and writes the file in force beside it.
 
-**Cost.** It cannot tell if the copy is edited in place.
+**Wrong guesses.** Comparing whole channels let any other edit of the same channel hide the undo, and left out packagers and tuning. A second model-run test showed that. Each setting is now compared by itself.
+
+**Cost.** It cannot tell if the copy is edited in place, or if only an address or a folder is put back.
 
 **Test.** `TestAChangeFromAStaleCopyIsKnownByWhatItWouldUndo`

@@ -72,16 +72,33 @@ channels: [{name: news, ladder: l, external: true, start: 2029-01-01T00:00:00Z`+
 func TestAChangeFromAStaleCopyIsKnownByWhatItWouldUndo(t *testing.T) {
 	const end, laterEnd = ", end: 2039-01-01T00:00:00Z", ", end: 2040-01-01T00:00:00Z"
 	const match = "}, {name: match, ladder: l, external: true, start: 2039-01-01T00:00:00Z"
+	hold := func(day string) string {
+		return ", holds: [{from: 2029-01-" + day + "T00:00:00Z, until: 2029-01-09T00:00:00Z}]"
+	}
+	withPackager := func(f *edition.File) *edition.File {
+		north := &f.Cluster().Regions[0]
+		north.Packagers = append(north.Packagers, config.Packager{Name: "q"})
+		return f
+	}
+	withFolder := func(f *edition.File) *edition.File {
+		f.Cluster().Sites[0].Stores[0].Data = "/big"
+		return f
+	}
 	for name, c := range map[string]struct {
 		running, next *edition.File
 		undoes        string
 	}{
-		"the copy is current":      {read(t, "24h", ""), read(t, "48h", end), ""},
-		"a channel was added":      {read(t, "24h", match), read(t, "48h", ""), "channel match"},
-		"an end was given":         {read(t, "24h", end), read(t, "48h", ""), "channel news"},
-		"the retention was raised": {read(t, "48h", ""), read(t, "24h", end), "the stores, regions or retention"},
-		"the new file keeps it":    {read(t, "24h", match), read(t, "48h", match), ""},
-		"or changes it again":      {read(t, "24h", end), read(t, "24h", laterEnd), ""},
+		"the copy is current":           {read(t, "24h", ""), read(t, "48h", end), ""},
+		"a channel was added":           {read(t, "24h", match), read(t, "48h", ""), "channel match"},
+		"an end was given":              {read(t, "24h", end), read(t, "48h", ""), "channel news"},
+		"the retention was raised":      {read(t, "48h", ""), read(t, "24h", end), "the nodes, regions or tuning"},
+		"another key of the channel":    {read(t, "24h", end), read(t, "24h", ", archive_retention: 48h"), "channel news"},
+		"another hold":                  {read(t, "24h", hold("02")), read(t, "24h", hold("03")), "channel news"},
+		"a packager was added":          {withPackager(read(t, "24h", "")), read(t, "48h", ""), "the nodes, regions or tuning"},
+		"hosts have their own folders":  {withFolder(read(t, "24h", "")), read(t, "48h", ""), ""},
+		"it keeps it, and changes more": {read(t, "24h", end), read(t, "24h", end+hold("02")), ""},
+		"the new file keeps it":         {read(t, "24h", match), read(t, "48h", match), ""},
+		"or changes it again":           {read(t, "24h", end), read(t, "24h", laterEnd), ""},
 	} {
 		change := Change{Running: c.running, Next: c.next}
 		if got := change.Undoes(read(t, "24h", "").Cluster()); got != c.undoes {
