@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/bench"
+	"lockstep/test/openbug"
 )
 
 func (r *trio) expectEnd(want timeline.Slot, hosts ...*host) {
@@ -57,6 +59,40 @@ func TestAChannelGoesOnIfTheOnlyStoreThatWouldEndItGoesAway(t *testing.T) {
 		r.run(time.Second)
 		if e := a.channels[r.ch.ID()].tracks[0].ledger.At(103); e == nil || e.Val.IsGap() {
 			t.Errorf("b forgets: %v; slot 103 has %+v", forgets, e)
+		}
+	}
+}
+
+func TestAChannelIsPutBackAfterEveryDiskWasReplaced(t *testing.T) {
+	for _, replaced := range []int{2, 3} {
+		r := afterOneSlot(t)
+		r.addChannels(1)
+		other := r.cluster.Channels[1]
+		with := func(channels ...*config.Channel) {
+			next := *r.cluster
+			next.Channels, next.Edition = channels, next.Edition+1
+			r.cluster = &next
+			for _, h := range r.hosts {
+				h.Reconfigure(&next, r.now)
+			}
+			r.run(20 * time.Second)
+		}
+		ended := *r.ch
+		ended.End = 106
+		with(&ended, other)
+		r.expectEnd(106, r.hosts...)
+		with(other)
+		for _, h := range r.hosts[:replaced] {
+			h.loseDisk()
+			r.run(10 * time.Second)
+		}
+		with(&ended, other)
+		var judge testing.TB = t
+		if replaced == len(r.hosts) {
+			judge = openbug.Expect(t, "put-back-after-disks-replaced", "waits for a recovery")
+		}
+		if slices.ContainsFunc(r.hosts, func(h *host) bool { return h.forgot || h.channels[ended.ID()].needsRecovery() }) {
+			judge.Errorf("with %d disks replaced, a store waits for a recovery", replaced)
 		}
 	}
 }
