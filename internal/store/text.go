@@ -58,14 +58,15 @@ func (ch *channel) owesPictures(from, to timeline.Slot) bool {
 // textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last slot's sound,
 // and that slot has outwaited its subtitles, it does not wait at all, and the gap is decided before the pictures.
 // Subtitles that the store could not take are not late: they come with the encoder's backlog, in any order.
-// Nor are those of an encoder that has stalled, and has said nothing since the pictures were decided.
+// After a refusal that holds even if nothing is owed, since an encoder may resend and make no statements.
+// Nor are subtitles late if their encoder has stalled, and has said nothing since the pictures were decided.
 func (t *track) textMissing(sp *openSpan, late time.Duration, owed bool) bool {
 	ch, last := t.ch, sp.To-1
 	if !t.isText() {
 		return false
 	}
-	storeIsToBlame := late >= ch.deadline() || ch.s.behind() || ch.s.starting() || ch.refusing()
-	if owed && (storeIsToBlame || ch.feeder.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
+	storeIsToBlame := late >= ch.deadline() || ch.s.behind() || ch.s.starting()
+	if ch.refusing() || owed && (storeIsToBlame || ch.feeder.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
 		return false
 	}
 	isEnding := ch.shortFrom() <= late && late < ch.segment/2

@@ -105,3 +105,17 @@ func TestSubtitlesAtAStoreThatRestartsAreWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+// An encoder that makes no statements may still send again what its store refused.
+func TestSubtitlesThatStoresRefusedWaitForTheResend(t *testing.T) {
+	r := newTextTrio(t)
+	r.speakUntil(103, 0, nil)
+	r.send(103, r.hosts, soundTrack, picturesTrack)
+	for _, h := range r.hosts {
+		h.Refused(Ref{r.ch, textTrack, 103}, r.now)
+	}
+	r.speakUntil(103, time.Second, nil)
+	r.send(103, r.hosts, textTrack)
+	r.run(time.Second)
+	r.expectSubtitles("after the resend", 103)
+}
