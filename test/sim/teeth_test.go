@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -138,7 +139,7 @@ var lairs = map[string]string{
 	"a stand-in gives up the slots that are kept for a late store":         "a whole group comes late",
 	"time wins over media that had left the window":                        "the only holder is away as the others return",
 	"a store that has heard every witness still waits for more":            "stores restart in quick turns",
-	"two short copies make a gap":                                          "the only complete copy comes late",
+	"two short copies make a gap":                                          "the live window is media, and older slots wait for the third site",
 	"a wiped site votes on old slots":                                      "a disk is lost at the only site that both others hear",
 	"a restarted store does not wait out its leases":                       "stores restart inside their leases",
 	"a request waits for votes beyond an undecided slot":                   "viewers do not wait for a gap that waits for a site",
@@ -185,9 +186,20 @@ func TestEveryBugIsFound(t *testing.T) {
 			}
 			buggy := write("buggy.go", []byte(strings.Replace(code, b.right, b.wrong, 1)))
 			overlay := write("overlay.json", must(json.Marshal(map[string]any{"Replace": map[string]string{path: buggy}})))
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSeeds", "-seeds", strconv.FormatUint(*seeds, 10), "-most", "1", "-focus", lairs[b.name]).CombinedOutput()
-			found := regexp.MustCompile(`seed (\d+): .*`).FindStringSubmatch(string(out))
-			if found == nil || strings.Contains(found[0], ": panic at") {
+			var out []byte
+			var found []string
+			// A panic is no broken promise. If one comes first, the search goes on for a few more violations.
+			for _, most := range []string{"1", "8"} {
+				out, _ = exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", "-seeds", strconv.FormatUint(*seeds, 10), "-most", most, "-focus", lairs[b.name]).CombinedOutput()
+				all := regexp.MustCompile(`seed (\d+): .*`).FindAllStringSubmatch(string(out), -1)
+				if i := slices.IndexFunc(all, func(m []string) bool { return !strings.Contains(m[0], ": panic at") }); i >= 0 {
+					found = all[i]
+				}
+				if found != nil || all == nil {
+					break
+				}
+			}
+			if found == nil {
 				t.Fatalf("no promise was seen to break:\n%.2000s", out)
 			}
 			focus = lairs[b.name]
