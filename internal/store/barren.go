@@ -31,10 +31,11 @@ func (s *Store) Arrived(from string, bytes int64, now timeline.Instant) {
 
 // noteFlows adds to the scene of slot n what decides whether bytes that are slow to cross are waited for.
 func (ch *channel) noteFlows(scene *policy.Scene, n timeline.Slot) {
+	scene.Unpaired = true
 	for site, p := range ch.seatAt(n).peers {
 		if ch.s.live(p) {
 			scene.Peers[site].FlowsUntil = p.yield.flowsUntil
-			scene.Unpaired = scene.Unpaired || ch.beganApart(p, scene.Late)
+			scene.Unpaired = scene.Unpaired && (p.starting || ch.beganApart(p, scene.Late))
 		}
 	}
 }

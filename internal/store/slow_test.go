@@ -71,6 +71,25 @@ func TestWhatOneSiteKeptThroughAnOutageIsNotGivenUpWhileItCrosses(t *testing.T) 
 	all[0].expectMedia(101, 111)
 }
 
+func TestASlowSiteThatComesBackHoldsNoHealthyPairUp(t *testing.T) {
+	r := newTrio(t)
+	r.supply(100, 105, 1, r.hosts...)
+	all, a := r.hosts, r.hosts[0]
+	r.hosts = all[1:]
+	r.crawl(r.ch.Duration(), 0)
+	r.run(r.ch.Duration())
+	r.hosts = all
+	a.mustOpen()
+	a.complete(r.ch, 105, 1)
+	for _, h := range all[1:] {
+		h.stalled = true
+	}
+	r.crawl(r.ch.Start(106).Add(outcome.PauseSlots*r.ch.Duration()).Sub(r.now.Wall), 2*policy.MinRate)
+	if got := r.stateOf(105); got != "gap" {
+		t.Errorf("three segments after its end, the slot is %s", got)
+	}
+}
+
 // A store that is short of processors is slow to start, and its encoder slow to reach it again.
 func TestAnOnlyCopyThatComesWithinThreeSegmentsFromARestartedStoreIsPublished(t *testing.T) {
 	r := newTrio(t)

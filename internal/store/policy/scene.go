@@ -24,7 +24,7 @@ type Scene struct {
 	Passed    bool          // the slot has not begun by this site's clock, but a later one has media
 	Early     bool          // the slot's end is over a segment off, by the source's time here and by the host's clock
 	Leased    bool          // a lease forbids voting just now
-	Unpaired  bool          // the slot began before all the sites that are now live were well in touch
+	Unpaired  bool          // the slot began before this site was well in touch with any peer that is now live and may vote
 	Behind    bool          // the slot is late, and every pair of sites has one that is behind
 	Unmatched bool          // no two sites' own copies are expected to match
 	OnStandby bool          // the third site of a route streams from both its ends
