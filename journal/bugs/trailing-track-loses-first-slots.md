@@ -6,6 +6,8 @@ A model-run test sent pictures 14 s after their sound, and the first four slots 
 
 **Fix.** None. Until then it cannot be told from a dead one, and waiting a minute for that would hold the other tracks up.
 
+**Tried.** An unheard track was owed for 30 segments, as long as any track may trail. On real processes, a channel whose pictures sent an init segment and nothing more then listed its sound after 60.1 s, against 5.2 s. That takes a channel off air to save a few slots, so it was not kept. An init segment is no sign of life either, since both tracks send one.
+
 **Cost.** None.
 
 **Test.** `TestATrackThatTrailsFromTheStartIsOwed`
