@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/cluster/edition"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
+	"lockstep/test/openbug"
 )
 
 func TestAStoreThatStandsInIsNotRemoved(t *testing.T) {
@@ -126,5 +127,13 @@ func TestAStoreIsNotRemovedBeforeAnArchiveHasItsSlots(t *testing.T) {
 		if err := refuseUnarchived(running, c.store, status, []string{"news"}); (err != nil) != c.refused {
 			t.Errorf("%s: the refusal is %v", name, err)
 		}
+	}
+}
+
+func TestAChangeFromAStaleCopyDoesNotPutAnAddressBack(t *testing.T) {
+	change := Change{Running: read(t, "24h", ""), Next: read(t, "48h", "")}
+	change.Running.Cluster().Sites[0].Stores[0].Address = "spare:1"
+	if change.Undoes(read(t, "24h", "").Cluster()) == "" {
+		openbug.Expect(t, "stale-copy-puts-address-back", "goes unnoticed").Error("the store's old address goes unnoticed")
 	}
 }
