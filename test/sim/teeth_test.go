@@ -106,7 +106,7 @@ var bugs = []bug{
 	{"two regions that share an archive count twice", "store/archives.go",
 		"if other.id != r.id && ch.believes(other)", "if other.region != r.region && ch.believes(other)"},
 	{"a wiped archive's reports stand", "store/archives.go",
-		"return r.region == region && r.id != id }", "return false }"},
+		"ch.hearArchived(p.place, m)", "if id := ch.s.disk.archiveIDs[p.place]; id != 0 && id != m.Archive {\nreturn\n}\nch.hearArchived(p.place, m)"},
 	{"a store that is giving a copy up says that it keeps it", "store/departure.go",
 		"if i := sh.departureOf(place{t, m.Slot}); i >= 0 {", "if i := sh.departureOf(place{t, m.Slot}); i >= 0 && false {"},
 	{"a stand-in gives up the slots that are kept for a late store", "store/standins.go",
