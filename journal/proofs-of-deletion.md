@@ -15,7 +15,7 @@ Freeing a copy only lowers a count. It takes effect once the record of it is syn
 | `floor.go`, `expire` | Decided copies below the floor | Two archives. The floor itself needs `retention` to have passed, here or at a peer |
 | `floor.go`, `raiseFloor` | Undecided copies below the floor | Two archives. The rest become suspects |
 | `floor.go`, `emptyEnded`; `takedowns.go` | The last copies of an ended channel, or of a takedown | Two archives, and `retention` |
-| `shed.go` | A copy, for room | Two archives, with different ids even if the file has one region |
+| `shed.go` | A copy, for room | Two archives, with different ids even if the file has one region. Here a short archive counts while it keeps the slot, and a refilling one, as the second, for the run that it has checked |
 | `departure.go` | The same | Both other sites' promises to keep theirs, or one site's and one archive's report. A store that is leaving a copy, starting or has forgotten promises nothing |
 | `emptying.go` | A copy's old place | The same bytes were read, checked, and synced at a new one |
 | `ledger.go`, `enter`; `legacy.go` | Copies that lost | The slot is decided for other bytes, which two votes say are on two disks, or for a gap |

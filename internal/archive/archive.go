@@ -47,6 +47,8 @@ type Live interface {
 	// Archived says that the archive with this id durably holds all that the stores have below a slot.
 	// With id 0, this packager no longer speaks for the channel.
 	Archived(ch *config.Channel, id uint64, below timeline.Slot)
+	// AlsoArchived follows Archived, and says that the same archive holds [from, to), beyond its holes.
+	AlsoArchived(ch *config.Channel, from, to timeline.Slot)
 }
 
 // Credentials is how a packager proves who it is, and which cluster's.

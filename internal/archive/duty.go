@@ -32,7 +32,8 @@ const (
 	maxBackoff   = 5 * time.Second
 )
 
-// duty is this packager's care of one channel: one goroutine records and expires, one fills, and one patrols.
+// duty is this packager's care of one channel: one goroutine records and expires, one fills, one follows
+// the recording while there are holes, and one patrols.
 type duty struct {
 	*stint
 	channel  atomic.Pointer[config.Channel] // as the cluster file has it
@@ -51,6 +52,7 @@ type duty struct {
 	obstacle error         // to checking or filling
 	setback  error         // of the patrol's last step
 	findings mend.Findings
+	recent   mend.Run
 }
 
 // startDuty starts a duty. A first home waits for the channel's own share of a span before it writes,
@@ -66,6 +68,7 @@ func (t *stint) startDuty(ctx context.Context, running *sync.WaitGroup, ch *conf
 	ctx, d.stop = context.WithCancel(ctx)
 	running.Go(func() { d.record(ctx) })
 	running.Go(func() { d.fill(ctx) })
+	running.Go(func() { d.follow(ctx) })
 	running.Go(func() { d.patrol(ctx) })
 	return d
 }

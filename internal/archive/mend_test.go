@@ -191,3 +191,26 @@ func TestAnIdleArchiveGetsOneListingAndUnderOneGetForAChannelAndSpan(t *testing.
 		})
 	}
 }
+
+func TestARefillingArchiveReportsWhatItHasRecordedMeanwhile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.gap = func(int, timeline.Slot) bool { return false }
+		w.start("a1", "b1")
+		w.run(10 * spanTime)
+		w.stop("b1")
+		w.must(os.RemoveAll(w.path("b", "")))
+		floor, old, lost := w.floor(), w.trackKey(0, 1), w.trackKey(0, 18)
+		w.inject(func(region, op, key string) error {
+			return map[string]error{"b put " + old: errInjected, "b find " + fmt.Sprint(w.span(18)): errInjected, "a get " + lost: errInjected}[region+" "+op+" "+key]
+		})
+		p := w.start("b1")
+		w.run(6 * spanTime)
+		if from, to := p.alsoFrom.Load(), p.alsoTo.Load(); w.below("b") > w.span(1) || from != floor || to < w.now()-3*testSpan {
+			w.t.Fatalf("with the floor at %d, it reports below %d, and %d to %d", floor, w.below("b"), from, to)
+		}
+		if w.run(12 * spanTime); p.alsoFrom.Load() != w.span(19) || p.alsoTo.Load() < w.now()-3*testSpan {
+			w.t.Fatalf("with a hole before %d, it reports %d to %d", w.span(19), p.alsoFrom.Load(), p.alsoTo.Load())
+		}
+	})
+}

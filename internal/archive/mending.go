@@ -55,6 +55,34 @@ func (d *duty) fill(ctx context.Context) {
 	}
 }
 
+// follow checks what is recorded beyond the holes, so that full stores need not wait for those to be filled. Live
+// depends on it, so it does not queue behind mending.
+func (d *duty) follow(ctx context.Context) {
+	mender := d.mender
+	mender.Wanted = d.wantedFrom
+	follower := &mend.Follower{Mender: mender}
+	for pause := d.untilNextLook(); sleep(ctx, pause); {
+		var more bool
+		if extent, known := d.recorder.Extent(); known && extent.Filled != config.Forever {
+			d.turn(ctx, d.recording, func(ch *config.Channel) { more = follower.Step(ctx, ch, extent) })
+		} else {
+			follower.Run = mend.Run{}
+		}
+		d.mu.Lock()
+		d.recent = follower.Run
+		d.mu.Unlock()
+		if pause = 0; !more {
+			pause = d.untilNextLook()
+		}
+	}
+}
+
+func (d *duty) recentRun() mend.Run {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.recent
+}
+
 // patrol takes a step a span over what lies before the holes, however long those take to fill.
 func (d *duty) patrol(ctx context.Context) {
 	patrol, warden, gleaner := &mend.Patrol{Mender: d.mender}, &mend.Warden{Mender: d.mender}, &mend.Gleaner{Mender: d.mender}

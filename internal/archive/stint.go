@@ -93,8 +93,10 @@ func (t *stint) vouch(ctx context.Context) error {
 	)
 	for sleep(ctx, tickEvery) {
 		cluster, held, untold := t.config.Current(), map[*duty]record.Extent{}, false
+		recent := map[*duty]mend.Run{}
 		for _, d := range *t.duties.Load() {
 			if extent, ok := d.recorder.Extent(); ok {
+				recent[d] = d.recentRun()
 				whole, before := told[d]
 				held[d], untold = extent, untold || !before || !whole && extent.Unchecked == config.Forever
 			}
@@ -120,6 +122,7 @@ func (t *stint) vouch(ctx context.Context) error {
 		clear(told)
 		for d, extent := range held {
 			t.live.Archived(d.channel.Load(), id, extent.Held())
+			t.live.AlsoArchived(d.channel.Load(), recent[d].From, recent[d].To)
 			told[d] = extent.Unchecked == config.Forever
 		}
 		if err == nil {

@@ -185,6 +185,8 @@ type packager struct {
 	cutOff      atomic.Bool // from the stores
 	fetched     atomic.Int64
 	gets, lists atomic.Int64 // of its own archive
+
+	alsoFrom, alsoTo atomic.Int64 // its last word on what lies beyond the holes
 }
 
 func (w *world) start(names ...string) (last *packager) {
@@ -309,6 +311,23 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot) {
 		}
 	}
 	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below)} })
+}
+
+// AlsoArchived checks that the archive has those slots.
+func (s stores) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
+	w := s.w
+	if ch.Name != w.ch.Name {
+		return
+	}
+	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
+	for n := max(from, s.alsoTo.Load()); n < to; n++ {
+		err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n))
+		if err != nil && !errors.Is(err, shelf.ErrExpired) && !errors.Is(err, object.ErrTakenDown) {
+			w.t.Errorf("%s claims slot %d, beyond its holes: %v", s.region, n, err)
+		}
+	}
+	s.alsoFrom.Store(from)
+	s.alsoTo.Store(to)
 }
 
 // report is a region's last word to the stores.

@@ -17,6 +17,8 @@ type archive struct {
 	below  timeline.Slot
 	mark   outcome.Bookmark // the last that the stores were told
 	toldAt time.Duration
+
+	alsoFrom, alsoTo timeline.Slot
 }
 
 // ArchivedIn says that this region's archive, which has that id, holds all that the stores have below a
@@ -30,6 +32,13 @@ func (p *Packager) ArchivedIn(cfg *config.Channel, id uint64, below timeline.Slo
 		ch.archive = archive{id: id, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - reportEvery}
 	}
 	ch.archive.below = below
+}
+
+// AlsoArchived adds to ArchivedIn that the archive holds [from, to), beyond its holes. It replaces what was said before.
+func (p *Packager) AlsoArchived(cfg *config.Channel, from, to timeline.Slot) {
+	if ch := p.channels[cfg.ID()]; ch != nil && (from != ch.archive.alsoFrom || to != ch.archive.alsoTo) {
+		ch.archive.alsoFrom, ch.archive.alsoTo, ch.archive.toldAt = from, to, p.now.Mono-reportEvery
+	}
 }
 
 // IsArchived reports whether ArchivedIn has covered a slot.
@@ -55,7 +64,7 @@ func (ch *channel) reportArchived() {
 	}
 	a.toldAt = ch.p.now.Mono
 	for _, s := range ch.voters(config.Always) {
-		ch.tell(s, &wire.Archived{Bookmark: a.mark, Archive: a.id})
+		ch.tell(s, &wire.Archived{Bookmark: a.mark, Archive: a.id, AlsoFrom: a.alsoFrom, AlsoTo: a.alsoTo})
 	}
 }
 

@@ -37,6 +37,8 @@ type report struct {
 	below  timeline.Slot
 	heard  bool // since this store started; while it was down, the archive may have been replaced
 
+	alsoFrom, alsoTo timeline.Slot // it holds these too, by its latest word; see inTwoArchives
+
 	lastWords map[string]timeline.Slot // of each packager, since this store started
 }
 
@@ -73,6 +75,7 @@ func (ch *channel) hearArchived(region string, m *wire.Archived) {
 		i, a.reports = len(a.reports), append(a.reports, report{region: region, id: m.Archive})
 	}
 	r := &a.reports[i]
+	r.alsoFrom, r.alsoTo = m.AlsoFrom, m.AlsoTo
 	if r.heard = true; m.Below > r.below {
 		r.below = m.Below
 		ch.saveArchives()
@@ -130,6 +133,30 @@ func (ch *channel) countArchives() {
 			}
 		}
 	}
+}
+
+// inOneArchive reports whether a disk under pressure may count on an archive for slot n.
+func (ch *channel) inOneArchive(n timeline.Slot) bool {
+	return n < ch.archives.once || slices.ContainsFunc(ch.archives.reports, func(r report) bool { return n < r.below && ch.stillKeeps(r, n) })
+}
+
+// inTwoArchives reports whether a disk under pressure may count on two. The alternative is to refuse live media, so
+// it also counts an archive with a short retention, and one that has the slot but not yet its own past. Two of
+// those last are not enough: both may be mount points whose disks are missing.
+func (ch *channel) inTwoArchives(n timeline.Slot) bool {
+	a := &ch.archives
+	return n < a.twice || slices.ContainsFunc(a.reports, func(r report) bool {
+		return n < r.below && ch.stillKeeps(r, n) && slices.ContainsFunc(a.reports, func(other report) bool {
+			return other.id != r.id && (n < other.below || other.alsoFrom <= n && n < other.alsoTo) && ch.stillKeeps(other, n)
+		})
+	})
+}
+
+// stillKeeps reports whether a report counts, and slot n has half of that archive's retention left, in which a
+// region that keeps it longer can copy it.
+func (ch *channel) stillKeeps(r report, n timeline.Slot) bool {
+	keeps := ch.keepsIn(r.region)
+	return ch.believes(r) && (keeps == lasting || ch.cfg != nil && n >= ch.slotAt(ch.now()-keeps/2))
 }
 
 // keepsIn returns how long a region's archive keeps the channel, up to lasting, or 0 if the file has no such region.

@@ -141,7 +141,7 @@ func (t *track) hearStaying(p *peer, m *wire.Staying) {
 		h.asked, h.keepers = h.asked&^site, h.keepers&^site
 		sh.passedOver[p] = sh.passedOver[p] || m.Full
 	}
-	if archiveIsGone := h.kind == inArchiveAndStore && h.slot >= t.ch.archives.once; archiveIsGone {
+	if archiveIsGone := h.kind == inArchiveAndStore && !t.ch.inOneArchive(h.slot); archiveIsGone {
 		h.asked, h.keepers = 0, 0
 	}
 	if countSites(h.keepers) >= h.keepersNeeded() {

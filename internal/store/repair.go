@@ -41,7 +41,7 @@ func (ch *channel) missed(n timeline.Slot) outcome.SiteSet {
 // wants is needs, less what the archives have made needless since the repair was queued.
 func (t *track) wants(n timeline.Slot, e *entry) bool {
 	ch := t.ch
-	if n < ch.floor.Below || ch.expired(n) {
+	if n < ch.floor.Below || ch.expired(n) || ch.cfg != nil && n < ch.expiredBelow() && ch.inTwoArchives(n) {
 		return false
 	}
 	coversForAnother := !e.Holders.Has(ch.s.site)
@@ -157,7 +157,7 @@ func (s *Store) startRepairs() {
 		}
 		next := (*queue)[len(*queue)-1]
 		t, e := next.t, next.t.ledger.At(next.slot)
-		optional := queue == &f.spares || next.slot < t.ch.archives.once // a full disk would give it up again
+		optional := queue == &f.spares || t.ch.inOneArchive(next.slot) // a full disk would give it up again
 		if e == nil || !t.wants(next.slot, &e.Val) {
 			t.ch.unrepaired--
 		} else if optional && !s.roomy() {

@@ -105,7 +105,6 @@ func (s *Store) shedFiles(bytes int64) {
 // shed gives up a copy, or starts to, if it is of the step's kind. Who else holds it is only a hint
 // here, and a departure asks for their word.
 func (p place) shed(e *entry, kind step) bool {
-	a := &p.t.ch.archives
 	others := e.sites() &^ outcome.SiteSet(0).With(p.t.ch.s.site)
 	switch kind {
 	case atTwoSites:
@@ -113,9 +112,9 @@ func (p place) shed(e *entry, kind step) bool {
 	case handedOver:
 		return p.depart(e, kind)
 	case inTwoArchives:
-		return p.slot < a.twice && p.giveUp(kind, 0)
+		return p.t.ch.inTwoArchives(p.slot) && p.giveUp(kind, 0)
 	default:
-		return p.slot < a.once && others != 0 && p.depart(e, kind)
+		return others != 0 && p.t.ch.inOneArchive(p.slot) && p.depart(e, kind)
 	}
 }
 

@@ -128,7 +128,7 @@ func (t *track) mayRecover(n timeline.Slot) bool {
 func (c suspect) needless() bool {
 	ch := c.t.ch
 	if sp := c.t.ledger.At(c.slot); sp != nil {
-		spare := ch.s.disk.shedding.step >= inTwoArchives && c.slot < ch.archives.twice
+		spare := ch.s.disk.shedding.step >= inTwoArchives && ch.inTwoArchives(c.slot)
 		return sp.Val.held || sp.Val.Value != c.Value || spare || ch.expired(c.slot)
 	}
 	if r := c.t.open.At(c.slot); r != nil {

@@ -178,12 +178,16 @@ func (m *Want) code(c *codec.Coder) {
 type Archived struct {
 	outcome.Bookmark
 	Archive uint64 // its id; 0 if the region has none that it can vouch for
+
+	AlsoFrom, AlsoTo timeline.Slot // later slots that it holds whole, while it has holes before them
 }
 
 func (*Archived) kind() kind { return 10 }
 func (m *Archived) code(c *codec.Coder) {
 	fields.Bookmark(c, &m.Bookmark)
 	codec.Fixed(c, &m.Archive)
+	codec.Int(c, &m.AlsoFrom)
+	codec.Int(c, &m.AlsoTo)
 }
 
 // Question asks how far a store has voted. Its Answer repeats it.

@@ -185,6 +185,10 @@ func (n forArchive) Segments(ctx context.Context, run []segments.Decided, scratc
 	return n.shelf.Record(ctx, run, scratch)
 }
 
+func (n forArchive) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.AlsoArchived(ch, from, to) })
+}
+
 func (n forArchive) Archived(ch *config.Channel, id uint64, below timeline.Slot) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.ArchivedIn(ch, id, below) })
 }
