@@ -24,9 +24,10 @@ Stores free on this word, so it is the one that loses data. It is the least of t
 | An object that was there, with no index | Its own index, every segment and its size were read and match | `record/adopt.go` |
 | A span that was there with its index, and that the stores still have | The index matches the outcomes. Its init segments, and each object's own index, last segment and size, were read and match | `mend/check.go`, `mend/span.go` |
 | A span that the stores have freed, in an archive with a new id | Its names are in a listing. Nothing is freed on that: it is only passed on the way | `mend/fill.go` |
+| The run beyond the holes, for disks under pressure | The same as for a span that the stores still have | `mend/follow.go` |
 | A hole below the stores' floor | Every region that could have it gave a verdict; for a missing index, an archive with a past did. Or `confirm --history` | `mend/span.go`, `mend/void.go` |
 | A hole above the floor | Never, whatever is confirmed. It needs fillers from `salvage`, or to pass the region's retention | `mend/check.go` |
-| Slots below a mark of expiry | They are below the stores' floor, or older than the file's retention. Holds among them were copied first | `Mender.Wanted`, `Filler.passOver` |
+| Slots below a mark of expiry | They are below the stores' floor, or older than the file's retention, or every store and region has said that it lacks them. Holds among them were copied first | `Mender.Wanted`, `Filler.passOver` |
 
 ## Deleting and replacing
 
@@ -50,7 +51,7 @@ Stores free on this word, so it is the one that loses data. It is the least of t
 |---|---|---|
 | The recorder leaps to the floor, or past an object | The hole is noted in the archive first, and stops the report | `record.Chain.Skip` |
 | A refill leaves out old slots | They are past the cutoff and below the floor, and not held | `Filler.Step` |
-| A new archive starts late | Every region answered, one has expired the slots, and none has their media. What turns up later is copied all the same | `mend/void.go`, `mend/glean.go` |
+| A new archive starts late | Every region answered, one has expired the slots, none has their media, and none knows of an earlier archive of this region that would keep them. What turns up later is copied all the same | `mend/void.go`, `mend/glean.go` |
 | A walk passes a hole | It goes on at the first later span of which any region has an index or an object | `Shelf.Following` |
 | `abandon` | A store has freed the slots, and the region lacks something just before them. It hides nothing that is there | `audit/abandon.go` |
 

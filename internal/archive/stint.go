@@ -73,6 +73,7 @@ func (t *stint) run(ctx context.Context) error {
 	running.Go(func() { end(t.vouch(ctx)) })
 	running.Go(func() { t.heal(ctx) })
 	running.Go(func() { t.sweep(ctx) })
+	running.Go(func() { t.meet(ctx) })
 	running.Go(func() { t.erase(ctx) })
 	running.Go(func() { t.keepTime(ctx) })
 	end(t.assign(ctx, &running))

@@ -55,6 +55,7 @@ type world struct {
 	stale       atomic.Bool   // no two sites confirm the cluster file
 	lost        timeline.Slot // the stores have nothing below, whatever is archived
 	forgotFirst bool          // the stores no longer know the first init segments
+	emptied     atomic.Bool   // every store says that it has no copy, whatever its floor
 	keep        bool          // the stores free nothing
 	fault       func(region, op, key string) error
 	says        func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
@@ -282,6 +283,9 @@ func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte
 	_ = s.trouble("dial", "") // which can only take its time
 	if s.cutOff.Load() || n < s.w.floor() || ctx.Err() != nil || s.trouble("find", fmt.Sprint(n)) != nil {
 		return nil, io.EOF
+	}
+	if s.w.emptied.Load() {
+		return nil, segments.ErrNotHeld
 	}
 	s.fetched.Add(1)
 	if s.trouble("fetch", "") != nil {

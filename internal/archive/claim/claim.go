@@ -1,7 +1,7 @@
 // Package claim is what an archive says about itself: whose it is, which retention is in force, and
 // from where each channel may have holes. These few notes are all that differs between regions.
 //
-// Every note but the claim names the archive's id. One that was on its way while the place was wiped
+// Every note on itself but the claim names the archive's id. One that was on its way while the place was wiped
 // or unmounted so says nothing about what is there now.
 package claim
 

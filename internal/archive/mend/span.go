@@ -10,13 +10,13 @@ import (
 	"sync/atomic"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/segments"
 )
 
 // Stats counts what mending has done.
@@ -44,7 +44,8 @@ type passage struct {
 // span makes whole the index over a slot, and all that it refers to. An error is the archive's own.
 func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot) (passage, error) {
 	// An index may outlast its objects, so it does not show that they are still wanted.
-	oldest, err := m.oldest(ctx, ch)
+	marked, err := m.oldest(ctx, ch)
+	oldest := marked
 	if m.Wanted != nil {
 		oldest = min(oldest, max(m.Wanted(ch), m.Live.Floor(ch)))
 	}
@@ -75,13 +76,20 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 			return p, nil
 		}
 	}
+	// The floor never passes an ended channel's last slots. There only the stores' own word shows that they are freed.
+	freed := true
 	err = m.Objects(ctx, ch, x, priorOf(lacksIndex), func(cause error) error {
 		p.hole, p.final = cause, p.final && shelf.Lacking(cause)
+		freed = freed && shelf.Lacking(cause) && errors.Is(cause, segments.ErrNotHeld)
 		return nil
 	})
-	if isOldest := m.Wanted != nil && slot == oldest; err == nil && isOldest && p.final && errors.Is(p.hole, shelf.ErrExpired) {
+	if gone := err == nil && m.Wanted != nil && p.hole != nil && (p.final || freed); gone && x.To <= marked {
+		return passage{next: x.To, expired: true}, nil
+	} else if gone && slot <= marked && errors.Is(p.hole, shelf.ErrExpired) {
 		// A new archive starts where the others' media does, and an ended channel's last index outlasts that.
-		return passage{next: x.To, expired: true}, expire.Mark(ctx, m.Store, ch, x.To)
+		if start, err := m.startAt(ctx, ch, slot, x.To); err != nil || start > slot {
+			return passage{next: start, expired: true}, err
+		}
 	}
 	if err == nil && lacksIndex {
 		if err = blob.Write(ctx, m.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode()); err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/expire"
@@ -12,6 +13,8 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 )
+
+var errFormerArchive = errors.New("only an earlier archive of this region kept them; mount or restore it, or run lockstep archive abandon")
 
 // account is one region's word on a slot for which no index could be found.
 type account struct {
@@ -47,13 +50,35 @@ func (m Mender) void(ctx context.Context, ch *config.Channel, slot timeline.Slot
 	}
 	if p.final = p.final && slot < floor; p.final && deleted && !own.earlier && silent == nil {
 		// A new archive simply starts where the others' history does. A Gleaner gets what they have before that.
-		resumes = min(resumes, floor)
-		return passage{next: resumes, expired: true}, expire.Mark(ctx, m.Store, ch, resumes)
+		if start, err := m.startAt(ctx, ch, slot, min(resumes, floor)); err != nil || start > slot {
+			return passage{next: start, expired: true}, err
+		}
+		cause = fmt.Errorf("%w: %w", errFormerArchive, cause)
 	}
 	if p.hole = slotsError(slot, min(p.next, ch.End), cause); !p.final && slot < floor {
 		p.hole = fmt.Errorf("%w; if an archive is unmounted, mount it, and if they are lost, run lockstep archive confirm --history", p.hole)
 	}
 	return p, nil
+}
+
+// startAt marks [from, to) as expired, and returns how far it came. It stops at what an earlier archive of this region
+// would still keep: that is missing, however new this one is.
+func (m Mender) startAt(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (timeline.Slot, error) {
+	notes, err := shelf.Each(ctx, m.Others(), func(ctx context.Context, s *shelf.Shelf) (claim.Known, error) {
+		return claim.ReadKnown(ctx, s, m.Claim.Region)
+	})
+	for _, known := range notes {
+		for id, retention := range known {
+			if id != m.Claim.ID {
+				keeps := ch.RetentionIn(config.Region{Archive: config.Archive{Retention: retention}})
+				to = min(to, expire.Reach(ch, m.Span, keeps, time.Now()))
+			}
+		}
+	}
+	if err != nil || to <= from {
+		return from, err
+	}
+	return to, expire.Mark(ctx, m.Store, ch, to)
 }
 
 func accountOf(ctx context.Context, s *shelf.Shelf, ch *config.Channel, slot timeline.Slot) (a account, err error) {

@@ -63,7 +63,7 @@ func (s *Shelf) fetchBundled(ctx context.Context, d Decided, holders []Holder) (
 		if <-b.done; b.err == nil {
 			return bytes.Clone(b.bodies[place]), nil // so that a cached segment keeps no other alive
 		}
-		if key.voted || !errors.Is(b.err, errNotHeld) {
+		if key.voted || !errors.Is(b.err, ErrNotHeld) {
 			return nil, slices.Concat(holders[i:], holders[:i])
 		}
 	}
@@ -104,7 +104,7 @@ func (s *Shelf) bring(ctx context.Context, store Holder, wanted []Decided) ([][]
 	r := s.raceFor(wanted, terms{priority: wire.Live, doubt: cancel})
 	bodies, err := r.run(ctx, nil, []Holder{store})
 	if len(r.lacking) > 0 {
-		return nil, errNotHeld
+		return nil, ErrNotHeld
 	}
 	if err != nil {
 		s.suspects.Add(route{store, store.Name}.suspicion(false))

@@ -30,8 +30,8 @@ const (
 	retryAfter = 100 * time.Millisecond // between rounds in which every holder failed
 )
 
-// errNotHeld is a store's word that it lacks the copy, as opposed to a failure to deliver it.
-var errNotHeld = errors.New("it does not hold the segment")
+// ErrNotHeld is a store's word that it lacks the copy, as opposed to a failure to deliver it.
+var ErrNotHeld = errors.New("it does not hold the segment")
 
 // terms is how a fetch goes about it.
 type terms struct {
@@ -84,7 +84,7 @@ type race struct {
 	want     []outcome.Choice // what the answer holds, in order
 	terms
 	routes   []route  // not yet tried
-	lacking  []string // stores that have said errNotHeld
+	lacking  []string // stores that have said ErrNotHeld
 	failures int      // other than that
 
 	fromStore atomic.Bool // a store has delivered
@@ -93,7 +93,7 @@ type race struct {
 func (r *race) low() bool { return r.priority != wire.Live }
 
 func (r *race) run(ctx context.Context, homes, holders []Holder) ([][]byte, error) {
-	patience, err, asked := time.Duration(1), errNotHeld, 0
+	patience, err, asked := time.Duration(1), ErrNotHeld, 0
 	if r.low() {
 		patience = lowPatience
 	}
@@ -116,7 +116,7 @@ func (r *race) run(ctx context.Context, homes, holders []Holder) ([][]byte, erro
 			return next, true
 		},
 		Failed: func(failed route, why error) {
-			if errors.Is(why, errNotHeld) {
+			if errors.Is(why, ErrNotHeld) {
 				r.noteLack(failed, holders)
 				return
 			}
@@ -181,7 +181,7 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	switch status := response.StatusCode; {
 	case status == http.StatusOK:
 	case !a.via.IsHome && (status == http.StatusNotFound || status == http.StatusGone):
-		return nil, errNotHeld
+		return nil, ErrNotHeld
 	default:
 		return nil, errors.New(response.Status)
 	}

@@ -119,7 +119,7 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 		return r.keep(r.Ref, segment), nil
 	case len(archived) > 0:
 		return <-archived, nil
-	case errors.Is(err, errNotHeld):
+	case errors.Is(err, ErrNotHeld):
 		return nil, errArchiveOnly
 	}
 	return nil, err

@@ -1,0 +1,62 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"lockstep/internal/archive/shelf"
+)
+
+func TestALongerRetentionLeavesAnEndedChannelExpired(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keep = true // the floor stays below the last windows
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
+		w.endAfter(4)
+		w.start("a1", "b1")
+		w.run(14 * spanTime)
+		w.packagers["a1"].Witness(time.Now())
+		w.packagers["b1"].Witness(time.Now())
+		w.run(3 * spanTime)
+		w.stop("a1", "b1")
+		w.emptied.Store(true)
+		w.forgetReports()
+		w.region("a").Archive.Retention, w.region("b").Archive.Retention = 0, 0
+
+		w.inject(func(_, op, _ string) error { return map[string]error{"find": errInjected}[op] })
+		p := w.start("a1", "b1")
+		if w.run(4 * spanTime); w.below("b") == w.ch.End {
+			w.t.Error("stores that do not answer were taken to have nothing")
+		}
+		w.inject(nil)
+		w.run(8 * spanTime)
+		if s := p.Status(); s.Failing+s.Filling+s.Holed > 0 || w.below("b") != w.ch.End {
+			w.t.Errorf("it reports below %d, with %+v", w.below("b"), s)
+		}
+	})
+}
+
+func TestWhatOnlyALostArchiveKeptIsMissingAndNotExpired(t *testing.T) {
+	for retention, lost := range map[time.Duration]bool{0: true, testRetention: false} {
+		inWorld(t, func(w *world) {
+			w.cluster.Regions = w.cluster.Regions[:2]
+			w.region("a").Archive.Retention, w.region("b").Archive.Retention = retention, testRetention
+			w.start("a1", "b1")
+			w.run(20 * spanTime)
+			w.stop("a1")
+			w.must(os.RemoveAll(w.path("a", "")))
+			w.region("a").Archive.Retention = 0
+			p := w.start("a1")
+			w.run(8 * spanTime)
+			_, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.span(2)))
+			if s := p.Status(); errors.Is(err, shelf.ErrExpired) == lost || s.Holed > 0 != lost || w.verify("a", false).Broken() > 0 != lost {
+				w.t.Errorf("after an archive that kept %s, an old slot gives %v, with %+v and %+v", retention, err, s, w.verify("a", false))
+			}
+			if w.now()-w.floor() > 4*testSpan {
+				w.t.Errorf("the stores keep %d slots", w.now()-w.floor())
+			}
+		})
+	}
+}
