@@ -95,6 +95,11 @@ func TestConfirmingALostHistoryDoesNotCoverWhatTheStoresStillHave(t *testing.T) 
 }
 
 func TestABackupThatComesLateIsVerifiedMendedAndCopied(t *testing.T) {
+	t.Run("of an archive that nobody remembers", func(t *testing.T) { restoreLate(t, false) })
+	t.Run("of one that is missed", func(t *testing.T) { restoreLate(t, true) })
+}
+
+func restoreLate(t *testing.T, missed bool) {
 	inWorld(t, func(w *world) {
 		w.region("b").Archive.Retention = testRetention
 		w.endAfter(14)
@@ -103,8 +108,14 @@ func TestABackupThatComesLateIsVerifiedMendedAndCopied(t *testing.T) {
 		w.stop("a1")
 		backup := w.files("a")
 		w.must(os.RemoveAll(w.path("a", "")))
+		if !missed {
+			w.must(os.Remove(w.path("b", "_archive/regions/a.json")))
+		}
 		w.start("a1", "c1")
-		if w.run(5 * spanTime); w.verify("a", false).From <= w.span(3) {
+		w.run(5 * spanTime)
+		if r := w.verify("a", false); missed && r.Broken() == 0 {
+			w.t.Fatalf("the loss is not reported: %+v", r)
+		} else if !missed && r.From <= w.span(3) {
 			w.t.Fatal("the new archives should start where b's does")
 		}
 		w.restore("a", backup)
