@@ -418,3 +418,26 @@ Three batches with parts also reported that they never reached the story of clus
 | An operator's undo was lost, which could have let a shorter retention stand. It is mended; see [changes-of-plan.md](changes-of-plan.md). | 1700032149 |
 | Freed 3 and 14 s too late. One store alone had ingested for 100 s, and its backlog crossed no faster than it had been made. Why is not known. | 1700068510, 1700091694 |
 | Late; not diagnosed | 1700013361, 1700026446, 1700060621, 1700068636, 1700098496, 1700190009, 1700221838, 1700223927, 1700288091, 1001700004769, 1001700107055, 1001700253358 |
+
+## The latest sweep
+
+35,000 fresh seeds ran in batches of 5,000, while the last fixes were landing. **Four failed.** None had two outcomes, lost pictures or sound, took a viewer back or crashed.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| `5644fa9` | 2100000000 | 10,000 | None |
+| `5644fa9` | 1002100010000 (parts) | 5,000 | 1002100013551: late. Two sites return from a power cut, and the third is paused 3 s later. Not diagnosed. |
+| `e706d4e` | 2100015000 | 5,000 | None |
+| `bc0c217` | 2002100020000 (subtitles) | 5,000 | 2002100021124 and 2002100023700: an avoidable gap in subtitles |
+| `393737c` | 2100025000 | 5,000 | None |
+| `bdd8df3` | 1002100030000 (parts) | 5,000 | 1002100031160: late for a viewer. Not diagnosed. |
+
+In both gaps, two sites lack the subtitles and the third site's input is a second late. The two give up 100 ms after the pictures are decided, before its offer comes.
+Promise 4 does not cover subtitles, but the checks demand it of them too, and we left that so. Seed 2000000000164 with `-focus 'every disk full'` is alike: its only copy was
+ingested in time, and offered 370 ms later. That focus also found [refused subtitles that were given up](bugs/refused-subtitles-given-up.md).
+
+**Four earlier seeds seemed to leave a segment at one site** (9202154, 770001792, 1820001136 and 1820001763, at `db25387`). We suspected the scrub. In each, the channel had ended, and
+the slot was in two archives and past the retention, so no store needed it. The check had not learned that such a channel is emptied. With its change in `a722d71` alone, all four pass.
+
+**Three of the 64 planted bugs were no longer found.** One had relied on gaps before the deadline, and now has a scene with old slots. One was hidden by a second rule, that an archive's
+report may go back, and is now planted ahead of both. One made a seed panic before another broke a promise, so the search now goes on after a panic.
