@@ -26,9 +26,10 @@ const schemaSetting = "LOCKSTEP_DASH_SCHEMA"
 func TestManifestsAsServed(t *testing.T) {
 	t.Parallel()
 	h := open(t, false)
+	first := max(h.channel.First, h.now()-3) // after a slow start, the channel's own first slots are gaps
 	lost := h.drop(300*time.Millisecond, local.SiteNames[:]...)
 	h.awaitSlots(lost + 3 - h.channel.First)
-	start := "?start=" + h.channel.Start(h.channel.First).Format(time.RFC3339)
+	start := "?start=" + h.channel.Start(first).Format(time.RFC3339)
 	forms := []string{"", start, start + "&end=" + h.channel.Start(lost+2).Format(time.RFC3339)}
 
 	t.Run("an independent parser reads the playlists", func(t *testing.T) {

@@ -3,6 +3,7 @@
 package players
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,16 +73,18 @@ func barCoded(like *config.Channel) *config.Channel {
 	return ch
 }
 
-// awaitSlots waits until the first region lists the channel's first n slots.
+// awaitSlots waits until the first region has listed the channel's first n slots. After a slow start they have left the live window.
 func (h *house) awaitSlots(n int64) {
 	h.t.Helper()
 	track := h.channel.Tracks[0]
 	rig.Eventually(h.t, time.Minute, func() error {
 		_, playlist, err := rig.Get(h.t, http.DefaultClient, h.folder(h.Viewers(0))+track.Name+"/media.m3u8")
-		if err == nil && !strings.Contains(string(playlist), fmt.Sprint(track.Grid.Name(h.channel.First+n-1))) {
-			return errors.New("the channel is too young")
+		for slot := h.channel.First + n - 1; slot <= h.now(); slot++ {
+			if strings.Contains(string(playlist), fmt.Sprint(track.Grid.Name(slot))) {
+				return nil
+			}
 		}
-		return err
+		return cmp.Or(err, errors.New("the channel is too young"))
 	})
 }
 
