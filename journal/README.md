@@ -3,6 +3,14 @@
 Each entry gives a problem, the options that were tried, the wrong guesses and the choice. It describes the code of its day, and
 its figures are of that day too. The [manual](../README.md#manual) has today's product, and [docs/performance.md](../docs/performance.md) today's figures.
 
+## Bugs
+
+| Entry | Holds |
+|---|---|
+| [bugs](bugs/README.md) | An entry for each bug, open or fixed |
+| [proofs-of-deletion](proofs-of-deletion.md) | Every place where a store deletes, frees or skips, and the proof that it has |
+| [proofs-of-deletion-in-archives](proofs-of-deletion-in-archives.md) | The same for archives and their tools |
+
 ## Deciding a slot
 
 | Entry | Decision and result | Replaced |
@@ -43,7 +51,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 |---|---|---|
 | [votes-log](votes-log.md) | Votes have their own file of frames, with checkpoints, which tells a torn write from damage. | |
 | [media-log](media-log.md) | Media goes into one log as it arrives, by direct writes from a ring. A slot's end leaves one chunk to sync. | The length of its ring, by store-bytes |
-| [disk-pressure](disk-pressure.md) | Bytes and outcomes are freed apart, spare copies go in a fixed order, and a failed read deletes nothing. | |
+| [disk-pressure](disk-pressure.md) | Bytes and outcomes are freed apart, spare copies go in a fixed order, and a failed read deletes nothing. | Its last step, by [full-disk-leaves-one-archive](bugs/full-disk-leaves-one-archive.md) |
 | [formats](formats.md) | Records and messages can grow, a digest resists collisions, and each outcome names its init segment. | SHA-256, by store-cost |
 | [ingest-cost](ingest-cost.md) | The first release took small segments at about twice the rate of a receiver that never syncs. | Its figures, by ingest-adapter and store-cost |
 | [store-cost](store-cost.md) | Bytes cross on trunks, digests are BLAKE3, and the third site holds a reserve. A published byte costs three writes, not four. | Its figures for ingest, by store-bytes |
