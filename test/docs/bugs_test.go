@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	markedBug = regexp.MustCompile(`openbug\.Expect\(\w+, "([a-z0-9-]+)"`)
+	markedBug = regexp.MustCompile(`openbug\.Expect\([\w.]+, "([a-z0-9-]+)"`)
 	linkedBug = regexp.MustCompile(`\(journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 

@@ -75,10 +75,8 @@ func TestGaps(t *testing.T) {
 	// After a late join dash.js waits a second longer.
 	play(joinLate, allowances{audience.DashJS: second}, []trial{threeSlots, duringGap})
 	// Shaka as released is exact with the advised settings. Without them it gets across, but its races decide what it skips.
-	play(joinAt, nil, []trial{{duringGap.name, duringGap.gap, []audience.Player{withAdvice[1]}}})
-	duringGap.gap.Into = joinAt
-	racing := openbug.Expect(t, "shaka-skips-past-a-gap", "got past the gap: true; it skipped more than the gap")
-	playing.Go(func() error { duringGap.run(racing, browser, audience.ShakaHLS, allowance{}); return nil })
+	racing := allowance{skip: time.Minute, bug: openbug.Expect(t, "shaka-skips-past-a-gap", "it skipped more than the gap")}
+	play(joinAt, allowances{audience.ShakaHLS: racing}, []trial{{duringGap.name, duringGap.gap, []audience.Player{withAdvice[1], audience.ShakaHLS}}})
 	_ = playing.Wait() // trials report to t
 }
 
@@ -90,7 +88,7 @@ type trial struct {
 	players []audience.Player
 }
 
-func (c trial) run(t testing.TB, browser *audience.Browser, p audience.Player, extra allowance) {
+func (c trial) run(t *testing.T, browser *audience.Browser, p audience.Player, extra allowance) {
 	ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
 	defer cancel()
 	script := &audience.Script{Channel: audience.NewChannel(), Regions: 4}

@@ -174,7 +174,10 @@ func crosses(e audience.Experience, gap time.Duration) error {
 }
 
 // allowance is how much more a player may stall and skip, for a known habit of its own.
-type allowance struct{ stall, skip time.Duration }
+type allowance struct {
+	stall, skip time.Duration
+	bug         testing.TB // if set, a skip that needs the allowance is this open bug's
+}
 
 func (a allowance) crosses(e audience.Experience, gap time.Duration) error {
 	switch {
@@ -186,6 +189,8 @@ func (a allowance) crosses(e audience.Experience, gap time.Duration) error {
 		return fmt.Errorf("it slipped at the gap of %v", gap)
 	case e.Jumped > gap+2*hiccup+a.skip:
 		return fmt.Errorf("it skipped more than the gap of %v", gap)
+	case e.Jumped > gap+2*hiccup && a.bug != nil:
+		a.bug.Errorf("it skipped more than the gap of %v", gap)
 	}
 	return nil
 }
