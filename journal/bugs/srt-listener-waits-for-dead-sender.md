@@ -6,6 +6,9 @@ A model-run test killed an ffmpeg sender and started it again. Its call timed ou
 
 **Fix.** It takes up to eight calls, and passes on one caller's bytes until that one has been silent for half a second.
 
-**Cost.** A second sender is now connected and ignored, where its call went unanswered.
+The first version left every caller connected. A second test stalled the right sender for 0.8 s, and another programme took the channel for good. Now the oldest caller
+that speaks has the floor, and any that has spoken beside it is disconnected.
+
+**Cost.** A second sender is connected and then dropped, where its call went unanswered. One that first calls during a stall is heard until the stall ends.
 
 **Test.** `TestASecondCallerTakesOverOnlyFromOneThatIsSilent`

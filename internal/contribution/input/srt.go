@@ -48,34 +48,61 @@ func serve(ctx context.Context, listener srt.Listener, passphrase string, take f
 	defer func() { _ = callers.Wait() }() // a caller's end is no failure
 	defer listener.Close()
 	defer context.AfterFunc(ctx, listener.Close)()
-	f := floor{take: take}
+	f := floor{take: take, rivals: map[int]bool{}}
 	for caller := 1; ; caller++ {
 		conn, err := accept(listener, passphrase)
 		if err != nil {
 			return err
 		}
-		if !callers.TryGo(func() error { return drain(ctx, conn, func(p []byte) { f.offer(caller, p, time.Now()) }) }) {
+		listen := func() error {
+			defer f.leave(caller)
+			ctx, turnAway := context.WithCancel(ctx)
+			defer turnAway()
+			return drain(ctx, conn, func(p []byte) {
+				if !f.offer(caller, p, time.Now()) {
+					turnAway()
+				}
+			})
+		}
+		if !callers.TryGo(listen) {
 			_ = conn.Close()
 		}
 	}
 }
 
-// floor passes on one caller's bytes, until that one has been silent for yieldAfter.
+// floor passes on one caller's bytes, until that one has been silent for yieldAfter. A caller that speaks
+// beside an older one is not that sender restarted, and may have another programme, so it is turned away.
 type floor struct {
 	take func([]byte)
 
 	mu      sync.Mutex
 	holder  int
 	heardAt time.Time
+	rivals  map[int]bool // for each caller that has spoken, whether an older one has since
 }
 
-func (f *floor) offer(caller int, p []byte, now time.Time) {
+// offer takes a caller's bytes, and reports whether it may stay. Callers are numbered as they came.
+func (f *floor) offer(caller int, p []byte, now time.Time) (stays bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if caller == f.holder || now.Sub(f.heardAt) >= yieldAfter {
+	if f.rivals[caller] {
+		return false
+	}
+	f.rivals[caller] = false
+	if caller <= f.holder || now.Sub(f.heardAt) >= yieldAfter {
 		f.holder, f.heardAt = caller, now
+		for other := range f.rivals {
+			f.rivals[other] = f.rivals[other] || other > caller
+		}
 		f.take(p)
 	}
+	return true
+}
+
+func (f *floor) leave(caller int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.rivals, caller)
 }
 
 // accept returns the first caller that has the passphrase, if there is one.

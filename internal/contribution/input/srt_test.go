@@ -6,16 +6,25 @@ import (
 )
 
 func TestASecondCallerTakesOverOnlyFromOneThatIsSilent(t *testing.T) {
-	var taken string
-	f, start := floor{take: func(p []byte) { taken += string(p) }}, time.Unix(1000, 0)
-	for _, o := range []struct {
+	type offer struct {
 		caller int
-		bytes  string
+		bytes  string // "x" is passed over, and "!" turned away
 		ms     time.Duration
-	}{{1, "a", 0}, {2, "x", 100}, {1, "b", 400}, {2, "x", 800}, {2, "c", 900}, {1, "x", 950}, {2, "d", 1000}} {
-		f.offer(o.caller, []byte(o.bytes), start.Add(o.ms*time.Millisecond))
 	}
-	if taken != "abcd" {
-		t.Errorf("it took %q", taken)
+	for name, offers := range map[string][]offer{
+		"a restart":                 {{1, "a", 0}, {1, "b", 400}, {2, "x", 800}, {2, "c", 900}, {2, "d", 1000}},
+		"a rival, and then a stall": {{1, "a", 0}, {2, "x", 100}, {1, "b", 400}, {2, "!", 1000}, {1, "c", 1200}, {1, "d", 1300}},
+		"a rival within a stall":    {{1, "a", 0}, {2, "b", 600}, {1, "c", 800}, {2, "!", 900}, {1, "d", 1000}},
+	} {
+		var taken string
+		f, start := floor{take: func(p []byte) { taken += string(p) }, rivals: map[int]bool{}}, time.Unix(1000, 0)
+		for _, o := range offers {
+			if stays := f.offer(o.caller, []byte(o.bytes), start.Add(o.ms*time.Millisecond)); stays == (o.bytes == "!") {
+				t.Errorf("in %s, at %d ms caller %d stays: %v", name, o.ms, o.caller, stays)
+			}
+		}
+		if taken != "abcd" {
+			t.Errorf("in %s, it took %q", name, taken)
+		}
 	}
 }
