@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 const soundTrack, picturesTrack, textTrack = 0, 1, 2
@@ -104,6 +105,17 @@ func TestSubtitlesAtAStoreThatRestartsAreWaitedFor(t *testing.T) {
 			t.Errorf("it had offered them: %v; they are %s", offered, state)
 		}
 	}
+}
+
+func TestSubtitlesThatOnlyASlowSiteHasArePublished(t *testing.T) {
+	r := newTextTrio(t)
+	r.speakUntil(103, 0, nil)
+	r.send(103, r.hosts, soundTrack, picturesTrack)
+	r.speakUntil(103, 500*time.Millisecond, nil)
+	r.send(103, r.hosts[:1], textTrack)
+	r.run(time.Second)
+	r.tb = openbug.Expect(t, "subtitles-of-one-slow-site-lost", "the subtitles of slot 103 are gap")
+	r.expectSubtitles("half a second after the pictures", 103)
 }
 
 // An encoder that makes no statements may still send again what its store refused.

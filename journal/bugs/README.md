@@ -12,13 +12,16 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager can delete by the old retention for 5 s after a longer one is in force |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
+| [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that is put back after all three of its stores' disks were replaced answers 503 until `recover` is run |
 | [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` can decide a listed slot again if every node that knew it is out of reach |
 | [restarting-site-given-up](restarting-site-given-up.md) | On saturated processors, a live slot that only a restarting site has can become a gap |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track's codec or layout, its slate keeps the old one |
+| [stale-copy-puts-address-back](stale-copy-puts-address-back.md) | `apply` from a stale copy puts a node's old address or folder back unnoticed |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
+| [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only one site has are lost if its offer comes over 100 ms after the pictures are decided |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
 
 ## Fixed
@@ -66,6 +69,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-unknown-language-taken-for-english](feed-unknown-language-taken-for-english.md) | A feed's sound of no stated language was published as the English track |
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
 | [file-drops-unarchived-slots](file-drops-unarchived-slots.md) | A channel, store or move could be removed while no archive had its slots |
+| [filler-in-several-requests](filler-in-several-requests.md) | Filler was published as programme if the chunks of its segment came in separate requests |
 | [filler-published-in-parts](filler-published-in-parts.md) | Most of a filler segment was published as programme on a channel with parts |
 | [folder-ownership-stops-recording](folder-ownership-stops-recording.md) | Recording stopped after `repair` as root, or under a folder that cannot be listed |
 | [full-archive-cannot-delete](full-archive-cannot-delete.md) | An archive that had run out of inodes could never delete again |
@@ -88,6 +92,9 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lease-outlives-suspend](lease-outlives-suspend.md) | A lease outlived its promise on a host that slewed its clock or was suspended |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
+| [longer-retention-revives-ended-channel](longer-retention-revives-ended-channel.md) | A longer retention turned an ended, expired channel into a hole that never mended |
+| [longest-region-down-stops-live](longest-region-down-stops-live.md) | Losing the one region with the longest retention stopped live, though two others archived |
+| [lost-long-archive-passes-as-expired](lost-long-archive-passes-as-expired.md) | What only an unmounted or lost archive had kept answered 410, and nothing reported it |
 | [lost-records-delete-media](lost-records-delete-media.md) | A store whose `state` folder was missing or old deleted its intact media within seconds |
 | [manifests-misdescribe-media](manifests-misdescribe-media.md) | Manifests misdescribed codecs, languages and bitrates, and an ended channel's MPD never ended |
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
@@ -96,6 +103,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [missed-move-two-outcomes](missed-move-two-outcomes.md) | Two stores that missed a move before a channel started could give a slot two outcomes |
 | [missing-slot-answers-gone](missing-slot-answers-gone.md) | A slot that one region had expired and another only lacked answered 410 |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
+| [new-store-degraded-at-its-start](new-store-degraded-at-its-start.md) | A store that was started together with the file that adds it showed as degraded for a minute |
+| [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
@@ -112,6 +121,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [peers-floor-frees-copies](peers-floor-frees-copies.md) | A store deleted its copies on a peer's floor, which might rest on one archive |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [planned-stores-stop-channels](planned-stores-stop-channels.md) | Planning stores an hour ahead, or calling that off, stopped channels at once |
+| [put-back-with-another-slate](put-back-with-another-slate.md) | A removed channel could be put back with another `slate`, which changed its recording's entries |
 | [read-races-a-move](read-races-a-move.md) | A store answered 404 for a copy that it had just moved, and logged it as damaged |
 | [readmitted-store-misses-channel](readmitted-store-misses-channel.md) | A store that had once lost its disk could not vote on a channel that started while it was stopped |
 | [rebuilt-stores-restart-editions](rebuilt-stores-restart-editions.md) | After a rebuild from archives, packagers and encoders never took another cluster file |
@@ -120,6 +130,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [recover-sees-no-need](recover-sees-no-need.md) | `recover` said that no store needed it while channels were off air |
 | [refill-leaves-holds-behind](refill-leaves-holds-behind.md) | A refilled archive reported that it was whole before it had its holds |
 | [refill-skips-what-stores-hold](refill-skips-what-stores-hold.md) | A refilling archive skipped slots that only the stores had, and they then freed them |
+| [refill-takes-live-off-air](refill-takes-live-off-air.md) | With two regions, refilling one archive filled the stores and stopped live, though both regions recorded |
+| [refused-subtitles-given-up](refused-subtitles-given-up.md) | Subtitles that a full store had refused were given up before the encoder sent them again |
 | [region-down-fills-disks](region-down-fills-disks.md) | With one of two regions down, the disks filled and the other region listed only gaps |
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
 | [restart-takes-refused-file](restart-takes-refused-file.md) | A node that restarted took a file that it had refused, and slots got two outcomes |
@@ -128,6 +140,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [restored-stores-refuse-file](restored-stores-refuse-file.md) | Stores that were restored from backups refused the cluster file in force |
 | [retention-unlinks-a-folder](retention-unlinks-a-folder.md) | Retention removed the link to a folder that had been moved, with nine younger objects behind it |
 | [retried-refusal-stalls-channel](retried-refusal-stalls-channel.md) | An encoder that kept retrying a refused segment stalled every rendition |
+| [returning-slow-site-stalls-healthy-pair](returning-slow-site-stalls-healthy-pair.md) | A site with a thin link stalled a healthy pair for up to 20 s when its store restarted |
 | [rewinds-wait-for-dead-stores](rewinds-wait-for-dead-stores.md) | With a site or every store down, rewinds took 7.5 s or got 503, though the archive had them |
 | [room-in-wrong-block-size](room-in-wrong-block-size.md) | Free room was counted in the wrong block size, and dials piled up on a paused store |
 | [runaway-encoder-owns-future](runaway-encoder-owns-future.md) | One encoder that ran faster than real time had its pictures published for minutes in place of two live ones |
@@ -147,6 +160,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-viewer-reset](slow-viewer-reset.md) | A viewer that read slowly and steadily was reset as stalled |
 | [small-backlog-crosses-slowly](small-backlog-crosses-slowly.md) | After two sites were down, a backlog of small segments crossed no faster than it had been made |
 | [sound-dips-between-sites](sound-dips-between-sites.md) | A real feed's sound nearly vanished for a moment where one site's segment followed another's |
+| [spare-store-takes-old-address](spare-store-takes-old-address.md) | An empty store dropped the address and folder of its own file for those of the file in force |
 | [srt-listener-waits-for-dead-sender](srt-listener-waits-for-dead-sender.md) | An SRT listener did not take a restarted sender for 5 s |
 | [stalled-channel-fails-health](stalled-channel-fails-health.md) | One stalled channel failed `/healthz` on every packager |
 | [stand-in-holds-up-live](stand-in-holds-up-live.md) | While an old store stood in and a site was down, a short drop-out froze live for 20 s |
@@ -156,9 +170,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [store-runs-on-two-folders](store-runs-on-two-folders.md) | A store whose `data` was changed with `apply` ran on the old folder and the new in turn |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |
+| [trailing-subtitles-hold-pictures](trailing-subtitles-hold-pictures.md) | After a pause, subtitles that are always late kept the pictures off air for as long as they trail |
 | [trailing-track-holds-gaps](trailing-track-holds-gaps.md) | Pictures that trailed the sound held another channel's gap for 26 s |
 | [two-bodies-one-digest](two-bodies-one-digest.md) | Two bodies with one digest could be served under one name |
 | [unfed-channel-never-starts](unfed-channel-never-starts.md) | A channel with no input yet could never start once its stores had moved or lost their disks |
+| [unfed-sites-keep-a-peers-mistake](unfed-sites-keep-a-peers-mistake.md) | Four seconds of one site's wrong time turned a channel into gaps for good, if the other two had no input |
 | [unreadable-file-not-read-again](unreadable-file-not-read-again.md) | A cluster file that was unreadable for a moment was never read again |
 | [up-on-a-renamed-folder](up-on-a-renamed-folder.md) | `up` on a renamed folder started a new cluster in the old place, and listed the history as gaps |
 | [upgrade-changes-slate-bytes](upgrade-changes-slate-bytes.md) | After the upgrade from the first release, slates that it listed had other bytes under the same URLs |

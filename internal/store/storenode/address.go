@@ -32,6 +32,9 @@ func (a address) names() (channel, track string) {
 // numberedStream is how ffmpeg's DASH muxer names files unless it is told otherwise.
 var numberedStream = regexp.MustCompile(`^(?:init|chunk)-stream(\d+)[-.]`)
 
+// errUnlisted is no fault of anyone's: an encoder may have the file that adds a store before that is in force here.
+var errUnlisted = refuse(http.StatusServiceUnavailable, "this store is not in the cluster file that is in force")
+
 // addressOf reads an upload's path. After the publishing point, DASH-IF ingest allows TRACK/NAME,
 // Streams(TRACK.EXT), and any name that a template makes from the track's, such as TRACK-123.m4s.
 // So the track is the first part of the path, or else the longest track name that stands as a word in it.
@@ -40,6 +43,9 @@ func (l *lineup) addressOf(path string) (address, error) {
 	rest = strings.TrimLeft(rest, "/")
 	a := address{channel: l.channels[name], track: -1, rest: rest}
 	if a.Channel == nil {
+		if _, listed := l.stores[l.self.Name]; !listed {
+			return a, errUnlisted
+		}
 		return a, refuse(http.StatusNotFound, "the cluster file has no channel %.80q", name)
 	}
 	first, _, _ := strings.Cut(rest, "/")

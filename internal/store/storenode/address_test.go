@@ -29,6 +29,17 @@ func TestEveryFormOfAddressNamesItsTrack(t *testing.T) {
 	}
 }
 
+func TestAStoreThatIsNotYetInForceAsksForUploadsAgainAndStaysHealthy(t *testing.T) {
+	_, err := (&lineup{self: config.Store{Name: "new"}}).addressOf("/ingest/one/video/init.mp4")
+	if status := causeOf(err).Status; status != http.StatusServiceUnavailable {
+		t.Fatalf("the upload gets %d: %v", status, err)
+	}
+	var n node
+	if n.refused("", "", err); len(n.refusals.list()) > 0 {
+		t.Errorf("its status has %v", n.refusals.list())
+	}
+}
+
 func (s *site) sendWith(client *http.Client, header, value, path string, body []byte) answer {
 	request := must(http.NewRequestWithContext(s.c.t.Context(), http.MethodPut, "https://"+s.Address+path, bytes.NewReader(body)))
 	request.Header.Set(header, value)

@@ -57,6 +57,9 @@ type refusals struct {
 // refused tells the Status, the metrics and the log of a refusal. args are for the log.
 func (n *node) refused(channel, track string, err error, args ...any) {
 	const maxMessage = 400
+	if errors.Is(err, errUnlisted) {
+		return
+	}
 	cause, message := causeOf(err).Word, err.Error()
 	n.metrics.refusals.WithLabelValues(cause).Inc()
 	n.complaints.Add("refused an upload: "+cause, append(args, "channel", channel, "track", track, "error", err)...)
