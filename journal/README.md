@@ -8,6 +8,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | Entry | Holds |
 |---|---|
 | [bugs](bugs/README.md) | An entry for each bug, open or fixed |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Lag, processor time and disk writes beside the first release |
 | [proofs-of-deletion](proofs-of-deletion.md) | Every place where a store deletes, frees or skips, and the proof that it has |
 | [proofs-of-deletion-in-archives](proofs-of-deletion-in-archives.md) | The same for archives and their tools |
 

@@ -11,6 +11,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break is not listed if its cue comes only with pictures that trail the sound |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager can delete by the old retention for 5 s after a longer one is in force |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
+| [feed-sound-jitter-chopped](feed-sound-jitter-chopped.md) | A feed whose sound has timestamps that jitter by over 10 ms is published with short drop-outs |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that is put back after all three of its stores' disks were replaced answers 503 until `recover` is run |
 | [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` can decide a listed slot again if every node that knew it is out of reach |

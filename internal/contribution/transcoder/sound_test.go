@@ -13,6 +13,7 @@ import (
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 	"lockstep/test/rig"
 )
 
@@ -49,6 +50,29 @@ func TestSitesPlaceSoundAlikeWhereverTheyFirstHearIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestJitterInAFeedsTimestampsLeavesItsSoundWhole(t *testing.T) {
+	stream := makeFeed(t, "25", "-c:v libx264 -preset veryfast -g 15 -c:a mp2 -pes_payload_size 0 -muxdelay 0.1")
+	slot, units := time.Now().Unix()/2, timeline.PTS(0)
+	s := transcodeAt(t, stream, timeline.NewRatio(25, 1), slot, func(u *mpegts.Unit, _ timeline.PTS) bool {
+		if u.Stream.Kind == mpegts.Sound {
+			units++
+			u.PTS += units / 8 % 2 * 15 * 90 // by turns on time and 15 ms late
+			u.DTS = u.PTS
+		}
+		return true
+	})
+	s.await(t, "a slot of sound", func() bool { return s.copies[1][slot] != nil })
+	silent := 0
+	for turn := range slices.Chunk(decodeSound(t, s.copies[1][slot])[2048:], 128) { // the tone's period is 109 samples
+		if slices.Max(turn) < 500 {
+			silent++
+		}
+	}
+	if silent > 0 {
+		openbug.Expect(t, "feed-sound-jitter-chopped", "the tone breaks off").Errorf("the tone breaks off for %d samples", 128*silent)
+	}
 }
 
 func decodeSound(t *testing.T, chunks [][]byte) []int16 {

@@ -134,3 +134,13 @@ func TestJitterInTheSoundsTimestampsIsNoHole(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepBackInTheSoundsTimestampsHidesNoLaterHole(t *testing.T) {
+	var meter SoundMeter
+	for i, frame := range []timeline.PTS{100, 101, 72, 73, 82} {
+		u := Unit{Stream: &Stream{Type: typeADTS}, Timed: true, PTS: frame * 1920, Data: []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x3f, 0xfc, 0, 0}}
+		if missing := meter.Missing(u); missing > 0 != (i == 4) {
+			t.Errorf("%v is missing before frame %d", missing, frame)
+		}
+	}
+}

@@ -31,12 +31,13 @@ func (m *SoundMeter) Missing(u Unit) (missing time.Duration) {
 	data := slices.Concat(m.head, u.Data)
 	at := m.walk(u.Stream, data, m.skip, len(m.head))
 	if u.Timed {
-		// A long step that makes up for a short one is jitter. That credit fades, or drift would hide a hole.
+		// A long step that makes up for a short one is jitter. That credit is a frame at most, and fades,
+		// or a step back or drift would hide a hole.
 		hole := Between(m.pts, u.PTS) - m.played - m.early
 		if m.played == 0 {
 			hole = 0
 		}
-		if m.early = max(-hole, 0) * 15 / 16; hole > m.frame*7/8 {
+		if m.early = min(max(-hole, 0)*15/16, m.frame); hole > m.frame*7/8 {
 			missing = hole
 		}
 		if missing > 0 || m.played == 0 {
