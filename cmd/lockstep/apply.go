@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/base/disk"
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/edition"
 	"lockstep/internal/operator/apply"
 	"lockstep/internal/operator/local"
 )
@@ -43,8 +44,8 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	if undone := change.Undoes(known); undone != "" && c.path() != c.File {
-		return c.refuseStale(change, undone)
+	if err := c.checkCopy(change); err != nil {
+		return err
 	}
 	warnOfDisks(change.Next.Cluster())
 	if c.DryRun {
@@ -70,6 +71,25 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	}
 	fmt.Println()
 	return c.replaceOwnFile(content)
+}
+
+// checkCopy holds the change against the operator's copy, from which it was made.
+func (c *applyCmd) checkCopy(change *apply.Change) error {
+	if c.path() == c.File {
+		return nil
+	}
+	content, err := config.ReadFile(c.path())
+	if err != nil {
+		return err
+	}
+	copied, err := edition.Read(content, filepath.Dir(c.path()), 0)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.path(), err)
+	}
+	if undone := change.Undoes(copied); undone != "" {
+		return c.refuseStale(change, undone)
+	}
+	return nil
 }
 
 // refuseStale leaves the file in force beside the new one, for the operator to start again from.

@@ -8,6 +8,6 @@ A model-run test of the operator's tools found it. A planned match never started
 
 **Wrong guesses.** Comparing whole channels let any other edit of the same channel hide the undo, and left out packagers and tuning. A second model-run test showed that. Each setting is now compared by itself.
 
-**Cost.** It cannot tell if the copy is edited in place, or if only an address or a folder is put back.
+**Cost.** It cannot tell if the copy is edited in place. For addresses and folders, see [stale-copy-puts-address-back](stale-copy-puts-address-back.md).
 
 **Test.** `TestAChangeFromAStaleCopyIsKnownByWhatItWouldUndo`

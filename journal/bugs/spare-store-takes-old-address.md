@@ -8,6 +8,6 @@ at every start, and a host with a folder of its own used the other hosts' path.
 **Fix.** The host decides. The folder that a store has run in wins, and then one that exists. The own file's port wins if that file is the later one, or the other port
 cannot be bound. A store that keeps its own file gives it the number in force, so it does not fetch the other for its next start.
 
-**Cost.** A spare whose file also has another plan does not start until that is applied. A stale file that was copied lately gives an empty store its old port.
+**Cost.** A spare whose file also has another plan does not start until that is applied. It caused [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md).
 
 **Test.** `TestAnEmptyStoreKeepsTheAddressAndFolderOfItsOwnFile`, `TestASpareWithAnotherPlanWaitsForItsFileToBeApplied`

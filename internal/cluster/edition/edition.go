@@ -34,6 +34,8 @@ type File struct {
 	Given time.Time `json:"given,omitzero"`
 	// Removed are the channels that earlier files had.
 	Removed []config.Removal `json:"removed,omitempty"`
+	// Replaced is the Text of earlier files, oldest first.
+	Replaced []string `json:"replaced,omitempty"`
 
 	cluster   *config.Cluster
 	concerned []config.Bench // while it is pending: those of the channels that it changes
@@ -67,7 +69,7 @@ func (f *File) reread(dir string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	read.Given, read.Removed = f.Given, f.Removed
+	read.Given, read.Removed, read.Replaced = f.Given, f.Removed, f.Replaced
 	return read, nil
 }
 
@@ -109,6 +111,8 @@ type Report struct {
 	Edited bool `json:"edited,omitempty"`
 	// Removals is how many removed channels InUse lists.
 	Removals int `json:"removals,omitempty"`
+	// Replaced is how many earlier files InUse lists.
+	Replaced int `json:"replaced,omitempty"`
 	// Seen is State's.
 	Seen uint64 `json:"seen,omitempty"`
 	// Takedowns is a digest of those that the node knows of, if there are any.

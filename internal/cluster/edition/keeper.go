@@ -115,6 +115,7 @@ func (k *keeper) change(alter func(*State, Reports) error) error {
 	s := before
 	err := alter(&s, heard)
 	s.Hear(k.withOwn(s, heard))
+	s.succeed(before.InUse)
 	if s != before {
 		k.save(s)
 	}
@@ -234,7 +235,7 @@ func (k *keeper) askOnce(name string, ask func()) {
 	}()
 }
 
-// ask takes a store's report, and its file if this node has missed that or its removed channels.
+// ask takes a store's report, and its file if this node has missed that, or what it lists of earlier ones.
 func (k *keeper) ask(ctx context.Context, informant config.Store) {
 	s, _ := k.current()
 	store := NewClient(k.creds, informant.Name, informant.Address)
@@ -247,7 +248,7 @@ func (k *keeper) ask(ctx context.Context, informant config.Store) {
 	k.heard[store.Name] = lately[Report]{report, asked}
 	k.mu.Unlock()
 	k.reconsider(nil)
-	if s, heard := k.current(); s.Source(heard) != store.Name && !s.lacksRemovals(report) {
+	if s, heard := k.current(); s.Source(heard) != store.Name && !s.lacksRemovals(report) && !s.lacksHistory(report) {
 		return
 	}
 	f, err := store.File(ctx, k.dir())
@@ -268,6 +269,7 @@ func (k *keeper) reconsider(fetched *File) {
 			s.Use(fetched, true)
 		} else if fetched != nil {
 			s.learnRemovals(fetched)
+			s.remember(fetched.Replaced...)
 		}
 		return nil
 	})

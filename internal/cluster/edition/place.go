@@ -1,7 +1,6 @@
 package edition
 
 import (
-	"cmp"
 	"io/fs"
 	"net"
 	"os"
@@ -11,29 +10,33 @@ import (
 
 // keepsPlace reports whether a store with nothing kept has another folder or port in its own file than in the one
 // in force, and must go by its own. That file may be stale, or this host's alone, or a spare's that is yet to be
-// applied. The files cannot tell which, so the host does: by where the folder is, and by what can be bound.
+// applied. One that the cluster has replaced is stale, and stands only if the store has run in its folder or cannot
+// bind the other port. Of any other the host tells: by where the folder is, and by what can be bound.
 func (k *keeper) keepsPlace(own, running *File) bool {
 	mine, theirs := own.cluster.Store(k.name), running.cluster.Store(k.name)
+	stale := running.Replaces(own)
+	if here, there := signsOfUse(mine.Data), signsOfUse(theirs.Data); here != there && (!stale || max(here, there) == used) {
+		return here > there
+	}
 	later := k.editedAt(time.Time{}).After(running.Given)
-	if mine.Data == theirs.Data {
-		return mine.Listen != theirs.Listen && (later || !canListen(theirs.Listen))
+	if mine.Listen != theirs.Listen && (later && !stale || !canListen(theirs.Listen)) {
+		return true
 	}
-	if lead := cmp.Compare(signsOfUse(mine.Data), signsOfUse(theirs.Data)); lead != 0 {
-		return lead > 0
-	}
-	return later || own.Plan == running.Plan
+	return mine.Data != theirs.Data && !stale && (later || own.Plan == running.Plan)
 }
 
-// signsOfUse ranks a folder: one that a store has run in, one that is merely there, or none.
+// The ranks of a folder: there is none, it is merely there, or a store has run in it.
+const absent, present, used = 0, 1, 2
+
 func signsOfUse(dir string) int {
 	entries, err := os.ReadDir(dir)
 	switch {
 	case err != nil:
-		return 0
+		return absent
 	case slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.IsDir() && e.Name() != "lost+found" }):
-		return 2
+		return used
 	}
-	return 1
+	return present
 }
 
 func canListen(address string) bool {

@@ -85,3 +85,55 @@ func TestAnEmptyStoreOnTheNewestFileLearnsTheRemovedChannels(t *testing.T) {
 		t.Fatalf("it has kept the removals %v", k.state.InUse.Removed)
 	}
 }
+
+// replace has the peer's file in force come after one with the given text.
+func (e emptyStore) replace(earlier string) {
+	e.running.Replaced = append(e.running.Replaced, digest([]byte(earlier)))
+}
+
+// The stale file has just been copied to the host, so it looks like the later one.
+func TestAnEmptyStoreDropsAFileThatTheClusterHasReplaced(t *testing.T) {
+	for name, c := range map[string]struct {
+		was, is, folder string
+		keeps           bool
+	}{
+		"no folder is there":        {was: "data: old}", is: "data: c}"},
+		"the old folder is empty":   {was: "data: old}", is: "data: c}", folder: "old"},
+		"it has run in the old one": {was: "data: old}", is: "data: c}", folder: "old/media", keeps: true},
+	} {
+		e := newEmptyStore(t)
+		stale := strings.Replace(e.file, c.is, c.was, 1)
+		e.replace(stale)
+		must(t, os.MkdirAll(filepath.Join(e.dir, c.folder), 0o700))
+		for start := range 2 {
+			k, err := e.start(stale)
+			if must(t, err); (k.state.InUse.Text != e.running.Text) != c.keeps {
+				t.Errorf("%s: after start %d it is %+v", name, start, k.live.Current().Store("c1"))
+			}
+		}
+	}
+}
+
+func TestAHostsOwnFolderStandsThoughItsFileIsTheOlder(t *testing.T) {
+	e := newEmptyStore(t)
+	e.running.Given = time.Now().Add(time.Hour)
+	e.replace(text(30))
+	k, err := e.start(strings.Replace(e.file, "data: c}", "data: disk}", 1))
+	if must(t, err); filepath.Base(k.live.Current().Store("c1").Data) != "disk" {
+		t.Fatalf("it is %+v", k.live.Current().Store("c1"))
+	}
+}
+
+func TestAStoreRemembersTheFilesThatWereReplaced(t *testing.T) {
+	e := newEmptyStore(t)
+	e.replace(text(30))
+	k, err := e.start(e.file)
+	must(t, err)
+	k.judgeOwnFile(config.Edit{Content: []byte(strings.Replace(e.file, "data: p}", "data: q}", 1)), Since: time.Now()})
+	k.load()
+	for _, earlier := range []string{text(30), e.file} {
+		if f, err := Read([]byte(earlier), e.dir, 0); err != nil || !k.state.InUse.Replaces(f) {
+			t.Errorf("it has kept %v, which lacks %s", k.state.InUse.Replaced, digest([]byte(earlier)))
+		}
+	}
+}

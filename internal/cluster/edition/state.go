@@ -53,7 +53,10 @@ func (s State) agreed() uint64 { return s.InUse.Number - s.Edits }
 
 // Report returns the node's word on its files.
 func (s State) Report() Report {
-	return Report{InUse: s.InUse.Edition, Accepted: s.newest().Edition, Shared: s.Shared, Edited: s.Edits > 0, Removals: len(s.InUse.Removed), Seen: s.Seen}
+	return Report{
+		InUse: s.InUse.Edition, Accepted: s.newest().Edition, Shared: s.Shared, Edited: s.Edits > 0,
+		Removals: len(s.InUse.Removed), Replaced: len(s.InUse.Replaced), Seen: s.Seen,
+	}
 }
 
 // NextNumber returns the number for a file that came with none.

@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/cluster/edition"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
-	"lockstep/test/openbug"
 )
 
 func TestAStoreThatStandsInIsNotRemoved(t *testing.T) {
@@ -102,7 +101,7 @@ func TestAChangeFromAStaleCopyIsKnownByWhatItWouldUndo(t *testing.T) {
 		"or changes it again":           {read(t, "24h", end), read(t, "24h", laterEnd), ""},
 	} {
 		change := Change{Running: c.running, Next: c.next}
-		if got := change.Undoes(read(t, "24h", "").Cluster()); got != c.undoes {
+		if got := change.Undoes(read(t, "24h", "")); got != c.undoes {
 			t.Errorf("%s: it undoes %q", name, got)
 		}
 	}
@@ -131,9 +130,15 @@ func TestAStoreIsNotRemovedBeforeAnArchiveHasItsSlots(t *testing.T) {
 }
 
 func TestAChangeFromAStaleCopyDoesNotPutAnAddressBack(t *testing.T) {
-	change := Change{Running: read(t, "24h", ""), Next: read(t, "48h", "")}
+	copied := read(t, "24h", "")
+	change := Change{Running: read(t, "1440m", ""), Next: read(t, "48h", "")}
+	change.Running.Replaced = []string{copied.Text}
 	change.Running.Cluster().Sites[0].Stores[0].Address = "spare:1"
-	if change.Undoes(read(t, "24h", "").Cluster()) == "" {
-		openbug.Expect(t, "stale-copy-puts-address-back", "goes unnoticed").Error("the store's old address goes unnoticed")
+	if change.Undoes(copied) == "" {
+		t.Error("the store's old address goes unnoticed")
+	}
+	change.Next.Cluster().Sites[0].Stores[0].Address = "spare:1"
+	if undone := change.Undoes(copied); undone != "" {
+		t.Errorf("a file that keeps the new address undoes %s", undone)
 	}
 }
