@@ -27,7 +27,7 @@ Stores free on this word, so it is the one that loses data. It is the least of t
 | The run beyond the holes, for disks under pressure | The same as for a span that the stores still have | `mend/follow.go` |
 | A hole below the stores' floor | Every region that could have it gave a verdict; for a missing index, an archive with a past did. Or `confirm --history` | `mend/span.go`, `mend/void.go` |
 | A hole above the floor | Never, whatever is confirmed. It needs fillers from `salvage`, or to pass the region's retention | `mend/check.go` |
-| Slots below a mark of expiry | They are below the stores' floor, or older than the file's retention, or every store and region has said that it lacks them. Holds among them were copied first | `Mender.Wanted`, `Filler.passOver` |
+| Slots below a mark of expiry | They are below the stores' floor, or older than the retention that the report names, or every store and region has said that it lacks them. Holds among them were copied first | `Mender.Wanted`, `Filler.passOver` |
 
 ## Deleting and replacing
 

@@ -3,7 +3,7 @@
 A model checked this list against the code, starting from every call that frees a copy, drops slots or removes a file. Paths are under `internal/store`.
 
 **Two archives** means reports that this store has heard since it started, from two regions of its cluster file, with different ids, that both cover the slot. One has the
-longest retention and the other at least the second longest (`archives.go`). With one region in the file, one report is enough: that is the operator's choice. Two stores cannot
+longest retention and the other at least the second longest (`archives.go`), both by the file and by the report. With one region in the file, one report is enough: that is the operator's choice. Two stores cannot
 get fresh reports. One whose file has dropped the channel goes by those that it saved, and one with no seat by what a seated peer's own come to.
 
 ## Copies
@@ -15,7 +15,7 @@ Freeing a copy only lowers a count. It takes effect once the record of it is syn
 | `floor.go`, `expire` | Decided copies below the floor | Two archives. The floor itself needs `retention` to have passed, here or at a peer |
 | `floor.go`, `raiseFloor` | Undecided copies below the floor | Two archives. The rest become suspects |
 | `floor.go`, `emptyEnded`; `takedowns.go` | The last copies of an ended channel, or of a takedown | Two archives, and `retention` |
-| `shed.go` | A copy, for room | Two archives, with different ids even if the file has one region. Here a short archive counts while it keeps the slot, and a refilling one, as the second, for the run that it has checked |
+| `shed.go` | A copy, for room | Two archives, with different ids even if the file has one region. Here a refilling one counts, as one of the two, for the run that it has checked |
 | `departure.go` | The same | Both other sites' promises to keep theirs, or one site's and one archive's report. A store that is leaving a copy, starting or has forgotten promises nothing |
 | `emptying.go` | A copy's old place | The same bytes were read, checked, and synced at a new one |
 | `ledger.go`, `enter`; `legacy.go` | Copies that lost | The slot is decided for other bytes, which two votes say are on two disks, or for a gap |

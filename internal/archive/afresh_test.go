@@ -60,3 +60,20 @@ func TestWhatOnlyALostArchiveKeptIsMissingAndNotExpired(t *testing.T) {
 		})
 	}
 }
+
+func TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keep = true // for want of a region that is down
+		w.region("a").Archive.Retention = testRetention
+		w.endAfter(24)
+		w.start("a1")
+		w.run(20 * spanTime)
+		w.expectRetained("a")
+		w.change(func() { w.region("a").Archive.Retention = 0 })
+		w.run(10 * spanTime)
+		w.expectKept("a", w.ch.First, w.ch.End, true)
+		if last := w.archived["a"]; last.keeps != 0 || last.below != w.ch.End {
+			w.t.Errorf("it reports %+v", last)
+		}
+	})
+}

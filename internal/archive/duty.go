@@ -41,6 +41,10 @@ type duty struct {
 	recorder *record.Recorder
 	stop     context.CancelFunc
 
+	// vouchesFor is the cluster file's retention. All that the duty knows of the chain leaves out what is older, so
+	// another retention takes a new duty, which checks the chain afresh and gets back what the stores still have.
+	vouchesFor time.Duration
+
 	expiredAt    time.Duration // when retention last finished
 	expiredBelow timeline.Slot // how far it came
 	expiredPast  object.Held   // and what it passed over; these three are the recording goroutine's own
@@ -57,8 +61,8 @@ type duty struct {
 
 // startDuty starts a duty. A first home waits for the channel's own share of a span before it writes,
 // which spreads a region's writes evenly over time. A second waits half a span more.
-func (t *stint) startDuty(ctx context.Context, running *sync.WaitGroup, ch *config.Channel, first bool) *duty {
-	d := &duty{stint: t, first: first}
+func (t *stint) startDuty(ctx context.Context, running *sync.WaitGroup, ch *config.Channel, first bool, retention time.Duration) *duty {
+	d := &duty{stint: t, first: first, vouchesFor: retention}
 	d.channel.Store(ch)
 	wait := time.Duration(config.NameID(t.region.Name+"\x00"+ch.Name) % uint64(d.spanTime()*3/4+1))
 	if !first {

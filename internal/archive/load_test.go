@@ -57,11 +57,11 @@ func (*distant) End(ch *config.Channel) timeline.Slot                       { re
 func (*distant) Init(*config.Channel, outcome.InitName) []byte              { return tiny }
 func (*distant) AlsoArchived(*config.Channel, timeline.Slot, timeline.Slot) {}
 
-func (*distant) Archived(*config.Channel, uint64, timeline.Slot) {}
-func (*distant) ClusterID() string                               { return "ours" }
-func (*distant) Client(string) *http.Client                      { return nil }
-func (*distant) Settle(context.Context, string) error            { return nil }
-func (*distant) Sweep(context.Context) error                     { return nil }
+func (*distant) Archived(*config.Channel, uint64, timeline.Slot, time.Duration) {}
+func (*distant) ClusterID() string                                              { return "ours" }
+func (*distant) Client(string) *http.Client                                     { return nil }
+func (*distant) Settle(context.Context, string) error                           { return nil }
+func (*distant) Sweep(context.Context) error                                    { return nil }
 
 // Segments gives one at a time, as when each is too large to share a request.
 func (d *distant) Segments(context.Context, []segments.Decided, *segments.Scratch) ([][]byte, error) {

@@ -116,9 +116,8 @@ func (d *duty) patrol(ctx context.Context) {
 
 // wantedFrom returns the oldest slot that is worth copying. It is never below cutoff, so nothing is copied
 // only to be deleted.
-func (t *stint) wantedFrom(ch *config.Channel) timeline.Slot {
-	_, cluster, region := t.outlook()
-	return expire.Reach(ch, t.span, inFile(cluster, ch).RetentionIn(region), time.Now())
+func (d *duty) wantedFrom(ch *config.Channel) timeline.Slot {
+	return expire.Reach(ch, d.span, d.vouchesFor, time.Now())
 }
 
 func (d *duty) grumble(message string, err error) {

@@ -79,7 +79,7 @@ func (t *stint) run(ctx context.Context) error {
 	end(t.assign(ctx, &running))
 	running.Wait()
 	for _, d := range *t.duties.Load() {
-		t.live.Archived(d.channel.Load(), 0, 0)
+		t.live.Archived(d.channel.Load(), 0, 0, 0)
 	}
 	return context.Cause(ctx)
 }
@@ -117,12 +117,12 @@ func (t *stint) vouch(ctx context.Context) error {
 		}
 		for d := range told {
 			if _, still := held[d]; !still {
-				t.live.Archived(d.channel.Load(), 0, 0)
+				t.live.Archived(d.channel.Load(), 0, 0, 0)
 			}
 		}
 		clear(told)
 		for d, extent := range held {
-			t.live.Archived(d.channel.Load(), id, extent.Held())
+			t.live.Archived(d.channel.Load(), id, extent.Held(), d.vouchesFor)
 			t.live.AlsoArchived(d.channel.Load(), recent[d].From, recent[d].To)
 			told[d] = extent.Unchecked == config.Forever
 		}

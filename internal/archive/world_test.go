@@ -295,26 +295,27 @@ func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte
 }
 
 // Archived checks the report before the stores act on it: the archive has all that they have below.
-func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot) {
+func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
 	w := s.w
 	if ch.Name != w.ch.Name || id == 0 {
 		return
 	}
 	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
-	before := report{id, ch.First}
-	if w.locked(func() { before = w.archived[s.region] }); before.id != id {
+	var before report
+	if w.locked(func() { before = w.archived[s.region] }); before.id != id || before.keeps != keeps {
 		before.below = ch.First
 	}
 	for n := max(before.below, w.floor()); n < below; n++ {
 		for track := range ch.Tracks {
 			err := w.holds(own, track, n)
 			erased := errors.Is(err, object.ErrTakenDown) && s.config.Takedowns().Touch(ch, n, n+1)
-			if err != nil && !errors.Is(err, shelf.ErrExpired) && !erased {
+			expired := errors.Is(err, shelf.ErrExpired) && (w.emptied.Load() || keeps != 0 && time.Since(ch.Start(n)) > keeps)
+			if err != nil && !expired && !erased {
 				w.t.Errorf("%s claims slot %d: %v", s.region, n, err)
 			}
 		}
 	}
-	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below)} })
+	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below), keeps} })
 }
 
 // AlsoArchived checks that the archive has those slots.
@@ -338,6 +339,7 @@ func (s stores) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
 type report struct {
 	id    uint64
 	below timeline.Slot
+	keeps time.Duration
 }
 
 func (w *world) holds(s *shelf.Shelf, track int, n timeline.Slot) error {

@@ -225,9 +225,9 @@ func TestAHaltOutlastsARestart(t *testing.T) {
 func TestWhatAnArchiveHasLostIsNoLongerReported(t *testing.T) {
 	r := newRig(nil)
 	a := &r.channels[r.cfg.ID()].archive
-	r.ArchivedIn(r.cfg, 1, 130)
+	r.ArchivedIn(r.cfg, 1, 130, 0)
 	a.mark.Below = 130
-	if r.ArchivedIn(r.cfg, 1, 110); a.mark.Below > 110 || r.IsArchived(r.cfg, 110) {
+	if r.ArchivedIn(r.cfg, 1, 110, 0); a.mark.Below > 110 || r.IsArchived(r.cfg, 110) {
 		t.Errorf("the packager goes on saying %+v", *a)
 	}
 }

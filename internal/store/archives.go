@@ -19,6 +19,11 @@ const archivesNeeded = 2
 const lasting = 24 * time.Hour
 
 // archives is what a store has been told of one channel's recordings.
+//
+// Invariant: a store frees a copy only on proof that the slot is in two other places, and stays there with nobody's
+// help for as long as the cluster file wants it in two: in one until the longest retention ends, and in both until the
+// second longest does. Another store keeps its copy until it has such proof itself. An archive keeps it for the
+// retention under which it reported, or for the shortest that the file has had since. A full disk changes none of this.
 type archives struct {
 	reports []report           // at most one for a region
 	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
@@ -30,12 +35,13 @@ type archives struct {
 	emptied  timeline.Slot // an ended channel has no copy below this
 }
 
-// report is a region's word that the archive with that id holds every slot below the given one.
+// report is a region's word that the archive with that id holds every slot below the given one, until it is older than keeps.
 type report struct {
 	region string
 	id     uint64
 	below  timeline.Slot
-	heard  bool // since this store started; while it was down, the archive may have been replaced
+	keeps  time.Duration // up to lasting; it is not saved
+	heard  bool          // since this store started; while it was down, the archive may have been replaced
 
 	alsoFrom, alsoTo timeline.Slot // it holds these too, by its latest word; see inTwoArchives
 
@@ -76,7 +82,10 @@ func (ch *channel) hearArchived(region string, m *wire.Archived) {
 	}
 	r := &a.reports[i]
 	r.alsoFrom, r.alsoTo = m.AlsoFrom, m.AlsoTo
-	if r.heard = true; m.Below > r.below {
+	// How far an archive had come under one retention says nothing of what it holds under another.
+	keeps := upToLasting(m.Keeps)
+	news := m.Below > r.below || m.Below < r.below && keeps != r.keeps
+	if r.heard, r.keeps = true, keeps; news {
 		r.below = m.Below
 		ch.saveArchives()
 	}
@@ -110,25 +119,23 @@ func (s *Store) meetArchive(region string, id uint64) {
 	}
 }
 
-// countArchives works out once and twice. Two regions that share an archive count as one. An archive
-// that soon deletes what it has does not stand in for one that is to keep it longer.
+// countArchives works out once and twice. Two regions that share an archive count as one.
 func (ch *channel) countArchives() {
 	a := &ch.archives
 	if a.once, a.twice = 0, 0; ch.hasSeat() {
 		a.relayed = 0
 	}
-	var longest, second time.Duration
-	for _, region := range ch.s.cluster.Regions {
-		keeps := ch.keepsIn(region.Name)
-		longest, second = max(longest, keeps), max(second, min(longest, keeps))
+	for i, r := range a.reports {
+		a.reports[i].keeps = min(r.keeps, ch.weigh(r)) // what a shorter retention deletes, a longer one does not bring back
 	}
+	longest, second := ch.longestRetentions()
 	for _, r := range a.reports {
-		if !ch.believes(r) || ch.keepsIn(r.region) < longest {
+		if !ch.counts(r, longest) {
 			continue
 		}
 		a.once = max(a.once, r.below)
 		for _, other := range a.reports {
-			if other.id != r.id && ch.believes(other) && ch.keepsIn(other.region) >= second {
+			if other.id != r.id && ch.counts(other, second) {
 				a.twice = max(a.twice, min(r.below, other.below))
 			}
 		}
@@ -136,27 +143,44 @@ func (ch *channel) countArchives() {
 }
 
 // inOneArchive reports whether a disk under pressure may count on an archive for slot n.
-func (ch *channel) inOneArchive(n timeline.Slot) bool {
-	return n < ch.archives.once || slices.ContainsFunc(ch.archives.reports, func(r report) bool { return n < r.below && ch.stillKeeps(r, n) })
-}
+func (ch *channel) inOneArchive(n timeline.Slot) bool { return n < ch.archives.once }
 
-// inTwoArchives reports whether a disk under pressure may count on two. The alternative is to refuse live media, so
-// it also counts an archive with a short retention, and one that has the slot but not yet its own past. Two of
-// those last are not enough: both may be mount points whose disks are missing.
+// inTwoArchives reports whether a disk under pressure may count on two. The alternative is to refuse live media, so one
+// of them may have the slot but not yet its own past. Two such are not enough: both may be mount points whose disks are missing.
 func (ch *channel) inTwoArchives(n timeline.Slot) bool {
 	a := &ch.archives
-	return n < a.twice || slices.ContainsFunc(a.reports, func(r report) bool {
-		return n < r.below && ch.stillKeeps(r, n) && slices.ContainsFunc(a.reports, func(other report) bool {
-			return other.id != r.id && (n < other.below || other.alsoFrom <= n && n < other.alsoTo) && ch.stillKeeps(other, n)
+	return n < a.twice || slices.ContainsFunc(a.reports, func(refilling report) bool {
+		if n < refilling.alsoFrom || n >= refilling.alsoTo {
+			return false
+		}
+		longest, second := ch.longestRetentions()
+		return ch.counts(refilling, second) && slices.ContainsFunc(a.reports, func(r report) bool {
+			return r.id != refilling.id && n < r.below && ch.counts(r, second) && max(ch.weigh(r), ch.weigh(refilling)) >= longest
 		})
 	})
 }
 
-// stillKeeps reports whether a report counts, and slot n has half of that archive's retention left, in which a
-// region that keeps it longer can copy it.
-func (ch *channel) stillKeeps(r report, n timeline.Slot) bool {
-	keeps := ch.keepsIn(r.region)
-	return ch.believes(r) && (keeps == lasting || ch.cfg != nil && n >= ch.slotAt(ch.now()-keeps/2))
+// counts reports whether a report is believed, and its archive keeps what it covers for so long.
+func (ch *channel) counts(r report, retention time.Duration) bool {
+	return ch.believes(r) && ch.weigh(r) >= retention
+}
+
+// weigh returns how long a report's archive can be relied on. A channel that has left the cluster file has taken its
+// own retention with it, and nobody will report on it again, so the region's stands.
+func (ch *channel) weigh(r report) time.Duration {
+	if ch.cfg == nil {
+		return ch.keepsIn(r.region)
+	}
+	return min(r.keeps, ch.keepsIn(r.region))
+}
+
+// longestRetentions returns how long the cluster file wants the channel in one archive, and in two.
+func (ch *channel) longestRetentions() (longest, second time.Duration) {
+	for _, region := range ch.s.cluster.Regions {
+		keeps := ch.keepsIn(region.Name)
+		longest, second = max(longest, keeps), max(second, min(longest, keeps))
+	}
+	return longest, second
 }
 
 // keepsIn returns how long a region's archive keeps the channel, up to lasting, or 0 if the file has no such region.
@@ -170,7 +194,12 @@ func (ch *channel) keepsIn(name string) time.Duration {
 	if ch.cfg != nil {
 		keeps = ch.cfg.RetentionIn(region)
 	}
-	return min(cmp.Or(keeps, lasting), lasting)
+	return upToLasting(keeps)
+}
+
+// upToLasting takes a retention in which zero is for ever.
+func upToLasting(retention time.Duration) time.Duration {
+	return min(cmp.Or(retention, lasting), lasting)
 }
 
 // believes reports whether a report counts. One from before the start does only for a channel that has
@@ -198,7 +227,9 @@ func (ch *channel) lateRegions() (names []string, late bool) {
 		return nil, false
 	}
 	for _, region := range ch.s.cluster.Regions {
-		hasIt := func(r report) bool { return r.region == region.Name && ch.believes(r) && r.below >= due }
+		hasIt := func(r report) bool {
+			return r.region == region.Name && ch.counts(r, ch.keepsIn(r.region)) && r.below >= due
+		}
 		if !slices.ContainsFunc(ch.archives.reports, hasIt) {
 			names = append(names, region.Name)
 		}

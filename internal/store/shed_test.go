@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,17 +38,31 @@ func TestFullStoresCountARefillingArchiveForWhatItHasAndNoMore(t *testing.T) {
 	r.expectFloor(100)
 }
 
-func TestFullStoresCountShortArchivesWhileTheyKeepTheSlot(t *testing.T) {
-	for keeps, copies := range map[time.Duration]int{12 * time.Hour: 0, 10 * time.Second: 2} {
-		r := filled(t, 3)
-		short := config.Archive{Retention: keeps}
-		r.cluster.Regions = []config.Region{{Name: "north"}, {Name: "south", Archive: short}, {Name: "east", Archive: short}}
-		r.archive("south", 120, 2)
-		r.archive("east", 120, 3)
-		r.run(time.Second)
-		r.expectCopies(100, 120, 3)
-		r.pressAll()
-		r.expectCopies(100, 120, copies)
-		r.expectCopies(120, 130, 2)
+func TestFullStoresLeaveNoSegmentToArchivesThatWillDeleteItEarly(t *testing.T) {
+	const forever, short = 0, 12 * time.Hour
+	for name, c := range map[string]struct {
+		keeps  []time.Duration // the first region is silent
+		copies int
+	}{
+		"one short archive":    {[]time.Duration{forever, short}, 2},
+		"two short archives":   {[]time.Duration{forever, short, short}, 2},
+		"a long and a short":   {[]time.Duration{forever, forever, short}, 1},
+		"none is to keep more": {[]time.Duration{short, short, short}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := filled(t, 3)
+			r.cluster.Regions = nil
+			for i, keeps := range c.keeps {
+				r.cluster.Regions = append(r.cluster.Regions, config.Region{Name: fmt.Sprint(i), Archive: config.Archive{Retention: keeps}})
+			}
+			for i, region := range r.cluster.Regions[1:] {
+				r.archive(region.Name, 120, uint64(i+1))
+			}
+			r.run(time.Second)
+			r.expectCopies(100, 120, 3)
+			r.pressAll()
+			r.expectCopies(100, 120, c.copies)
+			r.expectCopies(120, 130, 2)
+		})
 	}
 }

@@ -4,9 +4,9 @@
 
 **Cause.** The [fix for short retentions](short-retention-counts-as-archive.md) left those archives out of every count, including the last steps of a full disk.
 
-**Fix.** Those steps count a short archive for slots that have half of its retention left. With room to spare, a store still waits for the long one.
+**Fix.** Undone. Those steps counted a short archive for slots that had half of its retention left, which [lost saved segments](full-disk-trusts-short-archive.md).
+The pause is now part of [limit 4](../../docs/promises.md#limits). A longer retention in two regions ends it, and [is safe](longer-retention-frees-expired-slots.md).
 
-**Cost.** Once the disks have filled, the long-keeping region must be back before the others delete what it missed. Slots that are older than half the short
-retention by the time the disk fills stay on it.
+**Cost.** Live stops once the disks are full, until the region is back or the operator acts.
 
-**Test.** `TestFullStoresCountShortArchivesWhileTheyKeepTheSlot`.
+**Test.** `TestFullStoresLeaveNoSegmentToArchivesThatWillDeleteItEarly`.

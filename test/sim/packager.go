@@ -155,7 +155,7 @@ func (p *packagerNode) record(ch *channel) {
 		return
 	}
 	if r.unfilled > 0 {
-		p.core.ArchivedIn(cfg, r.id, cfg.First)
+		p.core.ArchivedIn(cfg, r.id, cfg.First, 0)
 		return
 	}
 	for range 20 {
@@ -173,7 +173,7 @@ func (p *packagerNode) record(ch *channel) {
 			}
 		}
 	}
-	p.core.ArchivedIn(cfg, r.id, r.below(ch))
+	p.core.ArchivedIn(cfg, r.id, r.below(ch), 0)
 }
 
 // nextSpan returns the end of the next span, or of a run of spans with no media, if it can be written.

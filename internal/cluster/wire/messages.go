@@ -180,6 +180,9 @@ type Archived struct {
 	Archive uint64 // its id; 0 if the region has none that it can vouch for
 
 	AlsoFrom, AlsoTo timeline.Slot // later slots that it holds whole, while it has holes before them
+
+	// Keeps is the retention under which all this was found: slots that are older may be gone. Zero is for ever.
+	Keeps time.Duration
 }
 
 func (*Archived) kind() kind { return 10 }
@@ -188,6 +191,9 @@ func (m *Archived) code(c *codec.Coder) {
 	codec.Fixed(c, &m.Archive)
 	codec.Int(c, &m.AlsoFrom)
 	codec.Int(c, &m.AlsoTo)
+	if c.Later() {
+		codec.Int(c, &m.Keeps)
+	}
 }
 
 // Question asks how far a store has voted. Its Answer repeats it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/playback"
@@ -189,6 +190,6 @@ func (n forArchive) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.AlsoArchived(ch, from, to) })
 }
 
-func (n forArchive) Archived(ch *config.Channel, id uint64, below timeline.Slot) {
-	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.ArchivedIn(ch, id, below) })
+func (n forArchive) Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.ArchivedIn(ch, id, below, keeps) })
 }
