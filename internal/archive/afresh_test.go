@@ -66,7 +66,7 @@ func TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt
 		w.keep = true // for want of a region that is down
 		w.region("a").Archive.Retention = testRetention
 		w.endAfter(24)
-		w.start("a1")
+		w.start(w.home("a"))
 		w.run(20 * spanTime)
 		w.expectRetained("a")
 		w.change(func() { w.region("a").Archive.Retention = 0 })
