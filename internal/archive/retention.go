@@ -70,9 +70,9 @@ type recorded struct {
 func (r *recorded) of(ch *config.Channel) claim.Terms { return r.channels.Of(ch.Name, r.own) }
 
 // releasing returns the channels of which more may be deleted once a notice has run out.
-func (r *recorded) releasing() (names []string) {
+func (r *recorded) releasing(cluster *config.Cluster) (names []string) {
 	for name, terms := range r.channels {
-		if terms.Waiting() {
+		if terms.Waiting() && cluster.Channel(name) != nil {
 			names = append(names, name)
 		}
 	}
@@ -87,7 +87,7 @@ func (t *stint) keepRetention(ctx context.Context) error {
 	file := t.config.Standing().Number
 	outlook, cluster, region := t.outlook()
 	if known := t.retention.Load(); known != nil && t.retentionOf == file &&
-		known.own == (claim.Retention{InForce: outlook.Wanted}) && known.channels.Equal(claim.WantedTerms(cluster, region)) {
+		known.own == (claim.Retention{InForce: outlook.Wanted}) && known.channels.Equal(known.channels.Wanted(cluster, region)) {
 		return nil
 	}
 	c, store := t.writer.Claim, t.writer.Store
@@ -106,7 +106,7 @@ func (t *stint) keepRetention(ctx context.Context) error {
 		if err := claim.SetTerms(ctx, store, next.channels); err != nil {
 			return err
 		}
-		if waiting := next.releasing(); len(waiting) > 0 {
+		if waiting := next.releasing(cluster); len(waiting) > 0 {
 			t.log.Warn("archive: the cluster file shortens a channel's retention or drops a hold; that waits for a day, or for lockstep archive confirm --retention", "channels", waiting)
 		} else {
 			t.log.Info("archive: channels' retention or holds have changed")

@@ -148,7 +148,7 @@ func TestTermsChangeOnlyOnAConfirmedFileAndShrinkOnlyADayLater(t *testing.T) {
 	}
 	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
 	wanted := next(nil, 0, true)
-	if !wanted.Equal(claim.WantedTerms(cluster, region)) {
+	if !wanted.Equal(claim.AllTerms{}.Wanted(cluster, region)) {
 		t.Fatalf("keeping more should take effect at once: %+v", wanted)
 	}
 	ch.ArchiveRetention, ch.Holds = 0, nil
@@ -165,6 +165,22 @@ func TestTermsChangeOnlyOnAConfirmedFileAndShrinkOnlyADayLater(t *testing.T) {
 	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
 	if undone := next(waiting, claim.Notice, true); !undone.Equal(wanted) {
 		t.Errorf("changing the file back gave %+v", undone)
+	}
+}
+
+func TestAChannelThatIsPutBackWithoutItsTermsGetsTheSameNotice(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	ch := testChannel("match", now)
+	with, without := &config.Cluster{Channels: []*config.Channel{ch}}, &config.Cluster{}
+	region, own := config.Region{Archive: config.Archive{Retention: time.Hour}}, claim.Retention{InForce: time.Hour}
+	outlook := claim.Outlook{Wanted: time.Hour, Confirmed: true, Host: now, Newest: now}
+	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
+	recorded := claim.AllTerms{}.Wanted(with, region)
+	ch.ArchiveRetention, ch.Holds = 0, nil
+	for how, removed := range map[string]claim.AllTerms{"by a packager": recorded.Next(own, without, region, outlook), "at once": recorded.Wanted(without, region)} {
+		if terms := removed.Next(own, with, region, outlook).Of(ch.Name, own); terms.InForce != 9*time.Hour || len(terms.HoldsOn(ch)) != 1 || !terms.Waiting() {
+			t.Errorf("its removal was recorded %s, and it came back with %+v", how, terms)
+		}
 	}
 }
 

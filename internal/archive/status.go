@@ -70,7 +70,7 @@ func (a *Archive) Status() Status {
 		return status
 	}
 	if status.ID = t.writer.Claim.ID; t.retention.Load() != nil {
-		status.Retention, status.Releasing = t.retention.Load().own, t.retention.Load().releasing()
+		status.Retention, status.Releasing = t.retention.Load().own, t.retention.Load().releasing(a.config.Current())
 	}
 	if t.freesNothing.Load() {
 		status.Unfreed = blob.ErrKeepsVersions.Error()

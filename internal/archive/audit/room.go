@@ -17,8 +17,12 @@ import (
 
 // putInForce records the cluster file's retentions and holds, and makes room for that if it must.
 func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *config.Cluster, region config.Region) error {
+	recorded, err := claim.ReadTerms(ctx, store)
+	if err != nil && !errors.Is(err, object.ErrDamaged) {
+		return err
+	}
 	for {
-		err := claim.SetTerms(ctx, store, claim.WantedTerms(cluster, region))
+		err := claim.SetTerms(ctx, store, recorded.Wanted(cluster, region))
 		if err == nil {
 			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention})
 		}

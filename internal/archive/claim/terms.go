@@ -46,15 +46,26 @@ func (all AllTerms) Equal(other AllTerms) bool {
 	})
 }
 
-// WantedTerms returns the terms that a cluster file asks of a region, with no notice.
-func WantedTerms(cluster *config.Cluster, region config.Region) AllTerms {
-	all := AllTerms{}
+// Wanted returns what takes the place of all if a cluster file is obeyed with no notice.
+func (all AllTerms) Wanted(cluster *config.Cluster, region config.Region) AllTerms {
+	wanted := all.ofRemoved(cluster)
 	for _, ch := range cluster.Channels {
 		if hasTerms(ch) {
-			all[ch.Name] = Terms{Retention{InForce: ch.RetentionIn(region)}, Terms{}.nextHolds(ch.Holds, Outlook{})}
+			wanted[ch.Name] = Terms{Retention{InForce: ch.RetentionIn(region)}, Terms{}.nextHolds(ch.Holds, Outlook{})}
 		}
 	}
-	return all
+	return wanted
+}
+
+// ofRemoved returns the terms of channels that have left the file. They stand, since the recordings stay and
+// the channel may be put back.
+func (all AllTerms) ofRemoved(cluster *config.Cluster) AllTerms {
+	removed := AllTerms{}
+	maps.Copy(removed, all)
+	for _, ch := range cluster.Channels {
+		delete(removed, ch.Name)
+	}
+	return removed
 }
 
 func hasTerms(ch *config.Channel) bool { return ch.ArchiveRetention != 0 || len(ch.Holds) > 0 }
@@ -64,7 +75,7 @@ func (all AllTerms) Next(own Retention, cluster *config.Cluster, region config.R
 	if !o.Confirmed {
 		return all
 	}
-	next, ordinary := AllTerms{}, own.Next(o)
+	next, ordinary := all.ofRemoved(cluster), own.Next(o)
 	for _, ch := range cluster.Channels {
 		if _, recorded := all[ch.Name]; !recorded && !hasTerms(ch) {
 			continue
