@@ -23,7 +23,7 @@ type Removal struct {
 	Start       time.Time `json:"start"`
 	// End is 0 if the channel had not started.
 	End timeline.Slot `json:"end,omitempty"`
-	// Carried is a digest of its tracks, slate and changes, on which its recording's entries depend.
+	// Carried is a digest of its tracks, slate, changes and kind of encoder, on which its recording's entries depend.
 	Carried uint64 `json:"carried"`
 	// Stores are those of its last slot or, if it had not started, the first in line to found it.
 	Stores Bench `json:"stores"`
@@ -50,7 +50,7 @@ func Removals(old, next *Cluster, now time.Time, earlier []Removal) []Removal {
 }
 
 func (ch *Channel) carried() uint64 {
-	return xxh3.HashString(fmt.Sprint(ch.Tracks, ch.Slate, ch.Changes))
+	return xxh3.HashString(fmt.Sprint(ch.Tracks, ch.Slate, ch.Changes, ch.External))
 }
 
 // linedUp returns the stores that have a channel in slot n, or would have had it.
