@@ -162,3 +162,14 @@ func TestFillerLastsAcrossTheRequestsOfItsSegment(t *testing.T) {
 	r.put(video, join(styp, frames(1079, 1139)), join(slat, frames(1139, 1199)), frames(1199, 1259), join(styp, frames(1259, 1319)))
 	r.expect("complete 18, short 19, short 20, complete 21")
 }
+
+func TestFillerThatSpansTwoSlotsSpoilsBoth(t *testing.T) {
+	r := newRig(t, true)
+	r.put(video, join(goodInit, slat, frames(960, 1079)))
+	r.expect("short 16, short 17")
+
+	// The same init segment again is no sign of another encoder.
+	r = newRig(t, true)
+	r.put(video, join(goodInit, styp, frames(960, 1019)), join(goodInit, slat, frames(1019, 1079), frames(1079, 1139)))
+	r.expect("complete 16, short 17, short 18")
+}

@@ -52,7 +52,9 @@ func signal(life Life, ch *config.Channel, boxes []byte, ticks, timescale int64,
 // A bad one costs no picture.
 func (u *Upload) signalEvents(slot timeline.Slot, ticks int64) {
 	g := &u.config.Grid
-	u.began = cmp.Or(u.began, ticks)
+	if u.began == 0 {
+		u.began = u.segmentStart(ticks)
+	}
 	if len(u.events) == 0 || slot < 0 {
 		return
 	}
@@ -61,6 +63,20 @@ func (u *Upload) signalEvents(slot timeline.Slot, ticks int64) {
 	if err := signal(u.Host.Life(), u.Channel, u.events, start, g.Timescale, 0); err != nil {
 		u.Host.Dropped(u.ref(slot), fmt.Errorf("a cue is ignored, and its segment kept: %w", err))
 	}
+}
+
+// segmentStart returns where the segment starts whose first fragment in this request is at so many ticks, or 1 if that is
+// not known. A request may bring a later chunk, which has no styp and need not have a keyframe.
+func (u *Upload) segmentStart(ticks int64) int64 {
+	switch t := u.Track; {
+	case u.marks.typed:
+		t.began = ticks
+	case t.typesAll && t.began <= ticks:
+		return t.began
+	case t.typesAll, u.config.Kind == config.Video && !u.samples[0].Sync:
+		return 1
+	}
+	return ticks
 }
 
 // EventTrack is what the uploads to a channel's event track share. The zero EventTrack is ready.

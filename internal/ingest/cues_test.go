@@ -106,3 +106,23 @@ func FuzzEventTrack(f *testing.F) {
 		}
 	})
 }
+
+func TestARelativeCueInALaterChunksOwnRequestCountsFromItsSegment(t *testing.T) {
+	pictures, sounds := newChannel(true).Tracks[video].Grid.FrameTime(960), newChannel(true).Tracks[audio].Grid.FrameTime(1530)
+	for name, c := range map[string]struct {
+		track       int
+		first, rest []byte
+		start       time.Duration
+	}{
+		"after a styp":                 {video, join(styp, frames(960, 990)), frames(990, 1019), pictures},
+		"from an encoder with no styp": {video, frames(960, 990), frames(990, 1019), pictures},
+		"before its segment's start":   {video, join(styp, frames(1019, 1079)), frames(990, 1019), pictures},
+		"in sound that is cut late":    {audio, join(styp, fragment(sound(1530, 1560))), fragment(sound(1560, 1590)), sounds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, true)
+			r.put(c.track, c.first, join(relativeEvent(4000), c.rest))
+			r.expectSplice(c.start+4*time.Second, c.start)
+		})
+	}
+}

@@ -3,14 +3,14 @@ package ingest
 import "slices"
 
 // A styp box with the brand slat marks its segment as filler. That lasts until the next styp. From an encoder that is
-// not known to give other segments one too, it lasts no longer than one of the channel's segments.
+// not known to give other segments one too, it ends with the last fragment that starts within one of the channel's segments.
 //
 // A request goes by its own styp boxes. Before its first, it goes by those of the track's other requests,
 // since each chunk of a segment may be a request.
 
 const maxFillerSpans = 8
 
-// fillerSpan is the frames of a filler segment, by where they are decoded.
+// fillerSpan is the frames of a filler segment, by where they are decoded. For subtitles it is ticks.
 type fillerSpan struct {
 	from, to int64
 	open     bool // no styp has followed it
@@ -34,9 +34,10 @@ func (u *Upload) segment(isFiller bool) {
 	u.Track.typesAll = u.Track.typesAll || !isFiller
 }
 
-// isFiller reports whether a run begins in a filler segment. It must be asked of each run in turn.
-func (u *Upload) isFiller(r *run) bool {
-	m, t, at := &u.marks, u.Track, r.frames[0].decoded
+// isFiller reports whether the fragment that starts at `at` is part of a filler segment. One of the channel's segments
+// that began with it would end at segmentEnd. It must be asked of each fragment in turn.
+func (u *Upload) isFiller(at, segmentEnd int64) bool {
+	m, t := &u.marks, u.Track
 	if !m.typed {
 		// The start of a filler segment, sent again without the brand, is programme in its place.
 		t.fillers = slices.DeleteFunc(t.fillers, func(s fillerSpan) bool { return s.from == at })
@@ -45,8 +46,8 @@ func (u *Upload) isFiller(r *run) bool {
 	if m.fresh {
 		m.fresh = false
 		t.endFiller(at)
-		if g := &u.config.Grid; m.filler {
-			m.span = fillerSpan{at, at + g.FirstFrame(r.slot+u.Channel.Slots(1)) - g.FirstFrame(r.slot), true}
+		if m.filler {
+			m.span = fillerSpan{at, segmentEnd, true}
 			t.fillers = append(t.fillers[max(0, len(t.fillers)+1-maxFillerSpans):], m.span)
 		}
 	}

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"lockstep/internal/cluster/outcome"
@@ -40,6 +41,7 @@ func (u *Upload) textFragment(f cmaf.Fragment) error {
 	}
 	start := u.textTicks(f.DecodeTime)
 	u.signalEvents(start/u.config.Grid.Name(1), start)
+	u.filler = u.isFiller(start, start+u.config.Grid.Name(1)-u.textSlack())
 	u.events, u.text, u.left = u.events[:0], u.text[:0], f.DataBytes
 	return nil
 }
@@ -58,6 +60,10 @@ func (u *Upload) textData(p []byte) (err error) {
 		from, to := u.textTicks(s.DecodeTime), u.textTicks(s.DecodeTime+s.Duration)
 		s.DecodeTime, s.Duration, rest = from, to-from, rest[s.Size:]
 	}
+	if u.filler { // it leaves a hole, so its slots have no copy here
+		u.shortNote = fmt.Sprintf("slot %d: %v", u.samples[0].DecodeTime/u.config.Grid.Name(1), Filler)
+		return nil
+	}
 	last := u.samples[len(u.samples)-1]
 	return u.cutText(last.DecodeTime + last.Duration)
 }
@@ -69,10 +75,15 @@ func (u *Upload) textTicks(sent int64) int64 {
 	return tick.Into(at + tick.Times(1)/2)
 }
 
+// textSlack returns the constant in the track's ticks.
+func (u *Upload) textSlack() int64 {
+	return int64(textSlack) * u.config.Grid.Timescale / int64(time.Second)
+}
+
 // cutText divides the fragment, which ends at that tick, among its slots.
 func (u *Upload) cutText(end int64) error {
 	g, open := &u.config.Grid, &u.Track.text
-	length, slack := g.Name(1), int64(textSlack)*g.Timescale/int64(time.Second)
+	length, slack := g.Name(1), u.textSlack()
 	if !u.mayResume() {
 		open = new(textSlots) // each request is one whole slot
 	}

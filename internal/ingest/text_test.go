@@ -191,3 +191,22 @@ func TestSubtitlesThatRunFarAheadAreHeld(t *testing.T) {
 		t.Errorf("the store heard %v", r.events)
 	}
 }
+
+func TestFillerSubtitlesMakeNoCopy(t *testing.T) {
+	blank, words := textFragment(said(30030, 32000, "")), textFragment(said(32000, 34000, "Hello"))
+	for name, requests := range map[string][][]byte{
+		"before a styp": {join(slat, blank), join(styp, words)},
+		"with none":     {join(slat, blank), words},
+		"in chunks":     {join(slat, textFragment(said(30000, 31000, ""))), textFragment(said(31000, 32000, "")), join(styp, words)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, track := textRig(t, config.WebVTT)
+			r.put(text, requests...)
+			r.expect("complete 16")
+			r.put(text, join(styp, textFragment(said(30000, 32000, "Sent again"))))
+			if want := track.Saying(15, 30000*90, 32000*90, "Sent again"); !bytes.Equal(r.saved[len(r.saved)-1].segment, want) {
+				t.Errorf("in the filler's place came %q; want %q", r.saved[len(r.saved)-1].segment, want)
+			}
+		})
+	}
+}

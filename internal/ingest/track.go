@@ -28,8 +28,9 @@ type Track struct {
 	placed   *encoding // of the last media
 	placer   placer
 	text     textSlots
-	typesAll bool         // since its init segment, the encoder has started a segment that is not filler with a styp
+	typesAll bool         // since its init segment last changed, the encoder has started a segment that is not filler with a styp
 	fillers  []fillerSpan // the last few, for requests that begin within one
+	began    int64        // the decode time of the last fragment that followed a styp
 	steady   steady
 	failures failures
 
@@ -62,11 +63,12 @@ type delivery struct {
 // putInit takes an init segment from the encoder. The store keeps it as it was sent, since some encoders
 // send it only once. It keeps one that is refused too: the media that follows is not the earlier one's.
 func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (*encoding, error) {
+	earlier := t.encoding
 	e, err := t.read(ref, segment)
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
 		return nil, err // it was meant for another track
 	}
-	t.typesAll = false
+	t.typesAll = t.typesAll && e == earlier
 	var contest error
 	failed := life.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {

@@ -51,7 +51,8 @@ type Upload struct {
 	next    int   // index of the run after the current one
 	left    int64 // bytes of the current run
 	events  []byte
-	began   int64 // the decode time of the first fragment since the last styp; 0 before it
+	began   int64 // the decode time at which its segment starts, at the earliest; 0 until that is known
+	filler  bool
 	marks   marks
 	scratch scratch
 	text    []byte // its samples so far, if they are subtitles
@@ -272,8 +273,10 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 	u.next = 0
 	u.frames, u.runs, err = u.placer.place(u.config, &u.encoding.Init, u.offset().Times(1), u.samples, u.frames[:0], u.runs[:0])
 	if err == nil {
-		first := &u.runs[0]
-		u.signalEvents(first.slot, u.config.Grid.DecodeTime(first.frames[0].shown))
+		g, first := &u.config.Grid, &u.runs[0]
+		u.signalEvents(first.slot, g.DecodeTime(first.frames[0].shown))
+		at := first.frames[0].decoded
+		u.filler = u.isFiller(at, at+g.FirstFrame(first.slot+u.Channel.Slots(1))-g.FirstFrame(first.slot))
 	}
 	return f, err
 }

@@ -50,7 +50,7 @@ func (u *Upload) startRun(r *run) error {
 			return err
 		}
 	}
-	if u.isFiller(r) {
+	if u.filler {
 		v.verdict = Filler
 	}
 	v.recording = false

@@ -1,0 +1,15 @@
+# The second slot of a long filler segment was published in place of two good copies
+
+**Found by** a model-run test of ingest, with segments of 4 s on a channel of 2 s.
+
+**Cause.** Filler lasts one of the channel's segments, unless the encoder is known to give every segment a `styp`. Each init segment, even the same one again, made that unknown.
+And the limit cut through a fragment, though no segment ends inside one.
+
+**Fix.** Only a changed init segment does so, and a fragment is filler or programme as a whole.
+
+**What stays.** An encoder that starts with filler, and sends long segments in several fragments, cannot be told from one that gives only filler a `styp`.
+Taking it for the first would turn the second's programme into gaps for good. Learning a length from two fillers in a row would do the same for a while, when an input flaps.
+
+**Cost.** None.
+
+**Test.** `TestFillerThatSpansTwoSlotsSpoilsBoth`.
