@@ -35,8 +35,9 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	if !t.isText() {
 		ch.noteInput()
 	}
-	if n >= ch.slot()-2 && !t.outwaited(n, n+1) {
+	if n >= ch.slot()-2 && t.inStep(n) {
 		t.begun = n // even a copy that is ruled out shows that the encoder will deliver the next
+		t.tellSubtitled(n)
 	}
 	if !ch.cfg.Trusts(s.site, n) || !ch.cfg.Carries(ref.Track, n) {
 		return false, nil
@@ -91,7 +92,9 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	}
 	s.counters.Complete++
 	t.ch.noteCopied(ref.Slot)
-	*t.upload(ref.Slot), t.delivered = upload{}, max(t.delivered, ref.Slot+1)
+	if *t.upload(ref.Slot) = (upload{}); ref.Slot >= t.delivered {
+		t.delivered, t.deliveredAt = ref.Slot+1, s.running()
+	}
 	c.Init = t.keepInit(init)
 	t.keep(ref.Slot, c, true)
 	return nil

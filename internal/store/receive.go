@@ -68,6 +68,10 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		if t := ch.track(m.Track); t != nil {
 			t.noteSpoiled(p.site, m.Slot)
 		}
+	case *wire.Subtitled:
+		if t := ch.track(m.Track); t != nil {
+			t.hearSubtitled(p.site, m.Slot)
+		}
 	case *wire.Lack:
 		if t := ch.track(m.Track); t != nil {
 			t.hearLack(p, m)

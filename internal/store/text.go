@@ -62,7 +62,7 @@ func (ch *channel) owesPictures(from, to timeline.Slot) bool {
 // Nor are subtitles late if their encoder has stalled, and has said nothing since the pictures were decided.
 func (t *track) textMissing(sp *openSpan, late time.Duration, owed bool) bool {
 	ch, last := t.ch, sp.To-1
-	if !t.isText() {
+	if !t.isText() || t.textOnItsWay(last) {
 		return false
 	}
 	storeIsToBlame := late >= ch.deadline() || ch.s.behind() || ch.s.starting()
@@ -82,16 +82,16 @@ func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
 	outwaited := t.outwaited(sp.From, sp.To)
 	scene.Subtitles = true
 	for site, peer := range scene.Peers {
-		switch {
+		switch site := outcome.Site(site); {
 		case sp.Val.Records[site].Offered() || !sp.Val.Lent[site].IsGap(): // it had them in time
 		case peer.Starting: // it may be holding them until it is sure of their init segment
 		case scene.Overdue: // the site may have kept the slot, so it has as long as it has for the pictures
 			scene.Dispensable[site] = outwaited && !peer.Live
 		default:
-			scene.Dispensable[site] = outwaited || !peer.Live
+			scene.Dispensable[site] = outwaited && !t.awaitsSubtitler(sp, site) || !peer.Live
 		}
 	}
-	if scene.Late >= 0 && scene.Late < outcome.PauseSlots*scene.Segment && !outwaited {
+	if scene.Late >= 0 && scene.Late < outcome.PauseSlots*scene.Segment && t.inStep(sp.To-1) {
 		scene.Due = min(scene.Due, scene.Now+policy.Tick) // nothing else says when the pictures are decided
 	}
 }

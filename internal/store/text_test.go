@@ -1,13 +1,13 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 const soundTrack, picturesTrack, textTrack = 0, 1, 2
@@ -107,15 +107,71 @@ func TestSubtitlesAtAStoreThatRestartsAreWaitedFor(t *testing.T) {
 	}
 }
 
+// withSlowSite plays the slots from 103 to just before to, with the first site's input so far behind. Only that site
+// gets subtitles, just after its pictures, and only below textTo. If ownClock is false, its feeder states the others' time
+// and owes the pictures. It returns how long after their end each slot's subtitles were decided.
+func (r *trio) withSlowSite(lag time.Duration, ownClock bool, textTo, to timeline.Slot) map[timeline.Slot]time.Duration {
+	slow, decided := r.hosts[:1], map[timeline.Slot]time.Duration{}
+	for r.now.Wall.Before(r.ch.Start(to + 4)) {
+		r.run(TickEvery)
+		now := r.now.Wall.Sub(r.ch.Epoch)
+		st := Statement{From: "encoder", Now: now}
+		for _, h := range r.hosts[1:] {
+			h.State(r.ch, st, r.now)
+		}
+		if n := r.ch.Segment.Into(now - lag); ownClock {
+			st.Now -= lag
+		} else {
+			st.Owed = [][]Slots{picturesTrack: {{n, n + 4}}}
+		}
+		slow[0].State(r.ch, st, r.now)
+		for n := timeline.Slot(103); n < to; n++ {
+			late := now - r.ch.Segment.Times(n+1)
+			if late == 0 {
+				r.send(n, r.hosts[1:], soundTrack, picturesTrack)
+			}
+			if late == lag {
+				r.send(n, slow, soundTrack, picturesTrack)
+			}
+			if late == lag+2*TickEvery && n < textTo {
+				r.send(n, slow, textTrack)
+			}
+			if _, known := decided[n]; !known && r.hosts[1].channels[r.ch.ID()].tracks[textTrack].ledger.At(n) != nil {
+				decided[n] = late
+			}
+		}
+	}
+	return decided
+}
+
 func TestSubtitlesThatOnlyASlowSiteHasArePublished(t *testing.T) {
-	r := newTextTrio(t)
-	r.speakUntil(103, 0, nil)
-	r.send(103, r.hosts, soundTrack, picturesTrack)
-	r.speakUntil(103, 500*time.Millisecond, nil)
-	r.send(103, r.hosts[:1], textTrack)
-	r.run(time.Second)
-	r.tb = openbug.Expect(t, "subtitles-of-one-slow-site-lost", "the subtitles of slot 103 are gap")
-	r.expectSubtitles("half a second after the pictures", 103)
+	for _, lag := range []time.Duration{500 * time.Millisecond, time.Second, 2600 * time.Millisecond} {
+		for _, ownClock := range []bool{true, false} {
+			r := newTextTrio(t)
+			r.withSlowSite(lag, ownClock, 110, 110)
+			for n := timeline.Slot(103); n < 110; n++ {
+				r.expectSubtitles(fmt.Sprintf("%v behind, by its own clock: %v", lag, ownClock), n)
+			}
+		}
+	}
+}
+
+func TestASlowSiteHoldsNoPicturesForSubtitlesThatItCannotBring(t *testing.T) {
+	for _, c := range []struct {
+		lag          time.Duration
+		textTo, from timeline.Slot
+	}{{time.Second, 106, 108}, {2600 * time.Millisecond, 106, 108}, {3600 * time.Millisecond, 112, 105}} {
+		decided := newTextTrio(t).withSlowSite(c.lag, true, c.textTo, 112)
+		for n := timeline.Slot(103); n < 112; n++ {
+			limit := min(c.lag, 4*time.Second) + 400*time.Millisecond
+			if n >= c.from {
+				limit = min(c.lag/2, 800*time.Millisecond) // a ballot's time
+			}
+			if after, ok := decided[n]; !ok || after > limit {
+				t.Errorf("%v behind: slot %d is decided: %v, after %v", c.lag, n, ok, after)
+			}
+		}
+	}
 }
 
 // An encoder that makes no statements may still send again what its store refused.

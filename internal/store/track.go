@@ -33,6 +33,9 @@ type track struct {
 	subscribed [2]subscriptions // by slot number, modulo their count
 	spoils     spoils
 
+	deliveredAt time.Duration                // running time; when delivered last rose
+	subtitled   [outcome.Sites]timeline.Slot // each peer's newest slot of subtitles that came before its deadline
+
 	timings span.Map[Timing] // of all the channel's tracks, and kept by the first; see timing.go
 }
 

@@ -22,6 +22,20 @@ func (m *Spoiled) code(c *codec.Coder) {
 	codec.Int(c, &m.Slot)
 }
 
+// Subtitled says that the sender's encoder has brought a slot's subtitles in step with its pictures, so the next
+// slots' are worth waiting for. It binds nothing.
+type Subtitled struct {
+	Track uint8
+	Slot  timeline.Slot
+}
+
+func (*Subtitled) kind() kind { return 34 }
+
+func (m *Subtitled) code(c *codec.Coder) {
+	codec.Uint(c, &m.Track)
+	codec.Int(c, &m.Slot)
+}
+
 // Input tells how far a channel's input has got at the sender, and the newest Laggard that it knows of.
 type Input struct {
 	Now    time.Duration // the source's time, since the channel's epoch

@@ -43,6 +43,7 @@ var blanks = [...]func() Message{
 	31: func() Message { return new(Spoiled) },
 	32: func() Message { return new(Input) },
 	33: func() Message { return new(Signals) },
+	34: func() Message { return new(Subtitled) },
 	40: func() Message { return new(Vouch) },
 	41: func() Message { return new(Subscribe) },
 	42: func() Message { return new(Waypoint) },

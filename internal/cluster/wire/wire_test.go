@@ -61,6 +61,7 @@ var samples = []Message{
 	&Subscribe{},
 	&Shun{Sites: 5, Punctual: true},
 	&Spoiled{Track: 2, Slot: 7},
+	&Subtitled{Track: 2, Slot: 7},
 	&Input{Now: time.Hour, Differ: 6, Laggard: Laggard{Version: 3, Site: 4, From: 9}},
 	&Vouch{Boot: 3, Asked: 4, Edge: 7, End: 98, Lease: 5},
 	&Part{From: 7, To: 8, Lent: media, LendsOwn: true, Distrusts: true, Plan: Plan{Edition: 3, Marks: outcome.SlateTurned}},
