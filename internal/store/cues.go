@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/cue"
@@ -16,6 +17,9 @@ import (
 // signal that two stores have is never left out, and one store's is enough once either peer has heard from it.
 //
 // Signals are kept in memory only. A break outlives a restart because each of its slots' outcomes repeats it.
+
+// cueTrail is how many segments are searched for a break before it is listed as missed. It is more than a track may trail.
+const cueTrail = 36
 
 // Signal takes SCTE-35 that this site's encoder has heard. One that does not say when it was sent was sent now.
 func (s *Store) Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error {
@@ -68,7 +72,11 @@ func (ch *channel) learnCues(cues outcome.Cues) {
 // tellSignals goes ahead of a part from slot n on.
 func (t *track) tellSignals(p *peer, n timeline.Slot) {
 	ch := t.ch
-	if ch.cues != nil && t == ch.lead() && ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
+	if ch.cues == nil || t != ch.lead() {
+		return
+	}
+	// A peer that missed a cancel would take that break for one that the slots have missed.
+	if ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() || ch.mayListLate(n) {
 		ch.tell(p, &wire.Signals{All: ch.cues.Signals()})
 	}
 }
@@ -88,7 +96,32 @@ func (t *track) cuesOf(sp *openSpan) outcome.Cues {
 		return outcome.Cues{}
 	}
 	at := ch.cfg.Segment.Times
-	return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
+	if settled != sp.From || !ch.mayListLate(settled) {
+		return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
+	}
+	since := t.recallCues(settled)
+	return cue.Merge(ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled)), ch.cues.Missed(since, at(settled)))
+}
+
+// mayListLate reports whether a break that no known outcome has was to start within cueTrail of slot n.
+func (ch *channel) mayListLate(n timeline.Slot) bool {
+	return ch.cues.Unlisted() > max(ch.cfg.Segment.Times(n-ch.cfg.Slots(cueTrail)), 0)
+}
+
+// recallCues shows the board the outcomes that lead up to slot n with no hole, since it may be newer than they are.
+// It returns the time from which the board then knows of every break that is listed.
+func (t *track) recallCues(n timeline.Slot) time.Duration {
+	ch := t.ch
+	oldest := n - ch.cfg.Slots(cueTrail)
+	for n > oldest {
+		e := t.ledger.At(n - 1)
+		if e == nil {
+			break
+		}
+		ch.learnCues(e.Val.Cues)
+		n = max(e.From, oldest)
+	}
+	return ch.cfg.Segment.Times(n)
 }
 
 // forgetCues drops a board that has long been quiet.
