@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/cue"
@@ -76,7 +75,8 @@ func (t *track) tellSignals(p *peer, n timeline.Slot) {
 		return
 	}
 	// A peer that missed a cancel would take that break for one that the slots have missed.
-	if ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() || ch.mayListLate(n) {
+	mayListLate := ch.cues.Unlisted() > max(ch.cfg.Segment.Times(n-ch.cfg.Slots(cueTrail)), 0)
+	if ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() || mayListLate {
 		ch.tell(p, &wire.Signals{All: ch.cues.Signals()})
 	}
 }
@@ -96,32 +96,26 @@ func (t *track) cuesOf(sp *openSpan) outcome.Cues {
 		return outcome.Cues{}
 	}
 	at := ch.cfg.Segment.Times
-	if settled != sp.From || !ch.mayListLate(settled) {
-		return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
+	var missed outcome.Cues
+	if settled == sp.From {
+		missed = t.missedCues(settled)
 	}
-	since := t.recallCues(settled)
-	return cue.Merge(ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled)), ch.cues.Missed(since, at(settled)))
+	return cue.Merge(ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled)), missed)
 }
 
-// mayListLate reports whether a break that no known outcome has was to start within cueTrail of slot n.
-func (ch *channel) mayListLate(n timeline.Slot) bool {
-	return ch.cues.Unlisted() > max(ch.cfg.Segment.Times(n-ch.cfg.Slots(cueTrail)), 0)
-}
-
-// recallCues shows the board the outcomes that lead up to slot n with no hole, since it may be newer than they are.
-// It returns the time from which the board then knows of every break that is listed.
-func (t *track) recallCues(n timeline.Slot) time.Duration {
-	ch := t.ch
-	oldest := n - ch.cfg.Slots(cueTrail)
-	for n > oldest {
-		e := t.ledger.At(n - 1)
-		if e == nil {
-			break
-		}
+// missedCues returns the breaks that slot n should list because all slots before it have missed them. The board may be
+// newer than the ledger, so it is first shown the outcomes that lead up to n with no hole.
+func (t *track) missedCues(n timeline.Slot) outcome.Cues {
+	ch, at := t.ch, t.ch.cfg.Segment.Times
+	known, oldest := n, n-ch.cfg.Slots(cueTrail)
+	if ch.cues.Missed(at(oldest), at(n)).IsZero() {
+		return outcome.Cues{}
+	}
+	for e := t.ledger.At(known - 1); e != nil && known > oldest; e = t.ledger.At(known - 1) {
 		ch.learnCues(e.Val.Cues)
-		n = max(e.From, oldest)
+		known = max(e.From, oldest)
 	}
-	return ch.cfg.Segment.Times(n)
+	return ch.cues.Missed(at(known), at(n))
 }
 
 // forgetCues drops a board that has long been quiet.

@@ -8,7 +8,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 |---|---|
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
-| [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break is not listed if its cue comes only with pictures that trail the sound |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager can delete by the old retention for 5 s after a longer one is in force |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-sound-jitter-chopped](feed-sound-jitter-chopped.md) | A feed whose sound has timestamps that jitter by over 10 ms is published with short drop-outs |
@@ -21,7 +20,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track's codec or layout, its slate keeps the old one |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
-| [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only one site has are lost if its offer comes over 100 ms after the pictures are decided |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
 
 ## Fixed
@@ -49,6 +47,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
+| [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trail the sound |
 | [cues-in-subtitles-ignored](cues-in-subtitles-ignored.md) | An `emsg` box in a text track's upload brought no ad break |
 | [cues-lost-while-stores-are-down](cues-lost-while-stores-are-down.md) | Cues that fell in an outage of all stores were lost, though every picture was filled in |
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
@@ -179,6 +178,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [store-runs-on-two-folders](store-runs-on-two-folders.md) | A store whose `data` was changed with `apply` ran on the old folder and the new in turn |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |
+| [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only a slow site had were lost |
 | [trailing-subtitles-hold-pictures](trailing-subtitles-hold-pictures.md) | After a pause, subtitles that are always late kept the pictures off air for as long as they trail |
 | [trailing-track-holds-gaps](trailing-track-holds-gaps.md) | Pictures that trailed the sound held another channel's gap for 26 s |
 | [two-bodies-one-digest](two-bodies-one-digest.md) | Two bodies with one digest could be served under one name |

@@ -1,13 +1,15 @@
-# A short ad break is not listed if its cue comes only with pictures that trail the sound (open)
+# A short ad break was not listed if its cue came only with pictures that trail the sound
 
-A model-run test sent a 2 s break in pictures that came 6 s after their sound. A longer break is listed, with its tags late.
+**Found by** a model-run test that sent a 2 s break in pictures that came 6 s after their sound. A longer break was listed, with its tags late.
 
-**Cause.** Breaks are decided with the lead track, which is the sound, and that does not wait for the pictures.
+**Cause.** Breaks are decided with the lead track, which is the sound, and that does not wait for the pictures. A break that was over by the next undecided slot was left out.
 
-**Fix.** None. The lead track would have to wait for every track that might carry a cue. Send cues in the sound or an event track, or with more notice than the trail.
+**Fix.** That slot now has the break, with its exact times, if the cue was sent before the break's end. A store proposes it only if its ledger has every slot since the break began, and none has it. So it is listed once,
+with no change of format. On real processes both regions now list its date ranges, four slots late. Its `CUE` tags are still missing, since their slots are decided.
 
-**Tried.** A break that had ended up to a minute earlier was listed in the next slot. A store that restarts cannot tell that from a break that was listed already, so breaks opened twice, in `TestSignalsBecomeBreaks` and in the simulator. It was not kept. It would need each outcome to name the breaks of the last minute, which changes the format, and the tags would still come after the break.
+**Wrong guesses.** A first try went by the store's memory, so a store that restarted listed breaks twice. It was thought that each outcome would have to name the breaks of the last minute, but the ledger has them.
+A store that has missed a cancel takes its break for one that was missed, so stores now pass their signals on for as long as such a break could be listed.
 
-**Cost.** None.
+**Cost.** After a break that is called off, signals go with the lead track's votes for 36 segments, not three.
 
-**Test.** `TestAShortBreakThatComesWithTrailingPicturesIsListed`
+**Tests.** `TestAShortBreakThatComesWithTrailingPicturesIsListed`, `TestStoresThatRestartListNoBreakAgain`, `TestAStoreThatMissedACancelListsNoBreak`, `TestOnlyABreakThatNoSlotCanHaveIsMissed`.

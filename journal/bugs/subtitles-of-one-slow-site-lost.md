@@ -1,9 +1,15 @@
-# Subtitles that only one site has are lost if its offer comes over 100 ms after the pictures are decided (open)
+# Subtitles that only a slow site had were lost
 
-**Found by** the simulator, in 2 of 5,000 fresh seeds with subtitles.
+**Found by** the simulator, in 6 of 6,000 fresh seeds with subtitles. On real processes, with one site's input 1 s late and the subtitles dropped at the other two, 5 of 6 slots lost them.
 
-**Cause.** Pictures never wait for subtitles for more than `TextGrace`, and nothing tells the other sites that a slow one has them.
+**Cause.** Every site gave up 100 ms after the pictures were decided. Two sites decide those, so a slower third gave up before its own pictures had come, and the others did not ask it.
 
-**Not fixed.** A longer wait would make pictures late whenever subtitles stop. It has not been tried to have a site say early that it has a slot's subtitles.
+**Fix.** A site judges its subtitles by its own pictures, and tells its peers of each slot that keeps step (`wire.Subtitled`). If they have none, they wait for its word on the next two slots, as they would for pictures.
+They do not wait for a site that is down, has said that its copy is spoiled, or misses the deadline. Those 6,000 seeds now lose none, and nor does the run on real processes.
 
-**Test.** `TestSubtitlesThatOnlyASlowSiteHasArePublished`, marked as expected to fail.
+**Wrong guess.** The test that marked this bug sent subtitles 500 ms after the pictures of their own site. Nothing tells that from subtitles that have stopped, so it is still too late, as the manual says. The test now has a slow site.
+
+**Cost.** One small message to each peer for each slot of subtitles. When they stop everywhere, the first slot waits for the slowest site that had them. In the simulator that wait went from 230 to 220 ms at the median
+and from 415 to 545 ms at worst; with a site dead, from 250 to 345 ms at the median. Later slots wait as before. A gap in the pictures was listed after 3.1 s, against 3.2 s.
+
+**Tests.** `TestSubtitlesThatOnlyASlowSiteHasArePublished`, `TestASlowSiteHoldsNoPicturesForSubtitlesThatItCannotBring`.
