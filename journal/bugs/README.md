@@ -18,6 +18,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
+| [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track's codec or layout, its slate keeps the old one |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"lockstep/test/openbug"
 )
 
 // For more, give TestSeeds a -first of PartSeeds or over.
@@ -14,5 +16,14 @@ func TestSeedsWithParts(t *testing.T) {
 				t.Errorf("violation: %v; reached %v", r.Violation, r.Marks)
 			}
 		})
+	}
+}
+
+func TestAShortWindowOfPartsIsAgreedInTime(t *testing.T) {
+	judge := openbug.Expect(t, "short-window-agreed-slowly", "late at")
+	for _, seed := range []uint64{1001700107055, 1002100013551} {
+		if v := Run(seed, nil).Violation; v != nil {
+			judge.Errorf("seed %d: %v", seed, v)
+		}
 	}
 }
