@@ -85,6 +85,7 @@ type Fetch struct {
 	Background bool   // no live slot waits for it
 	Spare      bool   // the segment is in two places without it
 	Bulk       bool   // it is one of many, which must not hold up the live edge
+	Closes     bool   // the disk is nearly full, and nothing more can be archived without it
 
 	site     outcome.Site
 	class    fetchClass

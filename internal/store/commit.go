@@ -27,10 +27,10 @@ type commits struct {
 	beganAt time.Duration
 	synced  witness.Stamp
 
-	ledger        []byte // the outcomes in the log, which the next checkpoint moves to a file
-	ledgerNumber  uint32 // of that file
-	logged, limit int
-	checkpointDue bool
+	ledger           []byte // the outcomes in the log, which the next checkpoint moves to a file
+	ledgerNumber     uint32 // of that file
+	logged, snapshot int    // bytes since the last checkpoint, and in it
+	checkpointDue    bool
 }
 
 // AfterSync calls f once everything that the store has taken so far is durable.
@@ -85,7 +85,7 @@ func (s *Store) nextWrite() Write {
 	checkpoint := &Checkpoint{Number: c.ledgerNumber, Ledger: s.appendFingerprints(c.ledger), Keep: s.files.ledgersInUse()}
 	c.ledger, c.ledgerNumber = nil, c.ledgerNumber+1
 	snapshot := s.snapshot()
-	c.checkpointDue, c.logged, c.limit = false, 0, policy.CheckpointAfter+2*len(snapshot)
+	c.checkpointDue, c.logged, c.snapshot = false, 0, len(snapshot)
 	s.counters.Checkpoints++
 	return Write{Records: snapshot, Checkpoint: checkpoint}
 }
@@ -108,7 +108,11 @@ func (s *Store) finish(b *batch) {
 
 // planCheckpoint waits for a lull if it can, because votes queue behind a checkpoint.
 func (s *Store) planCheckpoint() {
-	if c := &s.commits; c.logged > c.limit && (s.since(c.beganAt) >= policy.Lull || c.logged > 2*c.limit) {
+	c, slack := &s.commits, policy.CheckpointAfter
+	if room := s.disk.room; room.Urgent { // the last room is counted in media files, and the log must not grow into it
+		slack = min(slack, int(room.FileSize/4))
+	}
+	if limit := slack + 2*c.snapshot; c.logged > limit && (s.since(c.beganAt) >= policy.Lull || c.logged > 2*limit) {
 		c.checkpointDue = true
 	}
 }

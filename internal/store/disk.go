@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/space"
 )
@@ -26,6 +25,7 @@ type Room = space.Room
 type keeping struct {
 	lapse      penalty
 	room       Room
+	refusedAt  time.Duration     // when the disk last refused uploads; 0 if it has not
 	archiveIDs map[string]uint64 // by region
 	suspects   suspects
 	shedding   shedding
@@ -59,24 +59,10 @@ type DiskStatus struct {
 
 // SetRoom says how full the disk is. The host calls it before each Tick.
 func (s *Store) SetRoom(room Room) {
-	s.disk.room = room
+	if s.disk.room = room; room.Refusing {
+		s.disk.refusedAt = s.now.Mono
+	}
 	s.boundDamage()
-}
-
-// Closes reports whether a slot is overdue, and in the first span that is not wholly decided. Archives record whole
-// spans, so none of it can be freed before that, and a disk that refuses other uploads keeps some room for it.
-func (s *Store) Closes(ref Ref) bool {
-	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil {
-		return false
-	}
-	ch, first := t.ch, config.Forever
-	for _, t := range ch.tracks {
-		hole, _ := t.ledger.Hole(max(ch.archivedBelow(), ch.seatAt(ref.Slot).from), config.Forever)
-		first = min(first, hole)
-	}
-	span := ch.cfg.Slots(s.cluster.ArchiveSpan)
-	return ref.Slot/span == first/span && ref.Slot < ch.overdueBelow()
 }
 
 func (s *Store) roomy() bool { return s.disk.room.Ample(0) }

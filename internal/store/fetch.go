@@ -96,11 +96,12 @@ func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *peer, class f
 	if lender := from != t.ch.seatAt(n).peers[from.site]; lender && t.inits.find(v.Init) == nil {
 		t.ch.tell(from, &wire.WantInit{Track: t.index, Digest: v.Init}) // no voter may ever have seen it
 	}
+	ref := Ref{t.ch.cfg, int(t.index), n}
 	s.env.Fetch(Fetch{
-		Ref: Ref{t.ch.cfg, int(t.index), n}, Value: v, From: from.name, Background: class > catchUpFetch,
+		Ref: ref, Value: v, From: from.name, Background: class > catchUpFetch,
 		Bulk:  class > catchUpFetch || class == catchUpFetch && (v.Size < SmallSegment || len(s.fetches.waiting[class][from.site]) > 0),
-		Spare: class == repairFetch && t.spare(n),
-		site:  from.site, class: class, began: s.running(), failures: failures,
+		Spare: class == repairFetch && t.spare(n), Closes: s.disk.room.Urgent && class != repairFetch && s.Closes(ref),
+		site: from.site, class: class, began: s.running(), failures: failures,
 	})
 }
 

@@ -18,10 +18,12 @@ type Purpose int
 
 // Each is still taken when the one before is refused.
 const (
-	Ingest  Purpose = iota
-	Closing         // an upload without which no more can be archived
-	Repair          // a copy from a peer
-	Move            // a copy out of an old file
+	Backlog Purpose = iota // an upload that cannot be archived before earlier ones have come
+	Ingest
+	Repair   // a copy from a peer
+	Closing  // an upload without which no more can be archived
+	Deciding // a copy from a peer, without which the same holds
+	Move     // a copy out of an old file
 )
 
 // Location is where the log keeps a copy: in the files First to File, with its trailer at Offset in the last.
@@ -73,8 +75,11 @@ func (l *Log) refusal(purpose Purpose) error {
 	if l.writing() > policy.SyncPatience {
 		return ErrSlow
 	}
-	if s := &l.space; purpose == Ingest && s.Refusing() {
+	switch s := &l.space; {
+	case purpose <= Ingest && s.Refusing():
 		return s.shortage("votes and repairs", s.votes+ingestFiles*s.FileSize)
+	case purpose == Backlog && s.Filling():
+		return s.shortage("live and earlier slots", s.Free-s.Spare())
 	}
 	return l.lacksRoom(purpose, l.fileSize/16) // so that few are begun in vain
 }

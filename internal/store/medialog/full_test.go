@@ -16,7 +16,7 @@ import (
 func TestEachPurposeLeavesRoomForTheNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, segment := open(t, Options{MaxDisk: smallDisk}), noise(1, mib/16)
-		for purpose := Ingest; purpose <= Move; purpose++ {
+		for purpose := Backlog; purpose <= Move; purpose++ {
 			saved := 0
 			for ; ; saved += len(segment) {
 				synctest.Wait()

@@ -25,7 +25,7 @@ const (
 
 // keptFiles is how many files' worth of writable bytes a copy must leave to the purposes after its own.
 // Each of those frees room, or lets the core free some, so a disk that has filled can always empty again.
-var keptFiles = [...]int64{Ingest: 1, Closing: 2, Repair: 1, Move: 0}
+var keptFiles = [...]int64{Backlog: 2, Ingest: 2, Repair: 3, Closing: 2, Deciding: 1, Move: 0}
 
 // Space is how full the disk is, in bytes.
 type Space struct {

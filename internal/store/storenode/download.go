@@ -38,12 +38,12 @@ type download struct {
 }
 
 // order starts a download of about that size. It does not block.
-func (n *node) order(from string, ref store.Ref, class trunk.Class, o trunk.Order, size int64) (*download, error) {
+func (n *node) order(from string, ref store.Ref, purpose medialog.Purpose, class trunk.Class, o trunk.Order, size int64) (*download, error) {
 	peer, known := n.lineup.Load().peers[from]
 	if !known {
 		return nil, trunk.ErrNotHeld
 	}
-	c, err := n.media.Begin(medialog.Repair)
+	c, err := n.media.Begin(purpose)
 	if err != nil {
 		return nil, ownFault{err}
 	}

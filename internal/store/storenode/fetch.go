@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 )
 
@@ -33,7 +34,7 @@ func (l *life) fetch(f store.Fetch, d *download) {
 	}
 	if mayHelp := err != nil && !errors.Is(err, trunk.ErrStalled); d == nil || mayHelp {
 		d.close()
-		if d, err = l.node.order(f.From, f.Ref, class, trunk.Order{Digest: f.Value.Digest, Priority: p}, int64(f.Value.Size)); err == nil {
+		if d, err = l.node.order(f.From, f.Ref, roomFor(f), class, trunk.Order{Digest: f.Value.Digest, Priority: p}, int64(f.Value.Size)); err == nil {
 			at, err = d.await(ctx, f.Value, silence)
 		}
 	}
@@ -48,6 +49,13 @@ func (l *life) fetch(f store.Fetch, d *download) {
 			core.Fetched(f, at, now)
 		}
 	})
+}
+
+func roomFor(f store.Fetch) medialog.Purpose {
+	if f.Closes {
+		return medialog.Deciding
+	}
+	return medialog.Repair
 }
 
 // rank returns a fetch's place on the link and at the peer's disk, and how long the peer may be silent.

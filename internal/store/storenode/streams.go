@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/cluster/trunk"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 )
 
@@ -36,7 +37,7 @@ func (l *life) Stream(wanted store.Stream) {
 		}
 		return
 	}
-	d, err := l.node.order(wanted.From, wanted.Ref, trunk.Live, trunk.Order{Standby: wanted.Standby}, segmentSize(wanted.Channel, wanted.Track))
+	d, err := l.node.order(wanted.From, wanted.Ref, medialog.Repair, trunk.Live, trunk.Order{Standby: wanted.Standby}, segmentSize(wanted.Channel, wanted.Track))
 	if err != nil {
 		return // the fetch will find the same, and report it
 	}

@@ -42,14 +42,17 @@ func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
 }
 
 func (h ingestHost) purposeOf(ref store.Ref) medialog.Purpose {
-	closes := false
-	if h.media.Space().Refusing() {
-		h.voter.current().read(func(core *store.Store, _ timeline.Instant) { closes = core.Closes(ref) })
+	purpose := medialog.Ingest
+	if h.media.Space().Filling() {
+		h.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+			if core.Closes(ref) {
+				purpose = medialog.Closing
+			} else if core.CanWait(ref) {
+				purpose = medialog.Backlog
+			}
+		})
 	}
-	if closes {
-		return medialog.Closing
-	}
-	return medialog.Ingest
+	return purpose
 }
 
 type ingestLife struct{ *life }

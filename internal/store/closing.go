@@ -1,0 +1,43 @@
+package store
+
+import (
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+)
+
+// Archives record whole spans, in order, so nothing from a channel's first undecided span on can be freed before that
+// span is decided. A disk that has filled therefore empties again only if its last room goes to that span.
+
+// Closes reports whether a slot is overdue, and in the first span that is not wholly decided.
+func (s *Store) Closes(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return false
+	}
+	ch := t.ch
+	return ch.spanOf(ref.Slot) == ch.spanOf(ch.firstUndecided(ref.Slot)) && ref.Slot < ch.overdueBelow()
+}
+
+// CanWait reports whether a slot is overdue, and behind a span that has been undecided since the disk refused uploads.
+// Tracks are sent again each at its own pace, and one that ran ahead would take the room that the others need.
+func (s *Store) CanWait(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil || s.disk.refusedAt == 0 {
+		return false
+	}
+	ch := t.ch
+	first := ch.firstUndecided(ref.Slot)
+	return first <= ch.slotAt(ch.now()-s.since(s.disk.refusedAt)) && ch.spanOf(ref.Slot) > ch.spanOf(first) && ref.Slot < ch.overdueBelow()
+}
+
+// firstUndecided returns the first slot that some track has yet to decide, in the seat of slot n.
+func (ch *channel) firstUndecided(n timeline.Slot) timeline.Slot {
+	first := config.Forever
+	for _, t := range ch.tracks {
+		hole, _ := t.ledger.Hole(max(ch.archivedBelow(), ch.seatAt(n).from), config.Forever)
+		first = min(first, hole)
+	}
+	return first
+}
+
+func (ch *channel) spanOf(n timeline.Slot) int64 { return n / ch.cfg.Slots(ch.s.cluster.ArchiveSpan) }

@@ -1,0 +1,19 @@
+# Stores that filled while a region was down stayed paused after its return
+
+**Found by** a model-run test of the archive, with disks of 32 MiB.
+
+**Cause.** Nothing can be freed before a channel's first undecided span is decided, and three things took the room that [was kept for it](full-disks-never-decide-backlog.md).
+Each track resends at its own pace, so small ones ran 50 slots ahead into whatever came free. Fetches for any span could use the last room. And the votes log grew
+to 7 MiB, which is counted against the same room, until not even a move fitted.
+
+**Fix.** After a refusal, a disk under pressure turns away overdue uploads that lie beyond that span. Fetches for it have room that no other fetch or upload may use.
+Near the end of the disk, the votes log is rewritten early. With two channels whose span is a third of the disk, publishing was on time again within 45 s in three runs of three.
+Before, it stayed paused in three of three.
+
+**Wrong guess.** Refusing uploads until the pressure is over. The fastest track then takes the room again.
+
+**Cost.** Other fetches are refused two files sooner. A backlog comes in span by span while the pressure lasts. It is no proof: if sites
+hold more lone copies of that span than their peers have room for, they still need more disk.
+
+**Tests.** `TestAfterRefusingOverdueSlotsWaitBehindTheFirstUndecidedSpan`, `TestOnlyFetchesForTheFirstUndecidedSpanMayUseTheLastRoom`,
+`TestTheVotesLogDoesNotGrowIntoTheLastRoom`, `TestEachPurposeLeavesRoomForTheNext`.
