@@ -51,7 +51,7 @@ Stores free on this word, so it is the one that loses data. It is the least of t
 |---|---|---|
 | The recorder leaps to the floor, or past an object | The hole is noted in the archive first, and stops the report | `record.Chain.Skip` |
 | A refill leaves out old slots | They are past the cutoff and below the floor, and not held | `Filler.Step` |
-| A new archive starts late | Every region answered, one has expired the slots, none has their media, and none knows of an earlier archive of this region that would keep them. What turns up later is copied all the same | `mend/void.go`, `mend/glean.go` |
+| A new archive starts late | Every region answered, one has expired the slots, none has their media, and none knows of an earlier archive of this region that would keep them and was not seen to expire them. What turns up later is copied all the same | `mend/void.go`, `mend/glean.go` |
 | A walk passes a hole | It goes on at the first later span of which any region has an index or an object | `Shelf.Following` |
 | `abandon` | A store has freed the slots, and the region lacks something just before them. It hides nothing that is there | `audit/abandon.go` |
 

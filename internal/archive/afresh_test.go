@@ -77,3 +77,28 @@ func TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt
 		}
 	})
 }
+
+func TestWhatALostArchiveHadExpiredUnderAShorterRetentionIsNotMissing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keep = true // the floor stays below the last windows
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
+		w.endAfter(4)
+		w.start("a1", "b1")
+		w.run(14 * spanTime)
+		w.packagers["a1"].Witness(time.Now())
+		w.packagers["b1"].Witness(time.Now())
+		w.run(3 * spanTime)
+		w.emptied.Store(true)
+		w.change(func() { w.region("a").Archive.Retention = 0 })
+		w.run(3 * spanTime)
+
+		w.stop("a1")
+		w.must(os.RemoveAll(w.path("a", "")))
+		p := w.start("a1")
+		w.run(8 * spanTime)
+		if s, r := p.Status(), w.verify("a", false); s.Failing+s.Filling+s.Holed+r.Broken() > 0 || w.below("a") != w.ch.End {
+			w.t.Errorf("it reports below %d, with %+v and %+v", w.below("a"), s, r)
+		}
+	})
+}

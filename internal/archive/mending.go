@@ -86,6 +86,7 @@ func (d *duty) recentRun() mend.Run {
 // patrol takes a step a span over what lies before the holes, however long those take to fill.
 func (d *duty) patrol(ctx context.Context) {
 	patrol, warden, gleaner := &mend.Patrol{Mender: d.mender}, &mend.Warden{Mender: d.mender}, &mend.Gleaner{Mender: d.mender}
+	onlooker := &mend.Onlooker{Mender: d.mender}
 	for stepAt := timeline.Mono() + rand.N(d.spanTime()); sleep(ctx, timeline.OnBeat(max(stepAt-timeline.Mono(), 1), d.beat())); {
 		stepAt = max(stepAt, timeline.Mono()-d.lookEvery()) + d.spanTime()
 		extent, known := d.recorder.Extent()
@@ -100,6 +101,8 @@ func (d *duty) patrol(ctx context.Context) {
 				gleaner.Step(ctx, ch, d.wantedFrom(ch), patrol.Oldest()),
 			)
 		})
+		// It may wait for a silent region, so it takes none of the budget.
+		err = errors.Join(err, onlooker.Step(ctx, d.channel.Load(), d.config.Current().Regions))
 		if ctx.Err() != nil {
 			return
 		}

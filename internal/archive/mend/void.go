@@ -61,18 +61,31 @@ func (m Mender) void(ctx context.Context, ch *config.Channel, slot timeline.Slot
 	return p, nil
 }
 
+// formerly is one region's word on the archives that this one has had.
+type formerly struct {
+	known  claim.Known
+	lapsed claim.Lapsed
+}
+
 // startAt marks [from, to) as expired, and returns how far it came. It stops at what an earlier archive of this region
 // would still keep: that is missing, however new this one is.
 func (m Mender) startAt(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (timeline.Slot, error) {
-	notes, err := shelf.Each(ctx, m.Others(), func(ctx context.Context, s *shelf.Shelf) (claim.Known, error) {
-		return claim.ReadKnown(ctx, s, m.Claim.Region)
+	words, err := shelf.Each(ctx, m.Others(), func(ctx context.Context, s *shelf.Shelf) (formerly, error) {
+		known, badKnown := claim.ReadKnown(ctx, s, m.Claim.Region)
+		lapsed, badLapsed := claim.ReadLapsed(ctx, s, m.Claim.Region, ch)
+		return formerly{known, lapsed}, errors.Join(badKnown, badLapsed)
 	})
-	for _, known := range notes {
-		for id, retention := range known {
-			if id != m.Claim.ID {
-				keeps := ch.RetentionIn(config.Region{Archive: config.Archive{Retention: retention}})
-				to = min(to, expire.Reach(ch, m.Span, keeps, time.Now()))
+	for _, word := range words {
+		for id, retention := range word.known {
+			if id == m.Claim.ID {
+				continue
 			}
+			keeps := ch.RetentionIn(config.Region{Archive: config.Archive{Retention: retention}})
+			kept := expire.Reach(ch, m.Span, keeps, time.Now())
+			for _, other := range words {
+				kept = max(kept, other.lapsed[id])
+			}
+			to = min(to, kept)
 		}
 	}
 	if err != nil || to <= from {
