@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/url"
@@ -37,6 +36,7 @@ func Keep(ctx context.Context, address string, log *slog.Logger, take func([]byt
 }
 
 // Read gives take all that arrives at an address, until ctx ends or it fails. take must not keep the slice.
+// Where datagrams are known to be missing, it may get an mpegts.Hole in their place.
 func Read(ctx context.Context, address string, take func([]byte)) error {
 	u, err := config.ParseFeedURL(address)
 	if err != nil {
@@ -54,10 +54,10 @@ func readUDP(ctx context.Context, u *url.URL, take func([]byte)) error {
 	if err != nil {
 		return err
 	}
-	if err := socket.SetReadBuffer(receiveBuffer); err != nil {
+	if err := errors.Join(socket.SetReadBuffer(receiveBuffer), countDrops(socket)); err != nil {
 		return errors.Join(err, socket.Close())
 	}
-	return drain(ctx, socket, take)
+	return drain(ctx, newUDPDatagrams(socket), take)
 }
 
 func listenUDP(u *url.URL) (*net.UDPConn, error) {
@@ -75,18 +75,4 @@ func listenUDP(u *url.URL) (*net.UDPConn, error) {
 		}
 	}
 	return listenGroup(address, on)
-}
-
-// drain reads a connection until it fails or ctx ends, and closes it.
-func drain(ctx context.Context, from io.ReadCloser, take func([]byte)) error {
-	defer from.Close()
-	defer context.AfterFunc(ctx, func() { _ = from.Close() })()
-	buffer := make([]byte, 1<<16)
-	for {
-		size, err := from.Read(buffer)
-		if err != nil {
-			return err
-		}
-		take(buffer[:size])
-	}
 }

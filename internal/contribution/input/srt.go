@@ -29,7 +29,7 @@ func readSRT(ctx context.Context, u *url.URL, take func([]byte)) error {
 		if err != nil {
 			return err
 		}
-		return drain(ctx, conn, take)
+		return drain(ctx, &srtDatagrams{Conn: conn}, take)
 	case "listener":
 		listener, err := srt.Listen("srt", u.Host, options)
 		if err != nil {
@@ -58,7 +58,7 @@ func serve(ctx context.Context, listener srt.Listener, passphrase string, take f
 			defer f.leave(caller)
 			ctx, turnAway := context.WithCancel(ctx)
 			defer turnAway()
-			return drain(ctx, conn, func(p []byte) {
+			return drain(ctx, &srtDatagrams{Conn: conn}, func(p []byte) {
 				if !f.offer(caller, p, time.Now()) {
 					turnAway()
 				}

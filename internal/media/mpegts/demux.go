@@ -18,6 +18,15 @@ const (
 	maxUnit = 16 << 20
 )
 
+// Hole returns what to put in a stream in place of up to so many missing bytes, for a Demuxer to report a loss there.
+// That is nothing if the packets' own counters would, since they also say which streams were spared.
+func Hole(missing int64) []byte {
+	if missing < hiddenLoss*PacketSize {
+		return nil
+	}
+	return make([]byte, PacketSize) // no packet
+}
+
 // Unit is one whole PES packet: a picture, or some frames of sound.
 type Unit struct {
 	Stream   *Stream
