@@ -119,8 +119,10 @@ func (ch *Channel) programme(streams []*mpegts.Stream) {
 }
 
 func (ch *Channel) loss(s *mpegts.Stream) {
-	if delete(ch.heardOf, s); s == ch.video {
-		clear(ch.heardOf) // the timestamps may have jumped
+	for stream, sound := range ch.heardOf {
+		if s == stream || s == ch.video { // then the timestamps may have jumped
+			sound.lose()
+		}
 	}
 	for _, r := range ch.runs {
 		if r.reads(s) {
@@ -140,7 +142,7 @@ func (ch *Channel) unit(u mpegts.Unit) {
 		return
 	}
 	if u.Stream.Kind == mpegts.Sound {
-		ch.hearSound(u)
+		u = ch.hearSound(u)
 	}
 	ch.heardAt[u.Stream] = ch.now.Mono
 	for _, r := range ch.runs {

@@ -13,7 +13,6 @@ import (
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 	"lockstep/test/rig"
 )
 
@@ -71,7 +70,7 @@ func TestJitterInAFeedsTimestampsLeavesItsSoundWhole(t *testing.T) {
 		}
 	}
 	if silent > 0 {
-		openbug.Expect(t, "feed-sound-jitter-chopped", "the tone breaks off").Errorf("the tone breaks off for %d samples", 128*silent)
+		t.Errorf("the tone breaks off for %d samples", 128*silent)
 	}
 }
 

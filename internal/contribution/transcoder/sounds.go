@@ -12,10 +12,17 @@ const soundPrimes = 200 * time.Millisecond
 
 // sound is what is known of one stream's sound since the last loss.
 type sound struct {
-	meter mpegts.SoundMeter
+	meter    mpegts.SoundMeter
+	steadier steadier
 	// recent is the newest that has come unbroken. A run starts with it, since an ffmpeg that
 	// gets nothing of one of its streams makes no track at all.
 	recent []mpegts.Unit
+}
+
+// lose forgets all that a loss makes unsure.
+func (s *sound) lose() {
+	s.meter, s.recent = mpegts.SoundMeter{}, nil
+	s.steadier.restart()
 }
 
 // primes reports whether the recent units from the i-th on are enough to start ffmpeg with.
@@ -23,7 +30,8 @@ func (s *sound) primes(i int) bool {
 	return s != nil && i < len(s.recent) && mpegts.Between(s.recent[i].PTS, s.recent[len(s.recent)-1].PTS) > soundPrimes
 }
 
-func (ch *Channel) hearSound(u mpegts.Unit) {
+// hearSound returns a unit of sound as runs are to get it.
+func (ch *Channel) hearSound(u mpegts.Unit) mpegts.Unit {
 	const mostUnits = 256 // of a stream whose timestamps stand still
 	s := ch.heardOf[u.Stream]
 	if s == nil {
@@ -36,15 +44,21 @@ func (ch *Channel) hearSound(u mpegts.Unit) {
 			r.missSound(u)
 		}
 		s.recent = nil
+		s.steadier.restart()
 	}
-	if !u.Timed && len(s.recent) > 0 {
+	switch {
+	case u.Timed:
+		u.PTS = s.steadier.steady(u.PTS, s.meter.Step())
+		u.DTS = u.PTS
+	case len(s.recent) > 0:
 		u.PTS = s.recent[len(s.recent)-1].PTS
-	} else if !u.Timed {
-		return
+	default:
+		return u
 	}
 	for s.recent = append(s.recent, u); s.primes(1) || len(s.recent) > mostUnits; {
 		s.recent = s.recent[1:]
 	}
+	return u
 }
 
 // usable reports whether a run may start with a sound. A run that is going well is not replaced for one that might not.

@@ -20,7 +20,8 @@ type SoundMeter struct {
 	pts    timeline.PTS  // of the newest unit that had one
 	played time.Duration // by the frames that have begun since
 	frame  time.Duration // the length of the newest
-	early  time.Duration // how far that timestamp was before where those just before it put the sound
+	step   time.Duration // how far that timestamp was after where the one before put the sound
+	early  time.Duration // how far it was before where those just before it put the sound
 	skip   int           // bytes of that frame that are still to come
 	head   []byte        // or too few to read a header from
 }
@@ -33,9 +34,10 @@ func (m *SoundMeter) Missing(u Unit) (missing time.Duration) {
 	if u.Timed {
 		// A long step that makes up for a short one is jitter. That credit is a frame at most, and fades,
 		// or a step back or drift would hide a hole.
-		hole := Between(m.pts, u.PTS) - m.played - m.early
+		m.step = Between(m.pts, u.PTS) - m.played
+		hole := m.step - m.early
 		if m.played == 0 {
-			hole = 0
+			m.step, hole = 0, 0
 		}
 		if m.early = min(max(-hole, 0)*15/16, m.frame); hole > m.frame*7/8 {
 			missing = hole
@@ -49,6 +51,9 @@ func (m *SoundMeter) Missing(u Unit) (missing time.Duration) {
 	m.skip, m.head = max(at-len(data), 0), data[min(at, len(data)):]
 	return missing
 }
+
+// Step returns how much later the newest timestamp is than the frames since the one before have played. It is 0 if none could be read.
+func (m *SoundMeter) Step() time.Duration { return m.step }
 
 // walk counts the frames that begin in data[at:end], and returns where the next may.
 func (m *SoundMeter) walk(s *Stream, data []byte, at, end int) int {
