@@ -5,9 +5,12 @@ package transcoder_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
 	"lockstep/test/openbug"
 )
 
@@ -42,6 +45,25 @@ func TestABurstInsideAPictureIsNeverPassedOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnHEVCPictureWithAPieceMissingSpoilsItsSlotAtAnyRate(t *testing.T) {
+	stream := makeFeed(t, "25", "-an -c:v libx265 -preset ultrafast -x265-params keyint=15:qp=4:log-level=error:pools=none")
+	withEachFFmpeg(t, func(t *testing.T) {
+		slot, damaged := time.Now().Unix()/2, false
+		s := transcodeAt(t, stream, timeline.NewRatio(25, 1), slot, func(u *mpegts.Unit, key timeline.PTS) bool {
+			const burst = 16 * 184
+			if u.Key && !damaged && mpegts.Between(key, u.PTS) > 3200*time.Millisecond { // in the second slot
+				from := len(u.Data) - burst - 1000
+				u.Data, damaged = slices.Delete(u.Data, from, from+burst), true
+			}
+			return true
+		})
+		s.await(t, "the run's end", func() bool { return s.copies[0][slot+1] != nil || strings.Contains(s.log.String(), "ffmpeg ended") })
+		if s.copies[0][slot+1] != nil {
+			t.Error("the slot is complete")
+		}
+	})
 }
 
 // withoutBurst drops the first sixteen packets in a row, after a place in the stream, that only continue a picture.

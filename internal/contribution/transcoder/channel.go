@@ -50,6 +50,7 @@ type Channel struct {
 	heardOf  map[*mpegts.Stream]*sound
 	pace     pace
 	clock    clock
+	credit   credit
 
 	runs       []*Run
 	launchAt   time.Duration // the earliest that a run may replace one

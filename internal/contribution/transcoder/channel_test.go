@@ -118,9 +118,10 @@ type concealer struct {
 	finished bool
 }
 
-func (c *concealer) Write(p []byte) { c.input.Write(p) }
-func (c *concealer) Finish()        { c.finished = true }
-func (c *concealer) Kill()          { c.finished = true }
+func (c *concealer) Write(p []byte)   { c.input.Write(p) }
+func (c *concealer) Vet(func() error) {}
+func (c *concealer) Finish()          { c.finished = true }
+func (c *concealer) Kill()            { c.finished = true }
 
 // zero returns the timestamp from which a filter counts.
 func (c *concealer) zero(filter string) (zero timeline.PTS) {

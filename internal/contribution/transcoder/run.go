@@ -26,6 +26,8 @@ const (
 type Process interface {
 	// Write queues input, and may keep the slice.
 	Write(p []byte)
+	// Vet has checks called in order, without the lock. Later input waits for them, and if one fails the process is killed there.
+	Vet(check func() error)
 	// Finish ends the input after what is queued, and Kill ends the process.
 	Finish()
 	Kill()
@@ -44,6 +46,7 @@ type Run struct {
 	inputs      []*input
 	cutters     []*cutter // one for each output
 	muxer       mpegts.Muxer
+	vetter      *vetter // if its pictures are HEVC
 	unsent      []byte
 	ending      bool // it gets no more input
 	over        bool
@@ -110,6 +113,7 @@ func (r *Run) feed(u mpegts.Unit) {
 	}
 	if !isSound {
 		r.notePicture(in, u)
+		r.vet(u)
 	}
 	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))
 	r.unsent = nil

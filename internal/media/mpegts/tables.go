@@ -38,6 +38,9 @@ type Stream struct {
 // IsH264 reports whether the stream carries H.264.
 func (s *Stream) IsH264() bool { return s.Type == typeH264 }
 
+// IsHEVC reports whether the stream carries HEVC.
+func (s *Stream) IsHEVC() bool { return s.Type == typeHEVC }
+
 // sections gathers tables, which may start anywhere in a packet and span several.
 func (d *Demuxer) sections(id uint16, state *pid, payload []byte, starts bool) {
 	if starts && len(payload) > 0 {

@@ -2,6 +2,7 @@ package transcodernode
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,16 +27,24 @@ const (
 
 // process is a transcoder.Process.
 type process struct {
-	lock  sync.Locker
-	run   *transcoder.Run
-	queue chan []byte
-	end   context.CancelCauseFunc
+	lock   sync.Locker
+	run    *transcoder.Run
+	queue  chan queued
+	vetted func() error // waits for the checks so far, and returns the first failure
+	ended  func() error
+	end    context.CancelCauseFunc
+}
+
+type queued struct {
+	vetted func() error
+	bytes  []byte
 }
 
 // Launch starts a run's ffmpeg, which ends with ctx. It calls the run with the lock held.
 func Launch(ctx context.Context, lock sync.Locker, r *transcoder.Run) transcoder.Process {
 	ctx, end := context.WithCancelCause(ctx)
-	p, args, outputs := &process{lock, r, make(chan []byte, maxQueued), end}, r.Arguments(), r.Outputs()
+	p := &process{lock: lock, run: r, queue: make(chan queued, maxQueued), vetted: ctx.Err, ended: ctx.Err, end: end}
+	args, outputs := r.Arguments(), r.Outputs()
 	go func() {
 		err := errors.Join(p.live(ctx, args, outputs), context.Cause(ctx))
 		lock.Lock()
@@ -50,7 +59,20 @@ func (p *process) Write(b []byte) {
 		p.end(errors.New("it does not read its input"))
 		return
 	}
-	p.queue <- b
+	p.queue <- queued{p.vetted, b}
+}
+
+// Vet starts the check as soon as the one before is done, so that it runs beside ffmpeg and not by turns with it.
+func (p *process) Vet(check func() error) {
+	var err error
+	before, done := p.vetted, make(chan struct{})
+	p.vetted = func() error { <-done; return err }
+	go func() {
+		defer close(done)
+		if err = cmp.Or(before(), p.ended()); err == nil {
+			err = check()
+		}
+	}()
 }
 
 func (p *process) Finish() {
@@ -67,6 +89,7 @@ func (p *process) live(ctx context.Context, args []string, outputs int) error {
 	if err != nil {
 		return err
 	}
+	defer stdin.Close()
 	go p.feed(ctx, stdin)
 	var readers errgroup.Group
 	for output := 0; output < outputs && err == nil; output++ {
@@ -88,13 +111,21 @@ func (p *process) live(ctx context.Context, args []string, outputs int) error {
 	return errors.Join(err, readers.Wait())
 }
 
+// feed closes the input only when it has passed all on. At that, ffmpeg gives what it holds, and fills any hole in it.
 func (p *process) feed(ctx context.Context, stdin io.WriteCloser) {
-	defer stdin.Close()
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-		case b, open := <-p.queue:
-			if _, err := stdin.Write(b); err != nil || !open {
+		case in, open := <-p.queue:
+			if !open {
+				_ = stdin.Close()
+				return
+			}
+			if err := in.vetted(); err != nil {
+				p.end(err)
+				return
+			}
+			if _, err := stdin.Write(in.bytes); err != nil {
 				return
 			}
 		}
