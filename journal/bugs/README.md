@@ -10,7 +10,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager can delete by the old retention for 5 s after a longer one is in force |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
-| [feed-sound-jitter-chopped](feed-sound-jitter-chopped.md) | A feed whose sound has timestamps that jitter by over 10 ms is published with short drop-outs |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that is put back after all three of its stores' disks were replaced answers 503 until `recover` is run |
 | [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` can decide a listed slot again if every node that knew it is out of reach |
@@ -66,6 +65,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [failing-disk-floods-log](failing-disk-floods-log.md) | A media disk that refused writes logged the same error every second |
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
 | [feed-sound-hole-published-as-silence](feed-sound-hole-published-as-silence.md) | A hole in one site's sound was filled with silence, and published in place of two good copies |
+| [feed-sound-jitter-chopped](feed-sound-jitter-chopped.md) | A feed whose sound had timestamps that jitter by over 10 ms was published with short drop-outs |
 | [feed-sound-started-mid-frame](feed-sound-started-mid-frame.md) | With MPEG audio that is not aligned to its packets, a site's restart after a loss failed again and again |
 | [feed-sound-that-starts-gaps-pictures](feed-sound-that-starts-gaps-pictures.md) | When one of a feed's sounds started, stopped or came back, the pictures and the other sounds had a gap |
 | [feed-unknown-language-taken-for-english](feed-unknown-language-taken-for-english.md) | A feed's sound of no stated language was published as the English track |

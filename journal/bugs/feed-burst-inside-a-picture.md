@@ -11,10 +11,24 @@ until the next reference, and dropped as lost if it comes with 16 packets too fe
 The first version trusted a rate after 16 intervals, and again after every shortfall. A second test filtered a sparse programme out of a feed and left its null packets, and
 every slot became a gap. Now a shortfall that no counter bears out makes the stream keep its rate for twice as long before it is counted again.
 
-**Open for a varying rate,** and in the 10 s after a start or a loss. There the packets of a picture have no stated length, no sum and no expected number, so what is left is a valid stream with other bytes in it.
-Only a full parse of the slices could tell, or a hash that the sender adds, which ffmpeg is already told to check. What has not been tried: SRT's own sequence numbers, and the
-kernel's count of datagrams dropped at the socket. Neither covers plain UDP lost on the way.
+**Fixed for SRT, and for a full socket.** SRT's sequence numbers show what it gave up, and Linux counts what it drops at a socket. If 16 packets or more may have gone,
+the input puts bytes that are no packet in their place, which the demuxer takes for a loss on every stream.
+
+**Fixed for HEVC in 4:2:0 and 4:2:2.** `media/hevc` reads the syntax of each slice, with no samples, before ffmpeg may decode it. An arithmetic code that has lost its
+place does not stop at both the last block and the last bit. A failure ends the run, as a frame that does not decode does. Stricter `-err_detect` flags were tried first:
+ffmpeg 5.1 missed 42 bursts of 50 without them, and 43 with them.
+
+The reader passed every picture of 24 streams from x265, the reference encoder and public samples; it leaves 4:4:4 unread. It refused all but two of over 700 pieces cut from them,
+and those two were in the one stream that has filler. No hardware encoder was tried, nor were long-term references or explicit scaling lists.
+So that a feed which it misreads does not become gaps, a failure counts only while the feed has had eight whole groups of pictures for each failed one before, and one more.
+
+**Open for a varying rate over plain UDP,** and in the 10 s after a start or a loss at a constant one:
+
+- H.264, which rests on ffmpeg. It missed none of 100 bursts in a second trial, and none of 50 in MPEG-2. A reader like HEVC's would need both entropy codes and interlaced macroblocks.
+- HEVC in 4:4:4 or with an extension to its picture parameters, its first group after an encoder starts, and a feed that fails more than one group in nine.
 
 **Cost.** A feed of constant rate is delayed by up to one interval, usually 20 to 40 ms. A sender that lowers its constant rate while running looks like a loss at every site. So does a filter's first shortfall, if they come over 10 s apart.
+Reading HEVC takes a core for each 55 Mbit/s, beside ffmpeg. A known burst now cuts the run even if it took only another programme's packets.
 
-**Tests.** `TestAStreamThatKeepsFallingShortWithNoCounterSkippingIsNotCounted`, and `TestABurstInsideAPictureIsNeverPassedOn`, whose case of a varying rate is marked as expected to fail.
+**Tests.** `TestAStreamThatKeepsFallingShortWithNoCounterSkippingIsNotCounted`, `TestABurstThatSRTGaveUpInsideAPictureIsALoss`, `TestDatagramsThatAFullSocketDroppedAreCounted`,
+`TestAnHEVCPictureWithAPieceMissingSpoilsItsSlotAtAnyRate`, `TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt`, and `TestABurstInsideAPictureIsNeverPassedOn`, whose case of 4:4:4 is marked as expected to fail.

@@ -1,10 +1,14 @@
-# A feed whose sound has timestamps that jitter by over 10 ms is published with short drop-outs (open)
+# A feed whose sound had timestamps that jitter by over 10 ms was published with short drop-outs
 
 **Found by** a model-run test of real feeds, with synthetic jitter of 11 ms either way: 290 ms of drop-outs in 10 s.
 
 **Cause.** ffmpeg pads or trims the sound whenever a timestamp is over 10 ms from where it has got to.
 
-**Not fixed.** A wider margin would leave a site out of step with the others after one lost frame. It has not been tried to give ffmpeg the times that `SoundMeter` counts,
-in place of the feed's. Sites would then have to agree on where such a count starts.
+**Fix.** Once a sound's timestamps have moved both ways by over 5 ms within 10 s, ffmpeg gets other times: frames are counted, and put where the last 10 s of
+timestamps put them on average. So sites need not agree on where a count starts. Timestamps that move one way only, by drift, at a splice or in a loop, pass as they are.
 
-**Test.** `TestJitterInAFeedsTimestampsLeavesItsSoundWhole`, marked as expected to fail.
+**Wrong guesses.** A wider margin would leave a site out of step with the others after one lost frame. Counting in every feed would chop a codec whose frames are miscounted.
+
+**Cost.** The first swing, before it is known to be jitter, can still leave one drop-out. Two opposite splices within 10 s are taken for jitter, and can leave sites up to 10 ms apart.
+
+**Tests.** `TestJitterInAFeedsTimestampsLeavesItsSoundWhole`, `TestSitesPlaceJitteringSoundAlikeAndSteadily`, `TestTimestampsThatDoNotJitterStayAsTheyAre`

@@ -9,7 +9,9 @@ gap, also when the window has only gaps or the slots before it are undecided.
 **Fix.** None yet. The stores would have to decide the format with each gap, which changes outcomes on the wire, on disk and in
 archives. A new track for the new format avoids it.
 
-**Wrong guesses.** Taking the format from the window would rewrite a listed entry when the last media left it.
+**Wrong guesses.** Taking the format from the window would rewrite a listed entry when the last media left it. Carrying the last format in a packager's
+bookmark, as a Period's start is, fails after a pause: the window is decided before the slots behind it, so a window that opens with a gap would wait for them, for up to `wait_for_site`.
+A Period's start escapes that by a mark, which has no room for a format. The media after a gap is not known when the gap is listed. These were reasoned, and not built.
 
 **Cost.** None.
 
