@@ -16,7 +16,7 @@ the input puts bytes that are no packet in their place, which the demuxer takes 
 
 **Fixed for HEVC in 4:2:0 and 4:2:2.** `media/hevc` reads the syntax of each slice, with no samples, before ffmpeg may decode it. An arithmetic code that has lost its
 place does not stop at both the last block and the last bit. A failure ends the run, as a frame that does not decode does. Stricter `-err_detect` flags were tried first:
-ffmpeg 5.1 missed 42 bursts of 50 without them, and 43 with them.
+ffmpeg 5.1 missed 42 bursts of 50 without them, and 43 with them. On a real cluster, with two such bursts at every site within one window, the build before listed every slot, and this one lists two gaps.
 
 The reader passed every picture of 24 streams from x265, the reference encoder and public samples; it leaves 4:4:4 unread. It refused all but two of over 700 pieces cut from them,
 and those two were in the one stream that has filler. No hardware encoder was tried, nor were long-term references or explicit scaling lists.
