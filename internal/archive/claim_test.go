@@ -201,7 +201,7 @@ func TestAnArchiveTellsARecoveryHowFarItCameAndKeepsItsFirstInit(t *testing.T) {
 		w.endAfter(6)
 		p := w.start("a1", "a2", "b1", "c1")
 		w.run(10 * spanTime)
-		recorded, err := audit.Recorded(w.t.Context(), w.cluster, w, w.ch)
+		recorded, _, err := audit.Recorded(w.t.Context(), w.cluster, w, w.ch)
 		if w.must(err); recorded != (audit.Recording{Below: w.ch.End, End: w.ch.End}) {
 			w.t.Errorf("%+v, for a channel that ended at %d", recorded, w.ch.End)
 		}

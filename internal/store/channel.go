@@ -39,6 +39,7 @@ type channel struct {
 	admissions *admissions // from a record of version 1, until it has benches
 	disputed   bool        // a peer founded the channel with another store of this site
 	reminded   reminder
+	heldBelow  timeline.Slot // it abstains from lower slots, or 0; see holdback.go
 
 	succession    bench.Record  // on the last bench
 	promisedAt    time.Duration // running time
@@ -182,6 +183,7 @@ func (ch *channel) chores() {
 		return
 	}
 	ch.forgetCues()
+	ch.dropEmptyHold()
 	ch.pursueFounding()
 	ch.askForLegacy()
 	if !ch.hasSeat() {

@@ -73,9 +73,9 @@ func (ch *channel) answer(p *peer, q wire.Question) {
 	}
 }
 
-// testify fills in an answer. Slots below the floor count as voted on.
+// testify fills in an answer. Slots below the floor, and those that it holds back from, count as voted on.
 func (ch *channel) testify(a wire.Answer) *wire.Answer {
-	q, unknown := a.Question, ch.floor.Below
+	q, unknown := a.Question, max(ch.floor.Below, ch.heldUntil())
 	mayBeShort := ch.mayResumeFrom(q.Next) // holes a whole window apart would not break such a one
 	a.Clear = make([]timeline.Slot, len(ch.tracks))
 	for i, t := range ch.tracks {

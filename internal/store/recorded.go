@@ -11,6 +11,8 @@ type Recorded struct {
 	Channel string        `json:"channel"`
 	Below   timeline.Slot `json:"below"`
 	End     timeline.Slot `json:"end"` // config.Forever unless an archive has its decided end
+	// Partial says that a packager or archive could not be asked, and has not been given up.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Recall adds the archives' word to a recovery, so that nothing which they hold is decided again even
@@ -20,6 +22,9 @@ func (s *Store) Recall(all []Recorded) {
 		ch := s.channels[config.NameID(r.Channel)]
 		if ch == nil || !ch.active() {
 			continue
+		}
+		if s.recovery.running {
+			s.recovery.partial[ch.id] = r.Partial
 		}
 		if r.Below > max(ch.recalled.Below, ch.cfg.First) {
 			ch.recalled = outcome.Bookmark{Below: r.Below, PeriodStart: r.Below, Unfed: ch.startingFrom(r.Below)}

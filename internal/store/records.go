@@ -162,10 +162,13 @@ func (ch *channel) code(c *codec.Coder) {
 	awaitsUpgrade := ch.admissions != nil
 	if codec.Bool(c, &awaitsUpgrade); !awaitsUpgrade {
 		ch.admissions = nil
-		return
+	} else {
+		ch.admissions = cmp.Or(ch.admissions, new(admissions))
+		ch.admissions.code(c)
 	}
-	ch.admissions = cmp.Or(ch.admissions, new(admissions))
-	ch.admissions.code(c)
+	if c.Later() {
+		codec.Int(c, &ch.heldBelow)
+	}
 }
 
 func codeSpans[T any](c *codec.Coder, m *span.Map[T], value func(*codec.Coder, *T)) {

@@ -15,13 +15,25 @@ import (
 type recovery struct {
 	running                     bool
 	beganAt, learnedAt, askedAt time.Duration
+
+	without []string        // stores that the operator has given up
+	partial map[uint64]bool // channels of which some packager or archive could not be asked
+	asked   map[*peer]int   // how often each store was live when it was asked
 }
 
-// Recover adopts every outcome that a peer or packager in reach knows, and then votes on all the
-// rest. An outcome that only a node out of reach knows may then be decided differently.
-func (s *Store) Recover(now timeline.Instant) {
+// hasHeard reports whether a store has had time to answer, and has not fallen silent since.
+func (r *recovery) hasHeard(s *Store, p *peer) bool {
+	return r.asked[p] >= 2 && s.ranSince(p.promptAt) < policy.EchoWithin
+}
+
+// Recover adopts every outcome that a peer or packager in reach knows, and then votes on the rest, but
+// for those that a node out of reach may know. An outcome that only the stores in without know may be decided differently.
+func (s *Store) Recover(now timeline.Instant, without ...string) {
 	s.advance(now)
-	s.recovery = recovery{running: true, beganAt: s.now.Mono, learnedAt: s.running(), askedAt: never}
+	s.recovery = recovery{
+		running: true, beganAt: s.now.Mono, learnedAt: s.running(), askedAt: never,
+		without: without, partial: map[uint64]bool{}, asked: map[*peer]int{},
+	}
 	s.log.Warn("recovering: adopting what the nodes in reach know")
 }
 
@@ -35,10 +47,15 @@ func (s *Store) tickRecovery() {
 		switch {
 		case !ch.active() || !ch.hasSeat():
 		case done:
-			ch.voteOnAll()
+			ch.voteAgain()
 		case ask:
 			ch.recall()
 			r.askedAt = s.now.Mono
+		}
+	}
+	for _, p := range s.peerList {
+		if ask && !done && s.live(p) {
+			r.asked[p]++
 		}
 	}
 	if done {
@@ -87,12 +104,18 @@ func (ch *channel) hearRecalled(message wire.Message) {
 	}
 }
 
-func (ch *channel) voteOnAll() {
+func (ch *channel) voteAgain() {
 	if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.open.Within(0, ch.recalled.Below)) > 0 }) {
 		ch.raiseFloor(ch.recalled)
 	}
 	ch.agreed = true
 	ch.seize()
+	if ch.lacksWitness() {
+		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.cfg.Name, "below", ch.heldBelow)
+	} else {
+		ch.heldBelow = 0
+	}
+	ch.save()
 	for _, t := range ch.tracks {
 		for i := range t.open {
 			if r := &t.open[i].Val; r.Mine().Stage == paxos.Abstains {
@@ -105,8 +128,11 @@ func (ch *channel) voteOnAll() {
 // seize takes the seats of this store's earlier lives. If the cluster file gives it a seat that the last
 // bench does not, or the benches have lost a change of tracks, it first adds the benches that the file plans. Any store that recovers adds the same.
 func (ch *channel) seize() {
+	// Its own earlier lives were over when it forgot. Another store that had the seat may have voted until now.
+	before, unvoted := ch.seats, ch.slotAt(ch.now()-ch.s.since(ch.s.forgotAt))+ch.cfg.Slots(2)
 	if last, due := ch.benches.Last(), ch.dueSlot(); ch.awaitsSeat(due) && !ch.namedOn(last) || ch.lostTurns() {
 		ch.followFile(due)
+		unvoted = ch.horizon()
 	}
 	for i, b := range ch.benches {
 		if me := &ch.benches[i].Members[ch.s.site]; ch.namedOn(b) && !ch.sitsOn(b) {
@@ -115,4 +141,5 @@ func (ch *channel) seize() {
 	}
 	ch.noteOwnFounding()
 	ch.learnBenches()
+	ch.holdBack(before, unvoted)
 }

@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 // afterTwoLosses returns a trio in which b and c have lost their disks, and a alone has slots 101 to 109.
@@ -133,7 +132,7 @@ func TestARecoveryDecidesNothingAgainThatAStoreOutOfReachKnows(t *testing.T) {
 	}
 	r.run(config.DefaultWaitForSite + time.Minute)
 	was, is := c.channels[r.ch.ID()].tracks[0].ledger.At(101), r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(101)
-	if judge := openbug.Expect(t, "recover-decides-slot-again", "two outcomes"); is != nil && is.Val.Value != was.Val.Value {
-		judge.Error("slot 101 has two outcomes")
+	if is != nil && is.Val.Value != was.Val.Value {
+		t.Error("slot 101 has two outcomes")
 	}
 }

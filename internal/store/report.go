@@ -11,9 +11,10 @@ import (
 type Status struct {
 	Name        string          `json:"name"`
 	Site        string          `json:"site"`
-	Voting      bool            `json:"voting"`           // on every channel of its share
-	Reason      string          `json:"reason,omitempty"` // why not
-	Forgot      bool            `json:"forgot"`           // it lost its disk, and waits for peers to admit it
+	Voting      bool            `json:"voting"`               // on every channel of its share
+	Reason      string          `json:"reason,omitempty"`     // why not
+	Forgot      bool            `json:"forgot"`               // it lost its disk, and waits for peers to admit it
+	HoldsBack   bool            `json:"holds_back,omitempty"` // it has recovered, but for slots that a node out of reach may know
 	Incarnation uint32          `json:"incarnation"`
 	Peers       []PeerStatus    `json:"peers"`
 	Channels    []ChannelStatus `json:"channels"`

@@ -96,6 +96,8 @@ func (ch *channel) roleAt(n timeline.Slot) (role, timeline.Slot) {
 	end := min(seat.to, closed, ch.cfg.NextChange(n))
 	switch {
 	case !ch.s.started() || !ch.agreed || ch.s.starting() && ch.hasReadyPair(n):
+	case seat.member && n < ch.heldBelow:
+		return abstainer, min(end, ch.heldBelow)
 	case seat.member:
 		return voter, end
 	case seat.named && seat.bench < ch.benches.Last().Number:

@@ -23,6 +23,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 	status := Status{
 		Name: s.name, Site: s.cluster.Sites[s.site].Name,
 		Forgot:      s.forgot || slices.ContainsFunc(s.channelList, (*channel).needsRecovery),
+		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.active() && ch.heldBelow > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters,
 	}
 	for _, p := range s.peerList {

@@ -28,6 +28,7 @@ type Store struct {
 
 	now       timeline.Instant
 	startedAt time.Duration
+	forgotAt  time.Duration // or when it started, if that is later
 	stopwatch stopwatch
 	offAirAt  time.Duration // when an encoder last owed a slot for want of which its channel has no live window
 
@@ -65,7 +66,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	s := &Store{
 		env: o.Env, log: o.Log, name: o.Name, id: config.NameID(o.Name), site: stores[i].Site,
-		now: now, startedAt: now.Mono, stopwatch: stopwatch{tickedAt: now.Mono, lateAt: never}, offAirAt: never, nonce: o.Boot,
+		now: now, startedAt: now.Mono, forgotAt: now.Mono, stopwatch: stopwatch{tickedAt: now.Mono, lateAt: never}, offAirAt: never, nonce: o.Boot,
 		peers: map[string]*peer{}, channels: map[uint64]*channel{},
 		files: newFiles(), disk: newKeeping(),
 	}
@@ -159,6 +160,7 @@ func (s *Store) starting() bool { return !s.started() || s.since(s.startedAt) < 
 func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
+	s.forgotAt = s.now.Mono
 	s.forgot, s.vouched, s.hindsight.outdated = true, false, true
 	s.files.media.KeptThrough = space.Unlisted // see damage.go
 	s.scrub.alarm(s.now.Mono)                  // what is left of its records may name copies that are gone

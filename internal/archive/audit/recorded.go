@@ -19,11 +19,11 @@ type Recording struct {
 	End   timeline.Slot // where it was decided to end; config.Forever if no archive says so
 }
 
-// Recorded asks every region's archive, through its packagers. With an error, which names the regions
+// Recorded asks every region's archive, through its packagers. With an error, and the regions
 // that did not answer, it still returns what the others said.
-func Recorded(ctx context.Context, cluster *config.Cluster, creds shelf.Credentials, ch *config.Channel) (Recording, error) {
+func Recorded(ctx context.Context, cluster *config.Cluster, creds shelf.Credentials, ch *config.Channel) (all Recording, silent []string, err error) {
 	none := Recording{Below: ch.First, End: config.Forever}
-	regions, silent := shelf.Each(ctx, shelf.Others(cluster, "", "", creds), func(ctx context.Context, s *shelf.Shelf) (Recording, error) {
+	regions, err := shelf.Each(ctx, shelf.Others(cluster, "", "", creds), func(ctx context.Context, s *shelf.Shelf) (Recording, error) {
 		x, err := s.Newest(ctx, ch)
 		if x == nil {
 			return none, err
@@ -37,9 +37,13 @@ func Recorded(ctx context.Context, cluster *config.Cluster, creds shelf.Credenti
 		}
 		return r, err
 	})
-	all := none
-	for _, r := range regions {
-		all = Recording{max(all.Below, r.Below), min(all.End, r.End)}
+	all = none
+	for _, region := range cluster.Regions {
+		if r, answered := regions[region.Name]; answered {
+			all = Recording{max(all.Below, r.Below), min(all.End, r.End)}
+		} else if len(region.Packagers) > 0 {
+			silent = append(silent, region.Name)
+		}
 	}
-	return all, silent
+	return all, silent, err
 }

@@ -42,6 +42,8 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 			node.worsen(Down, "%v", a.err)
 		case a.said.Disk.VotesFailure != "":
 			node.worsen(Degraded, "cannot write its votes: %s", a.said.Disk.VotesFailure)
+		case a.said.HoldsBack:
+			node.worsen(Degraded, "older slots are undecided, and recordings wait for them; `lockstep recover` says what they need")
 		case a.said.Forgot:
 			node.worsen(Degraded, "lost its disk: %s", a.said.Reason)
 		case slices.ContainsFunc(a.said.Channels, func(ch store.ChannelStatus) bool { return ch.Halted != "" }):

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/mtls"
@@ -27,11 +28,11 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 }
 
 // Recover tells a store that forgot to stop waiting for the witnesses that it cannot reach, and
-// what the archives hold, which it must not decide again.
-func (c Client) Recover(ctx context.Context, recorded ...store.Recorded) error {
+// what the archives hold, which it must not decide again. The nodes in without are given up for good.
+func (c Client) Recover(ctx context.Context, without []string, recorded ...store.Recorded) error {
 	body, err := json.Marshal(recorded)
 	if err == nil {
-		_, err = c.call(ctx, http.MethodPost, "/recover", body)
+		_, err = c.call(ctx, http.MethodPost, "/recover?"+url.Values{"without": without}.Encode(), body)
 	}
 	return err
 }

@@ -80,7 +80,7 @@ func TestRestoredStoreWaitsForBothPeersOrAnOperator(t *testing.T) {
 		t.Fatalf("%+v", status)
 	}
 	s.expect(http.StatusServiceUnavailable, "not voting", s.get("/healthz"))
-	must(0, Client{s.Store, s.operator}.Recover(t.Context()))
+	must(0, Client{s.Store, s.operator}.Recover(t.Context(), nil))
 	s.awaitVoting()
 }
 

@@ -139,7 +139,7 @@ func (n *node) serveRecover(w http.ResponseWriter, r *http.Request) {
 	n.log.Warn("an operator ordered a recovery", "by", pki.Peer(r).Name)
 	l := n.voter.current()
 	l.tell(func(core *store.Store, now timeline.Instant) {
-		core.Recover(now)
+		core.Recover(now, r.URL.Query()["without"]...)
 		core.Recall(recorded)
 	})
 	if err := l.awaitSync(); err != nil {

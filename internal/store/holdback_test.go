@@ -1,0 +1,109 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// afterRecoveryWithoutC returns a trio in which a and b have lost their disks and recovered, and c, which alone knows slot 101.
+func afterRecoveryWithoutC(t *testing.T) (r *trio, c *host) {
+	r = afterOneSlot(t)
+	r.play(101, 102)
+	c, r.hosts = r.hosts[2], r.hosts[:2]
+	for _, h := range r.hosts {
+		h.loseDisk()
+	}
+	r.recoverAll()
+	return r, c
+}
+
+func (r *trio) recoverAll(without ...string) {
+	for _, h := range r.hosts {
+		h.Recover(r.now, without...)
+	}
+	r.run(2 * policy.RecoverAfter)
+}
+
+func (r *trio) expectHeld(held bool, n timeline.Slot) {
+	r.tb.Helper()
+	r.run(config.DefaultWaitForSite + time.Minute)
+	for _, h := range r.hosts[:2] {
+		if open := h.channels[r.ch.ID()].tracks[0].ledger.At(n) == nil; open != held || h.Status(r.now).HoldsBack != held {
+			r.tb.Fatalf("at %s, slot %d is open: %t; it says that it holds back: %t", h.name, n, open, h.Status(r.now).HoldsBack)
+		}
+	}
+}
+
+func TestLiveGoesOnWhileOlderSlotsAreHeldThroughARestart(t *testing.T) {
+	r, _ := afterRecoveryWithoutC(t)
+	n := r.ch.SlotAt(r.now.Wall) + 1
+	r.play(n, n+2*r.cluster.Window)
+	r.restartAllAfter(time.Second)
+	r.expectHeld(true, 101)
+	r.recoverAll()
+	r.expectHeld(true, 101)
+	r.recoverAll("c")
+	r.expectHeld(false, 101)
+}
+
+func TestHeldSlotsKeepTheOutcomesOfAStoreThatReturns(t *testing.T) {
+	r, c := afterRecoveryWithoutC(t)
+	r.expectHeld(true, 101)
+	was := c.channels[r.ch.ID()].tracks[0].ledger.At(101).Val.Value
+	r.join(c)
+	r.run(5 * time.Second)
+	r.recoverAll()
+	r.expectHeld(false, 102)
+	for _, h := range r.hosts {
+		if ch := h.channels[r.ch.ID()]; ch.halted != "" || ch.tracks[0].ledger.At(101).Val.Value != was {
+			t.Errorf("%s has another outcome, or has halted: %s", h.name, ch.halted)
+		}
+	}
+}
+
+func TestAHoldEndsByItselfIfBothPeersRemember(t *testing.T) {
+	r := afterOneSlot(t)
+	a, c := r.hosts[0], r.hosts[2]
+	r.hosts = r.hosts[:2]
+	a.loseDisk()
+	a.Recover(r.now)
+	if r.run(time.Minute); !a.Status(r.now).HoldsBack {
+		t.Fatal("it does not hold back")
+	}
+	r.join(c)
+	r.expectHeld(false, 101)
+}
+
+func TestARecoveryHoldsBackForAPackagerOrArchiveThatCouldNotBeAsked(t *testing.T) {
+	r := afterTwoLosses(t)
+	for _, h := range r.hosts[1:] {
+		h.Recover(r.now)
+		h.Recall([]Recorded{{Channel: r.ch.Name, End: config.Forever, Partial: true}})
+	}
+	r.run(time.Minute)
+	b := r.hosts[1].channels[r.ch.ID()]
+	if b.tracks[0].ledger.At(101) != nil {
+		t.Fatal("slot 101 is decided")
+	}
+	r.recoverAll()
+	r.expectHeld(false, 101)
+}
+
+// Another region may have listed a held slot, so no packager may take an older edge for the newest.
+func TestHeldSlotsCountAsVotedOn(t *testing.T) {
+	r := afterOneSlot(t)
+	r.hosts = r.hosts[:1]
+	a := r.hosts[0]
+	r.run(10 * time.Second)
+	a.loseDisk()
+	lostAt := r.ch.SlotAt(r.now.Wall)
+	r.recoverAll()
+	if answer := a.channels[r.ch.ID()].testify(wire.Answer{Question: wire.Question{Next: 101}}); answer.Clear[0] <= lostAt || answer.Holes != 0 {
+		t.Fatalf("its answer is %+v", answer)
+	}
+}
