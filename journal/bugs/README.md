@@ -12,7 +12,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that is put back after all three of its stores' disks were replaced answers 503 until `recover` is run |
-| [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` can decide a listed slot again if every node that knew it is out of reach |
 | [restarting-site-given-up](restarting-site-given-up.md) | On saturated processors, a live slot that only a restarting site has can become a gap |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
@@ -136,6 +135,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md) | A store that was rebuilt with a stale cluster file kept that in place of the one in force |
 | [rebuilt-stores-restart-editions](rebuilt-stores-restart-editions.md) | After a rebuild from archives, packagers and encoders never took another cluster file |
 | [recipe-hides-a-loss](recipe-hides-a-loss.md) | The ffmpeg recipe hid a loss with frozen frames, which were published in place of two good copies |
+| [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` decided a listed slot again if every node that knew it was out of reach |
 | [recover-forgets-archives](recover-forgets-archives.md) | After `recover`, ended matches answered 503, and a new encoder replaced `init.mp4` |
 | [recover-sees-no-need](recover-sees-no-need.md) | `recover` said that no store needed it while channels were off air |
 | [refill-leaves-holds-behind](refill-leaves-holds-behind.md) | A refilled archive reported that it was whole before it had its holds |

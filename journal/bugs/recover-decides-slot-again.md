@@ -1,13 +1,21 @@
-# `recover` can decide a listed slot again if every node that knew it is out of reach (open)
+# `recover` decided a listed slot again if every node that knew it was out of reach
 
-The first release's manual, which a model wrote, had it among its limits.
+The first release's manual, which a model wrote, had it among its limits. A model-run test then showed it on real processes: two sites decided slots that the third
+missed, one of them lost its disk while the other was down, and the packagers restarted. After `recover --yes`, one of three listed slots had changed.
 
-**Cause.** A slot is saved at two sites. When both have lost it or cannot be reached, and no packager or archive in reach has it, nothing says that it
-was ever decided.
+**Cause.** A recovered store voted on every slot that nobody in reach knew as decided, also on those on which it may have voted before.
 
-**Fix.** In part: `recover` asks every store, packager and archive in reach, and says which did not answer. The rest has no fix but to wait, which is
-what the command exists to end. A store that comes back with the other outcome halts the channel.
+**Fix.** It cannot have voted far past the time at which it forgot. While a store, home packager or archive does not answer, it votes only from there on, and counts
+the older slots as voted on when a packager asks. That is on its disk. It ends when its peers decide those slots, or with a recovery in which all answer or are named in `--without`.
 
-**Cost.** None.
+**Wrong guesses.** That the only cure was to wait, which the command exists to end: live needs none of the doubtful slots. Refusing to recover until the
+operator names the missing nodes would have made them give up a node that is only down, to get back on air.
 
-**Test.** `TestARecoveryDecidesNothingAgainThatAStoreOutOfReachKnows`
+**What has no fix.** If every node that knew an outcome has lost it or is given up, the stores are in the same state whether the slot was listed or not.
+They must then decide it blind, or leave recordings stopped for ever. `recover` says so before it acts. Moves and ends are not held back, since live needs a bench.
+
+**Cost.** With a node missing, recordings wait and stores free nothing until a second command, and live waits until the window has passed the held slots.
+In that test, with `recover` started 5 s after the loss, live was back 13.7 s after the command returned, against 12.6 s. The command itself waits 5 s for a missing node. One more field in a channel's record.
+
+**Test.** `TestARecoveryDecidesNothingAgainThatAStoreOutOfReachKnows`, `TestARecoveryKeepsWhatAnAbsentWitnessKnows`, `TestLiveGoesOnWhileOlderSlotsAreHeldThroughARestart`,
+`TestHeldSlotsCountAsVotedOn`, `TestARecoveryIsPartialUntilEveryPackagerAndArchiveAnswersOrIsGivenUp`

@@ -9,6 +9,7 @@ import (
 
 // disaster leaves fewer than two sites that remember, so that publishing waits for an operator's
 // `lockstep recover`. Every node that knows an outcome is within reach, so none may change.
+// The operator gives up a site that is down, so live does not wait for held slots to leave the window.
 func (w *world) disaster() {
 	if w.runFor(w.segment()); w.dice.chance(0.3) {
 		w.moveStore(w.anySite())
@@ -17,12 +18,16 @@ func (w *world) disaster() {
 	a := w.anySite()
 	b := (a + 1 + outcome.Site(w.dice.IntN(2))) % outcome.Sites
 	lost, back := w.processesAt(int(a))[1:], nothing
+	var without []string
 	if w.dice.chance(0.5) {
 		w.mark("recover: two sites forgot")
 		lost = append(lost, w.processesAt(int(b))[1:]...)
 	} else {
 		w.mark("recover: one site forgot while another is down")
 		back = each(w.processesAt(int(b)), (*process).kill)
+		for _, p := range w.processesAt(int(b))[1:] {
+			without = append(without, p.name)
+		}
 		w.runFor(4 * w.segment())
 	}
 	// What they last said must arrive: an outcome that nobody heard is one that recover cannot keep.
@@ -39,7 +44,7 @@ func (w *world) disaster() {
 	w.runFor(w.dice.between(time.Second, 20*time.Second))
 	for _, p := range lost {
 		w.tracef("the operator recovers %s", p.name)
-		p.node.(*storeNode).core.Recover(p.instant())
+		p.node.(*storeNode).core.Recover(p.instant(), without...)
 		w.runFor(w.dice.between(0, 2*time.Second))
 	}
 	w.runFor(2*grace + w.catchUp)
@@ -48,6 +53,41 @@ func (w *world) disaster() {
 	}
 	w.runFor(3 * w.segment())
 	back()
+	if !w.lostForGood() {
+		w.awaitRecovery()
+	}
+}
+
+// absentWitness has two sites decide slots that the third and the packagers miss. One of the two then loses
+// its disk, and recovers while the other is down. Live must go on, and no outcome may change.
+func (w *world) absentWitness() {
+	w.runFor(w.dice.between(8*time.Second, 20*time.Second))
+	a := w.anySite()
+	b := (a + 1 + outcome.Site(w.dice.IntN(2))) % outcome.Sites
+	lost := w.processesAt(int(a))[1:]
+	packagersBack := each(w.packagers, (*packagerNode).kill)
+	w.runFor(w.segment())
+	lateBack := each(w.processesAt(int(0+1+2-a-b)), (*process).kill)
+	w.runFor(w.dice.between(w.segment(), 3*w.segment()))
+	witnessBack := each(w.processesAt(int(b)), (*process).kill)
+	w.amnesia = true
+	for _, p := range lost {
+		p.kill()()
+		p.node.(*storeNode).wipe()
+		p.node.(*storeNode).unseatFrom(w.now + time.Hour)
+	}
+	packagersBack()
+	lateBack()
+	w.runFor(w.dice.between(time.Second, 20*time.Second))
+	for _, p := range lost {
+		p.node.(*storeNode).core.Recover(p.instant())
+	}
+	w.runFor(2*grace + w.catchUp + time.Duration(w.cluster.Window+2+outcome.PauseSlots)*w.segment())
+	for _, p := range lost {
+		p.node.(*storeNode).seated.on = true
+	}
+	w.runFor(3 * w.segment())
+	witnessBack()
 	if !w.lostForGood() {
 		w.awaitRecovery()
 	}
