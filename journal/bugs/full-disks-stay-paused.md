@@ -7,8 +7,10 @@ Each track resends at its own pace, so small ones ran 50 slots ahead into whatev
 to 7 MiB, which is counted against the same room, until not even a move fitted.
 
 **Fix.** After a refusal, a disk under pressure turns away overdue uploads that lie beyond that span. Fetches for it have room that no other fetch or upload may use.
-Near the end of the disk, the votes log is rewritten early. With two channels whose span is a third of the disk, publishing was on time again within 45 s in three runs of three.
-Before, it stayed paused in three of three.
+Near the end of the disk, the votes log is rewritten early.
+
+With two channels whose spans together take a third of the disk, publishing used to stay paused, in three runs of three. After an outage of 80 s it was now on time within 45 s, in three of three.
+After one of 130 s it went on span by span, and one channel was still 50 s behind two minutes later. That run was not followed to its end.
 
 **Wrong guess.** Refusing uploads until the pressure is over. The fastest track then takes the room again.
 
