@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/bench"
-	"lockstep/test/openbug"
 )
 
 func (r *trio) expectEnd(want timeline.Slot, hosts ...*host) {
@@ -81,18 +80,16 @@ func TestAChannelIsPutBackAfterEveryDiskWasReplaced(t *testing.T) {
 		ended.End = 106
 		with(&ended, other)
 		r.expectEnd(106, r.hosts...)
+		r.archive("north", 106, 1) // or it could not be removed
 		with(other)
 		for _, h := range r.hosts[:replaced] {
 			h.loseDisk()
 			r.run(10 * time.Second)
 		}
+		r.restartAllAfter(time.Second)
 		with(&ended, other)
-		var judge testing.TB = t
-		if replaced == len(r.hosts) {
-			judge = openbug.Expect(t, "put-back-after-disks-replaced", "waits for a recovery")
-		}
 		if slices.ContainsFunc(r.hosts, func(h *host) bool { return h.forgot || h.channels[ended.ID()].needsRecovery() }) {
-			judge.Errorf("with %d disks replaced, a store waits for a recovery", replaced)
+			t.Errorf("with %d disks replaced, a store waits for a recovery", replaced)
 		}
 	}
 }

@@ -28,7 +28,8 @@ type peer struct {
 	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
 	arrears time.Duration
 
-	testimony wire.Testimony // its last
+	testimony   wire.Testimony // its last
+	toldRemoved meeting
 
 	stamp, savedStamp witness.Stamp // of the peer
 	checked           witness.Stamp // its record of us, last found in our history

@@ -26,7 +26,10 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 		s.beat(p, policy.Heartbeat/2)
 	}
 	for _, item := range items {
+		end, _ := item.Message.(*wire.End)
 		switch ch := s.channels[item.ID]; {
+		case p.isStore && end != nil && end.Stage == wire.EndArchived:
+			s.hearRemoved(item.Topic, end.Slot)
 		case ch == nil || !ch.active():
 		case item.Fingerprint != ch.fingerprint:
 			ch.refuse(p)

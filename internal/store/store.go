@@ -118,6 +118,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.tickRecovery()
 	s.noteReturn()
 	s.lookBack()
+	s.tellRemoved()
 	s.callTurns()
 	s.tickRepairs()
 	s.tickDisk()

@@ -11,7 +11,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager can delete by the old retention for 5 s after a longer one is in force |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
-| [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that is put back after all three of its stores' disks were replaced answers 503 until `recover` is run |
 | [restarting-site-given-up](restarting-site-given-up.md) | On saturated processors, a live slot that only a restarting site has can become a gap |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
@@ -128,6 +127,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [peers-floor-frees-copies](peers-floor-frees-copies.md) | A store deleted its copies on a peer's floor, which might rest on one archive |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [planned-stores-stop-channels](planned-stores-stop-channels.md) | Planning stores an hour ahead, or calling that off, stopped channels at once |
+| [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that was put back after all three of its stores' disks were replaced answered 503 until `recover` was run |
 | [put-back-skips-notice](put-back-skips-notice.md) | A channel that was put back without its hold or retention was deleted at once, in every region |
 | [put-back-with-another-slate](put-back-with-another-slate.md) | A removed channel could be put back with another `slate`, which changed its recording's entries |
 | [read-races-a-move](read-races-a-move.md) | A store answered 404 for a copy that it had just moved, and logged it as damaged |

@@ -1,12 +1,13 @@
-# A removed channel that is put back after all three of its stores' disks were replaced answers 503 until `recover` is run (open)
+# A removed channel that was put back after all three of its stores' disks were replaced answered 503 until `recover` was run
 
-A model-run test of the list of removed channels found it. Every store says that it has lost its disk. Live channels go on, and `recover --yes`, which
-`status` advises, brings back the same entries and bytes. With two disks replaced it does not show.
+A model-run test of the list of removed channels found it. Every store said that it had lost its disk. With two disks replaced it did not show.
 
-**Cause.** A store that is refilled learns only the channels in its file. For the removed one, every voter has so forgotten, and none may vote on it by itself.
+**Cause.** A store that is refilled learned only the channels in its file. For the removed one, every voter had so forgotten, and none might vote on it by itself.
 
-**Fix.** None. Stores would have to hand on the state of channels that they no longer have. Refusing the file would keep the recordings out of reach for good.
+**Fix.** Nothing is left to vote on: a channel is removed only once it has ended and is archived. Stores tell a peer that has forgotten where each such channel ended,
+and it leaves every slot to the archives.
 
-**Cost.** None.
+**Cost.** One more stage of the `End` message. A store that has ever forgotten gets one for each removed channel whenever it meets a peer or the file changes.
+If all three disks are lost at once, nobody is left to tell, and putting the channel back needs `recover` as the others did.
 
 **Test.** `TestAChannelIsPutBackAfterEveryDiskWasReplaced`

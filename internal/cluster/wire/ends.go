@@ -19,11 +19,13 @@ const (
 	EndPassed EndStage = iota
 	// EndDecided says that the last bench has decided the end. It is final.
 	EndDecided
+	// EndArchived says the same of a channel that the sender's cluster file no longer has, and that the archives hold all of it.
+	EndArchived
 )
 
 func (*End) kind() kind { return 14 }
 func (m *End) code(c *codec.Coder) {
 	codec.Int(c, &m.Slot)
 	codec.Uint(c, &m.Stage)
-	c.Check(m.Slot > 0 && m.Stage <= EndDecided, "an end is out of range")
+	c.Check(m.Slot > 0 && m.Stage <= EndArchived, "an end is out of range")
 }

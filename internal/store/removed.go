@@ -1,0 +1,45 @@
+package store
+
+import (
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+)
+
+// A channel that has left the cluster file may be put back. A store that is refilled asks only about the channels of
+// its file, so its peers tell it where the others ended. Otherwise the last disk to be replaced would take that with it.
+
+// meeting is the state in which a peer was last told of the removed channels.
+type meeting struct {
+	liveSince    time.Duration
+	incarnation  uint32
+	mine, theirs uint64 // editions
+}
+
+// tellRemoved tells each store that has ever forgotten, whenever it may have missed or ignored the last telling.
+func (s *Store) tellRemoved() {
+	for _, p := range s.peerList {
+		now := meeting{p.liveSince, p.stamp.Incarnation, s.cluster.Edition, p.edition}
+		if !p.isStore || now.incarnation == 0 || now == p.toldRemoved || !s.live(p) {
+			continue
+		}
+		p.toldRemoved = now
+		for _, ch := range s.channelList {
+			if end := ch.ending.decided; ch.isRemoved() && end != 0 && ch.archivedBelow() >= end {
+				ch.tell(p, &wire.End{Slot: end, Stage: wire.EndArchived})
+			}
+		}
+	}
+}
+
+func (ch *channel) isRemoved() bool { return ch.cfg == nil && !ch.misfit && ch.halted == "" }
+
+// hearRemoved notes where a channel ended of which this store knows nothing, and leaves its slots to the archives.
+func (s *Store) hearRemoved(topic wire.Topic, end timeline.Slot) {
+	if ch := s.channel(topic.ID); ch.isRemoved() && !ch.isBound() && (ch.fingerprint == 0 || ch.fingerprint == topic.Fingerprint) {
+		ch.fingerprint, ch.ending.decided = topic.Fingerprint, end
+		ch.raiseFloor(outcome.Bookmark{Below: end, PeriodStart: end})
+	}
+}
