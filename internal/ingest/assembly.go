@@ -36,7 +36,7 @@ func CopyLimit(ref store.Ref) int64 { return min(max(oversize*usualSize(ref), Mi
 // one chunk, whose header goes out before its samples have come.
 //
 // Any request may carry it on, even from the middle of a sample. Invariant: a request adds bytes only
-// after all that it repeats have proved to be the same, so two encoders' frames are never mixed up.
+// after all that it repeats have proved to be the same, and must repeat some if the slot has shown two encoders (rivals.go).
 type assembly struct {
 	ref      store.Ref
 	track    *config.Track
@@ -47,6 +47,7 @@ type assembly struct {
 	refused  error // why they are not kept, if they are needed
 	shared   bool  // other requests may join it
 	doubted  bool  // the store was not sure of the encoding when it gave it
+	rivalry
 
 	first, wanted int64     // the slot's first frame, and how many it has
 	frames        []written // all that a header has named
@@ -216,6 +217,7 @@ func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 		}
 		w := &c.frames[c.index]
 		if w.frame != c.rest[0] {
+			c.contradicted = true
 			return false, c.emit(p[fresh:done])
 		}
 		end, repeats := w.size, c.at < w.got
@@ -231,6 +233,7 @@ func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 		case !repeats:
 			w.got, w.sum = c.at, c.sum
 		case c.at == w.got && c.sum != w.sum:
+			c.contradicted = true
 			return false, nil
 		default:
 			fresh = done

@@ -210,12 +210,13 @@ func (t *Track) unpark(i int) parked {
 
 // catchUp adds to a copy the parked runs that it has reached.
 func (t *Track) catchUp(a *assembly, s *scratch) error {
+	t.compareCopies()
 	for i := 0; i < len(t.parked) && !a.whole(); i++ {
 		if p := &t.parked[i]; p.slot != a.ref.Slot || p.encoding.digest != a.encoding.digest {
 			continue
 		}
 		index, fit := a.find(t.parked[i].frames[0], false)
-		if fit == ahead {
+		if fit == ahead || fit == joins && index >= a.filled && !a.trustsParked() {
 			continue
 		}
 		p := t.unpark(i)

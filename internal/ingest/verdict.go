@@ -13,6 +13,9 @@ const progressEvery = 500 * time.Millisecond
 func (u *Upload) endRun(r *run) error {
 	v, g := &u.visit, &u.config.Grid
 	u.events, v.cursor = u.events[:0], cursor{}
+	if v.differs && v.recording {
+		u.setAside() // so that a copy which is recalled meets the same contradiction
+	}
 	if !v.begun || v.over {
 		return nil
 	}

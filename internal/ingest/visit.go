@@ -31,6 +31,7 @@ type visit struct {
 	recording bool      // the current run goes into Upload.recorded
 	verdict   Verdict   // Complete while it still may be
 	spoiled   bool      // it is Short for a fault that has been reported
+	differs   bool      // it is over since it repeated frames with other bytes
 	frames    int64
 	last      int64 // decoded, of the last of those
 
@@ -128,7 +129,7 @@ func (u *Upload) open(passOn Draft) {
 		ref: v.Ref, track: u.config, encoding: u.encoding, life: v.life, draft: passOn, passed: v.passed, refused: v.refused,
 		shared: u.mayResume(), doubted: u.doubted, first: g.FirstFrame(v.Slot), wanted: g.Frames(v.Slot), limit: CopyLimit(v.Ref), requests: 1,
 	}
-	a.frames, a.touchedAt = make([]written, 0, a.wanted), u.Host.Now().Mono
+	a.frames, a.touchedAt, a.opener = make([]written, 0, a.wanted), u.Host.Now().Mono, u.From
 	if v.copy = a; a.shared {
 		u.Track.share(a)
 	}
@@ -149,7 +150,7 @@ func (u *Upload) route(r *run, inOrder bool) {
 		index, fit = a.find(r.frames[0], inOrder)
 	}
 	switch {
-	case fit == joins:
+	case fit == joins && (fed || index < a.filled || a.trusts(u.From)):
 		if v.copy, v.cursor = a, (cursor{assembly: a, rest: r.frames, index: index}); !fed {
 			a.requests++
 		}
@@ -169,7 +170,7 @@ func (v *visit) skipped() {
 }
 
 func (u *Upload) writeRun(p []byte) error {
-	if u.visit.recording && !u.visit.over {
+	if u.visit.recording {
 		u.recorded.Buf = append(u.recorded.Buf, p...)
 	}
 	switch v := &u.visit; {
@@ -187,6 +188,7 @@ func (u *Upload) writeRun(p []byte) error {
 		}
 		if !same {
 			u.note, v.over = fmt.Sprintf("slot %d: ignored, since it repeats frames with other bytes", v.Slot), true
+			v.differs = true
 			u.detach()
 		}
 	}

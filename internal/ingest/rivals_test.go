@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"lockstep/internal/media/cmaf"
+)
+
+// Each case is a slot's requests, from an encoder and from its restart, whose bytes differ.
+func TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore(t *testing.T) {
+	type request struct {
+		restarted bool
+		from, to  int
+	}
+	old := func(from, to int) request { return request{false, from, to} }
+	next := func(from, to int) request { return request{true, from, to} }
+	for name, c := range map[string]struct {
+		requests  []request
+		completes bool
+		inMemory  bool // a remnant does not say who sent it
+	}{
+		"it overlaps":                    {requests: []request{old(0, 20), old(20, 30), next(20, 30), next(30, 40), next(40, 59)}},
+		"its later frames come first":    {requests: []request{old(0, 30), next(40, 59), next(20, 30), next(30, 40)}},
+		"the overlap is parked":          {requests: []request{old(0, 10), old(20, 30), next(20, 30), next(30, 59), old(10, 20)}},
+		"the first proves itself":        {requests: []request{old(0, 30), next(20, 30), next(30, 40), old(20, 59)}, completes: true},
+		"it starts the slot again":       {requests: []request{old(0, 30), next(0, 10), next(10, 30), next(30, 59)}, completes: true},
+		"the first has left parked runs": {requests: []request{old(0, 10), old(30, 59), next(0, 10), next(10, 30), next(30, 59)}, completes: true},
+		"the first is still heard":       {requests: []request{old(0, 30), next(0, 30), old(30, 59), next(30, 59)}, completes: true, inMemory: true},
+	} {
+		for mark, mangle := range map[string]func([]byte) []byte{
+			"of the same size": func(b []byte) []byte { return append([]byte("F"), b[1:]...) },
+			"of another size":  func(b []byte) []byte { return append([]byte("F"), b...) },
+		} {
+			ours := pictures(960, 1019)
+			theirs := changed(ours, func(_ int, s *cmaf.Sample) { s.Data = mangle(s.Data) })
+			for restartAt := range len(c.requests) {
+				if c.inMemory && restartAt > 0 {
+					break
+				}
+				r := newRig(t, true)
+				for i, q := range c.requests {
+					if i == restartAt {
+						r.restart()
+					}
+					if r.from.Connection = "old"; q.restarted {
+						r.from.Connection = "new"
+						r.put(video, goodInit, fragments(theirs[q.from:q.to], 10))
+					} else {
+						r.put(video, fragments(ours[q.from:q.to], 10))
+					}
+				}
+				mixed := slices.ContainsFunc(r.saved, func(s saved) bool {
+					samples, _ := cmaf.Samples(s.segment, r.tracks[video].encoding.Init)
+					return slices.ContainsFunc(samples, func(f cmaf.Sample) bool { return !bytes.HasPrefix(f.Data, samples[0].Data[:1]) })
+				})
+				if mixed || (len(r.saved) == 1) != c.completes {
+					t.Errorf("%s, with frames %s and the store started before request %d: %d copies, mixed: %v", name, mark, restartAt, len(r.saved), mixed)
+				}
+			}
+		}
+	}
+}
+
+func TestAnEncoderThatReconnectsAndRepeatsItselfCompletesItsSlot(t *testing.T) {
+	for _, again := range []int64{960, 970, 980, 990} {
+		r := newRig(t, true)
+		r.put(video, frames(960, 970), frames(970, 980), frames(980, 990), frames(1000, 1019))
+		r.from.Connection = "new"
+		r.put(video, goodInit)
+		for ; again < 1000; again += 10 {
+			r.put(video, frames(again, again+10))
+		}
+		r.expectShown(video, 960, 1019, 0)
+	}
+}
