@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // feeding is how a site's encoder behaves in feedLive.
@@ -159,4 +160,21 @@ func TestACopyFromTheFutureIsStillBetterThanAGap(t *testing.T) {
 	r := newTrio(t)
 	r.feedLive(30*time.Second, map[*host]feeding{r.hosts[0]: {off: 10 * time.Second}})
 	r.hosts[1].expectMedia(104, 110)
+}
+
+func TestLiveSlotsAreOnTimeAfterTheOnlyFedSitesSourceJumpsAhead(t *testing.T) {
+	const behind = -20 * time.Second
+	r := newTrio(t)
+	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+	fed, idle := feeding{off: behind}, feeding{off: behind, idle: true}
+	r.run(time.Minute)
+	r.feedLive(30*time.Second, map[*host]feeding{a: fed, b: fed, c: fed})
+	r.feedLive(20*time.Second, map[*host]feeding{a: fed, b: idle, c: idle})
+	n := r.ch.SlotAt(r.now.Wall)
+	r.feedLive((1+outcome.PauseSlots)*r.ch.Duration(), map[*host]feeding{a: {}, b: idle, c: idle})
+	if open := openbug.Expect(t, "lone-jump-holds-live", "three segments after its end"); r.stateOf(n) != "media" {
+		open.Errorf("three segments after its end, the first slot after the jump is %s", r.stateOf(n))
+	}
+	r.feedLive(-behind, map[*host]feeding{a: {}, b: idle, c: idle})
+	a.expectMedia(n, n+10)
 }

@@ -107,3 +107,28 @@ func TestAnOnlyCopyThatComesWithinThreeSegmentsFromARestartedStoreIsPublished(t 
 		open.Errorf("the slot is %s", r.stateOf(105))
 	}
 }
+
+// Publishing need not be back until 5 s after the stores meet.
+func TestAnOnlyCopyThatIsResentSoonAfterAnOutageOfAllStoresIsPublished(t *testing.T) {
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	r.restartAllAfter(9 * time.Second)
+	resend := func(d time.Duration) {
+		for end := r.now.Mono + d; r.now.Mono < end; r.run(StateEvery) {
+			now := r.now.Wall.Sub(r.ch.Epoch)
+			a.State(r.ch, Statement{Now: now, Owed: [][]Slots{{{101, 110}}}}, r.now)
+			for _, h := range r.hosts[1:] {
+				h.State(r.ch, Statement{Now: now}, r.now)
+			}
+		}
+	}
+	resend(3200 * time.Millisecond)
+	a.complete(r.ch, 103, 1)
+	resend(1600 * time.Millisecond)
+	if open := openbug.Expect(t, "slow-resend-given-up", "the slot that came is gap"); r.stateOf(103) != "media" {
+		open.Errorf("the slot that came is %s", r.stateOf(103))
+	}
+	if got := r.stateOf(104); got != "gap" {
+		t.Errorf("the slot that never came is %s", got)
+	}
+}

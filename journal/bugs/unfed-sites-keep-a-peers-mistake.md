@@ -8,6 +8,6 @@
 
 **What stays.** A site that restarts while it follows a wrong peer takes that time for its own.
 
-**Cost.** After a real jump ahead with one fed site, the gaps for the skipped slots are listed later, by the length of the jump.
+**Cost.** After a real jump ahead with one fed site, the gaps for the skipped slots are listed later, by the length of the jump, and [live waits with them](lone-jump-holds-live.md).
 
 **Test.** `TestSitesWithNoInputComeBackFromTheWrongTimeOfTheOnlyOneThatHasSome`.

@@ -1,0 +1,13 @@
+# With one fed site, a forward jump of the source holds live media for the length of the jump (open)
+
+**Found by** a model-run test of ingest. The source was 20 s behind the hosts, two sites' encoders died, and then the source was put right.
+The slots after the jump were listed 21, 19, 18, ... s after their end. With two fed sites it was 2 s at most. Nothing is lost.
+
+**Cause.** It is the cost of [unfed-sites-keep-a-peers-mistake](unfed-sites-keep-a-peers-mistake.md). Sites with no input follow a lone peer's jump only when the skipped slots are overdue by the old time.
+
+**Why it stays.** No change was tried, since each one that was considered brings that loss back. A live window cannot pass the skipped slots until they are gaps, and a gap is final.
+Until the encoder comes back for them, or fails to, nothing tells a corrected source from one encoder's mistake. A shorter wait would lose the slots of any mistake that outlasts it. So media wins.
+
+**What is left to try.** A [short window](../short-window.md) after the jump, which leaves the skipped slots undecided. But live could then not go back to them after a mistake.
+
+**Test.** `TestLiveSlotsAreOnTimeAfterTheOnlyFedSitesSourceJumpsAhead`.
