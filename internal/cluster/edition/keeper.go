@@ -68,6 +68,14 @@ type Node struct {
 // Keep returns the configuration for a node to follow until ctx ends. The node's own file is
 // read again when it changes, and whenever reload yields.
 func Keep(ctx context.Context, node Node, reload <-chan os.Signal, log *slog.Logger) (*config.Live, error) {
+	k, err := keep(ctx, node, reload, log)
+	if err != nil {
+		return nil, err
+	}
+	return k.live, nil
+}
+
+func keep(ctx context.Context, node Node, reload <-chan os.Signal, log *slog.Logger) (*keeper, error) {
 	path, err := filepath.Abs(node.Path)
 	if err != nil {
 		return nil, err
@@ -82,7 +90,7 @@ func Keep(ctx context.Context, node Node, reload <-chan os.Signal, log *slog.Log
 	}
 	go edits.Follow(ctx, reload, k.judgeOwnFile)
 	go k.follow(ctx)
-	return k.live, nil
+	return k, nil
 }
 
 // Follow is Keep for an operator's program, such as the console.

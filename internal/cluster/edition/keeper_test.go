@@ -61,8 +61,9 @@ func (h *host) write(file string) { must(h.t, os.WriteFile(h.path, []byte(file),
 func (h *host) start() {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	log := slog.New(slog.DiscardHandler)
-	live, err := Keep(ctx, Node{h.path, "store", h.name, h.restored}, nil, log)
+	k, err := keep(ctx, Node{h.path, "store", h.name, h.restored}, nil, log)
 	must(h.t, err)
+	live := k.live
 	creds, err := pki.Load(live.Current().Credentials, h.name)
 	must(h.t, err)
 	done := make(chan struct{})
@@ -73,6 +74,9 @@ func (h *host) start() {
 	h.live, h.stop = live, func() {
 		cancel()
 		<-done
+		k.changing.Lock() // a process that has ended writes nothing more
+		k.keptAt = ""
+		k.changing.Unlock()
 		_ = h.listener.(*net.TCPListener).SetDeadline(time.Time{})
 	}
 	h.t.Cleanup(func() { h.stop(); _ = h.listener.Close() })
