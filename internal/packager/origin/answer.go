@@ -54,8 +54,15 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return tooFar
 	case q.shift != nil:
 		return c.shifted(s, q, later)
+	case s.ended():
+		return c.lastWindow(s, *q, later)
 	}
 	return c.live(s, q)
+}
+
+// lastWindow answers with a live manifest of a channel that has ended. Its slots grow old, and expire as any others.
+func (c *channel) lastWindow(s *state, q request, later web.Replier) web.Response {
+	return c.unlessExpired(s, first(s.Rows), end(s.Rows), later, func() web.Response { return c.live(s, &q) })
 }
 
 // neverFed reports whether no region had listed any media of a track when q arrived.

@@ -3,6 +3,7 @@ package origin_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"lockstep/internal/packager"
 )
@@ -12,5 +13,22 @@ func TestAHeldRangePlaysThoughTheChannelsLastWindowHasExpired(t *testing.T) {
 		r.origin.Publish(packager.View{Channel: r.ch.EndingAt(r.edge), Edge: r.ch.First - 1, Expired: true, FreshUntil: math.MaxInt64})
 		r.get(playlist + "?start=" + r.timeOf(r.edge-30) + "&end=" + r.timeOf(r.edge-20)).is(200)
 		r.get(playlist).is(404)
+	})
+}
+
+func TestAnEndedChannelsLiveManifestsAreGoneOnceTheyWouldListAnExpiredSlot(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch = r.ch.EndingAt(r.edge + 1)
+		r.publish(0, time.Hour)
+		for _, c := range []struct {
+			oldest int64
+			status int
+		}{{r.edge + 1 - window, 200}, {r.edge + 2 - window, 410}} {
+			r.expired = c.oldest
+			r.pass(3 * time.Second)
+			for _, path := range []string{playlist, mpd, master} {
+				r.get(path).is(c.status)
+			}
+		}
 	})
 }
