@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"fmt"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -32,8 +33,16 @@ func (a address) names() (channel, track string) {
 // numberedStream is how ffmpeg's DASH muxer names files unless it is told otherwise.
 var numberedStream = regexp.MustCompile(`^(?:init|chunk)-stream(\d+)[-.]`)
 
-// errUnlisted is no fault of anyone's: an encoder may have the file that adds a store before that is in force here.
-var errUnlisted = refuse(http.StatusServiceUnavailable, "this store is not in the cluster file that is in force")
+// errNotInForce is no fault of anyone's: an encoder may have the file that adds a store, a channel or a track before that is in force here.
+var errNotInForce = refuse(http.StatusServiceUnavailable, "the cluster file that has this address may not be in force here yet")
+
+// unknownAddress refuses an upload to a channel or track that the file in use lacks.
+func (l *lineup) unknownAddress(format string, args ...any) error {
+	if _, listed := l.stores[l.self.Name]; !listed || l.unknownName() != http.StatusNotFound {
+		return fmt.Errorf("%s; %w", fmt.Sprintf(format, args...), errNotInForce)
+	}
+	return refuse(http.StatusNotFound, format, args...)
+}
 
 // addressOf reads an upload's path. After the publishing point, DASH-IF ingest allows TRACK/NAME,
 // Streams(TRACK.EXT), and any name that a template makes from the track's, such as TRACK-123.m4s.
@@ -43,10 +52,7 @@ func (l *lineup) addressOf(path string) (address, error) {
 	rest = strings.TrimLeft(rest, "/")
 	a := address{channel: l.channels[name], track: -1, rest: rest}
 	if a.Channel == nil {
-		if _, listed := l.stores[l.self.Name]; !listed {
-			return a, errUnlisted
-		}
-		return a, refuse(http.StatusNotFound, "the cluster file has no channel %.80q", name)
+		return a, l.unknownAddress("the cluster file has no channel %.80q", name)
 	}
 	first, _, _ := strings.Cut(rest, "/")
 	if a.track = a.Track(first); a.track >= 0 {
@@ -67,7 +73,7 @@ func (l *lineup) addressOf(path string) (address, error) {
 		}
 	}
 	if a.track < 0 {
-		return a, refuse(http.StatusNotFound, "channel %s has no track that %.80q names; expected one of %v", a.Name, rest, names)
+		return a, l.unknownAddress("channel %s has no track that %.80q names; expected one of %v", a.Name, rest, names)
 	}
 	return a, nil
 }

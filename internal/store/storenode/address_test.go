@@ -3,6 +3,7 @@ package storenode
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -37,6 +38,19 @@ func TestAStoreThatIsNotYetInForceAsksForUploadsAgainAndStaysHealthy(t *testing.
 	var n node
 	if n.refused("", "", err); len(n.refusals.list()) > 0 {
 		t.Errorf("its status has %v", n.refusals.list())
+	}
+}
+
+func TestAnUnknownAddressIsAskedForAgainOnlyWhileAFileIsPending(t *testing.T) {
+	one := channel{Channel: &config.Channel{Name: "one", Tracks: []config.Track{{Name: "video"}}}}
+	l := &lineup{live: config.Fixed(&config.Cluster{}), channels: map[string]channel{"one": one}, stores: map[string]config.Store{"": {}}}
+	for pending, want := range map[bool]int{true: http.StatusServiceUnavailable, false: http.StatusNotFound} {
+		l.live.SetStanding(config.Standing{Pending: pending}, nil)
+		for _, path := range []string{"/ingest/two/video", "/ingest/one/audio"} {
+			if _, err := l.addressOf(path); causeOf(err).Status != want || errors.Is(err, errNotInForce) != pending {
+				t.Errorf("%s gets %d, want %d: %v", path, causeOf(err).Status, want, err)
+			}
+		}
 	}
 }
 

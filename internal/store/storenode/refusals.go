@@ -57,7 +57,7 @@ type refusals struct {
 // refused tells the Status, the metrics and the log of a refusal. args are for the log.
 func (n *node) refused(channel, track string, err error, args ...any) {
 	const maxMessage = 400
-	if errors.Is(err, errUnlisted) {
+	if errors.Is(err, errNotInForce) {
 		return
 	}
 	cause, message := causeOf(err).Word, err.Error()
