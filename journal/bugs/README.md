@@ -12,6 +12,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
+| [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgets its removed channels |
 | [restarting-site-given-up](restarting-site-given-up.md) | On saturated processors, a live slot that only a restarting site has can become a gap |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
@@ -57,6 +58,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [end-takes-back-slots](end-takes-back-slots.md) | With the source ahead, an `end` took back published slots, and a later one revived the channel |
 | [ended-channel-outlives-its-stores](ended-channel-outlives-its-stores.md) | Once its stores were replaced, an ended channel answered 503, or was decided again as gaps |
 | [ended-channels-fill-disk](ended-channels-fill-disk.md) | Each channel that ended kept room on every store for ever, until live channels became gaps |
+| [ended-playlist-lists-expired](ended-playlist-lists-expired.md) | An ended channel's live manifests listed expired segments for ever |
 | [expired-channel-fails-new-archive](expired-channel-fails-new-archive.md) | A new archive failed for ever on a channel that had expired everywhere |
 | [expired-start-still-listed](expired-start-still-listed.md) | A region went on listing a `start=` whose segments were gone |
 | [external-dropped-changes-slate](external-dropped-changes-slate.md) | Taking `external` off a channel gave its listed slates other bytes |
@@ -90,6 +92,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hung-media-disk](hung-media-disk.md) | A hung media disk held uploads, fetches and SIGTERM for ever |
 | [init-segment-before-start](init-segment-before-start.md) | The init segment of a track with no media answered 503, and so did its channel's recordings |
 | [judge-excuses-too-much](judge-excuses-too-much.md) | The judge excused what the promises do not |
+| [keeper-test-writes-after-stop](keeper-test-writes-after-stop.md) | A test of cluster files failed now and then as its folder was removed |
 | [last-block-of-votes-log](last-block-of-votes-log.md) | A bad last block of the votes log silently lost a vote, so a slot could get two outcomes |
 | [late-backup-is-not-verified](late-backup-is-not-verified.md) | A backup that was copied in after the packager had started was served, but never verified or copied |
 | [late-file-refused-for-good](late-file-refused-for-good.md) | Where hosts' files differ, a store that was down during a change refused it for good |
@@ -111,6 +114,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [missing-slot-answers-gone](missing-slot-answers-gone.md) | A slot that one region had expired and another only lacked answered 410 |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
 | [new-archive-misses-what-had-expired](new-archive-misses-what-had-expired.md) | After a longer retention, a new archive reported as missing what every region had expired |
+| [new-channel-404-at-ingest](new-channel-404-at-ingest.md) | An upload to a channel whose file was still pending got 404, and the store showed as degraded |
 | [new-store-degraded-at-its-start](new-store-degraded-at-its-start.md) | A store that was started together with the file that adds it showed as degraded for a minute |
 | [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
@@ -146,6 +150,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [refused-subtitles-given-up](refused-subtitles-given-up.md) | Subtitles that a full store had refused were given up before the encoder sent them again |
 | [region-down-fills-disks](region-down-fills-disks.md) | With one of two regions down, the disks filled and the other region listed only gaps |
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
+| [replaced-disk-stops-next-channel](replaced-disk-stops-next-channel.md) | After a disk was replaced, the next channel that was added could stay off air until `recover` |
 | [restart-takes-refused-file](restart-takes-refused-file.md) | A node that restarted took a file that it had refused, and slots got two outcomes |
 | [restarted-encoder-frames-mixed](restarted-encoder-frames-mixed.md) | Frames of an encoder and of its restart were joined into a corrupt segment |
 | [restarting-holder-becomes-gaps](restarting-holder-becomes-gaps.md) | The only copies became gaps, or slots were late, while stores restarted in turn or their holder was away |

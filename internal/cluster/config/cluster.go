@@ -27,7 +27,7 @@ type Cluster struct {
 	Retention   time.Duration // how long stores keep segments that two regions have archived
 	ArchiveSpan int64         // slots in an archive object
 
-	// Edition is the number that the file had when this node read it, which orders files. It is no part of the file.
+	// Edition is the number under which this node knows the file's plan, which orders plans. It is no part of the file.
 	Edition uint64
 
 	index *index // see Place

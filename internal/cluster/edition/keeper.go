@@ -131,6 +131,8 @@ func (k *keeper) change(alter func(*State, Reports) error) error {
 		s.InUse.cluster.ShareOf(k.name) // worked out here, so that no listener does it under its lock
 		k.live.Set(s.InUse.cluster)
 		k.benches.at = time.Time{}
+	}
+	if s.InUse.Text != before.InUse.Text {
 		k.log.Info("cluster file reloaded", "edition", s.InUse.Number, "channels", len(s.InUse.cluster.Channels))
 	}
 	k.mu.Lock()

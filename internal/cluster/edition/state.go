@@ -91,6 +91,9 @@ func (s *State) Hear(heard Reports) {
 		s.relent(heard)
 	}
 	s.share(heard)
+	if s.IsStore {
+		s.rank(heard)
+	}
 	if s.IsStore && s.Pending != nil && s.Pending.Number <= s.InUse.Number {
 		s.overtake()
 	}
@@ -127,6 +130,22 @@ func (s *State) share(heard Reports) {
 	if s.Edits = highest - agreed; highest != s.InUse.Number {
 		inUse := *s.InUse
 		inUse.Number, s.InUse = highest, &inUse
+	}
+}
+
+// rank gives the store's core the number under which its plan is in force. The core compares that with its
+// peers' to tell whether it has missed a plan, and a store that started empty has read its file as number 0.
+// That file keeps its own number unless it is shared, since it may be a stale copy with the same plan.
+func (s *State) rank(heard Reports) {
+	number := s.InUse.Number
+	for _, r := range heard {
+		if r.InUse.Plan == s.InUse.Plan && !r.Edited {
+			number = max(number, r.InUse.Number)
+		}
+	}
+	if number > s.InUse.cluster.Edition {
+		ranked := s.InUse.numbered(number)
+		ranked.Number, s.InUse = s.InUse.Number, ranked
 	}
 }
 

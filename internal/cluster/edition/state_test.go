@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lockstep/test/openbug"
 )
 
 var now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -266,4 +268,40 @@ func TestAFileWithAnEarlierPlanOutranksTheEditsBeforeIt(t *testing.T) {
 	n.settle("a1", "c1")
 	n.settle(names...)
 	n.expect(last, names...)
+}
+
+func TestAStoreThatStartsEmptyOnTheNewestPlanRanksWithItsPeers(t *testing.T) {
+	for name, own := range map[string]string{"the same file": text(90), "a file with its own folder": strings.Replace(text(90), "data: c}", "data: d}", 1)} {
+		n := start(t)
+		n.give(text(90), names...)
+		n.settle(names...)
+		empty := &State{InUse: n.read(own, 0), IsStore: true}
+		empty.Hear(n.reports(names[:2]))
+		if got, want := empty.InUse.Cluster().Edition, n.of["a1"].InUse.Cluster().Edition; got != want || want < 2 {
+			t.Errorf("on %s its core has edition %d, and its peers' %d", name, got, want)
+		}
+		stale := &State{InUse: n.read(text(60), 0), IsStore: true}
+		if stale.Hear(n.reports(names[:2])); stale.InUse.Cluster().Edition != 0 {
+			t.Errorf("an older plan has edition %d", stale.InUse.Cluster().Edition)
+		}
+	}
+}
+
+func TestStoresThatAreAllRebuiltStillRefuseARemovedChannelsName(t *testing.T) {
+	const final = "- {name: final, ladder: l, external: true, start: %d-01-01T00:00:00Z, end: %[1]d-01-02T00:00:00Z}\n"
+	n := startOn(t, text(60)+fmt.Sprintf(final, 2029))
+	n.give(text(60), names...)
+	n.settle(names...)
+	expectRefusal := func(t testing.TB) {
+		s := *n.of["a1"]
+		if err := s.Accept(n.read(text(60)+fmt.Sprintf(final, 2031), s.NextNumber(nil)), *n.at); err == nil {
+			t.Error("the name is taken for a new channel")
+		}
+	}
+	expectRefusal(t)
+	for _, name := range names[:3] {
+		n.of[name] = &State{InUse: n.read(text(60), 0), IsStore: true}
+	}
+	n.settle(names...)
+	expectRefusal(openbug.Expect(t, "rebuild-forgets-removed", "the name is taken"))
 }
