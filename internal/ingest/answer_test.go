@@ -173,3 +173,9 @@ func TestFillerThatSpansTwoSlotsSpoilsBoth(t *testing.T) {
 	r.put(video, join(goodInit, styp, frames(960, 1019)), join(goodInit, slat, frames(1019, 1079), frames(1079, 1139)))
 	r.expect("complete 16, short 17, short 18")
 }
+
+func TestFillerDoesNotOutlastItsEncoder(t *testing.T) {
+	r := newRig(t, true)
+	r.put(video, join(goodInit, styp, frames(960, 1019)), join(slat, frames(1019, 1079)), goodInit, frames(1079, 1139), frames(1139, 1199))
+	r.expect("complete 16, short 17, complete 18, complete 19")
+}

@@ -31,13 +31,15 @@ type marks struct {
 // segment notes a styp box.
 func (u *Upload) segment(isFiller bool) {
 	u.began, u.marks = 0, marks{typed: true, fresh: true, filler: isFiller}
-	u.Track.typesAll = u.Track.typesAll || !isFiller
+	// An encoder may send its init segment before each segment. Another that follows it shows itself by having no styp.
+	u.Track.typesAll = u.Track.typesAll || u.Track.typedAll || !isFiller
 }
 
 // isFiller reports whether the fragment that starts at `at` is part of a filler segment. One of the channel's segments
 // that began with it would end at segmentEnd. It must be asked of each fragment in turn.
 func (u *Upload) isFiller(at, segmentEnd int64) bool {
 	m, t := &u.marks, u.Track
+	t.typedAll = false
 	if !m.typed {
 		// The start of a filler segment, sent again without the brand, is programme in its place.
 		t.fillers = slices.DeleteFunc(t.fillers, func(s fillerSpan) bool { return s.from == at })

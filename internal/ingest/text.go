@@ -60,12 +60,23 @@ func (u *Upload) textData(p []byte) (err error) {
 		from, to := u.textTicks(s.DecodeTime), u.textTicks(s.DecodeTime+s.Duration)
 		s.DecodeTime, s.Duration, rest = from, to-from, rest[s.Size:]
 	}
-	if u.filler { // it leaves a hole, so its slots have no copy here
-		u.shortNote = fmt.Sprintf("slot %d: %v", u.samples[0].DecodeTime/u.config.Grid.Name(1), Filler)
+	end := endOf(u.samples[len(u.samples)-1])
+	if u.filler {
+		u.skipText(max(u.samples[0].DecodeTime, end-u.textSlack()) / u.config.Grid.Name(1))
 		return nil
 	}
-	last := u.samples[len(u.samples)-1]
-	return u.cutText(last.DecodeTime + last.Duration)
+	return u.cutText(end)
+}
+
+// skipText leaves a hole where filler reaches slot n, so that this site has no copy. The store still hears that
+// the encoder is sending, or it would give the next slot up before its words come.
+func (u *Upload) skipText(n timeline.Slot) {
+	u.shortNote = fmt.Sprintf("slot %d: %v", n, Filler)
+	_ = u.Host.Life().Do(func(s Store, now timeline.Instant) error {
+		_, err := s.Begin(u.ref(n), now)
+		s.Discount(u.ref(n))
+		return err
+	})
 }
 
 // textTicks converts one of the encoder's times to the nearest of the track's.

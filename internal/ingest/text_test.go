@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -203,6 +204,9 @@ func TestFillerSubtitlesMakeNoCopy(t *testing.T) {
 			r, track := textRig(t, config.WebVTT)
 			r.put(text, requests...)
 			r.expect("complete 16")
+			if !slices.Equal(slices.Compact(r.discounted), []int64{15}) {
+				t.Errorf("the store heard of uploads of %v that give no copy; want slot 15", r.discounted)
+			}
 			r.put(text, join(styp, textFragment(said(30000, 32000, "Sent again"))))
 			if want := track.Saying(15, 30000*90, 32000*90, "Sent again"); !bytes.Equal(r.saved[len(r.saved)-1].segment, want) {
 				t.Errorf("in the filler's place came %q; want %q", r.saved[len(r.saved)-1].segment, want)

@@ -28,7 +28,8 @@ type Track struct {
 	placed   *encoding // of the last media
 	placer   placer
 	text     textSlots
-	typesAll bool         // since its init segment last changed, the encoder has started a segment that is not filler with a styp
+	typesAll bool         // since its init segment, the encoder has started a segment that is not filler with a styp
+	typedAll bool         // it had before that, the init segment is the same, and no fragment has followed
 	fillers  []fillerSpan // the last few, for requests that begin within one
 	began    int64        // the decode time of the last fragment that followed a styp
 	steady   steady
@@ -68,7 +69,7 @@ func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
 		return nil, err // it was meant for another track
 	}
-	t.typesAll = t.typesAll && e == earlier
+	t.typedAll, t.typesAll = (t.typesAll || t.typedAll) && e == earlier, false
 	var contest error
 	failed := life.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {
