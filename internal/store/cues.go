@@ -17,9 +17,6 @@ import (
 //
 // Signals are kept in memory only. A break outlives a restart because each of its slots' outcomes repeats it.
 
-// cueTrail is how many segments are searched for a break before it is listed as missed. It is more than a track may trail.
-const cueTrail = 36
-
 // Signal takes SCTE-35 that this site's encoder has heard. One that does not say when it was sent was sent now.
 func (s *Store) Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error {
 	s.advance(now)
@@ -71,12 +68,7 @@ func (ch *channel) learnCues(cues outcome.Cues) {
 // tellSignals goes ahead of a part from slot n on.
 func (t *track) tellSignals(p *peer, n timeline.Slot) {
 	ch := t.ch
-	if ch.cues == nil || t != ch.lead() {
-		return
-	}
-	// A peer that missed a cancel would take that break for one that the slots have missed.
-	mayListLate := ch.cues.Unlisted() > max(ch.cfg.Segment.Times(n-ch.cfg.Slots(cueTrail)), 0)
-	if ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() || mayListLate {
+	if ch.cues != nil && t == ch.lead() && ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
 		ch.tell(p, &wire.Signals{All: ch.cues.Signals()})
 	}
 }
@@ -96,26 +88,7 @@ func (t *track) cuesOf(sp *openSpan) outcome.Cues {
 		return outcome.Cues{}
 	}
 	at := ch.cfg.Segment.Times
-	var missed outcome.Cues
-	if settled == sp.From {
-		missed = t.missedCues(settled)
-	}
-	return cue.Merge(ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled)), missed)
-}
-
-// missedCues returns the breaks that slot n should list because all slots before it have missed them. The board may be
-// newer than the ledger, so it is first shown the outcomes that lead up to n with no hole.
-func (t *track) missedCues(n timeline.Slot) outcome.Cues {
-	ch, at := t.ch, t.ch.cfg.Segment.Times
-	known, oldest := n, n-ch.cfg.Slots(cueTrail)
-	if ch.cues.Missed(at(oldest), at(n)).IsZero() {
-		return outcome.Cues{}
-	}
-	for e := t.ledger.At(known - 1); e != nil && known > oldest; e = t.ledger.At(known - 1) {
-		ch.learnCues(e.Val.Cues)
-		known = max(e.From, oldest)
-	}
-	return ch.cues.Missed(at(known), at(n))
+	return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
 }
 
 // forgetCues drops a board that has long been quiet.

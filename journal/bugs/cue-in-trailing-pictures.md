@@ -1,15 +1,17 @@
-# A short ad break was not listed if its cue came only with pictures that trail the sound
+# A short ad break is not listed if its cue comes only with pictures that trail the sound (open)
 
-**Found by** a model-run test that sent a 2 s break in pictures that came 6 s after their sound. A longer break was listed, with its tags late.
+**Found by** a model-run test that sent a 2 s break in pictures that came 6 s after their sound. A longer break is listed, with its tags late.
 
-**Cause.** Breaks are decided with the lead track, which is the sound, and that does not wait for the pictures. A break that was over by the next undecided slot was left out.
+**Cause.** Breaks are decided with the lead track, which is the sound, and that does not wait for the pictures. A break that is over by the next undecided slot is left out.
 
-**Fix.** That slot now has the break, with its exact times, if the cue was sent before the break's end. A store proposes it only if its ledger has every slot since the break began, and none has it. So it is listed once,
-with no change of format. On real processes both regions now list its date ranges, four slots late. Its `CUE` tags are still missing, since their slots are decided.
+**Tried.** Twice, such a break was put in the next slot.
 
-**Wrong guesses.** A first try went by the store's memory, so a store that restarted listed breaks twice. It was thought that each outcome would have to name the breaks of the last minute, but the ledger has them.
-A store that has missed a cancel takes its break for one that was missed, so stores now pass their signals on for as long as such a break could be listed.
+1. The first try went by the store's memory, so a store that restarted listed breaks twice.
+2. The second (`9f9c9d6`) searched the ledger, and listed each break once. It was undone, because it [listed breaks that had been cancelled](cancelled-break-listed-late.md), which is worse.
 
-**Cost.** After a break that is called off, signals go with the lead track's votes for 36 segments, not three.
+**What is left to try.** A sound fix needs two facts that a store lacks: that the track which brought the cue has got past the splice, and that no site has heard a cancel.
+The second means saving cancels with the outcomes, which changes the format. The tags would still come after the break.
 
-**Tests.** `TestAShortBreakThatComesWithTrailingPicturesIsListed`, `TestStoresThatRestartListNoBreakAgain`, `TestAStoreThatMissedACancelListsNoBreak`, `TestOnlyABreakThatNoSlotCanHaveIsMissed`.
+**Meanwhile,** send cues in the sound or an event track, or with more notice than the trail.
+
+**Test.** `TestAShortBreakThatComesWithTrailingPicturesIsListed`

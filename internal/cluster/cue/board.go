@@ -19,8 +19,6 @@ type Board struct {
 	decided []Break
 	breaks  []Break // what follows from both, by their starts
 	quiet   time.Duration
-
-	unlisted time.Duration
 }
 
 type heard struct {
@@ -137,7 +135,6 @@ func (b *Board) resolve() {
 		}
 	}
 	slices.SortFunc(b.breaks, byStart)
-	b.unlisted = b.lastUnlisted()
 	for _, one := range b.breaks {
 		b.quiet = max(b.quiet, one.end(), one.Closes)
 	}
@@ -154,26 +151,24 @@ func (s step) withdraws(earlier step) bool {
 	return s.Verb == earlier.Verb && s.Type == earlier.Type
 }
 
-// repeats reports whether s starts a break that is known already.
-func (s step) repeats(known Break) bool {
-	if known.Event != s.Event || known.Type != s.Type {
-		return false
-	}
-	// A decided break may have started on a later hearing of the same signal.
-	return known.Start <= s.At && s.At < known.end() || (known.Start-s.At).Abs() < repeatsWithin && known.Out == s.Section
-}
-
 // start adds a break, unless the event has one at that time already. It ends any other that has no end.
 func (b *Board) start(s step) {
 	planned := cmp.Or(timeline.NewRatio(1, timeline.PTSRate).Times(s.Duration), max(s.Lasts, 0))
 	fresh := Break{Event: s.Event, Type: s.Type, Start: s.At, Planned: planned, Out: s.Section}
+	repeats := func(known Break) bool {
+		if known.Event != s.Event || known.Type != s.Type {
+			return false
+		}
+		// A decided break may have started on a later hearing of the same signal.
+		return known.Start <= s.At && s.At < known.end() || (known.Start-s.At).Abs() < repeatsWithin && known.Out == s.Section
+	}
 	for i := range b.breaks {
 		// Its return was lost, and it would hide every break for hours.
 		if one := &b.breaks[i]; one.Type == s.Type && one.Event != s.Event && one.endless() && one.Start < s.At {
 			one.End = min(s.At, one.end())
 		}
 	}
-	if !slices.ContainsFunc(b.breaks, s.repeats) {
+	if !slices.ContainsFunc(b.breaks, repeats) {
 		b.breaks = append(b.breaks, fresh)
 	}
 }

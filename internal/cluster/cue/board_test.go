@@ -127,31 +127,3 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
-
-func TestOnlyABreakThatNoSlotCanHaveIsMissed(t *testing.T) {
-	out := sent(6, scte35.Out, 1, 8.5, 2)
-	for name, c := range map[string]struct {
-		signals        []Signal
-		since, settled float64
-		want           int
-	}{
-		"over":               {[]Signal{out}, 0, 12, 1},
-		"running":            {[]Signal{out}, 0, 10, 0},
-		"cancelled":          {[]Signal{out, sent(7, scte35.Cancel, 1, 0, 0)}, 0, 12, 0},
-		"sent when over":     {[]Signal{sent(11, scte35.Out, 1, 8.5, 2)}, 0, 12, 0},
-		"its slots unknown":  {[]Signal{out}, 10, 12, 0},
-		"a repeat's unknown": {[]Signal{out}, 6, 12, 0},
-	} {
-		var board Board
-		for _, s := range c.signals {
-			board.Hear(s)
-		}
-		missed := board.Missed(seconds(c.since), seconds(c.settled))
-		if got := Unpack(missed); len(got) != c.want {
-			t.Errorf("%s: %+v", name, got)
-		}
-		if board.Learn(missed); !board.Missed(seconds(c.since), seconds(c.settled)).IsZero() {
-			t.Errorf("%s: it is missed again once it is listed", name)
-		}
-	}
-}
