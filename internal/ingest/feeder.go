@@ -15,7 +15,7 @@ import (
 const (
 	// maxOwed is how many segments a track may trail the channel's leading one and still be waited for.
 	maxOwed = 30
-	// firstResend is how soon after its first upload to a store an encoder starts on any that it has kept.
+	// firstResend is how soon after its first upload to a store, or a short copy, an encoder starts on any that it has kept.
 	firstResend = time.Second
 	// A tick that comes this late shows that the store was not running, and so has witnessed nothing.
 	missedTick = 5 * store.StateEvery
@@ -28,6 +28,7 @@ const (
 //   - A track owes all from its newest slot on, until that slot is overdue by the track's own pace.
 //     So tracks may trail each other, and an encoder that works off a backlog in order loses nothing.
 //   - While a track's encoder is sending older slots, it owes all recent ones, since any may be next.
+//   - Just after a short copy it owes those that follow and are late already, since a backlog may go on with whole ones.
 //
 // The zero Feeder is ready.
 type Feeder struct {
@@ -48,6 +49,7 @@ type debtor struct {
 	mediaTime time.Duration // of its newest frame
 	dueBy     time.Duration // when head is overdue
 	resendsBy time.Duration // when it has stopped sending older slots
+	backlogBy time.Duration // when it is not following a short copy with more of a backlog
 	lag       time.Duration // monotonic time less media time, at its newest frame
 	usualLag  time.Duration // the same, at the end of its newest complete copy; 0 before one
 	saving    []timeline.Slot
@@ -130,6 +132,9 @@ func (f *Feeder) closed(ref store.Ref) {
 		if d.head == ref.Slot {
 			d.head++
 		}
+		if d.head == ref.Slot+1 {
+			d.backlogBy = f.heardAt + firstResend
+		}
 		if d.dueBy = min(d.dueBy, d.due(ref.Channel, d.usualLag)); d.usualLag == 0 {
 			d.dueBy = 0 // it has yet to show any pace
 		}
@@ -198,6 +203,8 @@ func (f *Feeder) state(s Store, ch *config.Channel, now timeline.Instant) {
 		case now.Mono < d.resendsBy:
 		case now.Mono < d.dueBy:
 			recent.From = min(max(recent.From, d.head), recent.To)
+		case now.Mono < d.backlogBy:
+			recent.From, recent.To = max(recent.From, d.head), current-ch.Slots(outcome.PauseSlots)
 		default:
 			recent.From = recent.To
 		}

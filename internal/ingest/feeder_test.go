@@ -128,3 +128,25 @@ func TestATrackThatTrailsFromTheStartIsOwed(t *testing.T) {
 		openbug.Expect(t, "trailing-track-loses-first-slots", "not waited for").Error("its first slot is not waited for")
 	}
 }
+
+func TestShortCopiesInABacklogDoNotGiveUpTheRestOfIt(t *testing.T) {
+	for _, restarted := range []bool{true, false} {
+		r := newRig(t, true)
+		r.putSlot(video, 16)
+		r.pass(time.Second)
+		if r.now += 40 * time.Second; restarted {
+			r.restart()
+		}
+		g := r.ch.Tracks[video].Grid
+		for n := timeline.Slot(17); n < 27; n++ {
+			first := g.FirstFrame(n)
+			r.put(video, join(frames(first, first+10), frames(first+20, g.FirstFrame(n+1))))
+			if r.pass(600 * time.Millisecond); !r.owes(video, 30) || n > 22 && r.owes(video, r.ch.Segment.Into(r.now)-3) {
+				t.Fatalf("restarted: %t; after slot %d: %v", restarted, n, r.stated.Owed)
+			}
+		}
+		if r.pass(firstResend); r.owes(video, 30) {
+			t.Errorf("restarted: %t; an encoder that has stopped owes %v", restarted, r.stated.Owed)
+		}
+	}
+}

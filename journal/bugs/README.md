@@ -171,6 +171,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [second-encoder-displaces-first](second-encoder-displaces-first.md) | A second encoder's init segment cut off the one that was running |
 | [segments-after-part-takeover](segments-after-part-takeover.md) | After another site filled in one part, later segments and clips did not decode |
 | [short-copy-gives-slot-up](short-copy-gives-slot-up.md) | A slot became a gap at once after short copies, though a complete one followed inside the deadline |
+| [short-copy-gives-up-backlog](short-copy-gives-up-backlog.md) | A short copy in an encoder's backlog turned the whole ones behind it into gaps |
 | [short-retention-counts-as-archive](short-retention-counts-as-archive.md) | A region with a short retention counted as one of two archives, so older slots were soon in one place |
 | [sick-archive-fails-rewinds](sick-archive-fails-rewinds.md) | A hung or slow archive, a silent region or one SlowDown failed rewinds |
 | [site-with-no-input-keeps-wrong-time](site-with-no-input-keeps-wrong-time.md) | A site with no input kept its dead encoder's wrong time, and the channel stalled when another site went down |
