@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	maxCallers = 8
 	// yieldAfter is far above the pauses of a living feed, which sends a clock reference every 100 ms.
 	yieldAfter = 500 * time.Millisecond
+	// recoveredAfter is far above the time for which a stalled sender wakes as it is being ended.
+	recoveredAfter = 5 * time.Second
 )
 
 // readSRT calls the sender, and returns when that connection ends. With mode=listener it waits for senders instead.
@@ -72,13 +75,16 @@ func serve(ctx context.Context, listener srt.Listener, passphrase string, take f
 
 // floor passes on one caller's bytes, until that one has been silent for yieldAfter. A caller that speaks
 // beside an older one is not that sender restarted, and may have another programme, so it is turned away.
+// One that has had the floor may be the older one's replacement, so it stays until the older has recovered.
 type floor struct {
 	take func([]byte)
 
 	mu      sync.Mutex
 	holder  int
+	since   time.Time // from when it has spoken with no stall
 	heardAt time.Time
-	rivals  map[int]bool // for each caller that has spoken, whether an older one has since
+	rivals  map[int]bool // for each caller that has spoken, whether it is to be turned away
+	stoodIn []int        // the callers that have had the floor
 }
 
 // offer takes a caller's bytes, and reports whether it may stay. Callers are numbered as they came.
@@ -89,13 +95,22 @@ func (f *floor) offer(caller int, p []byte, now time.Time) (stays bool) {
 		return false
 	}
 	f.rivals[caller] = false
-	if caller <= f.holder || now.Sub(f.heardAt) >= yieldAfter {
-		f.holder, f.heardAt = caller, now
-		for other := range f.rivals {
-			f.rivals[other] = f.rivals[other] || other > caller
-		}
-		f.take(p)
+	stalled := now.Sub(f.heardAt) >= yieldAfter
+	if caller > f.holder && !stalled {
+		return true
 	}
+	if caller != f.holder || stalled {
+		f.since = now
+	}
+	if f.holder, f.heardAt = caller, now; !slices.Contains(f.stoodIn, caller) {
+		f.stoodIn = append(f.stoodIn, caller)
+	}
+	for other := range f.rivals {
+		if other > caller && (now.Sub(f.since) >= recoveredAfter || !slices.Contains(f.stoodIn, other)) {
+			f.rivals[other] = true
+		}
+	}
+	f.take(p)
 	return true
 }
 
@@ -103,6 +118,7 @@ func (f *floor) leave(caller int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.rivals, caller)
+	f.stoodIn = slices.DeleteFunc(f.stoodIn, func(other int) bool { return other == caller })
 }
 
 // accept returns the first caller that has the passphrase, if there is one.

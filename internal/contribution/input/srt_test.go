@@ -1,6 +1,7 @@
 package input
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -11,10 +12,16 @@ func TestASecondCallerTakesOverOnlyFromOneThatIsSilent(t *testing.T) {
 		bytes  string // "x" is passed over, and "!" turned away
 		ms     time.Duration
 	}
+	var goesOn []offer
+	for ms := time.Duration(1000); ms <= 5800; ms += 100 {
+		goesOn = append(goesOn, offer{1, "", ms})
+	}
 	for name, offers := range map[string][]offer{
-		"a restart":                 {{1, "a", 0}, {1, "b", 400}, {2, "x", 800}, {2, "c", 900}, {2, "d", 1000}},
-		"a rival, and then a stall": {{1, "a", 0}, {2, "x", 100}, {1, "b", 400}, {2, "!", 1000}, {1, "c", 1200}, {1, "d", 1300}},
-		"a rival within a stall":    {{1, "a", 0}, {2, "b", 600}, {1, "c", 800}, {2, "!", 900}, {1, "d", 1000}},
+		"a restart":                              {{1, "a", 0}, {1, "b", 400}, {2, "x", 800}, {2, "c", 900}, {2, "d", 1000}},
+		"a rival, and then a stall":              {{1, "a", 0}, {2, "x", 100}, {1, "b", 400}, {2, "!", 1000}, {1, "c", 1200}, {1, "d", 1300}},
+		"a rival within a stall":                 slices.Concat([]offer{{1, "a", 0}, {2, "b", 600}, {1, "c", 800}, {2, "x", 900}}, goesOn, []offer{{2, "!", 5900}, {1, "d", 6000}}),
+		"a replaced sender that wakes, and ends": {{1, "a", 0}, {2, "b", 600}, {1, "c", 1800}, {2, "x", 1900}, {1, "", 2200}, {2, "x", 2300}, {2, "d", 2700}},
+		"a replaced sender that wakes twice":     {{1, "a", 0}, {2, "b", 600}, {1, "c", 800}, {1, "", 9000}, {2, "d", 9500}},
 	} {
 		var taken string
 		f, start := floor{take: func(p []byte) { taken += string(p) }, rivals: map[int]bool{}}, time.Unix(1000, 0)
