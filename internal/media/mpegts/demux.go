@@ -71,6 +71,19 @@ type pid struct {
 	last   []byte  // packet with a payload
 	open   bool    // the unit or section in body began at its start
 	body   []byte
+	// spliced is set from a discontinuity_indicator to the next payload, whose counter may then be any.
+	spliced bool
+}
+
+// endsUnit reports whether nothing more of the unit under way is to come. One that states no length shows that
+// by the stuffing in its last packet.
+func (state *pid) endsUnit() bool {
+	p := state.last
+	if !state.open || p[3]&0x20 == 0 {
+		return !state.open
+	}
+	const withClock = 7
+	return p[4] == 0 || p[5]&0x1f == 0 || p[4] > withClock && p[min(4+int(p[4]), PacketSize-1)] == 0xff
 }
 
 // Write takes the next bytes. It never fails.
@@ -114,6 +127,7 @@ func (d *Demuxer) packet(p []byte) {
 	payload := p[4:]
 	if p[3]&0x20 != 0 {
 		payload = payload[min(1+int(p[4]), len(payload)):]
+		state.spliced = state.spliced || !flagged && p[4] > 0 && p[5]&0x80 != 0
 	}
 	switch {
 	case flagged || scrambled:
@@ -123,12 +137,15 @@ func (d *Demuxer) packet(p []byte) {
 		return // no payload, so the counter stands still
 	case state.last == nil || (state.last[3]+1)&15 == p[3]&15:
 	case state.last[3] == p[3] && bytes.HasSuffix(state.last, payload):
+		state.spliced = false
 		return // the standard lets a packet be sent twice
+	case state.spliced && starts && state.endsUnit():
+		// Whole units may be missing too, which their timestamps show.
 	default:
 		d.tally.skipped = true
 		d.lose(state)
 	}
-	state.last = append(state.last[:0], p...)
+	state.last, state.spliced = append(state.last[:0], p...), false
 	if state.stream == nil || state.stream.Kind == Cues {
 		d.sections(id, state, payload, starts)
 	} else {

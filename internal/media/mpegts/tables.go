@@ -2,8 +2,8 @@ package mpegts
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
-	"reflect"
 	"slices"
 )
 
@@ -24,7 +24,8 @@ const (
 	typePrivate, typeSCTE35                            = 0x06, 0x86
 )
 
-// Stream is one entry of the programme's map.
+// Stream is one entry of the programme's map. It stays the same Stream for as long as one decoder can go on with it,
+// so its Language may change.
 type Stream struct {
 	PID      uint16
 	Type     byte
@@ -33,6 +34,7 @@ type Stream struct {
 
 	descriptors []byte
 	dolby       bool
+	coding      string // what the descriptors of a private stream tell its decoder
 }
 
 // IsH264 reports whether the stream carries H.264.
@@ -93,7 +95,10 @@ func (d *Demuxer) association(entries []byte) {
 			continue // the network's table
 		}
 		if d.number = number; id != d.mapPID {
-			d.mapPID, d.table, d.pids = id, nil, map[uint16]*pid{0: d.pids[0], id: {}}
+			if d.mapPID != 0 {
+				delete(d.pids, d.mapPID)
+			}
+			d.mapPID, d.table, d.pids[id] = id, nil, &pid{} // the new map says which streams go on
 		}
 		return
 	}
@@ -114,9 +119,10 @@ func (d *Demuxer) programme(table []byte) {
 			continue
 		}
 		state := before[s.PID]
-		if state == nil || state.stream == nil || !reflect.DeepEqual(state.stream, s) {
+		if state == nil || state.stream == nil || state.stream.Type != s.Type || state.stream.coding != s.coding {
 			state = &pid{stream: s}
 		}
+		state.stream.Language, state.stream.descriptors = s.Language, s.descriptors
 		d.pids[s.PID], streams = state, append(streams, state.stream)
 	}
 	if d.OnProgramme != nil {
@@ -144,10 +150,12 @@ func describe(entry []byte) *Stream {
 		case tag == language && len(body) >= 3:
 			s.Language = body[:3]
 		case s.Type != typePrivate:
-		case tag == dvbAC3, tag == dvbEAC3, registered("AC-3", "EAC3"):
-			s.Kind, s.dolby = Sound, true
+		case tag == dvbEAC3, registered("EAC3"):
+			s.Kind, s.dolby, s.coding = Sound, true, "EAC3"
+		case tag == dvbAC3, registered("AC-3"):
+			s.Kind, s.dolby, s.coding = Sound, true, cmp.Or(s.coding, "AC-3")
 		case registered("Opus", "BSSD"):
-			s.Kind = Sound
+			s.Kind, s.coding = Sound, string(s.descriptors) // they may state the channels
 		}
 	}
 	return s
