@@ -12,6 +12,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break is not listed if its cue comes only with pictures that trail the sound |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager can delete by the old retention for 5 s after a longer one is in force |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
+| [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture passes for half the rate |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgets its removed channels |
@@ -68,6 +69,9 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [failed-read-discards-votes](failed-read-discards-votes.md) | One failed read of the votes log discarded the file, and the media that it named |
 | [failing-disk-floods-log](failing-disk-floods-log.md) | A media disk that refused writes logged the same error every second |
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
+| [feed-descriptor-makes-gaps](feed-descriptor-makes-gaps.md) | A new descriptor, or a signalled jump of the counters, made gaps in a whole feed |
+| [feed-repeated-loss-published](feed-repeated-loss-published.md) | A site that kept losing pictures published repeated frames |
+| [feed-resized-fields-cropped](feed-resized-fields-cropped.md) | Interlaced pictures that changed their size were cropped or padded |
 | [feed-sound-hole-published-as-silence](feed-sound-hole-published-as-silence.md) | A hole in one site's sound was filled with silence, and published in place of two good copies |
 | [feed-sound-jitter-chopped](feed-sound-jitter-chopped.md) | A feed whose sound had timestamps that jitter by over 10 ms was published with short drop-outs |
 | [feed-sound-started-mid-frame](feed-sound-started-mid-frame.md) | With MPEG audio that is not aligned to its packets, a site's restart after a loss failed again and again |
@@ -183,6 +187,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [sound-dips-between-sites](sound-dips-between-sites.md) | A real feed's sound nearly vanished for a moment where one site's segment followed another's |
 | [spare-store-takes-old-address](spare-store-takes-old-address.md) | An empty store dropped the address and folder of its own file for those of the file in force |
 | [srt-listener-waits-for-dead-sender](srt-listener-waits-for-dead-sender.md) | An SRT listener did not take a restarted sender for 5 s |
+| [srt-stalled-sender-ousts-replacement](srt-stalled-sender-ousts-replacement.md) | A stalled SRT sender that woke briefly had its replacement disconnected |
 | [stale-copy-puts-address-back](stale-copy-puts-address-back.md) | `apply` from a stale copy put a node's old address or folder back unnoticed |
 | [stalled-channel-fails-health](stalled-channel-fails-health.md) | One stalled channel failed `/healthz` on every packager |
 | [stand-in-holds-up-live](stand-in-holds-up-live.md) | While an old store stood in and a site was down, a short drop-out froze live for 20 s |

@@ -48,6 +48,8 @@ type Channel struct {
 	tickedAt time.Duration
 	heardAt  map[*mpegts.Stream]time.Duration
 	heardOf  map[*mpegts.Stream]*sound
+	spoken   map[*mpegts.Stream]string // each sound's language, as last listed
+	form     mpegts.Form
 	pace     pace
 	clock    clock
 	credit   credit
@@ -117,6 +119,7 @@ func (ch *Channel) programme(streams []*mpegts.Stream) {
 			r.stop(s)
 		}
 	}
+	ch.stopRelabelled()
 }
 
 func (ch *Channel) loss(s *mpegts.Stream) {
@@ -135,6 +138,8 @@ func (ch *Channel) loss(s *mpegts.Stream) {
 
 func (ch *Channel) unit(u mpegts.Unit) {
 	switch {
+	case !u.Timed && u.Stream == ch.video:
+		ch.pace.untimed++
 	case !u.Timed:
 	case u.Stream == ch.video:
 		ch.picture(u)
@@ -152,8 +157,15 @@ func (ch *Channel) unit(u mpegts.Unit) {
 }
 
 func (ch *Channel) picture(u mpegts.Unit) {
-	if !ch.pace.follows(u.DTS) {
+	if !ch.pace.follows(u.DTS, ch.grid().Rate) {
 		ch.loss(u.Stream)
+	}
+	if form, ok := u.Form(); ok {
+		ch.form = form
+		ch.pace.state(form.Frame)
+		for _, r := range ch.runs {
+			r.reform(form)
+		}
 	}
 	ch.follow(u)
 	if u.Key {

@@ -77,28 +77,3 @@ func (ch *Channel) follow(u mpegts.Unit) {
 }
 
 func (ch *Channel) grid() timeline.Grid { return survey.GridOf(ch.cfg) }
-
-// pace finds missing pictures by their decode times. The packets' counter has only four bits, so it
-// misses one loss in sixteen.
-type pace struct {
-	begun bool
-	last  timeline.PTS
-	steps [16]time.Duration // the latest, in no order
-	count int
-}
-
-// follows reports whether a picture comes directly after the one before.
-func (p *pace) follows(dts timeline.PTS) bool {
-	step, begun := mpegts.Between(p.last, dts), p.begun
-	if p.last, p.begun = dts, true; !begun || step <= 0 || step > leap {
-		return false
-	}
-	// The usual step is the second longest, so that one hole does not excuse the next. Pulldown makes
-	// some steps half as long again, and a missing picture makes one twice as long.
-	sorted := p.steps
-	slices.Sort(sorted[:])
-	usual := sorted[len(sorted)-2]
-	p.steps[p.count%len(p.steps)] = step
-	p.count++
-	return usual == 0 || step < usual*7/4
-}

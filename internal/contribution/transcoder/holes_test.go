@@ -1,6 +1,8 @@
 package transcoder_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -72,4 +74,29 @@ func TestSoundThatLeavesTheProgrammeCostsNoPictures(t *testing.T) {
 	h.Receive(h.muxer.AppendTables(nil, []*mpegts.Stream{h.stream}), h.now())
 	h.send(6*perSlot+2, nil)
 	h.expect(0, 1, 2, 3, 4, 5)
+}
+
+func TestARelabelledSoundLeavesItsTrackOnlyForAnother(t *testing.T) {
+	table := func(languages ...string) []byte {
+		var m mpegts.Muxer
+		tables := m.AppendTables(nil, nil)
+		s := []byte{2, 0xb0, 0, 0, 1, 0xc1, 0, 0, 0xff, 0xff, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0}
+		for i, tag := range languages {
+			s = append(s, 0x0f, 0xe1, byte(1+i), 0xf0, 6, 0x0a, 4, tag[0], tag[1], tag[2], 0)
+		}
+		s[2] = byte(len(s) + 1)
+		s = binary.BigEndian.AppendUint32(s, mpegts.CRC(s))
+		return slices.Concat(tables[:mpegts.PacketSize], []byte{0x47, 0x40, 0x20, 0x10, 0}, s, bytes.Repeat([]byte{0xff}, mpegts.PacketSize))[:2*mpegts.PacketSize]
+	}
+	for then, want := range map[[2]string][]int64{{"und", "fra"}: {1, 2, 3, 4}, {"fra", "eng"}: {1}} {
+		h := newHeadEnd(t).withSound(func(float64) bool { return true })
+		h.cfg.Tracks[1].Language = "en"
+		h.Receive(table("eng", "fra"), h.now())
+		h.send(125, nil)
+		h.Receive(table(then[:]...), h.now())
+		h.send(5*perSlot+5, nil)
+		if h.expect(0, 1, 2, 3, 4); !slices.Equal(h.complete(1, first), want) {
+			t.Errorf("with %v, the complete slots of sound are %v", then, h.complete(1, first))
+		}
+	}
 }

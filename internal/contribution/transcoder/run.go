@@ -42,6 +42,7 @@ type Run struct {
 	from, until timeline.Slot
 	key         timeline.PTS // of its first picture
 	keyAt       time.Duration
+	form        mpegts.Form      // its first size, and whether it may have had fields
 	sources     []*mpegts.Stream // of each track
 	inputs      []*input
 	cutters     []*cutter // one for each output
@@ -68,7 +69,7 @@ type input struct {
 type hole struct{ from, to time.Duration }
 
 func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
-	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at}
+	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at, form: ch.form}
 	var streams []*mpegts.Stream
 	for i, s := range sources {
 		if s == nil {
@@ -136,6 +137,16 @@ func (r *Run) notePicture(in *input, u mpegts.Unit) {
 		if len(constructs) > 0 {
 			c.captions.add(in.shown, constructs)
 		}
+	}
+}
+
+// reform ends the run before interlaced pictures of another size. ffmpeg's deinterlacer keeps the first size,
+// and crops or pads to it without a word, unless the rows' length in memory changes too.
+func (r *Run) reform(f mpegts.Form) {
+	r.form.Fields = r.form.Fields || f.Fields
+	if resized := f.Width != r.form.Width || f.Height != r.form.Height; resized && r.form.Fields && !r.ending {
+		r.channel.say("the feed's pictures have changed their size, so ffmpeg starts again", "width", f.Width, "height", f.Height)
+		r.cut()
 	}
 }
 

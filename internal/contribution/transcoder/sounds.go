@@ -61,6 +61,22 @@ func (ch *Channel) hearSound(u mpegts.Unit) mpegts.Unit {
 	return u
 }
 
+// stopRelabelled keeps a sound that has changed its language out of a track that now takes another.
+func (ch *Channel) stopRelabelled() {
+	for _, r := range ch.runs {
+		for _, c := range r.cutters {
+			s := c.input.stream
+			if s.Kind == mpegts.Sound && s.Language != ch.spoken[s] && s != SoundIn(ch.sounds, c.track.Language) {
+				r.stop(s)
+			}
+		}
+	}
+	ch.spoken = map[*mpegts.Stream]string{}
+	for _, s := range ch.sounds {
+		ch.spoken[s] = s.Language
+	}
+}
+
 // usable reports whether a run may start with a sound. A run that is going well is not replaced for one that might not.
 func (ch *Channel) usable(s *mpegts.Stream) bool {
 	goesWithout := slices.ContainsFunc(ch.runs, func(r *Run) bool { return !r.ending && !r.reads(s) })

@@ -96,6 +96,8 @@ func FuzzInsideUnits(f *testing.F) {
 		if meter.Missing(u); meter.Missing(u) != 0 {
 			t.Error("sound is missing between two units of one time")
 		}
+		u.Key = true
+		u.Form()
 		if len(u.Captions())%3 != 0 {
 			t.Error("a construct is cut off")
 		}

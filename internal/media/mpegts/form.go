@@ -1,0 +1,61 @@
+package mpegts
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+)
+
+// Form is what a keyframe's headers say of the pictures from there on.
+type Form struct {
+	Width, Height int
+	Frame         time.Duration // how long one lasts, or 0 if that is not stated
+	Fields        bool          // they may be interlaced
+}
+
+var mpeg2Rates = [16]float64{1: 24 / 1.001, 24, 25, 30 / 1.001, 30, 50, 60 / 1.001, 60}
+
+// Form reads a keyframe's sequence header or parameter set, if it has one that can be read.
+func (u Unit) Form() (Form, bool) {
+	if !u.Key {
+		return Form{}, false
+	}
+	for piece := range bytes.SplitSeq(u.Data, startCode) {
+		var avc h264.SPS
+		var hevc h265.SPS
+		switch {
+		case len(piece) < 5:
+		case u.Stream.IsH264():
+			if piece[0]&31 == 7 && avc.Unmarshal(piece) == nil {
+				return formOf(avc.Width(), avc.Height(), avc.FPS(), !avc.FrameMbsOnlyFlag || avc.VUI != nil && avc.VUI.PicStructPresentFlag), true
+			}
+		case u.Stream.IsHEVC():
+			if piece[0]>>1 == 33 && hevc.Unmarshal(piece) == nil {
+				return formOf(hevc.Width(), hevc.Height(), hevc.FPS(), hevc.VUI != nil && hevc.VUI.FrameFieldInfoPresentFlag), true
+			}
+		case piece[0] == 0xb3:
+			return mpeg2Form(piece, u.Data), true
+		}
+	}
+	return Form{}, false
+}
+
+// mpeg2Form reads a sequence header, and the picture's extension to it, which MPEG-1 lacks.
+func mpeg2Form(header, picture []byte) Form {
+	rate, fields := mpeg2Rates[header[4]&15], false
+	if _, e, _ := bytes.Cut(picture, []byte{0, 0, 1, 0xb5}); len(e) >= 6 && e[0]>>4 == 1 {
+		rate, fields = rate*float64(e[5]>>5&3+1)/float64(e[5]&31+1), e[1]&8 == 0
+	}
+	return formOf(int(header[1])<<4|int(header[2]>>4), int(header[2]&15)<<8|int(header[3]), rate, fields)
+}
+
+// formOf passes over a rate that no feed has, since some encoders state their clock's there.
+func formOf(width, height int, rate float64, fields bool) Form {
+	f := Form{Width: width, Height: height, Fields: fields}
+	if 1 <= rate && rate <= 120 {
+		f.Frame = time.Duration(float64(time.Second) / rate)
+	}
+	return f
+}
