@@ -26,7 +26,8 @@ func (ch *channel) lags(n timeline.Slot) bool {
 		case t.delivered > n:
 			return t.delivered == n+1 && ch.s.ranSince(t.deliveredAt) < policy.TextGrace
 		}
-		return ch.feeder.owes(t.index, n, n+1) && !ch.feederGone(false)
+		mayOwe := !ch.feeder.heard || ch.feeder.owes(t.index, n, n+1) // after a start, subtitles may come before any statement
+		return mayOwe && !ch.feederGone(false)
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lockstep/test/openbug"
 )
 
 // For more, give TestSeeds a -first of TextSeeds or over.
@@ -16,6 +18,18 @@ func TestSeedsWithSubtitles(t *testing.T) {
 				t.Errorf("violation: %v", r.Violation)
 			}
 		})
+	}
+}
+
+func TestOldSubtitlesThatOnlyAnAbsentSiteHasAreWaitedFor(t *testing.T) {
+	if v := Run(2000008004592, nil).Violation; v != nil {
+		openbug.Expect(t, "subtitles-of-absent-site-lost", "keeps it, and no other witnessed it").Error(v)
+	}
+}
+
+func TestAnOnlyCopyAtASlowAndHalfCutOffSiteKeepsLiveOnTime(t *testing.T) {
+	if v := Run(2000007002080, nil).Violation; v != nil {
+		openbug.Expect(t, "only-copy-fetched-late", "late at").Error(v)
 	}
 }
 

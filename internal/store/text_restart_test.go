@@ -1,0 +1,64 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
+)
+
+// restartSlowSite plays slots 103 to 109. The first site is so far behind, and alone gets subtitles, just before its pictures.
+// Its store restarts so long after the start of slot 106. If mute, its feeder then says nothing until pictures come, as with whole segments.
+func (r *trio) restartSlowSite(lag, after time.Duration, mute bool) {
+	slow, speaks := r.hosts[:1], true
+	for r.now.Wall.Before(r.ch.Start(114)) {
+		r.run(TickEvery)
+		now := r.now.Wall.Sub(r.ch.Epoch)
+		if now == r.ch.Segment.Times(106)+after {
+			slow[0].mustOpen()
+			speaks = !mute
+		}
+		for n := timeline.Slot(103); n < 110; n++ {
+			switch now - r.ch.Segment.Times(n+1) {
+			case 0:
+				r.send(n, r.hosts[1:], soundTrack, picturesTrack)
+			case lag - 2*TickEvery:
+				r.send(n, slow, textTrack)
+			case lag:
+				r.send(n, slow, soundTrack, picturesTrack)
+				speaks = true
+			}
+		}
+		for _, h := range r.hosts[1:] {
+			h.State(r.ch, Statement{Now: now}, r.now)
+		}
+		if n := r.ch.Segment.Into(now - lag); speaks {
+			slow[0].State(r.ch, Statement{Now: now, Owed: [][]Slots{picturesTrack: {{n, n + 4}}}}, r.now)
+		}
+	}
+}
+
+func TestSubtitlesThatComeBeforeAnyStatementKeepASlowSiteInStep(t *testing.T) {
+	for _, lag := range []time.Duration{time.Second, 1900 * time.Millisecond} {
+		for _, after := range []time.Duration{0, 500 * time.Millisecond, 1500 * time.Millisecond} {
+			r := newTextTrio(t)
+			r.restartSlowSite(lag, after, true)
+			for n := timeline.Slot(103); n < 110; n++ {
+				r.expectSubtitles(fmt.Sprintf("%v behind, restarted after %v", lag, after), n)
+			}
+		}
+	}
+}
+
+func TestTheFirstSubtitlesAfterASlowSitesRestartAreWaitedFor(t *testing.T) {
+	for _, mute := range []bool{false, true} {
+		r := newTextTrio(t)
+		r.restartSlowSite(time.Second, time.Second, mute)
+		if state := r.hosts[1].Slots(r.ch, 106, 107)[0].Tracks[textTrack].State; state != "media" {
+			openbug.Expect(t, "first-subtitles-after-restart-lost", "are gap").Errorf("mute: %v; they are %s", mute, state)
+		}
+		r.expectSubtitles("after the first", 107)
+	}
+}
