@@ -7,7 +7,7 @@ were published, but did not count as in step, and the site gave up the next slot
 
 **Fix.** Until its feeder has spoken or is taken for gone, a site's pictures may be owed. The same run now loses none, in 6 of 6, with the restart at four different moments.
 
-**Cost.** None is known. A site did not say "no copy" in that time before, either.
+**Cost.** None is known. A site did not say "no copy" in that time before, either. Of 5,000 fresh seeds with subtitles, the same one fails with the fix and without (2000009104855, late in DASH; not diagnosed).
 
 **Left.** The [first slot after the restart](first-subtitles-after-restart-lost.md) can still be given up before its subtitles come.
 
