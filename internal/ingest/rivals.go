@@ -9,6 +9,7 @@ import "slices"
 // rivalry is what is known of another encoder's work on a copy's slot.
 type rivalry struct {
 	opener       Sender
+	serial       uint64  // among the track's copies, from 1
 	contradicted bool    // other bytes have come for its frames, so what follows may be that encoder's
 	replaced     *Sender // if it has other bytes than an earlier copy, who opened that
 }
@@ -18,8 +19,10 @@ func (r *rivalry) trusts(from Sender) bool {
 	return !r.contradicted && (r.replaced == nil || from == r.opener || from != *r.replaced && from.sameProgram(r.opener))
 }
 
-// trustsParked is the same for a run that has waited, and so may be older than the copy.
-func (r *rivalry) trustsParked() bool { return !r.contradicted && r.replaced == nil }
+// trustsParked is the same for a run that has waited. One that is older than the copy may be the earlier encoder's, whoever sent it.
+func (r *rivalry) trustsParked(p *parked) bool {
+	return r.trusts(p.from) && (r.replaced == nil || p.after >= r.serial)
+}
 
 // compareCopies notes which unfinished copies of a slot have turned out to be of different encoders.
 func (t *Track) compareCopies() {

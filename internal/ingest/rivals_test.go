@@ -27,6 +27,8 @@ func TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore(t *testing.T) {
 		"the first proves itself":        {requests: []request{old(0, 30), next(20, 30), next(30, 40), old(20, 59)}, completes: true},
 		"it starts the slot again":       {requests: []request{old(0, 30), next(0, 10), next(10, 30), next(30, 59)}, completes: true},
 		"the first has left parked runs": {requests: []request{old(0, 10), old(30, 59), next(0, 10), next(10, 30), next(30, 59)}, completes: true},
+		"it starts again, out of order":  {requests: []request{old(0, 20), next(0, 10), next(20, 30), next(10, 20), next(30, 59)}, completes: true},
+		"the first parks a run late":     {requests: []request{old(0, 20), next(0, 10), old(20, 30), next(10, 20), next(20, 59)}, completes: true, inMemory: true},
 		"the first is still heard":       {requests: []request{old(0, 30), next(0, 30), old(30, 59), next(30, 59)}, completes: true, inMemory: true},
 	} {
 		for mark, mangle := range map[string]func([]byte) []byte{
@@ -74,4 +76,14 @@ func TestAnEncoderThatReconnectsAndRepeatsItselfCompletesItsSlot(t *testing.T) {
 		}
 		r.expectShown(video, 960, 1019, 0)
 	}
+}
+
+// Behind a proxy both encoders are one sender, and only the order of the requests tells their runs apart.
+func TestARunThatWasParkedBeforeASlotStartedAgainIsNotTrusted(t *testing.T) {
+	ours := pictures(960, 1019)
+	theirs := changed(ours, func(_ int, s *cmaf.Sample) { s.Data = append([]byte("F"), s.Data...) })
+	r := newRig(t, true)
+	r.put(video, fragment(theirs[:10]), fragment(theirs[50:]))
+	r.put(video, fragment(ours[:10]), fragment(ours[20:50]), fragment(ours[10:20]), fragment(ours[50:]))
+	r.expectShown(video, 960, 1019, 0)
 }

@@ -38,6 +38,7 @@ type Track struct {
 	unfinished  []*assembly // that any request may carry on; oldest first
 	parked      []parked    // oldest first
 	parkedBytes int64
+	copies      uint64 // how many have been shared
 	early       []*delivery
 }
 
@@ -47,6 +48,8 @@ type parked struct {
 	encoding     *encoding
 	data, events []byte
 	at           time.Duration
+	from         Sender
+	after        uint64 // the serial of the track's newest copy when it came; 0 if it is from a remnant
 }
 
 // delivery is a complete copy on its way to the store.
@@ -154,7 +157,8 @@ func (t *Track) share(a *assembly) {
 	if len(t.unfinished) == maxUnfinished {
 		t.giveUp(t.unfinished[0])
 	}
-	t.unfinished = append(t.unfinished, a)
+	t.copies++
+	a.serial, t.unfinished = t.copies, append(t.unfinished, a)
 }
 
 // forget stops sharing a slot's copies. One lives on only for the requests that are feeding it.
@@ -217,7 +221,7 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 			continue
 		}
 		index, fit := a.find(t.parked[i].frames[0], false)
-		if fit == ahead || fit == joins && index >= a.filled && !a.trustsParked() {
+		if fit == ahead || fit == joins && index >= a.filled && !a.trustsParked(&t.parked[i]) {
 			continue
 		}
 		p := t.unpark(i)

@@ -157,7 +157,7 @@ func (u *Upload) route(r *run, inOrder bool) {
 	case fed:
 		v.skipped()
 	case v.keep && r.bytes <= CopyLimit(v.Ref):
-		v.parking = &parked{run: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono}
+		v.parking = &parked{run: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, from: u.From, after: u.Track.copies}
 		v.parking.frames = slices.Clone(r.frames)
 	}
 }

@@ -161,6 +161,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
 | [replaced-disk-stops-next-channel](replaced-disk-stops-next-channel.md) | After a disk was replaced, the next channel that was added could stay off air until `recover` |
 | [restart-takes-refused-file](restart-takes-refused-file.md) | A node that restarted took a file that it had refused, and slots got two outcomes |
+| [restart-then-reorder-loses-slot](restart-then-reorder-loses-slot.md) | A restarted encoder that started its slot again lost it if two chunks swapped |
 | [restarted-encoder-frames-mixed](restarted-encoder-frames-mixed.md) | Frames of an encoder and of its restart were joined into a corrupt segment |
 | [restarting-holder-becomes-gaps](restarting-holder-becomes-gaps.md) | The only copies became gaps, or slots were late, while stores restarted in turn or their holder was away |
 | [restored-archive-still-counted](restored-archive-still-counted.md) | An archive that was restored from a backup went on counting for slots that it lacked |
