@@ -43,7 +43,8 @@ type run struct {
 // presented at the slot's start, whatever its decode time; or, from an encoder that presents all
 // pictures a few frames late, at the keyframe that is that late.
 type placer struct {
-	bias time.Duration // how far the encoder's sound lies off the grid
+	informed bool          // it has placed sound, or a keyframe that opens a slot
+	bias     time.Duration // how far the encoder's sound lies off the grid
 
 	late   int64 // frames from a slot's start to its keyframe
 	proven bool  // a complete copy has had that lateness
@@ -81,6 +82,7 @@ func (p *placer) place(track *config.Track, in *cmaf.Init, offset time.Duration,
 			runs, start = append(runs, next), len(frames)
 		}
 		p.last, p.slot = f.decoded, next.slot
+		p.informed = p.informed || next.opens || track.Kind == config.Audio
 		frames = append(frames, f)
 		r := &runs[len(runs)-1]
 		r.frames, r.bytes = frames[start:], r.bytes+int64(f.size)

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 )
 
@@ -15,7 +16,8 @@ import (
 // send those frames again once it has a 200, and no copy has them yet. So they go to the disk first, as a remnant, from
 // which a later request carries the copy on if the store has lost it from its memory.
 //
-// A remnant is a version, the digest of its encoding, its runs with their bytes, and a CRC-32C of all that.
+// A remnant is a version, the digest of its encoding, its runs with their bytes, and a CRC-32C of all that. Each run has
+// the placer as its fragment left it, since the rest of the slot must be placed in the same way.
 
 const remnantVersion = 1
 
@@ -46,6 +48,25 @@ func codeRun(c *codec.Coder, r *run, events *[]byte) {
 	})
 }
 
+// placing is a placer, and the edit list for which it holds. That is no part of an encoding's digest.
+type placing struct {
+	placer
+	edit int64
+}
+
+func codePlacing(c *codec.Coder, p *placing) {
+	codec.Int(c, &p.edit)
+	codec.Int(c, &p.bias)
+	codec.Int(c, &p.slot)
+	for _, v := range []*int64{&p.late, &p.passed, &p.last} {
+		codec.Int(c, v)
+	}
+	for _, v := range []*bool{&p.informed, &p.proven, &p.opened, &p.keyless} {
+		codec.Bool(c, v)
+	}
+	c.Check(p.late >= 0 && p.late <= maxLateFrames, "a remnant's lateness")
+}
+
 // record starts on a run of the current visit, whose bytes follow. That is in case the request ends within the slot.
 func (u *Upload) record(r *run) {
 	v, c := &u.visit, &u.recorded
@@ -55,6 +76,7 @@ func (u *Upload) record(r *run) {
 	if len(c.Buf) == 0 {
 		codeRemnantHead(c, &u.encoding.digest)
 	}
+	codePlacing(c, &placing{*u.placer, u.encoding.Edit})
 	codeRun(c, r, &u.events)
 }
 
@@ -66,27 +88,45 @@ func (u *Upload) setAside() {
 	}
 }
 
-// readRemnant returns a remnant's runs, or none if it is damaged or of another encoding.
-func readRemnant(b []byte, e *encoding) (runs []parked) {
+// readRemnant returns a remnant's runs and their last placing, or none if it is damaged or of another encoding.
+func readRemnant(b []byte, e *encoding) (runs []parked, last placing) {
 	end := len(b) - crc32.Size
 	if end < 0 || crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]) {
-		return nil
+		return nil, placing{}
 	}
 	var digest outcome.Digest
 	c := codec.Reader(b[:end])
 	for codeRemnantHead(c, &digest); c.More() && digest == e.digest; {
 		p := parked{encoding: e}
+		codePlacing(c, &last)
 		codeRun(c, &p.run, &p.events)
 		for _, f := range p.frames {
 			p.bytes += int64(f.size)
 		}
 		if c.Err() != nil || len(p.frames) == 0 || p.bytes > int64(len(c.Buf)) {
-			return nil
+			return nil, placing{}
 		}
 		p.data, c.Buf = c.Buf[:p.bytes], c.Buf[p.bytes:]
 		runs = append(runs, p)
 	}
-	return runs
+	return runs, last
+}
+
+// recallPlacer brings back the placer of the newest remnant near a slot, and reports whether there is one.
+// A placer that has yet to learn its encoder's lateness puts the end of one slot in the next.
+func (u *Upload) recallPlacer(near timeline.Slot) bool {
+	if !u.mayResume() {
+		return false
+	}
+	for _, slot := range []timeline.Slot{near, near - 1} {
+		for _, b := range slices.Backward(u.Host.Remnants(u.ref(slot))) {
+			if _, p := readRemnant(b, u.encoding); p.informed && p.edit == u.encoding.Edit {
+				*u.placer = p.placer
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // recall brings back what earlier requests left of the visit's slot, if no copy of it is under way. Each run
@@ -99,7 +139,8 @@ func (u *Upload) recall(opening bool) error {
 	var first *parked
 	var rest []parked
 	for _, b := range u.Host.Remnants(v.Ref) {
-		for _, p := range readRemnant(b, u.encoding) {
+		runs, _ := readRemnant(b, u.encoding)
+		for _, p := range runs {
 			if p.slot, p.at = v.Slot, u.Host.Now().Mono; !p.opens {
 				rest = append(rest, p)
 				continue

@@ -82,3 +82,44 @@ func FuzzRemnant(f *testing.F) {
 		}
 	})
 }
+
+func TestARestartForgetsNothingOfHowFramesArePlaced(t *testing.T) {
+	cuts := func(samples []cmaf.Sample, at ...int) []cmaf.Sample {
+		return changed(samples, func(i int, s *cmaf.Sample) { s.Sync = s.Sync || slices.Contains(at, i) })
+	}
+	midway := changed(sound(1500, 1688), func(i int, s *cmaf.Sample) { s.DecodeTime += 510 + int64(i%2*4) })
+	for name, c := range map[string]struct {
+		track          int
+		samples        []cmaf.Sample
+		from, to, late int64
+	}{
+		"late by offsets":       {video, moved(reordered(960, 1079), 0, 2002), 960, 1079, 2002},
+		"late by tfdt":          {video, moved(reordered(960, 1079), 3003, 0), 960, 1079, 3003},
+		"a cut near the start":  {video, cuts(pictures(960, 1079), 62), 960, 1079, 0},
+		"a cut at the boundary": {video, cuts(moved(pictures(960, 1079), 0, 2002), 117), 960, 1079, 2002},
+		"sound, midway":         {audio, midway, 1500, 1688, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for at := 1; at < len(c.samples)-1; at++ {
+				r := newRig(t, true)
+				r.put(c.track, fragments(c.samples[:at], 1))
+				if r.restart(); c.track == audio && at == 94 {
+					continue // no slot is unfinished
+				}
+				r.put(c.track, fragment(c.samples[at:]))
+				r.expectShown(c.track, c.from, c.to, c.late)
+			}
+		})
+	}
+}
+
+func TestALatenessIsNotRecalledForAnEncoderWithAnotherEditList(t *testing.T) {
+	r := newRig(t, true)
+	r.put(video, frames(960, 1030))
+	r.restart()
+	r.saved = nil
+	r.put(video, withEdit(goodInit, 1001), fragment(moved(pictures(1019, 1079), 3003, 0)))
+	if len(r.saved) != 1 {
+		t.Errorf("the store heard %v", r.events)
+	}
+}

@@ -271,7 +271,10 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		return f, err
 	}
 	u.next = 0
-	u.frames, u.runs, err = u.placer.place(u.config, &u.encoding.Init, u.offset().Times(1), u.samples, u.frames[:0], u.runs[:0])
+	informed := u.placer.informed
+	if err = u.place(); err == nil && !informed && u.recallPlacer(u.runs[0].slot) {
+		err = u.place()
+	}
 	if err == nil {
 		g, first := &u.config.Grid, &u.runs[0]
 		u.signalEvents(first.slot, g.DecodeTime(first.frames[0].shown))
@@ -279,6 +282,11 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		u.filler = u.isFiller(at, at+g.FirstFrame(first.slot+u.Channel.Slots(1))-g.FirstFrame(first.slot))
 	}
 	return f, err
+}
+
+func (u *Upload) place() (err error) {
+	u.frames, u.runs, err = u.placer.place(u.config, &u.encoding.Init, u.offset().Times(1), u.samples, u.frames[:0], u.runs[:0])
+	return err
 }
 
 func (u *Upload) data(p []byte) error {

@@ -199,6 +199,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [status-green-in-a-pause](status-green-in-a-pause.md) | `status` and the console looked healthy with two sites down, and hid refused uploads |
 | [store-added-while-site-down](store-added-while-site-down.md) | Adding a store while a site was down took channels off air |
 | [store-removed-before-archived](store-removed-before-archived.md) | `lockstep apply` removed a store, or folded a move, while no archive had its slots |
+| [store-restart-forgets-lateness](store-restart-forgets-lateness.md) | A store's restart in mid-slot lost a confirmed slot whose pictures are presented late |
 | [store-runs-on-two-folders](store-runs-on-two-folders.md) | A store whose `data` was changed with `apply` ran on the old folder and the new in turn |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |
