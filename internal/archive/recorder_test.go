@@ -14,8 +14,10 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/mend"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/playback"
+	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
@@ -131,6 +133,34 @@ func TestALongSilenceTakesFewObjectsAndTheSameInEveryRegion(t *testing.T) {
 		w.run(3 * spanTime)
 		if w.expectWhole("a", "b"); len(w.files("a")) > 27 {
 			w.t.Errorf("300 spans of gaps took %d objects", len(w.files("a")))
+		}
+	})
+}
+
+func TestCheckingAChainFromItsEndCutsNoRunOfGapsAnew(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keep = true
+		w.endAfter(12)
+		w.gap = func(_ int, n timeline.Slot) bool { return n > w.ch.First && n < w.ch.End-2*testSpan }
+		p := w.start("a1", "b1")
+		w.run(16 * spanTime)
+		follower := mend.Follower{Mender: p.stint.Load().mender}
+		w.stop("b1")
+		for key, b := range w.files("b") {
+			if x, _, err := object.Decode([]byte(b)); err == nil && x.Blank() {
+				w.must(os.Remove(w.path("b", key)))
+			}
+		}
+		for follower.Step(w.t.Context(), w.ch, record.Extent{End: w.ch.End, Filled: w.ch.First, Unchecked: config.Forever}) {
+		}
+		if run := follower.Run; run.To != w.ch.End || run.From > w.ch.End-2*testSpan {
+			w.t.Errorf("it vouches for %+v, and not for all the media before %d", run, w.ch.End)
+		}
+		theirs := w.files("a")
+		for key, b := range w.files("b") {
+			if theirs[key] != b {
+				w.t.Errorf("it wrote %s as no other region has it", key)
+			}
 		}
 	})
 }

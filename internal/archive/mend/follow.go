@@ -2,10 +2,13 @@ package mend
 
 import (
 	"context"
+	"slices"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 )
 
@@ -34,10 +37,11 @@ func (f *Follower) Step(ctx context.Context, ch *config.Channel, over record.Ext
 		}
 		slot = max(object.SpanStart(ch, f.Span, run.From-1), floor)
 	}
-	if _, told := f.Live.Rows(ch, slot, slot+1); !told {
+	rows, told := f.Live.Rows(ch, slot, min(object.SpanEnd(ch, f.Span, slot, 1), over.End))
+	if !told {
 		return false // there is nothing to compare the index with
 	}
-	p, err := f.span(ctx, ch, slot)
+	p, err := f.pass(ctx, ch, slot, rows)
 	if err != nil {
 		return false
 	}
@@ -53,4 +57,19 @@ func (f *Follower) Step(ctx context.Context, ch *config.Channel, over record.Ext
 		f.stopped = true
 	}
 	return true
+}
+
+// pass is Mender.span, but leaves a run of gaps that has no index to the Filler. Where such a run is cut depends on
+// the index before it, so one that is entered from its end or its middle would get other indexes than in other regions.
+func (f *Follower) pass(ctx context.Context, ch *config.Channel, slot timeline.Slot, rows []outcome.Row) (passage, error) {
+	if !slices.ContainsFunc(rows, func(r outcome.Row) bool { return !object.Blank(r) }) {
+		reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
+		defer cancel()
+		if _, err := f.Own.IndexFrom(reading, ch, slot); shelf.Lacking(err) || shelf.NeedsRewrite(err) {
+			return passage{next: rows[len(rows)-1].To, hole: err}, nil
+		} else if err != nil {
+			return passage{}, err
+		}
+	}
+	return f.span(ctx, ch, slot)
 }
