@@ -53,19 +53,19 @@ func TestAnEndedChannelChangesItsGroupOnlyByAMove(t *testing.T) {
 	}
 }
 
-func TestAChannelThatRealEncodersHaveFedStaysExternal(t *testing.T) {
+func TestAChannelThatHasStartedKeepsItsKindOfEncoder(t *testing.T) {
 	const ended = "end: 2029-01-02T00:00:00Z"
 	fed, standIn, without := withGoes(t, ended), withGoes(t, ended), withGoes(t, ended)
 	standIn.Channel("goes").External = false
 	without.Channels = without.Channels[:1]
 	without = mustParse(t, string(Marshal(without)))
-	if err := CheckChange(fed, standIn, noon); err == nil || !strings.Contains(err.Error(), "keeps `external`") {
+	if err := CheckChange(fed, standIn, noon); err == nil || !strings.Contains(err.Error(), "cannot change between") {
 		t.Errorf("an edit gave %v", err)
 	}
 	if err := CheckChange(without, standIn, noon, Removals(fed, without, noon, nil)...); err == nil || !strings.Contains(err.Error(), "as it was") {
 		t.Errorf("putting it back gave %v", err)
 	}
-	if err := CheckChange(standIn, fed, noon); err != nil {
-		t.Errorf("real encoders may not follow the stand-in: %v", err)
+	if err := CheckChange(standIn, fed, noon); err == nil || !strings.Contains(err.Error(), "cannot change between") {
+		t.Errorf("real encoders after the stand-in gave %v", err)
 	}
 }

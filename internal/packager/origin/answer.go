@@ -54,13 +54,14 @@ func (c *channel) answer(s *state, q *request, later web.Replier) web.Response {
 		return tooFar
 	case q.shift != nil:
 		return c.shifted(s, q, later)
-	case s.ended():
+	case s.closed(c.origin.options.Now):
 		return c.lastWindow(s, *q, later)
 	}
 	return c.live(s, q)
 }
 
-// lastWindow answers with a live manifest of a channel that has ended. Its slots grow old, and expire as any others.
+// lastWindow answers with a live manifest of a channel whose viewers have had time to reach its end. Its slots grow old,
+// and expire as any others.
 func (c *channel) lastWindow(s *state, q request, later web.Replier) web.Response {
 	return c.unlessExpired(s, first(s.Rows), end(s.Rows), later, func() web.Response { return c.live(s, &q) })
 }

@@ -20,6 +20,9 @@ func TestAnEndedChannelsLiveManifestsAreGoneOnceTheyWouldListAnExpiredSlot(t *te
 	simulate(t, func(r *rig) {
 		r.ch = r.ch.EndingAt(r.edge + 1)
 		r.publish(0, time.Hour)
+		r.expired = r.edge
+		r.get(playlist).has("#EXT-X-ENDLIST") // for those who are watching, though the archives keep less than a window
+		r.pass(25 * time.Second)
 		for _, c := range []struct {
 			oldest int64
 			status int
