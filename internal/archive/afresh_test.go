@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
 )
 
 func TestALongerRetentionLeavesAnEndedChannelExpired(t *testing.T) {
@@ -76,6 +77,29 @@ func TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt
 			w.t.Errorf("it reports %+v", last)
 		}
 	})
+}
+
+func TestUnderANewHoldAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt(t *testing.T) {
+	for _, retention := range []time.Duration{testRetention, testRetention + 2*spanTime} {
+		inWorld(t, func(w *world) {
+			w.keep = true // for want of a region that is down
+			w.region("a").Archive.Retention = testRetention
+			w.endAfter(24)
+			w.start(w.home("a"))
+			w.run(20 * spanTime)
+			w.expectKept("a", w.ch.First, w.spanAt(8), false)
+			held := *w.ch
+			held.Holds = []config.Hold{w.holdOver(w.spanAt(1)+1, w.spanAt(3)), w.holdOver(w.spanAt(5), w.spanAt(6)+1)}
+			w.change(func() { w.region("a").Archive.Retention, w.cluster.Channels = retention, []*config.Channel{&held} })
+			w.run(10 * spanTime)
+			w.expectKept("a", w.spanAt(1), w.spanAt(3), true)
+			w.expectKept("a", w.spanAt(3), w.spanAt(5), false)
+			w.expectKept("a", w.spanAt(5), w.spanAt(7), true)
+			if last := w.archived["a"]; last.holds != held.HoldsID() || last.below != w.ch.End {
+				w.t.Errorf("it reports %+v", last)
+			}
+		})
+	}
 }
 
 func TestWhatALostArchiveHadExpiredUnderAShorterRetentionIsNotMissing(t *testing.T) {

@@ -45,7 +45,7 @@ type Live interface {
 	// End returns the slot at which the channel was decided to end, or config.Forever.
 	End(ch *config.Channel) timeline.Slot
 	// Archived says that the archive with this id durably holds all that the stores have below a slot, but for what
-	// is older than keeps; zero is for ever. With id 0, this packager no longer speaks for the channel.
+	// is older than keeps and outside ch's holds; zero is for ever. With id 0, this packager no longer speaks for the channel.
 	Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration)
 	// AlsoArchived follows Archived, and says that the same archive holds [from, to), beyond its holes.
 	AlsoArchived(ch *config.Channel, from, to timeline.Slot)

@@ -41,8 +41,8 @@ type duty struct {
 	recorder *record.Recorder
 	stop     context.CancelFunc
 
-	// vouchesFor is the cluster file's retention. All that the duty knows of the chain leaves out what is older, so
-	// another retention takes a new duty, which checks the chain afresh and gets back what the stores still have.
+	// vouchesFor is the cluster file's retention. All that the duty knows of the chain leaves out what is older and not held,
+	// so another retention or other holds take a new duty, which checks the chain afresh and gets back what the stores still have.
 	vouchesFor time.Duration
 
 	expiredAt    time.Duration // when retention last finished

@@ -145,7 +145,7 @@ func (t *stint) keepDuties(ctx context.Context, running *sync.WaitGroup, region 
 	old, next := *t.duties.Load(), make(map[string]*duty, len(own)+len(covered))
 	for i, ch := range slices.Concat(own, covered) {
 		d, first, retention := old[ch.Name], i < len(own), ch.RetentionIn(region)
-		if d == nil || d.first != first || d.channel.Load().First != ch.First || d.vouchesFor != retention {
+		if d == nil || d.first != first || d.channel.Load().First != ch.First || d.vouchesFor != retention || d.channel.Load().HoldsID() != ch.HoldsID() {
 			d = t.startDuty(ctx, running, ch, first, retention)
 		}
 		d.channel.Store(ch)

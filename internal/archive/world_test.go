@@ -301,21 +301,22 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 		return
 	}
 	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
+	held := object.HeldBy(ch, testSpan, ch.Holds)
 	var before report
-	if w.locked(func() { before = w.archived[s.region] }); before.id != id || before.keeps != keeps {
+	if w.locked(func() { before = w.archived[s.region] }); before.id != id || before.keeps != keeps || before.holds != ch.HoldsID() {
 		before.below = ch.First
 	}
 	for n := max(before.below, w.floor()); n < below; n++ {
 		for track := range ch.Tracks {
 			err := w.holds(own, track, n)
 			erased := errors.Is(err, object.ErrTakenDown) && s.config.Takedowns().Touch(ch, n, n+1)
-			expired := errors.Is(err, shelf.ErrExpired) && (w.emptied.Load() || keeps != 0 && time.Since(ch.Start(n)) > keeps)
+			expired := errors.Is(err, shelf.ErrExpired) && (w.emptied.Load() || keeps != 0 && time.Since(ch.Start(n)) > keeps && held.At(n) == nil)
 			if err != nil && !expired && !erased {
 				w.t.Errorf("%s claims slot %d: %v", s.region, n, err)
 			}
 		}
 	}
-	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below), keeps} })
+	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below), keeps, ch.HoldsID()} })
 }
 
 // AlsoArchived checks that the archive has those slots.
@@ -340,6 +341,7 @@ type report struct {
 	id    uint64
 	below timeline.Slot
 	keeps time.Duration
+	holds uint64
 }
 
 func (w *world) holds(s *shelf.Shelf, track int, n timeline.Slot) error {

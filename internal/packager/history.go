@@ -16,6 +16,7 @@ type archive struct {
 	id     uint64 // the archive's; 0 while this packager does not speak for the channel
 	below  timeline.Slot
 	keeps  time.Duration
+	holds  uint64
 	mark   outcome.Bookmark // the last that the stores were told
 	toldAt time.Duration
 
@@ -23,15 +24,15 @@ type archive struct {
 }
 
 // ArchivedIn says that this region's archive, which has that id, holds all that the stores have below a
-// slot, but for what is older than keeps; zero is for ever. What was said of another id, under another retention or of
-// later slots no longer holds. With id 0 the packager stops reporting.
+// slot, but for what is older than keeps and outside cfg's holds; zero is for ever. What was said of another id, under other
+// terms or of later slots no longer holds. With id 0 the packager stops reporting.
 func (p *Packager) ArchivedIn(cfg *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
 	ch := p.channels[cfg.ID()]
 	if ch == nil {
 		return
 	}
-	if id != ch.archive.id || keeps != ch.archive.keeps || below < ch.archive.mark.Below {
-		ch.archive = archive{id: id, keeps: keeps, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - reportEvery}
+	if holds := cfg.HoldsID(); id != ch.archive.id || keeps != ch.archive.keeps || holds != ch.archive.holds || below < ch.archive.mark.Below {
+		ch.archive = archive{id: id, keeps: keeps, holds: holds, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - reportEvery}
 	}
 	ch.archive.below = below
 }
@@ -66,7 +67,7 @@ func (ch *channel) reportArchived() {
 	}
 	a.toldAt = ch.p.now.Mono
 	for _, s := range ch.voters(config.Always) {
-		ch.tell(s, &wire.Archived{Bookmark: a.mark, Archive: a.id, AlsoFrom: a.alsoFrom, AlsoTo: a.alsoTo, Keeps: a.keeps})
+		ch.tell(s, &wire.Archived{Bookmark: a.mark, Archive: a.id, AlsoFrom: a.alsoFrom, AlsoTo: a.alsoTo, Keeps: a.keeps, Holds: a.holds})
 	}
 }
 

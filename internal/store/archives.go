@@ -23,7 +23,8 @@ const lasting = 24 * time.Hour
 // Invariant: a store frees a copy only on proof that the slot is in two other places, and stays there with nobody's
 // help for as long as the cluster file wants it in two: in one until the longest retention ends, and in both until the
 // second longest does. Another store keeps its copy until it has such proof itself. An archive keeps it for the
-// retention under which it reported, or for the shortest that the file has had since. A full disk changes none of this.
+// retention under which it reported, or for the shortest that the file has had since. A report counts only while the
+// file has the holds under which it was made. A full disk changes none of this.
 type archives struct {
 	reports []report           // at most one for a region
 	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
@@ -41,6 +42,7 @@ type report struct {
 	id     uint64
 	below  timeline.Slot
 	keeps  time.Duration // up to lasting; it is not saved
+	holds  uint64        // as in wire.Archived; nor is this
 	heard  bool          // since this store started; while it was down, the archive may have been replaced
 
 	alsoFrom, alsoTo timeline.Slot // it holds these too, by its latest word; see inTwoArchives
@@ -82,10 +84,10 @@ func (ch *channel) hearArchived(region string, m *wire.Archived) {
 	}
 	r := &a.reports[i]
 	r.alsoFrom, r.alsoTo = m.AlsoFrom, m.AlsoTo
-	// How far an archive had come under one retention says nothing of what it holds under another.
+	// How far an archive had come under one retention and holds says nothing of what it has under others.
 	keeps := upToLasting(m.Keeps)
-	news := m.Below > r.below || m.Below < r.below && keeps != r.keeps
-	if r.heard, r.keeps = true, keeps; news {
+	news := m.Below > r.below || m.Below < r.below && (keeps != r.keeps || m.Holds != r.holds)
+	if r.heard, r.keeps, r.holds = true, keeps, m.Holds; news {
 		r.below = m.Below
 		ch.saveArchives()
 	}
@@ -127,6 +129,9 @@ func (ch *channel) countArchives() {
 	}
 	for i, r := range a.reports {
 		a.reports[i].keeps = min(r.keeps, ch.weigh(r)) // what a shorter retention deletes, a longer one does not bring back
+		if ch.cfg != nil && r.holds != ch.cfg.HoldsID() {
+			a.reports[i].keeps = 0 // it may have deleted what is held, and so counts for nothing until it reports again
+		}
 	}
 	longest, second := ch.longestRetentions()
 	for _, r := range a.reports {

@@ -16,6 +16,7 @@ type region struct {
 	name     string
 	id       uint64
 	keeps    time.Duration // by its packager's file, which may be older than the stores'
+	holds    []config.Hold // the same
 	has      map[timeline.Slot]bool
 	down     bool
 	refillTo timeline.Slot // it does not yet have its past below this
@@ -27,14 +28,15 @@ type history struct {
 	rand    *rand.Rand
 	regions []*region
 	lastID  uint64
+	kinds   int // of event; those from 9 on change the holds
 	copies  map[timeline.Slot]int
 	events  []string
 }
 
 var retentions = []time.Duration{0, 0, 40 * time.Second, 40 * time.Second, 90 * time.Second, time.Hour}
 
-func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{trio: filled(t, 3), rand: rand.New(rand.NewPCG(seed, 0)), copies: map[timeline.Slot]int{}}
+func newHistory(t *testing.T, seed uint64, kinds int) *history {
+	h := &history{trio: filled(t, 3), kinds: kinds, rand: rand.New(rand.NewPCG(seed, 0)), copies: map[timeline.Slot]int{}}
 	h.cluster.Regions, h.cluster.Retention = nil, 30*time.Second
 	for i := range 2 + h.rand.IntN(3) {
 		h.lastID++
@@ -53,11 +55,19 @@ func (h *history) outlived(n timeline.Slot, retention time.Duration) bool {
 	return retention != 0 && h.now.Wall.Sub(h.ch.Start(n+1)) >= retention
 }
 
+func (h *history) held(n timeline.Slot, holds []config.Hold) bool {
+	return slices.ContainsFunc(holds, func(hold config.Hold) bool { from, to := hold.Slots(h.ch); return from <= n && n < to })
+}
+
+func (h *history) mayDelete(g *region, n timeline.Slot) bool {
+	return h.outlived(n, g.keeps) && !h.held(n, g.holds)
+}
+
 // disturb makes one thing happen. Stores hear at once of an archive that has lost something: no proof covers the time until they do.
 func (h *history) disturb() {
 	i := h.rand.IntN(len(h.regions))
 	g, event := h.regions[i], ""
-	switch h.rand.IntN(9) {
+	switch h.rand.IntN(h.kinds) {
 	case 0, 1:
 		event, g.down = "goes down or returns", !g.down
 	case 2, 3, 4:
@@ -81,6 +91,12 @@ func (h *history) disturb() {
 	case 8:
 		event = "sees a store restart"
 		h.hosts[i%len(h.hosts)].mustOpen()
+	case 9, 10:
+		from := h.anySlot()
+		h.ch.Holds = append(slices.Clone(h.ch.Holds), config.Hold{From: h.ch.Start(from), Until: h.ch.Start(from + 20)})
+		event = fmt.Sprint("is to hold from ", from)
+	case 11:
+		event, h.ch.Holds = "is to hold nothing", nil
 	}
 	h.events = append(h.events, fmt.Sprint(h.now.Mono, ": region ", g.name, " ", event))
 }
@@ -88,7 +104,7 @@ func (h *history) disturb() {
 // work lets a region that is up take the file, record, report and delete, each only now and then.
 func (h *history) work(g *region, inFile time.Duration) {
 	if h.rand.IntN(2) == 0 {
-		g.keeps = inFile
+		g.keeps, g.holds = inFile, h.ch.Holds
 	}
 	if h.rand.IntN(4) == 0 {
 		g.refillTo = 0
@@ -100,13 +116,14 @@ func (h *history) work(g *region, inFile time.Duration) {
 		h.report(g)
 	}
 	for n := range g.has {
-		g.has[n] = g.has[n] && !h.outlived(n, g.keeps)
+		g.has[n] = g.has[n] && !h.mayDelete(g, n)
 	}
 }
 
 func (h *history) report(g *region) {
 	m := archivedTo(100, g.id)
-	for m.Keeps = g.keeps; m.Below < filledTo && (g.has[m.Below] || h.outlived(m.Below, g.keeps)); {
+	m.Keeps, m.Holds = g.keeps, (&config.Channel{Holds: g.holds}).HoldsID()
+	for m.Below < filledTo && (g.has[m.Below] || h.mayDelete(g, m.Below)) {
 		m.Below++
 	}
 	for m.AlsoFrom, m.AlsoTo = g.refillTo, g.refillTo; g.has[m.AlsoTo]; {
@@ -123,6 +140,17 @@ func (h *history) judge() {
 		before, copies := h.copies[n], h.copiesOf(n)
 		if h.copies[n] = copies; copies >= before {
 			continue
+		}
+		if h.held(n, h.ch.Holds) {
+			places := copies
+			for _, g := range h.regions {
+				if g.has[n] && h.held(n, g.holds) {
+					places++
+				}
+			}
+			if places < 2 {
+				h.tb.Fatalf("at %s slot %d is held, and left in %d places; after %q", h.now.Mono, n, places, h.events)
+			}
 		}
 		// Nothing else happens: how many places still have it just before each retention ends?
 		for _, age := range append([]time.Duration{lasting}, retentions...) {
@@ -144,12 +172,16 @@ func (h *history) judge() {
 	}
 }
 
-func TestStoresFreeOnlyWhatStaysInTwoPlacesForAsLongAsTheFileWants(t *testing.T) {
+func TestStoresFreeOnlyWhatStaysInTwoPlacesForAsLongAsTheFileWants(t *testing.T) { runHistories(t, 9) }
+
+func TestStoresFreeWhatIsHeldOnlyOnceTwoArchivesHoldIt(t *testing.T) { runHistories(t, 12) }
+
+func runHistories(t *testing.T, kinds int) {
 	const seeds = 100
 	freed := 0
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			h := newHistory(t, seed)
+			h := newHistory(t, seed, kinds)
 			for range 25 {
 				h.disturb()
 				h.run(time.Second)

@@ -27,7 +27,7 @@ type Mender struct {
 	*record.Writer
 	Mended *Stats
 	// Wanted is set in a Mender whose work the stores are told of. It returns the oldest slot that the region's
-	// retention would keep. From there on a mark of expiry, which may have come with a copy of another
+	// retention would keep. From there on, and inside holds, a mark of expiry, which may have come with a copy of another
 	// region's archive, is no excuse for lacking what the stores still have.
 	Wanted func(*config.Channel) timeline.Slot
 }
@@ -47,7 +47,7 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 	marked, err := m.oldest(ctx, ch)
 	oldest := marked
 	if m.Wanted != nil {
-		oldest = min(oldest, max(m.Wanted(ch), m.Live.Floor(ch)))
+		oldest = min(oldest, m.owedFrom(ch, slot))
 	}
 	if err != nil || slot < oldest {
 		return passage{next: oldest, expired: true}, err
@@ -97,6 +97,15 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 		}
 	}
 	return p, err
+}
+
+// owedFrom returns the first slot, from the given one on, that the stores still have and the region is to keep.
+func (m Mender) owedFrom(ch *config.Channel, slot timeline.Slot) timeline.Slot {
+	from, wanted := max(slot, m.Live.Floor(ch)), m.Wanted(ch)
+	if held := object.HeldBy(ch, m.Span, ch.Holds).Within(from, config.Forever); len(held) > 0 {
+		wanted = min(wanted, held[0].From)
+	}
+	return max(from, wanted)
 }
 
 func (m Mender) oldest(ctx context.Context, ch *config.Channel) (timeline.Slot, error) {

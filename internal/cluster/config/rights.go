@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,6 +32,18 @@ func (h Hold) Slots(ch *Channel) (from, to timeline.Slot) {
 // RetentionIn returns how long a region's archive is to keep the channel. Zero is for ever.
 func (ch *Channel) RetentionIn(region Region) time.Duration {
 	return cmp.Or(ch.ArchiveRetention, region.Archive.Retention)
+}
+
+// HoldsID tells one list of holds from another. It is 0 for none.
+func (ch *Channel) HoldsID() uint64 {
+	if len(ch.Holds) == 0 {
+		return 0
+	}
+	var times []byte
+	for _, h := range ch.Holds {
+		times = fmt.Appendln(times, h.From.UnixMilli(), h.Until.UnixMilli())
+	}
+	return NameID(string(times))
 }
 
 func readRights(ch *Channel, retention, holds value) {

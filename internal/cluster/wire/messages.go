@@ -184,6 +184,7 @@ type Archived struct {
 
 	// Keeps is the retention under which all this was found: slots that are older may be gone. Zero is for ever.
 	Keeps time.Duration
+	Holds uint64 // the channel's HoldsID at the time: what those keep is there, however old
 }
 
 func (*Archived) kind() kind { return 10 }
@@ -194,6 +195,9 @@ func (m *Archived) code(c *codec.Coder) {
 	codec.Int(c, &m.AlsoTo)
 	if c.Later() {
 		codec.Int(c, &m.Keeps)
+	}
+	if c.Later() {
+		codec.Fixed(c, &m.Holds)
 	}
 }
 
