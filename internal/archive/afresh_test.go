@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 )
@@ -125,4 +127,43 @@ func TestWhatALostArchiveHadExpiredUnderAShorterRetentionIsNotMissing(t *testing
 			w.t.Errorf("it reports below %d, with %+v and %+v", w.below("a"), s, r)
 		}
 	})
+}
+
+func TestWhatALostArchiveHadBelowItsMarkIsMissingAndNotExpired(t *testing.T) {
+	for name, keepBelowMark := range map[string]func(*world){
+		"regained": func(w *world) {
+			w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, 24*spanTime
+			w.start("a1", "b1")
+			w.run(14 * spanTime)
+			w.expectKept("a", w.ch.First, w.spanAt(3), false)
+			w.change(func() { w.region("a").Archive.Retention = 0 })
+			w.run(22 * spanTime)
+		},
+		"before an abandoned hole": func(w *world) {
+			w.region("b").Archive.Retention = testRetention
+			w.start("a1", "b1")
+			w.run(20 * spanTime)
+			w.must(expire.Mark(w.t.Context(), blob.NewFolder(w.path("a", "")), w.ch, w.spanAt(5)))
+			w.stop("b1")
+			w.start("b1")
+			w.run(4 * spanTime)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.cluster.Regions = w.cluster.Regions[:2]
+				keepBelowMark(w)
+				w.expectKept("a", w.spanAt(2), w.spanAt(3), true)
+				w.expectKept("b", w.spanAt(2), w.spanAt(3), false)
+				w.stop("a1")
+				w.must(os.RemoveAll(w.path("a", "")))
+				p := w.start("a1")
+				w.run(8 * spanTime)
+				_, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.spanAt(2)))
+				if s := p.Status(); errors.Is(err, shelf.ErrExpired) || s.Holed == 0 {
+					w.t.Errorf("a slot that only it had gives %v, with %+v", err, s)
+				}
+			})
+		})
+	}
 }

@@ -158,6 +158,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [refill-skips-what-stores-hold](refill-skips-what-stores-hold.md) | A refilling archive skipped slots that only the stores had, and they then freed them |
 | [refill-takes-live-off-air](refill-takes-live-off-air.md) | With two regions, refilling one archive filled the stores and stopped live, though both regions recorded |
 | [refused-subtitles-given-up](refused-subtitles-given-up.md) | Subtitles that a full store had refused were given up before the encoder sent them again |
+| [regained-recordings-pass-as-expired](regained-recordings-pass-as-expired.md) | What an unmounted archive had below its mark of expiry answered 410 |
 | [region-down-fills-disks](region-down-fills-disks.md) | With one of two regions down, the disks filled and the other region listed only gaps |
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
 | [replaced-disk-stops-next-channel](replaced-disk-stops-next-channel.md) | After a disk was replaced, the next channel that was added could stay off air until `recover` |

@@ -6,7 +6,7 @@
 **Cause.** The [notes on lost archives](lost-long-archive-passes-as-expired.md) give each one's last retention. An empty place took all that this would keep for lost, though
 a shorter one had deleted it before.
 
-**Fix.** Each region also notes the others' marks of expiry, for each channel, when it starts to record and when their retention changes. What lies below is not missing.
+**Fix.** Each region also notes the others' marks of expiry, for each channel, when it starts to record and when their retention changes. What lies below, and [before the oldest media](regained-recordings-pass-as-expired.md), is not missing.
 
 **Wrong guess.** Working it out from the retentions that were seen. A mistyped one that never took effect would then excuse the loss of a whole archive.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
@@ -14,17 +15,19 @@ import (
 
 // Onlooker notes how far the other regions have expired a channel: when it starts, and when their retention changes. An empty
 // place in one of those regions can then tell what its predecessor lost from what it had deleted under a shorter retention.
+// A region that is to keep more than it has may get some back at any time, so its note is renewed at every step.
 type Onlooker struct {
 	Mender
 
 	noted map[string]time.Duration // by region, the retention at the last note
+	short map[string]bool          // the regions that have been seen to lack what they are to keep
 }
 
 // Step sees to the regions that are due. One that is silent stays due.
 func (o *Onlooker) Step(ctx context.Context, ch *config.Channel, regions []config.Region) (err error) {
 	due := map[string]time.Duration{}
 	for _, region := range regions {
-		if noted, ok := o.noted[region.Name]; !ok || noted != ch.RetentionIn(region) {
+		if noted, ok := o.noted[region.Name]; !ok || o.short[region.Name] || noted != ch.RetentionIn(region) {
 			due[region.Name] = ch.RetentionIn(region)
 		}
 	}
@@ -33,10 +36,13 @@ func (o *Onlooker) Step(ctx context.Context, ch *config.Channel, regions []confi
 	isDue := func(region string) bool { _, ok := due[region]; return ok }
 	marks, _ := shelf.Each(ctx, o.Others().Only(isDue), func(ctx context.Context, s *shelf.Shelf) (lapse, error) { return lapseOf(ctx, s, ch) })
 	if o.noted == nil {
-		o.noted = map[string]time.Duration{}
+		o.noted, o.short = map[string]time.Duration{}, map[string]bool{}
 	}
 	for region, mark := range marks {
-		if mark.below > ch.First {
+		if mark.below > expire.Reach(ch, o.Span, due[region], time.Now()) {
+			o.short[region] = true
+		}
+		if mark.id != 0 {
 			if failed := claim.NoteLapsed(ctx, o.Store, region, ch, mark.id, mark.below); failed != nil {
 				err = errors.Join(err, failed)
 				continue
@@ -47,8 +53,9 @@ func (o *Onlooker) Step(ctx context.Context, ch *config.Channel, regions []confi
 	return err
 }
 
+// lapse is the slot below which an archive has expired everything.
 type lapse struct {
-	id    claim.ID
+	id    claim.ID // 0 if it has no mark of expiry
 	below timeline.Slot
 }
 
@@ -57,6 +64,11 @@ func lapseOf(ctx context.Context, s *shelf.Shelf, ch *config.Channel) (lapse, er
 	if err != nil || below == ch.First {
 		return lapse{below: below}, err
 	}
+	// The mark excuses only what is not there: it stays above what is held or regained, and above an abandoned hole.
+	media, err := s.MediaFrom(ctx, ch, ch.First)
+	if err != nil {
+		return lapse{}, err
+	}
 	theirs, err := claim.Read(ctx, s)
-	return lapse{theirs.ID, below}, err
+	return lapse{theirs.ID, min(below, media)}, err
 }

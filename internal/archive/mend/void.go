@@ -67,6 +67,17 @@ type formerly struct {
 	lapsed claim.Lapsed
 }
 
+// lapsedBelow returns the lowest note on an archive, or 0. A higher one may date from before it got recordings back.
+func lapsedBelow(words map[string]formerly, id claim.ID) (lowest timeline.Slot) {
+	noted := false
+	for _, word := range words {
+		if below, ok := word.lapsed[id]; ok && (!noted || below < lowest) {
+			lowest, noted = below, true
+		}
+	}
+	return lowest
+}
+
 // startAt marks [from, to) as expired, and returns how far it came. It stops at what an earlier archive of this region
 // would still keep: that is missing, however new this one is.
 func (m Mender) startAt(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (timeline.Slot, error) {
@@ -81,11 +92,7 @@ func (m Mender) startAt(ctx context.Context, ch *config.Channel, from, to timeli
 				continue
 			}
 			keeps := ch.RetentionIn(config.Region{Archive: config.Archive{Retention: retention}})
-			kept := expire.Reach(ch, m.Span, keeps, time.Now())
-			for _, other := range words {
-				kept = max(kept, other.lapsed[id])
-			}
-			to = min(to, kept)
+			to = min(to, max(expire.Reach(ch, m.Span, keeps, time.Now()), lapsedBelow(words, id)))
 		}
 	}
 	if err != nil || to <= from {

@@ -138,15 +138,11 @@ func (s *Shelf) Following(ctx context.Context, ch *config.Channel, after timelin
 	} else if !found || next <= after {
 		next = config.Forever
 	}
-	keys, err := s.List(ctx, object.TrackDir(ch, 0), object.TracksFrom(ch, 0, after+1), 1)
+	media, err := s.MediaFrom(ctx, ch, after+1)
 	if err != nil {
 		return 0, err
 	}
-	for _, key := range keys {
-		if from, _, ok := object.TrackSlots(ch, 0, key); ok && from > after {
-			next = min(next, from)
-		}
-	}
+	next = min(next, media)
 	for none := after; next != config.Forever && next-none > 1; { // indexes are listed from new to old, so it bisects
 		middle := none + (next-none)/2
 		from, found, err := s.Last(ctx, object.Indexes(ch), middle)
@@ -160,6 +156,17 @@ func (s *Shelf) Following(ctx context.Context, ch *config.Channel, after timelin
 		}
 	}
 	return next, nil
+}
+
+// MediaFrom returns the first slot of the first track's oldest object that starts at or after a slot, or config.Forever.
+func (s *Shelf) MediaFrom(ctx context.Context, ch *config.Channel, slot timeline.Slot) (timeline.Slot, error) {
+	keys, err := s.List(ctx, object.TrackDir(ch, 0), object.TracksFrom(ch, 0, slot), 1)
+	for _, key := range keys {
+		if from, _, ok := object.TrackSlots(ch, 0, key); ok && from >= slot {
+			return from, err
+		}
+	}
+	return config.Forever, err
 }
 
 // Explain turns "not found" into ErrExpired where retention is the cause.
