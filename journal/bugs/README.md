@@ -125,6 +125,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
 | [new-archive-misses-what-had-expired](new-archive-misses-what-had-expired.md) | After a longer retention, a new archive reported as missing what every region had expired |
 | [new-channel-404-at-ingest](new-channel-404-at-ingest.md) | An upload to a channel whose file was still pending got 404, and the store showed as degraded |
+| [new-hold-lost](new-hold-lost.md) | Stores freed a newly held recording that no archive had |
 | [new-store-degraded-at-its-start](new-store-degraded-at-its-start.md) | A store that was started together with the file that adds it showed as degraded for a minute |
 | [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
