@@ -9,8 +9,8 @@ import (
 
 // disaster leaves fewer than two sites that remember, so that publishing waits for an operator's
 // `lockstep recover`. Every node that knows an outcome is within reach, so none may change.
-// The operator gives up a site that is down, so live does not wait for held slots to leave the window.
-func (w *world) disaster() {
+// With givesUp, the operator names a site that is down in --without.
+func (w *world) disaster(givesUp bool) {
 	if w.runFor(w.segment()); w.dice.chance(0.3) {
 		w.moveStore(w.anySite())
 	}
@@ -18,7 +18,7 @@ func (w *world) disaster() {
 	a := w.anySite()
 	b := (a + 1 + outcome.Site(w.dice.IntN(2))) % outcome.Sites
 	lost, back := w.processesAt(int(a))[1:], nothing
-	var without []string
+	var absent, without []string
 	if w.dice.chance(0.5) {
 		w.mark("recover: two sites forgot")
 		lost = append(lost, w.processesAt(int(b))[1:]...)
@@ -26,7 +26,7 @@ func (w *world) disaster() {
 		w.mark("recover: one site forgot while another is down")
 		back = each(w.processesAt(int(b)), (*process).kill)
 		for _, p := range w.processesAt(int(b))[1:] {
-			without = append(without, p.name)
+			absent = append(absent, p.name)
 		}
 		w.runFor(4 * w.segment())
 	}
@@ -41,7 +41,13 @@ func (w *world) disaster() {
 		p.node.(*storeNode).wipe()
 		p.node.(*storeNode).unseatFrom(w.now + time.Hour)
 	}
+	lostAt := w.now
 	w.runFor(w.dice.between(time.Second, 20*time.Second))
+	if givesUp {
+		without = absent
+	} else if len(absent) > 0 {
+		w.heldUntil = lostAt + w.holdTime()
+	}
 	for _, p := range lost {
 		w.tracef("the operator recovers %s", p.name)
 		p.node.(*storeNode).core.Recover(p.instant(), without...)
@@ -56,6 +62,11 @@ func (w *world) disaster() {
 	if !w.lostForGood() {
 		w.awaitRecovery()
 	}
+}
+
+// holdTime is how long after the loss of a disk the live window may wait for a held slot.
+func (w *world) holdTime() time.Duration {
+	return time.Duration(w.cluster.Window+2+outcome.PauseSlots) * w.segment()
 }
 
 // absentWitness has two sites decide slots that the third and the packagers miss. One of the two then loses
@@ -82,7 +93,7 @@ func (w *world) absentWitness() {
 	for _, p := range lost {
 		p.node.(*storeNode).core.Recover(p.instant())
 	}
-	w.runFor(2*grace + w.catchUp + time.Duration(w.cluster.Window+2+outcome.PauseSlots)*w.segment())
+	w.runFor(2*grace + w.catchUp + w.holdTime())
 	for _, p := range lost {
 		p.node.(*storeNode).seated.on = true
 	}

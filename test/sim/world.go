@@ -32,6 +32,7 @@ type Result struct {
 type Violation struct {
 	Kind, Detail string
 	At           time.Duration
+	Held         bool // the live window had yet to pass the slots that a recovery holds back from
 }
 
 func (v *Violation) String() string { return fmt.Sprintf("%s at %v: %s", v.Kind, v.At, v.Detail) }
@@ -42,6 +43,8 @@ type world struct {
 	dice  dice
 	trace io.Writer // nil for none
 	log   *slog.Logger
+
+	heldUntil time.Duration // see Violation.Held
 
 	began   time.Time       // true time at the start
 	cluster *config.Cluster // the operator's newest file
@@ -103,7 +106,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		}
 		w.build(c)
 		if w.dice.chance(0.02) || strings.HasPrefix(focus, "recover") {
-			w.disaster()
+			w.disaster(false)
 			return
 		}
 		if w.round(w.drawMenu()); w.dice.chance(0.125) && !w.crowded() {
@@ -124,7 +127,7 @@ func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
 		case *Violation:
 			result.Violation = cause
 		default:
-			result.Violation = &Violation{"panic", fmt.Sprintf("%v\n%s", cause, debug.Stack()), w.now}
+			result.Violation = &Violation{"panic", fmt.Sprintf("%v\n%s", cause, debug.Stack()), w.now, false}
 		}
 	}()
 	script(w)
@@ -153,7 +156,7 @@ func (w *world) round(menu []fault) {
 func (w *world) anySite() outcome.Site { return outcome.Site(w.dice.IntN(outcome.Sites)) }
 
 func (w *world) failf(kind, format string, args ...any) {
-	panic(&Violation{kind, fmt.Sprintf(format, args...), w.now})
+	panic(&Violation{kind, fmt.Sprintf(format, args...), w.now, w.now < w.heldUntil})
 }
 
 // excused ends a run that has reached a case which the design does not cover.
