@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/operator/recovery"
 )
 
@@ -24,7 +25,8 @@ A slot that none of them knows as decided any more may be decided again, differe
 Start every node that can be started, and then run this again with --yes`
 
 const silentAdvice = `Not heard: %s.
-Live can go on without them, but older slots that they may know stay undecided, and recordings wait for those.
+Older slots that they may know stay undecided. Recordings wait for those, and live stays off until its window
+has passed them: up to %d segments after the store that forgot was started, or after now if it takes another's seat.
 Run this again once they are back. If they are gone for good, add --without %s
 `
 
@@ -52,11 +54,15 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	}
 	if survey.ArchiveErr != nil {
 		fmt.Printf("archives: not every region answered: %v\n", survey.ArchiveErr)
-	} else {
+	} else if len(survey.Replaced) == 0 {
 		fmt.Printf("archives: every region has said how far it holds the %d channels\n", len(survey.Recorded))
 	}
+	for _, region := range survey.Replaced {
+		fmt.Printf("archives: %s answers from a new archive, and the one that it had before may hold later slots; is that one unmounted?\n", region)
+	}
 	if len(survey.Silent) > 0 {
-		fmt.Printf(silentAdvice, strings.Join(survey.Silent, ", "), strings.Join(slices.Concat(c.Without, survey.Silent), ","))
+		fmt.Printf(silentAdvice, strings.Join(survey.Silent, ", "), cluster.Window+2+outcome.PauseSlots,
+			strings.Join(slices.Concat(c.Without, survey.Silent), ","))
 	}
 	if !c.Yes {
 		return errors.New(recoveryRisk)

@@ -71,6 +71,36 @@ func TestAnotherClustersArchiveIsNeitherWrittenNorServed(t *testing.T) {
 	})
 }
 
+// Region a was behind, and b's packager starts on an empty mount point.
+func TestARecoveryDoubtsANewArchiveUntilTheRecordingHasPassedItsStart(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		doubted := func() []string {
+			recorded, _, err := audit.Recorded(w.t.Context(), w.cluster, w, w.ch)
+			w.must(err)
+			return audit.FindReplaced(w.t.Context(), w.cluster, w).Beyond(w.ch, recorded)
+		}
+		w.start("a1", "b1")
+		w.run(6*spanTime + time.Minute)
+		if regions := doubted(); len(regions) > 0 {
+			w.t.Fatalf("with nothing replaced, it doubts %v", regions)
+		}
+		w.stop("a1")
+		w.run(4 * spanTime)
+		w.stop("b1")
+		w.must(os.RemoveAll(w.path("b", "")))
+		w.start("a1", "b1")
+		w.run(time.Second)
+		if regions := doubted(); !slices.Equal(regions, []string{"b"}) {
+			w.t.Fatalf("it doubts %v", regions)
+		}
+		w.run(6*spanTime + w.cluster.MaxSourceSkew)
+		if regions := doubted(); len(regions) > 0 {
+			w.t.Fatalf("long after, it still doubts %v", regions)
+		}
+	})
+}
+
 func TestAnArchiveFromBeforeClaimsIsAdoptedOnlyIfItsIndexesMatch(t *testing.T) {
 	for _, matches := range []bool{true, false} {
 		inWorld(t, func(w *world) {

@@ -63,13 +63,16 @@ type Claim struct {
 	// FirstRetention is in force until another is recorded. It is part of the claim so that no packager
 	// can find one without the other.
 	FirstRetention time.Duration `json:"first_retention_ns,omitzero"`
+	// Staked is when the claim was made, in POSIX seconds, or 0 if it does not say. The region's
+	// earlier archives hold nothing newer.
+	Staked int64 `json:"staked,omitzero"`
 }
 
 // New returns a claim with a fresh id.
 func New(owner Owner) Claim {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // it never fails
-	return Claim{ID: ID(binary.BigEndian.Uint64(random[:]) | 1), Owner: owner}
+	return Claim{ID: ID(binary.BigEndian.Uint64(random[:]) | 1), Owner: owner, Staked: time.Now().Unix()}
 }
 
 // Read returns an archive's claim, or blob.ErrNotFound if nobody has claimed it.

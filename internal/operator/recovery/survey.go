@@ -37,6 +37,8 @@ type Survey struct {
 	Recorded []store.Recorded
 	// ArchiveErr says why some region's archive gave no answer.
 	ArchiveErr error
+	// Replaced are the regions that answered from a new archive, while an older one may hold more. They count as silent.
+	Replaced []string
 	// Silent are the stores, packagers and regions that could not be asked, and are not given up.
 	Silent []string
 }
@@ -64,6 +66,9 @@ func Take(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials, 
 func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) map[string][]string {
 	const atOnce, within = 32, 10 * time.Second
 	s.Recorded = make([]store.Recorded, len(cluster.Channels))
+	asking, cancel := context.WithTimeout(ctx, within)
+	replaced := audit.FindReplaced(asking, cluster, creds)
+	cancel()
 	silent := map[string][]string{}
 	var mu sync.Mutex
 	var group errgroup.Group
@@ -75,11 +80,18 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 			r, regions, err := audit.Recorded(ctx, cluster, creds, ch)
 			mu.Lock()
 			defer mu.Unlock()
+			for _, region := range replaced.Beyond(ch, r) {
+				if !slices.Contains(regions, region) {
+					regions, s.Replaced = append(regions, region), append(s.Replaced, region)
+				}
+			}
 			s.Recorded[i], silent[ch.Name] = store.Recorded{Channel: ch.Name, Below: r.Below, End: r.End}, regions
 			return err
 		})
 	}
 	s.ArchiveErr = group.Wait()
+	slices.Sort(s.Replaced)
+	s.Replaced = slices.Compact(s.Replaced)
 	return silent
 }
 
