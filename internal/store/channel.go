@@ -39,7 +39,9 @@ type channel struct {
 	admissions *admissions // from a record of version 1, until it has benches
 	disputed   bool        // a peer founded the channel with another store of this site
 	reminded   reminder
-	heldBelow  timeline.Slot // it abstains from lower slots, or 0; see holdback.go
+
+	heldBelow   timeline.Slot // it abstains from lower slots, or 0; see holdback.go
+	guessedGain *gain         // set while heldBelow allows for any time that the source may have
 
 	succession    bench.Record  // on the last bench
 	promisedAt    time.Duration // running time
@@ -183,7 +185,7 @@ func (ch *channel) chores() {
 		return
 	}
 	ch.forgetCues()
-	ch.dropEmptyHold()
+	ch.reviewHold()
 	ch.pursueFounding()
 	ch.askForLegacy()
 	if !ch.hasSeat() {

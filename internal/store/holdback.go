@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lockstep/internal/media/timeline"
 )
@@ -12,13 +13,71 @@ import (
 // on, and votes on all later ones. So live goes on, and nothing is decided twice. That ends when its peers have decided
 // those slots without it, or with a recovery in which every such node answers or is given up by the operator.
 
+// gain is what a recovery has added to the held slots. It is not stored, so a restart keeps the hold as wide as it is.
+type gain struct {
+	seats     []seat
+	votedTill time.Duration // monotonic; the last moment at which another holder of those seats may have voted
+	heldBelow timeline.Slot // before it
+}
+
 // holdBack extends the held slots over the seats that the store has gained, up to the first slot that those cannot have voted on.
-func (ch *channel) holdBack(before []seat, unvoted timeline.Slot) {
+func (ch *channel) holdBack(before []seat, votedTill time.Duration) {
+	g := &gain{votedTill: votedTill, heldBelow: ch.heldBelow}
 	for _, now := range ch.seats {
 		had := func(b seat) bool { return b.member && b.from <= max(now.from, ch.floor.Below) && now.to <= b.to }
 		if now.member && !slices.ContainsFunc(before, had) {
-			ch.heldBelow = max(ch.heldBelow, min(now.to, unvoted))
+			g.seats = append(g.seats, now)
 		}
+	}
+	if len(g.seats) > 0 {
+		ch.hold(g)
+	}
+}
+
+// hold places the end of the held slots. It keeps the gain for as long as that rests on a guess at the source's time.
+func (ch *channel) hold(g *gain) {
+	latest, known := ch.latestNow()
+	unvoted := ch.slotAt(latest-ch.s.since(g.votedTill)) + ch.cfg.Slots(2)
+	ch.heldBelow, ch.guessedGain = g.heldBelow, nil
+	for _, seat := range g.seats {
+		ch.heldBelow = max(ch.heldBelow, min(seat.to, unvoted))
+	}
+	if !known {
+		ch.guessedGain = g
+	}
+}
+
+// latestNow returns the latest that the source's time can be. The clock of a store with no input may trail it, since
+// it follows no single peer. With no word from anybody, only the cluster file's limit is known.
+func (ch *channel) latestNow() (latest time.Duration, known bool) {
+	// An encoder that states no time shows it by its live copies.
+	n := ch.slot()
+	latest, known = ch.now(), ch.clock.Anchored() || ch.lead().completed(n-1) || ch.lead().completed(n-ch.cfg.Slots(2))
+	for _, b := range ch.bearings.peers {
+		if b.until != 0 {
+			latest, known = max(latest, ch.s.now.Mono+b.shift), true
+		}
+	}
+	if !known {
+		latest = max(latest, ch.hostNow()+ch.s.cluster.MaxSourceSkew)
+	}
+	return latest, known
+}
+
+// reviewHold narrows the hold once the source's time is known, and ends it once every held slot is decided.
+func (ch *channel) reviewHold() {
+	if ch.heldBelow == 0 {
+		ch.guessedGain = nil
+		return
+	}
+	if _, known := ch.latestNow(); known && ch.guessedGain != nil {
+		ch.hold(ch.guessedGain)
+		ch.save()
+		ch.stopAbstaining()
+	}
+	if len(ch.heldSeats()) == 0 {
+		ch.heldBelow = 0
+		ch.save()
 	}
 }
 
@@ -51,12 +110,4 @@ func (ch *channel) lacksWitness() bool {
 	return slices.ContainsFunc(ch.heldSeats(), func(s seat) bool {
 		return r.partial[ch.id] || slices.ContainsFunc(s.peers[:], silent)
 	})
-}
-
-// dropEmptyHold ends the holding back once every held slot is decided.
-func (ch *channel) dropEmptyHold() {
-	if ch.heldBelow > 0 && len(ch.heldSeats()) == 0 {
-		ch.heldBelow = 0
-		ch.save()
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 // afterRecoveryWithoutC returns a trio in which a and b have lost their disks and recovered, and c, which alone knows slot 101.
@@ -105,5 +106,50 @@ func TestHeldSlotsCountAsVotedOn(t *testing.T) {
 	r.recoverAll()
 	if answer := a.channels[r.ch.ID()].testify(wire.Answer{Question: wire.Question{Next: 101}}); answer.Clear[0] <= lostAt || answer.Holes != 0 {
 		t.Fatalf("its answer is %+v", answer)
+	}
+}
+
+// Store a loses its disk and its encoder while b is away, so only c can tell it that the source is ahead.
+func TestAHoldCoversASourceThatIsAheadOfTheHosts(t *testing.T) {
+	const ahead = 40 * time.Second
+	for name, fedAtOnce := range map[string]bool{"a peer has input": true, "none has until after the recovery": false} {
+		r := afterOneSlot(t)
+		a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+		fed := feeding{off: ahead}
+		r.feedLive(10*time.Second, map[*host]feeding{a: fed, b: fed, c: fed})
+		r.hosts = []*host{a, c}
+		a.loseDisk()
+		lostAt := r.ch.SlotAt(r.now.Wall.Add(ahead))
+		encoders := map[*host]feeding{}
+		if fedAtOnce {
+			encoders[c] = fed
+		}
+		r.feedLive(5*time.Second, encoders)
+		a.Recover(r.now)
+		r.feedLive(2*policy.RecoverAfter, encoders)
+		ch := a.channels[r.ch.ID()]
+		if ch.heldBelow <= lostAt {
+			t.Errorf("%s: it holds back below %d, and may have voted on %d", name, ch.heldBelow, lostAt)
+		}
+		r.feedLive(10*time.Second, map[*host]feeding{a: fed, c: fed})
+		live := r.ch.SlotAt(r.now.Wall.Add(ahead)) - 2
+		if e := ch.tracks[0].ledger.At(live); ch.heldBelow != lostAt+2 || e == nil || e.Val.IsGap() {
+			t.Errorf("%s: with input it holds back below %d, not %d, and live slot %d is %v", name, ch.heldBelow, lostAt+2, live, e)
+		}
+	}
+}
+
+func TestAStoreThatWasGivenUpHaltsIfItReturnsWithAnotherOutcome(t *testing.T) {
+	r, c := afterRecoveryWithoutC(t)
+	r.recoverAll("c")
+	r.expectHeld(false, 101)
+	r.join(c)
+	r.run(time.Minute)
+	theirs, its := r.hosts[0].channels[r.ch.ID()], c.channels[r.ch.ID()]
+	if theirs.tracks[0].ledger.At(101).Val.Value == its.tracks[0].ledger.At(101).Val.Value {
+		t.Fatal("the outcomes do not differ")
+	}
+	if its.halted == "" && theirs.halted == "" {
+		openbug.Expect(t, "given-up-store-does-not-halt", "nobody halts").Errorf("slot 101 has two outcomes, and nobody halts")
 	}
 }

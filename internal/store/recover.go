@@ -113,9 +113,15 @@ func (ch *channel) voteAgain() {
 	if ch.lacksWitness() {
 		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.cfg.Name, "below", ch.heldBelow)
 	} else {
-		ch.heldBelow = 0
+		ch.heldBelow, ch.guessedGain = 0, nil
 	}
 	ch.save()
+	ch.stopAbstaining()
+}
+
+// stopAbstaining takes back the store's word that it abstains. Its next step gives that again where it still holds.
+func (ch *channel) stopAbstaining() {
+	ch.reconsider()
 	for _, t := range ch.tracks {
 		for i := range t.open {
 			if r := &t.open[i].Val; r.Mine().Stage == paxos.Abstains {
@@ -129,10 +135,10 @@ func (ch *channel) voteAgain() {
 // bench does not, or the benches have lost a change of tracks, it first adds the benches that the file plans. Any store that recovers adds the same.
 func (ch *channel) seize() {
 	// Its own earlier lives were over when it forgot. Another store that had the seat may have voted until now.
-	before, unvoted := ch.seats, ch.slotAt(ch.now()-ch.s.since(ch.s.forgotAt))+ch.cfg.Slots(2)
+	before, votedTill := ch.seats, ch.s.forgotAt
 	if last, due := ch.benches.Last(), ch.dueSlot(); ch.awaitsSeat(due) && !ch.namedOn(last) || ch.lostTurns() {
 		ch.followFile(due)
-		unvoted = ch.horizon()
+		votedTill = ch.s.now.Mono
 	}
 	for i, b := range ch.benches {
 		if me := &ch.benches[i].Members[ch.s.site]; ch.namedOn(b) && !ch.sitsOn(b) {
@@ -141,5 +147,5 @@ func (ch *channel) seize() {
 	}
 	ch.noteOwnFounding()
 	ch.learnBenches()
-	ch.holdBack(before, unvoted)
+	ch.holdBack(before, votedTill)
 }

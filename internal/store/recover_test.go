@@ -60,6 +60,7 @@ func TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
 		if !h.Status(r.now).Forgot {
 			t.Errorf("%s does not ask for `recover`", h.name)
 		}
+		h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now) // or it holds back by max_source_skew
 		h.Recover(r.now)
 	}
 	r.run(2 * policy.RecoverAfter)
@@ -134,5 +135,31 @@ func TestARecoveryDecidesNothingAgainThatAStoreOutOfReachKnows(t *testing.T) {
 	was, is := c.channels[r.ch.ID()].tracks[0].ledger.At(101), r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(101)
 	if is != nil && is.Val.Value != was.Val.Value {
 		t.Error("slot 101 has two outcomes")
+	}
+}
+
+// Store b is gone, and a loses its disk just before a2 takes over. Its last slots then have only c to vote on them.
+func TestARetiredStoreWhoseLastSlotsLackAVoterAsksForRecovery(t *testing.T) {
+	r := afterOneSlot(t)
+	a, c, a2 := r.hosts[0], r.hosts[2], r.moveFirstSite(110)
+	r.join(a2)
+	r.play(101, 109)
+	r.run(r.ch.Start(110).Sub(r.now.Wall) - policy.Repeat)
+	r.expectVoters(110, "a2", "b", "c")
+	r.hosts = []*host{c, a2}
+	r.supply(109, 110, 1, c)
+	r.supply(110, 115, 1, c, a2)
+	a.saved = Saved{}
+	r.join(a)
+	if r.run(2 * policy.StuckFor); !a.Status(r.now).Forgot {
+		t.Fatal("it does not ask for `recover`")
+	}
+	for _, without := range [][]string{nil, {"b"}} {
+		a.Recover(r.now, without...)
+		r.run(config.DefaultWaitForSite + time.Minute)
+		open, status := c.channels[r.ch.ID()].tracks[0].ledger.At(109) == nil, a.Status(r.now)
+		if held := without == nil; open != held || status.HoldsBack != held || status.Forgot {
+			t.Fatalf("after `recover` without %v, slot 109 is open: %t, and it says %+v", without, open, status)
+		}
 	}
 }

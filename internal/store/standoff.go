@@ -68,5 +68,6 @@ func (t *track) stuck() bool {
 			able++
 		}
 	}
-	return able == 2
+	// One peer alone can never decide the slot. A member only holds back from it, and says that instead.
+	return able == 2 || able == 1 && !ch.seatAt(n).member
 }
