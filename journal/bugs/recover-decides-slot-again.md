@@ -8,7 +8,7 @@ missed, one of them lost its disk while the other was down, and the packagers re
 **Fix.** It cannot have voted far past the time at which it forgot. While a store, home packager or archive does not answer, it votes only from there on, and counts
 the older slots as voted on when a packager asks. That is on its disk. It ends when its peers decide those slots, or with a recovery in which all answer or are named in `--without`.
 
-**Wrong guesses.** That the only cure was to wait, which the command exists to end: live needs none of the doubtful slots. Refusing to recover until the
+**Wrong guesses.** That the only cure was to wait, which the command exists to end: live needs the doubtful slots only [until its window has passed them](hold-keeps-live-off-a-window.md). Refusing to recover until the
 operator names the missing nodes would have made them give up a node that is only down, to get back on air.
 
 **What has no fix.** If every node that knew an outcome has lost it or is given up, the stores are in the same state whether the slot was listed or not.
