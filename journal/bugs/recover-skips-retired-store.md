@@ -7,4 +7,6 @@ and live DASH with them on some channels. `recover` said that the store needed n
 
 **Fix.** One peer is enough, since that one can never decide the slot alone. The store asks after 30 s, and holds back as usual unless the absent store is given up.
 
+In two reruns on real processes every slot was decided. In one, a channel's recording still waited for a listed segment that no store in reach had, which is limit 3.
+
 **Test.** `TestARetiredStoreWhoseLastSlotsLackAVoterAsksForRecovery`.
