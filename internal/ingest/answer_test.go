@@ -179,3 +179,15 @@ func TestFillerDoesNotOutlastItsEncoder(t *testing.T) {
 	r.put(video, join(goodInit, styp, frames(960, 1019)), join(slat, frames(1019, 1079)), goodInit, frames(1079, 1139), frames(1139, 1199))
 	r.expect("complete 16, short 17, complete 18, complete 19")
 }
+
+func TestAnEncoderThatReconnectsWithinFillerIsStillKnownToTypeEverySegment(t *testing.T) {
+	r := newRig(t, true)
+	r.put(video, join(goodInit, styp, frames(960, 1079)), join(slat, frames(1079, 1139)), join(goodInit, frames(1139, 1199)))
+	r.put(video, join(slat, frames(1199, 1259), frames(1259, 1319)))
+	r.expect("complete 16, complete 17, short 18, short 19, short 20, short 21")
+	r.events = nil
+
+	// One that has long sent no styp is another, whose filler must end without one.
+	r.put(video, goodInit, frames(1739, 1799), join(slat, frames(1799, 1859)), frames(1859, 1919))
+	r.expect("complete 29, short 30, complete 31")
+}

@@ -29,7 +29,8 @@ type Track struct {
 	placer   placer
 	text     textSlots
 	typesAll bool         // since its init segment, the encoder has started a segment that is not filler with a styp
-	typedAll bool         // it had before that, the init segment is the same, and no fragment has followed
+	typedAll bool         // it had before that, the init segment is the same, and its styp boxes have not stopped
+	typedAt  int64        // where the last one was, in the units of a fillerSpan
 	fillers  []fillerSpan // the last few, for requests that begin within one
 	began    int64        // the decode time of the last fragment that followed a styp
 	steady   steady

@@ -35,14 +35,22 @@ func (r *trio) slotsWithBreaks(from, to timeline.Slot) (slots []timeline.Slot) {
 
 // Pictures that trail the sound bring the cue only after the lead track has been decided past its break.
 func TestAShortBreakThatComesWithTrailingPicturesIsListed(t *testing.T) {
-	r := newTrio(t)
-	r.slotsWithBreaks(100, 108)
-	r.hosts[2].signal(scte35.Out, -2*time.Second)
-	switch got := r.slotsWithBreaks(108, 111); {
-	case len(got) == 0:
-		openbug.Expect(t, "cue-in-trailing-pictures", "never listed").Error("the break is never listed")
-	case len(got) > 1:
-		t.Errorf("it is in %v", got)
+	for _, n := range []timeline.Slot{108, 135} {
+		r := newTrio(t)
+		r.slotsWithBreaks(100, n)
+		r.hosts[2].signal(scte35.Out, -2*time.Second)
+		got := r.slotsWithBreaks(n, n+3)
+		if len(got) == 0 {
+			openbug.Expect(t, "cue-in-trailing-pictures", "never listed").Error("the break is never listed")
+			continue
+		}
+		if len(got) != 1 || got[0] != n {
+			t.Fatalf("heard in slot %d, it is in %v", n, got)
+		}
+		b := cue.Unpack(r.hosts[0].channels[r.ch.ID()].lead().ledger.At(n).Val.Cues)[0]
+		if start := r.ch.Segment.Times(105) + time.Second/2; b.Start != start || b.End != start+2*time.Second {
+			t.Errorf("%+v", b)
+		}
 	}
 }
 
