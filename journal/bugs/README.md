@@ -75,6 +75,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [failing-disk-floods-log](failing-disk-floods-log.md) | A media disk that refused writes logged the same error every second |
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
 | [feed-descriptor-makes-gaps](feed-descriptor-makes-gaps.md) | A new descriptor, or a signalled jump of the counters, made gaps in a whole feed |
+| [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
+| [feed-packed-pictures-all-gaps](feed-packed-pictures-all-gaps.md) | A whole feed with several pictures in each PES packet was all gaps |
 | [feed-repeated-loss-published](feed-repeated-loss-published.md) | A site that kept losing pictures published repeated frames |
 | [feed-resized-fields-cropped](feed-resized-fields-cropped.md) | Interlaced pictures that changed their size were cropped or padded |
 | [feed-sound-hole-published-as-silence](feed-sound-hole-published-as-silence.md) | A hole in one site's sound was filled with silence, and published in place of two good copies |
@@ -200,6 +202,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [sound-dips-between-sites](sound-dips-between-sites.md) | A real feed's sound nearly vanished for a moment where one site's segment followed another's |
 | [spare-store-takes-old-address](spare-store-takes-old-address.md) | An empty store dropped the address and folder of its own file for those of the file in force |
 | [srt-listener-waits-for-dead-sender](srt-listener-waits-for-dead-sender.md) | An SRT listener did not take a restarted sender for 5 s |
+| [srt-rival-never-turned-away](srt-rival-never-turned-away.md) | A second SRT sender was never turned away if the first kept stalling |
 | [srt-stalled-sender-ousts-replacement](srt-stalled-sender-ousts-replacement.md) | A stalled SRT sender that woke briefly had its replacement disconnected |
 | [stale-copy-puts-address-back](stale-copy-puts-address-back.md) | `apply` from a stale copy put a node's old address or folder back unnoticed |
 | [stalled-channel-fails-health](stalled-channel-fails-health.md) | One stalled channel failed `/healthz` on every packager |

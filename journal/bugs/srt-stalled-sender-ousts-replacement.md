@@ -4,7 +4,7 @@ A model-run test of feeds stopped a sender, started another, and let the first r
 
 **Cause.** [One packet of an older caller](srt-listener-waits-for-dead-sender.md) was enough to turn every newer one away.
 
-**Fix.** A caller that has taken over stays connected until the older one has sent for 5 s with no stall. Nothing in SRT says that a sender is about to end, so this is a wait.
+**Fix.** A caller that has taken over stays connected until the older one has sent for 5 s [in all](srt-rival-never-turned-away.md). Nothing in SRT says that a sender is about to end, so this is a wait.
 
 **Cost.** A caller with another programme that came within one stall is heard in any further stall of those 5 s.
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/url"
-	"slices"
 	"sync"
 	"time"
 
@@ -51,7 +50,7 @@ func serve(ctx context.Context, listener srt.Listener, passphrase string, take f
 	defer func() { _ = callers.Wait() }() // a caller's end is no failure
 	defer listener.Close()
 	defer context.AfterFunc(ctx, listener.Close)()
-	f := floor{take: take, rivals: map[int]bool{}}
+	f := newFloor(take)
 	for caller := 1; ; caller++ {
 		conn, err := accept(listener, passphrase)
 		if err != nil {
@@ -81,10 +80,15 @@ type floor struct {
 
 	mu      sync.Mutex
 	holder  int
-	since   time.Time // from when it has spoken with no stall
 	heardAt time.Time
 	rivals  map[int]bool // for each caller that has spoken, whether it is to be turned away
-	stoodIn []int        // the callers that have had the floor
+	// stoodIn has, for each caller that has had the floor, how long older ones have spoken since.
+	// That is a sum, or an older one that keeps stalling would let a rival stay for good.
+	stoodIn map[int]time.Duration
+}
+
+func newFloor(take func([]byte)) *floor {
+	return &floor{take: take, rivals: map[int]bool{}, stoodIn: map[int]time.Duration{}}
 }
 
 // offer takes a caller's bytes, and reports whether it may stay. Callers are numbered as they came.
@@ -99,14 +103,20 @@ func (f *floor) offer(caller int, p []byte, now time.Time) (stays bool) {
 	if caller > f.holder && !stalled {
 		return true
 	}
-	if caller != f.holder || stalled {
-		f.since = now
+	var spoke time.Duration
+	if caller == f.holder && !stalled {
+		spoke = now.Sub(f.heardAt)
 	}
-	if f.holder, f.heardAt = caller, now; !slices.Contains(f.stoodIn, caller) {
-		f.stoodIn = append(f.stoodIn, caller)
+	f.holder, f.heardAt = caller, now
+	if _, ok := f.stoodIn[caller]; !ok {
+		f.stoodIn[caller] = 0
 	}
 	for other := range f.rivals {
-		if other > caller && (now.Sub(f.since) >= recoveredAfter || !slices.Contains(f.stoodIn, other)) {
+		switch sum, ok := f.stoodIn[other]; {
+		case other <= caller:
+		case ok && sum+spoke < recoveredAfter:
+			f.stoodIn[other] += spoke
+		default:
 			f.rivals[other] = true
 		}
 	}
@@ -118,7 +128,7 @@ func (f *floor) leave(caller int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.rivals, caller)
-	f.stoodIn = slices.DeleteFunc(f.stoodIn, func(other int) bool { return other == caller })
+	delete(f.stoodIn, caller)
 }
 
 // accept returns the first caller that has the passphrase, if there is one.

@@ -139,7 +139,7 @@ func (ch *Channel) loss(s *mpegts.Stream) {
 func (ch *Channel) unit(u mpegts.Unit) {
 	switch {
 	case !u.Timed && u.Stream == ch.video:
-		ch.pace.untimed++
+		ch.pace.untimed += ch.form.Frames(u)
 	case !u.Timed:
 	case u.Stream == ch.video:
 		ch.picture(u)
@@ -167,6 +167,7 @@ func (ch *Channel) picture(u mpegts.Unit) {
 			r.reform(form)
 		}
 	}
+	ch.pace.packed = ch.form.Frames(u)
 	ch.follow(u)
 	if u.Key {
 		ch.cover(u)

@@ -100,3 +100,25 @@ func TestARelabelledSoundLeavesItsTrackOnlyForAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoPicturesInAUnitAreNoHole(t *testing.T) {
+	const states25Hz = "\x00\x00\x01\x67\x42\xc0\x0a\xd9\x1e\xc0\x44\x00\x00\x03\x00\x04\x00\x00\x03\x00\xc8\x3c\x48\x99\x20"
+	h := newHeadEnd(t)
+	var m mpegts.Muxer
+	m.AppendTables(nil, []*mpegts.Stream{h.stream})
+	h.send(5*perSlot+6, func(frame int, _ []byte) []byte {
+		if frame%2 == 1 {
+			return nil
+		}
+		data := bytes.Repeat([]byte{0, 0, 1, 1, 0x80, 0xff, 0xff, 0xff, 0xff, 0xff}, 2)
+		if frame%keyEvery == 0 {
+			data[3] = 5
+			data = append([]byte(states25Hz), data...)
+		}
+		pts := firstPTS + timeline.PTS(frame*frameTicks)
+		return m.AppendUnit(nil, mpegts.Unit{Stream: h.stream, Timed: true, PTS: pts, DTS: pts, Data: data}, 0)
+	})
+	if got := h.complete(0, first); !slices.Equal(got, []int64{0, 1, 2, 3, 4}) {
+		t.Errorf("the complete slots are %v\n%s", got, &h.log)
+	}
+}

@@ -36,6 +36,7 @@ func TestHolesDoNotExcuseHolesAndWholeFeedsHaveNone(t *testing.T) {
 		"a picture is lost from pulldown": {33, 30, steps{33, 50}, slices.Concat(steps{83}, slices.Repeat(steps{33, 50}, 10)), 60},
 		"pulldown":                        {33, 60, steps{33}, steps{33, 50}, 0},
 		"film in 60 frames":               {17, 60, nil, steps{50, 33}, 0},
+		"the same, from its long step":    {17, 60, nil, steps{33, 50}, 0},
 		"fields and frames":               {40, 50, nil, steps{40, 40, 40, 20, 20}, 0},
 		"jitter":                          {0, 25, nil, steps{40, 40, 40, 25, 55}, 0},
 		"slower than its tracks":          {67, 30, nil, steps{67}, 0},
@@ -59,8 +60,40 @@ func TestAFeedMayStateAnotherRate(t *testing.T) {
 	}
 }
 
+func TestDecodeTimesMayTrailAStatedRate(t *testing.T) {
+	for trail := range 4 {
+		for _, rates := range [][2]time.Duration{{20, 40}, {40, 20}} {
+			p, at := pace{stated: rates[0] * time.Millisecond}, time.Duration(0)
+			for i := range 60 {
+				if !p.follows(timeline.PTSOf(at), timeline.NewRatio(25, 1)) && i > 0 {
+					t.Errorf("from %d to %d ms, %d behind: a hole before picture %d", rates[0], rates[1], trail, i)
+				}
+				p.state(rates[min(i/30, 1)] * time.Millisecond)
+				at += rates[min(i/(30+trail), 1)] * time.Millisecond
+			}
+		}
+	}
+}
+
 func TestEverySecondPictureOfFiftyIsMissed(t *testing.T) {
 	if got := holesIn(20, 50, []time.Duration{20}, []time.Duration{40}); got != 60 {
 		openbug.Expect(t, "feed-evenly-thinned", "holes of 60").Errorf("%d holes of 60 are found", got)
+	}
+}
+
+func TestAUnitMayHoldSeveralPictures(t *testing.T) {
+	for _, sizes := range [][]int{{2}, {3}, {2, 2, 1}, append(slices.Repeat([]int{1}, 20), 3)} {
+		for _, frame := range []time.Duration{20 * time.Millisecond, 40 * time.Millisecond} {
+			p, at, lost := pace{stated: frame}, time.Duration(0), false
+			for i := range 100 {
+				if p.follows(timeline.PTSOf(at), timeline.NewRatio(25, 1)) == lost && i > 0 {
+					t.Errorf("with %v pictures of %v, unit %d is misjudged: lost is %v", sizes, frame, i, lost)
+				}
+				p.packed, lost = sizes[i%len(sizes)], i > 50 && i%20 == 0
+				if at += time.Duration(p.packed) * frame; lost {
+					at += frame
+				}
+			}
+		}
 	}
 }

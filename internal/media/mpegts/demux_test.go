@@ -97,7 +97,8 @@ func FuzzInsideUnits(f *testing.F) {
 			t.Error("sound is missing between two units of one time")
 		}
 		u.Key = true
-		u.Form()
+		form, _ := u.Form()
+		form.Frames(u)
 		if len(u.Captions())%3 != 0 {
 			t.Error("a construct is cut off")
 		}

@@ -13,6 +13,8 @@ type Form struct {
 	Width, Height int
 	Frame         time.Duration // how long one lasts, or 0 if that is not stated
 	Fields        bool          // they may be interlaced
+
+	fieldFlagAfter int // in H.264 that may code fields singly, the bits between a slice's parameter set and that flag
 }
 
 var mpeg2Rates = [16]float64{1: 24 / 1.001, 24, 25, 30 / 1.001, 30, 50, 60 / 1.001, 60}
@@ -29,7 +31,7 @@ func (u Unit) Form() (Form, bool) {
 		case len(piece) < 5:
 		case u.Stream.IsH264():
 			if piece[0]&31 == 7 && avc.Unmarshal(piece) == nil {
-				return formOf(avc.Width(), avc.Height(), avc.FPS(), !avc.FrameMbsOnlyFlag || avc.VUI != nil && avc.VUI.PicStructPresentFlag), true
+				return h264Form(avc), true
 			}
 		case u.Stream.IsHEVC():
 			if piece[0]>>1 == 33 && hevc.Unmarshal(piece) == nil {
@@ -40,6 +42,14 @@ func (u Unit) Form() (Form, bool) {
 		}
 	}
 	return Form{}, false
+}
+
+func h264Form(s h264.SPS) Form {
+	f := formOf(s.Width(), s.Height(), s.FPS(), !s.FrameMbsOnlyFlag || s.VUI != nil && s.VUI.PicStructPresentFlag)
+	if !s.FrameMbsOnlyFlag {
+		f.fieldFlagAfter = int(s.Log2MaxFrameNumMinus4) + 4
+	}
+	return f
 }
 
 // mpeg2Form reads a sequence header, and the picture's extension to it, which MPEG-1 lacks.

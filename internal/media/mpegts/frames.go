@@ -1,0 +1,56 @@
+package mpegts
+
+import (
+	"bytes"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+// Frames counts those that start in a unit of pictures of this form. Two fields are one frame.
+// The count is at least one, and just one until a form has been read.
+func (f Form) Frames(u Unit) int {
+	if f.Width == 0 {
+		return 1
+	}
+	_, data, _ := bytes.Cut(u.Data, startCode)
+	fields := 0
+	for piece := range bytes.SplitSeq(data, startCode) {
+		switch {
+		case len(piece) < 4:
+		case u.Stream.IsH264():
+			fields += f.h264Fields(piece)
+		case u.Stream.IsHEVC():
+			if piece[0] < 64 && piece[0]&1 == 0 && piece[1] < 8 && piece[2] >= 0x80 { // a first slice, of the base layer
+				fields += 2
+			}
+		case piece[0] == 0: // a picture's header
+			fields += 2
+		case piece[0] == 0xb5 && piece[1]>>4 == 8 && piece[3]&3 != 3: // its extension says that it is one field
+			fields--
+		}
+	}
+	return max(fields/2, 1)
+}
+
+// h264Fields returns how many fields the picture has that starts with this NAL unit, or 0 if none does.
+func (f Form) h264Fields(nal []byte) int {
+	const slice, idr, enough = 1, 5, 16
+	if kind := nal[0] & 31; kind != slice && kind != idr || nal[1] < 0x80 {
+		return 0
+	}
+	if f.fieldFlagAfter == 0 {
+		return 2
+	}
+	header, at := h264.EmulationPreventionRemove(nal[1:min(len(nal), enough)]), 0
+	for range 3 { // its first macroblock, its type and its parameter set
+		if _, err := bits.ReadGolombUnsigned(header, &at); err != nil {
+			return 0
+		}
+	}
+	at += f.fieldFlagAfter
+	if field, err := bits.ReadFlag(header, &at); err != nil || field {
+		return 1
+	}
+	return 2
+}
