@@ -19,9 +19,10 @@ func (r *rivalry) trusts(from Sender) bool {
 	return !r.contradicted && (r.replaced == nil || from == r.opener || from != *r.replaced && from.sameProgram(r.opener))
 }
 
-// trustsParked is the same for a run that has waited. One that is older than the copy may be the earlier encoder's, whoever sent it.
+// trustsParked is the same for a run that has waited. It may be the earlier encoder's if it is older than the copy,
+// whoever sent it, or if it came ahead of its turn on another connection.
 func (r *rivalry) trustsParked(p *parked) bool {
-	return r.trusts(p.from) && (r.replaced == nil || p.after >= r.serial)
+	return !r.contradicted && (r.replaced == nil || p.from == r.opener && p.after >= r.serial)
 }
 
 // compareCopies notes which unfinished copies of a slot have turned out to be of different encoders.

@@ -3,9 +3,11 @@ package ingest
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 
 	"lockstep/internal/media/cmaf"
+	"lockstep/test/openbug"
 )
 
 // Each case is a slot's requests, from an encoder and from its restart, whose bytes differ.
@@ -86,4 +88,26 @@ func TestARunThatWasParkedBeforeASlotStartedAgainIsNotTrusted(t *testing.T) {
 	r.put(video, fragment(theirs[:10]), fragment(theirs[50:]))
 	r.put(video, fragment(ours[:10]), fragment(ours[20:50]), fragment(ours[10:20]), fragment(ours[50:]))
 	r.expectShown(video, 960, 1019, 0)
+}
+
+func TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy(t *testing.T) {
+	ours := pictures(960, 1019)
+	theirs := changed(ours, func(_ int, s *cmaf.Sample) { s.Data = append([]byte("F"), s.Data...) })
+	for _, restarts := range []bool{false, true} {
+		r, judge := newRig(t, true), testing.TB(t)
+		for i, run := range [][]cmaf.Sample{theirs[:50], ours[:10], theirs[50:], ours[10:50], ours[50:]} {
+			if restarts && i == 3 {
+				r.restart()
+				judge = openbug.Expect(t, "dead-encoders-chunk-joined", "has the dead encoder's frames")
+			}
+			r.from.Connection = strconv.Itoa(i)
+			r.put(video, fragment(run))
+		}
+		if len(r.saved) != 1 {
+			t.Fatalf("there are %d copies", len(r.saved))
+		}
+		if bytes.Contains(r.saved[0].segment, []byte("Fframe")) {
+			judge.Error("the copy has the dead encoder's frames")
+		}
+	}
 }

@@ -10,6 +10,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [cancel-in-trailing-pictures](cancel-in-trailing-pictures.md) | An ad break is listed if its cancel comes only with pictures that trail the sound |
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break is not listed if its cue comes only with pictures that trail the sound |
+| [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk can end its replacement's copy of a slot |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager can delete by the old retention for 5 s after a longer one is in force |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture passes for half the rate |

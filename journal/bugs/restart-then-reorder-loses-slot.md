@@ -5,7 +5,7 @@ Every request got 200, and the slot was a gap.
 
 **Cause.** A copy that had replaced another encoder's took no parked run on trust, since nothing said who had sent that run, or when.
 
-**Fix.** A parked run keeps its sender, and which copy was the newest when it came. One that came after the copy began is trusted just as if it had come in order.
+**Fix.** A parked run keeps its sender, and which copy was the newest when it came. One that came after the copy began is trusted if it came on the connection that opened it. Trusting more [mixed frames](dead-encoders-chunk-joined.md).
 
 **What stays.** A run that came before the slot began again may be the earlier encoder's. It never carries the new copy on, and if it differs from it, later requests must overlap.
 
