@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"lockstep/internal/archive/audit"
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // change gives every running packager a changed cluster file.
@@ -97,6 +100,41 @@ func TestARecoveryDoubtsANewArchiveUntilTheRecordingHasPassedItsStart(t *testing
 		w.run(6*spanTime + w.cluster.MaxSourceSkew)
 		if regions := doubted(); len(regions) > 0 {
 			w.t.Fatalf("long after, it still doubts %v", regions)
+		}
+	})
+}
+
+// Region b records on its bare mount point for a while, at the end alone, and comes back with its first archive mounted.
+func TestARecoveryDoubtsARegionThatIsBackOnItsOlderArchive(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		dir := w.path("b", "")
+		w.start("a1", "b1")
+		w.run(6*spanTime + time.Minute)
+		w.stop("a1", "b1")
+		w.must(os.Rename(dir, dir+".first"))
+		w.start("b1", "a1")
+		w.run(6*spanTime + time.Minute)
+		w.stop("a1")
+		w.run(4 * spanTime)
+		w.stop("b1")
+		hidden := w.below("b")
+		w.must(os.Rename(dir, dir+".second"))
+		w.must(os.Rename(dir+".first", dir))
+		w.start("a1").cutOff.Store(true)
+		w.start("b1").cutOff.Store(true)
+		w.run(time.Second)
+
+		known, err := claim.ReadKnown(w.t.Context(), &shelf.Shelf{Reader: blob.NewFolder(w.path("a", ""))}, "b")
+		w.must(err)
+		recorded, silent, err := audit.Recorded(w.t.Context(), w.cluster, w, w.ch)
+		w.must(err)
+		if len(known) != 2 || len(silent) > 0 || recorded.Below >= hidden {
+			w.t.Fatalf("a knows %v of b, %v are silent, and the archives reach %d, the hidden one %d", known, silent, recorded.Below, hidden)
+		}
+		if !slices.Contains(audit.FindReplaced(w.t.Context(), w.cluster, w).Beyond(w.ch, recorded), "b") {
+			openbug.Expect(w.t, "recover-trusts-remounted-archive", "is trusted").
+				Errorf("b is trusted, though only its other archive has slots %d to %d", recorded.Below, hidden)
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // spanAt returns the first slot of the channel's nth span.
@@ -363,4 +364,28 @@ func TestARefillIsNotDoneUntilItHasTheHolds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHoldOverAnEndedChannelThatHasExpiredFindsNothingBroken(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
+		w.gap = func(int, timeline.Slot) bool { return false }
+		w.endAfter(3)
+		w.start("a1", "b1")
+		for range 20 {
+			w.run(spanTime)
+			w.packagers["a1"].Witness(time.Now()) // another channel is on air
+			w.packagers["b1"].Witness(time.Now())
+		}
+		if r := w.verify("a", false); len(r.Findings) > 0 || r.Bytes > 0 {
+			w.t.Fatalf("before the hold, it has not expired cleanly: %+v", r)
+		}
+		w.restartWith(func(ch *config.Channel) { ch.Holds = []config.Hold{w.holdOver(ch.First, ch.End)} })
+		w.run(2 * spanTime)
+		judge := openbug.Expect(w.t, "hold-over-expired-channel", "it is held")
+		for _, finding := range w.verify("a", false).Findings {
+			judge.Errorf("%+v", finding)
+		}
+	})
 }

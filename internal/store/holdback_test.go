@@ -153,3 +153,25 @@ func TestAStoreThatWasGivenUpHaltsIfItReturnsWithAnotherOutcome(t *testing.T) {
 		openbug.Expect(t, "given-up-store-does-not-halt", "nobody halts").Errorf("slot 101 has two outcomes, and nobody halts")
 	}
 }
+
+// Store a loses its disk while b is away, and recovers while no encoder runs.
+func TestAGuessedHoldNarrowsWhenInputReturns(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r := afterOneSlot(t)
+		a, c := r.hosts[0], r.hosts[2]
+		r.hosts = []*host{a, c}
+		r.run(30 * time.Second)
+		a.loseDisk()
+		a.Recover(r.now)
+		r.run(2 * policy.RecoverAfter)
+		var judge testing.TB = t
+		if restarts {
+			r.restartAllAfter(time.Second)
+			judge = openbug.Expect(t, "guessed-hold-stalls-live", "is still held")
+		}
+		r.feedLive(10*time.Second, map[*host]feeding{a: {}, c: {}})
+		if live := r.ch.SlotAt(r.now.Wall) - 2; live < a.channels[r.ch.ID()].heldBelow {
+			judge.Errorf("restarts: %t; live slot %d is still held", restarts, live)
+		}
+	}
+}

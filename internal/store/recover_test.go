@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 // afterTwoLosses returns a trio in which b and c have lost their disks, and a alone has slots 101 to 109.
@@ -65,6 +66,31 @@ func TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
 	}
 	r.run(2 * policy.RecoverAfter)
 	r.expectVoters(155, "a2", "b2", "c2")
+
+	// Stand-ins that went on would be a second set of voters.
+	r.join(old...)
+	r.run(5 * time.Second)
+	r.expectVoters(160, "a2", "b2", "c2")
+}
+
+// The same, but no encoder tells the new group the source's time.
+func TestStoresThatRecoverWithNoInputTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
+	r := afterOneSlot(t)
+	late, old := r.addLateGroup(), r.hosts
+	r.play(101, 145)
+	r.hosts = nil
+	r.join(late...)
+	r.run(5 * time.Second)
+	for _, h := range late {
+		if !h.Status(r.now).Forgot {
+			t.Errorf("%s does not ask for `recover`", h.name)
+		}
+		h.Recover(r.now)
+	}
+	r.run(2 * policy.RecoverAfter)
+	r.tb = openbug.Expect(t, "guessed-hold-stalls-live", "slot 155 has the voters [c2],")
+	r.expectVoters(155, "a2", "b2", "c2")
+	r.tb = t
 
 	// Stand-ins that went on would be a second set of voters.
 	r.join(old...)
