@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 
 	"lockstep/internal/verify/drill"
 	"lockstep/internal/verify/judge"
+	"lockstep/test/openbug"
 	"lockstep/test/rig"
 )
 
@@ -56,13 +59,26 @@ func TestScenarios(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "report.json")
 			output, err := rig.Lockstep(t, "drill", scenario(t, name), "--set", "channels=4", "--report", file)
 			t.Log(output)
-			rig.Must(t, err)
 			var report drill.Report
-			if readJSON(t, file, &report); !tookHold(report) || report.Seen.Saved == 0 {
+			if readJSON(t, file, &report); err != nil && name == "quick-turns" && isOnlyHeldUp(report) {
+				openbug.Expect(t, "slow-start-in-quick-turns", "live was held up").Errorf("live was held up: %v", report.ByKind)
+			} else {
+				rig.Must(t, err)
+			}
+			if !tookHold(report) || report.Seen.Saved == 0 {
 				t.Error("the report does not show the scenario's faults")
 			}
 		})
 	}
+}
+
+// isOnlyHeldUp reports whether all that a drill holds against a cluster is live manifests that were late, or got 503.
+func isOnlyHeldUp(r drill.Report) bool {
+	isOther := func(v judge.Violation) bool {
+		refused := v.Kind == judge.Unfetchable && strings.Contains(v.Detail, "its live manifest") && strings.Contains(v.Detail, "gave 503")
+		return !refused && (v.Kind != judge.Late || strings.Contains(v.Detail, "when the watch ended"))
+	}
+	return len(r.Failures) == 0 && len(r.Examples) > 0 && !slices.ContainsFunc(r.Examples, isOther)
 }
 
 func TestObserversShareAClusterThatIsBrokenFromOutside(t *testing.T) {
