@@ -95,3 +95,50 @@ That may be the reason, but it was not tested, and live's worst case is no bette
 
 The channels of the nine machines began 9 s before their nodes did, so the list of faults has everything down until then. `archive verify` was stopped after 25 s,
 with 270 or more of each region's 400 channels read, so it gave no verdict.
+
+## The verdict on `aa5d53f`
+
+On commit `aa5d53f`, with encoders that differ, **no body was wrong, no manifest went back and no gap was avoidable. Promise 5 was missed each time
+that two sites lost power and one returned,** and some listed segments got 503 meanwhile. The figures are failures in checks made. Each run counts as first judged.
+
+| Promise | Verdict | One machine | Nine machines |
+|---|---|---|---|
+| 1. Exact boundaries | Held | 0 in 100,598 entries and 338,522 bodies | 0 in 1,777,568 and 231,728 |
+| 2. Listed means saved at two sites | Held | 0 in 22,103 | 0 in 31,839 |
+| 2. Two copies again, 15 s after a loss | **Late once** | 40 in 24,968, in the run that emptied two and three disks | **1 in 4,542** |
+| 2. One URL, one body | Held | 0 in 114,957 rereads and 87,858 archived entries | 0 in 75,893 rereads |
+| 2. What is listed can be fetched | **Missed** | 0 in 147,610 | **450 in 118,459** |
+| 3. Only forward | Held | 0 in 244,454 | 0 in 2,608,148 |
+| 4. Gaps are explicit | Held in manifests | 0 in 54,785 segments and 8,797 gaps in MPDs | 0 in 1,064,193 and 43,953; but 45 of 14,212 reads of gaps and markers failed |
+| 4. No avoidable gap | Held, if disks are large enough | 0 in 4,910 gaps | 0 in 17,629 |
+| 5. Three segments behind at most | **Missed** | 40 in 172,242, while `recover` ran | **64,080 in 2,548,800,** 2,143 of them live |
+| 5. A packager answers | **Missed** | 0 in 308,203 | **87,765 in 2,648,076,** 126 of them live |
+| 5. Filled in after a pause | Held | 0 in 31,986 | 0 in 575,358 |
+| Ad breaks: alike everywhere, unchanging, none invented | Held | 0 in 389,333, on 706 breaks | 0 in 295,725, on 933 |
+| Ad breaks: listed through a site's loss | Held | 0 in 259,014, on 553 that were owed | 0 in 217,489, on 706 |
+| The upgrade from the first release | Held, but for one MPD's text | 0 in 11,182 rereads and 7,272 archived entries | Not run |
+
+- **One machine:** sixteen runs of 3 to 8 channels, two at a time on 8 cores, with 50 episodes. Fourteen passed every check. Two scripts passed too. With a site
+  down, one ended a channel, changed a ladder and added a channel. The other compared subtitles and I-frames across regions, and took a range down:
+  every region answered 410, no archive kept its pictures, and the slots beside it were unchanged.
+- **Nine machines** of 4 or 8 cores: 400 channels at a hundredth of real size, 12 of them with parts, in two groups. A record of 390 s had nine
+  power losses, three partitions and a site's disks emptied. One of 85 s repeated the loss of two sites, with no cues. The regions' machines were 60 to 70% busy.
+- One later change, to how nodes take a new cluster file, was not audited.
+
+### Open findings
+
+| Finding | Evidence |
+|---|---|
+| **After two sites lose power, `start=` manifests wait longer than the pause lasted.** | One site returned after 25 s, three times. `start=` got 503 for about 33, 35 and 30 s. An earlier commit took 9 to 16 s. The third time had no cues, so they are not the cause, which is not known. |
+| **Live is late then too.** | It came back in 3.3 s in the median, and 7.5 s at worst. Some later slots took up to 9.6 s. Once, a region could not confirm that it was current, 12 s after the site's return. |
+| Packagers refuse listed segments while they catch up. | 450 reads failed. The 13 that were looked at, and 23 of the 45 on gaps and markers, were all 503s within 36 s of such a return, most of them "too many requests". |
+| A lost disk's segments are not all at two sites again within 15 s. The figure is the audit's. | One was at a single site, 16 s after the store returned. |
+| A disk can be too small for what cannot be freed until it is archived, for up to 105 s. `validate` now counts that time; the run was not repeated. | On an earlier build, with a `retention` of 40 s and 4 MB a second: at 500 MiB a store refused uploads, and 36 segments that only its encoder had became gaps. |
+| In the upgrade, one live MPD had two texts. | An earlier audit saw the same at the packagers' restart. No entry changed. |
+
+### Not covered
+
+Real bitrates, real feeds, cues by ingest, returns and cancels of cues, holds, `low-latency.mpd`, master playlists, slates, players, caches, S3, slow disks and
+wrong clocks. Nor were an encoder's rejoining within a segment, or the wait of five minutes running out. The checker does not read subtitles or I-frames,
+and cannot see needless Periods on channels with parts. After a move, a site counts as down if the channel's old store is. Adding a store was not run.
+After two and three lost disks `recover` rewrote nothing, and what was not yet archived was lost, as the manual says.

@@ -11,6 +11,8 @@ One run after the fixes had a worst lag of 616 ms, 0.6 s into the drill.
 Median lag fell from 174 to 155 ms, and through the loss from 322 to 191. **The steady tail is worse:** p99 rose from 195 to 300 ms, and
 p99.9 from 287 to 330. `b2b56f3` has that tail too.
 
+**Later fixes added nothing that this drill shows.** At `62c9cb5`, against the first release again, stores took 0.71 of the processor time and wrote 0.87 of the bytes by their own count. The steady p99 was 301 ms, against 198.
+
 ## Method
 
 One virtual AMD EPYC machine with 32 cores, 125 GiB and ext4 ran nothing else, though its host had other tenants. Each comparison had a fresh one.
@@ -62,6 +64,15 @@ part has about 24,500. Processor time is in seconds, over all nodes of a role. W
 | `5644fa9` | 1 | 0 | 155, 300, 320, 326 | 190, 322, 346, 350 | 43.8 | 44.0 | 2,747; 2,819 |
 | | 2 | 0 | 155, 300, 335, 338 | 192, 305, 346, 351 | 43.7 | 43.4 | 2,745; 2,818 |
 | | 3 | 0 | 157, 302, 330, 343 | 191, 308, 365, 436 | 45.0 | 44.9 | 2,781; 2,852 |
+
+| Commit | Run | Bad slots | Steady lag | Lag through the loss | Stores | Packagers | Written: own count; kernel's |
+|---|---|---|---|---|---|---|---|
+| `87e0ef2` | 1 | 0 | 178, 209, 284, 297 | 324, 371, 412, 447 | 69.8 | 45.0 | 3,151; 3,151 |
+| | 2 | 0 | 174, 198, 279, 300 | 323, 397, 417, 440 | 63.5 | 44.0 | 3,188; 3,188 |
+| | 3 | 0 | 174, 195, 302, 377 | 323, 406, 505, 541 | 62.3 | 45.8 | 3,178; 3,178 |
+| `62c9cb5` | 1 | 0 | 157, 301, 321, 379 | 192, 305, 332, 339 | 45.0 | 46.5 | 2,762; 2,834 |
+| | 2 | 0 | 156, 298, 321, 323 | 191, 318, 340, 352 | 44.3 | 44.3 | 2,752; 2,822 |
+| | 3 | 0 | 156, 305, 319, 322 | 192, 304, 346, 348 | 45.7 | 45.2 | 2,775; 2,849 |
 
 The kernel counts 71 to 73 MB more than the stores do at `5644fa9`, 38 at `b2b56f3` and under 1 at `87e0ef2`. The cause was not looked for.
 
