@@ -10,5 +10,6 @@ The 503s come in the second for which that store is down.
 
 **Not fixed.** A shorter wait for witnesses would let a store with an old disk vote twice. `lockstep status --can-stop` paces a planned restart, so this takes three crashes in a row.
 
-**Test.** `TestScenarios`, whose `quick-turns` is marked for late listings and for 503s of live manifests. Any other bad slot that its report spells out fails it, as does a slot that is never listed.
+**Test.** `TestScenarios`, whose `quick-turns` is marked for late listings and for 503s of live manifests. It so bounds neither the lateness nor the number of those, whatever their cause.
+Any other bad slot fails it, as does one that is never listed: the judge counts those apart, as `unserved`, since a report spells out only eight of a kind.
 The simulator's scene "stores restart in quick turns" is not marked.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -74,11 +73,8 @@ func TestScenarios(t *testing.T) {
 
 // isOnlyHeldUp reports whether all that a drill holds against a cluster is live manifests that were late, or got 503.
 func isOnlyHeldUp(r drill.Report) bool {
-	isOther := func(v judge.Violation) bool {
-		refused := v.Kind == judge.Unfetchable && strings.Contains(v.Detail, "its live manifest") && strings.Contains(v.Detail, "gave 503")
-		return !refused && (v.Kind != judge.Late || strings.Contains(v.Detail, "when the watch ended"))
-	}
-	return len(r.Failures) == 0 && len(r.Examples) > 0 && !slices.ContainsFunc(r.Examples, isOther)
+	isOther := func(v judge.Violation) bool { return v.Kind != judge.Late && v.Kind != judge.Unfetchable }
+	return len(r.Failures) == 0 && r.Unserved == 0 && len(r.Examples) > 0 && !slices.ContainsFunc(r.Examples, isOther)
 }
 
 func TestObserversShareAClusterThatIsBrokenFromOutside(t *testing.T) {

@@ -389,3 +389,15 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestASegmentThatIsNotServedIsCountedApartFromDelays(t *testing.T) {
+	s := healthy()
+	s.refuseManifest()
+	if report := verdictOn(t, s); report.Clean() || report.Unserved != 0 {
+		t.Fatalf("a live manifest's 503 counts as %d, and gives %v", report.Unserved, report.Examples)
+	}
+	s.served(1).Status = 503
+	if got := verdictOn(t, s).Unserved; got != 1 {
+		t.Errorf("a refused segment counts as %d", got)
+	}
+}

@@ -96,6 +96,9 @@ func (t *track) judgeRefusals() {
 			slot := t.grid.SlotAt(a.Sent)
 			onAir := t.due(t.channel.First, int(a.Origin)) < a.Sent && slot < t.channel.End
 			if a.Refusal() && onAir && !t.health.excused[a.Origin].touches(a.Sent, a.Got+margin) {
+				if a.Status != http.StatusServiceUnavailable {
+					t.report.Unserved++
+				}
 				t.blame(Unfetchable, slot, "%s, asked for its live manifest at %.3f s, gave %d at %.3f s",
 					t.origin(a.Origin), t.since(a.Sent), a.Status, t.since(a.Got))
 			}
@@ -154,6 +157,7 @@ func (t *track) judgeRewinds(p *Playlist) {
 	for _, r := range p.Rewinds {
 		switch {
 		case r.Status != http.StatusOK && r.Final:
+			t.report.Unserved++
 			t.blame(Unfetchable, r.From, "at the end %s answered %d for the recording of %d to %d", t.origin(r.Origin), r.Status, r.From, r.To)
 		case r.Status != http.StatusOK:
 		case r.First > r.From:

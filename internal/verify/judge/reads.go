@@ -50,6 +50,7 @@ func (t *track) judgeServed(slot int64, reads []Read) (body *Read) {
 			if t.mayFail(r) {
 				t.report.Seen.Refused++
 			} else {
+				t.report.Unserved++
 				t.blame(Unfetchable, slot, "%s, asked at %.3f s, gave at %.3f s: %s",
 					t.origin(r.Place), t.since(r.Sent), t.since(r.Got), cmp.Or(r.Cause, strconv.Itoa(int(r.Status))))
 			}

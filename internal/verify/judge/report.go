@@ -20,6 +20,7 @@ type Report struct {
 	SourceKnown    bool         `json:"source_known"`
 	BadSlots       int          `json:"bad_slots"` // a slot of one track counts once, however many ways it is bad
 	ByKind         map[Kind]int `json:"by_kind"`
+	Unserved       int          `json:"unserved"` // of the late and unfetchable, every case that is more than live being held up for a while
 	Examples       []Violation  `json:"examples"`
 	Unfed          []string     `json:"unfed,omitempty"`    // channels that listed only gaps, and rightly
 	Unlisted       []string     `json:"unlisted,omitempty"` // channels that listed no slot, and owed none
