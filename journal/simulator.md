@@ -419,7 +419,7 @@ Three batches with parts also reported that they never reached the story of clus
 | Freed 3 and 14 s too late. One store alone had ingested for 100 s, and its backlog crossed no faster than it had been made. Why is not known. | 1700068510, 1700091694 |
 | Late; not diagnosed | 1700013361, 1700026446, 1700060621, 1700068636, 1700098496, 1700190009, 1700221838, 1700223927, 1700288091, 1001700004769, 1001700107055, 1001700253358 |
 
-## The latest sweep
+## 35,000 seeds during the round of fixes
 
 35,000 fresh seeds ran in batches of 5,000, while the last fixes were landing. **Four failed.** None had two outcomes, lost pictures or sound, took a viewer back or crashed.
 
@@ -441,3 +441,9 @@ the slot was in two archives and past the retention, so no store needed it. The 
 
 **Three of the 64 planted bugs were no longer found.** One had relied on gaps before the deadline, and now has a scene with old slots. One was hidden by a second rule, that an archive's
 report may go back, and is now planted ahead of both. One made a seed panic before another broke a promise, so the search now goes on after a panic.
+
+## 100,000 seeds after the fixes of `recover`
+
+They ran on `56ab3ab`, from 3100000000, with neither parts nor subtitles. None had two outcomes, lost a saved segment, took a viewer back or crashed.
+238 were [late while `recover` held slots](bugs/hold-keeps-live-off-a-window.md); a seed ends at its first violation, so the rest of those runs was not judged.
+Three more were [late](bugs/rare-seeds-late.md), and one had [an avoidable gap](bugs/jump-back-within-a-slot.md).

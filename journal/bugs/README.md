@@ -19,9 +19,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hold-over-expired-channel](hold-over-expired-channel.md) | A hold over an ended channel that has expired raises an alarm that cannot be repaired |
+| [jump-back-within-a-slot](jump-back-within-a-slot.md) | A slot that is under way when the source jumps back can become a gap, though a site got every frame |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [only-copy-fetched-late](only-copy-fetched-late.md) | Live is late if a slot's only copy is at a slow site that is cut off from one other |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
+| [rare-seeds-late](rare-seeds-late.md) | A few simulated runs pass three segments, for reasons that are not known |
 | [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgets its removed channels |
 | [recover-trusts-remounted-archive](recover-trusts-remounted-archive.md) | `recover` trusts a region that has gone back to its older archive |
 | [restarting-site-given-up](restarting-site-given-up.md) | On saturated processors, a live slot that only a restarting site has can become a gap |
