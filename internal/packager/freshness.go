@@ -120,9 +120,10 @@ func (p *Packager) askQuestions() {
 		failed := ch.view.FreshUntil < last && p.since(last) >= relayAfter && p.since(last) < watchedFor
 		ch.freshness.asking, ch.freshness.askedAt = false, p.now.Mono
 		voters := ch.voters(ch.view.Edge + 1)
+		alone, isAlone := ch.soleDeponent(min(last, ch.freshness.doubtAt))
 		var lacking outcome.SiteSet
 		for _, s := range voters {
-			if !p.live(s) || s.starting {
+			if deaf := isAlone && s.site != alone && !s.inArrears; !p.live(s) || s.starting || deaf {
 				lacking = lacking.With(s.site)
 			}
 		}
@@ -138,6 +139,24 @@ func (p *Packager) askQuestions() {
 		p.questions++
 		return true
 	})
+}
+
+// soleDeponent returns the site that has answered the questions asked from a time on, if just one has, and the others
+// have had time to. A store that has stopped hearing this packager still counts as live for most of a viewer's wait.
+func (ch *channel) soleDeponent(asked time.Duration) (site outcome.Site, ok bool) {
+	if ch.view.FreshUntil >= asked || ch.p.since(asked) < relayAfter {
+		return 0, false
+	}
+	for d, t := range ch.freshness.stores {
+		if t.latest.Asked < asked {
+			continue
+		}
+		if ok && d.store.site != site {
+			return 0, false
+		}
+		site, ok = d.store.site, true
+	}
+	return site, ok
 }
 
 func (ch *channel) hearAnswer(a *wire.Answer) {

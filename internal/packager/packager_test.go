@@ -19,6 +19,7 @@ type rig struct {
 	*Packager
 	cfg  *config.Channel
 	view View
+	last *wire.Question // that it asked
 }
 
 var start = timeline.Instant{Mono: time.Second, Wall: time.Unix(204, 0)}
@@ -37,8 +38,16 @@ func newRig(witnesses []byte) *rig {
 }
 
 func (r *rig) Link(map[string]string) {}
-func (r *rig) Send(string, []byte)    {}
 func (r *rig) Publish(v View)         { r.view = v }
+
+func (r *rig) Send(_ string, envelope []byte) {
+	_, items, _ := wire.Open(envelope)
+	for _, item := range items {
+		if q, ok := item.Message.(*wire.Question); ok {
+			r.last = q
+		}
+	}
+}
 
 func (r *rig) body(m wire.Message) []byte {
 	return wire.Append(nil, wire.Topic{ID: r.cfg.ID(), Fingerprint: r.cfg.Fingerprint()}, m)
@@ -189,6 +198,26 @@ func TestQuestionsSlowDownInAPauseAndResumeWhenTheEdgeMoves(t *testing.T) {
 	r.hear("a", r.body(gaps(100, 110)))
 	if again := askFor(2 * TickEvery); again == 0 {
 		t.Error("it asked nothing about the new edge")
+	}
+}
+
+// Site c is dead. Site b is still heard, but nothing reaches it from here.
+func TestAQuestionIsRelayedToAStoreThatTalksAndDoesNotAnswer(t *testing.T) {
+	for _, every := range []time.Duration{TickEvery, 2 * relayAfter} {
+		r, now := newRig(nil), start
+		r.hear("b", r.body(gaps(100, 101)))
+		r.Ask("news", now)
+		r.hear("a", r.body(answer("a", 101)))
+		for now.Mono < start.Mono+2*relayAfter {
+			if now.Mono += every; now.Mono < start.Mono+relayAfter && r.last.Relay != 0 {
+				t.Fatalf("it was relayed to %03b before an answer was due", r.last.Relay)
+			}
+			r.Ask("news", now)
+			r.Tick(now)
+		}
+		if !r.last.Relay.Has(1) || r.last.Relay.Has(0) {
+			t.Errorf("with a request every %v, it is relayed to sites %03b", every, r.last.Relay)
+		}
 	}
 }
 

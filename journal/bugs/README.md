@@ -21,9 +21,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hold-over-expired-channel](hold-over-expired-channel.md) | A hold over an ended channel that has expired raises an alarm that cannot be repaired |
 | [jump-back-within-a-slot](jump-back-within-a-slot.md) | A slot that is under way when the source jumps back can become a gap, though a site got every frame |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
-| [only-copy-fetched-late](only-copy-fetched-late.md) | Live is late if a slot's only copy is at a slow site that is cut off from one other |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
-| [rare-seeds-late](rare-seeds-late.md) | A few simulated runs pass three segments, for reasons that are not known |
+| [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgets its removed channels |
 | [recover-trusts-remounted-archive](recover-trusts-remounted-archive.md) | `recover` trusts a region that has gone back to its older archive |
 | [restarting-site-given-up](restarting-site-given-up.md) | On saturated processors, a live slot that only a restarting site has can become a gap |
@@ -145,6 +144,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
 | [one-init-segment-for-ever](one-init-segment-for-ever.md) | A track's first init segment was final, so a restarted encoder or a wrong first one made gaps for good |
 | [one-refusal-moves-all-channels](one-refusal-moves-all-channels.md) | One channel's 503s made the shipped nginx leave a healthy packager for every channel |
+| [only-copy-fetched-late](only-copy-fetched-late.md) | Live was late if a slot's only copy was at a slow site that was cut off from one other |
 | [ordinary-encoders-refused](ordinary-encoders-refused.md) | Ordinary encoders' output was refused or called short |
 | [other-codecs-pass-for-aac](other-codecs-pass-for-aac.md) | MP2, MP3, Vorbis and DTS were taken for AAC |
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
@@ -159,6 +159,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that was put back after all three of its stores' disks were replaced answered 503 until `recover` was run |
 | [put-back-skips-notice](put-back-skips-notice.md) | A channel that was put back without its hold or retention was deleted at once, in every region |
 | [put-back-with-another-slate](put-back-with-another-slate.md) | A removed channel could be put back with another `slate`, which changed its recording's entries |
+| [question-not-relayed-to-deaf-store](question-not-relayed-to-deaf-store.md) | With one site down, viewers waited over a second when a packager's messages stopped reaching another |
 | [read-races-a-move](read-races-a-move.md) | A store answered 404 for a copy that it had just moved, and logged it as damaged |
 | [readmitted-store-misses-channel](readmitted-store-misses-channel.md) | A store that had once lost its disk could not vote on a channel that started while it was stopped |
 | [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md) | A store that was rebuilt with a stale cluster file kept that in place of the one in force |

@@ -6,6 +6,7 @@
 
 **Cause.** One was [routes through the dead site](late-slots-routed-through-dead-site.md), which is fixed. What is left has two parts. The survivors fetch half as much again.
 And a slot's steps wait in one queue with a burst of uploads, for up to 2 s each, so its route runs out and a ballot adds four more steps.
+A slot that both survivors lack also waits until the lost site is presumed down, 10 s, since stores that are behind do not let time win (seeds 3100025885 and 2000009104855). Giving it up sooner would lose what a starved site still has.
 
 **Tried.** A fresh wait for a late slot's new route, and a shorter silence before routes turn: neither cured it. [Earlier tries](../replies-and-arrears.md) include longer waits.
 A host that takes votes before uploads has not been tried.

@@ -29,7 +29,7 @@ func TestOldSubtitlesThatOnlyAnAbsentSiteHasAreWaitedFor(t *testing.T) {
 
 func TestAnOnlyCopyAtASlowAndHalfCutOffSiteKeepsLiveOnTime(t *testing.T) {
 	if v := Run(2000007002080, nil).Violation; v != nil {
-		openbug.Expect(t, "only-copy-fetched-late", "late at").Error(v)
+		t.Error(v)
 	}
 }
 

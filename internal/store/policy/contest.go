@@ -188,7 +188,12 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 	}
 	first := !open && (mine.Promised == 0 && !mine.Voted || c.orphaned(sc))
 	couldLead := func(r paxos.Record) bool { return r.Holds(v.Value) || v.IsGap() && r.Stage >= paxos.NoCopy }
-	if first && c.firstInLine(sc, couldLead) {
+	line := sc.Order
+	if v.IsGap() && !c.PeersEmpty() {
+		// Two sites are doing without the third. They may see it differently, and so each rank the other first.
+		line = [...]outcome.Site{0, 1, 2}
+	}
+	if first && c.firstInLine(sc, line, couldLead) {
 		return true
 	}
 	wait := sc.stall()
@@ -218,8 +223,8 @@ func (c *Contest) awaitsSecondVote() bool {
 }
 
 // firstInLine reports whether this site is the best placed of those that take part and qualify.
-func (c *Contest) firstInLine(sc *Scene, qualifies func(paxos.Record) bool) bool {
-	for _, site := range sc.Order {
+func (c *Contest) firstInLine(sc *Scene, line [outcome.Sites]outcome.Site, qualifies func(paxos.Record) bool) bool {
+	for _, site := range line {
 		if c.takesPart(sc, site) && qualifies(c.Records[site]) {
 			return site == c.Me
 		}

@@ -152,7 +152,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 			return Fetch{}, false
 		}
 		// A site that has said nothing may be steadily slow; one that has spoken is ready to fetch.
-		if !c.firstInLine(sc, func(r paxos.Record) bool { return !r.Holds(v) && (r != paxos.Record{} || r == c.Mine()) }) {
+		if !c.firstInLine(sc, sc.Order, func(r paxos.Record) bool { return !r.Holds(v) && (r != paxos.Record{} || r == c.Mine()) }) {
 			return Fetch{}, false
 		}
 	}

@@ -244,3 +244,29 @@ func TestStoresThatAreAllBehindGiveUpNoSiteThatIsStillThere(t *testing.T) {
 		expectWait(t, "once they have caught up, it gives that site up", s.until(gaveUp), 0)
 	}
 }
+
+// The route is from site 0 to site 1, which cannot hear it.
+func TestARouteDoesNotWaitForAReceiverThatHasGivenTheSlotUp(t *testing.T) {
+	for stage, wait := range map[paxos.Stage]time.Duration{paxos.NoCopy: 2 * repairAfter, paxos.GivenUp: 0} {
+		s := newStage(2, offersX, paxos.Record{Stage: stage}, noCopy)
+		s.Overdue, s.Unmatched, s.Late = true, true, 3*segment/2
+		for site := range s.Peers {
+			s.Peers[site].Prompt = true
+		}
+		expectWait(t, "the third site fetches", s.untilFetch(), wait)
+	}
+}
+
+// Site 2 is heard by one of the two, so each ranks the other first.
+func TestTwoSitesThatHaveGivenUpAgreeWhoLeadsTheGap(t *testing.T) {
+	givenUp := paxos.Record{Stage: paxos.GivenUp}
+	var waits []time.Duration
+	for me, order := range [][outcome.Sites]outcome.Site{{2, 1, 0}, {0, 1, 2}} {
+		s := newStage(outcome.Site(me), givenUp, givenUp, silent)
+		s.Overdue, s.Order = true, order
+		waits = append(waits, s.untilBallot())
+	}
+	if (waits[0] == 0) == (waits[1] == 0) {
+		t.Errorf("they lead after %v; expected just one to at once", waits)
+	}
+}
