@@ -16,21 +16,26 @@ import (
 // send those frames again once it has a 200, and no copy has them yet. So they go to the disk first, as a remnant, from
 // which a later request carries the copy on if the store has lost it from its memory.
 //
-// A remnant is a version, the digest of its encoding, its runs with their bytes, and a CRC-32C of all that. Each run has
+// A remnant is a version, the digest of its encoding, its sender, its runs with their bytes, and a CRC-32C of all that. Each run has
 // the placer as its fragment left it, since the rest of the slot must be placed in the same way.
 
-const remnantVersion = 1
+const anonymousRemnant, remnantVersion = 1, 2
 
 type remnant struct {
 	store.Ref
 	bytes []byte
 }
 
-func codeRemnantHead(c *codec.Coder, encoding *outcome.Digest) {
+func codeRemnantHead(c *codec.Coder, encoding *outcome.Digest, from *Sender) {
 	version := uint8(remnantVersion)
 	codec.Uint(c, &version)
-	c.Check(version == remnantVersion, "a remnant's version")
+	c.Check(version == remnantVersion || version == anonymousRemnant, "a remnant's version")
 	codec.Array(c, encoding[:])
+	if version != anonymousRemnant {
+		codec.Bytes(c, &from.Host)
+		codec.Bytes(c, &from.Agent)
+		codec.Bytes(c, &from.Connection)
+	}
 }
 
 // codeRun codes all of a run but its bytes.
@@ -74,7 +79,7 @@ func (u *Upload) record(r *run) {
 		return
 	}
 	if len(c.Buf) == 0 {
-		codeRemnantHead(c, &u.encoding.digest)
+		codeRemnantHead(c, &u.encoding.digest, &u.From)
 	}
 	codePlacing(c, &placing{*u.placer, u.encoding.Edit})
 	codeRun(c, r, &u.events)
@@ -95,9 +100,10 @@ func readRemnant(b []byte, e *encoding) (runs []parked, last placing) {
 		return nil, placing{}
 	}
 	var digest outcome.Digest
+	from := Sender{Connection: string(b[end:])} // if it names none, it shares no other's
 	c := codec.Reader(b[:end])
-	for codeRemnantHead(c, &digest); c.More() && digest == e.digest; {
-		p := parked{encoding: e}
+	for codeRemnantHead(c, &digest, &from); c.More() && digest == e.digest; {
+		p := parked{encoding: e, from: from}
 		codePlacing(c, &last)
 		codeRun(c, &p.run, &p.events)
 		for _, f := range p.frames {
@@ -129,46 +135,37 @@ func (u *Upload) recallPlacer(near timeline.Slot) bool {
 	return false
 }
 
-// recall brings back what earlier requests left of the visit's slot, if no copy of it is under way. Each run
-// that opens the slot may be another encoder's, so nothing that came before the last of those follows it.
-func (u *Upload) recall(opening bool) error {
-	v, t := &u.visit, u.Track
-	if !v.keep || v.passed || v.refused != nil || !u.mayResume() || t.unfinishedOf(v.Slot, u.encoding) != nil {
-		return nil
+// recall brings back what earlier requests left of the visit's slot, if no copy of it is under way. They are
+// taken again in their order and as their senders', so a restart changes nothing in which runs are joined.
+func (u *Upload) recall() {
+	v := &u.visit
+	if !v.keep || v.passed || v.refused != nil || !u.mayResume() || u.Track.unfinishedOf(v.Slot, u.encoding) != nil {
+		return
 	}
-	var first *parked
-	var rest []parked
 	for _, b := range u.Host.Remnants(v.Ref) {
-		runs, _ := readRemnant(b, u.encoding)
-		for _, p := range runs {
-			if p.slot, p.at = v.Slot, u.Host.Now().Mono; !p.opens {
-				rest = append(rest, p)
-				continue
-			}
-			if first != nil {
-				rest = nil
-			}
-			first = &p
+		if runs, _ := readRemnant(b, u.encoding); len(runs) > 0 {
+			earlier := Upload{Request: u.Request, config: u.config, encoding: u.encoding, doubted: u.doubted}
+			earlier.From, earlier.visit = runs[0].from, visit{Ref: v.Ref, life: v.life, keep: true}
+			earlier.replay(runs)
 		}
 	}
-	if first != nil && opening {
-		return nil
-	}
-	for _, p := range rest {
-		t.park(p, CopyLimit(v.Ref))
-	}
-	if first == nil {
-		return nil
-	}
-	u.open(nil)
+}
+
+// replay is the visit of a request that was answered long ago. It leaves even a whole copy for the present one to finish.
+func (u *Upload) replay(runs []parked) {
+	v := &u.visit
 	defer u.detach()
-	c := cursor{assembly: v.copy, rest: first.frames}
-	_, err := c.write(first.data, first.events, &u.scratch)
-	if err == nil {
-		err = t.catchUp(v.copy, &u.scratch)
+	if runs[0].opens {
+		u.open(nil)
 	}
-	if err != nil {
-		t.abandon(v.copy)
+	for i, p := range runs {
+		p.slot, u.events = v.Slot, p.events
+		u.route(&p.run, i > 0)
+		if err := u.writeRun(p.data); err != nil || v.over || v.verdict != Complete {
+			return
+		}
+		if a := u.land(); a != nil && u.gather(a) != nil {
+			return
+		}
 	}
-	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/store"
 )
@@ -55,6 +56,33 @@ func TestRemnantsNeverMixTwoEncodersFrames(t *testing.T) {
 		}
 		r.expectShown(video, 960, 1019, 0)
 	}
+}
+
+func TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne(t *testing.T) {
+	requests := [][]byte{frames(960, 970), frames(970, 990), frames(1000, 1010), frames(960, 970), frames(990, 1000), frames(1010, 1019)}
+	for restartAt := range requests {
+		r := newRig(t, true)
+		r.put(video, requests[:restartAt]...)
+		r.restart()
+		r.put(video, requests[restartAt:]...)
+		if r.expectShown(video, 960, 1019, 0); r.unclosed != 0 {
+			t.Errorf("%d drafts are left open", r.unclosed)
+		}
+	}
+}
+
+func TestRemnantsThatNameNoSenderAreStillRead(t *testing.T) {
+	r := newRig(t, true)
+	r.put(video, frames(960, 970), frames(990, 1000), frames(970, 990))
+	r.restart()
+	kept := r.remnants[store.Ref{Channel: r.ch, Track: video, Slot: 16}]
+	for i, b := range kept {
+		const head, emptySender = 1 + len(outcome.Digest{}), 3
+		b = join([]byte{1}, b[1:head], b[head+emptySender:len(b)-crc32.Size])
+		kept[i] = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	}
+	r.put(video, frames(1000, 1019))
+	r.expectShown(video, 960, 1019, 0)
 }
 
 func TestADamagedRemnantIsNotUsed(t *testing.T) {

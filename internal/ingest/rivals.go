@@ -12,6 +12,7 @@ type rivalry struct {
 	serial       uint64  // among the track's copies, from 1
 	contradicted bool    // other bytes have come for its frames, so what follows may be that encoder's
 	replaced     *Sender // if it has other bytes than an earlier copy, who opened that
+	awaited      int64   // and then the frame, by its decoding, with which that one's encoder would go on
 }
 
 // trusts reports whether a request that repeats none of the copy's frames may carry it on.
@@ -25,6 +26,24 @@ func (r *rivalry) trustsParked(p *parked) bool {
 	return !r.contradicted && (r.replaced == nil || p.from == r.opener && p.after >= r.serial)
 }
 
+// suspects reports whether a request that starts with this frame may be the earlier encoder's last, come late. It must
+// not finish the copy: until then the new encoder's own frames can contradict it, and afterwards they cannot.
+func (r *rivalry) suspects(from Sender, first frame) bool {
+	return r.replaced != nil && from != r.opener && first.decoded == r.awaited
+}
+
+// hearEarly notes a run that is ahead of the copy. If it is in the earlier encoder's turn, that one's is no longer to come.
+func (r *rivalry) hearEarly(p *parked) {
+	if r.suspects(p.from, p.frames[0]) {
+		r.awaited = p.frames[len(p.frames)-1].decoded + 1
+	}
+}
+
+// disowns reports whether a parked run is plainly the earlier encoder's, so that its other bytes say nothing against the copy.
+func (r *rivalry) disowns(p *parked) bool {
+	return r.replaced != nil && p.after < r.serial && p.from == *r.replaced && p.from != r.opener
+}
+
 // compareCopies notes which unfinished copies of a slot have turned out to be of different encoders.
 func (t *Track) compareCopies() {
 	for i, earlier := range t.unfinished {
@@ -32,6 +51,7 @@ func (t *Track) compareCopies() {
 			both := min(earlier.filled, later.filled)
 			if earlier.ref.Slot == later.ref.Slot && earlier.encoding.digest == later.encoding.digest && !slices.Equal(earlier.frames[:both], later.frames[:both]) {
 				earlier.contradicted, later.replaced = true, &earlier.opener
+				later.awaited = max(later.awaited, earlier.frames[earlier.filled-1].decoded+1)
 			}
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"lockstep/internal/media/cmaf"
-	"lockstep/test/openbug"
 )
 
 // Each case is a slot's requests, from an encoder and from its restart, whose bytes differ.
@@ -21,7 +20,6 @@ func TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore(t *testing.T) {
 	for name, c := range map[string]struct {
 		requests  []request
 		completes bool
-		inMemory  bool // a remnant does not say who sent it
 	}{
 		"it overlaps":                    {requests: []request{old(0, 20), old(20, 30), next(20, 30), next(30, 40), next(40, 59)}},
 		"its later frames come first":    {requests: []request{old(0, 30), next(40, 59), next(20, 30), next(30, 40)}},
@@ -30,8 +28,9 @@ func TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore(t *testing.T) {
 		"it starts the slot again":       {requests: []request{old(0, 30), next(0, 10), next(10, 30), next(30, 59)}, completes: true},
 		"the first has left parked runs": {requests: []request{old(0, 10), old(30, 59), next(0, 10), next(10, 30), next(30, 59)}, completes: true},
 		"it starts again, out of order":  {requests: []request{old(0, 20), next(0, 10), next(20, 30), next(10, 20), next(30, 59)}, completes: true},
-		"the first parks a run late":     {requests: []request{old(0, 20), next(0, 10), old(20, 30), next(10, 20), next(20, 59)}, completes: true, inMemory: true},
-		"the first is still heard":       {requests: []request{old(0, 30), next(0, 30), old(30, 59), next(30, 59)}, completes: true, inMemory: true},
+		"the first parks a run late":     {requests: []request{old(0, 20), next(0, 10), old(20, 30), next(10, 20), next(20, 59)}, completes: true},
+		"it passes a parked run":         {requests: []request{old(0, 10), old(30, 40), next(0, 10), next(10, 30), next(30, 40), next(40, 59)}, completes: true},
+		"the first is still heard":       {requests: []request{old(0, 30), next(0, 30), old(30, 59), next(30, 59)}, completes: true},
 	} {
 		for mark, mangle := range map[string]func([]byte) []byte{
 			"of the same size": func(b []byte) []byte { return append([]byte("F"), b[1:]...) },
@@ -40,9 +39,6 @@ func TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore(t *testing.T) {
 			ours := pictures(960, 1019)
 			theirs := changed(ours, func(_ int, s *cmaf.Sample) { s.Data = mangle(s.Data) })
 			for restartAt := range len(c.requests) {
-				if c.inMemory && restartAt > 0 {
-					break
-				}
 				r := newRig(t, true)
 				for i, q := range c.requests {
 					if i == restartAt {
@@ -90,24 +86,33 @@ func TestARunThatWasParkedBeforeASlotStartedAgainIsNotTrusted(t *testing.T) {
 	r.expectShown(video, 960, 1019, 0)
 }
 
+// Each request has a connection of its own, and the store restarts before any one of them, or none.
 func TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy(t *testing.T) {
 	ours := pictures(960, 1019)
 	theirs := changed(ours, func(_ int, s *cmaf.Sample) { s.Data = append([]byte("F"), s.Data...) })
-	for _, restarts := range []bool{false, true} {
-		r, judge := newRig(t, true), testing.TB(t)
-		for i, run := range [][]cmaf.Sample{theirs[:50], ours[:10], theirs[50:], ours[10:50], ours[50:]} {
-			if restarts && i == 3 {
-				r.restart()
-				judge = openbug.Expect(t, "dead-encoders-chunk-joined", "has the dead encoder's frames")
+	for name, c := range map[string]struct {
+		runs          [][]cmaf.Sample
+		chunk, copies int
+	}{
+		"it comes early":         {[][]cmaf.Sample{theirs[:50], ours[:10], theirs[50:], ours[10:50], ours[50:]}, 50, 1},
+		"it comes in its turn":   {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], theirs[50:], ours[50:]}, 50, 0},
+		"it is in two fragments": {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], theirs[50:], ours[50:]}, 5, 0},
+		"it comes last":          {[][]cmaf.Sample{theirs[:50], ours[:10], ours[10:50], ours[50:], theirs[50:]}, 50, 0},
+		"it died before others":  {[][]cmaf.Sample{theirs[:20], ours[:10], ours[10:20], ours[20:50], ours[50:]}, 50, 1},
+	} {
+		for restartAt := range c.runs {
+			r := newRig(t, true)
+			for i, run := range c.runs {
+				if i == restartAt {
+					r.restart()
+				}
+				r.from.Connection = strconv.Itoa(i)
+				r.put(video, fragments(run, c.chunk))
 			}
-			r.from.Connection = strconv.Itoa(i)
-			r.put(video, fragment(run))
-		}
-		if len(r.saved) != 1 {
-			t.Fatalf("there are %d copies", len(r.saved))
-		}
-		if bytes.Contains(r.saved[0].segment, []byte("Fframe")) {
-			judge.Error("the copy has the dead encoder's frames")
+			mixed := slices.ContainsFunc(r.saved, func(s saved) bool { return bytes.Contains(s.segment, []byte("Fframe")) })
+			if mixed || len(r.saved) != c.copies {
+				t.Errorf("%s, with the store started before request %d: %d copies, mixed: %v", name, restartAt, len(r.saved), mixed)
+			}
 		}
 	}
 }

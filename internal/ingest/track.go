@@ -50,7 +50,7 @@ type parked struct {
 	data, events []byte
 	at           time.Duration
 	from         Sender
-	after        uint64 // the serial of the track's newest copy when it came; 0 if it is from a remnant
+	after        uint64 // the serial of the track's newest copy when it came
 }
 
 // delivery is a complete copy on its way to the store.
@@ -218,10 +218,13 @@ func (t *Track) unpark(i int) parked {
 func (t *Track) catchUp(a *assembly, s *scratch) error {
 	t.compareCopies()
 	for i := 0; i < len(t.parked) && !a.whole(); i++ {
-		if p := &t.parked[i]; p.slot != a.ref.Slot || p.encoding.digest != a.encoding.digest {
+		if p := &t.parked[i]; p.slot != a.ref.Slot || p.encoding.digest != a.encoding.digest || a.disowns(p) {
 			continue
 		}
 		index, fit := a.find(t.parked[i].frames[0], false)
+		if fit == ahead {
+			a.hearEarly(&t.parked[i])
+		}
 		if fit == ahead || fit == joins && index >= a.filled && !a.trustsParked(&t.parked[i]) {
 			continue
 		}

@@ -27,12 +27,7 @@ func (u *Upload) endRun(r *run) error {
 			_ = v.life.Do(func(s Store, now timeline.Instant) error { s.Progress(v.Ref, now); return nil })
 		}
 	}
-	a := v.copy
-	if v.parking != nil {
-		u.Track.park(*v.parking, CopyLimit(v.Ref))
-		v.parking, a = nil, u.Track.unfinishedOf(v.Slot, u.encoding) // it may have got there meanwhile
-	}
-	if a != nil && !a.over && v.verdict == Complete {
+	if a := u.land(); a != nil && !a.over && v.verdict == Complete {
 		if err := u.advance(a); err != nil {
 			return u.spoil(err)
 		}
@@ -43,20 +38,36 @@ func (u *Upload) endRun(r *run) error {
 	return nil
 }
 
-// advance follows a run that has gone into a copy, and finishes the copy if that was all of it.
-func (u *Upload) advance(a *assembly) error {
+// land parks the current run if it is kept for later, and returns the copy that it may have brought on, or nil.
+func (u *Upload) land() *assembly {
 	v := &u.visit
+	if v.parking == nil {
+		return v.copy
+	}
+	u.Track.park(*v.parking, CopyLimit(v.Ref))
+	v.parking = nil
+	return u.Track.unfinishedOf(v.Slot, u.encoding) // it may have got there meanwhile
+}
+
+// gather adds to a copy the parked runs that follow, and lets it rest if it needs more.
+func (u *Upload) gather(a *assembly) error {
 	if a.shared {
 		if err := u.Track.catchUp(a, &u.scratch); err != nil {
 			u.Track.abandon(a)
 			return err
 		}
 	}
-	if !a.whole() {
-		if a.draft != nil {
-			a.check(a.draft.Pause())
-		}
-		return nil
+	if !a.whole() && a.draft != nil {
+		a.check(a.draft.Pause())
+	}
+	return nil
+}
+
+// advance follows a run that has gone into a copy, and finishes the copy if that was all of it.
+func (u *Upload) advance(a *assembly) error {
+	v := &u.visit
+	if err := u.gather(a); err != nil || !a.whole() {
+		return err
 	}
 	c := a.judge()
 	if c.Verdict != Complete {

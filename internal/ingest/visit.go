@@ -32,6 +32,7 @@ type visit struct {
 	verdict   Verdict   // Complete while it still may be
 	spoiled   bool      // it is Short for a fault that has been reported
 	differs   bool      // it is over since it repeated frames with other bytes
+	suspect   bool      // it may be the last request of an encoder that its copy has replaced
 	frames    int64
 	last      int64 // decoded, of the last of those
 
@@ -111,13 +112,12 @@ func (u *Upload) enter(r *run) error {
 	case v.refused != nil && !mayPass(v.refused) && !catchingUp:
 		return v.refused
 	case r.opens:
-		err := u.recall(true)
+		u.recall()
 		u.open(passOn)
-		return err
 	case !u.mayResume(), movesOn && (u.placer.proven || u.config.Kind == config.Audio):
 		v.skipped() // this request would have brought the slot's start
 	default:
-		return u.recall(false)
+		u.recall()
 	}
 	return nil
 }
@@ -148,6 +148,13 @@ func (u *Upload) route(r *run, inOrder bool) {
 	index, fit := 0, ahead
 	if a != nil {
 		index, fit = a.find(r.frames[0], inOrder)
+	}
+	if fit == joins && !fed {
+		v.suspect = index >= a.filled && a.suspects(u.From, r.frames[0])
+	}
+	if fit == joins && v.suspect && int64(index+len(r.frames)) >= a.wanted {
+		u.detach()
+		fed, fit = false, ahead
 	}
 	switch {
 	case fit == joins && (fed || index < a.filled || a.trusts(u.From)):

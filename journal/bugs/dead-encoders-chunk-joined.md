@@ -1,13 +1,22 @@
-# A dead encoder's late chunk can end its replacement's copy of a slot (open)
+# A dead encoder's late chunk could end its replacement's copy of a slot
 
 **Found by** a model-run test of [the fix for swapped chunks](restart-then-reorder-loses-slot.md). An encoder's last chunk came after its replacement had started the slot again.
 The published segment had 40 frames of one and 10 of the other.
 
-**Cause.** Nothing in a chunk says whose it is. That fix trusted a parked one from any other connection of the same program, and the copy was complete before the replacement's own could contradict it.
+**Cause.** Nothing in a chunk says whose it is, and the copy was complete before the replacement's own could contradict it. The chunk was trusted in three ways: parked from any
+connection of the same program; from a remnant, which said neither who sent it nor that the copy had replaced another; and on a new connection, if it came just in its turn.
 
-**Fixed in part.** A copy that has replaced another trusts a parked run only from the connection that opened it. A replacement that has a connection for each request, and swaps two chunks, loses that slot at its site again.
+**Fix.** A copy that has replaced another trusts a parked run only from the connection that opened it. A request on another connection that goes on just where the earlier encoder
+stopped may not finish it. A remnant names its sender, and a store that has restarted takes a slot's remnants again in their order, by the code that took their requests.
 
-**Open.** If the store restarts within that slot, its remnants say neither who sent them nor that the copy replaced another. A second opening run with other bytes could show that; it has not been tried.
-By reading, a late chunk on a new connection is also trusted if it comes just in its turn.
+That also mends two losses, which a model found by reading. An opening chunk that was sent again after a restart discarded the confirmed chunks behind it. And a run that the earlier encoder's
+connection had left parked counted against the new copy.
 
-**Test.** `TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy`, whose case with a restart is marked.
+**Not chosen.** Trusting only the opening connection for all of the copy. A replacement with a connection for each request would then always lose the slot.
+
+**What stays.** Two or more late requests of the dead encoder, each just in its turn and from the same host and program, are what a replacement would send. So is one on the replacement's own connection, behind a proxy.
+
+**Cost.** A replacement that has a connection for each request loses that slot at its site if it swaps two chunks, or if the earlier encoder died just before its last request.
+Remnants have the version 2. Version 1 is still read; a store that is rolled back ignores version 2, and loses its unfinished slots.
+
+**Tests.** `TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy`, `TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore`, `TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne`, `TestRemnantsThatNameNoSenderAreStillRead`.
