@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -200,6 +201,7 @@ func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Inde
 	if d.expiredAt != 0 && now-d.expiredAt < min(max(retention/16, d.spanTime()), expireAtLeastEvery) {
 		return
 	}
+	file := d.config.Current() // before the cutoff, which so comes from no earlier one
 	cutoff, held := d.cutoff(ch)
 	if !slices.Equal(held, d.expiredPast) || now-d.expiredAt >= expireAtLeastEvery {
 		d.expiredBelow, d.expiredPast = 0, held // a hold may have lapsed, or a restore brought something back
@@ -209,12 +211,13 @@ func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Inde
 	}
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
-	deleted, err := expire.Below(ctx, d.writer.Store, ch, cutoff, held, head)
+	deleted, err := expire.Below(ctx, d.writer.Store, ch, cutoff, held, head, func(ctx context.Context) bool { return d.config.Reconfirm(ctx, file) })
 	if deleted.Any() {
 		d.counts.expiredIndexes.Add(uint64(deleted.Indexes))
 		d.log.Info("archive: deleted recordings", "channel", ch.Name, "from", ch.Start(deleted.From).UTC(), "to", ch.Start(deleted.To).UTC(), "retention", retention)
 	}
 	switch {
+	case errors.Is(err, expire.ErrNoLeave): // the next turn goes by what is known then
 	case err != nil:
 		d.expiredAt = now
 		d.counts.failedDeletes.Add(1)

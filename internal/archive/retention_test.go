@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
+	"lockstep/internal/media/timeline"
 )
 
 const testRetention = 6 * spanTime
@@ -263,6 +264,36 @@ func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
 		}
 		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.ch.First)); !errors.Is(err, shelf.ErrExpired) {
 			w.t.Errorf("its first segment gave %v", err)
+		}
+	})
+}
+
+func TestDeletingStopsAtTheNextSpanOnceTheStoresNoLongerConfirmTheFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.gap = func(int, timeline.Slot) bool { return false }
+		w.region("a").Archive.Retention = testRetention
+		w.endAfter(3)
+		w.overtaken.Store(true)
+		p := w.start("b1", "a1")
+		w.run(20 * spanTime)
+		p.Witness(time.Now()) // another channel is on air
+		w.run(2 * spanTime)
+		w.expectWhole("a")
+
+		for span := range int64(4) {
+			w.inject(func(_, op, key string) error {
+				if op == "delete" && strings.Contains(key, "/tracks/") {
+					w.overtaken.Store(true)
+				}
+				return nil
+			})
+			w.overtaken.Store(false)
+			w.run(2 * spanTime)
+			w.expectKept("a", w.ch.First, w.spanAt(span+1), false)
+			w.expectKept("a", w.spanAt(span+1), w.ch.End, true)
+		}
+		if failed := p.counts.failedDeletes.Load(); failed > 0 {
+			w.t.Errorf("%d deletes count as failed", failed)
 		}
 	})
 }

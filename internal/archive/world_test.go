@@ -53,6 +53,7 @@ type world struct {
 	freed       timeline.Slot
 	id          string        // the cluster's
 	stale       atomic.Bool   // no two sites confirm the cluster file
+	overtaken   atomic.Bool   // they would no longer, if they were asked again
 	lost        timeline.Slot // the stores have nothing below, whatever is archived
 	forgotFirst bool          // the stores no longer know the first init segments
 	emptied     atomic.Bool   // every store says that it has no copy, whatever its floor
@@ -201,6 +202,7 @@ func (w *world) start(names ...string) (last *packager) {
 		p.Archive, err = newOn(open, config.Fixed(w.cluster), name, stores{p}, w, slog.New(slog.DiscardHandler))
 		w.must(err)
 		p.confirmed = func() bool { return !w.stale.Load() }
+		p.config.Reconfirm = func(context.Context, *config.Cluster) bool { return !w.overtaken.Load() }
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		p.end = func() { cancel(); running.Wait() }

@@ -10,7 +10,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [cancel-in-trailing-pictures](cancel-in-trailing-pictures.md) | An ad break is listed if its cancel comes only with pictures that trail the sound |
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break is not listed if its cue comes only with pictures that trail the sound |
-| [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager can delete by the old retention for 5 s after a longer one is in force |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture passes for half the rate |
 | [first-subtitles-after-restart-lost](first-subtitles-after-restart-lost.md) | The first subtitles after a slow site's restart can be lost |
@@ -67,6 +66,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
+| [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |
 | [early-subtitles-dropped](early-subtitles-dropped.md) | Subtitles that were sent 14 s early were dropped |
 | [end-takes-back-slots](end-takes-back-slots.md) | With the source ahead, an `end` took back published slots, and a later one revived the channel |

@@ -1,15 +1,18 @@
-# A packager can delete by the old retention for 5 s after a longer one is in force (open)
+# A packager deleted by the old retention for 5 s after a longer one was in force
 
-The simulator found it, in about 1 of 7,000 seeds of cluster files.
+**Found by** the simulator, in about 1 of 7,000 seeds of cluster files. Its judge excused the first 6 s after most changes, so the bug was far more common than that.
 
-**Cause.** A packager deletes on two stores' word that its file is current, and that word lasts 5 s.
+**Cause.** A packager deleted on two stores' last word that its file was current, and that word lasts 5 s. A batch of 16 spans then ran to its end whatever it heard.
 
-**Fix.** In part. The 5 s now count from the question and not the answer, and `apply` waits them out if a packager has not taken a file that keeps
-more. So nothing is deleted by the old file once `apply` has returned. A file that is copied by hand has no such moment.
+**Fix.** Before each span, and before the mark of expiry, the packager asks the stores again, and counts only questions that began after it chose the cutoff. So a span goes only if it had
+expired under a file that was still in force afterwards. A packager that is cut off, or has been paused, deletes nothing more. The judge has lost its 6 s.
 
-**Wrong guesses.** Asking again before each deletion only shortens the time. Holding the file back for 5 s would end it, but would make any other
-change in that file late.
+A span for which the stores had already answered is still finished. No message can stop a request that is on its way to the archive, and half a span would be of no use.
 
-**Cost.** `apply` takes 6 s longer in that case.
+**Wrong guesses.** That it was enough for `apply` to wait the 5 s out: that only tells the operator later, and the same recordings go. Holding the file back for 5 s has the same flaw, and would make
+any other change in it late.
 
-**Test.** `TestApplyWaitsOutAPackagerThatMayDeleteByThePreviousFile`, `TestNothingIsDeletedOnceALongerRetentionIsInForce`
+**Cost.** A round trip to the stores for each deleted span, shared by the channels that ask together. When the stores fall silent, a channel's recording may wait 3 s for them, until their last word lapses.
+
+**Test.** `TestNothingIsDeletedOnceALongerRetentionIsInForce`, `TestDeletingStopsAtTheNextSpanOnceTheStoresNoLongerConfirmTheFile`, `TestAFileIsReconfirmedOnlyByStoresThatAreAskedAgain`,
+`TestApplyWaitsOutAPackagerThatMayDeleteByThePreviousFile`.

@@ -2,35 +2,24 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"lockstep/internal/archive/claim"
-	"lockstep/internal/cluster/edition"
 )
 
 // fileJudge is the truth about which file is in force, and about how long a retention has been asked for.
 type fileJudge struct {
-	written []*writtenFile
-	reigns  []reign
+	written  []*writtenFile
+	reigning *writtenFile // the latest that two stores were given and one follows
 	// dueFrom is when each retention may first delete: a day after it came into force, or at an operator's
 	// word. It is dropped when the archive is told to keep more.
 	dueFrom map[time.Duration]time.Time
 }
 
-// reign is a file that two stores were given and one follows, until a later one is.
-type reign struct {
-	*writtenFile
-	from time.Time
-}
-
-func (j *fileJudge) inForce() *writtenFile {
-	if len(j.reigns) == 0 {
-		return j.written[0]
-	}
-	return j.reigns[len(j.reigns)-1].writtenFile
-}
+func (j *fileJudge) inForce() *writtenFile { return cmp.Or(j.reigning, j.written[0]) }
 
 func (h *fileHost) follows() *writtenFile {
 	text := must(h.state.InUse.Content.Text())
@@ -69,7 +58,7 @@ func (h *fileHost) checkFollowed() {
 	})
 	if h.followed = file; h.isStore() && turned && file.serial > last.serial && h.backed(file.retention, h.undoneBelow(file)) {
 		h.tracef("%v is in force", file)
-		h.reigns = append(h.reigns, reign{file, h.time()})
+		h.reigning = file
 	}
 	if !h.backed(file.retention, 0) {
 		h.failf("wrong file", "%s follows %v, which one site was given", h.name, file)
@@ -100,9 +89,8 @@ func (h *fileHost) noteRecorded(o claim.Outlook) {
 	maps.DeleteFunc(h.dueFrom, func(retention time.Duration, _ time.Time) bool { return !allows(o.Wanted, retention) })
 }
 
-// lately reports whether any file that a node may still take to be in force is of some kind. A store's
-// word lasts for a time, and it may itself have had the file a moment before it was asked.
-func (f *files) lately(is func(*writtenFile) bool) bool {
+// anyCurrent reports whether the file in force, or a later one that two stores stand by, is of some kind.
+func (f *files) anyCurrent(is func(*writtenFile) bool) bool {
 	// The operator may have given a later file to one store, which a second has taken too, or has had the like of all along.
 	for _, later := range f.written[f.inForce().serial+1:] {
 		for _, taker := range storesAmong(later.takers) {
@@ -112,19 +100,12 @@ func (f *files) lately(is func(*writtenFile) bool) bool {
 			}
 		}
 	}
-	for _, r := range slices.Backward(f.reigns) {
-		if is(r.writtenFile) {
-			return true
-		} else if f.time().Sub(r.from) > edition.ReportLasts+edition.AskEvery {
-			return false
-		}
-	}
-	return is(f.written[0])
+	return is(f.inForce())
 }
 
 // checkDeletion judges the deleting of all that is older than age.
 func (h *fileHost) checkDeletion(age time.Duration) {
-	if !h.lately(func(f *writtenFile) bool { return allows(f.retention, age) }) {
+	if !h.anyCurrent(func(f *writtenFile) bool { return allows(f.retention, age) }) {
 		h.failf("deleted too soon", "%s deletes at %v by %v; in force is %v", h.name, age, h.follows(), h.inForce())
 	}
 	if age < firstRetention {

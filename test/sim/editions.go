@@ -177,9 +177,13 @@ func (h *fileHost) recent() edition.Reports {
 	return recent
 }
 
+func (h *fileHost) reaches(store *fileHost) bool {
+	return store.down+h.cut[[2]*fileHost{h, store}] == 0
+}
+
 func (h *fileHost) ask() {
 	for _, store := range h.hosts[:fileStores] {
-		if store == h || store.down+h.cut[[2]*fileHost{h, store}] > 0 {
+		if store == h || !h.reaches(store) {
 			continue
 		}
 		h.heard[store.name], h.heardAt[store.name] = store.state.Report(), h.now+h.skipped
@@ -204,7 +208,7 @@ func (h *fileHost) reconsider() {
 func (h *fileHost) outlook() claim.Outlook {
 	c := h.state.InUse.Cluster()
 	return claim.Outlook{
-		Wanted: c.Regions[0].Archive.Retention, Confirmed: h.state.Standing(h.recent(), c.Benches(c.Channels, h.time())...).Confirmed,
+		Wanted: c.Regions[0].Archive.Retention, Confirmed: h.confirms(h.recent()),
 		Host: h.time().Add(h.clock), Newest: h.time(),
 	}
 }
@@ -216,8 +220,25 @@ func (h *fileHost) keepRetention() {
 	h.noteRecorded(o)
 }
 
+// reconfirmed asks the stores again, as a packager does before each span that it deletes.
+func (h *fileHost) reconfirmed() bool {
+	fresh := edition.Reports{}
+	for _, store := range h.hosts[:fileStores] {
+		if h.reaches(store) {
+			fresh[store.name] = store.state.Report()
+		}
+	}
+	return h.confirms(fresh)
+}
+
+func (h *fileHost) confirms(heard edition.Reports) bool {
+	c := h.state.InUse.Cluster()
+	return h.state.Standing(heard, c.Benches(c.Channels, h.time())...).Confirmed
+}
+
 func (h *fileHost) expire() {
 	o := h.outlook()
+	o.Confirmed = o.Confirmed && h.reconfirmed()
 	if keeps := h.known.Keeps(o); keeps != 0 {
 		h.checkDeletion(h.time().Sub(o.Present()) + keeps)
 	}

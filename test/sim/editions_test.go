@@ -1,18 +1,13 @@
 package sim
 
-import (
-	"testing"
-
-	"lockstep/test/openbug"
-)
+import "testing"
 
 // It must not run in parallel, since it sets the focus.
 func TestNothingIsDeletedOnceALongerRetentionIsInForce(t *testing.T) {
 	defer func(before string) { focus = before }(focus)
 	focus = daysOfFiles
-	judge := openbug.Expect(t, "deleting-outlasts-longer-retention", "deleted too soon")
 	if r := Run(1830006900, nil); r.Violation != nil {
-		judge.Error(r.Violation)
+		t.Error(r.Violation)
 	}
 }
 

@@ -51,7 +51,7 @@ func makeRoom(ctx context.Context, store blob.Store, cluster *config.Cluster, re
 	}
 	for ch, head := range heads {
 		cutoff := expire.Reach(ch, cluster.ArchiveSpan, ch.RetentionIn(region), now.Present())
-		deleted, err := expire.Below(ctx, store, ch, cutoff, object.HeldBy(ch, cluster.ArchiveSpan, ch.Holds), head)
+		deleted, err := expire.Below(ctx, store, ch, cutoff, object.HeldBy(ch, cluster.ArchiveSpan, ch.Holds), head, func(context.Context) bool { return true })
 		made = made || deleted.Any()
 		failed = errors.Join(failed, err)
 	}

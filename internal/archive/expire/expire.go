@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/archive/blob"
@@ -16,6 +17,12 @@ import (
 
 // batch is how many spans one call deletes, so that recording is not held up.
 const batch = 16
+
+// Leave reports whether the rules by which a cutoff was chosen still hold.
+type Leave func(context.Context) bool
+
+// ErrNoLeave says that deleting has stopped between two spans, since it was refused Leave.
+var ErrNoLeave = errors.New("the cluster file may have changed")
 
 // Deleted is what one call of Below removed.
 type Deleted struct {
@@ -54,7 +61,9 @@ func Reach(ch *config.Channel, span int64, retention time.Duration, present time
 //
 // head, the newest index, stays whatever its age, since it is where recording resumes. Only that of an
 // ended channel loses its media. What is held stays too, below the mark.
-func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff timeline.Slot, held object.Held, head *object.Index) (Deleted, error) {
+//
+// It asks leave before the mark and before each span, but never within one, which would leave half of it.
+func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff timeline.Slot, held object.Held, head *object.Index, leave Leave) (Deleted, error) {
 	own, indexes, mark := &shelf.Shelf{Reader: store}, object.Indexes(ch), ch.End
 	if allOver := head.To >= ch.End && cutoff >= ch.End; !allOver {
 		var err error
@@ -70,9 +79,16 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 	if err != nil {
 		return Deleted{}, err
 	}
+	if oldest < mark && !leave(ctx) {
+		return Deleted{}, ErrNoLeave
+	}
 	unmarked := oldest < mark && Mark(ctx, store, ch, mark) != nil
 	deleted, span := Deleted{More: len(expired) == batch}, ch.SegmentOf(head.Span)
 	for _, from := range slices.Backward(expired) {
+		if !leave(ctx) {
+			err = errors.Join(err, ErrNoLeave)
+			break
+		}
 		to := object.SpanEnd(ch, span, from, 1)
 		failed := deleteTracks(ctx, store, ch, from, to)
 		if failed == nil {
@@ -83,8 +99,9 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 			deleted.Indexes++
 		}
 	}
+	once := sync.OnceValue(func() bool { return leave(ctx) }) // a span's strays are spread over the tracks
 	for track := 0; err == nil && !deleted.More && track < len(ch.Tracks); track++ {
-		err = deleted.strays(ctx, store, ch, track, mark, held)
+		err = deleted.strays(ctx, store, ch, track, mark, held, once)
 	}
 	if unmarked {
 		err = errors.Join(err, Mark(ctx, store, ch, mark))
@@ -93,7 +110,7 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 }
 
 // strays deletes a batch of a track's objects below mark that no deleted index led to.
-func (d *Deleted) strays(ctx context.Context, store blob.Store, ch *config.Channel, track int, mark timeline.Slot, held object.Held) error {
+func (d *Deleted) strays(ctx context.Context, store blob.Store, ch *config.Channel, track int, mark timeline.Slot, held object.Held, leave func() bool) error {
 	for after := ""; d.Strays < batch; {
 		keys, err := store.List(ctx, object.TrackDir(ch, track), after, batch)
 		if err != nil || len(keys) == 0 {
@@ -108,6 +125,8 @@ func (d *Deleted) strays(ctx context.Context, store blob.Store, ch *config.Chann
 				return nil
 			case len(holds) > 0:
 				after = max(after, object.TracksFrom(ch, track, min(holds[0].To, mark)))
+			case !leave():
+				return ErrNoLeave
 			default:
 				if err := store.Delete(ctx, key); err != nil {
 					return err

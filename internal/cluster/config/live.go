@@ -1,6 +1,7 @@
 package config
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"sync"
@@ -13,6 +14,9 @@ type Live struct {
 	Service http.Handler
 	// Seal syncs a store's consent to a takedown. It too is set before any use.
 	Seal func(Takedown) error
+	// Reconfirm is Confirmed for what cannot be undone. It reports whether a configuration is the current one, and is
+	// confirmed by stores that were asked after the call began. It too is set before any use.
+	Reconfirm func(context.Context, *Cluster) bool
 
 	current   atomic.Pointer[Cluster]
 	verdict   atomic.Pointer[verdict]
@@ -26,6 +30,7 @@ type Live struct {
 // Fixed returns a Live that changes only through Set.
 func Fixed(c *Cluster) *Live {
 	l := &Live{Service: http.NotFoundHandler(), Seal: func(Takedown) error { return errors.ErrUnsupported }}
+	l.Reconfirm = func(_ context.Context, c *Cluster) bool { return l.Confirmed() && l.Current() == c }
 	l.SetStanding(Standing{Confirmed: true}, nil)
 	l.current.Store(c)
 	return l

@@ -42,6 +42,8 @@ type keeper struct {
 	heard     map[string]lately[Report]
 	followers map[string]lately[string]
 	asking    map[string]bool
+	askedAt   map[string]time.Time // when each node's last question began
+	answered  chan struct{}        // closed and replaced whenever a question ends
 }
 
 type lately[T any] struct {
@@ -83,11 +85,13 @@ func keep(ctx context.Context, node Node, reload <-chan os.Signal, log *slog.Log
 	k := &keeper{
 		role: node.Role, name: node.Name, path: path, log: log,
 		heard: map[string]lately[Report]{}, followers: map[string]lately[string]{}, asking: map[string]bool{},
+		askedAt: map[string]time.Time{}, answered: make(chan struct{}),
 	}
 	edits := config.WatchEdits(path)
 	if err := k.open(ctx, node.Restored); err != nil {
 		return nil, err
 	}
+	k.live.Reconfirm = func(caller context.Context, c *config.Cluster) bool { return k.stillInForce(caller, ctx, c) }
 	go edits.Follow(ctx, reload, k.judgeOwnFile)
 	go k.follow(ctx)
 	return k, nil
@@ -236,12 +240,14 @@ func (k *keeper) askOnce(name string, ask func()) {
 	if name == k.name || k.asking[name] {
 		return
 	}
-	k.asking[name] = true
+	k.asking[name], k.askedAt[name] = true, time.Now()
 	go func() {
 		ask()
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		delete(k.asking, name)
+		close(k.answered)
+		k.answered = make(chan struct{})
 	}()
 }
 

@@ -246,7 +246,8 @@ func TestANodeWhoseStoresAreAllGoneFetchesTheFileFromAPackager(t *testing.T) {
 	packager := func(name string, s State) *keeper {
 		creds, err := pki.Load(old.cluster.Credentials, name)
 		must(t, err)
-		return &keeper{role: "packager", name: name, path: filepath.Join(dir, "cluster.yaml"), creds: creds, live: config.Fixed(s.InUse.cluster), log: slog.New(slog.DiscardHandler), state: s, asking: map[string]bool{}}
+		return &keeper{role: "packager", name: name, path: filepath.Join(dir, "cluster.yaml"), creds: creds, live: config.Fixed(s.InUse.cluster), log: slog.New(slog.DiscardHandler), state: s, asking: map[string]bool{},
+			askedAt: map[string]time.Time{}, answered: make(chan struct{})}
 	}
 	p, q := packager("p", State{InUse: old}), packager("q", State{InUse: newest, Shared: true})
 	go func() {
@@ -280,5 +281,20 @@ func TestAHostWithItsOwnFoldersTakesALateFileOnceItsPlanIsInForce(t *testing.T) 
 	}
 	if hear(State{InUse: read(90, "b", 2)}); k.live.Refusal() != nil || textOf(k.state.InUse) != string(own(90, "a")) {
 		t.Fatalf("its refusal is %v, and it follows %s", k.live.Refusal(), textOf(k.state.InUse))
+	}
+}
+
+func TestAFileIsReconfirmedOnlyByStoresThatAreAskedAgain(t *testing.T) {
+	t.Parallel()
+	hosts, _ := startHosts(t)
+	h := hosts[0]
+	reconfirmed := func() bool { return h.live.Reconfirm(t.Context(), h.live.Current()) }
+	hosts[2].stop()
+	h.await("reconfirmed by two", reconfirmed)
+	if other := *h.live.Current(); h.live.Reconfirm(t.Context(), &other) {
+		t.Error("a file that the node does not follow is reconfirmed")
+	}
+	if hosts[1].stop(); reconfirmed() {
+		t.Error("the last word of stores that are out of reach reconfirms the file")
 	}
 }
