@@ -58,7 +58,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		fmt.Printf("archives: every region has said how far it holds the %d channels\n", len(survey.Recorded))
 	}
 	for _, region := range survey.Replaced {
-		fmt.Printf("archives: %s answers from a new archive, and the one that it had before may hold later slots; is that one unmounted?\n", region)
+		fmt.Printf("archives: %s may have recorded more than its archive holds now; is that unmounted, an older one, or a backup?\n", region)
 	}
 	if len(survey.Silent) > 0 {
 		fmt.Printf(silentAdvice, strings.Join(survey.Silent, ", "), cluster.Window+2+outcome.PauseSlots,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/archive/blob"
@@ -25,6 +26,9 @@ const (
 // cluster file moves the archive, all that was known of it is dropped and it starts again. Failures
 // are retried for ever and shown in Status.
 func (a *Archive) Run(ctx context.Context) {
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	keeping.Go(func() { a.keepReach(ctx) })
 	var lost *stint
 	for retry := minClaimRetry; ctx.Err() == nil; retry = min(2*retry, maxClaimRetry) {
 		t, err := a.acquire(ctx, lost)

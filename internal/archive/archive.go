@@ -78,12 +78,15 @@ type Archive struct {
 	changed chan struct{}
 	harms   chan mend.Harm
 
+	reach     atomic.Pointer[claim.Reach]
+	reachPath string // empty for a packager with no data folder
+
 	recording, mending *semaphore.Weighted // memory for turns
 	pace               *record.Pace
 	counts             counts
 }
 
-// New returns a packager's archive. It does no I/O, so a packager starts while its archive is down.
+// New returns a packager's archive. It does not touch the archive, so a packager starts while that is down.
 func New(cfg *config.Live, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
 	return newOn(blob.Open, cfg, packager, live, creds, log)
 }
@@ -109,6 +112,7 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, pack
 		default:
 		}
 	})
+	a.loadReach(cluster.Packager(packager).Data)
 	cfg.OnChange(a.reconfigure)
 	a.reconfigure(cfg.Current())
 	return a, nil
@@ -161,6 +165,7 @@ func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", blob.Handler(claimed{a}))
 	mux.HandleFunc("GET "+stuckPath, a.answerStuck)
+	mux.HandleFunc("GET "+claim.ReachPath, a.answerReach)
 	return mux
 }
 

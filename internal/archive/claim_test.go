@@ -16,7 +16,6 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // change gives every running packager a changed cluster file.
@@ -133,9 +132,75 @@ func TestARecoveryDoubtsARegionThatIsBackOnItsOlderArchive(t *testing.T) {
 			w.t.Fatalf("a knows %v of b, %v are silent, and the archives reach %d, the hidden one %d", known, silent, recorded.Below, hidden)
 		}
 		if !slices.Contains(audit.FindReplaced(w.t.Context(), w.cluster, w).Beyond(w.ch, recorded), "b") {
-			openbug.Expect(w.t, "recover-trusts-remounted-archive", "is trusted").
-				Errorf("b is trusted, though only its other archive has slots %d to %d", recorded.Below, hidden)
+			w.t.Errorf("b is trusted, though only its other archive has slots %d to %d", recorded.Below, hidden)
 		}
+		w.stop("a1", "b1")
+		w.start("a1", "b1")
+		w.run(6*spanTime + time.Minute)
+		w.expectDoubted()
+	})
+}
+
+// expectDoubted asks the archives as `lockstep recover` does.
+func (w *world) expectDoubted(regions ...string) {
+	w.t.Helper()
+	replaced := audit.FindReplaced(w.t.Context(), w.cluster, w)
+	recorded, silent, err := audit.Recorded(w.t.Context(), w.cluster, w, w.ch)
+	if doubted := replaced.Beyond(w.ch, recorded); err != nil || !slices.Equal(doubted, regions) {
+		w.t.Fatalf("it doubts %v, not %v; %v are silent: %v", doubted, regions, silent, err)
+	}
+}
+
+// startWithNoStores starts packagers as they are after every store has lost its disk.
+func (w *world) startWithNoStores(names ...string) {
+	for _, name := range names {
+		w.start(name).cutOff.Store(true)
+	}
+	w.run(time.Second)
+}
+
+// Region b records alone, and then has a backup of the same archive in its place.
+func TestARecoveryDoubtsAnArchiveThatHasLessThanItsPackagerSaw(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.region("b").Packagers[0].Data = w.t.TempDir()
+		dir := w.path("b", "")
+		w.start("a1", "b1")
+		w.run(6*spanTime + time.Minute)
+		w.stop("a1")
+		w.must(os.CopyFS(dir+".backup", os.DirFS(dir)))
+		w.run(4 * spanTime)
+		w.stop("b1")
+		w.must(os.Rename(dir, dir+".whole"))
+		w.must(os.Rename(dir+".backup", dir))
+		for range 2 {
+			w.startWithNoStores("a1", "b1")
+			w.run(time.Minute)
+			w.expectDoubted("b")
+			w.stop("a1", "b1")
+		}
+		w.must(os.RemoveAll(dir))
+		w.must(os.Rename(dir+".whole", dir))
+		w.startWithNoStores("a1", "b1")
+		w.expectDoubted()
+	})
+}
+
+// No packager has kept its folder either, so nothing remembers the archives.
+func TestARecoveryDoubtsArchivesThatAreAllEmptyAndYoungerThanTheChannel(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		w.startWithNoStores("a1", "b1")
+		w.run(6 * spanTime)
+		w.expectDoubted()
+		w.stop("a1", "b1")
+		w.start("a1", "b1")
+		w.run(6 * spanTime)
+		w.stop("a1", "b1")
+		w.must(os.RemoveAll(w.path("a", "")))
+		w.must(os.RemoveAll(w.path("b", "")))
+		w.startWithNoStores("a1", "b1")
+		w.expectDoubted("a", "b")
 	})
 }
 

@@ -39,7 +39,9 @@ func (t *stint) noteNeighbours(ctx context.Context, cluster *config.Cluster) boo
 		return claim.Read(ctx, s)
 	})
 	for _, region := range cluster.Regions {
-		if c, ok := claims[region.Name]; ok && claim.NoteKnown(ctx, t.writer.Store, region.Name, c.ID, region.Archive.Retention) != nil {
+		c, ok := claims[region.Name]
+		if ok && (claim.NoteSighting(ctx, t.writer.Store, region.Name, c) != nil ||
+			claim.NoteKnown(ctx, t.writer.Store, region.Name, c.ID, region.Archive.Retention) != nil) {
 			return false
 		}
 	}

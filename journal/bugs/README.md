@@ -22,7 +22,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgets its removed channels |
-| [recover-trusts-remounted-archive](recover-trusts-remounted-archive.md) | `recover` trusts a region that has gone back to its older archive |
 | [restarting-site-given-up](restarting-site-given-up.md) | On saturated processors, a live slot that only a restarting site has can become a gap |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
@@ -170,6 +169,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [recover-sees-no-need](recover-sees-no-need.md) | `recover` said that no store needed it while channels were off air |
 | [recover-skips-retired-store](recover-skips-retired-store.md) | `recover` passed over a retired store whose last slots lacked a voter |
 | [recover-trusts-empty-archive](recover-trusts-empty-archive.md) | `recover` took an unmounted archive's empty folder for its region's answer |
+| [recover-trusts-remounted-archive](recover-trusts-remounted-archive.md) | `recover` trusted a region that had gone back to its older archive |
 | [refill-leaves-holds-behind](refill-leaves-holds-behind.md) | A refilled archive reported that it was whole before it had its holds |
 | [refill-skips-what-stores-hold](refill-skips-what-stores-hold.md) | A refilling archive skipped slots that only the stores had, and they then freed them |
 | [refill-takes-live-off-air](refill-takes-live-off-air.md) | With two regions, refilling one archive filled the stores and stopped live, though both regions recorded |

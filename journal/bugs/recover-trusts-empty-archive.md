@@ -11,7 +11,6 @@ until some archive has passed that time plus `max_source_skew`, since the old on
 **Wrong guess.** To doubt an archive only while it is refilling. It is full as soon as it has copied the region that was behind.
 
 **Cost.** One more field in a claim. An archive that is mounted again, and was itself made less than `max_source_skew` before the loss, is doubted too, until its region is named in `--without`.
-If no archive in reach has noted the old one, as when all are unmounted, the empty folder still counts as an answer.
-So does [an older archive that hides a later one](recover-trusts-remounted-archive.md).
+It left [an older archive that hides a later one, a backup, and archives that are all unmounted](recover-trusts-remounted-archive.md).
 
 **Test.** `TestARecoveryDoubtsANewArchiveUntilTheRecordingHasPassedItsStart`.

@@ -1,15 +1,26 @@
-# `recover` trusts a region that has gone back to its older archive (open)
+# `recover` trusted a region that had gone back to its older archive
 
-**Found by** a model-run test of [the fix for an empty mount point](recover-trusts-empty-archive.md), which leaves this case. It breaks promises 2 and 3, and takes several faults.
+**Found by** a model-run test of [the fix for an empty mount point](recover-trusts-empty-archive.md), which left this case. It broke promises 2 and 3, and took several faults.
 
-**How it shows.** A region records on its bare mount point for a while, which makes a second archive. The other region goes down, and then every store's disk is lost.
+**How it showed.** A region records on its bare mount point for a while, which makes a second archive. The other region goes down, and then every store's disk is lost.
 The first region comes back with its real archive mounted, which hides the second. `recover --yes` says that every region has said how far it holds.
 The 16 listed slots that only the second archive had became gaps. They answered 410 in both regions even once it was put back, and `archive verify` reported two outcomes.
 With the second archive in place during the recovery, all were served.
 
-**Cause.** `FindReplaced` takes every other archive of a region to be older than the one that answers, and bounds it by the time when that one was claimed. It may be the later one.
-The other region's note had both ids.
+**Cause.** `FindReplaced` took every other archive of a region to be older than the one that answers, and knew of others only from other regions' notes.
+A restored backup has the same id, and if every archive is unmounted there are no notes. No archive can show that it has had more.
 
-**Suggested fix, not tried.** Note when each id was claimed or last seen, and count the region as silent if another id is later than the one that answers.
+**Fix.** Three pieces of evidence, any of which makes the region count as silent:
 
-**Test.** `TestARecoveryDoubtsARegionThatIsBackOnItsOlderArchive`
+- Each packager keeps in its data folder the furthest that it has seen each channel archived, and `recover` asks for that.
+- Regions note which archive each other region had last, and since when. One that comes back is doubted up to the time at which it was seen again.
+- No archive has anything of a channel, and the region's was claimed after the channel's first span.
+
+**Wrong guess.** To doubt every archive that is younger than the end of the recordings. `archive confirm --owner` makes such a claim on a whole archive.
+
+**What has no fix.** If the region's packagers have lost their folders too, a backup, or a second archive that no other region saw, leaves no trace.
+
+**Cost.** A packager rewrites one small file, at most once a second. One more note in an archive for each other region. After an upgrade, a region that has had two archives
+is doubted until the recordings are `max_source_skew` past the upgrade.
+
+**Test.** `TestARecoveryDoubtsARegionThatIsBackOnItsOlderArchive`, `TestARecoveryDoubtsAnArchiveThatHasLessThanItsPackagerSaw`, `TestARecoveryDoubtsArchivesThatAreAllEmptyAndYoungerThanTheChannel`

@@ -4,61 +4,118 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/media/timeline"
 )
 
-// Replaced has, for each region that may have had another archive than the one that it answers from, the
-// latest time of the source that the other can hold. That one may only be unmounted.
-type Replaced map[string]time.Time
+// Replaced is the evidence that regions have had more than the archives that they answer from. An archive cannot show
+// that itself: it may be an empty mount point, an older archive that hides a later one, or a restored backup.
+type Replaced struct {
+	span    int64
+	regions map[string]*past
+}
 
-// FindReplaced compares each region's archive with those that the other regions have seen it have.
+// past is what is known of one region, apart from what its archive holds.
+type past struct {
+	staked time.Time   // when that archive was claimed
+	until  time.Time   // the latest time of the source that another archive of the region can hold, if it had one
+	reach  claim.Reach // by the word of its packagers
+}
+
+// FindReplaced asks what the other regions and its own packagers remember of each region. Call it before Recorded,
+// so that what is recorded between the two raises no doubt.
 func FindReplaced(ctx context.Context, cluster *config.Cluster, creds shelf.Credentials) Replaced {
 	type notes struct {
-		own   claim.Claim
-		known map[string]claim.Known
+		own  claim.Claim
+		seen map[string]claim.Sighting
+	}
+	r := Replaced{cluster.ArchiveSpan, map[string]*past{}}
+	var asking sync.WaitGroup
+	for _, region := range cluster.Regions {
+		its := new(past)
+		r.regions[region.Name] = its
+		asking.Go(func() { its.reach = reachOf(ctx, region, creds) })
 	}
 	// A region that fails here is taken as replaced, so the error adds nothing.
 	answers, _ := shelf.Each(ctx, shelf.Others(cluster, "", "", creds), func(ctx context.Context, s *shelf.Shelf) (n notes, err error) {
 		if n.own, err = claim.Read(ctx, s); err != nil && !errors.Is(err, blob.ErrNotFound) {
 			return n, err
 		}
-		n.known = map[string]claim.Known{}
+		n.seen = map[string]claim.Sighting{}
 		for _, region := range cluster.Regions {
-			if n.known[region.Name], err = claim.ReadKnown(ctx, s, region.Name); err != nil {
+			if n.seen[region.Name], err = claim.ReadSighting(ctx, s, region.Name); err != nil {
 				return n, err
 			}
 		}
 		return n, nil
 	})
-	replaced := Replaced{}
+	asking.Wait()
+	now := time.Now()
 	for _, region := range cluster.Regions {
 		its, answered := answers[region.Name]
-		hadAnother := !answered && len(region.Packagers) > 0
+		var since int64
+		if !answered && len(region.Packagers) > 0 {
+			since = now.Unix()
+		}
 		for _, other := range answers {
-			for id := range other.known[region.Name] {
-				hadAnother = hadAnother || answered && id != its.own.ID
+			if answered {
+				since = max(since, other.seen[region.Name].Then(its.own, now).Since)
 			}
 		}
-		since := time.Unix(its.own.Staked, 0)
-		if its.own.ID == 0 {
-			since = time.Now()
-		}
-		if hadAnother {
-			replaced[region.Name] = since.Add(cluster.MaxSourceSkew)
+		if r.regions[region.Name].staked = time.Unix(its.own.Staked, 0); since != 0 {
+			r.regions[region.Name].until = time.Unix(since, 0).Add(cluster.MaxSourceSkew)
 		}
 	}
-	return replaced
+	return r
 }
 
-// Beyond returns the regions whose other archive may hold more of a channel than all that answered.
+// reachOf returns the furthest that any of a region's packagers has seen. One that does not answer adds nothing:
+// the stores tell which homes are out of reach.
+func reachOf(ctx context.Context, region config.Region, creds shelf.Credentials) claim.Reach {
+	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	answers, furthest := make([]claim.Reach, len(region.Packagers)), claim.Reach{}
+	for i, p := range region.Packagers {
+		asking.Go(func() {
+			_ = mtls.Call(ctx, creds.Client(p.Name), http.MethodGet, "https://"+p.Address+claim.ReachPath, nil, &answers[i])
+		})
+	}
+	asking.Wait()
+	for _, reach := range answers {
+		for key, n := range reach {
+			furthest[key] = max(furthest[key], n)
+		}
+	}
+	return furthest
+}
+
+// Beyond returns the regions that may have had more of a channel than all that answered.
 func (r Replaced) Beyond(ch *config.Channel, all Recording) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(region string) bool {
-		return min(ch.SlotAt(r[region]), ch.End, all.End) <= all.Below
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.regions)), func(region string) bool {
+		return min(r.mayReach(r.regions[region], ch, all), ch.End, all.End) <= all.Below
 	})
+}
+
+// mayReach returns the slot below which a region may have recorded a channel.
+func (r Replaced) mayReach(p *past, ch *config.Channel, all Recording) timeline.Slot {
+	reach := max(ch.First, p.reach[claim.ReachKey(ch)])
+	if p.until.After(ch.Start(ch.First)) {
+		reach = max(reach, ch.SlotAt(p.until))
+	}
+	// If every archive is unmounted, none remembers another. They are then all empty, and younger than the channel's first span.
+	if firstEnds := object.SpanEnd(ch, r.span, ch.First, 1); all.Below == ch.First && p.staked.After(ch.Start(firstEnds)) {
+		reach = max(reach, firstEnds)
+	}
+	return reach
 }

@@ -37,7 +37,7 @@ type Survey struct {
 	Recorded []store.Recorded
 	// ArchiveErr says why some region's archive gave no answer.
 	ArchiveErr error
-	// Replaced are the regions that answered from a new archive, while an older one may hold more. They count as silent.
+	// Replaced are the regions that may have recorded more than the archive that they answer from. They count as silent.
 	Replaced []string
 	// Silent are the stores, packagers and regions that could not be asked, and are not given up.
 	Silent []string
