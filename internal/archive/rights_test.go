@@ -17,7 +17,6 @@ import (
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // spanAt returns the first slot of the channel's nth span.
@@ -366,26 +365,70 @@ func TestARefillIsNotDoneUntilItHasTheHolds(t *testing.T) {
 	}
 }
 
+// runBesideAnotherChannel lets spans pass while a channel that is on air keeps the packagers' time.
+func (w *world) runBesideAnotherChannel(spans int) {
+	for range spans {
+		w.run(spanTime)
+		for _, p := range w.packagers {
+			p.Witness(time.Now())
+		}
+	}
+}
+
+// expireThenHold ends the channel, lets it pass out of a's retention, and b's if that has one, and then holds all of it.
+func (w *world) expireThenHold(retentionOfB time.Duration) {
+	w.cluster.Regions = w.cluster.Regions[:2]
+	w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, retentionOfB
+	w.gap = func(int, timeline.Slot) bool { return false }
+	w.endAfter(3)
+	w.start("a1", "b1")
+	w.runBesideAnotherChannel(20)
+	if r := w.verify("a", false); len(r.Findings) > 0 || r.Bytes > 0 {
+		w.t.Fatalf("before the hold, it has not expired cleanly: %+v", r)
+	}
+	w.restartWith(func(ch *config.Channel) { ch.Holds = []config.Hold{w.holdOver(ch.First, ch.End)} })
+	w.run(2 * spanTime)
+}
+
+func (w *world) expectAlarm(region string, alarm bool) {
+	w.t.Helper()
+	findings, status := w.verify(region, false).Findings, w.packagers[region+"1"].Status()
+	if len(findings) > 0 != alarm || status.Holed > 0 != alarm || status.Filling > 0 {
+		w.t.Errorf("%s should raise an alarm: %t; it has %+v and %+v", region, alarm, findings, status)
+	}
+}
+
 func TestAHoldOverAnEndedChannelThatHasExpiredFindsNothingBroken(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.cluster.Regions = w.cluster.Regions[:2]
-		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
-		w.gap = func(int, timeline.Slot) bool { return false }
-		w.endAfter(3)
-		w.start("a1", "b1")
-		for range 20 {
-			w.run(spanTime)
-			w.packagers["a1"].Witness(time.Now()) // another channel is on air
-			w.packagers["b1"].Witness(time.Now())
+		w.expireThenHold(testRetention)
+		w.expectAlarm("a", false)
+		deleted, err := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.spanAt(2), w.ch.End)
+		if err != nil || !object.AllHeld(deleted, w.spanAt(2), w.ch.End) {
+			w.t.Errorf("viewers are told that only %v is deleted: %v", deleted, err)
 		}
-		if r := w.verify("a", false); len(r.Findings) > 0 || r.Bytes > 0 {
-			w.t.Fatalf("before the hold, it has not expired cleanly: %+v", r)
+
+		for _, wiped := range []string{"a", "b"} {
+			w.stop(wiped + "1")
+			w.must(os.RemoveAll(w.path(wiped, "")))
+			w.start(wiped + "1")
+			w.runBesideAnotherChannel(6)
+			w.expectAlarm("a", false)
+			w.expectAlarm("b", false)
 		}
-		w.restartWith(func(ch *config.Channel) { ch.Holds = []config.Hold{w.holdOver(ch.First, ch.End)} })
+	})
+}
+
+func TestTheLossOfAHeldLastSpanIsNotExcusedByAnEarlierExpiry(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.expireThenHold(0)
 		w.run(2 * spanTime)
-		judge := openbug.Expect(w.t, "hold-over-expired-channel", "it is held")
-		for _, finding := range w.verify("a", false).Findings {
-			judge.Errorf("%+v", finding)
+		w.expectKept("a", w.ch.First, w.ch.End, true)
+		if deleted, err := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || len(deleted) > 0 {
+			w.t.Errorf("viewers are told that %v is deleted: %v", deleted, err)
 		}
+		lost := object.TrackKey(w.ch, 0, w.spanAt(3), w.ch.End)
+		w.must(errors.Join(os.Remove(w.path("a", lost)), os.Remove(w.path("b", lost))))
+		w.run(4 * spanTime)
+		w.expectAlarm("a", true)
 	})
 }

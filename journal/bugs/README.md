@@ -16,7 +16,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [given-up-store-does-not-halt](given-up-store-does-not-halt.md) | A store that was given up, and returns with other outcomes, does not halt |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
-| [hold-over-expired-channel](hold-over-expired-channel.md) | A hold over an ended channel that has expired raises an alarm that cannot be repaired |
 | [jump-back-within-a-slot](jump-back-within-a-slot.md) | A slot that is under way when the source jumps back can become a gap, though a site got every frame |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
@@ -107,6 +106,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [held-range-after-rebuild](held-range-after-rebuild.md) | After a rebuild, the held part of an ended channel whose last window had expired answered 503 |
 | [held-start-crashes-packager](held-start-crashes-packager.md) | A held `start=` request crashed the packager when its channel was given an end |
 | [hold-misses-source-ahead](hold-misses-source-ahead.md) | A recovery held back too few slots if the source was ahead of the hosts |
+| [hold-over-expired-channel](hold-over-expired-channel.md) | A hold over an ended channel that had expired raised an alarm that could not be repaired |
 | [host-ended-by-hangup](host-ended-by-hangup.md) | SIGHUP ended `lockstep host` and all its nodes, and it found no node by its address |
 | [hung-encoder-stalls-healthy-pair](hung-encoder-stalls-healthy-pair.md) | With a site down and one encoder hung, a drop-out of the source froze live for 20 s |
 | [hung-media-disk](hung-media-disk.md) | A hung media disk held uploads, fetches and SIGTERM for ever |

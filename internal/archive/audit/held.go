@@ -18,11 +18,11 @@ func (a *audit) verifyHeld(ctx context.Context, oldest timeline.Slot) error {
 		if silent != nil {
 			a.Uncompared = silent.Error()
 		}
-		for _, from := range starts {
+		for i, from := range starts {
 			if from < held.From {
 				continue // at most a run of gaps reaches in from there
 			}
-			if err := a.heldSpan(ctx, from); err != nil {
+			if err := a.heldSpan(ctx, from, i == len(starts)-1 && a.emptied(ctx, from)); err != nil {
 				return err
 			}
 		}
@@ -30,9 +30,18 @@ func (a *audit) verifyHeld(ctx context.Context, oldest timeline.Slot) error {
 	return nil
 }
 
-func (a *audit) heldSpan(ctx context.Context, from timeline.Slot) error {
-	a.inHold = true
-	defer func() { a.inHold = false }()
+// emptied reports whether the index at from had lost its objects to retention before any hold came.
+func (a *audit) emptied(ctx context.Context, from timeline.Slot) bool {
+	emptied, silent := a.peers.After(a.own).Emptied(ctx, a.ch, from)
+	if silent != nil {
+		a.Uncompared = silent.Error()
+	}
+	return emptied
+}
+
+func (a *audit) heldSpan(ctx context.Context, from timeline.Slot, emptied bool) error {
+	a.inHold, a.belowMark = !emptied, emptied
+	defer func() { a.inHold, a.belowMark = false, false }()
 	return a.loneSpan(ctx, from, &a.HeldSlots)
 }
 

@@ -60,7 +60,7 @@ func Reach(ch *config.Channel, span int64, retention time.Duration, present time
 // written it deletes all the same, since that may be what makes room for it.
 //
 // head, the newest index, stays whatever its age, since it is where recording resumes. Only that of an
-// ended channel loses its media. What is held stays too, below the mark.
+// ended channel loses its media, and is marked as emptied. What is held stays too, below the mark.
 //
 // It asks leave before the mark and before each span, but never within one, which would leave half of it.
 func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff timeline.Slot, held object.Held, head *object.Index, leave Leave) (Deleted, error) {
@@ -100,11 +100,24 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 		}
 	}
 	once := sync.OnceValue(func() bool { return leave(ctx) }) // a span's strays are spread over the tracks
+	var unnoted bool
+	if err == nil && !deleted.More && head.To <= mark && !head.Blank() && len(held.Within(head.From, head.To)) == 0 {
+		var noted bool
+		if noted, err = own.Emptied(ctx, ch, head.From); err == nil && !noted {
+			if !once() {
+				return deleted, ErrNoLeave
+			}
+			unnoted = MarkEmptied(ctx, store, ch, head.From) != nil
+		}
+	}
 	for track := 0; err == nil && !deleted.More && track < len(ch.Tracks); track++ {
 		err = deleted.strays(ctx, store, ch, track, mark, held, once)
 	}
 	if unmarked {
 		err = errors.Join(err, Mark(ctx, store, ch, mark))
+	}
+	if unnoted {
+		err = errors.Join(err, MarkEmptied(ctx, store, ch, head.From))
 	}
 	return deleted, err
 }
@@ -191,7 +204,16 @@ func deleteTracks(ctx context.Context, store blob.Store, ch *config.Channel, fro
 
 // Mark records that an archive no longer holds a channel's slots below the given one.
 func Mark(ctx context.Context, store blob.Store, ch *config.Channel, below timeline.Slot) error {
-	marks := object.Expiries(ch)
+	return putMark(ctx, store, object.Expiries(ch), below)
+}
+
+// MarkEmptied records that retention has deleted the objects of the index at from.
+func MarkEmptied(ctx context.Context, store blob.Store, ch *config.Channel, from timeline.Slot) error {
+	return putMark(ctx, store, object.Emptied(ch), from)
+}
+
+// putMark writes a mark, which takes the place of the earlier ones of its series.
+func putMark(ctx context.Context, store blob.Store, marks object.Series, below timeline.Slot) error {
 	// Empty, so that a disk with no free block can still take it.
 	err := blob.Write(ctx, store.Put, marks.Key(below), nil)
 	if errors.Is(err, blob.ErrExists) {

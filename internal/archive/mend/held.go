@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
@@ -16,7 +17,7 @@ import (
 
 // Warden is the Patrol of what holds keep behind the retention. There a missing object counts as expired, and
 // may well be: a hold can come too late. So it wants only the spans of which some region has an index, or
-// this one a track object.
+// this one a track object. An index that is marked as emptied shows nothing.
 type Warden struct {
 	Mender
 
@@ -79,14 +80,27 @@ func (w *Warden) check(ctx context.Context, ch *config.Channel, over window) err
 			}
 		}
 	}
+	if last := object.SpanStart(ch, w.Span, over.to-1); over.to == ch.End && !slices.Contains(lacking, last) {
+		return w.regain(ctx, ch, last)
+	}
 	return nil
+}
+
+// regain takes the mark off a last span that is whole again, so that it would not excuse a later loss.
+func (w *Warden) regain(ctx context.Context, ch *config.Channel, last timeline.Slot) error {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	if emptied, err := w.Own.Emptied(ctx, ch, last); !emptied {
+		return err
+	}
+	return w.Store.Delete(ctx, object.Emptied(ch).Key(last))
 }
 
 // restore makes the index at from whole, with all that it refers to, if it reaches into the window.
 func (w *Warden) restore(ctx context.Context, ch *config.Channel, from timeline.Slot, over window) error {
 	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
-	whole := true
+	whole, earlierHole := true, w.hole
 	note := func(cause error) error {
 		if !shelf.Lacking(cause) && !errors.Is(cause, record.ErrDiffers) {
 			w.silence = cause
@@ -108,10 +122,35 @@ func (w *Warden) restore(ctx context.Context, ch *config.Channel, from timeline.
 	if err != nil || x.To <= over.from {
 		return err
 	}
-	if err = w.Objects(ctx, ch, x, priorOf(lacksIndex), note); err == nil && lacksIndex && (whole || !w.gleans) {
+	if err = w.Objects(ctx, ch, x, priorOf(lacksIndex), note); err != nil || !whole && w.gleans {
+		return err
+	}
+	if !whole && x.To >= ch.End {
+		if emptied, err := w.cameTooLate(ctx, ch, x.From); emptied || err != nil {
+			w.hole = earlierHole
+			return err
+		}
+	}
+	if lacksIndex {
 		if err = blob.Write(ctx, w.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode()); err == nil {
 			w.Mended.Indexes.Add(1)
 		}
 	}
 	return err
+}
+
+// cameTooLate reports whether retention had emptied a last span before it was held. Another region's word on that
+// is kept here too, so that it outlasts that region's disk.
+func (w *Warden) cameTooLate(ctx context.Context, ch *config.Channel, last timeline.Slot) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	if emptied, err := w.Own.Emptied(ctx, ch, last); emptied || err != nil {
+		return emptied, err
+	}
+	emptied, silent := w.Others().Emptied(ctx, ch, last)
+	if !emptied {
+		w.silence = cmp.Or(w.silence, silent)
+		return false, nil
+	}
+	return true, expire.MarkEmptied(ctx, w.Store, ch, last)
 }

@@ -67,6 +67,10 @@ func Indexes(ch *config.Channel) Series { return Series{ch.Name + "/index", ".id
 // Expiries is a channel's marks that say "retention has deleted the slots below this one".
 func Expiries(ch *config.Channel) Series { return Series{ch.Name + "/expired", ".mark"} }
 
+// Emptied is a channel's mark that says "retention has deleted the objects of the index at this slot". Only an ended
+// channel's last index outlasts them.
+func Emptied(ch *config.Channel) Series { return Series{ch.Name + "/emptied", ".mark"} }
+
 // Key names the object for a slot.
 func (s Series) Key(slot timeline.Slot) string { return numbered(s.Dir, MaxSlot-slot) + s.suffix }
 

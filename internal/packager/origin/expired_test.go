@@ -35,3 +35,19 @@ func TestAnEndedChannelsLiveManifestsAreGoneOnceTheyWouldListAnExpiredSlot(t *te
 		}
 	})
 }
+
+func TestAnEndedChannelStaysGoneUnderAHoldOrARetentionThatCameTooLate(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch = r.ch.EndingAt(r.edge + 1)
+		r.publish(0, time.Hour)
+		r.deleted.Set(r.edge-1, r.edge+1, struct{}{})
+		r.pass(25 * time.Second)
+		for _, path := range []string{playlist, mpd, master, playlist + "?start=" + r.timeOf(r.edge-3)} {
+			r.get(path).is(410)
+		}
+		r.get(playlist + "?start=" + r.timeOf(r.edge-3) + "&end=" + r.timeOf(r.edge-1)).is(200)
+		r.deleted = nil // a backup has brought it back
+		r.pass(3 * time.Second)
+		r.get(playlist).is(200)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/flight"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/web"
 )
@@ -24,6 +25,8 @@ var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Q
 type expiry struct {
 	oldest  atomic.Int64 // a slot
 	askedAt atomic.Int64 // by timeline.Mono; 0 for never
+	// deleted is what is gone of an ended channel's last window. Its outcomes outlast its media, so that no read of them tells.
+	deleted atomic.Pointer[span.Map[struct{}]]
 }
 
 // unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention.
@@ -31,6 +34,9 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 	o, e := c.origin, &c.expiry
 	decide := func() web.Response {
 		if oldest := e.oldest.Load(); from < oldest && (o.options.Held == nil || !o.options.Held(s.Channel, from, min(to, oldest))) {
+			return expired
+		}
+		if deleted := e.deleted.Load(); deleted != nil && len(deleted.Within(from, to)) > 0 {
 			return expired
 		}
 		return answer()
@@ -45,6 +51,7 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 		if oldest, err := c.core(s).Oldest(ctx, s.Channel); err == nil {
 			e.oldest.Store(oldest)
 		}
+		c.askDeleted(ctx, s)
 		e.askedAt.Store(int64(o.options.Now().Mono))
 		return struct{}{}, nil
 	}, func(struct{}, error) {
@@ -56,6 +63,20 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 		return decide()
 	}
 	return web.Later
+}
+
+// askDeleted renews what is known to be deleted. If an archive cannot say, the last answer stands.
+func (c *channel) askDeleted(ctx context.Context, s *state) {
+	ask, from := c.origin.options.Deleted, s.Channel.End-1
+	switch {
+	case ask == nil || !s.Expired && !s.ended():
+		return
+	case s.listed():
+		from = first(s.Rows)
+	}
+	if deleted, err := ask(ctx, s.Channel, from, s.Channel.End); err == nil {
+		c.expiry.deleted.Store(&deleted)
+	}
 }
 
 // reply sends a response, unless whoever made it has undertaken to.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
@@ -52,7 +53,9 @@ type Options struct {
 	// Takedowns returns those that are decided, and Held whether holds keep some slots past the retention. Nil stands for none.
 	Takedowns func() config.Takedowns
 	Held      func(ch *config.Channel, from, to timeline.Slot) bool
-	Now       func() timeline.Instant // timeline.Now, outside tests
+	// Deleted returns those of a few slots that every archive has deleted, whatever the cluster file keeps now. Nil stands for none.
+	Deleted func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (span.Map[struct{}], error)
+	Now     func() timeline.Instant // timeline.Now, outside tests
 }
 
 // Stats counts what an Origin has done.

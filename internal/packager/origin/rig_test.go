@@ -19,6 +19,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
@@ -54,9 +55,10 @@ type rig struct {
 
 	mu      sync.Mutex
 	gaps    map[timeline.Slot]bool
-	floor   timeline.Slot // the stores have freed what lies below
-	expired timeline.Slot // and so has the archive
-	stuck   chan struct{} // if set, reads of the archive wait for it
+	floor   timeline.Slot      // the stores have freed what lies below
+	expired timeline.Slot      // and so has the archive
+	deleted span.Map[struct{}] // by every archive, though the cluster file keeps it now
+	stuck   chan struct{}      // if set, reads of the archive wait for it
 }
 
 func newChannel() *config.Channel {
@@ -82,6 +84,9 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r.origin = origin.New(t.Context(), origin.Options{
 		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Shelf: segments.NewShelf(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
 		Confirmed: func() bool { return !r.cutOff.Load() },
+		Deleted: func(_ context.Context, _ *config.Channel, from, to timeline.Slot) (span.Map[struct{}], error) {
+			return r.deleted.Within(from, to), nil
+		},
 	})
 	r.origin.Publish(packager.View{Channel: ch, FreshUntil: -1}) // as a home does when it starts
 	return r

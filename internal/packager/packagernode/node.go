@@ -164,7 +164,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	}
 	n.metrics = newMetrics(n)
 	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Shelf: n.shelf, Confirmed: n.config.Confirmed, Now: timeline.Now}
-	options.Takedowns, options.Held = n.config.Takedowns, n.archive.Held
+	options.Takedowns, options.Held, options.Deleted = n.config.Takedowns, n.archive.Held, n.archive.Deleted
 	if publicMetrics {
 		options.Metrics = n.metrics.page
 	}
