@@ -25,14 +25,14 @@ func (c *archiveConfirmCmd) Run(ctx context.Context, of *archiveCmd) error {
 		return err
 	}
 	for _, region := range on.regions {
-		if err := c.confirm(ctx, on, region); err != nil {
+		if err := c.confirm(ctx, on, region, len(of.Channels) > 0); err != nil {
 			return fmt.Errorf("%s: %w", region.Name, err)
 		}
 	}
 	return nil
 }
 
-func (c *archiveConfirmCmd) confirm(ctx context.Context, on archiveScope, region config.Region) error {
+func (c *archiveConfirmCmd) confirm(ctx context.Context, on archiveScope, region config.Region, channelsNamed bool) error {
 	if c.Owner {
 		claim, err := audit.ConfirmOwner(ctx, on.cluster, region, on.creds)
 		if err != nil {
@@ -40,7 +40,14 @@ func (c *archiveConfirmCmd) confirm(ctx context.Context, on archiveScope, region
 		}
 		fmt.Printf("%s: archive %s belongs to it\n", region.Name, claim.ID)
 	}
-	if c.Retention {
+	if c.Retention && channelsNamed {
+		if _, err := audit.ConfirmRetention(ctx, on.cluster, region, on.creds, on.channels...); err != nil {
+			return err
+		}
+		for _, ch := range on.channels {
+			fmt.Printf("%s %s: recordings are now kept %s, with the holds that the file has\n", region.Name, ch.Name, keptFor(ch.RetentionIn(region)))
+		}
+	} else if c.Retention {
 		before, err := audit.ConfirmRetention(ctx, on.cluster, region, on.creds)
 		if err != nil {
 			return err

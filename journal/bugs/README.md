@@ -57,6 +57,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [channel-founded-twice](channel-founded-twice.md) | A channel that was removed before its start and added again could get two sets of voters |
 | [check-misleads-operator](check-misleads-operator.md) | `lockstep check` failed sound clusters, and passed one whose packagers had all died |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
+| [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
 | [cues-in-subtitles-ignored](cues-in-subtitles-ignored.md) | An `emsg` box in a text track's upload brought no ad break |
@@ -118,6 +119,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-file-refused-for-good](late-file-refused-for-good.md) | Where hosts' files differ, a store that was down during a change refused it for good |
 | [late-slots-routed-through-dead-site](late-slots-routed-through-dead-site.md) | Busy stores sent late slots through a site that had died, and so fell further behind |
 | [lease-outlives-suspend](lease-outlives-suspend.md) | A lease outlived its promise on a host that slewed its clock or was suspended |
+| [linked-folder-not-erased](linked-folder-not-erased.md) | A takedown did not erase a folder that had been moved and linked, and could say that it had |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
 | [long-filler-published](long-filler-published.md) | The second slot of a long filler segment was published in place of two good copies |

@@ -56,8 +56,9 @@ func ConfirmOwner(ctx context.Context, cluster *config.Cluster, region config.Re
 }
 
 // ConfirmRetention puts the cluster file's retention in force at once, with each channel's own and its holds.
-// It returns the archive's own retention before that. On a full disk it starts the deleting itself.
-func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (time.Duration, error) {
+// If channels are given, it changes nothing for the others. It returns the archive's own retention before that.
+// On a full disk it starts the deleting itself.
+func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, only ...*config.Channel) (time.Duration, error) {
 	store, c, err := openClaimed(ctx, cluster, region, creds)
 	if err != nil {
 		return 0, err
@@ -66,7 +67,7 @@ func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region confi
 	if err != nil {
 		return 0, err
 	}
-	return before.InForce, putInForce(ctx, store, c, cluster, region)
+	return before.InForce, putInForce(ctx, store, c, cluster, region, only...)
 }
 
 // ConfirmHistory lets an archive count as a copy of a channel although it has holes, as when it was

@@ -15,21 +15,28 @@ import (
 	"lockstep/internal/cluster/config"
 )
 
-// putInForce records the cluster file's retentions and holds, and makes room for that if it must.
-func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *config.Cluster, region config.Region) error {
+// putInForce records the cluster file's retentions and holds, of only some channels if any are given, and makes room
+// for that if it must. Damaged terms can only be replaced whole, since the other channels' holds are not known.
+func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *config.Cluster, region config.Region, only ...*config.Channel) error {
 	recorded, err := claim.ReadTerms(ctx, store)
-	if err != nil && !errors.Is(err, object.ErrDamaged) {
+	if damaged := errors.Is(err, object.ErrDamaged); damaged && len(only) > 0 {
+		return fmt.Errorf("%w, with no --channel", err)
+	} else if err != nil && !damaged {
 		return err
 	}
+	wanted, channels := recorded.Wanted(cluster, region), cluster.Channels
+	if len(only) > 0 {
+		wanted, channels = recorded.WantedFor(only, region), only
+	}
 	for {
-		err := claim.SetTerms(ctx, store, recorded.Wanted(cluster, region))
-		if err == nil {
+		err := claim.SetTerms(ctx, store, wanted)
+		if err == nil && len(only) == 0 {
 			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention})
 		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
-		if made, failed := makeRoom(ctx, store, cluster, region); !made {
+		if made, failed := makeRoom(ctx, store, cluster, region, channels); !made {
 			return errors.Join(fmt.Errorf("%w, and nothing is old enough to delete", err), failed)
 		}
 	}
@@ -38,9 +45,9 @@ func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *c
 // makeRoom deletes a batch of each channel that has passed the retention which an operator is confirming, for a disk
 // that is too full to record that. It reports whether it deleted anything. Age counts back from the newest
 // recording, if that is earlier than the clock.
-func makeRoom(ctx context.Context, store blob.Store, cluster *config.Cluster, region config.Region) (made bool, failed error) {
+func makeRoom(ctx context.Context, store blob.Store, cluster *config.Cluster, region config.Region, channels []*config.Channel) (made bool, failed error) {
 	own, heads, now := &shelf.Shelf{Reader: store}, map[*config.Channel]*object.Index{}, claim.Outlook{Host: time.Now()}
-	for _, ch := range cluster.Channels {
+	for _, ch := range channels {
 		head, err := own.Newest(ctx, ch)
 		if failed = errors.Join(failed, err); head == nil {
 			continue

@@ -22,7 +22,7 @@ import (
 
 const (
 	// partialDir holds files that are still being written. A file gets its real name by a hard
-	// link, which, unlike a rename, fails if the name is taken.
+	// link, which, unlike a rename, fails if the name is taken. The root has one, and so may a linked folder.
 	partialDir = ".partial"
 
 	// abandonedAfter is how long a partial file may lie untouched. A writer that is only stalled
@@ -53,10 +53,12 @@ func (f *Folder) open(key string) (*os.File, error) {
 		return nil, err
 	}
 	file, err := os.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", key, ErrNotFound)
+	if err == nil {
+		return file, nil
+	} else if err = f.unlessMissing(key, err); err != nil {
+		return nil, unreadable(err)
 	}
-	return file, unreadable(err)
+	return nil, fmt.Errorf("%s: %w", key, ErrNotFound)
 }
 
 // Get implements Reader.
@@ -94,16 +96,17 @@ func (f *Folder) List(_ context.Context, dir, after string, limit int) ([]string
 
 func (f *Folder) walk(keys []string, dir, after string, limit int) ([]string, error) {
 	entries, err := os.ReadDir(filepath.Join(f.root, filepath.FromSlash(dir)))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := f.unlessMissing(dir, err); err != nil {
 		return nil, err
 	}
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == partialDir })
 	names := make([]string, len(entries))
 	for i, entry := range entries {
 		names[i] = dir + "/" + entry.Name()
 		isDir := entry.IsDir()
 		if entry.Type() == fs.ModeSymlink {
 			target, err := os.Stat(filepath.Join(f.root, filepath.FromSlash(names[i])))
-			isDir = err != nil || target.IsDir() // one that leads nowhere lists nothing
+			isDir = err != nil || target.IsDir() // one that leads nowhere fails, if the walk gets to it
 		}
 		if isDir {
 			names[i] += "/"
@@ -141,7 +144,13 @@ func (f *Folder) write(ctx context.Context, key string, size int64, body io.Read
 	if err != nil {
 		return err
 	}
-	partial := filepath.Join(f.root, partialDir, rand.Text())
+	mount, err := f.mountOf(key)
+	if err != nil {
+		return err
+	} else if mount != f.root {
+		_ = sweep(mount) // Sweep does not look behind links, and the next write tries again
+	}
+	partial := filepath.Join(mount, partialDir, rand.Text())
 	defer func() { _ = os.Remove(partial) }() // or else Sweep does
 	if err := f.inFolder(partial, func() error { return writeSynced(partial, size, body, f.owner) }); err != nil {
 		return err
@@ -197,7 +206,7 @@ func (f *Folder) Delete(_ context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := f.unlessMissing(key, os.Remove(name)); err != nil {
 		return err
 	}
 	for dir := path.Dir(key); dir != "."; dir = path.Dir(dir) {
@@ -209,8 +218,10 @@ func (f *Folder) Delete(_ context.Context, key string) error {
 }
 
 // Sweep implements Store.
-func (f *Folder) Sweep(context.Context) error {
-	dir := filepath.Join(f.root, partialDir)
+func (f *Folder) Sweep(context.Context) error { return sweep(f.root) }
+
+func sweep(mount string) error {
+	dir := filepath.Join(mount, partialDir)
 	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

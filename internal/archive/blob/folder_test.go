@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func must(t *testing.T, err error) {
@@ -31,6 +32,51 @@ func TestALinkedFolderIsListedAndOutlivesADelete(t *testing.T) {
 	}
 	if keys, err := f.List(t.Context(), "a", "", 9); err != nil || !slices.Equal(keys, []string{"a/1/y"}) {
 		t.Errorf("listed %v, %v", keys, err)
+	}
+}
+
+// movedTo returns a store whose folder a, with the object a/1/x, has been moved into another folder and linked.
+func movedTo(t *testing.T, cold string) *Folder {
+	t.Helper()
+	root := t.TempDir()
+	must(t, Write(t.Context(), NewFolder(cold).Put, "1/x", []byte("x")))
+	must(t, os.Symlink(cold, filepath.Join(root, "a")))
+	return NewFolder(root)
+}
+
+// A hard link or a rename cannot cross file systems, and a folder is moved to get it onto another.
+func TestAFileBehindALinkIsWrittenBehindIt(t *testing.T) {
+	cold := t.TempDir()
+	f := movedTo(t, cold)
+	left := filepath.Join(cold, partialDir, "left by a crash")
+	must(t, os.WriteFile(left, nil, 0o600))
+	must(t, os.Chtimes(left, time.Time{}, time.Now().Add(-2*abandonedAfter)))
+	must(t, os.WriteFile(filepath.Join(f.root, partialDir), nil, 0o600)) // so nothing can be written there
+	must(t, Write(t.Context(), f.Replace, "a/1/x", []byte("erased")))
+	must(t, Write(t.Context(), f.Put, "a/2/y", []byte("y")))
+	must(t, os.WriteFile(filepath.Join(cold, partialDir, "under way"), nil, 0o600))
+	if keys, err := f.List(t.Context(), "a", "", 9); err != nil || !slices.Equal(keys, []string{"a/1/x", "a/2/y"}) || isThere(left) {
+		t.Errorf("listed %v, %v; the old partial file is there: %v", keys, err, isThere(left))
+	}
+}
+
+func TestWhatIsBehindALinkThatLeadsNowhereIsNotMissing(t *testing.T) {
+	cold := filepath.Join(t.TempDir(), "cold")
+	f := movedTo(t, cold)
+	must(t, os.Rename(cold, cold+".away"))
+	_, get := f.Get(t.Context(), "a/1/x", 0, 1)
+	_, atLink := f.List(t.Context(), "a", "", 9)
+	_, below := f.List(t.Context(), "a/1", "", 9)
+	for what, err := range map[string]error{
+		"a read": get, "a listing": atLink, "a listing further down": below,
+		"a delete": f.Delete(t.Context(), "a/1/x"), "a write": Write(t.Context(), f.Put, "a/1/y", nil),
+	} {
+		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s gave %v", what, err)
+		}
+	}
+	if _, err := f.Get(t.Context(), "b/1/x", 0, 1); !errors.Is(err, ErrNotFound) {
+		t.Errorf("beside the link, a read gave %v", err)
 	}
 }
 

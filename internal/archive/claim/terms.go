@@ -51,10 +51,24 @@ func (all AllTerms) Wanted(cluster *config.Cluster, region config.Region) AllTer
 	wanted := all.ofRemoved(cluster)
 	for _, ch := range cluster.Channels {
 		if hasTerms(ch) {
-			wanted[ch.Name] = Terms{Retention{InForce: ch.RetentionIn(region)}, Terms{}.nextHolds(ch.Holds, Outlook{})}
+			wanted[ch.Name] = termsInFile(ch, region)
 		}
 	}
 	return wanted
+}
+
+// WantedFor is Wanted for some channels alone. The others, and the archive's own retention, keep their notice.
+func (all AllTerms) WantedFor(channels []*config.Channel, region config.Region) AllTerms {
+	wanted := AllTerms{}
+	maps.Copy(wanted, all)
+	for _, ch := range channels {
+		wanted[ch.Name] = termsInFile(ch, region)
+	}
+	return wanted
+}
+
+func termsInFile(ch *config.Channel, region config.Region) Terms {
+	return Terms{Retention{InForce: ch.RetentionIn(region)}, Terms{}.nextHolds(ch.Holds, Outlook{})}
 }
 
 // ofRemoved returns the terms of channels that have left the file. They stand, since the recordings stay and
