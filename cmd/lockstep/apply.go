@@ -52,7 +52,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 		fmt.Printf("The running cluster would accept %s.\n", c.File)
 		return nil
 	}
-	takers, inForce := change.Make(ctx)
+	takers, err := change.Make(ctx)
 	took := 0
 	for _, t := range takers {
 		if t.Took {
@@ -62,8 +62,8 @@ func (c *applyCmd) Run(ctx context.Context) error {
 			fmt.Printf("%s: has not taken it: %s\n", t.Name, t.Why)
 		}
 	}
-	if !inForce {
-		return errors.New("two voters of each channel that it changes did not accept the file in time, so it was taken back; name a later time and apply it again")
+	if err != nil {
+		return err
 	}
 	fmt.Printf("The file is in force, and %d of %d nodes follow it.", took, len(takers))
 	if took < len(takers) {

@@ -41,6 +41,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
 | [answer-confirms-dropped-slots](answer-confirms-dropped-slots.md) | An upload got 200 though some of its slots had been dropped |
+| [apply-says-taken-back](apply-says-taken-back.md) | `apply` said "it was taken back" of a file that was in force |
 | [apply-undoes-anothers-change](apply-undoes-anothers-change.md) | `apply` from a stale copy silently undid another operator's change |
 | [archive-known-only-by-name](archive-known-only-by-name.md) | One archive under two names counted twice, and two clusters could share one |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |

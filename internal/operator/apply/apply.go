@@ -26,7 +26,20 @@ const (
 type Change struct {
 	Running, Next *edition.File
 	creds         *pki.Credentials
+	reach         func(config.Node) client
 }
+
+// client is what a change needs of an edition.Client.
+type client interface {
+	Report(context.Context) (edition.Report, error)
+	Offer(context.Context, *edition.File) error
+}
+
+// Why a change is not known to be in force.
+var (
+	ErrTakenBack = errors.New("two voters of each channel that it changes did not accept the file in time, so it was taken back; name a later time and apply it again")
+	ErrUnknown   = errors.New("stores at two sites did not answer, so the file could not be taken back, and may be in force; once they are in reach, apply it again, or the previous one")
+)
 
 // Taker is what became of a change at one node.
 type Taker struct {
@@ -38,7 +51,7 @@ type Taker struct {
 // Prepare finds the file in force by asking the stores of known, and checks content against it.
 // Relative paths start from dir. It changes nothing.
 func Prepare(ctx context.Context, known *config.Cluster, creds *pki.Credentials, content []byte, dir string) (*Change, error) {
-	c := &Change{creds: creds}
+	c := &Change{creds: creds, reach: func(n config.Node) client { return edition.NewClient(creds, n.Name, n.Address) }}
 	reports := c.survey(ctx, known.Nodes())
 	var newest config.Store
 	var number uint64
@@ -84,24 +97,50 @@ func failures(cluster *config.Cluster, reports map[string]answer) (all error) {
 
 // Make offers the file to the stores, from which every other node fetches it, and waits for that. If
 // it has not come into force by then, it is taken back. Once Make returns, nothing is deleted by the previous file.
-func (c *Change) Make(ctx context.Context) (takers []Taker, inForce bool) {
+func (c *Change) Make(ctx context.Context) (takers []Taker, err error) {
 	refusals := c.offer(ctx, c.Next)
-	nodes := c.Next.Cluster().Nodes()
+	nodes, reports, inForce := c.Next.Cluster().Nodes(), map[string]answer{}, false
+	look := func(ctx context.Context) {
+		for name, r := range c.survey(ctx, nodes) {
+			if reports[name].InUse.Text != c.Next.Text || r.InUse.Text == c.Next.Text { // silence takes nothing back
+				reports[name] = r
+			}
+		}
+		takers, inForce = c.takers(nodes, reports, refusals)
+	}
 	for deadline := time.Now().Add(spreadWithin + c.Next.ReadingTime()); ; time.Sleep(100 * time.Millisecond) {
-		takers, inForce = c.takers(nodes, c.survey(ctx, nodes), refusals)
+		look(ctx)
 		if ctx.Err() != nil || time.Now().After(deadline) || !slices.ContainsFunc(takers, func(t Taker) bool { return !t.Took }) {
 			break
 		}
 	}
 	if !inForce {
-		c.offer(context.WithoutCancel(ctx), c.Running)
-	} else if c.mayStillDelete(takers) {
+		undone := c.twoSitesAgreed(c.offer(context.WithoutCancel(ctx), c.Running))
+		// A store refuses to go back from a file that has come into force meanwhile.
+		if look(context.WithoutCancel(ctx)); !inForce && undone {
+			return takers, ErrTakenBack
+		} else if !inForce {
+			return takers, ErrUnknown
+		}
+	}
+	if c.mayStillDelete(takers) {
 		select {
 		case <-ctx.Done():
 		case <-time.After(edition.ReportLasts + edition.AskEvery):
 		}
 	}
-	return takers, inForce
+	return takers, nil
+}
+
+// twoSitesAgreed reports whether stores at two sites took what they were offered.
+func (c *Change) twoSitesAgreed(answers map[string]answer) bool {
+	var sites []outcome.Site
+	for _, store := range c.Running.Cluster().Stores() {
+		if answers[store.Name].err == nil {
+			sites = append(sites, store.Site)
+		}
+	}
+	return len(slices.Compact(sites)) >= 2
 }
 
 // mayStillDelete reports whether a packager could delete what the new file keeps. One that has not taken it goes
@@ -115,7 +154,7 @@ func (c *Change) mayStillDelete(takers []Taker) bool {
 
 func (c *Change) offer(ctx context.Context, f *edition.File) map[string]answer {
 	stores := slices.DeleteFunc(c.Running.Cluster().Nodes(), func(n config.Node) bool { return n.Role != "store" })
-	return c.each(stores, func(client edition.Client) answer { return answer{err: client.Offer(ctx, f)} })
+	return c.each(stores, func(node client) answer { return answer{err: node.Offer(ctx, f)} })
 }
 
 func (c *Change) takers(nodes []config.Node, reports, refusals map[string]answer) (takers []Taker, inForce bool) {
@@ -157,19 +196,19 @@ func (c *Change) survey(ctx context.Context, nodes []config.Node) map[string]ans
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n config.Node) bool { return n.Role != "store" && n.Role != "packager" })
-	return c.each(nodes, func(client edition.Client) answer {
-		report, err := client.Report(ctx)
+	return c.each(nodes, func(node client) answer {
+		report, err := node.Report(ctx)
 		return answer{report, err}
 	})
 }
 
-func (c *Change) each(nodes []config.Node, ask func(edition.Client) answer) map[string]answer {
+func (c *Change) each(nodes []config.Node, ask func(client) answer) map[string]answer {
 	answers := map[string]answer{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, node := range nodes {
 		asking.Go(func() {
-			a := ask(edition.NewClient(c.creds, node.Name, node.Address))
+			a := ask(c.reach(node))
 			mu.Lock()
 			defer mu.Unlock()
 			answers[node.Name] = a
