@@ -32,6 +32,7 @@ type inits struct {
 	fresh  bool                         // it has sent own since this store started
 	needed int                          // how many were known after the last pruning
 	sites  [outcome.Sites]announcedInit // not kept on disk
+	slate  lastFormat
 }
 
 // announcedInit is what another site has said that its encoder sends.

@@ -32,7 +32,7 @@ func newer(a, b wire.Plan) wire.Plan {
 // marksAt returns what this store proposes with slot n of an open range.
 func (t *track) marksAt(r *openRange, n timeline.Slot) outcome.Marks {
 	if t != t.ch.lead() {
-		return outcome.Text.If(t.isText())
+		return outcome.Text.If(t.isText()) | t.slateMarks(n)
 	}
-	return newer(t.ownPlan(n), r.plan).Marks
+	return newer(t.ownPlan(n), r.plan).Marks | t.slateMarks(n)
 }

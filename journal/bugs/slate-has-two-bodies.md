@@ -9,8 +9,8 @@ between packagers, and includes refused ones.
 **Fix.** They are modelled on the track's first init segment, which outcomes decide. A packager that starts later reads it from an
 archive. Only while none delivers does it use one that the window names, and caches may keep that slate for 1 s.
 
-**Cost.** One read of the archive for each outside encoder's track after a start. A slate no longer follows a change of format,
-even by chance: see [slate-keeps-first-format](slate-keeps-first-format.md).
+**Cost.** One read of the archive for each outside encoder's track after a start. A slate follows a change of format
+only if its gap names one: see [slate-keeps-first-format](slate-keeps-first-format.md).
 
 **Test.** `TestASlateHasOneBodyWhateverFormatsAPackagerHasMet`, `TestAnInitSegmentThatNoSlotNamesChangesNoManifest`,
 `TestAFirstInitSegmentBelowTheFloorIsTakenFromTheArchives`

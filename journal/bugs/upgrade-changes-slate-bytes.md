@@ -10,7 +10,7 @@ encoders' tracks. Their replacement had the same URLs.
 listed it, but the track's first init segment does: only the first release kept an encoder's own. New URLs were weighed and dropped,
 since they would rewrite listed entries.
 
-**Cost.** Such tracks, and the stand-in's, do not get the slate in their own codec: end the channel and add another for that. An external
+**Cost.** Such tracks get the slate in their own codec only for gaps that [name a format](slate-keeps-first-format.md), and the stand-in's never. An external
 track that had no init segment at all at the upgrade cannot be told from a new one, and its video slate still changes. On the stand-in's
 channels a playlist names `slate/init.mp4` where the first release named `init.mp4`, with the same bytes.
 

@@ -42,6 +42,9 @@ func TestASlateDecodesInEveryCodec(t *testing.T) {
 			if own, err := cmaf.ParseInit(track.Init()); err != nil || own.Family() != like.Family() || own.Channels != like.Channels {
 				t.Fatalf("the slate is %+v: %v", own, err)
 			}
+			if named, ok := track.In(track.Format()); ok == strings.Contains(options, "quad") || ok && !bytes.Equal(named.Segment(1), track.Segment(1)) {
+				t.Errorf("its format, %d, gives another slate", track.Format())
+			}
 			frames, output, want := int(grid.Frames(1)), []string{"-f", "u8"}, int(grid.FrameTicks)*like.Channels
 			if like.Kind == cmaf.Video {
 				output, want = []string{"-fps_mode", "passthrough", "-f", "rawvideo"}, like.Width*like.Height*3/2

@@ -43,6 +43,17 @@ const (
 	Resumes Marks = 1 << 2
 )
 
+// SlateFormat holds, on a gap, the slate.Format of the track's media before it. With 0 a slate is like the track's first media.
+const SlateFormat Marks = 0xff << slateFormatAt
+
+const slateFormatAt = 3
+
+// SlateIn returns the marks of a gap whose slate has a format.
+func SlateIn(format uint8) Marks { return Marks(format) << slateFormatAt }
+
+// Slate is the inverse of SlateIn.
+func (m Marks) Slate() uint8 { return uint8(m >> slateFormatAt) }
+
 // Text is set on every outcome of a text track. Its gaps are served as empty segments, so they are not the row's.
 const Text Marks = 1 << 11
 

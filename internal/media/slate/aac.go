@@ -13,6 +13,9 @@ const (
 	low    = 3 << 4
 )
 
+// Audio object types.
+const lowComplexity, sbr, parametricStereo = 2, 5, 29
+
 // layouts lists the elements of each channelConfiguration. For 0, the configuration lists them itself.
 var layouts = [16][]int{
 	1: {single}, 2: {pair}, 3: {single, pair}, 4: {single, pair, single | 1}, 5: {single, pair, pair | 1},
@@ -22,7 +25,6 @@ var layouts = [16][]int{
 
 // aacLike keeps the track's own configuration. A frame of HE-AAC needs only its core.
 func aacLike(in cmaf.Init) (sound, error) {
-	const lowComplexity, sbr, parametricStereo = 2, 5, 29
 	config := bits{bytes: []byte(in.Config)}
 	skipRate := func() {
 		if config.take(4) == 15 {

@@ -44,16 +44,23 @@ func dolbyLike(in cmaf.Init) (sound, error) {
 	if d.rate >= len(dolbyRates) {
 		return sound{}, errors.New("there is no silence at Dolby's reduced sample rates")
 	}
+	if enhanced {
+		d.enhancedFrame()
+	} else {
+		d.plainFrame()
+	}
+	return sound{d.init(in.Timescale, enhanced), d.bytes}, nil
+}
+
+func (d *dolby) init(timescale int64, enhanced bool) []byte {
 	var own bits
 	if enhanced {
 		own.put(64<<3, 16) // kbit/s, in one substream
 		own.put(d.rate<<22|16<<17|d.mode<<9|d.lfe<<8, 24)
-		d.enhancedFrame()
 	} else {
 		own.put(d.rate<<22|8<<17|d.mode<<11|d.lfe<<10|4<<5, 24)
-		d.plainFrame()
 	}
-	return sound{cmaf.Dolby{Timescale: in.Timescale, SampleRate: dolbyRates[d.rate], Enhanced: enhanced, Config: own.bytes}.Init(), d.bytes}, nil
+	return cmaf.Dolby{Timescale: timescale, SampleRate: dolbyRates[d.rate], Enhanced: enhanced, Config: own.bytes}.Init()
 }
 
 // channels leaves out the low-frequency one.

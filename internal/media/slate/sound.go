@@ -44,13 +44,18 @@ var aacRates = []int64{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 1
 
 // StereoAAC describes stereo AAC-LC at the highest sample rate that is not above the grid's own.
 func StereoAAC(g timeline.Grid) cmaf.AAC {
-	const lowComplexity, stereo, samplesPerFrame = 2, 2, 1024
-	index := 0
+	const stereo = 2
+	index := aacRateIndex(g)
+	config := lowComplexity<<11 | index<<7 | stereo<<3
+	return cmaf.AAC{Timescale: g.Timescale, SampleRate: int(aacRates[index]), Channels: stereo, Config: []byte{byte(config >> 8), byte(config)}}
+}
+
+func aacRateIndex(g timeline.Grid) (index int) {
+	const samplesPerFrame = 1024
 	for index < len(aacRates)-1 && aacRates[index]*g.Rate.Den > g.Rate.Num*samplesPerFrame {
 		index++
 	}
-	config := lowComplexity<<11 | index<<7 | stereo<<3
-	return cmaf.AAC{Timescale: g.Timescale, SampleRate: int(aacRates[index]), Channels: stereo, Config: []byte{byte(config >> 8), byte(config)}}
+	return index
 }
 
 // bits is a string of bits, high bit first. Reading past its end gives zeros.

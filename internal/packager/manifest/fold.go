@@ -24,7 +24,7 @@ func AppendFolded(folded []outcome.Row, rows ...outcome.Row) []outcome.Row {
 	return folded
 }
 
-const foldedMarks = outcome.Absent | outcome.SlateTurned | outcome.Text
+const foldedMarks = outcome.Absent | outcome.SlateTurned | outcome.SlateFormat | outcome.Text
 
 func fold(c outcome.Choice) outcome.Choice {
 	return outcome.Choice{Value: outcome.Value{Size: min(c.Size, 1), Init: c.Init}, Marks: c.Marks & foldedMarks, Cues: c.Cues}

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/slate"
 )
 
 // The transfer characteristics of HDR (ITU-T H.273).
@@ -23,11 +24,17 @@ const (
 type formats struct {
 	*Listing
 	parsed map[outcome.InitName]*cmaf.Init
-	slates map[int]*cmaf.Init
+	slates map[slateName]*cmaf.Init
+	follow map[outcome.InitName]uint8 // the format of a slate after media
+}
+
+type slateName struct {
+	track  int
+	format uint8
 }
 
 func (l *Listing) formats() *formats {
-	return &formats{l, map[outcome.InitName]*cmaf.Init{}, map[int]*cmaf.Init{}}
+	return &formats{l, map[outcome.InitName]*cmaf.Init{}, map[slateName]*cmaf.Init{}, map[outcome.InitName]uint8{}}
 }
 
 // named returns what an init segment says. Stores keep only init segments that parse; for any other,
@@ -41,17 +48,43 @@ func (f *formats) named(track int, digest outcome.Digest) *cmaf.Init {
 	return f.parsed[name]
 }
 
-// slate returns what the init segment of a track's slates and gaps says.
-func (f *formats) slate(track int) *cmaf.Init {
-	if f.slates[track] == nil {
-		init, _ := cmaf.ParseInit(Slate(f.Channel, track, f.model(track)).Init())
-		f.slates[track] = &init
+// slate returns what the init segment of a track's slates in a format says.
+func (f *formats) slate(track int, format uint8) *cmaf.Init {
+	name := slateName{track, format}
+	if f.slates[name] == nil {
+		s, ok := SlateIn(f.Channel, track, format)
+		if !ok {
+			s = Slate(f.Channel, track, f.model(track))
+		}
+		init, _ := cmaf.ParseInit(s.Init())
+		f.slates[name] = &init
 	}
-	return f.slates[track]
+	return f.slates[name]
 }
 
-// model returns the init segment that a track's slates and gaps are like. Their URLs name no format, so
-// it is the track's first, which never changes. Any other stands in while that is not known.
+// standIn returns what the init segment of a track's gap or slate in a row says.
+func (f *formats) standIn(track int, row outcome.Row) *cmaf.Init {
+	if !f.Channel.SlateIn(row) {
+		return f.slate(track, 0)
+	}
+	return f.slate(track, row.Tracks[track].Marks.Slate())
+}
+
+// nextSlate returns what the init segment would say of a slate that followed a row.
+func (f *formats) nextSlate(track int, row outcome.Row) *cmaf.Init {
+	choice, t := row.Tracks[track], &f.Channel.Tracks[track]
+	if choice.IsGap() || !f.Channel.External {
+		return f.slate(track, choice.Marks.Slate())
+	}
+	name := outcome.InitName{Track: track, Digest: choice.Init}
+	if _, known := f.follow[name]; !known {
+		f.follow[name] = uint8(slate.Track{Grid: t.Grid, Width: t.Width, Height: t.Height, Like: *f.named(track, choice.Init)}.Format())
+	}
+	return f.slate(track, f.follow[name])
+}
+
+// model returns the init segment that a track's gaps are like, and those slates whose URLs name no format.
+// It is the track's first, which never changes. Any other stands in while that is not known.
 func (f *formats) model(track int) []byte {
 	if first := f.Firsts[outcome.InitName{Track: track}]; first != nil {
 		return first
@@ -76,18 +109,28 @@ func AnyInit(inits outcome.Inits, rows []outcome.Row, track int) (segment []byte
 	return segment
 }
 
-// usual returns what a track is like: its newest listed init segment, or else its model, or else its slate's.
+// usual returns what a track is like: its newest listed init segment, or else a listed slate's format, its model, or its slate's.
 func (f *formats) usual(track int) *cmaf.Init {
 	for _, row := range slices.Backward(f.Rows) {
 		if choice := row.Tracks[track]; !choice.IsGap() {
 			return f.named(track, choice.Init)
 		}
 	}
+	for _, row := range slices.Backward(f.Rows) {
+		if format := row.Tracks[track].Marks.Slate(); format != 0 && !f.isLikeModel(track, format) {
+			return f.slate(track, format)
+		}
+	}
 	if segment := f.model(track); segment != nil {
 		init, _ := cmaf.ParseInit(segment)
 		return &init
 	}
-	return f.slate(track)
+	return f.slate(track, 0)
+}
+
+// isLikeModel reports whether a format is the model's own. The model then says more, such as the language.
+func (f *formats) isLikeModel(track int, format uint8) bool {
+	return *f.slate(track, format) == *f.slate(track, 0)
 }
 
 // codecs adds those that a track's playlist lists, or may list next, newest first.
@@ -97,16 +140,23 @@ func (f *formats) codecs(codecs []string, track int) []string {
 			codecs = append(codecs, init.Codec)
 		}
 	}
-	media, slate := false, false
+	media, foreseen := false, f.finished()
+	var slates []*cmaf.Init
 	for _, row := range slices.Backward(f.Rows) {
-		if choice := row.Tracks[track]; !choice.IsGap() {
+		choice := row.Tracks[track]
+		if !choice.IsGap() {
 			media = true
 			add(f.named(track, choice.Init))
 		}
-		slate = slate || f.Channel.SlateIn(row) && (!f.finished() || row.Tracks[track].IsGap())
+		if f.Channel.SlateIn(row) && (choice.IsGap() || !foreseen) {
+			slates, foreseen = append(slates, f.nextSlate(track, row)), true
+		}
 	}
-	if slate || !media {
-		add(f.slate(track))
+	if !media && slates == nil {
+		add(f.slate(track, 0))
+	}
+	for _, init := range slates {
+		add(init)
 	}
 	return codecs
 }

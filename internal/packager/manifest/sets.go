@@ -187,7 +187,7 @@ func (w periodWriter) representation(i int) {
 	ch, choice := w.Channel, w.row.Tracks[i]
 	track, g, init, slate := &ch.Tracks[i], &ch.Tracks[i].Grid, w.like(i), ch.SlateIn(w.row)
 	if choice.IsGap() {
-		init = w.slate(i)
+		init = w.standIn(i, w.row)
 	}
 	w.raw(`<Representation id="`).name(track.Name).raw(`" bandwidth="`).number(StatedPeak(ch, i, w.listedFrom, w.listedTo))
 	if init.Codec != "" {
@@ -200,10 +200,10 @@ func (w periodWriter) representation(i int) {
 		w.raw(`" audioSamplingRate="`).number(int64(init.SampleRate)).raw("\">\n")
 		w.descriptor("AudioChannelConfiguration", "urn:mpeg:dash:23003:3:audio_channel_configuration:2011", strconv.Itoa(init.Channels))
 	}
-	var folder string
+	folder, file := "", outcome.InitFile(choice.Init)
 	switch {
 	case choice.IsGap() && slate:
-		folder = SlateFolder
+		folder, file = SlateFolder, slateInitFile(ch, i, choice)
 		w.raw(`<SupplementalProperty schemeIdUri="` + slateClass + "\"/>\n")
 	case choice.IsGap():
 		folder = GapFolder
@@ -211,7 +211,7 @@ func (w periodWriter) representation(i int) {
 	if ch.HasParts() {
 		folder = PartFolder + folder
 	}
-	w.segmentTemplate(g, folder, outcome.InitFile(choice.Init))
+	w.segmentTemplate(g, folder, file)
 	if choice.IsGap() {
 		// With no d it lasts to the Period's end, so it stays as it is while the Period grows.
 		w.raw(`<FailoverContent valid="`).raw(strconv.FormatBool(slate))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
 )
@@ -25,7 +26,7 @@ const MissingContent = "\x00\x00\x00\x14stypmiss\x00\x00\x00\x00miss"
 // gapScheme marks an AdaptationSet that holds only gaps. No player knows it, so most leave the set alone.
 const gapScheme = "urn:lockstep:gap:1"
 
-// Slate returns what stands in for a track's gaps. init is the track's first init segment, or nil
+// Slate returns what stands in for those of a track's gaps that name no format. init is the track's first init segment, or nil
 // if it has had none.
 //
 // A URL has one body, so a track that the first release may have served keeps the plain slate for life. That
@@ -39,4 +40,28 @@ func Slate(ch *config.Channel, track int, init []byte) slate.Track {
 	s.Like, _ = cmaf.ParseInit(init)
 	s.Plain = false
 	return s
+}
+
+// SlateIn returns a track's slate in the format that a gap names, if it names one.
+func SlateIn(ch *config.Channel, track int, format uint8) (slate.Track, bool) {
+	t := &ch.Tracks[track]
+	return slate.Track{Grid: t.Grid, Width: t.Width, Height: t.Height}.In(slate.Format(format))
+}
+
+// SlateNamed returns the slate whose init segment has a digest.
+func SlateNamed(ch *config.Channel, track int, digest outcome.Digest) (slate.Track, bool) {
+	for format := uint8(1); format != 0; format++ {
+		if s, ok := SlateIn(ch, track, format); ok && outcome.DigestOf(s.Init()) == digest {
+			return s, true
+		}
+	}
+	return slate.Track{}, false
+}
+
+// slateInitFile returns the name of the init segment of a gap's slate.
+func slateInitFile(ch *config.Channel, track int, gap outcome.Choice) string {
+	if s, ok := SlateIn(ch, track, gap.Marks.Slate()); ok {
+		return outcome.InitFile(outcome.DigestOf(s.Init()))
+	}
+	return outcome.FirstInitFile
 }

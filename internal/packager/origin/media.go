@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
@@ -38,6 +39,8 @@ func mediaResponse(track *config.Track, b body) web.Response {
 func (c *channel) initSegment(s *state, q *request, later web.Replier) web.Response {
 	ch, track := s.Channel, int(q.track)
 	switch {
+	case q.standIn == slate && !q.init.IsZero():
+		return c.slateInit(recipe{channel: ch, kind: initSegment, track: q.track, init: q.init, slate: true}, later)
 	case q.standIn != noStandIn:
 		return c.standIn(s, recipe{kind: initSegment, track: q.track}, later)
 	case s.init(q) != nil:
@@ -118,8 +121,34 @@ func (s *state) delay(q *request) int64 {
 	return init.Delay
 }
 
-// standIn responds with a slate, or with its init segment. Both are like the track's first init segment,
-// since an encoder may change the format, and a URL has one body.
+// slateInit responds with the init segment of the slates in one format.
+func (c *channel) slateInit(r recipe, later web.Replier) web.Response {
+	return c.made(r, later, func(context.Context) (body, error) {
+		if named, ok := manifest.SlateNamed(r.channel, int(r.track), r.init); ok {
+			return newBody(named.Init()), nil
+		}
+		return body{passing: true}, nil
+	}, func(b *body) web.Response {
+		if b.passing {
+			return noSlate
+		}
+		return mediaResponse(&r.channel.Tracks[r.track], *b)
+	})
+}
+
+// slateFormat returns the format that was decided with a gap.
+func (c *channel) slateFormat(ctx context.Context, s *state, track int, n timeline.Slot) (format uint8, err error) {
+	rows := clip(s.Rows, n, n+1)
+	if !covers(rows, n, n+1, len(s.Channel.Tracks)) {
+		if rows, err = readRows(ctx, c.core(s), s.Channel, n, n+1); err != nil {
+			return 0, err
+		}
+	}
+	return rows[0].Tracks[track].Marks.Slate(), nil
+}
+
+// standIn responds with a slate, or with the init segment of those that name no format. They are like the track's
+// first init segment, since an encoder may change the format, and a URL has one body.
 func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 	ch, name := s.Channel, outcome.InitName{Track: int(r.track)}
 	track := &ch.Tracks[r.track]
@@ -132,6 +161,15 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 	}
 	r.channel, r.slate = ch, true
 	return c.made(r, later, func(ctx context.Context) (body, error) {
+		if r.kind == segment && ch.External {
+			format, err := c.slateFormat(ctx, s, name.Track, r.from)
+			if err != nil {
+				return body{}, err
+			}
+			if named, ok := manifest.SlateIn(ch, name.Track, format); ok {
+				return newBody(named.Segment(r.from)), nil
+			}
+		}
 		if like != nil || !ch.External {
 			return render(like), nil
 		}

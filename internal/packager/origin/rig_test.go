@@ -55,10 +55,11 @@ type rig struct {
 
 	mu      sync.Mutex
 	gaps    map[timeline.Slot]bool
-	floor   timeline.Slot      // the stores have freed what lies below
-	expired timeline.Slot      // and so has the archive
-	deleted span.Map[struct{}] // by every archive, though the cluster file keeps it now
-	stuck   chan struct{}      // if set, reads of the archive wait for it
+	formats map[timeline.Slot]uint8 // of the slates of the first track
+	floor   timeline.Slot           // the stores have freed what lies below
+	expired timeline.Slot           // and so has the archive
+	deleted span.Map[struct{}]      // by every archive, though the cluster file keeps it now
+	stuck   chan struct{}           // if set, reads of the archive wait for it
 }
 
 func newChannel() *config.Channel {
@@ -129,7 +130,7 @@ func (r *rig) choice(track int, n timeline.Slot) outcome.Choice {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.gaps[n] {
-		return outcome.Choice{}
+		return outcome.Choice{Marks: outcome.SlateIn(r.formats[n]).If(track == 0)}
 	}
 	return outcome.Choice{Value: outcome.Of(segmentBytes(track, n))}
 }

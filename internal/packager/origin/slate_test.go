@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,8 +13,8 @@ import (
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/manifest"
-	"lockstep/test/openbug"
 )
 
 // afterAChangeOfCodec is a slate channel whose pictures began as H.264 and are HEVC now, with a gap at the edge.
@@ -37,14 +38,6 @@ func (r *rig) hevc() []byte {
 	return slate.Track{Grid: v.Grid, Width: v.Width, Height: v.Height, Like: cmaf.Init{Kind: cmaf.Video, Codec: "hvc1.1.6.L93.90"}}.Init()
 }
 
-func (r *rig) slateFamily() string {
-	init, err := cmaf.ParseInit(r.get("/live/news/360p/slate/init.mp4").is(200).Body)
-	if err != nil {
-		r.Fatal(err)
-	}
-	return init.Family()
-}
-
 func TestASlateHasOneBodyWhateverFormatsAPackagerHasMet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		before := newRig(t, newChannel())
@@ -64,12 +57,36 @@ func TestASlateHasOneBodyWhateverFormatsAPackagerHasMet(t *testing.T) {
 	})
 }
 
+var slateMap = regexp.MustCompile(`MAP:URI="(slate/[^"]*)"`)
+
 func TestASlateFollowsAChangeOfCodec(t *testing.T) {
-	var family string
-	synctest.Test(t, func(t *testing.T) { family = afterAChangeOfCodec(t, true).slateFamily() })
-	if family != "HEVC" {
-		openbug.Expect(t, "slate-keeps-first-format", "amid HEVC").Errorf("the slate is %s amid HEVC", family)
-	}
+	simulate(t, func(r *rig) {
+		r.ch.Slate, r.ch.External = true, true
+		v := &r.ch.Tracks[0]
+		like, _ := cmaf.ParseInit(r.hevc())
+		want := slate.Track{Grid: v.Grid, Width: v.Width, Height: v.Height, Like: like}
+		old := r.edge - 1000
+		r.gaps[r.edge], r.gaps[old-1], r.gaps[old] = true, true, true
+		r.formats = map[timeline.Slot]uint8{r.edge: uint8(want.Format()), old: uint8(want.Format())}
+		view := r.view(time.Hour)
+		view.FirstInits, view.Inits = view.Inits, outcome.Inits{{Track: 0}: r.hevc(), {Track: 1}: r.inits[1]}
+		r.origin.Publish(view)
+		for n, query := range map[timeline.Slot]string{r.edge: "", old: fmt.Sprint("?start=", r.timeOf(old-1), "&end=", r.timeOf(old+1))} {
+			maps := slateMap.FindAllSubmatch(r.get(playlist+query).is(200).Body, -1)
+			file := "360p/" + string(maps[len(maps)-1][1])
+			if init, err := cmaf.ParseInit(r.get("/live/news/" + file).is(200).Body); err != nil || init.Family() != "HEVC" {
+				t.Errorf("the slate is %s amid HEVC: %v", init.Codec, err)
+			}
+			if !bytes.Equal(r.get(strings.Replace(r.segmentPath(n), "360p/", "360p/slate/", 1)).is(200).Body, want.Segment(n)) {
+				t.Errorf("the slate of slot %d is not HEVC", n)
+			}
+			r.get(mpd + query).has(strings.Replace(file, "360p", "$RepresentationID$", 1))
+		}
+		if body := r.get(master).is(200).Body; bytes.Contains(body, []byte("avc1")) {
+			t.Errorf("the master playlist asks for H.264:\n%s", body)
+		}
+		r.get("/live/news/360p/slate/" + outcome.InitFile(outcome.Digest{1})).is(404)
+	})
 }
 
 // Stores pass on an init segment before they know whether to refuse it.

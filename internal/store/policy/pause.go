@@ -8,8 +8,11 @@ func (c *Contest) decree(sc *Scene, v outcome.Value, paused bool) outcome.Decree
 	for _, r := range c.Records {
 		paused = paused && (!r.Offered() || r.Offer.Marks.Has(outcome.Paused))
 	}
-	return outcome.Decree{Cues: sc.Cues, Value: v, Marks: sc.Marks | outcome.Paused.If(paused)}
+	return outcome.Decree{Cues: sc.Cues, Value: v, Marks: sc.mediaMarks() | outcome.Paused.If(paused)}
 }
+
+// mediaMarks leaves out what only a gap needs. Sites may differ in that, and their offers must match.
+func (sc *Scene) mediaMarks() outcome.Marks { return sc.Marks &^ outcome.SlateFormat }
 
 // offer offers v, if the site holds it and has made no offer. If the slot is itself as late as a pause, or stores are behind,
 // it follows the mark on a peer's offer of the same bytes, since a difference in that alone would cost a ballot.
@@ -20,7 +23,7 @@ func (c *Contest) offer(sc *Scene, v outcome.Value) {
 	offer := c.decree(sc, v, sc.Paused)
 	for _, peer := range c.Others() {
 		theirs, late := c.Records[peer].Offer, sc.Late > outcome.PauseSlots*sc.Segment || sc.Behind
-		if marked := (outcome.Decree{Value: v, Marks: sc.Marks | outcome.Paused, Cues: sc.Cues}); late && sc.Peers[peer].Live && theirs == marked {
+		if marked := (outcome.Decree{Value: v, Marks: sc.mediaMarks() | outcome.Paused, Cues: sc.Cues}); late && sc.Peers[peer].Live && theirs == marked {
 			offer = theirs
 		}
 	}

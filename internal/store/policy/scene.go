@@ -32,7 +32,7 @@ type Scene struct {
 	Subtitles   bool                // pictures wait for the slot, so its gap need not wait for the deadline
 	Dispensable [outcome.Sites]bool // the slot is of subtitles, and no longer waits for that site's word
 
-	Marks outcome.Marks // what the channel's plan adds to any decree that starts here
+	Marks outcome.Marks // what the channel's plan adds to any decree that starts here, and a gap's SlateFormat
 	Cues  outcome.Cues  // and the ad breaks that it adds
 
 	InLine outcome.SiteSet // sites whose bytes for this slot wait their turn behind others of the live window

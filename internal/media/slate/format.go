@@ -1,0 +1,87 @@
+package slate
+
+import (
+	"bytes"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+)
+
+// Format is all that a slate takes from an init segment, in one byte, so that it can be decided with a gap.
+// The numbers are a released format. 0 says nothing.
+type Format uint8
+
+const (
+	avcFormat, hevcFormat Format = 1, 2
+	// aacFormats has the signalling added, times 16, and the channelConfiguration. The rate is the grid's.
+	aacFormats Format = 16
+	// dolbyFormats has below it a bit for E-AC-3, and then fscod, acmod and lfeon.
+	dolbyFormats Format = 128
+)
+
+// The ways in which an AudioSpecificConfig tells of SBR and parametric stereo (ISO/IEC 14496-3, 1.6.5).
+const (
+	plainAAC = iota
+	leadingSBR
+	leadingPS
+	trailingSBR
+	trailingPS
+)
+
+// Format returns the one that gives just the slate that t.Like does. It is 0 if none does, as for AAC that lists its own layout.
+func (t Track) Format() Format {
+	init := t.Init() // the frames follow from it
+	own, _ := cmaf.ParseInit(init)
+	for f := Format(1); f != 0; f++ {
+		if other, ok := t.In(f); ok && other.Like.Channels == own.Channels && bytes.Equal(other.Init(), init) {
+			return f
+		}
+	}
+	return 0
+}
+
+// In returns the track's slate in a format, and whether that is one for its kind of track.
+func (t Track) In(f Format) (Track, bool) {
+	var like []byte
+	t.Like, t.Plain = cmaf.Init{}, false
+	switch {
+	case t.Width > 0 && f == hevcFormat:
+		like = t.hevc().init(t.Grid.Timescale)
+	case t.Width > 0:
+		return t, f == avcFormat
+	case f >= dolbyFormats:
+		like = dolbyInit(t.Grid, int(f-dolbyFormats))
+	case f >= aacFormats:
+		like = aacInit(t.Grid, int(f-aacFormats))
+	}
+	var err error
+	t.Like, err = cmaf.ParseInit(like)
+	return t, err == nil
+}
+
+func dolbyInit(g timeline.Grid, code int) []byte {
+	d := dolby{rate: code >> 4 & 3, mode: code >> 1 & 7, lfe: code & 1}
+	if d.rate >= len(dolbyRates) {
+		return nil
+	}
+	return d.init(g.Timescale, code>>6 == 1)
+}
+
+func aacInit(g timeline.Grid, code int) []byte {
+	const octave, extension, psExtension = 3, 0x2b7, 0x548
+	signalling, layout, rate := code/16, code%16, aacRateIndex(g)
+	if signalling > trailingPS || layouts[layout] == nil || signalling != plainAAC && rate < octave {
+		return nil
+	}
+	var config bits
+	leads := signalling == leadingSBR || signalling == leadingPS
+	config.put([...]int{lowComplexity, sbr, parametricStereo, lowComplexity, lowComplexity}[signalling], 5)
+	config.put(rate<<4|layout, 8)
+	config.putIf(leads, (rate-octave)<<5|lowComplexity, 9)
+	config.put(0, 3)
+	config.putIf(signalling >= trailingSBR, extension<<10|sbr<<5|1<<4|(rate-octave), 21)
+	config.putIf(signalling == trailingPS, psExtension<<1|1, 12)
+	in := StereoAAC(g) // its configuration outranks its sample entry
+	in.Config = config.bytes
+	return in.Init()
+}
