@@ -29,6 +29,8 @@ func (c *validateCmd) Run() error {
 		if err := config.CheckChange(running, next, time.Now()); err != nil {
 			return fmt.Errorf("running nodes would refuse %s: %w", c.File, err)
 		}
+	} else if err := config.CheckSizes(nil, next, time.Now()); err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	warnOfDisks(next)
 	if c.Print {

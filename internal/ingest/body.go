@@ -5,12 +5,13 @@ import (
 	"io"
 	"slices"
 
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 )
 
 const (
 	// MaxCopy is the size of the largest segment, in bytes.
-	MaxCopy = 64 << 20
+	MaxCopy = config.MaxCopy
 	// MaxHeld bounds what must be held in memory to be parsed: an init segment, or a moof together
 	// with the boxes before it.
 	MaxHeld = 256 << 10

@@ -42,7 +42,7 @@ func CheckChange(old, next *Cluster, now time.Time, removed ...Removal) error {
 			return fmt.Errorf("channel %s: %w", is.Name, err)
 		}
 	}
-	return nil
+	return CheckSizes(old, next, now)
 }
 
 // change compares two files over the slots that start in [kept, horizon). Stores have freed the

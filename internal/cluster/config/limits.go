@@ -28,6 +28,7 @@ const (
 	MaxRegions       = 32
 	MaxNodesPerPlace = 4096 // of each role
 	MaxBitrate       = 200e6
+	MaxCopy          = 64 << 20 // bytes in one track's slot
 	MaxFrameRate     = 400
 	MaxS3Object      = 4e9 // bytes at a track's bitrate; S3 takes 5 GB in one request
 	MinSegment       = 200 * time.Millisecond

@@ -1,0 +1,30 @@
+package config
+
+import (
+	"fmt"
+	"time"
+)
+
+// CheckSizes refuses channels whose slots from now on would be too large for a store to take. It is no part of
+// parsing, since a file that is in force must still load. For that reason it spares the channels that were so in old, which may be nil.
+func CheckSizes(old, next *Cluster, now time.Time) error {
+	for _, ch := range next.Channels {
+		if err := ch.checkSize(now); err != nil && (old == nil || old.Channel(ch.Name) == nil || old.Channel(ch.Name).checkSize(now) == nil) {
+			return fmt.Errorf("channel %s: %w", ch.Name, err)
+		}
+	}
+	return nil
+}
+
+func (ch *Channel) checkSize(now time.Time) error {
+	for i, t := range ch.Tracks {
+		from, to := ch.Span(i)
+		from, to = max(from, ch.First, ch.SlotAt(now)), min(to, ch.End)
+		bitrate := max(ch.HighestBitrate(i, from, to), t.PeakBitrate)
+		if size := bitrate / 8 * ch.Duration().Milliseconds() / 1000; from < to && size > MaxCopy {
+			return fmt.Errorf("track %s would have segments of %.1f MiB, and stores take at most %d: lower its bitrate, or shorten the segments",
+				t.Name, float64(size)/(1<<20), MaxCopy>>20)
+		}
+	}
+	return nil
+}
