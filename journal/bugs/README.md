@@ -26,12 +26,13 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
-| [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track's codec or layout, its slate keeps the old one |
+| [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to an unusual form of AAC, its slate keeps the first format |
 | [slow-resend-given-up](slow-resend-given-up.md) | After an outage of all stores, a slot that only a slower encoder resends can become a gap |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [subtitles-of-absent-site-lost](subtitles-of-absent-site-lost.md) | Old subtitles that only an absent site has are lost |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
+| [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed names an init segment that answers 404 |
 
 ## Fixed
 
@@ -150,6 +151,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [ordinary-encoders-refused](ordinary-encoders-refused.md) | Ordinary encoders' output was refused or called short |
 | [other-codecs-pass-for-aac](other-codecs-pass-for-aac.md) | MP2, MP3, Vorbis and DTS were taken for AAC |
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
+| [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [packager-forgets-halt](packager-forgets-halt.md) | A packager forgot at a restart that it had halted a channel |
 | [packager-misses-a-file](packager-misses-a-file.md) | A packager that missed a file deleted what the new one kept, and denied a live channel |
 | [packager-misses-later-end](packager-misses-later-end.md) | A packager that got a later `end` too late ended a match that was on air |

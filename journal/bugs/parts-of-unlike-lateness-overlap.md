@@ -10,6 +10,11 @@ Showing only its first pictures later, at twice the speed until they have caught
 part's own URL would change too, and `low-latency.mpd`, where the overlap does no harm because the part starts a Period, would state a time that its bytes do not have.
 That form would need URLs of its own. The same overlap between two segments would stay, since the one before may be undecided.
 
+It would also change the bytes of segments that are already published, unless a new mark told them apart.
+
+Ingest could make the sites alike, which was reasoned and not built either. It cannot know whether a late encoder has moved its sound too. So moving that site's pictures to the grid, or to the lateness
+that is on air, could put them out of step with the sound for as long as it is preferred, to mend a few frames at a takeover. Refusing a site of another lateness would turn a takeover into a gap.
+
 **Cost.** None.
 
 **Test.** `TestPartsOfSitesThatDifferInLatenessDoNotOverlap`
