@@ -30,7 +30,7 @@ If they differ, the higher ballot that differing offers already cause settles it
 are cut differently at each store. With times, each slot of a range picks out its own tags, and parts join into segments by a union.
 
 **What is decided outranks what is heard.** A store learns breaks from outcomes, and a later signal can only end one. That is also how a break survives the
-restart of every store, with no new record: the last decided slot has it.
+restart of every store: the last decided slot has it. Signals are saved only so that [a cancel is not forgotten](bugs/cancel-forgotten.md).
 
 **The `ID` is a hash of the whole start.** Two slots are decided apart, and might in principle disagree about a break. They would then list two breaks, and never change an attribute.
 

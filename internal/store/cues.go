@@ -15,7 +15,11 @@ import (
 // again ahead of each part that the signal could bear on. No ballot has a value before two sites have spoken, so a
 // signal that two stores have is never left out, and one store's is enough once either peer has heard from it.
 //
-// Signals are kept in memory only. A break outlives a restart because each of its slots' outcomes repeats it.
+// A break outlives a restart because each of its slots' outcomes repeats it. One that was cancelled is in no outcome, so
+// signals are saved too, and a store that tells of a cue is answered with what came after it.
+
+// signalsRecord is the kind of record that has a channel's signals. The number is a released format.
+const signalsRecord uint8 = 30
 
 // Signal takes SCTE-35 that this site's encoder has heard. One that does not say when it was sent was sent now.
 func (s *Store) Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error {
@@ -46,9 +50,27 @@ func (ch *channel) hearSignals(all []cue.Signal) {
 	if len(news) == 0 {
 		return
 	}
+	ch.s.commits.next.records = ch.appendSignals(ch.s.commits.next.records)
 	for _, p := range ch.seatAt(ch.slot()).peers {
 		ch.tell(p, &wire.Signals{All: news})
 	}
+}
+
+// answerSignals takes a peer's signals, and tells it of later ones that it may have missed.
+func (ch *channel) answerSignals(p *peer, theirs []cue.Signal) {
+	if ch.hearSignals(theirs); ch.cues == nil {
+		return
+	}
+	if sequel := ch.cues.Sequel(theirs); len(sequel) > 0 {
+		ch.tell(p, &wire.Signals{All: sequel})
+	}
+}
+
+func (ch *channel) appendSignals(b []byte) []byte {
+	if ch.cues == nil {
+		return b
+	}
+	return ch.appendRecord(b, signalsRecord, ch.cues.Code)
 }
 
 func (ch *channel) board() *cue.Board {

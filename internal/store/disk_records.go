@@ -47,6 +47,7 @@ func (s *Store) appendKeeping(b []byte) []byte {
 		if len(ch.archives.reports) > 0 || ch.archives.unproven > 0 {
 			b = ch.appendRecord(b, archivesRecord, ch.archives.code)
 		}
+		b = ch.appendSignals(b)
 	}
 	for _, u := range s.disk.suspects.queue {
 		b = u.appendRecord(b)

@@ -92,6 +92,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).archives.code(c)
 		case suspectRecord:
 			s.readTrack(c).replaySuspect(c)
+		case signalsRecord:
+			s.readChannel(c).board().Code(c)
 		case damageRecord:
 			s.codeDamage(c)
 		default: // a later release's, which has a length

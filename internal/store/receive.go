@@ -62,7 +62,7 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 	case *wire.Leaving, *wire.Staying, *wire.Archived:
 		ch.hearOfDisk(p, message)
 	case *wire.Signals:
-		ch.hearSignals(m.All)
+		ch.answerSignals(p, m.All)
 	case *wire.Shun:
 		ch.hearShun(p, m)
 	case *wire.Input:

@@ -59,11 +59,12 @@ type openRange struct {
 	queued  [fetchClasses]outcome.SiteSet // whose bytes it waits its turn for
 
 	// As of the last step. Times are running time.
-	role   role
-	lent   bool
-	supply policy.Supply
-	dueAt  time.Duration
-	toldAt [outcome.Sites]time.Duration
+	role     role
+	lent     bool
+	keptBack bool // see awaitsCues
+	supply   policy.Supply
+	dueAt    time.Duration
+	toldAt   [outcome.Sites]time.Duration
 }
 
 // openSpan is an openRange with its slots.

@@ -118,16 +118,24 @@ func (r *openRange) dropForgotten(seat *seat) {
 // step makes the site's moves in a range, and then records and tells them. The range may be gone after.
 func (t *track) step(sp *openSpan) {
 	ch, s, r := t.ch, t.ch.s, &sp.Val
+	if t != ch.lead() {
+		defer ch.stepKeptBack(sp.From)
+	}
 	seat := ch.seatAt(sp.From)
 	r.dropForgotten(seat)
 	before, scene := r.Mine(), t.scene(sp)
 	role, _ := ch.roleAt(sp.From)
 	var wanted policy.Fetch
 	var fetches bool
+	r.keptBack = role == voter && t.awaitsCues(sp)
 	switch role {
 	case voter:
 		if t.awaitsSkips(sp) {
 			scene.Due = scene.Now + policy.Tick
+			break
+		}
+		if r.keptBack {
+			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer owed
 			break
 		}
 		wanted, fetches = r.Step(&scene)
@@ -158,7 +166,7 @@ func (t *track) step(sp *openSpan) {
 	if mine != before && mine.Binding() {
 		t.saveRange(sp)
 	}
-	lends := role != voter && !r.copies[0].IsGap()
+	lends := (role != voter || r.keptBack && r.atRisk(&scene)) && !r.copies[0].IsGap()
 	news := mine != before || lends != r.lent || role != r.role && mine != paxos.Record{}
 	news = news || seat.lacksForStandIn(r, scene.Own) && r.supply != scene.Own
 	if lost := mine.Offered() && r.copies[0].IsGap() && scene.Own == policy.Missing; lost != r.Lost[r.Me] {

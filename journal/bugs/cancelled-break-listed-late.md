@@ -9,6 +9,6 @@ encoder then resent a cue that the other sites had cancelled 25 s before. Both r
 
 **Fix.** It is undone, so a break that is over when its cue comes is never listed. Waiting until the pictures are decided past the splice would have mended only the first way.
 
-**Cost.** The bug that it fixed is open again. An [older form](cancel-in-trailing-pictures.md), in which the break is not yet over, remains.
+**Cost.** The bug that it fixed needed another fix, as did an [older form](cancel-in-trailing-pictures.md), in which the break is not yet over.
 
 **Tests.** `TestABreakWhoseCueAndCancelBothTrailIsNotListed`, `TestStoresThatForgotACancelListNoBreakThatIsOver`, `TestAStoreThatMissedACancelListsNoBreak`.

@@ -1,17 +1,23 @@
-# A short ad break is not listed if its cue comes only with pictures that trail the sound (open)
+# A short ad break was not listed if its cue came only with pictures that trailed the sound
 
-**Found by** a model-run test that sent a 2 s break in pictures that came 6 s after their sound. A longer break is listed, with its tags late.
+**Found by** a model-run test that sent a 2 s break in pictures that came 6 s after their sound. A longer break was listed, with its tags late.
 
-**Cause.** Breaks are decided with the lead track, which is the sound, and that does not wait for the pictures. A break that is over by the next undecided slot is left out.
+**Cause.** Breaks are decided with the lead track, which is the sound, and that did not wait for the pictures. A break that is over by the next undecided slot is left out.
 
 **Tried.** Twice, such a break was put in the next slot.
 
 1. The first try went by the store's memory, so a store that restarted listed breaks twice.
 2. The second (`9f9c9d6`) searched the ledger, and listed each break once. It was undone, because it [listed breaks that had been cancelled](cancelled-break-listed-late.md), which is worse.
 
-**What is left to try.** A sound fix needs two facts that a store lacks: that the track which brought the cue has got past the splice, and that no site has heard a cancel.
-The second means saving cancels with the outcomes, which changes the format. The tags would still come after the break.
+No such try can work: a cue that comes late looks the same whether or not its cancel is a segment behind it.
 
-**Meanwhile,** send cues in the sound or an event track, or with more notice than the trail.
+**Fix.** The slot is not decided too early in the first place. A site keeps its copy of the lead's slot back while its encoder still owes that slot of another track, and no site has offered that.
+No row is listed before then anyway. Lockstep's own encoder states its cues apart from its uploads, so nothing waits for it.
 
-**Test.** `TestAShortBreakThatComesWithTrailingPicturesIsListed`
+Waiting had been ruled out because a stalled track would hold the lead. But such a track soon stops being owed, and a short window, which needs the lead alone, does not wait.
+Two sites with no encoder would take the third's silence for the lack of a copy, so it lends the copy meanwhile.
+
+**Cost.** With other encoders, the sound is saved at two sites when its pictures are, and no longer before. The lead still does not wait for subtitles, which wait for it, or for an event track.
+
+**Tests.** `TestAShortBreakThatComesWithTrailingPicturesIsListed` and `TestSoundThatWaitsForPicturesIsNeverGivenUp`. The first had a channel of one track, and asked for the break in the next slot, as in the tries above.
+It now has pictures that trail, and asks for the break in its own slots.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
@@ -23,13 +24,20 @@ type Board struct {
 
 type heard struct {
 	Signal
-	actions []scte35.Action
+	actions  []scte35.Action
+	recalled bool // it is from before a restart, and has not been heard since
+}
+
+func (h heard) starts() bool {
+	return slices.ContainsFunc(h.actions, func(a scte35.Action) bool { return a.Verb == scte35.Out })
 }
 
 // Hear takes a signal, and reports whether it is news. One that cannot be read is not.
 func (b *Board) Hear(s Signal) bool {
 	i := slices.IndexFunc(b.signals, func(h heard) bool { return h.Repeats(s) })
 	switch {
+	case i >= 0 && b.signals[i].recalled:
+		b.signals[i].Signal, b.signals[i].recalled = slices.MinFunc([]Signal{b.signals[i].Signal, s}, bySending), false
 	case i >= 0 && bySending(b.signals[i].Signal, s) <= 0:
 		return false
 	case i >= 0:
@@ -41,7 +49,7 @@ func (b *Board) Hear(s Signal) bool {
 		if len(parsed.Actions) == 0 {
 			return false
 		}
-		b.signals = append(b.signals, heard{s, parsed.Actions})
+		b.signals = append(b.signals, heard{Signal: s, actions: parsed.Actions})
 	}
 	slices.SortFunc(b.signals, func(x, y heard) int { return bySending(x.Signal, y.Signal) })
 	b.signals = b.signals[max(0, len(b.signals)-MaxSignals):]
@@ -67,13 +75,43 @@ func byStart(x, y Break) int {
 	return cmp.Or(cmp.Compare(x.Start, y.Start), cmp.Compare(x.Type, y.Type), cmp.Compare(x.Event, y.Event), cmp.Compare(x.Out, y.Out))
 }
 
-// Signals returns all that the board has.
-func (b *Board) Signals() []Signal {
-	all := make([]Signal, len(b.signals))
-	for i, h := range b.signals {
-		all[i] = h.Signal
+// Signals returns those that the board can pass on.
+func (b *Board) Signals() (all []Signal) {
+	for _, h := range b.signals {
+		if !h.recalled || !h.starts() {
+			all = append(all, h.Signal)
+		}
 	}
 	return all
+}
+
+// Sequel returns the signals that some others lack, and that were sent after the first of those, and so could undo them.
+// It starts later than they do, so an exchange of sequels comes to an end.
+func (b *Board) Sequel(others []Signal) []Signal {
+	if len(others) == 0 {
+		return nil
+	}
+	first := slices.MinFunc(others, bySending)
+	return slices.DeleteFunc(b.Signals(), func(s Signal) bool { return bySending(s, first) <= 0 || slices.ContainsFunc(others, s.Repeats) })
+}
+
+// Code saves the signals, or recalls them in place of all that the board has. A recalled signal withdraws and ends as it
+// did, so a cue that is resent late does not bring its break back. But it starts no break until it is heard
+// again: its own cancel may have come while the store was away.
+func (b *Board) Code(c *codec.Coder) {
+	var all []Signal
+	for _, h := range b.signals {
+		all = append(all, h.Signal)
+	}
+	if CodeSignals(c, &all); !c.Reading() {
+		return
+	}
+	*b = Board{}
+	for _, s := range all {
+		parsed, _ := scte35.Parse([]byte(s.Section))
+		b.signals = append(b.signals, heard{s, parsed.Actions, true})
+	}
+	b.resolve()
 }
 
 // Quiet returns the time after which nothing on the board is due or running.
@@ -134,10 +172,16 @@ func (b *Board) resolve() {
 			b.finish(s)
 		}
 	}
+	b.breaks = slices.DeleteFunc(b.breaks, b.onlyRecalled)
 	slices.SortFunc(b.breaks, byStart)
 	for _, one := range b.breaks {
 		b.quiet = max(b.quiet, one.end(), one.Closes)
 	}
+}
+
+// onlyRecalled reports whether a break is undecided, and its start has not been heard since a restart.
+func (b *Board) onlyRecalled(one Break) bool {
+	return one.Opens == 0 && slices.ContainsFunc(b.signals, func(h heard) bool { return h.recalled && h.Section == one.Out && h.At == one.Start })
 }
 
 // withdraws reports whether s cancels or replaces an earlier step, which it can until that is due.
@@ -156,7 +200,7 @@ func (b *Board) start(s step) {
 	planned := cmp.Or(timeline.NewRatio(1, timeline.PTSRate).Times(s.Duration), max(s.Lasts, 0))
 	fresh := Break{Event: s.Event, Type: s.Type, Start: s.At, Planned: planned, Out: s.Section}
 	repeats := func(known Break) bool {
-		if known.Event != s.Event || known.Type != s.Type {
+		if known.Event != s.Event || known.Type != s.Type || b.onlyRecalled(known) {
 			return false
 		}
 		// A decided break may have started on a later hearing of the same signal.
