@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -76,8 +77,29 @@ func (c change) checkAdded(is *Channel) error {
 			return errors.New("it has been in the file before, and its stores have changed; give it another `start` or name")
 		}
 	}
+	if other := c.recordedAlike(is.Name); other != "" {
+		return fmt.Errorf("archives still have channel %s, whose name differs only in letter case and may name the same folder; choose a new name", other)
+	}
 	if is.First < is.SlotFrom(c.horizon) {
 		return c.tooSoon("start")
 	}
 	return nil
+}
+
+// recordedAlike returns a channel that has started, and whose name differs from the given one only in letter case, or "".
+func (c change) recordedAlike(name string) string {
+	alike := func(other string) bool {
+		return len(other) == len(name) && other != name && strings.EqualFold(other, name)
+	}
+	for _, was := range c.old.Channels {
+		if alike(was.Name) && was.First < was.SlotFrom(c.horizon) {
+			return was.Name
+		}
+	}
+	for other, removals := range c.removed {
+		if alike(other) && slices.ContainsFunc(removals, func(r Removal) bool { return r.End != 0 }) {
+			return other
+		}
+	}
+	return ""
 }
