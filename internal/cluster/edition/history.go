@@ -11,8 +11,10 @@ func (f *File) Replaces(other *File) bool {
 	return f.Text != other.Text && slices.Contains(f.Replaced, other.Text)
 }
 
-// succeed has the file in use remember the one that was in use before it. One that a node merely started on was never the cluster's.
-func (s *State) succeed(before *File) {
+// succeed has the file in use remember the one that was in use before it. One that no two sites had was never the
+// cluster's: its host may go back to it, and nobody else would know.
+func (s *State) succeed(was State) {
+	before := was.InUse
 	if s.InUse == before {
 		return
 	}
@@ -20,7 +22,7 @@ func (s *State) succeed(before *File) {
 	fetched := next.Replaced
 	next.Replaced, s.InUse = before.Replaced, &next
 	s.remember(fetched...)
-	if before.Number > 0 && before.Text != s.InUse.Text {
+	if was.Shared && before.Text != s.InUse.Text {
 		s.remember(before.Text)
 	}
 }

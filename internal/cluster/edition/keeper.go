@@ -127,7 +127,7 @@ func (k *keeper) change(alter func(*State, Reports) error) error {
 	s := before
 	err := alter(&s, heard)
 	s.Hear(k.withOwn(s, heard))
-	s.succeed(before.InUse)
+	s.succeed(before)
 	if s != before {
 		k.save(s)
 	}

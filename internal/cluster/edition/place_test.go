@@ -137,3 +137,19 @@ func TestAStoreRemembersTheFilesThatWereReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatIsPutBackOnItsOwnEarlierFileKeepsItsFolder(t *testing.T) {
+	e := newEmptyStore(t)
+	own := strings.Replace(e.file, "data: c}", "data: disk}", 1)
+	k, err := e.start(own)
+	must(t, err)
+	for _, file := range []string{strings.Replace(own, "data: p}", "data: q}", 1), own} {
+		k.judgeOwnFile(config.Edit{Content: []byte(file), Since: time.Now()})
+	}
+	e.running.Replaced = k.state.InUse.Replaced // as its peers fetch them
+	must(t, os.RemoveAll(filepath.Join(e.dir, "disk")))
+	k, err = e.start(own)
+	if must(t, err); filepath.Base(k.live.Current().Store("c1").Data) != "disk" {
+		t.Fatalf("on a new disk it is %+v", k.live.Current().Store("c1"))
+	}
+}
