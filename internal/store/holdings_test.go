@@ -19,5 +19,8 @@ func TestAStoreHoldsOnToAChannelUntilTwoRegionsHaveIt(t *testing.T) {
 		if want := []config.Holding{{Channel: r.ch.Name, Archived: int64(100 + i), Decided: 101}}; !slices.Equal(a.Holdings(), want) {
 			t.Errorf("with %d archives it holds %+v", i+1, a.Holdings())
 		}
+		if status := a.channels[r.ch.ID()].status(); status.Archived != 101 || status.ArchiveLead != int64(1-i) {
+			t.Errorf("with %d archives its status is %+v", i+1, status)
+		}
 	}
 }

@@ -34,11 +34,12 @@ type PeerStatus struct {
 type ChannelStatus struct {
 	Name         string        `json:"name"`
 	Voting       bool          `json:"voting"`
-	Now          timeline.Slot `json:"now"`      // by this site's view of the source
-	Top          timeline.Slot `json:"top"`      // one past the newest slot decided on every track
-	Floor        timeline.Slot `json:"floor"`    // slots below it are left to the archives
-	Archived     timeline.Slot `json:"archived"` // some archive has every slot below it
-	Open         int64         `json:"open"`     // undecided slots, summed over tracks
+	Now          timeline.Slot `json:"now"`                    // by this site's view of the source
+	Top          timeline.Slot `json:"top"`                    // one past the newest slot decided on every track
+	Floor        timeline.Slot `json:"floor"`                  // slots below it are left to the archives
+	Archived     timeline.Slot `json:"archived"`               // some archive has every slot below it
+	ArchiveLead  int64         `json:"archive_lead,omitempty"` // how many of the last of those are in too few archives to be freed
+	Open         int64         `json:"open"`                   // undecided slots, summed over tracks
 	Unrepaired   int           `json:"unrepaired"`
 	SourceOffset time.Duration `json:"source_offset_ns"`    // source time less this host's
 	Unfed        bool          `json:"unfed,omitempty"`     // on some track, this site has had no complete copy of late

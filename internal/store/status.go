@@ -64,6 +64,7 @@ func (ch *channel) status() ChannelStatus {
 		Name: ch.cfg.Name, Now: ch.slot(), Top: ch.top(), Floor: ch.floor.Below, Archived: ch.lastArchived(),
 		Unrepaired: ch.unrepaired, SourceOffset: ch.clock.Offset, Halted: ch.halted,
 	}
+	status.ArchiveLead = max(0, status.Archived-ch.archivedBelow())
 	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
 	status.Voting = ch.active() && !ch.s.starting() && !ch.awaitsSeat(status.Now)
 	status.StandsIn = slices.ContainsFunc(ch.seats, func(s seat) bool {

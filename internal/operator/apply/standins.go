@@ -14,7 +14,7 @@ import (
 )
 
 // checkStandIns refuses to take a channel from a store that went on voting after its time, because its
-// successor came late or has not come. It refuses too if no archive has the store's slots yet. The files
+// successor came late or has not come. It refuses too if too few archives have the store's slots. The files
 // cannot show either, so the store is asked. One that does not answer may go: a dead store must be removable.
 func (c *Change) checkStandIns(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, spreadWithin)
@@ -62,8 +62,8 @@ func refuseUnarchived(running *config.Cluster, s config.Store, status store.Stat
 			continue
 		}
 		for _, t := range running.Tenures(s.Site, running.Channel(ch.Name)) {
-			if from, to := max(t.From, ch.Archived), min(t.To, ch.Top); t.Store == s.Name && from < to {
-				return fmt.Errorf("store %s has the slots %d to %d of channel %s, which no archive has yet; let the archives catch up first", s.Name, from, to-1, ch.Name)
+			if from, to := max(t.From, ch.Archived-ch.ArchiveLead), min(t.To, ch.Top); t.Store == s.Name && from < to {
+				return fmt.Errorf("store %s has the slots %d to %d of channel %s, which too few archives have yet; let the archives catch up first", s.Name, from, to-1, ch.Name)
 			}
 		}
 	}

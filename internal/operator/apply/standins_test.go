@@ -129,6 +129,19 @@ func TestAStoreIsNotRemovedBeforeAnArchiveHasItsSlots(t *testing.T) {
 	}
 }
 
+func TestAStoreIsNotRemovedWhileTooFewArchivesHaveItsSlots(t *testing.T) {
+	moved := time.Unix(1000, 0) // slot 500
+	old := config.Store{Name: "old", Until: moved}
+	running := &config.Cluster{Channels: []*config.Channel{{Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever}}}
+	running.Sites[0].Stores = []config.Store{old, {Name: "new", From: moved}}
+	for lead, refused := range map[int64]bool{20: false, 21: true} {
+		status := store.Status{Channels: []store.ChannelStatus{{Name: "news", Archived: 520, ArchiveLead: lead, Top: 520}}}
+		if err := refuseUnarchived(running, old, status, []string{"news"}); (err != nil) != refused {
+			t.Errorf("with one archive %d slots ahead, the refusal is %v", lead, err)
+		}
+	}
+}
+
 func TestAChangeFromAStaleCopyDoesNotPutAnAddressBack(t *testing.T) {
 	copied := read(t, "24h", "")
 	change := Change{Running: read(t, "1440m", ""), Next: read(t, "48h", "")}
