@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/audit"
@@ -137,13 +136,7 @@ func (f *auditFlags) audit(ctx context.Context, of *archiveCmd, repair bool) err
 }
 
 func printAudit(ch *config.Channel, r audit.Report) {
-	if r.From == r.To {
-		fmt.Printf("%s %s: nothing is recorded\n", r.Region, r.Channel)
-	} else {
-		fmt.Printf("%s %s: %s to %s, %d objects, %s, %d slots with a gap\n", r.Region, r.Channel,
-			ch.Start(r.From).UTC().Format(time.RFC3339), ch.Start(r.To).UTC().Format(time.RFC3339),
-			r.Objects, humanize.IBytes(uint64(r.Bytes)), r.GapSlots)
-	}
+	fmt.Printf("%s %s: %s\n", r.Region, r.Channel, r.Summary(ch))
 	if r.Uncompared != "" {
 		fmt.Printf("  not compared with every region: %s\n", r.Uncompared)
 	}

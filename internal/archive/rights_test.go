@@ -432,3 +432,41 @@ func TestTheLossOfAHeldLastSpanIsNotExcusedByAnEarlierExpiry(t *testing.T) {
 		w.expectAlarm("a", true)
 	})
 }
+
+func TestVerifyKnowsATakedownThatItsArchiveHasMissed(t *testing.T) {
+	for _, witness := range []string{"a region", "a store"} {
+		inWorld(t, func(w *world) {
+			w.gap = func(int, timeline.Slot) bool { return false }
+			w.cluster.Regions = w.cluster.Regions[:2]
+			w.addStores(3)
+			w.endAfter(3)
+			b := w.start("a1", "b1")
+			w.run(6 * spanTime)
+			w.stop("a1")
+			takedown := config.Takedown{Channel: "news", From: w.spanAt(1), To: w.spanAt(1) + 2}
+			if witness == "a store" {
+				w.stop("b1")
+				w.decided = w.decided.With(takedown)
+			} else {
+				b.config.TakeDown(takedown)
+				w.run(spanTime)
+			}
+			if r := w.verify("a", false); len(r.Findings) != len(w.ch.Tracks) {
+				w.t.Errorf("%s knows of it, and verify finds %+v", witness, r.Findings)
+			}
+			if w.verify("a", true); w.verify("a", false).TakenDown != 4 {
+				w.t.Errorf("%s knows of it, and repair does not erase it", witness)
+			}
+		})
+	}
+}
+
+func TestVerifyDoesNotSayThatNothingIsRecordedOfAChannelThatIsHeld(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.expireThenHold(0)
+		w.run(2 * spanTime)
+		if r := w.verify("a", false); r.HeldSlots == 0 || !strings.Contains(r.Summary(w.ch), fmt.Sprint(r.Objects, " objects")) {
+			w.t.Errorf("it says %q of %+v", r.Summary(w.ch), r)
+		}
+	})
+}

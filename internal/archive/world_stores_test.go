@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/mtls"
 	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/takedown"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 )
@@ -26,6 +27,8 @@ func (w *world) serveStore(answer http.ResponseWriter, req *http.Request) {
 	switch url := req.URL.Path; {
 	case url == "/status":
 		mtls.Reply(answer, store.Status{Channels: []store.ChannelStatus{{Name: w.ch.Name, Floor: w.floor()}}})
+	case url == takedown.BookPath:
+		mtls.Reply(answer, takedown.Book{Decided: w.decided})
 	case strings.HasPrefix(url, "/slots/"):
 		from, _ := strconv.ParseInt(req.FormValue("from"), 10, 64)
 		to, _ := strconv.ParseInt(req.FormValue("to"), 10, 64)

@@ -51,13 +51,14 @@ type world struct {
 	packagers   map[string]*packager
 	archived    map[string]report // by region
 	freed       timeline.Slot
-	id          string        // the cluster's
-	stale       atomic.Bool   // no two sites confirm the cluster file
-	overtaken   atomic.Bool   // they would no longer, if they were asked again
-	lost        timeline.Slot // the stores have nothing below, whatever is archived
-	forgotFirst bool          // the stores no longer know the first init segments
-	emptied     atomic.Bool   // every store says that it has no copy, whatever its floor
-	keep        bool          // the stores free nothing
+	id          string           // the cluster's
+	stale       atomic.Bool      // no two sites confirm the cluster file
+	overtaken   atomic.Bool      // they would no longer, if they were asked again
+	lost        timeline.Slot    // the stores have nothing below, whatever is archived
+	decided     config.Takedowns // in the stores' books
+	forgotFirst bool             // the stores no longer know the first init segments
+	emptied     atomic.Bool      // every store says that it has no copy, whatever its floor
+	keep        bool             // the stores free nothing
 	fault       func(region, op, key string) error
 	says        func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
 }

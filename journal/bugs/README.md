@@ -153,6 +153,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [other-codecs-pass-for-aac](other-codecs-pass-for-aac.md) | MP2, MP3, Vorbis and DTS were taken for AAC |
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
+| [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
 | [packager-forgets-halt](packager-forgets-halt.md) | A packager forgot at a restart that it had halted a channel |
 | [packager-misses-a-file](packager-misses-a-file.md) | A packager that missed a file deleted what the new one kept, and denied a live channel |
 | [packager-misses-later-end](packager-misses-later-end.md) | A packager that got a later `end` too late ended a match that was on air |
@@ -182,6 +183,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [refused-subtitles-given-up](refused-subtitles-given-up.md) | Subtitles that a full store had refused were given up before the encoder sent them again |
 | [regained-recordings-pass-as-expired](regained-recordings-pass-as-expired.md) | What an unmounted archive had below its mark of expiry answered 410 |
 | [region-down-fills-disks](region-down-fills-disks.md) | With one of two regions down, the disks filled and the other region listed only gaps |
+| [removed-name-in-other-letters](removed-name-in-other-letters.md) | After channel `a` was removed, a new channel `A` was accepted |
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
 | [replaced-disk-stops-next-channel](replaced-disk-stops-next-channel.md) | After a disk was replaced, the next channel that was added could stay off air until `recover` |
 | [restart-takes-refused-file](restart-takes-refused-file.md) | A node that restarted took a file that it had refused, and slots got two outcomes |
@@ -224,6 +226,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [status-green-in-a-pause](status-green-in-a-pause.md) | `status` and the console looked healthy with two sites down, and hid refused uploads |
 | [store-added-while-site-down](store-added-while-site-down.md) | Adding a store while a site was down took channels off air |
 | [store-removed-before-archived](store-removed-before-archived.md) | `lockstep apply` removed a store, or folded a move, while no archive had its slots |
+| [store-removed-on-one-archive](store-removed-on-one-archive.md) | `lockstep apply` removed a store whose slots only one archive had |
 | [store-restart-forgets-lateness](store-restart-forgets-lateness.md) | A store's restart in mid-slot lost a confirmed slot whose pictures are presented late |
 | [store-runs-on-two-folders](store-runs-on-two-folders.md) | A store whose `data` was changed with `apply` ran on the old folder and the new in turn |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |
@@ -240,5 +243,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [upgrade-reports-shorter-retention](upgrade-reports-shorter-retention.md) | After an upgrade, a young archive reported a shortened retention though nothing had changed |
 | [upgrade-strands-unseated-channel](upgrade-strands-unseated-channel.md) | A channel whose stores were being replaced before its start stayed off air after an upgrade |
 | [upload-outlives-its-authority](upload-outlives-its-authority.md) | An endless upload went on after its authority was retired |
+| [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |
+| [verify-misses-a-takedown](verify-misses-a-takedown.md) | `archive verify` passed an archive that had missed a takedown |
 | [viewers-exhaust-packager](viewers-exhaust-packager.md) | Slow readers took a packager past its stated memory, and start-over on every channel got reloads refused |
 | [wiped-archive-does-not-refill](wiped-archive-does-not-refill.md) | A wiped archive did not refill, or stopped at one missing object, and `verify` passed |

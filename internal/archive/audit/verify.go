@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
@@ -54,6 +57,22 @@ func (r Report) Broken() (n int) {
 	return n
 }
 
+// Summary says in one line what the archive has of the channel.
+func (r Report) Summary(ch *config.Channel) string {
+	at := func(slot timeline.Slot) string { return ch.Start(slot).UTC().Format(time.RFC3339) }
+	extent := at(r.From) + " to " + at(r.To)
+	switch {
+	case r.From != r.To:
+	case r.HeldSlots+r.Earlier > 0:
+		extent = "expired up to " + at(r.From) + " but for what follows"
+	case r.From > ch.First:
+		return "all up to " + at(r.From) + " has expired"
+	default:
+		return "nothing is recorded"
+	}
+	return fmt.Sprintf("%s, %d objects, %s, %d slots with a gap", extent, r.Objects, humanize.IBytes(uint64(r.Bytes)), r.GapSlots)
+}
+
 // Credentials is how an operator proves who asks, and for which cluster.
 type Credentials interface {
 	shelf.Credentials
@@ -70,7 +89,7 @@ type Verifier struct {
 	others    shelf.Set
 	floors    *floors
 	repair    bool
-	takedowns config.Takedowns // that are marked in the archive
+	takedowns config.Takedowns // that the archive, a store or another region knows of
 }
 
 // NewVerifier returns a Verifier, unless the archive is somebody else's. Without repair it writes nothing.
@@ -90,9 +109,11 @@ func NewVerifier(ctx context.Context, cluster *config.Cluster, region config.Reg
 	if err != nil {
 		return nil, err
 	}
+	others := shelf.Others(cluster, region.Name, "", creds)
+	takedowns = takedowns.With(takedownsElsewhere(ctx, cluster, others, creds)...)
 	return &Verifier{
 		takedowns: takedowns, cluster: cluster, creds: creds, store: store, claim: c, repair: repair,
-		own: own, others: shelf.Others(cluster, region.Name, "", creds), floors: &floors{cluster: cluster, creds: creds},
+		own: own, others: others, floors: &floors{cluster: cluster, creds: creds},
 	}, nil
 }
 

@@ -1,0 +1,38 @@
+package audit
+
+import (
+	"context"
+	"sync"
+
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/takedown"
+)
+
+// takedownsElsewhere returns those that the stores have decided, or other regions have marked. An archive that was away, or
+// comes from a backup, has the bytes and no mark. Whoever is silent is passed over: an archive can be verified while the cluster is down.
+func takedownsElsewhere(ctx context.Context, cluster *config.Cluster, others shelf.Set, creds shelf.Credentials) (all config.Takedowns) {
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	add := func(some config.Takedowns) {
+		mu.Lock()
+		defer mu.Unlock()
+		all = all.With(some...)
+	}
+	for _, node := range cluster.Groups()[0].AllStores() { // every store hears of every takedown
+		asking.Go(func() {
+			if book, err := (takedown.Client{Name: node.Name, Address: node.Address, HTTP: creds.Client(node.Name)}).Book(ctx); err == nil {
+				add(book.Decided)
+			}
+		})
+	}
+	marked, _ := shelf.Each(ctx, others, func(ctx context.Context, s *shelf.Shelf) (config.Takedowns, error) { return claim.Takedowns(ctx, s) })
+	for _, some := range marked {
+		add(some)
+	}
+	asking.Wait()
+	return all
+}
