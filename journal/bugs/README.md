@@ -9,7 +9,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
-| [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture passes for half the rate |
+| [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [first-subtitles-after-restart-lost](first-subtitles-after-restart-lost.md) | The first subtitles after a slow site's restart can be lost |
 | [given-up-store-does-not-halt](given-up-store-does-not-halt.md) | A store that was given up, and returns with other outcomes, does not halt |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |

@@ -14,21 +14,24 @@ every slot became a gap. Now a shortfall that no counter bears out makes the str
 **Fixed for SRT, and for a full socket.** SRT's sequence numbers show what it gave up, and Linux counts what it drops at a socket. If 16 packets or more may have gone,
 the input puts bytes that are no packet in their place, which the demuxer takes for a loss on every stream.
 
-**Fixed for HEVC in 4:2:0 and 4:2:2.** `media/hevc` reads the syntax of each slice, with no samples, before ffmpeg may decode it. An arithmetic code that has lost its
+**Fixed for HEVC.** `media/hevc` reads the syntax of each slice, with no samples, before ffmpeg may decode it. An arithmetic code that has lost its
 place does not stop at both the last block and the last bit. A failure ends the run, as a frame that does not decode does. Stricter `-err_detect` flags were tried first:
 ffmpeg 5.1 missed 42 bursts of 50 without them, and 43 with them. On a real cluster, with two such bursts at every site within one window, the build before listed every slot, and this one lists two gaps.
 
-The reader passed every picture of 24 streams from x265, the reference encoder and public samples; it leaves 4:4:4 unread. It refused all but two of over 700 pieces cut from them,
+The reader passed every picture of 24 streams from x265, the reference encoder and public samples. It refused all but two of over 700 pieces cut from them,
 and those two were in the one stream that has filler. No hardware encoder was tried, nor were long-term references or explicit scaling lists.
+4:4:4 was added later, and tried on five streams from x265. Its profiles allow tools that change the syntax, so it is read only if its sequence parameters end with no extension.
 So that a feed which it misreads does not become gaps, a failure counts only while the feed has had eight whole groups of pictures for each failed one before, and one more.
 
 **Open for a varying rate over plain UDP,** and in the 10 s after a start or a loss at a constant one:
 
 - H.264, which rests on ffmpeg. It missed none of 100 bursts in a second trial, and none of 50 in MPEG-2. A reader like HEVC's would need both entropy codes and interlaced macroblocks.
-- HEVC in 4:4:4 or with an extension to its picture parameters, its first group after an encoder starts, and a feed that fails more than one group in nine.
+- HEVC with an extension to its parameters, its first group after an encoder starts, and a feed that fails more than one group in nine. In the last two, a damaged slice looks
+  the same as one that its encoder pads, and refusing those would make gaps of a feed that plays.
 
 **Cost.** A feed of constant rate is delayed by up to one interval, usually 20 to 40 ms. A sender that lowers its constant rate while running looks like a loss at every site. So does a filter's first shortfall, if they come over 10 s apart.
 Reading HEVC takes a core for each 55 Mbit/s, beside ffmpeg. A known burst now cuts the run even if it took only another programme's packets.
 
 **Tests.** `TestAStreamThatKeepsFallingShortWithNoCounterSkippingIsNotCounted`, `TestABurstThatSRTGaveUpInsideAPictureIsALoss`, `TestDatagramsThatAFullSocketDroppedAreCounted`,
-`TestAnHEVCPictureWithAPieceMissingSpoilsItsSlotAtAnyRate`, `TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt`, and `TestABurstInsideAPictureIsNeverPassedOn`, whose case of 4:4:4 is marked as expected to fail.
+`TestAnHEVCPictureWithAPieceMissingSpoilsItsSlotAtAnyRate`, `TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt`, and `TestABurstInsideAPictureIsNeverPassedOn`.
+`TestAPictureWithAPieceMissingIsRefusedInAFeedsFirstGroup` is marked as expected to fail.

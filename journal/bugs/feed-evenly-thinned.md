@@ -1,11 +1,23 @@
-# A fast feed that loses every second picture passes for half the rate (open)
+# A fast feed that loses every second picture can pass for half the rate (open)
 
-A model found this by reading, while it fixed [repeated losses](feed-repeated-loss-published.md). The test shows it; it has not been run on real processes.
+A model found this by reading, while it fixed [repeated losses](feed-repeated-loss-published.md). The tests show it; it has not been run on real processes.
 
 **Cause.** When every second picture of 48 Hz or more is lost ahead of a remultiplexer, the steps are those of a whole feed that shows each picture twice, as 720p does with film or
-with 25 Hz material. After 15 such steps the site takes its slots for complete. A feed of any rate whose headers state none passes likewise, once it has lost pictures evenly for that long.
+with 25 Hz material. After 15 such steps the site took its slots for complete. A feed of any rate whose headers state none passes likewise, once it has lost pictures evenly for that long.
 
-**Considered.** Holding every step against the stated rate would find it, and make lasting gaps of those whole feeds at every site. Telling them apart needs each picture's own count of
-repeats, or its order count, which are not read.
+**Considered.** Holding every step against the stated rate would find it, and make lasting gaps of those whole feeds at every site.
 
-**Test.** `TestEverySecondPictureOfFiftyIsMissed`, marked as expected to fail.
+**Fixed where the pictures' numbers show it.** Each picture's order count, or MPEG-2's temporal reference, is now read. If the steps are evenly twice the stated frame and the tracks',
+and the numbers go on rising at the stated rate, pictures are missing. A picture that says it is shown for longer than a frame is no evidence.
+
+In MPEG-2, and in H.264 that is numbered as it is coded, the standard fixes the rise. Elsewhere the encoder chooses it, so it counts only once the site has had the feed whole at that rate.
+
+**No site can tell the rest.** Take HEVC of 50 Hz in which every picture is an IDR picture. None has a number or refers to another. Drop the odd ones, and what is left is a valid feed,
+which an encoder could have made, byte for byte, of 25 Hz material under headers that state 50. The first lacks pictures and must be a gap. The second lacks none and must be published.
+The same holds for a site that starts during the loss, if nothing refers to the lost pictures: an encoder may number its pictures in twos or fours. Comparing sites would help only while one has more.
+
+**Also open,** though not shown to be impossible: a start during the loss of pictures that others refer to, H.264 that may code fields or has order counts of type 1, and a feed that states no rate.
+
+**Cost.** A sender that itself drops every second picture after encoding, for tracks of the full rate, now makes gaps.
+
+**Tests.** `TestPicturesOwnNumbersTellAThinnedFeedFromASlowOne`. `TestEverySecondPictureOfFiftyIsMissed` has only timestamps to go by, and is marked as expected to fail.

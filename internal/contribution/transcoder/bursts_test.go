@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/media/hevc"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // Sixteen packets go from inside a picture, so its counter runs on, and ffmpeg's HEVC decoder would notice nothing.
@@ -32,10 +31,6 @@ func TestABurstInsideAPictureIsNeverPassedOn(t *testing.T) {
 			if losses > 0 || len(whole) < 590 {
 				t.Fatalf("the whole feed gives %d pictures and %d losses", len(whole), losses)
 			}
-			judge := testing.TB(t)
-			if strings.Contains(options, "444") {
-				judge = openbug.Expect(t, "feed-burst-inside-a-picture", "is passed on with packets missing")
-			}
 			for _, after := range []int{len(stream) / 2, len(stream) * 3 / 4} {
 				pictures, _ := read(withoutBurst(t, stream, after))
 				var checker hevc.Checker
@@ -44,7 +39,7 @@ func TestABurstInsideAPictureIsNeverPassedOn(t *testing.T) {
 						continue // only a constant rate lets the demuxer tell
 					}
 					if !slices.ContainsFunc(whole, func(want []byte) bool { return bytes.Equal(got, want) }) {
-						judge.Errorf("picture %d is passed on with packets missing", i)
+						t.Errorf("picture %d is passed on with packets missing", i)
 					}
 				}
 			}

@@ -51,6 +51,7 @@ type Channel struct {
 	spoken   map[*mpegts.Stream]string // each sound's language, as last listed
 	form     mpegts.Form
 	pace     pace
+	thinning thinning
 	clock    clock
 	credit   credit
 
@@ -157,7 +158,8 @@ func (ch *Channel) unit(u mpegts.Unit) {
 }
 
 func (ch *Channel) picture(u mpegts.Unit) {
-	if !ch.pace.follows(u.DTS, ch.grid().Rate) {
+	follows := ch.pace.follows(u.DTS, ch.grid().Rate)
+	if ch.thinning.lacks(ch.form.Order(u), u.PTS, &ch.pace, ch.grid().Rate) || !follows {
 		ch.loss(u.Stream)
 	}
 	if form, ok := u.Form(); ok {

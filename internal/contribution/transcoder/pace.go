@@ -56,7 +56,7 @@ func (p *pace) follows(dts timeline.PTS, rate timeline.Ratio) bool {
 
 // frame returns the step from one picture to the next, in a way that holes cannot lengthen however many they are.
 func (p *pace) frame(rate timeline.Ratio) time.Duration {
-	track, shortest := time.Second*time.Duration(rate.Den)/time.Duration(max(rate.Num, 1)), slices.Min(p.steps)
+	track, shortest := frameOf(rate), slices.Min(p.steps)
 	film := filmStep
 	if len(p.steps) == 1 {
 		film = longFilmStep
@@ -66,6 +66,10 @@ func (p *pace) frame(rate timeline.Ratio) time.Duration {
 	}
 	// Jitter, and fields that come singly, make steps shorter than a frame.
 	return max(shortest, cmp.Or(p.stated, track))
+}
+
+func frameOf(rate timeline.Ratio) time.Duration {
+	return time.Second * time.Duration(rate.Den) / time.Duration(max(rate.Num, 1))
 }
 
 // skips reports whether a step over so many frames lacks a picture. Pulldown makes some half as long again, and a missing picture makes one twice as long.

@@ -16,9 +16,11 @@ type codingUnit struct {
 	intra, keepsAll bool
 	split           bool // at the tree's root, with no flag
 	deepest         int
-	lumaModes       [4]uint8
-	chromaMode      uint8
+	modes           [4]modes // of its parts
 }
+
+// modes is the directions of intra prediction.
+type modes struct{ luma, chroma uint8 }
 
 // neighbours returns the blocks to the left of a place and above it. One that may not be seen counts for nothing.
 func (p *picture) neighbours(x, y int) (left, above neighbour) {
@@ -81,7 +83,7 @@ func (p *picture) readUnit(x, y, size int) {
 		hasResidual = p.readIntra(x, y, size, own)
 	}
 	if hasResidual {
-		p.readTransformTree(size, 0, 0, p.unit.lumaModes[0], [2]int{1, 1})
+		p.readTransformTree(size, 0, 0, p.unit.modes[0], [2]int{1, 1})
 	}
 }
 
@@ -91,7 +93,7 @@ func (p *picture) readIntra(x, y, size int, own neighbour) (hasResidual bool) {
 	u.deepest = p.intraDepth + count(u.split)
 	if p.pcm && !u.split && p.minPCM <= size && size <= p.maxPCM {
 		if next, raw := p.ends(); raw {
-			p.start(next + (2*p.pcmDepths[0]+p.chroma*p.pcmDepths[1])<<(2*size)/16)
+			p.start(next + (2*p.pcmDepths[0]+1<<p.chroma/2*p.pcmDepths[1])<<(2*size)/16)
 			p.note(x, y, size, own)
 			return false
 		}
@@ -104,11 +106,13 @@ func (p *picture) readIntra(x, y, size int, own neighbour) (hasResidual bool) {
 	for i := range parts {
 		x, y := x+i&1<<size, y+i>>1<<size
 		own.mode = p.readLumaMode(x, y, likely[i])
-		u.lumaModes[i] = own.mode
+		u.modes[i].luma = own.mode
 		p.note(x, y, size, own)
 	}
-	if p.chroma != 0 {
-		u.chromaMode = p.readChromaMode(u.lumaModes[0])
+	for i := range parts {
+		if u.modes[i].chroma = u.modes[0].chroma; p.chroma == fullChroma || p.chroma != 0 && i == 0 {
+			u.modes[i].chroma = p.readChromaMode(u.modes[i].luma)
+		}
 	}
 	return true
 }

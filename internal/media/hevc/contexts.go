@@ -21,7 +21,7 @@ const (
 	ctxSplitMore   = ctxVector + 2
 	ctxLumaCoded   = ctxSplitMore + 3
 	ctxChromaCoded = ctxLumaCoded + 2
-	ctxQPDelta     = ctxChromaCoded + 4
+	ctxQPDelta     = ctxChromaCoded + 5
 	ctxNoTransform = ctxQPDelta + 2
 	ctxLastX       = ctxNoTransform + 2
 	ctxLastY       = ctxLastX + 18
@@ -61,7 +61,7 @@ var initialStates = map[int][3][]uint8{
 	ctxVector:      {nil, {140, 198}, {169, 198}},
 	ctxSplitMore:   {{153, 138, 138}, {124, 138, 94}, {224, 167, 122}},
 	ctxLumaCoded:   {{111, 141}, {153, 111}, {153, 111}},
-	ctxChromaCoded: {{94, 138, 182, 154}, {149, 107, 167, 154}, {149, 92, 167, 154}},
+	ctxChromaCoded: {{94, 138, 182, 154, 154}, {149, 107, 167, 154, 154}, {149, 92, 167, 154, 154}},
 	ctxQPDelta:     {{154, 154}, {154, 154}, {154, 154}},
 	ctxNoTransform: {{139, 139}, {139, 139}, {139, 139}},
 	ctxLastX:       lastValues,

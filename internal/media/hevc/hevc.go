@@ -14,7 +14,7 @@ type Verdict uint8
 const (
 	Whole Verdict = iota
 	Damaged
-	// Unknown pictures lack their parameter sets, or may use tools that are not read here, as in 4:4:4.
+	// Unknown pictures lack their parameter sets, or may use tools that are not read here: those of extensions.
 	Unknown
 )
 

@@ -5,11 +5,12 @@ import "slices"
 const (
 	maxSide       = 8192
 	maxReferences = 16
+	fullChroma    = 3 // the format 4:4:4
 )
 
 // sequence is what the syntax of slices depends on in a sequence parameter set (7.3.2.2). Sizes of blocks are logarithms.
 type sequence struct {
-	chroma                     int // 0 for none, 1 for 4:2:0 and 2 for 4:2:2
+	chroma                     int // 0 for none, 1 for 4:2:0, 2 for 4:2:2 and 3 for 4:4:4
 	width, height              int
 	depths                     [2]int // of luma and chroma
 	orderBits                  int
@@ -30,7 +31,7 @@ type sequence struct {
 func (s *sequence) columns() int { return (s.width-1)>>s.treeBlock + 1 }
 func (s *sequence) rows() int    { return (s.height-1)>>s.treeBlock + 1 }
 
-// readSequence returns nil for one that is damaged, or whose profile has tools that change the syntax of slices.
+// readSequence returns nil for one that is damaged, or that may have tools that change the syntax of slices.
 func readSequence(r *reader) (id int, s *sequence) {
 	const rangeExtensions = 4 // the last of the plain profiles; it has such tools only in 4:4:4
 	r.skip(4)
@@ -39,7 +40,10 @@ func readSequence(r *reader) (id int, s *sequence) {
 	profile := r.bits(5)
 	skipLevels(r, subLayers)
 	id, s = r.upTo(15), &sequence{}
-	s.chroma, s.width, s.height = r.upTo(2), r.upTo(maxSide), r.upTo(maxSide)
+	if s.chroma = r.upTo(fullChroma); s.chroma == fullChroma && r.flag() {
+		return id, nil // its planes are coded apart
+	}
+	s.width, s.height = r.upTo(maxSide), r.upTo(maxSide)
 	r.skipCodes(4 * r.bits(1))
 	s.depths, s.orderBits = [2]int{8 + r.upTo(4), 8 + r.upTo(4)}, 4+r.upTo(12)
 	r.skipCodes(3 * (1 + subLayers*r.bits(1)))
@@ -66,7 +70,9 @@ func readSequence(r *reader) (id int, s *sequence) {
 			s.longTermUsed = append(s.longTermUsed, r.flag())
 		}
 	}
-	s.temporalVectors = r.flag()
+	if s.temporalVectors = r.flag(); s.chroma == fullChroma && !endsPlainly(r, subLayers) {
+		return id, nil
+	}
 	if r.spoiled || profile > rangeExtensions || s.width == 0 || s.height == 0 || (s.width|s.height)&(1<<s.minBlock-1) != 0 {
 		return id, nil
 	}

@@ -3,8 +3,8 @@ package hevc
 import "slices"
 
 // readTransformTree follows 7.3.8.8 and 7.3.8.10. coded counts, for each plane of chroma, the parent's blocks that have coefficients.
-func (p *picture) readTransformTree(size, depth, part int, lumaMode uint8, coded [2]int) {
-	u := &p.unit
+func (p *picture) readTransformTree(size, depth, part int, mode modes, coded [2]int) {
+	u, full := &p.unit, p.chroma == fullChroma
 	split := size > p.maxTransform || u.split && depth == 0
 	if !split && size > p.minTransform && depth < u.deepest {
 		split = p.bin(ctxSplitMore + 5 - size)
@@ -12,16 +12,16 @@ func (p *picture) readTransformTree(size, depth, part int, lumaMode uint8, coded
 	for plane := range coded {
 		if p.chroma == 0 {
 			coded[plane] = 0
-		} else if size > 2 && coded[plane] > 0 {
+		} else if (size > 2 || full) && coded[plane] > 0 {
 			coded[plane] = count(p.bin(ctxChromaCoded+depth)) + count(p.chroma == 2 && (!split || size == 3) && p.bin(ctxChromaCoded+depth))
 		}
 	}
 	if split {
 		for i := range 4 {
 			if u.split && depth == 0 {
-				lumaMode = u.lumaModes[i]
+				mode = u.modes[i]
 			}
-			p.readTransformTree(size-1, depth+1, i, lumaMode, coded)
+			p.readTransformTree(size-1, depth+1, i, mode, coded)
 		}
 		return
 	}
@@ -31,11 +31,11 @@ func (p *picture) readTransformTree(size, depth, part int, lumaMode uint8, coded
 		p.readQPDelta()
 	}
 	if hasLuma {
-		p.readCoefficients(size, 0, lumaMode)
+		p.readCoefficients(size, 0, mode.luma)
 	}
-	if size > 2 || part == 3 { // four of the smallest share their chroma
+	if full || size > 2 || part == 3 { // four of the smallest share their chroma
 		for range chromaBlocks {
-			p.readCoefficients(max(size-1, 2), 1, u.chromaMode)
+			p.readCoefficients(max(size-count(!full), 2), 1, mode.chroma)
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (p *picture) readCoefficients(size, chroma int, mode uint8) {
 		p.bin(ctxNoTransform + chroma)
 	}
 	order := byDiagonals
-	if p.unit.intra && size <= 3-chroma {
+	if p.unit.intra && size <= 2+count(chroma == 0 || p.chroma == fullChroma) {
 		order = byColumns*count(6 <= mode && mode <= 14) + byRows*count(22 <= mode && mode <= 30)
 	}
 	last, groups := p.readLast(size, chroma), scans[order][size-2]

@@ -15,6 +15,7 @@ type Form struct {
 	Fields        bool          // they may be interlaced
 
 	fieldFlagAfter int // in H.264 that may code fields singly, the bits between a slice's parameter set and that flag
+	numbering      numbering
 }
 
 var mpeg2Rates = [16]float64{1: 24 / 1.001, 24, 25, 30 / 1.001, 30, 50, 60 / 1.001, 60}
@@ -35,7 +36,7 @@ func (u Unit) Form() (Form, bool) {
 			}
 		case u.Stream.IsHEVC():
 			if piece[0]>>1 == 33 && hevc.Unmarshal(piece) == nil {
-				return formOf(hevc.Width(), hevc.Height(), hevc.FPS(), hevc.VUI != nil && hevc.VUI.FrameFieldInfoPresentFlag), true
+				return hevcForm(hevc), true
 			}
 		case piece[0] == 0xb3:
 			return mpeg2Form(piece, u.Data), true
@@ -49,6 +50,13 @@ func h264Form(s h264.SPS) Form {
 	if !s.FrameMbsOnlyFlag {
 		f.fieldFlagAfter = int(s.Log2MaxFrameNumMinus4) + 4
 	}
+	f.numbering = h264Numbering(s)
+	return f
+}
+
+func hevcForm(s h265.SPS) Form {
+	f := formOf(s.Width(), s.Height(), s.FPS(), s.VUI != nil && s.VUI.FrameFieldInfoPresentFlag)
+	f.numbering = numbering{order: Order{Bits: int(s.Log2MaxPicOrderCntLsbMinus4) + 4, Stride: 1}, structure: f.Fields}
 	return f
 }
 
@@ -58,7 +66,9 @@ func mpeg2Form(header, picture []byte) Form {
 	if _, e, _ := bytes.Cut(picture, []byte{0, 0, 1, 0xb5}); len(e) >= 6 && e[0]>>4 == 1 {
 		rate, fields = rate*float64(e[5]>>5&3+1)/float64(e[5]&31+1), e[1]&8 == 0
 	}
-	return formOf(int(header[1])<<4|int(header[2]>>4), int(header[2]&15)<<8|int(header[3]), rate, fields)
+	f := formOf(int(header[1])<<4|int(header[2]>>4), int(header[2]&15)<<8|int(header[3]), rate, fields)
+	f.numbering.order = Order{Bits: 10, Stride: 1, Strict: true}
+	return f
 }
 
 // formOf passes over a rate that no feed has, since some encoders state their clock's there.

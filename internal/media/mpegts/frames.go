@@ -1,11 +1,6 @@
 package mpegts
 
-import (
-	"bytes"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-)
+import "bytes"
 
 // Frames counts those that start in a unit of pictures of this form. Two fields are one frame.
 // The count is at least one, and just one until a form has been read.
@@ -35,21 +30,18 @@ func (f Form) Frames(u Unit) int {
 
 // h264Fields returns how many fields the picture has that starts with this NAL unit, or 0 if none does.
 func (f Form) h264Fields(nal []byte) int {
-	const slice, idr, enough = 1, 5, 16
+	const slice, idr = 1, 5
 	if kind := nal[0] & 31; kind != slice && kind != idr || nal[1] < 0x80 {
 		return 0
 	}
 	if f.fieldFlagAfter == 0 {
 		return 2
 	}
-	header, at := h264.EmulationPreventionRemove(nal[1:min(len(nal), enough)]), 0
-	for range 3 { // its first macroblock, its type and its parameter set
-		if _, err := bits.ReadGolombUnsigned(header, &at); err != nil {
-			return 0
-		}
+	h := h264Header(nal)
+	if h.short {
+		return 0
 	}
-	at += f.fieldFlagAfter
-	if field, err := bits.ReadFlag(header, &at); err != nil || field {
+	if h.at += f.fieldFlagAfter; h.read(1) == 1 || h.short {
 		return 1
 	}
 	return 2
