@@ -42,6 +42,7 @@ type channel struct {
 
 	heldBelow   timeline.Slot // it abstains from lower slots, or 0; see holdback.go
 	guessedGain *gain         // set while heldBelow allows for any time that the source may have
+	uncompared  uncompared
 
 	succession    bench.Record  // on the last bench
 	promisedAt    time.Duration // running time
@@ -206,6 +207,7 @@ func (ch *channel) chores() {
 	if ch.s.since(ch.askedAt) >= policy.Repeat {
 		ch.askedAt = ch.s.now.Mono
 		ch.greet()
+		ch.compareOutcomes()
 		ch.pursueSuccession()
 	}
 	if (ch.clock.Offset - ch.savedOffset).Abs() > ch.segment/4 {

@@ -25,7 +25,7 @@
 //	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy, holdings
 //	What else is decided with slots?  cues
 //	Which store votes for a site?     seats, benches, succession, founding, hindsight, standins
-//	What if too much was forgotten?   standoff, recover, recorded, holdback, removed
+//	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup, removed
 //	What is in the votes log?         records, disk_records, load, upgrade
 //	When may a copy go?               disk, files, archives, floor, shed, departure, emptying, takedowns
 //	What if the disk is damaged?      scrub, suspects, damage

@@ -150,7 +150,16 @@ func TestAStoreThatWasGivenUpHaltsIfItReturnsWithAnotherOutcome(t *testing.T) {
 		t.Fatal("the outcomes do not differ")
 	}
 	if its.halted == "" && theirs.halted == "" {
-		openbug.Expect(t, "given-up-store-does-not-halt", "nobody halts").Errorf("slot 101 has two outcomes, and nobody halts")
+		t.Error("slot 101 has two outcomes, and nobody halts")
+	}
+	if theirs.halted != "" || r.hosts[1].channels[r.ch.ID()].halted != "" {
+		t.Error("a store that was not given up has halted")
+	}
+	n := r.ch.SlotAt(r.now.Wall) + 1
+	r.supply(n, n+1, 1, r.hosts[:2]...)
+	r.run(4 * r.ch.Duration())
+	if media, gap := theirs.tracks[0].ledger.At(n), theirs.tracks[0].ledger.At(n+1); media == nil || media.Val.IsGap() || gap == nil {
+		t.Errorf("the other two have decided %v and %v", media, gap)
 	}
 }
 

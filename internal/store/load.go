@@ -71,7 +71,7 @@ func (s *Store) replay(records []byte, file uint32) error {
 		case stampRecord:
 			var name string
 			codec.Bytes(c, &name)
-			s.peer(name).stamp.Code(c)
+			s.peer(name).code(c)
 		case channelRecord:
 			s.readChannel(c).code(c)
 		case fingerprintRecord:

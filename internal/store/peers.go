@@ -30,6 +30,7 @@ type peer struct {
 
 	testimony   wire.Testimony // its last
 	toldRemoved meeting
+	givingUp    givingUp
 
 	stamp, savedStamp witness.Stamp // of the peer
 	checked           witness.Stamp // its record of us, last found in our history
@@ -177,6 +178,9 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 	wasLive := s.live(p)
 	p.edition, p.behind, p.arrears = h.Edition, h.Behind, min(h.Arrears, policy.MaxArrears)
 	p.testimony = h.Testimony
+	if p.isStore {
+		s.hearGivenUp(p, h.GivenUp)
+	}
 	if !s.heardAll {
 		s.heardAll = !slices.ContainsFunc(s.peerList, func(p *peer) bool { return p.present && p.heardAt == never })
 	}
@@ -214,7 +218,7 @@ func (s *Store) send(p *peer, body []byte) {
 	p.sentAt = s.now.Mono
 	s.env.Send(p.name, wire.Seal(wire.Header{
 		Mine: synced, Yours: p.stamp, Checked: p.checked,
-		Sent: s.running(), Echo: p.echo, Edition: s.cluster.Edition, Testimony: s.testimony(),
+		Sent: s.running(), Echo: p.echo, Edition: s.cluster.Edition, Testimony: s.testimony(), GivenUp: p.givingUp.ours,
 		Starting: s.starting() || s.forgot, Forgot: s.forgot, Behind: s.behind(), Stalled: s.stalled(), Arrears: s.arrears(),
 	}, body))
 }

@@ -101,6 +101,9 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		ch.hearWantInit(p, m)
 	case *wire.Init:
 		ch.hearSitesInit(p, m)
+	case *wire.Row:
+		ch.hearRow(m.Row)
+		ch.noteCompared(m.Row)
 	default:
 		ch.hearFact(message)
 	}

@@ -127,8 +127,14 @@ func (p *peer) appendStamp(b []byte) []byte {
 	p.savedStamp = p.stamp
 	return appendRecord(b, stampRecord, func(c *codec.Coder) {
 		codec.Bytes(c, &p.name)
-		p.stamp.Code(c)
+		p.code(c)
 	})
+}
+
+func (p *peer) code(c *codec.Coder) {
+	if p.stamp.Code(c); c.Version != 1 && c.Later() {
+		p.givingUp.code(c)
+	}
 }
 
 func (ch *channel) appendRecord(b []byte, kind uint8, code func(*codec.Coder)) []byte {
@@ -168,6 +174,9 @@ func (ch *channel) code(c *codec.Coder) {
 	}
 	if c.Later() {
 		codec.Int(c, &ch.heldBelow)
+	}
+	if c.Later() {
+		ch.uncompared.code(c)
 	}
 }
 

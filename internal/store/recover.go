@@ -34,6 +34,7 @@ func (s *Store) Recover(now timeline.Instant, without ...string) {
 		running: true, beganAt: s.now.Mono, learnedAt: s.running(), askedAt: never,
 		without: without, partial: map[uint64]bool{}, asked: map[*peer]int{},
 	}
+	s.giveUp(without)
 	s.log.Warn("recovering: adopting what the nodes in reach know")
 }
 

@@ -54,7 +54,9 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 		if !ok {
 			return
 		}
-		ch.tellPackagers(&wire.Row{Row: row})
+		if ch.mayTellPackagers(row) {
+			ch.tellPackagers(&wire.Row{Row: row})
+		}
 		from = row.To
 	}
 }
@@ -83,7 +85,9 @@ func (ch *channel) hearWant(p *peer, m *wire.Want) {
 		if !ok {
 			return
 		}
-		ch.tell(p, &wire.Row{Row: row})
+		if p.isStore || ch.mayTellPackagers(row) {
+			ch.tell(p, &wire.Row{Row: row})
+		}
 		from = row.To
 	}
 }

@@ -1,13 +1,21 @@
-# A store that was given up, and returns with other outcomes, does not halt (open)
+# A store that was given up, and returned with other outcomes, did not halt
 
 **Found by** a model-run test of `recover --without`. The store was started again on its old disk. It and its peers had different digests for a slot, `status` said that all was well,
 and after their next restart the packagers served its old bytes. The manual had said that the channel would halt.
 
-**Cause.** Stores compare outcomes only as one is told to another, and a returning store asks only about slots that are open at its end. A packager takes the first store's word.
+**Cause.** Stores compared outcomes only as one was told to another, and a returning store asks only about slots that are open at its end. A packager takes the first store's word.
 
-**Why it stays.** No change was tried. Having the recovered store send its outcomes needs the recovered range on its disk, and finds nothing once its floor has passed that range.
-It would also only halt a live channel for good. The manual now says to empty the store's folder first.
+**Fix.** A store that recovers without another keeps that on disk, and says so in every envelope to it. The returning store then has its peers repeat all its outcomes, and tells
+packagers of none before they have. One that differs halts the channel at that store alone, and the other two go on. Since a store cannot know this as it starts, it tells packagers
+no outcome until it has heard both peers, or for `WitnessWait`.
 
-**What is left to try.** Keep the names of given-up stores, and have such a store forget what it knows when it is next heard.
+**Wrong guesses.** To have the recovered store send its outcomes: it does not know which ones the other has, and once its floor has passed them the floor itself voids them.
+To halt on the word alone: a store on an empty disk cannot tell whether it is the one that was meant, and one whose outcomes all agree does no harm.
 
-**Test.** `TestAStoreThatWasGivenUpHaltsIfItReturnsWithAnotherOutcome`.
+**What is left.** A packager that lacks those slots, and reaches the returning store while that reaches no store that recovered, still gets the old outcomes. To those two it is a plain restart with peers down.
+
+**Cost.** Two numbers in a peer's record and two in a channel's, and one in the envelopes to a store that was once given up. A store that starts while a peer is down gives packagers no outcomes
+for 2 s, in which it could not vote either.
+
+**Test.** `TestAStoreThatWasGivenUpHaltsIfItReturnsWithAnotherOutcome`, `TestAStoreThatWasGivenUpTellsPackagersOnlyWhatItsPeersRepeat`,
+`TestAStoreThatWasGivenUpGoesOnDoubtingAfterARestartAlone`, `TestAStoreThatWasGivenUpVotesAgainOnAnEmptyDisk`

@@ -15,7 +15,8 @@ A channel that ends before its window has passed the held slots has no live mani
 | Start it short at once | Entries that viewers have just been shown leave the manifest early, which promise 3 and the simulator's judge forbid. |
 
 **What is left to try.** If every packager has run since before the loss, no viewer has seen a held slot. The stores could then decide those slots, if the absent store's
-outcomes could be voided before it speaks again. That is also the cure for [given-up-store-does-not-halt](given-up-store-does-not-halt.md).
+outcomes could be voided before it speaks again. A store that [was given up](given-up-store-does-not-halt.md) now halts instead, but to do that unasked
+would turn media that two sites had saved into gaps, and halt a store that was only down.
 
 **Wrong guess.** When the hold made 18 of 200 seeds of the simulator's `disaster` late, the scene was given `--without`. That hid this bug, and a model's second reading refused it.
 The scene runs the default again, with its old bound. Only lateness before the window has passed the held slots is marked, and such a seed ends there.

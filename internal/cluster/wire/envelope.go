@@ -35,6 +35,8 @@ type Header struct {
 	Edition uint64 // of a store's cluster file
 
 	Testimony Testimony
+	// GivenUp names the last recovery in which the sender went on without the receiver, or is 0.
+	GivenUp uint64
 }
 
 func (h *Header) code(c *codec.Coder) {
@@ -51,7 +53,13 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Bool(c, &h.Behind)
 		codec.Int(c, &h.Arrears)
 		codec.Uint(c, &h.Edition)
+	}
+	// The rest is mostly zero, and takes no room then.
+	if h.Testimony != (Testimony{}) || h.GivenUp != 0 || c.Reading() && c.More() {
 		h.Testimony.code(c)
+	}
+	if h.GivenUp != 0 || c.Reading() && c.More() {
+		codec.Uint(c, &h.GivenUp)
 	}
 }
 

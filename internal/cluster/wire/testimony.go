@@ -10,11 +10,8 @@ type Testimony struct {
 	Group   uint64 // a digest of the group's stores and channels in that file
 }
 
-// code must come last in its frame.
 func (t *Testimony) code(c *codec.Coder) {
-	if *t != (Testimony{}) || c.Reading() && c.More() {
-		codec.Int(c, &t.Passed)
-		codec.Int(c, &t.Settled)
-		codec.Fixed(c, &t.Group)
-	}
+	codec.Int(c, &t.Passed)
+	codec.Int(c, &t.Settled)
+	codec.Fixed(c, &t.Group)
 }
