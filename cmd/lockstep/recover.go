@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ Start every node that can be started, and then run this again with --yes`
 const silentAdvice = `Not heard: %s.
 Older slots that they may know stay undecided. Recordings wait for those, and live stays off until its window
 has passed them: up to %d segments after the store that forgot was started, or after now if it takes another's seat.
+A channel with no input waits up to %v more, which is max_source_skew.
 Run this again once they are back. If they are gone for good, add --without %s
 `
 
@@ -61,7 +63,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		fmt.Printf("archives: %s may have recorded more than its archive holds now; is that unmounted, an older one, or a backup?\n", region)
 	}
 	if len(survey.Silent) > 0 {
-		fmt.Printf(silentAdvice, strings.Join(survey.Silent, ", "), cluster.Window+2+outcome.PauseSlots,
+		fmt.Printf(silentAdvice, strings.Join(survey.Silent, ", "), cluster.Window+2+outcome.PauseSlots, cluster.MaxSourceSkew,
 			strings.Join(slices.Concat(c.Without, survey.Silent), ","))
 	}
 	if !c.Yes {
@@ -86,7 +88,7 @@ func recoveryState(s recovery.Store) string {
 	case s.Said.HoldsBack:
 		return "holds back from older slots that another node may know"
 	case s.Said.Forgot:
-		return "forgot, and is waiting: " + s.Said.Reason
+		return "forgot, and is waiting: " + cmp.Or(s.Said.Reason, "it votes on live slots or has retired, but older ones lack its vote")
 	}
 	return "needs no recovery"
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
 )
 
@@ -13,11 +14,27 @@ import (
 // on, and votes on all later ones. So live goes on, and nothing is decided twice. That ends when its peers have decided
 // those slots without it, or with a recovery in which every such node answers or is given up by the operator.
 
-// gain is what a recovery has added to the held slots. It is not stored, so a restart keeps the hold as wide as it is.
+// gain is what a recovery has added to the held slots.
 type gain struct {
-	seats     []seat
+	seatsEnd  timeline.Slot // where the last of the gained seats ends
 	votedTill time.Duration // monotonic; the last moment at which another holder of those seats may have voted
 	heldBelow timeline.Slot // before it
+}
+
+// codeGuessedGain leaves out votedTill, since only the wall clock could carry it over a restart, and that may be set
+// forward meanwhile. The start is later, and so as safe.
+func (ch *channel) codeGuessedGain(c *codec.Coder) {
+	guessed := ch.guessedGain != nil
+	if codec.Bool(c, &guessed); !guessed {
+		ch.guessedGain = nil
+		return
+	}
+	ch.guessedGain = cmp.Or(ch.guessedGain, &gain{votedTill: ch.s.startedAt})
+	seatsEnd := min(ch.guessedGain.seatsEnd, ch.heldBelow) // so that it never widens
+	if codec.Int(c, &seatsEnd); c.Reading() {
+		ch.guessedGain.seatsEnd = seatsEnd
+	}
+	codec.Int(c, &ch.guessedGain.heldBelow)
 }
 
 // holdBack extends the held slots over the seats that the store has gained, up to the first slot that those cannot have voted on.
@@ -26,10 +43,10 @@ func (ch *channel) holdBack(before []seat, votedTill time.Duration) {
 	for _, now := range ch.seats {
 		had := func(b seat) bool { return b.member && b.from <= max(now.from, ch.floor.Below) && now.to <= b.to }
 		if now.member && !slices.ContainsFunc(before, had) {
-			g.seats = append(g.seats, now)
+			g.seatsEnd = max(g.seatsEnd, now.to)
 		}
 	}
-	if len(g.seats) > 0 {
+	if g.seatsEnd > 0 {
 		ch.hold(g)
 	}
 }
@@ -38,10 +55,7 @@ func (ch *channel) holdBack(before []seat, votedTill time.Duration) {
 func (ch *channel) hold(g *gain) {
 	latest, known := ch.latestNow()
 	unvoted := ch.slotAt(latest-ch.s.since(g.votedTill)) + ch.cfg.Slots(2)
-	ch.heldBelow, ch.guessedGain = g.heldBelow, nil
-	for _, seat := range g.seats {
-		ch.heldBelow = max(ch.heldBelow, min(seat.to, unvoted))
-	}
+	ch.heldBelow, ch.guessedGain = max(g.heldBelow, min(g.seatsEnd, unvoted)), nil
 	if !known {
 		ch.guessedGain = g
 	}

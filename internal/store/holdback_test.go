@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 // afterRecoveryWithoutC returns a trio in which a and b have lost their disks and recovered, and c, which alone knows slot 101.
@@ -173,14 +172,30 @@ func TestAGuessedHoldNarrowsWhenInputReturns(t *testing.T) {
 		a.loseDisk()
 		a.Recover(r.now)
 		r.run(2 * policy.RecoverAfter)
-		var judge testing.TB = t
 		if restarts {
 			r.restartAllAfter(time.Second)
-			judge = openbug.Expect(t, "guessed-hold-stalls-live", "is still held")
 		}
 		r.feedLive(10*time.Second, map[*host]feeding{a: {}, c: {}})
 		if live := r.ch.SlotAt(r.now.Wall) - 2; live < a.channels[r.ch.ID()].heldBelow {
-			judge.Errorf("restarts: %t; live slot %d is still held", restarts, live)
+			t.Errorf("restarts: %t; live slot %d is still held", restarts, live)
 		}
+	}
+}
+
+// The source is ahead, which nobody says until store a has recovered and restarted with its host's clock set forward.
+func TestAGuessedHoldStillCoversWhatWasVotedOnAfterARestart(t *testing.T) {
+	const ahead = 40 * time.Second
+	r := afterOneSlot(t)
+	a, c := r.hosts[0], r.hosts[2]
+	r.hosts = []*host{a, c}
+	r.run(30 * time.Second)
+	a.loseDisk()
+	lostAt := r.ch.SlotAt(r.now.Wall.Add(ahead))
+	r.recoverAll()
+	r.now.Wall = r.now.Wall.Add(ahead)
+	r.restartAllAfter(time.Second)
+	r.feedLive(10*time.Second, map[*host]feeding{a: {}, c: {}})
+	if held, live := a.channels[r.ch.ID()].heldBelow, r.ch.SlotAt(r.now.Wall)-2; held < lostAt+2 || held > live {
+		t.Errorf("it holds back below %d, may have voted on %d, and live is at %d", held, lostAt, live)
 	}
 }

@@ -178,6 +178,9 @@ func (ch *channel) code(c *codec.Coder) {
 	if c.Later() {
 		ch.uncompared.code(c)
 	}
+	if c.Later() {
+		ch.codeGuessedGain(c)
+	}
 }
 
 func codeSpans[T any](c *codec.Coder, m *span.Map[T], value func(*codec.Coder, *T)) {

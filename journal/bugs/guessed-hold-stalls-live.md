@@ -8,14 +8,17 @@ with a window of 6 segments of 1 s and the default skew of 2 minutes. That break
 | An external channel with no encoder, which owes gaps on time | 117 s | 3 s |
 | No input during `recover`; the store restarts; input returns | 109 s after the input; 1 s without the restart | 1 s |
 
-`recover` says "up to 11 segments" in both. Running it again did not help in the second.
+`recover` said "up to 11 segments" in both.
 
 **Cause.** When nobody has stated the source's time, `hold` adds `max_source_skew`, and narrows that at the first word. In the first case none comes.
-In the second the store has forgotten that it guessed, since `guessedGain` is not stored.
+In the second the store had forgotten that it guessed, since `guessedGain` was not stored.
 
-**Suggested fix, not tried.** For the second case, store the gain: the seats, the earlier `heldBelow`, and the host's time of `votedTill`.
-For the first none is known, since a narrower guess lets a source that is ahead have slots decided twice. That is worse, so the fix that caused this stays. `recover`'s advice should name the longer wait.
+**Fix, of the second case.** The gain is in the channel's record, and `recover` names the longer wait. After a restart the hold narrows to two segments past that restart, and never widens.
+The time of the loss is not stored: only the wall clock could carry it, and a clock that was set forward would make the hold too narrow.
+
+**Why the first stays.** With no input, the stores in reach are in the same state whether the source was on time or `max_source_skew` ahead, with the absent store knowing outcomes that far.
+Any narrower hold decides those slots twice in the second world. A wrong answer is worse than late gaps, and `--without` or a smaller `max_source_skew` shortens the wait.
 
 **Wrong guess.** When the wider hold failed `TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem`, its stores were told the time. That hid this bug, and a model's second reading refused it.
 
-**Test.** `TestStoresThatRecoverWithNoInputTakeTheSeatsThatTheFileGivesThem` is that test's earlier form, and ends at its mark. `TestAGuessedHoldNarrowsWhenInputReturns` has the restart.
+**Test.** `TestStoresThatRecoverWithNoInputTakeTheSeatsThatTheFileGivesThem` is that test's earlier form, and ends at its mark. `TestAGuessedHoldNarrowsWhenInputReturns` and `TestAGuessedHoldStillCoversWhatWasVotedOnAfterARestart` have the restart.

@@ -7,7 +7,7 @@ After `recover --yes`, four listed slots that only the absent store knew had oth
 
 **Fix.** It takes the latest of its own time and its peers'. With no word from an encoder or a peer it takes the host's time plus `max_source_skew`, and narrows the hold when the first word comes.
 
-**Cost.** A store that restarts before that word keeps the wide hold, so live waits up to `max_source_skew` longer, or until a recovery that hears every node.
-So does a channel with no input. Both are [an open bug](guessed-hold-stalls-live.md).
+**Cost.** A channel with no input keeps the wide hold, so live waits up to `max_source_skew` longer, or until a recovery that hears every node.
+That is [an open bug](guessed-hold-stalls-live.md).
 
 **Test.** `TestAHoldCoversASourceThatIsAheadOfTheHosts`. `TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem` now tells its stores the time. Its earlier form is that bug's test.
