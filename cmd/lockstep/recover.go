@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/edition"
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/operator/recovery"
 )
@@ -72,6 +73,12 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	for _, s := range survey.Stores {
 		if !s.Needs() {
 			continue
+		}
+		if len(survey.Removed) > 0 {
+			// The stores hand the list on, so one that does not take it holds nothing up.
+			if err := edition.NewClient(creds, s.Name, s.Address).RecallRemovals(ctx, survey.Removed); err != nil {
+				fmt.Printf("%s: it has not taken the list of removed channels: %v\n", s.Name, err)
+			}
 		}
 		if err := s.Recover(ctx, c.Without, survey.Recorded...); err != nil {
 			return fmt.Errorf("%s: %w", s.Name, err)

@@ -183,7 +183,9 @@ func (t *stint) keepNotes(ctx context.Context, cluster *config.Cluster) {
 	if t.described == cluster || !t.confirmed() || describer(region) != t.packager {
 		return
 	}
-	if err := blob.Write(ctx, t.writer.Store.Replace, claim.ClusterFileKey, config.Marshal(cluster)); err != nil {
+	err := errors.Join(claim.NoteRemoved(ctx, t.writer.Store, cluster, t.config.Removed()),
+		blob.Write(ctx, t.writer.Store.Replace, claim.ClusterFileKey, config.Marshal(cluster)))
+	if err != nil {
 		t.complain("the cluster file cannot be copied to it", err)
 	} else {
 		t.described = cluster

@@ -22,6 +22,7 @@ type Live struct {
 	verdict   atomic.Pointer[verdict]
 	holdings  atomic.Pointer[func() []Holding]
 	takedowns atomic.Pointer[Takedowns]
+	removed   atomic.Pointer[[]Removal]
 
 	mu        sync.Mutex // held while listeners run, so that they see changes one at a time, in order
 	listeners []func(*Cluster)
@@ -54,6 +55,17 @@ func (l *Live) Set(c *Cluster) {
 	for _, f := range l.listeners {
 		f(c)
 	}
+}
+
+// SetRemoved records the channels that earlier files had. Call it before Set.
+func (l *Live) SetRemoved(removed []Removal) { l.removed.Store(&removed) }
+
+// Removed returns what was last set, which is no older than what Current returned before.
+func (l *Live) Removed() []Removal {
+	if removed := l.removed.Load(); removed != nil {
+		return *removed
+	}
+	return nil
 }
 
 // SetHolder lets a store have a say in the files that its node accepts.

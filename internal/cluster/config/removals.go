@@ -33,10 +33,7 @@ type Removal struct {
 // Removals returns those that count once old has given way to next: some of the earlier ones, and then the new.
 func Removals(old, next *Cluster, now time.Time, earlier []Removal) []Removal {
 	old, next = old.placedCopy(), next.placedCopy()
-	all := slices.DeleteFunc(slices.Clone(earlier), func(r Removal) bool {
-		is := next.Channel(r.Name)
-		return is != nil && is.Fingerprint() == r.Fingerprint || r.End == 0 && r.Start.Before(now)
-	})
+	all := slices.DeleteFunc(slices.Clone(earlier), func(r Removal) bool { return r.isVoid(next, now) })
 	for _, was := range old.Channels {
 		if is := next.Channel(was.Name); is != nil && is.Fingerprint() == was.Fingerprint() {
 			continue
@@ -46,6 +43,28 @@ func Removals(old, next *Cluster, now time.Time, earlier []Removal) []Removal {
 			r.End, r.Stores = was.End, old.linedUp(was, was.End-1)
 		}
 		all = append(all, r)
+	}
+	return all[max(0, len(all)-maxRemovals):]
+}
+
+// isVoid reports whether the channel is back in the file, or never started and no longer can.
+func (r Removal) isVoid(c *Cluster, now time.Time) bool {
+	is := c.Channel(r.Name)
+	return is != nil && is.Fingerprint() == r.Fingerprint || r.End == 0 && r.Start.Before(now)
+}
+
+// JoinRemovals returns those of some lists that count under a file, each once. Of two words on one channel, that it had
+// started stands, and otherwise the later list's.
+func JoinRemovals(c *Cluster, now time.Time, lists ...[]Removal) (all []Removal) {
+	at := map[uint64]int{} // a fingerprint covers the name
+	for _, r := range slices.Concat(lists...) {
+		switch i, listed := at[r.Fingerprint]; {
+		case r.isVoid(c, now):
+		case !listed:
+			at[r.Fingerprint], all = len(all), append(all, r)
+		case r.End != 0 || all[i].End == 0:
+			all[i] = r
+		}
 	}
 	return all[max(0, len(all)-maxRemovals):]
 }

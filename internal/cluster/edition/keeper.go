@@ -131,7 +131,7 @@ func (k *keeper) change(alter func(*State, Reports) error) error {
 	if s != before {
 		k.save(s)
 	}
-	if s.InUse.cluster != k.live.Current() {
+	if k.live.SetRemoved(s.InUse.Removed); s.InUse.cluster != k.live.Current() {
 		s.InUse.cluster.ShareOf(k.name) // worked out here, so that no listener does it under its lock
 		k.live.Set(s.InUse.cluster)
 		k.benches.at = time.Time{}

@@ -2,6 +2,7 @@ package edition
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,8 @@ import (
 const (
 	reportWithin = 3 * time.Second
 	fileWithin   = 30 * time.Second
+
+	maxRemovedBytes = 8 << 20 // more than the longest list takes
 )
 
 // routes answers under config.ServicePath. Any node of the cluster may read; only an operator may change.
@@ -28,6 +31,7 @@ func (k *keeper) routes() http.Handler {
 		mtls.Reply(w, s.InUse)
 	}))
 	mux.Handle("PUT "+config.ServicePath+"file", pki.Allow(http.HandlerFunc(k.serveOffer), pki.Operator))
+	mux.Handle("POST "+config.ServicePath+"removed", pki.Allow(http.HandlerFunc(k.serveRemoved), pki.Operator))
 	if k.takedowns != nil {
 		mux.Handle("GET "+takedown.BookPath, k.takedowns)
 	}
@@ -71,6 +75,20 @@ func (k *keeper) serveOffer(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
+	s, _ := k.current()
+	mtls.Reply(w, s.Report())
+}
+
+func (k *keeper) serveRemoved(w http.ResponseWriter, r *http.Request) {
+	var removed []config.Removal
+	if err := json.NewDecoder(io.LimitReader(r.Body, maxRemovedBytes)).Decode(&removed); err != nil {
+		http.Error(w, "expected a list of removed channels: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	_ = k.change(func(s *State, _ Reports) error {
+		s.RecallRemovals(removed, time.Now())
+		return nil
+	})
 	s, _ := k.current()
 	mtls.Reply(w, s.Report())
 }
@@ -123,6 +141,15 @@ func (c Client) Offer(ctx context.Context, f *File) error {
 		return err
 	}
 	return c.call(ctx, config.MinNotice+f.ReadingTime(), http.MethodPut, fmt.Sprint("file?number=", f.Number), text, new(Report))
+}
+
+// RecallRemovals hands a store the removed channels that the archives list. It needs an operator's credential.
+func (c Client) RecallRemovals(ctx context.Context, removed []config.Removal) error {
+	body, err := json.Marshal(removed)
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, reportWithin, http.MethodPost, "removed", body, new(Report))
 }
 
 func (c Client) call(ctx context.Context, within time.Duration, method, path string, body []byte, answer any) error {

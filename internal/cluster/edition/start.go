@@ -49,6 +49,7 @@ func (k *keeper) open(ctx context.Context, restored bool) error {
 	}
 	k.state.IsStore = k.role == "store"
 	k.live = config.Fixed(k.state.InUse.cluster)
+	k.live.SetRemoved(k.state.InUse.Removed)
 	k.openTakedowns(ctx, self.Data)
 	k.live.Service = k.routes()
 	if k.state.OnDisk != own.Text {

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"lockstep/test/openbug"
 )
 
 var now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -303,5 +301,13 @@ func TestStoresThatAreAllRebuiltStillRefuseARemovedChannelsName(t *testing.T) {
 		n.of[name] = &State{InUse: n.read(text(60), 0), IsStore: true}
 	}
 	n.settle(names...)
-	expectRefusal(openbug.Expect(t, "rebuild-forgets-removed", "the name is taken"))
+	archived := n.of["p"].InUse.Removed
+	for range 2 {
+		n.of["a1"].RecallRemovals(archived, now)
+	}
+	n.settle(names...)
+	if expectRefusal(t); len(n.of["a1"].InUse.Removed) != 1 {
+		t.Errorf("it lists %+v", n.of["a1"].InUse.Removed)
+	}
+	n.give(text(60)+fmt.Sprintf(final, 2029), "a1") // it may be put back as it was
 }

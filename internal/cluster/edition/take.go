@@ -131,13 +131,21 @@ func (s State) lacksRemovals(r Report) bool {
 
 // learnRemovals takes a fetched file's removed channels, if this store lacks them.
 func (s *State) learnRemovals(f *File) {
-	if !s.lacksRemovals(State{InUse: f}.Report()) {
-		return
+	if s.lacksRemovals(State{InUse: f}.Report()) {
+		s.setRemovals(f.Removed)
 	}
+}
+
+// RecallRemovals adds the removed channels that the archives list, for stores that have all lost theirs.
+func (s *State) RecallRemovals(archived []config.Removal, now time.Time) {
+	s.setRemovals(config.JoinRemovals(s.InUse.cluster, now, archived, s.InUse.Removed))
+}
+
+func (s *State) setRemovals(removed []config.Removal) {
 	inUse := *s.InUse
-	inUse.Removed, s.InUse = f.Removed, &inUse
+	inUse.Removed, s.InUse = removed, &inUse
 	if s.Pending != nil {
 		pending := *s.Pending
-		pending.Removed, s.Pending = config.Removals(inUse.cluster, pending.cluster, pending.Given, f.Removed), &pending
+		pending.Removed, s.Pending = config.Removals(inUse.cluster, pending.cluster, pending.Given, removed), &pending
 	}
 }

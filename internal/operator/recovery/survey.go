@@ -2,6 +2,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -35,6 +36,8 @@ func (s Store) Needs() bool { return s.Err == nil && (s.Said.Forgot || s.Said.Ho
 type Survey struct {
 	Stores   []Store
 	Recorded []store.Recorded
+	// Removed are the channels that the archives know to have left the cluster file.
+	Removed []config.Removal
 	// ArchiveErr says why some region's archive gave no answer.
 	ArchiveErr error
 	// Replaced are the regions that may have recorded more than the archive that they answer from. They count as silent.
@@ -67,7 +70,13 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 	const atOnce, within = 32, 10 * time.Second
 	s.Recorded = make([]store.Recorded, len(cluster.Channels))
 	asking, cancel := context.WithTimeout(ctx, within)
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		s.Removed, err = audit.Removed(asking, cluster, creds)
+		return err
+	})
 	replaced := audit.FindReplaced(asking, cluster, creds)
+	unlisted := listing.Wait()
 	cancel()
 	silent := map[string][]string{}
 	var mu sync.Mutex
@@ -89,7 +98,7 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 			return err
 		})
 	}
-	s.ArchiveErr = group.Wait()
+	s.ArchiveErr = cmp.Or(group.Wait(), unlisted)
 	slices.Sort(s.Replaced)
 	s.Replaced = slices.Compact(s.Replaced)
 	return silent
