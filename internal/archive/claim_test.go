@@ -3,6 +3,7 @@ package archive
 import (
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -183,6 +184,37 @@ func TestARecoveryDoubtsAnArchiveThatHasLessThanItsPackagerSaw(t *testing.T) {
 		w.must(os.Rename(dir+".whole", dir))
 		w.startWithNoStores("a1", "b1")
 		w.expectDoubted()
+	})
+}
+
+// After the loss region b starts on its bare mount point, which a notes, and then has its archive mounted.
+func TestARecoveryTrustsARemountedArchiveThatHasAllThatItsPackagersSaw(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		for i := range 2 {
+			w.region("b").Packagers[i].Data = w.t.TempDir()
+		}
+		dir := w.path("b", "")
+		w.start("a1", "b1", "b2")
+		w.run(6*spanTime + time.Minute)
+		w.stop("a1")
+		w.run(4 * spanTime)
+		w.stop("b1", "b2")
+		w.must(os.Rename(dir, dir+".whole"))
+		w.startWithNoStores("a1", "b1", "b2")
+		w.run(time.Minute)
+		w.expectDoubted("b")
+		w.stop("b1", "b2")
+		w.must(os.RemoveAll(dir))
+		w.must(os.Rename(dir+".whole", dir))
+		w.startWithNoStores("b1", "b2")
+		w.expectDoubted()
+
+		w.stop("b2")
+		w.expectDoubted("b")
+		w.must(os.RemoveAll(filepath.Join(w.region("b").Packagers[1].Data, "reach.json")))
+		w.startWithNoStores("b2")
+		w.expectDoubted("b")
 	})
 }
 

@@ -19,48 +19,43 @@ import (
 
 const saveReachEvery = time.Second
 
-// reachFile is a claim.Reach in the packager's data folder. It names the cluster, since a folder may be left from another.
-type reachFile struct {
-	Cluster string      `json:"cluster"`
-	Reach   claim.Reach `json:"reach"`
-}
-
 // loadReach reads what an earlier run kept in a data folder. A packager that has lost that is one witness fewer.
 func (a *Archive) loadReach(dir string) {
-	var file reachFile
+	var reach claim.Reach
 	if dir != "" {
 		a.reachPath = filepath.Join(dir, "reach.json")
 		text, err := os.ReadFile(a.reachPath)
 		if err == nil {
-			err = json.Unmarshal(text, &file)
+			err = json.Unmarshal(text, &reach)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			a.log.Warn("archive: starting without knowing how far it had come", "path", a.reachPath, "cause", err)
+			reach = claim.Reach{}
 		}
 	}
-	if file.Cluster != a.creds.ClusterID() {
-		file.Reach = nil
+	if reach.Cluster != a.creds.ClusterID() || reach.Since == 0 {
+		reach = claim.Reach{Cluster: a.creds.ClusterID(), Since: time.Now().Unix()}
 	}
-	a.reach.Store(&file.Reach)
+	a.reach.Store(&reach)
 }
 
 // keepReach raises the reach as recording goes on, and saves it, until ctx ends and once more then.
 func (a *Archive) keepReach(ctx context.Context) {
-	saved := *a.reach.Load()
+	var saved *claim.Reach
 	save := func() {
 		reach := a.raisedReach()
-		if a.reach.Store(&reach); a.reachPath == "" || maps.Equal(reach, saved) {
+		if a.reach.Store(&reach); a.reachPath == "" || saved != nil && maps.Equal(reach.Below, saved.Below) {
 			return
 		}
-		text, err := json.Marshal(reachFile{a.creds.ClusterID(), reach})
+		text, err := json.Marshal(reach)
 		if err == nil {
 			err = disk.WriteFile(a.reachPath, text, 0o640)
 		}
-		if err != nil {
-			a.complain("how far it has come cannot be saved", err)
-			return
+		if saved = &reach; err != nil {
+			saved = nil
+			// An older note would pass for a whole one.
+			a.complain("how far it has come cannot be saved", errors.Join(err, os.RemoveAll(a.reachPath)))
 		}
-		saved = reach
 	}
 	timeline.Every(ctx, saveReachEvery, save)
 	save()
@@ -68,8 +63,8 @@ func (a *Archive) keepReach(ctx context.Context) {
 
 // raisedReach adds what the duties know now. It drops a channel only when that has surely left the cluster file.
 func (a *Archive) raisedReach() claim.Reach {
-	was, reach := *a.reach.Load(), claim.Reach{}
-	maps.Copy(reach, was)
+	was, reach := *a.reach.Load(), map[string]timeline.Slot{}
+	maps.Copy(reach, was.Below)
 	if t := a.stint.Load(); t != nil {
 		for _, d := range *t.duties.Load() {
 			ch := d.channel.Load()
@@ -79,14 +74,15 @@ func (a *Archive) raisedReach() claim.Reach {
 			}
 		}
 	}
-	if channels := a.config.Current().Channels; len(reach) > len(was) && a.confirmed() {
+	if channels := a.config.Current().Channels; len(reach) > len(was.Below) && a.confirmed() {
 		named := map[string]bool{}
 		for _, ch := range channels {
 			named[claim.ReachKey(ch)] = true
 		}
 		maps.DeleteFunc(reach, func(key string, _ timeline.Slot) bool { return !named[key] })
 	}
-	return reach
+	was.Below = reach
+	return was
 }
 
 func (a *Archive) answerReach(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, a.raisedReach()) }

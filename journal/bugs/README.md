@@ -11,14 +11,12 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [first-subtitles-after-restart-lost](first-subtitles-after-restart-lost.md) | The first subtitles after a slow site's restart can be lost |
-| [given-up-store-does-not-halt](given-up-store-does-not-halt.md) | A store that was given up, and returns with other outcomes, does not halt |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [jump-back-within-a-slot](jump-back-within-a-slot.md) | A slot that is under way when the source jumps back can become a gap, though a site got every frame |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
-| [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgets its removed channels |
 | [restarting-site-given-up](restarting-site-given-up.md) | On saturated processors, a live slot that only a restarting site has can become a gap |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
@@ -106,6 +104,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [full-disks-stay-paused](full-disks-stay-paused.md) | Stores that filled while a region was down stayed paused after its return |
 | [gaps-cut-anew-from-their-end](gaps-cut-anew-from-their-end.md) | A refilling archive wrote indexes over a run of gaps that no other region had |
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |
+| [given-up-store-does-not-halt](given-up-store-does-not-halt.md) | A store that was given up, and returned with other outcomes, did not halt |
 | [half-a-cluster-file](half-a-cluster-file.md) | Nodes took half a cluster file, and then refused the whole |
 | [held-range-after-rebuild](held-range-after-rebuild.md) | After a rebuild, the held part of an ended channel whose last window had expired answered 503 |
 | [held-start-crashes-packager](held-start-crashes-packager.md) | A held `start=` request crashed the packager when its channel was given an end |
@@ -168,6 +167,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [question-not-relayed-to-deaf-store](question-not-relayed-to-deaf-store.md) | With one site down, viewers waited over a second when a packager's messages stopped reaching another |
 | [read-races-a-move](read-races-a-move.md) | A store answered 404 for a copy that it had just moved, and logged it as damaged |
 | [readmitted-store-misses-channel](readmitted-store-misses-channel.md) | A store that had once lost its disk could not vote on a channel that started while it was stopped |
+| [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgot its removed channels |
 | [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md) | A store that was rebuilt with a stale cluster file kept that in place of the one in force |
 | [rebuilt-stores-restart-editions](rebuilt-stores-restart-editions.md) | After a rebuild from archives, packagers and encoders never took another cluster file |
 | [recipe-hides-a-loss](recipe-hides-a-loss.md) | The ffmpeg recipe hid a loss with frozen frames, which were published in place of two good copies |

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -22,6 +23,7 @@ import (
 // that itself: it may be an empty mount point, an older archive that hides a later one, or a restored backup.
 type Replaced struct {
 	span    int64
+	skew    time.Duration
 	regions map[string]*past
 }
 
@@ -39,7 +41,7 @@ func FindReplaced(ctx context.Context, cluster *config.Cluster, creds shelf.Cred
 		own  claim.Claim
 		seen map[string]claim.Sighting
 	}
-	r := Replaced{cluster.ArchiveSpan, map[string]*past{}}
+	r := Replaced{cluster.ArchiveSpan, cluster.MaxSourceSkew, map[string]*past{}}
 	var asking sync.WaitGroup
 	for _, region := range cluster.Regions {
 		its := new(past)
@@ -79,13 +81,13 @@ func FindReplaced(ctx context.Context, cluster *config.Cluster, creds shelf.Cred
 	return r
 }
 
-// reachOf returns the furthest that any of a region's packagers has seen. One that does not answer adds nothing:
-// the stores tell which homes are out of reach.
+// reachOf returns the furthest that any of a region's packagers has seen. One that does not answer adds nothing, but that
+// the rest may not be all: the stores tell which homes are out of reach.
 func reachOf(ctx context.Context, region config.Region, creds shelf.Credentials) claim.Reach {
 	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
-	answers, furthest := make([]claim.Reach, len(region.Packagers)), claim.Reach{}
+	answers, furthest := make([]claim.Reach, len(region.Packagers)), claim.Reach{Below: map[string]timeline.Slot{}}
 	for i, p := range region.Packagers {
 		asking.Go(func() {
 			_ = mtls.Call(ctx, creds.Client(p.Name), http.MethodGet, "https://"+p.Address+claim.ReachPath, nil, &answers[i])
@@ -93,8 +95,9 @@ func reachOf(ctx context.Context, region config.Region, creds shelf.Credentials)
 	}
 	asking.Wait()
 	for _, reach := range answers {
-		for key, n := range reach {
-			furthest[key] = max(furthest[key], n)
+		furthest.Since = max(furthest.Since, cmp.Or(reach.Since, time.Now().Unix()))
+		for key, n := range reach.Below {
+			furthest.Below[key] = max(furthest.Below[key], n)
 		}
 	}
 	return furthest
@@ -109,8 +112,10 @@ func (r Replaced) Beyond(ch *config.Channel, all Recording) []string {
 
 // mayReach returns the slot below which a region may have recorded a channel.
 func (r Replaced) mayReach(p *past, ch *config.Channel, all Recording) timeline.Slot {
-	reach := max(ch.First, p.reach[claim.ReachKey(ch)])
-	if p.until.After(ch.Start(ch.First)) {
+	reach := max(ch.First, p.reach.Below[claim.ReachKey(ch)])
+	// What any archive can add was recorded after all.Below began. If the packagers remember that far, no bound by time is needed.
+	remembered := time.Unix(p.reach.Since, 0).Add(r.skew).Before(ch.Start(all.Below))
+	if !remembered && p.until.After(ch.Start(ch.First)) {
 		reach = max(reach, ch.SlotAt(p.until))
 	}
 	// If every archive is unmounted, none remembers another. They are then all empty, and younger than the channel's first span.
