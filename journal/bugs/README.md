@@ -158,6 +158,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [packager-misses-later-end](packager-misses-later-end.md) | A packager that got a later `end` too late ended a match that was on air |
 | [packagers-file-stops-stores](packagers-file-stops-stores.md) | One packager's damaged or left-over folder made healthy stores disown their votes |
 | [panic-in-core-swallowed](panic-in-core-swallowed.md) | A panic in a store's core could be swallowed, and the store would go on voting |
+| [parts-expire-recordings](parts-expire-recordings.md) | A request for an ended low-latency channel's live playlist made all its recordings answer 410 |
 | [peers-floor-frees-copies](peers-floor-frees-copies.md) | A store deleted its copies on a peer's floor, which might rest on one archive |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [planned-stores-stop-channels](planned-stores-stop-channels.md) | Planning stores an hour ahead, or calling that off, stopped channels at once |

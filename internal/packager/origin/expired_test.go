@@ -51,3 +51,31 @@ func TestAnEndedChannelStaysGoneUnderAHoldOrARetentionThatCameTooLate(t *testing
 		r.get(playlist).is(200)
 	})
 }
+
+func TestPartsAndSegmentsExpireTogetherWhicheverIsAskedForFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose      func(*rig)
+		live, old int
+	}{
+		"the distant past":  {func(r *rig) { r.expired = r.ch.First + 400 }, 200, 200},
+		"all of it":         {func(r *rig) { r.expired = r.ch.End }, 410, 410},
+		"the last segments": {func(r *rig) { r.deleted.Set(r.ch.End-8, r.ch.End, struct{}{}) }, 410, 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateParts(t, func(r *rig) {
+				r.ch = r.ch.EndingAt(r.edge + 4)
+				r.publish(3, lease)
+				c.lose(r)
+				old := playlist + "?start=" + r.timeOf(r.ch.End-24) + "&end=" + r.timeOf(r.ch.End-8)
+				r.pass(25 * time.Second)
+				r.get(playlist).is(c.live)
+				r.get(old).is(c.old)
+				r.get(mpd).is(c.live)
+				r.pass(5 * time.Second)
+				r.get(old).is(c.old)
+				r.get(playlist).is(c.live)
+				r.get(mpd).is(c.live)
+			})
+		})
+	}
+}

@@ -22,6 +22,7 @@ var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Q
 
 // expiry is how far retention has come in a channel. It outranks every manifest and row in memory:
 // a range that starts before it is gone whole, and never trimmed, unless that part is held.
+// Its slots are the archives': parts, if the channel has them.
 type expiry struct {
 	oldest  atomic.Int64 // a slot
 	askedAt atomic.Int64 // by timeline.Mono; 0 for never
@@ -32,6 +33,9 @@ type expiry struct {
 // unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention.
 func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Replier, answer func() web.Response) web.Response {
 	o, e := c.origin, &c.expiry
+	if parts := s.parts; parts != nil {
+		s, from, to = parts, parts.Channel.Slots(from), min(parts.Channel.Slots(to), parts.Channel.End)
+	}
 	decide := func() web.Response {
 		if oldest := e.oldest.Load(); from < oldest && (o.options.Held == nil || !o.options.Held(s.Channel, from, min(to, oldest))) {
 			return expired
@@ -48,7 +52,7 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 		return decide()
 	}
 	o.past.expiries.Do(c.name, func(ctx context.Context) (struct{}, error) {
-		if oldest, err := c.core(s).Oldest(ctx, s.Channel); err == nil {
+		if oldest, err := o.options.Core.Oldest(ctx, s.Channel); err == nil {
 			e.oldest.Store(oldest)
 		}
 		c.askDeleted(ctx, s)

@@ -158,11 +158,6 @@ func (j joiner) Floor(*config.Channel) timeline.Slot {
 	return j.parts.SegmentFrom(j.Core.Floor(j.parts))
 }
 
-func (j joiner) Oldest(ctx context.Context, _ *config.Channel) (timeline.Slot, error) {
-	oldest, err := j.Core.Oldest(ctx, j.parts)
-	return j.parts.SegmentFrom(oldest), err
-}
-
 func (j joiner) ArchivedInit(ctx context.Context, _ *config.Channel, name outcome.InitName) ([]byte, error) {
 	return j.Core.ArchivedInit(ctx, j.parts, name)
 }
