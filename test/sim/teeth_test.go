@@ -66,7 +66,7 @@ var bugs = []bug{
 	{"a window may have holes", "packager/edge.go",
 		"ch.rows.Hole(from, to); start < end {", "ch.rows.Hole(to-1, to); start < end {"},
 	{"no slot is marked as paused", "store/policy/pause.go",
-		"Value: v, Marks: sc.Marks | outcome.Paused.If(paused)}", "Value: v, Marks: sc.Marks}"},
+		"Value: v, Marks: sc.mediaMarks() | outcome.Paused.If(paused)}", "Value: v, Marks: sc.mediaMarks()}"},
 	{"a site that is cut off makes the others mark their slots", "store/policy/pause.go",
 		"late && sc.Peers[peer].Live && theirs", "(late || true) && theirs"},
 	{"a Period's start is found across a hole", "packager/period.go",
