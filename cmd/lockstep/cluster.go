@@ -36,13 +36,17 @@ func (f *clusterFlags) load() (*config.Cluster, error) {
 }
 
 // operator returns the operator's credential, and the cluster as it runs: by the file in force if a
-// store has one with another plan, and otherwise by the operator's own.
+// store has one with another plan or a later one, and otherwise by the operator's own.
 func (f *clusterFlags) operator() (*config.Cluster, *pki.Credentials, error) {
 	known, creds, err := f.offline()
 	if err != nil {
 		return nil, nil, err
 	}
-	cluster := edition.InForce(context.Background(), creds, known, filepath.Dir(f.path()))
+	text, err := config.ReadFile(f.path())
+	if err != nil {
+		return nil, nil, err
+	}
+	cluster := edition.InForce(context.Background(), creds, known, text, filepath.Dir(f.path()))
 	if cluster != known {
 		fmt.Fprintf(os.Stderr, "%s is not the cluster file in force; using the stores'.\n", f.path())
 	}

@@ -57,6 +57,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [channel-founded-twice](channel-founded-twice.md) | A channel that was removed before its start and added again could get two sets of voters |
 | [check-misleads-operator](check-misleads-operator.md) | `lockstep check` failed sound clusters, and passed one whose packagers had all died |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
+| [commands-keep-stale-copy](commands-keep-stale-copy.md) | Commands kept a stale cluster file if only packagers or archives' places had changed |
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
@@ -95,6 +96,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [filler-in-several-requests](filler-in-several-requests.md) | Filler was published as programme if the chunks of its segment came in separate requests |
 | [filler-published-in-parts](filler-published-in-parts.md) | Most of a filler segment was published as programme on a channel with parts |
 | [filler-subtitles-published](filler-subtitles-published.md) | Blank filler subtitles were published in place of two sites' words |
+| [fold-changes-every-encoder](fold-changes-every-encoder.md) | Folding a move, or adding encoders, made gaps at all three sites at once |
 | [folder-ownership-stops-recording](folder-ownership-stops-recording.md) | Recording stopped after `repair` as root, or under a folder that cannot be listed |
 | [full-archive-cannot-delete](full-archive-cannot-delete.md) | An archive that had run out of inodes could never delete again |
 | [full-disk-drops-second-copy](full-disk-drops-second-copy.md) | After a full disk, segments from differing encoders stayed at one site |

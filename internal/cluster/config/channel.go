@@ -39,6 +39,8 @@ type Channel struct {
 
 	Group string // the group that it starts in
 	Moves []Move // in order
+	// Encoders labels the group whose encoders cut it, at the sites where that has any. It is "" for Group's.
+	Encoders string
 
 	External bool                        // fed by other encoders; the source and the stand-in skip it
 	Slate    bool                        // as it opens, viewers get a slate in place of a gap; see SlateIn

@@ -139,7 +139,7 @@ func marshalChannel(c *Cluster, ch *Channel, ladder string) mapping {
 		}
 		return ch.Start(max(n, 0))
 	}
-	m := line().set("name", ch.Name).set("group", ch.Group).set("ladder", ladder).set("start", start(ch.First)).set("end", start(ch.End)).
+	m := line().set("name", ch.Name).set("group", ch.Group).set("encoders", ch.Encoders).set("ladder", ladder).set("start", start(ch.First)).set("end", start(ch.End)).
 		set("epoch", unless(ch.Epoch.UTC(), defaultEpoch)).set("segment", unless(ch.Segment, defaultSegment)).
 		set("offset", ch.Offset).set("external", ch.External).set("slate", ch.Slate)
 	m.set("feed", marshalFeed(c, ch))

@@ -102,7 +102,7 @@ func checkNotRounded(v value, rate timeline.Ratio) {
 
 func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 	for _, entry := range v.list(0, MaxChannels) {
-		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "moves",
+		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "moves",
 			"archive_retention", "holds")
 		ch := &Channel{
 			Name: field("name").uniqueName("channel"), Epoch: field("epoch").time(defaultEpoch),
@@ -121,6 +121,9 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 		readChanges(ch, field("changes"), ladders)
 		readFeed(c, ch, field("feed"))
 		ch.Group = field("group").group()
+		if encoders := field("encoders"); encoders.present() {
+			ch.Encoders = GroupLabel(encoders.group())
+		}
 		if moves := field("moves"); moves.present() {
 			readMoves(ch, moves)
 		}

@@ -83,6 +83,11 @@ func checkGroups(c *Cluster, r *reader) {
 		}
 	}
 	x := c.lookup()
+	for _, ch := range c.Channels {
+		if name := GroupNamed(ch.Encoders); ch.Encoders != "" && x.named[name] == nil {
+			r.groups[name].failf("group %s has no stores", ch.Encoders)
+		}
+	}
 	for _, site := range c.Sites {
 		for _, e := range site.Encoders {
 			if e.Group != "" && x.named[e.Group] == nil {

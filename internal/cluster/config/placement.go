@@ -118,23 +118,6 @@ func (ch *Channel) groupAt(site outcome.Site, n timeline.Slot) string {
 	return group
 }
 
-// EncoderOf returns the name of the encoder that cuts a channel at a site, or "" if it has none. That
-// is one of the group in which the channel starts, or any if that group has none. It stays when the channel moves.
-func (c *Cluster) EncoderOf(site outcome.Site, ch *Channel) string {
-	var places []string
-	encoders := c.nodesOf(ch.Group).Encoders[site]
-	if len(encoders) == 0 {
-		encoders = c.Sites[site].Encoders
-	}
-	for _, e := range encoders {
-		places = append(places, cmp.Or(e.Beside, e.Name))
-	}
-	if i := slices.Index(places, Rendezvous(ch.Name, places)); i >= 0 {
-		return encoders[i].Name
-	}
-	return ""
-}
-
 // Preference returns the order in which sites' pictures are chosen for slot n: the channel's own,
 // with drained sites last.
 func (c *Cluster) Preference(ch *Channel, n timeline.Slot) [outcome.Sites]outcome.Site {

@@ -141,6 +141,32 @@ func TestAMissedFileIsFetchedAndKept(t *testing.T) {
 	}
 }
 
+func TestCommandsDropACopyThatWasReplacedAndKeepAHostsOwn(t *testing.T) {
+	t.Parallel()
+	hosts, file := startHosts(t)
+	archiveIn := func(dir string) string { return strings.Replace(file, "{dir: n}", "{dir: "+dir+"}", 1) }
+	for _, h := range hosts {
+		h.write(archiveIn("moved"))
+	}
+	for _, h := range hosts {
+		h.await("changed", func() bool {
+			r := h.report()
+			return r.Shared && r.Replaced > 0
+		})
+	}
+	dir := filepath.Dir(hosts[0].path)
+	creds, err := pki.Load(hosts[0].live.Current().Credentials, pki.OperatorName)
+	must(t, err)
+	for text, want := range map[string]string{file: "moved", archiveIn("mounted-here"): "mounted-here"} {
+		known, err := config.Parse([]byte(text), dir)
+		must(t, err)
+		got := inForce(t.Context(), creds, known, []byte(text), dir, time.Minute).Regions[0].Archive.Dir
+		if filepath.Base(got) != want {
+			t.Errorf("it takes the archive to be in %s, and not in %s", got, want)
+		}
+	}
+}
+
 func TestAStoreWhoseFolderWasMovedFindsItByTheFileInForce(t *testing.T) {
 	t.Parallel()
 	hosts, file := startHosts(t)

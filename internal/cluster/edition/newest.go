@@ -13,14 +13,19 @@ import (
 // newestWithin bounds how long a program that is starting waits to hear what the cluster runs on.
 const newestWithin = 500 * time.Millisecond
 
-// InForce returns the file in force if that has another plan than known, whose relative paths start
-// from dir. Otherwise, or if no store is in reach, it returns known.
-func InForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, dir string) *config.Cluster {
-	store, report := newest(ctx, creds, known, "", newestWithin)
-	if !report.Shared || report.InUse.Plan == digest(known.Plan()) {
+// InForce returns the file in force if that has another plan than known, which was read from text, or has replaced it.
+// Relative paths start from dir. Otherwise known may have a host's own addresses, and is returned, as it is if no store is in reach.
+func InForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, text []byte, dir string) *config.Cluster {
+	return inForce(ctx, creds, known, text, dir, newestWithin)
+}
+
+func inForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, text []byte, dir string, patience time.Duration) *config.Cluster {
+	own := &File{Edition: Edition{Text: digest(text), Plan: digest(known.Plan())}}
+	store, report := newest(ctx, creds, known, "", patience)
+	if !report.Shared || report.InUse.Text == own.Text {
 		return known
 	}
-	if f, err := store.File(ctx, dir); err == nil {
+	if f, err := store.File(ctx, dir); err == nil && (f.Plan != own.Plan || f.Replaces(own)) {
 		return f.cluster
 	}
 	return known

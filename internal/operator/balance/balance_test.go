@@ -42,6 +42,11 @@ func TestAProposalIsEvenAcceptedAndKeepsComments(t *testing.T) {
 		if err != nil || !strings.HasPrefix(string(text), "# ours") {
 			t.Fatalf("%v\n%.200s", err, text)
 		}
+		for i, ch := range after.Channels {
+			if was, is := before.EncoderOf(0, before.Channels[i]), after.EncoderOf(0, ch); was != is {
+				t.Fatalf("%s goes from %s to %s", ch.Name, was, is)
+			}
+		}
 		now = now.Add(2 * tidyAfter)
 		return p, after
 	}

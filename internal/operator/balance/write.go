@@ -15,7 +15,7 @@ import (
 const tidyAfter = 7 * 24 * time.Hour
 
 // Write returns text, the file that c was read from, with the proposal's moves. It keeps the file's
-// comments, names and paths. Moves that are long past are folded into `group`.
+// comments, names and paths. Moves that are long past are folded into `group`, and the channel keeps its encoders.
 func (p *Proposal) Write(c *config.Cluster, text []byte, now time.Time) ([]byte, error) {
 	var file yaml.Node
 	if err := yaml.Unmarshal(text, &file); err != nil {
@@ -40,6 +40,11 @@ func (p *Proposal) Write(c *config.Cluster, text []byte, now time.Time) ([]byte,
 		entry := entries[i]
 		if group != ch.Group {
 			*valueOf(entry, "group") = yaml.Node{Kind: yaml.ScalarNode, Value: config.GroupLabel(group)}
+			folded := *ch
+			folded.Group = group
+			if sites, kept := c.SameEncoders(ch, c, &folded); kept < sites && ch.Encoders == "" && ch.End > ch.SlotFrom(now) {
+				*valueOf(entry, "encoders") = yaml.Node{Kind: yaml.ScalarNode, Value: config.GroupLabel(ch.Group)}
+			}
 		}
 		type written struct {
 			To   string    `yaml:"to"`
