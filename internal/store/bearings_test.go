@@ -162,6 +162,25 @@ func TestACopyFromTheFutureIsStillBetterThanAGap(t *testing.T) {
 	r.hosts[1].expectMedia(104, 110)
 }
 
+func TestASiteWhoseInputGoesBackToExpiredSlotsStillHasInput(t *testing.T) {
+	const back = -40 * time.Second
+	r := newTrio(t)
+	a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
+	r.feedLive(10*time.Second, map[*host]feeding{a: {}, b: {}, c: {}})
+	// A jump reaches an adapter's statements only once later uploads bear it out.
+	for range 4 {
+		for _, h := range r.hosts {
+			h.upload(r.ch.SlotAt(r.now.Wall.Add(back)), "")
+		}
+		r.feedLive(r.ch.Duration(), map[*host]feeding{a: {idle: true}, b: {idle: true}, c: {idle: true}})
+	}
+	for _, h := range r.hosts {
+		if !h.channelList[0].hasInput() {
+			t.Errorf("%s would take its peers' time, and not its encoder's", h.name)
+		}
+	}
+}
+
 func TestLiveSlotsAreOnTimeAfterTheOnlyFedSitesSourceJumpsAhead(t *testing.T) {
 	const behind = -20 * time.Second
 	r := newTrio(t)

@@ -27,13 +27,16 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 			ErrOutOfTime, n, ch.slot(), ch.cfg.Epoch.UTC().Format(time.RFC3339))
 	case n >= ch.cfg.End && ch.ending.decided == 0 && ch.late(ch.cfg.End-1) > 0 && ch.seatAt(ch.cfg.End-1).mine:
 		return false, ErrMayGoOn // it may have missed a file that puts the end off
-	case n < ch.floor.Below || n >= ch.cfg.End:
+	case n >= ch.cfg.End:
 		return false, nil
-	case !ch.seatAt(n).mine:
+	case n >= ch.floor.Below && !ch.seatAt(n).mine:
 		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, s.cluster.Tenures(s.site, ch.cfg).At(n).Store)
 	}
 	if !t.isText() {
 		ch.noteInput()
+	}
+	if n < ch.floor.Below {
+		return false, nil // it is input all the same: the source may have jumped back so far
 	}
 	if n >= ch.slot()-2 && t.inStep(n) {
 		t.begun = n // even a copy that is ruled out shows that the encoder will deliver the next

@@ -1,10 +1,15 @@
-# A slot that is under way when the source jumps back can become a gap, though a site got every frame (open)
+# Stores did not follow a source that jumped back to expired slots, and made gaps of slots to come
 
-**Found by** the simulator, in 1 of 100,000 fresh seeds. `bdb2e95` fails on it too. It has not been shown on real processes.
+**Found by** the simulator, in 1 of 100,000 fresh seeds (3100080288). It has not been shown on real processes.
 
-**How it shows.** In seed 3100080288 the source jumps seven times, twice back by over 15 s, and the encoders neither resend nor make statements. A slot that had begun before the second of those
-comes round again, and no site offers a copy of it.
+**How it showed.** The source jumped back by 15 s, with a retention of 6 s and encoders that make no statements. The stores kept the old time, and decided gaps
+for slots that were still 13 s off. The first guess, that a slot under way at the jump came round again, was wrong.
 
-**Cause.** Not traced, and no fix has been tried.
+**Cause.** An upload of an expired slot did not count as input. The adapter needs a few uploads to believe a jump, and by then each store took itself for one with no input.
+It followed its peers, which had the old time too, and from then on ignored its feeder's.
 
-**Test.** `TestASlotThatTheSourceJumpsBackOverIsNoGap` is marked.
+**Fix.** Any upload of pictures or sound that the store accepts is input, whether or not it needs the bytes.
+
+**Cost.** None is known.
+
+**Tests.** `TestASiteWhoseInputGoesBackToExpiredSlotsStillHasInput`, and `TestASlotThatTheSourceJumpsBackOverIsNoGap`, which plays that seed.

@@ -8,7 +8,7 @@ import (
 
 func TestASlotThatTheSourceJumpsBackOverIsNoGap(t *testing.T) {
 	if v := Run(3100080288, nil).Violation; v != nil {
-		openbug.Expect(t, "jump-back-within-a-slot", "avoidable gap").Error(v)
+		t.Error(v)
 	}
 }
 
