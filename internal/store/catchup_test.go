@@ -92,7 +92,7 @@ func TestTheGapsOfAPauseAreDecidedAsRanges(t *testing.T) {
 	r := afterOneSlot(t)
 	r.cluster.Window = 100
 	r.restartAllAfter(3 * time.Minute)
-	r.run(policy.MaxLease + time.Second/2)
+	r.feed(policy.MaxLease + 2*StateEvery)
 	for _, slot := range r.hosts[1].Slots(r.ch, 101, 190) {
 		if slot.Tracks[0].State != "gap" {
 			t.Fatalf("slot %d is %s", slot.Slot, slot.Tracks[0].State)

@@ -97,8 +97,12 @@ func (ch *channel) feederSilent(old bool) bool {
 }
 
 // feederGone reports whether nothing more can be expected of the feeder. One that is silent with its
-// connection open has not died. It is short of processors, and still has all that it had.
+// connection open has not died. It is short of processors, and still has all that it had. Nor has one that
+// has yet to reach a store which has just started.
 func (ch *channel) feederGone(old bool) bool {
+	if !ch.feeder.heard && ch.s.running() < policy.Comeback {
+		return false
+	}
 	if ch.feeder.From != "" {
 		return ch.s.ranSince(ch.feeder.heardAt) >= policy.StalledFeeder
 	}
@@ -116,9 +120,10 @@ func (ch *channel) shortFrom() time.Duration { return -ch.cfg.Duration() / 4 }
 
 // passedOver reports whether time wins over a silent feeder, which may only be slow. That needs a site whose encoder is
 // on time and lacks the slot, and a gap that would still keep promise 5. Otherwise every encoder may be short of processors.
+// A store that is just back does not speak for its feeder: if two others are healthy, they do without its word.
 func (t *track) passedOver(sp *openSpan) bool {
 	ch, r := t.ch, &sp.Val
-	if !ch.feederSilent(false) || ch.late(sp.From) >= outcome.PauseSlots*ch.segment || ch.allBehind(sp.From) {
+	if !ch.feederSilent(false) || ch.s.justBack() || ch.late(sp.From) >= outcome.PauseSlots*ch.segment || ch.allBehind(sp.From) {
 		return false
 	}
 	sites := ch.sites(sp.From)

@@ -70,6 +70,14 @@ func (s *Store) ranSince(t time.Duration) time.Duration { return s.running() - t
 // since returns the monotonic time since an earlier reading of it.
 func (s *Store) since(t time.Duration) time.Duration { return s.now.Mono - t }
 
+// justBack reports whether the store has started, or come out of a pause, too lately for an encoder to have found it again.
+func (s *Store) justBack() bool { return s.ranSince(s.stopwatch.resumedAt) < policy.Comeback }
+
+// ranThrough reports whether the store has run with no pause since slot n began.
+func (ch *channel) ranThrough(n timeline.Slot) bool {
+	return ch.late(n-1) <= ch.s.ranSince(ch.s.stopwatch.resumedAt)
+}
+
 // allBehind reports whether the voters of slot n are short of time, so that no two of them could decide it sooner alone.
 func (ch *channel) allBehind(n timeline.Slot) bool {
 	behind, well := 0, 0

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 // crawl lets time pass in which a's bytes come at that rate, and no fetch ends.
@@ -102,9 +102,8 @@ func TestAnOnlyCopyThatComesWithinThreeSegmentsFromARestartedStoreIsPublished(t 
 	r.hosts = all
 	a.mustOpen()
 	a.complete(r.ch, 105, 1)
-	open := openbug.Expect(t, "restarting-site-given-up", "the slot is gap")
 	if r.run(time.Second); r.stateOf(105) != "media" {
-		open.Errorf("the slot is %s", r.stateOf(105))
+		t.Errorf("the slot is %s", r.stateOf(105))
 	}
 }
 
@@ -125,10 +124,57 @@ func TestAnOnlyCopyThatIsResentSoonAfterAnOutageOfAllStoresIsPublished(t *testin
 	resend(3200 * time.Millisecond)
 	a.complete(r.ch, 103, 1)
 	resend(1600 * time.Millisecond)
-	if open := openbug.Expect(t, "slow-resend-given-up", "the slot that came is gap"); r.stateOf(103) != "media" {
-		open.Errorf("the slot that came is %s", r.stateOf(103))
+	if r.stateOf(103) != "media" {
+		t.Errorf("the slot that came is %s", r.stateOf(103))
 	}
 	if got := r.stateOf(104); got != "gap" {
 		t.Errorf("the slot that never came is %s", got)
 	}
+}
+
+func TestEncodersThatAreSlowToReachTheirRestartedStoresLoseNothing(t *testing.T) {
+	r := afterOneSlot(t)
+	r.restartAllAfter(9 * time.Second)
+	r.run(3200 * time.Millisecond)
+	for _, h := range r.hosts {
+		h.complete(r.ch, 103, 1)
+	}
+	r.run(time.Second)
+	if came, never := r.stateOf(103), r.stateOf(102); came != "media" || never != "gap" {
+		t.Errorf("the slot that came is %s, and the one that never came is %s", came, never)
+	}
+}
+
+func TestASiteThatComesBackAtTheLastMomentHoldsNoGapUp(t *testing.T) {
+	for away := 3 * time.Second; away < 5500*time.Millisecond; away += 10 * TickEvery {
+		r := newTrio(t)
+		r.supply(100, 105, 1, r.hosts...)
+		all, a := r.hosts, r.hosts[0]
+		r.deliver(105)
+		r.run(time.Second / 2)
+		r.hosts = all[1:]
+		r.run(away - time.Second/2)
+		r.hosts, all[1].stalled, all[2].stalled = all, true, true
+		a.mustOpen()
+		a.complete(r.ch, 105, 1)
+		r.run(5500*time.Millisecond - away)
+		if got := all[1].Slots(r.ch, 105, 106)[0].Tracks[0].State; got != "gap" {
+			t.Errorf("its site is back after %v with bytes that never cross, and after 5.5 s the slot is %s", away, got)
+		}
+	}
+}
+
+func TestAnEncoderThatIsSlowToReachItsRestartedStoreIsNotPassedOver(t *testing.T) {
+	r := afterOneSlot(t)
+	r.restartAllAfter(9 * time.Second)
+	for end := r.now.Mono + 3*time.Second; r.now.Mono < end; r.run(StateEvery) {
+		for _, h := range r.hosts[1:] {
+			h.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+		}
+	}
+	for n := timeline.Slot(101); n < 106; n++ {
+		r.hosts[0].complete(r.ch, n, 1)
+	}
+	r.run(time.Second)
+	r.hosts[1].expectMedia(101, 106)
 }

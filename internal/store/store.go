@@ -86,6 +86,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	s.Reconfigure(o.Cluster, now)
 	s.eachTrack(func(t *track) { t.clear = t.reach(func(r *openRange) bool { return r.Mine().Voted }) })
+	s.eachTrack((*track).recallSubtitles)
 	s.commits.checkpointDue = true
 	return s, nil
 }

@@ -74,6 +74,18 @@ func (t *track) textMissing(sp *openSpan, late time.Duration, owed bool) bool {
 	return isEnding && stopped || t.outwaited(sp.From, sp.To)
 }
 
+// witnessed reports whether this store ran through [from, to), and its encoder brought the lead track. Subtitles
+// that did not come then were late or absent. Otherwise they may have been lost with an outage, and another site may have them.
+func (ch *channel) witnessed(from, to timeline.Slot) bool {
+	if !ch.ranThrough(from) {
+		return false
+	}
+	for from < to && ch.lead().completed(from) {
+		from++
+	}
+	return from == to
+}
+
 // hurryText lets a scene of a text track do without the sites that pictures would wait for.
 func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
 	if !t.isText() {
@@ -86,7 +98,7 @@ func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
 		case sp.Val.Records[site].Offered() || !sp.Val.Lent[site].IsGap(): // it had them in time
 		case peer.Starting: // it may be holding them until it is sure of their init segment
 		case scene.Overdue: // the site may have kept the slot, so it has as long as it has for the pictures
-			scene.Dispensable[site] = outwaited && !peer.Live
+			scene.Dispensable[site] = outwaited && !peer.Live && (!scene.Aged || t.ch.witnessed(sp.From, sp.To))
 		default:
 			scene.Dispensable[site] = outwaited && !t.awaitsSubtitler(sp, site) || !peer.Live
 		}

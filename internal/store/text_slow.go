@@ -42,6 +42,20 @@ func (t *track) textOnItsWay(n timeline.Slot) bool {
 	return n <= t.begun+subtitlerLead && !t.spoils.has(t.ch.s.site, n) && t.ch.lags(t.begun+1)
 }
 
+// recallSubtitles has a store that starts go on from the last subtitles that its own encoder brought.
+func (t *track) recallSubtitles() {
+	if t.ch.cfg == nil || !t.isText() {
+		return
+	}
+	end := t.reach(func(r *openRange) bool { return r.own >= ownComplete })
+	for n := end - 1; n >= max(end-1-subtitlerLead, 0); n-- {
+		if t.completed(n) {
+			t.begun = n
+			return
+		}
+	}
+}
+
 func (t *track) tellSubtitled(n timeline.Slot) {
 	if ch := t.ch; t.isText() && ch.cfg.Trusts(ch.s.site, n) {
 		for _, p := range ch.seatAt(n).peers {

@@ -108,7 +108,7 @@ func (t *track) completed(n timeline.Slot) bool {
 // are at most policy.MaxDropOut slots apart, and the store has run since it began. Otherwise the whole site
 // may have been down, which is an outage however short.
 func (t *track) inDropOut(from, to timeline.Slot) bool {
-	if s := t.ch.s; t.ch.late(from-1) > s.ranSince(s.stopwatch.resumedAt) {
+	if !t.ch.ranThrough(from) {
 		return false
 	}
 	for to-from <= policy.MaxDropOut {

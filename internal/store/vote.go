@@ -58,6 +58,9 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeli
 	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.site].Stage == paxos.Waiting)
 	if !seat.mine || saysNothing && m.Lent.IsGap() {
 		_, end := t.ledger.Hole(n, min(limit, seat.to))
+		if seated && seat.mine {
+			t.noteExpecting(p.site, n, end)
+		}
 		return end
 	}
 	r := t.rangeAt(n, limit)
@@ -96,6 +99,20 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeli
 		t.step(r)
 	}
 	return end
+}
+
+// noteExpecting notes that a site has sent a blank record of [from, to). That tells one which is at work, and
+// waits for its encoder, from one that is silent.
+func (t *track) noteExpecting(site outcome.Site, from, to timeline.Slot) {
+	ranges := t.open.Within(from, to)
+	for i := range ranges {
+		if r := &ranges[i].Val; !r.Expecting.Has(site) {
+			if r.Expecting = r.Expecting.With(site); r.Mine().Stage == paxos.GivenUp {
+				r.dueAt = 0
+				t.ch.wake(liveSlots, t.ch.s.running())
+			}
+		}
+	}
 }
 
 // hearLoan notes a copy that a store lends, or no longer does. It need not be its site's voter.

@@ -1,13 +1,14 @@
-# The first subtitles after a slow site's restart can be lost (open)
+# The first subtitles after a slow site's restart were lost
 
 **Found by** a unit test that moved the restart through a segment, while [a related bug](slow-site-restart-loses-subtitles.md) was being fixed. It has not been shown on real processes.
 
-**How it shows.** Only one site has subtitles, and it is behind the others. Its store restarts, and the other two decide a slot's pictures before it has had any subtitles. That slot has none if
-the site's feeder has spoken without owing them, or has been silent for the 2 s after which it is taken for gone. An encoder that sends long segments whole is silent for longer.
+**How it showed.** Only one site had subtitles, and it was behind the others. Its store restarted, and the other two decided a slot's pictures before it had had any subtitles. That slot had none if
+the site's feeder had spoken without owing them, or had been silent for 2 s.
 
-**Cause.** That a site has been bringing subtitles (`track.begun`) is only in memory, so the site itself says "no copy".
+**Cause.** That a site has been bringing subtitles (`track.begun`) was only in memory, so the site itself said "no copy".
 
-**What is left to try.** A store that has just started could take the last slot's subtitles in its ledger for its own, and give a silent feeder a whole segment. That was not built,
-because a slot whose subtitles have really stopped would be listed later, as when the encoder died with the store.
+**Fix.** A store that starts reads it from its records, which say of each slot whether its own encoder completed it. A feeder that has not been heard [has 3.5 s](slow-resend-given-up.md).
 
-**Test.** `TestTheFirstSubtitlesAfterASlowSitesRestartAreWaitedFor`
+**Cost.** If the subtitles stop just as the store restarts, a slot is listed later, as one without pictures would be.
+
+**Tests.** `TestTheFirstSubtitlesAfterASlowSitesRestartAreWaitedFor`, and `TestASlowSiteKeepsItsSubtitlesWheneverItsStoreRestarts`, which tries 120 restarts.

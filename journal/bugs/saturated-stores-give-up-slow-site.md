@@ -6,7 +6,7 @@
 
 **Fix.** It wins for as long as no two sites are well, unless the third is presumed down.
 
-**What stays.** The drills still lose slots by [another rule](restarting-site-given-up.md).
+**What stays.** The drills also lost slots by [another rule](restarting-site-given-up.md).
 
 **Cost.** Live may pause for up to a window while stores stay behind.
 

@@ -1,28 +1,26 @@
-# After an outage of all stores, a slot that only a slower encoder resends can become a gap (open)
+# After an outage of all stores, a slot that only a slower encoder resent became a gap
 
 **Found by** a model-run test of ingest, once. All stores were down for 24 s. One site resent a slot whole 3 s after their return, and the other two resent it short.
 
-**How it shows.** Real processes repeat it when the only whole copies are at an encoder that resends in order and waits 250 ms after each segment.
-Of 14 such slots, the 6 to 8 that came over 2 s after the return and lay in the live window became gaps. With no wait, none did.
+**Cause.** Gaps were decided about 2 s after the start, where 5 s are allowed. Three rules took an encoder that was on its way for one with nothing:
 
-**Cause.** The two sites that say "no copy" give the third 1 s from when they meet, as for any live slot, and decide the gaps as soon as they may vote.
-That is about 2 s after their start, where 5 s are allowed.
+- The two sites that said "no copy" gave the third 1 s from when they met, even while it told them that it expected a copy. Such a record is blank, and was dropped.
+- A store that had not heard its encoder 2 s after its start said "no copy" itself.
+- So did one whose encoder was silent while another site's was on time, for a slot under three segments late. Only the drill below showed this one.
 
-**Tried, and left out.** In `writtenOff`, waiting for a site in reach until 3.6 s after a store first meets a peer, if both peers are live and the slot had ended before.
-These times are from the return of all stores after 24 s, in one run of three channels each, on a busy machine.
+**Fix.** A blank record now counts as the site's word that it expects a copy, and the other two wait for it until `Comeback`, 3.5 s after they met. They take back having given up if the word comes late.
+For as long after its start, a store does not speak for an encoder that it has not heard. No message has changed.
 
-| Case | Without the wait | With it |
-|---|---|---|
-| Killed; the only whole copies are resent 250 ms apart | 7 or 8 gaps in 14 slots | None |
-| Paused; the same, with pictures short too | 0 or 1 gap | None |
-| Killed; no site is whole, and one resends 500 ms apart | Live at 2.2 to 2.5 s | At 4.5 to 4.6 s |
-| Paused; the same | Live at 3.5 s | At 4.0 to 4.1 s |
-| 15,000 simulator seeds from 731,000,000 | No violation | No violation |
-| `TestRepeatsAreBoundedHoweverManyRangesWait`, with 3,000 channels | Passes | Fails each time: 47,352 records, where 47,160 are allowed |
+In a drill of three channels, all stores were down for 20 s, two sites lost 12 s of input, and the third's encoder was paused until 2.5 s after the stores' return.
+`8ce0a54` listed 108 gaps in one run, the first two changes 0 to 18 in seven, and all three none in three.
 
-The wait leaves 0.4 s of the 5 s with only three channels, and why it adds records in a crowd was not found. Slower encoders would still lose slots. No drill was run with it.
+**What failed.** Waiting for any site in reach also holds live for one that is too slow to say anything. It failed `TestRepeatsAreBoundedHoweverManyRangesWait` too. That count wanders
+between 46,900 and 47,400 from one 2 s to the next, round a limit of 47,160, so any shift in timing can cross it.
 
-**What is left to try.** A shorter wait, with the time to the first edge measured under load. Nothing tells a whole copy that is on its way from a short one, so any wait delays a real gap, and live with it.
-Beyond 5 s the two promises conflict, and time wins. An encoder that resends the live window first, as the stand-in does, is less exposed.
+**What no fix can do.** A copy that comes later still is lost. Until it comes, its store has seen the same as if it were short or never came, and then the gap is due within 5 s, and is final.
+So [time wins](../../docs/promises.md#when-time-and-media-pull-apart). An encoder that resends the live window first, as the stand-in does, is less exposed.
 
-**Test.** `TestAnOnlyCopyThatIsResentSoonAfterAnOutageOfAllStoresIsPublished`.
+**Cost.** If the window has a real gap after a pause, and a site's encoder is dead or may still resend the slot, live is back about 1.5 s later.
+
+**Tests.** `TestAnOnlyCopyThatIsResentSoonAfterAnOutageOfAllStoresIsPublished`, `TestEncodersThatAreSlowToReachTheirRestartedStoresLoseNothing` and `TestAnEncoderThatIsSlowToReachItsRestartedStoreIsNotPassedOver`.
+`TestTheGapsOfAPauseAreDecidedAsRanges` expected gaps 2.5 s after a start with no encoder heard. Its encoders now say that they owe nothing.

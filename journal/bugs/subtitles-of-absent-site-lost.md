@@ -1,12 +1,13 @@
-# Old subtitles that only an absent site has are lost (open)
+# Old subtitles that only an absent site had were lost
 
 **Found by** the simulator, in one of 20,000 seeds with subtitles (2000008004592). It has not been shown on real processes.
 
-**How it shows.** After an outage, two sites have an old slot's pictures, and only the absent third has its subtitles. The two decide that the slot has none.
+**How it showed.** After an outage, two sites had an old slot's pictures, and only the absent third had its subtitles. The two decided that the slot had none.
 
-**Cause.** `hurryText` does without a site that is out of reach, even for an old slot, whose pictures would wait for it.
+**Cause.** `hurryText` did without a site that is out of reach, even for an old slot, whose pictures would wait for it.
 
-**What is left to try.** Waiting as for pictures would hold `start=` playlists for `wait_for_site` whenever a site is away and a slot has no subtitles, so it was not built.
-Waiting only for slots that neither site witnessed would be narrower, but would still list a real gap later.
+**Fix.** For a slot that has left the live window, a site does without an absent one only if it witnessed the slot: its store ran, and its encoder brought the lead track. Otherwise the rule for pictures applies.
 
-**Test.** `TestOldSubtitlesThatOnlyAnAbsentSiteHasAreWaitedFor` plays that seed. A change to the code may move the bug to other seeds.
+**Cost.** If such a slot really has no subtitles, `start=` playlists across it and recording wait for the third site, for `wait_for_site` at most. Live does not.
+
+**Tests.** `TestOldSubtitlesWaitForAnAbsentSiteUnlessAnotherWitnessedTheSlot`, and `TestOldSubtitlesThatOnlyAnAbsentSiteHasAreWaitedFor`, which plays that seed.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"lockstep/test/openbug"
 )
 
 // For more, give TestSeeds a -first of TextSeeds or over.
@@ -23,7 +21,7 @@ func TestSeedsWithSubtitles(t *testing.T) {
 
 func TestOldSubtitlesThatOnlyAnAbsentSiteHasAreWaitedFor(t *testing.T) {
 	if v := Run(2000008004592, nil).Violation; v != nil {
-		openbug.Expect(t, "subtitles-of-absent-site-lost", "keeps it, and no other witnessed it").Error(v)
+		t.Error(v)
 	}
 }
 

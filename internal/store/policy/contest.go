@@ -18,11 +18,14 @@ type Contest struct {
 	Lost  [outcome.Sites]bool          // sites that have said that the bytes which they offered are gone; an offer cannot be taken back
 	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be shunned
 
+	Expecting outcome.SiteSet // sites that have asked about the slot, with neither a copy nor a "no copy" of their own
+
 	seen       [outcome.Sites]paxos.Record // the records at the last Step
 	changedAt  time.Duration
 	firstCopy  moment // a complete copy became known, here or by an offer
 	offered    [outcome.Sites]moment
 	premature  outcome.SiteSet // sites that had a copy while the scene was Early
+	reprieved  outcome.SiteSet // see reprieve.go
 	overdue    moment
 	inLine     moment // for a barren site's bytes
 	route      Route  // the last that it followed

@@ -67,6 +67,7 @@ func (c *Contest) failing(sc *Scene, site outcome.Site) bool {
 	usedUp := d.wasted >= sc.patience() || d.running && sc.over(d.wasted+sc.Now-d.at, sc.patience())
 	// A turn behind fetches that all fail is as good as an attempt. Otherwise a crowd of slots would be given up a few at a time.
 	usedUp = usedUp || sc.inBarrenLine(site) && sc.over(sc.Now-max(c.inLine.at, sc.Peers[site].BarrenSince), sc.patience())
+	usedUp = usedUp || c.outstayed(sc, site)
 	return usedUp && sc.Peers[c.Third(site)].Live
 }
 
@@ -78,7 +79,7 @@ func (c *Contest) crossing(sc *Scene, site outcome.Site) bool {
 	if asked := d.running || sc.InLine.Has(site); !asked || d.wasted >= sc.patience() || sc.over(sc.Now, sc.Peers[site].FlowsUntil) {
 		return false
 	}
-	return sc.Old || sc.Unpaired || !sc.over(sc.Late, outcome.PauseSlots*sc.Segment-sc.patience())
+	return sc.Old || sc.Unpaired || !sc.over(sc.Late, sc.lastCall())
 }
 
 func (sc *Scene) inBarrenLine(site outcome.Site) bool {

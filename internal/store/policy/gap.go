@@ -15,6 +15,7 @@ func (c *Contest) advanceStage(sc *Scene) {
 		c.Records[c.Me].Stage = paxos.Waiting // again, if its clock had run ahead
 		return
 	}
+	c.noteReprieves(sc)
 	stage, others := paxos.NoCopy, c.Others()
 	a, b := others[0], others[1]
 	if c.writtenOff(sc, a) && (c.empty(b) || c.writtenOff(sc, b)) || c.writtenOff(sc, b) && c.empty(a) {
@@ -26,12 +27,12 @@ func (c *Contest) advanceStage(sc *Scene) {
 	}
 }
 
-// awaitsAgain reports whether an old slot may yet come from a peer within reach. This site then takes back
-// having given up: it did so for the live edge's sake, and a third site would take it for a long wait.
+// awaitsAgain reports whether an old slot, or one that is being resent, may yet come from a peer within reach. This site
+// then takes back having given up: it did so for the live edge's sake, and a third site would take it for a long wait.
 // It need not before that site has said "no copy", since any promise that it then gives carries the new stage.
 func (c *Contest) awaitsAgain(sc *Scene, peer outcome.Site) bool {
 	lastHope := !c.empty(peer) && c.empty(c.Third(peer))
-	return sc.Old && lastHope && sc.Peers[peer].Live && !c.writtenOff(sc, peer)
+	return (sc.Old || c.resending(sc, peer)) && lastHope && sc.Peers[peer].Live && !c.writtenOff(sc, peer)
 }
 
 // gapAgreed needs the word of all three sites, or two that have each waited for the third
@@ -74,7 +75,7 @@ func (c *Contest) empty(site outcome.Site) bool {
 
 // writtenOff reports whether a peer has had its time to deliver a copy or say that it has none. It
 // is the one place where time is weighed against media. A peer that is dead, starting, slow or owed
-// the slot by its encoder is treated alike: it has Patience for a live slot, and WaitForSite for an old one.
+// the slot by its encoder is treated alike: it has Patience for a live slot, unless it is reprieved, and WaitForSite for an old one.
 func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	peer := sc.Peers[site]
 	if c.empty(site) || c.Records[site].Offered() && c.delivers(sc, site) {
@@ -103,7 +104,7 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 			// It outlived the slot and has not said "no copy", so it probably has one, and may only be restarting.
 			waited = min(waited, sc.Now-c.overdue.at)
 		}
-		return gone || sc.Overdue && sc.timeWins() && sc.over(waited, sc.patience())
+		return gone || sc.Overdue && sc.timeWins() && sc.over(waited, sc.patience()) && !c.mayStillBring(sc, site)
 	}
 	// A drop-out that one of the pair saw is not an outage, whose media the third site alone may hold.
 	witnessed := sc.Witnessed && sc.over(peer.Missed, PresumedDown) || c.Records[c.Third(site)].Stage == paxos.GivenUp

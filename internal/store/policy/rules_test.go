@@ -138,14 +138,16 @@ func TestALeaderThatHasVotedStartsNoNewBallot(t *testing.T) {
 	}
 }
 
-func TestASiteThatWasHeardAfterTheSlotHasPatiencePastTheDeadline(t *testing.T) {
+func TestASiteThatWasHeardAfterTheSlotHasAllTheTimeThatAGapLeaves(t *testing.T) {
 	deadline, patience := Deadline(segment), Patience(segment, false)
+	left := outcome.PauseSlots*segment - GapTime - deadline
 	for name, c := range map[string]struct {
 		third Peer
 		want  time.Duration
 	}{
-		"it keeps restarting, and is down": {Peer{Silent: 2 * PresumedDown, Unheard: patience / 2}, patience},
-		"it keeps restarting, and is up":   {Peer{Live: true, Starting: true, Silent: 2 * PresumedDown}, patience},
+		"it keeps restarting, and is down": {Peer{Silent: 2 * PresumedDown, Unheard: patience / 2}, left},
+		"it keeps restarting, and is up":   {Peer{Live: true, Starting: true, Silent: 2 * PresumedDown}, left},
+		"it is up, and slow":               {Peer{Live: true}, patience},
 		"it went as the slot ended":        {Peer{Silent: deadline + step, Unheard: deadline + step}, 0},
 	} {
 		s := newStage(0, noCopy, noCopy)

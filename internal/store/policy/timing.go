@@ -1,6 +1,10 @@
 package policy
 
-import "time"
+import (
+	"time"
+
+	"lockstep/internal/cluster/outcome"
+)
 
 // Every duration of a store is in this file, or is one of the cluster file's repair_after and wait_for_site.
 // None bears on safety but MaxLease and WitnessWait. A test holds docs/timeouts.md to these values.
@@ -92,6 +96,12 @@ const (
 	// ResumeWait is how long after two sites meet the deadline of a short window's edge may fall. With Patience,
 	// a gap there is still listed within 5 s.
 	ResumeWait = 3100 * time.Millisecond
+
+	// GapTime is what a gap needs to be listed, from when the first site gives up. The second may see the source some hundred milliseconds later.
+	GapTime = 1250 * time.Millisecond
+	// Comeback is how long after a start, or after two sites meet, live slots wait for copies that encoders have kept.
+	// It leaves their gaps time to be listed within 5 s.
+	Comeback = 3500 * time.Millisecond
 
 	// RecoverAfter is how long nobody must have had anything to add before a recovery ends.
 	RecoverAfter = 3 * time.Second
@@ -200,6 +210,9 @@ func Patience(segment time.Duration, old bool) time.Duration {
 }
 
 func (sc *Scene) patience() time.Duration { return Patience(sc.Segment, sc.Old) }
+
+// lastCall is how late a live slot may be while its only copy is still being fetched.
+func (sc *Scene) lastCall() time.Duration { return outcome.PauseSlots*sc.Segment - sc.patience() }
 
 // routeWait is how long each end of a route waits for the other. It covers sites whose inputs are
 // some hundred milliseconds apart, and the last chunk's crossing. When stores are behind, each of a route's
