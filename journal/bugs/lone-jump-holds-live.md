@@ -8,6 +8,8 @@ The slots after the jump were listed 21, 19, 18, ... s after their end. With two
 **Why it stays.** No change was tried, since each one that was considered brings that loss back. A live window cannot pass the skipped slots until they are gaps, and a gap is final.
 Until the encoder comes back for them, or fails to, nothing tells a corrected source from one encoder's mistake. A shorter wait would lose the slots of any mistake that outlasts it. So media wins.
 
-**What is left to try.** A [short window](../short-window.md) after the jump, which leaves the skipped slots undecided. But live could then not go back to them after a mistake.
+**Why no fix can exist.** Take two runs in which the only fed site's time jumps ahead by J. In the first the source was put right. In the second it is a mistake that ends after four segments, and the encoder then makes the skipped slots.
+Every node has the same input in both until then. To be on time in the first, a manifest must list a slot from after the jump within three segments, so it does that in the second too. Promise 3 then keeps it from going back,
+and viewers never see the skipped slots live, though a site has them whole. A [short window](../short-window.md) does not help, since it too moves the edge past them. One run or the other loses J, and here it is the one that loses no media.
 
 **Test.** `TestLiveSlotsAreOnTimeAfterTheOnlyFedSitesSourceJumpsAhead`.

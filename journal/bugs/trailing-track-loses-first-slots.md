@@ -8,8 +8,13 @@ A model-run test sent pictures 14 s after their sound, and the first four slots 
 
 **Tried.** An unheard track was owed for 30 segments, as long as any track may trail. On real processes, a channel whose pictures sent an init segment and nothing more then listed its sound after 60.1 s, against 5.2 s. That takes a channel off air to save a few slots, so it was not kept. An init segment is no sign of life either, since both tracks send one.
 
-No other rule can do better. Until the first picture comes, every site has had the same uploads whether the pictures trail or are dead. A dead track's gap is listed after 5.2 s, and is final.
-So pictures that come later are saved only if every dead track's gap waits as long.
+**Why no fix can exist.** Take two runs with three healthy sites, whose encoders make no statements. In both, sound comes on time from slot N on. In the first, a track of pictures is dead. In the second, it trails by over three segments.
+
+1. Until its first picture comes, every node has had the same input in both runs: the same init segments, open connections and sound. The track has no past to judge it by. So every node acts alike in both.
+2. In the first run, promises 4 and 5 require slot N of that track to be listed as a gap within three segments of its end.
+3. So it is listed as a gap in the second run too, before its pictures come, and promise 3 makes that final.
+
+Between 2.5 and three segments lies only the time that a gap needs to be listed. The missing fact can come only from the encoder. One that [states what it owes](../../docs/formats.md) is waited for from its first slot.
 
 **Cost.** None.
 
