@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -190,4 +191,54 @@ func TestAnEncoderThatReconnectsWithinFillerIsStillKnownToTypeEverySegment(t *te
 	// One that has long sent no styp is another, whose filler must end without one.
 	r.put(video, goodInit, frames(1739, 1799), join(slat, frames(1799, 1859)), frames(1859, 1919))
 	r.expect("complete 29, short 30, complete 31")
+}
+
+// Each letter is a slot, in a request of its own. P starts programme with a styp and F filler, p and f have
+// none, and - is not sent. | is the same init segment again. x is programme that cannot be told from filler.
+func TestFillerEndsWhereItsOwnEncoderWouldEndIt(t *testing.T) {
+	for name, sent := range map[string]string{
+		"replaced by one with no styp":         "PP|ppFpppppppppp",
+		"replaced just before filler":          "PP|pFppp",
+		"replaced after a silence":             "PP--|pFppp",
+		"replaced in filler after a silence":   "PP----F|pppppppp",
+		"replaced after long filler":           "PPFfffPF|ppp",
+		"replaced by one that begins so":       "PP|FxppFpp",
+		"long segments, replaced":              "PpPp|pFppp",
+		"long segments, replaced in filler":    "PpFf|pppFpp",
+		"an init segment before each":          "|Ppp|P|Fff|Fff|Ppp",
+		"reconnected in programme":             "PpP|pFfFfPp",
+		"reconnected within a later segment":   "PpP--|pFfFfPp",
+		"one styp for all of an input's loss":  "PPFffffffffffffP",
+		"one that gives only filler a styp":    "ppFppFpp",
+		"one that gives all a styp takes over": "ppFp|PFffP",
+	} {
+		r := newRig(t, true)
+		g, n := &r.ch.Tracks[video].Grid, timeline.Slot(16)
+		var want []string
+		for _, c := range sent {
+			if c == '|' {
+				r.put(video, goodInit)
+				continue
+			}
+			if c != '-' {
+				r.put(video, join(map[rune][]byte{'P': styp, 'F': slat}[c], fragments(pictures(g.FirstFrame(n), g.FirstFrame(n+1)), 15)))
+				want = append(want, fmt.Sprint(map[bool]string{true: "complete ", false: "short "}[c == 'P' || c == 'p'], n))
+			}
+			n++
+		}
+		if !slices.Equal(r.events, want) {
+			t.Errorf("%s, %s: %v", name, sent, r.events)
+		}
+	}
+}
+
+func TestFillerThatComesLateOrAgainEndsAtTheNextStyp(t *testing.T) {
+	filler := join(slat, frames(1019, 1079))
+	for _, before := range [][]byte{filler, nil} {
+		r := newRig(t, true)
+		r.put(video, join(styp, frames(960, 1019)), before, join(styp, frames(1079, 1100)), filler, frames(1100, 1139))
+		if r.events[len(r.events)-1] != "complete 18" {
+			t.Error(r.events)
+		}
+	}
 }

@@ -71,9 +71,9 @@ func (u *Upload) segmentStart(ticks int64) int64 {
 	switch t := u.Track; {
 	case u.marks.typed:
 		t.began = ticks
-	case t.typesAll && t.began <= ticks:
+	case t.typing.all && t.began <= ticks:
 		return t.began
-	case t.typesAll, u.config.Kind == config.Video && !u.samples[0].Sync:
+	case t.typing.all, u.config.Kind == config.Video && !u.samples[0].Sync:
 		return 1
 	}
 	return ticks

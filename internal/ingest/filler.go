@@ -1,78 +1,139 @@
 package ingest
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
-// A styp box with the brand slat marks its segment as filler. That lasts until the next styp. From an encoder that is
-// not known to give other segments one too, it ends with the last fragment that starts within one of the channel's segments.
+// A styp box with the brand slat marks its segment as filler. A fragment with no styp is part of the segment that starts
+// last before it, as far as that segment reaches, which depends on what is known of the encoder:
+//
+//	it has given programme a styp since its init segment      with no limit
+//	it had before, and the init segment is the same           twice the longest segment of that programme
+//	neither                                                   one of the channel's segments
+//
+// The second may be another encoder, which gives only filler a styp. It shows that by programme where a styp was due.
+// Any init segment may be another's, so the segments before it then reach no further than is usual.
 //
 // A request goes by its own styp boxes. Before its first, it goes by those of the track's other requests,
-// since each chunk of a segment may be a request.
+// since each chunk of a segment may be a request. Places are where frames are decoded, or for subtitles ticks.
 
 const (
-	maxFillerSpans = 8
-	// longestSegment is how many of the channel's segments with no styp show that another encoder has taken over.
+	// maxSegments is how many of an encoder's segments a track remembers.
+	maxSegments = 32
+	// longestSegment is the most that is expected of them, in the channel's segments.
 	longestSegment = 8
 )
 
-// fillerSpan is the frames of a filler segment, by where they are decoded. For subtitles it is ticks.
-type fillerSpan struct {
-	from, to int64
-	open     bool // no styp has followed it
+// typedSegment is one that began with a styp.
+type typedSegment struct {
+	filler bool
+	from   int64
+	to     int64 // a fragment that starts here or later is not its own
+	length int64 // of one of the channel's segments that starts at from
+	came   int64 // where its unbroken frames end
 }
 
-func (s fillerSpan) has(decoded int64, typesAll bool) bool {
-	return s.from <= decoded && (decoded < s.to || s.open && typesAll)
+// lasting returns a `to` for so long a segment. It is a little early, since segments differ by a frame or so.
+func (s *typedSegment) lasting(length int64) int64 {
+	return s.from + max(s.length, length-max(s.length/16, 1))
+}
+
+// typing is what the styp boxes of a track's encoder have said.
+type typing struct {
+	sure     bool            // since its init segment, it has given programme one
+	all      bool            // since then it has sent one, and is taken to give every segment one
+	longest  int64           // of the segments of programme while it was sure; 0 once it is another encoder
+	segments []*typedSegment // in the order that they came
 }
 
 // marks is what a request's styp boxes have said.
 type marks struct {
-	typed  bool // it has had one
-	fresh  bool // no frame has followed the last
-	filler bool // the last had the brand
-	span   fillerSpan
+	typed   bool          // it has had one
+	filler  bool          // the last had the brand
+	segment *typedSegment // nil until a frame has followed that
+}
+
+// hearInit notes an init segment, and whether it is the same as the last.
+func (t *typing) hearInit(same bool) {
+	t.sure, t.all = false, false
+	if !same {
+		t.longest = 0
+	}
+	for _, s := range t.segments {
+		s.to = min(s.to, max(s.came, s.lasting(t.longest)))
+	}
 }
 
 // segment notes a styp box.
 func (u *Upload) segment(isFiller bool) {
-	u.began, u.marks = 0, marks{typed: true, fresh: true, filler: isFiller}
-	// An encoder may send its init segment before each segment, or when it reconnects within one.
-	u.Track.typesAll = u.Track.typesAll || u.Track.typedAll || !isFiller
+	u.began, u.marks = 0, marks{typed: true, filler: isFiller}
+	if t := &u.Track.typing; !u.Passed {
+		t.sure = t.sure || !isFiller
+		t.all = t.sure || t.longest > 0
+	}
 }
 
-// isFiller reports whether the fragment that starts at `at` is part of a filler segment. One of the channel's segments
-// that began with it would end at segmentEnd. It must be asked of each fragment in turn.
-func (u *Upload) isFiller(at, segmentEnd int64) bool {
-	m, t := &u.marks, u.Track
-	length := max(segmentEnd-at, 1)
-	sinceTyped := (at - t.typedAt + length/2) / length // in the channel's segments
-	t.typedAll = t.typedAll && (m.fresh || sinceTyped < longestSegment)
-	if !m.typed {
+// isFiller reports whether the fragment [at, end) is part of a filler segment. One of the channel's segments
+// that began with it would have that length. It must be asked of each fragment in turn.
+func (u *Upload) isFiller(at, end, length int64) bool {
+	if u.Passed {
+		return false // its boxes are a store's, and say nothing of the encoder
+	}
+	m, t := &u.marks, &u.Track.typing
+	if m.typed && m.segment == nil {
+		m.segment = t.begin(at, max(length, 1), m.filler)
+	}
+	s, branded := m.segment, m.filler
+	if s == nil {
+		if s = t.lastBefore(at); s == nil {
+			return false
+		}
 		// The start of a filler segment, sent again without the brand, is programme in its place.
-		t.fillers = slices.DeleteFunc(t.fillers, func(s fillerSpan) bool { return s.from == at })
-		return slices.ContainsFunc(t.fillers, func(s fillerSpan) bool { return s.has(at, t.typesAll) })
+		s.filler = s.filler && s.from != at
+		branded = s.filler
 	}
-	if m.fresh {
-		m.fresh, t.typedAt = false, at
-		t.endFiller(at)
-		if t.typesAll && sinceTyped <= longestSegment {
-			// It is as long as the one before, even if the encoder reconnects within it. Segments may differ by a frame.
-			segmentEnd = max(segmentEnd, at+sinceTyped*(length-1))
-		}
-		if m.filler {
-			m.span = fillerSpan{at, segmentEnd, true}
-			t.fillers = append(t.fillers[max(0, len(t.fillers)+1-maxFillerSpans):], m.span)
-		}
+	if at < s.to && at-s.came < s.length/2 {
+		s.came = max(s.came, end)
 	}
-	return m.filler && (t.typesAll || at < m.span.to)
+	if branded && at < s.to {
+		return true
+	}
+	t.hearProgramme(s, at, end)
+	return false
 }
 
-// endFiller notes that a segment starts with that frame.
-func (t *Track) endFiller(decoded int64) {
-	for i := range t.fillers {
-		s := &t.fillers[i]
-		if s.has(decoded, t.typesAll) {
-			s.to = decoded
+// begin notes a segment, in place of any that started there.
+func (t *typing) begin(at, length int64, filler bool) *typedSegment {
+	s := &typedSegment{filler: filler, from: at, to: math.MaxInt64, length: length, came: at}
+	if !t.sure {
+		s.to = s.lasting(2 * t.longest)
+	}
+	t.segments = slices.DeleteFunc(t.segments, func(old *typedSegment) bool { return old.from == at })
+	t.segments = append(t.segments[max(0, len(t.segments)+1-maxSegments):], s)
+	return s
+}
+
+// lastBefore returns the segment that starts last at or before a place, or nil.
+func (t *typing) lastBefore(at int64) (last *typedSegment) {
+	for _, s := range t.segments {
+		if s.from <= at && (last == nil || s.from > last.from) {
+			last = s
 		}
-		s.open = s.open && decoded < s.from
+	}
+	return last
+}
+
+// hearProgramme learns from a fragment of programme whose last styp began s.
+func (t *typing) hearProgramme(s *typedSegment, at, end int64) {
+	switch most := longestSegment * s.length; {
+	case t.sure:
+		t.longest = max(t.longest, s.length, min(s.came-s.from, most))
+	case t.longest > 0:
+		// An encoder that reconnects may go on within a later segment, so only frames just after a segment's start tell.
+		due := func(by int64) int64 { return (by - s.from - s.length/4) / t.longest }
+		if due(end) > due(at) || at-s.from >= most {
+			t.all, t.longest = false, 0
+		}
 	}
 }

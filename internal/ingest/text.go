@@ -41,7 +41,7 @@ func (u *Upload) textFragment(f cmaf.Fragment) error {
 	}
 	start := u.textTicks(f.DecodeTime)
 	u.signalEvents(start/u.config.Grid.Name(1), start)
-	u.filler = u.isFiller(start, start+u.config.Grid.Name(1)-u.textSlack())
+	u.filler = u.isFiller(start, u.textTicks(f.DecodeTime+f.Duration), u.config.Grid.Name(1)-u.textSlack())
 	u.events, u.text, u.left = u.events[:0], u.text[:0], f.DataBytes
 	return nil
 }

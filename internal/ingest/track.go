@@ -28,11 +28,8 @@ type Track struct {
 	placed   *encoding // of the last media
 	placer   placer
 	text     textSlots
-	typesAll bool         // since its init segment, the encoder has started a segment that is not filler with a styp
-	typedAll bool         // it had before that, the init segment is the same, and its styp boxes have not stopped
-	typedAt  int64        // where the last one was, in the units of a fillerSpan
-	fillers  []fillerSpan // the last few, for requests that begin within one
-	began    int64        // the decode time of the last fragment that followed a styp
+	typing   typing
+	began    int64 // the decode time of the last fragment that followed a styp
 	steady   steady
 	failures failures
 
@@ -73,7 +70,7 @@ func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
 		return nil, err // it was meant for another track
 	}
-	t.typedAll, t.typesAll = (t.typesAll || t.typedAll) && e == earlier, false
+	t.typing.hearInit(e == earlier)
 	var contest error
 	failed := life.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {

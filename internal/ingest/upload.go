@@ -278,8 +278,8 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 	if err == nil {
 		g, first := &u.config.Grid, &u.runs[0]
 		u.signalEvents(first.slot, g.DecodeTime(first.frames[0].shown))
-		at := first.frames[0].decoded
-		u.filler = u.isFiller(at, at+g.FirstFrame(first.slot+u.Channel.Slots(1))-g.FirstFrame(first.slot))
+		at, end := first.frames[0].decoded, u.frames[len(u.frames)-1].decoded+1
+		u.filler = u.isFiller(at, end, g.FirstFrame(first.slot+u.Channel.Slots(1))-g.FirstFrame(first.slot))
 	}
 	return f, err
 }

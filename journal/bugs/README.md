@@ -89,6 +89,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
 | [file-drops-unarchived-slots](file-drops-unarchived-slots.md) | A channel, store or move could be removed while no archive had its slots |
 | [filler-in-several-requests](filler-in-several-requests.md) | Filler was published as programme if the chunks of its segment came in separate requests |
+| [filler-outlives-its-encoder](filler-outlives-its-encoder.md) | After an encoder was replaced, one filler segment turned all later programme into gaps |
 | [filler-published-in-parts](filler-published-in-parts.md) | Most of a filler segment was published as programme on a channel with parts |
 | [filler-subtitles-published](filler-subtitles-published.md) | Blank filler subtitles were published in place of two sites' words |
 | [first-subtitles-after-restart-lost](first-subtitles-after-restart-lost.md) | The first subtitles after a slow site's restart were lost |

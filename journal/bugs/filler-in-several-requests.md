@@ -4,7 +4,7 @@
 
 **Cause.** Only the first chunk has the `styp`, and each request kept its own count of filler frames.
 
-**Fix.** The track remembers the frames of its last eight filler segments. A request with no `styp` of its own goes by those.
+**Fix.** The track remembers its last segments. A request with no `styp` of its own goes by those.
 
 **What stays.** That is in memory. Chunks that come before their `styp`, or after a restart of the store within their segment, cannot be told from programme.
 
