@@ -75,6 +75,30 @@ func TestAnOfferedCopyThatHasGoneBadBecomesAGapAmongMedia(t *testing.T) {
 	}
 }
 
+// An offer cannot be taken back, so the site cannot offer its second copy itself.
+func TestASiteWhoseOfferedCopyHasGoneBadLendsItsOther(t *testing.T) {
+	r, a, b := afterOnlyASupplied(t, 116, 1)
+	ref := Ref{r.ch, 0, 103}
+	bad, _ := a.Lookup(ref, outcome.Digest{})
+	a.Corrupt(ref, bad, r.now)
+	a.upload(ref.Slot, "other bytes")
+	r.hosts, b.stalled, b.fetched = []*host{a, b}, true, nil
+	for range 100 {
+		r.run(100 * time.Millisecond)
+		for _, f := range b.fetched {
+			if f.Slot == ref.Slot && f.Value == bad.Value {
+				r.queue = append(r.queue, func() { b.FetchFailed(f, true, r.now) })
+			} else {
+				b.finishFetch(f)
+			}
+		}
+		b.fetched = nil
+	}
+	if state := b.Slots(r.ch, ref.Slot, ref.Slot+1)[0].Tracks[0].State; state != "media" || r.copiesOf(ref.Slot) != 2 {
+		t.Errorf("the slot is %s, with %d copies", state, r.copiesOf(ref.Slot))
+	}
+}
+
 func TestAnUnreadableCopyOfAnEndedChannelExpiresToo(t *testing.T) {
 	r := filled(t, 3)
 	r.replan(func(c *config.Cluster) { r.ch.End, c.Retention = filledTo+5, time.Minute })

@@ -89,7 +89,7 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 		} else if seat.member && r.copies[0].IsGap() && !r.Mine().Binding() {
 			part.Record.Stage = r.Mine().Stage // which binds nothing
 		}
-		if role != voter || r.keptBack && r.lent || t.ch.disputed && seat.bench == 0 {
+		if role != voter || r.lent || t.ch.disputed && seat.bench == 0 {
 			part.Lent = r.copies[0].Value
 		}
 		t.tellTrust(r, p.site, &part)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/cluster/outcome"
@@ -122,6 +123,12 @@ func (r *openRange) hearLoan(p *peer, lent outcome.Value) {
 	}
 }
 
+// lacksOffered reports whether the copy that this site offered has gone bad. It cannot offer any other that it has, so it lends that.
+func (r *openRange) lacksOffered() bool {
+	mine := r.Mine()
+	return mine.Offered() && !slices.ContainsFunc(r.copies[:], func(c Copy) bool { return c.Value == mine.Offer.Value })
+}
+
 // dropForgotten clears what a peer said before it forgot. After a recovery it offers and votes
 // afresh, so its old word and its new could open one ballot for two values.
 func (r *openRange) dropForgotten(seat *seat) {
@@ -183,10 +190,10 @@ func (t *track) step(sp *openSpan) {
 	if mine != before && mine.Binding() {
 		t.saveRange(sp)
 	}
-	lends := (role != voter || r.keptBack && r.atRisk(&scene)) && !r.copies[0].IsGap()
+	lends := (role != voter || r.keptBack && r.atRisk(&scene) || r.lacksOffered()) && !r.copies[0].IsGap()
 	news := mine != before || lends != r.lent || role != r.role && mine != paxos.Record{}
 	news = news || seat.lacksForStandIn(r, scene.Own) && r.supply != scene.Own
-	if lost := mine.Offered() && r.copies[0].IsGap() && scene.Own == policy.Missing; lost != r.Lost[r.Me] {
+	if lost := r.lacksOffered() && (lends || scene.Own == policy.Missing); lost != r.Lost[r.Me] {
 		r.Lost[r.Me], news = lost, true
 	}
 	r.role, r.lent, r.supply, r.dueAt = role, lends, scene.Own, scene.Due

@@ -204,6 +204,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [saturated-stores-give-up-slow-site](saturated-stores-give-up-slow-site.md) | Stores that were all short of processors gave up a live slot that only a slow or restarting site had |
 | [scene-cut-unseats-late-keyframes](scene-cut-unseats-late-keyframes.md) | A scene cut from an encoder with late keyframes cost a slot, and the next was cut in the wrong place |
 | [scrub-misses-bad-block](scrub-misses-bad-block.md) | The scrub of a large store checked a twelfth of the copies that were at two sites only |
+| [second-copy-behind-a-lost-offer](second-copy-behind-a-lost-offer.md) | A slot stayed undecided for good if a site's offered copy went bad and it had another |
 | [second-encoder-displaces-first](second-encoder-displaces-first.md) | A second encoder's init segment cut off the one that was running |
 | [segments-after-part-takeover](segments-after-part-takeover.md) | After another site filled in one part, later segments and clips did not decode |
 | [short-copy-gives-slot-up](short-copy-gives-slot-up.md) | A slot became a gap at once after short copies, though a complete one followed inside the deadline |

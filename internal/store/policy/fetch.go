@@ -197,7 +197,7 @@ func (c *Contest) heading(sc *Scene) outcome.Value {
 		}
 	}
 	for _, peer := range c.Others() {
-		if r := c.Records[peer]; r.Offered() && sc.Peers[peer].Live {
+		if r := c.Records[peer]; r.Offered() && sc.Peers[peer].Live && !c.Lost[peer] {
 			return r.Offer.Value
 		}
 	}
