@@ -42,6 +42,7 @@ type channel struct {
 
 	heldBelow   timeline.Slot // it abstains from lower slots, or 0; see holdback.go
 	guessedGain *gain         // set while heldBelow allows for any time that the source may have
+	settling    settling
 	uncompared  uncompared
 
 	succession    bench.Record  // on the last bench

@@ -63,6 +63,7 @@ func (s *Store) State(cfg *config.Channel, st Statement, now timeline.Instant) {
 	resumedAt := s.stopwatch.resumedAt
 	stale := resumedAt > 0 && s.ranSince(resumedAt) < StateEvery && st.Now < ch.now()
 	if ch.feeder.Statement, ch.feeder.heard, ch.feeder.heardAt = st, true, s.running(); st.Now != 0 && !stale {
+		ch.noteStated(st.Now)
 		ch.clock.Anchor(s.now, st.Now)
 		ch.expectAgain()
 		ch.spoil(st.Spoiled)

@@ -61,19 +61,38 @@ func (ch *channel) hold(g *gain) {
 	}
 }
 
+// settling is when the time that the feeder states last ran ahead of real time. Ingest goes by the newest frame that it has had, so
+// while an encoder resends a backlog, that time is too early and gains on the true one.
+type settling struct{ shift, since time.Duration }
+
+// noteStated takes a stated time before the clock does.
+func (ch *channel) noteStated(now time.Duration) {
+	mono := ch.s.now.Mono
+	if shift := now - mono; !ch.clock.Anchored() || shift > ch.settling.shift+ch.segment/2 {
+		ch.settling = settling{shift, mono}
+	} else {
+		ch.settling.shift = min(ch.settling.shift, shift)
+	}
+}
+
 // latestNow returns the latest that the source's time can be. The clock of a store with no input may trail it, since
-// it follows no single peer. With no word from anybody, only the cluster file's limit is known.
+// it follows no single peer. With no word from anybody, or one that has not settled, only the cluster file's limit is known.
 func (ch *channel) latestNow() (latest time.Duration, known bool) {
 	// An encoder that states no time shows it by its live copies.
 	n := ch.slot()
-	latest, known = ch.now(), ch.clock.Anchored() || ch.lead().completed(n-1) || ch.lead().completed(n-ch.cfg.Slots(2))
+	borneOut := ch.lead().completed(n-1) || ch.lead().completed(n-ch.cfg.Slots(2))
+	if latest, known = ch.now(), borneOut; ch.clock.Anchored() {
+		known = ch.s.since(ch.settling.since) >= 2*ch.segment
+	}
 	for _, b := range ch.bearings.peers {
 		if b.until != 0 {
-			latest, known = max(latest, ch.s.now.Mono+b.shift), true
+			latest, known, borneOut = max(latest, ch.s.now.Mono+b.shift), true, true
 		}
 	}
 	if !known {
 		latest = max(latest, ch.hostNow()+ch.s.cluster.MaxSourceSkew)
+	} else if !borneOut {
+		latest = max(latest, ch.hostNow()) // a backlog that has stalled looks settled
 	}
 	return latest, known
 }

@@ -199,3 +199,49 @@ func TestAGuessedHoldStillCoversWhatWasVotedOnAfterARestart(t *testing.T) {
 		t.Errorf("it holds back below %d, may have voted on %d, and live is at %d", held, lostAt, live)
 	}
 }
+
+// Store a loses its disk while b is away. Its encoder then resends a backlog, oldest first, and ingest states the time of those frames.
+func TestAHoldDoesNotTakeABacklogForTheSourcesTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead  time.Duration
+		stalls bool
+	}{"it catches up": {}, "the source is ahead": {ahead: 40 * time.Second}, "it stalls": {stalls: true}} {
+		r := afterOneSlot(t)
+		a := r.hosts[0]
+		r.hosts = []*host{a, r.hosts[2]}
+		r.run(time.Minute)
+		a.loseDisk()
+		a.putInits()
+		lostAt := r.ch.SlotAt(r.now.Wall.Add(c.ahead))
+		r.recoverAll()
+		for off := -40 * time.Second; off <= c.ahead; off += 4 * time.Second {
+			if r.feedLive(time.Second, map[*host]feeding{a: {off: off}}); c.stalls {
+				r.feedLive(20*time.Second, map[*host]feeding{a: {off: off, idle: true}})
+				break
+			}
+		}
+		if !c.stalls {
+			r.feedLive(10*time.Second, map[*host]feeding{a: {off: c.ahead}})
+		}
+		if held := a.channels[r.ch.ID()].heldBelow; held != lostAt+2 {
+			t.Errorf("%s: it holds back below %d, not %d", name, held, lostAt+2)
+		}
+	}
+}
+
+func TestAHoldIsNoWiderForASourceThatIsBehindTheHosts(t *testing.T) {
+	const behind = 40 * time.Second
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	r.hosts = []*host{a, r.hosts[2]}
+	r.feedLive(behind, map[*host]feeding{a: {off: -behind, idle: true}, r.hosts[1]: {off: -behind, idle: true}})
+	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -behind}, r.hosts[1]: {off: -behind}})
+	a.loseDisk()
+	a.putInits()
+	lostAt := r.ch.SlotAt(r.now.Wall.Add(-behind))
+	a.Recover(r.now)
+	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -behind}})
+	if held := a.channels[r.ch.ID()].heldBelow; held != lostAt+2 {
+		t.Errorf("it holds back below %d, not %d", held, lostAt+2)
+	}
+}

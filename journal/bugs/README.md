@@ -109,6 +109,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [held-start-crashes-packager](held-start-crashes-packager.md) | A held `start=` request crashed the packager when its channel was given an end |
 | [hold-misses-source-ahead](hold-misses-source-ahead.md) | A recovery held back too few slots if the source was ahead of the hosts |
 | [hold-over-expired-channel](hold-over-expired-channel.md) | A hold over an ended channel that had expired raised an alarm that could not be repaired |
+| [hold-takes-backlog-for-now](hold-takes-backlog-for-now.md) | A recovery took a resent backlog for the source's time, and held back too few slots |
 | [host-ended-by-hangup](host-ended-by-hangup.md) | SIGHUP ended `lockstep host` and all its nodes, and it found no node by its address |
 | [hung-encoder-stalls-healthy-pair](hung-encoder-stalls-healthy-pair.md) | With a site down and one encoder hung, a drop-out of the source froze live for 20 s |
 | [hung-media-disk](hung-media-disk.md) | A hung media disk held uploads, fetches and SIGTERM for ever |
