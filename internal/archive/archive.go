@@ -81,6 +81,8 @@ type Archive struct {
 	reach     atomic.Pointer[claim.Reach]
 	reachPath string // empty for a packager with no data folder
 
+	rolledBack atomic.Bool // a canary has been lost since the packager started
+
 	recording, mending *semaphore.Weighted // memory for turns
 	pace               *record.Pace
 	counts             counts

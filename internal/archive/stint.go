@@ -28,7 +28,7 @@ const (
 
 var errMoved = errors.New("the cluster file has moved the archive, or renamed its region")
 
-// stint is the time for which a packager has found one claim in one place. All that it knows about
+// stint is the time for which a packager has found one claim in one place, with no rollback. All that it knows about
 // the archive's contents lives and dies with it.
 type stint struct {
 	*Archive
@@ -41,6 +41,9 @@ type stint struct {
 	described   *config.Cluster // the cluster file of which the archive has a copy
 	retentionOf uint64          // the number of the cluster file at which retention was last read
 
+	canary   claim.Canary
+	canaryAt time.Duration // when it was last renewed; both are vouch's own
+
 	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes
 	troubledAt   atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow
 }
@@ -51,6 +54,7 @@ func (a *Archive) newStint(region config.Region, store blob.Store, c claim.Claim
 		Span: a.span, Live: a.live, Pace: a.pace, Stats: &a.counts.written, Takedowns: a.config.Takedowns,
 	}}
 	t.mender = mend.Mender{Writer: t.writer, Mended: &a.counts.mended}
+	t.canary.Packager = a.packager
 	t.duties.Store(&map[string]*duty{})
 	return t
 }
@@ -107,6 +111,9 @@ func (t *stint) vouch(ctx context.Context) error {
 		}
 		checkedAt, checked = timeline.Mono(), cluster
 		lost, err := t.checkClaim(ctx, cluster)
+		if lost == nil && err == nil {
+			lost, err = t.checkCanary(ctx, cluster, len(held), checkedAt)
+		}
 		if lost != nil || ctx.Err() != nil {
 			return lost
 		}

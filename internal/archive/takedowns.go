@@ -56,8 +56,10 @@ func (t *stint) erasePass(ctx context.Context, ch *config.Channel, takedown conf
 	if err := claim.MarkTakedown(noting, store, takedown); err != nil {
 		return err
 	}
-	if e.done, err = c.Erased(noting, store, takedown); e.done || err != nil {
-		return err
+	if !t.rolledBack.Load() { // a backup that is copied in brings the bytes back, and leaves the note
+		if e.done, err = c.Erased(noting, store, takedown); e.done || err != nil {
+			return err
+		}
 	}
 	settled := timeline.Mono()-e.began >= settleTime
 	objects, err := t.mender.Erase(ctx, ch, takedown)

@@ -189,6 +189,7 @@ type packager struct {
 	fetched     atomic.Int64
 	gets, lists atomic.Int64 // of its own archive
 
+	lastWord         atomic.Int64 // the slot below which it last said that the archive holds all
 	alsoFrom, alsoTo atomic.Int64 // its last word on what lies beyond the holes
 }
 
@@ -319,6 +320,7 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 			}
 		}
 	}
+	s.lastWord.Store(below)
 	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below), keeps, ch.HoldsID()} })
 }
 

@@ -36,6 +36,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [apply-says-taken-back](apply-says-taken-back.md) | `apply` said "it was taken back" of a file that was in force |
 | [apply-undoes-anothers-change](apply-undoes-anothers-change.md) | `apply` from a stale copy silently undid another operator's change |
 | [archive-known-only-by-name](archive-known-only-by-name.md) | One archive under two names counted twice, and two clusters could share one |
+| [archive-rolled-back-under-packager](archive-rolled-back-under-packager.md) | An archive that was rolled back under a running packager kept taken-down bytes, and counted for what it had lost |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |

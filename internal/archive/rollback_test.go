@@ -1,0 +1,116 @@
+package archive
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/cluster/config"
+)
+
+// backUp copies a region's folder, with its notes, and returns where to.
+func (w *world) backUp(region string) string {
+	backup := w.t.TempDir()
+	w.must(os.CopyFS(backup, os.DirFS(w.path(region, ""))))
+	return backup
+}
+
+// restores are the ways to bring a backup back.
+var restores = map[string]func(w *world, region, backup string){"rolled back": (*world).rollBack, "copied in": (*world).copyIn}
+
+func (w *world) rollBack(region, backup string) {
+	w.must(os.RemoveAll(w.path(region, "")))
+	w.must(os.CopyFS(w.path(region, ""), os.DirFS(backup)))
+}
+
+// copyIn overwrites what the backup has, and leaves the rest.
+func (w *world) copyIn(region, backup string) {
+	w.must(filepath.WalkDir(backup, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			err = os.RemoveAll(w.path(region, strings.TrimPrefix(path, backup)))
+		}
+		return err
+	}))
+	w.must(os.CopyFS(w.path(region, ""), os.DirFS(backup)))
+}
+
+func TestATakedownIsErasedAgainAfterARestoreUnderARunningPackager(t *testing.T) {
+	for name, restore := range restores {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.endAfter(4)
+				takedown := config.Takedown{Channel: "news", From: w.spanAt(1) + 2, To: w.spanAt(2) + 2}
+				p := w.start("a1")
+				w.run(7 * spanTime)
+				backup := w.backUp("a")
+				p.config.TakeDown(takedown)
+				w.run(settleTime + 2*spanTime)
+				w.expectErased("a", takedown)
+				restore(w, "a", backup)
+				w.run(time.Minute + 2*spanTime)
+				w.expectErased("a", takedown)
+				w.run(settleTime)
+				if erased, err := p.stint.Load().writer.Claim.Erased(w.t.Context(), p.stint.Load().writer.Store, takedown); !erased {
+					w.t.Errorf("it is not noted as erased: %v", err)
+				}
+			})
+		})
+	}
+}
+
+// The archive takes no recordings afterwards, so it cannot make up for what it has lost.
+func TestARolledBackArchiveNoLongerCountsForWhatItHasLost(t *testing.T) {
+	for moment := range 4 {
+		inWorld(t, func(w *world) {
+			w.keep, w.cluster.Retention = true, 6*spanTime
+			w.endAfter(8)
+			p := w.start("a1")
+			w.run(3 * spanTime)
+			backup, had := w.backUp("a"), p.Status().Channels[0].Below
+			if w.run(8 * spanTime); w.below("a") != w.ch.End {
+				w.t.Fatalf("it counts only below %d", w.below("a"))
+			}
+			calls := 0
+			w.inject(func(_, op, key string) error {
+				if op == "put" && !strings.HasPrefix(key, claim.Dir) {
+					return errInjected
+				}
+				if strings.HasPrefix(key, claim.Dir) { // between any two steps of a check
+					w.locked(func() {
+						if calls++; calls == moment+1 {
+							w.rollBack("a", backup)
+						}
+					})
+				}
+				return nil
+			})
+			if w.run(5 * spanTime); p.lastWord.Load() > had {
+				w.t.Errorf("it has the slots below %d, and reports %d", had, p.lastWord.Load())
+			}
+			w.inject(nil)
+			if w.run(4 * spanTime); p.lastWord.Load() != w.ch.End {
+				w.t.Errorf("it counts only below %d", p.lastWord.Load())
+			}
+			w.expectWhole("a")
+		})
+	}
+}
+
+func TestAFullDiskIsNotTakenForARollback(t *testing.T) {
+	inWorld(t, func(w *world) {
+		p := w.start("a1")
+		w.run(3 * spanTime)
+		before := p.stint.Load()
+		w.inject(func(_, op, _ string) error { return map[string]error{"put": syscall.ENOSPC}[op] })
+		w.run(5 * time.Minute)
+		w.inject(nil)
+		if w.run(5 * time.Minute); p.stint.Load() != before || p.Status().Problem != "" {
+			w.t.Errorf("it has started afresh: %+v", p.Status())
+		}
+	})
+}
