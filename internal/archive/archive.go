@@ -72,9 +72,10 @@ type Archive struct {
 	confirmed  func() bool // two sites follow this node's cluster file
 
 	others  atomic.Pointer[shelf.Set]
-	stint   atomic.Pointer[stint]   // nil while the archive is not claimed
-	trouble atomic.Pointer[trouble] // with the claim; nil if there is none
-	newest  atomic.Int64            // Unix seconds at the end of the newest slot decided on any channel
+	stint   atomic.Pointer[stint]                // nil while the archive is not claimed
+	trouble atomic.Pointer[trouble]              // with the claim; nil if there is none
+	newest  atomic.Int64                         // Unix seconds at the end of the newest slot decided on any channel
+	abroad  atomic.Pointer[map[string]*recorded] // by other regions, when each last answered
 	changed chan struct{}
 	harms   chan mend.Harm
 

@@ -41,7 +41,7 @@ type duty struct {
 	recorder *record.Recorder
 	stop     context.CancelFunc
 
-	// vouchesFor is the cluster file's retention. All that the duty knows of the chain leaves out what is older and not held,
+	// vouchesFor is the retention; see stint.owes. All that the duty knows of the chain leaves out what is older and not held,
 	// so another retention or other holds take a new duty, which checks the chain afresh and gets back what the stores still have.
 	vouchesFor time.Duration
 

@@ -85,7 +85,7 @@ func (t *stint) assign(ctx context.Context, running *sync.WaitGroup) error {
 			running.Go(func() { t.ask(asking, c, every) })
 		}
 		for again := true; again; again = sleep(ctx, tickEvery) && t.config.Current() == cluster {
-			t.keepDuties(ctx, running, region, own, t.covered(colleagues))
+			t.keepDuties(ctx, running, cluster, own, t.covered(colleagues))
 		}
 		if stopAsking(); ctx.Err() != nil {
 			return nil
@@ -141,10 +141,10 @@ func (t *stint) struggling() bool {
 }
 
 // keepDuties starts and stops duties until there is one for each of the channels.
-func (t *stint) keepDuties(ctx context.Context, running *sync.WaitGroup, region config.Region, own, covered []*config.Channel) {
+func (t *stint) keepDuties(ctx context.Context, running *sync.WaitGroup, cluster *config.Cluster, own, covered []*config.Channel) {
 	old, next := *t.duties.Load(), make(map[string]*duty, len(own)+len(covered))
 	for i, ch := range slices.Concat(own, covered) {
-		d, first, retention := old[ch.Name], i < len(own), ch.RetentionIn(region)
+		d, first, retention := old[ch.Name], i < len(own), t.owes(cluster, ch)
 		if d == nil || d.first != first || d.channel.Load().First != ch.First || d.vouchesFor != retention || d.channel.Load().HoldsID() != ch.HoldsID() {
 			d = t.startDuty(ctx, running, ch, first, retention)
 		}

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 )
@@ -68,6 +70,29 @@ type recorded struct {
 	channels claim.AllTerms
 }
 
+func readRecorded(ctx context.Context, c claim.Claim, archive blob.Reader) (*recorded, error) {
+	own, err := c.Retention(ctx, archive)
+	if err != nil {
+		return nil, err
+	}
+	channels, err := claim.ReadTerms(ctx, archive)
+	return &recorded{own, channels}, err
+}
+
+// obeys reports whether the record is just what a cluster file wants of a region, with nothing waiting.
+func (r *recorded) obeys(cluster *config.Cluster, region config.Region) bool {
+	return r != nil && r.own == (claim.Retention{InForce: region.Archive.Retention}) && r.channels.Equal(r.channels.Wanted(cluster, region))
+}
+
+// keeps returns how long a region's archive keeps a channel, which is never less than this node's file says.
+// Zero is for ever, and so is the answer for a record that has not been read.
+func (r *recorded) keeps(cluster *config.Cluster, region config.Region, ch *config.Channel) time.Duration {
+	if r == nil {
+		return 0
+	}
+	return claim.Longer(r.of(ch).InForce, inFile(cluster, ch).RetentionIn(region))
+}
+
 func (r *recorded) of(ch *config.Channel) claim.Terms { return r.channels.Of(ch.Name, r.own) }
 
 // releasing returns the channels of which more may be deleted once a notice has run out.
@@ -81,28 +106,35 @@ func (r *recorded) releasing(cluster *config.Cluster) (names []string) {
 	return names
 }
 
+// loadRetention reads what the archive records, unless that is known. If it cannot, keepRetention complains.
+func (t *stint) loadRetention(ctx context.Context) {
+	if t.retention.Load() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
+	defer cancel()
+	if known, err := readRecorded(ctx, t.writer.Claim, t.writer.Store); err == nil {
+		t.retention.Store(known)
+	}
+}
+
 // keepRetention reads the retention and holds that the archive records, and moves them towards what the cluster file
 // wants. Once the two agree there is nothing to read until the next file, even if that wants the same:
 // another packager may have recorded one that this one missed.
 func (t *stint) keepRetention(ctx context.Context) error {
 	file := t.config.Standing().Number
-	outlook, cluster, region := t.outlook()
-	if known := t.retention.Load(); known != nil && t.retentionOf == file &&
-		known.own == (claim.Retention{InForce: outlook.Wanted}) && known.channels.Equal(known.channels.Wanted(cluster, region)) {
+	if _, cluster, region := t.outlook(); t.retentionOf == file && t.retention.Load().obeys(cluster, region) {
 		return nil
 	}
 	c, store := t.writer.Claim, t.writer.Store
-	own, err := c.Retention(ctx, store)
+	known, err := readRecorded(ctx, c, store)
 	if err != nil {
 		return err
 	}
-	channels, err := claim.ReadTerms(ctx, store)
-	if err != nil {
-		return err
-	}
-	outlook, cluster, region = t.outlook()
+	own, channels := known.own, known.channels
+	outlook, cluster, region := t.outlook()
 	next := &recorded{own.Next(outlook), channels.Next(own, cluster, region, outlook)}
-	t.retention.Store(&recorded{own, channels}) // which stays in force if the disk is too full to take another
+	t.retention.Store(known) // which stays in force if the disk is too full to take another
 	if !next.channels.Equal(channels) {
 		if err := claim.SetTerms(ctx, store, next.channels); err != nil {
 			return err
@@ -141,14 +173,19 @@ func inFile(cluster *config.Cluster, ch *config.Channel) *config.Channel {
 	return cmp.Or(cluster.Channel(ch.Name), ch)
 }
 
-// keeps returns how long the archive keeps a channel, which is never less than this node's file says.
-// Zero is for ever.
+// keeps is recorded.keeps for this region.
 func (t *stint) keeps(cluster *config.Cluster, ch *config.Channel) time.Duration {
 	region, _ := regionOf(cluster, t.packager)
-	if recorded := t.retention.Load(); recorded != nil {
-		return claim.Longer(recorded.of(ch).InForce, inFile(cluster, ch).RetentionIn(region))
+	return t.retention.Load().keeps(cluster, region, ch)
+}
+
+// owes returns the retention that a channel is recorded, mended and reported for. While a shorter one waits it is the old
+// one, so that the stores free nothing that a change of mind would want. Until the record is read, it is the file's.
+func (t *stint) owes(cluster *config.Cluster, ch *config.Channel) time.Duration {
+	if region, _ := regionOf(cluster, t.packager); t.retention.Load() == nil {
+		return ch.RetentionIn(region)
 	}
-	return 0
+	return t.keeps(cluster, ch)
 }
 
 // before returns the start of the span that a retention reaches back to.
@@ -182,15 +219,19 @@ func (a *Archive) Held(ch *config.Channel, from, to timeline.Slot) bool {
 }
 
 // KeptFrom returns the slot below which this region has let a channel go, or is about to, and no other
-// is meant to keep it longer. Holds apart, that is. It never waits.
+// keeps it longer, even under notice. Holds apart, that is. It never waits.
 func (a *Archive) KeptFrom(ch *config.Channel) timeline.Slot {
 	t, cluster := a.stint.Load(), a.config.Current()
 	if t == nil {
 		return ch.First
 	}
-	longest := t.keeps(cluster, ch)
+	longest, abroad := t.keeps(cluster, ch), a.recordedAbroad()
 	for _, region := range cluster.Regions {
-		longest = claim.Longer(longest, inFile(cluster, ch).RetentionIn(region))
+		if theirs, asked := abroad[region.Name]; region.Name == t.region.Name || asked && theirs == nil {
+			longest = claim.Longer(longest, inFile(cluster, ch).RetentionIn(region))
+		} else {
+			longest = claim.Longer(longest, theirs.keeps(cluster, region, ch))
+		}
 	}
 	return a.before(ch, longest)
 }
@@ -206,7 +247,8 @@ func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Inde
 	if !slices.Equal(held, d.expiredPast) || now-d.expiredAt >= expireAtLeastEvery {
 		d.expiredBelow, d.expiredPast = 0, held // a hold may have lapsed, or a restore brought something back
 	}
-	if cutoff <= max(d.expiredBelow, ch.First) {
+	// A duty deletes nothing that it vouches for. Under a shorter retention, that is for the next one.
+	if cutoff = min(cutoff, d.before(ch, d.vouchesFor)); cutoff <= max(d.expiredBelow, ch.First) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,7 @@ func (t *stint) run(ctx context.Context) error {
 	running.Go(func() { t.heal(ctx) })
 	running.Go(func() { t.sweep(ctx) })
 	running.Go(func() { t.meet(ctx) })
+	running.Go(func() { t.watchNotices(ctx) })
 	running.Go(func() { t.erase(ctx) })
 	running.Go(func() { t.keepTime(ctx) })
 	end(t.assign(ctx, &running))
@@ -121,7 +123,13 @@ func (t *stint) vouch(ctx context.Context) error {
 		id := uint64(t.writer.Claim.ID)
 		if err != nil {
 			id = 0
+		} else {
+			t.loadRetention(ctx)
 		}
+		// A duty that is about to give way to one for a longer retention would tell the stores that the shorter is in force.
+		maps.DeleteFunc(held, func(d *duty, _ record.Extent) bool {
+			return claim.Longer(d.vouchesFor, t.owes(cluster, d.channel.Load())) != d.vouchesFor
+		})
 		for d := range told {
 			if _, still := held[d]; !still {
 				t.live.Archived(d.channel.Load(), 0, 0, 0)

@@ -24,9 +24,11 @@ const lasting = 24 * time.Hour
 // help for as long as the cluster file wants it in two: in one until the longest retention ends, and in both until the
 // second longest does. Another store keeps its copy until it has such proof itself. An archive keeps it for the
 // retention under which it reported, or for the shortest that the file has had since. A report counts only while the
-// file has the holds under which it was made. A full disk changes none of this.
+// file has the holds under which it was made. A full disk changes none of this. All of it holds as well for the
+// retentions that are in force while shorter ones wait; see regionTerm.
 type archives struct {
 	reports []report           // at most one for a region
+	terms   []regionTerm       // the same
 	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
 
 	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
@@ -43,6 +45,7 @@ type report struct {
 	below  timeline.Slot
 	keeps  time.Duration // up to lasting; it is not saved
 	holds  uint64        // as in wire.Archived; nor is this
+	said   time.Duration // keeps as it came, whatever the file says; nor is this
 	heard  bool          // since this store started; while it was down, the archive may have been replaced
 
 	alsoFrom, alsoTo timeline.Slot // it holds these too, by its latest word; see inTwoArchives
@@ -87,7 +90,8 @@ func (ch *channel) hearArchived(region string, m *wire.Archived) {
 	// How far an archive had come under one retention and holds says nothing of what it has under others.
 	keeps := upToLasting(m.Keeps)
 	news := m.Below > r.below || m.Below < r.below && (keeps != r.keeps || m.Holds != r.holds)
-	if r.heard, r.keeps, r.holds = true, keeps, m.Holds; news {
+	ch.setTerm(region, max(keeps, ch.keepsIn(region)))
+	if r.heard, r.keeps, r.said, r.holds = true, keeps, keeps, m.Holds; news {
 		r.below = m.Below
 		ch.saveArchives()
 	}
@@ -124,27 +128,36 @@ func (s *Store) meetArchive(region string, id uint64) {
 // countArchives works out once and twice. Two regions that share an archive count as one.
 func (ch *channel) countArchives() {
 	a := &ch.archives
-	if a.once, a.twice = 0, 0; ch.hasSeat() {
+	if ch.hasSeat() {
 		a.relayed = 0
 	}
 	for i, r := range a.reports {
-		a.reports[i].keeps = min(r.keeps, ch.weigh(r)) // what a shorter retention deletes, a longer one does not bring back
+		a.reports[i].keeps = min(r.keeps, ch.weigh(byFile, r)) // what a shorter retention deletes, a longer one does not bring back
 		if ch.cfg != nil && r.holds != ch.cfg.HoldsID() {
 			a.reports[i].keeps = 0 // it may have deleted what is held, and so counts for nothing until it reports again
 		}
 	}
-	longest, second := ch.longestRetentions()
-	for _, r := range a.reports {
-		if !ch.counts(r, longest) {
+	ch.raiseTerms()
+	a.once, a.twice = ch.reached(byFile)
+	once, twice := ch.reached(inForce)
+	a.once, a.twice = min(a.once, once), min(a.twice, twice)
+}
+
+// reached returns the slots below which one archive, and two, hold everything for long enough.
+func (ch *channel) reached(by measure) (once, twice timeline.Slot) {
+	longest, second := ch.longestRetentions(by)
+	for _, r := range ch.archives.reports {
+		if !ch.counts(by, r, longest) {
 			continue
 		}
-		a.once = max(a.once, r.below)
-		for _, other := range a.reports {
-			if other.id != r.id && ch.counts(other, second) {
-				a.twice = max(a.twice, min(r.below, other.below))
+		once = max(once, r.below)
+		for _, other := range ch.archives.reports {
+			if other.id != r.id && ch.counts(by, other, second) {
+				twice = max(twice, min(r.below, other.below))
 			}
 		}
 	}
+	return once, twice
 }
 
 // inOneArchive reports whether a disk under pressure may count on an archive for slot n.
@@ -153,36 +166,46 @@ func (ch *channel) inOneArchive(n timeline.Slot) bool { return n < ch.archives.o
 // inTwoArchives reports whether a disk under pressure may count on two. The alternative is to refuse live media, so one
 // of them may have the slot but not yet its own past. Two such are not enough: both may be mount points whose disks are missing.
 func (ch *channel) inTwoArchives(n timeline.Slot) bool {
+	return n < ch.archives.twice || ch.inTwoWithARefill(byFile, n) && ch.inTwoWithARefill(inForce, n)
+}
+
+func (ch *channel) inTwoWithARefill(by measure, n timeline.Slot) bool {
 	a := &ch.archives
-	return n < a.twice || slices.ContainsFunc(a.reports, func(refilling report) bool {
+	return slices.ContainsFunc(a.reports, func(refilling report) bool {
 		if n < refilling.alsoFrom || n >= refilling.alsoTo {
 			return false
 		}
-		longest, second := ch.longestRetentions()
-		return ch.counts(refilling, second) && slices.ContainsFunc(a.reports, func(r report) bool {
-			return r.id != refilling.id && n < r.below && ch.counts(r, second) && max(ch.weigh(r), ch.weigh(refilling)) >= longest
+		longest, second := ch.longestRetentions(by)
+		return ch.counts(by, refilling, second) && slices.ContainsFunc(a.reports, func(r report) bool {
+			return r.id != refilling.id && n < r.below && ch.counts(by, r, second) && max(ch.weigh(by, r), ch.weigh(by, refilling)) >= longest
 		})
 	})
 }
 
 // counts reports whether a report is believed, and its archive keeps what it covers for so long.
-func (ch *channel) counts(r report, retention time.Duration) bool {
-	return ch.believes(r) && ch.weigh(r) >= retention
+func (ch *channel) counts(by measure, r report, retention time.Duration) bool {
+	return ch.believes(r) && ch.weigh(by, r) >= retention
 }
 
 // weigh returns how long a report's archive can be relied on. A channel that has left the cluster file has taken its
 // own retention with it, and nobody will report on it again, so the region's stands.
-func (ch *channel) weigh(r report) time.Duration {
+func (ch *channel) weigh(by measure, r report) time.Duration {
 	if ch.cfg == nil {
 		return ch.keepsIn(r.region)
+	}
+	if by == inForce {
+		return r.said
 	}
 	return min(r.keeps, ch.keepsIn(r.region))
 }
 
-// longestRetentions returns how long the cluster file wants the channel in one archive, and in two.
-func (ch *channel) longestRetentions() (longest, second time.Duration) {
+// longestRetentions returns how long the channel is wanted in one archive, and in two.
+func (ch *channel) longestRetentions(by measure) (longest, second time.Duration) {
 	for _, region := range ch.s.cluster.Regions {
 		keeps := ch.keepsIn(region.Name)
+		if by == inForce && ch.cfg != nil {
+			keeps = max(keeps, ch.archives.termOf(region.Name))
+		}
 		longest, second = max(longest, keeps), max(second, min(longest, keeps))
 	}
 	return longest, second
@@ -233,7 +256,7 @@ func (ch *channel) lateRegions() (names []string, late bool) {
 	}
 	for _, region := range ch.s.cluster.Regions {
 		hasIt := func(r report) bool {
-			return r.region == region.Name && ch.counts(r, ch.keepsIn(r.region)) && r.below >= due
+			return r.region == region.Name && ch.counts(byFile, r, ch.keepsIn(r.region)) && r.below >= due
 		}
 		if !slices.ContainsFunc(ch.archives.reports, hasIt) {
 			names = append(names, region.Name)

@@ -24,6 +24,12 @@ func (a *archives) code(c *codec.Coder) {
 		codec.Fixed(c, &r.id)
 		codec.Int(c, &r.below)
 	})
+	if c.Later() {
+		codec.Slice(c, &a.terms, maxRanges, func(c *codec.Coder, t *regionTerm) {
+			codec.Bytes(c, &t.region)
+			codec.Int(c, &t.keeps)
+		})
+	}
 }
 
 func (u suspect) appendRecord(b []byte) []byte { return u.t.appendRecord(b, suspectRecord, u.code) }
@@ -44,7 +50,7 @@ func (s *Store) codeDamage(c *codec.Coder) { codec.Uint(c, &s.files.media.KeptTh
 // appendKeeping adds these records to a snapshot.
 func (s *Store) appendKeeping(b []byte) []byte {
 	for _, ch := range s.channelList {
-		if len(ch.archives.reports) > 0 || ch.archives.unproven > 0 {
+		if len(ch.archives.reports)+len(ch.archives.terms) > 0 || ch.archives.unproven > 0 {
 			b = ch.appendRecord(b, archivesRecord, ch.archives.code)
 		}
 		b = ch.appendSignals(b)
