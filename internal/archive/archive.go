@@ -79,6 +79,8 @@ type Archive struct {
 	changed chan struct{}
 	harms   chan mend.Harm
 
+	configured atomic.Pointer[config.Cluster] // by the last call of reconfigure
+
 	reach     atomic.Pointer[claim.Reach]
 	reachPath string // empty for a packager with no data folder
 
@@ -128,6 +130,10 @@ func (a *Archive) reconfigure(cluster *config.Cluster) {
 	region, _ := regionOf(cluster, a.packager)
 	others := shelf.Others(cluster, region.Name, a.packager, a.creds)
 	a.others.Store(&others)
+	// Viewers are kept from expired indexes in memory only by the retention and holds, which may now reach back to them.
+	if was := a.configured.Swap(cluster); was != nil && !config.KeepsAlike(was, cluster) {
+		a.Forget()
+	}
 	select {
 	case a.changed <- struct{}{}:
 	default:

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/shelf"
 )
 
 // shortenB lets a and c delete for a while, and then gives b, which kept everything, their retention too.
@@ -63,6 +65,23 @@ func TestNoRegionCallsGoneWhatAnotherKeepsUnderNotice(t *testing.T) {
 		w.stop("b1") // its last word stands
 		if w.run(2 * spanTime); w.packagers["a1"].KeptFrom(w.ch) < w.spanAt(20) {
 			w.t.Errorf("after the notice of %s was cut short, viewers are still served", claim.Notice)
+		}
+	})
+}
+
+func TestALongerRetentionBringsBackNoIndexFromMemory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:1]
+		w.region("a").Archive.Retention = testRetention
+		p := w.start("a1")
+		w.run(4 * spanTime)
+		_, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2))
+		w.must(err)
+		w.run(16 * spanTime)
+		w.expectKept("a", w.spanAt(1), w.spanAt(2), false)
+		w.change(func() { w.region("a").Archive.Retention = 0 })
+		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, shelf.ErrExpired) {
+			w.t.Errorf("reading what has expired: %v", err)
 		}
 	})
 }

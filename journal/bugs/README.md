@@ -128,6 +128,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
 | [long-filler-published](long-filler-published.md) | The second slot of a long filler segment was published in place of two good copies |
 | [longer-retention-frees-expired-slots](longer-retention-frees-expired-slots.md) | After a longer retention, stores freed slots that the archives had already deleted |
+| [longer-retention-lists-expired](longer-retention-lists-expired.md) | After a longer retention or a late hold, `start=` playlists listed segments that were gone |
 | [longer-retention-revives-ended-channel](longer-retention-revives-ended-channel.md) | A longer retention turned an ended, expired channel into a hole that never mended |
 | [longest-region-down-stops-live](longest-region-down-stops-live.md) | Losing the one region with the longest retention stopped live, though two others archived |
 | [lost-long-archive-passes-as-expired](lost-long-archive-passes-as-expired.md) | What only an unmounted or lost archive had kept answered 410, and nothing reported it |
@@ -212,6 +213,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [short-copy-gives-slot-up](short-copy-gives-slot-up.md) | A slot became a gap at once after short copies, though a complete one followed inside the deadline |
 | [short-copy-gives-up-backlog](short-copy-gives-up-backlog.md) | A short copy in an encoder's backlog turned the whole ones behind it into gaps |
 | [short-retention-counts-as-archive](short-retention-counts-as-archive.md) | A region with a short retention counted as one of two archives, so older slots were soon in one place |
+| [shorter-retention-skips-notice](shorter-retention-skips-notice.md) | A mistyped retention lost recordings at once, and other regions answered 410, though it was to wait a day |
 | [sick-archive-fails-rewinds](sick-archive-fails-rewinds.md) | A hung or slow archive, a silent region or one SlowDown failed rewinds |
 | [site-with-no-input-keeps-wrong-time](site-with-no-input-keeps-wrong-time.md) | A site with no input kept its dead encoder's wrong time, and the channel stalled when another site went down |
 | [slate-has-two-bodies](slate-has-two-bodies.md) | A slate's URL had two bodies after a change of format, or after one refused init segment |

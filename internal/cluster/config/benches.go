@@ -60,8 +60,18 @@ func KeepsAlike(old, next *Cluster) bool {
 	next = next.placedCopy()
 	return sameArchiveRetentions(old, next) && !slices.ContainsFunc(old.Channels, func(was *Channel) bool {
 		is := next.Channel(was.Name)
-		return is != nil && (is.ArchiveRetention != was.ArchiveRetention || !reflect.DeepEqual(is.Holds, was.Holds))
+		return is != nil && !sameRights(was, is)
 	})
+}
+
+// KeepsChannelAlike is KeepsAlike for one channel, which is not so unless both files have it.
+func KeepsChannelAlike(old, next *Cluster, name string) bool {
+	was, is := old.Channel(name), next.Channel(name)
+	return was != nil && is != nil && sameArchiveRetentions(old, next) && sameRights(was, is)
+}
+
+func sameRights(was, is *Channel) bool {
+	return is.ArchiveRetention == was.ArchiveRetention && reflect.DeepEqual(is.Holds, was.Holds)
 }
 
 func sameVoters(old, next *Cluster, was, is *Channel) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/packager"
 )
 
@@ -78,4 +79,37 @@ func TestPartsAndSegmentsExpireTogetherWhicheverIsAskedForFirst(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWhatExpiredIsNotListedFromMemoryOnceTheFileWouldKeepIt(t *testing.T) {
+	for name, edit := range map[string]func(*config.Cluster){
+		"a region's retention":  func(c *config.Cluster) { c.Regions = []config.Region{{Name: "north"}} },
+		"a channel's retention": func(c *config.Cluster) { c.Channels[0].ArchiveRetention = 720 * time.Hour },
+		"a hold":                func(c *config.Cluster) { c.Channels[0].Holds = []config.Hold{{From: time.Unix(0, 0)}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.publish(0, time.Hour)
+				old := playlist + "?start=" + r.timeOf(r.edge-100) + "&end=" + r.timeOf(r.edge-90)
+				r.get(old).is(200)
+				r.expired, r.keepsAll = r.edge-50, true
+				ch := *r.ch
+				next := &config.Cluster{Channels: []*config.Channel{&ch}}
+				edit(next)
+				r.origin.Reconfigure(next)
+				r.get(old).is(410)
+			})
+		})
+	}
+}
+
+func TestAnEndedChannelsOutcomesAtTheStoresListNothingDeleted(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch, r.floor = r.ch.EndingAt(r.edge+1), r.edge-2*window
+		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, ArchiveSpan: 4})
+		r.publish(0, time.Hour)
+		r.deleted.Set(r.ch.First, r.edge-window, struct{}{})
+		r.get(playlist + "?start=" + r.timeOf(r.floor) + "&end=" + r.timeOf(r.floor+2)).is(410)
+		r.get(playlist + "?start=" + r.timeOf(r.edge-window)).is(200)
+	})
 }

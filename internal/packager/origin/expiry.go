@@ -26,8 +26,12 @@ var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Q
 type expiry struct {
 	oldest  atomic.Int64 // a slot
 	askedAt atomic.Int64 // by timeline.Mono; 0 for never
-	// deleted is what is gone of an ended channel's last window. Its outcomes outlast its media, so that no read of them tells.
-	deleted atomic.Pointer[span.Map[struct{}]]
+	// deleted is what is gone of an ended channel's last window, and of the slots just before. Their outcomes outlast their media,
+	// so that no read of them tells.
+	deleted [2]atomic.Pointer[span.Map[struct{}]]
+	// era counts the changes to the channel's retentions and holds. Rows and manifests in memory serve only in their own,
+	// since a change may reach back to slots that have been deleted since they were read.
+	era atomic.Uint64
 }
 
 // unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention.
@@ -40,8 +44,10 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 		if oldest := e.oldest.Load(); from < oldest && (o.options.Held == nil || !o.options.Held(s.Channel, from, min(to, oldest))) {
 			return expired
 		}
-		if deleted := e.deleted.Load(); deleted != nil && len(deleted.Within(from, to)) > 0 {
-			return expired
+		for i := range e.deleted {
+			if deleted := e.deleted[i].Load(); deleted != nil && len(deleted.Within(from, to)) > 0 {
+				return expired
+			}
 		}
 		return answer()
 	}
@@ -71,15 +77,24 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 
 // askDeleted renews what is known to be deleted. If an archive cannot say, the last answer stands.
 func (c *channel) askDeleted(ctx context.Context, s *state) {
-	ask, from := c.origin.options.Deleted, s.Channel.End-1
+	o, ch := c.origin, s.Channel
+	window := ch.End - 1
 	switch {
-	case ask == nil || !s.Expired && !s.ended():
+	case o.options.Deleted == nil || !s.Expired && !s.ended():
 		return
 	case s.listed():
-		from = first(s.Rows)
+		window = first(s.Rows)
 	}
-	if deleted, err := ask(ctx, s.Channel, from, s.Channel.End); err == nil {
-		c.expiry.deleted.Store(&deleted)
+	renew := func(known *atomic.Pointer[span.Map[struct{}]], from, to timeline.Slot) {
+		if deleted, err := o.options.Deleted(ctx, ch, from, to); err == nil {
+			known.Store(&deleted)
+		}
+	}
+	renew(&c.expiry.deleted[0], window, ch.End)
+	// The stores keep the outcomes of two windows for good, from the start of a span.
+	cluster := o.roster.cluster.Load()
+	if from := max(o.options.Core.Floor(ch), ch.End-ch.Slots(2*cluster.Window+cluster.ArchiveSpan)); from < window {
+		renew(&c.expiry.deleted[1], from, window)
 	}
 }
 

@@ -41,6 +41,7 @@ type history struct {
 type ladder struct {
 	channel *channel
 	tracks  int
+	era     uint64 // see expiry
 }
 
 func newHistory() history {
@@ -50,7 +51,7 @@ func newHistory() history {
 // rows returns the folded rows of exactly [from, to), which must not be empty.
 func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeline.Slot) ([]outcome.Row, error) {
 	var rows []outcome.Row
-	key := ladder{c, len(s.Channel.Tracks)}
+	key := ladder{c, len(s.Channel.Tracks), c.expiry.era.Load()}
 	core := c.core(s)
 	// kept looks afresh, since a job that waited for its turn may find that another has read its rows.
 	kept := func(n timeline.Slot) (known []outcome.Row, next timeline.Slot) {
@@ -69,7 +70,7 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 		more, next := kept(n)
 		if more == nil {
 			// Every track of a range asks at once. They share a read, and a turn if it needs an archive.
-			shared, err, _ := h.reads.Do(fmt.Sprint(c.name, " ", key.tracks, n, next), func() (read any, err error) {
+			shared, err, _ := h.reads.Do(fmt.Sprint(c.name, " ", key.tracks, key.era, n, next), func() (read any, err error) {
 				work := func() error {
 					piece, _ := kept(n)
 					if piece == nil {

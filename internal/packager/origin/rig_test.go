@@ -50,8 +50,9 @@ type rig struct {
 
 	asks, storeReads, archiveReads, rowsRead atomic.Int64
 
-	cutOff atomic.Bool
-	alike  bool // every slot has the same outcome, which spares hashing a long history
+	cutOff   atomic.Bool
+	keepsAll bool // the cluster file wants even what has expired
+	alike    bool // every slot has the same outcome, which spares hashing a long history
 
 	mu      sync.Mutex
 	gaps    map[timeline.Slot]bool
@@ -151,6 +152,9 @@ func (r *rig) Floor(*config.Channel) timeline.Slot { return r.floor }
 func (r *rig) HearsStores() bool { return !r.cutOff.Load() }
 
 func (r *rig) Oldest(ctx context.Context, _ *config.Channel) (timeline.Slot, error) {
+	if r.keepsAll {
+		return r.ch.First, nil
+	}
 	return r.expired, r.readArchive(ctx, r.expired)
 }
 
