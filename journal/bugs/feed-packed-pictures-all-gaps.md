@@ -8,4 +8,4 @@ A model-run test of [an earlier fix](feed-repeated-loss-published.md) sent two p
 
 **Cost.** One more search of each picture for start codes, not measured.
 
-**Tests.** `TestTwoPicturesInAUnitAreNoHole`, `TestAUnitMayHoldSeveralPictures` and `TestFramesAreCountedAndNotSlicesOrFields`.
+**Tests.** `TestTwoPicturesInAUnitAreNoHole`, `TestAUnitMayHoldSeveralPictures` and `TestFieldsAreCountedAndNotSlices`.

@@ -140,7 +140,7 @@ func (ch *Channel) loss(s *mpegts.Stream) {
 func (ch *Channel) unit(u mpegts.Unit) {
 	switch {
 	case !u.Timed && u.Stream == ch.video:
-		ch.pace.untimed += ch.form.Frames(u)
+		ch.pace.fields += ch.form.CountFields(u)
 	case !u.Timed:
 	case u.Stream == ch.video:
 		ch.picture(u)
@@ -163,13 +163,16 @@ func (ch *Channel) picture(u mpegts.Unit) {
 		ch.loss(u.Stream)
 	}
 	if form, ok := u.Form(); ok {
+		if form.Fields && ch.form.Width == 0 {
+			ch.pace.steps = nil // a field may have been counted as a frame
+		}
 		ch.form = form
 		ch.pace.state(form.Frame)
 		for _, r := range ch.runs {
 			r.reform(form)
 		}
 	}
-	ch.pace.packed = ch.form.Frames(u)
+	ch.pace.fields = ch.form.CountFields(u)
 	ch.follow(u)
 	if u.Key {
 		ch.cover(u)

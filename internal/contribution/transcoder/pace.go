@@ -19,12 +19,11 @@ const (
 // pace finds missing pictures by their decode times. The packets' counter has only four bits, so it
 // misses one loss in sixteen, and every loss ahead of a remultiplexer.
 type pace struct {
-	begun   bool
-	last    timeline.PTS
-	packed  int             // frames in the unit of that time
-	untimed int             // frames in the units since then
-	steps   []time.Duration // the latest, for each frame of their units, holes included
-	stated  time.Duration   // a frame's length by the pictures' own headers, or 0
+	begun  bool
+	last   timeline.PTS
+	fields int             // in the unit of that time, and in the untimed ones since. A frame is two.
+	steps  []time.Duration // the latest, for each frame of their units, holes included
+	stated time.Duration   // a frame's length by the pictures' own headers, or 0
 }
 
 // state takes the length of a frame that a keyframe states. The steps of another rate say nothing of this one.
@@ -42,16 +41,29 @@ func (p *pace) state(frame time.Duration) {
 // follows reports whether a picture comes directly after the one before, in a feed for tracks of up to that rate.
 func (p *pace) follows(dts timeline.PTS, rate timeline.Ratio) bool {
 	const remembered = 16
-	step, begun, units := mpegts.Between(p.last, dts), p.begun, time.Duration(1+p.untimed)
-	if p.last, p.begun, p.untimed = dts, true, 0; !begun || step <= 0 || step > leap {
+	step, begun, fields := mpegts.Between(p.last, dts), p.begun, cmp.Or(p.fields, 2)
+	if p.last, p.begun, p.fields = dts, true, 0; !begun || step <= 0 || step > leap {
 		return false
 	}
-	packed := time.Duration(max(p.packed, 1))
-	before := slices.Sorted(slices.Values(p.steps))
-	p.steps = append(p.steps[max(len(p.steps)+1-remembered, 0):], step/packed)
+	before := p.steps
+	p.steps = slices.Concat(before[max(len(before)+1-remembered, 0):], []time.Duration{2 * step / time.Duration(fields)})
+	return !lacksPicture(step, fields, p.frame(rate), before)
+}
+
+// lacksPicture reports whether a step is too long for so many fields, by a frame's length and the steps before it.
+func lacksPicture(step time.Duration, fields int, frame time.Duration, before []time.Duration) bool {
+	// Pulldown and uneven timestamps can give a field the time of two, as a missing field does.
+	uneven := func(s time.Duration) bool { return s < frame*3/4 || s > frame*5/4 && !skips(s, frame, frame) }
+	single := fields%2 == 1 && !slices.ContainsFunc(before, uneven)
 	// A lone hole stands out from the second longest step, whatever the headers say.
-	lone := len(before) >= 2 && skips(step, packed, before[len(before)-2])
-	return !lone && !skips(step, packed, units*p.frame(rate))
+	if len(before) >= 2 {
+		frame = min(frame, slices.Sorted(slices.Values(before))[len(before)-2])
+	}
+	picture := frame
+	if single {
+		picture /= 2
+	}
+	return skips(step, frame*time.Duration(fields)/2, picture)
 }
 
 // frame returns the step from one picture to the next, in a way that holes cannot lengthen however many they are.
@@ -64,7 +76,7 @@ func (p *pace) frame(rate timeline.Ratio) time.Duration {
 	if p.stated > 0 && shortest > max(film, track*9/8) {
 		return max(p.stated, track) // nothing explains so slow a feed
 	}
-	// Jitter, and fields that come singly, make steps shorter than a frame.
+	// Jitter makes steps shorter than a frame.
 	return max(shortest, cmp.Or(p.stated, track))
 }
 
@@ -72,5 +84,5 @@ func frameOf(rate timeline.Ratio) time.Duration {
 	return time.Second * time.Duration(rate.Den) / time.Duration(max(rate.Num, 1))
 }
 
-// skips reports whether a step over so many frames lacks a picture. Pulldown makes some half as long again, and a missing picture makes one twice as long.
-func skips(step, frames, usual time.Duration) bool { return step >= frames*usual+usual*3/4 }
+// skips reports whether a step exceeds what is due by a picture of that length. Pulldown adds only half of one.
+func skips(step, due, picture time.Duration) bool { return step >= due+picture*3/4 }

@@ -89,8 +89,8 @@ func TestAUnitMayHoldSeveralPictures(t *testing.T) {
 				if p.follows(timeline.PTSOf(at), timeline.NewRatio(25, 1)) == lost && i > 0 {
 					t.Errorf("with %v pictures of %v, unit %d is misjudged: lost is %v", sizes, frame, i, lost)
 				}
-				p.packed, lost = sizes[i%len(sizes)], i > 50 && i%20 == 0
-				if at += time.Duration(p.packed) * frame; lost {
+				p.fields, lost = 2*sizes[i%len(sizes)], i > 50 && i%20 == 0
+				if at += time.Duration(p.fields/2) * frame; lost {
 					at += frame
 				}
 			}

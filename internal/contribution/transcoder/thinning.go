@@ -29,9 +29,10 @@ func (t *thinning) lacks(order mpegts.Order, shown timeline.PTS, p *pace, rate t
 		return false
 	}
 	shortest, longest := slices.Min(p.steps), slices.Max(p.steps)
-	if !skips(longest, 1, p.stated) {
+	if !skips(longest, p.stated, p.stated) {
 		t.whole = p.stated
 	}
+	frame := max(p.stated, frameOf(rate))
 	even := longest < shortest*5/4 // and so not film
-	return even && (order.Strict || t.whole == p.stated) && skips(shortest, 1, max(p.stated, frameOf(rate)))
+	return even && (order.Strict || t.whole == p.stated) && skips(shortest, frame, frame)
 }

@@ -98,7 +98,7 @@ func FuzzInsideUnits(f *testing.F) {
 		}
 		u.Key = true
 		form, _ := u.Form()
-		form.Frames(u)
+		form.CountFields(u)
 		form.Order(Unit{Stream: u.Stream, Data: data})
 		if len(u.Captions())%3 != 0 {
 			t.Error("a construct is cut off")

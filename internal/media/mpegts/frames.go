@@ -2,12 +2,9 @@ package mpegts
 
 import "bytes"
 
-// Frames counts those that start in a unit of pictures of this form. Two fields are one frame.
-// The count is at least one, and just one until a form has been read.
-func (f Form) Frames(u Unit) int {
-	if f.Width == 0 {
-		return 1
-	}
+// CountFields counts those that start in a unit of pictures of this form. A frame is two, and a unit that only
+// goes on with a picture has none. Until a form has been read, a unit with any has two.
+func (f Form) CountFields(u Unit) int {
 	_, data, _ := bytes.Cut(u.Data, startCode)
 	fields := 0
 	for piece := range bytes.SplitSeq(data, startCode) {
@@ -25,7 +22,10 @@ func (f Form) Frames(u Unit) int {
 			fields--
 		}
 	}
-	return max(fields/2, 1)
+	if f.Width == 0 && fields > 0 {
+		return 2
+	}
+	return max(fields, 0)
 }
 
 // h264Fields returns how many fields the picture has that starts with this NAL unit, or 0 if none does.

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestFramesAreCountedAndNotSlicesOrFields(t *testing.T) {
+func TestFieldsAreCountedAndNotSlices(t *testing.T) {
 	const (
 		frame, field, laterSlice = " 419a2011", " 419a3011", " 41409a11"
 		mpeg2Frame, mpeg2Field   = " 00000fff b58ffff341 01aabbcc", " 00000fff b58ffff141 01aabbcc"
@@ -18,21 +18,23 @@ func TestFramesAreCountedAndNotSlicesOrFields(t *testing.T) {
 		pieces         string
 		want           int
 	}{
-		{typeH264, 0, "", 1},
-		{typeH264, 0, "06ffffff" + frame + laterSlice + laterSlice, 1},
-		{typeH264, 0, frame + laterSlice + field, 2},
-		{typeH264, 4, field + laterSlice + field, 1},
-		{typeH264, 4, frame + frame, 2},
-		{typeH264, 4, field + field + frame + field + field, 3},
-		{typeMPEG2, 0, mpeg2Field + mpeg2Field, 1},
-		{typeMPEG2, 0, mpeg2Frame + mpeg2Field + mpeg2Field, 2},
-		{typeHEVC, 0, "4e01ffff" + hevc + hevcLater + layer, 1},
-		{typeHEVC, 0, hevc + hevc, 2},
+		{typeH264, 0, "", 0},
+		{typeH264, 0, "06ffffff" + frame + laterSlice + laterSlice, 2},
+		{typeH264, 0, frame + laterSlice + field, 4},
+		{typeH264, 4, field + laterSlice + field, 2},
+		{typeH264, 4, frame + frame, 4},
+		{typeH264, 4, field + field + frame + field + field, 6},
+		{typeMPEG2, 0, mpeg2Field + mpeg2Field, 2},
+		{typeMPEG2, 0, mpeg2Frame + mpeg2Field + mpeg2Field, 4},
+		{typeH264, 4, field + laterSlice, 1},
+		{typeMPEG2, 0, mpeg2Field, 1},
+		{typeHEVC, 0, "4e01ffff" + hevc + hevcLater + layer, 2},
+		{typeHEVC, 0, hevc + hevc, 4},
 	} {
 		data, err := hex.DecodeString("000001" + strings.Join(strings.Fields(c.pieces), "000001"))
 		f := Form{Width: 16, fieldFlagAfter: c.fieldFlagAfter}
-		if got := f.Frames(Unit{Stream: &Stream{Type: c.kind}, Data: data}); err != nil || got != c.want {
-			t.Errorf("%+v has %d frames, %v", c, got, err)
+		if got := f.CountFields(Unit{Stream: &Stream{Type: c.kind}, Data: data}); err != nil || got != c.want {
+			t.Errorf("%+v has %d fields, %v", c, got, err)
 		}
 	}
 }
