@@ -51,6 +51,7 @@ type Channel struct {
 	spoken   map[*mpegts.Stream]string // each sound's language, as last listed
 	form     mpegts.Form
 	pace     pace
+	reorder  reorder
 	thinning thinning
 	clock    clock
 	credit   credit
@@ -158,7 +159,8 @@ func (ch *Channel) unit(u mpegts.Unit) {
 }
 
 func (ch *Channel) picture(u mpegts.Unit) {
-	follows := ch.pace.follows(u.DTS, ch.grid().Rate)
+	bridged := ch.reorder.bridges(u, &ch.pace, ch.grid().Rate)
+	follows := ch.pace.follows(u.DTS, ch.grid().Rate) || bridged
 	if ch.thinning.lacks(ch.form.Order(u), u.PTS, &ch.pace, ch.grid().Rate) || !follows {
 		ch.loss(u.Stream)
 	}
