@@ -11,6 +11,9 @@ import (
 
 const topField, bottomField, wholeFrame = 1, 2, 3
 
+// states50Hz replaces the eighth byte of a keyframe.
+const states50Hz = 0x16
+
 // mpeg2Picture has only headers, which state 25 Hz.
 func mpeg2Picture(frame int, key bool, structure byte) (data []byte) {
 	kind := byte(2)
@@ -98,6 +101,16 @@ func TestFieldsAndUntimedPicturesNeitherMakeHolesNorHideThem(t *testing.T) {
 			return u
 		}, false},
 	} {
+		var misstated units
+		for n := range 10 * keyEvery {
+			if misstated = append(misstated, c.coded(n)...); n%keyEvery == 0 {
+				misstated[len(misstated)-len(c.coded(n))].Data[7] = states50Hz
+			}
+		}
+		// Uneven timestamps leave only the stated rate to go by.
+		if got := runsEndedBy(t, 50, misstated); got != 0 && name != "fields a tick apart" {
+			t.Errorf("%s: the whole feed has %d losses if it states twice its rate", name, got)
+		}
 		for _, rate := range []int64{25, 50} {
 			// Each of the last five groups keeps so many units of its frames 2, 6, 10 and 14.
 			losses := func(kept int) int {

@@ -16,7 +16,7 @@ type structure struct {
 func (s structure) group(at int) []mpegts.Unit {
 	units := []mpegts.Unit{timed(at, at-s.delay*s.ticks, mpeg2Picture(0, true, wholeFrame))}
 	if s.ticks < frameTicks {
-		units[0].Data[7] = 0x16 // 50 Hz
+		units[0].Data[7] = states50Hz
 	}
 	for i := range keyEvery {
 		n := i - i%len(s.turn) + s.turn[i%len(s.turn)]

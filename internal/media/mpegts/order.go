@@ -71,6 +71,7 @@ func (f Form) Order(u Unit) Order {
 			h.skipCodes(2) // its parameter set and its type
 		case !avc && !hevc && piece[0] == 0:
 			h = header{data: piece[1:]}
+			single = f.CountFields(u)%2 == 0 // a frame's two fields have one number, and may have two timestamps
 		default:
 			continue
 		}
