@@ -80,6 +80,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
 | [feed-descriptor-makes-gaps](feed-descriptor-makes-gaps.md) | A new descriptor, or a signalled jump of the counters, made gaps in a whole feed |
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
+| [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
+| [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
 | [feed-packed-pictures-all-gaps](feed-packed-pictures-all-gaps.md) | A whole feed with several pictures in each PES packet was all gaps |
 | [feed-repeated-loss-published](feed-repeated-loss-published.md) | A site that kept losing pictures published repeated frames |
 | [feed-resized-fields-cropped](feed-resized-fields-cropped.md) | Interlaced pictures that changed their size were cropped or padded |
@@ -226,6 +228,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [small-backlog-crosses-slowly](small-backlog-crosses-slowly.md) | After two sites were down, a backlog of small segments crossed no faster than it had been made |
 | [sound-dips-between-sites](sound-dips-between-sites.md) | A real feed's sound nearly vanished for a moment where one site's segment followed another's |
 | [spare-store-takes-old-address](spare-store-takes-old-address.md) | An empty store dropped the address and folder of its own file for those of the file in force |
+| [srt-listener-keeps-callers-wait](srt-listener-keeps-callers-wait.md) | SRT delayed a feed by its caller's wait, and by its clock's drift |
 | [srt-listener-waits-for-dead-sender](srt-listener-waits-for-dead-sender.md) | An SRT listener did not take a restarted sender for 5 s |
 | [srt-rival-never-turned-away](srt-rival-never-turned-away.md) | A second SRT sender was never turned away if the first kept stalling |
 | [srt-stalled-sender-ousts-replacement](srt-stalled-sender-ousts-replacement.md) | A stalled SRT sender that woke briefly had its replacement disconnected |

@@ -3,6 +3,7 @@
 package input
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -82,4 +83,42 @@ func TestSRTIsReceivedAsListenerAndAsCaller(t *testing.T) {
 			}
 		})
 	}
+}
+
+// restamp relays one SRT caller's packets to a port, with other timestamps, and returns the address to call.
+func restamp(t *testing.T, port int, change func(microseconds uint32) uint32) string {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	go func() {
+		var caller *net.UDPAddr
+		for p := make([]byte, 1500); ; {
+			size, from, err := socket.ReadFromUDP(p)
+			if err != nil {
+				return
+			}
+			to := caller
+			if from.Port != port {
+				caller, to = from, &net.UDPAddr{IP: from.IP, Port: port}
+				binary.BigEndian.PutUint32(p[8:], change(binary.BigEndian.Uint32(p[8:])))
+			}
+			_, _ = socket.WriteToUDP(p[:size], to)
+		}
+	}()
+	return socket.LocalAddr().String()
+}
+
+// A caller's timestamps count from when it began to call, which here is ten minutes ago.
+func TestAnSRTCallersWaitDoesNotDelayItsFeed(t *testing.T) {
+	port := freePort(t)
+	address := restamp(t, port, func(at uint32) uint32 { return at + 600_000_000 })
+	var sender io.Writer
+	expect(t, fmt.Sprintf("srt://127.0.0.1:%d?mode=listener", port), func() {
+		if sender != nil {
+			_, _ = sender.Write([]byte("feed"))
+		} else if conn, err := srt.Dial("srt", address, srt.DefaultConfig()); err == nil {
+			t.Cleanup(func() { _ = conn.Close() })
+			sender = conn
+		}
+	})
 }
