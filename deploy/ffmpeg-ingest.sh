@@ -33,7 +33,8 @@ slot=$((now / 2000000))
 if [[ $feed ]]; then
   # A packet that lost some of its bytes is dropped, and so is a picture that does not decode. Without
   # igndts, a few losses make ffmpeg place pictures by their DTS, which moves a keyframe across the hole.
-  input=(-fflags +discardcorrupt+igndts -err_detect explode -analyzeduration 1000000 -rw_timeout 5000000 -f mpegts -i "$feed")
+  # AC-3's decoder mixes down itself, so that a change between stereo and 5.1 never reaches the filters.
+  input=(-fflags +discardcorrupt+igndts -err_detect explode -downmix stereo -analyzeduration 1000000 -rw_timeout 5000000 -f mpegts -i "$feed")
 else
   # It starts a few frames before the next slot, which is then whole.
   frame=$(($(first_frame $((slot + 1)) "$num" "$den") - 4))
@@ -60,7 +61,10 @@ video+=",select='gt(pts,$anchor)*st(0,if(key,1,eq(pts-prev_pts,1)*ld(0)))',setpt
 # Sound must be padded across a hole, to stay on the grid of 1,024 samples. A third channel of ones
 # shows which frames have padding in them, and those are dropped again.
 audio="asettb=1/90000,asetpts='$on_epoch',aformat=channel_layouts=stereo,aeval='val(0)|val(1)|1':c=2.1"
-audio+=",aresample=48000:async=1:min_hard_comp=0.01:first_pts=$(($(first_frame $((slot - 1)) 48000 1024) * 1024))"
+# The filters start anew whenever the sound's layout or rate changes, so they find the grid from their
+# own first frame. It is moved back onto the grid, and counts as padding.
+audio+=",volume=0:enable='not(n)',asettb=1/48000,asetpts='if(N,PTS,(floor(PTS/1024)-1)*1024)'"
+audio+=",aresample=48000:async=1:min_hard_comp=0.01"
 audio+=",asetnsamples=1024,astats=metadata=1:reset=1:measure_overall=none:measure_perchannel=Min_level"
 audio+=",ametadata=select:key=lavfi.astats.3.Min_level:value=0.5:function=greater,pan=stereo|c0=c0|c1=c1"
 
