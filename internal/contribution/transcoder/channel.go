@@ -75,8 +75,8 @@ func (ch *Channel) Configure(cfg *config.Channel, maxSkew time.Duration, tenures
 	changed := !reflect.DeepEqual(cfg, ch.cfg)
 	ch.cfg, ch.maxSkew = cfg, maxSkew
 	for _, r := range ch.runs {
-		if current := ch.current(); changed && r.from > current {
-			r.abort() // it was made for the old plan, and has not begun
+		if current := ch.current(); changed && r.from > current && !r.fitsPlan(current) {
+			r.abort() // it has not begun
 		} else if changed {
 			r.until = min(r.until, ch.planEnd(max(r.from, current)))
 		}
@@ -184,7 +184,7 @@ func (ch *Channel) picture(u mpegts.Unit) {
 func (ch *Channel) cue(section []byte) {
 	ch.out.SetTime(ch.sourceNow(), ch.clock.timed)
 	// The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
-	offset := -(-ch.clock.offset).Unwrap(0)
+	offset := -(-ch.cueOffset(section)).Unwrap(0)
 	if err := ch.out.Cue(section, offset); err != nil {
 		ch.say("an SCTE-35 section of the feed cannot be read, and is passed over", "cause", err)
 	}

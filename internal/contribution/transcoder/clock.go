@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/contribution/survey"
 	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 )
 
@@ -51,6 +52,21 @@ func (ch *Channel) offsets(t timeline.PTS) (usable []config.FeedOffset) {
 		}
 	}
 	return usable
+}
+
+// cueOffset returns the offset that places the picture which an SCTE-35 section is for. That may be one still to come.
+// Of a picture that a step repeats it is the later, so that the answer does not depend on when the section is heard.
+func (ch *Channel) cueOffset(section []byte) timeline.PTS {
+	chosen := config.FeedOffset{Ticks: ch.clock.offset}
+	if parsed, _ := scte35.Parse(section); parsed.Timed {
+		for _, next := range ch.offsets(ch.clock.lastDTS) {
+			before, _ := ch.place(parsed.Time, chosen)
+			if after, _ := ch.place(parsed.Time, next); ch.cfg.Segment.Into(max(before, after)+rounding) >= next.From {
+				chosen = next
+			}
+		}
+	}
+	return chosen.Ticks
 }
 
 // follow sets the clock by a picture, and says so if the timestamps have jumped.

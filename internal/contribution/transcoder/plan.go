@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"reflect"
 	"time"
 
 	"golang.org/x/text/language"
@@ -63,6 +64,32 @@ func (ch *Channel) runFor(n timeline.Slot, key mpegts.Unit, at time.Duration) *R
 func (ch *Channel) planEnd(n timeline.Slot) timeline.Slot {
 	_, until := ch.cfg.Feed.OffsetAt(n)
 	return min(until, ch.cfg.NextChange(n), ch.cfg.End)
+}
+
+// fitsPlan reports whether a run that has not begun is the one that the channel's present file would start. It is then
+// kept, since there may be no keyframe left to start another from.
+func (r *Run) fitsPlan(current timeline.Slot) bool {
+	ch, was, is, n := r.channel, r.cfg, r.channel.cfg, r.from
+	before, _ := was.Feed.OffsetAt(n)
+	after, _ := is.Feed.OffsetAt(n)
+	overlapped := ch.planEnd(current) < n && ch.planEnd(n-1) > n // by the run of a change that comes sooner
+	if before != after || overlapped || n < is.First || n >= is.End {
+		return false
+	}
+	// making is what ffmpeg is told of a track.
+	making := func(cfg *config.Channel, i int) (t config.Track) {
+		if i < len(cfg.Tracks) && cfg.Carries(i, n) {
+			of := &cfg.Tracks[i]
+			t = config.Track{Name: of.Name, Kind: of.Kind, Grid: of.Grid, Width: of.Width, Height: of.Height, Bitrate: cfg.BitrateAt(i, n), Description: of.Description}
+		}
+		return t
+	}
+	for i := range max(len(was.Tracks), len(is.Tracks)) {
+		if !reflect.DeepEqual(making(was, i), making(is, i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // sources returns the stream that each track is made from in slot n, or nil for a track that is not made.

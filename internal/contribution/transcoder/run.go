@@ -216,7 +216,8 @@ func (r *Run) abort() {
 
 func (r *Run) tick() {
 	ch := r.channel
-	if r.until <= r.cfg.Segment.Into(ch.clock.reading-silence) {
+	reached := r.timeOf(ch.clock.lastDTS) // by its own offset, since the clock may already go by the next
+	if r.until <= r.cfg.Segment.Into(reached-silence) {
 		r.cut()
 	}
 	for _, in := range r.inputs {
@@ -224,7 +225,7 @@ func (r *Run) tick() {
 			r.stop(in.stream)
 		}
 	}
-	stuckBefore := r.cfg.Segment.Into(ch.clock.reading - MaxBehind)
+	stuckBefore := r.cfg.Segment.Into(reached - MaxBehind)
 	for _, c := range r.cutters {
 		if !r.ending {
 			c.owe(ch.current())

@@ -1,0 +1,69 @@
+package transcoder_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+)
+
+// step configures an offset that puts the feed forward from a slot on.
+func (h *headEnd) step(from timeline.Slot, by time.Duration) *config.Channel {
+	next := *h.cfg
+	next.Feed = &config.Feed{Offsets: append(slices.Clone(h.cfg.Feed.Offsets), config.FeedOffset{From: first + from, Ticks: fittingOffset(-timeline.PTSOf(by))})}
+	h.Configure(&next, time.Minute, tenures)
+	return &next
+}
+
+func TestAStepOfTheOffsetCostsNoSlotBeforeIt(t *testing.T) {
+	for _, by := range []time.Duration{-3 * time.Second, 3 * time.Second, 6 * time.Second, 20 * time.Second} {
+		h := newHeadEnd(t)
+		h.step(16, by)
+		h.send(20*perSlot, nil)
+		if got := h.complete(0, first); len(got) < 18 || got[17] != 17 || len(h.ffmpegs) != 2 || !h.ffmpegs[0].finished {
+			t.Errorf("by %v: the complete slots are %v, from %d ffmpegs\n%s", by, got, len(h.ffmpegs), &h.log)
+		}
+	}
+}
+
+func TestACueIsPlacedByTheOffsetOfItsPicture(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct{ by, due, want time.Duration }{{3 * s, 6 * s, 6 * s}, {3 * s, 12 * s, 15 * s}, {-3 * s, 8 * s, 8 * s}, {-3 * s, 14 * s, 11 * s}} {
+		h := newHeadEnd(t)
+		h.step(5, c.by)
+		h.send(2*perSlot, nil)
+		section := scte35.Insert(scte35.Action{Verb: scte35.Out}, (firstPTS+timeline.PTSOf(c.due))%timeline.PTSWrap)
+		h.Receive(slices.Concat([]byte{0x47, 0x41, 0x01, 0x10, 0}, section, bytes.Repeat([]byte{0xff}, mpegts.PacketSize))[:mpegts.PacketSize], h.now())
+		var got time.Duration
+		h.courier.State = func(_ string, all []wire.Statement) { got = all[0].Signals[0].At - h.cfg.Segment.Times(first) }
+		if h.courier.Report(h.now().Mono); got != c.want {
+			t.Errorf("with a step of %v at 10 s, a cue for %v is at %v; want %v", c.by, c.due, got, c.want)
+		}
+	}
+}
+
+// Slot 3 starts with frame 150, and the last keyframe before it is 140.
+func TestAnotherChangeJustBeforeAHandoverCostsNothing(t *testing.T) {
+	h := newHeadEnd(t)
+	next := *h.step(3, 0)
+	h.send(145, nil)
+	next.End = first + 100
+	h.Configure(&next, time.Minute, tenures)
+	h.send(6*perSlot+2, nil)
+	h.expect(0, 1, 2, 3, 4, 5)
+}
+
+func TestARunThatHasNotBegunIsReplacedIfItsOffsetIsWithdrawn(t *testing.T) {
+	h := newHeadEnd(t)
+	h.step(4, time.Second)
+	h.send(perSlot, nil)
+	h.Configure(h.cfg, time.Minute, tenures)
+	h.send(6*perSlot+2, nil)
+	h.expect(0, 1, 2, 3, 4, 5)
+}
