@@ -7,22 +7,23 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"lockstep/test/rig"
 )
 
-// toFiles stands for ffmpeg, and drops the options that only a connection takes.
+// toFiles stands for ffmpeg, and drops the options that only a connection takes. It has ffmpeg report its own
+// peak memory, from a new process, since the script's would include the test's.
 const toFiles = `#!/usr/bin/env bash
 while (($#)); do
-  case $1 in -tls_verify | -ca_file | -cert_file | -key_file) shift ;; *) kept+=("$1") ;; esac
+  case $1 in -loglevel | -tls_verify | -ca_file | -cert_file | -key_file) shift ;; *) kept+=("$1") ;; esac
   shift
 done
-exec "$REAL" "${kept[@]}"
+"$REAL" -benchmark "${kept[@]}"
 `
 
 // The feed is a file, placed ten minutes after the script's start, so that the change comes as it would after that long.
@@ -58,8 +59,8 @@ func TestAChangeOfSoundCostsTheScriptNoMoreAfterALongRun(t *testing.T) {
 			offset := (time.Now().Unix()+600)/8*8*90000 + 777 // off the grid of frames
 			script := exec.Command(filepath.Join(rig.Root(t), "deploy", "ffmpeg-ingest.sh"), ".", "25", "-", "-", "feed.ts", fmt.Sprint(offset))
 			script.Env = append(os.Environ(), "FFMPEG=./ffmpeg", "REAL="+ffmpeg)
-			run(script)
-			if kib := script.ProcessState.SysUsage().(*syscall.Rusage).Maxrss; kib > 400<<10 {
+			peak := regexp.MustCompile(`maxrss=(\d+)`).FindStringSubmatch(run(script))
+			if kib, _ := strconv.Atoi(peak[1]); kib > 400<<10 {
 				t.Errorf("%s, %s: it took %d MiB", name, ffmpeg, kib>>10)
 			}
 			times := strings.Fields(run(exec.Command("ffprobe", "-v", "error", "-show_entries", "packet=dts", "-of", "default=nw=1:nk=1", "audio/stream.cmfa")))
