@@ -84,6 +84,9 @@ type Archive struct {
 	reach     atomic.Pointer[claim.Reach]
 	reachPath string // empty for a packager with no data folder
 
+	remembered     remembered // only the current stint's keeping of the retention touches it
+	rememberedPath string     // empty for a packager with no data folder
+
 	rolledBack atomic.Bool // a canary has been lost since the packager started
 
 	recording, mending *semaphore.Weighted // memory for turns
@@ -118,6 +121,7 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, pack
 		}
 	})
 	a.loadReach(cluster.Packager(packager).Data)
+	a.loadRemembered(cluster.Packager(packager).Data)
 	cfg.OnChange(a.reconfigure)
 	a.reconfigure(cfg.Current())
 	return a, nil

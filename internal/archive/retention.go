@@ -71,12 +71,8 @@ type recorded struct {
 }
 
 func readRecorded(ctx context.Context, c claim.Claim, archive blob.Reader) (*recorded, error) {
-	own, err := c.Retention(ctx, archive)
-	if err != nil {
-		return nil, err
-	}
-	channels, err := claim.ReadTerms(ctx, archive)
-	return &recorded{own, channels}, err
+	r, err := c.Record(ctx, archive)
+	return &recorded{r.Own, r.Channels}, err
 }
 
 // obeys reports whether the record is just what a cluster file wants of a region, with nothing waiting.
@@ -113,8 +109,8 @@ func (t *stint) loadRetention(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
 	defer cancel()
-	if known, err := readRecorded(ctx, t.writer.Claim, t.writer.Store); err == nil {
-		t.retention.Store(known)
+	if _, inForce, err := t.recall(ctx); err == nil {
+		t.retention.Store(&recorded{inForce.Own, inForce.Channels})
 	}
 }
 
@@ -123,32 +119,36 @@ func (t *stint) loadRetention(ctx context.Context) {
 // another packager may have recorded one that this one missed.
 func (t *stint) keepRetention(ctx context.Context) error {
 	file := t.config.Standing().Number
-	if _, cluster, region := t.outlook(); t.retentionOf == file && t.retention.Load().obeys(cluster, region) {
+	if _, cluster, region := t.outlook(); t.retentionOf != nil && *t.retentionOf == file && t.retention.Load().obeys(cluster, region) {
 		return nil
 	}
 	c, store := t.writer.Claim, t.writer.Store
-	known, err := readRecorded(ctx, c, store)
+	found, inForce, err := t.recall(ctx)
 	if err != nil {
 		return err
 	}
-	own, channels := known.own, known.channels
+	own, channels := inForce.Own, inForce.Channels
 	outlook, cluster, region := t.outlook()
 	next := &recorded{own.Next(outlook), channels.Next(own, cluster, region, outlook)}
-	t.retention.Store(known) // which stays in force if the disk is too full to take another
-	if !next.channels.Equal(channels) {
-		if err := claim.SetTerms(ctx, store, next.channels); err != nil {
+	t.retention.Store(&recorded{own, channels}) // which stays in force if the disk is too full to take another
+	if !next.channels.Equal(found.Channels) || found.TermsRevision < inForce.TermsRevision {
+		inForce.Channels, inForce.TermsRevision = next.channels, inForce.TermsRevision+1
+		if err := claim.SetTerms(ctx, store, inForce.Channels, inForce.TermsRevision); err != nil {
 			return err
 		}
+		t.remember(inForce)
 		if waiting := next.releasing(cluster); len(waiting) > 0 {
 			t.log.Warn("archive: the cluster file shortens a channel's retention or drops a hold; that waits for a day, or for lockstep archive confirm --retention", "channels", waiting)
 		} else {
 			t.log.Info("archive: channels' retention or holds have changed")
 		}
 	}
-	if next.own != own {
-		if err := c.SetRetention(ctx, store, next.own); err != nil {
+	if next.own != found.Own || found.OwnRevision < inForce.OwnRevision {
+		inForce.Own, inForce.OwnRevision = next.own, inForce.OwnRevision+1
+		if err := c.SetRetention(ctx, store, inForce.Own, inForce.OwnRevision); err != nil {
 			return err
 		}
+		t.remember(inForce)
 		if next.own.Pending != 0 {
 			t.log.Warn("archive: the cluster file shortens the retention; that waits for a day, or for lockstep archive confirm --retention",
 				"in_force", lasting(next.own.InForce), "pending", next.own.Pending, "due", next.own.Due)
@@ -157,7 +157,7 @@ func (t *stint) keepRetention(ctx context.Context) error {
 		}
 	}
 	t.retention.Store(next)
-	t.retentionOf = file
+	t.retentionOf = &file
 	return nil
 }
 

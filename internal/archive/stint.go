@@ -40,7 +40,7 @@ type stint struct {
 	retention   atomic.Pointer[recorded] // nil until it has been read
 	duties      atomic.Pointer[map[string]*duty]
 	described   *config.Cluster // the cluster file of which the archive has a copy
-	retentionOf uint64          // the number of the cluster file at which retention was last read
+	retentionOf *uint64         // the number of the cluster file at which retention was last kept, if it has been
 
 	canary   claim.Canary
 	canaryAt time.Duration // when it was last renewed; both are vouch's own

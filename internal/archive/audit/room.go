@@ -18,20 +18,20 @@ import (
 // putInForce records the cluster file's retentions and holds, of only some channels if any are given, and makes room
 // for that if it must. Damaged terms can only be replaced whole, since the other channels' holds are not known.
 func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *config.Cluster, region config.Region, only ...*config.Channel) error {
-	recorded, err := claim.ReadTerms(ctx, store)
+	recorded, err := c.Record(ctx, store)
 	if damaged := errors.Is(err, object.ErrDamaged); damaged && len(only) > 0 {
 		return fmt.Errorf("%w, with no --channel", err)
 	} else if err != nil && !damaged {
 		return err
 	}
-	wanted, channels := recorded.Wanted(cluster, region), cluster.Channels
-	if len(only) > 0 {
-		wanted, channels = recorded.WantedFor(only, region), only
+	wanted, channels, revision := recorded.Channels.Wanted(cluster, region), cluster.Channels, recorded.TermsRevision.Overruling(time.Now())
+	if len(only) > 0 { // the other channels' terms may be a backup's, so this overrules nothing
+		wanted, channels, revision = recorded.Channels.WantedFor(only, region), only, recorded.TermsRevision+1
 	}
 	for {
-		err := claim.SetTerms(ctx, store, wanted)
+		err := claim.SetTerms(ctx, store, wanted, revision)
 		if err == nil && len(only) == 0 {
-			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention})
+			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention}, recorded.OwnRevision.Overruling(time.Now()))
 		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err

@@ -78,22 +78,26 @@ func (r Retention) Keeps(o Outlook) time.Duration {
 type retentionNote struct {
 	ID ID `json:"id"`
 	Retention
+	Revision Revision `json:"revision,omitzero"`
 }
 
 // Retention returns what the archive has recorded. If that is damaged, it keeps everything.
 func (c Claim) Retention(ctx context.Context, r blob.Reader) (Retention, error) {
-	var note retentionNote
-	switch err := readNote(ctx, r, retentionKey, &note); {
+	note, err := c.readRetention(ctx, r)
+	return note.Retention, err
+}
+
+func (c Claim) readRetention(ctx context.Context, r blob.Reader) (note retentionNote, err error) {
+	switch err = readNote(ctx, r, retentionKey, &note); {
 	case errors.Is(err, object.ErrDamaged):
-		return Retention{}, nil
+		return retentionNote{}, nil
 	case errors.Is(err, blob.ErrNotFound), err == nil && note.ID != c.ID:
-		return Retention{InForce: c.FirstRetention}, nil
-	default:
-		return note.Retention, err
+		return retentionNote{Retention: Retention{InForce: c.FirstRetention}}, nil
 	}
+	return note, err
 }
 
 // SetRetention changes what Retention returns.
-func (c Claim) SetRetention(ctx context.Context, store blob.Store, r Retention) error {
-	return writeNote(ctx, store.Replace, retentionKey, retentionNote{c.ID, r})
+func (c Claim) SetRetention(ctx context.Context, store blob.Store, r Retention, revision Revision) error {
+	return writeNote(ctx, store.Replace, retentionKey, retentionNote{c.ID, r, revision})
 }

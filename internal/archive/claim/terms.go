@@ -136,22 +136,26 @@ func (t Terms) HoldsOn(ch *config.Channel) []config.Hold {
 // termsNote has no id: whatever claim an archive gets, keeping its holds is the safe choice.
 type termsNote struct {
 	Channels AllTerms `json:"channels"`
+	Revision Revision `json:"revision,omitzero"`
 }
 
 // ReadTerms returns what an archive has recorded. If that is damaged, nothing is known to be free to delete.
 func ReadTerms(ctx context.Context, r blob.Reader) (AllTerms, error) {
-	var note termsNote
-	switch err := readNote(ctx, r, termsKey, &note); {
+	note, err := readTerms(ctx, r)
+	return note.Channels, err
+}
+
+func readTerms(ctx context.Context, r blob.Reader) (note termsNote, err error) {
+	switch err = readNote(ctx, r, termsKey, &note); {
 	case errors.Is(err, blob.ErrNotFound):
-		return nil, nil
+		return termsNote{}, nil
 	case errors.Is(err, object.ErrDamaged):
-		return nil, fmt.Errorf("%w; nothing is deleted until lockstep archive confirm --retention", err)
-	default:
-		return note.Channels, err
+		return termsNote{}, fmt.Errorf("%w; nothing is deleted until lockstep archive confirm --retention", err)
 	}
+	return note, err
 }
 
 // SetTerms changes what ReadTerms returns.
-func SetTerms(ctx context.Context, store blob.Store, all AllTerms) error {
-	return writeNote(ctx, store.Replace, termsKey, termsNote{all})
+func SetTerms(ctx context.Context, store blob.Store, all AllTerms, revision Revision) error {
+	return writeNote(ctx, store.Replace, termsKey, termsNote{all, revision})
 }

@@ -1,0 +1,72 @@
+package claim
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"lockstep/internal/archive/blob"
+)
+
+// Revision rises with each writing of a note. It is 0 in one that is missing, or from a release that did not count.
+type Revision uint64
+
+// Overruling returns a revision that is above r, and above any that packagers can have counted up to. It is for an
+// operator's word, which must stand even if the note that it replaces was damaged or came from a backup.
+func (r Revision) Overruling(now time.Time) Revision {
+	return max(r+1, Revision(max(now.UnixMilli(), 0)))
+}
+
+// Record is both of an archive's notes on how long it keeps things.
+type Record struct {
+	Own           Retention `json:"own"`
+	OwnRevision   Revision  `json:"own_revision"`
+	Channels      AllTerms  `json:"channels"`
+	TermsRevision Revision  `json:"terms_revision"`
+}
+
+// Record reads both notes.
+func (c Claim) Record(ctx context.Context, r blob.Reader) (Record, error) {
+	own, err := c.readRetention(ctx, r)
+	if err != nil {
+		return Record{}, err
+	}
+	terms, err := readTerms(ctx, r)
+	return Record{own.Retention, own.Revision, terms.Channels, terms.Revision}, err
+}
+
+// Then returns what is in force if an archive that was known to record r is found to record something else. A later
+// revision replaces r's. Any other may be a backup's, so it can add to what is kept and never take away.
+func (r Record) Then(found Record) Record {
+	next := found
+	if found.OwnRevision <= r.OwnRevision {
+		next.Own, next.OwnRevision = r.Own.atLeast(found.Own), r.OwnRevision
+	}
+	if found.TermsRevision <= r.TermsRevision {
+		next.Channels, next.TermsRevision = AllTerms{}, r.TermsRevision
+		maps.Copy(next.Channels, r.Channels)
+		for name, terms := range found.Channels {
+			next.Channels[name] = r.Channels.Of(name, next.Own).atLeast(terms)
+		}
+	}
+	return next
+}
+
+// atLeast never takes the other's notice, which may have been cancelled and have run out since.
+func (r Retention) atLeast(other Retention) Retention {
+	if Longer(r.InForce, other.InForce) == r.InForce {
+		return r
+	}
+	return Retention{InForce: other.InForce}
+}
+
+func (t Terms) atLeast(other Terms) Terms {
+	holds := slices.Clone(t.Holds)
+	for _, kept := range other.Holds {
+		if !slices.ContainsFunc(t.Holds, func(h KeptHold) bool { return h.Equal(kept.Hold) }) {
+			holds = append(holds, kept)
+		}
+	}
+	return Terms{t.Retention.atLeast(other.Retention), holds}
+}

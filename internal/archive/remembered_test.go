@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"lockstep/internal/archive/audit"
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/claim"
+	"lockstep/internal/cluster/config"
+)
+
+// safeguards are the ways in which a cluster file can make region a keep the whole channel, or stop doing so.
+var safeguards = map[string]func(*config.Channel, *config.Region, bool){
+	"a hold": func(ch *config.Channel, _ *config.Region, on bool) {
+		if ch.Holds = nil; on {
+			ch.Holds = []config.Hold{{From: ch.Start(ch.First).UTC()}}
+		}
+	},
+	"the channel's retention": func(ch *config.Channel, _ *config.Region, on bool) {
+		ch.ArchiveRetention = map[bool]time.Duration{true: 720 * time.Hour}[on]
+	},
+	"the region's retention": func(_ *config.Channel, r *config.Region, on bool) {
+		r.Archive.Retention = map[bool]time.Duration{true: 720 * time.Hour, false: testRetention}[on]
+	},
+}
+
+// safeguard gives the running packagers a file with one of the safeguards on or off.
+func (w *world) safeguard(name string, on bool) {
+	w.change(func() {
+		ch := *w.ch
+		safeguards[name](&ch, w.region("a"), on)
+		w.cluster.Channels = []*config.Channel{&ch}
+	})
+	w.runBesideAnotherChannel(1)
+}
+
+// recordUnder has a1 record the whole channel under a safeguard, and returns a backup from before that was added.
+func (w *world) recordUnder(safeguard string) (backup string) {
+	w.region("a").Archive.Retention, w.region("a").Packagers[0].Data = testRetention, w.t.TempDir()
+	w.endAfter(3)
+	w.start("a1")
+	w.run(spanTime / 2)
+	w.confirmRetention("a") // so that the backup has both notes
+	w.run(spanTime)
+	backup = w.backUp("a")
+	w.safeguard(safeguard, true)
+	w.runBesideAnotherChannel(14)
+	return backup
+}
+
+func (w *world) record(region string) claim.Record {
+	folder := blob.NewFolder(w.path(region, ""))
+	c, err := claim.Read(w.t.Context(), folder)
+	w.must(err)
+	r, err := c.Record(w.t.Context(), folder)
+	w.must(err)
+	return r
+}
+
+func TestARestoreDoesNotTakeAwayANotice(t *testing.T) {
+	for safeguard := range safeguards {
+		for name, steps := range map[string]func(w *world, restore, drop func()){
+			"before the file drops it": func(w *world, restore, drop func()) { restore(); drop() },
+			"while it waits":           func(w *world, restore, drop func()) { drop(); restore() },
+			"while the packager is down": func(w *world, restore, drop func()) {
+				drop()
+				w.stop("a1")
+				restore()
+				w.start("a1")
+			},
+		} {
+			t.Run(safeguard+", "+name, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					backup := w.recordUnder(safeguard)
+					steps(w, func() { w.copyIn("a", backup) }, func() { w.safeguard(safeguard, false) })
+					w.runBesideAnotherChannel(10)
+					w.expectKept("a", w.ch.First, w.ch.End, true)
+
+					written := fmt.Sprint(w.record("a"))
+					w.stop("a1")
+					w.start("a2") // which has only the archive's word
+					w.runBesideAnotherChannel(5)
+					w.start("a1")
+					w.runBesideAnotherChannel(5)
+					if w.expectKept("a", w.ch.First, w.ch.End, true); fmt.Sprint(w.record("a")) != written {
+						w.t.Errorf("the notes went from %v to %v", written, w.record("a"))
+					}
+
+					w.stop("a1", "a2")
+					w.run(claim.Notice)
+					w.start("a1")
+					w.runBesideAnotherChannel(4)
+					w.expectKept("a", w.ch.First, w.ch.End, false)
+				})
+			})
+		}
+	}
+}
+
+func TestAnOperatorsConfirmationOverrulesWhatAPackagerRemembers(t *testing.T) {
+	for safeguard := range safeguards {
+		for name, confirm := range map[string]func(w *world, backup string){
+			"of one channel": func(w *world, _ string) {
+				_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w, w.cluster.Channels[0])
+				w.must(err)
+			},
+			"after a restore": func(w *world, backup string) { w.copyIn("a", backup); w.confirmRetention("a") },
+			"of damaged notes": func(w *world, _ string) {
+				w.must(os.WriteFile(w.path("a", claim.Dir+"/terms.json"), nil, 0o600))
+				w.must(os.WriteFile(w.path("a", claim.Dir+"/retention.json"), nil, 0o600))
+				w.confirmRetention("a")
+			},
+		} {
+			t.Run(safeguard+", "+name, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					backup := w.recordUnder(safeguard)
+					w.safeguard(safeguard, false)
+					w.stop("a1")
+					confirm(w, backup)
+					w.start("a1")
+					w.runBesideAnotherChannel(4)
+					w.expectKept("a", w.ch.First, w.ch.End, false)
+				})
+			})
+		}
+	}
+}
