@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/edition"
 )
 
 var errUnclaimed = errors.New("no packager has claimed the archive; see lockstep status")
@@ -67,7 +68,8 @@ func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region confi
 	if err != nil {
 		return 0, err
 	}
-	return before.InForce, putInForce(ctx, store, c, cluster, region, only...)
+	confirmed := func(ctx context.Context) bool { return edition.Confirms(ctx, creds, cluster) }
+	return before.InForce, putInForce(ctx, store, c, cluster, region, confirmed, only...)
 }
 
 // ConfirmHistory lets an archive count as a copy of a channel although it has holes, as when it was

@@ -15,9 +15,12 @@ import (
 	"lockstep/internal/cluster/config"
 )
 
+var errUnconfirmed = errors.New("nothing is deleted to make room until stores at two sites confirm this cluster file")
+
 // putInForce records the cluster file's retentions and holds, of only some channels if any are given, and makes room
-// for that if it must. Damaged terms can only be replaced whole, since the other channels' holds are not known.
-func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *config.Cluster, region config.Region, only ...*config.Channel) error {
+// for that if it must and the file is confirmed: a stale one may lack a hold.
+// Damaged terms can only be replaced whole, since the other channels' holds are not known.
+func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *config.Cluster, region config.Region, confirmed expire.Leave, only ...*config.Channel) error {
 	recorded, err := c.Record(ctx, store)
 	if damaged := errors.Is(err, object.ErrDamaged); damaged && len(only) > 0 {
 		return fmt.Errorf("%w, with no --channel", err)
@@ -35,6 +38,9 @@ func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *c
 		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
+		}
+		if !confirmed(ctx) {
+			return fmt.Errorf("%w, and %w", err, errUnconfirmed)
 		}
 		if made, failed := makeRoom(ctx, store, cluster, region, channels); !made {
 			return errors.Join(fmt.Errorf("%w, and nothing is old enough to delete", err), failed)

@@ -39,6 +39,10 @@ func (d *fullDisk) Delete(ctx context.Context, key string) error {
 	return d.Store.Delete(ctx, key)
 }
 
+func confirmed(is bool) func(context.Context) bool {
+	return func(context.Context) bool { return is }
+}
+
 func TestARetentionCanBeConfirmedOnAFullDisk(t *testing.T) {
 	const span, spans = 5, 10
 	ctx, disk := t.Context(), &fullDisk{Store: blob.NewFolder(t.TempDir())}
@@ -53,10 +57,13 @@ func TestARetentionCanBeConfirmedOnAFullDisk(t *testing.T) {
 	keeping := func(d time.Duration) config.Region { return config.Region{Archive: config.Archive{Retention: d}} }
 
 	// The clock is decades ahead of these recordings, and age counts from them.
-	if err := putInForce(ctx, disk, c, cluster, keeping(time.Hour)); !errors.Is(err, syscall.ENOSPC) || disk.freed {
+	if err := putInForce(ctx, disk, c, cluster, keeping(time.Hour), confirmed(true)); !errors.Is(err, syscall.ENOSPC) || disk.freed {
 		t.Fatalf("with nothing old enough: %v", err)
 	}
-	err := putInForce(ctx, disk, c, cluster, keeping(30*time.Second))
+	if err := putInForce(ctx, disk, c, cluster, keeping(30*time.Second), confirmed(false)); !errors.Is(err, errUnconfirmed) || disk.freed {
+		t.Fatalf("with a file that may be stale: %v", err)
+	}
+	err := putInForce(ctx, disk, c, cluster, keeping(30*time.Second), confirmed(true))
 	recorded, _ := c.Retention(ctx, disk)
 	left, _ := (&shelf.Shelf{Reader: disk}).IndexesIn(ctx, ch, 0, spans*span)
 	if err != nil || recorded.InForce != 30*time.Second || len(left) != 3 {

@@ -112,8 +112,13 @@ type Client struct {
 	http *http.Client
 }
 
+// Credentials is how the asker proves who it is.
+type Credentials interface {
+	Client(peer string) *http.Client
+}
+
 // NewClient returns a Client for the named node.
-func NewClient(creds *pki.Credentials, name, address string) Client {
+func NewClient(creds Credentials, name, address string) Client {
 	return Client{name, "https://" + address + config.ServicePath, creds.Client(name)}
 }
 
