@@ -13,7 +13,10 @@ func TestAHeldRangePlaysThoughTheChannelsLastWindowHasExpired(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.origin.Publish(packager.View{Channel: r.ch.EndingAt(r.edge), Edge: r.ch.First - 1, Expired: true, FreshUntil: math.MaxInt64})
 		r.get(playlist + "?start=" + r.timeOf(r.edge-30) + "&end=" + r.timeOf(r.edge-20)).is(200)
-		r.get(playlist).is(404)
+		for _, path := range []string{playlist, mpd, master, playlist + "?start=" + r.timeOf(r.edge-30)} {
+			r.get(path).is(410)
+		}
+		r.get(r.segmentPath(r.edge)).is(404)
 	})
 }
 
