@@ -8,8 +8,11 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/expire"
+	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 func TestALongerRetentionLeavesAnEndedChannelExpired(t *testing.T) {
@@ -166,4 +169,26 @@ func TestWhatALostArchiveHadBelowItsMarkIsMissingAndNotExpired(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A playlist of gaps names the track's first init segment, though no index does.
+func TestANewArchiveCopiesTheInitSegmentsForAHoldThatIsAllGaps(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, region := range []string{"a", "b", "c"} {
+			w.region(region).Archive.Retention = testRetention
+		}
+		w.gap = func(_ int, n timeline.Slot) bool { return n >= w.spanAt(2) }
+		w.ch.Holds = []config.Hold{w.holdOver(w.spanAt(3), w.spanAt(4))}
+		w.endAfter(8)
+		w.start("a1", "b1")
+		w.runBesideAnotherChannel(20)
+		w.start("c1")
+		w.runBesideAnotherChannel(8)
+		w.expectKept("c", w.spanAt(3), w.spanAt(4), true)
+		for track := range w.ch.Tracks {
+			if key := object.InitKey(w.ch, track, outcome.Digest{}); w.files("c")[key] != string(w.initBytes(track, w.ch.First)) {
+				w.t.Errorf("it lacks %s", key)
+			}
+		}
+	})
 }

@@ -102,6 +102,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [fold-changes-every-encoder](fold-changes-every-encoder.md) | Folding a move, or adding encoders, made gaps at all three sites at once |
 | [folder-ownership-stops-recording](folder-ownership-stops-recording.md) | Recording stopped after `repair` as root, or under a folder that cannot be listed |
 | [full-archive-cannot-delete](full-archive-cannot-delete.md) | An archive that had run out of inodes could never delete again |
+| [full-archive-deletes-by-stale-file](full-archive-deletes-by-stale-file.md) | On a full disk, `archive confirm --retention` deleted by a stale cluster file |
 | [full-disk-drops-second-copy](full-disk-drops-second-copy.md) | After a full disk, segments from differing encoders stayed at one site |
 | [full-disk-leaves-one-archive](full-disk-leaves-one-archive.md) | A full disk left a saved segment in one archive |
 | [full-disk-trusts-short-archive](full-disk-trusts-short-archive.md) | Full stores left segments to archives that were about to delete them |
@@ -111,6 +112,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |
 | [given-up-store-does-not-halt](given-up-store-does-not-halt.md) | A store that was given up, and returned with other outcomes, did not halt |
 | [half-a-cluster-file](half-a-cluster-file.md) | Nodes took half a cluster file, and then refused the whole |
+| [held-gaps-lack-init](held-gaps-lack-init.md) | A new archive did not copy the init segment that a hold of only gaps names |
 | [held-range-after-rebuild](held-range-after-rebuild.md) | After a rebuild, the held part of an ended channel whose last window had expired answered 503 |
 | [held-start-crashes-packager](held-start-crashes-packager.md) | A held `start=` request crashed the packager when its channel was given an end |
 | [hold-misses-source-ahead](hold-misses-source-ahead.md) | A recovery held back too few slots if the source was ahead of the hosts |
@@ -178,6 +180,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [read-races-a-move](read-races-a-move.md) | A store answered 404 for a copy that it had just moved, and logged it as damaged |
 | [readmitted-store-misses-channel](readmitted-store-misses-channel.md) | A store that had once lost its disk could not vote on a channel that started while it was stopped |
 | [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgot its removed channels |
+| [rebuilt-cluster-says-not-on-air](rebuilt-cluster-says-not-on-air.md) | After the stores were rebuilt, an expired channel answered 404 in place of 410 |
 | [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md) | A store that was rebuilt with a stale cluster file kept that in place of the one in force |
 | [rebuilt-stores-restart-editions](rebuilt-stores-restart-editions.md) | After a rebuild from archives, packagers and encoders never took another cluster file |
 | [recipe-hides-a-loss](recipe-hides-a-loss.md) | The ffmpeg recipe hid a loss with frozen frames, which were published in place of two good copies |
@@ -202,6 +205,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [restarted-encoder-frames-mixed](restarted-encoder-frames-mixed.md) | Frames of an encoder and of its restart were joined into a corrupt segment |
 | [restarting-holder-becomes-gaps](restarting-holder-becomes-gaps.md) | The only copies became gaps, or slots were late, while stores restarted in turn or their holder was away |
 | [restarting-site-given-up](restarting-site-given-up.md) | A live slot that only a restarting site had became a gap while there was still time |
+| [restore-undoes-notice](restore-undoes-notice.md) | After a backup was copied in, a dropped hold was deleted with no notice |
 | [restored-archive-still-counted](restored-archive-still-counted.md) | An archive that was restored from a backup went on counting for slots that it lacked |
 | [restored-stores-refuse-file](restored-stores-refuse-file.md) | Stores that were restored from backups refused the cluster file in force |
 | [retention-unlinks-a-folder](retention-unlinks-a-folder.md) | Retention removed the link to a folder that had been moved, with nine younger objects behind it |

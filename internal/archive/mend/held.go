@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 )
 
@@ -23,6 +24,8 @@ type Warden struct {
 
 	silence error // of a region that may have more, and is asked again next lap
 	gleans  bool  // it works for a Gleaner, which has no use for an index without its objects
+
+	hasInits bool // see firstInits
 
 	at    timeline.Slot // where the next window starts
 	hole  error         // the first of this lap
@@ -48,12 +51,23 @@ func (w *Warden) Step(ctx context.Context, ch *config.Channel) error {
 		if err := w.check(ctx, ch, next); err != nil {
 			return err
 		}
-		w.at = next.to
+		w.at, w.hasInits = next.to, w.hasInits || w.firstInits(ctx, ch)
 	}
 	if w.at >= oldest || len(held.Within(w.at, oldest)) == 0 {
 		w.at, w.known, w.hole, w.silence = 0, w.hole, nil, nil
 	}
 	return nil
+}
+
+// firstInits reports whether the archive has each track's first init segment, or nobody has. A hold that is all gaps needs
+// them for its playlists, though no index names them.
+func (w *Warden) firstInits(ctx context.Context, ch *config.Channel) bool {
+	for track := range ch.Tracks {
+		if _, err := w.CheckInit(ctx, ch, track, outcome.Digest{}); err != nil && !shelf.Lacking(err) {
+			return false
+		}
+	}
+	return true
 }
 
 func (w *Warden) check(ctx context.Context, ch *config.Channel, over window) error {
