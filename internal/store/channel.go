@@ -186,7 +186,7 @@ func (ch *channel) chores() {
 	if !ch.active() {
 		return
 	}
-	ch.forgetCues()
+	ch.tendCues()
 	ch.reviewHold()
 	ch.pursueFounding()
 	ch.askForLegacy()

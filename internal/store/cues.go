@@ -113,9 +113,13 @@ func (t *track) cuesOf(sp *openSpan) outcome.Cues {
 	return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
 }
 
-// forgetCues drops a board that has long been quiet.
-func (ch *channel) forgetCues() {
-	if ch.cues != nil && ch.now() > ch.cues.Quiet()+cue.Reach {
+// tendCues drops a board that has long been quiet, and renews one from before a restart.
+func (ch *channel) tendCues() {
+	switch {
+	case ch.cues == nil:
+	case ch.now() > ch.cues.Quiet()+cue.Reach:
 		ch.cues = nil
+	default:
+		ch.cues.Renew(ch.now())
 	}
 }

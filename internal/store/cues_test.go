@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 )
@@ -130,17 +131,44 @@ func TestAStoreThatMissedTheCancelOfALongBreakIsToldOfIt(t *testing.T) {
 	}
 }
 
-func TestASavedCueStartsNoBreakUntilItIsHeardAgain(t *testing.T) {
-	for _, again := range []bool{false, true} {
-		r := newTrio(t)
-		r.slotsWithBreaks(100, 103)
-		r.hosts[0].signal(scte35.Out, -4*time.Second)
-		r.run(time.Second / 2)
-		if r.restartAllAfter(0); again {
-			r.hosts[2].signal(scte35.Out, -2*time.Second)
-		}
-		if got := r.slotsWithBreaks(103, 110); len(got) > 0 != again {
-			t.Errorf("heard again %t, it is in %v", again, got)
-		}
+func TestASavedCueOutlivesARestartOfEveryStore(t *testing.T) {
+	r := newTrio(t)
+	r.slotsWithBreaks(100, 103)
+	r.hosts[0].signal(scte35.Out, -4*time.Second)
+	r.run(time.Second / 2)
+	r.restartAllAfter(0)
+	if got := r.slotsWithBreaks(103, 110); !slices.Equal(got, []timeline.Slot{105, 106}) {
+		t.Errorf("it is in %v", got)
+	}
+}
+
+func TestAStoreThatWasDownForTheCancelOfALongBreakDoesNotBringItBack(t *testing.T) {
+	r := newTrio(t)
+	r.hosts = r.missCancel()[:2]
+	r.hosts[0].mustOpen()
+	if got := r.slotsWithBreaks(114, 120); len(got) > 0 {
+		t.Errorf("it is in %v", got)
+	}
+}
+
+// Its peers have dropped any cancel by then.
+func TestASavedCueThatWasDueLongAgoStartsNoBreakUntilItIsHeardAgain(t *testing.T) {
+	r := newTrio(t)
+	r.slotsWithBreaks(100, 103)
+	a := r.hosts[0]
+	a.signalFor(cue.Longest, scte35.Out, -4*time.Second)
+	r.run(time.Second / 2)
+	signals := a.news().cues.Signals()
+	r.restartAllAfter(cue.Reach)
+	r.run(time.Second)
+	proposes := func() bool {
+		now := a.news().now()
+		return !a.news().cues.Propose(now, now+time.Second, outcome.Cues{}, now).IsZero()
+	}
+	if proposes() {
+		t.Error("it starts the break")
+	}
+	if a.news().cues.Hear(signals[0]); !proposes() {
+		t.Error("it does not start the break once it hears the cue")
 	}
 }

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"lockstep/internal/cluster/cue"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // adaptUntil runs to the end of slot n, while the ingest adapters of some hosts state the time and owe that.
@@ -22,20 +24,32 @@ func (r *trio) adaptUntil(n timeline.Slot, fed []*host, owed [][]Slots) {
 	}
 }
 
-// trail feeds some hosts slots 103 to 109, with pictures that come lag slots after their sound. Some of those have cues.
-func (r *trio) trail(lag timeline.Slot, fed []*host, verbs map[timeline.Slot]scte35.Verb) {
+// trailing is how slots 103 to 109 are fed. Their pictures come lag slots after their sound, and some of those have cues.
+type trailing struct {
+	lag                      timeline.Slot
+	verbs                    map[timeline.Slot]scte35.Verb
+	sound, pictures, hearing []*host
+	silent                   []timeline.Slot // no site has their sound
+}
+
+func (r *trio) trail(f trailing) {
 	const from, to = 103, 110
-	for n := timeline.Slot(from); n < to+lag; n++ {
-		r.adaptUntil(n, fed, [][]Slots{picturesTrack: {{max(n-lag, from), n + 2}}})
-		r.send(n, fed, soundTrack)
+	for n := timeline.Slot(from); n < to+f.lag; n++ {
+		r.adaptUntil(n, f.pictures, [][]Slots{picturesTrack: {{max(n-f.lag, from), n + 2}}})
+		if !slices.Contains(f.silent, n) {
+			r.send(n, f.sound, soundTrack)
+		}
 		r.run(10 * TickEvery)
-		for _, h := range fed {
-			if verb, ok := verbs[n-lag]; ok {
-				h.signal(verb, r.ch.Segment.Times(n-lag)-r.ch.Segment.Times(105))
+		for _, h := range f.hearing {
+			if verb, ok := f.verbs[n-f.lag]; ok {
+				h.signal(verb, r.ch.Segment.Times(n-f.lag)-r.ch.Segment.Times(105))
 			}
 		}
-		if n-lag >= from {
-			r.send(n-lag, fed, textTrack, picturesTrack)
+		if len(f.hearing) < len(f.pictures) {
+			r.run(TickEvery) // for the others to be told
+		}
+		if n-f.lag >= from {
+			r.send(n-f.lag, f.pictures, textTrack, picturesTrack)
 		}
 	}
 	r.run(5 * TickEvery)
@@ -52,12 +66,16 @@ func (r *trio) breaksOf(n timeline.Slot) []cue.Break {
 }
 
 // eachTrail plays pictures that trail by under a slot and by several, with every site fed and with one that is not.
+// The cues reach every fed site, or one.
 func eachTrail(t *testing.T, verbs map[timeline.Slot]scte35.Verb, check func(r *trio, lag timeline.Slot, sites int)) {
 	for _, lag := range []timeline.Slot{0, 2, 6, 15} {
 		for _, sites := range []int{3, 2} {
-			r := newTextTrio(t)
-			r.trail(lag, r.hosts[3-sites:], verbs)
-			check(r, lag, sites)
+			for _, hearing := range []int{sites, 1} {
+				r := newTextTrio(t)
+				fed := r.hosts[3-sites:]
+				r.trail(trailing{lag: lag, verbs: verbs, sound: fed, pictures: fed, hearing: fed[:hearing]})
+				check(r, lag, sites)
+			}
 		}
 	}
 }
@@ -85,6 +103,26 @@ func TestACancelThatComesWithTrailingPicturesWithdrawsItsBreak(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACancelInTrailingPicturesThatOneSiteAloneHasWithdrawsItsBreak(t *testing.T) {
+	r := newTextTrio(t)
+	verbs := map[timeline.Slot]scte35.Verb{103: scte35.Out, 105: scte35.Cancel}
+	r.trail(trailing{lag: 1, verbs: verbs, sound: r.hosts, pictures: r.hosts[2:], hearing: r.hosts[2:]})
+	if len(r.breaksOf(105)) > 0 {
+		openbug.Expect(t, "trailing-cue-outvoted", "lists the break").Error("its slot lists the break")
+	}
+}
+
+func TestAShortBreakInTrailingPicturesIsListedThoughItsSoundIsAGap(t *testing.T) {
+	r := newTextTrio(t)
+	verbs := map[timeline.Slot]scte35.Verb{105: scte35.Out}
+	r.trail(trailing{lag: 4, verbs: verbs, sound: r.hosts, pictures: r.hosts, hearing: r.hosts, silent: []timeline.Slot{105, 106}})
+	if e := r.hosts[1].news().lead().ledger.At(105); e == nil || !e.Val.IsGap() {
+		t.Fatalf("the sound is %v", e)
+	} else if e.Val.Cues.IsZero() {
+		openbug.Expect(t, "trailing-cue-outvoted", "has no break").Error("its slot has no break")
 	}
 }
 

@@ -23,6 +23,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to an unusual form of AAC, its slate keeps the first format |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
+| [trailing-cue-outvoted](trailing-cue-outvoted.md) | A cue or a cancel in trailing pictures comes too late if sites without those pictures decide the sound |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
 | [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed names an init segment that answers 404 |
 
@@ -216,6 +217,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [runaway-encoder-owns-future](runaway-encoder-owns-future.md) | One encoder that ran faster than real time had its pictures published for minutes in place of two live ones |
 | [salvage-gives-up-healthy-segments](salvage-gives-up-healthy-segments.md) | `archive salvage --yes` gave up segments that stores held |
 | [saturated-stores-give-up-slow-site](saturated-stores-give-up-slow-site.md) | Stores that were all short of processors gave up a live slot that only a slow or restarting site had |
+| [saved-cue-dropped-at-restart](saved-cue-dropped-at-restart.md) | A cue that every store had confirmed was dropped when they restarted together |
 | [scene-cut-unseats-late-keyframes](scene-cut-unseats-late-keyframes.md) | A scene cut from an encoder with late keyframes cost a slot, and the next was cut in the wrong place |
 | [scrub-misses-bad-block](scrub-misses-bad-block.md) | The scrub of a large store checked a twelfth of the copies that were at two sites only |
 | [second-copy-behind-a-lost-offer](second-copy-behind-a-lost-offer.md) | A slot stayed undecided for good if a site's offered copy went bad and it had another |

@@ -9,8 +9,8 @@ Either way the rest of the break was listed.
 
 **Fix.** A store saves the signals that it hears, in a record that earlier releases skip. And it answers a peer's signals with any later ones that those lack.
 
-A saved cue starts no break until it is heard again. Otherwise a store that was down for the cancel would bring the break back, when its peers had long dropped both.
+A saved cue that [was due long ago](saved-cue-dropped-at-restart.md) starts no break until it is heard again. Otherwise a store that was down for the cancel would bring the break back, when its peers had long dropped both.
 
 **Cost.** A write of a channel's signals, 64 at most, for each new one.
 
-**Tests.** `TestACancelOutlivesARestartOfEveryStore`, `TestAStoreThatMissedTheCancelOfALongBreakIsToldOfIt` and `TestASavedCueStartsNoBreakUntilItIsHeardAgain`.
+**Tests.** `TestACancelOutlivesARestartOfEveryStore`, `TestAStoreThatMissedTheCancelOfALongBreakIsToldOfIt` and `TestASavedCueThatWasDueLongAgoStartsNoBreakUntilItIsHeardAgain`.

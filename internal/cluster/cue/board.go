@@ -25,7 +25,7 @@ type Board struct {
 type heard struct {
 	Signal
 	actions  []scte35.Action
-	recalled bool // it is from before a restart, and has not been heard since
+	recalled bool // it is from before a restart, and has not been heard or renewed since
 }
 
 func (h heard) starts() bool {
@@ -97,7 +97,7 @@ func (b *Board) Sequel(others []Signal) []Signal {
 
 // Code saves the signals, or recalls them in place of all that the board has. A recalled signal withdraws and ends as it
 // did, so a cue that is resent late does not bring its break back. But it starts no break until it is heard
-// again: its own cancel may have come while the store was away.
+// again or renewed: its own cancel may have come while the store was away.
 func (b *Board) Code(c *codec.Coder) {
 	var all []Signal
 	for _, h := range b.signals {
@@ -112,6 +112,20 @@ func (b *Board) Code(c *codec.Coder) {
 		b.signals = append(b.signals, heard{s, parsed.Actions, true})
 	}
 	b.resolve()
+}
+
+// Renew lets the recalled signals count again if peers still keep any cancel of them, which they would tell of.
+// Those keep one for Reach after its splice was due, and half of that is left for the telling.
+func (b *Board) Renew(now time.Duration) {
+	renewed := false
+	for i, h := range b.signals {
+		if h.recalled && now < h.At+Reach/2 {
+			b.signals[i].recalled, renewed = false, true
+		}
+	}
+	if renewed {
+		b.resolve()
+	}
 }
 
 // Quiet returns the time after which nothing on the board is due or running.
