@@ -218,6 +218,30 @@ func TestARecoveryTrustsARemountedArchiveThatHasAllThatItsPackagersSaw(t *testin
 	})
 }
 
+// Its packager's note is behind, as after a crash just after a span, or when its folder is put back from a backup.
+func TestARecoveryDoubtsANewArchiveWhateverItsPackagerRemembers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		b := w.region("b")
+		b.Packagers = b.Packagers[:1]
+		b.Packagers[0].Data = w.t.TempDir()
+		note := filepath.Join(b.Packagers[0].Data, "reach.json")
+		w.start("a1", "b1")
+		w.run(4*spanTime + time.Minute)
+		stale, err := os.ReadFile(note)
+		w.must(err)
+		w.run(2 * spanTime)
+		w.stop("a1")
+		w.run(4 * spanTime)
+		w.stop("b1")
+		w.must(os.WriteFile(note, stale, 0o600))
+		w.must(os.RemoveAll(w.path("b", "")))
+		w.startWithNoStores("a1", "b1")
+		w.run(time.Minute)
+		w.expectDoubted("b")
+	})
+}
+
 // No packager has kept its folder either, so nothing remembers the archives.
 func TestARecoveryDoubtsArchivesThatAreAllEmptyAndYoungerThanTheChannel(t *testing.T) {
 	inWorld(t, func(w *world) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/standin/courier"
 	"lockstep/internal/store/policy"
 )
 
@@ -63,6 +64,20 @@ func TestAFeedersSilenceCountsOnlyInRunningTime(t *testing.T) {
 		if r.starve(10*time.Second, c.tickEvery); r.stateOf(102) != c.want {
 			t.Errorf("%s: after 10 s without a statement the slot is %s", name, r.stateOf(102))
 		}
+	}
+}
+
+// Their links hold their bytes, so no connection closes.
+func TestEncodersThatAreAllCutOffAreWaitedForWhileTheyKeepTheirSegments(t *testing.T) {
+	r := afterOneSlot(t)
+	for _, h := range r.hosts {
+		h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{{{101, 103}}}, From: "encoder"}, r.now)
+	}
+	if r.run(courier.DefaultKeep - time.Second); r.stateOf(102) == "gap" || r.stateOf(110) == "gap" {
+		t.Error("slots were given up that the encoders still have")
+	}
+	if r.run(15 * time.Second); r.stateOf(102) != "gap" {
+		t.Errorf("once they have dropped it, the slot is %s", r.stateOf(102))
 	}
 }
 

@@ -14,14 +14,14 @@ A restored backup has the same id, and if every archive is unmounted there are n
 
 - Each packager keeps in its data folder the furthest that it has seen each channel archived, and `recover` asks for that.
 - Regions note which archive each other region had last, and since when. One that comes back is doubted up to the time at which it was seen again,
-  unless all the region's packagers remember far enough back.
+  unless all the region's packagers remember far enough back, and [the archive is as old](recover-trusts-stale-reach.md).
 - No archive has anything of a channel, and the region's was claimed after the channel's first span.
 
 **Wrong guesses.** To go by the other regions' notes always. On real processes a region then stayed in doubt with the right archive mounted, since no recording passes a held slot.
 To doubt every archive that is younger than the end of the recordings. `archive confirm --owner` makes such a claim on a whole archive.
 
 **What has no fix.** If the region's packagers have lost their folders too, a backup, or a second archive that no other region saw, leaves no trace.
-A packager that crashes may not have noted the span of its last second.
+A packager that crashes may not have noted the span of its last second, nor one whose folder is restored what came after the backup. That misleads only if an older archive answers too.
 
 **Cost.** A packager rewrites one small file, at most once a second. One more note in an archive for each other region.
 A region that is back on an earlier archive, and has a packager that is down or has a new folder, must be named in `--without`.

@@ -29,9 +29,10 @@ type Replaced struct {
 
 // past is what is known of one region, apart from what its archive holds.
 type past struct {
-	staked time.Time   // when that archive was claimed
-	until  time.Time   // the latest time of the source that another archive of the region can hold, if it had one
-	reach  claim.Reach // by the word of its packagers
+	claimed bool        // that archive has answered with a claim
+	staked  time.Time   // when that was made
+	until   time.Time   // the latest time of the source that another archive of the region can hold, if it had one
+	reach   claim.Reach // by the word of its packagers
 }
 
 // FindReplaced asks what the other regions and its own packagers remember of each region. Call it before Recorded,
@@ -74,6 +75,7 @@ func FindReplaced(ctx context.Context, cluster *config.Cluster, creds shelf.Cred
 				since = max(since, other.seen[region.Name].Then(its.own, now).Since)
 			}
 		}
+		r.regions[region.Name].claimed = answered && its.own.ID != 0
 		if r.regions[region.Name].staked = time.Unix(its.own.Staked, 0); since != 0 {
 			r.regions[region.Name].until = time.Unix(since, 0).Add(cluster.MaxSourceSkew)
 		}
@@ -114,7 +116,8 @@ func (r Replaced) Beyond(ch *config.Channel, all Recording) []string {
 func (r Replaced) mayReach(p *past, ch *config.Channel, all Recording) timeline.Slot {
 	reach := max(ch.First, p.reach.Below[claim.ReachKey(ch)])
 	// What any archive can add was recorded after all.Below began. If the packagers remember that far, no bound by time is needed.
-	remembered := time.Unix(p.reach.Since, 0).Add(r.skew).Before(ch.Start(all.Below))
+	// Their notes may be behind, though, so they never speak for an archive that is younger than that.
+	remembered := p.claimed && time.Unix(max(p.reach.Since, p.staked.Unix()), 0).Add(r.skew).Before(ch.Start(all.Below))
 	if !remembered && p.until.After(ch.Start(ch.First)) {
 		reach = max(reach, ch.SlotAt(p.until))
 	}

@@ -39,8 +39,8 @@ const (
 	// StateEvery lets a store miss several of a feeder's statements before it takes it for silent.
 	StateEvery = 200 * time.Millisecond
 	// StalledFeeder is how long an encoder may be silent with its connection open. It ends the wait for one
-	// that hangs, or whose machine has gone without a word.
-	StalledFeeder = time.Minute
+	// that hangs, or whose machine has gone without a word. One that is only cut off keeps its segments as long.
+	StalledFeeder = 3 * time.Minute
 	// Heartbeat is the longest that a store is silent towards a store of another site.
 	Heartbeat = 60 * time.Millisecond
 	// PackagerHeartbeat may be longer, since a packager's own heartbeats are answered at once.
