@@ -64,6 +64,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trailed the sound |
 | [cues-in-subtitles-ignored](cues-in-subtitles-ignored.md) | An `emsg` box in a text track's upload brought no ad break |
 | [cues-lost-while-stores-are-down](cues-lost-while-stores-are-down.md) | Cues that fell in an outage of all stores were lost, though every picture was filled in |
+| [cut-off-encoders-given-up](cut-off-encoders-given-up.md) | Encoders that were all cut off from their stores for over a minute lost the whole outage, though they still had it |
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
@@ -192,6 +193,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [recover-skips-retired-store](recover-skips-retired-store.md) | `recover` passed over a retired store whose last slots lacked a voter |
 | [recover-trusts-empty-archive](recover-trusts-empty-archive.md) | `recover` took an unmounted archive's empty folder for its region's answer |
 | [recover-trusts-remounted-archive](recover-trusts-remounted-archive.md) | `recover` trusted a region that had gone back to its older archive |
+| [recover-trusts-stale-reach](recover-trusts-stale-reach.md) | `recover` trusted an empty mount point on the word of a packager's stale note |
 | [refill-leaves-holds-behind](refill-leaves-holds-behind.md) | A refilled archive reported that it was whole before it had its holds |
 | [refill-skips-what-stores-hold](refill-skips-what-stores-hold.md) | A refilling archive skipped slots that only the stores had, and they then freed them |
 | [refill-takes-live-off-air](refill-takes-live-off-air.md) | With two regions, refilling one archive filled the stores and stopped live, though both regions recorded |

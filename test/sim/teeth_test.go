@@ -104,7 +104,7 @@ var bugs = []bug{
 	{"fetches have no limits", "store/flow.go",
 		"	switch {\n	case l == liveFetch:\n		return flow", "	switch {\n	case from != nil:\n		return true\n	case l == liveFetch:\n		return flow"},
 	{"two regions that share an archive count twice", "store/archives.go",
-		"if other.id != r.id && ch.counts(other", "if other.region != r.region && ch.counts(other"},
+		"if other.id != r.id && ch.counts(", "if other.region != r.region && ch.counts("},
 	{"a wiped archive's reports stand", "store/archives.go",
 		"ch.hearArchived(p.place, m)", "if id := ch.s.disk.archiveIDs[p.place]; id != 0 && id != m.Archive {\nreturn\n}\nch.hearArchived(p.place, m)"},
 	{"a store that is giving a copy up says that it keeps it", "store/departure.go",
