@@ -7,7 +7,7 @@ A build that logs each step traced 31 lost slots, in eight such drills on two bu
 For 18 of the slots it had not stored the copy by the deadline. In 8 it was in reach in the fifth second.
 
 **Fix.** A site that outlived the slot, has not said "no copy", and is away or starting at the deadline, is waited for until `GapTime` before the slot is three segments late: 4.75 s past its end,
-with segments of 2 s. Its bytes then have until 5 s, however late it offers them, so that a return at the last moment cannot make the gap late.
+with segments of 2 s, and [no further past the deadline](reprieve-makes-gap-late.md) with longer ones. Its bytes then have until 5 s, however late it offers them, so that a return at the last moment cannot make the gap late.
 
 In a drill of three channels, the only site with a slot had its store killed 0.4 s after the slot's end, for 3.7 s, three times. `8ce0a54` listed 54 gaps, and the fix none, in one run each.
 When no site had the slot and the store stayed away, the gaps were listed after 5.1 s.

@@ -24,7 +24,9 @@ const (
 
 	askAgainAfter = 500 * time.Millisecond
 	cutOffWait    = 500 * time.Millisecond // replaces staleSegments once that has run out in vain
-	maxHeld       = 1 << 20
+	// answeredWithin is how old the stores' last word may be while they answer. An edge that trails gets no leases, and asks once a second.
+	answeredWithin = 1500 * time.Millisecond
+	maxHeld        = 1 << 20
 
 	// historyAfter is the age from which a slot is looked for in the archive even with no View.
 	historyAfter = 5 * time.Minute
@@ -293,7 +295,7 @@ func (c *channel) review() {
 	for i := range c.waiters {
 		w := &c.waiters[i]
 		if why := c.standing(s, &w.request); why == ready || now >= c.deadline(s, &w.request, why) {
-			if why == stale || why == early && s.FreshUntil < now {
+			if why == stale || why == early && s.FreshUntil < now-answeredWithin {
 				c.doubted = new(s.FreshUntil)
 			}
 			if done == nil {

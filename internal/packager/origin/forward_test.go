@@ -79,6 +79,26 @@ func TestACutOffRegionFailsAfterTwoSegments(t *testing.T) {
 	})
 }
 
+// An edge that trails gets no leases, and its questions come up to a second apart.
+func TestAReloadThatOutwaitsALateSlotCastsNoDoubtOnARegionThatIsAnswered(t *testing.T) {
+	for answered, want := range map[bool]int{true: 200, false: 503} {
+		simulate(t, func(r *rig) {
+			r.publish(0, time.Second)
+			waiting := r.send(reload(r.edge + 1)).held()
+			if r.pass(5900 * ms); answered {
+				r.publish(0, -100*ms)
+			}
+			r.pass(110 * ms)
+			waiting.is(503)
+			next := r.send(playlist)
+			r.pass(900 * ms)
+			r.publish(0, 100*ms)
+			r.pass(30 * ms)
+			next.is(want)
+		})
+	}
+}
+
 func TestBlockingReload(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.publish(0, time.Hour)

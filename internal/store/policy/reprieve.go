@@ -6,7 +6,7 @@ import (
 )
 
 // A site whose store was out of service has not had its Patience: its copy may be at its encoder, or on its disk. Unless
-// it says "no copy", it gets all the time that promise 5 leaves. Its bytes have until the last call, however late it offers them.
+// it says "no copy", it gets longer, within the time that promise 5 leaves. Its bytes have until the last call, however late it offers them.
 
 // noteReprieves marks the sites that outlived a slot which a healthy pair has seen, and are restarting as it falls due.
 func (c *Contest) noteReprieves(sc *Scene) {
@@ -23,7 +23,9 @@ func (c *Contest) noteReprieves(sc *Scene) {
 // mayStillBring reports whether a live slot waits for a site that has given no word within its Patience. Just after
 // a pause, that includes one in reach which has said that it expects a copy: its encoder is sending what it has kept.
 func (c *Contest) mayStillBring(sc *Scene, site outcome.Site) bool {
-	return c.reprieved.Has(site) && !sc.over(sc.Late, outcome.PauseSlots*sc.Segment-GapTime) || c.resending(sc, site)
+	until := min(outcome.PauseSlots*sc.Segment-GapTime, Deadline(sc.Segment)+LongestReprieve)
+	overElsewhere := c.Records[c.Third(site)].Stage == paxos.GivenUp // that site's input may be well ahead of this one's
+	return c.reprieved.Has(site) && !overElsewhere && !sc.over(sc.Late, until) || c.resending(sc, site)
 }
 
 func (c *Contest) resending(sc *Scene, site outcome.Site) bool {

@@ -159,6 +159,16 @@ func TestASiteThatWasHeardAfterTheSlotHasAllTheTimeThatAGapLeaves(t *testing.T) 
 	}
 }
 
+func TestAReprieveLeavesALongGapItsTimeAndEndsWithThePeers(t *testing.T) {
+	giveUp := func(length time.Duration, peer paxos.Stage) time.Duration {
+		s := newStage(0, noCopy, paxos.Record{Stage: peer})
+		s.Segment, s.Late, s.Overdue, s.Peers[2] = length, Deadline(length), true, Peer{Silent: 2 * PresumedDown}
+		return s.until(func(bool) bool { return s.Mine().Stage == paxos.GivenUp })
+	}
+	expectWait(t, "with segments twice as long, it gave up", giveUp(2*segment, paxos.NoCopy), giveUp(segment, paxos.NoCopy))
+	expectWait(t, "once a peer whose input is earlier had, it gave up", giveUp(segment, paxos.GivenUp), Patience(segment, false))
+}
+
 func TestALenderThatFailedIsAskedAgain(t *testing.T) {
 	s := newStage(0, noCopy, noCopy, silent)
 	s.Lent[2], s.Peers[2].Lends = x.Value, true

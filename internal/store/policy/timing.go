@@ -99,6 +99,9 @@ const (
 
 	// GapTime is what a gap needs to be listed, from when the first site gives up. The second may see the source some hundred milliseconds later.
 	GapTime = 1250 * time.Millisecond
+	// LongestReprieve is how long past the deadline a restarting site is waited for. A restart takes no longer with long
+	// segments, and their gaps need the rest: they may have round trips that are longer in proportion.
+	LongestReprieve = 1750 * time.Millisecond
 	// Comeback is how long after a start, or after two sites meet, live slots wait for copies that encoders have kept.
 	// It leaves their gaps time to be listed within 5 s.
 	Comeback = 3500 * time.Millisecond
