@@ -89,17 +89,22 @@ func TestAReturningSiteFetchesWhileItsOwnNewUploadsQueue(t *testing.T) {
 }
 
 func TestTheGapsOfAPauseAreDecidedAsRanges(t *testing.T) {
-	r := afterOneSlot(t)
-	r.cluster.Window = 100
-	r.restartAllAfter(3 * time.Minute)
-	r.feed(policy.MaxLease + 2*StateEvery)
-	for _, slot := range r.hosts[1].Slots(r.ch, 101, 190) {
-		if slot.Tracks[0].State != "gap" {
-			t.Fatalf("slot %d is %s", slot.Slot, slot.Tracks[0].State)
+	for name, resume := range map[string]func(*trio){
+		"encoders that owe nothing": func(r *trio) { r.feed(policy.MaxLease + 2*StateEvery) },
+		"no encoders":               func(r *trio) { r.run(policy.Comeback + time.Second/2) },
+	} {
+		r := afterOneSlot(t)
+		r.cluster.Window = 100
+		r.restartAllAfter(3 * time.Minute)
+		resume(r)
+		for _, slot := range r.hosts[1].Slots(r.ch, 101, 190) {
+			if slot.Tracks[0].State != "gap" {
+				t.Fatalf("%s: slot %d is %s", name, slot.Slot, slot.Tracks[0].State)
+			}
 		}
-	}
-	if parts := r.partsSent(); parts > 30 {
-		t.Fatalf("89 gaps took %d messages from one store to another", parts)
+		if parts := r.partsSent(); parts > 30 {
+			t.Fatalf("%s: 89 gaps took %d messages from one store to another", name, parts)
+		}
 	}
 }
 

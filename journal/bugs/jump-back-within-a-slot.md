@@ -10,6 +10,7 @@ It followed its peers, which had the old time too, and from then on ignored its 
 
 **Fix.** Any upload of pictures or sound that the store accepts is input, whether or not it needs the bytes.
 
-**Cost.** None is known.
+**Cost.** A site whose input is later than the whole `retention` now keeps its own late time, as one that is less late always did. It is no healthy site, so publishing trails with it while another is down:
+by 20 to 27 s in a model-run test with an input 35 s late.
 
 **Tests.** `TestASiteWhoseInputGoesBackToExpiredSlotsStillHasInput`, and `TestASlotThatTheSourceJumpsBackOverIsNoGap`, which plays that seed.
