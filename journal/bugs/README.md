@@ -110,6 +110,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [full-disk-trusts-short-archive](full-disk-trusts-short-archive.md) | Full stores left segments to archives that were about to delete them |
 | [full-disks-never-decide-backlog](full-disks-never-decide-backlog.md) | Two stores that filled with differing copies during a partition never decided them, and stayed full |
 | [full-disks-stay-paused](full-disks-stay-paused.md) | Stores that filled while a region was down stayed paused after its return |
+| [gap-ballot-outruns-a-loan](gap-ballot-outruns-a-loan.md) | A gap was decided while a lent copy was on its way |
 | [gaps-cut-anew-from-their-end](gaps-cut-anew-from-their-end.md) | A refilling archive wrote indexes over a run of gaps that no other region had |
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |
 | [given-up-store-does-not-halt](given-up-store-does-not-halt.md) | A store that was given up, and returned with other outcomes, did not halt |
@@ -205,6 +206,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
 | [replaced-disk-stops-next-channel](replaced-disk-stops-next-channel.md) | After a disk was replaced, the next channel that was added could stay off air until `recover` |
 | [reprieve-makes-gap-late](reprieve-makes-gap-late.md) | The longer wait for a restarting site listed a gap after three segments |
+| [reprieved-site-never-heard-again](reprieved-site-never-heard-again.md) | A site that came back after its reprieve got no promise, and the slot stayed open |
 | [restart-takes-refused-file](restart-takes-refused-file.md) | A node that restarted took a file that it had refused, and slots got two outcomes |
 | [restart-then-reorder-loses-slot](restart-then-reorder-loses-slot.md) | A restarted encoder that started its slot again lost it if two chunks swapped |
 | [restarted-encoder-frames-mixed](restarted-encoder-frames-mixed.md) | Frames of an encoder and of its restart were joined into a corrupt segment |

@@ -45,7 +45,7 @@ func (c *Contest) gapAgreed(sc *Scene) bool {
 	if !sc.Overdue && !sc.Subtitles || mine.Stage < paxos.NoCopy {
 		return false
 	}
-	if site, lent := c.lender(sc); lent && (!c.failing(sc, site) || c.crossing(sc, site)) {
+	if c.loanExpected(sc) {
 		return false
 	}
 	for _, r := range c.Records {
@@ -59,6 +59,12 @@ func (c *Contest) gapAgreed(sc *Scene) bool {
 		return stage == paxos.GivenUp || stage == paxos.Abstains && c.writtenOff(sc, c.Third(peer))
 	}
 	return c.PeersEmpty() || mine.Stage == paxos.GivenUp && (seconds(others[0]) || seconds(others[1]))
+}
+
+// loanExpected reports whether a lent copy can be expected to come.
+func (c *Contest) loanExpected(sc *Scene) bool {
+	site, lent := c.lender(sc)
+	return lent && (!c.failing(sc, site) || c.crossing(sc, site))
 }
 
 // PeersEmpty reports whether both peers have said that they have nothing to give.
@@ -121,10 +127,10 @@ func (sc *Scene) timeWins() bool {
 	return false
 }
 
-// overlooks reports whether a leader may want a gap for not having heard the third site's offer. Unless
+// overlooks reports whether a leader may want a gap for not having heard the third site's offer, or a loan. Unless
 // it has given up too, this site then promises only once it has that copy, so that its own offer goes along.
 func (c *Contest) overlooks(sc *Scene, leader outcome.Site) bool {
 	r := c.Records[leader]
 	return leader != c.Me && r.Stage >= paxos.NoCopy && !r.Offered() && !c.Mine().Offered() && c.Mine().Stage < paxos.GivenUp &&
-		c.obtainable(sc, c.Records[c.Third(leader)].Offer.Value)
+		(c.obtainable(sc, c.Records[c.Third(leader)].Offer.Value) || c.loanExpected(sc))
 }

@@ -33,7 +33,11 @@ func (c *Contest) resending(sc *Scene, site outcome.Site) bool {
 	return expects && !sc.over(sc.Now-sc.Peers[c.Third(site)].Since, Comeback)
 }
 
-// outstayed reports whether a site's reprieve is over, and time wins.
+// outstayed reports whether a site's reprieve is over, and time wins. It is then passed over, which needs a third
+// site that can decide the slot with this one, and gains nothing once it has said that it has no copy.
 func (c *Contest) outstayed(sc *Scene, site outcome.Site) bool {
+	if third := c.Third(site); c.empty(site) || c.reprieved.Has(third) || !c.mayVote(sc, third) {
+		return false
+	}
 	return c.reprieved.Has(site) && !sc.Aged && !sc.Unpaired && sc.over(sc.Late, sc.lastCall()) && sc.timeWins()
 }

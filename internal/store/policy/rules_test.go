@@ -169,6 +169,50 @@ func TestAReprieveLeavesALongGapItsTimeAndEndsWithThePeers(t *testing.T) {
 	expectWait(t, "once a peer whose input is earlier had, it gave up", giveUp(segment, paxos.GivenUp), Patience(segment, false))
 }
 
+// Site 1 was away at the deadline, is back after the last call, and leads a ballot.
+func TestASiteWhoseReprieveIsOverGetsItsPromiseIfNothingElseWillDo(t *testing.T) {
+	ballot := paxos.NewBallot(1, 1)
+	for name, c := range map[string]struct {
+		back, third paxos.Record
+		thirdAway   bool
+		promises    bool
+	}{
+		"the third site can do without it": {back: offersX, third: noCopy},
+		"it has no copy":                   {back: noCopy, third: noCopy, promises: true},
+		"the third site abstains":          {back: offersX, third: paxos.Record{Stage: paxos.Abstains}, promises: true},
+		"the third site was away too":      {back: offersX, third: silent, thirdAway: true, promises: true},
+	} {
+		s := newStage(0, noCopy, silent, c.third)
+		s.Late, s.Overdue, s.Peers[1].Live, s.Peers[2].Live = Deadline(segment), true, false, !c.thirdAway
+		s.Step(&s.Scene)
+		s.Late, s.Peers[1].Live, s.Peers[2].Live, c.back.Promised = s.lastCall(), true, true, ballot
+		s.Hear(1, c.back)
+		if s.Step(&s.Scene); (s.Mine().Promised == ballot) != c.promises {
+			t.Errorf("%s: it has promised %v", name, s.Mine().Promised)
+		}
+	}
+}
+
+// The leader is another store of the lender's site, and so hears nothing of the loan.
+func TestALeaderThatMissedALoanGetsItWithThePromise(t *testing.T) {
+	ballot := paxos.NewBallot(1, 2)
+	s := newStage(0, noCopy, noCopy, paxos.Record{Stage: paxos.NoCopy, Promised: ballot})
+	s.Overdue, s.Lent[2], s.Peers[2].Lends = true, x.Value, true
+	if _, fetches := s.Step(&s.Scene); !fetches || s.Mine().Promised != 0 {
+		t.Fatalf("it fetches: %t, and has promised %v", fetches, s.Mine().Promised)
+	}
+	failed := *s
+	failed.FetchEnded(2, Patience(segment, false), s.Now)
+	failed.Hear(1, paxos.Record{Promised: ballot})
+	if failed.Step(&failed.Scene); failed.Mine().Promised != ballot {
+		t.Error("it holds the ballot up for a loan that does not come")
+	}
+	s.Held[0] = x.Value
+	if s.Step(&s.Scene); s.Mine().Promised != ballot || !s.Mine().Holds(x.Value) {
+		t.Errorf("with the copy, its record is %+v", s.Mine())
+	}
+}
+
 func TestALenderThatFailedIsAskedAgain(t *testing.T) {
 	s := newStage(0, noCopy, noCopy, silent)
 	s.Lent[2], s.Peers[2].Lends = x.Value, true
