@@ -27,7 +27,7 @@ func (r *Run) Arguments() []string {
 		-reinit_filter 0 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
 	var graph, outputs []string
 	for i, in := range r.inputs {
-		filter, ends := "yadif=mode=send_field:deint=interlaced,settb=1/90000,split", ""
+		filter, ends := r.frames()+",settb=1/90000,split", ""
 		for j, c := range r.cutters {
 			if c.input != in {
 				continue
@@ -49,6 +49,24 @@ func (r *Run) Arguments() []string {
 			-movflags cmaf+empty_moov+default_base_moof+skip_trailer pipe:%d`, j, options, FirstOutput+j))...)
 	}
 	return slices.Concat(args, []string{"-filter_complex_threads", "1", "-filter_complex", strings.Join(graph, ";")}, outputs)
+}
+
+// frames returns the filters that make progressive frames, in the size, sampling and matrix of the run's first.
+// Of ffmpeg's filters only scale follows a change in those. The others read new pictures as if they were old.
+func (r *Run) frames() string {
+	filters := "scale=iw:ih"
+	if r.look.Halved {
+		filters = "setfield=prog," + filters
+	} else if scalesByFields(r.look) {
+		filters += ":interl=-1"
+	}
+	if matrix, ok := matrices[r.look.Matrix]; ok {
+		filters += ":out_color_matrix=" + matrix
+	}
+	if r.look.Halved && r.look.Pixel > 0 {
+		filters += ",setsar=sar/2:max=65535"
+	}
+	return filters + ",yadif=mode=send_field:deint=interlaced"
 }
 
 // zero returns the timestamp that ffmpeg sees at the anchor.

@@ -171,7 +171,7 @@ func (ch *Channel) picture(u mpegts.Unit) {
 		ch.form = form
 		ch.pace.state(form.Frame)
 		for _, r := range ch.runs {
-			r.reform(form)
+			r.reform(u.Stream, form.Look)
 		}
 	}
 	ch.pace.fields = ch.form.CountFields(u)

@@ -43,6 +43,9 @@ func newCutter(r *Run, index int, in *input) *cutter {
 	t := &r.cfg.Tracks[index]
 	c := &cutter{run: r, input: in, index: index, track: t, out: r.channel.out.Track(index), anchor: t.Grid.NearestFrame(r.keyAt)}
 	c.restsOn = map[timeline.Slot]time.Duration{}
+	if t.Kind == config.Audio {
+		c.anchor = t.Grid.NearestFrame(r.keyAt - soundEarly)
+	}
 	if c.next, c.unowed = c.anchor, max(r.from, t.Grid.SlotOf(c.anchor-1)+1); t.Kind == config.Audio {
 		c.next-- // AAC starts with a frame of priming
 	} else {

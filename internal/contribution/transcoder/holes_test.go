@@ -122,3 +122,18 @@ func TestTwoPicturesInAUnitAreNoHole(t *testing.T) {
 		t.Errorf("the complete slots are %v\n%s", got, &h.log)
 	}
 }
+
+// Frame 200 is a keyframe, and the first of slot 4.
+func TestASlotThatStartsAtTheKeyframeAfterALossHasItsSound(t *testing.T) {
+	h := newHeadEnd(t).withSound(func(float64) bool { return true })
+	h.send(6*perSlot+5, func(frame int, p []byte) []byte {
+		if frame == 185 {
+			return nil
+		}
+		return p
+	})
+	h.expect(0, 1, 2, 4, 5)
+	if got := h.complete(1, first); !slices.Equal(got, []int64{1, 2, 4, 5}) {
+		t.Errorf("the complete slots of sound are %v", got)
+	}
+}

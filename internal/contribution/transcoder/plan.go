@@ -45,8 +45,10 @@ func (ch *Channel) runFor(n timeline.Slot, key mpegts.Unit, at time.Duration) *R
 		if r.ending || n < r.from || n >= r.until {
 			continue
 		}
-		// Sound comes and goes at every site at once, so the run goes on until the next can make a whole slot.
-		if !r.makes(sources) {
+		// Sound comes and goes, and pictures change their look, at every site at once, so the run goes on until the next can make a whole slot.
+		if r.outdated {
+			r.handOver(ch.firstWhole(sources, key, at))
+		} else if !r.makes(sources) {
 			r.handOver(ch.cfg.Segment.Into(at+soundAhead) + 1)
 		}
 		if !r.ending && n < r.until {
@@ -58,6 +60,26 @@ func (ch *Channel) runFor(n timeline.Slot, key mpegts.Unit, at time.Duration) *R
 	ch.prime(r)
 	ch.runs, ch.launchAt = append(ch.runs, r), ch.now.Mono+launchEvery
 	return r
+}
+
+// firstWhole returns the first slot that a run which starts at a keyframe can make in every track.
+func (ch *Channel) firstWhole(sources []*mpegts.Stream, key mpegts.Unit, at time.Duration) timeline.Slot {
+	n := ch.cfg.Segment.Into(at)
+	for i, s := range sources {
+		from := at
+		switch heard := ch.heardOf[s]; {
+		case s == nil:
+			continue
+		case heard.primes(0):
+			from = soundFrom(at, at+mpegts.Between(key.PTS, heard.recent[0].PTS))
+		case s.Kind == mpegts.Sound:
+			from = at + soundAhead
+		}
+		for g := &ch.cfg.Tracks[i].Grid; g.FrameTime(g.FirstFrame(n))+rounding < from; {
+			n++
+		}
+	}
+	return n
 }
 
 // planEnd returns the first slot after n that needs another ffmpeg, since its ladder or offset differs.

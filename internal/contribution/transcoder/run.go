@@ -18,6 +18,8 @@ const (
 	MaxBehind = 15 * time.Second
 	// soundSettles is how long after the first sound its decoder and encoder have both had a whole overlap.
 	soundSettles = 80 * time.Millisecond
+	// soundEarly is how long before its keyframe a run encodes sound, so that it has settled in a slot which starts with that picture.
+	soundEarly = 2 * soundSettles
 	// soundHeld is the most sound that ffmpeg keeps back until more comes, in its encoder and in a fragment.
 	soundHeld = 250 * time.Millisecond
 )
@@ -42,7 +44,8 @@ type Run struct {
 	from, until timeline.Slot
 	key         timeline.PTS // of its first picture
 	keyAt       time.Duration
-	form        mpegts.Form      // its first size, and whether it may have had fields
+	look        mpegts.Look      // of that picture
+	outdated    bool             // some since have had another
 	sources     []*mpegts.Stream // of each track
 	inputs      []*input
 	cutters     []*cutter // one for each output
@@ -62,14 +65,15 @@ type input struct {
 	shown    time.Duration // when the newest picture is
 	furthest time.Duration // the latest that any picture so far is shown
 	holes    []hole
+	misshown bool // pictures whose look the run cannot convert
 	stopped  bool // sound whose last hole has no end
 }
 
-// hole is a time in which sound is missing, which ffmpeg fills with silence. It costs only that sound's tracks.
+// hole is a time in which sound is missing, which ffmpeg fills with silence, or in which it shows pictures wrongly. It costs only that stream's tracks.
 type hole struct{ from, to time.Duration }
 
 func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
-	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at, form: ch.form}
+	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at, look: ch.form.Look}
 	var streams []*mpegts.Stream
 	for i, s := range sources {
 		if s == nil {
@@ -95,6 +99,11 @@ func (r *Run) reads(s *mpegts.Stream) bool { return r.inputOf(s) != nil }
 
 func (r *Run) timeOf(t timeline.PTS) time.Duration { return r.keyAt + mpegts.Between(r.key, t) }
 
+// soundFrom returns from when a run's sound is whole, by the times of its keyframe and its first sound.
+func soundFrom(key, first time.Duration) time.Duration {
+	return max(key-soundEarly, first) + soundSettles
+}
+
 func (r *Run) feed(u mpegts.Unit) {
 	in, isSound := r.inputOf(u.Stream), u.Stream.Kind == mpegts.Sound
 	switch {
@@ -107,13 +116,14 @@ func (r *Run) feed(u mpegts.Unit) {
 		// A unit may be two halves joined by a loss that only the next will show, so the newest is never counted.
 		in.to = r.timeOf(u.DTS)
 	case isSound:
-		u, in.begun, in.from = u.FromFrameStart(), true, max(r.keyAt, r.timeOf(u.PTS))+soundSettles
+		u, in.begun, in.from = u.FromFrameStart(), true, soundFrom(r.keyAt, r.timeOf(u.PTS))
 		in.began = r.timeOf(u.PTS)
 	default:
 		in.begun, in.from = true, r.keyAt
 	}
 	if !isSound {
 		r.notePicture(in, u)
+		r.spoilMisshown(in)
 		r.vet(u)
 	}
 	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))
@@ -137,16 +147,6 @@ func (r *Run) notePicture(in *input, u mpegts.Unit) {
 		if len(constructs) > 0 {
 			c.captions.add(in.shown, constructs)
 		}
-	}
-}
-
-// reform ends the run before interlaced pictures of another size. ffmpeg's deinterlacer keeps the first size,
-// and crops or pads to it without a word, unless the rows' length in memory changes too.
-func (r *Run) reform(f mpegts.Form) {
-	r.form.Fields = r.form.Fields || f.Fields
-	if resized := f.Width != r.form.Width || f.Height != r.form.Height; resized && r.form.Fields && !r.ending {
-		r.channel.say("the feed's pictures have changed their size, so ffmpeg starts again", "width", f.Width, "height", f.Height)
-		r.cut()
 	}
 }
 
@@ -182,16 +182,19 @@ func (r *Run) makes(sources []*mpegts.Stream) bool {
 	return slices.Equal(r.sources, sources) && !slices.ContainsFunc(r.inputs, func(in *input) bool { return in.stopped })
 }
 
-// handOver ends the run before slot n, or as soon after it as nothing is owed.
+// handOver ends the run before slot n, or as soon after it as it has made no frame. The next run owes the rest in its place.
 func (r *Run) handOver(n timeline.Slot) {
 	if n <= r.from {
 		r.abort()
 		return
 	}
 	for _, c := range r.cutters {
-		n = max(n, c.unowed)
+		n = max(n, c.track.Grid.SlotOf(c.next-1)+1)
 	}
 	r.until = min(r.until, n)
+	for _, c := range r.cutters {
+		c.giveUpBroken()
+	}
 }
 
 // cut ends the run's input here. ffmpeg still finishes the slots that came whole.

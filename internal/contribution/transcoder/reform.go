@@ -1,0 +1,63 @@
+package transcoder
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"lockstep/internal/media/mpegts"
+)
+
+// Codes of ITU-T H.273.
+const (
+	bt2020  = 9
+	pq, hlg = 16, 18
+)
+
+// sameShape is how far two shapes may differ and pass for one, as 720 columns do where 704 make 16:9.
+const sameShape = 0.04
+
+// matrices has ffmpeg's names for those that it converts between. Newer versions state 5 for any name of 6, and 5.1 takes a number for BT.601.
+var matrices = map[int]string{1: "bt709", 5: "bt601", 6: "6", bt2020: "bt2020"}
+
+// reform takes a keyframe's look. A run's init segments state the look that it began with, so at another a new run
+// takes over at the next slot, and what a site publishes does not depend on when its ffmpeg started. This
+// run finishes the slot under way, by converting the new pictures, or else with its sound alone.
+func (r *Run) reform(s *mpegts.Stream, look mpegts.Look) {
+	in, was := r.inputOf(s), r.look
+	if in == nil || look == was {
+		return
+	}
+	if !r.outdated {
+		r.outdated = true
+		r.channel.say("the feed's pictures have changed their size, shape, sampling or colour, so another ffmpeg takes over", "width", look.Width, "height", look.Height)
+	}
+	// The MPEG-2 decoder drops the picture that it holds at a new size or shape, and may not notice a new chroma format.
+	if !s.IsH264() && !s.IsHEVC() && (look.Width != was.Width || look.Height != was.Height || look.Pixel != was.Pixel || look.Chroma != was.Chroma) {
+		r.spoil(in, hole{in.furthest, math.MaxInt64})
+	}
+	in.misshown = in.misshown || slices.ContainsFunc(r.cutters, func(c *cutter) bool { return c.input == in && !c.converts(look) })
+}
+
+// spoilMisshown gives up the slots from the newest picture's on. That may be shown before the keyframe which brought its look.
+func (r *Run) spoilMisshown(in *input) {
+	if in.misshown && !slices.ContainsFunc(in.holes, func(h hole) bool { return h.from <= in.shown }) {
+		r.spoil(in, hole{in.shown, math.MaxInt64})
+	}
+}
+
+// converts reports whether the track's filters show pictures of that look rightly under its init segment.
+func (c *cutter) converts(look mpegts.Look) bool {
+	shape := func(l mpegts.Look) float64 {
+		return cmp.Or(l.Pixel*float64(l.Width)/float64(max(l.Height, 1)), float64(c.track.Width)/float64(c.track.Height))
+	}
+	isHDR := func(l mpegts.Look) bool { return l.Transfer == pq || l.Transfer == hlg }
+	was := c.run.look
+	return look.Halved == was.Halved && (look.Height == was.Height || scalesByFields(look) && scalesByFields(was)) &&
+		math.Abs(shape(look)/shape(was)-1) < sameShape &&
+		(look.Transfer == was.Transfer || !isHDR(look) && !isHDR(was)) &&
+		(look.Primaries == bt2020) == (was.Primaries == bt2020) && look.FullRange == was.FullRange
+}
+
+// scalesByFields reports whether each field has whole rows of chroma. Otherwise ffmpeg 5.1 writes past the picture when it scales them apart.
+func scalesByFields(l mpegts.Look) bool { return l.Height%4 == 0 }
