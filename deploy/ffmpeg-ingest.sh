@@ -33,8 +33,7 @@ slot=$((now / 2000000))
 if [[ $feed ]]; then
   # A packet that lost some of its bytes is dropped, and so is a picture that does not decode. Without
   # igndts, a few losses make ffmpeg place pictures by their DTS, which moves a keyframe across the hole.
-  # AC-3's decoder mixes down itself, so that a change between stereo and 5.1 never reaches the filters.
-  input=(-fflags +discardcorrupt+igndts -err_detect explode -downmix stereo -analyzeduration 1000000 -rw_timeout 5000000 -f mpegts -i "$feed")
+  input=(-fflags +discardcorrupt+igndts -err_detect explode -analyzeduration 1000000 -rw_timeout 5000000 -f mpegts -i "$feed")
 else
   # It starts a few frames before the next slot, which is then whole.
   frame=$(($(first_frame $((slot + 1)) "$num" "$den") - 4))

@@ -78,10 +78,16 @@ func (f *Feeder) reached(ref store.Ref, mediaTime time.Duration, needed bool, no
 	if now.Mono < f.quietTo {
 		return
 	}
+	// A track that is not yet heard may trail this one. If the store has just started, it may have kept older slots too.
+	wait := ch.SegmentDuration() + patience(ch)
 	for len(f.tracks) < len(ch.Tracks) {
-		// A track that is not yet heard may trail this one. If the store has just started, it may have kept older slots too.
-		wait := ch.SegmentDuration() + patience(ch)
 		f.tracks = append(f.tracks, debtor{head: ref.Slot, dueBy: now.Mono + wait, resendsBy: cmp.Or(f.startedAt, now.Mono) + wait})
+	}
+	for i := range ch.Tracks {
+		// One that a change starts has that time from its own first slot.
+		if from, _ := ch.Span(i); f.tracks[i].mediaTime == 0 && f.tracks[i].head < from && from <= ref.Slot {
+			f.tracks[i].head, f.tracks[i].dueBy = from, now.Mono+wait
+		}
 	}
 	// Resends and trailing tracks say nothing of the time, unless nothing newer comes any more.
 	if f.heardAt = now.Mono; mediaTime > f.newest || now.Mono-f.newestAt.Mono > patience(ch) {

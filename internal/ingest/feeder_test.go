@@ -129,6 +129,22 @@ func TestATrackThatTrailsFromTheStartIsOwed(t *testing.T) {
 	}
 }
 
+func TestATrackThatAChangeStartsHasAsLongToTrailAsOneThatOpensTheChannel(t *testing.T) {
+	r := newRig(t, true)
+	r.ch.Tracks[video].From = 20
+	for n := timeline.Slot(16); n < 22; n++ {
+		r.putSlot(audio, n)
+		r.pass(2 * time.Second)
+	}
+	if !r.owes(video, 20) {
+		t.Error("two segments behind, its first slot is not waited for")
+	}
+	r.putSlot(audio, 22)
+	if r.pass(2 * time.Second); r.owes(video, 20) {
+		t.Error("three segments behind, it still is")
+	}
+}
+
 func TestShortCopiesInABacklogDoNotGiveUpTheRestOfIt(t *testing.T) {
 	for _, restarted := range []bool{true, false} {
 		r := newRig(t, true)

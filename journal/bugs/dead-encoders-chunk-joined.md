@@ -16,7 +16,7 @@ connection had left parked counted against the new copy.
 
 **What stays.** Two or more late requests of the dead encoder, each just in its turn and from the same host and program, are what a replacement would send. So is one on the replacement's own connection, behind a proxy.
 
-**Cost.** A replacement that has a connection for each request loses that slot at its site if it swaps two chunks, or if the earlier encoder died just before its last request.
+**Cost.** A replacement that has a connection for each request loses that slot at its site if it swaps two chunks, or [if the earlier encoder died just before its last request](replacements-last-chunk-distrusted.md).
 Remnants have the version 2. Version 1 is still read; a store that is rolled back ignores version 2, and loses its unfinished slots.
 
 **Tests.** `TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy`, `TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore`, `TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne`, `TestRemnantsThatNameNoSenderAreStillRead`.

@@ -4,10 +4,10 @@
 
 **Cause.** ffmpeg builds its filters anew when the sound's layout or rate changes. `aresample` found the grid of frames by padding from the slot in which the script began, and did so again.
 
-**Fix.** The filters find the grid from their own first frame, which is moved back onto it and dropped as padding. AC-3 is mixed down in its decoder, so there the filters see no change and no frame is lost.
+**Fix.** The filters find the grid from their own first frame, which is moved back onto it and dropped as padding.
 
-**What stays.** Any other change of layout or rate loses a few frames, and so a slot of sound, or two if they straddle a boundary. `-reinit_filter 0` was not taken, since it ends ffmpeg and costs the pictures too.
+**What stays.** A change of layout or rate [loses a few frames](recipe-layout-change-costs-a-slot.md). `-reinit_filter 0` was not taken, since it ends ffmpeg and costs the pictures too.
 
-**Cost.** With other codecs, ffmpeg warns once that `-downmix` was not used.
+**Cost.** A change in the script's first seconds used to lose nothing, and now loses those frames too.
 
 **Test.** `TestAChangeOfSoundCostsTheScriptNoMoreAfterALongRun`.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/test/openbug"
 	"lockstep/test/rig"
 )
 
@@ -72,8 +73,10 @@ func TestAChangeOfSoundCostsTheScriptNoMoreAfterALongRun(t *testing.T) {
 					from = last
 				}
 			}
-			if lost := (last-from)/1024 + 1 - int64(len(times)); lost > c.mayLose || len(times) < 345 {
+			if lost := (last-from)/1024 + 1 - int64(len(times)); lost > 6 || len(times) < 345 {
 				t.Errorf("%s, %s: %d frames, and %d missing among them", name, ffmpeg, len(times), lost)
+			} else if lost > c.mayLose {
+				openbug.Expect(t, "recipe-layout-change-costs-a-slot", "are missing").Errorf("%s, %s: %d frames are missing", name, ffmpeg, lost)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package transcoder_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -29,6 +30,18 @@ func TestAStepOfTheOffsetCostsNoSlotBeforeIt(t *testing.T) {
 		if got := h.complete(0, first); len(got) < 18 || got[17] != 17 || len(h.ffmpegs) != 2 || !h.ffmpegs[0].finished {
 			t.Errorf("by %v: the complete slots are %v, from %d ffmpegs\n%s", by, got, len(h.ffmpegs), &h.log)
 		}
+	}
+}
+
+// By the new offset, the feed is past the step from slot 6 on.
+func TestALossBeforeAForwardStepCostsOnlyItsOwnSlot(t *testing.T) {
+	h := newHeadEnd(t)
+	h.step(16, 20*time.Second)
+	h.send(10*perSlot+10, nil)
+	h.ffmpegs[0].run.Ended(errors.New("killed"), h.now())
+	h.send(18*perSlot, nil)
+	if got := h.complete(0, first); !slices.Contains(got, 11) || !slices.Contains(got, 15) {
+		t.Errorf("the complete slots are %v\n%s", got, &h.log)
 	}
 }
 
