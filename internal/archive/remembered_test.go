@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/cluster/config"
+	"lockstep/test/openbug"
 )
 
 // safeguards are the ways in which a cluster file can make region a keep the whole channel, or stop doing so.
@@ -126,5 +128,30 @@ func TestAnOperatorsConfirmationOverrulesWhatAPackagerRemembers(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestARestoreIntoAPlaceClaimedAnewDoesNotTakeAwayANotice(t *testing.T) {
+	for safeguard := range safeguards {
+		t.Run(safeguard, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.recordUnder(safeguard)
+				backup := w.backUp("a")
+				w.must(os.RemoveAll(filepath.Join(backup, claim.Dir)))
+				w.safeguard(safeguard, false)
+				w.runBesideAnotherChannel(2)
+				w.expectKept("a", w.ch.First, w.ch.End, true)
+
+				w.locked(func() { w.must(os.RemoveAll(w.path("a", ""))) })
+				w.runBesideAnotherChannel(10)
+				w.stop("a1")
+				w.copyIn("a", backup)
+				w.start("a1")
+				w.runBesideAnotherChannel(10)
+				if _, err := os.Stat(w.path("a", w.trackKey(0, 1))); err != nil {
+					openbug.Expect(t, "new-claim-cuts-notice", "was deleted").Errorf("what was restored was deleted: %v", err)
+				}
+			})
+		})
 	}
 }

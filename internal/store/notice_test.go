@@ -1,10 +1,13 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 func TestAShorterRetentionFreesNothingUntilItsRegionHasPutItInForce(t *testing.T) {
@@ -44,5 +47,40 @@ func TestAShorterRetentionFreesNothingUntilItsRegionHasPutItInForce(t *testing.T
 		expect(3)
 		report(0, short)
 		expect(0)
+	}
+}
+
+func TestAChannelThatStartsWhileARegionIsAwayGetsItsNotice(t *testing.T) {
+	const short = 20 * time.Second
+	r := newTrio(t)
+	r.cluster.Retention = 30 * time.Second
+	r.cluster.Regions = []config.Region{{Name: "south"}, {Name: "north"}, {Name: "west"}}
+	r.cluster.Regions[1].Archive.Retention, r.cluster.Regions[2].Archive.Retention = short, short
+	r.run(time.Second)
+
+	r.addChannels(1)
+	r.cluster.Regions = slices.Clone(r.cluster.Regions)
+	r.cluster.Regions[0].Archive.Retention = short
+	a := r.hosts[0]
+	a.Reconfigure(r.cluster, r.now)
+	r.run(time.Second)
+	report := func(ch *channel, region int, below timeline.Slot) {
+		m := archivedTo(below, uint64(region+1))
+		m.Keeps = short
+		ch.hearArchived(r.cluster.Regions[region].Name, m)
+	}
+	old, added := a.news(), a.channels[r.cluster.Channels[1].ID()]
+	for _, ch := range []*channel{old, added} {
+		report(ch, 1, 130)
+		report(ch, 2, 130)
+	}
+	if old.recordedBelow() > 100 {
+		t.Error("the old channel does not wait for south")
+	}
+	if added.recordedBelow() > 100 {
+		openbug.Expect(t, "new-channel-skips-notice", "does not wait").Error("the new channel does not wait for south")
+	}
+	if report(added, 0, 100); added.recordedBelow() != 130 {
+		t.Error("the new channel still waits once south has the shorter retention in force")
 	}
 }

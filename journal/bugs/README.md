@@ -14,6 +14,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hold-over-half-deleted-span](hold-over-half-deleted-span.md) | A hold over a half-deleted span raises an alarm that no repair clears |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
+| [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that starts while a region is away does not get the region's notice |
+| [new-claim-cuts-notice](new-claim-cuts-notice.md) | A restore into a place that has been claimed anew cuts a notice short |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-layout-change-costs-a-slot](recipe-layout-change-costs-a-slot.md) | Through the ffmpeg recipe, a change of the sound's layout or rate costs a slot of sound |
