@@ -16,6 +16,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that starts while a region is away does not get the region's notice |
 | [new-claim-cuts-notice](new-claim-cuts-notice.md) | A restore into a place that has been claimed anew cuts a notice short |
+| [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that puts a feed forward by over 2 s turns the slots before it into gaps |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-layout-change-costs-a-slot](recipe-layout-change-costs-a-slot.md) | Through the ffmpeg recipe, a change of the sound's layout or rate costs a slot of sound |
@@ -92,7 +93,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
 | [feed-hevc-fields-squashed](feed-hevc-fields-squashed.md) | Interlaced HEVC was published at half its height |
 | [feed-new-sampling-ruined](feed-new-sampling-ruined.md) | A feed that changed its bit depth or chroma format was published as noise |
-| [feed-no-restart-before-a-step](feed-no-restart-before-a-step.md) | Before a forward step of the offset, an ffmpeg that ended was not started again |
 | [feed-packed-pictures-all-gaps](feed-packed-pictures-all-gaps.md) | A whole feed with several pictures in each PES packet was all gaps |
 | [feed-repeated-loss-published](feed-repeated-loss-published.md) | A site that kept losing pictures published repeated frames |
 | [feed-resized-fields-cropped](feed-resized-fields-cropped.md) | Interlaced pictures that changed their size were cropped or padded |
@@ -103,6 +103,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-sound-started-mid-frame](feed-sound-started-mid-frame.md) | With MPEG audio that is not aligned to its packets, a site's restart after a loss failed again and again |
 | [feed-sound-that-starts-gaps-pictures](feed-sound-that-starts-gaps-pictures.md) | When one of a feed's sounds started, stopped or came back, the pictures and the other sounds had a gap |
 | [feed-unknown-language-taken-for-english](feed-unknown-language-taken-for-english.md) | A feed's sound of no stated language was published as the English track |
+| [feed-unstated-look-makes-gaps](feed-unstated-look-makes-gaps.md) | A feed that stated its shape or colour in only some keyframes was all gaps |
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
 | [file-drops-unarchived-slots](file-drops-unarchived-slots.md) | A channel, store or move could be removed while no archive had its slots |
 | [filler-in-several-requests](filler-in-several-requests.md) | Filler was published as programme if the chunks of its segment came in separate requests |
@@ -167,7 +168,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
-| [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that put a feed forward by over 2 s turned the slots before it into gaps |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
 | [one-init-segment-for-ever](one-init-segment-for-ever.md) | A track's first init segment was final, so a restarted encoder or a wrong first one made gaps for good |

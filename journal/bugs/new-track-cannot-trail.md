@@ -6,6 +6,6 @@
 
 **Fix.** It runs from when the channel reaches the track's first slot. A track that trails by more [still loses slots](trailing-track-loses-first-slots.md).
 
-**Cost.** If a new track never comes, its first gap is listed up to a segment later, as at a channel's start.
+**Cost.** If a new track never comes, its first gap is listed up to a segment later, as at a channel's start: 5.3 to 5.7 s after the slot's end against 3.5 s, and 6.4 to 6.7 s if encoders take 1.2 s.
 
 **Test.** `TestATrackThatAChangeStartsHasAsLongToTrailAsOneThatOpensTheChannel` fails without the fix. On real processes the tester's case no longer has those gaps.

@@ -41,27 +41,17 @@ func (ch *Channel) place(t timeline.PTS, offset config.FeedOffset) (at time.Dura
 	return at, (at - ch.hostNow()).Abs() <= ch.maxSkew
 }
 
-// unspent returns the offsets that place a timestamp before their own end. Before a step forward, that is
-// still the old one for a while after the new one has reached its first slot.
-func (ch *Channel) unspent(t timeline.PTS) (all []config.FeedOffset) {
-	for _, offset := range ch.cfg.Feed.Offsets {
+// offsets returns those that a timestamp may be placed by: the newest that it has reached, and any still to come.
+func (ch *Channel) offsets(t timeline.PTS) (usable []config.FeedOffset) {
+	for _, offset := range slices.Backward(ch.cfg.Feed.Offsets) {
 		at, credible := ch.place(t, offset)
 		if _, until := ch.cfg.Feed.OffsetAt(offset.From); credible && ch.cfg.Segment.Into(at) < until {
-			all = append(all, offset)
+			if usable = slices.Insert(usable, 0, offset); ch.cfg.Segment.Into(at) >= offset.From {
+				break
+			}
 		}
 	}
-	return all
-}
-
-// offsets returns those that tell a timestamp's time: the newest that it has reached, and any still to come.
-func (ch *Channel) offsets(t timeline.PTS) []config.FeedOffset {
-	all := ch.unspent(t)
-	for i, offset := range slices.Backward(all) {
-		if at, _ := ch.place(t, offset); ch.cfg.Segment.Into(at) >= offset.From {
-			return all[i:]
-		}
-	}
-	return all
+	return usable
 }
 
 // cueOffset returns the offset that places the picture which an SCTE-35 section is for. That may be one still to come.

@@ -28,7 +28,7 @@ func (ch *Channel) cover(key mpegts.Unit) {
 	if ch.now.Mono < ch.launchAt {
 		return
 	}
-	for _, offset := range ch.unspent(key.PTS) {
+	for _, offset := range ch.offsets(key.PTS) {
 		at, _ := ch.place(key.PTS, offset)
 		_, until := ch.cfg.Feed.OffsetAt(offset.From)
 		horizon := min(ch.cfg.Segment.Into(at+lead)+1, until, ch.cfg.End)

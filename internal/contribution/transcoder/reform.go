@@ -25,7 +25,7 @@ var matrices = map[int]string{1: "bt709", 5: "bt601", 6: "6", bt2020: "bt2020"}
 // run finishes the slot under way, by converting the new pictures, or else with its sound alone.
 func (r *Run) reform(s *mpegts.Stream, look mpegts.Look) {
 	in, was := r.inputOf(s), r.look
-	if in == nil || look == was {
+	if look = look.After(was); in == nil || look == was {
 		return
 	}
 	if !r.outdated {

@@ -219,7 +219,7 @@ func (r *Run) abort() {
 
 func (r *Run) tick() {
 	ch := r.channel
-	reached := r.timeOf(ch.clock.lastDTS) // by its own offset, since the clock may already go by the next
+	reached := ch.clock.reading // by the newest offset, so that no slot before a step holds up those after it
 	if r.until <= r.cfg.Segment.Into(reached-silence) {
 		r.cut()
 	}

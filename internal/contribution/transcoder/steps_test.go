@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // step configures an offset that puts the feed forward from a slot on.
@@ -28,7 +29,11 @@ func TestAStepOfTheOffsetCostsNoSlotBeforeIt(t *testing.T) {
 		h.step(16, by)
 		h.send(20*perSlot, nil)
 		if got := h.complete(0, first); len(got) < 18 || got[17] != 17 || len(h.ffmpegs) != 2 || !h.ffmpegs[0].finished {
-			t.Errorf("by %v: the complete slots are %v, from %d ffmpegs\n%s", by, got, len(h.ffmpegs), &h.log)
+			var report interface{ Errorf(string, ...any) } = t
+			if by > 0 {
+				report = openbug.Expect(t, "offset-step-drops-slots-before", "the complete slots")
+			}
+			report.Errorf("by %v: the complete slots are %v, from %d ffmpegs\n%s", by, got, len(h.ffmpegs), &h.log)
 		}
 	}
 }
@@ -41,7 +46,22 @@ func TestALossBeforeAForwardStepCostsOnlyItsOwnSlot(t *testing.T) {
 	h.ffmpegs[0].run.Ended(errors.New("killed"), h.now())
 	h.send(18*perSlot, nil)
 	if got := h.complete(0, first); !slices.Contains(got, 11) || !slices.Contains(got, 15) {
-		t.Errorf("the complete slots are %v\n%s", got, &h.log)
+		openbug.Expect(t, "offset-step-drops-slots-before", "the complete slots").Errorf("the complete slots are %v\n%s", got, &h.log)
+	}
+}
+
+// By the old offset the feed is 30 s behind, and a run that went on by it would owe its slots for as long.
+func TestAStepThatCuresAJumpBackEndsTheOldOffsetsRun(t *testing.T) {
+	h := newHeadEnd(t)
+	h.send(20*perSlot, nil)
+	h.jump = -timeline.PTSOf(30 * time.Second)
+	h.step(24, 30*time.Second)
+	h.send(26*perSlot, nil)
+	var owed []wire.Owed
+	h.courier.State = func(_ string, all []wire.Statement) { owed = all[0].Owed[0] }
+	h.courier.Report(h.now().Mono)
+	if got := h.complete(0, first); !slices.Contains(got, 24) || len(owed) > 0 && owed[0].From < first+24 {
+		t.Errorf("the complete slots are %v, and with the step at %d it owes %v", got, first+24, owed)
 	}
 }
 

@@ -22,6 +22,19 @@ type Look struct {
 // unstated is the code of a colour property that the headers leave open.
 const unstated = 2
 
+// After returns l with the shape and colour of earlier pictures of its size, where it states none. Some encoders
+// state those in only some keyframes.
+func (l Look) After(was Look) Look {
+	if l.Width != was.Width || l.Height != was.Height {
+		return l
+	}
+	if l.Primaries == unstated && l.Transfer == unstated && l.Matrix == unstated {
+		l.Primaries, l.Transfer, l.Matrix, l.FullRange = was.Primaries, was.Transfer, was.Matrix, l.FullRange || was.FullRange
+	}
+	l.Pixel = cmp.Or(l.Pixel, was.Pixel)
+	return l
+}
+
 var pixels = [256]float64{1: 1, 12. / 11, 10. / 11, 16. / 11, 40. / 33, 24. / 11, 20. / 11, 32. / 11, 80. / 33, 18. / 11, 15. / 11, 64. / 33, 160. / 99, 4. / 3, 1.5, 2}
 
 func lookOf(width, height int, chroma, extraBits uint32) Look {
