@@ -71,7 +71,7 @@ func (s *Store) State(cfg *config.Channel, st Statement, now timeline.Instant) {
 	ch.hearSignals(st.Signals)
 }
 
-// Dismiss says that an encoder no longer stands behind its statements: its last connection has closed,
+// Dismiss says that an encoder no longer stands behind its statements: it has closed its last connection,
 // or a post that replaces them all follows.
 func (s *Store) Dismiss(encoder string) {
 	for _, ch := range s.channelList {

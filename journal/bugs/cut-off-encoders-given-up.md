@@ -1,13 +1,15 @@
 # Encoders that were all cut off from their stores for over a minute lost the whole outage, though they still had it
 
-**Found by** a model-run test with links that held their bytes. A cut of 45 s left no gap. One of 70 s left 34 on each channel, and one of 90 s left 44.
+**Found by** a model-run test with links that held their bytes. A cut of 45 s left no gap. One of 70 s left 34 on each channel, and one of 90 s left 44. With only the wait made longer, a model-run record of clients' requests found 66 gaps in 67 slots after 135 s of dropped packets.
 
-**Cause.** A store gave up an encoder that was silent with its connection open after a minute. The encoder keeps its segments for three.
+**Cause.** A store gave up an encoder that was silent with its connection open after a minute. The encoder keeps its segments for three. The store also closes a silent connection itself after two minutes, and took that for the encoder's death.
 
-**Fix.** The store waits three minutes.
+**Fix.** The store waits three minutes, and only a close by the encoder ends the wait sooner. The store's own timeouts and its kernel's do not.
 
-**What is left.** A longer cut still loses all of it, and not only what is older than `keep`. A cut that closes the connections looks like the encoders' death, and gives gaps at once.
+**What failed.** The longer wait alone moved the loss from 60 s to 120 s. Its test drove only the core, and the cut that was rerun lasted 90 s. A longer idle timeout was not tried: TCP's keep-alive would end the connection at 150 s.
+
+**What is left.** A longer cut still loses all of it, and not only what is older than `keep`. A cut that closes or resets the connections, as a proxy may, looks like the encoders' death, and gives gaps at once.
 
 **Cost.** If two or three sites' encoders vanish without a word and no other is on time, publishing pauses for three minutes, not one, before gaps or the slate are listed.
 
-**Test.** `TestEncodersThatAreAllCutOffAreWaitedForWhileTheyKeepTheirSegments` fails without the fix. The tester's cut of 90 s leaves no gap on real processes.
+**Test.** `TestEncodersThatAreAllCutOffAreWaitedForWhileTheyKeepTheirSegments` fails without the longer wait, and `TestOnlyAPeerThatHangsUpHasEndedItsConnection` if every close counts as the peer's. The testers' cuts of 90 s and 135 s leave no gap on real processes.

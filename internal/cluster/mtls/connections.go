@@ -16,10 +16,10 @@ import (
 // connection is what the requests on one connection share.
 type connection struct {
 	among    *connections
-	accepted net.Conn
+	accepted *watched
 	lean     atomic.Bool                  // AnswerAndStay has taken it from net/http
 	trusted  atomic.Pointer[func() error] // nil before its first request
-	closed   atomic.Pointer[func()]
+	closed   atomic.Pointer[func(byPeer bool)]
 }
 
 type connectionKey struct{}
@@ -29,14 +29,14 @@ func connectionOf(r *http.Request) *connection {
 }
 
 // Accepted returns the connection beneath a request's TLS, as the listener returned it.
-func Accepted(r *http.Request) net.Conn { return connectionOf(r).accepted }
+func Accepted(r *http.Request) net.Conn { return connectionOf(r).accepted.Conn }
 
 // TrustWhile has a request's connection closed soon after check starts to fail.
 func TrustWhile(r *http.Request, check func() error) { connectionOf(r).trusted.Store(&check) }
 
-// WhenClosed has do called once a request's connection has ended. Only the first call for a
-// connection counts, and it reports whether this was that one.
-func WhenClosed(r *http.Request, do func()) bool {
+// WhenClosed has do called once a request's connection has ended, and says whether the peer ended it.
+// Only the first call for a connection counts, and it reports whether this was that one.
+func WhenClosed(r *http.Request, do func(byPeer bool)) bool {
 	return connectionOf(r).closed.CompareAndSwap(nil, &do)
 }
 
@@ -48,7 +48,7 @@ type connections struct {
 }
 
 func (all *connections) add(ctx context.Context, c net.Conn) context.Context {
-	added := &connection{among: all, accepted: c.(*tls.Conn).NetConn()}
+	added := &connection{among: all, accepted: c.(*tls.Conn).NetConn().(*watched)}
 	all.open.Store(c, added)
 	return context.WithValue(ctx, connectionKey{}, added)
 }
@@ -68,7 +68,7 @@ func (all *connections) changed(c net.Conn, state http.ConnState) {
 func (all *connections) end(c net.Conn) {
 	ended, _ := all.open.LoadAndDelete(c)
 	if do := ended.(*connection).closed.Load(); do != nil {
-		(*do)()
+		(*do)(ended.(*connection).accepted.endedByPeer())
 	}
 	err := c.(*tls.Conn).Handshake() // it is over, so this only repeats how it went
 	hungUp := errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET)

@@ -58,17 +58,20 @@ type lines struct {
 	open map[string]int
 }
 
-// watchLine has the core told when the last of an encoder's lines closes, which is how it knows dead from slow.
+// watchLine has the core told when an encoder closes the last of its lines, which is how it knows dead from slow.
+// A line that the store or its kernel gives up says nothing: the encoder may be cut off, and still keep its segments.
 func (n *node) watchLine(r *http.Request, encoder string) {
 	all := &n.lines
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	isNew := mtls.WhenClosed(r, func() {
+	isNew := mtls.WhenClosed(r, func(byPeer bool) {
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		if all.open[encoder]--; all.open[encoder] == 0 {
 			delete(all.open, encoder)
-			n.voter.current().tell(func(core *store.Store, _ timeline.Instant) { core.Dismiss(encoder) })
+			if byPeer {
+				n.voter.current().tell(func(core *store.Store, _ timeline.Instant) { core.Dismiss(encoder) })
+			}
 		}
 	})
 	if isNew {
