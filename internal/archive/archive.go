@@ -87,6 +87,8 @@ type Archive struct {
 	remembered     remembered // only the current stint's keeping of the retention touches it
 	rememberedPath string     // empty for a packager with no data folder
 
+	stintsEnded atomic.Uint64
+
 	rolledBack atomic.Bool // a canary has been lost since the packager started
 
 	recording, mending *semaphore.Weighted // memory for turns
@@ -143,6 +145,10 @@ func (a *Archive) reconfigure(cluster *config.Cluster) {
 	default:
 	}
 }
+
+// Era rises whenever the packager drops what it knew of its archive. Rows read in an earlier era must not be listed:
+// they may have been deleted since, under a shorter retention than the archive records now. It never waits.
+func (a *Archive) Era() uint64 { return a.stintsEnded.Load() }
 
 func (a *Archive) otherRegions() shelf.Set { return *a.others.Load() }
 

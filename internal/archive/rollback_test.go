@@ -101,6 +101,25 @@ func TestARolledBackArchiveNoLongerCountsForWhatItHasLost(t *testing.T) {
 	}
 }
 
+func TestARestoreBeginsANewEra(t *testing.T) {
+	for name, restore := range restores {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				p := w.start("a1")
+				w.run(7 * spanTime)
+				backup, era := w.backUp("a"), p.Era()
+				if w.run(5 * time.Minute); p.Era() != era {
+					w.t.Error("the era has changed with no restore")
+				}
+				restore(w, "a", backup)
+				if w.run(time.Minute + 2*spanTime); p.Era() == era {
+					w.t.Error("rows from before the restore still serve")
+				}
+			})
+		})
+	}
+}
+
 func TestAFullDiskIsNotTakenForARollback(t *testing.T) {
 	inWorld(t, func(w *world) {
 		p := w.start("a1")

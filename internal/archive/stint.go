@@ -87,6 +87,8 @@ func (t *stint) run(ctx context.Context) error {
 	for _, d := range *t.duties.Load() {
 		t.live.Archived(d.channel.Load(), 0, 0, 0)
 	}
+	t.Forget() // first, so that the new era starts with no index of the old
+	t.stintsEnded.Add(1)
 	return context.Cause(ctx)
 }
 

@@ -143,6 +143,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-file-refused-for-good](late-file-refused-for-good.md) | Where hosts' files differ, a store that was down during a change refused it for good |
 | [late-gap-casts-doubt-on-region](late-gap-casts-doubt-on-region.md) | While a gap was late, healthy regions answered live manifests with "cannot confirm" |
 | [late-slots-routed-through-dead-site](late-slots-routed-through-dead-site.md) | Busy stores sent late slots through a site that had died, and so fell further behind |
+| [late-write-taken-for-rollback](late-write-taken-for-rollback.md) | A slow PUT made the canary report a rollback that had not happened |
 | [lease-outlives-suspend](lease-outlives-suspend.md) | A lease outlived its promise on a host that slewed its clock or was suspended |
 | [linked-folder-not-erased](linked-folder-not-erased.md) | A takedown did not erase a folder that had been moved and linked, and could say that it had |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
@@ -222,6 +223,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [restarted-encoder-frames-mixed](restarted-encoder-frames-mixed.md) | Frames of an encoder and of its restart were joined into a corrupt segment |
 | [restarting-holder-becomes-gaps](restarting-holder-becomes-gaps.md) | The only copies became gaps, or slots were late, while stores restarted in turn or their holder was away |
 | [restarting-site-given-up](restarting-site-given-up.md) | A live slot that only a restarting site had became a gap while there was still time |
+| [restore-lists-deleted-recordings](restore-lists-deleted-recordings.md) | After a backup was copied in, a running packager listed recordings that were deleted |
 | [restore-undoes-notice](restore-undoes-notice.md) | After a backup was copied in, a dropped hold was deleted with no notice |
 | [restored-archive-still-counted](restored-archive-still-counted.md) | An archive that was restored from a backup went on counting for slots that it lacked |
 | [restored-stores-refuse-file](restored-stores-refuse-file.md) | Stores that were restored from backups refused the cluster file in force |

@@ -106,6 +106,17 @@ func TestWhatExpiredIsNotListedFromMemoryOnceTheFileWouldKeepIt(t *testing.T) {
 	}
 }
 
+func TestWhatExpiredIsNotListedFromMemoryOnceARestoredArchiveWouldKeepIt(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.publish(0, time.Hour)
+		old := playlist + "?start=" + r.timeOf(r.edge-100) + "&end=" + r.timeOf(r.edge-90)
+		r.get(old).is(200)
+		r.expired, r.keepsAll = r.edge-50, true
+		r.era.Add(1)
+		r.get(old).is(410)
+	})
+}
+
 func TestAnEndedChannelsOutcomesAtTheStoresListNothingDeleted(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.ch, r.floor = r.ch.EndingAt(r.edge+1), r.edge-2*window

@@ -34,6 +34,15 @@ type expiry struct {
 	era atomic.Uint64
 }
 
+// era adds the archive's eras to the channel's own, since a restored archive may record a longer retention too.
+func (c *channel) era() uint64 {
+	era := c.expiry.era.Load()
+	if archiveEra := c.origin.options.ArchiveEra; archiveEra != nil {
+		era += archiveEra()
+	}
+	return era
+}
+
 // unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention.
 func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Replier, answer func() web.Response) web.Response {
 	o, e := c.origin, &c.expiry

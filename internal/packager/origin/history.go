@@ -51,7 +51,7 @@ func newHistory() history {
 // rows returns the folded rows of exactly [from, to), which must not be empty.
 func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeline.Slot) ([]outcome.Row, error) {
 	var rows []outcome.Row
-	key := ladder{c, len(s.Channel.Tracks), c.expiry.era.Load()}
+	key := ladder{c, len(s.Channel.Tracks), c.era()}
 	core := c.core(s)
 	// kept looks afresh, since a job that waited for its turn may find that another has read its rows.
 	kept := func(n timeline.Slot) (known []outcome.Row, next timeline.Slot) {

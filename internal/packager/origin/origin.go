@@ -53,6 +53,8 @@ type Options struct {
 	// Takedowns returns those that are decided, and Held whether holds keep some slots past the retention. Nil stands for none.
 	Takedowns func() config.Takedowns
 	Held      func(ch *config.Channel, from, to timeline.Slot) bool
+	// ArchiveEra rises when rows that were read from the archives must be read again. Nil stands for never.
+	ArchiveEra func() uint64
 	// Deleted returns those of a few slots that every archive has deleted, whatever the cluster file keeps now. Nil stands for none.
 	Deleted func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (span.Map[struct{}], error)
 	Now     func() timeline.Instant // timeline.Now, outside tests

@@ -50,6 +50,7 @@ type rig struct {
 
 	asks, storeReads, archiveReads, rowsRead atomic.Int64
 
+	era      atomic.Uint64 // the archive's
 	cutOff   atomic.Bool
 	keepsAll bool // the cluster file wants even what has expired
 	alike    bool // every slot has the same outcome, which spares hashing a long history
@@ -85,7 +86,7 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
 	r.origin = origin.New(t.Context(), origin.Options{
 		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Shelf: segments.NewShelf(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
-		Confirmed: func() bool { return !r.cutOff.Load() },
+		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: r.era.Load,
 		Deleted: func(_ context.Context, _ *config.Channel, from, to timeline.Slot) (span.Map[struct{}], error) {
 			return r.deleted.Within(from, to), nil
 		},

@@ -113,7 +113,7 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 // shifted answers a request for a manifest with ?start=. A range grows as an Event until all of it is decided.
 func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Response {
 	q := *asked // outlives this call
-	r := recipe{channel: s.Channel, era: c.expiry.era.Load(), from: q.shift.from, track: q.track, kind: q.kind, gzip: q.gzip}
+	r := recipe{channel: s.Channel, era: c.era(), from: q.shift.from, track: q.track, kind: q.kind, gzip: q.gzip}
 	if c.isFinal(s, &q) {
 		r.form, r.to = manifest.Recording, min(q.shift.to, s.Channel.End)
 		q.blocking, q.skip = false, false // nothing blocks or skips after EXT-X-ENDLIST

@@ -165,6 +165,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	n.metrics = newMetrics(n)
 	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Shelf: n.shelf, Confirmed: n.config.Confirmed, Now: timeline.Now}
 	options.Takedowns, options.Held, options.Deleted = n.config.Takedowns, n.archive.Held, n.archive.Deleted
+	options.ArchiveEra = n.archive.Era
 	if publicMetrics {
 		options.Metrics = n.metrics.page
 	}
