@@ -11,7 +11,8 @@ One run after the fixes had a worst lag of 616 ms, 0.6 s into the drill.
 Median lag fell from 174 to 155 ms, and through the loss from 322 to 191. **The steady tail is worse:** p99 rose from 195 to 300 ms, and
 p99.9 from 287 to 330. `b2b56f3` has that tail too.
 
-**Later fixes added nothing that this drill shows.** At `62c9cb5`, against the first release again, stores took 0.71 of the processor time and wrote 0.87 of the bytes by their own count. The steady p99 was 301 ms, against 198.
+**Later fixes changed little.** At `62c9cb5`, against the first release again, stores took 0.71 of the processor time and wrote 0.87 of the bytes by their own count. The steady p99 was 301 ms, against 198.
+At `d7f2bbe` those figures were 0.76, 0.87, and 301 ms against 195. Packagers then took 1.15 times the first release's processor time, in ranges that do not overlap; their own seconds were as at `62c9cb5`.
 
 ## Method
 
@@ -73,6 +74,15 @@ part has about 24,500. Processor time is in seconds, over all nodes of a role. W
 | `62c9cb5` | 1 | 0 | 157, 301, 321, 379 | 192, 305, 332, 339 | 45.0 | 46.5 | 2,762; 2,834 |
 | | 2 | 0 | 156, 298, 321, 323 | 191, 318, 340, 352 | 44.3 | 44.3 | 2,752; 2,822 |
 | | 3 | 0 | 156, 305, 319, 322 | 192, 304, 346, 348 | 45.7 | 45.2 | 2,775; 2,849 |
+
+| Commit | Run | Bad slots | Steady lag | Lag through the loss | Stores | Packagers | Written: own count; kernel's |
+|---|---|---|---|---|---|---|---|
+| `87e0ef2` | 1 | 0 | 173, 194, 282, 291 | 323, 393, 408, 415 | 61.4 | 39.8 | 3,160; 3,161 |
+| | 2 | 0 | 173, 198, 283, 295 | 321, 385, 424, 441 | 58.0 | 40.1 | 3,195; 3,195 |
+| | 3 | 0 | 174, 195, 293, 311 | 323, 399, 409, 410 | 59.3 | 42.4 | 3,154; 3,154 |
+| `d7f2bbe` | 1 | 0 | 155, 301, 313, 322 | 193, 307, 349, 349 | 45.5 | 47.4 | 2,749; 2,817 |
+| | 2 | 0 | 157, 304, 315, 319 | 192, 305, 347, 355 | 44.8 | 46.0 | 2,752; 2,823 |
+| | 3 | 0 | 154, 297, 308, 325 | 192, 303, 346, 353 | 43.8 | 43.9 | 2,786; 2,860 |
 
 The kernel counts 71 to 73 MB more than the stores do at `5644fa9`, 38 at `b2b56f3` and under 1 at `87e0ef2`. The cause was not looked for.
 

@@ -24,7 +24,23 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 			openbug.Expect(t, "busy-stores-late-after-site-loss", ": late").Errorf("seed %d: %v", seed, v)
 		}
 	}
-	if v := Run(3200001502, nil).Violation; v != nil {
-		openbug.Expect(t, "rare-seeds-late", "late at").Error(v)
+	for _, seed := range []uint64{3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 1003400102868, 1003400108955, 2003400206279} {
+		if v := Run(seed, nil).Violation; v != nil {
+			openbug.Expect(t, "rare-seeds-late", "late at").Errorf("seed %d: %v", seed, v)
+		}
+	}
+	if v := Run(3400052992, nil).Violation; v != nil {
+		openbug.Expect(t, "rare-seeds-late", "late for a viewer").Error(v)
+	}
+	if v := Run(3400046316, nil).Violation; v != nil {
+		openbug.Expect(t, "rare-seeds-late", "no recovery").Error(v)
+	}
+}
+
+func TestSubtitlesThatOneSiteHadInTimeAreKept(t *testing.T) {
+	for _, seed := range []uint64{2003400206591, 2003500208248} {
+		if v := Run(seed, nil).Violation; v != nil {
+			openbug.Expect(t, "lone-subtitles-given-up", "avoidable gap").Errorf("seed %d: %v", seed, v)
+		}
 	}
 }
