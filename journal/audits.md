@@ -142,3 +142,30 @@ Real bitrates, real feeds, cues by ingest, returns and cancels of cues, holds, `
 wrong clocks. Nor were an encoder's rejoining within a segment, or the wait of five minutes running out. The checker does not read subtitles or I-frames,
 and cannot see needless Periods on channels with parts. After a move, a site counts as down if the channel's old store is. Adding a store was not run.
 After two and three lost disks `recover` rewrote nothing, and what was not yet archived was lost, as the manual says.
+
+## The records of `bdb2e95` and `50191f7`
+
+These were of `bdb2e95` (16 runs, over a million requests, about 410 faults) and `50191f7` (6 runs, 221,685 requests, 182 faults), on one busy machine.
+Models that wrote none of the product made them, with a second recorder that is not in this repository.
+The figures are failures in checks made.
+
+| Promise | Verdict | `bdb2e95` | `50191f7` |
+|---|---|---|---|
+| 1. Exact boundaries | Held | 0 in 2,480,606 entries | 0 in 412,560 |
+| 2. Listed means saved at two sites | Held | 0 in 44,310 | 0 in 4,437 |
+| 2. One URL, one body | Held | 0 in 465,846 | 0 in 85,966 |
+| 2. An old listed segment can be fetched | **Missed** | 30 in 213,309, most of them "too many requests" | 7 in 30,556 |
+| 3. Only forward | Held | 0 in 392,819 | 0 in 80,042 |
+| 4. No gap if a site in reach had a copy in time | Held | 0 in 31,359 | 0 in 2,482 |
+| 4. No gap if any site had one in time | **Missed** | 228 in 14,741, whose only copy was at a site that was cut off or down | 12, alike |
+| 5. Three segments at most, with two steady sites | **Missed on full processors** | 0 in 76,955 | 320 in 19,061; see below |
+| 5. The same while stores restart in quick turns | **Missed** | 9 in 7,271 | 18 in 1,015, on the starved channel below |
+| The upgrade from the first release | Held | Every body read back unchanged | The same, in 5 runs |
+
+Of the 320, 173 were the 410 of an ended channel that had expired, which that checker did not expect. 145 were of one channel whose ffmpeg was starved; that run passed when it had its cores to itself. Two are unexplained.
+
+The runs had encoders that differ, ffmpeg, parts, the shipped nginx file and TLS viewers. Two had 400 small channels. The faults were kills, pauses, cuts, slow links,
+power cuts, and disks that were emptied, rolled back, slow, full, failing or rotten. Four of that recorder's checks were never seen to fail. In one run of 400 channels, 173 slots
+of single tracks became gaps after all stores were killed while one site alone had input; three tries did not repeat it.
+
+**Not covered:** real bitrates, separate machines, S3, MPEG-TS feeds, jumps of the source, and players.

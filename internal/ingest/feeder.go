@@ -64,10 +64,11 @@ func (d *debtor) due(ch *config.Channel, lag time.Duration) time.Duration {
 }
 
 // Yield notes that the channel's encoder has made a statement of its own, which is better than any guess.
+// It holds for as long as the store waits for that encoder, whose uploads may be the first to cross a link that was dead.
 func (f *Feeder) Yield(ch *config.Channel, now timeline.Instant) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.quietTo, f.heardAt, f.unseen = now.Mono+maxOwed*ch.SegmentDuration(), 0, false
+	f.quietTo, f.heardAt, f.unseen = now.Mono+max(maxOwed*ch.SegmentDuration(), store.StalledFeeder), 0, false
 }
 
 // reached notes that an upload has got to the frame at mediaTime. needed is whether the store lacks its slot.

@@ -95,6 +95,19 @@ func TestTheAdapterIsQuietWhileTheEncoderSpeaks(t *testing.T) {
 	}
 }
 
+// Its link was dead, and an upload gets through before its next statement.
+func TestTheAdapterDoesNotSpeakForAnEncoderThatWasCutOff(t *testing.T) {
+	for cut, speaks := range map[time.Duration]bool{store.StalledFeeder - 2*time.Second: false, store.StalledFeeder + 2*time.Second: true} {
+		r := newRig(t, false)
+		r.feeder.Yield(r.ch, r.Now())
+		r.now += cut
+		r.putSlot(video, r.ch.Segment.Into(r.now)-1)
+		if r.pass(time.Second); (r.stated.Owed != nil) != speaks {
+			t.Errorf("after %v it states %v", cut, r.stated)
+		}
+	}
+}
+
 func TestAShortCopyThatComesLatePutsNoDeadlineOff(t *testing.T) {
 	r := newRig(t, false)
 	r.putSlot(video, 16)

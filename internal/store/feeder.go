@@ -16,6 +16,9 @@ import (
 // StateEvery is the longest that a feeder may leave between two statements on a channel.
 const StateEvery = policy.StateEvery
 
+// StalledFeeder is how long a store waits for a feeder that has fallen silent with its connection open.
+const StalledFeeder = policy.StalledFeeder
+
 // Statement is what a site's feeder says of one channel. The feeder is the encoder, or the ingest
 // adapter on its behalf. Each statement replaces the last.
 type Statement struct {

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/standin/courier"
 	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 // feed runs for d while each site's feeder states the time, and owes the given slots.
@@ -160,6 +161,24 @@ func TestAHungEncoderHoldsUpNoSlotThatAPunctualOneLacks(t *testing.T) {
 		if got := r.stateOf(101); got != want {
 			t.Errorf("with the other encoder punctual: %t, the slot is %s", punctual, got)
 		}
+	}
+}
+
+// The third site is down, and the punctual encoder has been away for over three segments.
+func TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack(t *testing.T) {
+	r := afterOneSlot(t)
+	hung, other := r.hosts[1], r.hosts[2]
+	r.hosts[0].losing, r.hosts = true, r.hosts[1:]
+	hung.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Owed: [][]Slots{{{101, 102}}}}, r.now)
+	r.run(9 * time.Second)
+	for range 5 * time.Second / StateEvery {
+		r.run(StateEvery)
+		other.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+		_, err := other.Begin(Ref{r.ch, 0, r.ch.Segment.Into(r.now.Wall.Sub(r.ch.Epoch))}, r.now)
+		r.check(err)
+	}
+	if got := r.stateOf(101); got != "gap" {
+		openbug.Expect(t, "hung-encoder-stalls-a-window", "is open").Errorf("5 s after its return, the slot is %s", got)
 	}
 }
 

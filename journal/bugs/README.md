@@ -13,7 +13,9 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hold-over-half-deleted-span](hold-over-half-deleted-span.md) | A hold over a half-deleted span raises an alarm that no repair clears |
+| [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
+| [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone has is lost if that site is slow to offer it, or dies first |
 | [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that starts while a region is away does not get the region's notice |
 | [new-claim-cuts-notice](new-claim-cuts-notice.md) | A restore into a place that has been claimed anew cuts a notice short |
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that puts a feed forward by over 2 s turns the slots before it into gaps |
@@ -37,6 +39,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What was seen |
 |---|---|
 | [abandon-passes-the-stores](abandon-passes-the-stores.md) | `archive abandon` gave up slots that the stores still had, and reported success when it did nothing |
+| [adapter-disowns-a-backlog](adapter-disowns-a-backlog.md) | After a cut of over 30 segments, the link's return turned slots that the encoders kept into gaps |
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
 | [answer-confirms-dropped-slots](answer-confirms-dropped-slots.md) | An upload got 200 though some of its slots had been dropped |

@@ -29,8 +29,10 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 			openbug.Expect(t, "rare-seeds-late", "late at").Errorf("seed %d: %v", seed, v)
 		}
 	}
-	if v := Run(3400052992, nil).Violation; v != nil {
-		openbug.Expect(t, "rare-seeds-late", "late for a viewer").Error(v)
+	for _, seed := range []uint64{3400052992, 3500051142} {
+		if v := Run(seed, nil).Violation; v != nil {
+			openbug.Expect(t, "rare-seeds-late", "late for a viewer").Errorf("seed %d: %v", seed, v)
+		}
 	}
 	if v := Run(3400046316, nil).Violation; v != nil {
 		openbug.Expect(t, "rare-seeds-late", "no recovery").Error(v)
