@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/base/disk"
@@ -16,8 +17,17 @@ import (
 // remembered is the retentions and holds that a packager last knew an archive to record. It is kept outside the archive,
 // so that a restore cannot take a hold or a longer retention away without its notice.
 type remembered struct {
-	ID claim.ID `json:"id"`
+	ID    claim.ID `json:"id"`
+	Place string   `json:"place"` // a later claim of the same place inherits the record; an archive that has moved does not
 	claim.Record
+}
+
+// place names the folder or prefix that the archive is in.
+func (t *stint) place() string {
+	if s3 := t.region.Archive.S3; s3 != nil {
+		return strings.Join([]string{s3.Endpoint, s3.Bucket, s3.Prefix}, "/")
+	}
+	return t.region.Archive.Dir
 }
 
 // loadRemembered reads what an earlier run kept in a data folder. Without that, a packager has only the archive's word.
@@ -43,6 +53,8 @@ func (t *stint) recall(ctx context.Context) (found, inForce claim.Record, err er
 	}
 	if inForce = found; t.remembered.ID == t.writer.Claim.ID {
 		inForce = t.remembered.Then(found)
+	} else if t.remembered.Place == t.place() {
+		inForce = t.remembered.Inherited(found)
 	}
 	t.remember(inForce)
 	return found, inForce, nil
@@ -52,7 +64,7 @@ func (t *stint) remember(record claim.Record) {
 	if len(record.Channels) == 0 {
 		record.Channels = nil
 	}
-	next := remembered{t.writer.Claim.ID, record}
+	next := remembered{t.writer.Claim.ID, t.place(), record}
 	changed := !reflect.DeepEqual(next, t.remembered)
 	if t.remembered = next; !changed || t.rememberedPath == "" {
 		return

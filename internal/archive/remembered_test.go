@@ -11,7 +11,6 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/cluster/config"
-	"lockstep/test/openbug"
 )
 
 // safeguards are the ways in which a cluster file can make region a keep the whole channel, or stop doing so.
@@ -149,7 +148,7 @@ func TestARestoreIntoAPlaceClaimedAnewDoesNotTakeAwayANotice(t *testing.T) {
 				w.start("a1")
 				w.runBesideAnotherChannel(10)
 				if _, err := os.Stat(w.path("a", w.trackKey(0, 1))); err != nil {
-					openbug.Expect(t, "new-claim-cuts-notice", "was deleted").Errorf("what was restored was deleted: %v", err)
+					t.Errorf("what was restored was deleted: %v", err)
 				}
 			})
 		})

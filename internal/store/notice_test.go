@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 func TestAShorterRetentionFreesNothingUntilItsRegionHasPutItInForce(t *testing.T) {
@@ -78,7 +77,7 @@ func TestAChannelThatStartsWhileARegionIsAwayGetsItsNotice(t *testing.T) {
 		t.Error("the old channel does not wait for south")
 	}
 	if added.recordedBelow() > 100 {
-		openbug.Expect(t, "new-channel-skips-notice", "does not wait").Error("the new channel does not wait for south")
+		t.Error("the new channel does not wait for south")
 	}
 	if report(added, 0, 100); added.recordedBelow() != 130 {
 		t.Error("the new channel still waits once south has the shorter retention in force")

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -45,6 +46,26 @@ func (ch *channel) raiseTerms() {
 		return
 	}
 	for _, region := range ch.s.cluster.Regions {
-		ch.setTerm(region.Name, max(ch.archives.termOf(region.Name), ch.keepsIn(region.Name)))
+		term := ch.archives.termOf(region.Name)
+		if term == 0 {
+			term = ch.s.waitingTerm(region.Name)
+		}
+		ch.setTerm(region.Name, max(term, ch.keepsIn(region.Name)))
 	}
+}
+
+// waitingTerm returns the term that a region's own retention may still have while a shorter one waits, or 0 if none does.
+// Every channel without a retention of its own shares it, so the lowest of their terms is the region's latest word.
+func (s *Store) waitingTerm(region string) (lowest time.Duration) {
+	for _, ch := range s.channelList {
+		term := ch.archives.termOf(region)
+		if term == 0 || ch.cfg == nil || ch.cfg.ArchiveRetention != 0 || !ch.hasSeat() {
+			continue
+		}
+		if term <= ch.keepsIn(region) {
+			return 0
+		}
+		lowest = min(cmp.Or(lowest, term), term)
+	}
+	return lowest
 }

@@ -16,8 +16,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone has is lost if that site is slow to offer it, or dies first |
-| [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that starts while a region is away does not get the region's notice |
-| [new-claim-cuts-notice](new-claim-cuts-notice.md) | A restore into a place that has been claimed anew cuts a notice short |
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that puts a feed forward by over 2 s turns the slots before it into gaps |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -167,6 +165,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
 | [new-archive-misses-what-had-expired](new-archive-misses-what-had-expired.md) | After a longer retention, a new archive reported as missing what every region had expired |
 | [new-channel-404-at-ingest](new-channel-404-at-ingest.md) | An upload to a channel whose file was still pending got 404, and the store showed as degraded |
+| [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that started while a region was away did not get the region's notice |
+| [new-claim-cuts-notice](new-claim-cuts-notice.md) | A restore into a place that had been claimed anew cut a notice short |
 | [new-hold-lost](new-hold-lost.md) | Stores freed a newly held recording that no archive had |
 | [new-store-degraded-at-its-start](new-store-degraded-at-its-start.md) | A store that was started together with the file that adds it showed as degraded for a minute |
 | [new-store-forgets-removed-channels](new-store-forgets-removed-channels.md) | A store that started empty on the newest file never learned which channels had been removed |

@@ -1,12 +1,17 @@
-# A channel that starts while a region is away does not get the region's notice (open)
+# A channel that started while a region was away did not get the region's notice
 
 **Found by** a model-run test of the archive, in two runs of two.
 
-**How it shows.** One region alone keeps for ever, and is down. One file shortens its retention by mistake and adds a channel, and is changed back after a minute.
+**How it showed.** One region alone keeps for ever, and is down. One file shortens its retention by mistake and adds a channel, and is changed back after a minute.
 The old channel is whole. The stores have freed the new one's first 40 s, which answer 410 for good.
 
-**Cause.** A store keeps [each region's term](shorter-retention-skips-notice.md) by channel, and begins a new channel's from the cluster file.
+**Cause.** A store keeps [each region's term](shorter-retention-skips-notice.md) by channel, and began a new channel's from the cluster file.
 
-**Tried.** No fix has been built. A new channel could begin from the terms of the others.
+**Fix.** A new channel begins from the lowest term that the store has for the region on the channels that go by the region's retention. It falls with the region's first report.
+The highest would not do: one channel that nobody reports on any more would hold back every later one.
+
+**What is left.** A store with no other such channel still begins from the file.
+
+**Cost.** During a notice, the stores keep a new channel until that region has reported on it.
 
 **Test.** `TestAChannelThatStartsWhileARegionIsAwayGetsItsNotice`.

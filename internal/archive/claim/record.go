@@ -53,6 +53,24 @@ func (r Record) Then(found Record) Record {
 	return next
 }
 
+// Inherited returns what is in force if the archive that recorded r is followed by another, which records found. A backup
+// of the first may be copied into it, so a note that nobody has written there yet keeps at least what r kept.
+func (r Record) Inherited(found Record) Record {
+	next := found
+	if found.OwnRevision == 0 {
+		next.Own = found.Own.atLeast(r.Own)
+	}
+	if found.TermsRevision == 0 {
+		next.Channels = AllTerms{}
+		for _, named := range []AllTerms{r.Channels, found.Channels} {
+			for name := range named {
+				next.Channels[name] = found.Channels.Of(name, found.Own).atLeast(r.Channels.Of(name, r.Own))
+			}
+		}
+	}
+	return next
+}
+
 // atLeast never takes the other's notice, which may have been cancelled and have run out since.
 func (r Retention) atLeast(other Retention) Retention {
 	if Longer(r.InForce, other.InForce) == r.InForce {
