@@ -12,4 +12,4 @@
 
 **Cost.** If two or three sites' encoders vanish without a word and no other is on time, publishing pauses for three minutes, not one, before gaps or the slate are listed.
 
-**Test.** `TestEncodersThatAreAllCutOffAreWaitedForWhileTheyKeepTheirSegments` fails without the longer wait, and `TestOnlyAPeerThatHangsUpHasEndedItsConnection` if every close counts as the peer's. The testers' cuts of 90 s and 135 s leave no gap on real processes. One cut of 165 s left none on one channel and 11 in 82 slots on the other, those from 138 s to 160 s into the cut. That is within `keep`, and its cause is not known.
+**Test.** `TestEncodersThatAreAllCutOffAreWaitedForWhileTheyKeepTheirSegments` fails without the longer wait, and `TestOnlyAPeerThatHangsUpHasEndedItsConnection` if every close counts as the peer's. The testers' cuts of 90 s and 135 s leave no gap on real processes. One cut of 165 s left 11 gaps in 82 slots of one channel, before [the adapter was kept quiet](adapter-disowns-a-backlog.md). Three such cuts after that left none.
