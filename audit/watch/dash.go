@@ -71,13 +71,51 @@ func isoSlots(text string, ch *layout.Channel) (int64, error) {
 	return int64(slots), nil
 }
 
+// recordedSlots reads a static MPD's length. It and its last Period end on a boundary, or within a millisecond after
+// the last frame if that ends later.
+func (doc mpd) recordedSlots(ch *layout.Channel) (int64, error) {
+	length, err := isoDuration(doc.Duration)
+	if err != nil || len(doc.Periods) == 0 {
+		return 0, fmt.Errorf("it lasts %q, in %d Periods", doc.Duration, len(doc.Periods))
+	}
+	last := doc.Periods[len(doc.Periods)-1]
+	start, startErr := isoDuration(last.Start)
+	lasts, err := isoDuration(last.Duration)
+	if startErr != nil || err != nil || start+lasts != length {
+		return 0, fmt.Errorf("it lasts %q, and its last Period %q from %q", doc.Duration, last.Duration, last.Start)
+	}
+	slots := (length + time.Millisecond) / ch.Segment()
+	end := max(slots*ch.Segment(), start+last.mediaLength())
+	if over := length - end; over < -time.Microsecond || over > time.Millisecond+time.Microsecond {
+		return 0, fmt.Errorf("it lasts %q, and its slots and frames %v", doc.Duration, end)
+	}
+	return int64(slots), nil
+}
+
+// mediaLength returns how long after a Period's start its longest timeline ends.
+func (p period) mediaLength() (longest time.Duration) {
+	for _, set := range p.Sets {
+		for _, r := range set.Representations {
+			var at int64
+			for _, run := range r.Template.Runs {
+				if run.T != nil {
+					at = *run.T
+				}
+				at += run.D * (run.R + 1)
+			}
+			longest = max(longest, time.Duration(float64(at-r.Template.Offset)/float64(r.Template.Timescale)*1e9))
+		}
+	}
+	return longest
+}
+
 // claim is the range that an MPD says that it spans, and the time from which its Periods count.
 func (doc mpd) claim(ch *layout.Channel, asked record.Manifest) (l listing, origin time.Time, err error) {
 	l = listing{first: max(asked.From, ch.First), last: ch.SlotAt(doc.Published.Add(ch.Segment()/2)) - 1, kind: "EVENT"}
 	origin = doc.Available
 	var slots int64
 	if doc.Type == "static" {
-		slots, err = isoSlots(doc.Duration, ch)
+		slots, err = doc.recordedSlots(ch)
 		l.last, l.kind, origin = l.first+slots-1, "VOD", ch.Start(l.first)
 	} else if doc.Depth != "" {
 		slots, err = isoSlots(doc.Depth, ch)
@@ -105,7 +143,7 @@ func parseDASH(body []byte, ch *layout.Channel, asked record.Manifest) (listing,
 		if i+1 < len(doc.Periods) {
 			end = doc.Periods[i+1].ID
 		}
-		if err := p.checkTimes(ch, origin, end, l.kind != "VOD" && i+1 == len(doc.Periods)); err != nil {
+		if err := p.checkTimes(ch, origin, end, i+1 == len(doc.Periods), l.kind == "VOD"); err != nil {
 			return listing{}, fmt.Errorf("period %d: %w", p.ID, err)
 		}
 		breaks, err := p.breaks(ch)
@@ -142,8 +180,9 @@ func parseDASH(body []byte, ch *layout.Channel, asked record.Manifest) (listing,
 	return l, nil
 }
 
-// checkTimes demands that a Period starts with the slot that names it, and lasts until the slot end unless it is open.
-func (p period) checkTimes(ch *layout.Channel, origin time.Time, end int64, open bool) error {
+// checkTimes demands that a Period starts with the slot that names it, and lasts until the slot end.
+// The last may be open, and a recording's last is held to its frames by recordedSlots.
+func (p period) checkTimes(ch *layout.Channel, origin time.Time, end int64, last, recording bool) error {
 	start, err := isoSlots(p.Start, ch)
 	if err != nil {
 		return err
@@ -151,7 +190,7 @@ func (p period) checkTimes(ch *layout.Channel, origin time.Time, end int64, open
 	if shift := origin.Add(ch.Start(start).Sub(ch.Epoch)).Sub(ch.Start(p.ID)); shift.Abs() > time.Millisecond {
 		return fmt.Errorf("it is presented %v off its time", shift)
 	}
-	if open && p.Duration == "" {
+	if last && (recording || p.Duration == "") {
 		return nil
 	}
 	if slots, err := isoSlots(p.Duration, ch); err != nil || p.ID+slots != end {

@@ -135,6 +135,15 @@ func TestARecordingsRangeIsWhatItSpans(t *testing.T) {
 	if _, err := parseDASH([]byte(strings.Replace(static, "PT6S", "PT16S", 1)), testChannel(t), asked); err == nil {
 		t.Error("a recording may claim more than its Periods hold")
 	}
+	for _, c := range []struct {
+		lastTicks, beyond string
+		right             bool
+	}{{"50500", ".021", true}, {"50500", "", false}, {"50500", ".019", false}, {"50500", ".022", false}, {"50000", ".021", false}} {
+		text := strings.NewReplacer(`t="200000" d="50000"`, `t="200000" d="`+c.lastTicks+`"`, "PT6S", "PT6"+c.beyond+"S", `duration="PT2S"`, `duration="PT2`+c.beyond+`S"`).Replace(static)
+		if _, err := parseDASH([]byte(text), testChannel(t), asked); (err == nil) != c.right {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
 }
 
 func TestMarker(t *testing.T) {

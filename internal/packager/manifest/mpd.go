@@ -37,14 +37,20 @@ func MPD(l Listing) []byte {
 	}
 
 	t := newText(1024 + 512*int64(len(l.Backups)+len(all)*len(ch.Tracks)) + 24*min(l.to()-l.from(), 1<<16))
-	t.mpdHeader(&l, zero)
+	length := ch.Segment.Times(l.to() - zero)
+	if l.Form == Recording {
+		length = formats.pastLastFrame(zero)
+	}
+	t.mpdHeader(&l, zero, length)
 	t.backups(&l)
 	for i, p := range all {
 		start := ch.Segment.Times(p.start - zero)
 		t.raw(`<Period id="`).number(p.start).raw(`" start="`).period(start)
 		// The last Period stays open: it may grow, and dash.js ends for good at the end of a sole Period.
-		if i < len(all)-1 || l.finished() {
+		if i < len(all)-1 {
 			t.raw(`" duration="`).period(ch.Segment.Times(p.listedTo-zero) - start)
+		} else if l.finished() {
+			t.raw(`" duration="`).period(length - start)
 		}
 		t.raw("\">\n")
 		t.eventStream(ch, p, l.Rows)
@@ -60,12 +66,30 @@ func MPD(l Listing) []byte {
 	return t.raw("</MPD>\n").b
 }
 
+// pastLastFrame returns the length of a recording that counts from the slot zero. Its last frames mostly end after
+// the last boundary, and then it lasts to the next millisecond after them. If dash.js finds itself beyond the
+// stated end while they play, it seeks back, pauses, and never ends.
+func (f *formats) pastLastFrame(zero timeline.Slot) time.Duration {
+	ch, last := f.Channel, f.Rows[len(f.Rows)-1]
+	length := ch.Segment.Times(last.To - zero)
+	for i, track := range ch.Tracks {
+		if !slices.Contains(kinds[:], track.Kind) || last.Tracks[i].IsAbsent() {
+			continue
+		}
+		end := timeline.NewRatio(1, track.Grid.Timescale).Times(track.Grid.Name(last.To) + f.delay(i, last))
+		if end > ch.Segment.Times(last.To) {
+			length = max(length, (end-ch.Segment.Times(zero)).Truncate(time.Millisecond)+time.Millisecond)
+		}
+	}
+	return length
+}
+
 // Depth returns how long a slot stays on offer in a live MPD that lists so many.
 func Depth(ch *config.Channel, slots int64) time.Duration {
 	return ch.Segment.Times(max(ch.SegmentStart(slots), ch.Slots(2*delaySlots)))
 }
 
-func (t *text) mpdHeader(l *Listing, zero timeline.Slot) {
+func (t *text) mpdHeader(l *Listing, zero timeline.Slot, length time.Duration) {
 	ch := l.Channel
 	t.raw(`<?xml version="1.0" encoding="UTF-8"?>` + "\n")
 	t.raw(`<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" profiles="urn:mpeg:dash:profile:isoff-live:2011" id="`).name(ch.Name)
@@ -81,7 +105,7 @@ func (t *text) mpdHeader(l *Listing, zero timeline.Slot) {
 		t.raw(`" timeShiftBufferDepth="`).period(Depth(ch, l.to()-l.from()))
 	}
 	if l.finished() {
-		t.raw(`" mediaPresentationDuration="`).period(ch.Segment.Times(l.to() - zero))
+		t.raw(`" mediaPresentationDuration="`).period(length)
 	} else {
 		t.raw(`" minimumUpdatePeriod="`).period(ch.Duration())
 	}

@@ -230,8 +230,14 @@ func TestARecordingsPeriodsFillItsWholeRange(t *testing.T) {
 			}
 			at += length(t, p.Duration)
 		}
-		if want := h.ch.Segment.Times(int64(len(h.gaps))); length(t, m.Length) != want || at != want {
-			t.Fatalf("the Periods last %v of %s, and the range %v", at, m.Length, want)
+		want := h.ch.Segment.Times(int64(len(h.gaps)))
+		for _, track := range h.ch.Tracks {
+			if end := track.Grid.FrameTime(track.Grid.FirstFrame(h.end())); end > h.ch.Segment.Times(h.end()) {
+				want = max(want, (end - h.ch.Segment.Times(h.ch.First) + time.Millisecond).Truncate(time.Millisecond))
+			}
+		}
+		if length(t, m.Length) != want || at != want {
+			t.Fatalf("the Periods last %v of %s, and the range with its last frames %v", at, m.Length, want)
 		}
 	})
 }

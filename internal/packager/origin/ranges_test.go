@@ -53,10 +53,10 @@ func TestAnEndedChannelsMPDsEnd(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.ch = r.ch.EndingAt(r.edge + 1)
 		r.publish(0, time.Hour)
-		r.get(mpd+"?start="+r.timeOf(r.edge-20)).has(`type="static"`, `mediaPresentationDuration="PT42S"`)
+		r.get(mpd+"?start="+r.timeOf(r.edge-20)).has(`type="static"`, `mediaPresentationDuration="PT42.028S"`)
 		r.get(mpd).has(`type="dynamic"`, "mediaPresentationDuration") // for those who are watching
 		r.pass(25 * time.Second)
-		r.get(mpd).has(`type="static"`, `mediaPresentationDuration="PT20S"`)
+		r.get(mpd).has(`type="static"`, `mediaPresentationDuration="PT20.028S"`)
 	})
 }
 
