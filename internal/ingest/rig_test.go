@@ -291,7 +291,9 @@ func (r *rig) pass(d time.Duration) {
 		r.now += min(store.StateEvery, end-r.now)
 		r.feeder.Tick(r, r.ch, time.Minute)
 		for i := range r.tracks {
-			r.tracks[i].Tick(r, r.ch)
+			if chore := r.tracks[i].Tick(r, r.ch); chore != nil {
+				chore()
+			}
 		}
 	}
 }

@@ -45,6 +45,7 @@ type Upload struct {
 	doubted  bool // it did not, and the store was not sure of the one that it gave
 
 	// The current fragment.
+	number  uint64 // as in an origin
 	samples []cmaf.Sample
 	frames  []frame
 	runs    []run
@@ -88,6 +89,12 @@ func (u *Upload) mayResume() bool { return u.Channel.External && u.Channel.Feed 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
 func (u *Upload) Write(p []byte) error {
 	err := u.take(p)
+	u.save()
+	return err
+}
+
+// save starts the copies that have been finished on their way to the store.
+func (u *Upload) save() {
 	for _, d := range u.unsaved { // unlocked, since it waits for the disk
 		host, track := u.Host, u.Track
 		d.draft.Save(d.copy, func(at store.Location, err error) {
@@ -101,7 +108,6 @@ func (u *Upload) Write(p []byte) error {
 		})
 	}
 	u.deliveries, u.unsaved = append(u.deliveries, u.unsaved...), nil
-	return err
 }
 
 func (u *Upload) take(p []byte) error {
@@ -270,7 +276,7 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 	if err != nil || u.config.Kind == config.Text {
 		return f, err
 	}
-	u.next = 0
+	u.next, u.number = 0, uint64(f.Sequence)+1
 	informed := u.placer.informed
 	if err = u.place(); err == nil && !informed && u.recallPlacer(u.runs[0].slot) {
 		err = u.place()

@@ -8,6 +8,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 |---|---|
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
+| [chunks-of-either-encoder](chunks-of-either-encoder.md) | A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
@@ -20,7 +21,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-layout-change-costs-a-slot](recipe-layout-change-costs-a-slot.md) | Through the ffmpeg recipe, a change of the sound's layout or rate costs a slot of sound |
-| [replacements-last-chunk-distrusted](replacements-last-chunk-distrusted.md) | A replacement encoder's whole slot is confirmed and not used, if the one before died just before its last request |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
@@ -220,6 +220,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [removed-name-in-other-letters](removed-name-in-other-letters.md) | After channel `a` was removed, a new channel `A` was accepted |
 | [repeated-fragment-loses-subtitles](repeated-fragment-loses-subtitles.md) | A repeated or overtaken fragment threw away its slot's subtitles |
 | [replaced-disk-stops-next-channel](replaced-disk-stops-next-channel.md) | After a disk was replaced, the next channel that was added could stay off air until `recover` |
+| [replacements-last-chunk-distrusted](replacements-last-chunk-distrusted.md) | A replacement encoder's whole slot was confirmed and not used, if the one before died just before its last request |
 | [reprieve-makes-gap-late](reprieve-makes-gap-late.md) | The longer wait for a restarting site listed a gap after three segments |
 | [reprieved-site-never-heard-again](reprieved-site-never-heard-again.md) | A site that came back after its reprieve got no promise, and the slot stayed open |
 | [restart-takes-refused-file](restart-takes-refused-file.md) | A node that restarted took a file that it had refused, and slots got two outcomes |

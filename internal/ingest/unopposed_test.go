@@ -1,0 +1,126 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/test/openbug"
+)
+
+// takeover plays the requests of a dead encoder (D) and of its replacement (R), each on a connection of its own or else all on one.
+// "R20-50" is those frames, counted from the start of a slot of 59, and "wait" is 600 ms.
+type takeover struct {
+	script            string
+	numbered, proxied bool // numbered: the replacement counts its fragments from 1, and the other is far on
+}
+
+// play returns what became of the slot: "lost", "mixed", or the encoder whose copy was saved. The store restarts before that step.
+func (k takeover) play(t *testing.T, restartAt int) string {
+	r := newRig(t, true)
+	for i, step := range strings.Fields(k.script) {
+		if i == restartAt {
+			r.restart()
+		}
+		var who rune
+		var from, to int64
+		if _, err := fmt.Sscanf(step, "%c%d-%d", &who, &from, &to); err != nil {
+			r.pass(600 * time.Millisecond)
+			continue
+		}
+		body := fragment(changed(pictures(960+from, 960+to), func(_ int, s *cmaf.Sample) { s.Data = fmt.Appendf(nil, "%c%s", who, s.Data) }))
+		if k.numbered {
+			binary.BigEndian.PutUint32(body[bytes.Index(body, []byte("mfhd"))+8:], map[rune]uint32{'R': 1, 'D': 700}[who]+uint32(from/10))
+		}
+		if !k.proxied {
+			r.from.Connection = strconv.Itoa(i)
+		}
+		r.put(video, body)
+	}
+	r.pass(10 * time.Second)
+	if r.shown(); r.unclosed != 0 {
+		t.Errorf("%d drafts stay open", r.unclosed)
+	}
+	if !slices.Contains(r.events, "complete 16") {
+		return "lost"
+	}
+	has := func(text string) bool { return bytes.Contains(r.saved[0].segment, []byte(text)) }
+	return map[[2]bool]string{{true, true}: "mixed", {true, false}: "D", {false, true}: "R"}[[2]bool{has("Dframe"), has("Rframe")}]
+}
+
+// expect plays it with a restart before each request in turn, and with none.
+func (k takeover) expect(t *testing.T, to testing.TB, want ...string) {
+	t.Helper()
+	for restartAt, step := range strings.Fields(k.script) {
+		if step == "wait" {
+			continue
+		}
+		if got := k.play(t, restartAt); !slices.Contains(want, got) {
+			to.Errorf("%+v, with the store started before step %d: the slot is %s", k, restartAt, got)
+		}
+	}
+}
+
+func TestAReplacementWithAConnectionForEachRequestCompletesItsSlot(t *testing.T) {
+	for _, script := range []string{
+		"D0-50 R0-50 R50-59 R59-69",
+		"D0-50 R0-50 R50-59 wait wait wait R59-69",
+		"D0-50 R0-50 R59-69 R50-59 R69-79",
+		"D0-50 R0-50 R50-59 R50-59 R59-69",
+		"D0-20 R0-10 R10-20 R20-30 R30-59 R59-69",
+		"D0-20 R0-10 R20-30 R10-20 R40-59 R30-40 R59-69",
+		"D0-20 D50-59 R0-20 R20-50 R50-59 R59-69",
+	} {
+		takeover{script: script}.expect(t, t, "R")
+	}
+}
+
+func TestADeadEncodersLateChunksAreNotTakenForItsReplacements(t *testing.T) {
+	for _, script := range []string{
+		"D0-20 R0-20 D20-50 D50-59 R20-50 R50-59 R59-69",
+		"D0-20 R0-30 D30-59 R30-59 R59-69",
+		"D0-50 R0-50 D50-59 D59-69 wait R50-59 R59-69",
+		"D0-50 R0-50 D50-59 R59-69 wait R50-59 R69-79",
+		"D0-50 R0-50 D50-59 wait wait wait R50-59 R59-69",
+		"D0-50 R0-50 D50-59",
+	} {
+		takeover{script: script}.expect(t, t, "R", "lost")
+	}
+}
+
+func TestTheNumbersOfFragmentsTellAReplacementFromADeadEncoder(t *testing.T) {
+	for script, want := range map[string]string{
+		"D0-50 R0-50 R50-59":                      "R",
+		"D0-50 R0-50 D50-59 R50-59":               "R",
+		"D0-50 R0-10 R50-59 R10-50 D50-59":        "R",
+		"D0-20 R0-20 D20-50 D50-59 R20-50 R50-59": "R",
+		"D0-50 R0-50 D50-59 R59-69":               "lost",
+	} {
+		for _, proxied := range []bool{false, true} {
+			takeover{script, true, proxied}.expect(t, t, want)
+		}
+	}
+}
+
+// Both encoders number their fragments alike. With the letters of some requests swapped, each script is one that must end otherwise.
+func TestChunksThatMayBeEitherEncodersAreToldApart(t *testing.T) {
+	for _, k := range []takeover{
+		{script: "D0-50 R0-50 D50-59 R50-59 R59-69"},
+		{script: "D0-50 R0-50 R50-59"},
+	} {
+		k.expect(t, openbug.Expect(t, "chunks-of-either-encoder", "is lost"), "R")
+	}
+	for _, k := range []takeover{
+		{script: "D0-50 R0-50 D50-59 R59-69"},
+		{script: "D0-50 R0-10 R50-59 R10-50 D50-59"},
+		{script: "D0-50 R0-50 D50-59 R50-59", proxied: true},
+	} {
+		k.expect(t, openbug.Expect(t, "chunks-of-either-encoder", "is mixed"), "R", "lost")
+	}
+}
