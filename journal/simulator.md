@@ -453,8 +453,8 @@ Three more were [late](bugs/rare-seeds-late.md), and one had [an avoidable gap](
 The first, on `f6b2c45`, ran 15,000 seeds with parts and 15,000 with subtitles, and was stopped after about 55,000 plain ones. Twelve failed, apart from those that wait for `recover`'s hold.
 It found [a slot that stayed open](bugs/reprieved-site-never-heard-again.md) and [a gap that outran a loan](bugs/gap-ballot-outruns-a-loan.md), which are fixed.
 
-**One of them reported two outcomes, which we take for the checker's mistake.** In seed 3400023870, a store decides the lead track, which shows that another track is absent, and dies before it says so. Its peers decide a gap for that track.
-Back again, it answers "absent", which overrides any vote by design, and no row can list the gap. The checker expects to hear the lead's outcome first. It has not been changed, and that seed still fails.
+**One of them reported two outcomes, which was [the checker's mistake](bugs/absent-taken-for-a-second-outcome.md).** In seed 3400023870, a store decides the lead track, which shows that another track is absent, and dies before it says so. Its peers decide a gap for that track.
+Back again, it answers "absent", which overrides any vote by design, and no row can list the gap. The checker expected to hear the lead's outcome first.
 
 The second ran on `1cc386b`: 70,000 plain seeds from 3500000000, 15,000 with parts from 1003500100000, and 15,000 with subtitles from 2003500200000. None had two outcomes, lost a saved segment, took a viewer back or crashed.
 226 were late while `recover` held slots, three were [otherwise late](bugs/rare-seeds-late.md), and one [lost a slot of subtitles](bugs/lone-subtitles-given-up.md).

@@ -49,6 +49,7 @@ type fate struct {
 	inRow             bool // announced in a whole row, as packagers need it
 	listed            bool // a packager has heard that row, or a store still knew the outcome at a `recover`
 	gapVoted          bool
+	calledAbsent      bool // a store has said so, and the lead's outcome must bear it out
 }
 
 // saying is the latest record that a site has sent, and the disk that it came from.

@@ -74,6 +74,31 @@ func (ch *channel) noteLadder(from, to timeline.Slot, lead outcome.Marks) {
 	}
 }
 
+// awaitsLead reports whether the lead's outcome of any slot of [from, to) has yet to be announced.
+// Where it has been, it must lack the track that this store calls absent.
+func (s *storeNode) awaitsLead(ch *channel, track int, from, to timeline.Slot) (awaits bool) {
+	if track == ch.Lead() {
+		s.failf("two outcomes", "%s calls the lead track of %s absent in slot %d", s.name, ch.Name, from)
+	}
+	ch.update(ch.Lead(), from, to, func(lead *fate, n, _ timeline.Slot) {
+		if awaits = awaits || !lead.announced; lead.announced && ch.Has(track, lead.value.Marks) {
+			s.failf("two outcomes", "%s %d/%d: %s calls it absent, and the lead's outcome has it", ch.Name, track, n, s.name)
+		}
+	})
+	return awaits
+}
+
+// checkAbsent demands that the lead's outcome lacks every track that a store has called absent before it.
+func (s *storeNode) checkAbsent(ch *channel, from, to timeline.Slot, lead outcome.Marks) {
+	for track, fates := range ch.fates {
+		for _, f := range fates.Within(from, to) {
+			if f.Val.calledAbsent && ch.Has(track, lead) {
+				s.failf("two outcomes", "%s %d/%d was called absent, and the lead's outcome from %s has it", ch.Name, track, max(from, f.From), s.name)
+			}
+		}
+	}
+}
+
 // checkLadder demands that a slot has the tracks and slate of the file, unless two sites may have missed it.
 func (s *storeNode) checkLadder(ch *channel, from, to timeline.Slot, decided outcome.Marks) {
 	if decided &^= outcome.LiveOnly; decided != 0 {

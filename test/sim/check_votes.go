@@ -121,6 +121,7 @@ func (f *fate) backs(site outcome.Site, cast vote, amnesia bool) bool {
 func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot, v outcome.Decree) {
 	if track == ch.Lead() {
 		defer s.checkTurnsOnce(ch)
+		defer s.checkAbsent(ch, from, to, v.Marks)
 		defer ch.noteLadder(from, to, v.Marks)
 	}
 	ch.update(track, from, to, func(f *fate, from, to timeline.Slot) {
@@ -129,6 +130,11 @@ func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot,
 		}
 		if s.recovered && !f.listed && f.value != v {
 			f.announced = false // recover keeps what a packager could have listed, and no more
+		}
+		if v.Marks.Has(outcome.Absent) && s.awaitsLead(ch, track, from, to) {
+			// Absent overrides any vote, and follows from the lead's outcome, which its store may have died before telling.
+			f.calledAbsent = true
+			return
 		}
 		if f.announced && f.value != v || f.chosen && !s.amnesia && voted(f.value) != voted(v) {
 			s.failf("two outcomes", "%s %d/%d: %s announces %s after %s", ch.Name, track, from, s.name, short(v), short(f.value))
