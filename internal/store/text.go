@@ -97,6 +97,7 @@ func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
 		switch site := outcome.Site(site); {
 		case sp.Val.Records[site].Offered() || !sp.Val.Lent[site].IsGap(): // it had them in time
 		case peer.Starting: // it may be holding them until it is sure of their init segment
+		case t.awaitsAbsentSubtitler(sp, site, scene):
 		case scene.Overdue: // the site may have kept the slot, so it has as long as it has for the pictures
 			scene.Dispensable[site] = outwaited && !peer.Live && (!scene.Aged || t.ch.witnessed(sp.From, sp.To))
 		default:

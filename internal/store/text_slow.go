@@ -72,7 +72,20 @@ func (t *track) hearSubtitled(site outcome.Site, n timeline.Slot) {
 	}
 }
 
-// awaitsSubtitler reports whether a site may yet bring the only subtitles of a range.
+// awaitsSubtitler reports whether a site may yet bring the only subtitles of a range. Its word that they have come
+// outweighs its forecast that they would be short.
 func (t *track) awaitsSubtitler(sp *openSpan, site outcome.Site) bool {
-	return sp.From <= t.subtitled[site]+subtitlerLead && !t.spoils.has(site, sp.From) && !sp.Val.hasMedia()
+	expected := sp.From <= t.subtitled[site]+subtitlerLead && !t.spoils.has(site, sp.From)
+	return (expected || sp.From <= t.subtitled[site]) && !sp.Val.hasMedia()
+}
+
+// awaitsAbsentSubtitler reports whether a site that is out of reach probably has the only subtitles of a live range, on its
+// disk or at its encoder: it outlived the slot, or was the only one to bring the last. It may only be restarting.
+func (t *track) awaitsAbsentSubtitler(sp *openSpan, site outcome.Site, scene *policy.Scene) bool {
+	if site == sp.Val.Me || scene.Peers[site].Live || scene.Aged || !t.awaitsSubtitler(sp, site) {
+		return false
+	}
+	alone := t.subtitled[site] > max(t.begun, t.subtitled[sp.Val.Third(site)])
+	outlived := scene.Peers[site].Unheard < scene.Late+policy.Suspect // it may have died just before its next heartbeat
+	return alone || outlived || sp.From <= t.subtitled[site]
 }

@@ -187,3 +187,64 @@ func TestSubtitlesThatStoresRefusedWaitForTheResend(t *testing.T) {
 	r.run(time.Second)
 	r.expectSubtitles("after the resend", 103)
 }
+
+// subtitleUntil runs to so long after the end of slot n, and has slots before it come with subtitles at those hosts alone.
+func (r *trio) subtitleUntil(n timeline.Slot, after time.Duration, subtitlers []*host) {
+	for past := timeline.Slot(103); past < n; past++ {
+		r.speakUntil(past, 0, nil)
+		r.send(past, subtitlers, textTrack)
+		r.send(past, r.hosts, soundTrack, picturesTrack)
+	}
+	r.speakUntil(n, after, nil)
+}
+
+func TestSubtitlesThatWereForecastShortAreWaitedForOnceTheyCome(t *testing.T) {
+	r := newTextTrio(t)
+	a, ref := r.hosts[:1], Ref{r.ch, textTrack, 103}
+	r.subtitleUntil(103, -time.Second, nil)
+	a[0].Spoil(ref, r.now)
+	r.speakUntil(103, 0, nil)
+	_, err := a[0].Begin(ref, r.now)
+	r.check(err)
+	r.send(103, r.hosts, soundTrack, picturesTrack)
+	r.speakUntil(103, 600*time.Millisecond, nil)
+	r.send(103, a, textTrack)
+	r.speakUntil(103, 2*time.Second, nil)
+	r.expectSubtitles("after the forecast", 103)
+}
+
+func TestSubtitlesThatOnlyARestartingSiteHasArePublished(t *testing.T) {
+	for name, c := range map[string]struct {
+		diesAfter  time.Duration
+		subtitlers int
+	}{"it outlives the slot": {2 * TickEvery, 3}, "it alone brings subtitles": {-time.Second, 1}} {
+		r := newTextTrio(t)
+		all, a := r.hosts, r.hosts[0]
+		r.subtitleUntil(106, c.diesAfter, all[:c.subtitlers])
+		r.hosts, a.losing = all[1:], true
+		r.speakUntil(106, 0, nil)
+		r.send(106, r.hosts, soundTrack, picturesTrack)
+		r.speakUntil(106, 1500*time.Millisecond, nil)
+		r.hosts, a.losing = all, false
+		a.mustOpen()
+		r.send(106, all[:1], textTrack)
+		r.speakUntil(106, 5*time.Second, nil)
+		r.expectSubtitles(name, 106)
+	}
+}
+
+func TestASubtitlerThatStaysDownHoldsTwoSlotsWithinThePromise(t *testing.T) {
+	r := newTextTrio(t)
+	r.subtitleUntil(106, -time.Second, r.hosts[:1])
+	r.hosts[0].losing, r.hosts = true, r.hosts[1:]
+	for n := timeline.Slot(106); n < 112; n++ {
+		r.speakUntil(n, 0, nil)
+		r.send(n, r.hosts, soundTrack, picturesTrack)
+		r.speakUntil(n, 600*time.Millisecond, nil)
+		for past := timeline.Slot(106); past <= n; past++ {
+			if mayWait := past < 108 && n < past+2; !mayWait && r.hosts[0].news().tracks[textTrack].awaits(past) {
+				t.Errorf("600 ms after slot %d, the subtitles of slot %d are open", n, past)
+			}
+		}
+	}
+}

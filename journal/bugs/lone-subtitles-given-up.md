@@ -1,11 +1,19 @@
-# A slot of subtitles that one site alone has is lost if that site is slow to offer it, or dies first (open)
+# A slot of subtitles that one site alone had was lost if that site was slow to offer it, or died first
 
-**Found by** the simulator, in 2 of 30,000 fresh seeds with subtitles. It has not been shown on real processes.
+**Found by** the simulator, in 2 of 30,000 fresh seeds with subtitles.
 
-**How it shows.** In seed 2003400206591 the site's offer leaves half a second after its copy is complete, 8 ms after the others have begun their ballot. In 2003500208248 its store dies 19 ms after the copy is complete.
+**How it showed.** In seed 2003400206591 the site's offer left half a second after its copy was complete, 8 ms after the others had begun their ballot. In 2003500208248 its store died 19 ms after the copy was complete.
 
-**Cause.** Pictures wait for subtitles, so two sites give those up 100 ms after the pictures are decided, and do not wait for a site that is out of reach.
+**Cause.** In both, the site had told its peers that the subtitles had come, and they did not heed it. In the first it had earlier forecast a short copy, and the forecast prevailed.
+In the second it was out of reach, and subtitles never waited for such a site. So a restart of the only site with subtitles lost some too.
 
-**Not fixed.** No change has been tried. A longer wait holds up the pictures in every slot whose subtitles never come.
+**Wrong guess.** That the wait of 100 ms was too short, and that a longer one would hold the pictures of every slot without subtitles. No wait has changed.
 
-**Test.** `TestSubtitlesThatOneSiteHadInTimeAreKept` is marked.
+**Fix.** A site's word that a slot's subtitles have come outweighs its forecast. A site that has been bringing subtitles and is out of reach gets as long as it would for pictures, if no other has the slot's,
+and it has said that they came, outlived the slot, or alone brought the last ones.
+
+**Cost.** If such a site stays down, the pictures of up to two slots are listed as late as a gap is.
+
+**Left.** If other sites brought the last slot's subtitles too, and lack this one's, a store that went down before the slot's end is not waited for. It cannot be told from a source whose subtitles have stopped.
+
+**Tests.** `TestSubtitlesThatWereForecastShortAreWaitedForOnceTheyCome`, `TestSubtitlesThatOnlyARestartingSiteHasArePublished`, `TestASubtitlerThatStaysDownHoldsTwoSlotsWithinThePromise` and `TestSubtitlesThatOneSiteHadInTimeAreKept`

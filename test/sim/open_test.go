@@ -42,7 +42,7 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 func TestSubtitlesThatOneSiteHadInTimeAreKept(t *testing.T) {
 	for _, seed := range []uint64{2003400206591, 2003500208248} {
 		if v := Run(seed, nil).Violation; v != nil {
-			openbug.Expect(t, "lone-subtitles-given-up", "avoidable gap").Errorf("seed %d: %v", seed, v)
+			t.Errorf("seed %d: %v", seed, v)
 		}
 	}
 }
