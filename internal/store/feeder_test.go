@@ -7,7 +7,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/standin/courier"
 	"lockstep/internal/store/policy"
-	"lockstep/test/openbug"
 )
 
 // feed runs for d while each site's feeder states the time, and owes the given slots.
@@ -178,7 +177,27 @@ func TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack(t *testing.T) {
 		r.check(err)
 	}
 	if got := r.stateOf(101); got != "gap" {
-		openbug.Expect(t, "hung-encoder-stalls-a-window", "is open").Errorf("5 s after its return, the slot is %s", got)
+		t.Errorf("5 s after its return, the slot is %s", got)
+	}
+}
+
+// Both encoders were away, and the one that is back first has nothing of that time.
+func TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow(t *testing.T) {
+	for name, c := range map[string]struct{ away, back time.Duration }{
+		"it may follow": {9 * time.Second, 1600 * time.Millisecond}, "the slot has left the window": {time.Minute, 20 * time.Second},
+	} {
+		r := afterOneSlot(t)
+		silent, other := r.hosts[1], r.hosts[2]
+		r.hosts[0].losing, r.hosts = true, r.hosts[1:]
+		silent.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Owed: [][]Slots{{{101, 102}}}}, r.now)
+		r.run(c.away)
+		for range c.back / StateEvery {
+			other.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+			r.run(StateEvery)
+		}
+		if got := r.stateOf(101); got != "open" {
+			t.Errorf("%s, and the slot is %s", name, got)
+		}
 	}
 }
 

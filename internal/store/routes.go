@@ -17,7 +17,8 @@ type shunning struct {
 	late     [outcome.Sites]penalty
 	said     [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
 	saidAt   [outcome.Sites]time.Duration
-	punctual [outcome.Sites]bool // see wire.Shun
+	punctual [outcome.Sites]bool          // see wire.Shun
+	ailingAt [outcome.Sites]time.Duration // running time; until when a peer's word was that its encoder is not on time
 
 	lateSlot timeline.Slot // the last whose own upload began later than a route waits
 }
@@ -103,6 +104,9 @@ func (ch *channel) hearShun(p *peer, m *wire.Shun) {
 	sh := &ch.shunning
 	if sh.said[p.site] != m.Sites {
 		ch.reconsider()
+	}
+	if sh.said[p.site].Has(p.site) && !sh.punctual[p.site] {
+		sh.ailingAt[p.site] = ch.s.running()
 	}
 	sh.said[p.site], sh.saidAt[p.site], sh.punctual[p.site] = m.Sites, ch.s.now.Mono, m.Punctual
 }

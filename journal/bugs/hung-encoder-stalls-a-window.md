@@ -1,9 +1,14 @@
-# With one encoder hung and another site down, a short restart of the third encoder stalls live for a window (open)
+# With one encoder hung and another site down, a short restart of the third encoder stalled live for a window
 
-**Found by** a model-run record of clients' requests, in 5 of 5 runs. The third encoder was away for 7 s, and lag reached 18.5 s. `start=` playlists waited until the hung encoder returned. Nothing was lost.
+**Found by** a model-run record of clients' requests, in 5 of 5 runs. The third encoder was away for 7 s, and lag reached 18.5 s. `start=` playlists waited until the hung encoder returned.
 
-**Cause.** A hung encoder is passed over only for a slot that is under three segments late, since all encoders may be starved otherwise. Slots that fell due while no encoder was punctual are later than that, and hold the window until they leave it.
+**Cause.** A hung encoder was passed over only for a slot that was under three segments late, since all encoders may be starved otherwise. Slots that fell due while no encoder was punctual were later than that, and held the window until they left it.
 
-**Not fixed.** No change has been tried. Giving those slots up would lose what a starved encoder still has. A [short window](../short-window.md) could pass them.
+**Fix.** Such a slot is given up too, once a site that lacks it has had a punctual encoder for 2 s and this one is still silent. That is the promises' rule for a healthy pair and a live slot.
+Encoders that were starved or cut off together have those 2 s to come back together, and a slot that is older than the live window still waits.
 
-**Test.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` is marked.
+**Measured.** In one run of that case on real processes, live was back 2.1 s after the third encoder, and `start=` playlists were served. On `794e05a` it took 12.9 s.
+
+**Cost.** What a silent encoder alone has of the live window is lost if it returns over 2 s after another. That run had five gaps in each channel, and the one on `794e05a` four.
+
+**Tests.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` and `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow`
