@@ -59,6 +59,7 @@ type channel struct {
 	clock       timeline.Clock
 	feeder      feeder
 	shunning    shunning
+	owing       owing
 	lagging     lagging
 	bearings    bearings
 	savedOffset time.Duration
@@ -198,6 +199,7 @@ func (ch *channel) chores() {
 	ch.choresAt = ch.s.running() + policy.Chores
 	ch.openExpired()
 	ch.tellShuns()
+	ch.tellOwing()
 	ch.compareInputs()
 	ch.subscribe()
 	for _, t := range ch.tracks {

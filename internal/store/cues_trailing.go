@@ -2,20 +2,56 @@ package store
 
 import (
 	"slices"
+	"time"
 
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/paxos"
 	"lockstep/internal/store/policy"
 )
 
 // An encoder that makes no statements may put a cue, or its cancel, in any track's upload, and a decided break never
-// changes. So a site offers a slot of the lead track only once the slot's other tracks have come, or will not.
-// No row is listed before then anyway. Subtitles are not waited for, since they wait for the lead.
+// changes. So a site offers a slot of the lead track, or proposes its gap, only once the slot's other tracks have come to some
+// site, or will not. No row is listed before then anyway. Subtitles are not waited for, since they wait for the lead.
 
-// awaitsCues reports whether this site keeps its copy of a range back, since more cues for it may be on their way.
+// owing is each site's last word on what its encoder owes, this one's included.
+type owing [outcome.Sites]struct {
+	tracks []wire.Owed
+	at     time.Duration
+}
+
+// tellOwing tells the peers which uploads may yet bring cues here, if that is news or is due again.
+func (ch *channel) tellOwing() {
+	var tracks []wire.Owed
+	if ch.feeder.From == "" && !ch.feederGone(false) {
+		for i, owed := range ch.feeder.Owed {
+			if t := ch.track(uint8(i)); len(owed) > 0 && t != nil && t != ch.lead() && !t.isText() {
+				tracks = append(tracks, make([]wire.Owed, i+1-len(tracks))...)
+				tracks[i] = wire.Owed{From: owed[0].From, To: owed[len(owed)-1].To}
+			}
+		}
+	}
+	said := &ch.owing[ch.s.site]
+	if slices.Equal(tracks, said.tracks) && (tracks == nil || ch.s.since(said.at) < policy.ShunRepeat) {
+		return
+	}
+	said.tracks, said.at = tracks, ch.s.now.Mono
+	for _, p := range ch.seatAt(ch.slot()).peers {
+		if ch.s.live(p) {
+			ch.tell(p, &wire.Owing{Tracks: tracks})
+		}
+	}
+}
+
+func (ch *channel) hearOwing(p *peer, m *wire.Owing) {
+	ch.owing[p.site].tracks, ch.owing[p.site].at = m.Tracks, ch.s.now.Mono
+}
+
+// awaitsCues reports whether more cues for a range of the lead track may be on their way.
 func (t *track) awaitsCues(sp *openSpan) bool {
-	ch, r := t.ch, &sp.Val
-	if t != ch.lead() || ch.feeder.From != "" || r.copies[0].IsGap() || r.Mine() != (paxos.Record{}) {
+	ch := t.ch
+	if t != ch.lead() || sp.Val.Mine().Binding() {
 		return false
 	}
 	if !slices.ContainsFunc(ch.tracks, func(other *track) bool { return other != t && other.mayBringCues(sp.From) }) {
@@ -25,26 +61,51 @@ func (t *track) awaitsCues(sp *openSpan) bool {
 	return sp.From > first
 }
 
-// mayBringCues reports whether slot n is still to come from this site's encoder, and no other site is known to have had it.
+// mayBringCues reports whether slot n is still to come from some site's encoder, no site is known to have had it,
+// and no two have given it up.
 func (t *track) mayBringCues(n timeline.Slot) bool {
 	ch := t.ch
 	if t.isText() || !t.awaits(n) || !ch.cfg.Carries(int(t.index), n) {
 		return false
 	}
-	if r := t.open.At(n); r != nil && (r.Val.own != ownAbsent || slices.ContainsFunc(r.Val.Records[:], paxos.Record.Offered)) {
+	var records [outcome.Sites]paxos.Record
+	own, givenUp := ownAbsent, 0
+	if r := t.open.At(n); r != nil {
+		records, own = r.Val.Records, r.Val.own
+	}
+	for _, record := range records {
+		if record.Stage == paxos.GivenUp {
+			givenUp++
+		}
+	}
+	if own >= ownComplete || givenUp >= 2 || slices.ContainsFunc(records[:], paxos.Record.Offered) {
 		return false
 	}
-	return t.uploading(n, n+1) || ch.feeder.owes(t.index, n, n+1) && !ch.feederGone(n < ch.liveFrom())
+	owedHere := t.uploading(n, n+1) || ch.feeder.owes(t.index, n, n+1) && !ch.feederGone(n < ch.liveFrom())
+	return own == ownAbsent && ch.feeder.From == "" && owedHere ||
+		slices.ContainsFunc(ch.seatAt(n).peers[:], func(p *peer) bool { return t.owedAt(p, n) && records[p.site].Stage == paxos.Waiting })
 }
+
+// owedAt reports whether a peer that is within reach has lately said that its encoder owes slot n.
+func (t *track) owedAt(p *peer, n timeline.Slot) bool {
+	if !t.ch.s.live(p) {
+		return false
+	}
+	said, i := t.ch.owing[p.site], int(t.index)
+	return t.ch.s.since(said.at) < 3*policy.ShunRepeat && i < len(said.tracks) && said.tracks[i].From <= n && n < said.tracks[i].To
+}
+
+// keptBack reports whether this site has a copy that it does not offer, since it waits for cues.
+func (r *openRange) keptBack() bool { return r.cuesDue && !r.copies[0].IsGap() }
 
 // atRisk reports whether peers may take this site's silence for the lack of a copy. One that is kept back is then lent.
 func (r *openRange) atRisk(scene *policy.Scene) bool {
 	return scene.Overdue || slices.ContainsFunc(r.Records[:], func(record paxos.Record) bool { return record.Stage >= paxos.NoCopy })
 }
 
-// stepKeptBack steps the lead's slot n if that is kept back, since another track's has had news.
-func (ch *channel) stepKeptBack(n timeline.Slot) {
-	if sp := ch.lead().open.At(n); sp != nil && sp.Val.keptBack && ch.active() {
+// stepAwaitingCues steps the lead's slot n if that waits for cues, since another track's has had news.
+func (ch *channel) stepAwaitingCues(n timeline.Slot) {
+	if sp := ch.lead().open.At(n); sp != nil && sp.Val.cuesDue && ch.active() {
 		ch.lead().step(sp)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/cluster/cue"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // adaptUntil runs to the end of slot n, while the ingest adapters of some hosts state the time and owe that.
@@ -111,7 +110,7 @@ func TestACancelInTrailingPicturesThatOneSiteAloneHasWithdrawsItsBreak(t *testin
 	verbs := map[timeline.Slot]scte35.Verb{103: scte35.Out, 105: scte35.Cancel}
 	r.trail(trailing{lag: 1, verbs: verbs, sound: r.hosts, pictures: r.hosts[2:], hearing: r.hosts[2:]})
 	if len(r.breaksOf(105)) > 0 {
-		openbug.Expect(t, "trailing-cue-outvoted", "lists the break").Error("its slot lists the break")
+		t.Error("its slot lists the break")
 	}
 }
 
@@ -122,7 +121,38 @@ func TestAShortBreakInTrailingPicturesIsListedThoughItsSoundIsAGap(t *testing.T)
 	if e := r.hosts[1].news().lead().ledger.At(105); e == nil || !e.Val.IsGap() {
 		t.Fatalf("the sound is %v", e)
 	} else if e.Val.Cues.IsZero() {
-		openbug.Expect(t, "trailing-cue-outvoted", "has no break").Error("its slot has no break")
+		t.Error("its slot has no break")
+	}
+}
+
+// With one site's pictures any later, the other two make gaps of them, and their rows are listed.
+func TestABreakInOneSitesTrailingPicturesIsListedWhoeverHasTheSound(t *testing.T) {
+	for name, sound := range map[string][2]int{"all": {0, 3}, "the others": {0, 2}, "one other": {0, 1}, "that site": {2, 3}} {
+		r := newTextTrio(t)
+		verbs := map[timeline.Slot]scte35.Verb{105: scte35.Out}
+		r.trail(trailing{lag: 1, verbs: verbs, sound: r.hosts[sound[0]:sound[1]], pictures: r.hosts[2:], hearing: r.hosts[2:]})
+		if len(r.breaksOf(105)) != 1 {
+			t.Errorf("with the sound at %s, its slot has no break", name)
+		}
+	}
+}
+
+func TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		r := newTextTrio(t)
+		slow := r.hosts[2:]
+		owed := [][]Slots{picturesTrack: {{103, 120}}}
+		r.adaptUntil(103, slow, owed)
+		if r.send(103, r.hosts, soundTrack); dies {
+			slow[0].losing, r.hosts, slow = true, r.hosts[:2], nil
+		}
+		r.adaptUntil(104, slow, owed)
+		if waits := r.hosts[1].news().lead().awaits(103); waits == dies {
+			t.Errorf("the site that owes the pictures dies: %v; a slot later, the sound waits: %v", dies, waits)
+		}
+		r.adaptUntil(105, slow, owed)
+		r.run(10 * TickEvery)
+		r.breaksOf(103)
 	}
 }
 

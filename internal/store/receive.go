@@ -63,6 +63,8 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		ch.hearOfDisk(p, message)
 	case *wire.Signals:
 		ch.answerSignals(p, m.All)
+	case *wire.Owing:
+		ch.hearOwing(p, m)
 	case *wire.Shun:
 		ch.hearShun(p, m)
 	case *wire.Input:

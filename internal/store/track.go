@@ -59,12 +59,12 @@ type openRange struct {
 	queued  [fetchClasses]outcome.SiteSet // whose bytes it waits its turn for
 
 	// As of the last step. Times are running time.
-	role     role
-	lent     bool
-	keptBack bool // see awaitsCues
-	supply   policy.Supply
-	dueAt    time.Duration
-	toldAt   [outcome.Sites]time.Duration
+	role    role
+	lent    bool
+	cuesDue bool // see awaitsCues
+	supply  policy.Supply
+	dueAt   time.Duration
+	toldAt  [outcome.Sites]time.Duration
 }
 
 // openSpan is an openRange with its slots.
@@ -193,7 +193,10 @@ func (r *openRange) heardAlike(other *openRange) bool {
 }
 
 // standsAlone reports whether a range is one slot with media, if only a copy that cannot be read just now.
-func (t *track) standsAlone(sp *openSpan) bool { return sp.Val.hasMedia() || t.mayRecover(sp.From) }
+// One that waits for cues stands alone too, since only its first slot's are waited for.
+func (t *track) standsAlone(sp *openSpan) bool {
+	return sp.Val.hasMedia() || sp.Val.cuesDue || t.mayRecover(sp.From)
+}
 
 // hasMedia reports whether any site is known to have a copy, or this one is still after one.
 func (r *openRange) hasMedia() bool {

@@ -143,7 +143,7 @@ func (r *openRange) dropForgotten(seat *seat) {
 func (t *track) step(sp *openSpan) {
 	ch, s, r := t.ch, t.ch.s, &sp.Val
 	if t != ch.lead() {
-		defer ch.stepKeptBack(sp.From)
+		defer ch.stepAwaitingCues(sp.From)
 	}
 	seat := ch.seatAt(sp.From)
 	r.dropForgotten(seat)
@@ -151,15 +151,17 @@ func (t *track) step(sp *openSpan) {
 	role, _ := ch.roleAt(sp.From)
 	var wanted policy.Fetch
 	var fetches bool
-	r.keptBack = role == voter && t.awaitsCues(sp)
+	r.cuesDue = role == voter && t.awaitsCues(sp)
 	switch role {
 	case voter:
 		if t.awaitsSkips(sp) {
 			scene.Due = scene.Now + policy.Tick
 			break
 		}
-		if r.keptBack {
+		if scene.CuesDue = r.cuesDue; r.cuesDue {
 			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer owed
+		}
+		if r.keptBack() {
 			break
 		}
 		wanted, fetches = r.Step(&scene)
@@ -190,7 +192,7 @@ func (t *track) step(sp *openSpan) {
 	if mine != before && mine.Binding() {
 		t.saveRange(sp)
 	}
-	lends := (role != voter || r.keptBack && r.atRisk(&scene) || r.lacksOffered()) && !r.copies[0].IsGap()
+	lends := (role != voter || r.keptBack() && r.atRisk(&scene) || r.lacksOffered()) && !r.copies[0].IsGap()
 	news := mine != before || lends != r.lent || role != r.role && mine != paxos.Record{}
 	news = news || seat.lacksForStandIn(r, scene.Own) && r.supply != scene.Own
 	if lost := r.lacksOffered() && (lends || scene.Own == policy.Missing); lost != r.Lost[r.Me] {

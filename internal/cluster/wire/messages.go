@@ -44,6 +44,7 @@ var blanks = [...]func() Message{
 	32: func() Message { return new(Input) },
 	33: func() Message { return new(Signals) },
 	34: func() Message { return new(Subtitled) },
+	35: func() Message { return new(Owing) },
 	40: func() Message { return new(Vouch) },
 	41: func() Message { return new(Subscribe) },
 	42: func() Message { return new(Waypoint) },

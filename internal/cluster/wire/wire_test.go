@@ -68,6 +68,7 @@ var samples = []Message{
 	&Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5, Lasts: 6}}},
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.SlateTurned, Cues: outcome.CuesOf("breaks")}},
 	&Waypoint{outcome.Bookmark{Below: 900, PeriodStart: 30}},
+	&Owing{Tracks: []Owed{{}, {From: 7, To: 9}}},
 }
 
 func TestMessagesKeepTheirBytes(t *testing.T) {

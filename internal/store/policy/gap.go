@@ -45,7 +45,7 @@ func (c *Contest) gapAgreed(sc *Scene) bool {
 	if !sc.Overdue && !sc.Subtitles || mine.Stage < paxos.NoCopy {
 		return false
 	}
-	if c.loanExpected(sc) {
+	if sc.CuesDue || c.loanExpected(sc) {
 		return false
 	}
 	for _, r := range c.Records {
