@@ -14,9 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hold-over-half-deleted-span](hold-over-half-deleted-span.md) | A hold over a half-deleted span raises an alarm that no repair clears |
-| [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
-| [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone has is lost if that site is slow to offer it, or dies first |
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that puts a feed forward by over 2 s turns the slots before it into gaps |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -28,7 +26,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to an unusual form of AAC, its slate keeps the first format |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
-| [trailing-cue-outvoted](trailing-cue-outvoted.md) | A cue or a cancel in trailing pictures comes too late if sites without those pictures decide the sound |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
 | [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed names an init segment that answers 404 |
 
@@ -37,6 +34,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What was seen |
 |---|---|
 | [abandon-passes-the-stores](abandon-passes-the-stores.md) | `archive abandon` gave up slots that the stores still had, and reported success when it did nothing |
+| [absent-taken-for-a-second-outcome](absent-taken-for-a-second-outcome.md) | The simulator took an absent track for a second outcome |
 | [adapter-disowns-a-backlog](adapter-disowns-a-backlog.md) | After a cut of over 30 segments, the link's return turned slots that the encoders kept into gaps |
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
@@ -133,6 +131,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hold-over-expired-channel](hold-over-expired-channel.md) | A hold over an ended channel that had expired raised an alarm that could not be repaired |
 | [hold-takes-backlog-for-now](hold-takes-backlog-for-now.md) | A recovery took a resent backlog for the source's time, and held back too few slots |
 | [host-ended-by-hangup](host-ended-by-hangup.md) | SIGHUP ended `lockstep host` and all its nodes, and it found no node by its address |
+| [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalled live for a window |
 | [hung-encoder-stalls-healthy-pair](hung-encoder-stalls-healthy-pair.md) | With a site down and one encoder hung, a drop-out of the source froze live for 20 s |
 | [hung-media-disk](hung-media-disk.md) | A hung media disk held uploads, fetches and SIGTERM for ever |
 | [init-segment-before-start](init-segment-before-start.md) | The init segment of a track with no media answered 503, and so did its channel's recordings |
@@ -149,6 +148,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [linked-folder-not-erased](linked-folder-not-erased.md) | A takedown did not erase a folder that had been moved and linked, and could say that it had |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
+| [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone had was lost if that site was slow to offer it, or died first |
 | [long-filler-published](long-filler-published.md) | The second slot of a long filler segment was published in place of two good copies |
 | [longer-retention-frees-expired-slots](longer-retention-frees-expired-slots.md) | After a longer retention, stores freed slots that the archives had already deleted |
 | [longer-retention-lists-expired](longer-retention-lists-expired.md) | After a longer retention or a late hold, `start=` playlists listed segments that were gone |
@@ -278,6 +278,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |
 | [subtitles-of-absent-site-lost](subtitles-of-absent-site-lost.md) | Old subtitles that only an absent site had were lost |
 | [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only a slow site had were lost |
+| [trailing-cue-outvoted](trailing-cue-outvoted.md) | A cue or a cancel in trailing pictures came too late if sites without those pictures decided the sound |
 | [trailing-subtitles-hold-pictures](trailing-subtitles-hold-pictures.md) | After a pause, subtitles that are always late kept the pictures off air for as long as they trail |
 | [trailing-track-holds-gaps](trailing-track-holds-gaps.md) | Pictures that trailed the sound held another channel's gap for 26 s |
 | [two-bodies-one-digest](two-bodies-one-digest.md) | Two bodies with one digest could be served under one name |

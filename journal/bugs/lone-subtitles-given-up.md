@@ -12,6 +12,8 @@ In the second it was out of reach, and subtitles never waited for such a site. S
 **Fix.** A site's word that a slot's subtitles have come outweighs its forecast. A site that has been bringing subtitles and is out of reach gets as long as it would for pictures, if no other has the slot's,
 and it has said that they came, outlived the slot, or alone brought the last ones.
 
+**Measured.** On real processes, with subtitles at one site whose store was down for 2 s, `794e05a` lost a slot of them. Now none was lost, and lag reached 1.3 s.
+
 **Cost.** If such a site stays down, the pictures of up to two slots are listed as late as a gap is.
 
 **Left.** If other sites brought the last slot's subtitles too, and lack this one's, a store that went down before the slot's end is not waited for. It cannot be told from a source whose subtitles have stopped.
