@@ -59,6 +59,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [changed-file-stays-pending](changed-file-stays-pending.md) | A change that two stores had accepted could stay pending for good |
 | [channel-founded-twice](channel-founded-twice.md) | A channel that was removed before its start and added again could get two sets of voters |
 | [check-misleads-operator](check-misleads-operator.md) | `lockstep check` failed sound clusters, and passed one whose packagers had all died |
+| [clip-across-codec-change](clip-across-codec-change.md) | A clip across a change of codec reported no gaps, and had no pictures after the change |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
 | [commands-keep-stale-copy](commands-keep-stale-copy.md) | Commands kept a stale cluster file if only packagers or archives' places had changed |
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |

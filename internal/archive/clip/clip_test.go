@@ -60,8 +60,9 @@ func (r *recording) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		http.Error(w, "no such channel", http.StatusNotFound)
 	case file == "media.m3u8":
 		_, _ = w.Write(manifest.Media(r.Listing, track, false))
-	case file == "init.mp4":
-		_, _ = w.Write(r.Inits[outcome.InitName{Track: track}])
+	case strings.HasPrefix(file, "init"):
+		digest, _ := outcome.ParseInitFile(file)
+		_, _ = w.Write(r.Inits[outcome.InitName{Track: track, Digest: digest}])
 	case r.busy.Add(-1) >= 0:
 		http.Error(w, "busy", http.StatusServiceUnavailable)
 	default:
@@ -145,6 +146,19 @@ func TestARangeOnAirIsRefused(t *testing.T) {
 	r.Form = manifest.Event
 	if _, err := Export(t.Context(), r.request(t), new(memoryFile)); !errors.Is(err, errOnAir) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAChangeOfCodecIsRefusedWithItsTime(t *testing.T) {
+	r := newRecording("xx-x")
+	other := bytes.Replace(picture.Init(r.Channel, 0), []byte("avc1"), []byte("avc3"), 1)
+	hevc := cmaf.HEVC{Timescale: r.Channel.Tracks[0].Grid.Timescale, Width: 1920, Height: 1080, Config: append([]byte{1, 1}, make([]byte, 21)...)}.Init()
+	for want, init := range map[string][]byte{"<nil>": other, "from H.264 to HEVC, and a clip holds one codec: end one clip at 2030-01-01T00:00:05": hevc} {
+		r.Rows[3].Tracks[0].Init = outcome.DigestOf(init)
+		r.Inits = r.Inits.With(outcome.InitName{Digest: outcome.DigestOf(init)}, init)
+		if _, err := Export(t.Context(), r.request(t), new(memoryFile)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }
 

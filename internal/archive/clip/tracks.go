@@ -93,6 +93,9 @@ func openTracks(ctx context.Context, req Request) ([]*track, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		if err := t.checkOneCodec(); err != nil {
+			return nil, err
+		}
 		if tracks = append(tracks, t); len(t.entries) != len(tracks[0].entries) {
 			return nil, fmt.Errorf("%s and %s list different slots", t.name, tracks[0].name)
 		}
@@ -127,6 +130,23 @@ func openTrack(ctx context.Context, folder *url.URL, name string) (*track, error
 		}
 	}
 	return t, nil
+}
+
+// checkOneCodec refuses a track that changes its codec, since players read only the samples of an MP4 track's first.
+func (t *track) checkOneCodec() error {
+	middle := func(e entry) string {
+		return e.start.Add(e.end.Sub(e.start) / 2).UTC().Format("2006-01-02T15:04:05.000Z")
+	}
+	for i, e := range t.entries {
+		if e.gap {
+			continue
+		}
+		if was, is := t.inits[0].Family(), t.inits[t.initNamed(e.init)].Family(); is != was {
+			return fmt.Errorf("%s changes from %s to %s, and a clip holds one codec: end one clip at %s, and start another at %s",
+				t.name, was, is, middle(t.entries[i-1]), middle(e))
+		}
+	}
+	return nil
 }
 
 // readInit fetches a slot's init segment. With the first, it learns a frame's length from the slot itself.
