@@ -19,6 +19,8 @@ const (
 	firstResend = time.Second
 	// A tick that comes this late shows that the store was not running, and so has witnessed nothing.
 	missedTick = 5 * store.StateEvery
+	// firstStatement is how long after its uploads an encoder's statements may come back: they give up a dead connection, and then a dial.
+	firstStatement = 12 * time.Second
 )
 
 // Feeder states the source's time and the slots that are still owed, for a channel whose encoders
@@ -39,7 +41,8 @@ type Feeder struct {
 	unseen              bool          // the clock has yet to see that frame
 	heardAt             time.Duration // of any frame; 0 before the first
 	startedAt, tickedAt time.Duration // of the first tick and the last
-	quietTo             time.Duration // while the encoder states these things itself
+	quietTo             time.Duration // while the encoder states these things itself; 0 once the Feeder has taken over
+	ignoredAt           time.Duration // of the last frame in that time
 	tracks              []debtor
 }
 
@@ -64,7 +67,7 @@ func (d *debtor) due(ch *config.Channel, lag time.Duration) time.Duration {
 }
 
 // Yield notes that the channel's encoder has made a statement of its own, which is better than any guess.
-// It holds for as long as the store waits for that encoder, whose uploads may be the first to cross a link that was dead.
+// Its uploads may be the first to cross a link that was dead, however long. So it holds until they have come for a while alone.
 func (f *Feeder) Yield(ch *config.Channel, now timeline.Instant) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -76,9 +79,14 @@ func (f *Feeder) reached(ref store.Ref, mediaTime time.Duration, needed bool, no
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	ch := ref.Channel
+	if f.quietTo != 0 && now.Mono-f.ignoredAt > patience(ch) {
+		f.quietTo = max(f.quietTo, now.Mono+firstStatement)
+	}
 	if now.Mono < f.quietTo {
+		f.ignoredAt = now.Mono
 		return
 	}
+	f.quietTo = 0
 	// A track that is not yet heard may trail this one. If the store has just started, it may have kept older slots too.
 	wait := ch.SegmentDuration() + patience(ch)
 	for len(f.tracks) < len(ch.Tracks) {

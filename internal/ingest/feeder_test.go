@@ -97,13 +97,17 @@ func TestTheAdapterIsQuietWhileTheEncoderSpeaks(t *testing.T) {
 
 // Its link was dead, and an upload gets through before its next statement.
 func TestTheAdapterDoesNotSpeakForAnEncoderThatWasCutOff(t *testing.T) {
-	for cut, speaks := range map[time.Duration]bool{store.StalledFeeder - 2*time.Second: false, store.StalledFeeder + 2*time.Second: true} {
+	for _, cut := range []time.Duration{store.StalledFeeder - 2*time.Second, store.StalledFeeder + 2*time.Second, time.Hour} {
 		r := newRig(t, false)
 		r.feeder.Yield(r.ch, r.Now())
 		r.now += cut
-		r.putSlot(video, r.ch.Segment.Into(r.now)-1)
-		if r.pass(time.Second); (r.stated.Owed != nil) != speaks {
-			t.Errorf("after %v it states %v", cut, r.stated)
+		for back := r.now; r.now < back+firstStatement+2*time.Second; {
+			sentAt := r.now
+			r.putSlot(video, r.ch.Segment.Into(r.now)-1)
+			// With no statement for that long, they are another encoder's.
+			if r.pass(2 * time.Second); (r.stated.Owed != nil) != (sentAt >= back+firstStatement) {
+				t.Fatalf("%v after a cut of %v it states %v", sentAt-back, cut, r.stated)
+			}
 		}
 	}
 }

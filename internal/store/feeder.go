@@ -151,7 +151,7 @@ func (t *track) passedOver(sp *openSpan) bool {
 // supply says where this site's own copies of an open range stand.
 func (t *track) supply(sp *openSpan) policy.Supply {
 	ch, last := t.ch, sp.To-1
-	late, gone := ch.late(last), ch.feederGone(last < ch.liveFrom())
+	late, gone := ch.late(last), ch.feederGone(last < ch.liveFrom()) && !t.mayBeKept(sp)
 	ruledOut := sp.Val.own == ownShort || sp.From == last && t.distrusted(&sp.Val, last)
 	owed := !gone && ch.feeder.owes(t.index, sp.From, sp.To)
 	if t.textMissing(sp, late, owed) && (gone || ch.feeder.spokeAfter(ch.cfg.Segment.Times(last)+ch.cfg.Duration()/2)) && !t.mayRecover(sp.From) {

@@ -136,6 +136,9 @@ func (t *track) rangeAt(n, limit timeline.Slot) *openSpan {
 	if limit > n+1 {
 		_, roleEnd := ch.roleAt(n)
 		limit, joins = min(limit, ch.seatAt(n).to, roleEnd), true
+		if kept, cutOff := ch.resentFrom(); cutOff && n < kept {
+			limit = min(limit, kept)
+		}
 		if live := ch.liveFrom(); n < live {
 			limit = min(limit, live)
 		} else if window := ch.windowFrom(); n < window {

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// An encoder that has gone without hanging up may only be cut off, however long that lasts. It then still makes segments,
+// and drops each when it is older than its keep. A gap is final, so the store gives each slot up no sooner.
+
+// resentFrom returns the first slot that an encoder which is gone but has not hung up may still have, if there is such an encoder.
+func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
+	if ch.feeder.From == "" || !ch.feederGone(true) {
+		return 0, false
+	}
+	keep := policy.StalledFeeder
+	for _, e := range ch.s.cluster.Sites[ch.s.site].Encoders {
+		if e.Name == ch.feeder.From {
+			keep = cmp.Or(e.Keep, keep)
+		}
+	}
+	return ch.slotAt(ch.now()-keep) - ch.cfg.Slots(2), true // it rounds its keep up, and its clock is not the store's
+}
+
+// mayBeKept reports whether such an encoder is still waited for. It is not once another site has media for
+// the range, so one that has gone for good costs nothing while the others deliver.
+func (t *track) mayBeKept(sp *openSpan) bool {
+	from, cutOff := t.ch.resentFrom()
+	if !cutOff || sp.To <= from || t.isText() && t.ch.lead().ledger.At(sp.To-1) != nil {
+		return false
+	}
+	others := sp.Val.Others()
+	return !slices.ContainsFunc(others[:], func(site outcome.Site) bool { return sp.Val.Records[site].Offered() })
+}

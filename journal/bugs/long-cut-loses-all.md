@@ -1,0 +1,18 @@
+# Encoders that were cut off for over three minutes lost the whole outage, and not only what they had dropped
+
+**Found by** a model, in [the fix for shorter cuts](cut-off-encoders-given-up.md). On real processes, with all three links holding their bytes for 220 s, 108 of 110 slots were gaps on each of two channels.
+
+**Cause.** The store waited for an encoder, and not for each slot. After three minutes it gave up all of them, though the encoder still had the last three minutes, or more with a longer `keep`.
+The ingest adapter also [spoke for that encoder](adapter-disowns-a-backlog.md) from then on, if an upload came back before a statement.
+
+**Fix.** While an encoder has not hung up, its store gives up a slot that no site has only once that slot is older than the encoder's `keep` (`store/cutoff.go`).
+After any silence, the adapter stays quiet until uploads have come for 12 s with no statement.
+
+**Not chosen.** A longer fixed wait, which only moves the loss.
+
+**Cost.** If two or three sites' encoders vanish without a word and no other is on time, their gaps or the slate stay `keep` behind live. They used to be live after three minutes.
+That lasts until any encoder is back, or those stores restart. Another make of encoder that takes over after a silence is spoken for 12 s later.
+
+**What stays.** [A cut that closes the connections](closed-cut-taken-for-death.md) is open.
+
+**Tests.** `TestALongCutLosesOnlyWhatTheEncodersHaveDropped` and `TestTheAdapterDoesNotSpeakForAnEncoderThatWasCutOff` fail without the fix. The same cut on real processes leaves 19 gaps: the oldest slots, which the encoders had dropped.
