@@ -198,6 +198,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [put-back-skips-notice](put-back-skips-notice.md) | A channel that was put back without its hold or retention was deleted at once, in every region |
 | [put-back-with-another-slate](put-back-with-another-slate.md) | A removed channel could be put back with another `slate`, which changed its recording's entries |
 | [question-not-relayed-to-deaf-store](question-not-relayed-to-deaf-store.md) | With one site down, viewers waited over a second when a packager's messages stopped reaching another |
+| [radio-clip-has-two-tracks](radio-clip-has-two-tracks.md) | A clip of a radio channel held another track before the one that was asked for |
 | [read-races-a-move](read-races-a-move.md) | A store answered 404 for a copy that it had just moved, and logged it as damaged |
 | [readmitted-store-misses-channel](readmitted-store-misses-channel.md) | A store that had once lost its disk could not vote on a channel that started while it was stopped |
 | [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgot its removed channels |

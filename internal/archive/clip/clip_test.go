@@ -162,6 +162,33 @@ func TestAChangeOfCodecIsRefusedWithItsTime(t *testing.T) {
 	}
 }
 
+func TestAClipOfARadioChannelHasOneTrack(t *testing.T) {
+	r := newRecording("xx")
+	best := r.Channel.Tracks[len(r.Channel.Tracks)-1]
+	low := best
+	low.Name, low.Bitrate = "low", best.Bitrate/2
+	r.Channel.Tracks, r.Inits = []config.Track{low, best}, nil
+	for track := range 2 {
+		r.Inits = r.Inits.With(outcome.InitName{Track: track}, picture.Init(r.Channel, track))
+		r.Rows[track].Tracks = r.Rows[track].Tracks[:2]
+	}
+	for asked, want := range map[string]string{"": "audio", "audio": "audio", "low": "low"} {
+		req := r.request(t)
+		req.Audio = asked
+		if result, err := Export(t.Context(), req, new(memoryFile)); err != nil || !slices.Equal(result.Tracks, []string{want}) {
+			t.Errorf("for %q: %q, %v", asked, result.Tracks, err)
+		}
+	}
+}
+
+func TestATrackOfTheOtherKindIsRefused(t *testing.T) {
+	req := newRecording("xx").request(t)
+	req.Audio = "1080p"
+	if _, err := Export(t.Context(), req, new(memoryFile)); !strings.Contains(fmt.Sprint(err), `no such track "1080p"; choose from ["audio"]`) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAnySlotNumberWillDo(t *testing.T) {
 	r := newRecording("xx")
 	r.Channel.First += 1 << 31

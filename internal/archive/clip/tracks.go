@@ -72,15 +72,19 @@ func openTracks(ctx context.Context, req Request) ([]*track, error) {
 		}
 	}
 	for _, v := range master.Variants {
-		video = appendName(video, v.URI)
+		if v.Resolution == "" { // on a radio channel
+			audio = appendName(audio, v.URI)
+		} else {
+			video = appendName(video, v.URI)
+		}
 	}
-	video = slices.DeleteFunc(video, func(name string) bool { return slices.Contains(audio, name) }) // on a radio channel
 
 	var tracks []*track
 	for _, pick := range []struct {
 		name  string
 		among []string
-	}{{req.Video, video}, {req.Audio, audio}} {
+		sound bool
+	}{{req.Video, video, false}, {req.Audio, audio, true}} {
 		if pick.name == "" && len(pick.among) == 0 {
 			continue
 		} else if pick.name == "" {
@@ -88,7 +92,7 @@ func openTracks(ctx context.Context, req Request) ([]*track, error) {
 		}
 		// The master may leave out a track that starts or ends within the range.
 		t, err := openTrack(ctx, folder.JoinPath(pick.name), pick.name)
-		if err != nil && !slices.Contains(pick.among, pick.name) {
+		if err != nil && !slices.Contains(pick.among, pick.name) || err == nil && len(t.inits) > 0 && t.isSound() != pick.sound {
 			return nil, fmt.Errorf("%s has no such track %q; choose from %q", req.Channel, pick.name, pick.among)
 		} else if err != nil {
 			return nil, err
