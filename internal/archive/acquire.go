@@ -68,7 +68,11 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 	}
 	owner := claim.Owner{Cluster: a.creds.ClusterID(), Region: region.Name}
 	c, err := claim.Read(ctx, store)
-	if errors.Is(err, blob.ErrNotFound) {
+	unclaimed := errors.Is(err, blob.ErrNotFound)
+	if err == nil || unclaimed {
+		a.askWitnesses(ctx, cluster, region.Name, c.ID)
+	}
+	if unclaimed {
 		c, err = a.stake(ctx, store, owner, region.Archive.Retention, lost != nil && lost.isAt(region))
 	}
 	if err != nil {

@@ -85,11 +85,13 @@ type Archive struct {
 	reachPath string // empty for a packager with no data folder
 
 	remembered     remembered // only the current stint's keeping of the retention touches it
+	saved          remembered // what the data folder has of it
 	rememberedPath string     // empty for a packager with no data folder
 
-	stintsEnded atomic.Uint64
+	era atomic.Uint64
 
-	rolledBack atomic.Bool // a canary has been lost since the packager started
+	canary     claim.Canary // only the current stint's vouch touches it
+	rolledBack atomic.Bool  // a canary has been lost since the packager started
 
 	recording, mending *semaphore.Weighted // memory for turns
 	pace               *record.Pace
@@ -112,7 +114,7 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, pack
 	}
 	a := &Archive{
 		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, log: log,
-		complaints: monitor.NewComplaints(log), open: open, confirmed: cfg.Confirmed,
+		complaints: monitor.NewComplaints(log), open: open, confirmed: cfg.Confirmed, canary: claim.Canary{Packager: packager},
 		changed: make(chan struct{}, 1), harms: make(chan mend.Harm, harmQueue),
 		recording: semaphore.NewWeighted(turnBudget), mending: semaphore.NewWeighted(mendBudget), pace: record.NewPace(),
 	}
@@ -146,9 +148,14 @@ func (a *Archive) reconfigure(cluster *config.Cluster) {
 	}
 }
 
-// Era rises whenever the packager drops what it knew of its archive. Rows read in an earlier era must not be listed:
-// they may have been deleted since, under a shorter retention than the archive records now. It never waits.
-func (a *Archive) Era() uint64 { return a.stintsEnded.Load() }
+// Era rises whenever the packager drops what it knew of the archives. Rows read in an earlier era must not be listed:
+// they may have been deleted since, under a shorter retention than an archive records now. It never waits.
+func (a *Archive) Era() uint64 { return a.era.Load() }
+
+func (a *Archive) beginEra() {
+	a.Forget() // first, so that the new era starts with no index of the old
+	a.era.Add(1)
+}
 
 func (a *Archive) otherRegions() shelf.Set { return *a.others.Load() }
 

@@ -384,6 +384,9 @@ func TestMovingAnArchiveWhileRunningLeavesTheOldOneAlone(t *testing.T) {
 		old, oldDir := w.files("a"), w.region("a").Archive.Dir
 		w.change(func() { w.region("a").Archive = config.Archive{Dir: oldDir + "-new", Retention: testRetention} })
 		w.run(6 * spanTime)
+		w.expectKept("a", w.ch.First, w.spanAt(12), true) // the shorter retention has its notice in the new place too
+		w.confirmRetention("a")
+		w.run(4 * spanTime)
 		w.expectRetained("a")
 		if w.region("a").Archive.Dir = oldDir; !maps.Equal(old, w.files("a")) {
 			w.t.Error("the old folder has changed")

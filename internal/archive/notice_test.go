@@ -2,11 +2,15 @@ package archive
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
 )
 
 // shortenB lets a and c delete for a while, and then gives b, which kept everything, their retention too.
@@ -82,6 +86,107 @@ func TestALongerRetentionBringsBackNoIndexFromMemory(t *testing.T) {
 		w.change(func() { w.region("a").Archive.Retention = 0 })
 		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, shelf.ErrExpired) {
 			w.t.Errorf("reading what has expired: %v", err)
+		}
+	})
+}
+
+func TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(*world)
+		gone   bool
+	}{
+		"under notice": {func(*world) {}, false},
+		"confirmed":    {func(w *world) { w.confirmRetention("b") }, true},
+		"with no note of it": {func(w *world) {
+			w.confirmRetention("b")
+			w.run(2 * spanTime)
+			w.stop("a1")
+			w.must(os.RemoveAll(w.path("a", claim.Dir+"/abroad")))
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.shortenB()
+				w.run(2 * spanTime)
+				c.before(w)
+				w.run(2 * spanTime)
+				w.stop("a1", "b1")
+				w.file = 2
+				p := w.start("a2")
+				if w.run(2 * spanTime); p.KeptFrom(w.ch) > w.ch.First != c.gone {
+					w.t.Errorf("viewers are refused what is below %d, of a channel from %d", p.KeptFrom(w.ch), w.ch.First)
+				}
+			})
+		})
+	}
+}
+
+func TestARegionThatHasNeverAnsweredIsTakenToObeyTheFirstFileAlone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.file = w.cluster.Regions[:2], 1
+		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, 2*testRetention
+		p := w.start("a1")
+		w.run(20 * spanTime)
+		w.change(func() { w.region("b").Archive.Retention = testRetention })
+		if w.run(spanTime); p.KeptFrom(w.ch) != p.before(w.ch, 2*testRetention) {
+			w.t.Errorf("viewers are refused what is below %d, and not %d", p.KeptFrom(w.ch), p.before(w.ch, 2*testRetention))
+		}
+	})
+}
+
+func TestOtherRegionsLearnOfALongerRetentionThatARestoreBringsBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.shortenB()
+		w.run(2 * spanTime)
+		backup, p := w.backUp("b"), w.packagers["a1"]
+		_, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2))
+		w.must(err)
+		w.confirmRetention("b")
+		w.run(4 * spanTime)
+		era := p.Era()
+		w.must(os.RemoveAll(filepath.Join(backup, w.ch.Name))) // so that it brings back the notes alone
+		w.copyIn("b", backup)
+		if w.run(3 * time.Minute); p.KeptFrom(w.ch) != w.ch.First {
+			w.t.Error("viewers are refused what b has")
+		}
+		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, shelf.ErrExpired) || p.Era() == era {
+			w.t.Errorf("what was deleted is listed from memory: %v, in era %d", err, era)
+		}
+	})
+}
+
+func TestNoRegionCallsGoneWhatAnotherHoldsUnderNotice(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.ch.Holds = w.cluster.Regions[:2], []config.Hold{w.holdOver(w.ch.First, w.spanAt(2))}
+		p := w.start("b1", "a1")
+		w.run(4 * spanTime)
+		w.safeguard("a hold", false)
+		for _, region := range []string{"a", "b"} {
+			w.confirmRetention(region)
+			if w.run(2 * spanTime); p.Held(w.ch, w.ch.First, w.spanAt(2)) != (region == "a") {
+				w.t.Errorf("once %s has let the hold go, viewers are told otherwise than b would", region)
+			}
+		}
+	})
+}
+
+func TestARegionThatCannotReadItsTermsDoesNotVouchForAShorterRetention(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.shortenB()
+		w.run(2 * spanTime)
+		w.stop("b1")
+		w.must(os.WriteFile(w.path("b", claim.Dir+"/terms.json"), nil, 0o600))
+		p := w.start("b1")
+		said := func() (keeps time.Duration) {
+			w.run(4 * spanTime)
+			w.locked(func() { keeps = w.archived["b"].keeps })
+			return keeps
+		}
+		if keeps := said(); keeps != 0 || !strings.Contains(p.Status().Problem, "confirm --retention") {
+			w.t.Errorf("the stores are told of %s, and the operator %q", keeps, p.Status().Problem)
+		}
+		if w.confirmRetention("b"); said() != testRetention || p.Status().Problem != "" {
+			w.t.Errorf("it does not count again: %+v", p.Status())
 		}
 	})
 }

@@ -8,29 +8,31 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"strings"
+	"slices"
+	"time"
 
 	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/shelf"
 	"lockstep/internal/base/disk"
+	"lockstep/internal/cluster/config"
 )
 
-// remembered is the retentions and holds that a packager last knew an archive to record. It is kept outside the archive,
-// so that a restore cannot take a hold or a longer retention away without its notice.
+// witnessesWithin is how long a packager that remembers nothing waits for the other regions before it takes up its archive.
+const witnessesWithin = 2 * time.Second
+
+// remembered is the retentions and holds that a packager last knew its region's archive to record. It is kept outside the
+// archive, so that neither a restore nor a new place can take a hold or a longer retention away without its notice.
 type remembered struct {
-	ID    claim.ID `json:"id"`
-	Place string   `json:"place"` // a later claim of the same place inherits the record; an archive that has moved does not
-	claim.Record
+	claim.Account
+	Region string `json:"region"`
 }
 
-// place names the folder or prefix that the archive is in.
-func (t *stint) place() string {
-	if s3 := t.region.Archive.S3; s3 != nil {
-		return strings.Join([]string{s3.Endpoint, s3.Bucket, s3.Prefix}, "/")
-	}
-	return t.region.Archive.Dir
+// isOf reports whether anything is remembered that a region inherits. A name that has left the cluster file is taken for its earlier one.
+func (r remembered) isOf(region string, cluster *config.Cluster) bool {
+	return r.ID != 0 && (r.Region == region || !slices.ContainsFunc(cluster.Regions, func(other config.Region) bool { return other.Name == r.Region }))
 }
 
-// loadRemembered reads what an earlier run kept in a data folder. Without that, a packager has only the archive's word.
+// loadRemembered reads what an earlier run kept in a data folder.
 func (a *Archive) loadRemembered(dir string) {
 	if dir == "" {
 		return
@@ -44,6 +46,33 @@ func (a *Archive) loadRemembered(dir string) {
 		a.log.Warn("archive: starting without knowing which retentions and holds it had", "path", a.rememberedPath, "cause", err)
 		a.remembered = remembered{}
 	}
+	a.saved = a.remembered
+}
+
+// askWitnesses has a packager that remembers nothing of its region's archive take what the other regions have noted.
+// It comes before a stint, since they note whatever they find once the archive is served. id is the archive's, if it is claimed.
+func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, region string, id claim.ID) {
+	if a.remembered.isOf(region, cluster) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, witnessesWithin)
+	defer cancel()
+	accounts, _ := shelf.Each(ctx, a.otherRegions(), func(ctx context.Context, s *shelf.Shelf) (claim.Account, error) {
+		return claim.ReadAccount(ctx, s, region)
+	})
+	var best claim.Account
+	for _, other := range cluster.Regions {
+		switch account, answered := accounts[other.Name]; {
+		case !answered:
+		case account.ID == best.ID:
+			best.Record = best.Then(account.Record)
+		case best.ID == 0 || account.ID == id:
+			best = account
+		}
+	}
+	if best.ID != 0 {
+		a.remembered = remembered{best, region}
+	}
 }
 
 // recall returns what the archive records, and what is in force: the same, but for what a restore has undone.
@@ -53,7 +82,7 @@ func (t *stint) recall(ctx context.Context) (found, inForce claim.Record, err er
 	}
 	if inForce = found; t.remembered.ID == t.writer.Claim.ID {
 		inForce = t.remembered.Then(found)
-	} else if t.remembered.Place == t.place() {
+	} else if t.remembered.isOf(t.region.Name, t.config.Current()) {
 		inForce = t.remembered.Inherited(found)
 	}
 	t.remember(inForce)
@@ -64,9 +93,8 @@ func (t *stint) remember(record claim.Record) {
 	if len(record.Channels) == 0 {
 		record.Channels = nil
 	}
-	next := remembered{t.writer.Claim.ID, t.place(), record}
-	changed := !reflect.DeepEqual(next, t.remembered)
-	if t.remembered = next; !changed || t.rememberedPath == "" {
+	next := remembered{claim.Account{ID: t.writer.Claim.ID, Record: record}, t.region.Name}
+	if t.remembered = next; reflect.DeepEqual(next, t.saved) || t.rememberedPath == "" {
 		return
 	}
 	text, err := json.Marshal(next)
@@ -75,5 +103,7 @@ func (t *stint) remember(record claim.Record) {
 	}
 	if err != nil {
 		t.complain("its retentions and holds cannot be saved in the data folder", err)
+	} else {
+		t.saved = next
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/cluster/config"
+	"lockstep/test/openbug"
 )
 
 // safeguards are the ways in which a cluster file can make region a keep the whole channel, or stop doing so.
@@ -152,5 +153,65 @@ func TestARestoreIntoAPlaceClaimedAnewDoesNotTakeAwayANotice(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Each mishap comes during a notice, after the archive was lost and before a backup with no notes is copied in.
+func TestANoticeOutlastsItsArchive(t *testing.T) {
+	memory := func(w *world) string { return filepath.Join(w.region("a").Packagers[0].Data, "terms.json") }
+	forget := func(w *world) { w.must(os.Remove(memory(w))) }
+	for safeguard := range safeguards {
+		for name, c := range map[string]struct {
+			witness bool // another region runs
+			mishap  func(*world)
+			open    bool
+		}{
+			"in another place":                {mishap: func(w *world) { w.region("a").Archive.Dir += "-new" }},
+			"with its data folder":            {witness: true, mishap: forget},
+			"with a damaged data folder":      {witness: true, mishap: func(w *world) { w.must(os.WriteFile(memory(w), nil, 0o600)) }},
+			"with its data folder, and alone": {mishap: forget, open: true},
+			"and a new packager is first": {mishap: func(w *world) {
+				w.start("a2")
+				w.runBesideAnotherChannel(2)
+				folder := blob.NewFolder(w.path("a", ""))
+				c, err := claim.Read(w.t.Context(), folder)
+				w.must(err)
+				w.must(claim.SetTerms(w.t.Context(), folder, nil, 1))
+				w.must(c.SetRetention(w.t.Context(), folder, claim.Retention{InForce: testRetention}, 1))
+				w.stop("a2")
+			}},
+		} {
+			t.Run(safeguard+", "+name, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					if c.witness {
+						w.start("b1")
+					}
+					w.recordUnder(safeguard)
+					backup := w.backUp("a")
+					w.must(os.RemoveAll(filepath.Join(backup, claim.Dir)))
+					w.safeguard(safeguard, false)
+					w.runBesideAnotherChannel(2)
+					w.stop("a1")
+					w.must(os.RemoveAll(w.path("a", "")))
+					c.mishap(w)
+					w.start("a1")
+					w.runBesideAnotherChannel(10)
+					w.stop("a1", "b1")
+					w.copyIn("a", backup)
+					w.start("a1")
+					w.runBesideAnotherChannel(10)
+					var judge testing.TB = w.t
+					if c.open {
+						judge = openbug.Expect(w.t, "notice-lost-with-every-record", "was deleted")
+					}
+					if _, err := os.Stat(w.path("a", w.trackKey(0, 1))); err != nil {
+						judge.Errorf("what was restored was deleted: %v", err)
+					}
+					w.confirmRetention("a")
+					w.runBesideAnotherChannel(4)
+					w.expectKept("a", w.ch.First, w.ch.End, false)
+				})
+			})
+		}
 	}
 }

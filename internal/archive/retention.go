@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 )
 
@@ -70,10 +70,7 @@ type recorded struct {
 	channels claim.AllTerms
 }
 
-func readRecorded(ctx context.Context, c claim.Claim, archive blob.Reader) (*recorded, error) {
-	r, err := c.Record(ctx, archive)
-	return &recorded{r.Own, r.Channels}, err
-}
+func recordedIn(r claim.Record) *recorded { return &recorded{r.Own, r.Channels} }
 
 // obeys reports whether the record is just what a cluster file wants of a region, with nothing waiting.
 func (r *recorded) obeys(cluster *config.Cluster, region config.Region) bool {
@@ -89,6 +86,18 @@ func (r *recorded) keeps(cluster *config.Cluster, region config.Region, ch *conf
 	return claim.Longer(r.of(ch).InForce, inFile(cluster, ch).RetentionIn(region))
 }
 
+// keepsMore reports whether the record keeps anything that another does not.
+func (r *recorded) keepsMore(other *recorded) bool {
+	for _, named := range []claim.AllTerms{r.channels, other.channels} {
+		for name := range named {
+			if r.channels.Of(name, r.own).KeepMore(other.channels.Of(name, other.own)) {
+				return true
+			}
+		}
+	}
+	return claim.Terms{Retention: r.own}.KeepMore(claim.Terms{Retention: other.own})
+}
+
 func (r *recorded) of(ch *config.Channel) claim.Terms { return r.channels.Of(ch.Name, r.own) }
 
 // releasing returns the channels of which more may be deleted once a notice has run out.
@@ -102,16 +111,25 @@ func (r *recorded) releasing(cluster *config.Cluster) (names []string) {
 	return names
 }
 
-// loadRetention reads what the archive records, unless that is known. If it cannot, keepRetention complains.
-func (t *stint) loadRetention(ctx context.Context) {
+// loadRetention reads what the archive records, unless that is known. Without it the stores would be told that the
+// cluster file's retention is in force, so it returns why it cannot if that would let them free more. Otherwise keepRetention complains.
+func (t *stint) loadRetention(ctx context.Context, cluster *config.Cluster) error {
 	if t.retention.Load() != nil {
-		return
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
 	defer cancel()
-	if _, inForce, err := t.recall(ctx); err == nil {
-		t.retention.Store(&recorded{inForce.Own, inForce.Channels})
+	_, inForce, err := t.recall(ctx)
+	if err == nil {
+		t.retention.Store(recordedIn(inForce))
+		return nil
 	}
+	for _, ch := range cluster.Channels {
+		if keeps := t.owes(cluster, ch); keeps != 0 && keeps < wire.Lasting {
+			return fmt.Errorf("its retention is not known: %w", err)
+		}
+	}
+	return nil
 }
 
 // keepRetention reads the retention and holds that the archive records, and moves them towards what the cluster file
@@ -208,14 +226,23 @@ func (t *stint) cutoff(ch *config.Channel) (timeline.Slot, object.Held) {
 	return t.before(ch, terms.Keeps(outlook)), object.HeldBy(ch, t.span, terms.HoldsOn(wanted))
 }
 
-// Held reports whether holds keep all the slots [from, to), which may be a channel's segments or its parts.
-// It never waits.
+// Held reports whether holds, here or in another region, keep all the slots [from, to), which may be a channel's segments
+// or its parts. It never waits.
 func (a *Archive) Held(ch *config.Channel, from, to timeline.Slot) bool {
+	cluster, abroad := a.config.Current(), a.recordedAbroad()
 	var terms claim.Terms
-	if t := a.stint.Load(); t != nil && t.retention.Load() != nil {
-		terms = t.retention.Load().of(ch)
+	add := func(r *recorded) {
+		if r != nil {
+			terms.Holds = append(terms.Holds, r.of(ch).Holds...)
+		}
 	}
-	return object.AllHeld(object.HeldBy(ch, a.span, terms.HoldsOn(inFile(a.config.Current(), ch))), from, to)
+	if t := a.stint.Load(); t != nil {
+		add(t.retention.Load())
+	}
+	for _, region := range cluster.Regions {
+		add(abroad[region.Name])
+	}
+	return object.AllHeld(object.HeldBy(ch, a.span, terms.HoldsOn(inFile(cluster, ch))), from, to)
 }
 
 // KeptFrom returns the slot below which this region has let a channel go, or is about to, and no other
@@ -227,10 +254,8 @@ func (a *Archive) KeptFrom(ch *config.Channel) timeline.Slot {
 	}
 	longest, abroad := t.keeps(cluster, ch), a.recordedAbroad()
 	for _, region := range cluster.Regions {
-		if theirs, asked := abroad[region.Name]; region.Name == t.region.Name || asked && theirs == nil {
-			longest = claim.Longer(longest, inFile(cluster, ch).RetentionIn(region))
-		} else {
-			longest = claim.Longer(longest, theirs.keeps(cluster, region, ch))
+		if region.Name != t.region.Name {
+			longest = claim.Longer(longest, abroad[region.Name].keeps(cluster, region, ch))
 		}
 	}
 	return a.before(ch, longest)

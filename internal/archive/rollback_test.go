@@ -133,3 +133,28 @@ func TestAFullDiskIsNotTakenForARollback(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteOfTheCanaryThatLandsInALaterStintIsNoRollback(t *testing.T) {
+	inWorld(t, func(w *world) {
+		p := w.start("a1")
+		w.run(3 * time.Minute)
+		backup := w.backUp("a")
+		p.delays.Store(true)
+		w.run(2 * time.Minute)
+		w.copyIn("a", backup)
+		w.run(3 * time.Minute)
+		stint, late := p.stint.Load(), p.late.Load()
+		word := func() string {
+			b, err := os.ReadFile(w.path("a", late.key))
+			w.must(err)
+			return string(b)
+		}
+		for was := word(); word() == was; { // until that note is the next to be read
+			w.run(tickEvery)
+		}
+		w.must(os.WriteFile(w.path("a", late.key), late.body, 0o600))
+		if w.run(3 * time.Minute); p.stint.Load() != stint {
+			w.t.Error("it has started afresh")
+		}
+	})
+}

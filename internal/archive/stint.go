@@ -42,8 +42,7 @@ type stint struct {
 	described   *config.Cluster // the cluster file of which the archive has a copy
 	retentionOf *uint64         // the number of the cluster file at which retention was last kept, if it has been
 
-	canary   claim.Canary
-	canaryAt time.Duration // when it was last renewed; both are vouch's own
+	canaryAt time.Duration // when the canary was last renewed; it is vouch's own
 
 	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes
 	troubledAt   atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow
@@ -55,7 +54,7 @@ func (a *Archive) newStint(region config.Region, store blob.Store, c claim.Claim
 		Span: a.span, Live: a.live, Pace: a.pace, Stats: &a.counts.written, Takedowns: a.config.Takedowns,
 	}}
 	t.mender = mend.Mender{Writer: t.writer, Mended: &a.counts.mended}
-	t.canary.Packager = a.packager
+	a.canary.Restart()
 	t.duties.Store(&map[string]*duty{})
 	return t
 }
@@ -87,8 +86,7 @@ func (t *stint) run(ctx context.Context) error {
 	for _, d := range *t.duties.Load() {
 		t.live.Archived(d.channel.Load(), 0, 0, 0)
 	}
-	t.Forget() // first, so that the new era starts with no index of the old
-	t.stintsEnded.Add(1)
+	t.beginEra()
 	return context.Cause(ctx)
 }
 
@@ -121,12 +119,13 @@ func (t *stint) vouch(ctx context.Context) error {
 		if lost != nil || ctx.Err() != nil {
 			return lost
 		}
+		if err == nil {
+			err = t.loadRetention(ctx, cluster)
+		}
 		t.noteTrouble(err)
 		id := uint64(t.writer.Claim.ID)
 		if err != nil {
 			id = 0
-		} else {
-			t.loadRetention(ctx)
 		}
 		// A duty that is about to give way to one for a longer retention would tell the stores that the shorter is in force.
 		maps.DeleteFunc(held, func(d *duty, _ record.Extent) bool {

@@ -51,6 +51,7 @@ type world struct {
 	packagers   map[string]*packager
 	archived    map[string]report // by region
 	freed       timeline.Slot
+	file        uint64           // the number of the cluster file, for packagers that start
 	id          string           // the cluster's
 	stale       atomic.Bool      // no two sites confirm the cluster file
 	overtaken   atomic.Bool      // they would no longer, if they were asked again
@@ -189,8 +190,16 @@ type packager struct {
 	fetched     atomic.Int64
 	gets, lists atomic.Int64 // of its own archive
 
+	delays atomic.Bool               // its next write of the canary is given up
+	late   atomic.Pointer[lateWrite] // which may yet land
+
 	lastWord         atomic.Int64 // the slot below which it last said that the archive holds all
 	alsoFrom, alsoTo atomic.Int64 // its last word on what lies beyond the holes
+}
+
+type lateWrite struct {
+	key  string
+	body []byte
 }
 
 func (w *world) start(names ...string) (last *packager) {
@@ -203,6 +212,7 @@ func (w *world) start(names ...string) (last *packager) {
 		}
 		p.Archive, err = newOn(open, config.Fixed(w.cluster), name, stores{p}, w, slog.New(slog.DiscardHandler))
 		w.must(err)
+		p.config.SetStanding(config.Standing{Number: w.file, Confirmed: true}, nil)
 		p.confirmed = func() bool { return !w.stale.Load() }
 		p.config.Reconfirm = func(context.Context, *config.Cluster) bool { return !w.overtaken.Load() }
 		ctx, cancel := context.WithCancel(context.Background())
@@ -418,6 +428,11 @@ func (f faulty) Put(ctx context.Context, key string, size int64, body io.Reader)
 func (f faulty) Replace(ctx context.Context, key string, size int64, body io.Reader) error {
 	if err := f.p.trouble("put", key); err != nil {
 		return err
+	}
+	if strings.Contains(key, "/canaries/") && f.p.delays.Swap(false) {
+		b, err := io.ReadAll(body)
+		f.p.late.Store(&lateWrite{key, b})
+		return errors.Join(err, context.DeadlineExceeded)
 	}
 	return f.Store.Replace(ctx, key, size, body)
 }

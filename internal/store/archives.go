@@ -15,8 +15,7 @@ import (
 // that many regions. It never depends on how many archives have been heard of.
 const archivesNeeded = 2
 
-// lasting is a retention that counts as long as any: a region that was away has that long to copy what it missed.
-const lasting = 24 * time.Hour
+const lasting = wire.Lasting
 
 // archives is what a store has been told of one channel's recordings.
 //
@@ -30,6 +29,8 @@ type archives struct {
 	reports []report           // at most one for a region
 	terms   []regionTerm       // the same
 	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
+
+	provisional bool // the terms were begun on a file with no history, which may not be the cluster's first
 
 	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
 	relayed     timeline.Slot // a peer's recordedBelow, for a store that has no seat and so gets no reports
@@ -90,6 +91,7 @@ func (ch *channel) hearArchived(region string, m *wire.Archived) {
 	// How far an archive had come under one retention and holds says nothing of what it has under others.
 	keeps := upToLasting(m.Keeps)
 	news := m.Below > r.below || m.Below < r.below && (keeps != r.keeps || m.Holds != r.holds)
+	ch.beginTerms()
 	ch.setTerm(region, max(keeps, ch.keepsIn(region)))
 	if r.heard, r.keeps, r.said, r.holds = true, keeps, keeps, m.Holds; news {
 		r.below = m.Below
@@ -190,10 +192,12 @@ func (ch *channel) counts(by measure, r report, retention time.Duration) bool {
 // weigh returns how long a report's archive can be relied on. A channel that has left the cluster file has taken its
 // own retention with it, and nobody will report on it again, so the region's stands.
 func (ch *channel) weigh(by measure, r report) time.Duration {
-	if ch.cfg == nil {
+	switch {
+	case ch.cfg == nil && by == inForce:
+		return ch.inForceIn(r.region)
+	case ch.cfg == nil:
 		return ch.keepsIn(r.region)
-	}
-	if by == inForce {
+	case by == inForce:
 		return r.said
 	}
 	return min(r.keeps, ch.keepsIn(r.region))
@@ -203,8 +207,8 @@ func (ch *channel) weigh(by measure, r report) time.Duration {
 func (ch *channel) longestRetentions(by measure) (longest, second time.Duration) {
 	for _, region := range ch.s.cluster.Regions {
 		keeps := ch.keepsIn(region.Name)
-		if by == inForce && ch.cfg != nil {
-			keeps = max(keeps, ch.archives.termOf(region.Name))
+		if by == inForce {
+			keeps = ch.inForceIn(region.Name)
 		}
 		longest, second = max(longest, keeps), max(second, min(longest, keeps))
 	}

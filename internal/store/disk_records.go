@@ -30,6 +30,9 @@ func (a *archives) code(c *codec.Coder) {
 			codec.Int(c, &t.keeps)
 		})
 	}
+	if c.Later() {
+		codec.Bool(c, &a.provisional)
+	}
 }
 
 func (u suspect) appendRecord(b []byte) []byte { return u.t.appendRecord(b, suspectRecord, u.code) }

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 func TestAShorterRetentionFreesNothingUntilItsRegionHasPutItInForce(t *testing.T) {
@@ -81,5 +82,138 @@ func TestAChannelThatStartsWhileARegionIsAwayGetsItsNotice(t *testing.T) {
 	}
 	if report(added, 0, 100); added.recordedBelow() != 130 {
 		t.Error("the new channel still waits once south has the shorter retention in force")
+	}
+}
+
+// awayRig is a store to which two of three regions report. All three keep little by the file, and south is away.
+type awayRig struct {
+	*trio
+	store *host
+}
+
+const shortTerm = 20 * time.Second
+
+func newAwayRig(t *testing.T, edition uint64, south time.Duration) awayRig {
+	r := newTrio(t)
+	r.cluster.Retention, r.cluster.Edition = 30*time.Second, edition
+	r.cluster.Regions = []config.Region{{Name: "south"}, {Name: "north"}, {Name: "west"}}
+	for i, keeps := range []time.Duration{south, shortTerm, shortTerm} {
+		r.cluster.Regions[i].Archive.Retention = keeps
+	}
+	r.hosts[0].news().archives = archives{} // as on an empty disk
+	r.run(time.Second)
+	return awayRig{r, r.hosts[0]}
+}
+
+func (r awayRig) nextFile(edition uint64, edit func(*config.Cluster)) {
+	next := *r.cluster
+	next.Edition, next.Regions = edition, slices.Clone(next.Regions)
+	edit(&next)
+	*r.cluster = next
+	r.store.Reconfigure(r.cluster, r.now)
+	r.run(time.Second)
+}
+
+func (r awayRig) report(ch *channel, region int, below timeline.Slot) {
+	m := archivedTo(below, uint64(region+1))
+	m.Keeps = shortTerm
+	ch.hearArchived(r.cluster.Regions[region].Name, m)
+}
+
+// waits reports whether the store keeps for south what the other two have.
+func (r awayRig) waits(ch *channel) bool {
+	r.report(ch, 1, 130)
+	r.report(ch, 2, 130)
+	return ch.recordedBelow() < 130
+}
+
+func TestAStoreThatHasNotSeenTheEarlierFilesWaitsForARegionsWord(t *testing.T) {
+	for name, c := range map[string]struct {
+		editions []uint64
+		waits    bool
+	}{
+		"on the first file":              {[]uint64{0, 1}, false},
+		"having seen every file":         {[]uint64{0, 1, 2}, false},
+		"joining on a later file":        {[]uint64{3}, true},
+		"learning that its file is late": {[]uint64{0, 3}, true},
+	} {
+		for _, restarts := range []bool{false, true} {
+			r := newAwayRig(t, c.editions[0], shortTerm)
+			for _, edition := range c.editions[1:] {
+				if restarts {
+					r.cluster.Edition = edition
+					r.store.mustOpen()
+				}
+				r.nextFile(edition, func(*config.Cluster) {})
+			}
+			if r.waits(r.store.news()) != c.waits {
+				t.Errorf("%s: it should wait for south: %t", name, c.waits)
+			}
+			if r.report(r.store.news(), 0, 100); r.waits(r.store.news()) {
+				t.Errorf("%s: it still waits once south has spoken", name)
+			}
+		}
+	}
+}
+
+func TestANewChannelWaitsForARegionOnlyIfThatMayKeepItLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		south, own time.Duration // south's retention before the file that adds the channel, and the old channel's own
+		waits      bool
+	}{
+		"no notice":                      {shortTerm, 0, false},
+		"no other channel that can tell": {0, shortTerm, true},
+	} {
+		r := newAwayRig(t, 1, c.south)
+		r.ch.ArchiveRetention = c.own
+		r.addChannels(1)
+		r.nextFile(2, func(next *config.Cluster) {
+			next.Regions[0].Archive.Retention, next.Channels[1].ArchiveRetention = shortTerm, 0
+		})
+		if r.waits(r.store.channels[r.cluster.Channels[1].ID()]) != c.waits {
+			t.Errorf("%s: it should wait for south: %t", name, c.waits)
+		}
+	}
+}
+
+func TestARegionsNoticeOutlastsItsName(t *testing.T) {
+	r := newAwayRig(t, 1, 0)
+	r.nextFile(2, func(next *config.Cluster) { next.Regions[0].Name, next.Regions[0].Archive.Retention = "sud", shortTerm })
+	if !r.waits(r.store.news()) {
+		t.Error("it does not wait for the renamed region")
+	}
+	r.nextFile(3, func(next *config.Cluster) {
+		next.Regions = append(next.Regions, config.Region{Name: "east", Archive: config.Archive{Retention: shortTerm}})
+	})
+	if r.report(r.store.news(), 0, 100); r.waits(r.store.news()) {
+		t.Error("it waits for a region that is new")
+	}
+}
+
+func TestAChannelThatLeavesTheFileKeepsItsRegionsNotice(t *testing.T) {
+	r := newAwayRig(t, 1, 0)
+	r.addChannels(1)
+	r.nextFile(2, func(*config.Cluster) {})
+	left := r.store.channels[r.cluster.Channels[1].ID()]
+	r.waits(left)
+	r.nextFile(3, func(next *config.Cluster) {
+		next.Regions[0].Archive.Retention, next.Channels = shortTerm, next.Channels[:1]
+	})
+	if left.countArchives(); left.recordedBelow() > 100 {
+		t.Error("it does not wait for south")
+	}
+	r.report(r.store.news(), 0, 100)
+	if left.countArchives(); left.recordedBelow() != 130 {
+		t.Error("it still waits once south has the shorter retention in force")
+	}
+}
+
+func TestAStoresLastChannelKeepsItsRegionsNoticeWhenItLeavesTheFile(t *testing.T) {
+	r := newAwayRig(t, 1, 0)
+	left := r.store.news()
+	r.waits(left)
+	r.nextFile(2, func(next *config.Cluster) { next.Regions[0].Archive.Retention, next.Channels = shortTerm, nil })
+	if left.countArchives(); left.recordedBelow() > 100 {
+		openbug.Expect(t, "notice-lost-with-every-record", "does not wait").Error("it does not wait for south")
 	}
 }

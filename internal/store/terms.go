@@ -45,27 +45,69 @@ func (ch *channel) raiseTerms() {
 	if ch.cfg == nil || !ch.hasSeat() {
 		return
 	}
-	for _, region := range ch.s.cluster.Regions {
-		term := ch.archives.termOf(region.Name)
-		if term == 0 {
-			term = ch.s.waitingTerm(region.Name)
+	ch.beginTerms()
+	var departed time.Duration // a region that is new to the file may be one of these, renamed
+	for _, t := range ch.archives.terms {
+		if ch.keepsIn(t.region) == 0 {
+			departed = max(departed, t.keeps)
 		}
-		ch.setTerm(region.Name, max(term, ch.keepsIn(region.Name)))
+	}
+	for _, region := range ch.s.cluster.Regions {
+		ch.setTerm(region.Name, max(cmp.Or(ch.archives.termOf(region.Name), departed), ch.keepsIn(region.Name)))
 	}
 }
 
-// waitingTerm returns the term that a region's own retention may still have while a shorter one waits, or 0 if none does.
-// Every channel without a retention of its own shares it, so the lowest of their terms is the region's latest word.
-func (s *Store) waitingTerm(region string) (lowest time.Duration) {
+// beginTerms gives a channel its first terms. It does so again once a store that started with no history has learnt
+// whether any file came before its own.
+func (ch *channel) beginTerms() {
+	a := &ch.archives
+	if ch.cfg == nil || len(a.terms) > 0 && !ch.termsAreUnfounded() {
+		return
+	}
+	for _, region := range ch.s.cluster.Regions {
+		ch.setTerm(region.Name, max(a.termOf(region.Name), ch.firstTerm(region.Name), ch.keepsIn(region.Name)))
+	}
+	a.provisional = ch.s.cluster.Edition == 0
+	ch.saveArchives()
+}
+
+func (ch *channel) termsAreUnfounded() bool {
+	return ch.archives.provisional && ch.s.cluster.Edition > 0
+}
+
+// firstTerm returns what files that this store has not followed for the channel may have left in force in a region.
+func (ch *channel) firstTerm(region string) time.Duration {
+	s := ch.s
+	if shared := s.sharedTerm(region); shared != 0 && ch.tenures[s.site].At(ch.cfg.First).Store == s.name {
+		return shared // it has had no retention of its own at another store
+	}
+	if s.cluster.Edition > 1 {
+		return lasting
+	}
+	return 0
+}
+
+// sharedTerm returns the term of a region's own retention, or 0 if no channel tells. Every channel without a retention
+// of its own shares it, so the lowest of their terms is the region's latest word.
+func (s *Store) sharedTerm(region string) (lowest time.Duration) {
 	for _, ch := range s.channelList {
 		term := ch.archives.termOf(region)
-		if term == 0 || ch.cfg == nil || ch.cfg.ArchiveRetention != 0 || !ch.hasSeat() {
+		if term == 0 || ch.cfg == nil || ch.cfg.ArchiveRetention != 0 || !ch.hasSeat() || ch.termsAreUnfounded() {
 			continue
 		}
-		if term <= ch.keepsIn(region) {
-			return 0
+		if lowest = min(cmp.Or(lowest, term), term); term <= ch.keepsIn(region) {
+			break
 		}
-		lowest = min(cmp.Or(lowest, term), term)
 	}
 	return lowest
+}
+
+// inForceIn returns the longest that a region may keep the channel. Nobody reports on one that has left the file,
+// so its term falls with the region's word on the others.
+func (ch *channel) inForceIn(region string) time.Duration {
+	keeps, term := ch.keepsIn(region), ch.archives.termOf(region)
+	if ch.cfg == nil && term > keeps {
+		term = min(term, ch.s.sharedTerm(region))
+	}
+	return max(keeps, term)
 }

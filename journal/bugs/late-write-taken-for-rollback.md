@@ -10,8 +10,9 @@ A note that may get such a word is also read before it is overwritten. Otherwise
 
 **An idea that was dropped.** Retrying with the same word does not help a write that lands after the note's next turn.
 
-**What is left.** A late write from before a packager started, or started afresh, is not known to it, and can make it start afresh once more.
+**What is left.** The words stay known when a packager starts afresh. A late write of an earlier process cannot be told from a backup's, and makes it start afresh once.
+That costs a check of the archive. It cannot hide a rollback, since its word is never accepted.
 
-**Cost.** One more GET for a renewal while a failed write to that note has not been seen. If it never lands, as on a full disk, that lasts until the packager starts afresh.
+**Cost.** One more GET for a renewal while a failed write to that note has not been seen. If it never lands, as on a full disk, that lasts until the packager restarts.
 
-**Test.** `TestALateWriteIsNoRollbackButItsReturnIs`. The case on real processes showed no rollback in one run with the fix.
+**Test.** `TestALateWriteIsNoRollbackButItsReturnIs`, `TestAWriteOfTheCanaryThatLandsInALaterStintIsNoRollback`. The case on real processes showed no rollback in one run with the fix.

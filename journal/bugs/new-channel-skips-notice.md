@@ -10,7 +10,7 @@ The old channel is whole. The stores have freed the new one's first 40 s, which 
 **Fix.** A new channel begins from the lowest term that the store has for the region on the channels that go by the region's retention. It falls with the region's first report.
 The highest would not do: one channel that nobody reports on any more would hold back every later one.
 
-**What is left.** A store with no other such channel still begins from the file.
+A store with no other such channel was [mended later](new-store-skips-notice.md).
 
 **Cost.** During a notice, the stores keep a new channel until that region has reported on it.
 

@@ -13,7 +13,7 @@ A `confirm --retention` under the new claim stands.
 **Ideas that were dropped.** Carrying them to any new claim failed `TestMovingAnArchiveWhileRunningLeavesTheOldOneAlone`: an archive that moves starts with the file's retention.
 Treating the new claim as the old one would also carry over short retentions and old due dates, and so could delete sooner than the new claim does.
 
-**What is left.** If a packager that remembers nothing writes the new claim's notes first, they stand. A backup that is restored to another folder or prefix gets the file's terms.
+A restore to another place, and notes that a packager with no memory wrote first, were [mended later](notice-lost-with-archive.md), by the first of those ideas.
 
 **Cost.** One more field in the packager's `terms.json`. A place that is emptied and given a shorter retention goes by the old one for a day, or until `confirm --retention`.
 

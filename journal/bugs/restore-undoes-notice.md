@@ -10,7 +10,7 @@ is written again with what it lacked. `confirm --retention` takes its revision f
 
 **Ideas that were dropped.** Always joining memory and notes would undo every `confirm`. Memory alone would not cover a restore while the packager is stopped, which is the usual way.
 
-**What is left.** If all of a region's packagers lose their data folders as well, the restored notes are all that there is.
+**What is left.** If all of a region's packagers lose their data folders as well, they [ask the other regions](notice-lost-with-archive.md). If none answers, [the restored notes are all that there is](notice-lost-with-every-record.md).
 
 **Cost.** A field in two notes, and a small file that is written when they change. A new packager undoes a `confirm --retention` of an earlier release. A longer retention that comes back with a backup gets its notice again, as before.
 

@@ -16,7 +16,7 @@ if one region is lengthened and another shortened, no archive passes for a day. 
 **Cost.** One more field in a store's record of archives. Shortening the retention of a region that is down no longer lets the stores go on; taking it out of the file does.
 Three small reads of a region every few seconds while its notice runs.
 
-Some cases still go by the file alone: a store that gets an empty disk during the notice, a channel that has left the file, and a packager of an older release.
-So does a packager that starts while the region under notice is down: it answers 410, and not 503, until that region is back.
+A packager of an older release still goes by the file alone. [An emptied store and a removed channel](new-store-skips-notice.md), and
+[a packager that starts while the region is down](gone-while-kept-abroad.md), were mended later.
 
 **Tests.** `TestAShorterRetentionFreesNothingUntilItsRegionHasPutItInForce`, `TestARegionVouchesForItsOldRetentionWhileAShorterOneWaits`, `TestNoRegionCallsGoneWhatAnotherKeepsUnderNotice`.

@@ -36,6 +36,9 @@ func (c *Canary) key(turn int) string {
 	return fmt.Sprintf("%s/canaries/%s.%d.json", Dir, c.Packager, turn)
 }
 
+// Restart forgets the last word. Writes that were given up may still land, so their words stay known.
+func (c *Canary) Restart() { c.word = "" }
+
 // Renew reports whether the archive has lost the last word. If it takes no new one, as when it is full, that word stands.
 func (c *Canary) Renew(ctx context.Context, store blob.Store) (lost bool, err error) {
 	other := 1 - c.turn

@@ -18,6 +18,9 @@ func (r Revision) Overruling(now time.Time) Revision {
 	return max(r+1, Revision(max(now.UnixMilli(), 0)))
 }
 
+// isOperators reports whether an operator's word has come before. No packager counts so far.
+func (r Revision) isOperators() bool { return r >= 1<<32 }
+
 // Record is both of an archive's notes on how long it keeps things.
 type Record struct {
 	Own           Retention `json:"own"`
@@ -54,13 +57,13 @@ func (r Record) Then(found Record) Record {
 }
 
 // Inherited returns what is in force if the archive that recorded r is followed by another, which records found. A backup
-// of the first may be copied into it, so a note that nobody has written there yet keeps at least what r kept.
+// of the first may be copied into it, so it keeps at least what r kept, unless an operator has confirmed otherwise there.
 func (r Record) Inherited(found Record) Record {
 	next := found
-	if found.OwnRevision == 0 {
+	if !found.OwnRevision.isOperators() {
 		next.Own = found.Own.atLeast(r.Own)
 	}
-	if found.TermsRevision == 0 {
+	if !found.TermsRevision.isOperators() {
 		next.Channels = AllTerms{}
 		for _, named := range []AllTerms{r.Channels, found.Channels} {
 			for name := range named {
@@ -87,4 +90,10 @@ func (t Terms) atLeast(other Terms) Terms {
 		}
 	}
 	return Terms{t.Retention.atLeast(other.Retention), holds}
+}
+
+// KeepMore reports whether the terms have a longer retention in force than others, or a hold that those lack.
+func (t Terms) KeepMore(other Terms) bool {
+	both := other.atLeast(t)
+	return both.InForce != other.InForce || len(both.Holds) > len(other.Holds)
 }

@@ -55,8 +55,8 @@ func Reach(ch *config.Channel, span int64, retention time.Duration, present time
 }
 
 // Below deletes a batch of the spans that end at or before cutoff. It first marks them as expired, so
-// that nobody takes them for lost, and deletes each index after its objects. What is left is read from
-// the archive each time, so a failed delete is retried, also after a restart. If the mark cannot be
+// that nobody takes them for lost. What is left is read from
+// the archive each time, so a failed delete is retried, also after a restart. If a mark cannot be
 // written it deletes all the same, since that may be what makes room for it.
 //
 // head, the newest index, stays whatever its age, since it is where recording resumes. Only that of an
@@ -64,10 +64,10 @@ func Reach(ch *config.Channel, span int64, retention time.Duration, present time
 //
 // It asks leave before the mark and before each span, but never within one, which would leave half of it.
 func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff timeline.Slot, held object.Held, head *object.Index, leave Leave) (Deleted, error) {
-	own, indexes, mark := &shelf.Shelf{Reader: store}, object.Indexes(ch), ch.End
+	own, mark := &shelf.Shelf{Reader: store}, ch.End
 	if allOver := head.To >= ch.End && cutoff >= ch.End; !allOver {
 		var err error
-		if mark, _, err = own.Last(ctx, indexes, max(min(cutoff, head.From), 0)); err != nil || mark <= ch.First {
+		if mark, _, err = own.Last(ctx, object.Indexes(ch), max(min(cutoff, head.From), 0)); err != nil || mark <= ch.First {
 			return Deleted{}, err
 		}
 	}
@@ -90,10 +90,7 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 			break
 		}
 		to := object.SpanEnd(ch, span, from, 1)
-		failed := deleteTracks(ctx, store, ch, from, to)
-		if failed == nil {
-			failed = store.Delete(ctx, indexes.Key(from))
-		}
+		failed := deleteSpan(ctx, store, ch, from, to)
 		if err = errors.Join(err, failed); failed == nil {
 			deleted.cover(from, to)
 			deleted.Indexes++
@@ -112,6 +109,9 @@ func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff tim
 	}
 	for track := 0; err == nil && !deleted.More && track < len(ch.Tracks); track++ {
 		err = deleted.strays(ctx, store, ch, track, mark, held, once)
+	}
+	if err == nil && !deleted.More {
+		err = unmarkEmptied(ctx, store, ch, min(mark, head.From), span, held)
 	}
 	if unmarked {
 		err = errors.Join(err, Mark(ctx, store, ch, mark))
@@ -193,38 +193,57 @@ func reachesHold(ctx context.Context, own *shelf.Shelf, ch *config.Channel, from
 	return err == nil && len(held.Within(x.From, x.To)) > 0, err
 }
 
-func deleteTracks(ctx context.Context, store blob.Store, ch *config.Channel, from, to timeline.Slot) error {
-	for track := range ch.Tracks {
-		if err := store.Delete(ctx, object.TrackKey(ch, track, from, to)); err != nil {
-			return err
+// deleteSpan deletes the index first, so that no span is listed that has lost an object. A hold may come before the
+// rest has gone, so until then a mark tells what is left from a span whose index has been lost.
+func deleteSpan(ctx context.Context, store blob.Store, ch *config.Channel, from, to timeline.Slot) error {
+	unmarked := MarkEmptied(ctx, store, ch, from) != nil
+	err := store.Delete(ctx, object.Indexes(ch).Key(from))
+	for track := 0; err == nil && track < len(ch.Tracks); track++ {
+		err = store.Delete(ctx, object.TrackKey(ch, track, from, to))
+	}
+	switch {
+	case err == nil:
+		return store.Delete(ctx, object.Emptied(ch).Key(from))
+	case unmarked:
+		return errors.Join(err, MarkEmptied(ctx, store, ch, from))
+	}
+	return err
+}
+
+// unmarkEmptied takes off the marks that deleteSpan has left below a slot, once nothing is there but what is held.
+func unmarkEmptied(ctx context.Context, store blob.Store, ch *config.Channel, below timeline.Slot, span int64, held object.Held) error {
+	marked, err := (&shelf.Shelf{Reader: store}).Slots(ctx, object.Emptied(ch), below-1, blob.MaxList)
+	for _, from := range marked {
+		if err == nil && len(held.Within(from, object.SpanEnd(ch, span, from, 1))) == 0 {
+			err = store.Delete(ctx, object.Emptied(ch).Key(from))
 		}
 	}
-	return nil
+	return err
 }
 
-// Mark records that an archive no longer holds a channel's slots below the given one.
+// Mark records that an archive no longer holds a channel's slots below the given one. It takes the place of earlier marks.
 func Mark(ctx context.Context, store blob.Store, ch *config.Channel, below timeline.Slot) error {
-	return putMark(ctx, store, object.Expiries(ch), below)
-}
-
-// MarkEmptied records that retention has deleted the objects of the index at from.
-func MarkEmptied(ctx context.Context, store blob.Store, ch *config.Channel, from timeline.Slot) error {
-	return putMark(ctx, store, object.Emptied(ch), from)
-}
-
-// putMark writes a mark, which takes the place of the earlier ones of its series.
-func putMark(ctx context.Context, store blob.Store, marks object.Series, below timeline.Slot) error {
-	// Empty, so that a disk with no free block can still take it.
-	err := blob.Write(ctx, store.Put, marks.Key(below), nil)
-	if errors.Is(err, blob.ErrExists) {
-		err = store.Settle(ctx, marks.Key(below))
-	}
-	if err != nil {
+	marks := object.Expiries(ch)
+	if err := putMark(ctx, store, marks.Key(below)); err != nil {
 		return err
 	}
 	older, err := (&shelf.Shelf{Reader: store}).Slots(ctx, marks, below-1, batch)
 	for _, slot := range older {
 		err = errors.Join(err, store.Delete(ctx, marks.Key(slot)))
+	}
+	return err
+}
+
+// MarkEmptied records that retention has begun to delete the objects of the span at from.
+func MarkEmptied(ctx context.Context, store blob.Store, ch *config.Channel, from timeline.Slot) error {
+	return putMark(ctx, store, object.Emptied(ch).Key(from))
+}
+
+// putMark writes an empty object, which a disk with no free block can still take.
+func putMark(ctx context.Context, store blob.Store, key string) error {
+	err := blob.Write(ctx, store.Put, key, nil)
+	if errors.Is(err, blob.ErrExists) {
+		err = store.Settle(ctx, key)
 	}
 	return err
 }

@@ -18,7 +18,7 @@ import (
 
 // Warden is the Patrol of what holds keep behind the retention. There a missing object counts as expired, and
 // may well be: a hold can come too late. So it wants only the spans of which some region has an index, or
-// this one a track object. An index that is marked as emptied shows nothing.
+// this one a track object. What is left of a span that is marked as emptied shows nothing.
 type Warden struct {
 	Mender
 
@@ -94,20 +94,20 @@ func (w *Warden) check(ctx context.Context, ch *config.Channel, over window) err
 			}
 		}
 	}
-	if last := object.SpanStart(ch, w.Span, over.to-1); over.to == ch.End && !slices.Contains(lacking, last) {
-		return w.regain(ctx, ch, last)
-	}
-	return nil
+	return w.regain(ctx, ch, over, lacking)
 }
 
-// regain takes the mark off a last span that is whole again, so that it would not excuse a later loss.
-func (w *Warden) regain(ctx context.Context, ch *config.Channel, last timeline.Slot) error {
+// regain takes the marks off the spans that are whole again, so that they would not excuse a later loss.
+func (w *Warden) regain(ctx context.Context, ch *config.Channel, over window, lacking []timeline.Slot) error {
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
-	if emptied, err := w.Own.Emptied(ctx, ch, last); !emptied {
-		return err
+	marked, err := w.Own.Slots(ctx, object.Emptied(ch), over.to-1, blob.MaxList)
+	for _, from := range marked {
+		if err == nil && from >= over.from && !slices.Contains(lacking, from) {
+			err = w.Store.Delete(ctx, object.Emptied(ch).Key(from))
+		}
 	}
-	return w.Store.Delete(ctx, object.Emptied(ch).Key(last))
+	return err
 }
 
 // restore makes the index at from whole, with all that it refers to, if it reaches into the window.
@@ -126,8 +126,12 @@ func (w *Warden) restore(ctx context.Context, ch *config.Channel, from timeline.
 	}
 	x, err := w.Own.IndexAt(reading, ch, from)
 	lacksIndex := shelf.NeedsRewrite(err)
+	var halved bool // retention had deleted its index, and what cannot be regained is no loss
 	if lacksIndex {
-		if x, err = w.FindIndex(ctx, ch, from); err != nil && from < over.from {
+		if halved, err = w.Own.Emptied(reading, ch, from); err != nil {
+			return err
+		}
+		if x, err = w.FindIndex(ctx, ch, from); err != nil && (from < over.from || halved) {
 			return nil
 		} else if err != nil {
 			return note(errors.Join(errors.New("they are held, and have no index"), err))
@@ -138,6 +142,10 @@ func (w *Warden) restore(ctx context.Context, ch *config.Channel, from timeline.
 	}
 	if err = w.Objects(ctx, ch, x, priorOf(lacksIndex), note); err != nil || !whole && w.gleans {
 		return err
+	}
+	if !whole && halved {
+		w.hole = earlierHole
+		return nil
 	}
 	if !whole && x.To >= ch.End {
 		if emptied, err := w.cameTooLate(ctx, ch, x.From); emptied || err != nil {

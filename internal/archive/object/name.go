@@ -67,8 +67,8 @@ func Indexes(ch *config.Channel) Series { return Series{ch.Name + "/index", ".id
 // Expiries is a channel's marks that say "retention has deleted the slots below this one".
 func Expiries(ch *config.Channel) Series { return Series{ch.Name + "/expired", ".mark"} }
 
-// Emptied is a channel's mark that says "retention has deleted the objects of the index at this slot". Only an ended
-// channel's last index outlasts them.
+// Emptied is a channel's marks that say "retention has begun to delete the objects of the span at this slot". It stays
+// while anything of the span does, and an ended channel's last index does for good.
 func Emptied(ch *config.Channel) Series { return Series{ch.Name + "/emptied", ".mark"} }
 
 // Key names the object for a slot.

@@ -10,7 +10,7 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-// Emptied reports whether the index at from is marked as having lost its objects to retention.
+// Emptied reports whether the span at from is marked as having lost objects to retention.
 func (s *Shelf) Emptied(ctx context.Context, ch *config.Channel, from timeline.Slot) (bool, error) {
 	last, found, err := s.Last(ctx, object.Emptied(ch), from)
 	return found && last == from, err

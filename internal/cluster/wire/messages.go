@@ -174,6 +174,9 @@ func (m *Want) code(c *codec.Coder) {
 	}
 }
 
+// Lasting is a retention that stores count as long as any: a region that was away has that long to copy what it missed.
+const Lasting = 24 * time.Hour
+
 // Archived says which archive the sender's region has, and that it holds every slot below the mark.
 // What the region has said of any other archive is void, on every channel.
 // From a store it has no id, and says that the reports which that store has itself allow those slots to expire.
