@@ -53,7 +53,7 @@ func (s *Shelf) fetchBundled(ctx context.Context, d Decided, holders []Holder) (
 			break
 		}
 		key := bundleKey{store.Name, d.Choice.Holders.Has(store.Site)}
-		b, place := s.bundles.join(key, d)
+		b, place := s.bundles.join(key, d, i > 0)
 		if place == 0 {
 			time.Sleep(time.Until(b.leaves))
 			s.bundles.close(b)
@@ -70,8 +70,9 @@ func (s *Shelf) fetchBundled(ctx context.Context, d Decided, holders []Holder) (
 	return nil, holders
 }
 
-// join returns a segment's bundle and its place in that. The first is to send it.
-func (all *bundles) join(key bundleKey, d Decided) (b *bundle, place int) {
+// join returns a segment's bundle and its place in that. The first is to send it. One that another store has
+// refused is among others that were refused with it, so even after a lull it waits for them.
+func (all *bundles) join(key bundleKey, d Decided, refused bool) (b *bundle, place int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if b = all.newest[key]; b == nil || b.left || len(b.wanted) == wire.MaxRun {
@@ -80,6 +81,8 @@ func (all *bundles) join(key bundleKey, d Decided) (b *bundle, place int) {
 			leaves = b.leaves.Add(bundleSpacing)
 		} else if b != nil && !b.left {
 			leaves = b.leaves // with the one that is full
+		} else if refused {
+			leaves = leaves.Add(bundleSpacing)
 		}
 		b = &bundle{leaves: leaves, done: make(chan struct{})}
 		all.newest[key] = b
