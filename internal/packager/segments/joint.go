@@ -60,6 +60,11 @@ func (s *Shelf) Join(j Joint, live bool, trace func(context.Context) (Ancestry, 
 		}
 		segment := &Segment{}
 		if own := ancestry.Choices[int64(len(ancestry.Choices))-j.Parts:]; !slices.ContainsFunc(own, outcome.Choice.IsGap) {
+			release, err := c.joinRoom.take(ctx, own...)
+			if err != nil {
+				return nil, err
+			}
+			defer release()
 			if segment, err = s.join(j, live, ancestry); err != nil {
 				return nil, err
 			}

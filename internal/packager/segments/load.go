@@ -86,6 +86,11 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 	case choice.IsGap():
 		return r.keep(r.Ref, &Segment{}), nil
 	}
+	release, err := r.flightRoom.take(ctx, choice)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	if body := s.kept([]outcome.Value{choice.Value}, nil)[0]; body != nil {
 		return r.keep(r.Ref, newSegment(body, choice.Value)), nil
 	}

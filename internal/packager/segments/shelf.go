@@ -25,7 +25,9 @@ const entryBytes = 384
 
 var (
 	liveLimits   = flight.Limits{Running: 512, Jobs: 32 << 10, Callers: 1 << 20, Queued: 2 * time.Second, Timeout: 5 * time.Second}
-	rewindLimits = flight.Limits{Running: 24, Jobs: 512, Callers: 16 << 10, Queued: time.Second, Timeout: 10 * time.Second}
+	rewindLimits = flight.Limits{Running: roomBytes / smallRead, Jobs: 2048, Callers: 16 << 10, Queued: time.Second, Timeout: 10 * time.Second}
+	// A segment's size may be known only to the archive, so each read of it counts as large.
+	archiveLimits = flight.Limits{Running: largeReads, Jobs: 512, Callers: 16 << 10, Queued: time.Second, Timeout: 10 * time.Second}
 )
 
 // Ref names a segment.
@@ -112,6 +114,8 @@ type class struct {
 	flights  *flight.Pool[key, *Segment]
 	joins    *flight.Pool[key, *Segment] // apart from flights, which they wait for
 	priority wire.Priority
+
+	flightRoom, joinRoom room
 }
 
 func newClass(ctx context.Context, limits flight.Limits, priority wire.Priority, keeper Keeper) class {
@@ -120,7 +124,10 @@ func newClass(ctx context.Context, limits flight.Limits, priority wire.Priority,
 			keeper.Put(segment.value, segment.Bytes)
 		}
 	}
-	return class{weighted.New[key](0, dropped), flight.NewPool[key, *Segment](ctx, limits), flight.NewPool[key, *Segment](ctx, limits), priority}
+	return class{
+		cache: weighted.New[key](0, dropped), priority: priority,
+		flights: flight.NewPool[key, *Segment](ctx, limits), joins: flight.NewPool[key, *Segment](ctx, limits),
+	}
 }
 
 // NewShelf returns a Shelf that keeps up to cacheBytes in memory and works until ctx ends.
@@ -133,9 +140,10 @@ func NewShelf(ctx context.Context, sources Sources, keeper Keeper, cacheBytes in
 		rewind:       newClass(ctx, rewindLimits, wire.Rewind, keeper),
 		rewindTurns:  make(strainedTurns, strainedReads),
 		recordTurns:  make(strainedTurns, strainedReads),
-		archiveReads: flight.NewPool[key, *Segment](ctx, rewindLimits),
+		archiveReads: flight.NewPool[key, *Segment](ctx, archiveLimits),
 		mirrors:      weighted.New[*Segment](0, (*Segment).dropMirror),
 	}
+	s.rewind.flightRoom, s.rewind.joinRoom = newRoom(), newRoom()
 	s.Resize(cacheBytes)
 	context.AfterFunc(ctx, func() { s.Resize(0) })
 	return s

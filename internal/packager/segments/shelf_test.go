@@ -78,6 +78,7 @@ type rig struct {
 	archived             []byte        // nil if the archive has nothing
 	hung                 bool          // the archive answers nothing
 	floor                timeline.Slot // the stores know nothing below it
+	size                 uint32        // if set, what outcomes give as the size
 	unheard              bool          // the outcome comes only while the archive is asked
 }
 
@@ -91,7 +92,9 @@ func simulate(t *testing.T, stores []*store, test func(*rig)) {
 }
 
 func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {
-	return choice, !r.unheard && ref.Slot >= r.floor
+	chosen := choice
+	chosen.Size = cmp.Or(r.size, chosen.Size)
+	return chosen, !r.unheard && ref.Slot >= r.floor
 }
 
 func (r *rig) Holders(segments.Ref, outcome.Choice) (holders []segments.Holder) {
