@@ -11,26 +11,12 @@ import (
 )
 
 func TestAGapNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
-	r := newTrio(t)
-	track := &r.ch.Tracks[0]
-	track.Width, track.Height = 640, 360
-	r.ch.External, r.ch.Slate = true, true
-	r.restartAllAfter(0)
+	r := newSlateTrio(t)
 	const avc, hevc = 1, 2
 	slots := []struct{ media, slate uint8 }{{0, 0}, {avc, 0}, {0, avc}, {hevc, 0}, {0, hevc}, {0, hevc}, {avc, 0}, {0, avc}}
 	for i, slot := range slots {
 		n := r.ch.First + timeline.Slot(i)
-		r.deliver(n)
-		for _, h := range r.hosts {
-			like, fed := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(slate.Format(slot.media))
-			if !fed {
-				h.Short(Ref{r.ch, 0, n}, r.now)
-				continue
-			}
-			v := outcome.Of([]byte{byte(n)})
-			v.Init = outcome.DigestOf(like.Init())
-			r.check(h.Complete(Ref{r.ch, 0, n}, Copy{v, Location{First: 1, File: 2, Offset: uint32(n)}}, like.Init(), r.now))
-		}
+		r.feedIn(slate.Format(slot.media), n, n+1)
 	}
 	r.run(5 * time.Second)
 	r.restartAllAfter(time.Minute)
@@ -42,4 +28,80 @@ func TestAGapNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
 			t.Errorf("slot %d is %s with the format %d; want %+v", n, got.State, got.Marks.Slate(), slot)
 		}
 	}
+}
+
+// newSlateTrio returns a trio whose channel has an outside encoder and a slate.
+func newSlateTrio(t *testing.T) *trio {
+	r := newTrio(t)
+	r.ch.Tracks[0].Width, r.ch.Tracks[0].Height = 640, 360
+	r.ch.External, r.ch.Slate = true, true
+	r.restartAllAfter(0)
+	return r
+}
+
+// feedIn gives each running store that sits for a slot its copy in a format, or a short one for 0.
+func (r *trio) feedIn(format slate.Format, from, to timeline.Slot) {
+	track := &r.ch.Tracks[0]
+	like, fed := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(format)
+	for n := from; n < to; n++ {
+		r.deliver(n)
+		for _, h := range r.hosts {
+			v := outcome.Of([]byte{byte(n)})
+			v.Init = outcome.DigestOf(like.Init())
+			if !h.channels[r.ch.ID()].seatAt(n).mine {
+				continue
+			}
+			if fed {
+				r.check(h.Complete(Ref{r.ch, 0, n}, Copy{v, Location{First: 1, File: 2, Offset: uint32(n)}}, like.Init(), r.now))
+			} else {
+				h.Short(Ref{r.ch, 0, n}, r.now)
+			}
+		}
+	}
+}
+
+func (r *trio) expectSlate(n timeline.Slot, want uint8) {
+	r.tb.Helper()
+	got := r.hosts[1].Slots(r.ch, n, n+1)[0].Tracks[0]
+	if got.State != "gap" || got.Marks.Slate() != want {
+		r.tb.Errorf("slot %d is %s with the format %d; want %d", n, got.State, got.Marks.Slate(), want)
+	}
+}
+
+// The new store proposes the gaps, and knows no outcome from before its seat.
+func TestAGapAfterAMoveNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(1, 100, 102)
+	r.feedIn(2, 102, 104)
+	r.join(r.moveFirstSite(110))
+	r.run(50 * time.Second)
+	r.expectSlate(110, 2)
+	r.expectSlate(125, 2)
+}
+
+func TestAGapNamesItsFormatAfterAllStoresAreReplaced(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(1, 100, 102)
+	r.feedIn(2, 102, 104)
+	r.replaceAllStores("a2", "b2", "c2")
+	r.expectSlate(r.ch.SlotAt(r.now.Wall)-4, 2)
+}
+
+// The format changes while one site is alone, and its copies have not crossed when live comes back.
+func TestAGapAfterAPauseNamesTheFormatOfTheBacklog(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(1, 100, 102)
+	r.run(time.Second)
+	all := r.hosts
+	r.hosts = all[:1]
+	r.feedIn(2, 102, 120)
+	r.feedIn(0, 120, 130)
+	r.hosts = all
+	for _, h := range all[1:] {
+		h.stalled = true
+		h.mustOpen()
+	}
+	r.feedIn(0, 130, 134)
+	r.expectSlate(125, 2)
+	r.expectSlate(131, 2)
 }
