@@ -25,6 +25,7 @@ func TestASlateDecodesInEveryCodec(t *testing.T) {
 		pictures + "-c:v libx264 -bf 0": "25", pictures + x265: "25", pictures + x265 + " -s 1920x1080": "25",
 		sound + "-c:a aac -ac 1": "375/8", sound + "-c:a aac -ac 2": "375/8", sound + "-c:a aac -ac 6": "375/8",
 		sound + "-c:a aac -ac 8": "375/8", sound + "-c:a aac -channel_layout quad": "375/8",
+		sound + "-c:a aac -channel_layout 6.0(front)": "375/8",
 		sound + "-c:a ac3 -ac 1": "125/4", sound + "-c:a ac3 -ac 2": "125/4", sound + "-c:a ac3 -ac 6": "125/4", sound + "-c:a ac3 -ar 44100": "3675/128",
 		sound + "-c:a eac3 -ac 1": "125/4", sound + "-c:a eac3 -ac 2": "125/4", sound + "-c:a eac3 -ac 6": "125/4",
 	} {
@@ -42,15 +43,18 @@ func TestASlateDecodesInEveryCodec(t *testing.T) {
 			if own, err := cmaf.ParseInit(track.Init()); err != nil || own.Family() != like.Family() || own.Channels != like.Channels {
 				t.Fatalf("the slate is %+v: %v", own, err)
 			}
-			if named, ok := track.In(track.Format()); ok == strings.Contains(options, "quad") || ok && !bytes.Equal(named.Segment(1), track.Segment(1)) {
-				t.Errorf("its format, %d, gives another slate", track.Format())
+			named, ok := track.In(track.Format())
+			if listsItself := strings.Contains(options, "-channel_layout"); !ok || !listsItself && !bytes.Equal(named.Segment(1), track.Segment(1)) {
+				t.Fatalf("its format, %d, gives another slate", track.Format())
 			}
 			frames, output, want := int(grid.Frames(1)), []string{"-f", "u8"}, int(grid.FrameTicks)*like.Channels
 			if like.Kind == cmaf.Video {
 				output, want = []string{"-fps_mode", "passthrough", "-f", "rawvideo"}, like.Width*like.Height*3/2
 			}
-			for _, init := range [][]byte{track.Init(), theirs} {
-				got := decode(t, slices.Concat(init, track.Segment(1)), output...)
+			for _, file := range [][][]byte{
+				{track.Init(), track.Segment(1)}, {theirs, track.Segment(1)}, {named.Init(), named.Segment(1)}, {theirs, named.Segment(1)},
+			} {
+				got := decode(t, slices.Concat(file...), output...)
 				if middle := bytes.Count(got, []byte{128}); len(got) != frames*want || middle != len(got) {
 					t.Errorf("%d of %d bytes are grey or silent, want %d", middle, len(got), frames*want)
 				}

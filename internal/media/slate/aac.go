@@ -40,15 +40,19 @@ func aacLike(in cmaf.Init) (sound, error) {
 	}
 	config.take(3) // the frame's length, and two flags that AAC-LC leaves clear
 	elements, kept := layouts[layout], config.bytes
+	var s sound
 	if layout == 0 {
+		s.coding = in.Config[:min(len(in.Config), config.at/8)]
 		elements = programElements(&config)
+		s.program = elements
 	} else if in.Codec == "mp4a.40.2" {
 		kept = kept[:min(len(kept), config.at/8)] // encoders differ in what they add to say that there is no SBR
 	}
 	if objectType != lowComplexity || len(elements) == 0 {
 		return sound{}, fmt.Errorf("there is no silence in %s with channel configuration %d", in.Codec, layout)
 	}
-	return sound{cmaf.AAC{Timescale: in.Timescale, SampleRate: in.SampleRate, Channels: in.Channels, Config: kept}.Init(), aacSilence(elements)}, nil
+	s.init, s.frame = cmaf.AAC{Timescale: in.Timescale, SampleRate: in.SampleRate, Channels: in.Channels, Config: kept}.Init(), aacSilence(elements)
+	return s, nil
 }
 
 // programElements reads a program_config_element (4.4.1.1).

@@ -49,7 +49,7 @@ func dolbyLike(in cmaf.Init) (sound, error) {
 	} else {
 		d.plainFrame()
 	}
-	return sound{d.init(in.Timescale, enhanced), d.bytes}, nil
+	return sound{init: d.init(in.Timescale, enhanced), frame: d.bytes}, nil
 }
 
 func (d *dolby) init(timescale int64, enhanced bool) []byte {

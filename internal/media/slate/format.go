@@ -28,12 +28,14 @@ const (
 	trailingPS
 )
 
-// Format returns the one that gives just the slate that t.Like does. It is 0 if none does, as for AAC that lists its own layout.
+// Format returns the one that gives just the slate that t.Like does, or 0 if none does. For AAC that lists its own layout,
+// it returns one with the same elements.
 func (t Track) Format() Format {
 	init := t.Init() // the frames follow from it
 	own, _ := cmaf.ParseInit(init)
 	for f := Format(1); f != 0; f++ {
-		if other, ok := t.In(f); ok && other.Like.Channels == own.Channels && bytes.Equal(other.Init(), init) {
+		other, ok := t.In(f)
+		if ok && other.Like.Channels == own.Channels && (bytes.Equal(other.Init(), init) || t.Width == 0 && sameProgram(t.sound(), other.sound())) {
 			return f
 		}
 	}
@@ -44,15 +46,18 @@ func (t Track) Format() Format {
 func (t Track) In(f Format) (Track, bool) {
 	var like []byte
 	t.Like, t.Plain = cmaf.Init{}, false
-	switch {
+	switch shape, isUnusual := unusual[f]; {
 	case t.Width > 0 && f == hevcFormat:
 		like = t.hevc().init(t.Grid.Timescale)
 	case t.Width > 0:
 		return t, f == avcFormat
+	case isUnusual:
+		like = shape.init(t.Grid)
+	case f.isFree():
 	case f >= dolbyFormats:
 		like = dolbyInit(t.Grid, int(f-dolbyFormats))
 	case f >= aacFormats:
-		like = aacInit(t.Grid, int(f-aacFormats))
+		like = aacShape{signalling: int(f-aacFormats) / 16, layout: int(f % 16)}.init(t.Grid)
 	}
 	var err error
 	t.Like, err = cmaf.ParseInit(like)
@@ -61,16 +66,13 @@ func (t Track) In(f Format) (Track, bool) {
 
 func dolbyInit(g timeline.Grid, code int) []byte {
 	d := dolby{rate: code >> 4 & 3, mode: code >> 1 & 7, lfe: code & 1}
-	if d.rate >= len(dolbyRates) {
-		return nil
-	}
 	return d.init(g.Timescale, code>>6 == 1)
 }
 
-func aacInit(g timeline.Grid, code int) []byte {
+func (s aacShape) init(g timeline.Grid) []byte {
 	const octave, extension, psExtension = 3, 0x2b7, 0x548
-	signalling, layout, rate := code/16, code%16, aacRateIndex(g)
-	if signalling > trailingPS || layouts[layout] == nil || signalling != plainAAC && rate < octave {
+	signalling, layout, rate := s.signalling, s.layout, aacRateIndex(g)
+	if s.short && !hasShortFrames(g) || signalling != plainAAC && rate < octave {
 		return nil
 	}
 	var config bits
@@ -78,7 +80,14 @@ func aacInit(g timeline.Grid, code int) []byte {
 	config.put([...]int{lowComplexity, sbr, parametricStereo, lowComplexity, lowComplexity}[signalling], 5)
 	config.put(rate<<4|layout, 8)
 	config.putIf(leads, (rate-octave)<<5|lowComplexity, 9)
-	config.put(0, 3)
+	if s.short || layout == 0 && hasShortFrames(g) {
+		config.put(0b100, 3)
+	} else {
+		config.put(0, 3)
+	}
+	if layout == 0 {
+		s.putProgram(&config, rate)
+	}
 	config.putIf(signalling >= trailingSBR, extension<<10|sbr<<5|1<<4|(rate-octave), 21)
 	config.putIf(signalling == trailingPS, psExtension<<1|1, 12)
 	in := StereoAAC(g) // its configuration outranks its sample entry

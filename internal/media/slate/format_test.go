@@ -35,10 +35,12 @@ func TestAFormatGivesTheSlateOfTheInitSegmentThatItIsFrom(t *testing.T) {
 // Outcomes name formats, and manifests the digests of their init segments.
 func TestEveryFormatKeepsItsBytes(t *testing.T) {
 	pictures, _ := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
-	all := sha256.New()
+	all, later := sha256.New(), sha256.New()
 	for _, track := range []Track{{Grid: pictures, Width: 640, Height: 360}, aacTrack(t, 1024, 0x11, 0x90), aacTrack(t, 2048, 0x13, 0x10)} {
 		for f := Format(1); f != 0; f++ {
-			if named, ok := track.In(f); ok {
+			if named, ok := track.In(f); ok && track.Width == 0 && f.isFree() {
+				fmt.Fprintf(later, "%d %d %v %v\n", f, named.Format(), named.Init(), named.Segment(1))
+			} else if ok {
 				fmt.Fprintf(all, "%d %d %v %v\n", f, named.Format(), named.Init(), named.Segment(1))
 			}
 		}
@@ -46,10 +48,43 @@ func TestEveryFormatKeepsItsBytes(t *testing.T) {
 	if got := fmt.Sprintf("%x", all.Sum(nil)); got != "790d21552d365a3f2cd698e15bf95a507e2d054a11d4a634680c12dee67d7417" {
 		t.Errorf("the slates have other bytes: %s", got)
 	}
+	for f := Format(1); f != 0; f++ {
+		if named, ok := aacTrack(t, 960, 0x11, 0x94).In(f); ok {
+			fmt.Fprintf(later, "%d %d %v %v\n", f, named.Format(), named.Init(), named.Segment(1))
+		}
+	}
+	if got := fmt.Sprintf("%x", later.Sum(nil)); got != "7dcb7653ce5dfa0ce9f841a329ddb2d7e84b0d5f95cecd408e14b78728226f15" {
+		t.Errorf("the slates of unusual AAC have other bytes: %s", got)
+	}
 }
 
 func TestAACThatListsItsOwnLayoutHasAFormat(t *testing.T) {
 	if quad := aacTrack(t, 1024, 0x11, 0x80, 0x04, 0xc4, 0x04, 0x00, 0x21, 0x10, 0); quad.Format() == 0 {
-		openbug.Expect(t, "slate-keeps-first-format", "has no format").Errorf("AAC in %d channels has no format", quad.Like.Channels)
+		t.Errorf("AAC in %d channels has no format", quad.Like.Channels)
+	}
+}
+
+func TestAACWithFramesOf960SamplesHasAFormat(t *testing.T) {
+	for _, track := range []Track{
+		aacTrack(t, 960, 0x11, 0x94), aacTrack(t, 960, 0x11, 0xb4), aacTrack(t, 1920, 0x2b, 0x11, 0x8a, 0), aacTrack(t, 1920, 0xeb, 0x09, 0x8a, 0),
+		aacTrack(t, 1920, 0x13, 0x14, 0x56, 0xe5, 0x98), aacTrack(t, 960, 0x11, 0x84, 0x04, 0xc4, 0x04, 0x00, 0x21, 0x10, 0),
+	} {
+		named, ok := track.In(track.Format())
+		if !ok || named.Like.Codec != track.Like.Codec || named.Like.Channels != track.Like.Channels || !bytes.Equal(named.Segment(1), track.Segment(1)) {
+			t.Errorf("%x has the format %d, which is %x", track.Like.Config, track.Format(), named.Like.Config)
+		}
+	}
+}
+
+func TestAACThatListsManyElementsHasAFormat(t *testing.T) {
+	config := bits{bytes: []byte{0x11, 0x80}, at: 16}
+	config.put(3, 10)
+	config.put(4<<20, 24)
+	for tag := range 4 {
+		config.put(pair|tag, 5)
+	}
+	config.put(0, 10)
+	if many := aacTrack(t, 1024, config.bytes...); many.Format() == 0 {
+		openbug.Expect(t, "slate-keeps-first-format", "has no format").Errorf("AAC in %d channels has no format", many.Like.Channels)
 	}
 }

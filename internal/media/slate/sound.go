@@ -9,7 +9,13 @@ import (
 )
 
 // sound is one silent frame and an init segment for it.
-type sound struct{ init, frame []byte }
+type sound struct {
+	init, frame []byte
+
+	// Of AAC that lists its own layout: the elements, and the fields before them.
+	program []int
+	coding  string
+}
 
 // Silence returns one silent frame that decodes under an audio track's own init segment.
 func Silence(in cmaf.Init) ([]byte, error) {
@@ -29,7 +35,7 @@ func soundLike(in cmaf.Init) (sound, error) {
 
 // sound falls back on stereo AAC, which players can still change to.
 func (t Track) sound() sound {
-	stereo := sound{StereoAAC(t.Grid).Init(), []byte(StereoSilence)}
+	stereo := sound{init: StereoAAC(t.Grid).Init(), frame: []byte(StereoSilence)}
 	if s, err := soundLike(t.Like); !t.Plain && t.Like.Codec != "" && err == nil && !bytes.Equal(s.init, stereo.init) {
 		return s
 	}
