@@ -6,13 +6,19 @@ A model-run test fed a channel of parts from three encoders, one of which presen
 
 **Fix.** None. Moving the later part would put its pictures out of step with the sound. Give every site's encoder the same lateness.
 
-Showing only its first pictures later, at twice the speed until they have caught up, would keep the sound in step. It was worked out and not built. A segment is its parts joined, so the
-part's own URL would change too, and `low-latency.mpd`, where the overlap does no harm because the part starts a Period, would state a time that its bytes do not have.
-That form would need URLs of its own. The same overlap between two segments would stay, since the one before may be undecided.
+**Tried.** Showing only the later part's first pictures later, at twice the speed until they have caught up, keeps the sound in step. It was built in the packager, in two forms. Both ran on real processes
+beside an unchanged packager, with three ffmpegs, while the one that was two frames late was killed in mid-segment. The unchanged packager's segment stepped back once, and theirs did not. But:
 
-It would also change the bytes of segments that are already published, unless a new mark told them apart.
+| Retimed | How it failed |
+|---|---|
+| The segment alone | It was no longer its parts joined, and viewers of parts kept the overlap. |
+| The part and the segment | `low-latency.mpd`, where the part starts a Period, stated frame 13 for a part that began at frame 15. |
+| Either | The segment's URL had other bytes than the unchanged packager gave it, as would every such segment already published. |
 
-Ingest could make the sites alike, which was reasoned and not built either. It cannot know whether a late encoder has moved its sound too. So moving that site's pictures to the grid, or to the lateness
+A sound form needs a new mark that tells later segments from published ones, and an MPD that states the retimed start. That was not built. The same overlap between two segments would stay,
+since the one before may be undecided.
+
+Ingest could make the sites alike, which was reasoned and not built. It cannot know whether a late encoder has moved its sound too. So moving that site's pictures to the grid, or to the lateness
 that is on air, could put them out of step with the sound for as long as it is preferred, to mend a few frames at a takeover. Refusing a site of another lateness would turn a takeover into a gap.
 
 **Cost.** None.
