@@ -15,20 +15,20 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
+| [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that puts a feed forward by over 2 s turns the slots before it into gaps |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-layout-change-costs-a-slot](recipe-layout-change-costs-a-slot.md) | Through the ffmpeg recipe, a change of the sound's layout or rate costs a slot of sound |
-| [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog has crossed, some of its listed segments answer 503, "too many requests" |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
-| [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to an unusual form of AAC, its slate keeps the first format |
+| [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to a rare form of AAC, its slate keeps the first format |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
-| [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed names an init segment that answers 404 |
+| [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | A `start=` playlist of a track that was never fed names an init segment that answers 404 |
 
 ## Fixed
 
@@ -222,6 +222,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [refill-leaves-holds-behind](refill-leaves-holds-behind.md) | A refilled archive reported that it was whole before it had its holds |
 | [refill-skips-what-stores-hold](refill-skips-what-stores-hold.md) | A refilling archive skipped slots that only the stores had, and they then freed them |
 | [refill-takes-live-off-air](refill-takes-live-off-air.md) | With two regions, refilling one archive filled the stores and stopped live, though both regions recorded |
+| [refused-bundle-splits](refused-bundle-splits.md) | Small live segments that one store had refused together went to the next in two requests |
 | [refused-subtitles-given-up](refused-subtitles-given-up.md) | Subtitles that a full store had refused were given up before the encoder sent them again |
 | [regained-recordings-pass-as-expired](regained-recordings-pass-as-expired.md) | What an unmounted archive had below its mark of expiry answered 410 |
 | [region-down-fills-disks](region-down-fills-disks.md) | With one of two regions down, the disks filled and the other region listed only gaps |
@@ -243,6 +244,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [retention-unlinks-a-folder](retention-unlinks-a-folder.md) | Retention removed the link to a folder that had been moved, with nine younger objects behind it |
 | [retried-refusal-stalls-channel](retried-refusal-stalls-channel.md) | An encoder that kept retrying a refused segment stalled every rendition |
 | [returning-slow-site-stalls-healthy-pair](returning-slow-site-stalls-healthy-pair.md) | A site with a thin link stalled a healthy pair for up to 20 s when its store restarted |
+| [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog had crossed, some of its listed segments answered 503, "too many requests" |
 | [rewinds-wait-for-dead-stores](rewinds-wait-for-dead-stores.md) | With a site or every store down, rewinds took 7.5 s or got 503, though the archive had them |
 | [room-in-wrong-block-size](room-in-wrong-block-size.md) | Free room was counted in the wrong block size, and dials piled up on a paused store |
 | [runaway-encoder-owns-future](runaway-encoder-owns-future.md) | One encoder that ran faster than real time had its pictures published for minutes in place of two live ones |
@@ -260,6 +262,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [shorter-retention-skips-notice](shorter-retention-skips-notice.md) | A mistyped retention lost recordings at once, and other regions answered 410, though it was to wait a day |
 | [sick-archive-fails-rewinds](sick-archive-fails-rewinds.md) | A hung or slow archive, a silent region or one SlowDown failed rewinds |
 | [site-with-no-input-keeps-wrong-time](site-with-no-input-keeps-wrong-time.md) | A site with no input kept its dead encoder's wrong time, and the channel stalled when another site went down |
+| [slate-format-lost-at-a-move](slate-format-lost-at-a-move.md) | After a move or a pause, a slate was in a format that its track no longer had |
 | [slate-has-two-bodies](slate-has-two-bodies.md) | A slate's URL had two bodies after a change of format, or after one refused init segment |
 | [slates-queue-behind-rewinds](slates-queue-behind-rewinds.md) | Live slates queued behind rewinds, and a frozen HTTP/2 viewer was never dropped |
 | [slow-fetch-becomes-gap](slow-fetch-becomes-gap.md) | Segments that were crossing a slow link were given up as gaps |

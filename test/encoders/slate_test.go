@@ -26,7 +26,7 @@ func TestASlateDecodesInEveryCodec(t *testing.T) {
 		sound + "-c:a aac -ac 1": "375/8", sound + "-c:a aac -ac 2": "375/8", sound + "-c:a aac -ac 6": "375/8",
 		sound + "-c:a aac -ac 8": "375/8", sound + "-c:a aac -channel_layout quad": "375/8",
 		sound + "-c:a aac -channel_layout 6.0(front)": "375/8",
-		sound + "-c:a ac3 -ac 1": "125/4", sound + "-c:a ac3 -ac 2": "125/4", sound + "-c:a ac3 -ac 6": "125/4", sound + "-c:a ac3 -ar 44100": "3675/128",
+		sound + "-c:a ac3 -ac 1":                      "125/4", sound + "-c:a ac3 -ac 2": "125/4", sound + "-c:a ac3 -ac 6": "125/4", sound + "-c:a ac3 -ar 44100": "3675/128",
 		sound + "-c:a eac3 -ac 1": "125/4", sound + "-c:a eac3 -ac 2": "125/4", sound + "-c:a eac3 -ac 6": "125/4",
 	} {
 		t.Run(options, func(t *testing.T) {

@@ -74,7 +74,9 @@ func TestRewindsUnderWayAreBoundedByTheirBytesAndHoldUpNoLiveRead(t *testing.T) 
 				}
 			}
 			for range most {
-				<-ends
+				if err := <-ends; errors.Is(err, flight.ErrShed) {
+					r.Errorf("a rewind that was under way ended with %v", err)
+				}
 			}
 		})
 	}
