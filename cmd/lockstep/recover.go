@@ -33,6 +33,9 @@ A channel with no input waits up to %v more, which is max_source_skew.
 Run this again once they are back. If they are gone for good, add --without %s
 `
 
+const otherFileAdvice = `Nothing was recovered. Stop all of these stores, give them the newest cluster file, delete %s from their
+data folders, and start them. If they follow the newest already, copy that over %s. Then run this again`
+
 func (c *recoverCmd) Run(ctx context.Context) error {
 	cluster, creds, err := c.operator()
 	if err != nil {
@@ -54,6 +57,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		}
 		fmt.Println("No store within reach needs recovery.")
 		return nil
+	}
+	if err := c.checkFiles(ctx, cluster, survey); err != nil {
+		return err
 	}
 	if survey.ArchiveErr != nil {
 		fmt.Printf("archives: not every region answered: %v\n", survey.ArchiveErr)
@@ -84,6 +90,24 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", s.Name, err)
 		}
 		fmt.Printf("%s: recovering; `lockstep status` shows when it votes\n", s.Name)
+	}
+	return nil
+}
+
+// checkFiles refuses a recovery after which a store would vote by an old cluster file.
+func (c *recoverCmd) checkFiles(ctx context.Context, cluster *config.Cluster, survey recovery.Survey) error {
+	known, creds, err := c.offline()
+	if err != nil {
+		return err
+	}
+	var stores []string
+	for _, s := range survey.Stores {
+		if s.Needs() {
+			stores = append(stores, s.Name)
+		}
+	}
+	if err := edition.CheckRecovery(ctx, creds, known, cluster, stores); err != nil {
+		return fmt.Errorf("%w\n"+otherFileAdvice, err, edition.KeptFile, c.path())
 	}
 	return nil
 }

@@ -86,6 +86,7 @@ const ServicePath = "/edition/"
 type Standing struct {
 	Number uint64 `json:"number"` // of the file in use; it grows with each change
 	Digest string `json:"digest"`
+	Plan   string `json:"plan,omitempty"` // a digest of what nodes must agree on
 	// Confirmed says that stores at two sites, and two voters of each of the node's channels, have lately
 	// followed the same plan, and that none is ahead.
 	Confirmed bool `json:"confirmed"`

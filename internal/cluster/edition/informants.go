@@ -11,11 +11,9 @@ import (
 // the cluster: they are those of its own group and share and, for a store, one in each of three other
 // groups. A node with no group, such as the source, asks the first.
 func informants(c *config.Cluster, name string) []config.Store {
-	groups := c.Groups()
-	own := groups[0]
+	groups, own := c.Groups(), groupOf(c, name)
 	var stores []config.Store
 	if s := c.Store(name); s != nil {
-		own = c.Group(s.Group)
 		// Group i asks groups 3i+1 to 3i+3. After k steps that reaches 3^k groups in a row, so a file
 		// crosses a thousand groups in seven. Each site's store asks different ones, so no site is needed.
 		for k := range outcome.Sites {
@@ -23,12 +21,19 @@ func informants(c *config.Cluster, name string) []config.Store {
 			theirs := other.Stores[(int(s.Site)+k)%outcome.Sites]
 			stores = append(stores, theirs[len(theirs)-1])
 		}
-	} else if p := c.Packager(name); p != nil {
-		own = c.Group(p.Group)
-	} else if i := slices.IndexFunc(groups, func(g *config.Group) bool { return hasEncoder(g, name) }); i >= 0 {
-		own = groups[i]
 	}
 	return distinct(slices.Concat(own.AllStores(), c.ShareOf(name).Stores, stores))
+}
+
+func groupOf(c *config.Cluster, name string) *config.Group {
+	if s := c.Store(name); s != nil {
+		return c.Group(s.Group)
+	}
+	if p := c.Packager(name); p != nil {
+		return c.Group(p.Group)
+	}
+	groups := c.Groups()
+	return groups[max(0, slices.IndexFunc(groups, func(g *config.Group) bool { return hasEncoder(g, name) }))]
 }
 
 func hasEncoder(g *config.Group, name string) bool {

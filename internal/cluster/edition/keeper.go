@@ -37,6 +37,8 @@ type keeper struct {
 	benches    lately[[]config.Bench] // under changing; see ownBenches
 	unreadable error                  // under changing; why the node's own file cannot be read
 
+	unrelated [2]string // recall's alone: the Text of this store's file and of a packager's, which it need not fetch again
+
 	mu        sync.Mutex
 	state     State
 	heard     map[string]lately[Report]
@@ -218,6 +220,9 @@ func (k *keeper) follow(ctx context.Context) {
 			}
 			for _, store := range slices.Concat(stores, s.toCount(k.name)) {
 				k.askOnce(store.Name, func() { k.ask(ctx, store) })
+			}
+			if s.mayHaveForgotten() && s.Source(heard) == "" {
+				k.askOnce("the packagers", func() { k.recall(ctx) })
 			}
 			if len(heard) > 0 {
 				heardAt = asked

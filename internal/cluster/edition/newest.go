@@ -21,40 +21,55 @@ func InForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster,
 
 func inForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, text []byte, dir string, patience time.Duration) *config.Cluster {
 	own := &File{Edition: Edition{Text: digest(text), Plan: digest(known.Plan())}}
-	store, report := newest(ctx, creds, known, "", patience)
+	node, report := newest(ctx, creds, known, "", patience)
+	if report.Seen > report.InUse.Number {
+		// The stores may have forgotten. A packager's file stands if it came after theirs, or the operator has its plan too.
+		if packager, its := remembered(ctx, creds, known, "", patience); its.InUse.Number > report.InUse.Number {
+			if f, err := packager.File(ctx, dir); err == nil && (f.Plan == own.Plan || f.continues(&File{Edition: report.InUse})) {
+				node, report = packager, its
+			}
+		}
+	}
 	if !report.Shared || report.InUse.Text == own.Text {
 		return known
 	}
-	if f, err := store.File(ctx, dir); err == nil && (f.Plan != own.Plan || f.Replaces(own)) {
+	if f, err := node.File(ctx, dir); err == nil && (f.Plan != own.Plan || f.Replaces(own)) {
 		return f.cluster
 	}
 	return known
 }
 
-// newest returns the store in reach, other than self, that has the highest edition in use. It waits
+// newest returns the store in reach, other than self, that has the highest edition in use.
+func newest(ctx context.Context, creds *pki.Credentials, cluster *config.Cluster, self string, patience time.Duration) (Client, Report) {
+	var stores []Client
+	for _, other := range distinct(slices.Concat(informants(cluster, self), cluster.Groups()[0].AllStores())) {
+		if other.Name != self {
+			stores = append(stores, NewClient(creds, other.Name, other.Address))
+		}
+	}
+	return highest(ctx, stores, patience, func(Report) bool { return true })
+}
+
+// highest returns the node with the highest edition in use, of those whose report counts. It waits
 // for a first answer as long as it is told, and for the rest no longer than newestWithin.
-func newest(ctx context.Context, creds *pki.Credentials, cluster *config.Cluster, self string, patience time.Duration) (store Client, its Report) {
+func highest(ctx context.Context, nodes []Client, patience time.Duration, counts func(Report) bool) (node Client, its Report) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, other := range distinct(slices.Concat(informants(cluster, self), cluster.Groups()[0].AllStores())) {
-		if other.Name == self {
-			continue
-		}
+	for _, client := range nodes {
 		asking.Go(func() {
-			client := NewClient(creds, other.Name, other.Address)
 			report, err := client.Report(ctx)
 			if err == nil {
 				time.AfterFunc(newestWithin, cancel)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if err == nil && report.InUse.Number > its.InUse.Number {
-				store, its = client, report
+			if err == nil && counts(report) && report.InUse.Number > its.InUse.Number {
+				node, its = client, report
 			}
 		})
 	}
 	asking.Wait()
-	return store, its
+	return node, its
 }

@@ -119,15 +119,22 @@ func (k *keeper) write(s State) error {
 	return disk.WriteFile(k.keptAt, text, 0o600)
 }
 
-// join holds a store's first file against the one in force, if it can reach a store that has one. A
-// new store takes its seats on trust, so it must not start on a file that the cluster refuses. And one whose
-// folder has been moved finds it only by the file in force.
+// join holds a store's first file against the one in force, if it can reach a store that has one, or a packager
+// that knows its own to have been replaced. A new store takes its seats on trust, so it must not start on a file that the
+// cluster refuses. And one whose folder has been moved finds it only by the file in force.
 func (k *keeper) join(ctx context.Context) error {
 	if k.role != "store" {
 		return nil
 	}
 	own := k.state.InUse
 	store, report := newest(ctx, k.creds, own.cluster, k.name, reportWithin)
+	if report.InUse.showsNoChange() {
+		if packager, its := remembered(ctx, k.creds, own.cluster, k.name, reportWithin); its.Shared {
+			if f, err := packager.File(ctx, k.dir()); err == nil && f.Replaces(own) {
+				store, report = packager, its
+			}
+		}
+	}
 	if report.InUse.Number == 0 || report.InUse.Plan == own.Plan && k.state.Source(Reports{store.Name: report}) == "" {
 		return nil
 	}

@@ -244,7 +244,7 @@ func (s State) outranks(a, b Report, heard Reports) bool {
 // Standing takes the benches of the node's own channels. A change to one of those needs two of its bench,
 // so while two have accepted nothing newer, none is in force.
 func (s State) Standing(heard Reports, own ...config.Bench) config.Standing {
-	standing := config.Standing{Number: s.InUse.Number, Digest: s.InUse.Text, Pending: s.Pending != nil}
+	standing := config.Standing{Number: s.InUse.Number, Digest: s.InUse.Text, Plan: s.InUse.Plan, Pending: s.Pending != nil}
 	backed := s.twoSites(heard, func(r Report) bool { return r.InUse.Plan == s.InUse.Plan })
 	for _, r := range heard {
 		overtaken := r.InUse.Number > s.agreed() && r.InUse.Plan != s.InUse.Plan

@@ -39,6 +39,7 @@ type client interface {
 var (
 	ErrTakenBack = errors.New("two voters of each channel that it changes did not accept the file in time, so it was taken back; name a later time and apply it again")
 	ErrUnknown   = errors.New("stores at two sites did not answer, so the file could not be taken back, and may be in force; once they are in reach, apply it again, or the previous one")
+	ErrSplit     = errors.New("stores at two sites refuse the file, and follow neither it nor the previous one; stop them all, give them the newest file, delete " + edition.KeptFile + " from their data folders, and start them")
 )
 
 // Taker is what became of a change at one node.
@@ -123,6 +124,9 @@ func (c *Change) Make(ctx context.Context) (takers []Taker, err error) {
 			return takers, ErrUnknown
 		}
 	}
+	if c.split(reports, refusals) {
+		return takers, ErrSplit
+	}
 	if c.mayStillDelete(takers) {
 		select {
 		case <-ctx.Done():
@@ -134,9 +138,22 @@ func (c *Change) Make(ctx context.Context) (takers []Taker, err error) {
 
 // twoSitesAgreed reports whether stores at two sites took what they were offered.
 func (c *Change) twoSitesAgreed(answers map[string]answer) bool {
+	return c.twoSites(func(store string) bool { return answers[store].err == nil })
+}
+
+// split reports whether stores at two sites refused the file, and still go by a plan of their own. They confirm each
+// other, so a third that has the file does not show it to be in force.
+func (c *Change) split(reports, refusals map[string]answer) bool {
+	return c.twoSites(func(store string) bool {
+		plan := reports[store].InUse.Plan
+		return refusals[store].err != nil && plan != "" && plan != c.Running.Plan && plan != c.Next.Plan
+	})
+}
+
+func (c *Change) twoSites(has func(store string) bool) bool {
 	var sites []outcome.Site
 	for _, store := range c.Running.Cluster().Stores() {
-		if answers[store.Name].err == nil {
+		if has(store.Name) {
 			sites = append(sites, store.Site)
 		}
 	}

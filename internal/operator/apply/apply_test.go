@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,6 +64,37 @@ func TestApplySaysTakenBackOnlyOfAFileThatWas(t *testing.T) {
 			defer cancel()
 			if _, err := change.Make(ctx); !errors.Is(err, c.want) {
 				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
+
+// settled is a node that follows one file, whatever it is offered.
+type settled struct{ on *edition.File }
+
+func (s settled) Report(context.Context) (edition.Report, error) {
+	return edition.State{InUse: s.on}.Report(), nil
+}
+
+func (s settled) Offer(_ context.Context, f *edition.File) error {
+	if f != s.on {
+		return errors.New("it comes too late")
+	}
+	return nil
+}
+
+func TestApplyFailsWhileTwoSitesFollowAFileOfTheirOwn(t *testing.T) {
+	for astray, want := range map[string]error{"a1": nil, "a1 c1": ErrSplit} {
+		synctest.Test(t, func(t *testing.T) {
+			newest, first := read(t, "24h", ", end: 2039-01-01T00:00:00Z"), read(t, "24h", "")
+			change := &Change{Running: newest, Next: newest, reach: func(n config.Node) client {
+				if strings.Contains(astray, n.Name) {
+					return settled{first}
+				}
+				return settled{newest}
+			}}
+			if _, err := change.Make(t.Context()); !errors.Is(err, want) {
+				t.Errorf("with %s astray: %v", astray, err)
 			}
 		})
 	}

@@ -33,6 +33,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 		}
 	}
 	var nodes []Node
+	newest := got.newestFile()
 	for _, s := range site.Stores {
 		a, node := got.stores[s.Name], Node{Name: s.Name, Health: Health{State: OK}}
 		switch {
@@ -56,6 +57,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 			node.worsen(Degraded, "refused uploads in the last minute: %s", refusal(r))
 		}
 		node.checkUpkeep(a.said.File, a.said.ConfigRefusal, a.said.CertificateExpires, at)
+		node.checkPlan(a.said.File, newest)
 		// A peer that is down for everyone is reported once, as itself.
 		for _, peer := range a.said.Peers {
 			if other := got.stores[peer.Name]; !peer.Live && other != nil && other.err == nil {

@@ -72,6 +72,36 @@ func (n *Node) checkUpkeep(file config.Standing, configRefusal string, certifica
 	}
 }
 
+// nodeFile is the cluster file that a node follows.
+type nodeFile struct {
+	config.Standing
+
+	node string
+}
+
+// newestFile returns the highest edition that a store or packager follows.
+func (got answers) newestFile() (newest nodeFile) {
+	weigh := func(node string, file config.Standing) {
+		if file.Plan != "" && (file.Number > newest.Number || file.Number == newest.Number && node < newest.node) {
+			newest = nodeFile{file, node}
+		}
+	}
+	for name, a := range got.stores {
+		weigh(name, a.said.File)
+	}
+	for name, a := range got.packagers {
+		weigh(name, a.said.File)
+	}
+	return newest
+}
+
+// checkPlan finds a store that is behind and does not know it, as when two that lost their disks confirm each other's file.
+func (n *Node) checkPlan(file config.Standing, newest nodeFile) {
+	if file.Plan != "" && file.Plan != newest.Plan && file.Number < newest.Number {
+		n.worsen(Degraded, "follows another cluster file than %s, whose edition is higher", newest.node)
+	}
+}
+
 // refusal words why a store turned an encoder away.
 func refusal(r storenode.Refusal) string {
 	if r.Channel == "" {

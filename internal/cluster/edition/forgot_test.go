@@ -1,0 +1,166 @@
+package edition
+
+import (
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/pki"
+)
+
+// afterLoss is a cluster that has gone on from its first file to a later one. The store a1 has lost its disk and
+// follows the first, b1 is down, and the packager follows the later one. The nodes that serve never change by themselves.
+type afterLoss struct {
+	t            *testing.T
+	dir          string
+	first, later *File
+	a1, p        *keeper
+}
+
+func newAfterLoss(t *testing.T) afterLoss {
+	l, file := afterLoss{t: t, dir: t.TempDir()}, text(60)
+	listeners := map[string]net.Listener{}
+	for name, address := range map[string]string{"a1": "127.0.0.1:1'", "p": "127.0.0.1:4'"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		listeners[name], file = listener, strings.Replace(file, address, listener.Addr().String()+"'", 1)
+	}
+	l.first, l.later = l.read(file, 1), l.read(file+"retention: 1h\n", 3)
+	l.later.Replaced = []string{l.first.Text}
+	must(t, pki.Issue(l.first.cluster.Credentials, l.first.cluster))
+	serve := func(name string, f *File) *keeper {
+		k := &keeper{state: State{InUse: f, Shared: true}, followers: map[string]lately[string]{}}
+		server := mtls.Server{Credentials: l.creds(name), Handler: k.routes(), Log: slog.New(slog.DiscardHandler)}
+		go func() { _ = server.Serve(t.Context(), listeners[name]) }()
+		return k
+	}
+	l.a1, l.p = serve("a1", l.first), serve("p", l.later)
+	return l
+}
+
+func (l afterLoss) read(text string, number uint64) *File {
+	f, err := Read([]byte(text), l.dir, number)
+	must(l.t, err)
+	return f
+}
+
+func (l afterLoss) creds(name string) *pki.Credentials {
+	creds, err := pki.Load(l.first.cluster.Credentials, name)
+	must(l.t, err)
+	return creds
+}
+
+func (k *keeper) put(s State) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.state = s
+}
+
+// start opens c1 on an empty folder.
+func (l afterLoss) start(own string) *keeper {
+	k := &keeper{
+		role: "store", name: "c1", path: filepath.Join(l.dir, "own.yaml"), log: slog.New(slog.DiscardHandler), heard: map[string]lately[Report]{},
+		asking: map[string]bool{}, askedAt: map[string]time.Time{}, answered: make(chan struct{}),
+	}
+	must(l.t, os.WriteFile(k.path, []byte(own), 0o600))
+	must(l.t, k.open(l.t.Context(), false))
+	k.keptAt = "" // so that nothing is written once the test is over
+	return k
+}
+
+func TestAnEmptyStoreStartsOnThePackagersFileIfThatReplacedItsOwn(t *testing.T) {
+	l := newAfterLoss(t)
+	if k := l.start(textOf(l.first)); k.state.InUse.Edition != l.later.Edition {
+		t.Fatalf("it starts on %+v", k.state.InUse.Edition)
+	}
+}
+
+func TestStoresThatConfirmAnOldFileFetchTheLaterFromAPackagerThatReturns(t *testing.T) {
+	l := newAfterLoss(t)
+	l.p.put(State{InUse: l.first})
+	k := l.start(textOf(l.first))
+	k.ask(t.Context(), *l.first.cluster.Store("a1"))
+	if !k.live.Confirmed() {
+		t.Fatal("the two do not confirm each other")
+	}
+	l.p.put(State{InUse: l.later, Shared: true})
+	k.noteFollowed(l.later.Number)
+	go k.follow(t.Context())
+	(&host{t: t, name: "c1", live: k.live}).await("on the later file", func() bool { return k.live.Standing().Digest == l.later.Text })
+}
+
+func TestARebuiltStoreKeepsAFileThatThePackagerMissed(t *testing.T) {
+	l := newAfterLoss(t)
+	l.a1.put(State{InUse: l.first.numbered(0)})
+	missed := textOf(l.first) + "retention: 2h\n"
+	k := l.start(missed)
+	k.noteFollowed(l.later.Number)
+	if k.recall(t.Context()); textOf(k.state.InUse) != missed {
+		t.Fatalf("it follows %s", textOf(k.state.InUse))
+	}
+}
+
+// The first file may have been applied again since.
+func TestAStoreTakesNoFileFromAPackagerThatIsItselfBehind(t *testing.T) {
+	l := newAfterLoss(t)
+	l.p.put(State{InUse: l.first})
+	k := l.start(textOf(l.first))
+	l.p.put(State{InUse: l.later, Shared: true})
+	k.noteFollowed(l.later.Number + 1)
+	if k.recall(t.Context()); k.state.InUse.Text != l.first.Text {
+		t.Fatalf("it follows %+v", k.state.InUse.Edition)
+	}
+}
+
+func TestARebuiltStoreTakesItsFilesNumberFromAPackager(t *testing.T) {
+	l := newAfterLoss(t)
+	k := l.start(textOf(l.later))
+	k.noteFollowed(l.later.Number)
+	if k.recall(t.Context()); k.state.InUse.Edition != l.later.Edition || !k.state.InUse.Replaces(l.first) {
+		t.Fatalf("it follows %+v, which replaced %v", k.state.InUse.Edition, k.state.InUse.Replaced)
+	}
+}
+
+func TestCommandsGoByAPackagerThatRemembersMoreThanTheStores(t *testing.T) {
+	l := newAfterLoss(t)
+	l.a1.put(State{InUse: l.first, Shared: true, Seen: l.later.Number})
+	for name, own := range map[string]*File{"first": l.first, "later": l.later} {
+		if got := inForce(t.Context(), l.creds(pki.OperatorName), own.cluster, []byte(textOf(own)), l.dir, time.Minute); got.Retention != time.Hour {
+			t.Errorf("with the %s file, a command goes by the retention %v", name, got.Retention)
+		}
+	}
+}
+
+func TestNoStoreIsRecoveredOnAFileThatMayBeOld(t *testing.T) {
+	l := newAfterLoss(t)
+	first, later := l.first.cluster, l.later.cluster
+	for name, c := range map[string]struct {
+		known, inForce *config.Cluster
+		allowed        bool
+	}{
+		"all agree":                         {first, first, true},
+		"a later file is in force":          {later, later, false},
+		"only the operator has another one": {later, first, false},
+	} {
+		if err := checkRecovery(t.Context(), l.creds(pki.OperatorName), c.known, c.inForce, []string{"a1"}); (err == nil) != c.allowed {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAStoreThatRemembersOutweighsTheOperatorsFileInARecovery(t *testing.T) {
+	t.Parallel()
+	hosts, file := startHosts(t)
+	running := hosts[0].live.Current()
+	known, err := config.Parse([]byte(file+"retention: 1h\n"), filepath.Dir(hosts[0].path))
+	must(t, err)
+	creds, err := pki.Load(running.Credentials, pki.OperatorName)
+	must(t, err)
+	must(t, checkRecovery(t.Context(), creds, known, running, []string{"a1", "c1"}))
+}
