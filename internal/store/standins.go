@@ -22,10 +22,15 @@ func (t *track) sentElsewhere(sp *openSpan) bool {
 
 // holdsUpLive reports whether time wins over the late store: a range is live and overdue, and the next slot that is
 // decided has media. So another site's encoder is at work, and only this range keeps viewers from what it makes.
+// Media that ends a pause may be from a backlog, which late stores take in any order, so it counts only once they have had time for the rest.
 func (t *track) holdsUpLive(sp *openSpan) bool {
 	ch, next := t.ch, t.ledger.Search(sp.To)
 	overdue := ch.late(sp.To-1) >= ch.deadline() && ch.late(sp.From) < outcome.PauseSlots*ch.segment
-	return overdue && next < len(t.ledger) && !t.ledger[next].Val.IsGap()
+	if !overdue || next == len(t.ledger) || t.ledger[next].Val.IsGap() {
+		return false
+	}
+	e := t.ledger[next].Val
+	return !e.Marks.Has(outcome.Paused) || ch.s.ranSince(e.learnedAt) >= policy.RejoinSpread
 }
 
 // lacksForStandIn reports whether another store votes on a range of which this one will get no copy.

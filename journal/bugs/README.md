@@ -146,6 +146,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-backup-is-not-verified](late-backup-is-not-verified.md) | A backup that was copied in after the packager had started was served, but never verified or copied |
 | [late-file-refused-for-good](late-file-refused-for-good.md) | Where hosts' files differ, a store that was down during a change refused it for good |
 | [late-gap-casts-doubt-on-region](late-gap-casts-doubt-on-region.md) | While a gap was late, healthy regions answered live manifests with "cannot confirm" |
+| [late-groups-backlog-given-up](late-groups-backlog-given-up.md) | When every site's new store came late, a slot was given up just as its encoders sent it |
 | [late-slots-routed-through-dead-site](late-slots-routed-through-dead-site.md) | Busy stores sent late slots through a site that had died, and so fell further behind |
 | [late-write-taken-for-rollback](late-write-taken-for-rollback.md) | A slow PUT made the canary report a rollback that had not happened |
 | [lease-outlives-suspend](lease-outlives-suspend.md) | A lease outlived its promise on a host that slewed its clock or was suspended |
