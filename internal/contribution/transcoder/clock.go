@@ -20,6 +20,7 @@ type clock struct {
 	offset   timeline.PTS  // that one
 	reading  time.Duration // since the epoch
 	at       time.Duration
+	furthest time.Duration // that the source's time has been; stores may have decided the slots up to there
 	lastDTS  timeline.PTS
 	lastHost time.Duration // when that picture came, since the epoch; 0 before the first
 }
@@ -41,15 +42,22 @@ func (ch *Channel) place(t timeline.PTS, offset config.FeedOffset) (at time.Dura
 	return at, (at - ch.hostNow()).Abs() <= ch.maxSkew
 }
 
-// offsets returns those that a timestamp may be placed by: the newest that it has reached, and any still to come.
+// offsets returns those that a timestamp may be placed by, from the one that tells its time.
+//
+// After a step forward, the new offset reaches its first slot while the old one still has some to make. The old one
+// tells the time until it has made them, unless it is going over old ground, as after a jump back: live would stand
+// still until it had caught up.
 func (ch *Channel) offsets(t timeline.PTS) (usable []config.FeedOffset) {
+	superseded := false
 	for _, offset := range slices.Backward(ch.cfg.Feed.Offsets) {
 		at, credible := ch.place(t, offset)
-		if _, until := ch.cfg.Feed.OffsetAt(offset.From); credible && ch.cfg.Segment.Into(at) < until {
-			if usable = slices.Insert(usable, 0, offset); ch.cfg.Segment.Into(at) >= offset.From {
-				break
-			}
+		if _, until := ch.cfg.Feed.OffsetAt(offset.From); !credible || ch.cfg.Segment.Into(at) >= until {
+			continue
 		}
+		if superseded && at < ch.clock.furthest-silence {
+			break
+		}
+		usable, superseded = slices.Insert(usable, 0, offset), superseded || ch.cfg.Segment.Into(at) >= offset.From
 	}
 	return usable
 }
@@ -78,7 +86,7 @@ func (ch *Channel) follow(u mpegts.Unit) {
 		ch.say("the feed's timestamps jumped; `lockstep offset` prints the entry for new_offsets that puts the channel back on time",
 			"by", jump.Round(time.Millisecond), "offset_that_fits", fitting())
 	}
-	c.lastDTS, c.lastHost = u.DTS, host
+	c.lastDTS, c.lastHost, c.furthest = u.DTS, host, max(c.furthest, ch.sourceNow())
 	usable := ch.offsets(u.DTS)
 	if c.timed = len(usable) > 0; !c.timed {
 		ch.say("nothing is encoded: by its offset the feed is further from this host's clock than max_source_skew; see `lockstep offset`",

@@ -219,7 +219,10 @@ func (r *Run) abort() {
 
 func (r *Run) tick() {
 	ch := r.channel
-	reached := ch.clock.reading // by the newest offset, so that no slot before a step holds up those after it
+	reached := ch.clock.reading
+	if own := r.timeOf(ch.clock.lastDTS); r.cfg.Segment.Into(own) >= r.until {
+		reached = own // the clock may have leapt to the next offset, while sound and late pictures are still to come
+	}
 	if r.until <= r.cfg.Segment.Into(reached-silence) {
 		r.cut()
 	}

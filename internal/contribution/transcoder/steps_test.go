@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // step configures an offset that puts the feed forward from a slot on.
@@ -29,11 +28,7 @@ func TestAStepOfTheOffsetCostsNoSlotBeforeIt(t *testing.T) {
 		h.step(16, by)
 		h.send(20*perSlot, nil)
 		if got := h.complete(0, first); len(got) < 18 || got[17] != 17 || len(h.ffmpegs) != 2 || !h.ffmpegs[0].finished {
-			var report interface{ Errorf(string, ...any) } = t
-			if by > 0 {
-				report = openbug.Expect(t, "offset-step-drops-slots-before", "the complete slots")
-			}
-			report.Errorf("by %v: the complete slots are %v, from %d ffmpegs\n%s", by, got, len(h.ffmpegs), &h.log)
+			t.Errorf("by %v: the complete slots are %v, from %d ffmpegs\n%s", by, got, len(h.ffmpegs), &h.log)
 		}
 	}
 }
@@ -46,7 +41,7 @@ func TestALossBeforeAForwardStepCostsOnlyItsOwnSlot(t *testing.T) {
 	h.ffmpegs[0].run.Ended(errors.New("killed"), h.now())
 	h.send(18*perSlot, nil)
 	if got := h.complete(0, first); !slices.Contains(got, 11) || !slices.Contains(got, 15) {
-		openbug.Expect(t, "offset-step-drops-slots-before", "the complete slots").Errorf("the complete slots are %v\n%s", got, &h.log)
+		t.Errorf("the complete slots are %v\n%s", got, &h.log)
 	}
 }
 
@@ -62,6 +57,61 @@ func TestAStepThatCuresAJumpBackEndsTheOldOffsetsRun(t *testing.T) {
 	h.courier.Report(h.now().Mono)
 	if got := h.complete(0, first); !slices.Contains(got, 24) || len(owed) > 0 && owed[0].From < first+24 {
 		t.Errorf("the complete slots are %v, and with the step at %d it owes %v", got, first+24, owed)
+	}
+}
+
+// stated returns the slot that the site tells its store the source is in, and the first that it owes.
+func (h *headEnd) stated() (now, owed timeline.Slot) {
+	h.courier.State = func(_ string, all []wire.Statement) {
+		now, owed = h.cfg.Segment.Into(all[0].Now)-first, config.Forever
+		if len(all[0].Owed[0]) > 0 {
+			owed = all[0].Owed[0][0].From - first
+		}
+	}
+	h.courier.Report(h.now().Mono)
+	return now, owed
+}
+
+// A store that was told the later time would call the slots before the step overdue at the first loss.
+func TestTheSourcesTimeStepsOnlyOnceTheSlotsBeforeTheStepAreMade(t *testing.T) {
+	h := newHeadEnd(t)
+	h.step(16, 20*time.Second)
+	h.send(15*perSlot+10, nil)
+	if now, _ := h.stated(); now != 15 {
+		t.Errorf("before the step it states %d, want 15", now)
+	}
+	h.send(16*perSlot+10, nil)
+	if now, _ := h.stated(); now != 26 {
+		t.Errorf("after the step it states %d, want 26", now)
+	}
+}
+
+// In each story the old offset is 30 s behind where the source's time has been, when the new one reaches slot 24.
+func TestNoStepWaitsForAnOffsetThatGoesOverOldGround(t *testing.T) {
+	const back = 30 * time.Second
+	for name, story := range map[string]func(*headEnd){
+		"the encoder started after the jump": func(h *headEnd) {
+			h.frame, h.jump = 22*perSlot, -timeline.PTSOf(back)
+			h.step(24, back)
+		},
+		"the entry came before the jump": func(h *headEnd) {
+			h.step(24, back)
+			h.send(20*perSlot, nil)
+			h.jump = -timeline.PTSOf(back)
+		},
+		"the feed stood still, and its timestamps too": func(h *headEnd) {
+			h.send(7*perSlot, nil)
+			h.send(22*perSlot, func(int, []byte) []byte { return nil })
+			h.jump = -timeline.PTSOf(back)
+			h.step(24, back)
+		},
+	} {
+		h := newHeadEnd(t)
+		story(h)
+		h.send(26*perSlot+10, nil)
+		if now, owed := h.stated(); now != 26 || owed < 24 || !slices.Contains(h.complete(0, first), 24) {
+			t.Errorf("%s: it states slot %d, owes from %d, and has made %v", name, now, owed, h.complete(0, first))
+		}
 	}
 }
 
