@@ -28,6 +28,14 @@ repeat_headers=${PART:+1}
 # first_frame SLOT NUM DEN prints the number of a slot's first frame at NUM/DEN frames a second.
 first_frame() { echo $((($1 * 2 * $2 + $3 - 1) / $3)); }
 
+# ffmpeg states the pixels' shape only once. So they are made square, and pictures of another shape get bars. That
+# takes a version whose filters see each picture's own shape: later ones give all pictures the first one's pixels.
+ffmpeg=("${FFMPEG:-ffmpeg}" -nostdin -loglevel warning -copyts -threads 1)
+fit=scale=640:360
+if [[ $("${ffmpeg[0]}" -version) =~ ^ffmpeg\ version\ n?5\. ]]; then
+  fit="scale=w='2*round(min(320,180*dar))':h='2*round(min(180,320/dar))':eval=frame,format=yuv420p,pad=640:360:-1:-1:eval=frame,setsar=1"
+fi
+
 now=${EPOCHREALTIME/[.,]/}
 slot=$((now / 2000000))
 if [[ $feed ]]; then
@@ -55,13 +63,25 @@ keyframes="expr:lt(mod((round(t*$num/$den)+$anchor)*$((den * part_den)),$((part_
 # Nothing may hide a loss. Pictures are dropped from a missing one to the feed's next keyframe, since
 # the decoder guesses at those. The slots are then short here, and another site's copy is published.
 video="settb=1/90000,setpts='$on_epoch',settb=$den/$num"
-video+=",select='gt(pts,$anchor)*st(0,if(key,1,eq(pts-prev_pts,1)*ld(0)))',setpts='if(N,PTS,$anchor)',scale=640:360"
+video+=",select='gt(pts,$anchor)*st(0,if(key,1,eq(pts-prev_pts,1)*ld(0)))',setpts='if(N,PTS,$anchor)',$fit"
+
+# At a change of the sound's layout or rate, ffmpeg builds its filters anew and drops what they hold. So the
+# first ffmpeg only mixes it to one form, which holds no frame back, and a second one encodes it.
+#
+# ffmpeg 5.1 takes the first frame of MPEG audio at a new rate for one of the old, and scales its timestamp by
+# their ratio. Such a frame is known by following the one before once that is undone. If the change came while
+# ffmpeg probed the feed, it is the very first, so that one is dropped if it is far from the present.
+repaired=PTS
+for hz in 16000 22050 24000 32000 44100 48000 SR; do
+  repaired="if(lt(abs(PTS*SR/$hz-PREV_INPTS-S/SR/TB),4500),PTS*SR/$hz,$repaired)"
+done
+mix=(-af "asettb=1/90000,asetpts='$repaired',asetpts='$on_epoch',aformat=channel_layouts=stereo:sample_rates=48000")
+mix+=(-bsf:a "noise=amount=0:drop=not(n)*gt(abs(pts*tb-$((slot * 2)))\\,10)")
 
 # Sound must be padded across a hole, to stay on the grid of 1,024 samples. A third channel of ones
 # shows which frames have padding in them, and those are dropped again.
-audio="asettb=1/90000,asetpts='$on_epoch',aformat=channel_layouts=stereo,aeval='val(0)|val(1)|1':c=2.1"
-# The filters start anew whenever the sound's layout or rate changes, so they find the grid from their
-# own first frame. It is moved back onto the grid, and counts as padding.
+audio="aformat=channel_layouts=stereo,aeval='val(0)|val(1)|1':c=2.1"
+# The first frame is moved back onto the grid, and counts as padding.
 audio+=",volume=0:enable='not(n)',asettb=1/48000,asetpts='if(N,PTS,(floor(PTS/1024)-1)*1024)'"
 audio+=",aresample=48000:async=1:min_hard_comp=0.01"
 audio+=",asetnsamples=1024,astats=metadata=1:reset=1:measure_overall=none:measure_perchannel=Min_level"
@@ -72,9 +92,14 @@ ingest=(-f mp4 -use_editlist 0 -flush_packets 1 -rw_timeout 5000000
   -movflags cmaf+empty_moov+separate_moof+default_base_moof+frag_discont
   -tls_verify 1 -ca_file "$ca" -cert_file "$credential" -key_file "$credential")
 
-exec "${FFMPEG:-ffmpeg}" -nostdin -loglevel warning -copyts -threads 1 "${input[@]}" \
+# Each of the two ends when the other does. The pictures' filters are not built anew at a change of size, which
+# scale follows by itself, since they would move another frame back.
+exec "${ffmpeg[@]}" -reinit_filter:v 0 "${input[@]}" \
   -map 0:v:0 -vf "$video" -fps_mode passthrough -enc_time_base "$den/$num" \
   -c:v libx264 -preset veryfast -tune zerolatency -threads 2 -b:v 800k -pix_fmt yuv420p \
   -g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames "$keyframes" -x264-params "repeat-headers=${repeat_headers:-0}" \
   -video_track_timescale $((num < 1000 ? num * 1000 : num)) -frag_duration 1 "${ingest[@]}" "$url/360p/stream.cmfv" \
-  -map 0:a:0 -af "$audio" -c:a aac -b:a 96k -frag_duration 85000 "${ingest[@]}" "$url/audio/stream.cmfa"
+  -map 0:a:0 "${mix[@]}" -c:a pcm_f32le -f nut -flush_packets 1 pipe:1 > >(
+    exec "${ffmpeg[@]}" -probesize 32 -guess_layout_max 0 -f nut -i pipe:0 \
+      -af "$audio" -c:a aac -b:a 96k -frag_duration 85000 "${ingest[@]}" "$url/audio/stream.cmfa"
+  )

@@ -12,6 +12,6 @@ video of a slot that has two is given up. Its sound is kept. A run can now hand 
 
 **Cost.** One video slot at every site for each such change, or none if it falls on a slot's start and the feed is not MPEG-2.
 
-**Not covered.** HLG that only an SEI message states, since a feed that repeats it at some keyframes and not at others would become gaps. `deploy/ffmpeg-ingest.sh` still keeps its first shape.
+**See also** [that slot](feed-change-of-look-costs-a-slot.md), [HLG that only SEI states](feed-hlg-in-sei-not-followed.md) and [the recipe](recipe-keeps-first-look.md).
 
 **Test.** `TestAChangeOfLookIsFollowed`

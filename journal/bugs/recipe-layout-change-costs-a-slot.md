@@ -1,10 +1,17 @@
-# Through the ffmpeg recipe, a change of the sound's layout or rate costs a slot of sound (open)
+# A change of the sound's layout or rate cost a slot, through the ffmpeg recipe and in the feed encoder
 
-It is what is left of [a worse bug](recipe-pads-sound-from-its-start.md). The change reaches all three sites at once, so the slot is a gap. It is two if the lost frames straddle a boundary.
+**Found by** a model-run test of encoders and feeds, as what was left of [a worse bug](recipe-pads-sound-from-its-start.md). Broadcast sound goes from 5.1 to stereo at most ad breaks, at all
+three sites at once, so the slot was a gap. The recipe lost its sound. The feed encoder's ffmpeg ended, so it lost the pictures too.
 
-**Cause.** ffmpeg builds its filters anew, and drops the few frames that the old ones held.
+**Cause.** ffmpeg must build its filters anew, and drops what the old ones held. Before an AAC encoder they always hold part of a frame.
 
-**Tried.** `-downmix stereo` has AC-3's decoder mix down, so that the filters see no change, and it lost no frame. But a model-run test found that it makes 5.1 sound 6 to 8 dB quieter than before,
-and than stereo in the same feed. That is worse, and it was undone. The filters cannot make up for it, since they no longer see the layout.
+**Fix.** The first ffmpeg only mixes the sound to stereo at one rate, which holds no frame back. It pipes that, with its timestamps, to a second, which encodes it and never sees a change.
 
-**Test.** `TestAChangeOfSoundCostsTheScriptNoMoreAfterALongRun` is marked for AC-3's lost frames, and fails at over six.
+That showed a fault of ffmpeg 5.1: it scales the timestamp of the first MPEG audio frame at a new rate by the ratio of the rates. A filter puts it back.
+
+**What failed.** `-downmix stereo` has AC-3's decoder mix down, so that the filters see no change. But a model-run test found that it makes 5.1 sound 6 to 8 dB quieter, and it was undone.
+
+**Cost.** One more ffmpeg for each track of sound. The recipe's took 47 to 53 MiB of resident memory.
+
+**Tests.** `TestAChangeOfSoundCostsTheScriptNoMoreAfterALongRun` and `TestAChangeOfTheSoundsFormCostsNoSlotAndKeepsItsLevel`. Both also hold the level to within 0.5 dB.
+On real processes, AC-3 that changed its layout left a gap before and none after, through the recipe and the feed encoder. So did a new rate in the feed encoder.

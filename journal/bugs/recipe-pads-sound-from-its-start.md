@@ -6,8 +6,6 @@
 
 **Fix.** The filters find the grid from their own first frame, which is moved back onto it and dropped as padding.
 
-**What stays.** A change of layout or rate [loses a few frames](recipe-layout-change-costs-a-slot.md). `-reinit_filter 0` was not taken, since it ends ffmpeg and costs the pictures too.
-
-**Cost.** A change in the script's first seconds used to lose nothing, and now loses those frames too.
+**What stayed.** A change of layout or rate still [lost a few frames](recipe-layout-change-costs-a-slot.md). `-reinit_filter 0` was not taken, since it ends ffmpeg and costs the pictures too.
 
 **Test.** `TestAChangeOfSoundCostsTheScriptNoMoreAfterALongRun`.

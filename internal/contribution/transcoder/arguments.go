@@ -6,16 +6,25 @@ import (
 	"strings"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 )
 
 // FirstOutput is the file descriptor of ffmpeg's first output. The others follow it.
 const FirstOutput = 3
 
-// Arguments returns ffmpeg's. It reads the feed on its standard input, and writes each output as fragmented MP4.
+const (
+	fragments = "-f mp4 -use_editlist 0 -flush_packets 1 -movflags cmaf+empty_moov+default_base_moof+skip_trailer"
+	// onTime has aresample pad and trim by the timestamps. Without min_comp, sound that starts within a millisecond of the anchor
+	// is moved onto it, and is then out of phase with another site's. The two cancel where a viewer passes from one to the other.
+	onTime = "async=1:min_comp=0:min_hard_comp=0.01"
+)
+
+// Arguments returns ffmpeg's. It reads the feed on its standard input, and writes each output of pictures as
+// fragmented MP4. An output of sound is for another ffmpeg: see SoundArguments.
 func (r *Run) Arguments() []string {
-	// It must end at a frame that does not decode, and not guess. Nor may it rebuild its filters when the
-	// feed changes form, which would start their count of frames anew. It decodes on one thread, since with two
+	// It must end at a frame that does not decode, and not guess. Nor may it rebuild the pictures' filters when
+	// they change form, which would start their count of frames anew. It decodes on one thread, since with two
 	// it sometimes fails to report damage.
 	checks := "crccheck+explode"
 	if slices.ContainsFunc(r.inputs, func(in *input) bool { return in.stream.IsH264() }) {
@@ -24,32 +33,43 @@ func (r *Run) Arguments() []string {
 		checks = "crccheck"
 	}
 	args := strings.Fields(`-nostdin -loglevel error -xerror -copyts -err_detect:a crccheck+explode -err_detect:v ` + checks + `
-		-reinit_filter 0 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
+		-reinit_filter:v 0 -filter_threads 1 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
 	var graph, outputs []string
-	for i, in := range r.inputs {
-		filter, ends := r.frames()+",settb=1/90000,split", ""
-		for j, c := range r.cutters {
-			if c.input != in {
-				continue
-			}
-			if ends += fmt.Sprintf("[in%d]", j); c.track.Kind == config.Audio {
-				filter = "asettb=1/90000,asplit"
-			}
-		}
-		graph = append(graph, fmt.Sprintf("[0:%d]%s=%d%s", i, filter, strings.Count(ends, "["), ends))
-	}
+	var ends string
 	for j, c := range r.cutters {
-		encode := c.picture
+		var output string
 		if c.track.Kind == config.Audio {
-			encode = c.sound
+			output = fmt.Sprintf("-map 0:%d %s -c:a pcm_f32le -f nut -flush_packets 1", slices.Index(r.inputs, c.input), c.mix())
+		} else {
+			filters, options := c.picture()
+			ends, graph = ends+fmt.Sprintf("[in%d]", j), append(graph, fmt.Sprintf("[in%d]%s[out%[1]d]", j, filters))
+			output = fmt.Sprintf("-map [out%d] %s %s", j, options, fragments)
 		}
-		filters, options := encode(r.cfg.BitrateAt(c.index, r.from))
-		graph = append(graph, fmt.Sprintf("[in%d]%s[out%[1]d]", j, filters))
-		outputs = append(outputs, strings.Fields(fmt.Sprintf(`-map [out%d] %s -f mp4 -use_editlist 0 -flush_packets 1
-			-movflags cmaf+empty_moov+default_base_moof+skip_trailer pipe:%d`, j, options, FirstOutput+j))...)
+		outputs = append(outputs, strings.Fields(fmt.Sprintf("%s pipe:%d", output, FirstOutput+j))...)
 	}
-	return slices.Concat(args, []string{"-filter_complex_threads", "1", "-filter_complex", strings.Join(graph, ";")}, outputs)
+	if i := slices.IndexFunc(r.inputs, func(in *input) bool { return in.stream.Kind == mpegts.Pictures }); i >= 0 {
+		split := fmt.Sprintf("[0:%d]%s,settb=1/90000,split=%d%s;", i, r.frames(), len(graph), ends)
+		args = append(args, "-filter_complex_threads", "1", "-filter_complex", split+strings.Join(graph, ";"))
+	}
+	return append(args, outputs...)
 }
+
+// SoundArguments returns those of the ffmpeg that turns an output of sound into fragmented MP4, from its standard input to
+// its standard output. For an output of pictures it returns nil.
+//
+// At a change of the sound's layout or rate ffmpeg must rebuild its filters, and drops what they hold. Those before an AAC encoder hold
+// part of a frame. So the run's first ffmpeg only mixes the sound to one form, and this one never sees a change.
+func (r *Run) SoundArguments(output int) []string {
+	c := r.cutters[output]
+	if c.track.Kind != config.Audio {
+		return nil
+	}
+	return strings.Fields(fmt.Sprintf(`-nostdin -loglevel error -xerror -copyts -probesize 32 -f nut -i pipe:0 -filter_complex_threads 1
+		-filter_complex [0:0]asettb=1/90000[in];[in]asetpts=PTS-%d,aresample=%s:first_pts=0 -c:a aac -b:a %d -frag_duration 85000 %s pipe:1`,
+		c.zero(), onTime, c.bitrate(), fragments))
+}
+
+func (c *cutter) bitrate() int64 { return c.run.cfg.BitrateAt(c.index, c.run.from) }
 
 // frames returns the filters that make progressive frames, in the size, sampling and matrix of the run's first.
 // Of ffmpeg's filters only scale follows a change in those. The others read new pictures as if they were old.
@@ -66,6 +86,9 @@ func (r *Run) frames() string {
 	if r.look.Halved && r.look.Pixel > 0 {
 		filters += ",setsar=sar/2:max=65535"
 	}
+	if r.look.Transfer == hlg { // the run's first keyframe may lack the SEI message that says so
+		filters += ",setparams=color_trc=arib-std-b67"
+	}
 	return filters + ",yadif=mode=send_field:deint=interlaced"
 }
 
@@ -74,7 +97,7 @@ func (c *cutter) zero() int64 {
 	return keyTicks + (c.track.Grid.FrameTime(c.anchor)-c.run.keyAt).Microseconds()*timeline.PTSRate/1e6
 }
 
-func (c *cutter) picture(bitrate int64) (filters, options string) {
+func (c *cutter) picture() (filters, options string) {
 	g := &c.track.Grid
 	// The fps filter shows the last picture that rounds to each frame. Three tenths of a frame keep that
 	// from being a tie, which sites might break differently, when the feed has two, three or four times the rate.
@@ -86,16 +109,23 @@ func (c *cutter) picture(bitrate int64) (filters, options string) {
 	into := (c.anchor%slot*frame + g.Phase.Num*g.Segment.Den*g.Rate.Num/g.Phase.Den) % slot
 	options = fmt.Sprintf(`-fps_mode passthrough -c:v libx264 -preset veryfast -tune zerolatency -threads %d -b:v %d -maxrate %[2]d -bufsize %[2]d
 		-g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d) -video_track_timescale %[6]d -frag_duration 1`,
-		1+c.track.Height/200, bitrate, frame, into, slot, g.Timescale)
+		1+c.track.Height/200, c.bitrate(), frame, into, slot, g.Timescale)
 	if c.run.cfg.HasParts() {
 		options += " -x264-params repeat-headers=1" // another site's part may come before this one's
 	}
 	return filters, options
 }
 
-func (c *cutter) sound(bitrate int64) (filters, options string) {
-	// Without min_comp, sound that starts within a millisecond of the anchor is moved onto it, and is then out
-	// of phase with another site's. The two cancel where a viewer passes from one to the other.
-	filters = fmt.Sprintf("asetpts=PTS-%d,aresample=%d:async=1:min_comp=0:min_hard_comp=0.01:first_pts=0,aformat=channel_layouts=stereo", c.zero(), c.track.AACRate())
-	return filters, fmt.Sprintf("-c:a aac -b:a %d -frag_duration 85000", bitrate)
+// mix returns the options that make stereo at the track's rate, with timestamps that never step back.
+//
+// ffmpeg 5.1 takes the first frame of MPEG audio at a new rate for one of the old, and scales its timestamp by their ratio. Such a
+// frame is known by following the one before once that is undone. If the change came while ffmpeg probed, it is the very first, and is dropped.
+func (c *cutter) mix() string {
+	const near = timeline.PTSRate / 20
+	repaired := "PTS"
+	for _, rate := range strings.Fields("16000 22050 24000 32000 44100 48000 SR") {
+		repaired = fmt.Sprintf("if(lt(abs(PTS*SR/%s-PREV_INPTS-S/SR/TB),%d),PTS*SR/%[1]s,%[3]s)", rate, near, repaired)
+	}
+	return fmt.Sprintf(`-af asettb=1/90000,asetpts='%s',aresample=%d:%s,aformat=channel_layouts=stereo -bsf:a noise=amount=0:drop='not(n)*gt(pts*tb\,%d)'`,
+		repaired, c.track.AACRate(), onTime, keyTicks/timeline.PTSRate+4)
 }

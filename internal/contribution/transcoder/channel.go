@@ -42,19 +42,20 @@ type Channel struct {
 	maxSkew time.Duration
 	now     timeline.Instant // of the call under way
 
-	demuxer  mpegts.Demuxer
-	video    *mpegts.Stream
-	sounds   []*mpegts.Stream
-	tickedAt time.Duration
-	heardAt  map[*mpegts.Stream]time.Duration
-	heardOf  map[*mpegts.Stream]*sound
-	spoken   map[*mpegts.Stream]string // each sound's language, as last listed
-	form     mpegts.Form
-	pace     pace
-	reorder  reorder
-	thinning thinning
-	clock    clock
-	credit   credit
+	demuxer   mpegts.Demuxer
+	video     *mpegts.Stream
+	sounds    []*mpegts.Stream
+	tickedAt  time.Duration
+	heardAt   map[*mpegts.Stream]time.Duration
+	heardOf   map[*mpegts.Stream]*sound
+	spoken    map[*mpegts.Stream]string // each sound's language, as last listed
+	form      mpegts.Form
+	preferred preference
+	pace      pace
+	reorder   reorder
+	thinning  thinning
+	clock     clock
+	credit    credit
 
 	runs       []*Run
 	launchAt   time.Duration // the earliest that a run may replace one
@@ -168,6 +169,7 @@ func (ch *Channel) picture(u mpegts.Unit) {
 		if form.Fields && ch.form.Width == 0 {
 			ch.pace.steps = nil // a field may have been counted as a frame
 		}
+		form.Look = ch.preferred.apply(u, form.Look)
 		ch.form = form
 		ch.pace.state(form.Frame)
 		for _, r := range ch.runs {

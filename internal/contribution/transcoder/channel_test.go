@@ -125,7 +125,7 @@ func (c *concealer) Kill()            { c.finished = true }
 
 // zero returns the timestamp from which a filter counts.
 func (c *concealer) zero(filter string) (zero timeline.PTS) {
-	_, rest, _ := strings.Cut(strings.Join(c.run.Arguments(), " "), "]"+filter+"=PTS-")
+	_, rest, _ := strings.Cut(strings.Join(slices.Concat(c.run.Arguments(), c.run.SoundArguments(c.run.Outputs()-1)), " "), "]"+filter+"=PTS-")
 	_, _ = fmt.Sscanf(rest, "%d", &zero)
 	return zero
 }

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/contribution/transcoder/transcodernode"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 	"lockstep/test/rig"
 )
 
@@ -26,6 +27,11 @@ const (
 	bt601  = ",scale=out_color_matrix=bt601 -colorspace bt470bg -color_primaries bt470bg -color_trc bt709"
 	bt709  = ",scale=out_color_matrix=bt709 -colorspace bt709 -color_primaries bt709 -color_trc bt709"
 	hlg    = ",scale=out_color_matrix=bt2020 -colorspace bt2020nc -color_primaries bt2020 -color_trc arib-std-b67"
+	// wide is SDR, unless an SEI message says otherwise.
+	wide = ",scale=out_color_matrix=bt2020 -colorspace bt2020nc -color_primaries bt2020 -color_trc bt2020-10"
+	// avcHLG and h265HLG add that message.
+	avcHLG  = avc + "-x264-params alternative-transfer=arib-std-b67"
+	h265HLG = h265 + ":atc-sei=18"
 )
 
 func pipe(t *testing.T, input []byte, program, format string, args ...any) []byte {
@@ -105,6 +111,10 @@ func TestAChangeOfLookIsFollowed(t *testing.T) {
 		{"another matrix", "null" + bt709 + mpeg2, "null" + bt601 + mpeg2, [2]bool{true, true}},
 		{"16:9 to 4:3", "setdar=16/9" + avc, "setdar=4/3" + avc, [2]bool{false, true}},
 		{"SDR to HLG", "null" + bt709 + avc, "null" + hlg + avc, [2]bool{false, true}},
+		{"to HLG by SEI", "null" + wide + avc, "null" + wide + avcHLG, [2]bool{false, true}},
+		{"from HLG by SEI", "null" + wide + avcHLG, "null" + wide + avc, [2]bool{false, true}},
+		{"HEVC to HLG by SEI", "null" + wide + h265, "null" + wide + h265HLG, [2]bool{false, true}},
+		{"HEVC from HLG by SEI", "null" + wide + h265HLG, "null" + wide + h265, [2]bool{false, true}},
 		{"to full range", "null" + avc, "null" + avc + "-pix_fmt yuvj420p", [2]bool{false, true}},
 		{"MPEG-2 in 4:2:2 to 4:2:0", "null" + mpeg2 + "-pix_fmt yuv422p", "null" + mpeg2, [2]bool{}},
 		{"MPEG-2 in 4:3 to 16:9", "setdar=4/3" + mpeg2 + fields, "setdar=16/9" + mpeg2 + fields, [2]bool{}},
@@ -128,6 +138,12 @@ func TestAChangeOfLookIsFollowed(t *testing.T) {
 						if got := s.seen(t, n); n == 2 && got != want {
 							t.Errorf("after the change a slot states %s, want %s", got, want)
 						}
+					}
+					s.Lock()
+					lost := s.copies[0][first+1] == nil
+					s.Unlock()
+					if lost {
+						openbug.Expect(t, "feed-change-of-look-costs-a-slot", "has no pictures").Errorf("slot 1 has no pictures")
 					}
 				}
 			})

@@ -5,6 +5,7 @@ package transcoder_test
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"os/exec"
 	"slices"
 	"strings"
@@ -63,14 +64,62 @@ func TestJitterInAFeedsTimestampsLeavesItsSoundWhole(t *testing.T) {
 		return true
 	})
 	s.await(t, "a slot of sound", func() bool { return s.copies[1][slot] != nil })
-	silent := 0
-	for turn := range slices.Chunk(decodeSound(t, s.copies[1][slot])[2048:], 128) { // the tone's period is 109 samples
+	if silent := silenceIn(decodeSound(t, s.copies[1][slot])[2048:]); silent > 0 {
+		t.Errorf("the tone breaks off for %d samples", silent)
+	}
+}
+
+func silenceIn(tone []int16) (samples int) {
+	for turn := range slices.Chunk(tone, 128) { // its period is 109 samples
 		if slices.Max(turn) < 500 {
-			silent++
+			samples += 128
 		}
 	}
-	if silent > 0 {
-		t.Errorf("the tone breaks off for %d samples", 128*silent)
+	return samples
+}
+
+// The tone is at one level in the front left and right channels throughout. It changes form in slot 1, or while ffmpeg probes it.
+func TestAChangeOfTheSoundsFormCostsNoSlotAndKeepsItsLevel(t *testing.T) {
+	for name, c := range map[string]struct{ format, before, after string }{
+		"AC-3 to 5.1":        {"ac3", "-ac 2", "-ac 6"},
+		"AC-3 to stereo":     {"ac3", "-ac 6", "-ac 2"},
+		"E-AC-3 to stereo":   {"eac3", "-ac 6", "-ac 2"},
+		"AAC to 5.1":         {"adts", "-ac 2", "-ac 6"},
+		"MP2 to 44,100 Hz":   {"mp2", "", "-ar 44100"},
+		"MP2 from 44,100 Hz": {"mp2", "-ar 44100", ""},
+		"MP2 at the start":   {"mp2", "-t 0.96", "-ar 44100 -t 8"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			part := func(options string) []byte {
+				return pipe(t, nil, "ffmpeg", "-f lavfi -i sine=r=48000,pan=stereo|c0=c0|c1=c0,aformat=fltp:channel_layouts=stereo -t 4.48 %s -f %s -", options, c.format)
+			}
+			stream := pipe(t, slices.Concat(part(c.before), part(c.after)), "ffmpeg",
+				"-i - -f lavfi -i color=s=192x144:r=25:d=9 -map 1 -map 0 -threads 1 -c:a copy -pes_payload_size 0 -muxdelay 0.1 %s -f mpegts -", avc)
+			withEachFFmpeg(t, func(t *testing.T) {
+				s, slots := play(t, stream), []int64{0, 1, 2}
+				s.await(t, "three slots, or ffmpeg's end", func() bool {
+					return slices.Equal(s.complete(0, first), slots) && slices.Equal(s.complete(1, first), slots) || strings.Contains(s.log.String(), "ffmpeg ended")
+				})
+				s.Lock()
+				defer s.Unlock()
+				for _, n := range slots {
+					if s.copies[0][first+n] == nil || s.copies[1][first+n] == nil {
+						t.Fatalf("slot %d is short\n%s", n, &s.log)
+					}
+					var power float64
+					pcm := decodeSound(t, s.copies[1][first+n])[2048:]
+					if silent := silenceIn(pcm); silent > 1024 { // each part's encoder starts with up to that much
+						t.Errorf("in slot %d the tone breaks off for %d samples", n, silent)
+					}
+					for _, sample := range pcm {
+						power += float64(sample) * float64(sample) / float64(len(pcm))
+					}
+					if off := 10 * math.Log10(power/(4096*4096/2)); math.Abs(off) > 0.5 {
+						t.Errorf("slot %d is %.1f dB from the feed's level", n, off)
+					}
+				}
+			})
+		})
 	}
 }
 

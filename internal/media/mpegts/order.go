@@ -86,19 +86,8 @@ func (f Form) Order(u Unit) Order {
 
 // saysOneFrame reports whether some SEI messages have a picture's timing, by which it is shown once as a frame.
 func (n numbering) saysOneFrame(messages []byte) bool {
-	const timing, more = 1, 255
-	for h := headerOf(messages); !h.short; {
-		var kind, size int
-		for _, field := range []*int{&kind, &size} {
-			for b := more; b == more; *field += b {
-				b = h.read(8)
-			}
-		}
-		if kind == timing {
-			h.at += n.structureAt
-			return h.read(4) == 0 && !h.short
-		}
-		h.at += 8 * size
-	}
-	return false
+	const timing = 1
+	h, found := seiMessage(messages, timing)
+	h.at += n.structureAt
+	return found && h.read(4) == 0 && !h.short
 }

@@ -44,9 +44,12 @@ type queued struct {
 func Launch(ctx context.Context, lock sync.Locker, r *transcoder.Run) transcoder.Process {
 	ctx, end := context.WithCancelCause(ctx)
 	p := &process{lock: lock, run: r, queue: make(chan queued, maxQueued), vetted: ctx.Err, ended: ctx.Err, end: end}
-	args, outputs := r.Arguments(), r.Outputs()
+	args, sounds := r.Arguments(), make([][]string, r.Outputs())
+	for output := range sounds {
+		sounds[output] = r.SoundArguments(output)
+	}
 	go func() {
-		err := errors.Join(p.live(ctx, args, outputs), context.Cause(ctx))
+		err := errors.Join(p.live(ctx, args, sounds), context.Cause(ctx))
 		lock.Lock()
 		defer lock.Unlock()
 		r.Ended(err, timeline.Now())
@@ -82,8 +85,8 @@ func (p *process) Finish() {
 
 func (p *process) Kill() { p.end(nil) }
 
-// live runs ffmpeg, and returns once it has ended and all that it wrote has been handed over.
-func (p *process) live(ctx context.Context, args []string, outputs int) error {
+// live runs ffmpeg, and another for each output that has arguments in sounds. It returns once all have ended, and all that they wrote has been handed over.
+func (p *process) live(ctx context.Context, args []string, sounds [][]string) error {
 	cmd := ffmpeg.Command(ctx, args...)
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
@@ -92,12 +95,15 @@ func (p *process) live(ctx context.Context, args []string, outputs int) error {
 	defer stdin.Close()
 	go p.feed(ctx, stdin)
 	var readers errgroup.Group
-	for output := 0; output < outputs && err == nil; output++ {
+	for output := 0; output < len(sounds) && err == nil; output++ {
 		var from, to *os.File
 		if from, to, err = os.Pipe(); err == nil {
 			cmd.ExtraFiles = append(cmd.ExtraFiles, to)
 			readers.Go(func() error {
 				defer from.Close()
+				if sounds[output] != nil {
+					return p.encodeSound(ctx, output, sounds[output], from)
+				}
 				return p.read(output, bufio.NewReader(from))
 			})
 		}
@@ -105,10 +111,31 @@ func (p *process) live(ctx context.Context, args []string, outputs int) error {
 	if err == nil {
 		err = ffmpeg.Run(cmd)
 	}
+	if err != nil {
+		p.end(err) // before the sound's input ends, at which its encoder would fill a last frame with silence
+	}
 	for _, to := range cmd.ExtraFiles {
 		_ = to.Close()
 	}
-	return errors.Join(err, readers.Wait())
+	return readers.Wait()
+}
+
+// encodeSound runs the ffmpeg that encodes one output's sound, and hands over what it writes.
+func (p *process) encodeSound(ctx context.Context, output int, args []string, mixed *os.File) error {
+	from, to, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	cmd := ffmpeg.Command(ctx, args...)
+	cmd.Stdin, cmd.Stdout = mixed, to
+	go func() {
+		defer to.Close()
+		if err := ffmpeg.Run(cmd); err != nil {
+			p.end(err)
+		}
+	}()
+	return p.read(output, bufio.NewReader(from))
 }
 
 // feed closes the input only when it has passed all on. At that, ffmpeg gives what it holds, and fills any hole in it.

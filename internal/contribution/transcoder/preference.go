@@ -1,0 +1,42 @@
+package transcoder
+
+import (
+	"time"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+// sparseOver is the longest that a feed may leave between two statements of one preference.
+const sparseOver = 10 * time.Second
+
+// preference follows a transfer function that a feed states in SEI, as DVB's HLG does over a parameter set that says SDR.
+//
+// By the standards it ends with the sequence. A feed that states it in only some sequences would then change its look
+// in every slot, so once it has come back soon after ending, it outlasts sequences that leave it out.
+type preference struct {
+	transfer int // as last stated
+	statedAt timeline.PTS
+	over     mpegts.Look // the parameter set's, then
+	ended    bool
+	sparse   bool
+}
+
+// apply returns a keyframe's look, with the transfer function that is preferred in it.
+func (p *preference) apply(key mpegts.Unit, look mpegts.Look) mpegts.Look {
+	transfer, starts := key.PreferredTransfer()
+	recent := mpegts.Between(p.statedAt, key.PTS).Abs() <= sparseOver
+	switch full := look.After(p.over); {
+	case transfer != 0:
+		*p = preference{transfer: transfer, statedAt: key.PTS, over: full, sparse: transfer == p.transfer && recent && (p.ended || p.sparse)}
+		look.Transfer = transfer
+	case p.transfer == 0, p.ended:
+	case full.Transfer != p.over.Transfer:
+		*p = preference{}
+	case starts && (!p.sparse || !recent):
+		p.ended = true
+	case look.Transfer == full.Transfer: // otherwise it states no colour at all, and so changes none
+		look.Transfer = p.transfer
+	}
+	return look
+}
