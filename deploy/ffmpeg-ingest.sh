@@ -28,14 +28,6 @@ repeat_headers=${PART:+1}
 # first_frame SLOT NUM DEN prints the number of a slot's first frame at NUM/DEN frames a second.
 first_frame() { echo $((($1 * 2 * $2 + $3 - 1) / $3)); }
 
-# ffmpeg states the pixels' shape only once. So they are made square, and pictures of another shape get bars. That
-# takes a version whose filters see each picture's own shape: later ones give all pictures the first one's pixels.
-ffmpeg=("${FFMPEG:-ffmpeg}" -nostdin -loglevel warning -copyts -threads 1)
-fit=scale=640:360
-if [[ $("${ffmpeg[0]}" -version) =~ ^ffmpeg\ version\ n?5\. ]]; then
-  fit="scale=w='2*round(min(320,180*dar))':h='2*round(min(180,320/dar))':eval=frame,format=yuv420p,pad=640:360:-1:-1:eval=frame,setsar=1"
-fi
-
 now=${EPOCHREALTIME/[.,]/}
 slot=$((now / 2000000))
 if [[ $feed ]]; then
@@ -63,7 +55,7 @@ keyframes="expr:lt(mod((round(t*$num/$den)+$anchor)*$((den * part_den)),$((part_
 # Nothing may hide a loss. Pictures are dropped from a missing one to the feed's next keyframe, since
 # the decoder guesses at those. The slots are then short here, and another site's copy is published.
 video="settb=1/90000,setpts='$on_epoch',settb=$den/$num"
-video+=",select='gt(pts,$anchor)*st(0,if(key,1,eq(pts-prev_pts,1)*ld(0)))',setpts='if(N,PTS,$anchor)',$fit"
+video+=",select='gt(pts,$anchor)*st(0,if(key,1,eq(pts-prev_pts,1)*ld(0)))',setpts='if(N,PTS,$anchor)',scale=640:360"
 
 # At a change of the sound's layout or rate, ffmpeg builds its filters anew and drops what they hold. So the
 # first ffmpeg only mixes it to one form, which holds no frame back, and a second one encodes it.
@@ -94,6 +86,7 @@ ingest=(-f mp4 -use_editlist 0 -flush_packets 1 -rw_timeout 5000000
 
 # Each of the two ends when the other does. The pictures' filters are not built anew at a change of size, which
 # scale follows by itself, since they would move another frame back.
+ffmpeg=("${FFMPEG:-ffmpeg}" -nostdin -loglevel warning -copyts -threads 1)
 exec "${ffmpeg[@]}" -reinit_filter:v 0 "${input[@]}" \
   -map 0:v:0 -vf "$video" -fps_mode passthrough -enc_time_base "$den/$num" \
   -c:v libx264 -preset veryfast -tune zerolatency -threads 2 -b:v 800k -pix_fmt yuv420p \

@@ -11,16 +11,17 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [chunks-of-either-encoder](chunks-of-either-encoder.md) | A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that are cut off by closing their connections lose the outage, though they still have it |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
+| [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, range, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
-| [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that puts a feed forward by over 2 s turns the slots before it into gaps |
+| [offset-before-its-jump](offset-before-its-jump.md) | A new offset that is entered before the jump it is meant for publishes earlier programme in later slots |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
-| [recipe-layout-change-costs-a-slot](recipe-layout-change-costs-a-slot.md) | Through the ffmpeg recipe, a change of the sound's layout or rate costs a slot of sound |
+| [recipe-keeps-first-look](recipe-keeps-first-look.md) | The ffmpeg recipe keeps a feed's first colours and aspect ratio |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -93,6 +94,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
 | [feed-hevc-fields-squashed](feed-hevc-fields-squashed.md) | Interlaced HEVC was published at half its height |
+| [feed-hlg-in-sei-not-followed](feed-hlg-in-sei-not-followed.md) | A feed's change to or from HLG was ignored if only an SEI message stated it |
 | [feed-new-sampling-ruined](feed-new-sampling-ruined.md) | A feed that changed its bit depth or chroma format was published as noise |
 | [feed-packed-pictures-all-gaps](feed-packed-pictures-all-gaps.md) | A whole feed with several pictures in each PES packet was all gaps |
 | [feed-repeated-loss-published](feed-repeated-loss-published.md) | A site that kept losing pictures published repeated frames |
@@ -180,6 +182,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
 | [notice-lost-with-archive](notice-lost-with-archive.md) | A notice did not outlast a move of the archive, or the loss of a packager's data folder with it |
+| [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that put a feed forward by over 2 s turned the slots before it into gaps |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
 | [one-init-segment-for-ever](one-init-segment-for-ever.md) | A track's first init segment was final, so a restarted encoder or a wrong first one made gaps for good |
@@ -211,6 +214,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md) | A store that was rebuilt with a stale cluster file kept that in place of the one in force |
 | [rebuilt-stores-restart-editions](rebuilt-stores-restart-editions.md) | After a rebuild from archives, packagers and encoders never took another cluster file |
 | [recipe-hides-a-loss](recipe-hides-a-loss.md) | The ffmpeg recipe hid a loss with frozen frames, which were published in place of two good copies |
+| [recipe-layout-change-costs-a-slot](recipe-layout-change-costs-a-slot.md) | A change of the sound's layout or rate cost a slot, through the ffmpeg recipe and in the feed encoder |
+| [recipe-new-size-costs-a-slot](recipe-new-size-costs-a-slot.md) | Through the ffmpeg recipe, a change of the pictures' size cost a slot |
 | [recipe-pads-sound-from-its-start](recipe-pads-sound-from-its-start.md) | A change between stereo and 5.1 made the ffmpeg recipe pad silence from its start |
 | [recording-ends-before-its-frames](recording-ends-before-its-frames.md) | dash.js sometimes never ended a recording, whose MPD stopped short of its last frames |
 | [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` decided a listed slot again if every node that knew it was out of reach |

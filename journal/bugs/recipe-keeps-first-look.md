@@ -1,13 +1,16 @@
-# The ffmpeg recipe keeps a feed's first colours, and with an ffmpeg after 5 its first aspect ratio (open)
+# The ffmpeg recipe keeps a feed's first colours and aspect ratio (open)
 
 **Found by** a model-run test of feeds. After a change from SDR to HLG, or from 4:3 to 16:9, the pictures are stated as before until the script restarts.
 `lockstep encoder` [follows both](feed-shape-and-colour-frozen.md).
 
 **Cause.** ffmpeg writes shape and colour once, into the init segment, and the script does not read the feed.
 
-**Built.** With ffmpeg 5 the pixels are always square, and pictures of another shape than 16:9 get bars. In MPEG-2 that decoder drops the last picture before the change, which costs its slot.
+**Tried.** Square pixels, and bars round pictures of another shape than 16:9. That followed every change of shape on ffmpeg 5.1. But it also puts bars round a steady feed of another shape,
+which now fills the frame under a pixel shape of its own. `TestSitesAreLostInTurnAndReturnWithAnotherFFmpeg` then failed to read its pictures, and it was taken out.
 
-**What failed.** ffmpeg 9.0 gives every frame the pixel shape that it found when it probed the feed. Bars then miss the change, and would wrongly be added when SD turns into HD.
+Bars cannot work on every version either. ffmpeg 9.0 gives every frame the pixel shape that it found when it probed the feed. Bars then miss the change, and would wrongly be added when SD turns into HD.
 With `-nofind_stream_info` it sees each frame's own, but then finds no sound in AAC LATM. For colour nothing was built: a new transfer function needs a new init segment, and so a new ffmpeg.
 
-**Tests.** `TestTheScriptFollowsAChangeOfShapeOrSize` is marked for the newest ffmpeg, and `TestTheScriptDoesNotPassHLGOffAsSDR` is marked.
+**Left to try.** Bars that are measured against the feed's first shape, on the versions that allow it.
+
+**Tests.** `TestTheScriptFollowsAChangeOfShapeOrSize` is marked for a new shape, and `TestTheScriptDoesNotPassHLGOffAsSDR` is marked.

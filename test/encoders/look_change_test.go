@@ -47,7 +47,7 @@ func TestTheScriptFollowsAChangeOfShapeOrSize(t *testing.T) {
 				}
 				if want := c.widths[(i+1)/50]; box[2] != strconv.Itoa(want) {
 					var report testing.TB = t
-					if ffmpeg == "ffmpeg-newest" && i >= 49 && c.widths[0] != c.widths[1] {
+					if i >= 49 && c.widths[0] != c.widths[1] {
 						report = openbug.Expect(t, "recipe-keeps-first-look", "wide, want")
 					}
 					report.Errorf("%s, %s: picture %d is %s wide, want %d", name, ffmpeg, i+1, box[2], want)

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // step configures an offset that puts the feed forward from a slot on.
@@ -112,6 +113,15 @@ func TestNoStepWaitsForAnOffsetThatGoesOverOldGround(t *testing.T) {
 		if now, owed := h.stated(); now != 26 || owed < 24 || !slices.Contains(h.complete(0, first), 24) {
 			t.Errorf("%s: it states slot %d, owes from %d, and has made %v", name, now, owed, h.complete(0, first))
 		}
+	}
+}
+
+func TestAnOffsetThatIsEnteredBeforeItsJumpMisplacesNothing(t *testing.T) {
+	h := newHeadEnd(t)
+	h.step(8, 10*time.Second)
+	h.send(6*perSlot, nil)
+	if err := h.wrongPicture(); err != nil {
+		openbug.Expect(t, "offset-before-its-jump", "shows picture").Error(err)
 	}
 }
 
