@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"fmt"
+	"os"
 	"testing"
 
 	"lockstep/internal/archive/audit"
@@ -29,4 +31,61 @@ func TestConfirmingOneChannelsRetentionEndsNoOthersNotice(t *testing.T) {
 		confirm(w.ch)
 		w.expectKept("a", w.ch.First, w.spanAt(10), false)
 	})
+}
+
+func TestConfirmingOneChannelOfARestoredArchiveEndsThatNoticeAlone(t *testing.T) {
+	for safeguard := range safeguards {
+		for _, name := range []string{"news", "other"} {
+			for _, times := range []int{1, 5} {
+				t.Run(fmt.Sprint(safeguard, ", ", name, ", ", times), func(t *testing.T) {
+					inWorld(t, func(w *world) {
+						backup := w.recordUnder(safeguard)
+						w.safeguard(safeguard, false)
+						w.stop("a1")
+						w.copyIn("a", backup)
+						ch := *w.cluster.Channels[0]
+						ch.Name = name
+						for range times {
+							_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w, &ch)
+							w.must(err)
+						}
+						w.start("a1")
+						w.runBesideAnotherChannel(10)
+						w.expectKept("a", w.ch.First, w.ch.End, name != w.ch.Name)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestAChannelsConfirmationThatComesBackWithABackupEndsNoLaterNotice(t *testing.T) {
+	for name, between := range map[string]func(*world){
+		"in the same archive":  func(*world) {},
+		"after an empty mount": func(w *world) { w.must(os.RemoveAll(w.path("a", ""))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.recordUnder("a hold")
+				w.stop("a1")
+				w.safeguard("a hold", false)
+				_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w, w.cluster.Channels[0])
+				w.must(err)
+				backup := w.backUp("a")
+				w.safeguard("a hold", true)
+				w.start("a1")
+				w.runBesideAnotherChannel(2)
+				w.safeguard("a hold", false)
+				w.stop("a1")
+				between(w)
+				w.start("a1")
+				w.runBesideAnotherChannel(2)
+				w.stop("a1")
+				w.rollBack("a", backup)
+				w.start("a1")
+				w.runBesideAnotherChannel(10)
+				w.expectKept("a", w.ch.First, w.ch.End, true)
+			})
+		})
+	}
 }

@@ -176,7 +176,7 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 				folder := blob.NewFolder(w.path("a", ""))
 				c, err := claim.Read(w.t.Context(), folder)
 				w.must(err)
-				w.must(claim.SetTerms(w.t.Context(), folder, nil, 1))
+				w.must(claim.SetTerms(w.t.Context(), folder, claim.Record{TermsRevision: 1}))
 				w.must(c.SetRetention(w.t.Context(), folder, claim.Retention{InForce: testRetention}, 1))
 				w.stop("a2")
 			}},
@@ -213,5 +213,63 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The snapshot has an operator's confirmation, from before the safeguard.
+func TestASnapshotThatFollowsAnEmptyMountDoesNotTakeAwayANotice(t *testing.T) {
+	for safeguard := range safeguards {
+		for _, next := range []string{"a1", "a2"} { // a2 knows only the empty place's claim
+			t.Run(safeguard+", "+next, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					w.region("a").Packagers[1].Data = w.t.TempDir()
+					snapshot := w.recordUnder(safeguard)
+					whole := w.backUp("a")
+					w.must(os.RemoveAll(filepath.Join(whole, claim.Dir)))
+					w.safeguard(safeguard, false)
+					w.stop("a1")
+					w.must(os.RemoveAll(w.path("a", "")))
+					for _, name := range []string{"a1", next} {
+						w.start(name)
+						w.runBesideAnotherChannel(4)
+						w.stop(name)
+					}
+					w.rollBack("a", snapshot)
+					w.copyIn("a", whole)
+					w.start(next)
+					w.runBesideAnotherChannel(10)
+					w.expectKept("a", w.ch.First, w.ch.End, true)
+					w.confirmRetention("a")
+					w.runBesideAnotherChannel(4)
+					w.expectKept("a", w.ch.First, w.ch.End, false)
+				})
+			})
+		}
+	}
+}
+
+func TestANoticeThatRanOutInASnapshotEndsNoLaterOne(t *testing.T) {
+	past, hold := time.Unix(1, 0), config.Hold{From: time.Unix(2, 0)}
+	under := func(due time.Time) claim.Record {
+		own := claim.Retention{InForce: time.Hour, Pending: time.Minute, Due: due}
+		return claim.Record{Own: own, Channels: claim.AllTerms{"news": {Retention: own, Holds: []claim.KeptHold{{Hold: hold, Lapses: due}}}}}
+	}
+	early, late := under(past), under(past.Add(claim.Notice))
+	for _, r := range []claim.Record{early.Inherited(late), late.Inherited(early)} {
+		if terms := r.Channels["news"]; r.Own.Due.Equal(past) || terms.Due.Equal(past) || terms.Holds[0].Lapses.Equal(past) {
+			t.Errorf("the earlier notice stands: %+v", r)
+		}
+	}
+}
+
+func TestALaterBackupOfAnArchiveThatHasComeBackTakesNothingAway(t *testing.T) {
+	short := claim.Retention{InForce: time.Minute}
+	at := func(revision claim.Revision) claim.Record {
+		return claim.Record{Own: short, OwnRevision: revision, TermsRevision: revision}
+	}
+	known := at(9)
+	known.Own.InForce, known.Channels = time.Hour, claim.AllTerms{"news": {Retention: short, Holds: make([]claim.KeptHold, 1)}}
+	if r := known.Inherited(at(0)).Inherited(at(1)).Then(at(8)); r.Own != known.Own || len(r.Channels["news"].Holds) != 1 {
+		t.Errorf("in force: %+v", r)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -149,9 +150,9 @@ func (t *stint) keepRetention(ctx context.Context) error {
 	outlook, cluster, region := t.outlook()
 	next := &recorded{own.Next(outlook), channels.Next(own, cluster, region, outlook)}
 	t.retention.Store(&recorded{own, channels}) // which stays in force if the disk is too full to take another
-	if !next.channels.Equal(found.Channels) || found.TermsRevision < inForce.TermsRevision {
+	if !next.channels.Equal(found.Channels) || found.TermsRevision < inForce.TermsRevision || !maps.Equal(found.Confirmed, inForce.Confirmed) {
 		inForce.Channels, inForce.TermsRevision = next.channels, inForce.TermsRevision+1
-		if err := claim.SetTerms(ctx, store, inForce.Channels, inForce.TermsRevision); err != nil {
+		if err := claim.SetTerms(ctx, store, inForce); err != nil {
 			return err
 		}
 		t.remember(inForce)

@@ -1,6 +1,7 @@
 # A packager answered 410 for what another region kept under notice
 
 **Found by** a model's reading of [an earlier fix](shorter-retention-skips-notice.md), and shown by tests. The first case was also shown on real processes.
+A model-run test of the operator's tools found the second too, in two runs of two: after a backup was copied in to one region, another listed segments that answered 410.
 
 **How it showed.**
 

@@ -27,14 +27,20 @@ func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *c
 	} else if err != nil && !damaged {
 		return err
 	}
-	wanted, channels, revision := recorded.Channels.Wanted(cluster, region), cluster.Channels, recorded.TermsRevision.Overruling(time.Now())
-	if len(only) > 0 { // the other channels' terms may be a backup's, so this overrules nothing
-		wanted, channels, revision = recorded.Channels.WantedFor(only, region), only, recorded.TermsRevision+1
+	wanted, channels, now := recorded, cluster.Channels, time.Now()
+	if len(only) == 0 {
+		wanted.Channels, wanted.TermsRevision = recorded.Channels.Wanted(cluster, region), recorded.TermsRevision.Overruling(now)
+		wanted.Confirmed = recorded.Confirmed.Renewed(now, claim.Everything)
+	} else { // the other channels' terms may be a backup's, so the revision stays
+		wanted.Channels, channels = recorded.Channels.WantedFor(only, region), only
+		for _, ch := range only {
+			wanted.Confirmed = wanted.Confirmed.Renewed(now, ch.Name)
+		}
 	}
 	for {
-		err := claim.SetTerms(ctx, store, wanted, revision)
+		err := claim.SetTerms(ctx, store, wanted)
 		if err == nil && len(only) == 0 {
-			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention}, recorded.OwnRevision.Overruling(time.Now()))
+			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention}, recorded.OwnRevision.Overruling(now))
 		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err

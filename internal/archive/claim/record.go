@@ -9,7 +9,8 @@ import (
 	"lockstep/internal/archive/blob"
 )
 
-// Revision rises with each writing of a note. It is 0 in one that is missing, or from a release that did not count.
+// Revision rises with each writing of a note, but for one that confirms only some channels.
+// It is 0 in one that is missing, or from a release that did not count.
 type Revision uint64
 
 // Overruling returns a revision that is above r, and above any that packagers can have counted up to. It is for an
@@ -18,15 +19,14 @@ func (r Revision) Overruling(now time.Time) Revision {
 	return max(r+1, Revision(max(now.UnixMilli(), 0)))
 }
 
-// isOperators reports whether an operator's word has come before. No packager counts so far.
-func (r Revision) isOperators() bool { return r >= 1<<32 }
-
 // Record is both of an archive's notes on how long it keeps things.
 type Record struct {
 	Own           Retention `json:"own"`
 	OwnRevision   Revision  `json:"own_revision"`
 	Channels      AllTerms  `json:"channels"`
 	TermsRevision Revision  `json:"terms_revision"`
+
+	Confirmed Confirmations `json:"confirmed,omitempty"`
 }
 
 // Record reads both notes.
@@ -36,11 +36,12 @@ func (c Claim) Record(ctx context.Context, r blob.Reader) (Record, error) {
 		return Record{}, err
 	}
 	terms, err := readTerms(ctx, r)
-	return Record{own.Retention, own.Revision, terms.Channels, terms.Revision}, err
+	return Record{own.Retention, own.Revision, terms.Channels, terms.Revision, terms.Confirmed}, err
 }
 
 // Then returns what is in force if an archive that was known to record r is found to record something else. A later
-// revision replaces r's. Any other may be a backup's, so it can add to what is kept and never take away.
+// revision replaces r's. Any other may be a backup's, so it can add to what is kept and never take away,
+// but for a channel that an operator has confirmed since.
 func (r Record) Then(found Record) Record {
 	next := found
 	if found.OwnRevision <= r.OwnRevision {
@@ -53,25 +54,48 @@ func (r Record) Then(found Record) Record {
 			next.Channels[name] = r.Channels.Of(name, next.Own).atLeast(terms)
 		}
 	}
-	return next
+	return r.heed(found, next)
 }
 
-// Inherited returns what is in force if the archive that recorded r is followed by another, which records found. A backup
-// of the first may be copied into it, so it keeps at least what r kept, unless an operator has confirmed otherwise there.
+// Inherited returns what is in force if the archive that recorded r is followed by another, which records found. That may be
+// an earlier one's snapshot, or have its backup copied in, so it keeps at least what r kept, unless an operator has confirmed
+// otherwise since. Nothing tells which of the two is the later, so every notice starts again.
 func (r Record) Inherited(found Record) Record {
 	next := found
-	if !found.OwnRevision.isOperators() {
-		next.Own = found.Own.atLeast(r.Own)
-	}
-	if !found.TermsRevision.isOperators() {
-		next.Channels = AllTerms{}
+	next.OwnRevision, next.TermsRevision = max(found.OwnRevision, r.OwnRevision), max(found.TermsRevision, r.TermsRevision)
+	if found.Confirmed[Everything] <= r.Confirmed[Everything] {
+		next.Own, next.Channels = Retention{InForce: Longer(found.Own.InForce, r.Own.InForce)}, AllTerms{}
 		for _, named := range []AllTerms{r.Channels, found.Channels} {
 			for name := range named {
-				next.Channels[name] = found.Channels.Of(name, found.Own).atLeast(r.Channels.Of(name, r.Own))
+				next.Channels[name] = found.Channels.Of(name, found.Own).atLeast(r.Channels.Of(name, r.Own)).withoutNotices()
 			}
 		}
 	}
+	return r.heed(found, next)
+}
+
+// heed returns next with found's own terms for each channel that an operator has confirmed since r.
+func (r Record) heed(found, next Record) Record {
+	next.Channels, next.Confirmed = maps.Clone(next.Channels), r.Confirmed.with(found.Confirmed)
+	for name, stamp := range found.Confirmed {
+		if stamp <= r.Confirmed[name] {
+			continue
+		}
+		if terms, named := found.Channels[name]; named {
+			next.Channels[name] = terms
+		} else {
+			delete(next.Channels, name)
+		}
+	}
 	return next
+}
+
+func (t Terms) withoutNotices() Terms {
+	kept := Terms{Retention: Retention{InForce: t.InForce}}
+	for _, h := range t.Holds {
+		kept.Holds = append(kept.Holds, KeptHold{Hold: h.Hold})
+	}
+	return kept
 }
 
 // atLeast never takes the other's notice, which may have been cancelled and have run out since.

@@ -137,6 +137,8 @@ func (t Terms) HoldsOn(ch *config.Channel) []config.Hold {
 type termsNote struct {
 	Channels AllTerms `json:"channels"`
 	Revision Revision `json:"revision,omitzero"`
+
+	Confirmed Confirmations `json:"confirmed,omitempty"`
 }
 
 // ReadTerms returns what an archive has recorded. If that is damaged, nothing is known to be free to delete.
@@ -155,7 +157,7 @@ func readTerms(ctx context.Context, r blob.Reader) (note termsNote, err error) {
 	return note, err
 }
 
-// SetTerms changes what ReadTerms returns.
-func SetTerms(ctx context.Context, store blob.Store, all AllTerms, revision Revision) error {
-	return writeNote(ctx, store.Replace, termsKey, termsNote{all, revision})
+// SetTerms writes what a record says of the channels.
+func SetTerms(ctx context.Context, store blob.Store, r Record) error {
+	return writeNote(ctx, store.Replace, termsKey, termsNote{r.Channels, r.TermsRevision, r.Confirmed})
 }
