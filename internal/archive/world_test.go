@@ -59,6 +59,7 @@ type world struct {
 	decided     config.Takedowns // in the stores' books
 	forgotFirst bool             // the stores no longer know the first init segments
 	emptied     atomic.Bool      // every store says that it has no copy, whatever its floor
+	watched     []int            // tracks that packagers have in memory, even then
 	keep        bool             // the stores free nothing
 	fault       func(region, op, key string) error
 	says        func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
@@ -284,7 +285,9 @@ func (s stores) Segments(ctx context.Context, run []segments.Decided, _ *segment
 	}
 	for _, d := range run {
 		b, err := s.segment(ctx, d.Track, d.Slot)
-		if err != nil {
+		if err != nil && len(bodies) > 0 && slices.Contains(s.w.watched, run[0].Track) {
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		bodies = append(bodies, b)
@@ -298,7 +301,7 @@ func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte
 	if s.cutOff.Load() || n < s.w.floor() || ctx.Err() != nil || s.trouble("find", fmt.Sprint(n)) != nil {
 		return nil, io.EOF
 	}
-	if s.w.emptied.Load() {
+	if s.w.emptied.Load() && !slices.Contains(s.w.watched, track) {
 		return nil, segments.ErrNotHeld
 	}
 	s.fetched.Add(1)

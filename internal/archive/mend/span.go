@@ -76,6 +76,11 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 			return p, nil
 		}
 	}
+	if lacksIndex && x.To <= marked {
+		if err := m.beginRegaining(ctx, ch, x); err != nil {
+			return passage{}, err
+		}
+	}
 	// The floor never passes an ended channel's last slots. There only the stores' own word shows that they are freed.
 	freed := true
 	err = m.Objects(ctx, ch, x, priorOf(lacksIndex), func(cause error) error {
@@ -89,6 +94,11 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 		// A new archive starts where the others' media does, and an ended channel's last index outlasts that.
 		if start, err := m.startAt(ctx, ch, slot, x.To); err != nil || start > slot {
 			return passage{next: start, expired: true}, err
+		}
+	}
+	if err == nil && lacksIndex && p.hole != nil {
+		if emptied, err := m.emptied(ctx, ch, x.From); emptied || err != nil {
+			return p, err // an index would list what is gone
 		}
 	}
 	if err == nil && lacksIndex {

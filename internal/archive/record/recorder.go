@@ -166,10 +166,12 @@ func (r *Recorder) followOthers(ctx context.Context, ch *config.Channel, from ti
 // Unobtainable becomes a hole.
 func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Index, mayPass bool) error {
 	w := r.writer
+	var expired bool // the stores keep an ended channel's last outcomes after every region has deleted the media
 	pass := func(cause error) error {
 		if !mayPass || r.tries < triesBeforeHole {
 			return cause
 		}
+		expired = expired || ch.End != config.Forever && errors.Is(cause, shelf.ErrExpired)
 		return r.Skip(ctx, ch, x.From)
 	}
 	prior := Absent
@@ -178,6 +180,16 @@ func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 	}
 	if err := w.Objects(ctx, ch, x, prior, pass); err != nil {
 		return err
+	}
+	if expired {
+		if err := w.MarkEmptied(ctx, ch, x.From); err != nil {
+			return err
+		}
+		// Inside a hold, any index but the last is proof that its objects were kept. A mender writes it if they turn up.
+		if x.To < ch.End && object.HeldBy(ch, w.Span, ch.Holds).At(x.From) != nil {
+			r.extend(x.To) // the tries still count, since a failure would resume from before this span
+			return nil
+		}
 	}
 	wrote, err := w.ensureSmall(ctx, object.Indexes(ch).Key(x.From), x.Encode())
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
@@ -142,6 +143,13 @@ func (w *Writer) ensureTrack(ctx context.Context, from *supply, track int, prior
 		w.whole().Add(key, struct{}{})
 	}
 	return err
+}
+
+// MarkEmptied notes that retention had deleted the span at from, so that what little comes back is no sign of a loss.
+func (w *Writer) MarkEmptied(ctx context.Context, ch *config.Channel, from timeline.Slot) error {
+	ctx, cancel := context.WithTimeout(ctx, StallTimeout)
+	defer cancel()
+	return expire.MarkEmptied(ctx, w.Store, ch, from)
 }
 
 // Rewrite replaces a track object, taking each segment from wherever it is whole, the damaged object

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/cluster/config"
+)
+
+// holdTooLate lets an ended channel expire in two regions and in the stores, which keep its outcomes, and then holds it.
+// Packagers still have the tracks that were watched in memory.
+func (w *world) holdTooLate(watched ...int) {
+	w.cluster.Regions, w.keep = w.cluster.Regions[:2], true
+	w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
+	w.endAfter(3)
+	w.start("a1", "b1")
+	w.runBesideAnotherChannel(20)
+	w.emptied.Store(true)
+	w.restartWith(func(ch *config.Channel) { ch.Holds, w.watched = []config.Hold{w.holdOver(ch.First, ch.End)}, watched })
+	w.runBesideAnotherChannel(6)
+}
+
+func (w *world) expectGoneWithNoAlarm() {
+	w.t.Helper()
+	for _, region := range []string{"a", "b"} {
+		w.expectAlarm(region, false)
+		p := w.packagers[region+"1"]
+		if deleted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || !object.AllHeld(deleted, w.ch.First, w.ch.End) {
+			w.t.Errorf("%s tells viewers that only %v is deleted: %v", region, deleted, err)
+		}
+		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, shelf.ErrExpired) {
+			w.t.Errorf("%s would list it: %v", region, err)
+		}
+	}
+}
+
+func TestALateHoldListsNoSpanOfWhichOnlySomeTracksComeBack(t *testing.T) {
+	for _, watched := range [][]int{nil, {0}, {1}} {
+		t.Run(fmt.Sprint("watched ", watched), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.holdTooLate(watched...)
+				w.expectGoneWithNoAlarm()
+				for _, wiped := range []string{"a", "b"} {
+					w.stop(wiped + "1")
+					w.must(os.RemoveAll(w.path(wiped, "")))
+					w.start(wiped + "1")
+					w.runBesideAnotherChannel(10)
+					w.expectGoneWithNoAlarm()
+				}
+			})
+		})
+	}
+}
+
+func TestALateHoldListsNothingWhileTheStoresAreSilent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.inject(func(_, op, _ string) error {
+			if op == "find" && w.emptied.Load() {
+				return errInjected
+			}
+			return nil
+		})
+		w.holdTooLate()
+		w.inject(nil)
+		w.runBesideAnotherChannel(6)
+		w.expectGoneWithNoAlarm()
+	})
+}
+
+func TestALateHoldKeepsASpanThatComesBackWholeAndMissesItIfItIsLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.holdTooLate(0, 1)
+		for _, region := range []string{"a", "b"} {
+			w.expectKept(region, w.ch.First, w.ch.End, true)
+			w.expectAlarm(region, false)
+		}
+		w.restartWith(func(*config.Channel) {
+			w.watched = nil
+			for _, region := range []string{"a", "b"} {
+				w.must(os.Remove(w.path(region, object.TrackKey(w.ch, 0, w.spanAt(1), w.spanAt(2)))))
+				w.must(os.Remove(w.path(region, object.Indexes(w.ch).Key(w.spanAt(1)))))
+			}
+		})
+		if w.run(4 * spanTime); w.packagers["a1"].Status().Holed == 0 {
+			w.t.Errorf("a later loss is excused: %+v", w.packagers["a1"].Status())
+		}
+	})
+}
