@@ -86,6 +86,7 @@ type Archive struct {
 
 	remembered     remembered // only the current stint's keeping of the retention touches it
 	saved          remembered // what the data folder has of it
+	askedWitnesses bool       // whether the data folder's word has been compared with the other regions'
 	rememberedPath string     // empty for a packager with no data folder
 
 	era atomic.Uint64

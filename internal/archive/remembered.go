@@ -17,7 +17,7 @@ import (
 	"lockstep/internal/cluster/config"
 )
 
-// witnessesWithin is how long a packager that remembers nothing waits for the other regions before it takes up its archive.
+// witnessesWithin is how long a packager that starts, or remembers nothing, waits for the other regions before it takes up its archive.
 const witnessesWithin = 2 * time.Second
 
 // remembered is the retentions and holds that a packager last knew its region's archive to record. It is kept outside the
@@ -49,12 +49,14 @@ func (a *Archive) loadRemembered(dir string) {
 	a.saved = a.remembered
 }
 
-// askWitnesses has a packager that remembers nothing of its region's archive take what the other regions have noted.
+// askWitnesses has a packager take what the other regions have noted of its region's archive, since its data folder may be empty or old.
 // It comes before a stint, since they note whatever they find once the archive is served. id is the archive's, if it is claimed.
 func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, region string, id claim.ID) {
-	if a.remembered.isOf(region, cluster) {
+	remembers := a.remembered.isOf(region, cluster)
+	if remembers && a.askedWitnesses {
 		return
 	}
+	a.askedWitnesses = true
 	ctx, cancel := context.WithTimeout(ctx, witnessesWithin)
 	defer cancel()
 	accounts, _ := shelf.Each(ctx, a.otherRegions(), func(ctx context.Context, s *shelf.Shelf) (claim.Account, error) {
@@ -64,6 +66,8 @@ func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, reg
 	for _, other := range cluster.Regions {
 		switch account, answered := accounts[other.Name]; {
 		case !answered:
+		case remembers:
+			a.remembered.Account = a.remembered.CaughtUp(account)
 		case account.ID == best.ID:
 			best.Record = best.Then(account.Record)
 		case best.ID == 0 || account.ID == id:

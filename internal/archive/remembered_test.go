@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -271,5 +272,72 @@ func TestALaterBackupOfAnArchiveThatHasComeBackTakesNothingAway(t *testing.T) {
 	known.Own.InForce, known.Channels = time.Hour, claim.AllTerms{"news": {Retention: short, Holds: make([]claim.KeptHold, 1)}}
 	if r := known.Inherited(at(0)).Inherited(at(1)).Then(at(8)); r.Own != known.Own || len(r.Channels["news"].Holds) != 1 {
 		t.Errorf("in force: %+v", r)
+	}
+}
+
+func TestAPackagerThatComesBackWithAnOldDataFolderAsksTheOtherRegions(t *testing.T) {
+	for safeguard := range safeguards {
+		for name, c := range map[string]struct {
+			before func(*world)
+			kept   bool
+		}{
+			"under notice": {func(*world) {}, true},
+			"after an empty mount": {func(w *world) {
+				w.stop("a1")
+				w.must(os.RemoveAll(w.path("a", "")))
+				w.start("a1")
+			}, true},
+			"confirmed": {func(w *world) { w.confirmRetention("a") }, false},
+		} {
+			t.Run(safeguard+", "+name, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					w.start("b1")
+					snapshot := w.recordUnder(safeguard)
+					old := remembered{Region: "a"}
+					whole := w.backUp("a")
+					w.must(os.RemoveAll(filepath.Join(whole, claim.Dir)))
+					w.safeguard(safeguard, false)
+					c.before(w)
+					w.runBesideAnotherChannel(8)
+					w.stop("a1")
+
+					w.rollBack("a", snapshot)
+					w.copyIn("a", whole)
+					claimed, err := claim.Read(w.t.Context(), blob.NewFolder(w.path("a", "")))
+					w.must(err)
+					old.ID, old.Record = claimed.ID, w.record("a")
+					text, err := json.Marshal(old)
+					w.must(err)
+					w.must(os.WriteFile(filepath.Join(w.region("a").Packagers[0].Data, "terms.json"), text, 0o600))
+					w.start("a1")
+					w.runBesideAnotherChannel(10)
+					w.expectKept("a", w.ch.First, w.ch.End, c.kept)
+				})
+			})
+		}
+	}
+}
+
+func TestARegionThatHasMissedAConfirmationDoesNotUndoIt(t *testing.T) {
+	for safeguard := range safeguards {
+		t.Run(safeguard, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.start("b1")
+				w.recordUnder(safeguard)
+				w.safeguard(safeguard, false)
+				w.runBesideAnotherChannel(2)
+				w.stop("b1")
+				w.confirmRetention("a")
+				w.runBesideAnotherChannel(2)
+				confirmed := fmt.Sprint(w.record("a"))
+				w.stop("a1")
+				w.start("b1")
+				w.run(spanTime)
+				w.start("a1")
+				if w.runBesideAnotherChannel(2); fmt.Sprint(w.record("a")) != confirmed {
+					w.t.Errorf("the notes went from %v to %v", confirmed, w.record("a"))
+				}
+			})
+		})
 	}
 }

@@ -59,6 +59,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cancelled-break-listed-late](cancelled-break-listed-late.md) | A cancelled ad break was listed after its end |
 | [changed-file-deletes-recordings](changed-file-deletes-recordings.md) | A mistyped retention, a changed folder or a packager under another region deleted recordings at once |
 | [changed-file-stays-pending](changed-file-stays-pending.md) | A change that two stores had accepted could stay pending for good |
+| [channel-confirmation-ends-other-notices](channel-confirmation-ends-other-notices.md) | Confirming one channel of a restored archive ended another channel's notice |
 | [channel-founded-twice](channel-founded-twice.md) | A channel that was removed before its start and added again could get two sets of voters |
 | [check-misleads-operator](check-misleads-operator.md) | `lockstep check` failed sound clusters, and passed one whose packagers had all died |
 | [clip-across-codec-change](clip-across-codec-change.md) | A clip across a change of codec reported no gaps, and had no pictures after the change |
@@ -149,6 +150,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [late-file-refused-for-good](late-file-refused-for-good.md) | Where hosts' files differ, a store that was down during a change refused it for good |
 | [late-gap-casts-doubt-on-region](late-gap-casts-doubt-on-region.md) | While a gap was late, healthy regions answered live manifests with "cannot confirm" |
 | [late-groups-backlog-given-up](late-groups-backlog-given-up.md) | When every site's new store came late, a slot was given up just as its encoders sent it |
+| [late-hold-half-restores-span](late-hold-half-restores-span.md) | A late hold brought back only some tracks of an ended channel, and playlists listed the rest |
 | [late-slots-routed-through-dead-site](late-slots-routed-through-dead-site.md) | Busy stores sent late slots through a site that had died, and so fell further behind |
 | [late-write-taken-for-rollback](late-write-taken-for-rollback.md) | A slow PUT made the canary report a rollback that had not happened |
 | [lease-outlives-suspend](lease-outlives-suspend.md) | A lease outlived its promise on a host that slewed its clock or was suspended |
@@ -183,6 +185,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
 | [notice-lost-with-archive](notice-lost-with-archive.md) | A notice did not outlast a move of the archive, or the loss of a packager's data folder with it |
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that put a feed forward by over 2 s turned the slots before it into gaps |
+| [old-data-folder-cuts-notice](old-data-folder-cuts-notice.md) | A packager that came back with an old data folder cut a notice short |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
 | [one-init-segment-for-ever](one-init-segment-for-ever.md) | A track's first init segment was final, so a restarted encoder or a wrong first one made gaps for good |
@@ -277,6 +280,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-site-restart-loses-subtitles](slow-site-restart-loses-subtitles.md) | A slow site's subtitles were taken for late just after its store restarted |
 | [slow-viewer-reset](slow-viewer-reset.md) | A viewer that read slowly and steadily was reset as stalled |
 | [small-backlog-crosses-slowly](small-backlog-crosses-slowly.md) | After two sites were down, a backlog of small segments crossed no faster than it had been made |
+| [snapshot-after-empty-mount-cuts-notice](snapshot-after-empty-mount-cuts-notice.md) | A snapshot that was mounted after an empty moment cut a notice short |
 | [sound-dips-between-sites](sound-dips-between-sites.md) | A real feed's sound nearly vanished for a moment where one site's segment followed another's |
 | [spare-store-takes-old-address](spare-store-takes-old-address.md) | An empty store dropped the address and folder of its own file for those of the file in force |
 | [srt-listener-keeps-callers-wait](srt-listener-keeps-callers-wait.md) | SRT delayed a feed by its caller's wait, and by its clock's drift |

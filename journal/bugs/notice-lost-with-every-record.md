@@ -2,7 +2,7 @@
 
 **Found by** a model's reading of retention, and shown by tests, not on real processes.
 
-**How it shows.** During a notice, a region loses its archive and its packagers' data folders. No other region answers when they start again. A backup is copied in, without `_archive/` or from before the hold or the longer retention.
+**How it shows.** During a notice, a region loses its archive and its packagers' data folders, or gets old ones back. No other region answers when they start again. A backup is copied in, without `_archive/` or from before the hold or the longer retention.
 What the notice kept is deleted within seconds. The backup still has it: change the cluster file back, and copy it in again.
 
 The stores have a like case. If the file that shortens an absent region's retention also removes a store's last channel, they free that channel's backlog by the file.

@@ -3,7 +3,7 @@
 **Found by** a model-run test of the operator's tools: in two runs of two with a dropped hold, and one of one with a shorter retention.
 
 **How it showed.** A snapshot is taken, and a hold is added and later dropped. During its notice the volume is swapped for the snapshot, and the packager claims the mount point while that is empty.
-A second after the snapshot is mounted, the held recordings are deleted from it. [Another fix](notice-lost-with-archive.md) cured that, unless `archive confirm --retention` had ever been run before the snapshot.
+A second after the snapshot is mounted, the held recordings are deleted from it. [Another fix](notice-lost-with-archive.md) cured that, unless `archive confirm --retention` had ever been run before the snapshot. A model-run test of that fix found this too.
 
 **Cause.** The snapshot came as a new archive, since the packager remembered only the empty place's claim. Any confirmation in a new archive's notes overruled that memory, however old it was.
 Unit tests showed two more ways: a notice that had run out in the snapshot stood for a later one, and a second backup could outrank the snapshot's low revision.

@@ -12,6 +12,22 @@ type Account struct {
 	Record
 }
 
+// CaughtUp returns the account with what a witness has seen since. A witness may be behind too, so only a later revision counts.
+func (a Account) CaughtUp(witness Account) Account {
+	laterOwn, laterTerms := witness.OwnRevision > a.OwnRevision, witness.TermsRevision > a.TermsRevision
+	next := witness.Record
+	if witness.ID != a.ID {
+		next = a.Inherited(next)
+	}
+	if laterOwn {
+		a.Own, a.OwnRevision = next.Own, next.OwnRevision
+	}
+	if laterTerms {
+		a.Channels, a.TermsRevision, a.Confirmed = next.Channels, next.TermsRevision, a.Confirmed.with(next.Confirmed)
+	}
+	return a
+}
+
 func accountKey(region string) string { return Dir + "/abroad/" + region + ".json" }
 
 // ReadAccount returns what an archive has noted of another region's.
