@@ -16,7 +16,7 @@ import (
 // Any init segment may be another's, so the segments before it then reach no further than is usual.
 //
 // A request goes by its own styp boxes. Before its first, it goes by those of the track's other requests,
-// since each chunk of a segment may be a request. Places are where frames are decoded, or for subtitles ticks.
+// since each chunk of a segment may be a request. One that may have overtaken a styp waits for it first. Places are where frames are decoded, or for subtitles ticks.
 
 const (
 	// maxSegments is how many of an encoder's segments a track remembers.
@@ -32,6 +32,8 @@ type typedSegment struct {
 	to     int64 // a fragment that starts here or later is not its own
 	length int64 // of one of the channel's segments that starts at from
 	came   int64 // where its unbroken frames end
+	waited bool  // in vain, for the frames that follow those
+	stale  bool  // it is programme from before a restart, and not known to have been the last
 }
 
 // lasting returns a `to` for so long a segment. It is a little early, since segments differ by a frame or so.
@@ -45,6 +47,7 @@ type typing struct {
 	all      bool            // since then it has sent one, and is taken to give every segment one
 	longest  int64           // of the segments of programme while it was sure; 0 once it is another encoder
 	segments []*typedSegment // in the order that they came
+	news     bool            // an init segment has come since the last fragment
 }
 
 // marks is what a request's styp boxes have said.
@@ -56,7 +59,7 @@ type marks struct {
 
 // hearInit notes an init segment, and whether it is the same as the last.
 func (t *typing) hearInit(same bool) {
-	t.sure, t.all = false, false
+	t.sure, t.all, t.news = false, false, true
 	if !same {
 		t.longest = 0
 	}
@@ -81,11 +84,13 @@ func (u *Upload) isFiller(at, end, length int64) bool {
 		return false // its boxes are a store's, and say nothing of the encoder
 	}
 	m, t := &u.marks, &u.Track.typing
+	u.retyped, t.news = u.retyped || t.news, false
 	if m.typed && m.segment == nil {
-		m.segment = t.begin(at, max(length, 1), m.filler)
+		m.segment, u.retyped = t.begin(at, max(length, 1), m.filler), true
 	}
 	s, branded := m.segment, m.filler
 	if s == nil {
+		u.awaitStyp(at)
 		if s = t.lastBefore(at); s == nil {
 			return false
 		}
@@ -101,6 +106,23 @@ func (u *Upload) isFiller(at, end, length int64) bool {
 	}
 	t.hearProgramme(s, at, end)
 	return false
+}
+
+// awaitStyp gives frames that are missing before a place half a segment to come, if a styp was due among them.
+// It unlocks the track meanwhile. They may be lost, so the rest of their segment does not wait again.
+func (u *Upload) awaitStyp(at int64) {
+	t, until := &u.Track.typing, u.Host.Now().Mono+u.Channel.SegmentDuration()/2
+	for u.mayResume() && t.all {
+		s := t.lastBefore(at)
+		if s == nil || s.stale || s.waited || at <= max(s.came, s.from+s.length) {
+			return
+		}
+		if s.waited = u.Host.Now().Mono >= until; !s.waited {
+			u.Track.mu.Unlock()
+			u.Host.Sleep(RecheckEvery)
+			u.Track.mu.Lock()
+		}
+	}
 }
 
 // begin notes a segment, in place of any that started there.
@@ -127,6 +149,7 @@ func (t *typing) lastBefore(at int64) (last *typedSegment) {
 // hearProgramme learns from a fragment of programme whose last styp began s.
 func (t *typing) hearProgramme(s *typedSegment, at, end int64) {
 	switch most := longestSegment * s.length; {
+	case s.stale:
 	case t.sure:
 		t.longest = max(t.longest, s.length, min(s.came-s.from, most))
 	case t.longest > 0:

@@ -12,6 +12,7 @@ package ingest
 
 import (
 	"fmt"
+	"time"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/cue"
@@ -46,12 +47,14 @@ type Life interface {
 // Host is the process around the adapter.
 type Host interface {
 	Now() timeline.Instant
+	Sleep(d time.Duration)
 	Life() Life
 	// Open returns a place on this store's disk for a slot's copy.
 	Open(ref store.Ref) (Draft, error)
 	// PassOn returns a Draft that goes to the store of this site which takes the slot, or nil if there is none.
 	PassOn(ref store.Ref) Draft
 	// KeepRemnant makes what a request brought of an unfinished slot durable, for as long as the slot may need it. It may block.
+	// One for WholeTrack is needed until the next.
 	KeepRemnant(ref store.Ref, remnant []byte) error
 	// Remnants returns those of a slot, oldest first.
 	Remnants(ref store.Ref) [][]byte

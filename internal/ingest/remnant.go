@@ -19,11 +19,30 @@ import (
 // A remnant is a version, the digest of its encoding, its origin, its runs with their bytes, and a CRC-32C of all that. Each run has
 // the placer as its fragment left it, since the rest of the slot must be placed in the same way.
 
-const anonymousRemnant, unnumberedRemnant, remnantVersion = 1, 2, 3
+// Remnants of subtitles (text_remnant.go) and of a whole track (filler_remnant.go) have other layouts, and versions of their own.
+const anonymousRemnant, unnumberedRemnant, remnantVersion, textRemnant, typingRemnant = 1, 2, 3, 4, 5
 
 type remnant struct {
 	store.Ref
 	bytes []byte
+}
+
+func seal(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli))
+}
+
+// unseal returns a reader of a remnant, which has failed already if that is damaged.
+func unseal(b []byte) *codec.Coder {
+	end := max(len(b)-crc32.Size, 0)
+	c := codec.Reader(b[:end])
+	c.Check(end > 0 && crc32.Checksum(b[:end], castagnoli) == binary.BigEndian.Uint32(b[end:]), "a remnant's checksum")
+	return c
+}
+
+func codeVersion(c *codec.Coder, want uint8) {
+	version := want
+	codec.Uint(c, &version)
+	c.Check(version == want, "a remnant's version")
 }
 
 func codeRemnantHead(c *codec.Coder, encoding *outcome.Digest, o *origin) {
@@ -78,7 +97,7 @@ func codePlacing(c *codec.Coder, p *placing) {
 // record starts on a run of the current visit, whose bytes follow. That is in case the request ends within the slot.
 func (u *Upload) record(r *run) {
 	v, c := &u.visit, &u.recorded
-	if v.recording = v.keep && !v.passed && u.mayResume() && int64(len(c.Buf))+r.bytes <= 2*CopyLimit(v.Ref); !v.recording {
+	if v.recording = v.keep && u.mayResume() && int64(len(c.Buf))+r.bytes <= 2*CopyLimit(v.Ref); !v.recording {
 		return
 	}
 	if len(c.Buf) == 0 {
@@ -91,20 +110,18 @@ func (u *Upload) record(r *run) {
 // setAside makes a remnant of the visit. Only the last few of a long request can still be of use.
 func (u *Upload) setAside() {
 	if b := u.recorded.Buf; len(b) > 0 {
-		sealed := binary.BigEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli))
-		u.remnants = append(u.remnants[max(0, len(u.remnants)+1-maxUnfinished):], remnant{u.visit.Ref, sealed})
+		u.remnants = append(u.remnants[max(0, len(u.remnants)+1-maxUnfinished):], remnant{u.visit.Ref, seal(b)})
 	}
 }
 
 // readRemnant returns a remnant's runs and their last placing, or none if it is damaged or of another encoding.
 func readRemnant(b []byte, e *encoding) (runs []parked, last placing) {
-	end := len(b) - crc32.Size
-	if end < 0 || crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]) {
+	c := unseal(b)
+	if c.Err() != nil {
 		return nil, placing{}
 	}
 	var digest outcome.Digest
-	o := origin{from: Sender{Connection: string(b[end:])}} // if it names none, it shares no other's
-	c := codec.Reader(b[:end])
+	o := origin{from: Sender{Connection: string(b[len(c.Buf):])}} // if it names none, it shares no other's
 	for codeRemnantHead(c, &digest, &o); c.More() && digest == e.digest; {
 		p := parked{encoding: e, origin: o}
 		codePlacing(c, &last)
@@ -142,13 +159,13 @@ func (u *Upload) recallPlacer(near timeline.Slot) bool {
 // taken again in their order and as their senders', so a restart changes nothing in which runs are joined.
 func (u *Upload) recall() {
 	v := &u.visit
-	if !v.keep || v.passed || v.refused != nil || !u.mayResume() || u.Track.unfinishedOf(v.Slot, u.encoding) != nil {
+	if !v.keep || v.refused != nil || !u.mayResume() || u.Track.unfinishedOf(v.Slot, u.encoding) != nil {
 		return
 	}
 	for _, b := range u.Host.Remnants(v.Ref) {
 		if runs, _ := readRemnant(b, u.encoding); len(runs) > 0 {
 			earlier := Upload{Request: u.Request, config: u.config, encoding: u.encoding, doubted: u.doubted}
-			earlier.visit = visit{Ref: v.Ref, origin: runs[0].origin, life: v.life, keep: true}
+			earlier.visit = visit{Ref: v.Ref, origin: runs[0].origin, life: v.life, keep: true, passed: v.passed}
 			earlier.replay(runs)
 		}
 	}
@@ -159,7 +176,11 @@ func (u *Upload) replay(runs []parked) {
 	v := &u.visit
 	defer u.detach()
 	if runs[0].opens {
-		u.open(nil)
+		var passOn Draft
+		if v.passed {
+			passOn, v.refused = u.divert(v.Ref, store.ErrNotMine)
+		}
+		u.open(passOn)
 	}
 	for i, p := range runs {
 		p.slot, u.events = v.Slot, p.events

@@ -144,7 +144,8 @@ type rig struct {
 	saved     []saved
 	stated    store.Statement
 	remnants  map[store.Ref][][]byte
-	unclosed  int // drafts
+	unclosed  int    // drafts
+	meanwhile func() // runs whenever a request sleeps
 }
 
 type saved struct {
@@ -163,6 +164,11 @@ func (r *rig) say(format string, args ...any) {
 
 func (r *rig) Now() timeline.Instant {
 	return timeline.Instant{Mono: r.now, Wall: r.ch.Epoch.Add(r.now)}
+}
+func (r *rig) Sleep(d time.Duration) {
+	if r.now += d; r.meanwhile != nil {
+		r.meanwhile()
+	}
 }
 func (r *rig) Life() Life                                        { return r }
 func (r *rig) Do(call func(Store, timeline.Instant) error) error { return call(r, r.Now()) }

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/subtitle"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store"
 )
 
 // Subtitles have no frames to count and no keyframes to cut at. Their samples are cut at the slots' ends,
@@ -101,11 +99,15 @@ func (u *Upload) cutText(end int64) error {
 	start := u.samples[0].DecodeTime
 	for n := max(start/length, end/length-maxTextSlots, 0); g.Name(n) < end; n++ {
 		from, to := max(start, g.Name(n)), min(end, g.Name(n+1))
+		u.recallText(n)
 		if isSliver := from >= g.Name(n+1)-slack; isSliver && !open.awaits(n) {
 			continue // of a slot that has been dealt with
 		}
 		t := open.turnTo(n)
 		if err := t.add(u.samples, from, to); err != nil {
+			return err
+		}
+		if err := u.brought.turnTo(n).add(u.samples, from, to); err != nil {
 			return err
 		}
 		// A copy with a hole would compete with other sites' whole ones.
@@ -114,7 +116,7 @@ func (u *Upload) cutText(end int64) error {
 		case covered < length-2*slack:
 			u.shortNote = Copy{Slot: n, Verdict: Short, Frames: covered / g.FrameTicks, Wanted: g.Frames(n)}.String()
 		default:
-			t.made = true
+			t.made, u.brought = true, u.brought[:len(u.brought)-1] // it is the latest
 			if err := u.keepText(t); err != nil {
 				return err
 			}
@@ -133,11 +135,9 @@ func (u *Upload) keepText(t *textSlot) error {
 	var keep bool
 	err := u.life.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })
 	u.Feeder.broughtText(ref, err == nil && keep, u.Host.Now())
-	switch {
-	case errors.Is(err, store.ErrNotMine) && u.mayResume() && !u.doubted:
-		if a.draft = u.Host.PassOn(ref); a.draft != nil {
-			a.passed, err = true, nil
-		}
+	switch a.draft, err = u.divert(ref, err); {
+	case a.draft != nil:
+		a.passed = true
 	case err == nil && keep:
 		a.draft, err = u.Host.Open(ref)
 	case err != nil && !mayPass(err):

@@ -29,6 +29,7 @@ type Track struct {
 	placer   placer
 	text     textSlots
 	typing   typing
+	kept     keptTyping
 	began    int64 // the decode time of the last fragment that followed a styp
 	steady   steady
 	failures failures

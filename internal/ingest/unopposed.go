@@ -115,6 +115,9 @@ func (u *Upload) recallEarlier() {
 			earlier.visit.keep, err = s.Begin(ref, now)
 			return err
 		})
+		if unused := earlier.divertVisit(); unused != nil {
+			unused.Close()
+		}
 		earlier.recall()
 	}
 }

@@ -61,6 +61,8 @@ type Upload struct {
 	visit      visit
 	recorded   codec.Coder // the visit's runs
 	remnants   []remnant   // to be saved before it is answered
+	brought    textSlots   // its own subtitles, of slots whose copies it has not made
+	retyped    bool        // it has changed the track's typing, which is to be saved before more is read
 	visits     int
 	completed  bool        // it has made a complete copy
 	unsaved    []*delivery // made by the current Write
@@ -89,6 +91,9 @@ func (u *Upload) mayResume() bool { return u.Channel.External && u.Channel.Feed 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
 func (u *Upload) Write(p []byte) error {
 	err := u.take(p)
+	if u.retyped {
+		u.keepTyping()
+	}
 	u.save()
 	return err
 }
@@ -113,6 +118,7 @@ func (u *Upload) save() {
 func (u *Upload) take(p []byte) error {
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
+	u.recallTyping()
 	err := u.body.write(p)
 	if err != nil {
 		u.noteFailure(wasRefused)
@@ -125,6 +131,7 @@ func (u *Upload) Close() error {
 	if err := u.end(); err != nil {
 		return err
 	}
+	u.keepTyping()
 	for _, r := range u.remnants { // unlocked, since it waits for the disk
 		if err := u.Host.KeepRemnant(r.Ref, r.bytes); err != nil {
 			u.withhold(err)
@@ -141,6 +148,7 @@ func (u *Upload) end() error {
 		return err
 	}
 	u.leave(!u.mayResume())
+	u.setTextAside()
 	u.closedAt = u.Host.Now().Mono
 	return nil
 }

@@ -100,15 +100,8 @@ func (u *Upload) enter(r *run) error {
 			return err
 		}
 	}
+	passOn := u.divertVisit()
 	u.recallEarlier()
-	var passOn Draft
-	if errors.Is(v.refused, store.ErrNotMine) && u.mayResume() {
-		if u.doubted {
-			v.refused = errDoubt // what is passed on cannot be held back
-		} else if passOn = u.Host.PassOn(v.Ref); passOn != nil {
-			v.keep, v.passed, v.refused = true, true, nil
-		}
-	}
 	switch catchingUp := u.stream && errors.Is(v.refused, store.ErrTooLate); {
 	case v.refused != nil && !mayPass(v.refused) && !catchingUp:
 		return v.refused
@@ -121,6 +114,29 @@ func (u *Upload) enter(r *run) error {
 		u.recall()
 	}
 	return nil
+}
+
+// divert returns a Draft for a slot that the store has refused as another's, or else why the slot stays refused.
+func (u *Upload) divert(ref store.Ref, refused error) (Draft, error) {
+	if !errors.Is(refused, store.ErrNotMine) || !u.mayResume() {
+		return nil, refused
+	}
+	if u.doubted {
+		return nil, errDoubt // what is passed on cannot be held back
+	}
+	if passOn := u.Host.PassOn(ref); passOn != nil {
+		return passOn, nil
+	}
+	return nil, refused
+}
+
+// divertVisit is the same for the visit's slot.
+func (u *Upload) divertVisit() (passOn Draft) {
+	v := &u.visit
+	if passOn, v.refused = u.divert(v.Ref, v.refused); passOn != nil {
+		v.keep, v.passed = true, true
+	}
+	return passOn
 }
 
 // open starts a copy from its first frame. It never carries on another: the encoder may be another too.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,10 +20,9 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, err
 	}
 	ch, n := t.ch, ref.Slot
-	host := ch.hostNow()
-	earliest, latest := ch.slotAt(host-s.cluster.MaxSourceSkew)-1, ch.slotAt(host+s.cluster.MaxSourceSkew)+1
+	earliest := ch.slotAt(ch.hostNow()-s.cluster.MaxSourceSkew) - 1
 	switch {
-	case n > max(latest, ch.slot()+1), n < min(earliest, ch.floor.Below, ch.liveFrom()):
+	case n > ch.latestUpload(), n < min(earliest, ch.floor.Below, ch.liveFrom()):
 		return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps count from the channel's epoch, %s",
 			ErrOutOfTime, n, ch.slot(), ch.cfg.Epoch.UTC().Format(time.RFC3339))
 	case n >= ch.cfg.End && ch.ending.decided == 0 && ch.late(ch.cfg.End-1) > 0 && ch.seatAt(ch.cfg.End-1).mine:
@@ -62,6 +62,11 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	return true, nil
 }
 
+// latestUpload returns the last slot that an encoder may send by now.
+func (ch *channel) latestUpload() timeline.Slot {
+	return max(ch.slotAt(ch.hostNow()+ch.s.cluster.MaxSourceSkew), ch.slot()) + 1
+}
+
 // Progress says that an upload is still coming.
 func (s *Store) Progress(ref Ref, now timeline.Instant) {
 	s.advance(now)
@@ -81,6 +86,16 @@ func (s *Store) Discount(ref Ref) {
 func (s *Store) AwaitsUpload(ref Ref) bool {
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	return err == nil && ref.Slot < t.ch.cfg.End && t.awaits(ref.Slot) && !t.completed(ref.Slot)
+}
+
+// OutOfSight reports whether a slot is another store's or far ahead, so that AwaitsUpload says nothing of it.
+func (s *Store) OutOfSight(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return errors.Is(err, ErrNotMine)
+	}
+	ch, n := t.ch, ref.Slot
+	return n > ch.latestUpload() || n >= ch.floor.Below && !ch.seatAt(n).mine
 }
 
 // Complete takes this site's copy of a slot, which must be durable, and the init segment that it decodes with.

@@ -13,6 +13,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, range, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
+| [filler-without-its-styp](filler-without-its-styp.md) | Filler can be published if its `styp` is lost or very late |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
@@ -26,6 +27,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to a rare form of AAC, its slate keeps the first format |
+| [slot-split-between-two-stores](slot-split-between-two-stores.md) | A slot is lost at a site whose encoder turns to another store within it |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
@@ -67,6 +69,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [commands-keep-stale-copy](commands-keep-stale-copy.md) | Commands kept a stale cluster file if only packagers or archives' places had changed |
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
+| [confirmed-subtitles-and-passed-slots-lost](confirmed-subtitles-and-passed-slots-lost.md) | Confirmed subtitles, and frames of a slot that was being passed on, were lost in a restart |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trailed the sound |
@@ -110,6 +113,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-unstated-look-makes-gaps](feed-unstated-look-makes-gaps.md) | A feed that stated its shape or colour in only some keyframes was all gaps |
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
 | [file-drops-unarchived-slots](file-drops-unarchived-slots.md) | A channel, store or move could be removed while no archive had its slots |
+| [filler-forgotten-in-a-restart](filler-forgotten-in-a-restart.md) | Filler was published as programme after a restart of its store, or if a chunk overtook its `styp` |
 | [filler-in-several-requests](filler-in-several-requests.md) | Filler was published as programme if the chunks of its segment came in separate requests |
 | [filler-outlives-its-encoder](filler-outlives-its-encoder.md) | After an encoder was replaced, one filler segment turned all later programme into gaps |
 | [filler-published-in-parts](filler-published-in-parts.md) | Most of a filler segment was published as programme on a channel with parts |

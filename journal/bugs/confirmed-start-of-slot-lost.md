@@ -6,7 +6,7 @@
 
 **Fix.** Before the answer, the request's part of the slot is synced to a file of its own, a *remnant*. A request that finds no copy under way rebuilds one from the remnants, from the last that opens the slot, so that two encoders' frames are not mixed.
 
-**What stays.** Fragments of subtitles shorter than a slot, and slots that a store passes on during a move, are still gathered in memory.
+Subtitles, and slots that are passed on, [followed later](confirmed-subtitles-and-passed-slots-lost.md).
 
 **Cost.** A new folder, `remnants/`. Each such request makes and syncs a file, and every upload to an external channel is copied once more in memory. Neither was measured.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The track remembers its last segments. A request with no `styp` of its own goes by those.
 
-**What stays.** That is in memory. Chunks that come before their `styp`, or after a restart of the store within their segment, cannot be told from programme.
+Restarts, and chunks that come before their `styp`, [followed later](filler-forgotten-in-a-restart.md).
 
 **Cost.** Not measured.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
@@ -152,6 +153,9 @@ func (h storeHost) Now() timeline.Instant              { return h.instant() }
 func (h storeHost) Life() ingest.Life                  { return h }
 func (storeHost) Open(store.Ref) (ingest.Draft, error) { return nil, errNoRoom }
 func (storeHost) PassOn(store.Ref) ingest.Draft        { return nil }
+
+// Sleep is only for an encoder that sends a segment's chunks side by side.
+func (storeHost) Sleep(time.Duration) {}
 
 // A simulated encoder sends each slot in one request, and again from its start, so remnants are of no use.
 func (storeHost) KeepRemnant(store.Ref, []byte) error { return nil }

@@ -45,6 +45,9 @@ func (p *passing) Save(c ingest.Copy, done func(store.Location, error)) {
 		time.Sleep(ingest.RecheckEvery)
 		err = p.send(ctx, c.Init)
 	}
+	if all, key := &p.node.remnants, remnantKeyOf(p.ref); err == nil {
+		all.remove(key, all.numbers(key))
+	}
 	done(store.Location{}, err)
 }
 

@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
@@ -22,6 +24,8 @@ type remnants struct {
 	mu    sync.Mutex
 	files map[remnantKey][]int64 // their numbers
 	last  int64
+
+	waited map[remnantKey]time.Duration // for slots that are out of sight; only spent uses it
 }
 
 type remnantKey struct {
@@ -65,17 +69,36 @@ func (h ingestHost) KeepRemnant(ref store.Ref, remnant []byte) error {
 
 	err := disk.WriteFile(all.path(key, number), remnant, 0o640)
 	all.mu.Lock()
-	defer all.mu.Unlock()
-	all.files[key] = append(all.files[key], number) // even a failure may leave the file
+	earlier := all.files[key]
+	all.files[key] = append(earlier, number) // even a failure may leave the file
+	all.mu.Unlock()
+	if err == nil && key.slot == ingest.WholeTrack {
+		all.remove(key, earlier)
+	}
 	return err
+}
+
+func (all *remnants) numbers(key remnantKey) []int64 {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Sorted(slices.Values(all.files[key]))
+}
+
+func (all *remnants) remove(key remnantKey, numbers []int64) {
+	for _, number := range numbers {
+		_ = os.Remove(all.path(key, number)) // the next start finds one that stays
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	left := slices.DeleteFunc(slices.Clone(all.files[key]), func(number int64) bool { return slices.Contains(numbers, number) })
+	if all.files[key] = left; len(left) == 0 {
+		delete(all.files, key)
+	}
 }
 
 func (h ingestHost) Remnants(ref store.Ref) (found [][]byte) {
 	all, key := &h.remnants, remnantKeyOf(ref)
-	all.mu.Lock()
-	numbers := slices.Sorted(slices.Values(all.files[key]))
-	all.mu.Unlock()
-	for _, number := range numbers {
+	for _, number := range all.numbers(key) {
 		if remnant, err := os.ReadFile(all.path(key, number)); err == nil {
 			found = append(found, remnant)
 		}
@@ -83,32 +106,47 @@ func (h ingestHost) Remnants(ref store.Ref) (found [][]byte) {
 	return found
 }
 
-// keepRemnants deletes those of slots that are decided, or that this site has finished.
+// keepRemnants deletes those that are spent.
 func (n *node) keepRemnants(ctx context.Context) {
 	all := &n.remnants
 	timeline.Every(ctx, policy.ReleaseEvery, func() {
-		all.mu.Lock()
-		spent := maps.Clone(all.files)
-		all.mu.Unlock()
-		channels, l := n.lineup.Load().byID, n.voter.current()
-		l.read(func(core *store.Store, _ timeline.Instant) {
-			maps.DeleteFunc(spent, func(key remnantKey, _ []int64) bool {
-				ch, known := channels[key.channel]
-				return known && core.AwaitsUpload(store.Ref{Channel: ch.Channel, Track: key.track, Slot: key.slot})
-			})
-		})
+		var spent map[remnantKey][]int64
+		lineup, l := n.lineup.Load(), n.voter.current()
+		l.read(func(core *store.Store, _ timeline.Instant) { spent = all.spent(lineup, core) })
 		if len(spent) == 0 || l.awaitSync() != nil { // the copy that replaces them must be on record first
 			return
 		}
 		for key, numbers := range spent {
-			for _, number := range numbers {
-				_ = os.Remove(all.path(key, number)) // the next start finds one that stays
-			}
-			all.mu.Lock()
-			if all.files[key] = all.files[key][len(numbers):]; len(all.files[key]) == 0 {
-				delete(all.files, key)
-			}
-			all.mu.Unlock()
+			all.remove(key, numbers)
 		}
 	})
+}
+
+// slotKeeper is the part of store.Store that says which remnants are needed.
+type slotKeeper interface {
+	OutOfSight(ref store.Ref) bool
+	AwaitsUpload(ref store.Ref) bool
+}
+
+// spent returns the files of slots that are decided, or that this site has finished. Those of a slot that is passed on go
+// once its store has it. If the rest of that never comes nothing says so, and they wait for `retention`. Call it every policy.ReleaseEvery.
+func (all *remnants) spent(lineup *lineup, core slotKeeper) map[remnantKey][]int64 {
+	all.mu.Lock()
+	spent := maps.Clone(all.files)
+	all.mu.Unlock()
+	waited := map[remnantKey]time.Duration{}
+	maps.DeleteFunc(spent, func(key remnantKey, _ []int64) bool {
+		ch, known := lineup.byID[key.channel]
+		switch ref := (store.Ref{Channel: ch.Channel, Track: key.track, Slot: key.slot}); {
+		case !known, key.slot == ingest.WholeTrack:
+			return known
+		case core.OutOfSight(ref):
+			waited[key] = all.waited[key] + policy.ReleaseEvery
+			return waited[key] <= lineup.cluster.Retention
+		default:
+			return core.AwaitsUpload(ref)
+		}
+	})
+	all.waited = waited
+	return spent
 }

@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/ingest"
 	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
 )
 
 func TestRemnantsOutlastARestartInTheirOrder(t *testing.T) {
@@ -31,5 +33,46 @@ func TestRemnantsOutlastARestartInTheirOrder(t *testing.T) {
 		want = append(want, fmt.Sprint(i))
 		must(0, h.KeepRemnant(ref, []byte(want[i])))
 		must(0, os.WriteFile(stray, nil, 0o600))
+	}
+}
+
+// movedAt8 is a store that awaits slot 7, and whose later slots are another's.
+type movedAt8 struct{}
+
+func (movedAt8) OutOfSight(ref store.Ref) bool   { return ref.Slot >= 8 }
+func (movedAt8) AwaitsUpload(ref store.Ref) bool { return ref.Slot == 7 }
+
+func TestRemnantsStayForAsLongAsTheyMayBeNeeded(t *testing.T) {
+	const rounds = 5
+	data, ch := t.TempDir(), &config.Channel{Name: "news"}
+	l := &lineup{cluster: &config.Cluster{Retention: rounds * policy.ReleaseEvery}, byID: map[uint64]channel{ch.ID(): {Channel: ch}}}
+	h, slots := ingestHost{&node{}}, []int64{ingest.WholeTrack, 6, 7, 8}
+	h.remnants.open(data)
+	for _, version := range []string{"a", "b"} {
+		for _, slot := range slots {
+			must(0, h.KeepRemnant(store.Ref{Channel: ch, Slot: slot}, []byte(version)))
+		}
+	}
+	h.remnants.open(data)
+	expect := func(want string) {
+		t.Helper()
+		for key, numbers := range h.remnants.spent(l, movedAt8{}) {
+			h.remnants.remove(key, numbers)
+		}
+		var got string
+		for _, slot := range slots {
+			got += fmt.Sprintf("%s", h.Remnants(store.Ref{Channel: ch, Slot: slot}))
+		}
+		if got != want {
+			t.Fatalf("slots %v have %s; want %s", slots, got, want)
+		}
+	}
+	for range rounds {
+		expect("[b][][a b][a b]")
+	}
+	expect("[b][][a b][]")
+	clear(l.byID)
+	if expect("[][][][]"); len(must(os.ReadDir(h.remnants.dir))) != 0 {
+		t.Error("files are left")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
+	"time"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 type ingestHost struct{ *node }
 
 func (ingestHost) Now() timeline.Instant { return timeline.Now() }
+func (ingestHost) Sleep(d time.Duration) { time.Sleep(d) }
 func (h ingestHost) Life() ingest.Life   { return ingestLife{h.voter.current()} }
 
 func (h ingestHost) Dropped(ref store.Ref, err error) {

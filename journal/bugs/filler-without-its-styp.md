@@ -1,0 +1,21 @@
+# Filler can be published if its `styp` is lost or very late (open)
+
+**Found by** a model, in listing what [the fix for restarts and overtaking chunks](filler-forgotten-in-a-restart.md) leaves. The first case was also run on real processes.
+
+**How it shows.** A filler segment has several slots, as on a channel with parts, and its chunks come in separate requests. A later slot is taken for programme if:
+
+1. The chunk with the `styp` is lost, goes to the site's other store during a move, or comes over half a segment after that slot.
+2. That chunk is overtaken at all, and the store has had no `styp` since it restarted within programme.
+3. The encoder's segments are longer than the channel's, the store restarted within the only whole one so far, and the init segment has come again since.
+
+In the first case, programme that follows filler can be dropped as filler too.
+
+**Cause.** Nothing in a later chunk says what it is. The first case has a twin in which the missing chunk begins programme. In the others, the store does not know where the last segment of programme began.
+
+**What was built.** A wait of half a segment, and a remnant of what the store knows of filler. A longer wait only moves the limit, and delays programme whose first chunk is lost.
+
+**Not built.** Refusing every such chunk, which loses the twin's programme if its encoder sends nothing again. A synced file for every segment of programme, which would end the second case.
+
+**What to do.** Send a segment's chunks one after another, and repeat one that fails before the next. Or give every chunk of filler a `styp`.
+
+**Test.** `TestFillerIsKnownWhateverComesBefore` is marked.
