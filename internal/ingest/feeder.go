@@ -19,8 +19,8 @@ const (
 	firstResend = time.Second
 	// A tick that comes this late shows that the store was not running, and so has witnessed nothing.
 	missedTick = 5 * store.StateEvery
-	// firstStatement is how long after its uploads an encoder's statements may come back: they give up a dead connection, and then a dial.
-	firstStatement = 12 * time.Second
+	// firstStatement is how long after its uploads an encoder's statements may come back.
+	firstStatement = store.FirstStatement
 )
 
 // Feeder states the source's time and the slots that are still owed, for a channel whose encoders

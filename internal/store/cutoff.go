@@ -12,14 +12,31 @@ import (
 // An encoder that has gone without hanging up may only be cut off, however long that lasts. It then still makes segments,
 // and drops each when it is older than its keep. A gap is final, so the store gives each slot up no sooner.
 
+// unheardEncoder returns the channel's encoder, if that is cut off and has yet to speak of the channel: the store has
+// restarted, or the channel is new. The adapter's word does not count at first, since uploads may be back before statements.
+func (ch *channel) unheardEncoder() string {
+	s, f := ch.s, &ch.feeder
+	if len(s.lines.silent) == 0 || f.From != "" || f.heard && s.ranSince(f.firstAt) >= FirstStatement {
+		return ""
+	}
+	if encoder := s.cluster.EncoderOf(s.site, ch.cfg); s.isCutOff(encoder) {
+		return encoder
+	}
+	return ""
+}
+
 // resentFrom returns the first slot that an encoder which is gone but has not hung up may still have, if there is such an encoder.
 func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
-	if ch.feeder.From == "" || !ch.feederGone(true) {
+	encoder := ch.unheardEncoder()
+	if ch.feeder.From != "" && ch.feederGone(true) {
+		encoder = ch.feeder.From
+	}
+	if encoder == "" {
 		return 0, false
 	}
 	keep := policy.StalledFeeder
 	for _, e := range ch.s.cluster.Sites[ch.s.site].Encoders {
-		if e.Name == ch.feeder.From {
+		if e.Name == encoder {
 			keep = cmp.Or(e.Keep, keep)
 		}
 	}

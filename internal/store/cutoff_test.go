@@ -60,12 +60,133 @@ func TestEncodersThatHaveGoneForGoodHoldUpNoSlotOnceAnotherIsOnTime(t *testing.T
 	}
 }
 
+// listEncoders has the cluster file name each site's encoder.
+func (r *trio) listEncoders() {
+	for i := range r.cluster.Sites {
+		r.cluster.Sites[i].Encoders = []config.Encoder{{Name: "encoder"}}
+	}
+}
+
+// expectGapsOnlyBelow fails unless the slots from 101 are gaps up to about the given one, and no later one is.
+func (r *trio) expectGapsOnlyBelow(kept timeline.Slot) {
+	r.tb.Helper()
+	for n := timeline.Slot(101); n < r.ch.SlotAt(r.now.Wall); n++ {
+		if isGap := r.stateOf(n) == "gap"; isGap && n >= kept || !isGap && n < kept-3 {
+			r.tb.Fatalf("expected gaps only below slot %d, and slot %d is %s", kept, n, r.stateOf(n))
+		}
+	}
+}
+
+func TestAStatementMadeBeforeAnyFrameSpeaksOnlyOfItsPast(t *testing.T) {
+	r := afterOneSlot(t)
+	for range 20 * time.Second / StateEvery {
+		r.run(StateEvery)
+		for _, h := range r.hosts {
+			h.State(r.ch, Statement{From: "encoder"}, r.now)
+		}
+	}
+	last := r.ch.SlotAt(r.now.Wall)
+	r.expectGapsOnlyBelow(last)
+	r.run(45 * time.Second)
+	r.expectGapsOnlyBelow(last)
+}
+
+func TestAStatementThatWaitedThroughAPauseDoesNotSpeakOfIt(t *testing.T) {
+	r := cutOff(t)
+	r.now = timeline.Instant{Mono: r.now.Mono + 20*time.Second, Wall: r.now.Wall.Add(20 * time.Second)}
+	for _, h := range r.hosts {
+		h.State(r.ch, Statement{From: "encoder"}, r.now)
+	}
+	r.run(10 * time.Second)
+	r.expectGapsOnlyBelow(101)
+}
+
+func TestStoresThatRestartInACutWaitAsLongAsTheEncodersKeep(t *testing.T) {
+	r := cutOff(t)
+	r.listEncoders()
+	for range 3 {
+		r.run(20 * time.Second)
+		r.restartAllAfter(time.Second)
+	}
+	r.run(100 * time.Second)
+	r.expectGapsOnlyBelow(101)
+	r.restartAllAfter(time.Second)
+	r.run(time.Minute)
+	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall.Add(-courier.DefaultKeep)) - 1)
+}
+
+func TestUploadsThatComeBeforeStatementsDisownNothingAfterARestart(t *testing.T) {
+	r := cutOff(t)
+	r.listEncoders()
+	r.run(time.Minute)
+	r.restartAllAfter(time.Second)
+	r.run(10 * time.Second)
+	r.feed(FirstStatement - time.Second)
+	r.expectGapsOnlyBelow(101)
+	r.feed(10 * time.Second) // so it is an encoder that makes none
+	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall))
+}
+
+func TestStoresThatRestartWaitForNoEncoderThatIsNotCutOff(t *testing.T) {
+	for name, before := range map[string]func(*trio){
+		"it dies while they are down": func(*trio) {},
+		"it falls silent, and then hangs up": func(r *trio) {
+			r.run(5 * time.Second)
+			for _, h := range r.hosts {
+				h.Dismiss("encoder")
+			}
+		},
+		"it is back, and dies while they are down": func(r *trio) {
+			r.run(5 * time.Second)
+			for _, h := range r.hosts {
+				h.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+			}
+		},
+		"it has left the cluster file": func(r *trio) {
+			r.run(5 * time.Second)
+			for i := range r.cluster.Sites {
+				r.cluster.Sites[i].Encoders = nil
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := cutOff(t)
+			r.listEncoders()
+			before(r)
+			r.run(2 * TickEvery)
+			r.restartAllAfter(time.Second)
+			r.run(12 * time.Second)
+			r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall))
+		})
+	}
+}
+
+func TestAChannelThatIsAddedInACutWaitsForItsEncoders(t *testing.T) {
+	for _, hungUp := range []bool{false, true} {
+		r := cutOff(t)
+		r.listEncoders()
+		r.run(2 * time.Second)
+		r.addChannels(1)
+		r.ch = r.cluster.Channels[1]
+		r.ch.First = 105
+		for _, h := range r.hosts {
+			if h.Reconfigure(r.cluster, r.now); hungUp {
+				h.Dismiss("encoder")
+			}
+		}
+		if r.run(30 * time.Second); (r.stateOf(106) == "gap") != hungUp {
+			t.Errorf("with encoders that have hung up: %t, the slot is %s", hungUp, r.stateOf(106))
+		}
+	}
+}
+
 func TestEncodersThatAreCutOffAreWaitedForWithoutTheirConnections(t *testing.T) {
 	for name, lose := range map[string]func(*host){
-		"a proxy closes them": func(h *host) { h.Dismiss("encoder") },
-		"the stores restart":  func(h *host) { h.mustOpen() },
+		"a proxy closes them":                  func(h *host) { h.Dismiss("encoder") },
+		"the stores restart as the cut begins": func(h *host) { h.mustOpen() },
 	} {
 		r := cutOff(t)
+		r.listEncoders()
 		for _, h := range r.hosts {
 			lose(h)
 		}

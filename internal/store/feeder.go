@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const StateEvery = policy.StateEvery
 
 // StalledFeeder is how long a store waits for a feeder that has fallen silent with its connection open.
 const StalledFeeder = policy.StalledFeeder
+
+// FirstStatement is how long after its uploads an encoder's statements may come back.
+const FirstStatement = policy.FirstStatement
 
 // Statement is what a site's feeder says of one channel. The feeder is the encoder, or the ingest
 // adapter on its behalf. Each statement replaces the last.
@@ -49,6 +53,8 @@ type feeder struct {
 	heardAt   time.Duration // running time; after a start, when a feeder has had time to connect
 	begunAt   time.Duration // the same, of its last upload of pictures or sound
 	refusedAt time.Duration // when the store last could not keep a copy
+	firstAt   time.Duration // running time of its first statement
+	madeAt    time.Duration // monotonic; of its last statement that cannot have waited through a pause
 }
 
 // State takes a feeder's statement. The store keeps st.Owed, so the caller must not change it.
@@ -59,12 +65,18 @@ func (s *Store) State(cfg *config.Channel, st Statement, now timeline.Instant) {
 		return
 	}
 	ch := t.ch
+	if s.noteLine(st.From, ch); !ch.feeder.heard {
+		ch.feeder.firstAt = s.running()
+	}
 	if ch.bearings.followed && st.Now != 0 {
 		st.Now = ch.now() // with no input, the feeder only counts on from a time that the peers have corrected
 	}
 	// One that is read at the end of a pause may be as old as the pause, and no other need follow.
 	resumedAt := s.stopwatch.resumedAt
 	stale := resumedAt > 0 && s.ranSince(resumedAt) < StateEvery && st.Now < ch.now()
+	if !stale {
+		ch.feeder.madeAt = s.now.Mono
+	}
 	if ch.feeder.Statement, ch.feeder.heard, ch.feeder.heardAt = st, true, s.running(); st.Now != 0 && !stale {
 		ch.noteStated(st.Now)
 		ch.clock.Anchor(s.now, st.Now)
@@ -77,6 +89,7 @@ func (s *Store) State(cfg *config.Channel, st Statement, now timeline.Instant) {
 // Dismiss says that an encoder no longer stands behind its statements: it has closed its last connection,
 // or a post that replaces them all follows.
 func (s *Store) Dismiss(encoder string) {
+	s.dropLine(encoder)
 	for _, ch := range s.channelList {
 		if ch.feeder.From == encoder {
 			ch.feeder.From = ""
@@ -89,11 +102,18 @@ func (f *feeder) owes(track uint8, from, to timeline.Slot) bool {
 	return int(track) < len(f.Owed) && slices.ContainsFunc(f.Owed[track], func(owed Slots) bool { return owed.From < to && from < owed.To })
 }
 
-// spokeAfter reports whether the last statement was made after that time of the source, or by a feeder that has seen no frame.
-func (f *feeder) spokeAfter(t time.Duration) bool { return f.Now >= t || f.heard && f.Now == 0 }
+// spokeAfter reports whether the last statement was made after that time of the source. One from a feeder
+// that has seen no frame is timed by the store's clock: frames may have come since.
+func (ch *channel) spokeAfter(t time.Duration) bool {
+	f := &ch.feeder
+	if !f.heard || ch.unheardEncoder() != "" {
+		return false
+	}
+	return cmp.Or(f.Now, ch.now()-ch.s.since(f.madeAt)) >= t
+}
 
 func (s *Store) newFeeder() feeder {
-	return feeder{heardAt: s.running() + policy.RejoinSpread, begunAt: never, refusedAt: never}
+	return feeder{heardAt: s.running() + policy.RejoinSpread, begunAt: never, refusedAt: never, madeAt: never}
 }
 
 func (ch *channel) feederSilent(old bool) bool {
@@ -154,12 +174,12 @@ func (t *track) supply(sp *openSpan) policy.Supply {
 	late, gone := ch.late(last), ch.feederGone(last < ch.liveFrom()) && !t.mayBeKept(sp)
 	ruledOut := sp.Val.own == ownShort || sp.From == last && t.distrusted(&sp.Val, last)
 	owed := !gone && ch.feeder.owes(t.index, sp.From, sp.To)
-	if t.textMissing(sp, late, owed) && (gone || ch.feeder.spokeAfter(ch.cfg.Segment.Times(last)+ch.cfg.Duration()/2)) && !t.mayRecover(sp.From) {
+	if t.textMissing(sp, late, owed) && (gone || ch.spokeAfter(ch.cfg.Segment.Times(last)+ch.cfg.Duration()/2)) && !t.mayRecover(sp.From) {
 		return policy.Missing
 	}
 	owed = owed || t.isText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
 	// A statement speaks only of slots that were well over when it was made, however long ago that was.
-	spoken := ch.feeder.spokeAfter(ch.cfg.Segment.Times(sp.To + ch.cfg.Slots(1)))
+	spoken := ch.spokeAfter(ch.cfg.Segment.Times(sp.To + ch.cfg.Slots(1)))
 	switch elsewhere := t.sentElsewhere(sp); {
 	case t.mayRecover(sp.From), elsewhere && !t.holdsUpLive(sp):
 		return policy.Withheld

@@ -96,6 +96,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).board().Code(c)
 		case damageRecord:
 			s.codeDamage(c)
+		case linesRecord:
+			s.lines.replay(c)
 		default: // a later release's, which has a length
 			c.Check(kind >= framed, "a record's kind is unknown")
 		}

@@ -99,6 +99,9 @@ func (s *Store) snapshot() []byte {
 			}
 		}
 	}
+	if len(s.lines.silent) > 0 {
+		b = appendRecord(b, linesRecord, s.lines.code)
+	}
 	return s.appendKeeping(b)
 }
 

@@ -48,6 +48,7 @@ type Store struct {
 	agendas    [ages]agenda
 	wasStarted [2]bool // started and starting, at the last tick
 
+	lines    lines
 	commits  commits
 	files    files
 	fetches  fetches
@@ -112,6 +113,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.stopwatch.tick(s.now.Mono)
 	s.dropVisitors()
 	s.watchStandings()
+	s.watchLines()
 	s.keepAppointments()
 	for _, p := range s.peerList {
 		s.serveUnsent(p)

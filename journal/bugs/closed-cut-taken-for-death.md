@@ -3,14 +3,21 @@
 **Found by** a model, in [the fix for cuts that hold their bytes](cut-off-encoders-given-up.md). On real processes, proxies closed and refused all three encoders' connections for 30 s. 13 of 15 slots were gaps on each of two channels.
 
 **How it shows.** It takes the cut at every site that has the media. The slots are gaps at their deadlines, and the encoders' resends come too late.
-So it is if the stores restart during a cut of any kind, and with encoders that make no statements: the store then knows of no connection to wait on.
+So it is wherever a store has seen no open connection fall silent:
+
+- The cut begins while the store is down, or in its last second. With all stores down for 60 s and the links back 6 s after them, a model-run record of clients' requests found 13 gaps in 33 slots. [A restart later in a cut](restart-forgets-cut-off-encoder.md) is fixed.
+- The store loses its disk during the cut.
+- The encoder makes no statements, or had no channel at that store before the cut.
+
+If two sites' encoders are dead and only the third is cut off, those two sites are a healthy pair, and time wins: 27 gaps in a cut of 60 s.
 
 **Cause.** A store sees the same when its encoder is killed: a connection that ends, and then nothing. Promise 5 wants a dead encoder's slots listed within three segments, and a gap is final.
 Until the link is back, no message can tell the two apart. So no rule keeps both that promise and this media.
+The same holds for a store that starts and hears nothing: its disk and its messages are the same whether the encoder was killed or cut off while it was down.
 
 **What was built.** A store that takes no close for a death. The same cut left no gap. But 30 s after all three encoders were killed, live was 16 slots behind, and not 3. It was dropped, since that breaks promise 5 on a plainer fault.
 
-**Not built.** A farewell from an encoder that stops, which a killed one cannot send. A record of the connection on the store's disk, which would cover only the restart.
+**Not built.** A farewell from an encoder that stops, which a killed one cannot send. A record on disk of every open connection, and not only the silent ones: after a power cut that the encoders do not survive, it would hold every gap back for their `keep`.
 
 **What to do.** Put no proxy between an encoder and its store, and have firewalls there drop packets and not reject them.
 

@@ -41,6 +41,8 @@ const (
 	// StalledFeeder is how long an encoder may be silent with its connection open. It ends the wait for one
 	// that hangs, or whose machine has gone without a word. One that is only cut off keeps its segments as long.
 	StalledFeeder = 3 * time.Minute
+	// FirstStatement is how long after its uploads an encoder's statements may come back: they give up a dead connection, and then a dial.
+	FirstStatement = 12 * time.Second
 	// Heartbeat is the longest that a store is silent towards a store of another site.
 	Heartbeat = 60 * time.Millisecond
 	// PackagerHeartbeat may be longer, since a packager's own heartbeats are answered at once.
