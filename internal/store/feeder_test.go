@@ -256,3 +256,49 @@ func TestAHungEncoderHoldsUpNoGapWhenThePeersEncoderHasNoInput(t *testing.T) {
 		}
 	}
 }
+
+// Two sites' copies are short, and the third's encoder keeps a whole one that its store has not taken.
+func TestTimeWinsOnlyIfTwoStoresTakeWrites(t *testing.T) {
+	for full, want := range map[int]string{1: "gap", 2: "open", 3: "open"} {
+		r := afterOneSlot(t)
+		holder := r.hosts[2]
+		run := func(d time.Duration, full int) {
+			for range d / StateEvery {
+				for i, h := range r.hosts {
+					st := Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{{{102, 200}}}}
+					if h == holder {
+						st.Owed[0][0].From = 101
+					}
+					if h.State(r.ch, st, r.now); i >= len(r.hosts)-full {
+						h.Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+					}
+				}
+				r.run(StateEvery)
+			}
+		}
+		if run(7*time.Second, full); r.stateOf(101) != want {
+			t.Fatalf("with %d stores full, the slot is %s", full, r.stateOf(101))
+		}
+		if run(6*time.Second, min(full, 1)); r.stateOf(101) != "gap" {
+			t.Errorf("once two of %d have room again, the slot is %s", full, r.stateOf(101))
+		}
+	}
+}
+
+// The third store cannot even write its votes, so it is absent.
+func TestFullStoresDoNotPresumeAnAbsentOneEmpty(t *testing.T) {
+	r := afterOneSlot(t)
+	r.hosts = r.hosts[:2]
+	for range 25 * time.Second / StateEvery {
+		for _, h := range r.hosts {
+			h.Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+		}
+		r.feed(StateEvery, Slots{101, 110}, Slots{111, 200})
+	}
+	if got := r.stateOf(110); got != "open" {
+		t.Fatalf("the slot is %s", got)
+	}
+	if r.feed(5*time.Second, Slots{111, 200}); r.stateOf(110) != "gap" {
+		t.Errorf("once they have room, the slot is %s", r.stateOf(110))
+	}
+}

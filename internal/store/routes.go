@@ -18,6 +18,7 @@ type shunning struct {
 	said     [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
 	saidAt   [outcome.Sites]time.Duration
 	punctual [outcome.Sites]bool          // see wire.Shun
+	refusing [outcome.Sites]bool          // the same
 	ailingAt [outcome.Sites]time.Duration // running time; until when a peer's word was that its encoder is not on time
 
 	lateSlot timeline.Slot // the last whose own upload began later than a route waits
@@ -51,8 +52,9 @@ func (ch *channel) tellShuns() {
 		return
 	}
 	sh.said[s.site], sh.saidAt[s.site] = shuns, s.now.Mono
+	punctual := ch.feeder.From != "" && !ch.feederSilent(false) && !ch.refusing()
 	for _, p := range ch.seatAt(ch.slot()).peers {
-		ch.tell(p, &wire.Shun{Sites: shuns, Punctual: ch.feeder.From != "" && !ch.feederSilent(false) && !ch.refusing()})
+		ch.tell(p, &wire.Shun{Sites: shuns, Punctual: punctual, Refusing: ch.refusing()})
 	}
 }
 
@@ -109,6 +111,23 @@ func (ch *channel) hearShun(p *peer, m *wire.Shun) {
 		sh.ailingAt[p.site] = ch.s.running()
 	}
 	sh.said[p.site], sh.saidAt[p.site], sh.punctual[p.site] = m.Sites, ch.s.now.Mono, m.Punctual
+	sh.refusing[p.site] = m.Refusing
+}
+
+// outOfRoom reports whether refused copies leave slot n with no two voters that could save it.
+func (ch *channel) outOfRoom(n timeline.Slot) bool {
+	s, sh := ch.s, &ch.shunning
+	refusing, well := 0, 0
+	for site, p := range ch.seatAt(n).peers {
+		me := site == int(s.site)
+		switch {
+		case me && ch.refusing(), s.live(p) && sh.refusing[site] && s.since(sh.saidAt[site]) < 3*policy.ShunRepeat:
+			refusing++
+		case me, s.live(p):
+			well++
+		}
+	}
+	return refusing > 0 && well < 2
 }
 
 // sites returns how the three voters of slot n look.

@@ -229,6 +229,7 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 	if late >= ch.segment/2 && ch.allBehind(sp.From) {
 		scene.FallBehind()
 	}
+	scene.OutOfRoom = scene.Overdue && ch.outOfRoom(sp.From)
 	if late >= ch.segment {
 		ch.markBarren(&scene.Sites, sp.From)
 	}

@@ -128,6 +128,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [full-disk-trusts-short-archive](full-disk-trusts-short-archive.md) | Full stores left segments to archives that were about to delete them |
 | [full-disks-never-decide-backlog](full-disks-never-decide-backlog.md) | Two stores that filled with differing copies during a partition never decided them, and stayed full |
 | [full-disks-stay-paused](full-disks-stay-paused.md) | Stores that filled while a region was down stayed paused after its return |
+| [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores with full disks agreed on a gap that the third site's encoder kept whole |
 | [gap-ballot-outruns-a-loan](gap-ballot-outruns-a-loan.md) | A gap was decided while a lent copy was on its way |
 | [gaps-cut-anew-from-their-end](gaps-cut-anew-from-their-end.md) | A refilling archive wrote indexes over a run of gaps that no other region had |
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |
@@ -246,6 +247,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [replacements-last-chunk-distrusted](replacements-last-chunk-distrusted.md) | A replacement encoder's whole slot was confirmed and not used, if the one before died just before its last request |
 | [reprieve-makes-gap-late](reprieve-makes-gap-late.md) | The longer wait for a restarting site listed a gap after three segments |
 | [reprieved-site-never-heard-again](reprieved-site-never-heard-again.md) | A site that came back after its reprieve got no promise, and the slot stayed open |
+| [restart-forgets-cut-off-encoder](restart-forgets-cut-off-encoder.md) | A store that restarted while its encoder was cut off took the encoder for dead |
 | [restart-takes-refused-file](restart-takes-refused-file.md) | A node that restarted took a file that it had refused, and slots got two outcomes |
 | [restart-then-reorder-loses-slot](restart-then-reorder-loses-slot.md) | A restarted encoder that started its slot again lost it if two chunks swapped |
 | [restarted-encoder-frames-mixed](restarted-encoder-frames-mixed.md) | Frames of an encoder and of its restart were joined into a corrupt segment |
@@ -313,6 +315,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [unfed-sites-keep-a-peers-mistake](unfed-sites-keep-a-peers-mistake.md) | Four seconds of one site's wrong time turned a channel into gaps for good, if the other two had no input |
 | [unread-terms-skip-notice](unread-terms-skip-notice.md) | A packager that could not read its archive's terms told the stores that a notice was over |
 | [unreadable-file-not-read-again](unreadable-file-not-read-again.md) | A cluster file that was unreadable for a moment was never read again |
+| [untimed-statement-speaks-for-ever](untimed-statement-speaks-for-ever.md) | A channel that started while its encoders were cut off lost every slot until they were heard again |
 | [up-on-a-renamed-folder](up-on-a-renamed-folder.md) | `up` on a renamed folder started a new cluster in the old place, and listed the history as gaps |
 | [upgrade-changes-slate-bytes](upgrade-changes-slate-bytes.md) | After the upgrade from the first release, slates that it listed had other bytes under the same URLs |
 | [upgrade-reports-shorter-retention](upgrade-reports-shorter-retention.md) | After an upgrade, a young archive reported a shortened retention though nothing had changed |
