@@ -37,7 +37,7 @@ func newer(a, b wire.Plan) wire.Plan {
 
 // marksAt returns what this store proposes with slot n of an open range.
 func (t *track) marksAt(r *openRange, n timeline.Slot) outcome.Marks {
-	format := cmp.Or(t.slateMarks(n), r.plan.Marks&outcome.SlateFormat) // a new store knows nothing from before its seat
+	format := t.gapMarks(n, r.plan.Marks)
 	if t != t.ch.lead() {
 		return outcome.Text.If(t.isText()) | format
 	}

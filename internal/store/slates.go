@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"lockstep/internal/cluster/config"
@@ -16,6 +17,35 @@ import (
 // lastFormat is the slate's format for each of the few init segments that it was last worked out for.
 type lastFormat map[outcome.Digest]outcome.Marks
 
+// gapMarks returns what this store proposes with a gap in slot n, given the marks that its peers would name.
+func (t *track) gapMarks(n timeline.Slot, peers outcome.Marks) outcome.Marks {
+	format := cmp.Or(t.slateMarks(n), peers&outcome.SlateFormat) // a new store knows nothing from before its seat
+	if !t.hasNoMediaBefore(n) {
+		return format
+	}
+	if format == 0 {
+		format, _ = t.formatOfInit(t.inits.told) // what this site's encoder is about to send
+	}
+	if format == 0 {
+		format = outcome.SlateIn(uint8(slate.Track{Width: t.ch.cfg.Tracks[t.index].Width}.Usual()))
+	}
+	return format | outcome.Unfed
+}
+
+// hasNoMediaBefore reports whether outside encoders feed the track, and no outcome before slot n that is known here has media.
+// An undecided copy does not count, since its slot may yet be a gap.
+func (t *track) hasNoMediaBefore(n timeline.Slot) bool {
+	if !t.ch.cfg.External || t.isText() || !t.ch.floor.Unfed.Has(int(t.index)) {
+		return false
+	}
+	for _, e := range slices.Backward(t.ledger.Within(t.ch.cfg.First, n)) {
+		if !e.Val.IsGap() {
+			return false
+		}
+	}
+	return true
+}
+
 // slateMarks returns the format of the last media before slot n that is known here. Gaps hand it on. After a pause,
 // that media may be a copy that is not yet decided.
 func (t *track) slateMarks(n timeline.Slot) outcome.Marks {
@@ -27,7 +57,7 @@ func (t *track) slateMarks(n timeline.Slot) outcome.Marks {
 	since := cfg.First
 	for _, e := range slices.Backward(t.ledger.Within(cfg.First, n)) {
 		format, known := t.formatOf(e.Val.Value)
-		if marks = format | e.Val.Marks&outcome.SlateFormat; known || marks != 0 {
+		if marks = format | outcome.SlateIn(e.Val.Marks.Slate()); known || marks != 0 {
 			since = min(e.To, n)
 			break
 		}
@@ -47,12 +77,16 @@ func (t *track) slateMarks(n timeline.Slot) outcome.Marks {
 
 // formatOf returns the format of a slate that follows a copy, unless its init segment has yet to come from a peer.
 func (t *track) formatOf(v outcome.Value) (marks outcome.Marks, known bool) {
-	track, in := &t.ch.cfg.Tracks[t.index], &t.inits
 	if v.IsGap() {
 		return 0, false
 	}
-	if marks, known = in.slate[v.Init]; !known {
-		like, err := cmaf.ParseInit(in.find(v.Init))
+	return t.formatOfInit(v.Init)
+}
+
+func (t *track) formatOfInit(d outcome.Digest) (marks outcome.Marks, known bool) {
+	track, in := &t.ch.cfg.Tracks[t.index], &t.inits
+	if marks, known = in.slate[d]; !known {
+		like, err := cmaf.ParseInit(in.find(d))
 		if err != nil {
 			return 0, false
 		}
@@ -60,7 +94,7 @@ func (t *track) formatOf(v outcome.Value) (marks outcome.Marks, known bool) {
 		if marks = outcome.SlateIn(uint8(format)); in.slate == nil || len(in.slate) >= spareInits {
 			in.slate = lastFormat{}
 		}
-		in.slate[v.Init] = marks
+		in.slate[d] = marks
 	}
 	return marks, true
 }

@@ -13,7 +13,7 @@ import (
 func TestAGapNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
 	r := newSlateTrio(t)
 	const avc, hevc = 1, 2
-	slots := []struct{ media, slate uint8 }{{0, 0}, {avc, 0}, {0, avc}, {hevc, 0}, {0, hevc}, {0, hevc}, {avc, 0}, {0, avc}}
+	slots := []struct{ media, slate uint8 }{{0, avc}, {avc, 0}, {0, avc}, {hevc, 0}, {0, hevc}, {0, hevc}, {avc, 0}, {0, avc}}
 	for i, slot := range slots {
 		n := r.ch.First + timeline.Slot(i)
 		r.feedIn(slate.Format(slot.media), n, n+1)
@@ -104,4 +104,32 @@ func TestAGapAfterAPauseNamesTheFormatOfTheBacklog(t *testing.T) {
 	r.feedIn(0, 130, 134)
 	r.expectSlate(125, 2)
 	r.expectSlate(131, 2)
+}
+
+func TestAGapBeforeATracksFirstMediaNamesAFormat(t *testing.T) {
+	const avc, hevc = 1, 2
+	for _, hasSlate := range []bool{true, false} {
+		for announced, want := range map[slate.Format]uint8{0: avc, hevc: hevc} {
+			r := newSlateTrio(t)
+			r.ch.Slate = hasSlate
+			r.restartAllAfter(0)
+			track := &r.ch.Tracks[0]
+			if like, ok := (slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}).In(announced); ok {
+				for _, h := range r.hosts {
+					h.AnnounceInit(r.ch, 0, like.Init(), r.now)
+				}
+			}
+			r.feedIn(0, 100, 102)
+			r.feedIn(hevc, 102, 103)
+			r.feedIn(0, 103, 104)
+			r.run(5 * time.Second)
+			unfed := outcome.SlateIn(want) | outcome.Unfed
+			for i, marks := range []outcome.Marks{unfed, unfed, 0, outcome.SlateIn(hevc).If(hasSlate)} {
+				n := 100 + timeline.Slot(i)
+				if got := r.hosts[0].Slots(r.ch, n, n+1)[0].Tracks[0].Marks & outcome.SlateFormat; got != marks {
+					t.Errorf("slate %v, announced %d: slot %d has the marks %#x; want %#x", hasSlate, announced, n, got, marks)
+				}
+			}
+		}
+	}
 }

@@ -43,8 +43,12 @@ const (
 	Resumes Marks = 1 << 2
 )
 
-// SlateFormat holds, on a gap, the slate.Format of the track's media before it. With 0 a slate is like the track's first media.
-const SlateFormat Marks = 0xff << slateFormatAt
+// SlateFormat holds, on a gap, the slate.Format of the track's media before it, and Unfed. With 0 a slate is like the track's first media.
+const SlateFormat Marks = 0xff<<slateFormatAt | Unfed
+
+// Unfed is set on a gap that was decided before any of its track's media. It names a format even without a slate, and
+// nothing that is published of it depends on the media to come.
+const Unfed Marks = 1 << 15
 
 const slateFormatAt = 3
 

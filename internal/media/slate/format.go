@@ -42,6 +42,15 @@ func (t Track) Format() Format {
 	return 0
 }
 
+// Usual returns the format for a track of which nothing is known: H.264, or stereo AAC.
+func (t Track) Usual() Format {
+	const stereo = 2
+	if t.Width > 0 {
+		return avcFormat
+	}
+	return aacFormats + stereo
+}
+
 // In returns the track's slate in a format, and whether that is one for its kind of track.
 func (t Track) In(f Format) (Track, bool) {
 	var like []byte

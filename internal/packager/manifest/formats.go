@@ -64,10 +64,7 @@ func (f *formats) slate(track int, format uint8) *cmaf.Init {
 
 // standIn returns what the init segment of a track's gap or slate in a row says.
 func (f *formats) standIn(track int, row outcome.Row) *cmaf.Init {
-	if !f.Channel.SlateIn(row) {
-		return f.slate(track, 0)
-	}
-	return f.slate(track, row.Tracks[track].Marks.Slate())
+	return f.slate(track, standInFormat(f.Channel, track, row))
 }
 
 // nextSlate returns what the init segment would say of a slate that followed a row.
@@ -117,8 +114,8 @@ func (f *formats) usual(track int) *cmaf.Init {
 		}
 	}
 	for _, row := range slices.Backward(f.Rows) {
-		if format := row.Tracks[track].Marks.Slate(); format != 0 && !f.isLikeModel(track, format) {
-			return f.slate(track, format)
+		if marks := row.Tracks[track].Marks; marks.Has(outcome.Unfed) || marks.Slate() != 0 && !f.isLikeModel(track, marks.Slate()) {
+			return f.slate(track, marks.Slate())
 		}
 	}
 	if segment := f.model(track); segment != nil {
@@ -153,7 +150,7 @@ func (f *formats) codecs(codecs []string, track int) []string {
 		}
 	}
 	if !media && slates == nil {
-		add(f.slate(track, 0))
+		add(f.standIn(track, f.Rows[len(f.Rows)-1]))
 	}
 	for _, init := range slates {
 		add(init)

@@ -128,7 +128,7 @@ func initOf(ch *config.Channel, track int, row outcome.Row) (folder, init string
 	case !choice.IsGap():
 		return "", outcome.InitFile(choice.Init)
 	case ch.SlateIn(row) && !choice.IsAbsent():
-		return SlateFolder, SlateFolder + slateInitFile(ch, track, choice)
+		return SlateFolder, SlateFolder + standInFile(ch, track, row)
 	}
 	return "", ""
 }

@@ -203,10 +203,10 @@ func (w periodWriter) representation(i int) {
 	folder, file := "", outcome.InitFile(choice.Init)
 	switch {
 	case choice.IsGap() && slate:
-		folder, file = SlateFolder, slateInitFile(ch, i, choice)
+		folder, file = SlateFolder, standInFile(ch, i, w.row)
 		w.raw(`<SupplementalProperty schemeIdUri="` + slateClass + "\"/>\n")
 	case choice.IsGap():
-		folder = GapFolder
+		folder, file = GapFolder, standInFile(ch, i, w.row)
 	}
 	if ch.HasParts() {
 		folder = PartFolder + folder

@@ -15,7 +15,7 @@ const SlateFolder = "slate/"
 // slateClass marks a slate: an HLS date range's class, and a DASH property's scheme.
 const slateClass = "urn:lockstep:slate:1"
 
-// GapFolder is the folder, inside a track's, to which an MPD points for a gap. Its init.mp4 is
+// GapFolder is the folder, inside a track's, to which an MPD points for a gap. Its init segments are
 // the slate's, and each {tfdt}.m4s is MissingContent.
 const GapFolder = "gap/"
 
@@ -58,9 +58,15 @@ func SlateNamed(ch *config.Channel, track int, digest outcome.Digest) (slate.Tra
 	return slate.Track{}, false
 }
 
-// slateInitFile returns the name of the init segment of a gap's slate.
-func slateInitFile(ch *config.Channel, track int, gap outcome.Choice) string {
-	if s, ok := SlateIn(ch, track, gap.Marks.Slate()); ok {
+// standInFormat returns the format of a track's gap or slate in a row, or 0 if it is like the track's first media.
+func standInFormat(ch *config.Channel, track int, row outcome.Row) uint8 {
+	marks := row.Tracks[track].Marks
+	return marks.If(ch.SlateIn(row) || marks.Has(outcome.Unfed)).Slate()
+}
+
+// standInFile returns the name of the init segment of a track's gap or slate in a row.
+func standInFile(ch *config.Channel, track int, row outcome.Row) string {
+	if s, ok := SlateIn(ch, track, standInFormat(ch, track, row)); ok {
 		return outcome.InitFile(outcome.DigestOf(s.Init()))
 	}
 	return outcome.FirstInitFile

@@ -39,7 +39,7 @@ func mediaResponse(track *config.Track, b body) web.Response {
 func (c *channel) initSegment(s *state, q *request, later web.Replier) web.Response {
 	ch, track := s.Channel, int(q.track)
 	switch {
-	case q.standIn == slate && !q.init.IsZero():
+	case q.standIn != noStandIn && !q.init.IsZero():
 		return c.slateInit(recipe{channel: ch, kind: initSegment, track: q.track, init: q.init, slate: true}, later)
 	case q.standIn != noStandIn:
 		return c.standIn(s, recipe{kind: initSegment, track: q.track}, later)

@@ -55,9 +55,12 @@ type rig struct {
 	keepsAll bool // the cluster file wants even what has expired
 	alike    bool // every slot has the same outcome, which spares hashing a long history
 
+	unfedArchive bool
+
 	mu      sync.Mutex
 	gaps    map[timeline.Slot]bool
 	formats map[timeline.Slot]uint8 // of the slates of the first track
+	unfed   bool                    // its gaps are marked so
 	floor   timeline.Slot           // the stores have freed what lies below
 	expired timeline.Slot           // and so has the archive
 	deleted span.Map[struct{}]      // by every archive, though the cluster file keeps it now
@@ -132,7 +135,7 @@ func (r *rig) choice(track int, n timeline.Slot) outcome.Choice {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.gaps[n] {
-		return outcome.Choice{Marks: outcome.SlateIn(r.formats[n]).If(track == 0)}
+		return outcome.Choice{Marks: (outcome.SlateIn(r.formats[n]) | outcome.Unfed.If(r.unfed)).If(track == 0)}
 	}
 	return outcome.Choice{Value: outcome.Of(segmentBytes(track, n))}
 }
@@ -184,6 +187,9 @@ func (r *rig) Rows(ctx context.Context, _ *config.Channel, from, to timeline.Slo
 }
 
 func (r *rig) ArchivedInit(_ context.Context, _ *config.Channel, name outcome.InitName) ([]byte, error) {
+	if r.unfedArchive {
+		return nil, errors.New("no init segment is archived")
+	}
 	return r.inits[name.Track], nil
 }
 

@@ -68,6 +68,7 @@ type recipe struct {
 	from, to     timeline.Slot
 	until        timeline.Slot // where an Event will stop growing
 	track        int32
+	firsts       int32 // how many first init segments are known: gaps that name no format are like them
 	init         outcome.Digest
 	kind         kind
 	form         manifest.Form
@@ -113,7 +114,7 @@ func (c *channel) made(r recipe, later web.Replier, build func(context.Context) 
 // shifted answers a request for a manifest with ?start=. A range grows as an Event until all of it is decided.
 func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Response {
 	q := *asked // outlives this call
-	r := recipe{channel: s.Channel, era: c.era(), from: q.shift.from, track: q.track, kind: q.kind, gzip: q.gzip}
+	r := recipe{channel: s.Channel, era: c.era(), from: q.shift.from, track: q.track, firsts: int32(len(s.FirstInits)), kind: q.kind, gzip: q.gzip}
 	if c.isFinal(s, &q) {
 		r.form, r.to = manifest.Recording, min(q.shift.to, s.Channel.End)
 		q.blocking, q.skip = false, false // nothing blocks or skips after EXT-X-ENDLIST

@@ -131,3 +131,51 @@ func TestASlateHasTheBytesThatTheFirstReleaseServed(t *testing.T) {
 		t.Errorf("the slate has other bytes: %s", got)
 	}
 }
+
+var standInURL = regexp.MustCompile(`(slate|gap)/(init[^"]*|\d+\.m4s)`)
+
+// earlyGap returns the manifests of a recording of one gap, and all that they name for its pictures.
+func (r *rig) earlyGap(first []byte) map[string]string {
+	view := r.view(time.Hour)
+	view.Inits = outcome.Inits{{Track: 1}: r.inits[1]}
+	if view.FirstInits = view.Inits; first != nil {
+		view.Inits = view.Inits.With(outcome.InitName{}, first)
+		view.FirstInits = view.Inits
+	}
+	r.origin.Publish(view)
+	bodies := map[string]string{}
+	for _, path := range []string{master, mpd, playlist} {
+		bodies[path] = string(r.get(fmt.Sprint(path, "?start=", r.timeOf(r.edge), "&end=", r.timeOf(r.edge+1))).is(200).Body)
+	}
+	for _, file := range append(standInURL.FindAllString(bodies[playlist], -1), standInURL.FindString(bodies[mpd])) {
+		bodies[file] = string(r.get("/live/news/360p/" + file).is(200).Body)
+	}
+	return bodies
+}
+
+// A gap that an older release decided cannot keep its body, but a packager must not keep what it has guessed.
+func TestAGapBeforeATracksFirstMediaHasOneBody(t *testing.T) {
+	for _, c := range []struct{ slate, marked bool }{{true, true}, {false, true}, {true, false}, {false, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			region := func() *rig {
+				r := newRig(t, newChannel())
+				r.ch.Slate, r.ch.External, r.gaps[r.edge], r.unfed = c.slate, true, true, c.marked
+				if r.unfedArchive = true; c.marked {
+					r.formats = map[timeline.Slot]uint8{r.edge: 1}
+				}
+				return r
+			}
+			north, south := region(), region()
+			first, _ := cmaf.Canonical(north.hevc(), north.ch.Tracks[0].Grid.Timescale, 0)
+			early := north.earlyGap(nil)
+			if !c.marked {
+				early = north.earlyGap(first)
+			}
+			for name, body := range south.earlyGap(first) {
+				if early[name] != body {
+					t.Errorf("%+v: %s has two bodies", c, name)
+				}
+			}
+		})
+	}
+}
