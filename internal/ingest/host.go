@@ -27,6 +27,7 @@ type Store interface {
 	OwnInit(cfg *config.Channel, track int) (segment []byte, sure bool)
 	AnnounceInit(cfg *config.Channel, track int, segment []byte, now timeline.Instant)
 	RivalInits(cfg *config.Channel, track int) store.RivalInits
+	SegmentInits(ref store.Ref) (inits [][]byte, decided bool)
 	Begin(ref store.Ref, now timeline.Instant) (keep bool, err error)
 	Progress(ref store.Ref, now timeline.Instant)
 	Discount(ref store.Ref)

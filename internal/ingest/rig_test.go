@@ -137,6 +137,8 @@ type rig struct {
 	own       [2][]byte
 	sureAt    time.Duration // of those
 	rivals    store.RivalInits
+	fellows   [][]byte      // of any part
+	decided   bool          // those are
 	horizon   timeline.Slot // if not 0, the first slot that is too far ahead
 	movesAt   timeline.Slot // if not 0, the first slot that another store takes
 	gapsBelow timeline.Slot // the first slot that is not too late
@@ -208,6 +210,7 @@ func (r *rig) AnnounceInit(_ *config.Channel, _ int, segment []byte, _ timeline.
 	r.announced = append(r.announced, segment)
 }
 func (r *rig) RivalInits(*config.Channel, int) store.RivalInits                { return r.rivals }
+func (r *rig) SegmentInits(store.Ref) ([][]byte, bool)                         { return r.fellows, r.decided }
 func (r *rig) Progress(store.Ref, timeline.Instant)                            {}
 func (r *rig) Discount(ref store.Ref)                                          { r.discounted = append(r.discounted, ref.Slot) }
 func (r *rig) Spoil(ref store.Ref, _ timeline.Instant)                         { r.spoiled = append(r.spoiled, ref.Slot) }

@@ -33,6 +33,7 @@ type Track struct {
 	began    int64 // the decode time of the last fragment that followed a styp
 	steady   steady
 	failures failures
+	part     lastPart
 
 	unfinished  []*assembly // that any request may carry on; oldest first
 	parked      []parked    // oldest first
@@ -76,8 +77,11 @@ func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (
 	failed := life.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {
 			// The other sites must not take a second encoder's word for this site's, and turn their own away.
-			var contested bool
-			contested, contest = e.checkRivals(s.RivalInits(ref.Channel, ref.Track))
+			rivals := s.RivalInits(ref.Channel, ref.Track)
+			contested, err := e.checkRivals(rivals)
+			if mayFinishSegment := ref.Channel.HasParts() && rivals.OnAir != nil && !contested; !mayFinishSegment {
+				contest = err // otherwise its media is refused, from the next segment on
+			}
 			if !contested || !t.steady.running(from, now.Mono, patience(ref.Channel)) {
 				s.AnnounceInit(ref.Channel, ref.Track, e.canonical, now)
 			}

@@ -71,7 +71,7 @@ func (u *Upload) advance(a *assembly) error {
 		return err
 	}
 	c := a.judge()
-	if c.Verdict != Complete {
+	if c.Verdict != Complete || !u.Track.admitPart(a) {
 		v.verdict = Short
 		u.leave(true)
 		return nil

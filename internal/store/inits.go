@@ -146,6 +146,41 @@ func (s *Store) RivalInits(cfg *config.Channel, track int) (rivals RivalInits) {
 	return rivals
 }
 
+// SegmentInits returns the init segments of the other parts of a part's segment. If any of those is decided with media,
+// it returns only such. Otherwise it returns those of the copies that this site has or knows to be offered.
+func (s *Store) SegmentInits(ref Ref) (inits [][]byte, decided bool) {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return nil, false
+	}
+	var seen []outcome.Digest
+	add := func(from timeline.Slot, v outcome.Value) {
+		if from == ref.Slot || v.IsGap() || slices.Contains(seen, v.Init) {
+			return
+		}
+		if seen = append(seen, v.Init); t.inits.find(v.Init) != nil {
+			inits = append(inits, t.inits.find(v.Init))
+		}
+	}
+	from := t.ch.cfg.SegmentStart(ref.Slot)
+	to := from + t.ch.cfg.Slots(1)
+	for _, e := range t.ledger.Within(from, to) {
+		add(e.From, e.Val.Value)
+	}
+	if len(inits) > 0 {
+		return inits, true
+	}
+	ranges := t.open.Within(from, to)
+	for i := range ranges {
+		r := &ranges[i]
+		add(r.From, r.Val.ownValue)
+		for site := range r.Val.Records {
+			add(r.From, r.Val.Records[site].Offer.Value)
+		}
+	}
+	return inits, false
+}
+
 func (ch *channel) hearSitesInit(p *peer, m *wire.Init) {
 	t := ch.track(m.Track)
 	if t == nil {

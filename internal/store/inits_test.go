@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // valueOf returns the Value of a copy that was made with the rig's init segment.
@@ -57,4 +58,25 @@ func TestARememberedInitSegmentIsGivenAtOnceAndIsSureLater(t *testing.T) {
 	if segment, sure := a.OwnInit(r.ch, 0); !bytes.Equal(segment, initSegment) || !sure {
 		t.Errorf("after its witnesses it has %q; sure: %v", segment, sure)
 	}
+}
+
+func TestASegmentsInitsAreThoseOfItsDecidedPartsOrElseOfItsCopies(t *testing.T) {
+	r := newSlateTrio(t)
+	r.ch.Slate, r.ch.Parts = false, 4
+	r.restartAllAfter(0)
+	expect := func(n timeline.Slot, count int, decided bool) {
+		t.Helper()
+		if inits, got := r.hosts[0].SegmentInits(Ref{r.ch, 0, n}); len(inits) != count || got != decided {
+			t.Errorf("part %d: %d init segments, decided %v; want %d, %v", n, len(inits), got, count, decided)
+		}
+	}
+	r.feedIn(1, 100, 102)
+	r.run(time.Second)
+	r.hosts = r.hosts[:1]
+	r.feedIn(2, 102, 105)
+	expect(103, 1, true)
+	expect(104, 0, false)
+	expect(105, 1, false)
+	r.feedIn(1, 105, 106)
+	expect(106, 2, false)
 }
