@@ -20,8 +20,10 @@ type lastFormat map[outcome.Digest]outcome.Marks
 // gapMarks returns what this store proposes with a gap in slot n, given the marks that its peers would name.
 func (t *track) gapMarks(n timeline.Slot, peers outcome.Marks) outcome.Marks {
 	format := cmp.Or(t.slateMarks(n), peers&outcome.SlateFormat) // a new store knows nothing from before its seat
-	if !t.hasNoMediaBefore(n) {
+	if cfg := t.ch.cfg; !cfg.External || t.isText() {
 		return format
+	} else if !t.hasNoMediaBefore(n) {
+		return format | outcome.Dated.If(cfg.HasParts())
 	}
 	if format == 0 {
 		format, _ = t.formatOfInit(t.inits.told) // what this site's encoder is about to send
@@ -32,10 +34,10 @@ func (t *track) gapMarks(n timeline.Slot, peers outcome.Marks) outcome.Marks {
 	return format | outcome.Unfed
 }
 
-// hasNoMediaBefore reports whether outside encoders feed the track, and no outcome before slot n that is known here has media.
+// hasNoMediaBefore reports whether no outcome before slot n that is known here has media.
 // An undecided copy does not count, since its slot may yet be a gap.
 func (t *track) hasNoMediaBefore(n timeline.Slot) bool {
-	if !t.ch.cfg.External || t.isText() || !t.ch.floor.Unfed.Has(int(t.index)) {
+	if !t.ch.floor.Unfed.Has(int(t.index)) {
 		return false
 	}
 	for _, e := range slices.Backward(t.ledger.Within(t.ch.cfg.First, n)) {

@@ -133,3 +133,17 @@ func TestAGapBeforeATracksFirstMediaNamesAFormat(t *testing.T) {
 		}
 	}
 }
+
+func TestALostPartIsDated(t *testing.T) {
+	r := newSlateTrio(t)
+	r.ch.Slate, r.ch.Parts = false, 2
+	r.restartAllAfter(0)
+	r.feedIn(1, 100, 101)
+	r.feedIn(0, 101, 102)
+	r.run(10 * time.Second)
+	r.expectSlate(101, outcome.Dated.Slate())
+	track := &r.ch.Tracks[0]
+	if _, isFormat := (slate.Track{Grid: track.Grid}).In(slate.Format(outcome.Dated.Slate())); isFormat {
+		t.Error("the mark is a format of sound")
+	}
+}

@@ -81,6 +81,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |
+| [early-gap-has-two-bodies](early-gap-has-two-bodies.md) | Slates and gaps from before a track's first media changed their bytes when it came |
 | [early-subtitles-dropped](early-subtitles-dropped.md) | Subtitles that were sent 14 s early were dropped |
 | [end-takes-back-slots](end-takes-back-slots.md) | With the source ahead, an `end` took back published slots, and a later one revived the channel |
 | [ended-channel-outlives-its-stores](ended-channel-outlives-its-stores.md) | Once its stores were replaced, an ended channel answered 503, or was decided again as gaps |
@@ -121,6 +122,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [first-subtitles-after-restart-lost](first-subtitles-after-restart-lost.md) | The first subtitles after a slow site's restart were lost |
 | [fold-changes-every-encoder](fold-changes-every-encoder.md) | Folding a move, or adding encoders, made gaps at all three sites at once |
 | [folder-ownership-stops-recording](folder-ownership-stops-recording.md) | Recording stopped after `repair` as root, or under a folder that cannot be listed |
+| [format-changes-in-mid-segment](format-changes-in-mid-segment.md) | With parts, a rolling change of format listed a segment of which half decoded |
 | [full-archive-cannot-delete](full-archive-cannot-delete.md) | An archive that had run out of inodes could never delete again |
 | [full-archive-deletes-by-stale-file](full-archive-deletes-by-stale-file.md) | On a full disk, `archive confirm --retention` deleted by a stale cluster file |
 | [full-disk-drops-second-copy](full-disk-drops-second-copy.md) | After a full disk, segments from differing encoders stayed at one site |
@@ -147,6 +149,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hung-encoder-stalls-healthy-pair](hung-encoder-stalls-healthy-pair.md) | With a site down and one encoder hung, a drop-out of the source froze live for 20 s |
 | [hung-media-disk](hung-media-disk.md) | A hung media disk held uploads, fetches and SIGTERM for ever |
 | [init-segment-before-start](init-segment-before-start.md) | The init segment of a track with no media answered 503, and so did its channel's recordings |
+| [joined-gap-has-two-dates](joined-gap-has-two-dates.md) | A segment that lost a later part had one date live and another with `start=` |
 | [judge-excuses-too-much](judge-excuses-too-much.md) | The judge excused what the promises do not |
 | [jump-back-within-a-slot](jump-back-within-a-slot.md) | Stores did not follow a source that jumped back to expired slots, and made gaps of slots to come |
 | [keeper-test-writes-after-stop](keeper-test-writes-after-stop.md) | A test of cluster files failed now and then as its folder was removed |

@@ -26,14 +26,17 @@ func (in Inits) With(name InitName, segment []byte) Inits {
 	return more
 }
 
+// NamesInit reports whether v is media, or a joined gap that keeps its first part's init segment.
+func (v Value) NamesInit() bool { return !v.IsGap() || !v.Init.IsZero() }
+
 // Lacks returns an init segment that rows name and that is not here, if there is one.
 func (in Inits) Lacks(rows ...Row) (InitName, bool) {
 	var before []Choice
 	for _, row := range rows {
 		for track := range row.Tracks {
 			choice := &row.Tracks[track]
-			looked := track < len(before) && before[track].Init == choice.Init && !before[track].IsGap()
-			if !looked && !choice.IsGap() && in.Of(track, choice.Value) == nil {
+			looked := track < len(before) && before[track].Init == choice.Init && before[track].NamesInit()
+			if !looked && choice.NamesInit() && in.Of(track, choice.Value) == nil {
 				return InitName{track, choice.Init}, true
 			}
 		}

@@ -50,6 +50,10 @@ const SlateFormat Marks = 0xff<<slateFormatAt | Unfed
 // nothing that is published of it depends on the media to come.
 const Unfed Marks = 1 << 15
 
+// Dated is set on a lost part that is not Unfed. If it makes its segment a gap, that keeps the date of its first part.
+// A channel with parts has no slate, and no slate has this format.
+const Dated Marks = 0xff << slateFormatAt
+
 const slateFormatAt = 3
 
 // SlateIn returns the marks of a gap whose slate has a format.

@@ -11,7 +11,8 @@ import (
 // Join returns the rows of the whole segments in consecutive rows of parts, which start with a segment.
 //
 // A segment is a gap on a track if any of its parts is. Otherwise it has their size, and the init segment
-// of the first. It has no digest, since it is never decided, stored or fetched as one thing.
+// of the first. It has no digest, since it is never decided, stored or fetched as one thing. A gap keeps that init segment
+// for its date, unless a release that did not has decided it: see outcome.Dated.
 //
 // A DASH Period that would start at a part starts with the first segment that opens at or after that part,
 // which Join marks as Paused. So the Period of a window's first segment follows from that of its first part.
@@ -44,6 +45,9 @@ func Join(ch *config.Channel, parts []outcome.Row) (segments []outcome.Row) {
 func opened(first []outcome.Choice, startsPeriod bool) []outcome.Choice {
 	segment := slices.Clone(first)
 	for i, part := range first {
+		if !part.Marks.Has(outcome.Unfed) {
+			part.Marks &^= outcome.Dated // so that it starts no Period
+		}
 		segment[i] = outcome.Choice{
 			Value: outcome.Value{Size: part.Size, Init: part.Init},
 			Marks: part.Marks&^outcome.Paused | outcome.Paused.If(startsPeriod),
@@ -56,10 +60,14 @@ func opened(first []outcome.Choice, startsPeriod bool) []outcome.Choice {
 func extend(segment, parts []outcome.Choice) {
 	for i, part := range parts {
 		segment[i].Cues = cue.Merge(segment[i].Cues, part.Cues)
-		if segment[i].IsGap() || part.IsGap() {
-			segment[i].Value = outcome.Value{}
-		} else {
+		switch {
+		case segment[i].IsGap():
+		case !part.IsGap():
 			segment[i].Size += part.Size
+		case part.Marks.Has(outcome.Dated | outcome.Unfed):
+			segment[i].Size = 0
+		default:
+			segment[i].Value = outcome.Value{}
 		}
 	}
 }

@@ -45,7 +45,7 @@ func Media(l Listing, track int, skip bool) []byte {
 			init = own
 			t.initMap(init)
 		}
-		t.segmentDate(ch, g, n, formats.delay(track, l.opening(row)))
+		t.segmentDate(ch, g, n, formats.dateDelay(track, l.opening(row)))
 		if l.Parts != nil {
 			t.parts(l.Parts, &breaks, track, n, target)
 		} else {
@@ -150,6 +150,14 @@ func (l *Listing) initAt(track int, n timeline.Slot) (init string) {
 		return init
 	}
 	return cmp.Or(init, outcome.FirstInitFile)
+}
+
+// dateDelay is delay, but that a segment which has lost a later part keeps the date that was listed with its first.
+func (f *formats) dateDelay(track int, row outcome.Row) int64 {
+	if choice := row.Tracks[track]; choice.NamesInit() {
+		return f.named(track, choice.Init).Delay
+	}
+	return 0
 }
 
 func (t *text) segmentDate(ch *config.Channel, g *timeline.Grid, n timeline.Slot, delay int64) {
