@@ -31,7 +31,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
-| [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | A `start=` playlist of a track that was never fed names an init segment that answers 404 |
+| [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed can name an init segment that answers 404 |
 
 ## Fixed
 

@@ -1,25 +1,23 @@
-# A `start=` playlist of a track that was never fed names an init segment that answers 404 (open)
+# The playlist of a track that was never fed can name an init segment that answers 404 (open)
 
 **Found by** a model reading the manifests. All of such a playlist's entries are gaps, under `EXT-X-MAP:URI="init.mp4"`. In Chromium, hls.js asks for that map, and gets the 404.
 
 **Cause.** Gaps with no media before them are listed under the track's first init segment, which [does not exist yet](init-segment-before-start.md).
 
-**Fixed in part.** A live window that has only gaps on a track names no init segment. That follows from the window alone, so regions agree. hls.js and Shaka crossed a gap longer than the window,
-and joined a silent channel with the advised settings, as they did before.
+**Fixed for outside encoders.** Stores mark a gap that they decide before its track's first media, and a playlist that opens on one has no map until media comes.
+On real processes the `start=` playlist then only grew, and ffmpeg read every picture of the recording. A channel with a slate, and DASH, name an init segment that exists.
 
-**Open.** Playlists with `start=`, and recordings. Those that open on a gap are published with that line and must keep it, so only the answer under `init.mp4` could change, and any media there would be a second body.
-Two fixes were built, and run on real processes whose encoders started after hls.js had opened a `start=` playlist:
+**Open.** Gaps without that mark: an older release's, the stand-in's, and the slots before a track joined the ladder. Playlists that open on those are published with that line.
+
+**Tried,** on real processes:
 
 | Build | Result |
 |---|---|
-| As it is | 404s, and no picture in 35 s |
-| `init.mp4` redirects to `gap/init.mp4` until the track is fed | No 404, but no picture either. A client that follows it gets the slate's init segment, and later the track's, under one URL. |
-| Opening gaps have no `EXT-X-MAP` in any playlist | hls.js played, and ffmpeg read the recording. But it takes a line out of every published playlist that opens on a gap, fed or not. |
+| `init.mp4` redirects to `gap/init.mp4` until the track is fed | No 404, but hls.js showed no picture. A client that follows it gets two bodies under one URL. |
+| Opening gaps have no map in any playlist | hls.js played. But it takes a line out of every published playlist that opens on a gap, fed or not. |
+| A live window of only gaps has no map | A model-run test found that a fed track's playlist then lost the line in a long gap, and [regained it in front of listed parts](map-inserted-before-a-gap-part.md), in 6 channels of 6. It was undone, and that test passes. |
 
-The second would keep published playlists if a new mark, decided with each gap before a track's first media, asked for it. That was not built. It needs every packager upgraded before any store, and leaves the gaps that are already decided.
+**Cost.** None but the mark's.
 
-A channel with a slate, and DASH, name an init segment that exists.
-
-**Cost.** During an upgrade, regions differ in that line of a live playlist that has only gaps.
-
-**Tests.** `TestThePlaylistOfATrackThatWasNeverFedNamesNoMissingInitSegment`, and `TestARecordingOfATrackThatWasNeverFedNamesNoMissingInitSegment`, which is marked.
+**Tests.** `TestThePlaylistOfATrackThatWasNeverFedNamesNoMissingInitSegment` and `TestARecordingOfATrackThatWasNeverFedNamesNoMissingInitSegment` are marked for gaps without the mark.
+`TestATrackThatHasHadMediaKeepsItsMapThroughAWindowOfGaps` guards against the last try.

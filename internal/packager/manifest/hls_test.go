@@ -163,3 +163,10 @@ func TestRadioChannelHasAudioVariants(t *testing.T) {
 		t.Errorf("got %+v", m)
 	}
 }
+
+func TestATrackThatHasHadMediaKeepsItsMapThroughAWindowOfGaps(t *testing.T) {
+	h := history{news(), []int{0, 7, 7, 7}}
+	if text := string(Media(h.listing(Live, 1, 4, true), 0, false)); !strings.Contains(text, `#EXT-X-MAP:URI="init.mp4"`) {
+		t.Errorf("no map in\n%s", text)
+	}
+}

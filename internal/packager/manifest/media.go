@@ -135,7 +135,7 @@ func initOf(ch *config.Channel, track int, row outcome.Row) (folder, init string
 
 // initAt returns the init segment in force at slot n. A gap keeps the one before it. Gaps that open a
 // live window take the one after them; in the other forms that would rewrite the playlist when it came.
-// A live window of only gaps has none: the track may never have had media.
+// Gaps that were decided before the track's first media have none, since its first init segment may not exist.
 func (l *Listing) initAt(track int, n timeline.Slot) (init string) {
 	if l.Channel.Tracks[track].Codec == config.WebVTT {
 		return "" // it is listed as text files
@@ -146,7 +146,7 @@ func (l *Listing) initAt(track int, n timeline.Slot) (init string) {
 		}
 		init = cmp.Or(l.mapOf(track, row), init)
 	}
-	if l.Form == Live {
+	if l.Rows[0].Tracks[track].Marks.Has(outcome.Unfed) {
 		return init
 	}
 	return cmp.Or(init, outcome.FirstInitFile)
