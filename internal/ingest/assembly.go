@@ -42,7 +42,6 @@ type assembly struct {
 	track    *config.Track
 	encoding *encoding
 	life     Life
-	feeder   *Feeder
 	draft    Draft // nil if the bytes are not being kept
 	passed   bool  // the draft goes to another store
 	refused  error // why they are not kept, if they are needed

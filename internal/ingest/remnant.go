@@ -16,11 +16,11 @@ import (
 // send those frames again once it has a 200, and no copy has them yet. So they go to the disk first, as a remnant, from
 // which a later request carries the copy on if the store has lost it from its memory.
 //
-// A remnant is a version, the digest of its encoding, its origin, its runs with their bytes, and a CRC-32C of all that. Each run has
+// A remnant is a version, the digest of its encoding, its sender, its runs with their bytes, and a CRC-32C of all that. Each run has
 // the placer as its fragment left it, since the rest of the slot must be placed in the same way.
 
 // Remnants of subtitles (text_remnant.go) and of a whole track (filler_remnant.go) have other layouts, and versions of their own.
-const anonymousRemnant, unnumberedRemnant, remnantVersion, textRemnant, typingRemnant = 1, 2, 3, 4, 5
+const anonymousRemnant, remnantVersion, textRemnant, typingRemnant = 1, 2, 4, 5
 
 type remnant struct {
 	store.Ref
@@ -45,18 +45,15 @@ func codeVersion(c *codec.Coder, want uint8) {
 	c.Check(version == want, "a remnant's version")
 }
 
-func codeRemnantHead(c *codec.Coder, encoding *outcome.Digest, o *origin) {
+func codeRemnantHead(c *codec.Coder, encoding *outcome.Digest, from *Sender) {
 	version := uint8(remnantVersion)
 	codec.Uint(c, &version)
-	c.Check(anonymousRemnant <= version && version <= remnantVersion, "a remnant's version")
+	c.Check(version == remnantVersion || version == anonymousRemnant, "a remnant's version")
 	codec.Array(c, encoding[:])
 	if version != anonymousRemnant {
-		codec.Bytes(c, &o.from.Host)
-		codec.Bytes(c, &o.from.Agent)
-		codec.Bytes(c, &o.from.Connection)
-	}
-	if version > unnumberedRemnant {
-		codec.Uint(c, &o.number)
+		codec.Bytes(c, &from.Host)
+		codec.Bytes(c, &from.Agent)
+		codec.Bytes(c, &from.Connection)
 	}
 }
 
@@ -101,7 +98,7 @@ func (u *Upload) record(r *run) {
 		return
 	}
 	if len(c.Buf) == 0 {
-		codeRemnantHead(c, &u.encoding.digest, &v.origin)
+		codeRemnantHead(c, &u.encoding.digest, &u.From)
 	}
 	codePlacing(c, &placing{*u.placer, u.encoding.Edit})
 	codeRun(c, r, &u.events)
@@ -121,9 +118,9 @@ func readRemnant(b []byte, e *encoding) (runs []parked, last placing) {
 		return nil, placing{}
 	}
 	var digest outcome.Digest
-	o := origin{from: Sender{Connection: string(b[len(c.Buf):])}} // if it names none, it shares no other's
-	for codeRemnantHead(c, &digest, &o); c.More() && digest == e.digest; {
-		p := parked{encoding: e, origin: o}
+	from := Sender{Connection: string(b[len(c.Buf):])} // if it names none, it shares no other's
+	for codeRemnantHead(c, &digest, &from); c.More() && digest == e.digest; {
+		p := parked{encoding: e, from: from}
 		codePlacing(c, &last)
 		codeRun(c, &p.run, &p.events)
 		for _, f := range p.frames {
@@ -165,7 +162,7 @@ func (u *Upload) recall() {
 	for _, b := range u.Host.Remnants(v.Ref) {
 		if runs, _ := readRemnant(b, u.encoding); len(runs) > 0 {
 			earlier := Upload{Request: u.Request, config: u.config, encoding: u.encoding, doubted: u.doubted}
-			earlier.visit = visit{Ref: v.Ref, origin: runs[0].origin, life: v.life, keep: true, passed: v.passed}
+			earlier.From, earlier.visit = runs[0].from, visit{Ref: v.Ref, life: v.life, keep: true, passed: v.passed}
 			earlier.replay(runs)
 		}
 	}

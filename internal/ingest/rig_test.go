@@ -300,9 +300,7 @@ func (r *rig) pass(d time.Duration) {
 		r.now += min(store.StateEvery, end-r.now)
 		r.feeder.Tick(r, r.ch, time.Minute)
 		for i := range r.tracks {
-			if chore := r.tracks[i].Tick(r, r.ch); chore != nil {
-				chore()
-			}
+			r.tracks[i].Tick(r, r.ch)
 		}
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"lockstep/internal/media/cmaf"
+	"lockstep/test/openbug"
 )
 
 // Each case is a slot's requests, from an encoder and from its restart, whose bytes differ.
@@ -110,12 +110,24 @@ func TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy(t *testing.T) {
 				r.from.Connection = strconv.Itoa(i)
 				r.put(video, fragments(run, c.chunk))
 			}
-			r.put(video, frames(1019, 1029))
-			r.pass(2 * time.Second)
 			mixed := slices.ContainsFunc(r.saved, func(s saved) bool { return bytes.Contains(s.segment, []byte("Fframe")) })
 			if mixed || len(r.saved) != c.copies {
 				t.Errorf("%s, with the store started before request %d: %d copies, mixed: %v", name, restartAt, len(r.saved), mixed)
 			}
 		}
+	}
+}
+
+// No late chunk comes, and the replacement goes on to its next slot.
+func TestAReplacementWithAConnectionForEachRequestCompletesItsSlot(t *testing.T) {
+	ours := pictures(960, 1019)
+	theirs := changed(ours, func(_ int, s *cmaf.Sample) { s.Data = append([]byte("F"), s.Data...) })
+	r := newRig(t, true)
+	for i, run := range [][]cmaf.Sample{theirs[:50], ours[:50], ours[50:], pictures(1019, 1029)} {
+		r.from.Connection = strconv.Itoa(i)
+		r.put(video, fragments(run, 50))
+	}
+	if len(r.saved) == 0 {
+		openbug.Expect(t, "replacements-last-chunk-distrusted", "no copy").Error("there is no copy")
 	}
 }

@@ -131,7 +131,7 @@ func (u *Upload) keepText(t *textSlot) error {
 	u.collect()
 	u.turnToLife()
 	u.visits, u.note = u.visits+1, ""
-	a := &assembly{ref: ref, track: u.config, encoding: u.encoding, life: u.life, feeder: u.Feeder, doubted: u.doubted, limit: CopyLimit(ref)}
+	a := &assembly{ref: ref, track: u.config, encoding: u.encoding, life: u.life, doubted: u.doubted, limit: CopyLimit(ref)}
 	var keep bool
 	err := u.life.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })
 	u.Feeder.broughtText(ref, err == nil && keep, u.Host.Now())
@@ -149,7 +149,7 @@ func (u *Upload) keepText(t *textSlot) error {
 			steps := u.config.Grid.Frames(n)
 			c := Copy{Slot: n, Verdict: Complete, Frames: steps, Wanted: steps, Value: outcome.Of(segment), Init: u.encoding.canonical}
 			c.Value.Init = u.encoding.digest
-			u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c})
+			u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, feeder: u.Feeder})
 			return nil
 		}
 		a.closeDraft()

@@ -40,16 +40,15 @@ type Track struct {
 	parkedBytes int64
 	copies      uint64 // how many have been shared
 	early       []*delivery
-	lookedBack  bool // for the copies that waited when the store last stopped
 }
 
 // parked is a run that came before the frames that it follows.
 type parked struct {
 	run
-	origin
 	encoding     *encoding
 	data, events []byte
 	at           time.Duration
+	from         Sender
 	after        uint64 // the serial of the track's newest copy when it came
 }
 
@@ -59,6 +58,7 @@ type delivery struct {
 	copy    Copy
 	at      store.Location
 	savedAt time.Duration
+	feeder  *Feeder
 
 	saved, settled bool
 	err            error
@@ -216,22 +216,11 @@ func (t *Track) unpark(i int) parked {
 	return p
 }
 
-func (a *assembly) sameSlot(p *parked) bool {
-	return p.slot == a.ref.Slot && p.encoding.digest == a.encoding.digest
-}
-
-// join writes a parked run into the copy, in which its first frame has that index.
-func (a *assembly) join(p parked, index int, s *scratch) error {
-	c := cursor{assembly: a, rest: p.frames, index: index}
-	_, err := c.write(p.data, p.events, s)
-	return err
-}
-
 // catchUp adds to a copy the parked runs that it has reached.
 func (t *Track) catchUp(a *assembly, s *scratch) error {
 	t.compareCopies()
 	for i := 0; i < len(t.parked) && !a.whole(); i++ {
-		if p := &t.parked[i]; !a.sameSlot(p) || a.disowns(p) {
+		if p := &t.parked[i]; p.slot != a.ref.Slot || p.encoding.digest != a.encoding.digest || a.disowns(p) {
 			continue
 		}
 		index, fit := a.find(t.parked[i].frames[0], false)
@@ -243,7 +232,8 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 		}
 		p := t.unpark(i)
 		if i = -1; fit == joins {
-			if err := a.join(p, index, s); err != nil {
+			c := cursor{assembly: a, rest: p.frames, index: index}
+			if _, err := c.write(p.data, p.events, s); err != nil {
 				return err
 			}
 		}
@@ -295,10 +285,9 @@ func (t *Track) retry(host Host) {
 }
 
 // Tick offers early copies again, and drops what has waited too long. Call it every store.StateEvery.
-// It returns nil, or work that the host must do where it may block.
-func (t *Track) Tick(host Host, ch *config.Channel) (chore func()) {
+func (t *Track) Tick(host Host, ch *config.Channel) {
 	if !t.mu.TryLock() {
-		return nil // an upload may be waiting for the disk, and other tracks must not
+		return // an upload may be waiting for the disk, and other tracks must not
 	}
 	defer t.mu.Unlock()
 	t.retry(host)
@@ -309,8 +298,4 @@ func (t *Track) Tick(host Host, ch *config.Channel) (chore func()) {
 	if i := slices.IndexFunc(t.unfinished, func(a *assembly) bool { return a.touchedAt < stale }); i >= 0 {
 		t.giveUp(t.unfinished[i])
 	}
-	if t.dueCopy(host.Now().Mono) == nil {
-		return nil
-	}
-	return func() { t.takeUnopposed(host) }
 }

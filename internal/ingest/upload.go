@@ -45,7 +45,6 @@ type Upload struct {
 	doubted  bool // it did not, and the store was not sure of the one that it gave
 
 	// The current fragment.
-	number  uint64 // as in an origin
 	samples []cmaf.Sample
 	frames  []frame
 	runs    []run
@@ -94,12 +93,6 @@ func (u *Upload) Write(p []byte) error {
 	if u.retyped {
 		u.keepTyping()
 	}
-	u.save()
-	return err
-}
-
-// save starts the copies that have been finished on their way to the store.
-func (u *Upload) save() {
 	for _, d := range u.unsaved { // unlocked, since it waits for the disk
 		host, track := u.Host, u.Track
 		d.draft.Save(d.copy, func(at store.Location, err error) {
@@ -113,6 +106,7 @@ func (u *Upload) save() {
 		})
 	}
 	u.deliveries, u.unsaved = append(u.deliveries, u.unsaved...), nil
+	return err
 }
 
 func (u *Upload) take(p []byte) error {
@@ -284,7 +278,7 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 	if err != nil || u.config.Kind == config.Text {
 		return f, err
 	}
-	u.next, u.number = 0, uint64(f.Sequence)+1
+	u.next = 0
 	informed := u.placer.informed
 	if err = u.place(); err == nil && !informed && u.recallPlacer(u.runs[0].slot) {
 		err = u.place()

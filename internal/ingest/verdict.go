@@ -19,7 +19,6 @@ func (u *Upload) endRun(r *run) error {
 	if !v.begun || v.over {
 		return nil
 	}
-	u.Track.noteMovedOn(v.Slot, u.From, u.encoding)
 	v.frames, v.last = v.frames+int64(len(r.frames)), r.frames[len(r.frames)-1].decoded
 	if now := u.Host.Now(); !v.passed && !v.futile {
 		u.Feeder.reached(v.Ref, g.FrameTime(r.reached), v.keep, now)
@@ -80,7 +79,7 @@ func (u *Upload) advance(a *assembly) error {
 	u.Track.forget(v.Slot)
 	u.placer.proven, u.completed, u.note, v.over = true, true, "", true
 	if a.draft != nil {
-		u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c})
+		u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, feeder: u.Feeder})
 		u.Feeder.saving(a.ref)
 	} else if a.refused != nil {
 		u.closeShort(a.refused)

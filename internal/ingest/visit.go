@@ -16,7 +16,6 @@ var errLifeEnded = errors.New("the store failed during the request, and may have
 // visit is one request's passage through one slot.
 type visit struct {
 	store.Ref
-	origin origin
 	begun  bool
 	over   bool // its verdict is given, and further frames of the slot are ignored
 	futile bool // it is another try of a slot that has failed, so nothing waits for it
@@ -33,6 +32,7 @@ type visit struct {
 	verdict   Verdict   // Complete while it still may be
 	spoiled   bool      // it is Short for a fault that has been reported
 	differs   bool      // it is over since it repeated frames with other bytes
+	suspect   bool      // it may be the last request of an encoder that its copy has replaced
 	frames    int64
 	last      int64 // decoded, of the last of those
 
@@ -78,7 +78,7 @@ func (u *Upload) enter(r *run) error {
 	u.collect()
 	u.turnToLife()
 	u.visits, u.recorded.Buf = u.visits+1, u.recorded.Buf[:0]
-	*v = visit{Ref: u.ref(r.slot), origin: origin{u.From, u.number}, begun: true, futile: u.Track.failures.futile(r.slot), life: u.life, reportAt: u.Host.Now().Mono + progressEvery}
+	*v = visit{Ref: u.ref(r.slot), begun: true, futile: u.Track.failures.futile(r.slot), life: u.life, reportAt: u.Host.Now().Mono + progressEvery}
 	v.refused = u.life.Do(func(s Store, now timeline.Instant) (err error) {
 		if v.keep, err = s.Begin(v.Ref, now); v.futile {
 			s.Discount(v.Ref)
@@ -103,7 +103,6 @@ func (u *Upload) enter(r *run) error {
 		}
 	}
 	passOn := u.divertVisit()
-	u.recallEarlier()
 	switch catchingUp := u.stream && errors.Is(v.refused, store.ErrTooLate); {
 	case v.refused != nil && !mayPass(v.refused) && !catchingUp:
 		return v.refused
@@ -145,10 +144,10 @@ func (u *Upload) divertVisit() (passOn Draft) {
 func (u *Upload) open(passOn Draft) {
 	v, g := &u.visit, &u.config.Grid
 	a := &assembly{
-		ref: v.Ref, track: u.config, encoding: u.encoding, life: v.life, feeder: u.Feeder, draft: passOn, passed: v.passed, refused: v.refused,
+		ref: v.Ref, track: u.config, encoding: u.encoding, life: v.life, draft: passOn, passed: v.passed, refused: v.refused,
 		shared: u.mayResume(), doubted: u.doubted, first: g.FirstFrame(v.Slot), wanted: g.Frames(v.Slot), limit: CopyLimit(v.Ref), requests: 1,
 	}
-	a.frames, a.touchedAt, a.opener = make([]written, 0, a.wanted), u.Host.Now().Mono, v.origin
+	a.frames, a.touchedAt, a.opener = make([]written, 0, a.wanted), u.Host.Now().Mono, u.From
 	if v.copy = a; a.shared {
 		u.Track.share(a)
 	}
@@ -168,15 +167,22 @@ func (u *Upload) route(r *run, inOrder bool) {
 	if a != nil {
 		index, fit = a.find(r.frames[0], inOrder)
 	}
+	if fit == joins && !fed {
+		v.suspect = index >= a.filled && a.suspects(u.From, r.frames[0])
+	}
+	if fit == joins && v.suspect && int64(index+len(r.frames)) >= a.wanted {
+		u.detach()
+		fed, fit = false, ahead
+	}
 	switch {
-	case fit == joins && (fed || index < a.filled || a.trusts(v.origin, r.frames[0])):
+	case fit == joins && (fed || index < a.filled || a.trusts(u.From)):
 		if v.copy, v.cursor = a, (cursor{assembly: a, rest: r.frames, index: index}); !fed {
 			a.requests++
 		}
 	case fed:
 		v.skipped()
 	case v.keep && r.bytes <= CopyLimit(v.Ref):
-		v.parking = &parked{run: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, origin: v.origin, after: u.Track.copies}
+		v.parking = &parked{run: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, from: u.From, after: u.Track.copies}
 		v.parking.frames = slices.Clone(r.frames)
 	}
 }

@@ -1,28 +1,28 @@
 # A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy (open)
 
-**Found by** a model, in listing what [the fix for a replacement's last chunk](replacements-last-chunk-distrusted.md) leaves. The first case below was also run on real processes.
+**Found by** a model, in listing what [the fix for a dead encoder's late chunk](dead-encoders-chunk-joined.md) leaves. The first two cases below were also run on real processes.
 
-**How it shows.** An encoder dies within a slot, and its replacement starts the slot again. Both have the same host, `User-Agent` and init segment, and number their fragments alike.
-Each request has its own connection, or a proxy gives all the same one. Every request gets 200.
+**How it shows.** An encoder dies or stalls within a slot, and its replacement starts the slot again. Both have the same host, `User-Agent` and init segment. Every request gets 200.
+Each request has its own connection, unless the case says otherwise.
 
 | Then | That site's copy |
 |---|---|
-| A late chunk of the dead encoder comes, and so does the replacement's version of it | None |
-| The replacement never goes on to another slot | None |
-| The dead encoder's last chunk comes late, and the replacement's own is lost, or is over half a segment later and behind its next slot | Has frames of both |
+| The dead encoder's last chunk comes late and in its turn, and so does the replacement's version of it | None |
+| Two late chunks of the dead encoder finish the slot, even if the replacement keeps one connection | Has frames of both |
+| A late chunk comes in its turn, and the replacement's own version is lost or comes after the slot's last | Has frames of both |
+| A late chunk finishes the slot, and the dead encoder's chunk before it never came | Has frames of both |
 | The dead encoder's last chunk comes late, and the replacement's own has overtaken an earlier one | Has frames of both |
-| The dead encoder's last chunk comes late, on the connection that opened the replacement's copy | Has frames of both |
+| A late chunk finishes the slot on the connection that opened the replacement's copy, behind a proxy | Has frames of both |
 
-**Cause.** Each case has a twin, in which the store gets the same requests at the same times and only the samples' bytes differ. In the twin of the first, the two versions are swapped.
-In those of the second and third, the one version is the other encoder's. In that of the fourth, the early chunk is the dead encoder's. In that of the last, no chunk is late.
-So a rule that keeps the slot in one mixes frames in the other, unless it decodes them.
+**Cause.** Each case has a twin, in which the store gets the same requests at the same times and the doubtful chunk is the other encoder's. Only the samples' bytes differ, and perhaps the fragments' sequence numbers, which the store does not use.
+A rule that refuses the chunk in one loses a whole, confirmed slot in the other.
 
-**What was built.** Where the encoders' counts differ, sequence numbers keep the copy whenever all its chunks come, and mix nothing. Waiting for a second version settles the case in which no chunk is late.
-For each pair of twins the store follows the one that takes fewer faults, and keeps no copy if they take as many.
-Refusing every doubtful chunk ended the third case, and lost 13 of 13 slots in which nothing came late.
+**What failed.** Waiting for a second version, and going by sequence numbers. Each mended many orders of requests and made others worse, so [both were undone](waiting-chunks-mixed-or-lost.md).
+
+**Left to try.** Using sequence numbers only to refuse a finished copy that holds a chunk with the earlier encoder's count. That would give a gap in place of mixed frames where the counts are far apart, and would not help where they are alike.
 
 **Not built.** A decoder in the store. Frames of two encoders may also decode without an error.
 
-**What to do.** Give each run of an encoder its own `User-Agent`, or let it count its fragments from its own start.
+**What to do.** Give each run of an encoder its own `User-Agent`. With that, none of 3,778 runs of the test rig mixed frames once the replacement had started the slot again. A late chunk can still cost the slot.
 
 **Test.** `TestChunksThatMayBeEitherEncodersAreToldApart` is marked.

@@ -14,8 +14,9 @@ connection had left parked counted against the new copy.
 
 **Not chosen.** Trusting only the opening connection for all of the copy. A replacement with a connection for each request would then always lose the slot.
 
-**What it left.** Two or more late requests of the dead encoder still mixed, until [a later fix](replacements-last-chunk-distrusted.md). [Narrower cases](chunks-of-either-encoder.md) are open.
+**What stays.** A late request of the dead encoder [can still be joined](chunks-of-either-encoder.md) if it does not finish the copy, is not that encoder's next, or comes on the replacement's own connection, behind a proxy.
 
-**Cost.** Until that later fix, a replacement with a connection for each request lost the slot at its site if it swapped two chunks, or if the earlier encoder died just before its last request. Remnants got a new version.
+**Cost.** A replacement that has a connection for each request [loses that slot at its site](replacements-last-chunk-distrusted.md) if it swaps two chunks, or if the earlier encoder died just before its last request.
+Remnants have the version 2. Version 1 is still read; a store that is rolled back ignores version 2, and loses its unfinished slots.
 
-**Tests.** `TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy`, `TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore`, `TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne`, `TestRemnantsOfEarlierVersionsAreStillRead`.
+**Tests.** `TestADeadEncodersLastChunkDoesNotEndItsReplacementsCopy`, `TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore`, `TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne`, `TestRemnantsThatNameNoSenderAreStillRead`.

@@ -172,9 +172,7 @@ func (n *node) keepFeeding(ctx context.Context) {
 		for _, ch := range lineup.channels {
 			ch.feeder.Tick(ingestHost{n}, ch.Channel, lineup.cluster.MaxSourceSkew)
 			for _, intake := range ch.intakes {
-				if chore := intake.track.Tick(ingestHost{n}, ch.Channel); chore != nil {
-					go chore()
-				}
+				intake.track.Tick(ingestHost{n}, ch.Channel)
 			}
 		}
 	})

@@ -19,6 +19,7 @@ import (
 type takeover struct {
 	script            string
 	numbered, proxied bool // numbered: the replacement counts its fragments from 1, and the other is far on
+	kept              bool // the replacement has one connection for all of its requests
 }
 
 // play returns what became of the slot: "lost", "mixed", or the encoder whose copy was saved. The store restarts before that step.
@@ -38,7 +39,9 @@ func (k takeover) play(t *testing.T, restartAt int) string {
 		if k.numbered {
 			binary.BigEndian.PutUint32(body[bytes.Index(body, []byte("mfhd"))+8:], map[rune]uint32{'R': 1, 'D': 700}[who]+uint32(from/10))
 		}
-		if !k.proxied {
+		if k.kept && who == 'R' {
+			r.from.Connection = "R"
+		} else if !k.proxied {
 			r.from.Connection = strconv.Itoa(i)
 		}
 		r.put(video, body)
@@ -67,60 +70,75 @@ func (k takeover) expect(t *testing.T, to testing.TB, want ...string) {
 	}
 }
 
-func TestAReplacementWithAConnectionForEachRequestCompletesItsSlot(t *testing.T) {
-	for _, script := range []string{
-		"D0-50 R0-50 R50-59 R59-69",
-		"D0-50 R0-50 R50-59 wait wait wait R59-69",
-		"D0-50 R0-50 R59-69 R50-59 R69-79",
-		"D0-50 R0-50 R50-59 R50-59 R59-69",
-		"D0-20 R0-10 R10-20 R20-30 R30-59 R59-69",
-		"D0-20 R0-10 R20-30 R10-20 R40-59 R30-40 R59-69",
-		"D0-20 D50-59 R0-20 R20-50 R50-59 R59-69",
-	} {
-		takeover{script: script}.expect(t, t, "R")
+func TestAStalledEncoderDoesNotVouchForItsOwnLateChunk(t *testing.T) {
+	for _, numbered := range []bool{false, true} {
+		const script = "D0-30 R0-30 D30-59 D59-69 wait wait wait R30-59 R59-69"
+		takeover{script: script, numbered: numbered, kept: true}.expect(t, t, "R")
+		takeover{script: script, numbered: numbered}.expect(t, t, "R", "lost")
 	}
+}
+
+// The slot may be the channel's last, or be due at once, so its copy must need neither a wait nor a later slot.
+func TestAReplacementsSlotIsWholeWithItsLastRequest(t *testing.T) {
+	ours := pictures(960, 1019)
+	r := newRig(t, true)
+	r.put(video, fragment(changed(ours[:12], func(_ int, s *cmaf.Sample) { s.Data = append([]byte("D"), s.Data...) })))
+	for from := 0; from < len(ours); from += 12 {
+		r.from.Connection = strconv.Itoa(from)
+		r.put(video, fragment(ours[from:min(from+12, len(ours))]))
+	}
+	r.expectShown(video, 960, 1019, 0)
 }
 
 func TestADeadEncodersLateChunksAreNotTakenForItsReplacements(t *testing.T) {
 	for _, script := range []string{
-		"D0-20 R0-20 D20-50 D50-59 R20-50 R50-59 R59-69",
-		"D0-20 R0-30 D30-59 R30-59 R59-69",
 		"D0-50 R0-50 D50-59 D59-69 wait R50-59 R59-69",
 		"D0-50 R0-50 D50-59 R59-69 wait R50-59 R69-79",
 		"D0-50 R0-50 D50-59 wait wait wait R50-59 R59-69",
 		"D0-50 R0-50 D50-59",
+		"D0-50 R0-50 D50-59 R59-69",
 	} {
 		takeover{script: script}.expect(t, t, "R", "lost")
 	}
 }
 
-func TestTheNumbersOfFragmentsTellAReplacementFromADeadEncoder(t *testing.T) {
-	for script, want := range map[string]string{
-		"D0-50 R0-50 R50-59":                      "R",
-		"D0-50 R0-50 D50-59 R50-59":               "R",
-		"D0-50 R0-10 R50-59 R10-50 D50-59":        "R",
-		"D0-20 R0-20 D20-50 D50-59 R20-50 R50-59": "R",
-		"D0-50 R0-50 D50-59 R59-69":               "lost",
+func TestAReplacementThatSendsAllOfItsSlotCompletesIt(t *testing.T) {
+	for _, script := range []string{
+		"D0-20 R0-10 R10-20 R20-30 R30-59 R59-69",
+		"D0-20 D50-59 R0-20 R20-50 R50-59 R59-69",
 	} {
-		for _, proxied := range []bool{false, true} {
-			takeover{script, true, proxied}.expect(t, t, want)
+		takeover{script: script}.expect(t, t, "R")
+	}
+	for _, script := range []string{
+		"D0-50 R0-50 R50-59",
+		"D0-50 R0-50 R50-59 R59-69",
+		"D0-50 R0-50 R50-59 wait wait wait R59-69",
+		"D0-50 R0-50 R59-69 R50-59 R69-79",
+		"D0-50 R0-50 R50-59 R50-59 R59-69",
+		"D0-20 R0-10 R20-30 R10-20 R40-59 R30-40 R59-69",
+	} {
+		takeover{script: script, kept: true}.expect(t, t, "R")
+		for _, numbered := range []bool{false, true} {
+			takeover{script: script, numbered: numbered}.expect(t, openbug.Expect(t, "replacements-last-chunk-distrusted", "is lost"), "R")
 		}
 	}
 }
 
-// Both encoders number their fragments alike. With the letters of some requests swapped, each script is one that must end otherwise.
+// With the letters of some requests swapped, each script is one that must end otherwise.
 func TestChunksThatMayBeEitherEncodersAreToldApart(t *testing.T) {
-	for _, k := range []takeover{
-		{script: "D0-50 R0-50 D50-59 R50-59 R59-69"},
-		{script: "D0-50 R0-50 R50-59"},
-	} {
-		k.expect(t, openbug.Expect(t, "chunks-of-either-encoder", "is lost"), "R")
-	}
-	for _, k := range []takeover{
-		{script: "D0-50 R0-50 D50-59 R59-69"},
-		{script: "D0-50 R0-10 R50-59 R10-50 D50-59"},
-		{script: "D0-50 R0-50 D50-59 R50-59", proxied: true},
-	} {
-		k.expect(t, openbug.Expect(t, "chunks-of-either-encoder", "is mixed"), "R", "lost")
+	for _, numbered := range []bool{false, true} {
+		takeover{script: "D0-50 R0-50 D50-59 R50-59 R59-69", numbered: numbered}.expect(t, openbug.Expect(t, "chunks-of-either-encoder", "is lost"), "R")
+		for _, k := range []takeover{
+			{script: "D0-20 R0-20 D20-50 D50-59 R20-50 R50-59 R59-69"},
+			{script: "D0-20 R0-20 D20-50 R50-59"},
+			{script: "D0-20 R0-20 R20-50 D50-59 R50-59"},
+			{script: "D0-20 R0-20 D20-50 D50-59 R20-50 R50-59", kept: true},
+			{script: "D0-20 R0-30 D30-59 R30-59 R59-69"},
+			{script: "D0-50 R0-10 R50-59 R10-50 D50-59"},
+			{script: "D0-50 R0-50 D50-59 R50-59", proxied: true},
+		} {
+			k.numbered = numbered
+			k.expect(t, openbug.Expect(t, "chunks-of-either-encoder", "is mixed"), "R", "lost")
+		}
 	}
 }
