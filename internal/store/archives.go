@@ -30,7 +30,8 @@ type archives struct {
 	terms   []regionTerm       // the same
 	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
 
-	provisional bool // the terms were begun on a file with no history, which may not be the cluster's first
+	provisional bool   // the terms were begun on a file with no history, which may not be the cluster's first
+	edition     uint64 // of the last file that the terms have followed; 0 if that is not known
 
 	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
 	relayed     timeline.Slot // a peer's recordedBelow, for a store that has no seat and so gets no reports

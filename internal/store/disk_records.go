@@ -33,6 +33,9 @@ func (a *archives) code(c *codec.Coder) {
 	if c.Later() {
 		codec.Bool(c, &a.provisional)
 	}
+	if c.Later() {
+		codec.Uint(c, &a.edition)
+	}
 }
 
 func (u suspect) appendRecord(b []byte) []byte { return u.t.appendRecord(b, suspectRecord, u.code) }

@@ -136,6 +136,8 @@ func TestAStoreThatHasNotSeenTheEarlierFilesWaitsForARegionsWord(t *testing.T) {
 		"having seen every file":         {[]uint64{0, 1, 2}, false},
 		"joining on a later file":        {[]uint64{3}, true},
 		"learning that its file is late": {[]uint64{0, 3}, true},
+		"having missed a file":           {[]uint64{0, 1, 2, 4}, true},
+		"having missed an earlier file":  {[]uint64{0, 1, 3, 4}, true},
 	} {
 		for _, restarts := range []bool{false, true} {
 			r := newAwayRig(t, c.editions[0], shortTerm)

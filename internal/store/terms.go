@@ -55,10 +55,14 @@ func (ch *channel) raiseTerms() {
 	for _, region := range ch.s.cluster.Regions {
 		ch.setTerm(region.Name, max(cmp.Or(ch.archives.termOf(region.Name), departed), ch.keepsIn(region.Name)))
 	}
+	if a, edition := &ch.archives, ch.s.cluster.Edition; edition > 0 && a.edition != edition {
+		a.edition = edition
+		ch.saveArchives()
+	}
 }
 
 // beginTerms gives a channel its first terms. It does so again once a store that started with no history has learnt
-// whether any file came before its own.
+// whether any file came before its own, and whenever it has missed a file.
 func (ch *channel) beginTerms() {
 	a := &ch.archives
 	if ch.cfg == nil || len(a.terms) > 0 && !ch.termsAreUnfounded() {
@@ -67,12 +71,13 @@ func (ch *channel) beginTerms() {
 	for _, region := range ch.s.cluster.Regions {
 		ch.setTerm(region.Name, max(a.termOf(region.Name), ch.firstTerm(region.Name), ch.keepsIn(region.Name)))
 	}
-	a.provisional = ch.s.cluster.Edition == 0
+	a.provisional, a.edition = ch.s.cluster.Edition == 0, ch.s.cluster.Edition
 	ch.saveArchives()
 }
 
 func (ch *channel) termsAreUnfounded() bool {
-	return ch.archives.provisional && ch.s.cluster.Edition > 0
+	a, edition := &ch.archives, ch.s.cluster.Edition
+	return a.provisional && edition > 0 || a.edition > 0 && edition > a.edition+1
 }
 
 // firstTerm returns what files that this store has not followed for the channel may have left in force in a region.
