@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
@@ -29,7 +31,7 @@ func (w *world) expectGoneWithNoAlarm() {
 	for _, region := range []string{"a", "b"} {
 		w.expectAlarm(region, false)
 		p := w.packagers[region+"1"]
-		if deleted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || !object.AllHeld(deleted, w.ch.First, w.ch.End) {
+		if deleted, _, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || !object.AllHeld(deleted, w.ch.First, w.ch.End) {
 			w.t.Errorf("%s tells viewers that only %v is deleted: %v", region, deleted, err)
 		}
 		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, shelf.ErrExpired) {
@@ -89,4 +91,28 @@ func TestALateHoldKeepsASpanThatComesBackWholeAndMissesItIfItIsLost(t *testing.T
 			w.t.Errorf("a later loss is excused: %+v", w.packagers["a1"].Status())
 		}
 	})
+}
+
+func TestViewersAreNotToldThatAnExpiredSpanIsKeptWhileArchivesAreSlowOrSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(region string) error
+		known bool
+	}{
+		"both are slow":     {func(string) error { time.Sleep(200 * time.Millisecond); return nil }, true},
+		"the other is down": {func(region string) error { return map[string]error{"b": errInjected}[region] }, false},
+		"its own is down":   {func(region string) error { return map[string]error{"a": errInjected}[region] }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.expireThenHold(testRetention)
+				w.inject(func(region, _, _ string) error { return c.fault(region) })
+				ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
+				defer cancel()
+				deleted, doubted, err := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End)
+				if err != nil || object.AllHeld(deleted, w.ch.First, w.ch.End) != c.known || object.AllHeld(doubted, w.ch.First, w.ch.End) == c.known {
+					w.t.Errorf("%v is deleted and %v doubted: %v", deleted, doubted, err)
+				}
+			})
+		})
+	}
 }

@@ -402,7 +402,7 @@ func TestAHoldOverAnEndedChannelThatHasExpiredFindsNothingBroken(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.expireThenHold(testRetention)
 		w.expectAlarm("a", false)
-		deleted, err := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.spanAt(2), w.ch.End)
+		deleted, _, err := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.spanAt(2), w.ch.End)
 		if err != nil || !object.AllHeld(deleted, w.spanAt(2), w.ch.End) {
 			w.t.Errorf("viewers are told that only %v is deleted: %v", deleted, err)
 		}
@@ -423,7 +423,7 @@ func TestTheLossOfAHeldLastSpanIsNotExcusedByAnEarlierExpiry(t *testing.T) {
 		w.expireThenHold(0)
 		w.run(2 * spanTime)
 		w.expectKept("a", w.ch.First, w.ch.End, true)
-		if deleted, err := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || len(deleted) > 0 {
+		if deleted, _, err := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || len(deleted) > 0 {
 			w.t.Errorf("viewers are told that %v is deleted: %v", deleted, err)
 		}
 		lost := object.TrackKey(w.ch, 0, w.spanAt(3), w.ch.End)

@@ -179,6 +179,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
 | [media-under-refused-init](media-under-refused-init.md) | Media that followed a refused init segment was published under the old one, and did not decode |
 | [mending-takes-another-regions-version](mending-takes-another-regions-version.md) | Where archives disagreed, mending overwrote one region's recording with another's |
+| [missed-file-skips-notice](missed-file-skips-notice.md) | A store that had missed a cluster file did not wait for a region's notice |
 | [missed-move-two-outcomes](missed-move-two-outcomes.md) | Two stores that missed a move before a channel started could give a slot two outcomes |
 | [missing-slot-answers-gone](missing-slot-answers-gone.md) | A slot that one region had expired and another only lacked answered 410 |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
@@ -316,6 +317,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [two-new-disks-split-cluster](two-new-disks-split-cluster.md) | Two new disks split the cluster for good, if the third store had been replaced or moved |
 | [unfed-channel-never-starts](unfed-channel-never-starts.md) | A channel with no input yet could never start once its stores had moved or lost their disks |
 | [unfed-sites-keep-a-peers-mistake](unfed-sites-keep-a-peers-mistake.md) | Four seconds of one site's wrong time turned a channel into gaps for good, if the other two had no input |
+| [unknown-deletion-listed](unknown-deletion-listed.md) | An ended channel's playlists listed deleted recordings while an archive was slow or silent |
 | [unread-terms-skip-notice](unread-terms-skip-notice.md) | A packager that could not read its archive's terms told the stores that a notice was over |
 | [unreadable-file-not-read-again](unreadable-file-not-read-again.md) | A cluster file that was unreadable for a moment was never read again |
 | [untimed-statement-speaks-for-ever](untimed-statement-speaks-for-ever.md) | A channel that started while its encoders were cut off lost every slot until they were heard again |

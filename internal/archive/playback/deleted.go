@@ -3,6 +3,10 @@ package playback
 import (
 	"context"
 	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
@@ -12,27 +16,50 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
+const (
+	markWithin   = time.Second // for any region to say how far its retention has come
+	probesAtOnce = 16
+)
+
 // Deleted returns those of the spans over [from, to) that retention has deleted in every region, whole or in part. The cluster
-// file cannot tell, since a hold or a longer retention may have come too late. It reads from each span, so the range should be short.
-func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (deleted span.Map[struct{}], err error) {
-	oldest, err := r.own.Oldest(ctx, ch)
-	for slot := object.SpanStart(ch, r.span, from); err == nil && slot < min(to, oldest); {
-		end, start := object.SpanEnd(ch, r.span, slot, 1), slot
-		_, err = shelf.First(ctx, r.others().After(r.own), func(ctx context.Context, s *shelf.Shelf) ([]byte, error) {
-			x, err := s.IndexOver(ctx, ch, start, start)
-			if err != nil || x.Blank() {
-				return nil, err
-			}
-			return nil, s.Explain(ctx, ch, start, hasMedia(ctx, s, ch, x))
-		})
-		if errors.Is(err, shelf.ErrExpired) {
-			deleted.Set(start, end, struct{}{})
-		}
-		if slot = end; shelf.Lacking(err) {
-			err = nil
-		}
+// file cannot tell, since a hold or a longer retention may have come too late. A span is doubted if it has expired, no region
+// has shown it, and one has not answered by the end of ctx. It reads from each span, so the range should be short.
+func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error) {
+	all := r.others().After(r.own)
+	asking, cancel := context.WithTimeout(ctx, markWithin)
+	defer cancel()
+	oldest, err := shelf.First(asking, all, func(ctx context.Context, s *shelf.Shelf) (timeline.Slot, error) { return s.Oldest(ctx, ch) })
+	if err != nil {
+		return nil, nil, err
 	}
-	return deleted, err
+	var (
+		probes errgroup.Group
+		mu     sync.Mutex
+	)
+	probes.SetLimit(probesAtOnce)
+	for slot := object.SpanStart(ch, r.span, from); slot < min(to, oldest); {
+		start, end := slot, object.SpanEnd(ch, r.span, slot, 1)
+		slot = end
+		probes.Go(func() error {
+			_, err := shelf.First(ctx, all, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
+				x, err := s.IndexOver(ctx, ch, start, start)
+				if err != nil || x.Blank() {
+					return x, err
+				}
+				return x, s.Explain(ctx, ch, start, hasMedia(ctx, s, ch, x))
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			if errors.Is(err, shelf.ErrExpired) {
+				deleted.Set(start, end, struct{}{})
+			} else if err != nil && !shelf.Lacking(err) {
+				doubted.Set(start, end, struct{}{})
+			}
+			return nil
+		})
+	}
+	err = probes.Wait()
+	return deleted, doubted, err
 }
 
 // hasMedia returns nil if a shelf has a span's objects. One stands for all, unless only some may have come back.

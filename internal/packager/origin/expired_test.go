@@ -127,3 +127,22 @@ func TestAnEndedChannelsOutcomesAtTheStoresListNothingDeleted(t *testing.T) {
 		r.get(playlist + "?start=" + r.timeOf(r.edge-window)).is(200)
 	})
 }
+
+func TestAnEndedChannelListsNothingDeletedWhileArchivesAreSlowOrSilent(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch = r.ch.EndingAt(r.edge + 1)
+		r.publish(0, time.Hour)
+		r.deleted.Set(r.ch.First, r.ch.End, struct{}{})
+		r.pass(25 * time.Second)
+		for _, c := range []struct {
+			probing time.Duration
+			status  int
+		}{{time.Hour, 503}, {2 * time.Second, 410}, {time.Hour, 410}} {
+			r.probing = c.probing
+			plain, shifted := r.get(playlist), r.get(playlist+"?start="+r.timeOf(r.edge-3))
+			r.pass(10 * time.Second)
+			plain.is(c.status)
+			shifted.is(c.status)
+		}
+	})
+}

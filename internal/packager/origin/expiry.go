@@ -16,9 +16,11 @@ const (
 	// After trustFor a request waits for the answer, though not for an archive that hangs.
 	recheckAfter = time.Second
 	trustFor     = 3 * time.Second
+
+	oldestWithin = 500 * time.Millisecond
 )
 
-var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Queued: 500 * time.Millisecond, Timeout: 500 * time.Millisecond}
+var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Queued: 500 * time.Millisecond, Timeout: 3 * time.Second}
 
 // expiry is how far retention has come in a channel. It outranks every manifest and row in memory:
 // a range that starts before it is gone whole, and never trimmed, unless that part is held.
@@ -26,13 +28,16 @@ var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Q
 type expiry struct {
 	oldest  atomic.Int64 // a slot
 	askedAt atomic.Int64 // by timeline.Mono; 0 for never
-	// deleted is what is gone of an ended channel's last window, and of the slots just before. Their outcomes outlast their media,
+	// ending is what is gone of an ended channel's last window, and of the slots just before. Their outcomes outlast their media,
 	// so that no read of them tells.
-	deleted [2]atomic.Pointer[span.Map[struct{}]]
+	ending atomic.Pointer[deletions]
 	// era counts the changes to the channel's retentions and holds. Rows and manifests in memory serve only in their own,
 	// since a change may reach back to slots that have been deleted since they were read.
 	era atomic.Uint64
 }
+
+// deletions is an answer of Options.Deleted.
+type deletions struct{ deleted, doubted span.Map[struct{}] }
 
 // era adds the archive's eras to the channel's own, since a restored archive may record a longer retention too.
 func (c *channel) era() uint64 {
@@ -43,7 +48,7 @@ func (c *channel) era() uint64 {
 	return era
 }
 
-// unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention.
+// unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention, or 503 if one may have.
 func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Replier, answer func() web.Response) web.Response {
 	o, e := c.origin, &c.expiry
 	if parts := s.parts; parts != nil {
@@ -53,10 +58,12 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 		if oldest := e.oldest.Load(); from < oldest && (o.options.Held == nil || !o.options.Held(s.Channel, from, min(to, oldest))) {
 			return expired
 		}
-		for i := range e.deleted {
-			if deleted := e.deleted[i].Load(); deleted != nil && len(deleted.Within(from, to)) > 0 {
-				return expired
-			}
+		switch ending := e.ending.Load(); {
+		case ending == nil:
+		case len(ending.deleted.Within(from, to)) > 0:
+			return expired
+		case len(ending.doubted.Within(from, to)) > 0:
+			return unreadable
 		}
 		return answer()
 	}
@@ -67,7 +74,9 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 		return decide()
 	}
 	o.past.expiries.Do(c.name, func(ctx context.Context) (struct{}, error) {
-		if oldest, err := o.options.Core.Oldest(ctx, s.Channel); err == nil {
+		asking, cancel := context.WithTimeout(ctx, oldestWithin)
+		defer cancel()
+		if oldest, err := o.options.Core.Oldest(asking, s.Channel); err == nil {
 			e.oldest.Store(oldest)
 		}
 		c.askDeleted(ctx, s)
@@ -84,7 +93,7 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 	return web.Later
 }
 
-// askDeleted renews what is known to be deleted. If an archive cannot say, the last answer stands.
+// askDeleted renews what is known to be deleted. What was deleted stays so while an archive cannot say.
 func (c *channel) askDeleted(ctx context.Context, s *state) {
 	o, ch := c.origin, s.Channel
 	window := ch.End - 1
@@ -94,17 +103,21 @@ func (c *channel) askDeleted(ctx context.Context, s *state) {
 	case s.listed():
 		window = first(s.Rows)
 	}
-	renew := func(known *atomic.Pointer[span.Map[struct{}]], from, to timeline.Slot) {
-		if deleted, err := o.options.Deleted(ctx, ch, from, to); err == nil {
-			known.Store(&deleted)
-		}
-	}
-	renew(&c.expiry.deleted[0], window, ch.End)
 	// The stores keep the outcomes of two windows for good, from the start of a span.
 	cluster := o.roster.cluster.Load()
-	if from := max(o.options.Core.Floor(ch), ch.End-ch.Slots(2*cluster.Window+cluster.ArchiveSpan)); from < window {
-		renew(&c.expiry.deleted[1], from, window)
+	from := max(o.options.Core.Floor(ch), ch.End-ch.Slots(2*cluster.Window+cluster.ArchiveSpan))
+	deleted, doubted, err := o.options.Deleted(ctx, ch, min(from, window), ch.End)
+	if err != nil {
+		return
 	}
+	if last := c.expiry.ending.Load(); last != nil {
+		for _, doubt := range doubted {
+			for _, gone := range last.deleted.Within(doubt.From, doubt.To) {
+				deleted.Set(max(gone.From, doubt.From), min(gone.To, doubt.To), struct{}{})
+			}
+		}
+	}
+	c.expiry.ending.Store(&deletions{deleted, doubted})
 }
 
 // reply sends a response, unless whoever made it has undertaken to.

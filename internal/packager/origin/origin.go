@@ -55,8 +55,9 @@ type Options struct {
 	Held      func(ch *config.Channel, from, to timeline.Slot) bool
 	// ArchiveEra rises when rows that were read from the archives must be read again. Nil stands for never.
 	ArchiveEra func() uint64
-	// Deleted returns those of a few slots that every archive has deleted, whatever the cluster file keeps now. Nil stands for none.
-	Deleted func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (span.Map[struct{}], error)
+	// Deleted returns those of a few slots that every archive has deleted, whatever the cluster file keeps now. Of those that are
+	// doubted, no archive that answered has a copy. Nil stands for none.
+	Deleted func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error)
 	Now     func() timeline.Instant // timeline.Now, outside tests
 }
 

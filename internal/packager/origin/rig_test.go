@@ -64,6 +64,7 @@ type rig struct {
 	floor   timeline.Slot           // the stores have freed what lies below
 	expired timeline.Slot           // and so has the archive
 	deleted span.Map[struct{}]      // by every archive, though the cluster file keeps it now
+	probing time.Duration           // how long the archives take to tell that
 	stuck   chan struct{}           // if set, reads of the archive wait for it
 }
 
@@ -90,8 +91,16 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r.origin = origin.New(t.Context(), origin.Options{
 		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Shelf: segments.NewShelf(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
 		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: r.era.Load,
-		Deleted: func(_ context.Context, _ *config.Channel, from, to timeline.Slot) (span.Map[struct{}], error) {
-			return r.deleted.Within(from, to), nil
+		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error) {
+			if r.probing > 0 {
+				select {
+				case <-time.After(r.probing):
+				case <-ctx.Done():
+					doubted.Set(from, to, struct{}{})
+					return nil, doubted, nil
+				}
+			}
+			return slices.Clone(r.deleted.Within(from, to)), nil, nil
 		},
 	})
 	r.origin.Publish(packager.View{Channel: ch, FreshUntil: -1}) // as a home does when it starts
