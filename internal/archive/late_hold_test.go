@@ -73,6 +73,21 @@ func TestALateHoldListsNothingWhileTheStoresAreSilent(t *testing.T) {
 	})
 }
 
+func TestALateHoldListsNothingWhileAnotherRegionIsSilent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.inject(func(region, _, _ string) error {
+			if region == "b" && w.emptied.Load() {
+				return errInjected
+			}
+			return nil
+		})
+		w.holdTooLate()
+		w.inject(nil)
+		w.runBesideAnotherChannel(6)
+		w.expectGoneWithNoAlarm()
+	})
+}
+
 func TestALateHoldKeepsASpanThatComesBackWholeAndMissesItIfItIsLost(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.holdTooLate(0, 1)

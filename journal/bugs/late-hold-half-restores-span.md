@@ -4,9 +4,10 @@
 
 **How it showed.** A channel ends, a viewer watches its pictures, and retention deletes it in every region. A hold is then put over its last slots. The audio playlist answered 200, and each of its segments 410.
 `archive verify` and `repair` exited 1, and every packager stayed degraded. With no viewer, the same alarm came if an archive was wiped under such a hold.
+A model-run test of the archive got it in five runs of five when the hold came while another region was down.
 
 **Cause.** The stores keep an ended channel's last outcomes for good, so a packager tries to record those slots again. It got the watched track from its own memory. Under a hold,
-one object counts as proof that its span was kept, so the span got an index and the other tracks were missed. A new archive, or one whose stores were silent, wrote the index with no object at all.
+one object counts as proof that its span was kept, so the span got an index and the other tracks were missed. A new archive, or one whose stores or other regions were silent, wrote the index with no object at all.
 And a span counted as deleted only if its first track was.
 
 **Fix.** An expired span of which no region has an index, nor this one an object, is [marked as emptied](hold-over-half-deleted-span.md) before anything of it is written. It gets its index only once it is whole.
@@ -18,4 +19,5 @@ Deleting the odd tracks again would not survive a crash, and another region may 
 **Cost.** The odd tracks stay on disk, unlisted, until the hold goes. One more listing a second for each kept span of an expired channel's last windows, while its manifests are asked for.
 An archive that is already in this state has no mark: take the hold out, run `archive confirm --retention` and put it back.
 
-**Test.** `TestALateHoldListsNoSpanOfWhichOnlySomeTracksComeBack`, `TestALateHoldListsNothingWhileTheStoresAreSilent`, `TestALateHoldKeepsASpanThatComesBackWholeAndMissesItIfItIsLost`.
+**Test.** `TestALateHoldListsNoSpanOfWhichOnlySomeTracksComeBack`, `TestALateHoldListsNothingWhileTheStoresAreSilent`, `TestALateHoldListsNothingWhileAnotherRegionIsSilent`,
+`TestALateHoldKeepsASpanThatComesBackWholeAndMissesItIfItIsLost`.
