@@ -4,8 +4,8 @@
 
 **Cause.** A keyframe that stated no pixel shape, or no colour, counted as another look, so every slot had two.
 
-**Fix.** What a keyframe leaves unstated is taken to be as the run has it, unless the size differs.
+**Fix.** What a keyframe leaves unstated is taken to be as earlier ones stated it, unless the size differs.
 
-**Cost.** A change from a stated shape or colour to none is not followed until ffmpeg next starts. A run that starts at a keyframe which states nothing may lose its first slot of video.
+**Cost.** At first that had no limit, which was [a bug of its own](feed-unstated-look-kept-for-hours.md).
 
-**Test.** `TestAKeyframeThatStatesNoShapeOrColourChangesNoLook` covers the rule alone. The tester's script failed on real processes before, and passes now.
+**Test.** `TestAKeyframeThatStatesNoShapeOrColourChangesNoLook` covers the rule, and `TestALookThatFewKeyframesStateOutlastsItsRun` the encoder. The tester's script failed on real processes before, and passes now.

@@ -83,6 +83,16 @@ func (r *Run) frames() string {
 	if matrix, ok := matrices[r.look.Matrix]; ok {
 		filters += ":out_color_matrix=" + matrix
 	}
+	if r.toldColour {
+		filters += fmt.Sprintf(":in_range=%s:out_range=%[1]s", ranges[r.look.FullRange])
+		if matrix, ok := matrices[r.look.Matrix]; ok {
+			filters += ":in_color_matrix=" + matrix
+		}
+		filters += fmt.Sprintf(",setparams=color_primaries=%d:color_trc=%d:colorspace=%d", r.look.Primaries, r.look.Transfer, r.look.Matrix)
+	}
+	if r.toldPixel {
+		filters += fmt.Sprintf(",setsar=%.9f:max=65535", r.look.Pixel)
+	}
 	if r.look.Halved && r.look.Pixel > 0 {
 		filters += ",setsar=sar/2:max=65535"
 	}

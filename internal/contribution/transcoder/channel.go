@@ -50,7 +50,9 @@ type Channel struct {
 	heardOf   map[*mpegts.Stream]*sound
 	spoken    map[*mpegts.Stream]string // each sound's language, as last listed
 	form      mpegts.Form
+	stated    mpegts.Look // by the newest keyframe alone
 	preferred preference
+	recall    recall
 	pace      pace
 	reorder   reorder
 	thinning  thinning
@@ -169,7 +171,8 @@ func (ch *Channel) picture(u mpegts.Unit) {
 		if form.Fields && ch.form.Width == 0 {
 			ch.pace.steps = nil // a field may have been counted as a frame
 		}
-		form.Look = ch.preferred.apply(u, form.Look)
+		ch.stated = ch.preferred.apply(u, form.Look)
+		form.Look = ch.recall.apply(u.PTS, ch.stated)
 		ch.form = form
 		ch.pace.state(form.Frame)
 		for _, r := range ch.runs {

@@ -111,6 +111,7 @@ func TestAChangeOfLookIsFollowed(t *testing.T) {
 		{"another matrix", "null" + bt709 + mpeg2, "null" + bt601 + mpeg2, [2]bool{true, true}},
 		{"16:9 to 4:3", "setdar=16/9" + avc, "setdar=4/3" + avc, [2]bool{false, true}},
 		{"SDR to HLG", "null" + bt709 + avc, "null" + hlg + avc, [2]bool{false, true}},
+		{"HLG to no stated colour", "null" + hlg + avc, "null" + avc, [2]bool{false, true}},
 		{"to HLG by SEI", "null" + wide + avc, "null" + wide + avcHLG, [2]bool{false, true}},
 		{"from HLG by SEI", "null" + wide + avcHLG, "null" + wide + avc, [2]bool{false, true}},
 		{"HEVC to HLG by SEI", "null" + wide + h265, "null" + wide + h265HLG, [2]bool{false, true}},
@@ -173,4 +174,48 @@ func TestInterlacedPicturesOf486RowsAreEncoded(t *testing.T) {
 		s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
 		s.seen(t, 0)
 	})
+}
+
+// One keyframe in four states the look, and the run that makes slot 1 starts at one that does not.
+func TestALookThatFewKeyframesStateOutlastsItsRun(t *testing.T) {
+	const wideHLG = "scale=out_color_matrix=bt2020"
+	for name, c := range map[string]struct{ stating, silent string }{
+		"H.264":      {"setdar=16/9" + hlg + avc, wideHLG + ",setsar=0" + avc},
+		"HEVC":       {"setdar=16/9" + hlg + h265, wideHLG + ",setsar=0" + h265},
+		"full range": {"null" + avc + "-pix_fmt yuvj420p", "scale=out_range=pc,setparams=range=tv" + avc},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stating, silent := c.stating, c.silent
+			fresh := green(t, []float64{5}, stating)
+			whole := green(t, []float64{1.2, 1.8, 0.6, 1.8, 0.6, 1.8, 1.2}, stating, silent, stating, silent, stating, silent, stating)
+			withEachFFmpeg(t, func(t *testing.T) {
+				s := play(t, fresh)
+				s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
+				want := s.seen(t, 0)
+				for _, stream := range [][]byte{whole, withoutPicture(whole, 35)} {
+					s := play(t, stream)
+					s.await(t, "two slots", func() bool { return s.copies[0][first+1] != nil && s.copies[0][first+2] != nil })
+					for _, n := range []int64{1, 2} {
+						if got := s.seen(t, n); got != want {
+							t.Errorf("slot %d states %s, want %s", n, got, want)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func withoutPicture(stream []byte, lost int) (rest []byte) {
+	pictures := 0
+	for packet := range slices.Chunk(stream, mpegts.PacketSize) {
+		isVideo := packet[1]&0x1f == 1 && packet[2] == 0
+		if isVideo && packet[1]&0x40 != 0 {
+			pictures++
+		}
+		if !isVideo || pictures != lost {
+			rest = append(rest, packet...)
+		}
+	}
+	return rest
 }

@@ -20,12 +20,30 @@ const sameShape = 0.04
 // matrices has ffmpeg's names for those that it converts between. Newer versions state 5 for any name of 6, and 5.1 takes a number for BT.601.
 var matrices = map[int]string{1: "bt709", 5: "bt601", 6: "6", bt2020: "bt2020"}
 
+var ranges = map[bool]string{false: "tv", true: "pc"}
+
+// recallsColour reports whether the newest keyframe's colour is known only from earlier ones.
+func (ch *Channel) recallsColour() bool {
+	stated := ch.stated
+	stated.Pixel = ch.form.Pixel
+	return stated != ch.form.Look
+}
+
+// mustTellColour reports whether ffmpeg could not read the colour of every picture from the newest keyframe on.
+// It keeps a colour that was once stated, except in HEVC.
+func (ch *Channel) mustTellColour() bool {
+	return ch.recallsColour() || ch.video.IsHEVC() && ch.recall.colour.sparse
+}
+
 // reform takes a keyframe's look. A run's init segments state the look that it began with, so at another a new run
 // takes over at the next slot, and what a site publishes does not depend on when its ffmpeg started. This
 // run finishes the slot under way, by converting the new pictures, or else with its sound alone.
 func (r *Run) reform(s *mpegts.Stream, look mpegts.Look) {
 	in, was := r.inputOf(s), r.look
-	if look = look.After(was); in == nil || look == was {
+	if in != nil && s.IsHEVC() && !r.toldColour && r.channel.recallsColour() {
+		r.outdated, in.misshown = true, true // ffmpeg 5.1 would take these pictures for BT.601
+	}
+	if in == nil || look == was {
 		return
 	}
 	if !r.outdated {
@@ -56,6 +74,7 @@ func (c *cutter) converts(look mpegts.Look) bool {
 	return look.Halved == was.Halved && (look.Height == was.Height || scalesByFields(look) && scalesByFields(was)) &&
 		math.Abs(shape(look)/shape(was)-1) < sameShape &&
 		(look.Transfer == was.Transfer || !isHDR(look) && !isHDR(was)) &&
+		(look.Matrix == was.Matrix || !c.run.toldColour) &&
 		(look.Primaries == bt2020) == (was.Primaries == bt2020) && look.FullRange == was.FullRange
 }
 

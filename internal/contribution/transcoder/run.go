@@ -44,7 +44,9 @@ type Run struct {
 	from, until timeline.Slot
 	key         timeline.PTS // of its first picture
 	keyAt       time.Duration
-	look        mpegts.Look      // of that picture
+	look        mpegts.Look // of that picture
+	toldColour  bool        // its filters are told that, and so cannot follow a change of it
+	toldPixel   bool
 	outdated    bool             // some since have had another
 	sources     []*mpegts.Stream // of each track
 	inputs      []*input
@@ -74,6 +76,7 @@ type hole struct{ from, to time.Duration }
 
 func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
 	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at, look: ch.form.Look}
+	r.toldColour, r.toldPixel = ch.mustTellColour(), ch.stated.Pixel != r.look.Pixel
 	var streams []*mpegts.Stream
 	for i, s := range sources {
 		if s == nil {

@@ -22,13 +22,18 @@ type Look struct {
 // unstated is the code of a colour property that the headers leave open.
 const unstated = 2
 
+// StatesColour reports whether the headers have a description of the colour.
+func (l Look) StatesColour() bool {
+	return l.Primaries != unstated || l.Transfer != unstated || l.Matrix != unstated
+}
+
 // After returns l with the shape and colour of earlier pictures of its size, where it states none. Some encoders
 // state those in only some keyframes.
 func (l Look) After(was Look) Look {
 	if l.Width != was.Width || l.Height != was.Height {
 		return l
 	}
-	if l.Primaries == unstated && l.Transfer == unstated && l.Matrix == unstated {
+	if !l.StatesColour() {
 		l.Primaries, l.Transfer, l.Matrix, l.FullRange = was.Primaries, was.Transfer, was.Matrix, l.FullRange || was.FullRange
 	}
 	l.Pixel = cmp.Or(l.Pixel, was.Pixel)

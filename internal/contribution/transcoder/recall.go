@@ -1,0 +1,61 @@
+package transcoder
+
+import (
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+// habitual is how many keyframes in a row must state something before one that leaves it out is taken at its word.
+const habitual = 4
+
+// recall fills in the shape and colour that a keyframe leaves out, as some feeds state them in only some keyframes.
+// It belongs to the channel, so that a look does not depend on when a run started.
+type recall struct {
+	was                  mpegts.Look
+	colour, span, pixels habit
+}
+
+// apply returns a keyframe's look, with what still holds of the ones before.
+func (r *recall) apply(t timeline.PTS, look mpegts.Look) mpegts.Look {
+	if look.Width != r.was.Width || look.Height != r.was.Height {
+		*r = recall{}
+	}
+	if !r.colour.holds(t, look.StatesColour()) {
+		r.was.Primaries, r.was.Transfer, r.was.Matrix = look.Primaries, look.Transfer, look.Matrix
+	}
+	if !r.span.holds(t, look.StatesColour() || look.FullRange) {
+		r.was.FullRange = false
+	}
+	if !r.pixels.holds(t, look.Pixel != 0) {
+		r.was.Pixel = 0
+	}
+	r.was = look.After(r.was)
+	return r.was
+}
+
+// habit is how a feed states one property. If it does in every keyframe, the first without it is a change.
+// If it has come back after leaving it out, or is too new to tell, a statement lasts for sparseOver.
+type habit struct {
+	statedAt, seenAt timeline.PTS
+	inRow            int  // keyframes that stated it, up to the last that did
+	silent           bool // some since have not
+	sparse           bool
+	renewed          bool // the last statement has outlasted a break in the feed
+}
+
+// holds takes a keyframe, and reports whether an earlier statement stands in for one that it lacks.
+func (h *habit) holds(t timeline.PTS, states bool) bool {
+	if h.inRow > 0 && !h.renewed && mpegts.Between(h.seenAt, t).Abs() > sparseOver {
+		h.statedAt, h.renewed = t, true // an outage or a jump is no time in which the feed left it out
+	}
+	switch h.seenAt = t; {
+	case states:
+		*h = habit{statedAt: t, seenAt: t, inRow: min(h.inRow+1, habitual), sparse: h.sparse || h.silent}
+	case h.inRow == 0 || mpegts.Between(h.statedAt, t).Abs() > sparseOver:
+		*h = habit{}
+	default:
+		h.silent = true
+		return h.sparse || h.inRow < habitual
+	}
+	return false
+}
