@@ -60,6 +60,7 @@ type Channel struct {
 	credit    credit
 
 	runs       []*Run
+	early      []early
 	launchAt   time.Duration // the earliest that a run may replace one
 	encodingAt time.Duration // when there last was a run
 	saidAt     map[string]time.Duration
@@ -84,6 +85,7 @@ func (ch *Channel) Configure(cfg *config.Channel, maxSkew time.Duration, tenures
 			r.until = min(r.until, ch.planEnd(max(r.from, current)))
 		}
 	}
+	ch.discardEarly(func(o config.FeedOffset) bool { return !slices.Contains(cfg.Feed.Offsets, o) })
 	ch.out.Route(cfg, tenures)
 }
 

@@ -21,6 +21,7 @@ type clock struct {
 	reading  time.Duration // since the epoch
 	at       time.Duration
 	furthest time.Duration // that the source's time has been; stores may have decided the slots up to there
+	reached  timeline.Slot // the furthest that any reading has been
 	lastDTS  timeline.PTS
 	lastHost time.Duration // when that picture came, since the epoch; 0 before the first
 }
@@ -85,6 +86,9 @@ func (ch *Channel) follow(u mpegts.Unit) {
 	if jump := step - (host - c.lastHost); c.lastHost != 0 && step.Abs() > leap && jump.Abs() > leap {
 		ch.say("the feed's timestamps jumped; `lockstep offset` prints the entry for new_offsets that puts the channel back on time",
 			"by", jump.Round(time.Millisecond), "offset_that_fits", fitting())
+		if jump < 0 {
+			ch.discardEarly(func(config.FeedOffset) bool { return true })
+		}
 	}
 	c.lastDTS, c.lastHost, c.furthest = u.DTS, host, max(c.furthest, ch.sourceNow())
 	usable := ch.offsets(u.DTS)
@@ -98,6 +102,10 @@ func (ch *Channel) follow(u mpegts.Unit) {
 	}
 	c.reading, _ = ch.place(u.DTS, usable[0])
 	c.at, c.offset = ch.now.Mono, usable[0].Ticks
+	if n := ch.cfg.Segment.Into(c.reading); n > c.reached {
+		c.reached = n
+		ch.release()
+	}
 }
 
 func (ch *Channel) grid() timeline.Grid { return survey.GridOf(ch.cfg) }

@@ -73,7 +73,7 @@ func (c *cutter) owe(n timeline.Slot) {
 	for ; c.unowed <= n && c.unowed < c.run.until; c.unowed++ {
 		if c.whole(c.unowed) {
 			c.owed = append(c.owed, c.unowed)
-			c.out.Put(c.unowed, courier.Segment{}, c.run.channel.now.Mono)
+			c.send(c.unowed, courier.Segment{})
 		}
 	}
 }
@@ -117,7 +117,7 @@ func (c *cutter) add(first int64, frames []cmaf.Sample) {
 	if c.body == nil {
 		// A segment may be sent again after another run has begun, so it brings its own init segment.
 		c.body = courier.Chunks{c.init}
-		c.out.SetInit(c.init)
+		c.run.emit(func() { c.out.SetInit(c.init) })
 	}
 	g := &c.track.Grid
 	header := cmaf.Chunk{
@@ -137,10 +137,14 @@ func (c *cutter) put(state courier.State) {
 	if c.body != nil {
 		s.Body = c.body
 	}
-	c.out.Put(c.owed[0], s, c.run.channel.now.Mono)
+	c.send(c.owed[0], s)
 	if state != courier.Growing {
 		c.body, c.size = nil, 0
 	}
+}
+
+func (c *cutter) send(n timeline.Slot, s courier.Segment) {
+	c.run.emit(func() { c.out.Put(n, s, c.run.channel.now.Mono) })
 }
 
 // giveUp closes some of the slots that are owed as short. They lack their last frame at least, so no store takes them for complete.
@@ -152,7 +156,7 @@ func (c *cutter) giveUp(which func(timeline.Slot) bool) {
 		case i == 0:
 			c.put(courier.Short)
 		default:
-			c.out.Put(n, courier.Segment{State: courier.Short}, c.run.channel.now.Mono)
+			c.send(n, courier.Segment{State: courier.Short})
 		}
 		c.owed = slices.Delete(c.owed, i, i+1)
 	}

@@ -42,7 +42,8 @@ type Run struct {
 	cfg         *config.Channel
 	process     Process
 	from, until timeline.Slot
-	key         timeline.PTS // of its first picture
+	offset      config.FeedOffset // that places them
+	key         timeline.PTS      // of its first picture
 	keyAt       time.Duration
 	look        mpegts.Look // of that picture
 	toldColour  bool        // its filters are told that, and so cannot follow a change of it
@@ -76,6 +77,11 @@ type hole struct{ from, to time.Duration }
 
 func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
 	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at, look: ch.form.Look}
+	for _, offset := range ch.cfg.Feed.Offsets {
+		if offset.From <= from {
+			r.offset = offset
+		}
+	}
 	r.toldColour, r.toldPixel = ch.mustTellColour(), ch.stated.Pixel != r.look.Pixel
 	var streams []*mpegts.Stream
 	for i, s := range sources {

@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // step configures an offset that puts the feed forward from a slot on.
@@ -120,9 +119,34 @@ func TestAnOffsetThatIsEnteredBeforeItsJumpMisplacesNothing(t *testing.T) {
 	h := newHeadEnd(t)
 	h.step(8, 10*time.Second)
 	h.send(6*perSlot, nil)
-	if err := h.wrongPicture(); err != nil {
-		openbug.Expect(t, "offset-before-its-jump", "shows picture").Error(err)
+	h.expect(0, 1, 2, 3, 4)
+	h.jump = -timeline.PTSOf(10 * time.Second)
+	h.send(12*perSlot+2, nil)
+	for n := range timeline.Slot(8) { // the old offset follows the jump
+		delete(h.copies[0], first+n)
 	}
+	h.expect(8, 9, 10, 11)
+}
+
+// By the new offset, slots 16 to 19 are made of the pictures before the loss.
+func TestSlotsThatWereMadeAheadOfAStepOutlastTheirRun(t *testing.T) {
+	h := newHeadEnd(t)
+	h.step(16, 20*time.Second)
+	h.send(10*perSlot+10, nil)
+	h.ffmpegs[1].run.Ended(errors.New("killed"), h.now())
+	h.send(17*perSlot, nil)
+	if got := h.complete(0, first+16); !slices.Equal(got[16:], []int64{0, 1, 2, 3, 5, 6, 7, 8, 9}) {
+		t.Errorf("from the step, the complete slots are %v", got)
+	}
+}
+
+func TestAStepThatIsWithdrawnLeavesNothingOfWhatWasMadeAhead(t *testing.T) {
+	h := newHeadEnd(t)
+	h.step(6, 10*time.Second)
+	h.send(4*perSlot, nil)
+	h.Configure(h.cfg, time.Minute, tenures)
+	h.send(8*perSlot+2, nil)
+	h.expect(0, 1, 2, 3, 4, 5, 6, 7)
 }
 
 func TestACueIsPlacedByTheOffsetOfItsPicture(t *testing.T) {
