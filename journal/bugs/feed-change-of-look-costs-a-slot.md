@@ -1,12 +1,21 @@
-# A feed's change of aspect ratio, range, gamut or transfer function costs a slot of pictures (open)
+# A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures (open)
 
 It is the cost of [following such a change](feed-shape-and-colour-frozen.md). The change reaches all three sites at once, so the slot is a gap in the video tracks. Its sound is kept.
 
 **Cause.** A segment states one shape and one colour, and a slot in which the change falls has two. In MPEG-2, ffmpeg 5.1's decoder also drops the last picture before a new size or shape,
 so that slot is lost even if the change falls on a boundary. So is the slot of a new chroma format there, or of a change of height to or from one that 4 does not divide.
 
-**Tried.** Bars round the new pictures save the slot of a new shape on ffmpeg 5.1. The newest gives every frame the stream's first pixel shape, so its filters cannot tell.
+**Fixed in part.** A change of range is converted until the slot ends, and costs nothing, unless H.264 leaves the full range.
 
-**Left to try.** Converting the rest of the slot to the old colour, with `zscale` where ffmpeg has it. For shape, telling the filters from which picture on to add bars.
+**Tried,** with ffmpeg 5.1 and 9.0:
+
+| Change | Attempt | Result |
+|---|---|---|
+| H.264 from full range | The same conversion | Both versions went on reading the pictures as full range: 20c040 came out as 28b444 or near it. |
+| Gamut or transfer function | `zscale`, with the old colour as its output | The 9.0 build has none. On 5.1, 21c041 came out as 507a3c from HLG and 78b759 from BT.2020, and it ends at pictures that state no colour. |
+| The same | `colorspace` | Both versions end at HLG and at pictures that state no colour, and gave no picture after a change to BT.2020. |
+| Shape | Bars, by each frame's pixel shape | It works on 5.1. The newest gives every frame the stream's first shape. |
+
+**Left to try.** A second ffmpeg that converts the rest of the slot to the old look, joined to the first's part at a keyframe.
 
 **Test.** `TestAChangeOfLookIsFollowed` is marked for each case that loses its slot.

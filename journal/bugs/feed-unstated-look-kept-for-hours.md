@@ -15,3 +15,4 @@ takes it at its word, since waiting would break the promise to rejoin within a s
 In HEVC, that first keyframe costs the site the video of its slot, unless it opens it.
 
 **Tests.** `TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit` covers the rule. `TestALookThatFewKeyframesStateOutlastsItsRun` and the case "HLG to no stated colour" of `TestAChangeOfLookIsFollowed` run ffmpeg.
+The tester's two scripts pass on real processes.

@@ -11,3 +11,4 @@ ahead until the source's time reaches `from`, and discards it if the timestamps 
 If the jump comes after `from`, the entry is a step forward, and is obeyed. So it is, at once, by an encoder that starts within the step's length of `from` on a feed that is over 2 s late.
 
 **Tests.** `TestAnOffsetThatIsEnteredBeforeItsJumpMisplacesNothing`, `TestAStepThatIsWithdrawnLeavesNothingOfWhatWasMadeAhead` and `TestSlotsThatWereMadeAheadOfAStepOutlastTheirRun`.
+On real processes, with the entry applied 7 s before jumps of 15 and 30 s, one and two slots showed earlier programme without the fix, and none with it.

@@ -83,8 +83,9 @@ func (r *Run) frames() string {
 	if matrix, ok := matrices[r.look.Matrix]; ok {
 		filters += ":out_color_matrix=" + matrix
 	}
+	filters += ":out_range=" + ranges[r.look.FullRange]
 	if r.toldColour {
-		filters += fmt.Sprintf(":in_range=%s:out_range=%[1]s", ranges[r.look.FullRange])
+		filters += ":in_range=" + ranges[r.look.FullRange]
 		if matrix, ok := matrices[r.look.Matrix]; ok {
 			filters += ":in_color_matrix=" + matrix
 		}

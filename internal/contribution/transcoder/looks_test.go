@@ -116,7 +116,12 @@ func TestAChangeOfLookIsFollowed(t *testing.T) {
 		{"from HLG by SEI", "null" + wide + avcHLG, "null" + wide + avc, [2]bool{false, true}},
 		{"HEVC to HLG by SEI", "null" + wide + h265, "null" + wide + h265HLG, [2]bool{false, true}},
 		{"HEVC from HLG by SEI", "null" + wide + h265HLG, "null" + wide + h265, [2]bool{false, true}},
-		{"to full range", "null" + avc, "null" + avc + "-pix_fmt yuvj420p", [2]bool{false, true}},
+		{"to full range", "null" + avc, "null" + avc + "-pix_fmt yuvj420p", [2]bool{true, true}},
+		{"from full range", "null" + bt709 + avc + "-pix_fmt yuvj420p", "null" + bt709 + avc, [2]bool{false, true}},
+		{"from full range to none stated", "null" + avc + "-pix_fmt yuvj420p", "null" + avc, [2]bool{false, true}},
+		{"HEVC to full range", "null" + h265, "null" + h265 + " -pix_fmt yuvj420p", [2]bool{true, true}},
+		{"HEVC from full range", "null" + h265 + " -pix_fmt yuvj420p", "null" + h265, [2]bool{true, true}},
+		{"10 bits to full range", "null" + avc + "-pix_fmt yuv420p10le", "scale=out_range=pc -color_range pc" + avc + "-pix_fmt yuv420p10le", [2]bool{true, true}},
 		{"MPEG-2 in 4:2:2 to 4:2:0", "null" + mpeg2 + "-pix_fmt yuv422p", "null" + mpeg2, [2]bool{}},
 		{"MPEG-2 in 4:3 to 16:9", "setdar=4/3" + mpeg2 + fields, "setdar=16/9" + mpeg2 + fields, [2]bool{}},
 	} {

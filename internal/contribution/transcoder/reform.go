@@ -40,10 +40,14 @@ func (ch *Channel) mustTellColour() bool {
 // run finishes the slot under way, by converting the new pictures, or else with its sound alone.
 func (r *Run) reform(s *mpegts.Stream, look mpegts.Look) {
 	in, was := r.inputOf(s), r.look
-	if in != nil && s.IsHEVC() && !r.toldColour && r.channel.recallsColour() {
-		r.outdated, in.misshown = true, true // ffmpeg 5.1 would take these pictures for BT.601
+	if in == nil {
+		return
 	}
-	if in == nil || look == was {
+	// The HEVC decoder forgets a colour that is not stated again, and the H.264 decoder never leaves the full range.
+	if s.IsHEVC() && !r.toldColour && r.channel.recallsColour() || s.IsH264() && in.fullRange && !look.FullRange {
+		r.outdated, in.misshown = true, true
+	}
+	if in.fullRange = look.FullRange; look == was {
 		return
 	}
 	if !r.outdated {
@@ -74,8 +78,8 @@ func (c *cutter) converts(look mpegts.Look) bool {
 	return look.Halved == was.Halved && (look.Height == was.Height || scalesByFields(look) && scalesByFields(was)) &&
 		math.Abs(shape(look)/shape(was)-1) < sameShape &&
 		(look.Transfer == was.Transfer || !isHDR(look) && !isHDR(was)) &&
-		(look.Matrix == was.Matrix || !c.run.toldColour) &&
-		(look.Primaries == bt2020) == (was.Primaries == bt2020) && look.FullRange == was.FullRange
+		(look.Matrix == was.Matrix && look.FullRange == was.FullRange || !c.run.toldColour) &&
+		(look.Primaries == bt2020) == (was.Primaries == bt2020)
 }
 
 // scalesByFields reports whether each field has whole rows of chroma. Otherwise ffmpeg 5.1 writes past the picture when it scales them apart.

@@ -61,15 +61,16 @@ type Run struct {
 
 // input is one stream as a run has read it. Frames in [from, to) have come whole, but for the holes; to counts once the run is ending.
 type input struct {
-	stream   *mpegts.Stream
-	begun    bool
-	began    time.Duration // the time of its first sound
-	from, to time.Duration
-	shown    time.Duration // when the newest picture is
-	furthest time.Duration // the latest that any picture so far is shown
-	holes    []hole
-	misshown bool // pictures whose look the run cannot convert
-	stopped  bool // sound whose last hole has no end
+	stream    *mpegts.Stream
+	begun     bool
+	began     time.Duration // the time of its first sound
+	from, to  time.Duration
+	shown     time.Duration // when the newest picture is
+	furthest  time.Duration // the latest that any picture so far is shown
+	holes     []hole
+	misshown  bool // pictures whose look the run cannot convert
+	fullRange bool // of the newest keyframe
+	stopped   bool // sound whose last hole has no end
 }
 
 // hole is a time in which sound is missing, which ffmpeg fills with silence, or in which it shows pictures wrongly. It costs only that stream's tracks.
@@ -89,7 +90,7 @@ func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Dura
 			continue
 		}
 		if !slices.Contains(streams, s) {
-			streams, r.inputs = append(streams, s), append(r.inputs, &input{stream: s})
+			streams, r.inputs = append(streams, s), append(r.inputs, &input{stream: s, fullRange: r.look.FullRange})
 		}
 		r.cutters = append(r.cutters, newCutter(r, i, r.inputs[slices.Index(streams, s)]))
 	}
