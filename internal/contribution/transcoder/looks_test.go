@@ -181,7 +181,7 @@ func TestInterlacedPicturesOf486RowsAreEncoded(t *testing.T) {
 	})
 }
 
-// One keyframe in four states the look, and the run that makes slot 1 starts at one that does not.
+// One keyframe in four states the look, and the run after the loss in slot 1 starts at one that does not.
 func TestALookThatFewKeyframesStateOutlastsItsRun(t *testing.T) {
 	const wideHLG = "scale=out_color_matrix=bt2020"
 	for name, c := range map[string]struct{ stating, silent string }{
@@ -197,10 +197,10 @@ func TestALookThatFewKeyframesStateOutlastsItsRun(t *testing.T) {
 				s := play(t, fresh)
 				s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
 				want := s.seen(t, 0)
-				for _, stream := range [][]byte{whole, withoutPicture(whole, 35)} {
+				for lost, stream := range [][]byte{whole, withoutPicture(whole, 95)} {
 					s := play(t, stream)
-					s.await(t, "two slots", func() bool { return s.copies[0][first+1] != nil && s.copies[0][first+2] != nil })
-					for _, n := range []int64{1, 2} {
+					for _, n := range []int64{1, 2}[lost:] {
+						s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
 						if got := s.seen(t, n); got != want {
 							t.Errorf("slot %d states %s, want %s", n, got, want)
 						}
