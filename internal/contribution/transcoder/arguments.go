@@ -89,7 +89,7 @@ func (r *Run) frames() string {
 		if matrix, ok := matrices[r.look.Matrix]; ok {
 			filters += ":in_color_matrix=" + matrix
 		}
-		filters += fmt.Sprintf(",setparams=color_primaries=%d:color_trc=%d:colorspace=%d", r.look.Primaries, r.look.Transfer, r.look.Matrix)
+		filters += fmt.Sprintf(",setparams=color_primaries=%d:color_trc=%d:colorspace=%d:range=%s", r.look.Primaries, r.look.Transfer, r.look.Matrix, ranges[r.look.FullRange])
 	}
 	if r.toldPixel {
 		filters += fmt.Sprintf(",setsar=%.9f:max=65535", r.look.Pixel)
