@@ -11,7 +11,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [chunks-of-either-encoder](chunks-of-either-encoder.md) | A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that are cut off by closing their connections lose the outage, though they still have it |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
-| [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, range, gamut or transfer function costs a slot of pictures |
+| [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [filler-without-its-styp](filler-without-its-styp.md) | Filler can be published if its `styp` is lost or very late |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
@@ -19,7 +19,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
-| [offset-before-its-jump](offset-before-its-jump.md) | A new offset that is entered before the jump it is meant for publishes earlier programme in later slots |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-keeps-first-look](recipe-keeps-first-look.md) | The ffmpeg recipe keeps a feed's first colours and aspect ratio |
@@ -112,6 +111,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-sound-started-mid-frame](feed-sound-started-mid-frame.md) | With MPEG audio that is not aligned to its packets, a site's restart after a loss failed again and again |
 | [feed-sound-that-starts-gaps-pictures](feed-sound-that-starts-gaps-pictures.md) | When one of a feed's sounds started, stopped or came back, the pictures and the other sounds had a gap |
 | [feed-unknown-language-taken-for-english](feed-unknown-language-taken-for-english.md) | A feed's sound of no stated language was published as the English track |
+| [feed-unstated-look-kept-for-hours](feed-unstated-look-kept-for-hours.md) | After a feed went from HLG to no stated colour, its SDR pictures were published as HLG |
 | [feed-unstated-look-makes-gaps](feed-unstated-look-makes-gaps.md) | A feed that stated its shape or colour in only some keyframes was all gaps |
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
 | [file-drops-unarchived-slots](file-drops-unarchived-slots.md) | A channel, store or move could be removed while no archive had its slots |
@@ -194,6 +194,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [node-starts-on-stale-file](node-starts-on-stale-file.md) | Once every store had been replaced, a restarted encoder never found the cluster |
 | [notice-lost-with-archive](notice-lost-with-archive.md) | A notice did not outlast a move of the archive, or the loss of a packager's data folder with it |
+| [offset-before-its-jump](offset-before-its-jump.md) | A new offset that was entered before the jump it was meant for published earlier programme in later slots |
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that put a feed forward by over 2 s turned the slots before it into gaps |
 | [old-data-folder-cuts-notice](old-data-folder-cuts-notice.md) | A packager that came back with an old data folder cut a notice short |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |

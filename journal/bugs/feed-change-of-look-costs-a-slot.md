@@ -16,6 +16,7 @@ so that slot is lost even if the change falls on a boundary. So is the slot of a
 | The same | `colorspace` | Both versions end at HLG and at pictures that state no colour, and gave no picture after a change to BT.2020. |
 | Shape | Bars, by each frame's pixel shape | It works on 5.1. The newest gives every frame the stream's first shape. |
 
-**Left to try.** A second ffmpeg that converts the rest of the slot to the old look, joined to the first's part at a keyframe.
+**Left to try.** A second ffmpeg that converts the rest of the slot to the old look, joined to the first's part at a keyframe. For shape, bars from a given time on worked in a trial on both versions.
+What is missing is a way to give a running ffmpeg that time and the new shape before the picture comes, perhaps in the low bits of the timestamps.
 
 **Test.** `TestAChangeOfLookIsFollowed` is marked for each case that loses its slot.
