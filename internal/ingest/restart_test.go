@@ -164,13 +164,26 @@ func FuzzRemnantsOfSubtitlesAndTracks(f *testing.F) {
 	})
 }
 
-func TestAnEncoderMayTurnToItsNewStoreWithinASlot(t *testing.T) {
+// splitSlot sends the start of slot 16 to a site's old store and the rest to its new one, and returns the copies of both.
+func splitSlot(t *testing.T, rest []byte) []saved {
 	old, owner := newRig(t, true), newRig(t, true)
 	old.movesAt = 16
 	old.put(video, frames(960, 990))
-	owner.put(video, frames(990, 1019))
+	owner.put(video, rest)
 	old.pass(4 * time.Second)
-	if owner.pass(4 * time.Second); len(old.saved)+len(owner.saved) == 0 {
+	owner.pass(4 * time.Second)
+	return append(old.saved, owner.saved...)
+}
+
+func TestAnEncoderMayTurnToItsNewStoreWithinASlot(t *testing.T) {
+	if len(splitSlot(t, frames(990, 1019))) == 0 {
 		openbug.Expect(t, "slot-split-between-two-stores", "is lost").Error("the slot is lost")
+	}
+}
+
+func TestTwoStoresNeverJoinTwoEncodersHalves(t *testing.T) {
+	theirs := bytes.ReplaceAll(frames(990, 1019), []byte("frame "), []byte("FRAME "))
+	for _, c := range splitSlot(t, theirs) {
+		t.Errorf("slot %d has two encoders' frames", c.Slot)
 	}
 }

@@ -8,8 +8,26 @@
 
 **What was built.** Remnants for slots that are passed on. They keep a slot through a restart of either store, and do not bring two stores' halves together.
 
-**Not built.** Passing remnants on. It needs a new request between stores, which the old one could not rely on during an upgrade, and the owner would have to tell two encoders' frames apart without their connections. It has not been tried.
+**What failed.** Fetching remnants, which was built and not merged. When a request began within a slot that had no copy at its store, that store asked the site's others for their remnants of it.
+It joined them only if they had the request's host, `User-Agent` and init segment. It did not cover subtitles, or halves that come out of order.
+
+On real processes one site was sent pictures, with each slot in two requests. Each row was run twice with and twice without the change, and had the same result both times. Every request got 200.
+
+| The slot's second half comes from | Without | With |
+|---|---|---|
+| The same encoder, at the new store | Gap | Whole |
+| The same encoder, at the old store after it began at the new | Gap | Whole |
+| Another encoder with its own `User-Agent`, at the new store | Gap | Gap |
+| Another encoder with the same host, `User-Agent` and init segment, at the new store | Gap | Published with frames of both; 25 of its 50 pictures decode as neither's |
+
+In one run with the old store on `794e05a`, all four were gaps and the other slots were whole.
+
+**Why no rule does better.** The first and last rows send the same requests at the same times, but for the samples' bytes. A turn to another store always takes a new connection, so that says nothing either.
+Whatever joins the first also joins the last, whichever store does the joining, and turns a gap into a wrong segment. [Sequence numbers have failed](waiting-chunks-mixed-or-lost.md) at the same task.
+Only a name for each run of an encoder would tell them apart, and a store cannot know that a `User-Agent` is one.
+
+A single store already takes that risk: with both halves sent to it, the last row's segment was published with and without the change. See [what stays](restarted-encoder-frames-mixed.md) of that bug.
 
 **What to do.** Turn an encoder to its new store between segments, or have it start the slot again there.
 
-**Test.** `TestAnEncoderMayTurnToItsNewStoreWithinASlot` is marked.
+**Tests.** `TestAnEncoderMayTurnToItsNewStoreWithinASlot` is marked. With the change it passed, and `TestTwoStoresNeverJoinTwoEncodersHalves` failed.
