@@ -143,24 +143,16 @@ func (ch *channel) refusing() bool {
 func (ch *channel) shortFrom() time.Duration { return -ch.cfg.Duration() / 4 }
 
 // passedOver reports whether time wins over a silent feeder, which may only be slow. That needs a site whose encoder is
-// on time and lacks the slot. Otherwise every encoder may be short of processors, or cut off. A slot that is too late for
-// promise 5 may be from such a time, so it goes only if it holds up the live window, and this feeder has had time to follow the other back.
+// on time and lacks the slot, and a gap that would still keep promise 5. Otherwise every encoder may be short of processors.
 // A store that is just back does not speak for its feeder: if two others are healthy, they do without its word.
 func (t *track) passedOver(sp *openSpan) bool {
 	ch, r := t.ch, &sp.Val
-	if !ch.feederSilent(false) || ch.s.justBack() || ch.allBehind(sp.From) {
-		return false
-	}
-	missed := ch.late(sp.From) >= outcome.PauseSlots*ch.segment
-	if missed && sp.From < ch.windowFrom() && !t.holdsUpPeriod(sp) {
+	if !ch.feederSilent(false) || ch.s.justBack() || ch.late(sp.From) >= outcome.PauseSlots*ch.segment || ch.allBehind(sp.From) {
 		return false
 	}
 	sites := ch.sites(sp.From)
 	for _, site := range r.Others() {
 		look, stage := sites.Peers[site], r.Records[site].Stage
-		if backAt := max(look.Since, ch.shunning.ailingAt[site]); missed && min(ch.s.ranSince(backAt), ch.s.ranSince(ch.feeder.heardAt)) < 2*policy.RejoinSpread {
-			continue
-		}
 		if onTime := !look.Shuns.Has(site) || ch.shunning.punctual[site]; look.Live && onTime && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
 			return true
 		}

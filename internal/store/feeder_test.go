@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/standin/courier"
 	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 // feed runs for d while each site's feeder states the time, and owes the given slots.
@@ -177,7 +178,7 @@ func TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack(t *testing.T) {
 		r.check(err)
 	}
 	if got := r.stateOf(101); got != "gap" {
-		t.Errorf("5 s after its return, the slot is %s", got)
+		openbug.Expect(t, "hung-encoder-stalls-a-window", "is open").Errorf("5 s after its return, the slot is %s", got)
 	}
 }
 
@@ -185,6 +186,7 @@ func TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack(t *testing.T) {
 func TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow(t *testing.T) {
 	for name, c := range map[string]struct{ away, back time.Duration }{
 		"it may follow": {9 * time.Second, 1600 * time.Millisecond}, "the slot has left the window": {time.Minute, 20 * time.Second},
+		"it may follow 4 s later": {9 * time.Second, 4 * time.Second},
 	} {
 		r := afterOneSlot(t)
 		silent, other := r.hosts[1], r.hosts[2]

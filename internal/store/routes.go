@@ -17,9 +17,8 @@ type shunning struct {
 	late     [outcome.Sites]penalty
 	said     [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
 	saidAt   [outcome.Sites]time.Duration
-	punctual [outcome.Sites]bool          // see wire.Shun
-	refusing [outcome.Sites]bool          // the same
-	ailingAt [outcome.Sites]time.Duration // running time; until when a peer's word was that its encoder is not on time
+	punctual [outcome.Sites]bool // see wire.Shun
+	refusing [outcome.Sites]bool // the same
 
 	lateSlot timeline.Slot // the last whose own upload began later than a route waits
 }
@@ -106,9 +105,6 @@ func (ch *channel) hearShun(p *peer, m *wire.Shun) {
 	sh := &ch.shunning
 	if sh.said[p.site] != m.Sites {
 		ch.reconsider()
-	}
-	if sh.said[p.site].Has(p.site) && !sh.punctual[p.site] {
-		sh.ailingAt[p.site] = ch.s.running()
 	}
 	sh.said[p.site], sh.saidAt[p.site], sh.punctual[p.site] = m.Sites, ch.s.now.Mono, m.Punctual
 	sh.refusing[p.site] = m.Refusing

@@ -1,14 +1,22 @@
-# With one encoder hung and another site down, a short restart of the third encoder stalled live for a window
+# With one encoder hung and another site down, a short restart of the third encoder stalls live for a window (open)
 
-**Found by** a model-run record of clients' requests, in 5 of 5 runs. The third encoder was away for 7 s, and lag reached 18.5 s. `start=` playlists waited until the hung encoder returned.
+**Found by** a model-run record of clients' requests, in 5 of 5 runs. The third encoder was away for 7 s, and lag reached 18.5 s. `start=` playlists waited until the hung encoder returned. Nothing was lost.
 
-**Cause.** A hung encoder was passed over only for a slot that was under three segments late, since all encoders may be starved otherwise. Slots that fell due while no encoder was punctual were later than that, and held the window until they left it.
+**Cause.** A hung encoder is passed over only for a slot that is under three segments late, since all encoders may be starved otherwise. Slots that fell due while no encoder was punctual are later than that, and hold the window until they leave it.
 
-**Fix.** Such a slot is given up too, once a site that lacks it has had a punctual encoder for 2 s and this one is still silent. That is the promises' rule for a healthy pair and a live slot.
-Encoders that were starved or cut off together have those 2 s to come back together, and a slot that is older than the live window still waits.
+**Tried, and undone.** Such a slot of the live window was given up too, once a site that lacked it had had a punctual encoder for 2 s and this one was still silent.
+In one run on real processes, live was back 2.1 s after the third encoder, against 12.9 s on `794e05a`, with five gaps against four.
 
-**Measured.** In one run of that case on real processes, live was back 2.1 s after the third encoder, and `start=` playlists were served. On `794e05a` it took 12.9 s.
+But a hung encoder looks like one that is cut off, and that one keeps everything. A model-run test cut off all three and restarted one as its link healed. The others followed 4 s later. One run each:
 
-**Cost.** What a silent encoder alone has of the live window is lost if it returns over 2 s after another. That run had five gaps in each channel, and the one on `794e05a` four.
+| Fault | Gaps with the change | On `794e05a` |
+|---|---|---|
+| A cut of 30 s | 12 or 13 | 3 or 4 |
+| A cut of 100 s, with `window: 60` | 50 | 3 |
+| Encoders stopped for 14 s | 6 | 3 |
 
-**Tests.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` and `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow`
+Lost media is worse than lateness, so the change was taken out. It also widened [another hole](returning-store-passes-for-punctual.md).
+
+**Not tried.** A [short window](../short-window.md) could pass those slots without giving them up.
+
+**Test.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` is marked. `TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow` fails with the change that was undone.
