@@ -199,6 +199,7 @@ func (ch *channel) chores() {
 	ch.choresAt = ch.s.running() + policy.Chores
 	ch.openExpired()
 	ch.tellShuns()
+	ch.watchRelief()
 	ch.tellOwing()
 	ch.compareInputs()
 	ch.subscribe()

@@ -87,10 +87,14 @@ func (ch *channel) learnCues(cues outcome.Cues) {
 	}
 }
 
-// tellSignals goes ahead of a part from slot n on.
+// tellSignals goes ahead of a part from slot n on: one of the lead track, or one that may end its wait for cues.
 func (t *track) tellSignals(p *peer, n timeline.Slot) {
 	ch := t.ch
-	if ch.cues != nil && t == ch.lead() && ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
+	if ch.cues == nil {
+		return
+	}
+	bears := t == ch.lead() || ch.feeder.From == "" && !t.isText() && ch.lead().awaits(n)
+	if bears && ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
 		ch.tell(p, &wire.Signals{All: ch.cues.Signals()})
 	}
 }

@@ -18,7 +18,7 @@ import (
 // owing is each site's last word on what its encoder owes, this one's included.
 type owing [outcome.Sites]struct {
 	tracks []wire.Owed
-	at     time.Duration
+	at     time.Duration // only this site's
 }
 
 // tellOwing tells the peers which uploads may yet bring cues here, if that is news or is due again.
@@ -45,7 +45,7 @@ func (ch *channel) tellOwing() {
 }
 
 func (ch *channel) hearOwing(p *peer, m *wire.Owing) {
-	ch.owing[p.site].tracks, ch.owing[p.site].at = m.Tracks, ch.s.now.Mono
+	ch.owing[p.site].tracks = m.Tracks
 }
 
 // awaitsCues reports whether more cues for a range of the lead track may be on their way.
@@ -86,13 +86,14 @@ func (t *track) mayBringCues(n timeline.Slot) bool {
 		slices.ContainsFunc(ch.seatAt(n).peers[:], func(p *peer) bool { return t.owedAt(p, n) && records[p.site].Stage == paxos.Waiting })
 }
 
-// owedAt reports whether a peer that is within reach has lately said that its encoder owes slot n.
+// owedAt reports whether a peer's last word was that its encoder owes slot n. That outlasts its silence: it may only be
+// restarting, and then knows nothing until the next upload, which may be the one with the cue.
 func (t *track) owedAt(p *peer, n timeline.Slot) bool {
-	if !t.ch.s.live(p) {
+	if p == nil {
 		return false
 	}
 	said, i := t.ch.owing[p.site], int(t.index)
-	return t.ch.s.since(said.at) < 3*policy.ShunRepeat && i < len(said.tracks) && said.tracks[i].From <= n && n < said.tracks[i].To
+	return i < len(said.tracks) && said.tracks[i].From <= n && n < said.tracks[i].To
 }
 
 // keptBack reports whether this site has a copy that it does not offer, since it waits for cues.

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/cluster/cue"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // adaptUntil runs to the end of slot n, while the ingest adapters of some hosts state the time and owe that.
@@ -146,12 +147,17 @@ func TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes(t *testing.T) {
 		if r.send(103, r.hosts, soundTrack); dies {
 			slow[0].losing, r.hosts, slow = true, r.hosts[:2], nil
 		}
-		r.adaptUntil(104, slow, owed)
-		if waits := r.hosts[1].news().lead().awaits(103); waits == dies {
-			t.Errorf("the site that owes the pictures dies: %v; a slot later, the sound waits: %v", dies, waits)
+		ch := r.hosts[1].news()
+		for end := r.ch.Start(106).Add(10 * TickEvery); r.now.Wall.Before(end); {
+			r.run(TickEvery)
+			for _, h := range slow {
+				h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: owed}, r.now)
+			}
+			sound, pictures := ch.lead().awaits(103), ch.tracks[picturesTrack].awaits(103)
+			if late := ch.late(103); sound && !pictures || !sound && late <= ch.segment {
+				t.Fatalf("the site that owes the pictures dies: %v; %v late, the sound waits: %v, and the pictures: %v", dies, late, sound, pictures)
+			}
 		}
-		r.adaptUntil(105, slow, owed)
-		r.run(10 * TickEvery)
 		r.breaksOf(103)
 	}
 }
@@ -168,5 +174,67 @@ func TestSoundThatWaitsForPicturesIsNeverGivenUp(t *testing.T) {
 		for n := timeline.Slot(103); n < 112; n++ {
 			r.breaksOf(n)
 		}
+	}
+}
+
+// owedOnlyAtC runs to the end of slot 105, whose sound a and b get. Only c is owed its pictures.
+func owedOnlyAtC(t *testing.T, cutOff bool) (r *trio, c *host) {
+	r = newTextTrio(t)
+	for n := timeline.Slot(103); n < 105; n++ {
+		r.adaptUntil(n, r.hosts, nil)
+		r.send(n, r.hosts, soundTrack, picturesTrack, textTrack)
+	}
+	c = r.hosts[2]
+	c.losing = cutOff
+	r.adaptUntil(105, r.hosts[2:], [][]Slots{picturesTrack: {{105, 107}}})
+	r.send(105, r.hosts[:2], soundTrack)
+	return r, c
+}
+
+// listsBreakWithPictures gives c those pictures, and reports whether their slot then has a break.
+func (r *trio) listsBreakWithPictures() bool {
+	r.send(105, r.hosts[2:], textTrack, picturesTrack)
+	r.run(3 * time.Second)
+	if e := r.hosts[1].news().tracks[picturesTrack].ledger.At(105); e == nil || e.Val.IsGap() {
+		r.tb.Fatalf("the pictures are %v", e)
+	}
+	return len(r.breaksOf(105)) == 1
+}
+
+// After the restart, its adapter has nothing to say until they come.
+func TestABreakInTrailingPicturesOutlivesARestartOfTheOneSiteThatHasThem(t *testing.T) {
+	for _, down := range []time.Duration{200 * time.Millisecond, time.Second, 2200 * time.Millisecond} {
+		for _, trail := range []time.Duration{2500 * time.Millisecond, 3200 * time.Millisecond} {
+			r, c := owedOnlyAtC(t, false)
+			all := r.hosts
+			r.hosts = all[:2]
+			r.run(down)
+			r.hosts = all
+			c.mustOpen()
+			r.run(trail - down)
+			if c.signal(scte35.Out, 0); !r.listsBreakWithPictures() {
+				t.Errorf("down for %v: pictures that trail by %v have no break", down, trail)
+			}
+		}
+	}
+}
+
+func TestABreakInTrailingPicturesIsListedThoughItsOwnMessageIsLost(t *testing.T) {
+	r, c := owedOnlyAtC(t, false)
+	r.run(time.Second)
+	c.losing = true
+	c.signal(scte35.Out, 0)
+	r.run(2 * TickEvery)
+	if c.losing = false; !r.listsBreakWithPictures() {
+		t.Error("the pictures have no break")
+	}
+}
+
+func TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWereOwed(t *testing.T) {
+	r, c := owedOnlyAtC(t, true)
+	r.run(time.Second)
+	c.losing = false
+	if c.signal(scte35.Out, 0); !r.listsBreakWithPictures() {
+		openbug.Expect(t, "trailing-cue-of-an-absent-site", "no break").Error("the pictures have no break")
 	}
 }

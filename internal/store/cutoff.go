@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
@@ -10,7 +11,8 @@ import (
 )
 
 // An encoder that has gone without hanging up may only be cut off, however long that lasts. It then still makes segments,
-// and drops each when it is older than its keep. A gap is final, so the store gives each slot up no sooner.
+// and drops each when it is older than its keep. A gap is final, so the store gives each slot up no sooner,
+// unless another site's encoder is back. From then on it is waited for as an absent site is.
 
 // unheardEncoder returns the channel's encoder, if that is cut off and has yet to speak of the channel: the store has
 // restarted, or the channel is new. The adapter's word does not count at first, since uploads may be back before statements.
@@ -47,9 +49,29 @@ func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
 // the range, so one that has gone for good costs nothing while the others deliver.
 func (t *track) mayBeKept(sp *openSpan) bool {
 	from, cutOff := t.ch.resentFrom()
-	if !cutOff || sp.To <= from || t.isText() && t.ch.lead().ledger.At(sp.To-1) != nil {
+	if !cutOff || sp.To <= from || t.isText() && t.ch.lead().ledger.At(sp.To-1) != nil || t.relieved(sp) {
 		return false
 	}
 	others := sp.Val.Others()
 	return !slices.ContainsFunc(others[:], func(site outcome.Site) bool { return sp.Val.Records[site].Offered() })
+}
+
+// watchRelief keeps count of how long the channel has had an encoder on time at another site, without a break.
+func (ch *channel) watchRelief() {
+	f := &ch.feeder
+	relief := time.Duration(0)
+	for site := range outcome.Site(outcome.Sites) {
+		if ch.onTime(site, ch.slot()) {
+			relief = f.reliefFor + min(ch.s.ranSince(f.reliefAt), policy.IdleChores) // a store with no seat has not been looking
+		}
+	}
+	f.reliefFor, f.reliefAt = relief, ch.s.running()
+}
+
+// relieved reports whether that has lasted for wait_for_site, and every such site lacks the range. One that is
+// still working off a backlog would be written off as soon as this site said "no copy".
+func (t *track) relieved(sp *openSpan) bool {
+	ch, others := t.ch, sp.Val.Others()
+	mayBring := func(site outcome.Site) bool { return ch.onTime(site, ch.slot()) && !sp.Val.hasNoCopy(site) }
+	return ch.feeder.reliefFor >= ch.s.cluster.WaitForSite && !slices.ContainsFunc(others[:], mayBring)
 }

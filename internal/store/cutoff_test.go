@@ -195,3 +195,70 @@ func TestEncodersThatAreCutOffAreWaitedForWithoutTheirConnections(t *testing.T) 
 		}
 	}
 }
+
+// Site a's encoder is dead and the others are cut off, so none is on time at any moment.
+func TestAStoreThatReturnsDoesNotPassForHavingAPunctualEncoder(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		for away := 2 * time.Second; away < 6*time.Second; away += 260 * time.Millisecond {
+			r := cutOff(t)
+			all, a := r.hosts, r.hosts[0]
+			a.Dismiss("encoder")
+			r.run(14 * time.Second)
+			r.hosts = all[1:]
+			if r.run(away); restarts {
+				a.mustOpen()
+			}
+			r.hosts, a.losing = all, true // until its links are up
+			r.run(200 * time.Millisecond)
+			a.losing = false
+			r.run(8 * time.Second)
+			for n := timeline.Slot(101); n < r.ch.SlotAt(r.now.Wall); n++ {
+				if r.stateOf(n) == "gap" {
+					t.Errorf("away for %v, with a restart: %t; slot %d is a gap", away, restarts, n)
+				}
+			}
+		}
+	}
+}
+
+// afterLongCut returns a trio whose encoders keep an hour, and have been cut off for longer than wait_for_site.
+func afterLongCut(t *testing.T) *trio {
+	r := cutOff(t)
+	for i := range r.cluster.Sites {
+		r.cluster.Sites[i].Encoders = []config.Encoder{{Name: "encoder", Keep: time.Hour}}
+	}
+	r.run(r.cluster.WaitForSite + time.Minute)
+	return r
+}
+
+// runOnTime runs for d while the first sites' encoders are on time with no input. Each owes what is given for it.
+func (r *trio) runOnTime(d time.Duration, owed ...[]Slots) {
+	for end := r.now.Mono + d; r.now.Mono < end; r.run(StateEvery) {
+		for i, slots := range owed {
+			r.hosts[i].State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{slots}}, r.now)
+		}
+	}
+}
+
+func TestVanishedEncodersAreWaitedForAsASiteIsOnceAnotherIsOnTime(t *testing.T) {
+	r := afterLongCut(t)
+	back := r.ch.SlotAt(r.now.Wall)
+	r.runOnTime(r.cluster.WaitForSite-5*time.Second, nil)
+	for n := timeline.Slot(101); n < back-3; n++ {
+		if r.stateOf(n) == "gap" {
+			t.Fatalf("slot %d is a gap before the wait is over", n)
+		}
+	}
+	r.runOnTime(20*time.Second, nil)
+	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall))
+}
+
+func TestAVanishedEncoderIsWaitedForWhileAnotherStillOwesTheSlot(t *testing.T) {
+	backlog := []Slots{{101, 104}}
+	for _, owed := range [][][]Slots{{backlog}, {nil, backlog}} {
+		r := afterLongCut(t)
+		if r.runOnTime(r.cluster.WaitForSite+time.Minute, owed...); r.stateOf(102) == "gap" {
+			t.Errorf("with %d encoders back, the slot is a gap", len(owed))
+		}
+	}
+}

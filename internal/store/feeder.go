@@ -55,6 +55,8 @@ type feeder struct {
 	refusedAt time.Duration // when the store last could not keep a copy
 	firstAt   time.Duration // running time of its first statement
 	madeAt    time.Duration // monotonic; of its last statement that cannot have waited through a pause
+	reliefFor time.Duration // running time for which some other site's encoder has been on time
+	reliefAt  time.Duration // when that was last looked at
 }
 
 // State takes a feeder's statement. The store keeps st.Owed, so the caller must not change it.
@@ -150,14 +152,18 @@ func (t *track) passedOver(sp *openSpan) bool {
 	if !ch.feederSilent(false) || ch.s.justBack() || ch.late(sp.From) >= outcome.PauseSlots*ch.segment || ch.allBehind(sp.From) {
 		return false
 	}
-	sites := ch.sites(sp.From)
 	for _, site := range r.Others() {
-		look, stage := sites.Peers[site], r.Records[site].Stage
-		if onTime := !look.Shuns.Has(site) || ch.shunning.punctual[site]; look.Live && onTime && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
+		if ch.onTime(site, sp.From) && r.hasNoCopy(site) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasNoCopy reports whether a site has said so.
+func (r *openRange) hasNoCopy(site outcome.Site) bool {
+	stage := r.Records[site].Stage
+	return stage == paxos.NoCopy || stage == paxos.GivenUp
 }
 
 // supply says where this site's own copies of an open range stand.

@@ -110,6 +110,17 @@ func (ch *channel) hearShun(p *peer, m *wire.Shun) {
 	sh.refusing[p.site] = m.Refusing
 }
 
+// onTime reports whether another site's voter of slot n is in reach, and its encoder is on time. A site that is well says
+// nothing. So its word to the contrary lapses only once it has been in reach for long enough to have repeated it.
+func (ch *channel) onTime(site outcome.Site, n timeline.Slot) bool {
+	s, sh, p := ch.s, &ch.shunning, ch.seatAt(n).peers[site]
+	if !s.live(p) {
+		return false
+	}
+	lapsed := min(s.since(sh.saidAt[site]), s.ranSince(p.liveSince)) >= 3*policy.ShunRepeat
+	return sh.punctual[site] || ch.cfg.Trusts(site, n) && (lapsed || !sh.said[site].Has(site))
+}
+
 // outOfRoom reports whether refused copies leave slot n with no two voters that could save it.
 func (ch *channel) outOfRoom(n timeline.Slot) bool {
 	s, sh := ch.s, &ch.shunning

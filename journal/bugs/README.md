@@ -16,6 +16,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [filler-without-its-styp](filler-without-its-styp.md) | Filler can be published if its `styp` is lost or very late |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
+| [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
@@ -30,6 +31,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slot-split-between-two-stores](slot-split-between-two-stores.md) | A slot is lost at a site whose encoder turns to another store within it |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
+| [trailing-cue-of-an-absent-site](trailing-cue-of-an-absent-site.md) | Trailing pictures are published without their break if no peer knew that they were owed |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
 | [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed can name an init segment that answers 404 |
 
@@ -146,7 +148,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hold-over-half-deleted-span](hold-over-half-deleted-span.md) | A hold over a half-deleted span raised an alarm that no repair cleared |
 | [hold-takes-backlog-for-now](hold-takes-backlog-for-now.md) | A recovery took a resent backlog for the source's time, and held back too few slots |
 | [host-ended-by-hangup](host-ended-by-hangup.md) | SIGHUP ended `lockstep host` and all its nodes, and it found no node by its address |
-| [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalled live for a window |
 | [hung-encoder-stalls-healthy-pair](hung-encoder-stalls-healthy-pair.md) | With a site down and one encoder hung, a drop-out of the source froze live for 20 s |
 | [hung-media-disk](hung-media-disk.md) | A hung media disk held uploads, fetches and SIGTERM for ever |
 | [init-segment-before-start](init-segment-before-start.md) | The init segment of a track with no media answered 503, and so did its channel's recordings |
@@ -265,6 +266,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [retention-unlinks-a-folder](retention-unlinks-a-folder.md) | Retention removed the link to a folder that had been moved, with nine younger objects behind it |
 | [retried-refusal-stalls-channel](retried-refusal-stalls-channel.md) | An encoder that kept retrying a refused segment stalled every rendition |
 | [returning-slow-site-stalls-healthy-pair](returning-slow-site-stalls-healthy-pair.md) | A site with a thin link stalled a healthy pair for up to 20 s when its store restarted |
+| [returning-store-passes-for-punctual](returning-store-passes-for-punctual.md) | A store that came back from a pause or a restart passed for having a punctual encoder |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog had crossed, some of its listed segments answered 503, "too many requests" |
 | [rewinds-wait-for-dead-stores](rewinds-wait-for-dead-stores.md) | With a site or every store down, rewinds took 7.5 s or got 503, though the archive had them |
 | [room-in-wrong-block-size](room-in-wrong-block-size.md) | Free room was counted in the wrong block size, and dials piled up on a paused store |
@@ -311,6 +313,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |
 | [subtitles-of-absent-site-lost](subtitles-of-absent-site-lost.md) | Old subtitles that only an absent site had were lost |
 | [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only a slow site had were lost |
+| [trailing-cue-lost-in-a-restart](trailing-cue-lost-in-a-restart.md) | A short restart of the only site with trailing pictures published them without their break |
 | [trailing-cue-outvoted](trailing-cue-outvoted.md) | A cue or a cancel in trailing pictures came too late if sites without those pictures decided the sound |
 | [trailing-subtitles-hold-pictures](trailing-subtitles-hold-pictures.md) | After a pause, subtitles that are always late kept the pictures off air for as long as they trail |
 | [trailing-track-holds-gaps](trailing-track-holds-gaps.md) | Pictures that trailed the sound held another channel's gap for 26 s |
@@ -327,6 +330,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [upgrade-reports-shorter-retention](upgrade-reports-shorter-retention.md) | After an upgrade, a young archive reported a shortened retention though nothing had changed |
 | [upgrade-strands-unseated-channel](upgrade-strands-unseated-channel.md) | A channel whose stores were being replaced before its start stayed off air after an upgrade |
 | [upload-outlives-its-authority](upload-outlives-its-authority.md) | An endless upload went on after its authority was retired |
+| [vanished-encoders-hold-the-archive](vanished-encoders-hold-the-archive.md) | Encoders that vanished held up the archives for their whole `keep`, though another was back |
 | [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |
 | [verify-misses-a-takedown](verify-misses-a-takedown.md) | `archive verify` passed an archive that had missed a takedown |
 | [viewers-exhaust-packager](viewers-exhaust-packager.md) | Slow readers took a packager past its stated memory, and start-over on every channel got reloads refused |

@@ -11,7 +11,8 @@ After any silence, the adapter stays quiet until uploads have come for 12 s with
 **Not chosen.** A longer fixed wait, which only moves the loss.
 
 **Cost.** If two or three sites' encoders vanish without a word and no other is on time, their gaps or the slate stay `keep` behind live. They used to be live after three minutes.
-That lasts until any encoder is back, or those stores restart. Another make of encoder that takes over after a silence is spoken for 12 s later.
+Live goes on when any encoder is back. The archives and `start=` playlists across the outage wait until its slots are older than `keep`, or [for `wait_for_site` from that return](vanished-encoders-hold-the-archive.md) if that ends sooner.
+Neither ends in the first three minutes of silence, unless the store restarts. Another make of encoder that takes over after a silence is spoken for 12 s later.
 
 **What stays.** [A cut that closes the connections](closed-cut-taken-for-death.md) is open.
 

@@ -10,7 +10,7 @@ A short break was also lost if the sound was a gap in its slots.
 **Tried.** A site without the pictures kept its sound back until a peer offered them, or every peer had said "no copy". When no site had pictures, that left the sound unsaved until the deadline,
 and `TestSoundThatWaitsForPicturesIsNeverGivenUp` failed. It was taken out.
 
-**Fix.** Stores tell each other which slots their encoders owe (`wire.Owing`). A site neither offers the lead's slot nor proposes its gap while it or a peer in reach is owed another track's.
+**Fix.** Stores tell each other which slots their encoders owe (`wire.Owing`). A site neither offers the lead's slot nor proposes its gap while it or a peer is owed another track's.
 That ends when a site offers that track or two give it up, so the row is not held for long. One site's giving up is not enough: a site with no encoder does that while both others are still owed the slot.
 
 **Measured.** The case that found it now lists the right breaks in all nine of its channels. On `794e05a` four were wrong.
@@ -18,7 +18,7 @@ That ends when a site offers that track or two give it up, so the row is not hel
 **Cost.** A new message, which older stores skip. It is sent for channels of other encoders, when what is owed changes and every second.
 While some sites lack a slot's pictures and another is owed them, its sound is decided with those, and not before.
 
-**Left.** A cue can still come too late if the one site that is owed its pictures is out of reach just then, or if the message with the cue is lost and the offer of the pictures is not.
+**Left.** A cue still came too late if the one site that was owed its pictures [restarted just then](trailing-cue-lost-in-a-restart.md). It still does if [no peer knows that they are owed](trailing-cue-of-an-absent-site.md).
 
 **Tests.** `TestACancelInTrailingPicturesThatOneSiteAloneHasWithdrawsItsBreak`, `TestAShortBreakInTrailingPicturesIsListedThoughItsSoundIsAGap`, `TestABreakInOneSitesTrailingPicturesIsListedWhoeverHasTheSound`
 and `TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes`
