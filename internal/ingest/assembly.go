@@ -48,6 +48,7 @@ type assembly struct {
 	shared   bool  // other requests may join it
 	doubted  bool  // the store was not sure of the encoding when it gave it
 	rivalry
+	count
 
 	first, wanted int64     // the slot's first frame, and how many it has
 	frames        []written // all that a header has named
@@ -200,6 +201,13 @@ type cursor struct {
 	rest    []frame // from the current one on
 	index   int     // of the current one in the copy
 	at, sum uint32  // what this run has brought of it
+	number  uint32  // of its fragment
+	repeats bool    // it starts among the frames that the copy has
+}
+
+// cursorAt returns the cursor of a run whose first frame has that index in the copy.
+func (a *assembly) cursorAt(r *run, index int) cursor {
+	return cursor{assembly: a, rest: r.frames, index: index, number: r.number, repeats: index < a.filled}
 }
 
 // write takes the run's next bytes. same is false if they are not those that the copy has already.
@@ -210,6 +218,7 @@ func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 			if err := c.emit(p[fresh:done]); err != nil {
 				return true, err
 			}
+			c.countRun(c.number, c.repeats)
 			if err := c.name(c.rest, events, s); err != nil {
 				return true, err
 			}
@@ -242,6 +251,9 @@ func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 			c.rest, c.index, c.at, c.sum = c.rest[1:], c.index+1, 0, 0
 			c.filled = max(c.filled, c.index)
 		}
+	}
+	if c.repeats && len(c.rest) == 0 {
+		c.countRun(c.number, true)
 	}
 	return true, c.emit(p[fresh:done])
 }

@@ -31,9 +31,10 @@ type run struct {
 	slot    timeline.Slot
 	frames  []frame
 	bytes   int64
-	reached int64 // the latest frame of the slot that it stands for
-	opens   bool  // it starts the slot
-	keyless bool  // it shows that the slot did not start with a keyframe
+	reached int64  // the latest frame of the slot that it stands for
+	number  uint32 // its fragment's sequence number (counts.go)
+	opens   bool   // it starts the slot
+	keyless bool   // it shows that the slot did not start with a keyframe
 }
 
 // placer finds the slot and position of each sample from its times alone, so that sites which never

@@ -17,10 +17,10 @@ import (
 // which a later request carries the copy on if the store has lost it from its memory.
 //
 // A remnant is a version, the digest of its encoding, its sender, its runs with their bytes, and a CRC-32C of all that. Each run has
-// the placer as its fragment left it, since the rest of the slot must be placed in the same way.
+// its sequence number, and the placer as its fragment left it, since the rest of the slot must be placed in the same way.
 
 // Remnants of subtitles (text_remnant.go) and of a whole track (filler_remnant.go) have other layouts, and versions of their own.
-const anonymousRemnant, remnantVersion, textRemnant, typingRemnant = 1, 2, 4, 5
+const anonymousRemnant, unnumberedRemnant, textRemnant, typingRemnant, remnantVersion = 1, 2, 4, 5, 6
 
 type remnant struct {
 	store.Ref
@@ -45,19 +45,20 @@ func codeVersion(c *codec.Coder, want uint8) {
 	c.Check(version == want, "a remnant's version")
 }
 
-func codeRemnantHead(c *codec.Coder, encoding *outcome.Digest, from *Sender) {
-	version := uint8(remnantVersion)
+func codeRemnantHead(c *codec.Coder, encoding *outcome.Digest, from *Sender) (version uint8) {
+	version = remnantVersion
 	codec.Uint(c, &version)
-	c.Check(version == remnantVersion || version == anonymousRemnant, "a remnant's version")
+	c.Check(version == remnantVersion || version == unnumberedRemnant || version == anonymousRemnant, "a remnant's version")
 	codec.Array(c, encoding[:])
 	if version != anonymousRemnant {
 		codec.Bytes(c, &from.Host)
 		codec.Bytes(c, &from.Agent)
 		codec.Bytes(c, &from.Connection)
 	}
+	return version
 }
 
-// codeRun codes all of a run but its bytes.
+// codeRun codes all of a run but its number and its bytes.
 func codeRun(c *codec.Coder, r *run, events *[]byte) {
 	codec.Bool(c, &r.opens)
 	codec.Bytes(c, events)
@@ -100,6 +101,7 @@ func (u *Upload) record(r *run) {
 	if len(c.Buf) == 0 {
 		codeRemnantHead(c, &u.encoding.digest, &u.From)
 	}
+	codec.Uint(c, &r.number)
 	codePlacing(c, &placing{*u.placer, u.encoding.Edit})
 	codeRun(c, r, &u.events)
 }
@@ -119,8 +121,11 @@ func readRemnant(b []byte, e *encoding) (runs []parked, last placing) {
 	}
 	var digest outcome.Digest
 	from := Sender{Connection: string(b[len(c.Buf):])} // if it names none, it shares no other's
-	for codeRemnantHead(c, &digest, &from); c.More() && digest == e.digest; {
+	for version := codeRemnantHead(c, &digest, &from); c.More() && digest == e.digest; {
 		p := parked{encoding: e, from: from}
+		if version == remnantVersion {
+			codec.Uint(c, &p.number)
+		}
 		codePlacing(c, &last)
 		codeRun(c, &p.run, &p.events)
 		for _, f := range p.frames {

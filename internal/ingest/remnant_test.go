@@ -71,18 +71,20 @@ func TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne(t *testing.T) {
 	}
 }
 
-func TestRemnantsThatNameNoSenderAreStillRead(t *testing.T) {
-	r := newRig(t, true)
-	r.put(video, frames(960, 970), frames(990, 1000), frames(970, 990))
-	r.restart()
-	kept := r.remnants[store.Ref{Channel: r.ch, Track: video, Slot: 16}]
-	for i, b := range kept {
-		const head, emptySender = 1 + len(outcome.Digest{}), 3
-		b = join([]byte{1}, b[1:head], b[head+emptySender:len(b)-crc32.Size])
-		kept[i] = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+func TestRemnantsOfEarlierVersionsAreStillRead(t *testing.T) {
+	const head, emptySender, number = 1 + len(outcome.Digest{}), 3, 1
+	for version, sender := range map[byte]int{1: 0, 2: emptySender} {
+		r := newRig(t, true)
+		r.put(video, frames(960, 970), frames(990, 1000), frames(970, 990))
+		r.restart()
+		kept := r.remnants[store.Ref{Channel: r.ch, Track: video, Slot: 16}]
+		for i, b := range kept {
+			b = join([]byte{version}, b[1:head+sender], b[head+emptySender+number:len(b)-crc32.Size])
+			kept[i] = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+		}
+		r.put(video, frames(1000, 1019))
+		r.expectShown(video, 960, 1019, 0)
 	}
-	r.put(video, frames(1000, 1019))
-	r.expectShown(video, 960, 1019, 0)
 }
 
 func TestADamagedRemnantIsNotUsed(t *testing.T) {

@@ -44,12 +44,17 @@ func (r *rivalry) disowns(p *parked) bool {
 	return r.replaced != nil && p.after < r.serial && p.from == *r.replaced && p.from != r.opener
 }
 
+// rivals reports whether two copies have other bytes for the same frames, under the same encoding.
+func (a *assembly) rivals(other *assembly) bool {
+	both := min(a.filled, other.filled)
+	return a.ref.Slot == other.ref.Slot && a.encoding.digest == other.encoding.digest && !slices.Equal(a.frames[:both], other.frames[:both])
+}
+
 // compareCopies notes which unfinished copies of a slot have turned out to be of different encoders.
 func (t *Track) compareCopies() {
 	for i, earlier := range t.unfinished {
 		for _, later := range t.unfinished[i+1:] {
-			both := min(earlier.filled, later.filled)
-			if earlier.ref.Slot == later.ref.Slot && earlier.encoding.digest == later.encoding.digest && !slices.Equal(earlier.frames[:both], later.frames[:both]) {
+			if earlier.rivals(later) {
 				earlier.contradicted, later.replaced = true, &earlier.opener
 				later.awaited = max(later.awaited, earlier.frames[earlier.filled-1].decoded+1)
 			}

@@ -18,8 +18,9 @@ import (
 // "R20-50" is those frames, counted from the start of a slot of 59, and "wait" is 600 ms.
 type takeover struct {
 	script            string
-	numbered, proxied bool // numbered: the replacement counts its fragments from 1, and the other is far on
-	kept              bool // the replacement has one connection for all of its requests
+	numbered, proxied bool                             // numbered: the replacement counts its fragments from 1, and the other is far on
+	kept              bool                             // the replacement has one connection for all of its requests
+	count             func(who rune, from int64) int64 // if not nil, the number of a fragment that starts with that frame
 }
 
 // play returns what became of the slot: "lost", "mixed", or the encoder whose copy was saved. The store restarts before that step.
@@ -36,8 +37,10 @@ func (k takeover) play(t *testing.T, restartAt int) string {
 			continue
 		}
 		body := fragment(changed(pictures(960+from, 960+to), func(_ int, s *cmaf.Sample) { s.Data = fmt.Appendf(nil, "%c%s", who, s.Data) }))
-		if k.numbered {
-			binary.BigEndian.PutUint32(body[bytes.Index(body, []byte("mfhd"))+8:], map[rune]uint32{'R': 1, 'D': 700}[who]+uint32(from/10))
+		if number := body[bytes.Index(body, []byte("mfhd"))+8:]; k.count != nil {
+			binary.BigEndian.PutUint32(number, uint32(k.count(who, from)))
+		} else if k.numbered {
+			binary.BigEndian.PutUint32(number, map[rune]uint32{'R': 1, 'D': 700}[who]+uint32(from/10))
 		}
 		if k.kept && who == 'R' {
 			r.from.Connection = "R"

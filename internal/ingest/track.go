@@ -232,7 +232,7 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 		}
 		p := t.unpark(i)
 		if i = -1; fit == joins {
-			c := cursor{assembly: a, rest: p.frames, index: index}
+			c := a.cursorAt(&p.run, index)
 			if _, err := c.write(p.data, p.events, s); err != nil {
 				return err
 			}

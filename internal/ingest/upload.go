@@ -284,6 +284,9 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		err = u.place()
 	}
 	if err == nil {
+		for i := range u.runs {
+			u.runs[i].number = f.Sequence
+		}
 		g, first := &u.config.Grid, &u.runs[0]
 		u.signalEvents(first.slot, g.DecodeTime(first.frames[0].shown))
 		at, end := first.frames[0].decoded, u.frames[len(u.frames)-1].decoded+1

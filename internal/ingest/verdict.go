@@ -70,6 +70,10 @@ func (u *Upload) advance(a *assembly) error {
 		return err
 	}
 	c := a.judge()
+	if u.Track.isMixed(a) {
+		u.Track.abandon(a)
+		c.Verdict = Short
+	}
 	if c.Verdict != Complete || !u.Track.admitPart(a) {
 		v.verdict = Short
 		u.leave(true)

@@ -176,7 +176,7 @@ func (u *Upload) route(r *run, inOrder bool) {
 	}
 	switch {
 	case fit == joins && (fed || index < a.filled || a.trusts(u.From)):
-		if v.copy, v.cursor = a, (cursor{assembly: a, rest: r.frames, index: index}); !fed {
+		if v.copy, v.cursor = a, a.cursorAt(r, index); !fed {
 			a.requests++
 		}
 	case fed:

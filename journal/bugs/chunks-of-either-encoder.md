@@ -3,7 +3,7 @@
 **Found by** a model, in listing what [the fix for a dead encoder's late chunk](dead-encoders-chunk-joined.md) leaves. The first two cases below were also run on real processes.
 
 **How it shows.** An encoder dies or stalls within a slot, and its replacement starts the slot again. Both have the same host, `User-Agent` and init segment. Every request gets 200.
-Each request has its own connection, unless the case says otherwise.
+Each request has its own connection, unless the case says otherwise. The two encoders' sequence numbers are constant, or less than a segment's milliseconds apart: 2,000 for 2 s.
 
 | Then | That site's copy |
 |---|---|
@@ -14,12 +14,14 @@ Each request has its own connection, unless the case says otherwise.
 | The dead encoder's last chunk comes late, and the replacement's own has overtaken an earlier one | Has frames of both |
 | A late chunk finishes the slot on the connection that opened the replacement's copy, behind a proxy | Has frames of both |
 
-**Cause.** Each case has a twin, in which the store gets the same requests at the same times and the doubtful chunk is the other encoder's. Only the samples' bytes differ, and perhaps the fragments' sequence numbers, which the store does not use.
+**Cause.** Each case has a twin, in which the store gets the same requests at the same times and the doubtful chunk is the other encoder's. Only the samples' bytes differ, and perhaps the fragments' sequence numbers.
 A rule that refuses the chunk in one loses a whole, confirmed slot in the other.
 
 **What failed.** Waiting for a second version, and going by sequence numbers. Each mended many orders of requests and made others worse, so [both were undone](waiting-chunks-mixed-or-lost.md).
 
-**Left to try.** Using sequence numbers only to refuse a finished copy that holds a chunk with the earlier encoder's count. That would give a gap in place of mixed frames where the counts are far apart, and would not help where they are alike.
+**Mended in part.** Where the counts are further apart, [the mixed copy is refused](mixed-copy-with-far-counts.md). A smaller leap may be one encoder's, whose count skips or is shared between tracks. A count that moves by more than one for each frame is not recognised either.
+
+**Also not mended.** A replacement's chunk that overtakes its first one, or that follows with no new start of the slot, may join the dead encoder's copy, whatever the numbers.
 
 **Not built.** A decoder in the store. Frames of two encoders may also decode without an error.
 

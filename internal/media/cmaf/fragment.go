@@ -33,7 +33,7 @@ const (
 
 // Fragment is what one moof says about the samples in the mdat after it.
 type Fragment struct {
-	Sequence       uint32 // from mfhd; encoders disagree on its meaning, so it decides nothing
+	Sequence       uint32 // from mfhd; encoders disagree on its meaning, so it places nothing
 	DecodeTime     int64  // of the first sample, in ticks; never negative
 	Samples        int64  // at least 1
 	Duration       int64  // of all samples
