@@ -46,7 +46,11 @@ func (f *clusterFlags) operator() (*config.Cluster, *pki.Credentials, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	cluster := edition.InForce(context.Background(), creds, known, text, filepath.Dir(f.path()))
+	info, err := os.Stat(f.path())
+	if err != nil {
+		return nil, nil, err
+	}
+	cluster := edition.InForce(context.Background(), creds, known, text, info.ModTime(), filepath.Dir(f.path()))
 	if cluster != known {
 		fmt.Fprintf(os.Stderr, "%s is not the cluster file in force; using the stores'.\n", f.path())
 	}

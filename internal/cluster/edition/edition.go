@@ -36,6 +36,9 @@ type File struct {
 	Removed []config.Removal `json:"removed,omitempty"`
 	// Replaced is the Text of earlier files, oldest first.
 	Replaced []string `json:"replaced,omitempty"`
+	// VersionsSince, if set, is from when on hosts may have been given their own versions of this file. One with its plan
+	// that was written before may lack a change of addresses.
+	VersionsSince time.Time `json:"versions_since,omitzero"`
 
 	cluster   *config.Cluster
 	concerned []config.Bench // while it is pending: those of the channels that it changes
@@ -69,7 +72,7 @@ func (f *File) reread(dir string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	read.Given, read.Removed, read.Replaced = f.Given, f.Removed, f.Replaced
+	read.Given, read.Removed, read.Replaced, read.VersionsSince = f.Given, f.Removed, f.Replaced, f.VersionsSince
 	return read, nil
 }
 

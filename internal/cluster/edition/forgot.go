@@ -4,14 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/cluster/config"
 )
 
 // Stores that lost their disks start on their own files, which `apply` does not rewrite, and two of them confirm each
-// other. If they reach no store that remembers, only the packagers and the operator know that the cluster has gone on.
+// other, as does one with a store that missed a change. Then only the packagers and the operator know that the cluster has gone on.
 
 // showsNoChange reports whether this is a file that stores merely started on: the cluster's first, or any if they forgot.
 func (e Edition) showsNoChange() bool { return e.Number <= 1 }
@@ -20,9 +22,26 @@ func (e Edition) showsNoChange() bool { return e.Number <= 1 }
 // is the later: stores that are rebuilt may have been given a file that its holder missed.
 func (f *File) continues(other *File) bool { return f.Text == other.Text || f.Replaces(other) }
 
-// mayHaveForgotten reports whether a node follows a later edition than this store, which knows of no change.
+// mayHaveForgotten reports whether a node follows a later edition than this store, which has had no operator's word since it started empty.
 func (s State) mayHaveForgotten() bool {
-	return s.IsStore && s.InUse.showsNoChange() && s.Seen > max(1, s.InUse.Number)
+	return s.IsStore && s.Fresh && s.Seen > max(1, s.InUse.Number)
+}
+
+// givenBefore reports whether f is known to have been given before a time.
+func (f *File) givenBefore(t time.Time) bool { return !f.Given.IsZero() && f.Given.Before(t) }
+
+// mayUndo reports whether a store's own file was put in place after a packager's that lists it as replaced. The
+// cluster may then have gone back to it while the packager was down, and only the operator can say.
+func (k *keeper) mayUndo(s State, f *File) bool {
+	return s.onFirstFile() && f.Replaces(s.InUse) && f.givenBefore(k.editedAt(time.Time{}))
+}
+
+// recalled returns a packager's file as a store takes it. A packager may have missed changes, so its word
+// does not outweigh any file with the same plan that it does not list as replaced.
+func (f *File) recalled() *File {
+	other := *f
+	other.VersionsSince = ever
+	return &other
 }
 
 // remembered returns the packager in reach that has the highest shared edition, of the named node's group.
@@ -32,6 +51,26 @@ func remembered(ctx context.Context, creds Credentials, c *config.Cluster, name 
 		packagers = append(packagers, NewClient(creds, p.Name, p.Address))
 	}
 	return highest(ctx, packagers, patience, func(r Report) bool { return r.Shared && !r.InUse.showsNoChange() })
+}
+
+// aheadOf returns, for a store that is starting, a packager's file that has replaced the last one that the stores know of, or nil.
+func (k *keeper) aheadOf(ctx context.Context, stores Report) *File {
+	last := k.state.InUse
+	if !stores.InUse.showsNoChange() {
+		if stores.Seen <= stores.InUse.Number {
+			return nil
+		}
+		last = &File{Edition: stores.InUse}
+	}
+	packager, its := remembered(ctx, k.creds, k.state.InUse.cluster, k.name, reportWithin)
+	if its.InUse.Number <= stores.InUse.Number {
+		return nil
+	}
+	f, err := packager.File(ctx, k.dir())
+	if err != nil || !f.Replaces(last) || k.mayUndo(k.state, f) {
+		return nil
+	}
+	return f.recalled()
 }
 
 // recall takes the history that a store has forgotten from a packager, unless some node is ahead of that one too.
@@ -46,13 +85,13 @@ func (k *keeper) recall(ctx context.Context) {
 	if err != nil || f.Edition != report.InUse {
 		return
 	}
-	if !f.continues(s.InUse) || !k.named(f) {
+	if !f.continues(s.InUse) || !k.named(f) || k.mayUndo(s, f) {
 		k.unrelated = pair
 		return
 	}
 	_ = k.change(func(s *State, _ Reports) error {
 		if s.mayHaveForgotten() && f.Number >= s.Seen && f.continues(s.InUse) {
-			s.Use(f, true)
+			s.Use(f.recalled(), true)
 		}
 		return nil
 	})
@@ -73,22 +112,53 @@ func CheckRecovery(ctx context.Context, creds Credentials, known, inForce *confi
 func checkRecovery(ctx context.Context, creds Credentials, known, inForce *config.Cluster, forgot []string) (all error) {
 	plan := digest(inForce.Plan())
 	vouched := plan == digest(known.Plan())
-	if !vouched {
-		var others []Client
+	ask := func(name string) (Report, error) {
+		return NewClient(creds, name, inForce.Store(name).Address).Report(ctx)
+	}
+	others := sync.OnceValue(func() Reports {
+		var mu sync.Mutex
+		var asking sync.WaitGroup
+		heard := Reports{}
 		for _, store := range inForce.Stores() {
-			if !slices.Contains(forgot, store.Name) {
-				others = append(others, NewClient(creds, store.Name, store.Address))
+			if slices.Contains(forgot, store.Name) {
+				continue
+			}
+			asking.Go(func() {
+				if r, err := ask(store.Name); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					heard[store.Name] = r
+				}
+			})
+		}
+		asking.Wait()
+		return heard
+	})
+	if !vouched {
+		var latest Edition
+		for _, r := range others() {
+			if r.Seen <= r.InUse.Number && r.InUse.Number > latest.Number {
+				latest = r.InUse
 			}
 		}
-		_, r := highest(ctx, others, reportWithin, func(r Report) bool { return r.Seen <= r.InUse.Number })
-		vouched = r.InUse.Plan == plan
+		vouched = latest.Plan == plan
+	}
+	doubt := func(name string, r Report) {
+		if r.InUse.Plan != plan || !vouched {
+			all = errors.Join(all, fmt.Errorf("%s follows a cluster file with other channels, stores or regions, which may be an old one", name))
+		}
 	}
 	for _, name := range forgot {
-		switch r, err := NewClient(creds, name, inForce.Store(name).Address).Report(ctx); {
-		case err != nil:
+		if r, err := ask(name); err != nil {
 			all = errors.Join(all, fmt.Errorf("%s does not say which cluster file it follows: %w", name, err))
-		case r.InUse.Plan != plan || !vouched:
-			all = errors.Join(all, fmt.Errorf("%s follows a cluster file with other channels, stores or regions, which may be an old one", name))
+		} else {
+			doubt(name, r)
+		}
+	}
+	if all != nil {
+		// One that remembers an old file would hand it to them again.
+		for _, name := range slices.Sorted(maps.Keys(others())) {
+			doubt(name, others()[name])
 		}
 	}
 	return all

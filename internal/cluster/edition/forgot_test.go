@@ -63,9 +63,11 @@ func (k *keeper) put(s State) {
 }
 
 // start opens c1 on an empty folder.
-func (l afterLoss) start(own string) *keeper {
+func (l afterLoss) start(own string) *keeper { return l.startAs("c1", own) }
+
+func (l afterLoss) startAs(name, own string) *keeper {
 	k := &keeper{
-		role: "store", name: "c1", path: filepath.Join(l.dir, "own.yaml"), log: slog.New(slog.DiscardHandler), heard: map[string]lately[Report]{},
+		role: "store", name: name, path: filepath.Join(l.dir, name+".yaml"), log: slog.New(slog.DiscardHandler), heard: map[string]lately[Report]{},
 		asking: map[string]bool{}, askedAt: map[string]time.Time{}, answered: make(chan struct{}),
 	}
 	must(l.t, os.WriteFile(k.path, []byte(own), 0o600))
@@ -131,7 +133,7 @@ func TestCommandsGoByAPackagerThatRemembersMoreThanTheStores(t *testing.T) {
 	l := newAfterLoss(t)
 	l.a1.put(State{InUse: l.first, Shared: true, Seen: l.later.Number})
 	for name, own := range map[string]*File{"first": l.first, "later": l.later} {
-		if got := inForce(t.Context(), l.creds(pki.OperatorName), own.cluster, []byte(textOf(own)), l.dir, time.Minute); got.Retention != time.Hour {
+		if got := inForce(t.Context(), l.creds(pki.OperatorName), own.cluster, []byte(textOf(own)), time.Time{}, l.dir, time.Minute); got.Retention != time.Hour {
 			t.Errorf("with the %s file, a command goes by the retention %v", name, got.Retention)
 		}
 	}
@@ -163,4 +165,82 @@ func TestAStoreThatRemembersOutweighsTheOperatorsFileInARecovery(t *testing.T) {
 	creds, err := pki.Load(running.Credentials, pki.OperatorName)
 	must(t, err)
 	must(t, checkRecovery(t.Context(), creds, known, running, []string{"a1", "c1"}))
+}
+
+// missed has a1 remember a file between the first and the later one.
+func (l afterLoss) missed(seen uint64) *File {
+	middle := l.read(textOf(l.first)+"retention: 2h\n", 2)
+	middle.Replaced = []string{l.first.Text}
+	l.later.Replaced = []string{l.first.Text, middle.Text}
+	l.a1.put(State{InUse: middle, Shared: true, Seen: seen})
+	return middle
+}
+
+func TestAnEmptyStoreStartsAheadOfAStoreThatMissedTheLastFile(t *testing.T) {
+	for _, newest := range []bool{false, true} {
+		l := newAfterLoss(t)
+		l.missed(l.later.Number)
+		own := l.first
+		if newest {
+			own = l.later
+		}
+		if k := l.start(textOf(own)); k.state.InUse.Edition != l.later.Edition {
+			t.Errorf("with file %d of its own, it starts on %+v", own.Number, k.state.InUse.Edition)
+		}
+	}
+}
+
+func TestAnEmptyStoreGoesOnFromTheFileOfAStoreThatMissedTheLast(t *testing.T) {
+	l := newAfterLoss(t)
+	middle := l.missed(0)
+	k := l.start(textOf(l.first))
+	if k.state.InUse.Edition != middle.Edition {
+		t.Fatalf("it starts on %+v", k.state.InUse.Edition)
+	}
+	k.noteFollowed(l.later.Number)
+	if k.recall(t.Context()); k.state.InUse.Edition != l.later.Edition {
+		t.Fatalf("it follows %+v", k.state.InUse.Edition)
+	}
+}
+
+func TestARefusedRecoveryNamesAStoreThatRemembersAnOldFile(t *testing.T) {
+	l := newAfterLoss(t)
+	middle := l.missed(l.later.Number)
+	err := checkRecovery(t.Context(), l.creds(pki.OperatorName), l.later.cluster, middle.cluster, []string{"c1"})
+	if err == nil || !strings.Contains(err.Error(), "a1 follows") {
+		t.Fatalf("it says %v", err)
+	}
+}
+
+func TestARebuiltStoreKeepsItsHostsVersionWhenAPeerRecallsTheFile(t *testing.T) {
+	for name, edit := range map[string]*strings.Replacer{
+		"its folder":       strings.NewReplacer("data: c}", "data: disk}"),
+		"a peer's address": strings.NewReplacer("127.0.0.1:2'", "127.0.0.1:22'"),
+	} {
+		l := newAfterLoss(t)
+		l.a1.put(State{InUse: l.later.numbered(0)})
+		own := edit.Replace(textOf(l.later))
+		k, peer := l.start(own), l.startAs("b1", textOf(l.later))
+		peer.noteFollowed(l.later.Number)
+		peer.recall(t.Context())
+		l.a1.put(peer.state)
+		k.ask(t.Context(), *l.first.cluster.Store("a1"))
+		if textOf(k.state.InUse) != own || k.state.InUse.Number != l.later.Number {
+			t.Errorf("%s: it follows %d, %s", name, k.state.InUse.Number, textOf(k.state.InUse))
+		}
+	}
+}
+
+func TestARebuildOnAnEarlierFileOutranksAPackagerThatMissedTheUndo(t *testing.T) {
+	l := newAfterLoss(t)
+	l.later.Given = time.Now().Add(-time.Hour)
+	l.a1.put(State{InUse: l.first, Shared: true, Seen: l.later.Number})
+	k := l.start(textOf(l.first))
+	k.noteFollowed(l.later.Number)
+	if k.recall(t.Context()); k.state.InUse.Text != l.first.Text {
+		t.Errorf("the store follows %+v", k.state.InUse.Edition)
+	}
+	if inForce(t.Context(), l.creds(pki.OperatorName), l.first.cluster, []byte(textOf(l.first)), time.Now(), l.dir, time.Minute) != l.first.cluster {
+		t.Error("a command goes by the packager's file")
+	}
 }

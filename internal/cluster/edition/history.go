@@ -30,6 +30,15 @@ func (s *State) succeed(was State) {
 // lacksHistory reports whether a peer remembers more earlier files than this store, which may have started empty on the newest.
 func (s State) lacksHistory(r Report) bool { return s.IsStore && r.Replaced > len(s.InUse.Replaced) }
 
+// learnHistory takes what a fetched file says of those before it.
+func (s *State) learnHistory(f *File) {
+	if f.Text == s.InUse.Text && len(f.Replaced) > len(s.InUse.Replaced) {
+		inUse := *s.InUse
+		inUse.VersionsSince, s.InUse = f.VersionsSince, &inUse
+	}
+	s.remember(f.Replaced...)
+}
+
 func (s *State) remember(texts ...string) {
 	all := slices.Clip(s.InUse.Replaced)
 	for _, text := range texts {

@@ -286,12 +286,18 @@ func (k *keeper) ask(ctx context.Context, informant config.Store) {
 // reconsider draws what follows from the reports, and takes a fetched file if one still calls for it.
 func (k *keeper) reconsider(fetched *File) {
 	_ = k.change(func(s *State, heard Reports) error {
-		if fetched != nil && heard[s.Source(heard)].InUse.Text == fetched.Text {
-			s.Use(fetched, true)
-		} else if fetched != nil {
-			s.learnRemovals(fetched)
-			s.remember(fetched.Replaced...)
+		if fetched == nil {
+			return nil
 		}
+		if heard[s.Source(heard)].InUse.Text == fetched.Text {
+			if !k.isOwnVersion(*s, fetched) {
+				s.Use(fetched, true)
+				return nil
+			}
+			s.standFor(fetched)
+		}
+		s.learnRemovals(fetched)
+		s.learnHistory(fetched)
 		return nil
 	})
 }

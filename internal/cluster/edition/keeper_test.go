@@ -160,7 +160,7 @@ func TestCommandsDropACopyThatWasReplacedAndKeepAHostsOwn(t *testing.T) {
 	for text, want := range map[string]string{file: "moved", archiveIn("mounted-here"): "mounted-here"} {
 		known, err := config.Parse([]byte(text), dir)
 		must(t, err)
-		got := inForce(t.Context(), creds, known, []byte(text), dir, time.Minute).Regions[0].Archive.Dir
+		got := inForce(t.Context(), creds, known, []byte(text), time.Time{}, dir, time.Minute).Regions[0].Archive.Dir
 		if filepath.Base(got) != want {
 			t.Errorf("it takes the archive to be in %s, and not in %s", got, want)
 		}

@@ -14,18 +14,24 @@ import (
 const newestWithin = 500 * time.Millisecond
 
 // InForce returns the file in force if that has another plan than known, which was read from text, or has replaced it.
+// The text was written at the given time.
 // Relative paths start from dir. Otherwise known may have a host's own addresses, and is returned, as it is if no store is in reach.
-func InForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, text []byte, dir string) *config.Cluster {
-	return inForce(ctx, creds, known, text, dir, newestWithin)
+func InForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, text []byte, written time.Time, dir string) *config.Cluster {
+	return inForce(ctx, creds, known, text, written, dir, newestWithin)
 }
 
-func inForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, text []byte, dir string, patience time.Duration) *config.Cluster {
+func inForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster, text []byte, written time.Time, dir string, patience time.Duration) *config.Cluster {
 	own := &File{Edition: Edition{Text: digest(text), Plan: digest(known.Plan())}}
 	node, report := newest(ctx, creds, known, "", patience)
 	if report.Seen > report.InUse.Number {
-		// The stores may have forgotten. A packager's file stands if it came after theirs, or the operator has its plan too.
+		// The stores may have forgotten. A packager's file stands if the operator has its plan too, or if it came after
+		// theirs. But if the operator has since put their plan in place, the packager may have missed an undo.
+		cameAfter := func(f *File) bool {
+			mayUndo := report.InUse.showsNoChange() && own.Plan == report.InUse.Plan && f.givenBefore(written)
+			return f.continues(&File{Edition: report.InUse}) && !mayUndo
+		}
 		if packager, its := remembered(ctx, creds, known, "", patience); its.InUse.Number > report.InUse.Number {
-			if f, err := packager.File(ctx, dir); err == nil && (f.Plan == own.Plan || f.continues(&File{Edition: report.InUse})) {
+			if f, err := packager.File(ctx, dir); err == nil && (f.Plan == own.Plan || cameAfter(f)) {
 				node, report = packager, its
 			}
 		}

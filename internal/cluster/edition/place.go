@@ -25,6 +25,31 @@ func (k *keeper) keepsPlace(own, running *File) bool {
 	return mine.Data != theirs.Data && !stale && (later || own.Plan == running.Plan)
 }
 
+// ever is before any file was written.
+var ever = time.Unix(1, 0).UTC()
+
+// isOwnVersion reports whether the file that a node started on, with nothing kept, is its host's version of the one in
+// force. A store that knows of no change also keeps the folder that it runs in, unless the cluster has moved that.
+func (k *keeper) isOwnVersion(s State, running *File) bool {
+	own := s.InUse
+	if !s.onFirstFile() || own.Plan != running.Plan || own.Number >= running.Number || running.continues(own) {
+		return false
+	}
+	if s.IsStore && own.showsNoChange() && own.cluster.Store(k.name).Data != running.cluster.Store(k.name).Data {
+		return true
+	}
+	since := running.VersionsSince
+	return !since.IsZero() && !k.editedAt(ever).Before(since)
+}
+
+// onFirstFile reports whether a node that started with nothing kept still follows its own file.
+func (s State) onFirstFile() bool { return s.Fresh && s.InUse.Text == s.OnDisk }
+
+// standFor gives the file in use the number of another with its plan. The node has then missed nothing, and does not fetch that.
+func (s *State) standFor(running *File) {
+	s.InUse, s.Highest = s.InUse.numbered(running.Number), max(s.Highest, running.Number)
+}
+
 // The ranks of a folder: there is none, it is merely there, or a store has run in it.
 const absent, present, used = 0, 1, 2
 

@@ -153,3 +153,33 @@ func TestAHostThatIsPutBackOnItsOwnEarlierFileKeepsItsFolder(t *testing.T) {
 		t.Fatalf("on a new disk it is %+v", k.live.Current().Store("c1"))
 	}
 }
+
+func TestAnEmptyStoreKeepsItsOwnAddressForAPeerUnlessItMayBeOutOfDate(t *testing.T) {
+	for name, c := range map[string]struct {
+		samePlan bool
+		previous time.Duration // when the file before the one in force was given
+		keeps    bool
+	}{
+		"the last change was of plan":             {previous: -time.Hour, keeps: true},
+		"the last change was of addresses":        {previous: -time.Hour, samePlan: true},
+		"its file is from an earlier run of plan": {previous: time.Hour},
+	} {
+		e := newEmptyStore(t)
+		before := e.file + "retention: 1h\n"
+		if c.samePlan {
+			before = strings.Replace(e.file, "127.0.0.1:2'", "127.0.0.1:12'", 1)
+		}
+		previous, err := Read([]byte(before), e.dir, 3)
+		must(t, err)
+		s := State{InUse: previous.givenAt(time.Now().Add(c.previous)), Shared: true}
+		must(t, s.Accept(e.running, now))
+		*e.running = *s.newest()
+		own := strings.Replace(e.file, "127.0.0.1:2'", "127.0.0.1:22'", 1)
+		for start := range 2 {
+			k, err := e.start(own)
+			if must(t, err); (textOf(k.state.InUse) == own) != c.keeps {
+				t.Errorf("%s: after start %d it dials %s", name, start, k.live.Current().Store("b1").Address)
+			}
+		}
+	}
+}

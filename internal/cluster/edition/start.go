@@ -41,7 +41,8 @@ func (k *keeper) open(ctx context.Context, restored bool) error {
 	keptSince, kept := k.load()
 	// A file that has come since a backup may be in force by now, however late it looks.
 	if !kept || restored && k.state.OnDisk != own.Text {
-		k.state = State{Cluster: k.creds.ClusterID(), InUse: own, OnDisk: own.Text}
+		own.VersionsSince = ever // until it learns the file's history
+		k.state = State{Cluster: k.creds.ClusterID(), InUse: own, OnDisk: own.Text, Fresh: k.keptAt != ""}
 		if err := k.join(ctx); err != nil {
 			return err
 		}
@@ -120,7 +121,7 @@ func (k *keeper) write(s State) error {
 }
 
 // join holds a store's first file against the one in force, if it can reach a store that has one, or a packager
-// that knows its own to have been replaced. A new store takes its seats on trust, so it must not start on a file that the
+// that is ahead of the stores. A new store takes its seats on trust, so it must not start on a file that the
 // cluster refuses. And one whose folder has been moved finds it only by the file in force.
 func (k *keeper) join(ctx context.Context) error {
 	if k.role != "store" {
@@ -128,17 +129,16 @@ func (k *keeper) join(ctx context.Context) error {
 	}
 	own := k.state.InUse
 	store, report := newest(ctx, k.creds, own.cluster, k.name, reportWithin)
-	if report.InUse.showsNoChange() {
-		if packager, its := remembered(ctx, k.creds, own.cluster, k.name, reportWithin); its.Shared {
-			if f, err := packager.File(ctx, k.dir()); err == nil && f.Replaces(own) {
-				store, report = packager, its
-			}
+	var err error
+	running := k.aheadOf(ctx, report)
+	if running == nil {
+		if report.InUse.Number == 0 || report.InUse.Plan == own.Plan && k.state.Source(Reports{store.Name: report}) == "" {
+			return nil
 		}
+		running, err = store.File(ctx, k.dir())
+	} else {
+		report.Shared = true
 	}
-	if report.InUse.Number == 0 || report.InUse.Plan == own.Plan && k.state.Source(Reports{store.Name: report}) == "" {
-		return nil
-	}
-	running, err := store.File(ctx, k.dir())
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s runs on another cluster file, which cannot be fetched: %w", store.Name, err)
@@ -147,11 +147,10 @@ func (k *keeper) join(ctx context.Context) error {
 			return fmt.Errorf("%s would add this store, and the running cluster refuses it: %w", k.path, err)
 		}
 	case !report.Shared:
-	case !k.keepsPlace(own, running):
+	case !k.keepsPlace(own, running) && !k.isOwnVersion(k.state, running):
 		k.state.Use(running, true)
 	case own.Plan == running.Plan:
-		// Under the same number it has missed nothing, so it does not fetch the other place for its next start.
-		k.state.InUse, k.state.Highest = own.numbered(running.Number), running.Number
+		k.state.standFor(running)
 	default:
 		return fmt.Errorf("%s has other channels, stores or regions than the file in force, and another `data` or address for this store; apply it first, or bring it up to date", k.path)
 	}

@@ -28,6 +28,8 @@ type State struct {
 	Seen uint64 `json:"-"`
 	// Own says that an operator gave this node its newest file, which it has not merely fetched.
 	Own bool `json:"own,omitempty"`
+	// Fresh says that it started with nothing kept, and that no operator has given it a file since.
+	Fresh bool `json:"fresh,omitempty"`
 	// IsStore says that it may bring a file into force. Other nodes go by the stores, which may still drop the file.
 	IsStore bool `json:"-"`
 	// OnDisk is the Text of the node's own file when it last judged that, and Refusal the verdict. A

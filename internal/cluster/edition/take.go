@@ -29,7 +29,7 @@ func (s *State) Accept(f *File, arrived time.Time) error {
 			return err
 		}
 	}
-	s.Own = true
+	s.Own, s.Fresh = true, false
 	return nil
 }
 
@@ -39,6 +39,9 @@ func (s *State) propose(f *File, arrived time.Time) error {
 		return err
 	}
 	s.hold(f, max(f.Number, s.Highest+1, s.InUse.Number+1))
+	if s.Pending.VersionsSince = s.InUse.Given; s.InUse.Given.IsZero() {
+		s.Pending.VersionsSince = ever
+	}
 	s.Pending.concerned = config.Concerned(s.InUse.cluster, f.cluster, arrived)
 	s.Pending.Removed = config.Removals(s.InUse.cluster, f.cluster, arrived, s.InUse.Removed)
 	return nil
