@@ -80,9 +80,13 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		if !s.Needs() {
 			continue
 		}
+		files := edition.NewClient(creds, s.Name, s.Address)
+		if err := files.Vouch(ctx); err != nil {
+			fmt.Printf("%s: it has not noted that its cluster file stands, so `lockstep apply` that afterwards: %v\n", s.Name, err)
+		}
 		if len(survey.Removed) > 0 {
 			// The stores hand the list on, so one that does not take it holds nothing up.
-			if err := edition.NewClient(creds, s.Name, s.Address).RecallRemovals(ctx, survey.Removed); err != nil {
+			if err := files.RecallRemovals(ctx, survey.Removed); err != nil {
 				fmt.Printf("%s: it has not taken the list of removed channels: %v\n", s.Name, err)
 			}
 		}

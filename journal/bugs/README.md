@@ -85,6 +85,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |
 | [early-gap-has-two-bodies](early-gap-has-two-bodies.md) | Slates and gaps from before a track's first media changed their bytes when it came |
 | [early-subtitles-dropped](early-subtitles-dropped.md) | Subtitles that were sent 14 s early were dropped |
+| [empty-store-drops-hosts-own-file](empty-store-drops-hosts-own-file.md) | A store that started empty dropped its host's own folder and addresses |
 | [end-takes-back-slots](end-takes-back-slots.md) | With the source ahead, an `end` took back published slots, and a later one revived the channel |
 | [ended-channel-outlives-its-stores](ended-channel-outlives-its-stores.md) | Once its stores were replaced, an ended channel answered 503, or was decided again as gaps |
 | [ended-channels-fill-disk](ended-channels-fill-disk.md) | Each channel that ended kept room on every store for ever, until live channels became gaps |
@@ -237,11 +238,13 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` decided a listed slot again if every node that knew it was out of reach |
 | [recover-forgets-archives](recover-forgets-archives.md) | After `recover`, ended matches answered 503, and a new encoder replaced `init.mp4` |
 | [recover-goes-by-first-file](recover-goes-by-first-file.md) | After two lost disks, `recover` put the cluster back on the file that it was installed with |
+| [recover-refuses-for-ever](recover-refuses-for-ever.md) | `recover` refused for ever if the surviving store had missed the last `apply` |
 | [recover-sees-no-need](recover-sees-no-need.md) | `recover` said that no store needed it while channels were off air |
 | [recover-skips-retired-store](recover-skips-retired-store.md) | `recover` passed over a retired store whose last slots lacked a voter |
 | [recover-trusts-empty-archive](recover-trusts-empty-archive.md) | `recover` took an unmounted archive's empty folder for its region's answer |
 | [recover-trusts-remounted-archive](recover-trusts-remounted-archive.md) | `recover` trusted a region that had gone back to its older archive |
 | [recover-trusts-stale-reach](recover-trusts-stale-reach.md) | `recover` trusted an empty mount point on the word of a packager's stale note |
+| [recovered-stores-go-back-to-undone-file](recovered-stores-go-back-to-undone-file.md) | Stores that had lost their disks went back to an undone file, and recordings were deleted by it |
 | [refill-leaves-holds-behind](refill-leaves-holds-behind.md) | A refilled archive reported that it was whole before it had its holds |
 | [refill-skips-what-stores-hold](refill-skips-what-stores-hold.md) | A refilling archive skipped slots that only the stores had, and they then freed them |
 | [refill-takes-live-off-air](refill-takes-live-off-air.md) | With two regions, refilling one archive filled the stores and stopped live, though both regions recorded |

@@ -15,7 +15,7 @@ is the one in force, and the operator's file or a store that remembers has it to
 **Not chosen.** Taking any higher edition: a rebuild would go back to the file of a packager that was down. Letting every store fetch from packagers: one packager could then change any cluster's file.
 
 **Cost.** An empty store's start can wait 3 s more for packagers. A store that started empty trusts one packager for its file, as it does one store, until an operator gives it one. If no store remembers, `recover` needs the operator's copy to have the stores' plan.
-If an earlier file was applied again byte for byte, and every packager in reach missed that, rebuilt stores tell it from a stale copy only by [when it was written](recover-refuses-for-ever.md). If the operator's copy is as old as the stores', and no packager in reach lists either as replaced,
+If an earlier file was applied again byte for byte, and every packager in reach missed that, rebuilt stores tell it from a stale copy only by [when it was written](recovered-stores-go-back-to-undone-file.md). If the operator's copy is as old as the stores', and no packager in reach lists either as replaced,
 `recover` cannot tell that from a rebuild, and goes ahead.
 
 **Test.** `TestAnEmptyStoreStartsOnThePackagersFileIfThatReplacedItsOwn`, `TestStoresThatConfirmAnOldFileFetchTheLaterFromAPackagerThatReturns`, `TestCommandsGoByAPackagerThatRemembersMoreThanTheStores`,

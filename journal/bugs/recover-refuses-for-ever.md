@@ -10,12 +10,9 @@ Its advice named only the stores that forgot, so the survivor handed its file to
 **Fix.** A store notes that it started with nothing kept, until an operator gives it a file. Until then it asks the packagers whenever a node shows a higher edition, and takes a file that has replaced its own.
 The survivor fetches it from that store. A refusal names every store in reach whose file is in doubt.
 
-A packager that missed an undo lists the newest file as replaced, and rebuilt stores went back to the packager's. A store now stays on its own copy if that was written after the packager's file was given,
-and so does a command whose copy was.
-
 **Not chosen.** Letting every store that is behind fetch from a packager: one packager could then change a healthy cluster's file.
 
-**Cost.** One more field in `cluster-file.json`. A stale file that was copied anew to every empty store looks like an undo. `recover` then refuses, unless the operator's copy is as stale and as newly written.
+**Cost.** One more field in `cluster-file.json`.
 
-**Test.** `TestAnEmptyStoreStartsAheadOfAStoreThatMissedTheLastFile`, `TestAnEmptyStoreGoesOnFromTheFileOfAStoreThatMissedTheLast`, `TestARefusedRecoveryNamesAStoreThatRemembersAnOldFile` and
-`TestARebuildOnAnEarlierFileOutranksAPackagerThatMissedTheUndo` fail without the fix. The tester's script passes on real processes.
+**Test.** `TestAnEmptyStoreStartsAheadOfAStoreThatMissedTheLastFile`, `TestAnEmptyStoreGoesOnFromTheFileOfAStoreThatMissedTheLast` and
+`TestARefusedRecoveryNamesAStoreThatRemembersAnOldFile` fail without the fix. The tester's script passes on real processes.

@@ -39,6 +39,8 @@ type File struct {
 	// VersionsSince, if set, is from when on hosts may have been given their own versions of this file. One with its plan
 	// that was written before may lack a change of addresses.
 	VersionsSince time.Time `json:"versions_since,omitzero"`
+	// Hearsay says that stores have its plan only from a packager, which may have missed a later one.
+	Hearsay bool `json:"hearsay,omitempty"`
 
 	cluster   *config.Cluster
 	concerned []config.Bench // while it is pending: those of the channels that it changes
@@ -73,6 +75,7 @@ func (f *File) reread(dir string) (*File, error) {
 		return nil, err
 	}
 	read.Given, read.Removed, read.Replaced, read.VersionsSince = f.Given, f.Removed, f.Replaced, f.VersionsSince
+	read.Hearsay = f.Hearsay
 	return read, nil
 }
 
@@ -118,6 +121,9 @@ type Report struct {
 	Replaced int `json:"replaced,omitempty"`
 	// Seen is State's.
 	Seen uint64 `json:"seen,omitempty"`
+	// Hearsay is InUse's, and Vouched is State's.
+	Hearsay bool `json:"hearsay,omitempty"`
+	Vouched bool `json:"vouched,omitempty"`
 	// Takedowns is a digest of those that the node knows of, if there are any.
 	Takedowns string `json:"takedowns,omitempty"`
 	// Followers is the Text in use at each node that has lately asked for this report. Encoders have

@@ -30,18 +30,40 @@ func (s State) mayHaveForgotten() bool {
 // givenBefore reports whether f is known to have been given before a time.
 func (f *File) givenBefore(t time.Time) bool { return !f.Given.IsZero() && f.Given.Before(t) }
 
-// mayUndo reports whether a store's own file was put in place after a packager's that lists it as replaced. The
-// cluster may then have gone back to it while the packager was down, and only the operator can say.
+// mayUndo reports whether a store's own file was put in place after a packager's that lists it as replaced, or an operator
+// has vouched for it. The cluster may then have gone back to it while the packager was down.
 func (k *keeper) mayUndo(s State, f *File) bool {
-	return s.onFirstFile() && f.Replaces(s.InUse) && f.givenBefore(k.editedAt(time.Time{}))
+	return s.onFirstFile() && f.Replaces(s.InUse) && (s.Vouched || f.givenBefore(k.editedAt(time.Time{})))
 }
 
-// recalled returns a packager's file as a store takes it. A packager may have missed changes, so its word
+// recalled returns a packager's file as a store takes it in place of its own. A packager may have missed changes, so its word
 // does not outweigh any file with the same plan that it does not list as replaced.
-func (f *File) recalled() *File {
+func (f *File) recalled(own *File) *File {
 	other := *f
-	other.VersionsSince = ever
+	other.VersionsSince, other.Hearsay = ever, own.Hearsay || f.Plan != own.Plan
 	return &other
+}
+
+// Vouch takes an operator's word that the file in use stands.
+func (s *State) Vouch() {
+	s.Vouched = true
+	s.believe()
+}
+
+// corroborate believes the file in use once a store has its plan by more than a packager's word.
+func (s *State) corroborate(heard Reports) {
+	for _, r := range heard {
+		if r.InUse.Plan == s.InUse.Plan && !r.Hearsay {
+			s.believe()
+		}
+	}
+}
+
+func (s *State) believe() {
+	if s.InUse.Hearsay {
+		inUse := *s.InUse
+		inUse.Hearsay, s.InUse = false, &inUse
+	}
 }
 
 // remembered returns the packager in reach that has the highest shared edition, of the named node's group.
@@ -70,7 +92,7 @@ func (k *keeper) aheadOf(ctx context.Context, stores Report) *File {
 	if err != nil || !f.Replaces(last) || k.mayUndo(k.state, f) {
 		return nil
 	}
-	return f.recalled()
+	return f.recalled(k.state.InUse)
 }
 
 // recall takes the history that a store has forgotten from a packager, unless some node is ahead of that one too.
@@ -90,8 +112,8 @@ func (k *keeper) recall(ctx context.Context) {
 		return
 	}
 	_ = k.change(func(s *State, _ Reports) error {
-		if s.mayHaveForgotten() && f.Number >= s.Seen && f.continues(s.InUse) {
-			s.Use(f.recalled(), true)
+		if s.mayHaveForgotten() && f.Number >= s.Seen && f.continues(s.InUse) && !k.mayUndo(*s, f) {
+			s.Use(f.recalled(s.InUse), true)
 		}
 		return nil
 	})

@@ -244,3 +244,36 @@ func TestARebuildOnAnEarlierFileOutranksAPackagerThatMissedTheUndo(t *testing.T)
 		t.Error("a command goes by the packager's file")
 	}
 }
+
+func TestARecoveredStoreStaysOnItsFile(t *testing.T) {
+	l := newAfterLoss(t)
+	l.p.put(State{InUse: l.first})
+	k := l.start(textOf(l.first))
+	k.state.Vouch()
+	l.p.put(State{InUse: l.later, Shared: true})
+	k.noteFollowed(l.later.Number)
+	if k.recall(t.Context()); k.state.InUse.Text != l.first.Text {
+		t.Fatalf("it follows %+v", k.state.InUse.Edition)
+	}
+	l.a1.put(k.state)
+	if inForce(t.Context(), l.creds(pki.OperatorName), l.first.cluster, []byte(textOf(l.first)), time.Time{}, l.dir, time.Minute) != l.first.cluster {
+		t.Error("a command goes by the packager's file")
+	}
+}
+
+func TestAFileThatStoresHaveOnlyFromAPackagerConfirmsNothing(t *testing.T) {
+	l := newAfterLoss(t)
+	b, c := l.startAs("b1", textOf(l.first)).state, l.start(textOf(l.first)).state
+	confirmed := func() bool {
+		heard := Reports{"b1": b.Report(), "c1": c.Report()}
+		b.Hear(heard)
+		c.Hear(heard)
+		return State{InUse: l.later}.Standing(Reports{"b1": b.Report(), "c1": c.Report()}, config.Bench{"a1", "b1", "c1"}).Confirmed
+	}
+	if confirmed() {
+		t.Fatal("the packager hears its own word")
+	}
+	if b.Vouch(); !confirmed() {
+		t.Fatal("an operator's word does not count")
+	}
+}

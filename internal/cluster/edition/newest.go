@@ -27,7 +27,7 @@ func inForce(ctx context.Context, creds *pki.Credentials, known *config.Cluster,
 		// The stores may have forgotten. A packager's file stands if the operator has its plan too, or if it came after
 		// theirs. But if the operator has since put their plan in place, the packager may have missed an undo.
 		cameAfter := func(f *File) bool {
-			mayUndo := report.InUse.showsNoChange() && own.Plan == report.InUse.Plan && f.givenBefore(written)
+			mayUndo := report.Vouched || report.InUse.showsNoChange() && own.Plan == report.InUse.Plan && f.givenBefore(written)
 			return f.continues(&File{Edition: report.InUse}) && !mayUndo
 		}
 		if packager, its := remembered(ctx, creds, known, "", patience); its.InUse.Number > report.InUse.Number {

@@ -32,6 +32,7 @@ func (k *keeper) routes() http.Handler {
 	}))
 	mux.Handle("PUT "+config.ServicePath+"file", pki.Allow(http.HandlerFunc(k.serveOffer), pki.Operator))
 	mux.Handle("POST "+config.ServicePath+"removed", pki.Allow(http.HandlerFunc(k.serveRemoved), pki.Operator))
+	mux.Handle("POST "+config.ServicePath+"vouch", pki.Allow(http.HandlerFunc(k.serveVouch), pki.Operator))
 	if k.takedowns != nil {
 		mux.Handle("GET "+takedown.BookPath, k.takedowns)
 	}
@@ -87,6 +88,15 @@ func (k *keeper) serveRemoved(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = k.change(func(s *State, _ Reports) error {
 		s.RecallRemovals(removed, time.Now())
+		return nil
+	})
+	s, _ := k.current()
+	mtls.Reply(w, s.Report())
+}
+
+func (k *keeper) serveVouch(w http.ResponseWriter, _ *http.Request) {
+	_ = k.change(func(s *State, _ Reports) error {
+		s.Vouch()
 		return nil
 	})
 	s, _ := k.current()
@@ -155,6 +165,11 @@ func (c Client) RecallRemovals(ctx context.Context, removed []config.Removal) er
 		return err
 	}
 	return c.call(ctx, reportWithin, http.MethodPost, "removed", body, new(Report))
+}
+
+// Vouch tells a store that is to be recovered that its file stands. It needs an operator's credential.
+func (c Client) Vouch(ctx context.Context) error {
+	return c.call(ctx, reportWithin, http.MethodPost, "vouch", nil, new(Report))
 }
 
 func (c Client) call(ctx context.Context, within time.Duration, method, path string, body []byte, answer any) error {

@@ -30,6 +30,8 @@ type State struct {
 	Own bool `json:"own,omitempty"`
 	// Fresh says that it started with nothing kept, and that no operator has given it a file since.
 	Fresh bool `json:"fresh,omitempty"`
+	// Vouched says that an operator has since had it recover on its own file.
+	Vouched bool `json:"vouched,omitempty"`
 	// IsStore says that it may bring a file into force. Other nodes go by the stores, which may still drop the file.
 	IsStore bool `json:"-"`
 	// OnDisk is the Text of the node's own file when it last judged that, and Refusal the verdict. A
@@ -58,6 +60,7 @@ func (s State) Report() Report {
 	return Report{
 		InUse: s.InUse.Edition, Accepted: s.newest().Edition, Shared: s.Shared, Edited: s.Edits > 0,
 		Removals: len(s.InUse.Removed), Replaced: len(s.InUse.Replaced), Seen: s.Seen,
+		Hearsay: s.InUse.Hearsay, Vouched: s.Vouched && s.onFirstFile(),
 	}
 }
 
@@ -95,6 +98,7 @@ func (s *State) Hear(heard Reports) {
 	s.share(heard)
 	if s.IsStore {
 		s.rank(heard)
+		s.corroborate(heard)
 	}
 	if s.IsStore && s.Pending != nil && s.Pending.Number <= s.InUse.Number {
 		s.overtake()
@@ -252,7 +256,7 @@ func (s State) Standing(heard Reports, own ...config.Bench) config.Standing {
 		overtaken := r.InUse.Number > s.agreed() && r.InUse.Plan != s.InUse.Plan
 		standing.Behind = standing.Behind || overtaken && (r.Shared || !backed)
 	}
-	unchanged := heard.twoOfEach(own, func(r Report) bool { return r.Accepted.Plan == s.InUse.Plan })
+	unchanged := heard.twoOfEach(own, func(r Report) bool { return r.Accepted.Plan == s.InUse.Plan && (s.IsStore || !r.Hearsay) })
 	standing.Confirmed = backed && unchanged && !standing.Behind && !standing.Pending
 	return standing
 }

@@ -18,6 +18,7 @@ func (s *State) Accept(f *File, arrived time.Time) error {
 		s.Pending = s.Pending.givenAt(given)
 	case f.Text == s.InUse.Text:
 		s.InUse, s.Pending = s.InUse.givenAt(given), nil
+		s.believe()
 	case f.Number <= s.InUse.Number:
 		return errors.New("another change has come first; apply this one again if it still holds")
 	case f.Plan == s.InUse.Plan:
