@@ -18,7 +18,7 @@ import (
 // restarted, or the channel is new. The adapter's word does not count at first, since uploads may be back before statements.
 func (ch *channel) unheardEncoder() string {
 	s, f := ch.s, &ch.feeder
-	if len(s.lines.silent) == 0 || f.From != "" || f.heard && s.ranSince(f.firstAt) >= FirstStatement {
+	if len(s.lines.silent) == 0 || !ch.cfg.IsCutByCluster() || f.From != "" || f.heard && s.ranSince(f.firstAt) >= FirstStatement {
 		return ""
 	}
 	if encoder := s.cluster.EncoderOf(s.site, ch.cfg); s.isCutOff(encoder) {

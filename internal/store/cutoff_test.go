@@ -180,6 +180,21 @@ func TestAChannelThatIsAddedInACutWaitsForItsEncoders(t *testing.T) {
 	}
 }
 
+func TestAChannelOfOutsideEncodersDoesNotWaitForTheClustersOwn(t *testing.T) {
+	r := cutOff(t)
+	r.listEncoders()
+	r.run(2 * time.Second)
+	r.addChannels(1)
+	r.ch = r.cluster.Channels[1]
+	r.ch.First, r.ch.External = 105, true
+	for _, h := range r.hosts {
+		h.Reconfigure(r.cluster, r.now)
+	}
+	if r.run(30 * time.Second); r.stateOf(106) != "gap" {
+		t.Errorf("the slot is %s", r.stateOf(106))
+	}
+}
+
 func TestEncodersThatAreCutOffAreWaitedForWithoutTheirConnections(t *testing.T) {
 	for name, lose := range map[string]func(*host){
 		"a proxy closes them":                  func(h *host) { h.Dismiss("encoder") },

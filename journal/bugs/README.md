@@ -208,6 +208,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [ordinary-encoders-refused](ordinary-encoders-refused.md) | Ordinary encoders' output was refused or called short |
 | [other-codecs-pass-for-aac](other-codecs-pass-for-aac.md) | MP2, MP3, Vorbis and DTS were taken for AAC |
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
+| [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
 | [packager-forgets-halt](packager-forgets-halt.md) | A packager forgot at a restart that it had halted a channel |
