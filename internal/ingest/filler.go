@@ -14,6 +14,7 @@ import (
 //
 // The second may be another encoder, which gives only filler a styp. It shows that by programme where a styp was due.
 // Any init segment may be another's, so the segments before it then reach no further than is usual.
+// Nor does filler reach across frames that were missed in a restart, if a styp was due by then.
 //
 // A request goes by its own styp boxes. Before its first, it goes by those of the track's other requests,
 // since each chunk of a segment may be a request. One that may have overtaken a styp waits for it first. Places are where frames are decoded, or for subtitles ticks.
@@ -33,12 +34,26 @@ type typedSegment struct {
 	length int64 // of one of the channel's segments that starts at from
 	came   int64 // where its unbroken frames end
 	waited bool  // in vain, for the frames that follow those
-	stale  bool  // it is programme from before a restart, and not known to have been the last
+	stale  bool  // it is from before a restart, and not known to have been the last
+	paused bool  // it is filler from before a restart, and no later frames have come since
 }
 
 // lasting returns a `to` for so long a segment. It is a little early, since segments differ by a frame or so.
 func (s *typedSegment) lasting(length int64) int64 {
 	return s.from + max(s.length, length-max(s.length/16, 1))
+}
+
+// interrupt makes a segment reach no further than is usual, or than it has come.
+func (s *typedSegment) interrupt(usual int64) {
+	s.to = min(s.to, max(s.came, s.lasting(usual)))
+}
+
+// resume hears the first new frames after a restart. If some are missing, a styp may have gone with them.
+func (s *typedSegment) resume(at, usual int64) {
+	if s.paused = false; at > s.came && at >= s.lasting(usual) {
+		s.interrupt(usual)
+		s.stale = true
+	}
 }
 
 // typing is what the styp boxes of a track's encoder have said.
@@ -64,7 +79,7 @@ func (t *typing) hearInit(same bool) {
 		t.longest = 0
 	}
 	for _, s := range t.segments {
-		s.to = min(s.to, max(s.came, s.lasting(t.longest)))
+		s.interrupt(t.longest)
 	}
 }
 
@@ -93,6 +108,9 @@ func (u *Upload) isFiller(at, end, length int64) bool {
 		u.awaitStyp(at)
 		if s = t.lastBefore(at); s == nil {
 			return false
+		}
+		if s.paused && end > s.came {
+			s.resume(at, t.longest)
 		}
 		// The start of a filler segment, sent again without the brand, is programme in its place.
 		s.filler = s.filler && s.from != at

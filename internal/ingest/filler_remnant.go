@@ -40,8 +40,9 @@ func codeTyping(c *codec.Coder, t *typing) {
 			codec.Int(c, &s.to)
 			codec.Int(c, &s.length)
 			codec.Int(c, &s.came)
-		} else if c.Reading() {
-			s.stale = true
+		}
+		if c.Reading() {
+			s.stale, s.paused = !s.filler, s.filler
 		}
 	})
 }

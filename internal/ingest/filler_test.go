@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/test/openbug"
 )
 
@@ -44,6 +45,29 @@ func TestChunksWaitOnlyOnceForAStypThatIsLost(t *testing.T) {
 	}
 }
 
+func TestFillerEndsWhereAStypWasDueWhileTheStoreWasDown(t *testing.T) {
+	for _, c := range []struct {
+		before string
+		missed int64
+		then   []string // for each slot that follows
+	}{
+		{"PpFf!", 1, []string{"complete 21", "complete 22"}},
+		{"PpF!", 2, []string{"complete 21", "complete 22"}},
+		{"PpFf!", 0, []string{"short 20", "short 21"}},
+		{"PppF!", 1, []string{"short 21", "short 22"}},
+		{"PpFf!f", 1, []string{"short 22", "short 23"}},
+	} {
+		r := newRig(t, true)
+		r.sendLetters(c.before)
+		g, n := &r.ch.Tracks[video].Grid, 16+timeline.Slot(len(c.before)-1)+c.missed
+		r.events = nil
+		r.put(video, frames(g.FirstFrame(n), g.FirstFrame(n+1)), frames(g.FirstFrame(n+1), g.FirstFrame(n+2)))
+		if !slices.Equal(r.events, c.then) {
+			t.Errorf("%s, and %d missed: %v; want %v", c.before, c.missed, r.events, c.then)
+		}
+	}
+}
+
 func TestFillerIsKnownWhateverComesBefore(t *testing.T) {
 	for _, send := range []func(r *rig){
 		func(r *rig) {
@@ -55,10 +79,22 @@ func TestFillerIsKnownWhateverComesBefore(t *testing.T) {
 			r.overtake(frames(1199, 1259), join(slat, frames(1139, 1199)), RecheckEvery)
 		},
 		func(r *rig) { r.sendLetters("P!pP|Ff") },
+		func(r *rig) {
+			r.sendLetters("PFf!")
+			r.put(video, frames(1199, 1259)) // the store missed the filler in slot 19
+		},
 	} {
 		r := newRig(t, true)
 		if send(r); slices.Contains(r.events, "complete 20") {
 			openbug.Expect(t, "filler-without-its-styp", "is published").Errorf("filler is published: %v", r.events)
 		}
+	}
+}
+
+func TestProgrammeAfterFillerIsKnownWithoutItsStyp(t *testing.T) {
+	r := newRig(t, true)
+	r.sendLetters("PpFf")
+	if r.put(video, frames(1259, 1319)); !slices.Contains(r.events, "complete 21") {
+		openbug.Expect(t, "filler-without-its-styp", "is dropped").Errorf("programme is dropped: %v", r.events)
 	}
 }

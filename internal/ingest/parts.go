@@ -30,6 +30,12 @@ func (e *encoding) fits(inits ...[]byte) bool {
 	return !slices.ContainsFunc(inits, func(other []byte) bool { return e.barrier(other) != "" })
 }
 
+// wasSending reports whether the track's newest part was in an encoding's format. An encoder that trails may
+// have a segment to finish in it when the next is already on air in another.
+func (t *Track) wasSending(e *encoding) bool {
+	return t.part.encoding != nil && e.fits(t.part.encoding.canonical)
+}
+
 // finishesSegment reports whether a part goes on with a segment that has begun in its format.
 func (t *Track) finishesSegment(s Store, ref store.Ref, e *encoding) bool {
 	if ref.Slot == ref.Channel.SegmentStart(ref.Slot) {

@@ -62,3 +62,27 @@ func TestAPartFollowsTheDecidedPartsOfItsSegment(t *testing.T) {
 	r.put(audio, r.soundPart(33), join(monoInit, r.soundPart(33)))
 	r.expect("complete 32, short 33, complete 33")
 }
+
+func TestATrailingEncoderFinishesItsSegmentWithTheNextOnAir(t *testing.T) {
+	for _, again := range [][]byte{nil, stereo} {
+		r := newPartsRig(t)
+		r.rivals.OnAir = stereo
+		r.put(audio, join(stereo, r.soundPart(32)))
+		r.rivals = store.RivalInits{OnAir: monoInit, Sites: [][]byte{monoInit, monoInit}}
+		for n, want := range []error{nil, ErrInit, ErrInit} {
+			if _, err := r.upload(audio, 100, join(again, r.soundPart(33+timeline.Slot(n)))); !errors.Is(err, want) {
+				t.Errorf("part %d after %d bytes of init segment: %v", 33+n, len(again), err)
+			}
+		}
+		r.expect("complete 32, complete 33")
+	}
+}
+
+func TestAFormatThatASiteWasNotSendingIsRefusedAtOnce(t *testing.T) {
+	r := newPartsRig(t)
+	r.rivals.OnAir = stereo
+	r.put(audio, join(stereo, r.soundPart(32)))
+	if _, err := r.upload(audio, 100, monoInit); !errors.Is(err, ErrInit) {
+		t.Errorf("the answer is %v", err)
+	}
+}

@@ -79,7 +79,7 @@ func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (
 			// The other sites must not take a second encoder's word for this site's, and turn their own away.
 			rivals := s.RivalInits(ref.Channel, ref.Track)
 			contested, err := e.checkRivals(rivals)
-			if mayFinishSegment := ref.Channel.HasParts() && rivals.OnAir != nil && !contested; !mayFinishSegment {
+			if mayFinishSegment := ref.Channel.HasParts() && rivals.OnAir != nil && (!contested || t.wasSending(e)); !mayFinishSegment {
 				contest = err // otherwise its media is refused, from the next segment on
 			}
 			if !contested || !t.steady.running(from, now.Mono, patience(ref.Channel)) {

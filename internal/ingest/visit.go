@@ -89,7 +89,8 @@ func (u *Upload) enter(r *run) error {
 		contested, err := u.encoding.checkRivals(s.RivalInits(u.Channel, u.Index))
 		if contested {
 			s.AnnounceInit(u.Channel, u.Index, u.encoding.canonical, now)
-		} else if err != nil && u.Track.finishesSegment(s, v.Ref, u.encoding) {
+		}
+		if err != nil && u.Track.finishesSegment(s, v.Ref, u.encoding) {
 			return nil
 		}
 		return err

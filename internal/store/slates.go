@@ -26,7 +26,7 @@ func (t *track) gapMarks(n timeline.Slot, peers outcome.Marks) outcome.Marks {
 		return format | outcome.Dated.If(cfg.HasParts())
 	}
 	if format == 0 {
-		format, _ = t.formatOfInit(t.inits.told) // what this site's encoder is about to send
+		format = t.announcedFormat()
 	}
 	if format == 0 {
 		format = outcome.SlateIn(uint8(slate.Track{Width: t.ch.cfg.Tracks[t.index].Width}.Usual()))
@@ -34,10 +34,21 @@ func (t *track) gapMarks(n timeline.Slot, peers outcome.Marks) outcome.Marks {
 	return format | outcome.Unfed
 }
 
-// hasNoMediaBefore reports whether no outcome before slot n that is known here has media.
+// announcedFormat returns the format that this site's encoder is about to send, or else another site's, or 0.
+func (t *track) announcedFormat() outcome.Marks {
+	format, _ := t.formatOfInit(t.inits.told)
+	for _, other := range t.inits.sites {
+		if format == 0 && other.bytes != nil {
+			format, _ = t.formatOfInit(outcome.DigestOf(other.bytes))
+		}
+	}
+	return format
+}
+
+// hasNoMediaBefore reports whether no outcome before slot n has media, as far as a store that sat for them knows.
 // An undecided copy does not count, since its slot may yet be a gap.
 func (t *track) hasNoMediaBefore(n timeline.Slot) bool {
-	if !t.ch.floor.Unfed.Has(int(t.index)) {
+	if !t.ch.floor.Unfed.Has(int(t.index)) || t.missedOutcomesBefore(n) {
 		return false
 	}
 	for _, e := range slices.Backward(t.ledger.Within(t.ch.cfg.First, n)) {
@@ -46,6 +57,15 @@ func (t *track) hasNoMediaBefore(n timeline.Slot) bool {
 		}
 	}
 	return true
+}
+
+// missedOutcomesBefore reports whether the store lacks an outcome of slots that it did not sit for, as a new one does.
+// Those may have had media.
+func (t *track) missedOutcomesBefore(n timeline.Slot) bool {
+	return slices.ContainsFunc(t.ch.seats, func(s seat) bool {
+		from, to := max(s.from, t.ch.floor.Below), min(s.to, n)
+		return !s.member && from < to && t.lacksOutcome(from, to)
+	})
 }
 
 // slateMarks returns the format of the last media before slot n that is known here. Gaps hand it on. After a pause,

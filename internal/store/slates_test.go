@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 func TestAGapNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
@@ -145,5 +146,43 @@ func TestALostPartIsDated(t *testing.T) {
 	track := &r.ch.Tracks[0]
 	if _, isFormat := (slate.Track{Grid: track.Grid}).In(slate.Format(outcome.Dated.Slate())); isFormat {
 		t.Error("the mark is a format of sound")
+	}
+}
+
+func TestAGapBeforeATracksFirstMediaFollowsAnySitesEncoder(t *testing.T) {
+	const hevc = 2
+	for site := range outcome.Sites {
+		r := newSlateTrio(t)
+		r.run(time.Second)
+		track := &r.ch.Tracks[0]
+		like, _ := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(hevc)
+		r.hosts[site].AnnounceInit(r.ch, 0, like.Init(), r.now)
+		r.feedIn(0, 100, 102)
+		r.run(5 * time.Second)
+		r.expectSlate(100, hevc)
+		r.expectSlate(101, hevc)
+	}
+}
+
+// The new store proposes the gaps, and no peer names a format for them.
+func TestAGapAfterAMoveIsNotTakenForOneBeforeTheFirstMedia(t *testing.T) {
+	r := newSlateTrio(t)
+	r.ch.Slate = false
+	r.restartAllAfter(0)
+	r.feedIn(2, 100, 104)
+	r.join(r.moveFirstSite(110))
+	r.run(50 * time.Second)
+	r.expectSlate(110, 0)
+	r.expectSlate(125, 0)
+}
+
+func TestAGapAfterAMoveAndBeforeTheFirstMediaNamesAFormat(t *testing.T) {
+	r := newSlateTrio(t)
+	r.ch.Slate = false
+	r.restartAllAfter(0)
+	r.join(r.moveFirstSite(110))
+	r.run(50 * time.Second)
+	if got := r.hosts[1].Slots(r.ch, 110, 111)[0].Tracks[0]; !got.Marks.Has(outcome.Unfed) {
+		openbug.Expect(t, "early-gap-after-a-move", "names no format").Errorf("the gap names no format: %#x", got.Marks)
 	}
 }

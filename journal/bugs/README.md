@@ -10,6 +10,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [chunks-of-either-encoder](chunks-of-either-encoder.md) | A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that are cut off by closing their connections lose the outage, though they still have it |
+| [early-gap-after-a-move](early-gap-after-a-move.md) | A gap before a track's first media can change its format if a new store decided it |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
@@ -84,6 +85,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |
 | [early-gap-has-two-bodies](early-gap-has-two-bodies.md) | Slates and gaps from before a track's first media changed their bytes when it came |
+| [early-slate-ignores-other-sites](early-slate-ignores-other-sites.md) | A slate before the first media ignored the init segments of other sites' encoders |
 | [early-subtitles-dropped](early-subtitles-dropped.md) | Subtitles that were sent 14 s early were dropped |
 | [empty-store-drops-hosts-own-file](empty-store-drops-hosts-own-file.md) | A store that started empty dropped its host's own folder and addresses |
 | [end-takes-back-slots](end-takes-back-slots.md) | With the source ahead, an `end` took back published slots, and a later one revived the channel |
@@ -156,6 +158,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [judge-excuses-too-much](judge-excuses-too-much.md) | The judge excused what the promises do not |
 | [jump-back-within-a-slot](jump-back-within-a-slot.md) | Stores did not follow a source that jumped back to expired slots, and made gaps of slots to come |
 | [keeper-test-writes-after-stop](keeper-test-writes-after-stop.md) | A test of cluster files failed now and then as its folder was removed |
+| [kept-filler-drops-programme](kept-filler-drops-programme.md) | Filler that was kept across a restart dropped the programme after it |
 | [last-block-of-votes-log](last-block-of-votes-log.md) | A bad last block of the votes log silently lost a vote, so a slot could get two outcomes |
 | [late-backup-is-not-verified](late-backup-is-not-verified.md) | A backup that was copied in after the packager had started was served, but never verified or copied |
 | [late-file-refused-for-good](late-file-refused-for-good.md) | Where hosts' files differ, a store that was down during a change refused it for good |
@@ -186,6 +189,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [missing-slot-answers-gone](missing-slot-answers-gone.md) | A slot that one region had expired and another only lacked answered 410 |
 | [mixed-copy-with-far-counts](mixed-copy-with-far-counts.md) | A copy with two encoders' frames was published, though its sequence numbers showed it |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
+| [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |
 | [new-archive-misses-what-had-expired](new-archive-misses-what-had-expired.md) | After a longer retention, a new archive reported as missing what every region had expired |
 | [new-channel-404-at-ingest](new-channel-404-at-ingest.md) | An upload to a channel whose file was still pending got 404, and the store showed as degraded |
 | [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that started while a region was away did not get the region's notice |
@@ -320,6 +324,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only a slow site had were lost |
 | [trailing-cue-lost-in-a-restart](trailing-cue-lost-in-a-restart.md) | A short restart of the only site with trailing pictures published them without their break |
 | [trailing-cue-outvoted](trailing-cue-outvoted.md) | A cue or a cancel in trailing pictures came too late if sites without those pictures decided the sound |
+| [trailing-old-encoder-refused](trailing-old-encoder-refused.md) | With parts, a rolling change of format cost a segment if the old encoder trailed |
 | [trailing-subtitles-hold-pictures](trailing-subtitles-hold-pictures.md) | After a pause, subtitles that are always late kept the pictures off air for as long as they trail |
 | [trailing-track-holds-gaps](trailing-track-holds-gaps.md) | Pictures that trailed the sound held another channel's gap for 26 s |
 | [two-bodies-one-digest](two-bodies-one-digest.md) | Two bodies with one digest could be served under one name |

@@ -4,13 +4,14 @@
 
 **How it shows.** A filler segment has several slots, as on a channel with parts, and its chunks come in separate requests. A later slot is taken for programme if:
 
-1. The chunk with the `styp` is lost, goes to the site's other store during a move, or comes over half a segment after that slot.
+1. The chunk with the `styp` is lost, is missed in a restart, goes to the site's other store during a move, or comes over half a segment after that slot.
 2. That chunk is overtaken at all, and the store has had no `styp` since it restarted within programme.
 3. The encoder's segments are longer than the channel's, the store restarted within the only whole one so far, and the init segment has come again since.
+4. The filler is longer than the encoder's segments of programme, and the store [misses some of it in a restart](kept-filler-drops-programme.md). Of a stream, it remembers only the segment's first fragment.
 
-In the first case, programme that follows filler can be dropped as filler too.
+In the first case, programme that follows filler can be confirmed and dropped as filler too. After a restart, that takes filler which is shorter than the encoder's longest segment of programme.
 
-**Cause.** Nothing in a later chunk says what it is. The first case has a twin in which the missing chunk begins programme. In the others, the store does not know where the last segment of programme began.
+**Cause.** Nothing in a later chunk says what it is. The first case has a twin in which the missing chunk begins programme. The fourth has such a twin too. In the others, the store does not know where the last segment of programme began.
 
 **What was built.** A wait of half a segment, and a remnant of what the store knows of filler. A longer wait only moves the limit, and delays programme whose first chunk is lost.
 
@@ -18,4 +19,4 @@ In the first case, programme that follows filler can be dropped as filler too.
 
 **What to do.** Send a segment's chunks one after another, and repeat one that fails before the next. Or give every chunk of filler a `styp`.
 
-**Test.** `TestFillerIsKnownWhateverComesBefore` is marked.
+**Test.** `TestFillerIsKnownWhateverComesBefore` and `TestProgrammeAfterFillerIsKnownWithoutItsStyp` are marked.
