@@ -49,7 +49,7 @@ func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
 // the range, so one that has gone for good costs nothing while the others deliver.
 func (t *track) mayBeKept(sp *openSpan) bool {
 	from, cutOff := t.ch.resentFrom()
-	if !cutOff || sp.To <= from || t.isText() && t.ch.lead().ledger.At(sp.To-1) != nil || t.relieved(sp) {
+	if !cutOff || sp.To <= from || sp.Val.disownedElsewhere || t.isText() && t.ch.lead().ledger.At(sp.To-1) != nil || t.relieved(sp) {
 		return false
 	}
 	others := sp.Val.Others()

@@ -114,6 +114,12 @@ func (ch *channel) spokeAfter(t time.Duration) bool {
 	return cmp.Or(f.Now, ch.now()-ch.s.since(f.madeAt)) >= t
 }
 
+// spokeOf reports whether the last statement covers a range. It speaks only of slots that were well over
+// when it was made, however long ago that was.
+func (ch *channel) spokeOf(sp *openSpan) bool {
+	return ch.spokeAfter(ch.cfg.Segment.Times(sp.To + ch.cfg.Slots(1)))
+}
+
 func (s *Store) newFeeder() feeder {
 	return feeder{heardAt: s.running() + policy.RejoinSpread, begunAt: never, refusedAt: never, madeAt: never}
 }
@@ -176,8 +182,6 @@ func (t *track) supply(sp *openSpan) policy.Supply {
 		return policy.Missing
 	}
 	owed = owed || t.isText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
-	// A statement speaks only of slots that were well over when it was made, however long ago that was.
-	spoken := ch.spokeAfter(ch.cfg.Segment.Times(sp.To + ch.cfg.Slots(1)))
 	switch elsewhere := t.sentElsewhere(sp); {
 	case t.mayRecover(sp.From), elsewhere && !t.holdsUpLive(sp):
 		return policy.Withheld
@@ -189,7 +193,7 @@ func (t *track) supply(sp *openSpan) policy.Supply {
 		return policy.Withheld
 	case owed || t.uploading(sp.From, sp.To):
 		return policy.Arriving
-	case late >= ch.deadline() && (spoken || gone):
+	case late >= ch.deadline() && (ch.spokeOf(sp) || gone):
 		return policy.Missing
 	}
 	return policy.Expected

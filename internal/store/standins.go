@@ -38,6 +38,13 @@ func (seat *seat) lacksForStandIn(r *openRange, supply policy.Supply) bool {
 	return !seat.named && supply == policy.Missing && r.copies[0].IsGap()
 }
 
+// disowned reports whether the site's encoder has said that it has nothing of a range. One that has turned to this
+// store tells the stand-in no more, which may take it for cut off.
+func (t *track) disowned(sp *openSpan) bool {
+	ch := t.ch
+	return ch.feeder.From != "" && ch.spokeOf(sp) && !ch.feeder.owes(t.index, sp.From, sp.To)
+}
+
 func (t *track) hearLack(p *peer, m *wire.Lack) {
 	ch := t.ch
 	if m.Site == p.site {
@@ -48,8 +55,8 @@ func (t *track) hearLack(p *peer, m *wire.Lack) {
 	t.open.Split(m.To)
 	runs := t.open.Within(m.From, m.To)
 	for i := range runs {
-		if r := &runs[i].Val; m.Site == ch.s.site && !r.lackedElsewhere {
-			r.lackedElsewhere = true
+		if r := &runs[i].Val; m.Site == ch.s.site && (!r.lackedElsewhere || m.Disowned && !r.disownedElsewhere) {
+			r.lackedElsewhere, r.disownedElsewhere = true, m.Disowned
 			ch.reconsider()
 		}
 	}

@@ -215,3 +215,35 @@ func TestAStandInDoesNotHoldUpLiveForItsLateStore(t *testing.T) {
 		t.Fatal("the slot is still open 5 s after its end")
 	}
 }
+
+// The encoders fall silent at the old group without hanging up, and only the late group can hear from them again.
+func TestStandInsWaitForCutOffEncodersOnlyUntilTheyTellALateGroup(t *testing.T) {
+	r := afterOneSlot(t)
+	late := r.addLateGroup()
+	r.listEncoders()
+	r.play(101, 140)
+	state := func(hosts []*host, owed ...Slots) {
+		for _, h := range hosts {
+			h.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{owed}}, r.now)
+		}
+	}
+	state(r.hosts)
+	r.run(20 * time.Second)
+	r.restartAllAfter(time.Second)
+	r.join(late...)
+	r.run(30 * time.Second)
+	if got := r.stateOf(146); got == "gap" {
+		t.Fatal("the late group's word gave a slot up, though it has heard no encoder")
+	}
+	speak := func(owed ...Slots) {
+		for end := r.now.Mono + 10*time.Second; r.now.Mono < end; r.run(StateEvery) {
+			state(late, owed...)
+		}
+	}
+	if speak(Slots{140, 150}); r.stateOf(146) == "gap" {
+		t.Fatal("a slot that the encoders owe the late group is a gap")
+	}
+	if speak(); r.stateOf(146) != "gap" {
+		t.Errorf("a slot that the encoders have disowned is %s", r.stateOf(146))
+	}
+}

@@ -50,9 +50,10 @@ type openRange struct {
 	own      own
 	ownValue outcome.Value
 
-	lackedElsewhere bool // the store that this one stands in for has no copy
-	regard          regard
-	plan            wire.Plan // the newest that a peer has told of
+	lackedElsewhere   bool // the store that this one stands in for has no copy
+	disownedElsewhere bool // and has the encoder's word for it
+	regard            regard
+	plan              wire.Plan // the newest that a peer has told of
 
 	lenders [outcome.Sites]*peer          // of the copies in Lent
 	heardIn [outcome.Sites]uint32         // the incarnation that each peer's record is from
@@ -192,7 +193,8 @@ func (t *track) join(i int, limit timeline.Slot) {
 
 func (r *openRange) heardAlike(other *openRange) bool {
 	sameFiles := r.regard == other.regard && r.plan == other.plan
-	return r.Records == other.Records && r.heardIn == other.heardIn && r.lackedElsewhere == other.lackedElsewhere && sameFiles
+	sameLack := r.lackedElsewhere == other.lackedElsewhere && r.disownedElsewhere == other.disownedElsewhere
+	return r.Records == other.Records && r.heardIn == other.heardIn && sameLack && sameFiles
 }
 
 // standsAlone reports whether a range is one slot with media, if only a copy that cannot be read just now.

@@ -79,7 +79,7 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 	role, _ := t.ch.roleAt(sp.From)
 	seat := t.ch.seatAt(sp.From)
 	if seat.lacksForStandIn(r, r.supply) {
-		t.ch.tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.index, From: sp.From, To: sp.To})
+		t.ch.tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.index, From: sp.From, To: sp.To, Disowned: t.disowned(sp)})
 	}
 	t.tellSignals(p, sp.From)
 	for from := sp.From; from < sp.To; {

@@ -312,6 +312,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [stale-copy-puts-address-back](stale-copy-puts-address-back.md) | `apply` from a stale copy put a node's old address or folder back unnoticed |
 | [stalled-channel-fails-health](stalled-channel-fails-health.md) | One stalled channel failed `/healthz` on every packager |
 | [stand-in-holds-up-live](stand-in-holds-up-live.md) | While an old store stood in and a site was down, a short drop-out froze live for 20 s |
+| [stand-in-waits-for-moved-encoder](stand-in-waits-for-moved-encoder.md) | A stand-in waited for an encoder that had turned to the new store |
 | [status-green-in-a-pause](status-green-in-a-pause.md) | `status` and the console looked healthy with two sites down, and hid refused uploads |
 | [store-added-while-site-down](store-added-while-site-down.md) | Adding a store while a site was down took channels off air |
 | [store-removed-before-archived](store-removed-before-archived.md) | `lockstep apply` removed a store, or folded a move, while no archive had its slots |

@@ -19,5 +19,15 @@
 | 1003400102868 | The only copy is at a store that is starved twice more, and is fetched 2 s after its offer. |
 | 1003400108955 | Not traced. It now passes, which may only be other dice. |
 | 7200004966 | A new store has the only copies, and their init segment. Not traced. |
+| 4100024894 | Stores come back under load, and one is sick. All three have the slot, but two offers leave over 2 s after their copies are complete. 2 s after the leader's vote, neither peer has fetched its copy. |
+| 4100037606, 77301910 | Stores come back with little to spare, and each step of a vote takes a second or more. In the second, offers leave 2 to 5 s after their copies are complete. |
+| 4100069789 | The only complete copy is on a slow disk, and is offered 1.8 s late. The first fetch fails after 1 s, and the ballot has only begun when the slot is due. |
+| 1004100007836 | Under load, with half-second segments and a store down since the start. Both others say "no copy" at 2 s, but one gives up on the third site only at 7 s, and the other has not by 8 s. |
+| 1007100002271 | After a day's outage, the third store comes back empty and is paused. The other two say "no copy" of the old slots of a short window, and have not given up on it 4 s later. |
+| 8844643 | The source jumps back by 10 s and then 19 s, and eight slots are decided as skipped. The edge stands still while the source passes through them again. Nothing is undecided. |
+| 4100045430 | All stores return, and the third goes into a crash loop. Its peers decide the newer gaps, but still wait for it on the window's oldest slots, so there is no first edge after 5 s. |
+| 4100003445 | Every disk is full for 10 s, and the third site is cut off as they get room. A slot that all had refused is given up by one site 4.4 s later, and not yet by the other. It passes if stores do not wait while they are out of room. |
+
+Of the seeds from 4100024894 on, all but the last two fail at the same moment on `794e05a`. There 4100045430 rolls other faults. It still fails with the newer waits for encoders and for room switched off.
 
 **Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` is marked for those seeds.

@@ -24,7 +24,10 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 			openbug.Expect(t, "busy-stores-late-after-site-loss", ": late").Errorf("seed %d: %v", seed, v)
 		}
 	}
-	for _, seed := range []uint64{3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 7200004966, 1003400102868, 1003400108955, 2003400206279} {
+	for _, seed := range []uint64{
+		3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 7200004966, 1003400102868, 1003400108955, 2003400206279,
+		8844643, 77301910, 4100003445, 4100024894, 4100037606, 4100045430, 4100069789, 1004100007836, 1007100002271,
+	} {
 		if v := Run(seed, nil).Violation; v != nil {
 			openbug.Expect(t, "rare-seeds-late", "late at").Errorf("seed %d: %v", seed, v)
 		}
@@ -50,6 +53,12 @@ func TestSubtitlesThatOneSiteHadInTimeAreKept(t *testing.T) {
 // Every site's new store is late, and their encoders' backlog then comes in any order.
 func TestALateGroupsBacklogIsNotTakenForAnotherSitesEncoder(t *testing.T) {
 	if v := Run(1007100002664, nil).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAStandInDoesNotWaitForAnEncoderThatHasMoved(t *testing.T) {
+	if v := Run(4100003330, nil).Violation; v != nil {
 		t.Error(v)
 	}
 }

@@ -74,6 +74,7 @@ type Lack struct {
 	Site     outcome.Site
 	Track    uint8
 	From, To timeline.Slot
+	Disowned bool // the site's encoder has said that it has none, so this is not just for its silence
 }
 
 func (*Lack) kind() kind { return 15 }
@@ -81,5 +82,8 @@ func (m *Lack) code(c *codec.Coder) {
 	codec.Uint(c, &m.Site)
 	codec.Uint(c, &m.Track)
 	fields.Range(c, &m.From, &m.To)
+	if c.Later() {
+		codec.Bool(c, &m.Disowned)
+	}
 	c.Check(m.Site < outcome.Sites, "no such site")
 }

@@ -45,7 +45,7 @@ var samples = []Message{
 	&Init{Track: 2, Digest: media.Init, Bytes: []byte("moov")},
 	&Floor{outcome.Bookmark{Below: 900, PeriodStart: 30}},
 	&Founding{Founders: bench.Founders{1, 0, 3}, Site: 1, Heir: 2},
-	&Lack{Site: 2, Track: 1, From: 7, To: 9},
+	&Lack{Site: 2, Track: 1, From: 7, To: 9, Disowned: true},
 	&Join{Bench: 2, Token: math.MaxUint64},
 	&Motion{Bench: 2, Record: bench.Record{Promised: 7, Seal: 5, Clear: 6, VotedIn: 4, Vote: bench.Bench{Number: 3, From: 6}}, Wish: bench.Wish{End: 9}},
 	&Benches{Chain: bench.Chain{{From: -1, Members: [outcome.Sites]bench.Member{{Store: 1}, {Store: 2, Token: 8}, {Store: 3}}}}},
