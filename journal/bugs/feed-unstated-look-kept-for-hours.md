@@ -6,7 +6,7 @@ And a run that started at a keyframe which stated nothing published an HLG slot 
 **Cause.** What a keyframe left out was taken from the run, for as long as that lasted and no longer.
 
 **Fix.** The channel remembers colour, range and shape, and how the feed states each. After four keyframes in a row that state one, the first without it is a change.
-If it has come back within 10 s of its last statement, or fewer have stated it, it lasts for 10 s of the feed. A run that starts on a remembered look has it written into its filters.
+If it has come back within 10 s of its last statement, or fewer have stated it, it lasts for 10 s of the feed, [until eight in a row state it](feed-sparse-for-ever.md). A run that starts on a remembered look has it written into its filters.
 
 **What failed.** Memory alone was not enough for HEVC. ffmpeg 5.1 forgets its colour at each keyframe that states none, and converted those pictures from BT.601. So such a feed's runs are always told.
 

@@ -211,6 +211,36 @@ func TestALookThatFewKeyframesStateOutlastsItsRun(t *testing.T) {
 	}
 }
 
+// The feed states no colour for a while in slots 0 and 1. It changes its matrix in slot 4, ten keyframes later.
+func TestAShortSpellWithNoStatedColourIsForgotten(t *testing.T) {
+	stream := green(t, []float64{3, 1.2, 6, 4.2}, "null"+bt709+h265, "null"+h265, "null"+bt709+h265, "null"+bt601+h265)
+	withEachFFmpeg(t, func(t *testing.T) {
+		s := play(t, stream)
+		for _, n := range []int64{3, 4, 5} {
+			s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
+			s.seen(t, n)
+		}
+	})
+}
+
+// The feed stops stating its colour in slot 0, before it has a habit, and the last statement lapses in slot 5.
+func TestHEVCThatSeldomStatesItsColourKeepsItsSlots(t *testing.T) {
+	stream := green(t, []float64{1.8, 12.6}, "null"+bt709+h265, "scale=out_color_matrix=bt709"+h265)
+	withEachFFmpeg(t, func(t *testing.T) {
+		s := play(t, stream)
+		for _, n := range []int64{1, 2, 3, 4, 5} {
+			s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
+			s.seen(t, n)
+		}
+		s.Lock()
+		lost := s.copies[0][first] == nil
+		s.Unlock()
+		if lost {
+			openbug.Expect(t, "feed-change-of-look-costs-a-slot", "has no pictures").Errorf("slot 0 has no pictures")
+		}
+	})
+}
+
 func withoutPicture(stream []byte, lost int) (rest []byte) {
 	pictures := 0
 	for packet := range slices.Chunk(stream, mpegts.PacketSize) {

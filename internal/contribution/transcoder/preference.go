@@ -13,11 +13,12 @@ const sparseOver = 10 * time.Second
 // preference follows a transfer function that a feed states in SEI, as DVB's HLG does over a parameter set that says SDR.
 //
 // By the standards it ends with the sequence. A feed that states it in only some sequences would then change its look
-// in every slot, so once it has come back soon after ending, it outlasts sequences that leave it out.
+// in every slot, so once it has come back soon after ending, it outlasts sequences that leave it out, until it has settled.
 type preference struct {
 	transfer int // as last stated
 	statedAt timeline.PTS
 	over     mpegts.Look // the parameter set's, then
+	inRow    int         // statements since a sequence last left it out
 	ended    bool
 	sparse   bool
 }
@@ -26,9 +27,14 @@ type preference struct {
 func (p *preference) apply(key mpegts.Unit, look mpegts.Look) mpegts.Look {
 	transfer, starts := key.PreferredTransfer()
 	recent := mpegts.Between(p.statedAt, key.PTS).Abs() <= sparseOver
+	if starts && transfer == 0 {
+		p.inRow = 0
+	}
 	switch full := look.After(p.over); {
 	case transfer != 0:
-		*p = preference{transfer: transfer, statedAt: key.PTS, over: full, sparse: transfer == p.transfer && recent && (p.ended || p.sparse)}
+		inRow := min(p.inRow+1, settled)
+		sparse := transfer == p.transfer && recent && (p.ended || p.sparse) && inRow < settled
+		*p = preference{transfer: transfer, statedAt: key.PTS, over: full, inRow: inRow, sparse: sparse}
 		look.Transfer = transfer
 	case p.transfer == 0, p.ended:
 	case full.Transfer != p.over.Transfer:

@@ -8,6 +8,9 @@ import (
 // habitual is how many keyframes in a row must state something before one that leaves it out is taken at its word.
 const habitual = 4
 
+// settled is how many it takes once the feed has left it out and stated it again.
+const settled = 2 * habitual
+
 // recall fills in the shape and colour that a keyframe leaves out, as some feeds state them in only some keyframes.
 // It belongs to the channel, so that a look does not depend on when a run started.
 type recall struct {
@@ -34,7 +37,7 @@ func (r *recall) apply(t timeline.PTS, look mpegts.Look) mpegts.Look {
 }
 
 // habit is how a feed states one property. If it does in every keyframe, the first without it is a change.
-// If it has come back after leaving it out, or is too new to tell, a statement lasts for sparseOver.
+// If it has come back after leaving it out and not yet settled, or is too new to tell, a statement lasts for sparseOver.
 type habit struct {
 	statedAt, seenAt timeline.PTS
 	inRow            int  // keyframes that stated it, up to the last that did
@@ -43,6 +46,9 @@ type habit struct {
 	renewed          bool // the last statement has outlasted a break in the feed
 }
 
+// steady reports whether the newest keyframes have all stated it, and enough of them to settle any habit.
+func (h *habit) steady() bool { return h.inRow == settled && !h.silent }
+
 // holds takes a keyframe, and reports whether an earlier statement stands in for one that it lacks.
 func (h *habit) holds(t timeline.PTS, states bool) bool {
 	if h.inRow > 0 && !h.renewed && mpegts.Between(h.seenAt, t).Abs() > sparseOver {
@@ -50,7 +56,11 @@ func (h *habit) holds(t timeline.PTS, states bool) bool {
 	}
 	switch h.seenAt = t; {
 	case states:
-		*h = habit{statedAt: t, seenAt: t, inRow: min(h.inRow+1, habitual), sparse: h.sparse || h.silent}
+		if h.silent {
+			h.inRow, h.sparse = 0, true
+		}
+		inRow := min(h.inRow+1, settled)
+		*h = habit{statedAt: t, seenAt: t, inRow: inRow, sparse: h.sparse && inRow < settled}
 	case h.inRow == 0 || mpegts.Between(h.statedAt, t).Abs() > sparseOver:
 		*h = habit{}
 	default:

@@ -22,6 +22,9 @@ func TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit(t *testing.T)
 		"s.s. . . .":              "sssss..",
 		"s.s...........ssss..":    "sssssssssssss.ssss..",
 		"ssss............ssss...": "ssss............ssss...",
+		"ssss....ssssssss...":     "ssss....ssssssss...",
+		"s.sssssss.sssssss.":      "ssssssssssssssssss",
+		"s.ssssssss.s.":           "ssssssssss.ss",
 	} {
 		for _, stating := range []mpegts.Look{colour, shape, span} {
 			var r recall

@@ -47,6 +47,10 @@ func (r *Run) reform(s *mpegts.Stream, look mpegts.Look) {
 	if s.IsHEVC() && !r.toldColour && r.channel.recallsColour() || s.IsH264() && in.fullRange && !look.FullRange {
 		r.outdated, in.misshown = true, true
 	}
+	// A run that is told its colour converts no other, so it makes way once ffmpeg can read that. Any statement of colour states the range too.
+	if r.toldColour && r.channel.recall.span.steady() && !r.channel.mustTellColour() {
+		r.outdated = true
+	}
 	if in.fullRange = look.FullRange; look == was {
 		return
 	}
@@ -75,10 +79,11 @@ func (c *cutter) converts(look mpegts.Look) bool {
 	}
 	isHDR := func(l mpegts.Look) bool { return l.Transfer == pq || l.Transfer == hlg }
 	was := c.run.look
+	fitsTold := (look.Matrix == was.Matrix || !look.StatesColour()) && look.FullRange == was.FullRange
 	return look.Halved == was.Halved && (look.Height == was.Height || scalesByFields(look) && scalesByFields(was)) &&
 		math.Abs(shape(look)/shape(was)-1) < sameShape &&
 		(look.Transfer == was.Transfer || !isHDR(look) && !isHDR(was)) &&
-		(look.Matrix == was.Matrix && look.FullRange == was.FullRange || !c.run.toldColour) &&
+		(fitsTold || !c.run.toldColour) &&
 		(look.Primaries == bt2020) == (was.Primaries == bt2020)
 }
 
