@@ -29,6 +29,7 @@ func (a *Archive) Run(ctx context.Context) {
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	keeping.Go(func() { a.keepReach(ctx) })
+	defer a.viewable.Store(nil)
 	var lost *stint
 	for retry := minClaimRetry; ctx.Err() == nil; retry = min(2*retry, maxClaimRetry) {
 		t, err := a.acquire(ctx, lost)
@@ -40,6 +41,7 @@ func (a *Archive) Run(ctx context.Context) {
 			a.stint.Store(t)
 			err = t.run(ctx)
 			a.stint.Store(nil)
+			a.viewable.Store(nil)
 			if a.Forget(); ctx.Err() == nil {
 				a.log.Warn("archive: starting afresh", "id", t.writer.Claim.ID, "cause", err)
 			}
@@ -68,11 +70,8 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 	}
 	owner := claim.Owner{Cluster: a.creds.ClusterID(), Region: region.Name}
 	c, err := claim.Read(ctx, store)
-	unclaimed := errors.Is(err, blob.ErrNotFound)
-	if err == nil || unclaimed {
-		a.askWitnesses(ctx, cluster, region.Name, c.ID)
-	}
-	if unclaimed {
+	found := c.ID
+	if errors.Is(err, blob.ErrNotFound) {
 		c, err = a.stake(ctx, store, owner, region.Archive.Retention, lost != nil && lost.isAt(region))
 	}
 	if err != nil {
@@ -86,6 +85,8 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 		return nil, err
 	}
 	a.config.TakeDown(marked...)
+	a.viewable.Store(&store)
+	a.askWitnesses(ctx, cluster, region.Name, found)
 	return a.newStint(region, store, c), nil
 }
 

@@ -79,6 +79,8 @@ type Archive struct {
 	changed chan struct{}
 	harms   chan mend.Harm
 
+	viewable atomic.Pointer[blob.Store] // nil until the claim is checked and the archive's takedowns are known
+
 	configured atomic.Pointer[config.Cluster] // by the last call of reconfigure
 
 	reach     atomic.Pointer[claim.Reach]
@@ -119,7 +121,7 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, pack
 		changed: make(chan struct{}, 1), harms: make(chan mend.Harm, harmQueue),
 		recording: semaphore.NewWeighted(turnBudget), mending: semaphore.NewWeighted(mendBudget), pace: record.NewPace(),
 	}
-	a.Reader = playback.NewReader(&shelf.Shelf{Reader: claimed{a}, Region: thisRegion}, a.otherRegions, a.span, func(h mend.Harm) {
+	a.Reader = playback.NewReader(&shelf.Shelf{Reader: viewed{a}, Region: thisRegion}, a.otherRegions, a.span, func(h mend.Harm) {
 		select {
 		case a.harms <- h:
 		default:
@@ -169,22 +171,39 @@ func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {
 	return config.Region{}, false
 }
 
-// claimed reads the region's archive only while it is claimed, so that no viewer and no other region
-// is given what another cluster wrote there.
-type claimed struct{ *Archive }
+// viewed reads the region's archive only while it is claimed, so that no viewer is given what another cluster wrote there.
+// Viewers do not wait for the witnesses, whose word bears only on what may be deleted.
+type viewed struct{ *Archive }
 
-func (c claimed) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	if t := c.stint.Load(); t != nil {
-		return t.writer.Store.Get(ctx, key, offset, length)
+func (v viewed) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if store := v.viewable.Load(); store != nil {
+		return (*store).Get(ctx, key, offset, length)
 	}
 	return nil, errUnclaimed
 }
 
-func (c claimed) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
-	if t := c.stint.Load(); t != nil {
-		return t.writer.Store.List(ctx, dir, after, limit)
+func (v viewed) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
+	if store := v.viewable.Load(); store != nil {
+		return (*store).List(ctx, dir, after, limit)
 	}
 	return nil, errUnclaimed
+}
+
+// claimed is viewed for other regions. They wait for the stint, since they note whatever retention they find.
+type claimed struct{ *Archive }
+
+func (c claimed) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if c.stint.Load() == nil {
+		return nil, errUnclaimed
+	}
+	return viewed(c).Get(ctx, key, offset, length)
+}
+
+func (c claimed) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
+	if c.stint.Load() == nil {
+		return nil, errUnclaimed
+	}
+	return viewed(c).List(ctx, dir, after, limit)
 }
 
 // Handler serves this region's objects to other packagers, under /archive/. It checks no credential.
