@@ -109,7 +109,7 @@ func (t Terms) nextHolds(wanted []config.Hold, o Outlook) (next []KeptHold) {
 	}
 	for _, kept := range t.Holds {
 		switch {
-		case slices.ContainsFunc(wanted, kept.Equal):
+		case slices.ContainsFunc(wanted, kept.Within):
 		case kept.Lapses.IsZero():
 			next = append(next, KeptHold{kept.Hold, o.due()})
 		case o.Present().Before(kept.Lapses):

@@ -21,6 +21,11 @@ type Hold struct {
 // Equal reports whether two holds are of the same times.
 func (h Hold) Equal(o Hold) bool { return h.From.Equal(o.From) && h.Until.Equal(o.Until) }
 
+// Within reports whether another hold keeps all that this one does.
+func (h Hold) Within(o Hold) bool {
+	return !h.From.Before(o.From) && (o.Until.IsZero() || !h.Until.IsZero() && !h.Until.After(o.Until))
+}
+
 // Slots returns the slots that overlap the hold.
 func (h Hold) Slots(ch *Channel) (from, to timeline.Slot) {
 	if from, to = max(ch.SlotAt(h.From), ch.First), ch.End; !h.Until.IsZero() {
