@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
+	"lockstep/test/openbug"
 )
 
 // holdTooLate lets an ended channel expire in two regions and in the stores, which keep its outcomes, and then holds it.
@@ -130,4 +131,37 @@ func TestViewersAreNotToldThatAnExpiredSpanIsKeptWhileArchivesAreSlowOrSilent(t 
 			})
 		})
 	}
+}
+
+func TestAHeldSpanIsNotDoubtedInArchivesThatGiveTheirMarkInTime(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.expireThenHold(0)
+		w.run(2 * spanTime)
+		w.inject(func(_, _, _ string) error { time.Sleep(900 * time.Millisecond); return nil })
+		ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
+		defer cancel()
+		if deleted, doubted, err := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End); err != nil || len(deleted)+len(doubted) > 0 {
+			w.t.Errorf("%v is deleted and %v doubted: %v", deleted, doubted, err)
+		}
+	})
+}
+
+func TestAnEmptiedArchiveDoesNotTakeDeletedSpansForKeptWhileARegionIsDown(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, name := range []string{"a", "b", "c"} {
+			w.region(name).Archive.Retention = testRetention
+		}
+		w.endAfter(3)
+		w.start("a1", "b1", "c1")
+		w.runBesideAnotherChannel(20)
+		w.stop("a1", "c1")
+		w.must(os.RemoveAll(w.path("a", "")))
+		w.region("a").Archive.Retention = 0
+		p := w.start("a1")
+		w.run(2 * spanTime)
+		deleted, doubted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
+		if w.must(err); len(deleted)+len(doubted) == 0 {
+			openbug.Expect(w.t, "new-archive-lists-deleted", "taken for kept").Errorf("every span is taken for kept")
+		}
+	})
 }

@@ -219,3 +219,27 @@ func TestAStoresLastChannelKeepsItsRegionsNoticeWhenItLeavesTheFile(t *testing.T
 		openbug.Expect(t, "notice-lost-with-every-record", "does not wait").Error("it does not wait for south")
 	}
 }
+
+func TestAStoreThatHasMissedAFileFreesWhatItsPeersDoWhileARegionIsDown(t *testing.T) {
+	r := newAwayRig(t, 1, shortTerm)
+	for _, peer := range r.hosts[1:] {
+		peer.news().archives = archives{} // the rig has begun their terms under another file
+	}
+	r.run(time.Second)
+	for edition := uint64(2); edition <= 3; edition++ {
+		r.cluster.Edition = edition
+		for _, peer := range r.hosts[1:] {
+			peer.Reconfigure(r.cluster, r.now)
+			peer.news().raiseTerms()
+		}
+	}
+	r.nextFile(3, func(*config.Cluster) {})
+	for _, peer := range r.hosts[1:] {
+		if (awayRig{r.trio, peer}).waits(peer.news()) {
+			t.Fatal("a store that has followed every file waits for south")
+		}
+	}
+	if r.run(time.Minute); r.waits(r.store.news()) {
+		openbug.Expect(t, "unsure-store-frees-nothing", "waits for south").Errorf("it waits for south, though its peers know the term")
+	}
+}

@@ -20,6 +20,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
+| [new-archive-lists-deleted](new-archive-lists-deleted.md) | A region with a new archive lists an ended channel's deleted recordings |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -35,6 +36,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [trailing-cue-of-an-absent-site](trailing-cue-of-an-absent-site.md) | Trailing pictures are published without their break if no peer knew that they were owed |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
 | [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed can name an init segment that answers 404 |
+| [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region is down, a store that is new or has missed a cluster file frees nothing |
 
 ## Fixed
 
@@ -89,6 +91,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [early-subtitles-dropped](early-subtitles-dropped.md) | Subtitles that were sent 14 s early were dropped |
 | [empty-store-drops-hosts-own-file](empty-store-drops-hosts-own-file.md) | A store that started empty dropped its host's own folder and addresses |
 | [end-takes-back-slots](end-takes-back-slots.md) | With the source ahead, an `end` took back published slots, and a later one revived the channel |
+| [ended-channel-doubted-though-served](ended-channel-doubted-though-served.md) | An ended channel's playlists answered 503 though every segment was served |
 | [ended-channel-outlives-its-stores](ended-channel-outlives-its-stores.md) | Once its stores were replaced, an ended channel answered 503, or was decided again as gaps |
 | [ended-channels-fill-disk](ended-channels-fill-disk.md) | Each channel that ended kept room on every store for ever, until live channels became gaps |
 | [ended-playlist-lists-expired](ended-playlist-lists-expired.md) | An ended channel's live manifests listed expired segments for ever |
@@ -175,6 +178,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone had was lost if that site was slow to offer it, or died first |
 | [long-cut-loses-all](long-cut-loses-all.md) | Encoders that were cut off for over three minutes lost the whole outage, and not only what they had dropped |
 | [long-filler-published](long-filler-published.md) | The second slot of a long filler segment was published in place of two good copies |
+| [longer-hold-taken-for-dropped](longer-hold-taken-for-dropped.md) | Making a hold longer raised the alarm for a dropped hold |
 | [longer-retention-frees-expired-slots](longer-retention-frees-expired-slots.md) | After a longer retention, stores freed slots that the archives had already deleted |
 | [longer-retention-lists-expired](longer-retention-lists-expired.md) | After a longer retention or a late hold, `start=` playlists listed segments that were gone |
 | [longer-retention-revives-ended-channel](longer-retention-revives-ended-channel.md) | A longer retention turned an ended, expired channel into a hole that never mended |
@@ -264,6 +268,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [reprieve-makes-gap-late](reprieve-makes-gap-late.md) | The longer wait for a restarting site listed a gap after three segments |
 | [reprieved-site-never-heard-again](reprieved-site-never-heard-again.md) | A site that came back after its reprieve got no promise, and the slot stayed open |
 | [restart-forgets-cut-off-encoder](restart-forgets-cut-off-encoder.md) | A store that restarted while its encoder was cut off took the encoder for dead |
+| [restart-refuses-own-recordings](restart-refuses-own-recordings.md) | A packager that restarted while another region was silent refused its own recordings for 5 s |
 | [restart-takes-refused-file](restart-takes-refused-file.md) | A node that restarted took a file that it had refused, and slots got two outcomes |
 | [restart-then-reorder-loses-slot](restart-then-reorder-loses-slot.md) | A restarted encoder that started its slot again lost it if two chunks swapped |
 | [restarted-encoder-frames-mixed](restarted-encoder-frames-mixed.md) | Frames of an encoder and of its restart were joined into a corrupt segment |

@@ -14,6 +14,6 @@ If this region's archive cannot give its mark, another's does.
 
 **Not chosen.** Doubting every span when no archive answers would refuse a channel that has only just ended, which the stores still serve. So a packager that has reached no archive since it started still lists those slots.
 
-**Cost.** While a region hangs, a request for an expired channel's manifest may wait 3 s. If the only region that keeps an ended channel is down, that channel's last windows answer 503 as a playlist, as their segments do.
+**Cost.** While a region hangs, a request for an expired channel's manifest may wait 3 s. If the only region that keeps an ended channel is down, that channel's last windows answer 503 as a playlist, unless [the stores still have them](ended-channel-doubted-though-served.md).
 
 **Test.** `TestAnEndedChannelListsNothingDeletedWhileArchivesAreSlowOrSilent`, `TestViewersAreNotToldThatAnExpiredSpanIsKeptWhileArchivesAreSlowOrSilent`.

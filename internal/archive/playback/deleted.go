@@ -63,15 +63,18 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 }
 
 // hasMedia returns nil if a shelf has a span's objects. One stands for all, unless only some may have come back.
+// Its two reads go at once, so that a shelf that gives its mark within markWithin shows a whole span in three times that.
 func hasMedia(ctx context.Context, s *shelf.Shelf, ch *config.Channel, x *object.Index) error {
 	probe := func(track int) error {
 		_, err := blob.Read(ctx, s, object.TrackKey(ch, track, x.From, x.To), 0, 1)
 		return err
 	}
-	if err := probe(0); err != nil {
+	var first errgroup.Group
+	first.Go(func() error { return probe(0) })
+	emptied, err := s.Emptied(ctx, ch, x.From)
+	if err := first.Wait(); err != nil {
 		return err
 	}
-	emptied, err := s.Emptied(ctx, ch, x.From)
 	for track := 1; emptied && err == nil && track < x.Tracks(); track++ {
 		err = probe(track)
 	}

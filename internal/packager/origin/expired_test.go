@@ -146,3 +146,26 @@ func TestAnEndedChannelListsNothingDeletedWhileArchivesAreSlowOrSilent(t *testin
 		}
 	})
 }
+
+func TestAnEndedChannelListsWhatItsStoresStillHaveWhileArchivesAreSilent(t *testing.T) {
+	for _, freed := range []int64{0, 3} {
+		simulate(t, func(r *rig) {
+			r.ch = r.ch.EndingAt(r.edge + 1)
+			r.publish(0, time.Hour)
+			kept := r.edge - window + 1 + freed
+			r.deleted.Set(r.ch.First, kept, struct{}{})
+			r.probing = time.Hour
+			r.pass(25 * time.Second)
+			plain := r.get(playlist)
+			served, lacking := r.get(playlist+"?start="+r.timeOf(kept)), r.get(playlist+"?start="+r.timeOf(kept-1))
+			r.pass(10 * time.Second)
+			served.is(200)
+			if freed == 0 {
+				plain.is(200)
+			} else {
+				lacking.is(503)
+				plain.is(503)
+			}
+		})
+	}
+}

@@ -2,12 +2,15 @@ package origin
 
 import (
 	"context"
+	"sort"
 	"sync/atomic"
 	"time"
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 )
 
@@ -18,6 +21,7 @@ const (
 	trustFor     = 3 * time.Second
 
 	oldestWithin = 500 * time.Millisecond
+	storesWithin = time.Second // to show what they have of the spans that the archives leave in doubt
 )
 
 var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Queued: 500 * time.Millisecond, Timeout: 3 * time.Second}
@@ -117,7 +121,45 @@ func (c *channel) askDeleted(ctx context.Context, s *state) {
 			}
 		}
 	}
+	if len(doubted) > 0 {
+		doubted.Delete(c.storedFrom(ctx, ch, doubted[0].From), config.Forever)
+	}
 	c.expiry.ending.Store(&deletions{deleted, doubted})
+}
+
+// storedFrom returns a slot at or after from, from which the stores still have all of an ended channel, or config.Forever.
+// They keep what too few regions have recorded and let go in order, so one copy vouches for all the later ones.
+func (c *channel) storedFrom(ctx context.Context, ch *config.Channel, from timeline.Slot) timeline.Slot {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storesWithin) // a silent archive has used up ctx
+	defer cancel()
+	o := c.origin.options
+	if from = max(from, o.Core.Floor(ch)); from >= ch.End {
+		return config.Forever
+	}
+	rows, err := readRows(ctx, o.Core, ch, from, ch.End)
+	if err != nil {
+		return config.Forever
+	}
+	var samples []segments.Decided // each slot's smallest segment
+	for _, row := range rows {
+		var least segments.Decided
+		for track, choice := range row.Tracks {
+			if !choice.IsGap() && (least.Channel == nil || choice.Size < least.Choice.Size) {
+				least = segments.Decided{Ref: segments.Ref{Channel: ch, Track: track, Slot: row.From}, Choice: choice}
+			}
+		}
+		if least.Channel != nil {
+			samples = append(samples, least)
+		}
+	}
+	stored := func(i int) bool { return o.Shelf.AtStores(ctx, samples[i]) }
+	if len(samples) > 0 && stored(0) {
+		return from
+	}
+	if i := sort.Search(len(samples), stored); i < len(samples) {
+		return samples[i].Slot
+	}
+	return config.Forever
 }
 
 // reply sends a response, unless whoever made it has undertaken to.

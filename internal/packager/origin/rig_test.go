@@ -223,7 +223,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	track := r.ch.Track(parts[3])
 	name, _ := strconv.ParseInt(parts[4], 10, 64)
 	n, _ := r.ch.Tracks[track].Grid.SlotNamed(name)
-	if n < r.floor {
+	if n < r.floor || r.deleted.At(n) != nil {
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(segmentBytes(track, n)))}, nil

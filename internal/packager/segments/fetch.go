@@ -44,7 +44,7 @@ type terms struct {
 // fetch gets a segment's bytes from the stores, or first from its homes. It tries until ctx ends or all
 // the stores lack the copy.
 func (s *Shelf) fetch(ctx context.Context, d Decided, how terms) (body []byte, fromStore bool, err error) {
-	track, choice := &d.Channel.Tracks[d.Track], d.Choice
+	choice := d.Choice
 	var homes []Holder
 	if how.viaHomes {
 		homes = s.sources.Homes(d.Ref)
@@ -55,7 +55,7 @@ func (s *Shelf) fetch(ctx context.Context, d Decided, how terms) (body []byte, f
 			return body, true, nil
 		}
 	}
-	path := fmt.Sprintf("/copies/%s/%s/%d.m4s?digest=%s&size=%d", d.Channel.Name, track.Name, track.Grid.Name(d.Slot), choice.Digest, choice.Size)
+	path := d.copyPath()
 	for pause := retryAfter; ; pause, homes, holders = 2*pause, nil, s.sources.Holders(d.Ref, choice) {
 		r := race{shelf: s, path: path, want: []outcome.Choice{choice}, terms: how}
 		if len(homes) > 0 {
@@ -74,6 +74,19 @@ func (s *Shelf) fetch(ctx context.Context, d Decided, how terms) (body []byte, f
 		}
 		return nil, false, fmt.Errorf("no store delivered %s: %w", path, err)
 	}
+}
+
+// AtStores reports whether a store delivers a segment now. It asks each once, and neither reads memory nor fills it.
+func (s *Shelf) AtStores(ctx context.Context, d Decided) bool {
+	r := race{shelf: s, path: d.copyPath(), want: []outcome.Choice{d.Choice}, terms: terms{priority: wire.Rewind}}
+	_, err := r.run(ctx, nil, s.sources.Holders(d.Ref, d.Choice))
+	return err == nil
+}
+
+// copyPath is where a store serves the segment.
+func (d Decided) copyPath() string {
+	track := &d.Channel.Tracks[d.Track]
+	return fmt.Sprintf("/copies/%s/%s/%d.m4s?digest=%s&size=%d", d.Channel.Name, track.Name, track.Grid.Name(d.Slot), d.Choice.Digest, d.Choice.Size)
 }
 
 // race is one round of asking the stores, which the first verified copy wins.
