@@ -304,3 +304,45 @@ func TestFullStoresDoNotPresumeAnAbsentOneEmpty(t *testing.T) {
 		t.Errorf("once they have room, the slot is %s", r.stateOf(110))
 	}
 }
+
+// One of the pair refuses uploads, but has room to fetch the other's copies.
+func TestAPairThatStillSavesSlotsIsNotOutOfRoom(t *testing.T) {
+	r := afterOneSlot(t)
+	r.hosts = r.hosts[:2]
+	for n := timeline.Slot(102); n < 107; n++ {
+		for r.ch.SlotAt(r.now.Wall) <= n {
+			r.hosts[0].Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+			r.feed(StateEvery, Slots{n, 200})
+		}
+		r.supply(n, n+1, 1, r.hosts[1])
+	}
+	if got, next := r.stateOf(101), r.stateOf(102); got != "gap" || next == "gap" || next == "open" {
+		t.Errorf("the lost slot is %s, and the next %s", got, next)
+	}
+}
+
+// Room returns, and the slot after the one that the third site's encoder keeps is saved first.
+func TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne(t *testing.T) {
+	r := afterOneSlot(t)
+	run := func(d time.Duration, full bool) {
+		for range d / StateEvery {
+			for i, h := range r.hosts {
+				st := Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{{{102, 200}}}}
+				if i == 2 {
+					st.Owed[0][0].From = 101
+				}
+				if h.State(r.ch, st, r.now); full {
+					h.Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+				}
+			}
+			r.run(StateEvery)
+		}
+	}
+	run(7*time.Second, true)
+	for _, h := range r.hosts {
+		h.complete(r.ch, 102, 1)
+	}
+	if run(time.Second, false); r.stateOf(101) != "open" {
+		openbug.Expect(t, "full-stores-agree-on-gaps", "given up").Errorf("the slot was given up a second after room returned")
+	}
+}

@@ -15,6 +15,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [filler-without-its-styp](filler-without-its-styp.md) | Filler can be published if its `styp` is lost or very late |
+| [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores whose disks were full can agree on a gap that the third site's encoder kept whole |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -140,7 +141,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [full-disk-trusts-short-archive](full-disk-trusts-short-archive.md) | Full stores left segments to archives that were about to delete them |
 | [full-disks-never-decide-backlog](full-disks-never-decide-backlog.md) | Two stores that filled with differing copies during a partition never decided them, and stayed full |
 | [full-disks-stay-paused](full-disks-stay-paused.md) | Stores that filled while a region was down stayed paused after its return |
-| [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores with full disks agreed on a gap that the third site's encoder kept whole |
 | [gap-ballot-outruns-a-loan](gap-ballot-outruns-a-loan.md) | A gap was decided while a lent copy was on its way |
 | [gaps-cut-anew-from-their-end](gaps-cut-anew-from-their-end.md) | A refilling archive wrote indexes over a run of gaps that no other region had |
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |
@@ -195,6 +195,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [mixed-copy-with-far-counts](mixed-copy-with-far-counts.md) | A copy with two encoders' frames was published, though its sequence numbers showed it |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
 | [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |
+| [nearly-full-pair-stalls-at-a-gap](nearly-full-pair-stalls-at-a-gap.md) | Two sites that were publishing on time stalled at their first gap, if one disk was nearly full |
 | [new-archive-misses-what-had-expired](new-archive-misses-what-had-expired.md) | After a longer retention, a new archive reported as missing what every region had expired |
 | [new-channel-404-at-ingest](new-channel-404-at-ingest.md) | An upload to a channel whose file was still pending got 404, and the store showed as degraded |
 | [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that started while a region was away did not get the region's notice |

@@ -25,6 +25,7 @@ Of the 4,574 mixed runs with two encoders whose second request was the replaceme
 **What failed.** A first form counted only chunks that added frames. It refused the whole slot of a replacement that began its count anew in mid-slot and repeated a chunk.
 
 **Cost.** A mixed slot becomes a gap unless another site has it. One encoder's copy is refused if its own count makes such a leap and happens to land there, in the very slot in which it replaced another.
+A model-run test found that a right copy is also refused if the dead encoder's late chunk has the same bytes as its replacement's.
 An older release ignores remnants of version 6, so a store that is taken back to one loses its copies of the slots that were unfinished.
 
 **Tests.** `TestACopyThatLeapsToAnotherEncodersCountIsRefused` fails without the fix. `TestNoWayOfCountingCostsAReplacementItsSlot` has ten ways of counting.

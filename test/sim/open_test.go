@@ -13,8 +13,10 @@ func TestASlotThatTheSourceJumpsBackOverIsNoGap(t *testing.T) {
 }
 
 func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
-	if v := Run(3100012890, nil).Violation; v != nil {
-		t.Error(v)
+	for _, seed := range []uint64{3100012890, 4100003445} {
+		if v := Run(seed, nil).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
 	}
 	if v := Run(3100020882, nil).Violation; v != nil {
 		openbug.Expect(t, "busy-stores-come-back-late", "late at").Error(v)
@@ -26,7 +28,7 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 	}
 	for _, seed := range []uint64{
 		3200001502, 3400026994, 3400031102, 3500009276, 3500035935, 7200004966, 1003400102868, 1003400108955, 2003400206279,
-		8844643, 77301910, 4100003445, 4100024894, 4100037606, 4100045430, 4100069789, 1004100007836, 1007100002271,
+		8844643, 77301910, 4100024894, 4100037606, 4100045430, 4100069789, 1004100007836, 1007100002271,
 	} {
 		if v := Run(seed, nil).Violation; v != nil {
 			openbug.Expect(t, "rare-seeds-late", "late at").Errorf("seed %d: %v", seed, v)
