@@ -169,3 +169,25 @@ power cuts, and disks that were emptied, rolled back, slow, full, failing or rot
 of single tracks became gaps after all stores were killed while one site alone had input; three tries did not repeat it.
 
 **Not covered:** real bitrates, separate machines, S3, MPEG-TS feeds, jumps of the source, and players.
+
+## The records of `8ce0a54` and `d7f2bbe`
+
+These are of `8ce0a54` (21 runs, 413 faults) and `d7f2bbe` (30 runs, 417 faults), on one busy machine, with encoders that differ.
+Models that wrote none of the product made them, with a second recorder that is not in this repository. The repository's checker [last ran in full](#the-verdict-on-aa5d53f) on `aa5d53f`.
+On `8ce0a54`, with parts and cues on overloaded cores, it failed only its check of lateness. The figures are failures in checks made.
+
+| Promise | Verdict | `8ce0a54` | `d7f2bbe` |
+|---|---|---|---|
+| 1. Exact boundaries | Held | 0 in 1,210,638 entries | 0 in 1,171,274 |
+| 2. Listed means saved at two sites, with one body | Held | 0 in 33,566, and 0 in 267,003 bodies | 5 in 196,735, all "too many requests" while the machine stalled |
+| 2. Recordings stay available | Held since a fix | 875 in 290,083, of ended channels with parts | Counted above |
+| 3. Only forward | Held | 0 in 3,367,686 | 0 in 2,052,976 |
+| 4. No gap if a site had a copy | **Missed** | 71 in 13,784, resent after an outage | 220 in 93,694. Those that were sampled had their only copy at a dead or paused store or encoder, where time wins |
+| 5. Three segments at most | **Missed** | 0 in 23,346 | 672 in 36,617, of which 661 were [a hung encoder's](bugs/hung-encoder-stalls-a-window.md) |
+
+On `d7f2bbe`, encoders that were all cut off from their stores for over a minute also lost media, which that checker does not flag. That has been fixed since.
+Tests that aim at one part found more, some of them wrong answers and lost media. Those that are still open are the README's [known issues](../README.md#known-issues).
+
+The first set had parts, subtitles, jumps of the source, S3, real bitrates on a few channels and up to 150 small ones. The faults were kills, pauses, cuts,
+power cuts, and disks that were emptied, rolled back, frozen, full, failing or rotten. Four of that recorder's checks were never seen to fail, and it gained excuses as it went, for cases that the manual allows.
+[Earlier records](#the-records-of-bdb2e95-and-50191f7) had 400 channels, ffmpeg, nginx and TLS viewers.

@@ -458,3 +458,6 @@ Back again, it answers "absent", which overrides any vote by design, and no row 
 
 The second ran on `1cc386b`: 70,000 plain seeds from 3500000000, 15,000 with parts from 1003500100000, and 15,000 with subtitles from 2003500200000. None had two outcomes, lost a saved segment, took a viewer back or crashed.
 226 were late while `recover` held slots, three were [otherwise late](bugs/rare-seeds-late.md), and one [lost a slot of subtitles](bugs/lone-subtitles-given-up.md).
+
+A third ran on `1c3460a`: 70,000 plain seeds from 4100000000, and 15,000 each with parts and subtitles from 1004100000000 and 2004100000000. None had two outcomes, lost media, took a viewer back or crashed.
+240 were late while `recover` held slots, and six [otherwise](bugs/rare-seeds-late.md), of which one [is fixed](bugs/nearly-full-pair-stalls-at-a-gap.md). One left slots open for minutes after a move, which is fixed too.
