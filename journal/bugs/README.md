@@ -15,6 +15,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [filler-without-its-styp](filler-without-its-styp.md) | Filler can be published if its `styp` is lost or very late |
+| [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lose their disks, nodes can end up on an old cluster file |
 | [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores whose disks were full can agree on a gap that the third site's encoder kept whole |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -252,6 +253,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [recover-refuses-for-ever](recover-refuses-for-ever.md) | `recover` refused for ever if the surviving store had missed the last `apply` |
 | [recover-sees-no-need](recover-sees-no-need.md) | `recover` said that no store needed it while channels were off air |
 | [recover-skips-retired-store](recover-skips-retired-store.md) | `recover` passed over a retired store whose last slots lacked a voter |
+| [recover-takes-hearsay-for-memory](recover-takes-hearsay-for-memory.md) | `recover` took a survivor's hearsay for memory, and recordings were deleted |
 | [recover-trusts-empty-archive](recover-trusts-empty-archive.md) | `recover` took an unmounted archive's empty folder for its region's answer |
 | [recover-trusts-remounted-archive](recover-trusts-remounted-archive.md) | `recover` trusted a region that had gone back to its older archive |
 | [recover-trusts-stale-reach](recover-trusts-stale-reach.md) | `recover` trusted an empty mount point on the word of a packager's stale note |
@@ -330,6 +332,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |
 | [subtitles-of-absent-site-lost](subtitles-of-absent-site-lost.md) | Old subtitles that only an absent site had were lost |
 | [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only a slow site had were lost |
+| [third-store-brings-back-old-file](third-store-brings-back-old-file.md) | The third store, back on an empty folder, took a recovered cluster to an old file, and recordings were deleted |
 | [trailing-cue-lost-in-a-restart](trailing-cue-lost-in-a-restart.md) | A short restart of the only site with trailing pictures published them without their break |
 | [trailing-cue-outvoted](trailing-cue-outvoted.md) | A cue or a cancel in trailing pictures came too late if sites without those pictures decided the sound |
 | [trailing-old-encoder-refused](trailing-old-encoder-refused.md) | With parts, a rolling change of format cost a segment if the old encoder trailed |

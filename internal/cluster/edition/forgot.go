@@ -36,11 +36,22 @@ func (k *keeper) mayUndo(s State, f *File) bool {
 	return s.onFirstFile() && f.Replaces(s.InUse) && (s.Vouched || f.givenBefore(k.editedAt(time.Time{})))
 }
 
+// standsAgainst reports whether a store's file holds against a packager's, though its number is lower: an operator has vouched
+// for it, or two sites started on it and the packager never had it. They would fetch the packager's from any store that took it.
+func (r Report) standsAgainst(f *File) bool {
+	if r.Vouched {
+		return r.InUse.Text != f.Text
+	}
+	return r.Shared && r.InUse.showsNoChange() && r.InUse.Plan != f.Plan && !f.continues(&File{Edition: r.InUse})
+}
+
 // recalled returns a packager's file as a store takes it in place of its own. A packager may have missed changes, so its word
-// does not outweigh any file with the same plan that it does not list as replaced.
-func (f *File) recalled(own *File) *File {
+// does not outweigh any file with the same plan that it does not list as replaced. A replaced copy is no second witness
+// for the plan unless another store has reported, since the others may have been recovered on a later one.
+func (f *File) recalled(own *File, stores Report) *File {
 	other := *f
-	other.VersionsSince, other.Hearsay = ever, own.Hearsay || f.Plan != own.Plan
+	alone := stores.InUse.Number == 0
+	other.VersionsSince, other.Hearsay = ever, own.Hearsay || f.Plan != own.Plan || alone && f.Text != own.Text
 	return &other
 }
 
@@ -89,10 +100,10 @@ func (k *keeper) aheadOf(ctx context.Context, stores Report) *File {
 		return nil
 	}
 	f, err := packager.File(ctx, k.dir())
-	if err != nil || !f.Replaces(last) || k.mayUndo(k.state, f) {
+	if err != nil || !f.Replaces(last) || k.mayUndo(k.state, f) || stores.standsAgainst(f) {
 		return nil
 	}
-	return f.recalled(k.state.InUse)
+	return f.recalled(k.state.InUse, stores)
 }
 
 // recall takes the history that a store has forgotten from a packager, unless some node is ahead of that one too.
@@ -107,13 +118,15 @@ func (k *keeper) recall(ctx context.Context) {
 	if err != nil || f.Edition != report.InUse {
 		return
 	}
-	if !f.continues(s.InUse) || !k.named(f) || k.mayUndo(s, f) {
+	// The stores are asked afresh, since one that has just started may not have heard them yet.
+	_, stores := newest(ctx, k.creds, s.InUse.cluster, k.name, reportWithin)
+	if !f.continues(s.InUse) || !k.named(f) || k.mayUndo(s, f) || stores.standsAgainst(f) {
 		k.unrelated = pair
 		return
 	}
 	_ = k.change(func(s *State, _ Reports) error {
 		if s.mayHaveForgotten() && f.Number >= s.Seen && f.continues(s.InUse) && !k.mayUndo(*s, f) {
-			s.Use(f.recalled(s.InUse), true)
+			s.Use(f.recalled(s.InUse, stores), true)
 		}
 		return nil
 	})
@@ -121,7 +134,7 @@ func (k *keeper) recall(ctx context.Context) {
 
 // CheckRecovery refuses to have the named stores, which forgot, vote by another plan than the one in force. Their own
 // word on that is worth nothing, so the operator's file, which is known, or else a store that remembers, must have the
-// plan too. A store that has just started gets time to fetch what it has missed.
+// plan too. One that only repeats a packager does not remember. A store that has just started gets time to fetch what it has missed.
 func CheckRecovery(ctx context.Context, creds Credentials, known, inForce *config.Cluster, forgot []string) error {
 	for began := time.Now(); ; time.Sleep(askSoon) {
 		err := checkRecovery(ctx, creds, known, inForce, forgot)
@@ -159,7 +172,7 @@ func checkRecovery(ctx context.Context, creds Credentials, known, inForce *confi
 	if !vouched {
 		var latest Edition
 		for _, r := range others() {
-			if r.Seen <= r.InUse.Number && r.InUse.Number > latest.Number {
+			if !r.Hearsay && r.Seen <= r.InUse.Number && r.InUse.Number > latest.Number {
 				latest = r.InUse
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/mtls"
 	"lockstep/internal/cluster/pki"
+	"lockstep/test/openbug"
 )
 
 // afterLoss is a cluster that has gone on from its first file to a later one. The store a1 has lost its disk and
@@ -275,5 +276,70 @@ func TestAFileThatStoresHaveOnlyFromAPackagerConfirmsNothing(t *testing.T) {
 	}
 	if b.Vouch(); !confirmed() {
 		t.Fatal("an operator's word does not count")
+	}
+}
+
+func TestAThirdEmptyStoreJoinsTheOthersPastAPackagerThatMissedTheirFile(t *testing.T) {
+	for name, c := range map[string]struct {
+		added   string
+		vouched bool
+	}{
+		"recovered on a later file": {"retention: 2h\n", true},
+		"recovered on an undo":      {"", true},
+		"rebuilt on a later file":   {"retention: 2h\n", false},
+	} {
+		l := newAfterLoss(t)
+		theirs := l.read(textOf(l.first)+c.added, 1)
+		l.a1.put(State{InUse: theirs, Shared: true, Fresh: true, Vouched: c.vouched, IsStore: true, OnDisk: theirs.Text, Seen: l.later.Number})
+		k := l.start(textOf(l.first))
+		if k.state.InUse.Text != theirs.Text {
+			t.Errorf("%s: it starts on %+v", name, k.state.InUse.Edition)
+			continue
+		}
+		k.noteFollowed(l.later.Number)
+		if k.recall(t.Context()); k.state.InUse.Text != theirs.Text {
+			t.Errorf("%s: it goes on to %+v", name, k.state.InUse.Edition)
+		}
+	}
+}
+
+func TestASurvivorThatRepeatsAPackagerDoesNotOutweighTheOperatorsFile(t *testing.T) {
+	l := newAfterLoss(t)
+	l.a1.put(State{InUse: l.later.recalled(l.first, Report{}), Shared: true})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	l.later.cluster.Store("c1").Address = listener.Addr().String()
+	server := mtls.Server{Credentials: l.creds("c1"), Handler: l.a1.routes(), Log: slog.New(slog.DiscardHandler)}
+	go func() { _ = server.Serve(t.Context(), listener) }()
+	if checkRecovery(t.Context(), l.creds(pki.OperatorName), l.first.cluster, l.later.cluster, []string{"c1"}) == nil {
+		t.Error("c1 is recovered on the packager's word alone")
+	}
+	must(t, checkRecovery(t.Context(), l.creds(pki.OperatorName), l.later.cluster, l.later.cluster, []string{"c1"}))
+}
+
+func TestRecoveredStoresKeepTheirFileAgainstAThirdThatStartedAlone(t *testing.T) {
+	l := newAfterLoss(t)
+	l.a1.put(State{InUse: l.first.numbered(0)}) // which tells a starting store no more than silence does
+	third := l.start(textOf(l.first)).state
+	theirs := l.read(textOf(l.first)+"retention: 2h\n", 1)
+	recovered := State{InUse: theirs, Shared: true, Fresh: true, Vouched: true, IsStore: true, OnDisk: theirs.Text}
+	if from := recovered.Source(Reports{"a1": recovered.Report(), "b1": recovered.Report(), "c1": third.Report()}); from != "" {
+		openbug.Expect(t, "forgetful-stores-take-wrong-file", "the packager's old file").Errorf("they fetch the packager's old file from %s", from)
+	}
+}
+
+func TestAStaleCopyIsNoWitnessForAPackagersPlanAtAStoreThatIsAlone(t *testing.T) {
+	for _, atStart := range []bool{true, false} {
+		l := newAfterLoss(t)
+		l.a1.put(State{InUse: l.first.numbered(0)})
+		tuned := l.read(textOf(l.first)+"# tuned\n", 2)
+		tuned.Replaced = []string{l.first.Text}
+		l.p.put(State{InUse: tuned, Shared: atStart})
+		k := l.start(textOf(l.first))
+		l.p.put(State{InUse: tuned, Shared: true})
+		k.noteFollowed(tuned.Number)
+		if k.recall(t.Context()); k.state.InUse.Text != tuned.Text || !k.state.InUse.Hearsay {
+			t.Errorf("at its start %v: it reports %+v", atStart, k.state.Report())
+		}
 	}
 }
