@@ -13,6 +13,7 @@ p99.9 from 287 to 330. `b2b56f3` has that tail too.
 
 **Later fixes changed little.** At `62c9cb5`, against the first release again, stores took 0.71 of the processor time and wrote 0.87 of the bytes by their own count. The steady p99 was 301 ms, against 198.
 At `d7f2bbe` those figures were 0.76, 0.87, and 301 ms against 195. Packagers then took 1.15 times the first release's processor time, in ranges that do not overlap; their own seconds were as at `62c9cb5`.
+At `d24e930` they were 0.66, 0.87, and 306 ms against 196, and packagers took 0.97.
 
 ## Method
 
@@ -83,6 +84,15 @@ part has about 24,500. Processor time is in seconds, over all nodes of a role. W
 | `d7f2bbe` | 1 | 0 | 155, 301, 313, 322 | 193, 307, 349, 349 | 45.5 | 47.4 | 2,749; 2,817 |
 | | 2 | 0 | 157, 304, 315, 319 | 192, 305, 347, 355 | 44.8 | 46.0 | 2,752; 2,823 |
 | | 3 | 0 | 154, 297, 308, 325 | 192, 303, 346, 353 | 43.8 | 43.9 | 2,786; 2,860 |
+
+| Commit | Run | Bad slots | Steady lag | Lag through the loss | Stores | Packagers | Written: own count; kernel's |
+|---|---|---|---|---|---|---|---|
+| `87e0ef2` | 1 | 0 | 178, 251, 309, 376 | 326, 409, 413, 415 | 68.3 | 45.0 | 3,185; 3,185 |
+| | 2 | 0 | 174, 196, 291, 318 | 325, 363, 406, 441 | 64.9 | 45.5 | 3,182; 3,183 |
+| | 3 | 0 | 173, 196, 301, 320 | 324, 396, 430, 465 | 58.8 | 42.0 | 3,138; 3,138 |
+| `d24e930` | 1 | 0 | 155, 306, 318, 342 | 191, 303, 342, 346 | 43.1 | 43.8 | 2,749; 2,819 |
+| | 2 | 0 | 156, 311, 360, 361 | 192, 308, 341, 353 | 42.8 | 43.1 | 2,775; 2,848 |
+| | 3 | 0 | 155, 296, 323, 324 | 196, 310, 339, 356 | 46.7 | 45.8 | 2,809; 2,881 |
 
 The kernel counts 71 to 73 MB more than the stores do at `5644fa9`, 38 at `b2b56f3` and under 1 at `87e0ef2`. The cause was not looked for.
 
