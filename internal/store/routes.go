@@ -18,7 +18,6 @@ type shunning struct {
 	said     [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
 	saidAt   [outcome.Sites]time.Duration
 	punctual [outcome.Sites]bool // see wire.Shun
-	refusing [outcome.Sites]bool // the same
 
 	lateSlot timeline.Slot // the last whose own upload began later than a route waits
 }
@@ -53,7 +52,7 @@ func (ch *channel) tellShuns() {
 	sh.said[s.site], sh.saidAt[s.site] = shuns, s.now.Mono
 	punctual := ch.feeder.From != "" && !ch.feederSilent(false) && !ch.refusing()
 	for _, p := range ch.seatAt(ch.slot()).peers {
-		ch.tell(p, &wire.Shun{Sites: shuns, Punctual: punctual, Refusing: ch.refusing()})
+		ch.tell(p, &wire.Shun{Sites: shuns, Punctual: punctual})
 	}
 }
 
@@ -107,7 +106,6 @@ func (ch *channel) hearShun(p *peer, m *wire.Shun) {
 		ch.reconsider()
 	}
 	sh.said[p.site], sh.saidAt[p.site], sh.punctual[p.site] = m.Sites, ch.s.now.Mono, m.Punctual
-	sh.refusing[p.site] = m.Refusing
 }
 
 // onTime reports whether another site's voter of slot n is in reach, and its encoder is on time. A site that is well says
@@ -119,22 +117,6 @@ func (ch *channel) onTime(site outcome.Site, n timeline.Slot) bool {
 	}
 	lapsed := min(s.since(sh.saidAt[site]), s.ranSince(p.liveSince)) >= 3*policy.ShunRepeat
 	return sh.punctual[site] || ch.cfg.Trusts(site, n) && (lapsed || !sh.said[site].Has(site))
-}
-
-// outOfRoom reports whether refused copies leave slot n with no two voters that could save it.
-func (ch *channel) outOfRoom(n timeline.Slot) bool {
-	s, sh := ch.s, &ch.shunning
-	refusing, well := 0, 0
-	for site, p := range ch.seatAt(n).peers {
-		me := site == int(s.site)
-		switch {
-		case me && ch.refusing(), s.live(p) && sh.refusing[site] && s.since(sh.saidAt[site]) < 3*policy.ShunRepeat:
-			refusing++
-		case me, s.live(p):
-			well++
-		}
-	}
-	return refusing > 0 && well < 2
 }
 
 // sites returns how the three voters of slot n look.

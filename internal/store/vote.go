@@ -229,8 +229,6 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 	if late >= ch.segment/2 && ch.allBehind(sp.From) {
 		scene.FallBehind()
 	}
-	// A store that refuses uploads may still have room to fetch, which shows in the next slot's being decided.
-	scene.OutOfRoom = scene.Overdue && ch.outOfRoom(sp.From) && t.ledger.At(sp.To) == nil
 	if late >= ch.segment {
 		ch.markBarren(&scene.Sites, sp.From)
 	}

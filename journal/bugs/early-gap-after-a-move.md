@@ -13,4 +13,6 @@ so their codec and `gap/init.mp4` [change once](early-gap-has-two-bodies.md) if 
 
 **What to do.** Move a channel before it starts, or once all its tracks have had media.
 
+**Seen once, with no move.** In a model-run test, one site's stray 5.1 init segment set the format of a stereo channel's opening slates, and ffmpeg then read 281 of the recording's 750 frames. `794e05a` gave all. By the code, a gap's proposer goes by its own site's init segment first.
+
 **Test.** `TestAGapAfterAMoveAndBeforeTheFirstMediaNamesAFormat` is marked.

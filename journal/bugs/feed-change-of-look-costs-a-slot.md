@@ -24,4 +24,6 @@ Telling every HEVC run until the feed has a habit should save the first kind. It
 **Left to try.** A second ffmpeg that converts the rest of the slot to the old look, joined to the first's part at a keyframe. For shape, bars from a given time on worked in a trial on both versions.
 What is missing is a way to give a running ffmpeg that time and the new shape before the picture comes, perhaps in the low bits of the timestamps.
 
+**Seen once.** In a model-run test, an HLG feed in H.264 that left its colour out of every tenth keyframe lost a slot each time, and none on `794e05a`. By the code, eight statements in a row [end the habit](feed-sparse-for-ever.md), so each omission is a change.
+
 **Test.** `TestAChangeOfLookIsFollowed` is marked for each case that loses its slot, and `TestHEVCThatSeldomStatesItsColourKeepsItsSlots` for the first keyframe that states no colour.

@@ -4,8 +4,10 @@
 
 **Cause.** A store that refused uploads was taken to save nothing. But a disk's last room goes to fetches, so it saved every slot.
 
-**Fix.** The wait ends once the next slot is decided, which shows that the pair still saves. On real processes the gap is then listed, and live stays within three slots.
+**Fix.** The wait is undone.
 
-**Cost.** Part of the earlier bug is back. Its entry has the other rules that were tried.
+**What failed.** Ending the wait once the next slot was decided. A second test found that live then stood still through any run of gaps: 10 slots behind for eight of them, against 2.
+
+**Cost.** The earlier bug is back.
 
 **Test.** `TestAPairThatStillSavesSlotsIsNotOutOfRoom`, and the simulator's seed 4100003445.

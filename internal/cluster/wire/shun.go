@@ -10,7 +10,6 @@ import (
 type Shun struct {
 	Sites    outcome.SiteSet
 	Punctual bool // the sender's encoder speaks on time, so if it is not delivering, that is for want of input
-	Refusing bool // the sender cannot keep the channel's copies, so its site is not healthy
 }
 
 func (*Shun) kind() kind { return 30 }
@@ -18,7 +17,4 @@ func (*Shun) kind() kind { return 30 }
 func (m *Shun) code(c *codec.Coder) {
 	codec.Uint(c, &m.Sites)
 	codec.Bool(c, &m.Punctual)
-	if c.Later() {
-		codec.Bool(c, &m.Refusing)
-	}
 }

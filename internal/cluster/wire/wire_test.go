@@ -60,7 +60,6 @@ var samples = []Message{
 	&End{Slot: 98, Stage: EndDecided},
 	&Subscribe{},
 	&Shun{Sites: 5, Punctual: true},
-	&Shun{Sites: 7, Refusing: true},
 	&Spoiled{Track: 2, Slot: 7},
 	&Subtitled{Track: 2, Slot: 7},
 	&Input{Now: time.Hour, Differ: 6, Laggard: Laggard{Version: 3, Site: 4, From: 9}},

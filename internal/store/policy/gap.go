@@ -99,10 +99,6 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	if absent {
 		waited = peer.Silent
 	}
-	if sc.OutOfRoom && !sc.Aged { // even an absent peer may only be full, and its encoder keep the slot
-		sc.Due = min(sc.Due, sc.Now+Chores) // nothing else says when there is room
-		return false
-	}
 	if !sc.Aged {
 		if peer.Live && c.Records[site].Offered() {
 			// Its failing has taken a Patience already. Just after a meeting that proves little, since all
@@ -118,14 +114,13 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	}
 	// A drop-out that one of the pair saw is not an outage, whose media the third site alone may hold.
 	witnessed := sc.Witnessed && sc.over(peer.Missed, PresumedDown) || c.Records[c.Third(site)].Stage == paxos.GivenUp
-	return !sc.OutOfRoom && absent && witnessed && sc.over(waited, 2*RejoinSpread) || sc.over(waited, sc.WaitForSite)
+	return absent && witnessed && sc.over(waited, 2*RejoinSpread) || sc.over(waited, sc.WaitForSite)
 }
 
 // timeWins reports whether a live slot may be given up to keep the edge on time. That needs a healthy
 // pair. Stores that are all behind would only be blaming each other for a queue that is everywhere.
-// Those that cannot keep copies publish nothing meanwhile, so a gap would gain no time.
 func (sc *Scene) timeWins() bool {
-	if !sc.Behind && !sc.OutOfRoom {
+	if !sc.Behind {
 		return true
 	}
 	sc.Due = min(sc.Due, sc.Now+Chores) // nothing else says when they have caught up

@@ -26,7 +26,6 @@ type Scene struct {
 	Leased    bool          // a lease forbids voting just now
 	Unpaired  bool          // the slot began before this site was well in touch with any peer that is now live and may vote
 	Behind    bool          // the slot is late, and every pair of sites has one that is behind
-	OutOfRoom bool          // it is overdue, and every pair of sites has one that cannot keep copies
 	Unmatched bool          // no two sites' own copies are expected to match
 	CuesDue   bool          // another track may yet bring an ad cue for the slot, so no gap is proposed
 	OnStandby bool          // the third site of a route streams from both its ends
