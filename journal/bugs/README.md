@@ -176,6 +176,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [linked-folder-not-erased](linked-folder-not-erased.md) | A takedown did not erase a folder that had been moved and linked, and could say that it had |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
+| [log-test-starved-at-its-start](log-test-starved-at-its-start.md) | The test of quiet logs failed on a machine that was starved |
 | [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone had was lost if that site was slow to offer it, or died first |
 | [long-cut-loses-all](long-cut-loses-all.md) | Encoders that were cut off for over three minutes lost the whole outage, and not only what they had dropped |
 | [long-filler-published](long-filler-published.md) | The second slot of a long filler segment was published in place of two good copies |
