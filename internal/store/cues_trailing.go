@@ -44,7 +44,16 @@ func (ch *channel) tellOwing() {
 	}
 }
 
+// hearOwing takes a peer's word. An adapter owes up to two segments past its own clock, which trails with its pictures
+// if it has no sound. So a range that ends about now is counted by this site's clock. One that ends earlier is a backlog's,
+// or trails by too much to be listed.
 func (ch *channel) hearOwing(p *peer, m *wire.Owing) {
+	now := ch.slot()
+	for i := range m.Tracks {
+		if owed := &m.Tracks[i]; owed.From < owed.To && owed.To >= now-ch.cfg.Slots(1) {
+			owed.To = max(owed.To, now+ch.cfg.Slots(2))
+		}
+	}
 	ch.owing[p.site].tracks = m.Tracks
 }
 

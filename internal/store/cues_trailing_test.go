@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/cue"
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/test/openbug"
@@ -236,5 +237,49 @@ func TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWereOwed(t *tes
 	c.losing = false
 	if c.signal(scte35.Out, 0); !r.listsBreakWithPictures() {
 		openbug.Expect(t, "trailing-cue-of-an-absent-site", "no break").Error("the pictures have no break")
+	}
+}
+
+// Its clock follows its pictures, so what it last said that it owed ends short of the slot that is being made.
+func TestABreakOutlivesARestartOfASiteThatHasOnlyTrailingPictures(t *testing.T) {
+	r := newTextTrio(t)
+	for n := timeline.Slot(103); n < 105; n++ {
+		r.adaptUntil(n, r.hosts, nil)
+		r.send(n, r.hosts, soundTrack, picturesTrack, textTrack)
+	}
+	all, c := r.hosts, r.hosts[2]
+	for end := r.now.Wall.Add(600 * time.Millisecond); r.now.Wall.Before(end); r.run(TickEvery) {
+		behind := r.now.Wall.Sub(r.ch.Epoch) - 2700*time.Millisecond
+		current := r.ch.Segment.Into(behind)
+		c.State(r.ch, Statement{Now: behind, Owed: [][]Slots{picturesTrack: {{current, current + 2}}}}, r.now)
+	}
+	r.hosts = all[:2]
+	r.run(300 * time.Millisecond)
+	r.hosts = all
+	c.mustOpen()
+	r.adaptUntil(105, all[:2], nil)
+	r.send(105, all[:2], soundTrack)
+	r.run(2700 * time.Millisecond)
+	if c.signal(scte35.Out, 0); !r.listsBreakWithPictures() {
+		t.Error("the pictures have no break")
+	}
+}
+
+// Its clock is far behind, or it has died and its last word has run out.
+func TestSoundDoesNotWaitForASiteWhosePicturesCannotComeInTime(t *testing.T) {
+	for name, f := range map[string]struct{ owedTo, lastWord timeline.Slot }{"far behind": {102, 106}, "dead": {104, 103}} {
+		r := newTextTrio(t)
+		fed, c := r.hosts[:2], r.hosts[2]
+		r.adaptUntil(f.lastWord-1, r.hosts, nil)
+		r.hosts = fed
+		for _, h := range fed {
+			ch := h.news()
+			ch.hearOwing(h.peers[c.name], &wire.Owing{Tracks: []wire.Owed{picturesTrack: {From: 100, To: f.owedTo}}})
+		}
+		r.adaptUntil(106, fed, nil)
+		r.send(106, fed, soundTrack)
+		if r.run(5 * TickEvery); fed[1].news().lead().awaits(106) {
+			t.Errorf("the sound waits for a site that is %s", name)
+		}
 	}
 }
