@@ -73,6 +73,10 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		if t := ch.track(m.Track); t != nil {
 			t.noteSpoiled(p.site, m.Slot)
 		}
+	case *wire.Unfed:
+		if t := ch.track(m.Track); t != nil {
+			t.hearUnfed(m)
+		}
 	case *wire.Subtitled:
 		if t := ch.track(m.Track); t != nil {
 			t.hearSubtitled(p.site, m.Slot)

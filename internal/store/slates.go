@@ -26,7 +26,7 @@ func (t *track) gapMarks(n timeline.Slot, peers outcome.Marks) outcome.Marks {
 		return format | outcome.Dated.If(cfg.HasParts())
 	}
 	if format == 0 {
-		format = t.announcedFormat()
+		format = cmp.Or(t.announcedFormat(), outcome.SlateIn(t.knownUnfed().format))
 	}
 	if format == 0 {
 		format = outcome.SlateIn(uint8(slate.Track{Width: t.ch.cfg.Tracks[t.index].Width}.Usual()))
@@ -34,15 +34,21 @@ func (t *track) gapMarks(n timeline.Slot, peers outcome.Marks) outcome.Marks {
 	return format | outcome.Unfed
 }
 
-// announcedFormat returns the format that this site's encoder is about to send, or else another site's, or 0.
+// announcedFormat returns the format that two sites' encoders are about to send, or else this site's, or else another's, or 0.
 func (t *track) announcedFormat() outcome.Marks {
-	format, _ := t.formatOfInit(t.inits.told)
-	for _, other := range t.inits.sites {
-		if format == 0 && other.bytes != nil {
-			format, _ = t.formatOfInit(outcome.DigestOf(other.bytes))
+	own, _ := t.formatOfInit(t.inits.told)
+	var other outcome.Marks
+	for _, site := range t.inits.sites {
+		if site.bytes == nil {
+			continue
 		}
+		format, _ := t.formatOfInit(outcome.DigestOf(site.bytes))
+		if format != 0 && format == other {
+			return format
+		}
+		other = cmp.Or(other, format)
 	}
-	return format
+	return cmp.Or(own, other)
 }
 
 // hasNoMediaBefore reports whether no outcome before slot n has media, as far as a store that sat for them knows.
@@ -60,10 +66,10 @@ func (t *track) hasNoMediaBefore(n timeline.Slot) bool {
 }
 
 // missedOutcomesBefore reports whether the store lacks an outcome of slots that it did not sit for, as a new one does.
-// Those may have had media.
+// Those may have had media, unless a peer has said that they had none.
 func (t *track) missedOutcomesBefore(n timeline.Slot) bool {
 	return slices.ContainsFunc(t.ch.seats, func(s seat) bool {
-		from, to := max(s.from, t.ch.floor.Below), min(s.to, n)
+		from, to := max(s.from, t.ch.floor.Below, t.prefix.below), min(s.to, n)
 		return !s.member && from < to && t.lacksOutcome(from, to)
 	})
 }

@@ -183,6 +183,75 @@ func TestAGapAfterAMoveAndBeforeTheFirstMediaNamesAFormat(t *testing.T) {
 	r.join(r.moveFirstSite(110))
 	r.run(50 * time.Second)
 	if got := r.hosts[1].Slots(r.ch, 110, 111)[0].Tracks[0]; !got.Marks.Has(outcome.Unfed) {
-		openbug.Expect(t, "early-gap-after-a-move", "names no format").Errorf("the gap names no format: %#x", got.Marks)
+		t.Errorf("the gap names no format: %#x", got.Marks)
+	}
+}
+
+// No new store has heard the encoder, and the last has heard none of the first three.
+func TestGapsBeforeTheFirstMediaKeepTheirFormatWhenAllStoresAreReplaced(t *testing.T) {
+	const hevc = 2
+	for _, hasSlate := range []bool{true, false} {
+		r := newSlateTrio(t)
+		r.ch.Slate = hasSlate
+		r.restartAllAfter(0)
+		r.run(time.Second)
+		r.announce(hevc, 0)
+		r.replaceAllStores("a2", "b2", "c2")
+		r.run(10 * time.Second)
+		for _, e := range r.hosts[0].news().tracks[0].ledger {
+			if got := e.Val.Marks & outcome.SlateFormat; got != outcome.SlateIn(hevc)|outcome.Unfed {
+				t.Errorf("slate %v: slots %d to %d have the marks %#x", hasSlate, e.From, e.To, got)
+			}
+		}
+	}
+}
+
+func TestAStoreDoesNotSayThatSlotsWhoseOutcomesItLacksHadNoMedia(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(0, 100, 104)
+	r.run(5 * time.Second)
+	tr := r.hosts[1].news().tracks[0]
+	tr.ledger.Delete(102, 103)
+	tr.prefix = unfedSpan{}
+	if got := tr.knownUnfed().below; got != 102 {
+		t.Errorf("it vouches for the slots below %d", got)
+	}
+}
+
+// announce has some sites' encoders send an init segment.
+func (r *trio) announce(format slate.Format, sites ...int) {
+	track := &r.ch.Tracks[0]
+	like, _ := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(format)
+	for _, site := range sites {
+		r.hosts[site].AnnounceInit(r.ch, 0, like.Init(), r.now)
+	}
+}
+
+func TestTwoSitesInitSegmentsOutvoteAStrayOneBeforeTheFirstMedia(t *testing.T) {
+	const avc, hevc = 1, 2
+	for stray := range outcome.Sites {
+		for _, f := range [][2]slate.Format{{avc, hevc}, {hevc, avc}} {
+			r := newSlateTrio(t)
+			r.run(time.Second)
+			r.announce(f[0], stray)
+			r.announce(f[1], (stray+1)%outcome.Sites, (stray+2)%outcome.Sites)
+			r.feedIn(0, 100, 102)
+			r.run(5 * time.Second)
+			r.expectSlate(100, uint8(f[1]))
+			r.expectSlate(101, uint8(f[1]))
+		}
+	}
+}
+
+func TestALoneStrayInitSegmentDoesNotSetTheFormatOfOpeningSlates(t *testing.T) {
+	const avc, hevc = 1, 2
+	r := newSlateTrio(t)
+	r.run(time.Second)
+	r.announce(hevc, 0)
+	r.feedIn(0, 100, 103)
+	r.feedIn(avc, 103, 104)
+	r.run(5 * time.Second)
+	if got := r.hosts[1].Slots(r.ch, 100, 101)[0].Tracks[0].Marks.Slate(); got != avc {
+		openbug.Expect(t, "lone-stray-init-sets-slate", "stray format").Errorf("the first slate has the stray format %d", got)
 	}
 }

@@ -23,6 +23,7 @@ type track struct {
 	open   span.Map[openRange]
 	ledger span.Map[entry]
 	inits  inits
+	prefix unfedSpan
 	oldest oldest
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 

@@ -82,6 +82,7 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 		t.ch.tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.index, From: sp.From, To: sp.To, Disowned: t.disowned(sp)})
 	}
 	t.tellSignals(p, sp.From)
+	t.tellUnfed(p, sp.From)
 	for from := sp.From; from < sp.To; {
 		part := wire.Part{Track: t.index, From: from, To: sp.To, Bench: seat.bench}
 		if role != learner {

@@ -10,7 +10,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [chunks-of-either-encoder](chunks-of-either-encoder.md) | A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that are cut off by closing their connections lose the outage, though they still have it |
-| [early-gap-after-a-move](early-gap-after-a-move.md) | A gap before a track's first media can change its format if a new store decided it |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
@@ -21,6 +20,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
+| [lone-stray-init-sets-slate](lone-stray-init-sets-slate.md) | A stray init segment sets the format of opening slates, unless two sites have sent another |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
 | [new-archive-lists-deleted](new-archive-lists-deleted.md) | A region with a new archive lists an ended channel's deleted recordings |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
@@ -88,6 +88,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |
+| [early-gap-after-a-move](early-gap-after-a-move.md) | A gap before a track's first media could change its format if a new store decided it |
 | [early-gap-has-two-bodies](early-gap-has-two-bodies.md) | Slates and gaps from before a track's first media changed their bytes when it came |
 | [early-slate-ignores-other-sites](early-slate-ignores-other-sites.md) | A slate before the first media ignored the init segments of other sites' encoders |
 | [early-subtitles-dropped](early-subtitles-dropped.md) | Subtitles that were sent 14 s early were dropped |
@@ -230,6 +231,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [panic-in-core-swallowed](panic-in-core-swallowed.md) | A panic in a store's core could be swallowed, and the store would go on voting |
 | [parts-expire-recordings](parts-expire-recordings.md) | A request for an ended low-latency channel's live playlist made all its recordings answer 410 |
 | [peers-floor-frees-copies](peers-floor-frees-copies.md) | A store deleted its copies on a peer's floor, which might rest on one archive |
+| [pictures-only-site-owes-too-little](pictures-only-site-owes-too-little.md) | A short restart lost a trailing break if the site with the pictures had no sound |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [planned-stores-stop-channels](planned-stores-stop-channels.md) | Planning stores an hour ahead, or calling that off, stopped channels at once |
 | [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that was put back after all three of its stores' disks were replaced answered 503 until `recover` was run |
@@ -329,6 +331,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [store-removed-on-one-archive](store-removed-on-one-archive.md) | `lockstep apply` removed a store whose slots only one archive had |
 | [store-restart-forgets-lateness](store-restart-forgets-lateness.md) | A store's restart in mid-slot lost a confirmed slot whose pictures are presented late |
 | [store-runs-on-two-folders](store-runs-on-two-folders.md) | A store whose `data` was changed with `apply` ran on the old folder and the new in turn |
+| [stray-init-outvotes-two-sites](stray-init-outvotes-two-sites.md) | One site's stray init segment set the format of opening slates, against both other sites |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |
 | [subtitles-of-absent-site-lost](subtitles-of-absent-site-lost.md) | Old subtitles that only an absent site had were lost |

@@ -1,18 +1,23 @@
-# A gap before a track's first media can change its format if a new store decided it (open)
+# A gap before a track's first media could change its format if a new store decided it
 
-**Found by** a model, in reading what [a fix](moved-track-marked-unfed.md) leaves. It was not run on real processes.
+**Found by** a model, in reading what [a fix](moved-track-marked-unfed.md) left. A model-run test then showed it on real processes: a channel moved before its HEVC came, and 28 gaps were listed as H.264 and later as HEVC.
 
-**How it shows.** A track of an outside encoder has had no media, and a store joins its channel, as in a move. The gaps that it proposes are not marked `Unfed`. Without a slate they name no format,
-so their codec and `gap/init.mp4` [change once](early-gap-has-two-bodies.md) if the first media is not H.264 or stereo AAC.
+**How it showed.** A track of an outside encoder had had no media, and a store joined its channel, as in a move. The gaps that it proposed were not marked `Unfed`. Without a slate they named no format,
+so their codec and `gap/init.mp4` [changed once](early-gap-has-two-bodies.md) if the first media was not H.264 or stereo AAC.
 
-**Cause.** The new store cannot tell whether the slots before its seat had media, until its floor passes them.
+**Cause.** The new store could not tell whether the slots before its seat had had media, until its floor passed them.
 
 **What failed.** Taking it that they had none gave a wrong codec to gaps of tracks that were fed, which is far more common.
 
-**Not built.** Having peers say with their votes that a track has had no media.
+**Fix.** Ahead of its votes, a store says below which slot a track has only decided gaps, and which format the last of them names (`wire.Unfed`). It says so only as far as it has every outcome or a peer's word, so the word cannot go out of date.
+A store that has heard no encoder's init segment names that format.
 
-**What to do.** Move a channel before it starts, or once all its tracks have had media.
+**Wrong guess.** That `Unfed` could go in the marks that a part carries. An older store would take it from there into gaps after media that it knows of.
 
-**Seen once, with no move.** In a model-run test, one site's stray 5.1 init segment set the format of a stereo channel's opening slates, and ffmpeg then read 281 of the recording's 750 frames. `794e05a` gave all. By the code, a gap's proposer goes by its own site's init segment first.
+**Measured.** On real processes, no gap of four channels that moved before their first media changed its codec. Five that moved after it listed every gap as HEVC.
 
-**Test.** `TestAGapAfterAMoveAndBeforeTheFirstMediaNamesAFormat` is marked.
+**Cost.** A new message, which older stores skip. It goes only with the parts of a track that has had no media, on a channel that has changed a store.
+A new store still names no format if it or both its peers are of an older release, or while a slot before its seat is undecided.
+
+**Tests.** `TestAGapAfterAMoveAndBeforeTheFirstMediaNamesAFormat` and `TestGapsBeforeTheFirstMediaKeepTheirFormatWhenAllStoresAreReplaced` fail without the fix.
+`TestAStoreDoesNotSayThatSlotsWhoseOutcomesItLacksHadNoMedia` guards it.

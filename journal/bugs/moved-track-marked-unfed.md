@@ -7,6 +7,6 @@ were listed as `avc1` for good, in 6 of 6 channels. `794e05a` listed them rightl
 
 **Fix.** A store marks none while it lacks an outcome of slots that it did not sit for, above its floor. On real processes, five channels that moved then listed every gap as HEVC.
 
-**Cost.** On a track that has truly had no media, [such gaps name no format](early-gap-after-a-move.md).
+**Cost.** On a track that has truly had no media, such gaps named no format, [until peers said so](early-gap-after-a-move.md).
 
 **Test.** `TestAGapAfterAMoveIsNotTakenForOneBeforeTheFirstMedia`

@@ -45,6 +45,7 @@ var blanks = [...]func() Message{
 	33: func() Message { return new(Signals) },
 	34: func() Message { return new(Subtitled) },
 	35: func() Message { return new(Owing) },
+	36: func() Message { return new(Unfed) },
 	40: func() Message { return new(Vouch) },
 	41: func() Message { return new(Subscribe) },
 	42: func() Message { return new(Waypoint) },

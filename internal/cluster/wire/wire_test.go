@@ -69,6 +69,7 @@ var samples = []Message{
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.SlateTurned, Cues: outcome.CuesOf("breaks")}},
 	&Waypoint{outcome.Bookmark{Below: 900, PeriodStart: 30}},
 	&Owing{Tracks: []Owed{{}, {From: 7, To: 9}}},
+	&Unfed{Track: 1, Below: 7, Format: 2},
 }
 
 func TestMessagesKeepTheirBytes(t *testing.T) {
