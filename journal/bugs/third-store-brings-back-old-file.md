@@ -12,6 +12,6 @@ Its stale copy had the same plan, which passed for a second witness, so the file
 If no other store reports, a file that replaces its own is only the packager's word, whatever its plan, and confirms nothing.
 
 **Cost.** A store asks the other stores once more before it takes a packager's file. Stores that all start empty on stale copies stay unconfirmed until `recover` or `apply`, even if only tuning has changed.
-A third store that starts while the others are out of reach [still brings the old file back](forgetful-stores-take-wrong-file.md).
+A third store that starts while the others are out of reach [needed another fix](old-file-outranks-recovery.md).
 
 **Test.** `TestAThirdEmptyStoreJoinsTheOthersPastAPackagerThatMissedTheirFile` and `TestAStaleCopyIsNoWitnessForAPackagersPlanAtAStoreThatIsAlone` fail without the fix. The tester's script passes on real processes.

@@ -39,6 +39,25 @@ func (ch *Channel) RetentionIn(region Region) time.Duration {
 	return cmp.Or(ch.ArchiveRetention, region.Archive.Retention)
 }
 
+// KeepsAll reports whether one file keeps every recording that another does, for at least as long.
+func KeepsAll(c, other *Cluster) bool {
+	shorter := func(a, b time.Duration) bool { return a != 0 && (b == 0 || a < b) }
+	for _, theirs := range other.Regions {
+		i := slices.IndexFunc(c.Regions, func(r Region) bool { return r.Name == theirs.Name })
+		if i < 0 || shorter(c.Regions[i].Archive.Retention, theirs.Archive.Retention) {
+			return false
+		}
+		for _, kept := range other.Channels {
+			ch := c.Channel(kept.Name)
+			if ch == nil || shorter(ch.RetentionIn(c.Regions[i]), kept.RetentionIn(theirs)) ||
+				slices.ContainsFunc(kept.Holds, func(h Hold) bool { return !slices.ContainsFunc(ch.Holds, h.Within) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // HoldsID tells one list of holds from another. It is 0 for none.
 func (ch *Channel) HoldsID() uint64 {
 	if len(ch.Holds) == 0 {

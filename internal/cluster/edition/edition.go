@@ -41,6 +41,8 @@ type File struct {
 	VersionsSince time.Time `json:"versions_since,omitzero"`
 	// Hearsay says that stores have its plan only from a packager, which may have missed a later one.
 	Hearsay bool `json:"hearsay,omitempty"`
+	// Recalled says that stores have its number only from a packager, and have not been recovered on it since.
+	Recalled bool `json:"recalled,omitempty"`
 
 	cluster   *config.Cluster
 	concerned []config.Bench // while it is pending: those of the channels that it changes
@@ -75,7 +77,7 @@ func (f *File) reread(dir string) (*File, error) {
 		return nil, err
 	}
 	read.Given, read.Removed, read.Replaced, read.VersionsSince = f.Given, f.Removed, f.Replaced, f.VersionsSince
-	read.Hearsay = f.Hearsay
+	read.Hearsay, read.Recalled = f.Hearsay, f.Recalled
 	return read, nil
 }
 
@@ -119,7 +121,8 @@ type Report struct {
 	Removals int `json:"removals,omitempty"`
 	// Replaced is how many earlier files InUse lists.
 	Replaced int `json:"replaced,omitempty"`
-	// Seen is State's.
+	// Era and Seen are State's.
+	Era Era `json:"era,omitempty"`
 	Seen uint64 `json:"seen,omitempty"`
 	// Hearsay is InUse's, and Vouched is State's.
 	Hearsay bool `json:"hearsay,omitempty"`

@@ -50,14 +50,19 @@ func (r Report) standsAgainst(f *File) bool {
 // for the plan unless another store has reported, since the others may have been recovered on a later one.
 func (f *File) recalled(own *File, stores Report) *File {
 	other := *f
+	other.Recalled = true
 	alone := stores.InUse.Number == 0
 	other.VersionsSince, other.Hearsay = ever, own.Hearsay || f.Plan != own.Plan || alone && f.Text != own.Text
 	return &other
 }
 
 // Vouch takes an operator's word that the file in use stands.
-func (s *State) Vouch() {
-	s.Vouched = true
+func (s *State) Vouch(now time.Time) {
+	if s.InUse.showsNoChange() {
+		s.beginEra(now)
+	}
+	inUse := *s.InUse
+	inUse.Recalled, s.InUse, s.Vouched = false, &inUse, true
 	s.believe()
 }
 
@@ -86,24 +91,24 @@ func remembered(ctx context.Context, creds Credentials, c *config.Cluster, name 
 	return highest(ctx, packagers, patience, func(r Report) bool { return r.Shared && !r.InUse.showsNoChange() })
 }
 
-// aheadOf returns, for a store that is starting, a packager's file that has replaced the last one that the stores know of, or nil.
-func (k *keeper) aheadOf(ctx context.Context, stores Report) *File {
+// aheadOf returns, for a store that is starting, a packager's file that has replaced the last one that the stores know of, or nil, and its era.
+func (k *keeper) aheadOf(ctx context.Context, stores Report) (*File, Era) {
 	last := k.state.InUse
 	if !stores.InUse.showsNoChange() {
 		if stores.Seen <= stores.InUse.Number {
-			return nil
+			return nil, 0
 		}
 		last = &File{Edition: stores.InUse}
 	}
 	packager, its := remembered(ctx, k.creds, k.state.InUse.cluster, k.name, reportWithin)
-	if its.InUse.Number <= stores.InUse.Number {
-		return nil
+	if its.InUse.Number <= stores.InUse.Number || stores.After(its) {
+		return nil, 0
 	}
 	f, err := packager.File(ctx, k.dir())
 	if err != nil || !f.Replaces(last) || k.mayUndo(k.state, f) || stores.standsAgainst(f) {
-		return nil
+		return nil, 0
 	}
-	return f.recalled(k.state.InUse, stores)
+	return f.recalled(k.state.InUse, stores), its.Era
 }
 
 // recall takes the history that a store has forgotten from a packager, unless some node is ahead of that one too.
@@ -120,13 +125,17 @@ func (k *keeper) recall(ctx context.Context) {
 	}
 	// The stores are asked afresh, since one that has just started may not have heard them yet.
 	_, stores := newest(ctx, k.creds, s.InUse.cluster, k.name, reportWithin)
-	if !f.continues(s.InUse) || !k.named(f) || k.mayUndo(s, f) || stores.standsAgainst(f) {
+	outdated := func(s State) bool {
+		return report.Era.precedes(s.era()) && f.Plan != s.InUse.Plan && config.KeepsAll(s.InUse.cluster, f.cluster)
+	}
+	if !f.continues(s.InUse) || !k.named(f) || k.mayUndo(s, f) || stores.standsAgainst(f) || outdated(s) {
 		k.unrelated = pair
 		return
 	}
 	_ = k.change(func(s *State, _ Reports) error {
-		if s.mayHaveForgotten() && f.Number >= s.Seen && f.continues(s.InUse) && !k.mayUndo(*s, f) {
+		if s.mayHaveForgotten() && f.Number >= s.Seen && f.continues(s.InUse) && !k.mayUndo(*s, f) && !outdated(*s) {
 			s.Use(f.recalled(s.InUse, stores), true)
+			s.Era = max(s.Era, report.Era)
 		}
 		return nil
 	})

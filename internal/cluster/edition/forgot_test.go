@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/mtls"
 	"lockstep/internal/cluster/pki"
-	"lockstep/test/openbug"
 )
 
 // afterLoss is a cluster that has gone on from its first file to a later one. The store a1 has lost its disk and
@@ -250,7 +249,7 @@ func TestARecoveredStoreStaysOnItsFile(t *testing.T) {
 	l := newAfterLoss(t)
 	l.p.put(State{InUse: l.first})
 	k := l.start(textOf(l.first))
-	k.state.Vouch()
+	k.state.Vouch(now)
 	l.p.put(State{InUse: l.later, Shared: true})
 	k.noteFollowed(l.later.Number)
 	if k.recall(t.Context()); k.state.InUse.Text != l.first.Text {
@@ -274,7 +273,7 @@ func TestAFileThatStoresHaveOnlyFromAPackagerConfirmsNothing(t *testing.T) {
 	if confirmed() {
 		t.Fatal("the packager hears its own word")
 	}
-	if b.Vouch(); !confirmed() {
+	if b.Vouch(now); !confirmed() {
 		t.Fatal("an operator's word does not count")
 	}
 }
@@ -322,9 +321,9 @@ func TestRecoveredStoresKeepTheirFileAgainstAThirdThatStartedAlone(t *testing.T)
 	l.a1.put(State{InUse: l.first.numbered(0)}) // which tells a starting store no more than silence does
 	third := l.start(textOf(l.first)).state
 	theirs := l.read(textOf(l.first)+"retention: 2h\n", 1)
-	recovered := State{InUse: theirs, Shared: true, Fresh: true, Vouched: true, IsStore: true, OnDisk: theirs.Text}
+	recovered := recoveredOn(theirs, now)
 	if from := recovered.Source(Reports{"a1": recovered.Report(), "b1": recovered.Report(), "c1": third.Report()}); from != "" {
-		openbug.Expect(t, "forgetful-stores-take-wrong-file", "the packager's old file").Errorf("they fetch the packager's old file from %s", from)
+		t.Errorf("they fetch the packager's old file from %s", from)
 	}
 }
 

@@ -269,7 +269,7 @@ func (k *keeper) ask(ctx context.Context, informant config.Store) {
 	k.heard[store.Name] = lately[Report]{report, asked}
 	k.mu.Unlock()
 	k.reconsider(nil)
-	if s, heard := k.current(); s.Source(heard) != store.Name && !s.lacksRemovals(report) && !s.lacksHistory(report) {
+	if s, heard := k.current(); s.Source(heard) != store.Name && !s.mustWeigh(report) && !s.lacksRemovals(report) && !s.lacksHistory(report) {
 		return
 	}
 	f, err := store.File(ctx, k.dir())
@@ -295,6 +295,11 @@ func (k *keeper) reconsider(fetched *File) {
 				return nil
 			}
 			s.standFor(fetched)
+		}
+		for _, r := range heard {
+			if r.InUse == fetched.Edition && s.mustWeigh(r) {
+				s.weigh(fetched, r.Era)
+			}
 		}
 		s.learnRemovals(fetched)
 		s.learnHistory(fetched)

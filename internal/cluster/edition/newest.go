@@ -56,7 +56,7 @@ func newest(ctx context.Context, creds *pki.Credentials, cluster *config.Cluster
 	return highest(ctx, stores, patience, func(Report) bool { return true })
 }
 
-// highest returns the node with the highest edition in use, of those whose report counts. It waits
+// highest returns the node whose file in use ranks highest, of those whose report counts. It waits
 // for a first answer as long as it is told, and for the rest no longer than newestWithin.
 func highest(ctx context.Context, nodes []Client, patience time.Duration, counts func(Report) bool) (node Client, its Report) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -71,7 +71,7 @@ func highest(ctx context.Context, nodes []Client, patience time.Duration, counts
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if err == nil && counts(report) && report.InUse.Number > its.InUse.Number {
+			if err == nil && counts(report) && report.After(its) {
 				node, its = client, report
 			}
 		})

@@ -48,6 +48,7 @@ func (s State) onFirstFile() bool { return s.Fresh && s.InUse.Text == s.OnDisk }
 // standFor gives the file in use the number of another with its plan. The node has then missed nothing, and does not fetch that.
 func (s *State) standFor(running *File) {
 	s.InUse, s.Highest = s.InUse.numbered(running.Number), max(s.Highest, running.Number)
+	s.InUse.Recalled = running.Recalled
 }
 
 // The ranks of a folder: there is none, it is merely there, or a store has run in it.

@@ -96,7 +96,7 @@ func (k *keeper) serveRemoved(w http.ResponseWriter, r *http.Request) {
 
 func (k *keeper) serveVouch(w http.ResponseWriter, _ *http.Request) {
 	_ = k.change(func(s *State, _ Reports) error {
-		s.Vouch()
+		s.Vouch(time.Now())
 		return nil
 	})
 	s, _ := k.current()

@@ -130,14 +130,14 @@ func (k *keeper) join(ctx context.Context) error {
 	own := k.state.InUse
 	store, report := newest(ctx, k.creds, own.cluster, k.name, reportWithin)
 	var err error
-	running := k.aheadOf(ctx, report)
+	running, era := k.aheadOf(ctx, report)
 	if running == nil {
 		if report.InUse.Number == 0 || report.InUse.Plan == own.Plan && k.state.Source(Reports{store.Name: report}) == "" {
 			return nil
 		}
 		running, err = store.File(ctx, k.dir())
 	} else {
-		report.Shared = true
+		report.Shared, report.Era = true, era
 	}
 	switch {
 	case err != nil:
@@ -149,8 +149,10 @@ func (k *keeper) join(ctx context.Context) error {
 	case !report.Shared:
 	case !k.keepsPlace(own, running) && !k.isOwnVersion(k.state, running):
 		k.state.Use(running, true)
+		k.state.Era = report.Era
 	case own.Plan == running.Plan:
 		k.state.standFor(running)
+		k.state.Era = report.Era
 	default:
 		return fmt.Errorf("%s has other channels, stores or regions than the file in force, and another `data` or address for this store; apply it first, or bring it up to date", k.path)
 	}

@@ -32,6 +32,10 @@ type State struct {
 	Fresh bool `json:"fresh,omitempty"`
 	// Vouched says that an operator has since had it recover on its own file.
 	Vouched bool `json:"vouched,omitempty"`
+	// Era is the latest in which stores have had the node's plan, or 0 for the first. It never falls.
+	Era Era `json:"era,omitempty"`
+	// Declined is the Text of a later era's file to which this node does not give way.
+	Declined string `json:"-"`
 	// IsStore says that it may bring a file into force. Other nodes go by the stores, which may still drop the file.
 	IsStore bool `json:"-"`
 	// OnDisk is the Text of the node's own file when it last judged that, and Refusal the verdict. A
@@ -59,7 +63,7 @@ func (s State) agreed() uint64 { return s.InUse.Number - s.Edits }
 func (s State) Report() Report {
 	return Report{
 		InUse: s.InUse.Edition, Accepted: s.newest().Edition, Shared: s.Shared, Edited: s.Edits > 0,
-		Removals: len(s.InUse.Removed), Replaced: len(s.InUse.Replaced), Seen: s.Seen,
+		Removals: len(s.InUse.Removed), Replaced: len(s.InUse.Replaced), Era: s.era(), Seen: s.Seen,
 		Hearsay: s.InUse.Hearsay, Vouched: s.Vouched && s.onFirstFile(),
 	}
 }
@@ -96,6 +100,7 @@ func (s *State) Hear(heard Reports) {
 		s.relent(heard)
 	}
 	s.share(heard)
+	s.joinEra(heard)
 	if s.IsStore {
 		s.rank(heard)
 		s.corroborate(heard)
@@ -215,12 +220,12 @@ func (s *State) second(inForce uint64) {
 
 // Source returns the store with the newest file that this node has missed and may fetch, or "".
 func (s State) Source(heard Reports) (name string) {
-	best := s.Report()
+	best, era := s.Report(), s.latestEra(heard)
 	best.InUse.Number = s.agreed()
 	for _, store := range slices.Sorted(maps.Keys(heard)) {
 		r := heard[store]
 		ownIsLater := r.InUse.Plan == s.InUse.Plan && r.InUse.Number <= s.InUse.Number && s.Edits > 0
-		if r.Shared && r.InUse.Text != s.InUse.Text && !ownIsLater && s.outranks(r, best, heard) {
+		if r.Shared && !r.Era.precedes(era) && r.InUse.Text != s.InUse.Text && !ownIsLater && s.outranks(r, best, heard) {
 			name, best = store, r
 		}
 	}

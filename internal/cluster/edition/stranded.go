@@ -42,6 +42,7 @@ func (k *keeper) askBystander(ctx context.Context, node Client) {
 		})
 		if isNews(*s) && !hasPeers {
 			s.Use(f, true)
+			s.Era = max(s.Era, report.Era)
 		}
 		return nil
 	})

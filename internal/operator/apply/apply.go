@@ -62,7 +62,7 @@ func Prepare(ctx context.Context, known *config.Cluster, creds *pki.Credentials,
 		if r.err != nil {
 			continue
 		}
-		if newest.Name == "" || r.InUse.Number > reports[newest.Name].InUse.Number {
+		if newest.Name == "" || r.After(reports[newest.Name].Report) {
 			newest = store
 		}
 		number, reached = max(number, r.Accepted.Number, r.Seen), append(reached, store.Site)
