@@ -13,6 +13,7 @@
 **Cause.** Stores that forgot count editions from 1 again, and nodes fetch by number.
 
 **Fix.** `recover` makes such stores begin an era, numbered by their clock and above their last. The era ranks before the edition's number, and spreads to every node with their plan. No node fetches a file of an earlier era.
+So that none is cut off by that, stores at two sites that agree join the era of any node that asks them.
 A node that returns with another plan takes the recovered file, unless its own may be the later:
 
 | Node | Keeps its file if that | Then |
@@ -27,7 +28,7 @@ Built and changed: a store that remembers first gave way to any file that it did
 A store that has its file from a packager first gave way unless that listed the recovered one. Nodes would then have gone on deleting by a stale, edited copy, where they used to leave it.
 File times are still needed, since they decide before `recover` has run.
 
-**Cost.** One more field in reports and two in `cluster-file.json`. Older builds ignore them, and their files are fetched by number as before. The operator's clock plays no part. If the stores' clocks are behind those of an earlier recovery, that one's files still rank higher.
+**Cost.** One more field in reports and in the request for one, and two in `cluster-file.json`. Older builds ignore them, and their files are fetched by number as before. The operator's clock plays no part. If the stores' clocks are behind those of an earlier recovery, an absent node's file from that one is again ranked by its number.
 If `recover` is run on a stale file that keeps all that the newest does, a returning node may now give way to it, and the later changes must be applied again. A node's edition can fall.
 [Some cases remain](forgetful-stores-take-wrong-file.md).
 

@@ -122,7 +122,7 @@ type Report struct {
 	// Replaced is how many earlier files InUse lists.
 	Replaced int `json:"replaced,omitempty"`
 	// Era and Seen are State's.
-	Era Era `json:"era,omitempty"`
+	Era  Era    `json:"era,omitempty"`
 	Seen uint64 `json:"seen,omitempty"`
 	// Hearsay is InUse's, and Vouched is State's.
 	Hearsay bool `json:"hearsay,omitempty"`

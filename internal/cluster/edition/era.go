@@ -32,10 +32,11 @@ func (r Report) After(other Report) bool {
 }
 
 // beginEra takes its number from the clock, since nothing else that is in reach need know of the last one.
-func (s *State) beginEra(now time.Time) { s.Era = max(s.era()+1, Era(max(0, now.Unix()))) }
+func (s *State) beginEra(now time.Time) { s.Era = max(s.era()+1, s.SeenEra+1, Era(max(0, now.Unix()))) }
 
 // joinEra takes the era of any store with this node's plan. A store that remembers also joins one whose file is in no
-// position to replace its own: because no two sites have had that, or two still follow this one.
+// position to replace its own: because no two sites have had that, or two still follow this one. And stores that agree
+// join the era of any node that asks them, which would otherwise never fetch from them again.
 func (s *State) joinEra(heard Reports) {
 	same := func(r Report) bool { return r.InUse.Plan == s.InUse.Plan }
 	remembers := s.IsStore && !s.InUse.Recalled && s.agreed() > 0
@@ -43,6 +44,9 @@ func (s *State) joinEra(heard Reports) {
 		if s.era().precedes(r.Era) && (same(r) || remembers && (!r.Shared || s.twoSites(heard, same))) {
 			s.Era = r.Era
 		}
+	}
+	if s.era().precedes(s.SeenEra) && s.twoSites(heard, same) {
+		s.Era = s.SeenEra
 	}
 }
 

@@ -2,11 +2,14 @@ package edition
 
 import (
 	"encoding/json"
+	"log/slog"
+	"net"
 	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/mtls"
 	"lockstep/test/openbug"
 )
 
@@ -196,5 +199,32 @@ func TestAnEraOutlastsARestart(t *testing.T) {
 	var s State
 	if must(t, json.Unmarshal(kept, &s)); s.era() == firstEra {
 		t.Error("the store is back in the first era")
+	}
+}
+
+// Stores that come back from backups, or whose clocks are behind at a second recovery, lack an era that a packager has.
+func TestAPackagerOfAnEraThatTheStoresHaveLostStillFollowsThem(t *testing.T) {
+	n := start(t)
+	n.of["p"].Era = Era(now.Unix())
+	n.give(text(90), "a1", "b1")
+	for _, store := range []string{"a1", "b1"} {
+		n.of[store].SeenEra = n.of["p"].Era
+	}
+	n.settle(names...)
+	n.expect(text(90), names...)
+}
+
+func TestAStoreHearsOfTheEraOfANodeThatAsksIt(t *testing.T) {
+	l := newAfterLoss(t)
+	asked, asker := l.startAs("b1", textOf(l.first)), l.start(textOf(l.first))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	asked.followers = map[string]lately[string]{}
+	server := mtls.Server{Credentials: l.creds("b1"), Handler: asked.routes(), Log: slog.New(slog.DiscardHandler)}
+	go func() { _ = server.Serve(t.Context(), listener) }()
+	asker.state.Era = 7
+	asker.ask(t.Context(), config.Store{Name: "b1", Address: listener.Addr().String()})
+	if s, _ := asked.current(); s.SeenEra != 7 || s.era() != firstEra {
+		t.Errorf("it has seen era %d, and by itself is in %d", s.SeenEra, s.era())
 	}
 }

@@ -261,7 +261,7 @@ func (k *keeper) ask(ctx context.Context, informant config.Store) {
 	s, _ := k.current()
 	store := NewClient(k.creds, informant.Name, informant.Address)
 	asked := time.Now()
-	report, err := store.report(ctx, s.InUse.Text, s.agreed())
+	report, err := store.report(ctx, s.InUse.Text, s.agreed(), s.era())
 	if err != nil || k.hearTakedowns(ctx, informant, report) != nil {
 		return // its links' health is reported elsewhere
 	}

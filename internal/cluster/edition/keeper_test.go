@@ -209,7 +209,7 @@ func (h *host) report() Report {
 func TestAStoreHearsUnderWhichNumberItsFollowersHaveTheirFile(t *testing.T) {
 	t.Parallel()
 	hosts, _ := startHosts(t)
-	_, err := hosts[0].client("p").report(t.Context(), "", 7)
+	_, err := hosts[0].client("p").report(t.Context(), "", 7, 0)
 	if must(t, err); hosts[0].report().Seen != 7 {
 		t.Fatalf("its report is %+v", hosts[0].report())
 	}

@@ -43,6 +43,9 @@ func (k *keeper) serveReport(w http.ResponseWriter, r *http.Request) {
 	if number, err := strconv.ParseUint(r.URL.Query().Get("number"), 10, 40); err == nil {
 		k.noteFollowed(number)
 	}
+	if era, err := strconv.ParseUint(r.URL.Query().Get("era"), 10, 40); err == nil {
+		k.noteEra(Era(era))
+	}
 	k.mu.Lock()
 	report := k.state.Report()
 	if peer, text := pki.Peer(r), r.URL.Query().Get("using"); peer.Role == pki.Operator {
@@ -61,6 +64,15 @@ func (k *keeper) noteFollowed(number uint64) {
 	if s, _ := k.current(); number > max(s.Seen, s.InUse.Number) {
 		_ = k.change(func(s *State, _ Reports) error {
 			s.Seen = max(s.Seen, number)
+			return nil
+		})
+	}
+}
+
+func (k *keeper) noteEra(era Era) {
+	if s, _ := k.current(); era > max(s.SeenEra, s.era()) {
+		_ = k.change(func(s *State, _ Reports) error {
+			s.SeenEra = max(s.SeenEra, era)
 			return nil
 		})
 	}
@@ -133,10 +145,10 @@ func NewClient(creds Credentials, name, address string) Client {
 }
 
 // Report asks what the node has.
-func (c Client) Report(ctx context.Context) (Report, error) { return c.report(ctx, "", 0) }
+func (c Client) Report(ctx context.Context) (Report, error) { return c.report(ctx, "", 0, 0) }
 
-func (c Client) report(ctx context.Context, using string, number uint64) (r Report, err error) {
-	err = c.call(ctx, reportWithin, http.MethodGet, fmt.Sprint("report?using=", using, "&number=", number), nil, &r)
+func (c Client) report(ctx context.Context, using string, number uint64, era Era) (r Report, err error) {
+	err = c.call(ctx, reportWithin, http.MethodGet, fmt.Sprint("report?using=", using, "&number=", number, "&era=", era), nil, &r)
 	return r, err
 }
 

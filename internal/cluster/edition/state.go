@@ -34,6 +34,8 @@ type State struct {
 	Vouched bool `json:"vouched,omitempty"`
 	// Era is the latest in which stores have had the node's plan, or 0 for the first. It never falls.
 	Era Era `json:"era,omitempty"`
+	// SeenEra is the latest era of a node that asks this store.
+	SeenEra Era `json:"-"`
 	// Declined is the Text of a later era's file to which this node does not give way.
 	Declined string `json:"-"`
 	// IsStore says that it may bring a file into force. Other nodes go by the stores, which may still drop the file.
