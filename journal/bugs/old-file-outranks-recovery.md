@@ -33,4 +33,5 @@ If `recover` is run on a stale file that keeps all that the newest does, a retur
 [Some cases remain](forgetful-stores-take-wrong-file.md).
 
 **Test.** `TestAThirdStoreThatStartedAloneConfirmsNoOldFile`, `TestRecoveredStoresKeepTheirFileAgainstAThirdThatStartedAlone`, `TestANodeThatMissedARecoveryGivesWayUnlessItsFileMayBeTheLater` and
-`TestEachRecoveryOutranksTheLastWhateverTheClock` fail without the fix. On real processes, six cases of a stale `recover` end on the same files as with `57fe28e`, and the returning packager deletes nothing.
+`TestEachRecoveryOutranksTheLastWhateverTheClock` fail without the fix. `TestAPackagerOfAnEraThatTheStoresHaveLostStillFollowsThem` fails unless stores join an asker's era.
+On real processes, a second total loss ends on the newest file, and six cases of a stale `recover` end on the same files as with `57fe28e`, and the returning packager deletes nothing.
