@@ -22,6 +22,7 @@ import (
 	"lockstep/internal/operator/local"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/standin/picture"
+	"lockstep/test/openbug"
 )
 
 // recording is an origin with one finished range.
@@ -159,6 +160,90 @@ func TestAChangeOfCodecIsRefusedWithItsTime(t *testing.T) {
 		if _, err := Export(t.Context(), r.request(t), new(memoryFile)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+// describeAs gives one slot of a track another init segment.
+func (r *recording) describeAs(slot, track int, init []byte) {
+	r.Rows[slot].Tracks[track].Init = outcome.DigestOf(init)
+	r.Inits = r.Inits.With(outcome.InitName{Track: track, Digest: outcome.DigestOf(init)}, init)
+}
+
+// exported returns a box of the clip's first track.
+func (r *recording) exported(t *testing.T, path ...string) []byte {
+	t.Helper()
+	var file memoryFile
+	if _, err := Export(t.Context(), r.request(t), &file); err != nil {
+		t.Fatal(err)
+	}
+	found, err := find(file, 8, append([]string{"moov", "trak"}, path...)...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return found.Body
+}
+
+func TestATracksDescriptionsHaveOneCode(t *testing.T) {
+	ch := newRecording("").Channel
+	avc := picture.Init(ch, 0)
+	hevc := cmaf.HEVC{Timescale: ch.Tracks[0].Grid.Timescale, Width: 1920, Height: 1080, Config: append([]byte{1, 1}, make([]byte, 21)...)}.Init()
+	as := func(init []byte, was, code string) []byte { return bytes.ReplaceAll(init, []byte(was), []byte(code)) }
+	for _, c := range []struct {
+		first, second []byte
+		want          string
+	}{
+		{avc, as(avc, "avc1", "avc3"), "avc3 avc3"},
+		{as(avc, "avc1", "avc3"), avc, "avc3 avc3"},
+		{hevc, as(hevc, "hvc1", "hev1"), "hev1 hev1"},
+		{avc, picture.Init(ch, 1), "avc1 avc1"},
+	} {
+		r := newRecording("xx")
+		r.describeAs(0, 0, c.first)
+		r.describeAs(1, 0, c.second)
+		var codes []string
+		for entry, err := range cmaf.Boxes(r.exported(t, "mdia", "minf", "stbl", "stsd")[8:]) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			codes = append(codes, string(entry.Bytes[4:8]))
+		}
+		if got := strings.Join(codes, " "); got != c.want {
+			t.Errorf("got %s, want %s", got, c.want)
+		}
+	}
+}
+
+func TestAClipLastsUntilItsLastPictureHasBeenShown(t *testing.T) {
+	ch := newRecording("").Channel
+	grid := ch.Tracks[0].Grid
+	late := 2 * (grid.DecodeTime(1) - grid.DecodeTime(0))
+	init, err := cmaf.ParseInit(picture.Init(ch, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := entry{end: time.Time{}.Add(2 * time.Second)}
+	m := newMovie(new(memoryFile), []*track{{inits: []namedInit{{Init: init}}, timescale: grid.Timescale, frameTicks: late / 2, entries: []entry{e}}})
+	pictures := m.tracks[0]
+	pictures.inits[0].Edit = late // as another site's B-frames would, this shows each picture two frames late
+	if err := m.add(pictures, e, picture.Segment(ch, 0, ch.First, 1, 0)); err != nil {
+		t.Fatal(err)
+	}
+	if got, want := pictures.length()*grid.Timescale/movieTimescale, pictures.duration+late; got != want {
+		t.Errorf("it plays for %d ticks, and its last picture ends at %d", got, want)
+	}
+}
+
+func TestAClipsSoundDecodesByItsFirstDescription(t *testing.T) {
+	r := newRecording("xx")
+	sound := r.Channel.Tracks[len(r.Channel.Tracks)-1]
+	r.Channel.Tracks, r.Inits = []config.Track{sound}, nil
+	for slot, a := range []cmaf.AAC{{Channels: 2, Config: []byte{0x11, 0x90}}, {Channels: 6, Config: []byte{0x11, 0xb0}}} {
+		a.Timescale, a.SampleRate = sound.Grid.Timescale, 48000
+		r.Rows[slot].Tracks = r.Rows[slot].Tracks[:1]
+		r.describeAs(slot, 0, a.Init())
+	}
+	if count := be.Uint32(r.exported(t, "mdia", "minf", "stbl", "stsd")[4:]); count != 1 {
+		openbug.Expect(t, "clip-across-layout-change", "layouts of sound").Errorf("one track has %d layouts of sound", count)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"lockstep/internal/media/cmaf"
 )
@@ -36,7 +37,9 @@ func (m *movie) index() ([]byte, error) {
 }
 
 // length returns how long the track plays, in the movie's timescale, rounded up.
-func (t *table) length() int64 { return (t.duration*movieTimescale + t.timescale - 1) / t.timescale }
+func (t *table) length() int64 {
+	return (max(t.duration, t.shown)*movieTimescale + t.timescale - 1) / t.timescale
+}
 
 func (t *table) trak(id uint32) ([]byte, error) {
 	trak, errTrak := find(t.inits[0].bytes, 0, "moov", "trak")
@@ -73,14 +76,31 @@ func (t *table) edits() []byte {
 	return box("edts", box("elst", words(versionOne, uint32(len(edits))), slices.Concat(edits...)))
 }
 
-func (t *table) sampleTable() ([]byte, error) {
-	var descriptions []byte
+// inBand gives, for each code of pictures, the one under which samples may carry parameter sets.
+var inBand = map[string]string{"avc1": "avc3", "hvc1": "hev1"}
+
+// descriptions returns each init segment's sample entry. Readers skip the samples of an entry whose code
+// is not the first's, so if some encoders say that parameter sets are in band, all entries do.
+func (t *table) descriptions() (all []byte, err error) {
 	for _, init := range t.inits {
-		stsd, err := find(init.bytes, 8, "moov", "trak", "mdia", "minf", "stbl", "stsd")
+		stsd, err := find(init.bytes, 8+cmaf.MinHeaderSize, "moov", "trak", "mdia", "minf", "stbl", "stsd")
 		if err != nil {
 			return nil, err
 		}
-		descriptions = append(descriptions, stsd.Body[8:]...)
+		entry := slices.Clone(stsd.Body[8:])
+		code, isPictures := inBand[string(entry[4:8])]
+		if isPictures && slices.ContainsFunc(t.inits, func(other namedInit) bool { return strings.HasPrefix(other.Codec, code) }) {
+			copy(entry[4:], code)
+		}
+		all = append(all, entry...)
+	}
+	return all, nil
+}
+
+func (t *table) sampleTable() ([]byte, error) {
+	descriptions, err := t.descriptions()
+	if err != nil {
+		return nil, err
 	}
 	var shapes []uint32
 	for i, c := range t.chunks {

@@ -35,6 +35,7 @@ type table struct {
 	offsets  runs
 	chunks   []chunk
 	duration int64
+	shown    int64 // when its last picture ends, which is past its duration if a later encoder shows pictures later
 }
 
 // chunk is one slot of a track.
@@ -121,7 +122,9 @@ func (m *movie) add(t *table, e entry, segment []byte) error {
 			t.keys = append(t.keys, uint32(len(t.sizes)))
 		}
 		t.lengths.add(s.Duration)
-		t.offsets.add(s.Offset + init.Edit - t.inits[0].Delay) // the track's start has the first delay
+		offset := s.Offset + init.Edit - t.inits[0].Delay // the track's start has the first delay
+		t.offsets.add(offset)
+		t.shown = max(t.shown, t.duration+offset+s.Duration)
 		t.next, t.duration = t.next+s.Duration, t.duration+s.Duration
 	}
 	n, err := m.w.WriteAt(data, m.end)
