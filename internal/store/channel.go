@@ -59,6 +59,7 @@ type channel struct {
 	clock       timeline.Clock
 	feeder      feeder
 	shunning    shunning
+	pairRoom    pairRoom
 	owing       owing
 	lagging     lagging
 	bearings    bearings
@@ -197,6 +198,7 @@ func (ch *channel) chores() {
 	}
 	ch.aim()
 	ch.choresAt = ch.s.running() + policy.Chores
+	ch.watchRoom()
 	ch.openExpired()
 	ch.tellShuns()
 	ch.watchRelief()

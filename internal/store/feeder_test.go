@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/standin/courier"
 	"lockstep/internal/store/policy"
@@ -272,15 +273,15 @@ func TestTimeWinsOnlyIfTwoStoresTakeWrites(t *testing.T) {
 						st.Owed[0][0].From = 101
 					}
 					if h.State(r.ch, st, r.now); i >= len(r.hosts)-full {
-						h.Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+						h.fill(wire.Shut)
+					} else {
+						h.fill(wire.Roomy)
 					}
 				}
 				r.run(StateEvery)
 			}
 		}
-		if run(7*time.Second, full); r.stateOf(101) == "gap" && want == "open" {
-			openbug.Expect(t, "full-stores-agree-on-gaps", "given up").Errorf("with %d stores full, the slot was given up", full)
-		} else if r.stateOf(101) != want {
+		if run(7*time.Second, full); r.stateOf(101) != want {
 			t.Fatalf("with %d stores full, the slot is %s", full, r.stateOf(101))
 		}
 		if run(6*time.Second, min(full, 1)); r.stateOf(101) != "gap" {
@@ -295,12 +296,15 @@ func TestFullStoresDoNotPresumeAnAbsentOneEmpty(t *testing.T) {
 	r.hosts = r.hosts[:2]
 	for range 25 * time.Second / StateEvery {
 		for _, h := range r.hosts {
-			h.Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+			h.fill(wire.FetchesOnly)
 		}
 		r.feed(StateEvery, Slots{101, 110}, Slots{111, 200})
 	}
 	if got := r.stateOf(110); got != "open" {
-		openbug.Expect(t, "full-stores-agree-on-gaps", "is gap").Errorf("the slot is %s", got)
+		t.Errorf("the slot is %s", got)
+	}
+	for _, h := range r.hosts {
+		h.fill(wire.Roomy)
 	}
 	if r.feed(5*time.Second, Slots{111, 200}); r.stateOf(110) != "gap" {
 		t.Errorf("once they have room, the slot is %s", r.stateOf(110))
@@ -313,7 +317,7 @@ func TestAPairThatStillSavesSlotsIsNotOutOfRoom(t *testing.T) {
 		r := afterOneSlot(t)
 		r.hosts = r.hosts[:2]
 		for range 20 * time.Second / StateEvery {
-			r.hosts[0].Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+			r.hosts[0].fill(wire.FetchesOnly)
 			r.feed(StateEvery, Slots{200, 201})
 		}
 		if got := r.stateOf(r.ch.SlotAt(r.now.Wall) - 4); got != "gap" {
@@ -324,7 +328,7 @@ func TestAPairThatStillSavesSlotsIsNotOutOfRoom(t *testing.T) {
 	r.hosts = r.hosts[:2]
 	for n := timeline.Slot(102); n < 107; n++ {
 		for r.ch.SlotAt(r.now.Wall) <= n {
-			r.hosts[0].Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+			r.hosts[0].fill(wire.FetchesOnly)
 			r.feed(StateEvery, Slots{n, 200})
 		}
 		r.supply(n, n+1, 1, r.hosts[1])
@@ -345,7 +349,9 @@ func TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne(t *testing.T) 
 					st.Owed[0][0].From = 101
 				}
 				if h.State(r.ch, st, r.now); full {
-					h.Refused(Ref{r.ch, 0, r.ch.SlotAt(r.now.Wall)}, r.now)
+					h.fill(wire.FetchesOnly)
+				} else {
+					h.fill(wire.Roomy)
 				}
 			}
 			r.run(StateEvery)
@@ -356,6 +362,6 @@ func TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne(t *testing.T) 
 		h.complete(r.ch, 102, 1)
 	}
 	if run(time.Second, false); r.stateOf(101) != "open" {
-		openbug.Expect(t, "full-stores-agree-on-gaps", "given up").Errorf("the slot was given up a second after room returned")
+		t.Error("the slot was given up a second after room returned")
 	}
 }

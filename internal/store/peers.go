@@ -24,6 +24,7 @@ type peer struct {
 	starting bool
 	behind   bool
 	stalled  bool
+	fullness wire.Fullness
 	edition  uint64 // of its cluster file
 	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
 	arrears time.Duration
@@ -148,7 +149,7 @@ func (s *Store) look(p, other *peer) policy.Peer {
 	if p != nil {
 		look.Live, look.Starting, readyAt = s.live(p), s.live(p) && p.starting, p.readyAt
 		look.Since, look.Prompt = p.liveSince, s.standingOf(p) > suspected
-		promptAt = p.promptAt
+		promptAt, look.Full = p.promptAt, p.fullness >= wire.FetchesOnly
 	}
 	if !look.Live || look.Starting {
 		look.Missed, look.Unheard = s.ranSince(readyAt), s.ranSince(promptAt)
@@ -177,7 +178,7 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 	p.heardAt, p.echo, p.starting, p.stalled = s.now.Mono, h.Sent, h.Starting, h.Stalled
 	wasLive := s.live(p)
 	p.edition, p.behind, p.arrears = h.Edition, h.Behind, min(h.Arrears, policy.MaxArrears)
-	p.testimony = h.Testimony
+	p.testimony, p.fullness = h.Testimony, h.Fullness
 	if p.isStore {
 		s.hearGivenUp(p, h.GivenUp)
 	}
@@ -220,5 +221,6 @@ func (s *Store) send(p *peer, body []byte) {
 		Mine: synced, Yours: p.stamp, Checked: p.checked,
 		Sent: s.running(), Echo: p.echo, Edition: s.cluster.Edition, Testimony: s.testimony(), GivenUp: p.givingUp.ours,
 		Starting: s.starting() || s.forgot, Forgot: s.forgot, Behind: s.behind(), Stalled: s.stalled(), Arrears: s.arrears(),
+		Fullness: s.disk.room.Fullness,
 	}, body))
 }

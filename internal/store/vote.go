@@ -234,6 +234,7 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 	}
 	scene.Rank()
 	ch.noteFlows(&scene, sp.From)
+	t.noteRoom(sp, &scene)
 	for site, p := range sp.Val.lenders {
 		scene.Peers[site].Lends = s.live(p)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
@@ -90,10 +91,10 @@ func (m *mediaLog) firstOpen() uint32 { return slices.Min(append(slices.Clip(m.p
 func (s *storeNode) room() store.Room {
 	d := &s.disk
 	if d.full == 0 && d.size == 0 && !s.core.Damaged() {
-		return store.Room{}
+		return store.Room{Fullness: d.fullness()}
 	}
 	used, closed := s.media.usage()
-	room := store.Room{Spare: math.MaxInt32, Files: closed, FileSize: 1}
+	room := store.Room{Spare: math.MaxInt32, Files: closed, FileSize: 1, Fullness: d.fullness()}
 	if d.full > 0 {
 		room.Spare, room.Urgent, room.Stuck = -math.MaxInt64/2, true, d.noRoomToFetch > 0
 	} else if d.size > 0 {
@@ -102,6 +103,16 @@ func (s *storeNode) room() store.Room {
 	}
 	s.pressed = s.pressed || room.Spare < 0
 	return room
+}
+
+func (d *diskFaults) fullness() wire.Fullness {
+	switch {
+	case d.noRoomToFetch+d.mediaFails > 0:
+		return wire.Shut
+	case d.full > 0:
+		return wire.FetchesOnly
+	}
+	return wire.Roomy
 }
 
 // shrink gives the disk a size, as a share of what it holds now.

@@ -37,7 +37,23 @@ type Header struct {
 	Testimony Testimony
 	// GivenUp names the last recovery in which the sender went on without the receiver, or is 0.
 	GivenUp uint64
+
+	Fullness Fullness // of a store's disk
 }
+
+// Fullness says which copies a store's disk would take now. Each takes fewer than the one before.
+type Fullness uint8
+
+const (
+	// Roomy disks take every copy. A release that does not say is taken to have one.
+	Roomy Fullness = iota
+	// Pressed disks take at least the uploads and fetches of overdue slots that the archives wait for.
+	Pressed
+	// FetchesOnly disks take no upload.
+	FetchesOnly
+	// Shut disks take no copy.
+	Shut
+)
 
 func (h *Header) code(c *codec.Coder) {
 	defer c.EndFrame(c.BeginFrame())
@@ -55,11 +71,14 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Uint(c, &h.Edition)
 	}
 	// The rest is mostly zero, and takes no room then.
-	if h.Testimony != (Testimony{}) || h.GivenUp != 0 || c.Reading() && c.More() {
+	if h.Testimony != (Testimony{}) || h.GivenUp != 0 || h.Fullness != Roomy || c.Reading() && c.More() {
 		h.Testimony.code(c)
 	}
-	if h.GivenUp != 0 || c.Reading() && c.More() {
+	if h.GivenUp != 0 || h.Fullness != Roomy || c.Reading() && c.More() {
 		codec.Uint(c, &h.GivenUp)
+	}
+	if h.Fullness != Roomy || c.Reading() && c.More() {
+		codec.Uint(c, &h.Fullness)
 	}
 }
 

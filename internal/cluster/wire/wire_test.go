@@ -97,6 +97,16 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	}
 }
 
+func TestAHeaderCarriesFullnessWithOrWithoutTheFieldsBeforeIt(t *testing.T) {
+	for _, givenUp := range []uint64{0, 7} {
+		want := header
+		want.GivenUp, want.Fullness = givenUp, FetchesOnly
+		if got, _, err := Open(Seal(want, nil)); err != nil || got != want {
+			t.Errorf("%+v is read as %+v, %v", want, got, err)
+		}
+	}
+}
+
 // later is a message as a later release might write it: of any kind, and with one more field.
 type later struct {
 	Message

@@ -19,6 +19,7 @@ type Contest struct {
 	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be shunned
 
 	Expecting outcome.SiteSet // sites that have asked about the slot, with neither a copy nor a "no copy" of their own
+	Spared    outcome.SiteSet // sites that would have been written off, had two sites had room
 
 	seen       [outcome.Sites]paxos.Record // the records at the last Step
 	changedAt  time.Duration

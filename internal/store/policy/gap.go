@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/store/paxos"
 )
@@ -82,8 +84,9 @@ func (c *Contest) empty(site outcome.Site) bool {
 // writtenOff reports whether a peer has had its time to deliver a copy or say that it has none. It
 // is the one place where time is weighed against media. A peer that is dead, starting, slow or owed
 // the slot by its encoder is treated alike: it has Patience for a live slot, unless it is reprieved, and WaitForSite for an old one.
+//
+// While no two sites have room to save a slot, a gap gains no time. Even an absent peer may then only be too full to write its votes.
 func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
-	peer := sc.Peers[site]
 	if c.empty(site) || c.Records[site].Offered() && c.delivers(sc, site) {
 		return false
 	}
@@ -93,12 +96,34 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	if c.crossing(sc, site) {
 		return false
 	}
-	// An absent peer's time runs from when it went. A present one's, from when it could have spoken.
-	absent := !peer.Live || peer.Starting && peer.Silent >= PresumedDown
-	waited := sc.Now - max(c.overdue.at, peer.Since)
-	if absent {
-		waited = peer.Silent
+	absent, waited := c.waitedFor(sc, site)
+	if sc.Aged && sc.over(waited, sc.WaitForSite) {
+		return true
 	}
+	hadItsTime := c.hadItsTime(sc, site)
+	if !sc.over(sc.Now, sc.RoomAt) {
+		if hadItsTime {
+			c.Spared = c.Spared.With(site)
+		}
+		return false
+	}
+	// A slot that has aged in that wait must not keep the pair from using the little room that it now has.
+	return hadItsTime || c.Spared.Has(site) && sc.Aged && sc.HoldsUpRoom && (absent || sc.Peers[site].Full)
+}
+
+// waitedFor returns an absent peer's time from when it went, and a present one's from when it could have spoken.
+func (c *Contest) waitedFor(sc *Scene, site outcome.Site) (absent bool, waited time.Duration) {
+	peer := sc.Peers[site]
+	if !peer.Live || peer.Starting && peer.Silent >= PresumedDown {
+		return true, peer.Silent
+	}
+	return false, sc.Now - max(c.overdue.at, peer.Since)
+}
+
+// hadItsTime reports whether a pair that can save slots waits no longer for a peer, though WaitForSite is not over.
+func (c *Contest) hadItsTime(sc *Scene, site outcome.Site) bool {
+	peer := sc.Peers[site]
+	absent, waited := c.waitedFor(sc, site)
 	if !sc.Aged {
 		if peer.Live && c.Records[site].Offered() {
 			// Its failing has taken a Patience already. Just after a meeting that proves little, since all
@@ -114,7 +139,7 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	}
 	// A drop-out that one of the pair saw is not an outage, whose media the third site alone may hold.
 	witnessed := sc.Witnessed && sc.over(peer.Missed, PresumedDown) || c.Records[c.Third(site)].Stage == paxos.GivenUp
-	return absent && witnessed && sc.over(waited, 2*RejoinSpread) || sc.over(waited, sc.WaitForSite)
+	return absent && witnessed && sc.over(waited, 2*RejoinSpread)
 }
 
 // timeWins reports whether a live slot may be given up to keep the edge on time. That needs a healthy

@@ -30,6 +30,9 @@ type Scene struct {
 	CuesDue   bool          // another track may yet bring an ad cue for the slot, so no gap is proposed
 	OnStandby bool          // the third site of a route streams from both its ends
 
+	RoomAt      time.Duration // until then no two sites have room to save a slot, or have only just got it
+	HoldsUpRoom bool          // for want of room, later slots may not be saved before this one is decided
+
 	Subtitles   bool                // pictures wait for the slot, so its gap need not wait for the deadline
 	Dispensable [outcome.Sites]bool // the slot is of subtitles, and no longer waits for that site's word
 
@@ -71,6 +74,7 @@ type Peer struct {
 	Prompt    bool            // it is live, and not suspected of having just died
 	Mute      bool            // the other peer has been heard for a while since it was, so this store's own queue does not explain its silence
 	Starting  bool            // it is live, but may not vote yet
+	Full      bool            // by its last word, its disk takes no upload
 	Barren    bool            // its bytes for other slots have not come, so it is passed over if another will do
 	Premature bool            // its copy was complete before the slot had happened, so it comes last
 	Lends     bool            // the store that lends the site's copy is live; it may be another than the voter

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -25,6 +26,8 @@ type Room struct {
 	Urgent   bool     // uploads will soon be refused, or are
 	Refusing bool     // they are
 	Stuck    bool     // there is not even room to move a copy
+	// Fullness is what the disk would still take, given its room and any write that has just failed.
+	Fullness wire.Fullness
 	// Writing is how long the write or sync of media that is under way has taken.
 	Writing time.Duration
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/base/buffers"
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
@@ -17,11 +18,24 @@ import (
 // movesAtOnce lets small copies share a sync.
 const movesAtOnce = 32
 
-func roomOf(s medialog.Space) store.Room {
+func roomOf(media *medialog.Log) store.Room {
+	s := media.Space()
 	return store.Room{
 		Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize,
-		Urgent: s.Urgent(), Refusing: s.Refusing(), Stuck: s.Stuck(), Writing: s.Writing,
+		Urgent: s.Urgent(), Refusing: s.Refusing(), Stuck: s.Stuck(), Writing: s.Writing, Fullness: fullnessOf(media),
 	}
+}
+
+func fullnessOf(media *medialog.Log) wire.Fullness {
+	switch {
+	case media.Refusal(medialog.Backlog) == nil:
+		return wire.Roomy
+	case media.Refusal(medialog.Closing) == nil:
+		return wire.Pressed
+	case media.Refusal(medialog.Deciding) == nil:
+		return wire.FetchesOnly
+	}
+	return wire.Shut
 }
 
 // keepDisk does the disk's own work until ctx ends. That ranks below all other, and rests while the

@@ -103,7 +103,7 @@ func (v *voter) keepTime(ctx context.Context) {
 		case <-ticker.C:
 			// Ticks measure running time, so one waits its turn behind what has come from the network.
 			runtime.Gosched()
-			room := roomOf(v.node.media.Space())
+			room := roomOf(v.node.media)
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
 				core.SetRoom(room)
 				core.SetPending(v.node.config.Standing().Pending)
