@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
 
@@ -18,13 +20,16 @@ type pairRoom struct {
 	since   time.Duration // running time; when that began
 	until   time.Duration // the same; when encoders will have had time to send what was refused
 	pressed bool          // fewer than two of them take every copy
+
+	// sparedBelow is one past the last live slot that waited for room. An old range may have been joined with later ones that never did.
+	sparedBelow timeline.Slot
 }
 
 // watchRoom keeps pairRoom current. An encoder backs off for about as long as it has been refused, so the wait
 // outlasts a shortage by no more than its length. A disk that fails now and then thus holds up no gap for long.
 func (ch *channel) watchRoom() {
 	s, room, now := ch.s, &ch.pairRoom, ch.s.running()
-	disks := append(make([]wire.Fullness, 0, 3), s.disk.room.Fullness)
+	disks := append(make([]wire.Fullness, 0, outcome.Sites), s.disk.room.Fullness)
 	for _, p := range ch.seatAt(ch.slot()).peers {
 		if s.live(p) {
 			disks = append(disks, p.fullness)
@@ -43,7 +48,12 @@ func (ch *channel) watchRoom() {
 
 // noteRoom tells a range's scene of it. Under pressure, the slots of later spans wait for the first that is undecided.
 func (t *track) noteRoom(sp *openSpan, scene *policy.Scene) {
-	ch := t.ch
-	scene.RoomAt = ch.pairRoom.until
-	scene.HoldsUpRoom = sp.Val.Spared != 0 && ch.pairRoom.pressed && ch.spanOf(sp.From) < ch.spanOf(ch.slot())
+	ch, room := t.ch, &t.ch.pairRoom
+	if scene.RoomAt = room.until; sp.Val.Spared == 0 {
+		return
+	}
+	if !scene.Old {
+		room.sparedBelow = max(room.sparedBelow, sp.To)
+	}
+	scene.HoldsUpRoom = room.pressed && sp.To <= room.sparedBelow && ch.spanOf(sp.From) < ch.spanOf(ch.slot())
 }
