@@ -1,23 +1,38 @@
-# Stores with full disks can agree on a gap that the third site's encoder keeps whole (open)
+# Stores on the last of their room can agree on a gap that the third site's encoder keeps whole (open)
 
 **Found by** a model-run record of clients' requests. All three disks were full for about 30 s, and two sites lost the same 300 ms of input. 13 of 26 such slots were final gaps, though publishing was paused and no viewer gained any time.
 
-**Cause.** Time wins over a third site's copy only for a healthy pair. The rule asks whether the stores keep up, and not whether their disks take copies.
+**Cause.** Time wins over a third site's copy only for a healthy pair. The rule asked whether the stores keep up, and not whether their disks take copies.
 
-**Tried.** Stores told each other when they refused a channel's copies. While that left no two sites that could save a slot, the third was written off only after `wait_for_site`. Five forms ran on real processes:
+**Fixed in part.** A store's heartbeats say what its media log would take now: every copy, overdue uploads, only fetches, or nothing. A pair can save a slot if one takes uploads and the other takes fetches.
+While no pair in reach can, the third site is written off only after `wait_for_site`. The wait outlasts the shortage by as long as that lasted, up to 3.5 s, so that the encoder can send its copy again.
 
-| Form | Result |
-|---|---|
-| A site that is presumed down is still written off | One run in four lost a slot: its holder was too full to write its votes, and so was absent. |
-| Wait in every case | No gap in nine runs, but [a pair that was publishing stalled](nearly-full-pair-stalls-at-a-gap.md) at its first gap. |
-| Wait until the next slot is decided | 9 of 72 such slots were gaps, and that pair stalled at two gaps in a row. |
-| Wait unless the slot before and any later one are decided | Gaps in all of ten runs |
-| A store that has lately kept a fetched copy is not full | Gaps in four runs of six, and the pair stalled too. Why was not traced. |
+| Case, on real processes | `57fe28e` | Now |
+|---|---|---|
+| The case above | Gaps | No gap in eight runs |
+| [One disk nearly full, the third site down](nearly-full-pair-stalls-at-a-gap.md), with one gap or eight in a row | On time | On time in six runs of each |
+| Two disks full for 32 s, the third site down, two true gaps | Live is back 2.2 s after room | 3.1 s, in one run |
 
-The stall takes fewer faults than this bug, and can outlast what encoders keep. So all of it was undone.
+**Open.** A disk's last room goes to overdue slots, so two stores may go on saving though one or both refuse live uploads. Time then wins, as before. Each of these still gave a gap:
+two disks have just filled, and one of them fetches into its last file; all three are nearly full; or room returns to one store seconds before the others. In the first two, live was within three segments when the gap was listed.
 
-**Left to try.** The missing fact is whether a store could save a fetched copy. Its disk's room could say so, where a refused upload does not.
+**What failed.** Five earlier forms went by refused uploads, and were undone. The reasons here are from the code.
 
-**Cost.** None.
+| Form | Result | Why |
+|---|---|---|
+| A site that is presumed down is still written off | One run in four lost a slot | Its holder was too full to write its votes, and so was absent. |
+| Wait in every case | No gap in nine runs, but a pair that was publishing stalled at its first gap | A store that refuses uploads still fetches overdue slots. |
+| Wait until the next slot is decided | 9 of 72 such slots were gaps, and that pair stalled at two gaps in a row | When room returns, encoders send the live window first. And a next slot that is a gap waits too. |
+| Wait unless the slot before and any later one are decided | Gaps in all of ten runs | When room returns, both are decided before the holder has its copy. |
+| A store that has lately kept a fetched copy is not full | Gaps in four runs of six, and the pair stalled too | A wholly full disk still has a file that was made ahead, and fetches into it. In a run of gaps there is nothing to fetch. |
 
-**Tests.** `TestTimeWinsOnlyIfTwoStoresTakeWrites`, `TestFullStoresDoNotPresumeAnAbsentOneEmpty` and `TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne` are marked.
+So room to fetch is not enough by itself: three full disks all have it, and nobody has a copy to give.
+
+**Not chosen.** These were reasoned, and not built. Waiting whenever two stores take no uploads would close the first and third open cases, but would stall a pair that is still publishing.
+Letting a slot that has left the window wait in every case would close part of the third. But a pair under pressure gives its room only to the first undecided span, so live could stand for `wait_for_site`, which is longer than encoders keep segments.
+
+**Cost.** One more field at the end of a heartbeat, sent only under pressure. An older store neither sends nor reads it and counts as having room, so the fix holds once all three are upgraded.
+A true gap in the window can put off the return from full disks by up to 3.5 s.
+
+**Tests.** `TestTimeWinsOnlyIfTwoStoresTakeWrites`, `TestFullStoresDoNotPresumeAnAbsentOneEmpty`, `TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne` and
+`TestAGapNeedsOneDiskThatTakesUploadsAndAnotherThatFetches` fail without the fix. `TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore` is marked.

@@ -4,10 +4,10 @@
 
 **Cause.** A store that refused uploads was taken to save nothing. But a disk's last room goes to fetches, so it saved every slot.
 
-**Fix.** The wait is undone.
+**Fix.** The wait goes by what each disk would take, and not by refused uploads. This pair has room to save slots, so it does not wait.
 
 **What failed.** Ending the wait once the next slot was decided. A second test found that live then stood still through any run of gaps: 10 slots behind for eight of them, against 2.
 
-**Cost.** The earlier bug is back.
+**Cost.** Part of the earlier bug stays open.
 
 **Test.** `TestAPairThatStillSavesSlotsIsNotOutOfRoom`, and the simulator's seed 4100003445.
