@@ -5,12 +5,8 @@ It is the cost of [following such a change](feed-shape-and-colour-frozen.md). Th
 **Cause.** A segment states one shape and one colour, and a slot in which the change falls has two. In MPEG-2, ffmpeg 5.1's decoder also drops the last picture before a new size or shape,
 so that slot is lost even if the change falls on a boundary. So is the slot of a new chroma format there, or of a change of height to or from one that 4 does not divide.
 
-**A colour that is stated only now and then** costs slots too, since [it is remembered](feed-unstated-look-kept-for-hours.md). Release 794e05a had wrong colours there, and no gaps. ffmpeg 5.1 forgets HEVC's colour at a keyframe
-that states none, so a run that was not told the colour gives up that slot. That happens after an encoder's start, and again whenever statements are over 10 s apart. On real processes, a statement every 3 s cost 1 slot of 18,
-and one every 13 s cost 2. A run that was told its colour, in any codec, converts no other matrix or range, so such a change costs its slot.
-Telling every HEVC run until the feed has a habit should save the first kind. It was not tried, as it would add a handover to every start of an ordinary HEVC feed.
-
-**Fixed in part.** A change of range is converted until the slot ends, and costs nothing, unless H.264 leaves the full range.
+**Fixed in part.** A change of range is converted until the slot ends, and costs nothing, unless H.264 leaves the full range and states a colour.
+Nor does [a look that is left unstated](feed-unstated-look-costs-slots.md) before or after.
 
 **Tried,** with ffmpeg 5.1 and 9.0:
 
@@ -24,6 +20,4 @@ Telling every HEVC run until the feed has a habit should save the first kind. It
 **Left to try.** A second ffmpeg that converts the rest of the slot to the old look, joined to the first's part at a keyframe. For shape, bars from a given time on worked in a trial on both versions.
 What is missing is a way to give a running ffmpeg that time and the new shape before the picture comes, perhaps in the low bits of the timestamps.
 
-**Seen once.** In a model-run test, an HLG feed in H.264 that left its colour out of every tenth keyframe lost a slot each time, and none on `794e05a`. By the code, eight statements in a row [end the habit](feed-sparse-for-ever.md), so each omission is a change.
-
-**Test.** `TestAChangeOfLookIsFollowed` is marked for each case that loses its slot, and `TestHEVCThatSeldomStatesItsColourKeepsItsSlots` for the first keyframe that states no colour.
+**Test.** `TestAChangeOfLookIsFollowed` is marked for each case that loses its slot.

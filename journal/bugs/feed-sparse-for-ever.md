@@ -9,8 +9,7 @@ The memory of HLG that is stated by SEI had the same mistake.
 **Fix.** Eight statements in a row end that habit, for colour, range, shape and SEI alike. A run that was told its colour then hands over to one that reads it.
 Such a run also finishes the slot in which a remembered matrix lapses, since the pictures state no other.
 
-**Cost.** One more handover. A feed that leaves its look out only after eight or more statements is taken at its word each time, which for shape or HDR costs slots. Four would be too few: a feed that leaves out every fifth would never be recalled.
-[Some gaps remain](feed-change-of-look-costs-a-slot.md) where the colour really is stated only now and then.
+**Cost.** One more handover. A feed that left its look out only after eight or more statements was taken at its word each time, which for shape or HDR [cost slots](feed-unstated-look-costs-slots.md). Four would be too few: a feed that leaves out every fifth would never be recalled.
 
 **Tests.** `TestAShortSpellWithNoStatedColourIsForgotten` and `TestHEVCThatSeldomStatesItsColourKeepsItsSlots` run ffmpeg. `TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit` and
 `TestAPreferredTransferHoldsForItsSequenceOrOverSparseStatements` cover the rule. All four failed before the fix. The tester's script passes on real processes.

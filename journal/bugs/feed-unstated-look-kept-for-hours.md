@@ -12,7 +12,7 @@ If it has come back within 10 s of its last statement, or fewer have stated it, 
 
 **Cost.** Some cases cannot be told apart when the picture comes. A feed that states its look now and then, and stops for good, keeps it for 10 s. An encoder that starts at a keyframe which states nothing
 takes it at its word, since waiting would break the promise to rejoin within a segment. If an encoder first meets such a keyframe after four that state the look, it takes that for a change, once.
-In HEVC, that first keyframe costs the site the video of its slot, unless it opens it.
+In HEVC, that first keyframe [cost the site the video of its slot](feed-unstated-look-costs-slots.md), unless it opened it.
 
-**Tests.** `TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit` covers the rule. `TestALookThatFewKeyframesStateOutlastsItsRun` and the case "HLG to no stated colour" of `TestAChangeOfLookIsFollowed` run ffmpeg.
+**Tests.** `TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit` covers the rule. `TestALookThatFewKeyframesStateOutlastsItsRun` and `TestAFeedThatStopsStatingItsLookIsFollowedAtNoCost` run ffmpeg.
 The tester's two scripts pass on real processes.

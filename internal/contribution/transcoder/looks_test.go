@@ -4,6 +4,7 @@ package transcoder_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -111,14 +112,12 @@ func TestAChangeOfLookIsFollowed(t *testing.T) {
 		{"another matrix", "null" + bt709 + mpeg2, "null" + bt601 + mpeg2, [2]bool{true, true}},
 		{"16:9 to 4:3", "setdar=16/9" + avc, "setdar=4/3" + avc, [2]bool{false, true}},
 		{"SDR to HLG", "null" + bt709 + avc, "null" + hlg + avc, [2]bool{false, true}},
-		{"HLG to no stated colour", "null" + hlg + avc, "null" + avc, [2]bool{false, true}},
 		{"to HLG by SEI", "null" + wide + avc, "null" + wide + avcHLG, [2]bool{false, true}},
 		{"from HLG by SEI", "null" + wide + avcHLG, "null" + wide + avc, [2]bool{false, true}},
 		{"HEVC to HLG by SEI", "null" + wide + h265, "null" + wide + h265HLG, [2]bool{false, true}},
 		{"HEVC from HLG by SEI", "null" + wide + h265HLG, "null" + wide + h265, [2]bool{false, true}},
 		{"to full range", "null" + avc, "null" + avc + "-pix_fmt yuvj420p", [2]bool{true, true}},
 		{"from full range", "null" + bt709 + avc + "-pix_fmt yuvj420p", "null" + bt709 + avc, [2]bool{false, true}},
-		{"from full range to none stated", "null" + avc + "-pix_fmt yuvj420p", "null" + avc, [2]bool{false, true}},
 		{"HEVC to full range", "null" + h265, "null" + h265 + " -pix_fmt yuvj420p", [2]bool{true, true}},
 		{"HEVC from full range", "null" + h265 + " -pix_fmt yuvj420p", "null" + h265, [2]bool{true, true}},
 		{"10 bits to full range", "null" + avc + "-pix_fmt yuv420p10le", "scale=out_range=pc -color_range pc" + avc + "-pix_fmt yuv420p10le", [2]bool{true, true}},
@@ -232,13 +231,92 @@ func TestHEVCThatSeldomStatesItsColourKeepsItsSlots(t *testing.T) {
 			s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
 			s.seen(t, n)
 		}
-		s.Lock()
-		lost := s.copies[0][first] == nil
-		s.Unlock()
-		if lost {
-			openbug.Expect(t, "feed-change-of-look-costs-a-slot", "has no pictures").Errorf("slot 0 has no pictures")
-		}
+		s.await(t, "slot 0", func() bool { return s.copies[0][first] != nil })
 	})
+}
+
+// The feed states no more from within slot 1, or from the start of slot 2. No slot is lost, and the one in which a site takes that for a change may be shown wrongly.
+func TestAFeedThatStopsStatingItsLookIsFollowedAtNoCost(t *testing.T) {
+	for name, c := range map[string]struct {
+		stating  string
+		followed [2]timeline.Slot // by when the change comes
+	}{
+		"HLG":        {"null" + hlg + avc, [2]timeline.Slot{2, 3}},
+		"full range": {"null" + avc + "-pix_fmt yuvj420p", [2]timeline.Slot{2, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fresh := green(t, []float64{5}, "null"+avc)
+			feeds := [2][]byte{green(t, []float64{4.2, 6.8}, c.stating, "null"+avc), green(t, []float64{5.2, 5.8}, c.stating, "null"+avc)}
+			withEachFFmpeg(t, func(t *testing.T) {
+				s := play(t, fresh)
+				s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
+				want := s.seen(t, 0)
+				for when, stream := range feeds {
+					s, slots := play(t, stream), []int64{0, 1, 2, 3}
+					s.await(t, "four slots", func() bool {
+						return slices.Equal(s.complete(0, first), slots) && slices.Equal(s.complete(1, first), slots)
+					})
+					for n := range timeline.Slot(1 + when) {
+						s.seen(t, n)
+					}
+					for _, n := range slots[c.followed[when]:] {
+						if got := s.seen(t, n); got != want {
+							t.Errorf("slot %d states %s, want %s", n, got, want)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+// The first keyframe that leaves the look out opens slot 1, or comes 0.6 s into it. The second opens slot 5.
+func TestALookThatIsLeftOutOfSingleKeyframesCostsNoSlot(t *testing.T) {
+	for name, c := range map[string]struct {
+		stating, silent string
+		at              float64
+	}{
+		"HLG":   {"null" + hlg + avc, "scale=out_color_matrix=bt2020" + avc, 3.2},
+		"shape": {"setdar=4/3" + avc, "setsar=0" + avc, 3.8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := green(t, []float64{c.at, 0.6, 10.6 - c.at, 0.6, 3}, c.stating, c.silent, c.stating, c.silent, c.stating)
+			withEachFFmpeg(t, func(t *testing.T) {
+				s := play(t, stream)
+				var want string
+				for n := range timeline.Slot(6) {
+					s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
+					got := s.seen(t, n)
+					if want = cmp.Or(want, got); got != want {
+						t.Errorf("slot %d states %s, want %s", n, got, want)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The change comes within slot 1, to a run that began with no colour, or with one that it had to be told.
+func TestAColourThatIsSeldomStatedChangesWithinASlotAtNoCost(t *testing.T) {
+	const silent = "scale=out_color_matrix=bt709" + h265
+	for name, c := range map[string]struct {
+		seconds []float64
+		options []string
+	}{
+		"first stated":   {[]float64{4.2, 4.8}, []string{"null" + avc, "null" + hlg + avc}},
+		"another matrix": {[]float64{1.2, 3, 4.8}, []string{"null" + bt709 + h265, silent, "null" + bt601 + h265}},
+		"another range":  {[]float64{1.2, 3, 4.8}, []string{"null" + bt709 + h265, silent, "null" + bt709 + h265 + " -pix_fmt yuvj420p"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := green(t, c.seconds, c.options...)
+			withEachFFmpeg(t, func(t *testing.T) {
+				s := play(t, stream)
+				s.await(t, "three slots", func() bool { return slices.Equal(s.complete(0, first), []int64{0, 1, 2}) })
+				s.seen(t, 0)
+				s.seen(t, 2)
+			})
+		})
+	}
 }
 
 func withoutPicture(stream []byte, lost int) (rest []byte) {

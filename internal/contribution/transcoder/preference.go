@@ -14,11 +14,13 @@ const sparseOver = 10 * time.Second
 //
 // By the standards it ends with the sequence. A feed that states it in only some sequences would then change its look
 // in every slot, so once it has come back soon after ending, it outlasts sequences that leave it out, until it has settled.
+// After that it still outlasts a slip.
 type preference struct {
 	transfer int // as last stated
 	statedAt timeline.PTS
 	over     mpegts.Look // the parameter set's, then
 	inRow    int         // statements since a sequence last left it out
+	omitted  omissions
 	ended    bool
 	sparse   bool
 }
@@ -29,17 +31,18 @@ func (p *preference) apply(key mpegts.Unit, look mpegts.Look) mpegts.Look {
 	recent := mpegts.Between(p.statedAt, key.PTS).Abs() <= sparseOver
 	if starts && transfer == 0 {
 		p.inRow = 0
+		p.omitted.now++
 	}
 	switch full := look.After(p.over); {
 	case transfer != 0:
 		inRow := min(p.inRow+1, settled)
 		sparse := transfer == p.transfer && recent && (p.ended || p.sparse) && inRow < settled
-		*p = preference{transfer: transfer, statedAt: key.PTS, over: full, inRow: inRow, sparse: sparse}
+		*p = preference{transfer: transfer, statedAt: key.PTS, over: full, inRow: inRow, omitted: p.omitted.stated(), sparse: sparse}
 		look.Transfer = transfer
 	case p.transfer == 0, p.ended:
 	case full.Transfer != p.over.Transfer:
 		*p = preference{}
-	case starts && (!p.sparse || !recent):
+	case starts && (!p.sparse && !p.omitted.slip() || !recent):
 		p.ended = true
 	case look.Transfer == full.Transfer: // otherwise it states no colour at all, and so changes none
 		look.Transfer = p.transfer

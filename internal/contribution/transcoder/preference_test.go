@@ -12,15 +12,17 @@ import (
 // o has none and starts none, n is o with no colour stated, and 7 has a parameter set of BT.709.
 func TestAPreferredTransferHoldsForItsSequenceOrOverSparseStatements(t *testing.T) {
 	for feed, want := range map[string]string{
-		"sshhss":             "..HH..",
-		"hoonoh":             "HHHHHH",
-		"hoso":               "HH..",
-		"hshsshs":            "H.HHHHH",
-		"hsh7s":              "H.H..",
-		"hshsssssssssss":     "H.HHHHHHHHHHH.",
-		"hsssssssssssshss":   "H............H..",
-		"hshhhhhhhhss":       "H.HHHHHHHH..",
-		"hshhhhhhhshhhhhhhs": "H.HHHHHHHHHHHHHHHH",
+		"sshhss":               "..HH..",
+		"hoonoh":               "HHHHHH",
+		"hoso":                 "HH..",
+		"hshsshs":              "H.HHHHH",
+		"hsh7s":                "H.H..",
+		"hshsssssssssss":       "H.HHHHHHHHHHH.",
+		"hsssssssssssshss":     "H............H..",
+		"hshhhhhhhhss":         "H.HHHHHHHHH.",
+		"hsshhhhhhhhss":        "H..HHHHHHHH..",
+		"hshhhhhhhhshhhhhhhhs": "H.HHHHHHHHHHHHHHHHHH",
+		"hshhhhhhhshhhhhhhs":   "H.HHHHHHHHHHHHHHHH",
 	} {
 		var p preference
 		var got strings.Builder

@@ -1,6 +1,8 @@
 package transcoder
 
 import (
+	"cmp"
+
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 )
@@ -23,10 +25,13 @@ func (r *recall) apply(t timeline.PTS, look mpegts.Look) mpegts.Look {
 	if look.Width != r.was.Width || look.Height != r.was.Height {
 		*r = recall{}
 	}
-	if !r.colour.holds(t, look.StatesColour()) {
+	// Players cannot cross a change of HDR transfer function, so one keyframe that states no colour never makes it.
+	colour := r.colour.holds(t, look.StatesColour())
+	doubted := isHDR(r.was) && r.colour.omitted.now == 1
+	if !colour && !doubted {
 		r.was.Primaries, r.was.Transfer, r.was.Matrix = look.Primaries, look.Transfer, look.Matrix
 	}
-	if !r.span.holds(t, look.StatesColour() || look.FullRange) {
+	if !r.span.holds(t, look.StatesColour() || look.FullRange) && !doubted {
 		r.was.FullRange = false
 	}
 	if !r.pixels.holds(t, look.Pixel != 0) {
@@ -38,16 +43,29 @@ func (r *recall) apply(t timeline.PTS, look mpegts.Look) mpegts.Look {
 
 // habit is how a feed states one property. If it does in every keyframe, the first without it is a change.
 // If it has come back after leaving it out and not yet settled, or is too new to tell, a statement lasts for sparseOver.
+// If it has settled after leaving it out of a single keyframe, the second without it is the change.
 type habit struct {
 	statedAt, seenAt timeline.PTS
-	inRow            int  // keyframes that stated it, up to the last that did
-	silent           bool // some since have not
+	inRow            int // keyframes that stated it, up to the last that did
+	omitted          omissions
 	sparse           bool
 	renewed          bool // the last statement has outlasted a break in the feed
 }
 
+// omissions counts the keyframes in a row that leave a statement out.
+type omissions struct {
+	now  int // since the last statement
+	last int // in the last spell that a statement ended
+}
+
+// stated returns the counts after a keyframe that makes the statement.
+func (o omissions) stated() omissions { return omissions{last: cmp.Or(o.now, o.last)} }
+
+// slip reports whether just one keyframe has left it out, as the last time. A longer spell may have been other pictures, and excuses nothing.
+func (o omissions) slip() bool { return o.now == 1 && o.last == 1 }
+
 // steady reports whether the newest keyframes have all stated it, and enough of them to settle any habit.
-func (h *habit) steady() bool { return h.inRow == settled && !h.silent }
+func (h *habit) steady() bool { return h.inRow == settled && h.omitted.now == 0 }
 
 // holds takes a keyframe, and reports whether an earlier statement stands in for one that it lacks.
 func (h *habit) holds(t timeline.PTS, states bool) bool {
@@ -56,16 +74,16 @@ func (h *habit) holds(t timeline.PTS, states bool) bool {
 	}
 	switch h.seenAt = t; {
 	case states:
-		if h.silent {
+		if h.omitted.now > 0 {
 			h.inRow, h.sparse = 0, true
 		}
 		inRow := min(h.inRow+1, settled)
-		*h = habit{statedAt: t, seenAt: t, inRow: inRow, sparse: h.sparse && inRow < settled}
+		*h = habit{statedAt: t, seenAt: t, inRow: inRow, omitted: h.omitted.stated(), sparse: h.sparse && inRow < settled}
 	case h.inRow == 0 || mpegts.Between(h.statedAt, t).Abs() > sparseOver:
 		*h = habit{}
 	default:
-		h.silent = true
-		return h.sparse || h.inRow < habitual
+		h.omitted.now++
+		return h.sparse || h.inRow < habitual || h.omitted.slip()
 	}
 	return false
 }

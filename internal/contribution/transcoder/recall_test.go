@@ -8,11 +8,28 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-// Each letter is a keyframe, a second after the one before: s states the property, and a dot does not. A space is an outage of a minute.
+var silent = mpegts.Look{Width: 16, Height: 16, Primaries: 2, Transfer: 2, Matrix: 2}
+
+// recalled returns the looks that a feed is taken to have. Each letter is a keyframe, a second after the one before:
+// s states the look, and a dot does not. A space is an outage of a minute.
+func recalled(feed string, stating mpegts.Look) string {
+	var r recall
+	var got strings.Builder
+	var at timeline.PTS
+	for _, letter := range feed {
+		if at += timeline.PTSRate; letter == ' ' {
+			at += 60 * timeline.PTSRate
+			continue
+		}
+		look := r.apply(at, map[rune]mpegts.Look{'s': stating, '.': silent}[letter])
+		got.WriteString(map[mpegts.Look]string{stating: "s", silent: "."}[look])
+	}
+	return got.String()
+}
+
 func TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit(t *testing.T) {
-	silent := mpegts.Look{Width: 16, Height: 16, Primaries: 2, Transfer: 2, Matrix: 2}
 	colour, shape, span := silent, silent, silent
-	colour.Primaries, colour.Transfer, colour.Matrix, shape.Pixel, span.FullRange = bt2020, hlg, bt2020, 4./3, true
+	colour.Primaries, colour.Transfer, colour.Matrix, shape.Pixel, span.FullRange = 1, 1, 1, 4./3, true
 	for feed, want := range map[string]string{
 		"ssss....":                "ssss....",
 		"..s...s...s...s...s...":  "..ssssssssssssssssssss",
@@ -24,22 +41,30 @@ func TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit(t *testing.T)
 		"ssss............ssss...": "ssss............ssss...",
 		"ssss....ssssssss...":     "ssss....ssssssss...",
 		"s.sssssss.sssssss.":      "ssssssssssssssssss",
-		"s.ssssssss.s.":           "ssssssssss.ss",
+		"s.ssssssss..s.":          "sssssssssss.ss",
+		"s..ssssssss.s.":          "sssssssssss.ss",
+		"ssss.ssssssss.ssssssss.": "ssss.ssssssssssssssssss",
+		"s.s..ssssssss.":          "sssssssssssss.",
 	} {
 		for _, stating := range []mpegts.Look{colour, shape, span} {
-			var r recall
-			var got strings.Builder
-			var at timeline.PTS
-			for _, letter := range feed {
-				if at += timeline.PTSRate; letter == ' ' {
-					at += 60 * timeline.PTSRate
-					continue
-				}
-				look := r.apply(at, map[rune]mpegts.Look{'s': stating, '.': silent}[letter])
-				got.WriteString(map[mpegts.Look]string{stating: "s", silent: "."}[look])
+			if got := recalled(feed, stating); got != want {
+				t.Errorf("with %+v, %q is %s, want %s", stating, feed, got, want)
 			}
-			if got.String() != want {
-				t.Errorf("with %+v, %q is %s, want %s", stating, feed, &got, want)
+		}
+	}
+}
+
+func TestHDREndsOnlyAtTheSecondKeyframeThatStatesNoColour(t *testing.T) {
+	for feed, want := range map[string]string{
+		"ssss....":              "sssss...",
+		"sssssssss.sssssssss.s": "sssssssssssssssssssss",
+		"ssss....ssssssss...":   "sssss...sssssssss..",
+		"s.s............":       "sssssssssssss..",
+	} {
+		for _, full := range []bool{false, true} {
+			stating := mpegts.Look{Width: 16, Height: 16, Primaries: bt2020, Transfer: hlg, Matrix: bt2020, FullRange: full}
+			if got := recalled(feed, stating); got != want {
+				t.Errorf("with %+v, %q is %s, want %s", stating, feed, got, want)
 			}
 		}
 	}

@@ -37,15 +37,19 @@ func (ch *Channel) mustTellColour() bool {
 
 // reform takes a keyframe's look. A run's init segments state the look that it began with, so at another a new run
 // takes over at the next slot, and what a site publishes does not depend on when its ffmpeg started. This
-// run finishes the slot under way, by converting the new pictures, or else with its sound alone.
+// run finishes the slot under way, and gives up its pictures only if the feed has stated two looks that it cannot convert between.
+// What is left unstated may not have changed at all, so that costs no slot, though the rest of this one may be shown wrongly.
 func (r *Run) reform(s *mpegts.Stream, look mpegts.Look) {
 	in, was := r.inputOf(s), r.look
 	if in == nil {
 		return
 	}
 	// The HEVC decoder forgets a colour that is not stated again, and the H.264 decoder never leaves the full range.
-	if s.IsHEVC() && !r.toldColour && r.channel.recallsColour() || s.IsH264() && in.fullRange && !look.FullRange {
-		r.outdated, in.misshown = true, true
+	if s.IsHEVC() && !r.toldColour && r.channel.recallsColour() {
+		r.outdated = true
+	}
+	if s.IsH264() && in.fullRange && !look.FullRange {
+		r.outdated, in.misshown = true, in.misshown || r.channel.stated.StatesColour()
 	}
 	// A run that is told its colour converts no other, so it makes way once ffmpeg can read that. Any statement of colour states the range too.
 	if r.toldColour && r.channel.recall.span.steady() && !r.channel.mustTellColour() {
@@ -62,7 +66,7 @@ func (r *Run) reform(s *mpegts.Stream, look mpegts.Look) {
 	if !s.IsH264() && !s.IsHEVC() && (look.Width != was.Width || look.Height != was.Height || look.Pixel != was.Pixel || look.Chroma != was.Chroma) {
 		r.spoil(in, hole{in.furthest, math.MaxInt64})
 	}
-	in.misshown = in.misshown || slices.ContainsFunc(r.cutters, func(c *cutter) bool { return c.input == in && !c.converts(look) })
+	in.misshown = in.misshown || slices.ContainsFunc(r.cutters, func(c *cutter) bool { return c.input == in && !c.admits(look) })
 }
 
 // spoilMisshown gives up the slots from the newest picture's on. That may be shown before the keyframe which brought its look.
@@ -72,20 +76,22 @@ func (r *Run) spoilMisshown(in *input) {
 	}
 }
 
-// converts reports whether the track's filters show pictures of that look rightly under its init segment.
-func (c *cutter) converts(look mpegts.Look) bool {
+// admits reports whether pictures of that look may finish a slot under the track's init segment.
+// Another matrix or range may, even in a run that is told its colour and so shows them a little off.
+func (c *cutter) admits(look mpegts.Look) bool {
 	shape := func(l mpegts.Look) float64 {
 		return cmp.Or(l.Pixel*float64(l.Width)/float64(max(l.Height, 1)), float64(c.track.Width)/float64(c.track.Height))
 	}
-	isHDR := func(l mpegts.Look) bool { return l.Transfer == pq || l.Transfer == hlg }
-	was := c.run.look
-	fitsTold := (look.Matrix == was.Matrix || !look.StatesColour()) && look.FullRange == was.FullRange
+	// What either look leaves unstated agrees with the other.
+	look = look.After(c.run.look)
+	was := c.run.look.After(look)
 	return look.Halved == was.Halved && (look.Height == was.Height || scalesByFields(look) && scalesByFields(was)) &&
 		math.Abs(shape(look)/shape(was)-1) < sameShape &&
 		(look.Transfer == was.Transfer || !isHDR(look) && !isHDR(was)) &&
-		(fitsTold || !c.run.toldColour) &&
 		(look.Primaries == bt2020) == (was.Primaries == bt2020)
 }
+
+func isHDR(l mpegts.Look) bool { return l.Transfer == pq || l.Transfer == hlg }
 
 // scalesByFields reports whether each field has whole rows of chroma. Otherwise ffmpeg 5.1 writes past the picture when it scales them apart.
 func scalesByFields(l mpegts.Look) bool { return l.Height%4 == 0 }
