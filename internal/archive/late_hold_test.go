@@ -11,7 +11,6 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
-	"lockstep/test/openbug"
 )
 
 // holdTooLate lets an ended channel expire in two regions and in the stores, which keep its outcomes, and then holds it.
@@ -161,7 +160,79 @@ func TestAnEmptiedArchiveDoesNotTakeDeletedSpansForKeptWhileARegionIsDown(t *tes
 		w.run(2 * spanTime)
 		deleted, doubted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
 		if w.must(err); len(deleted)+len(doubted) == 0 {
-			openbug.Expect(w.t, "new-archive-lists-deleted", "taken for kept").Errorf("every span is taken for kept")
+			w.t.Errorf("every span is taken for kept")
 		}
 	})
+}
+
+func TestANewArchiveTakesNoSpanForKeptThatTheOtherRegionHasDeleted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.holdTooLate()
+		w.stop("a1")
+		w.must(os.RemoveAll(w.path("a", "")))
+		p := w.start("a1")
+		for range 60 {
+			w.run(time.Second / 2)
+			deleted, doubted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
+			w.must(err)
+			for n := w.ch.First; n < w.ch.End; n++ {
+				if deleted.At(n) == nil && doubted.At(n) == nil {
+					w.t.Fatalf("slot %d is taken for kept", n)
+				}
+			}
+		}
+	})
+}
+
+func TestAnotherRegionsExpiryHidesNothingThatThisOneKeeps(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("b").Archive.Retention = testRetention
+		w.endAfter(3)
+		p := w.start("b1", "c1", "a1")
+		w.runBesideAnotherChannel(20)
+		w.packagers["c1"].silent.Store(true)
+		w.must(os.Remove(w.path("a", object.TrackKey(w.ch, 0, w.spanAt(1), w.spanAt(2)))))
+		for _, delay := range []time.Duration{0, 300 * time.Millisecond} {
+			w.inject(func(_, _, _ string) error { time.Sleep(delay); return nil })
+			ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
+			deleted, doubted, err := p.Deleted(ctx, w.ch, w.ch.First, w.ch.End)
+			if cancel(); err != nil || len(deleted)+len(doubted) > 0 {
+				w.t.Errorf("at %v a read, %v is deleted and %v doubted: %v", delay, deleted, doubted, err)
+			}
+		}
+	})
+}
+
+func TestAnEndedChannelThatThisRegionHasDoesNotWaitForOneThatHangs(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(3)
+		p := w.start("b1", "a1")
+		w.runBesideAnotherChannel(6)
+		w.packagers["b1"].silent.Store(true)
+		began := time.Now()
+		deleted, doubted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
+		if took := time.Since(began); err != nil || len(deleted)+len(doubted) > 0 || took > 200*time.Millisecond {
+			w.t.Errorf("after %v, %v is deleted and %v doubted: %v", took, deleted, doubted, err)
+		}
+	})
+}
+
+func TestEverySpanIsDoubtedOnlyIfNoArchiveAnswersAtAll(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay   time.Duration
+		err     error
+		doubted bool
+	}{"down": {0, errInjected, true}, "hung": {time.Minute, nil, true}, "slow": {2 * time.Second, nil, false}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.expireThenHold(0)
+				w.inject(func(_, _, _ string) error { time.Sleep(c.delay); return c.err })
+				ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
+				defer cancel()
+				if _, doubted, err := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End); object.AllHeld(doubted, w.ch.First, w.ch.End) != c.doubted {
+					w.t.Errorf("%v is doubted: %v", doubted, err)
+				}
+			})
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -166,6 +167,66 @@ func TestAnEndedChannelListsWhatItsStoresStillHaveWhileArchivesAreSilent(t *test
 				lacking.is(503)
 				plain.is(503)
 			}
+		})
+	}
+}
+
+// endInDoubt ends the channel while the archives are silent.
+func (r *rig) endInDoubt() {
+	r.ch = r.ch.EndingAt(r.edge + 1)
+	r.publish(0, time.Hour)
+	r.probing = time.Hour
+	r.pass(25 * time.Second)
+}
+
+func (r *rig) getSlowly(target string) *call {
+	c := r.get(target)
+	r.pass(5 * time.Second)
+	return c
+}
+
+func TestAStoreThatMissedSomeSlotsDoesNotVouchForThem(t *testing.T) {
+	for name, c := range map[string]struct{ from, to int64 }{"the last": {-2, 1}, "one in the middle": {-2, -1}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.deleted.Set(r.edge+c.from, r.edge+c.to, struct{}{})
+				r.endInDoubt()
+				r.getSlowly(playlist).is(503)
+				r.getSlowly(playlist + "?start=" + r.timeOf(r.edge-5)).is(503)
+				r.getSlowly(playlist + "?start=" + r.timeOf(r.edge-5) + "&end=" + r.timeOf(r.edge+c.from)).is(200)
+			})
+		})
+	}
+}
+
+func TestWhatTheStoresHaveShownIsNotListedOnceTheyLackIt(t *testing.T) {
+	for name, from := range map[string]int64{"all of it": -window, "the last slot": 0} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.endInDoubt()
+				r.getSlowly(playlist).is(200)
+				r.deleted.Set(r.edge+from, r.edge+1, struct{}{})
+				r.pass(2 * time.Second)
+				r.getSlowly(playlist).is(503)
+			})
+		})
+	}
+}
+
+func TestAPackagerThatReachesNoArchiveListsOnlyWhatTheStoresHave(t *testing.T) {
+	for name, c := range map[string]struct {
+		freed, cutOff bool
+		status        int
+	}{"they have it": {false, false, 200}, "they do not": {true, false, 503}, "it hears none of them": {true, true, 200}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				if r.unreached = errors.New("no archive can be read"); c.freed {
+					r.deleted.Set(r.ch.First, r.edge+1, struct{}{})
+				}
+				r.cutOff.Store(c.cutOff)
+				r.endInDoubt()
+				r.getSlowly(playlist).is(c.status)
+			})
 		})
 	}
 }

@@ -2,15 +2,12 @@ package origin
 
 import (
 	"context"
-	"sort"
 	"sync/atomic"
 	"time"
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 )
 
@@ -21,7 +18,6 @@ const (
 	trustFor     = 3 * time.Second
 
 	oldestWithin = 500 * time.Millisecond
-	storesWithin = time.Second // to show what they have of the spans that the archives leave in doubt
 )
 
 var expiryLimits = flight.Limits{Running: 512, Jobs: 4096, Callers: 256 << 10, Queued: 500 * time.Millisecond, Timeout: 3 * time.Second}
@@ -35,6 +31,8 @@ type expiry struct {
 	// ending is what is gone of an ended channel's last window, and of the slots just before. Their outcomes outlast their media,
 	// so that no read of them tells.
 	ending atomic.Pointer[deletions]
+	// sightings is when the stores last showed each slot that is in doubt, by timeline.Mono.
+	sightings atomic.Pointer[map[timeline.Slot]time.Duration]
 	// era counts the changes to the channel's retentions and holds. Rows and manifests in memory serve only in their own,
 	// since a change may reach back to slots that have been deleted since they were read.
 	era atomic.Uint64
@@ -111,8 +109,8 @@ func (c *channel) askDeleted(ctx context.Context, s *state) {
 	cluster := o.roster.cluster.Load()
 	from := max(o.options.Core.Floor(ch), ch.End-ch.Slots(2*cluster.Window+cluster.ArchiveSpan))
 	deleted, doubted, err := o.options.Deleted(ctx, ch, min(from, window), ch.End)
-	if err != nil {
-		return
+	if err != nil && (len(doubted) == 0 || !o.options.Core.HearsStores()) {
+		return // a packager that is cut off from everything may still have the last window in memory
 	}
 	if last := c.expiry.ending.Load(); last != nil {
 		for _, doubt := range doubted {
@@ -121,45 +119,10 @@ func (c *channel) askDeleted(ctx context.Context, s *state) {
 			}
 		}
 	}
-	if len(doubted) > 0 {
-		doubted.Delete(c.storedFrom(ctx, ch, doubted[0].From), config.Forever)
+	for _, stored := range c.stillStored(ctx, ch, doubted) {
+		doubted.Delete(stored.From, stored.To)
 	}
 	c.expiry.ending.Store(&deletions{deleted, doubted})
-}
-
-// storedFrom returns a slot at or after from, from which the stores still have all of an ended channel, or config.Forever.
-// They keep what too few regions have recorded and let go in order, so one copy vouches for all the later ones.
-func (c *channel) storedFrom(ctx context.Context, ch *config.Channel, from timeline.Slot) timeline.Slot {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storesWithin) // a silent archive has used up ctx
-	defer cancel()
-	o := c.origin.options
-	if from = max(from, o.Core.Floor(ch)); from >= ch.End {
-		return config.Forever
-	}
-	rows, err := readRows(ctx, o.Core, ch, from, ch.End)
-	if err != nil {
-		return config.Forever
-	}
-	var samples []segments.Decided // each slot's smallest segment
-	for _, row := range rows {
-		var least segments.Decided
-		for track, choice := range row.Tracks {
-			if !choice.IsGap() && (least.Channel == nil || choice.Size < least.Choice.Size) {
-				least = segments.Decided{Ref: segments.Ref{Channel: ch, Track: track, Slot: row.From}, Choice: choice}
-			}
-		}
-		if least.Channel != nil {
-			samples = append(samples, least)
-		}
-	}
-	stored := func(i int) bool { return o.Shelf.AtStores(ctx, samples[i]) }
-	if len(samples) > 0 && stored(0) {
-		return from
-	}
-	if i := sort.Search(len(samples), stored); i < len(samples) {
-		return samples[i].Slot
-	}
-	return config.Forever
 }
 
 // reply sends a response, unless whoever made it has undertaken to.

@@ -56,6 +56,7 @@ type rig struct {
 	alike    bool // every slot has the same outcome, which spares hashing a long history
 
 	unfedArchive bool
+	unreached    error // comes with the archives' doubts
 
 	mu      sync.Mutex
 	gaps    map[timeline.Slot]bool
@@ -97,7 +98,7 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 				case <-time.After(r.probing):
 				case <-ctx.Done():
 					doubted.Set(from, to, struct{}{})
-					return nil, doubted, nil
+					return nil, doubted, r.unreached
 				}
 			}
 			return slices.Clone(r.deleted.Within(from, to)), nil, nil
