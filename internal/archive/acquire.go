@@ -70,9 +70,13 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 	}
 	owner := claim.Owner{Cluster: a.creds.ClusterID(), Region: region.Name}
 	c, err := claim.Read(ctx, store)
-	found := c.ID
+	found, asked := c.ID, false
 	if errors.Is(err, blob.ErrNotFound) {
-		c, err = a.stake(ctx, store, owner, region.Archive.Retention, lost != nil && lost.isAt(region))
+		ours := claim.New(owner)
+		if asked = !a.remembered.isOf(region.Name, cluster); asked {
+			ours.Blind = !a.askWitnesses(ctx, cluster, region.Name, found)
+		}
+		c, err = a.stake(ctx, store, ours, region.Archive.Retention, lost != nil && lost.isAt(region))
 	}
 	if err != nil {
 		return nil, err
@@ -86,19 +90,20 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 	}
 	a.config.TakeDown(marked...)
 	a.viewable.Store(&store)
-	a.askWitnesses(ctx, cluster, region.Name, found)
+	if !asked {
+		a.askWitnesses(ctx, cluster, region.Name, found)
+	}
 	return a.newStint(region, store, c), nil
 }
 
 // stake claims a place that has no claim, and returns the claim that won. The cluster file's retention
 // is in force from the start unless it would at once delete recordings that no retention has touched so far.
 // What lies in a place that was wiped under this packager is only what it has written since.
-func (a *Archive) stake(ctx context.Context, store blob.Store, owner claim.Owner, retention time.Duration, wiped bool) (claim.Claim, error) {
+func (a *Archive) stake(ctx context.Context, store blob.Store, ours claim.Claim, retention time.Duration, wiped bool) (claim.Claim, error) {
 	found, err := claim.Inspect(ctx, &shelf.Shelf{Reader: store}, a.config.Current().Channels, a.decided)
 	if err != nil {
 		return claim.Claim{}, err
 	}
-	ours := claim.New(owner)
 	passed := func(ch *config.Channel) bool { return expire.Reach(ch, a.span, retention, time.Now()) > ch.First }
 	if wiped || found.Expired || !slices.ContainsFunc(found.Recorded, passed) {
 		ours.FirstRetention = retention

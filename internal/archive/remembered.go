@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/base/disk"
@@ -51,21 +52,26 @@ func (a *Archive) loadRemembered(dir string) {
 
 // askWitnesses has a packager take what the other regions have noted of its region's archive, since its data folder may be empty or old.
 // It comes before a stint, since they note whatever they find once the archive is served. id is the archive's, if it is claimed.
-func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, region string, id claim.ID) {
+// It reports whether the region's past is known: it is remembered, or there are other regions and all say that it has none.
+func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, region string, id claim.ID) (known bool) {
 	remembers := a.remembered.isOf(region, cluster)
 	if remembers && a.askedWitnesses {
-		return
+		return true
 	}
 	a.askedWitnesses = true
 	ctx, cancel := context.WithTimeout(ctx, witnessesWithin)
 	defer cancel()
 	accounts, _ := shelf.Each(ctx, a.otherRegions(), func(ctx context.Context, s *shelf.Shelf) (claim.Account, error) {
-		return claim.ReadAccount(ctx, s, region)
+		account, err := claim.ReadAccount(ctx, s, region)
+		if errors.Is(err, blob.ErrNotFound) {
+			return claim.Account{}, nil
+		}
+		return account, err
 	})
 	var best claim.Account
 	for _, other := range cluster.Regions {
-		switch account, answered := accounts[other.Name]; {
-		case !answered:
+		switch account := accounts[other.Name]; {
+		case account.ID == 0:
 		case remembers:
 			a.remembered.Account = a.remembered.CaughtUp(account)
 		case account.ID == best.ID:
@@ -77,6 +83,7 @@ func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, reg
 	if best.ID != 0 {
 		a.remembered = remembered{best, region}
 	}
+	return remembers || best.ID != 0 || len(accounts) > 0 && len(accounts) == len(cluster.Regions)-1
 }
 
 // recall returns what the archive records, and what is in force: the same, but for what a restore has undone.
@@ -90,6 +97,7 @@ func (t *stint) recall(ctx context.Context) (found, inForce claim.Record, err er
 		inForce = t.remembered.Inherited(found)
 	}
 	t.remember(inForce)
+	t.confirmations.Store(&inForce.Confirmed)
 	return found, inForce, nil
 }
 

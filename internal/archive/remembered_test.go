@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/claim"
 	"lockstep/internal/cluster/config"
-	"lockstep/test/openbug"
 )
 
 // safeguards are the ways in which a cluster file can make region a keep the whole channel, or stop doing so.
@@ -165,12 +164,11 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 		for name, c := range map[string]struct {
 			witness bool // another region runs
 			mishap  func(*world)
-			open    bool
 		}{
 			"in another place":                {mishap: func(w *world) { w.region("a").Archive.Dir += "-new" }},
 			"with its data folder":            {witness: true, mishap: forget},
 			"with a damaged data folder":      {witness: true, mishap: func(w *world) { w.must(os.WriteFile(memory(w), nil, 0o600)) }},
-			"with its data folder, and alone": {mishap: forget, open: true},
+			"with its data folder, and alone": {mishap: forget},
 			"and a new packager is first": {mishap: func(w *world) {
 				w.start("a2")
 				w.runBesideAnotherChannel(2)
@@ -201,12 +199,8 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 					w.copyIn("a", backup)
 					w.start("a1")
 					w.runBesideAnotherChannel(10)
-					var judge testing.TB = w.t
-					if c.open {
-						judge = openbug.Expect(w.t, "notice-lost-with-every-record", "was deleted")
-					}
 					if _, err := os.Stat(w.path("a", w.trackKey(0, 1))); err != nil {
-						judge.Errorf("what was restored was deleted: %v", err)
+						w.t.Errorf("what was restored was deleted: %v", err)
 					}
 					w.confirmRetention("a")
 					w.runBesideAnotherChannel(4)

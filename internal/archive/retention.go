@@ -135,10 +135,10 @@ func (t *stint) loadRetention(ctx context.Context, cluster *config.Cluster) erro
 
 // keepRetention reads the retention and holds that the archive records, and moves them towards what the cluster file
 // wants. Once the two agree there is nothing to read until the next file, even if that wants the same:
-// another packager may have recorded one that this one missed.
+// another packager may have recorded one that this one missed. But a blind claim waits for an operator's word.
 func (t *stint) keepRetention(ctx context.Context) error {
 	file := t.config.Standing().Number
-	if _, cluster, region := t.outlook(); t.retentionOf != nil && *t.retentionOf == file && t.retention.Load().obeys(cluster, region) {
+	if _, cluster, region := t.outlook(); t.retentionOf != nil && *t.retentionOf == file && t.retention.Load().obeys(cluster, region) && !t.sparesAny(cluster) {
 		return nil
 	}
 	c, store := t.writer.Claim, t.writer.Store
@@ -224,7 +224,11 @@ func (t *stint) cutoff(ch *config.Channel) (timeline.Slot, object.Held) {
 	}
 	terms := recorded.of(ch)
 	outlook.Wanted = wanted.RetentionIn(region)
-	return t.before(ch, terms.Keeps(outlook)), object.HeldBy(ch, t.span, terms.HoldsOn(wanted))
+	held := object.HeldBy(ch, t.span, terms.HoldsOn(wanted))
+	if spared := t.sparedBelow(ch, terms.Keeps(outlook)); spared > ch.First {
+		held.Set(ch.First, spared, struct{}{})
+	}
+	return t.before(ch, terms.Keeps(outlook)), held
 }
 
 // Held reports whether holds, here or in another region, keep all the slots [from, to), which may be a channel's segments

@@ -42,6 +42,8 @@ type stint struct {
 	described   *config.Cluster // the cluster file of which the archive has a copy
 	retentionOf *uint64         // the number of the cluster file at which retention was last kept, if it has been
 
+	confirmations atomic.Pointer[claim.Confirmations] // as last read; it is set before retention
+
 	canaryAt time.Duration // when the canary was last renewed; it is vouch's own
 
 	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes

@@ -216,7 +216,11 @@ func TestAStoresLastChannelKeepsItsRegionsNoticeWhenItLeavesTheFile(t *testing.T
 	r.waits(left)
 	r.nextFile(2, func(next *config.Cluster) { next.Regions[0].Archive.Retention, next.Channels = shortTerm, nil })
 	if left.countArchives(); left.recordedBelow() > 100 {
-		openbug.Expect(t, "notice-lost-with-every-record", "does not wait").Error("it does not wait for south")
+		t.Error("it does not wait for south")
+	}
+	r.nextFile(3, func(next *config.Cluster) { next.Regions = next.Regions[1:] })
+	if left.countArchives(); left.recordedBelow() != 130 {
+		t.Error("it still waits once south has left the file")
 	}
 }
 

@@ -108,11 +108,11 @@ func (s *Store) sharedTerm(region string) (lowest time.Duration) {
 }
 
 // inForceIn returns the longest that a region may keep the channel. Nobody reports on one that has left the file,
-// so its term falls with the region's word on the others.
+// so its term falls with the region's word on the others, and stands while there are none.
 func (ch *channel) inForceIn(region string) time.Duration {
 	keeps, term := ch.keepsIn(region), ch.archives.termOf(region)
 	if ch.cfg == nil && term > keeps {
-		term = min(term, ch.s.sharedTerm(region))
+		term = min(term, cmp.Or(ch.s.sharedTerm(region), term))
 	}
 	return max(keeps, term)
 }

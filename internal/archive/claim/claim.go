@@ -66,6 +66,8 @@ type Claim struct {
 	// Staked is when the claim was made, in POSIX seconds, or 0 if it does not say. The region's
 	// earlier archives hold nothing newer.
 	Staked int64 `json:"staked,omitzero"`
+	// Blind says that nobody could tell, when the claim was made, whether the region had had an archive before.
+	Blind bool `json:"blind,omitzero"`
 }
 
 // New returns a claim with a fresh id.
