@@ -36,6 +36,9 @@ type archives struct {
 	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
 	relayed     timeline.Slot // a peer's recordedBelow, for a store that has no seat and so gets no reports
 
+	awaitsTerms bool                    // the terms hold back what the cluster file would let go
+	peersWords  map[*peer]timeline.Slot // each one's recordedBelow, for a store that has a seat; see letGoByPeers
+
 	unproven timeline.Slot // so many slots below the floor are still in the ledger; see expire
 	emptied  timeline.Slot // an ended channel has no copy below this
 }
@@ -143,7 +146,9 @@ func (ch *channel) countArchives() {
 	ch.raiseTerms()
 	a.once, a.twice = ch.reached(byFile)
 	once, twice := ch.reached(inForce)
-	a.once, a.twice = min(a.once, once), min(a.twice, twice)
+	letGo := ch.letGoByPeers()
+	a.awaitsTerms = once < a.once || twice < a.twice
+	a.once, a.twice = min(a.once, max(once, letGo)), min(a.twice, max(twice, letGo))
 }
 
 // reached returns the slots below which one archive, and two, hold everything for long enough.

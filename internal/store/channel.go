@@ -79,13 +79,15 @@ type channel struct {
 	wantedAt   time.Duration // running time; when a Want was last answered
 	choresAt   time.Duration // running time
 	askedAt    time.Duration
-	unrepaired int
+
+	floorAskedAt time.Duration
+	unrepaired   int
 }
 
 func (s *Store) channel(id uint64) *channel {
 	ch := s.channels[id]
 	if ch == nil {
-		ch = &channel{s: s, id: id, feeder: s.newFeeder(), askedAt: never, namedAt: s.now.Mono, dueAt: [ages]time.Duration{notDue, notDue}}
+		ch = &channel{s: s, id: id, feeder: s.newFeeder(), askedAt: never, floorAskedAt: never, namedAt: s.now.Mono, dueAt: [ages]time.Duration{notDue, notDue}}
 		ch.reconsider()
 		s.channels[id], s.channelList = ch, append(s.channelList, ch)
 	}
@@ -176,7 +178,7 @@ func (ch *channel) wipe() bool {
 	if len(ch.benches) > 0 && (ch.benches.Last().Number > 0 || ch.succession.Sealed() || ch.founding.leftToAnother()) {
 		ch.renounced = ch.fingerprint
 	}
-	*ch = channel{s: ch.s, id: ch.id, renounced: ch.renounced, feeder: ch.feeder, askedAt: never, dueAt: ch.dueAt}
+	*ch = channel{s: ch.s, id: ch.id, renounced: ch.renounced, feeder: ch.feeder, askedAt: never, floorAskedAt: never, dueAt: ch.dueAt}
 	ch.s.commits.checkpointDue = true
 	return true
 }
@@ -192,8 +194,10 @@ func (ch *channel) chores() {
 	ch.reviewHold()
 	ch.pursueFounding()
 	ch.askForLegacy()
-	if !ch.hasSeat() {
+	if !ch.hasSeat() || ch.archives.awaitsTerms {
 		ch.askForFloor()
+	}
+	if !ch.hasSeat() {
 		return
 	}
 	ch.aim()

@@ -141,6 +141,8 @@ func (ch *channel) hearOfDisk(p *peer, message wire.Message) {
 	case *wire.Archived:
 		if !ch.hasSeat() {
 			ch.archives.relayed = m.Below
+		} else {
+			ch.hearLetGo(p, m.Below)
 		}
 	}
 }

@@ -63,13 +63,14 @@ func (ch *channel) keptFrom() timeline.Slot {
 }
 
 // askForFloor lets a store free what it took under an earlier cluster file. Packagers report their
-// archives only to stores that have a seat, so those pass on what the reports come to.
+// archives only to stores that have a seat, so those pass on what the reports come to. A store whose terms
+// hold it back asks too; see letGoByPeers.
 func (ch *channel) askForFloor() {
 	hasSlots := func(t *track) bool { return len(t.ledger)+len(t.open.Within(0, config.Forever)) > 0 }
-	if ch.s.since(ch.askedAt) < policy.AskFloorEvery || len(ch.s.disk.suspects.queue) == 0 && !slices.ContainsFunc(ch.tracks, hasSlots) {
+	if ch.s.since(ch.floorAskedAt) < policy.AskFloorEvery || len(ch.s.disk.suspects.queue) == 0 && !slices.ContainsFunc(ch.tracks, hasSlots) {
 		return
 	}
-	ch.askedAt = ch.s.now.Mono
+	ch.floorAskedAt = ch.s.now.Mono
 	for _, p := range ch.seatAt(ch.slot()).peers {
 		ch.tell(p, &wire.Want{From: beforeAll, To: beforeAll + 1})
 	}

@@ -247,3 +247,47 @@ func TestAStoreThatHasMissedAFileFreesWhatItsPeersDoWhileARegionIsDown(t *testin
 		openbug.Expect(t, "unsure-store-frees-nothing", "waits for south").Errorf("it waits for south, though its peers know the term")
 	}
 }
+
+// unsureRig has slots at three stores. Two regions have recorded them, and the first stores have missed a file, so that they wait for south.
+func unsureRig(t *testing.T, unsure int) *trio {
+	r := filled(t, 3)
+	r.cluster.Retention, r.cluster.Edition = 30*time.Second, 1
+	r.cluster.Regions = []config.Region{{Name: "south"}, {Name: "north"}, {Name: "west"}}
+	for i := range r.cluster.Regions {
+		r.cluster.Regions[i].Archive.Retention = shortTerm
+	}
+	for _, h := range r.hosts {
+		h.news().archives = archives{}
+		h.news().raiseTerms()
+	}
+	for i, hosts := range [][]*host{r.hosts[unsure:], r.hosts} {
+		r.cluster.Edition = uint64(2 + i)
+		for _, h := range hosts {
+			h.news().raiseTerms()
+		}
+	}
+	return r
+}
+
+func TestAnUnsureStoreFreesOnlyWhatBothPeersHaveAndItsOwnReportsAllow(t *testing.T) {
+	for name, c := range map[string]struct {
+		unsure, reported, copies int
+	}{
+		"both peers are sure":        {1, 130, 0},
+		"its own reports are behind": {1, 100, 1},
+		"one peer is sure":           {2, 130, 2},
+		"no store is sure":           {3, 130, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := unsureRig(t, c.unsure)
+			for i, h := range r.hosts {
+				for region := 1; region <= 2; region++ {
+					(awayRig{r, h}).report(h.news(), region, timeline.Slot([]int{c.reported, 130, 130}[i]))
+				}
+			}
+			r.run(2 * time.Minute)
+			r.expectCopies(100, 130, c.copies)
+			r.expectCopies(130, filledTo, 3)
+		})
+	}
+}

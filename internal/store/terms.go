@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/timeline"
 )
 
 // regionTerm is the longest retention that a region's archive may have in force for a channel, up to lasting. A shorter one in
@@ -115,4 +118,30 @@ func (ch *channel) inForceIn(region string) time.Duration {
 		term = min(term, cmp.Or(ch.s.sharedTerm(region), term))
 	}
 	return max(keeps, term)
+}
+
+// letGoByPeers returns the slot below which no term holds a copy back, since a store that has missed files can only assume its terms.
+// It takes the word of both peers, one of which has accepted each file that came into force. And it counts only below the floor,
+// from where no region records: so a store never moves its floor on their word, and one that is stale frees nothing new.
+func (ch *channel) letGoByPeers() timeline.Slot {
+	if len(ch.archives.peersWords) == 0 || !ch.active() {
+		return 0
+	}
+	below, said := ch.floor.Below, 0
+	for _, p := range ch.seatAt(ch.slot()).peers {
+		if word, ok := ch.archives.peersWords[p]; ok {
+			below, said = min(below, word), said+1
+		}
+	}
+	if said < outcome.Sites-1 {
+		return 0
+	}
+	return below
+}
+
+func (ch *channel) hearLetGo(p *peer, below timeline.Slot) {
+	if ch.archives.peersWords == nil {
+		ch.archives.peersWords = map[*peer]timeline.Slot{}
+	}
+	ch.archives.peersWords[p] = below
 }

@@ -9,7 +9,7 @@
 
 **Cause.** A span was doubted on the archives' word alone, though the stores keep what too few regions have recorded. And showing a span took four reads in a row, which had 3 s.
 
-**Fix.** A packager that is left in doubt reads a segment from the stores. They let go in order, so one copy vouches for all later slots, and halving finds the first.
+**Fix.** A packager that is left in doubt reads a segment from the stores. They let go in order, so one copy vouches for all later slots, and halving finds the first. [That was wrong](new-archive-lists-deleted.md) for a store that had been away.
 Two of the four reads now go at once, so an archive that takes under a second for each shows a span in time.
 
 **Not chosen.** Remembering that a span was kept would list it for as long as a region that has since deleted it stays silent.

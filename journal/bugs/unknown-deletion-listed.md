@@ -12,7 +12,7 @@
 **Fix.** The spans are read at once, and have 3 s. One that a region has marked as expired, that none has shown and that one is silent on is doubted, and a manifest over it answers 503.
 If this region's archive cannot give its mark, another's does.
 
-**Not chosen.** Doubting every span when no archive answers would refuse a channel that has only just ended, which the stores still serve. So a packager that has reached no archive since it started still lists those slots.
+**Not chosen.** Doubting every span when no archive answers would refuse a channel that has only just ended, which the stores still serve. [A later fix](new-archive-lists-deleted.md) does so, and asks the stores.
 
 **Cost.** While a region hangs, a request for an expired channel's manifest may wait 3 s. If the only region that keeps an ended channel is down, that channel's last windows answer 503 as a playlist, unless [the stores still have them](ended-channel-doubted-though-served.md).
 

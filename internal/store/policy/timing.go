@@ -119,7 +119,7 @@ const (
 	// until the last moment at which a move can be taken back, nothing has been done about it.
 	MoveLead = 3 * time.Second
 
-	// AskFloorEvery is how often a store with no seat asks what it no longer needs.
+	// AskFloorEvery is how often a store with no seat, or that waits for a region's notice, asks what it no longer needs.
 	AskFloorEvery = 10 * time.Second
 	// Lull is a pause in writes that suggests the burst at a slot's end is over, and a checkpoint may begin.
 	Lull = 100 * time.Millisecond
