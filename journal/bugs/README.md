@@ -23,7 +23,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [lone-stray-init-sets-slate](lone-stray-init-sets-slate.md) | A stray init segment sets the format of opening slates, unless two sites have sent another |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
-| [new-archive-lists-deleted](new-archive-lists-deleted.md) | A region with a new archive lists an ended channel's deleted recordings |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -39,7 +38,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [trailing-cue-of-an-absent-site](trailing-cue-of-an-absent-site.md) | Trailing pictures are published without their break if no peer knew that they were owed |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
 | [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed can name an init segment that answers 404 |
-| [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region is down, a store that is new or has missed a cluster file frees nothing |
+| [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region is down, a store that is new or has missed a cluster file frees only after both its peers |
 
 ## Fixed
 
@@ -203,6 +202,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
 | [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |
 | [nearly-full-pair-stalls-at-a-gap](nearly-full-pair-stalls-at-a-gap.md) | Two sites that were publishing on time stalled at their first gap, if one disk was nearly full |
+| [new-archive-lists-deleted](new-archive-lists-deleted.md) | A region with a new archive listed an ended channel's deleted recordings |
 | [new-archive-misses-what-had-expired](new-archive-misses-what-had-expired.md) | After a longer retention, a new archive reported as missing what every region had expired |
 | [new-channel-404-at-ingest](new-channel-404-at-ingest.md) | An upload to a channel whose file was still pending got 404, and the store showed as degraded |
 | [new-channel-skips-notice](new-channel-skips-notice.md) | A channel that started while a region was away did not get the region's notice |

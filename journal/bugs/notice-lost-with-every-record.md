@@ -11,6 +11,7 @@ The stores had a like case. If the file that shortens an absent region's retenti
 
 **What is fixed.** A lost notice ends within a day of the new claim. A claim now records that it was made blind: nothing was remembered, and not every other region said that this one is new.
 For a day, or until `confirm --retention`, it deletes nothing that had already passed the retention when it was made. That part does not grow, so no disk fills by it, and all else expires as before.
+On real processes, in one run each, all three restored spans stayed until the confirmation while the live channel went on expiring; `57fe28e` deleted them.
 
 A store keeps a removed channel's term while no other channel tells of a lower one. That backlog does not grow either.
 

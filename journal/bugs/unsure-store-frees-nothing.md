@@ -9,6 +9,7 @@
 
 **What is fixed.** A store whose terms hold it back asks its peers what they have let go, as one with no seat does, and takes their floor. It frees a copy that lies below the floor, if both peers have let it go and its own reports satisfy the cluster file.
 One of the two has accepted each file that came into force, and no region records from below the highest floor.
+On real processes, in one run each way, its floor now kept up with theirs, and a region under notice still got all its backlog.
 
 **What is left.** It frees nothing more while a peer is down or is unsure too, as in a new group. It keeps an ended channel's last windows, which the floor never passes, and under pressure it counts on no archive above the floor.
 
