@@ -179,6 +179,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lease-outlives-suspend](lease-outlives-suspend.md) | A lease outlived its promise on a host that slewed its clock or was suspended |
 | [linked-folder-not-erased](linked-folder-not-erased.md) | A takedown did not erase a folder that had been moved and linked, and could say that it had |
 | [live-mpd-waits-for-history](live-mpd-waits-for-history.md) | After a packager's restart, live DASH answered 503 for a time that grew with the history |
+| [live-reads-crowd-out-archive](live-reads-crowd-out-archive.md) | In a region that was cut off or far away, live viewers made rewinds of its own archive answer 503 |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
 | [log-test-starved-at-its-start](log-test-starved-at-its-start.md) | The test of quiet logs failed on a machine that was starved |
 | [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone had was lost if that site was slow to offer it, or died first |

@@ -15,7 +15,9 @@ var (
 	// errArchiveOnly ends a flight to the stores, none of which has the segment. Its callers go on to
 	// wait for the archive, but the flight's turn is free again.
 	errArchiveOnly = errors.New("only an archive can have the segment")
-	errOtherBytes  = errors.New("the archive holds other bytes than were chosen")
+	// errForgotten is the same for a slot whose outcome the stores no longer give.
+	errForgotten  = errors.New("only an archive can know the slot")
+	errOtherBytes = errors.New("the archive holds other bytes than were chosen")
 )
 
 // Live loads a segment near the live edge and calls done once. It does not block.
@@ -68,9 +70,12 @@ func (s *Shelf) load(r read, done func(*Segment, error)) {
 		}
 		return s.fromHolders(ctx, r)
 	}, func(segment *Segment, err error) {
-		if errors.Is(err, errArchiveOnly) {
-			s.fromArchive(r.Ref, r.chosen, done)
-		} else {
+		switch {
+		case errors.Is(err, errForgotten):
+			s.fromArchive(s.archiveReads, r.Ref, r.chosen, done)
+		case errors.Is(err, errArchiveOnly):
+			s.fromArchive(s.archiveTurns(r), r.Ref, r.chosen, done)
+		default:
 			done(segment, err)
 		}
 	})
@@ -82,7 +87,7 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 	choice, known := r.chosen()
 	switch {
 	case !known:
-		return nil, errArchiveOnly
+		return nil, errForgotten
 	case choice.IsGap():
 		return r.keep(r.Ref, &Segment{}), nil
 	}
@@ -98,7 +103,7 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 	defer cancel()
 	archived, unarchived := make(chan *Segment, 1), make(chan struct{})
 	askArchive := sync.OnceFunc(func() {
-		s.fromArchive(r.Ref, r.chosen, func(segment *Segment, err error) {
+		s.fromArchive(s.archiveTurns(r), r.Ref, r.chosen, func(segment *Segment, err error) {
 			if err != nil {
 				close(unarchived)
 				return
@@ -130,8 +135,17 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 	return nil, err
 }
 
-func (s *Shelf) fromArchive(ref Ref, chosen chooser, done func(*Segment, error)) {
-	s.archiveReads.Do(ref.key(), func(ctx context.Context) (*Segment, error) {
+// archiveTurns says where a read of a slot that the stores still know waits for the archive. If the region has
+// not archived it, the read may wait long for other regions, and must not keep what the region has from its viewers.
+func (s *Shelf) archiveTurns(r read) *flight.Pool[key, *Segment] {
+	if s.sources.IsArchived(r.Ref) {
+		return s.archiveReads
+	}
+	return r.guesses
+}
+
+func (s *Shelf) fromArchive(turns *flight.Pool[key, *Segment], ref Ref, chosen chooser, done func(*Segment, error)) {
+	turns.Do(ref.key(), func(ctx context.Context) (*Segment, error) {
 		if segment := s.cached(ref.key()); segment != nil {
 			return segment, nil
 		}

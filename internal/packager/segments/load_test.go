@@ -43,3 +43,29 @@ func TestAHungArchiveHoldsUpNoRewindThatAStoreCanServe(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestReadsThatLeaveACutOffRegionTakeNoTurnOfItsOwnArchive(t *testing.T) {
+	ignore := func(*segments.Segment, error) {}
+	for name, c := range map[string]struct {
+		crowd      func(*rig, segments.Ref)
+		isArchived bool
+		floor      timeline.Slot
+	}{
+		"live, at a home":            {func(r *rig, ref segments.Ref) { r.Live(ref, choice, ignore) }, true, 0},
+		"live, at a guest":           {func(r *rig, ref segments.Ref) { r.Live(ref, choice, ignore) }, false, 0},
+		"rewinds, at a home":         {func(r *rig, ref segments.Ref) { r.Rewind(ref, ignore) }, true, 0},
+		"rewinds, below their floor": {func(r *rig, ref segments.Ref) { r.Rewind(ref, ignore) }, false, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, []*store{good(never)}, func(r *rig) {
+				r.archived, r.elsewhere, r.isArchived, r.floor = media, 100, c.isArchived, c.floor
+				for n := range timeline.Slot(60) {
+					c.crowd(r, r.ref(r.elsewhere+n))
+				}
+				time.Sleep(time.Second)
+				r.rewindTakes(1, 750*ms)
+				time.Sleep(time.Minute)
+			})
+		})
+	}
+}

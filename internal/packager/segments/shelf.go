@@ -113,6 +113,7 @@ type class struct {
 	cache    *weighted.LRU[key, *Segment]
 	flights  *flight.Pool[key, *Segment]
 	joins    *flight.Pool[key, *Segment] // apart from flights, which they wait for
+	guesses  *flight.Pool[key, *Segment] // reads of archives for what the region is not known to have archived
 	priority wire.Priority
 
 	flightRoom, joinRoom room
@@ -127,6 +128,7 @@ func newClass(ctx context.Context, limits flight.Limits, priority wire.Priority,
 	return class{
 		cache: weighted.New[key](0, dropped), priority: priority,
 		flights: flight.NewPool[key, *Segment](ctx, limits), joins: flight.NewPool[key, *Segment](ctx, limits),
+		guesses: flight.NewPool[key, *Segment](ctx, archiveLimits),
 	}
 }
 

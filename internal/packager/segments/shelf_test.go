@@ -77,6 +77,7 @@ type rig struct {
 	isArchived, strained bool
 	archived             []byte        // nil if the archive has nothing
 	hung                 bool          // the archive answers nothing
+	elsewhere            timeline.Slot // if set, from here on the archive must ask regions that answer nothing
 	floor                timeline.Slot // the stores know nothing below it
 	size                 uint32        // if set, what outcomes give as the size
 	unheard              bool          // the outcome comes only while the archive is asked
@@ -113,8 +114,10 @@ func (r *rig) Homes(segments.Ref) (homes []segments.Holder) {
 	return homes
 }
 
-func (r *rig) Strained() bool               { return r.strained }
-func (r *rig) IsArchived(segments.Ref) bool { return r.isArchived }
+func (r *rig) Strained() bool                   { return r.strained }
+func (r *rig) IsArchived(ref segments.Ref) bool { return r.isArchived && !r.isElsewhere(ref) }
+
+func (r *rig) isElsewhere(ref segments.Ref) bool { return r.elsewhere > 0 && ref.Slot >= r.elsewhere }
 
 func (r *rig) Get(values []outcome.Value, _ func(int64, func([]byte) error) error) (bodies [][]byte) {
 	for _, value := range values {
@@ -129,8 +132,8 @@ func (r *rig) Put(value outcome.Value, body []byte) {
 	}
 }
 
-func (r *rig) Archived(ctx context.Context, _ segments.Ref) ([]byte, error) {
-	if r.hung {
+func (r *rig) Archived(ctx context.Context, ref segments.Ref) ([]byte, error) {
+	if r.hung || r.isElsewhere(ref) {
 		<-ctx.Done()
 	}
 	if r.unheard {
