@@ -47,6 +47,9 @@ func (a *Archive) Run(ctx context.Context) {
 			}
 			lost, retry = t, minClaimRetry
 		}
+		if ctx.Err() == nil {
+			a.live.Claimed(0)
+		}
 		select {
 		case <-time.After(retry):
 		case <-a.changed:

@@ -44,6 +44,9 @@ type Live interface {
 	record.Live
 	// End returns the slot at which the channel was decided to end, or config.Forever.
 	End(ch *config.Channel) timeline.Slot
+	// Claimed says which archive this packager finds in its region's place. With id 0 it can vouch for none, and what was
+	// reported before is in doubt. A packager that merely starts or stops says nothing.
+	Claimed(id uint64)
 	// Archived says that the archive with this id durably holds all that the stores have below a slot, but for what
 	// is older than keeps and outside ch's holds; zero is for ever. With id 0, this packager no longer speaks for the channel.
 	Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration)

@@ -52,9 +52,11 @@ func (d *distant) Rows(ch *config.Channel, from, to timeline.Slot) (rows []outco
 	return rows, true
 }
 
-func (*distant) Floor(ch *config.Channel) timeline.Slot                     { return ch.First }
-func (*distant) End(ch *config.Channel) timeline.Slot                       { return ch.End }
-func (*distant) Init(*config.Channel, outcome.InitName) []byte              { return tiny }
+func (*distant) Floor(ch *config.Channel) timeline.Slot        { return ch.First }
+func (*distant) End(ch *config.Channel) timeline.Slot          { return ch.End }
+func (*distant) Init(*config.Channel, outcome.InitName) []byte { return tiny }
+func (*distant) Claimed(uint64)                                {}
+
 func (*distant) AlsoArchived(*config.Channel, timeline.Slot, timeline.Slot) {}
 
 func (*distant) Archived(*config.Channel, uint64, timeline.Slot, time.Duration) {}

@@ -85,21 +85,28 @@ func (t *stint) run(ctx context.Context) error {
 	running.Go(func() { t.keepTime(ctx) })
 	end(t.assign(ctx, &running))
 	running.Wait()
-	for _, d := range *t.duties.Load() {
-		t.live.Archived(d.channel.Load(), 0, 0, 0)
-	}
 	t.beginEra()
 	return context.Cause(ctx)
 }
 
 // vouch tells the stores how far each channel is archived. It notes that first, and then reads the
 // claim: if that is still the same, so is the place that the writes went to. It returns when it is not.
+// The packager repeats a report until it is withdrawn, so none may outlast its duty or this call.
 func (t *stint) vouch(ctx context.Context) error {
 	var (
 		checkedAt time.Duration
 		checked   *config.Cluster
 		told      = map[*duty]bool{} // and whether all of its chain had been checked by then
 	)
+	withdrawAllBut := func(held map[*duty]record.Extent) {
+		for d := range told {
+			if _, still := held[d]; !still {
+				t.live.Archived(d.channel.Load(), 0, 0, 0)
+				delete(told, d)
+			}
+		}
+	}
+	defer withdrawAllBut(nil)
 	for sleep(ctx, tickEvery) {
 		cluster, held, untold := t.config.Current(), map[*duty]record.Extent{}, false
 		recent := map[*duty]mend.Run{}
@@ -110,6 +117,7 @@ func (t *stint) vouch(ctx context.Context) error {
 				held[d], untold = extent, untold || !before || !whole && extent.Unchecked == config.Forever
 			}
 		}
+		withdrawAllBut(held)
 		if cluster == checked && !untold && timeline.Mono()-checkedAt < t.checkEvery(cluster, len(held)) {
 			continue
 		}
@@ -133,12 +141,8 @@ func (t *stint) vouch(ctx context.Context) error {
 		maps.DeleteFunc(held, func(d *duty, _ record.Extent) bool {
 			return claim.Longer(d.vouchesFor, t.owes(cluster, d.channel.Load())) != d.vouchesFor
 		})
-		for d := range told {
-			if _, still := held[d]; !still {
-				t.live.Archived(d.channel.Load(), 0, 0, 0)
-			}
-		}
-		clear(told)
+		withdrawAllBut(held)
+		t.live.Claimed(id)
 		for d, extent := range held {
 			t.live.Archived(d.channel.Load(), id, extent.Held(), d.vouchesFor)
 			t.live.AlsoArchived(d.channel.Load(), recent[d].From, recent[d].To)

@@ -194,6 +194,9 @@ type packager struct {
 	delays atomic.Bool               // its next write of the canary is given up
 	late   atomic.Pointer[lateWrite] // which may yet land
 
+	finds     atomic.Pointer[uint64] // the archive that it last said it finds
+	reportsOn atomic.Uint64          // the archive of the report that it would repeat
+
 	lastWord         atomic.Int64 // the slot below which it last said that the archive holds all
 	alsoFrom, alsoTo atomic.Int64 // its last word on what lies beyond the holes
 }
@@ -314,7 +317,10 @@ func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte
 // Archived checks the report before the stores act on it: the archive has all that they have below.
 func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
 	w := s.w
-	if ch.Name != w.ch.Name || id == 0 {
+	if ch.Name != w.ch.Name {
+		return
+	}
+	if s.reportsOn.Store(id); id == 0 {
 		return
 	}
 	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
@@ -336,6 +342,8 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 	s.lastWord.Store(below)
 	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below), keeps, ch.HoldsID()} })
 }
+
+func (s stores) Claimed(id uint64) { s.finds.Store(&id) }
 
 // AlsoArchived checks that the archive has those slots.
 func (s stores) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {

@@ -9,8 +9,6 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-const reportEvery = 5 * time.Second
-
 // archive is how far this packager's region has archived a channel.
 type archive struct {
 	id     uint64 // the archive's; 0 while this packager does not speak for the channel
@@ -23,6 +21,18 @@ type archive struct {
 	alsoFrom, alsoTo timeline.Slot
 }
 
+// Claimed says which archive this packager finds in its region's place, or with id 0 that it can vouch for none.
+// The stores are told so on every channel on which it does not report.
+func (p *Packager) Claimed(id uint64) {
+	if p.claimed != nil && p.claimed.Archive == id {
+		return
+	}
+	p.claimed = &wire.Claimed{Archive: id}
+	for _, ch := range p.channelList {
+		ch.archive.toldAt = p.now.Mono - wire.ReportEvery
+	}
+}
+
 // ArchivedIn says that this region's archive, which has that id, holds all that the stores have below a
 // slot, but for what is older than keeps and outside cfg's holds; zero is for ever. What was said of another id, under other
 // terms or of later slots no longer holds. With id 0 the packager stops reporting.
@@ -32,7 +42,7 @@ func (p *Packager) ArchivedIn(cfg *config.Channel, id uint64, below timeline.Slo
 		return
 	}
 	if holds := cfg.HoldsID(); id != ch.archive.id || keeps != ch.archive.keeps || holds != ch.archive.holds || below < ch.archive.mark.Below {
-		ch.archive = archive{id: id, keeps: keeps, holds: holds, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - reportEvery}
+		ch.archive = archive{id: id, keeps: keeps, holds: holds, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - wire.ReportEvery}
 	}
 	ch.archive.below = below
 }
@@ -40,7 +50,7 @@ func (p *Packager) ArchivedIn(cfg *config.Channel, id uint64, below timeline.Slo
 // AlsoArchived adds to ArchivedIn that the archive holds [from, to), beyond its holes. It replaces what was said before.
 func (p *Packager) AlsoArchived(cfg *config.Channel, from, to timeline.Slot) {
 	if ch := p.channels[cfg.ID()]; ch != nil && (from != ch.archive.alsoFrom || to != ch.archive.alsoTo) {
-		ch.archive.alsoFrom, ch.archive.alsoTo, ch.archive.toldAt = from, to, p.now.Mono-reportEvery
+		ch.archive.alsoFrom, ch.archive.alsoTo, ch.archive.toldAt = from, to, p.now.Mono-wire.ReportEvery
 	}
 }
 
@@ -53,7 +63,11 @@ func (p *Packager) IsArchived(cfg *config.Channel, n timeline.Slot) bool {
 // reportArchived tells the stores what they may free. They answer with their floors.
 func (ch *channel) reportArchived() {
 	a := &ch.archive
-	if a.id == 0 || ch.visit != nil {
+	if ch.visit != nil {
+		return
+	}
+	if a.id == 0 {
+		ch.reportClaim()
 		return
 	}
 	if a.mark.Below < ch.floor.Below && ch.floor.Below <= a.below {
@@ -62,12 +76,23 @@ func (ch *channel) reportArchived() {
 	if a.below > max(a.mark.Below, ch.floor.Below) && a.below <= ch.whole {
 		a.mark, _ = ch.markAt(a.mark, a.below)
 		a.mark.Unfed = ch.unfedBelow(a.mark.Below)
-	} else if ch.p.since(a.toldAt) < reportEvery {
+	} else if ch.p.since(a.toldAt) < wire.ReportEvery {
 		return
 	}
 	a.toldAt = ch.p.now.Mono
 	for _, s := range ch.voters(config.Always) {
 		ch.tell(s, &wire.Archived{Bookmark: a.mark, Archive: a.id, AlsoFrom: a.alsoFrom, AlsoTo: a.alsoTo, Keeps: a.keeps, Holds: a.holds})
+	}
+}
+
+// reportClaim lets the stores doubt what they were told before, by this packager or by one that has gone.
+func (ch *channel) reportClaim() {
+	if ch.p.claimed == nil || ch.p.since(ch.archive.toldAt) < wire.ReportEvery {
+		return
+	}
+	ch.archive.toldAt = ch.p.now.Mono
+	for _, s := range ch.voters(config.Always) {
+		ch.tell(s, ch.p.claimed)
 	}
 }
 

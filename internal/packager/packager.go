@@ -61,6 +61,7 @@ type Packager struct {
 	now     timeline.Instant
 
 	wasHalted func(*config.Channel) bool
+	claimed   *wire.Claimed // nil until it has looked at its archive
 
 	// Each map has a list beside it, so that every walk is in a repeatable order.
 	stores      map[string]*peer

@@ -20,6 +20,8 @@ type rig struct {
 	cfg  *config.Channel
 	view View
 	last *wire.Question // that it asked
+
+	claims []uint64 // that it sent, to all stores
 }
 
 var start = timeline.Instant{Mono: time.Second, Wall: time.Unix(204, 0)}
@@ -45,6 +47,9 @@ func (r *rig) Send(_ string, envelope []byte) {
 	for _, item := range items {
 		if q, ok := item.Message.(*wire.Question); ok {
 			r.last = q
+		}
+		if c, ok := item.Message.(*wire.Claimed); ok {
+			r.claims = append(r.claims, c.Archive)
 		}
 	}
 }
@@ -259,4 +264,25 @@ func TestWhatAnArchiveHasLostIsNoLongerReported(t *testing.T) {
 	if r.ArchivedIn(r.cfg, 1, 110, 0); a.mark.Below > 110 || r.IsArchived(r.cfg, 110) {
 		t.Errorf("the packager goes on saying %+v", *a)
 	}
+}
+
+func TestAHomeWithNoReportRepeatsWhichArchiveItFinds(t *testing.T) {
+	r, now := newRig(nil), start
+	expect := func(when string, after time.Duration, want ...uint64) {
+		r.claims, now.Mono = nil, now.Mono+after
+		if r.Tick(now); !slices.Equal(r.claims, slices.Repeat(want, outcome.Sites)) {
+			t.Errorf("%s: the stores are told %v; want %v each", when, r.claims, want)
+		}
+	}
+	expect("before its first look", wire.ReportEvery)
+	r.Claimed(1)
+	expect("with no report yet", choresEvery, 1)
+	r.ArchivedIn(r.cfg, 1, 100, 0)
+	expect("while it reports", wire.ReportEvery)
+	r.ArchivedIn(r.cfg, 0, 0, 0)
+	expect("once its duty has ended", choresEvery, 1)
+	r.Claimed(0)
+	expect("when the archive is lost", choresEvery, 0)
+	expect("just afterwards", choresEvery)
+	expect("later", wire.ReportEvery, 0)
 }

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
 // archivesNeeded is how many archives must hold a slot before it may expire, if the cluster file has
@@ -51,23 +52,28 @@ type report struct {
 	keeps  time.Duration // up to lasting; it is not saved
 	holds  uint64        // as in wire.Archived; nor is this
 	said   time.Duration // keeps as it came, whatever the file says; nor is this
-	heard  bool          // since this store started; while it was down, the archive may have been replaced
+	heard  bool          // since this store started, and since it was last put in doubt; meanwhile the archive may have been replaced
 
 	alsoFrom, alsoTo timeline.Slot // it holds these too, by its latest word; see inTwoArchives
 
-	lastWords map[string]timeline.Slot // of each packager, since this store started
+	lastWords map[string]timeline.Slot // of each packager, since then
+	speakers  []speaker                // the packagers whose last message on the channel was a report
+}
+
+// speaker is a packager, and when it last reported.
+type speaker struct {
+	name string
+	at   time.Duration
 }
 
 // hearPackagerArchived takes a packager's report for its region. A channel's two homes differ by a little, so a
 // report counts for less only when a packager's word is new or goes back: the archive may be a restored backup.
 func (ch *channel) hearPackagerArchived(p *peer, m *wire.Archived) {
 	ch.hearArchived(p.place, m)
-	a := &ch.archives
-	i := slices.IndexFunc(a.reports, func(r report) bool { return r.region == p.place })
-	if i < 0 {
+	r := ch.archives.reportOf(p.place)
+	if r == nil {
 		return
 	}
-	r := &a.reports[i]
 	if last, said := r.lastWords[p.name]; m.Below < r.below && (!said || m.Below < last) {
 		r.below = m.Below
 		ch.saveArchives()
@@ -77,6 +83,34 @@ func (ch *channel) hearPackagerArchived(p *peer, m *wire.Archived) {
 		r.lastWords = map[string]timeline.Slot{}
 	}
 	r.lastWords[p.name] = m.Below
+	ch.dropSpeaker(r, p)
+	r.speakers = append(r.speakers, speaker{p.name, ch.s.now.Mono})
+}
+
+// dropSpeaker takes a packager from a report's speakers, with all that have fallen silent.
+func (ch *channel) dropSpeaker(r *report, p *peer) {
+	r.speakers = slices.DeleteFunc(r.speakers, func(s speaker) bool { return s.name == p.name || ch.s.since(s.at) > policy.ReportStands })
+}
+
+// hearClaimed stops counting a region's report, until the next, if a home does not find that archive and no other
+// speaks for it. One that does shows the fault to be the sender's own. Silence alone puts nothing in doubt.
+func (ch *channel) hearClaimed(p *peer, m *wire.Claimed) {
+	r := ch.archives.reportOf(p.place)
+	if r == nil {
+		return
+	}
+	if ch.dropSpeaker(r, p); r.id != m.Archive && len(r.speakers) == 0 {
+		r.heard, r.lastWords, ch.s.disk.doubted[p.place] = false, nil, true
+		ch.countArchives()
+	}
+}
+
+// reportOf returns nil if the region has made none.
+func (a *archives) reportOf(region string) *report {
+	if i := slices.IndexFunc(a.reports, func(r report) bool { return r.region == region }); i >= 0 {
+		return &a.reports[i]
+	}
+	return nil
 }
 
 // hearArchived takes a region's report.
@@ -85,6 +119,7 @@ func (ch *channel) hearArchived(region string, m *wire.Archived) {
 	if m.Archive == 0 {
 		return
 	}
+	delete(ch.s.disk.doubted, region)
 	a := &ch.archives
 	i := slices.IndexFunc(a.reports, func(r report) bool { return r.region == region })
 	if i < 0 {
@@ -241,9 +276,12 @@ func upToLasting(retention time.Duration) time.Duration {
 }
 
 // believes reports whether a report counts. One from before the start does only for a channel that has
-// left the cluster file, since nobody will repeat it.
+// left the cluster file, since nobody will repeat it. Nor will anybody withdraw it, so it goes by the region's other channels.
 func (ch *channel) believes(r report) bool {
-	return ch.keepsIn(r.region) > 0 && (r.heard || ch.cfg == nil && !ch.misfit)
+	if ch.cfg == nil && !ch.misfit {
+		return ch.keepsIn(r.region) > 0 && !ch.s.disk.doubted[r.region]
+	}
+	return ch.keepsIn(r.region) > 0 && r.heard
 }
 
 // recordedBelow returns the slot below which enough archives are known to hold everything.

@@ -27,6 +27,7 @@ type keeping struct {
 	room       Room
 	refusedAt  time.Duration     // when the disk last refused uploads; 0 if it has not
 	archiveIDs map[string]uint64 // by region
+	doubted    map[string]bool   // regions that have reported on no channel since a report of theirs was put in doubt
 	suspects   suspects
 	shedding   shedding
 	refillDue  bool // some copies that it should hold are neither held nor queued for repair
@@ -36,7 +37,7 @@ type keeping struct {
 
 func newKeeping() keeping {
 	return keeping{
-		salvaged: map[uint64]uint64{}, archiveIDs: map[string]uint64{},
+		salvaged: map[uint64]uint64{}, archiveIDs: map[string]uint64{}, doubted: map[string]bool{},
 		suspects: suspects{known: map[suspect]bool{}, since: map[place]time.Duration{}, garbled: map[place]bool{}},
 	}
 }

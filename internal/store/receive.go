@@ -128,6 +128,8 @@ func (ch *channel) hearPackager(p *peer, message wire.Message) {
 	case *wire.Archived:
 		ch.hearPackagerArchived(p, m)
 		ch.tell(p, &wire.Floor{Bookmark: ch.floor})
+	case *wire.Claimed:
+		ch.hearClaimed(p, m)
 	default:
 		// A packager's word on outcomes counts only when an operator has asked for it.
 		if ch.s.recovery.running {

@@ -190,6 +190,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [longer-retention-lists-expired](longer-retention-lists-expired.md) | After a longer retention or a late hold, `start=` playlists listed segments that were gone |
 | [longer-retention-revives-ended-channel](longer-retention-revives-ended-channel.md) | A longer retention turned an ended, expired channel into a hole that never mended |
 | [longest-region-down-stops-live](longest-region-down-stops-live.md) | Losing the one region with the longest retention stopped live, though two others archived |
+| [lost-archive-still-counted](lost-archive-still-counted.md) | Stores went on freeing on the word of an archive that was lost |
 | [lost-long-archive-passes-as-expired](lost-long-archive-passes-as-expired.md) | What only an unmounted or lost archive had kept answered 410, and nothing reported it |
 | [lost-records-delete-media](lost-records-delete-media.md) | A store whose `state` folder was missing or old deleted its intact media within seconds |
 | [manifests-misdescribe-media](manifests-misdescribe-media.md) | Manifests misdescribed codecs, languages and bitrates, and an ended channel's MPD never ended |
@@ -305,6 +306,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [scrub-misses-bad-block](scrub-misses-bad-block.md) | The scrub of a large store checked a twelfth of the copies that were at two sites only |
 | [second-copy-behind-a-lost-offer](second-copy-behind-a-lost-offer.md) | A slot stayed undecided for good if a site's offered copy went bad and it had another |
 | [second-encoder-displaces-first](second-encoder-displaces-first.md) | A second encoder's init segment cut off the one that was running |
+| [second-home-reports-old-archive](second-home-reports-old-archive.md) | A second home went on reporting its region's former archive |
 | [segments-after-part-takeover](segments-after-part-takeover.md) | After another site filled in one part, later segments and clips did not decode |
 | [short-copy-gives-slot-up](short-copy-gives-slot-up.md) | A slot became a gap at once after short copies, though a complete one followed inside the deadline |
 | [short-copy-gives-up-backlog](short-copy-gives-up-backlog.md) | A short copy in an encoder's backlog turned the whole ones behind it into gaps |

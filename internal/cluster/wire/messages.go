@@ -37,6 +37,7 @@ var blanks = [...]func() Message{
 	14: func() Message { return new(End) },
 	15: func() Message { return new(Lack) },
 	16: func() Message { return new(Founding) },
+	17: func() Message { return new(Claimed) },
 	20: func() Message { return new(Leaving) },
 	21: func() Message { return new(Staying) },
 	30: func() Message { return new(Shun) },
@@ -205,6 +206,18 @@ func (m *Archived) code(c *codec.Coder) {
 		codec.Fixed(c, &m.Holds)
 	}
 }
+
+// ReportEvery is how often a home repeats its Archived or its Claimed.
+const ReportEvery = 5 * time.Second
+
+// Claimed takes the place of Archived from a home that has no report to make on the channel. What its region has
+// reported of any other archive does not count, unless another packager there goes on reporting it.
+type Claimed struct {
+	Archive uint64 // the id of the one that the sender finds; 0 if it finds none that it can vouch for
+}
+
+func (*Claimed) kind() kind            { return 17 }
+func (m *Claimed) code(c *codec.Coder) { codec.Fixed(c, &m.Archive) }
 
 // Question asks how far a store has voted. Its Answer repeats it.
 type Question struct {

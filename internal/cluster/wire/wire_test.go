@@ -52,6 +52,7 @@ var samples = []Message{
 	&Row{outcome.Row{From: 7, To: 8, Tracks: []outcome.Choice{{Value: media, Holders: 3}, {}}}},
 	&Want{From: 7, To: 70},
 	&Archived{outcome.Bookmark{Below: 900, PeriodStart: 30}, 77, 950, 990, time.Hour, 5},
+	&Claimed{Archive: 77},
 	&Leaving{Track: 1, Slot: 7, Nonce: 9, Take: true},
 	&Staying{Leaving: Leaving{Track: 1, Slot: 7, Nonce: 9}, Keeps: true},
 	&question,

@@ -190,6 +190,10 @@ func (n forArchive) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.AlsoArchived(ch, from, to) })
 }
 
+func (n forArchive) Claimed(id uint64) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Claimed(id) })
+}
+
 func (n forArchive) Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.ArchivedIn(ch, id, below, keeps) })
 }

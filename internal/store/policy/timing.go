@@ -119,6 +119,8 @@ const (
 	// until the last moment at which a move can be taken back, nothing has been done about it.
 	MoveLead = 3 * time.Second
 
+	// ReportStands is how long a packager's report outweighs its fellow home's word that the archive is not there. It allows for a lost repeat.
+	ReportStands = 12 * time.Second
 	// AskFloorEvery is how often a store with no seat, or that waits for a region's notice, asks what it no longer needs.
 	AskFloorEvery = 10 * time.Second
 	// Lull is a pause in writes that suggests the burst at a slot's end is over, and a checkpoint may begin.

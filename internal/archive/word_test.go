@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"os"
+	"testing"
+	"time"
+)
+
+func TestAPackagerSaysWhenItCannotVouchForItsArchive(t *testing.T) {
+	for _, fault := range []string{"out of reach", "gone", "gone at a start"} {
+		inWorld(t, func(w *world) {
+			w.keep = true
+			p, dir := w.start(w.home("a")), w.region("a").Archive.Dir
+			w.run(3 * spanTime)
+			id := p.reportsOn.Load()
+			expect := func(when string, want uint64) {
+				if finds := p.finds.Load(); id == 0 || finds == nil || *finds != want {
+					w.t.Errorf("%s, %s: the packager does not say that it finds archive %d", fault, when, want)
+				}
+			}
+			if fault == "gone at a start" {
+				w.stop(p.name)
+			}
+			expect("before", id)
+			if fault == "out of reach" {
+				w.inject(func(_, _, _ string) error { return errInjected })
+			} else {
+				w.must(os.Rename(dir, dir+".lost"))
+				w.must(os.WriteFile(dir, nil, 0o600))
+			}
+			if fault == "gone at a start" {
+				p = w.start(p.name)
+			}
+			w.run(2 * spanTime)
+			expect("meanwhile", 0)
+			if w.inject(nil); fault != "out of reach" {
+				w.must(os.Remove(dir))
+				w.must(os.Rename(dir+".lost", dir))
+			}
+			w.run(3 * spanTime)
+			if expect("afterwards", id); p.reportsOn.Load() != id {
+				w.t.Errorf("%s: the archive is back, and is not reported", fault)
+			}
+		})
+	}
+}
+
+func TestAReportEndsWithItsDuty(t *testing.T) {
+	for delay := time.Duration(0); delay < spanTime; delay += spanTime / 4 {
+		inWorld(t, func(w *world) {
+			owner, deputy := w.startPair()
+			w.stop(owner.name)
+			if w.run(3*spanTime + delay); deputy.reportsOn.Load() == 0 {
+				w.t.Fatal("the second home does not cover")
+			}
+			for w.start(owner.name); (*deputy.stint.Load().duties.Load())[w.ch.Name] != nil; {
+				w.run(tickEvery / 5)
+			}
+			w.stop(owner.name, deputy.name) // the stint ends before its next look at the claim
+			if deputy.reportsOn.Load() != 0 {
+				w.t.Errorf("after %s: the second home's report outlasts its duty and its stint", delay)
+			}
+		})
+	}
+}

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
+)
+
+func TestAnArchiveCountsUntilAHomeMissesItAndNoOtherSpeaksForIt(t *testing.T) {
+	r := filled(t, 3)
+	ch := r.hosts[0].news()
+	first, second := &peer{name: "first", place: "north"}, &peer{name: "second", place: "north"}
+	r.archive("south", 140, 2)
+	for _, step := range []struct {
+		what    string
+		after   time.Duration
+		from    *peer
+		message wire.Message
+		want    timeline.Slot
+	}{
+		{"the first home reports", 0, first, archivedTo(120, 1), 120},
+		{"it stops, and the second finds the same archive", 20 * time.Second, second, &wire.Claimed{Archive: 1}, 120},
+		{"the second covers", 0, second, archivedTo(125, 1), 125},
+		{"the first is back, and alone cannot reach it", 2 * wire.ReportEvery, first, &wire.Claimed{}, 125},
+		{"nor can the second", 0, second, &wire.Claimed{}, 100},
+		{"it is back whole", 0, first, archivedTo(130, 1), 130},
+		{"another has taken its place, and records nothing", 0, first, &wire.Claimed{Archive: 3}, 100},
+		{"a backup is put back", 0, second, archivedTo(127, 1), 127},
+		{"the second has died, and the first starts and finds none", 20 * time.Second, first, &wire.Claimed{}, 100},
+	} {
+		r.run(step.after)
+		if ch.hearPackager(step.from, step.message); max(ch.recordedBelow(), 100) != step.want {
+			t.Errorf("%s: two archives count below %d; want %d", step.what, ch.recordedBelow(), step.want)
+		}
+	}
+}
+
+func TestALostArchiveDoesNotCountForARemovedChannel(t *testing.T) {
+	r := filled(t, 3)
+	a, home := r.hosts[0], &peer{name: "first", place: "north"}
+	removed := a.channel(99)
+	removed.hearArchived("north", archivedTo(120, 1))
+	removed.hearArchived("south", archivedTo(120, 2))
+	for i, message := range []wire.Message{archivedTo(120, 1), &wire.Claimed{}, archivedTo(120, 1)} {
+		a.news().hearPackager(home, message)
+		if removed.countArchives(); (removed.recordedBelow() == 120) != (i != 1) {
+			t.Errorf("after message %d, two archives count below %d", i, removed.recordedBelow())
+		}
+	}
+}
