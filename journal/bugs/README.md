@@ -14,6 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
+| [feed-unstated-look-followed-late](feed-unstated-look-followed-late.md) | A feed that starts or stops stating its look has a slot or two in the old one |
 | [filler-without-its-styp](filler-without-its-styp.md) | Filler can be published if its `styp` is lost or very late |
 | [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lose their disks, nodes can end up on an old cluster file |
 | [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores on the last of their room can agree on a gap that the third site's encoder keeps whole |

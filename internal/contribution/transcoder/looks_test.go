@@ -35,7 +35,7 @@ const (
 	h265HLG = h265 + ":atc-sei=18"
 )
 
-func pipe(t *testing.T, input []byte, program, format string, args ...any) []byte {
+func pipe(t testing.TB, input []byte, program, format string, args ...any) []byte {
 	cmd := exec.Command(program, strings.Fields("-v error "+fmt.Sprintf(format, args...))...)
 	cmd.Stdin = bytes.NewReader(input)
 	out, err := cmd.Output()
@@ -87,13 +87,14 @@ func play(t *testing.T, stream []byte) *site {
 }
 
 // seen demands that a slot is green all over, and returns what its init segment states.
-func (s *site) seen(t *testing.T, n timeline.Slot) string {
+func (s *site) seen(t testing.TB, n timeline.Slot) string {
 	s.Lock()
 	segment := bytes.Join(s.copies[0][first+n], nil)
 	s.Unlock()
 	for p := range slices.Chunk(pipe(t, segment, "ffmpeg", "-i - -vf scale=8:6:flags=area+accurate_rnd -pix_fmt rgb24 -f rawvideo -"), 3) {
 		if off := func(i, want int) int { return max(int(p[i])-want, want-int(p[i])) }; max(off(0, 0x20), off(1, 0xc0), off(2, 0x40)) > 8 {
-			t.Fatalf("slot %d has the colour %x, want 20c040", n, p)
+			t.Errorf("slot %d has the colour %x, want 20c040", n, p)
+			break
 		}
 	}
 	return strings.TrimSpace(string(pipe(t, segment, "ffprobe", "-show_entries stream=display_aspect_ratio,color_space,color_transfer,color_range -of csv=p=0 -")))
@@ -235,7 +236,7 @@ func TestHEVCThatSeldomStatesItsColourKeepsItsSlots(t *testing.T) {
 	})
 }
 
-// The feed states no more from within slot 1, or from the start of slot 2. No slot is lost, and the one in which a site takes that for a change may be shown wrongly.
+// The feed states no more from within slot 1, or from the start of slot 2. No slot is lost.
 func TestAFeedThatStopsStatingItsLookIsFollowedAtNoCost(t *testing.T) {
 	for name, c := range map[string]struct {
 		stating  string
@@ -256,12 +257,13 @@ func TestAFeedThatStopsStatingItsLookIsFollowedAtNoCost(t *testing.T) {
 					s.await(t, "four slots", func() bool {
 						return slices.Equal(s.complete(0, first), slots) && slices.Equal(s.complete(1, first), slots)
 					})
-					for n := range timeline.Slot(1 + when) {
-						s.seen(t, n)
-					}
-					for _, n := range slots[c.followed[when]:] {
-						if got := s.seen(t, n); got != want {
-							t.Errorf("slot %d states %s, want %s", n, got, want)
+					for _, n := range slots {
+						var judge testing.TB = t
+						if n > int64(when) && n < c.followed[when] {
+							judge = openbug.Expect(t, "feed-unstated-look-followed-late", fmt.Sprint("slot ", n, " "))
+						}
+						if got := s.seen(judge, n); n >= 2 && got != want {
+							judge.Errorf("slot %d states %s, want %s", n, got, want)
 						}
 					}
 				}

@@ -1,0 +1,12 @@
+# A feed that starts or stops stating its look has a slot or two in the old one (open)
+
+**Found by** a model, as the cost of [keeping such slots](feed-unstated-look-costs-slots.md).
+
+**How it shows.** The rest of the slot in which a feed goes from HLG or full range to no stated colour, or the other way, is published in the old look. It used to be a gap.
+If HDR ends that way at a slot's start, the whole slot is SDR marked as HDR. `57fe28e` had that one right.
+
+**Cause.** One keyframe that states nothing may be a change or an omission, and the slot is due before the next keyframe tells which.
+
+**Tried.** Taking it for a change, which lost a slot at every omission, or turned an HDR track to SDR and back. That is worse, and comes more often.
+
+**Test.** `TestAFeedThatStopsStatingItsLookIsFollowedAtNoCost` is marked for those slots.
