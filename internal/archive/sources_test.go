@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/playback"
 	"lockstep/internal/cluster/config"
 )
 
@@ -41,4 +44,27 @@ func TestAReadIsServedFromElsewhereWithinTwoSeconds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANearbyReadWaitsForNoOtherRegionIfItsOwnLacksTheSlot(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(4)
+		reader := w.start("b1", "c1", "c2", "a1")
+		w.run(8 * spanTime)
+		n := w.firstMedia(0, w.span(1))
+		read := func(r *playback.Reader) error {
+			_, err := r.Segment(w.t.Context(), w.ch, 0, n)
+			return err
+		}
+		w.must(read(reader.Nearby()))
+		for own, want := range map[error]error{blob.ErrNotFound: playback.ErrNotHere, errors.New("out of reach"): nil} {
+			w.inject(func(region, _, _ string) error { return map[string]error{"a": own}[region] })
+			if err := read(reader.Nearby()); !errors.Is(err, want) {
+				w.t.Errorf("after %q a nearby read gave %v, want %v", own, err, want)
+			}
+			w.must(read(reader.Reader))
+			w.inject(func(string, string, string) error { return nil })
+			w.run(time.Minute) // until suspicion has worn off
+		}
+	})
 }

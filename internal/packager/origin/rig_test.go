@@ -230,7 +230,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(segmentBytes(track, n)))}, nil
 }
 
-func (r *rig) Archived(ctx context.Context, ref segments.Ref) ([]byte, error) {
+func (r *rig) Archived(ctx context.Context, ref segments.Ref, _ bool) ([]byte, error) {
 	r.archiveReads.Add(1)
 	if ref.Slot >= r.floor {
 		return nil, errors.New("not archived at ashford")

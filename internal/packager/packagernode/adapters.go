@@ -151,10 +151,17 @@ func (n forShelf) IsArchived(ref segments.Ref) (archived bool) {
 	return archived
 }
 
-func (n forShelf) Archived(ctx context.Context, ref segments.Ref) ([]byte, error) {
-	body, err := n.archive.Segment(ctx, ref.Channel, ref.Track, ref.Slot)
-	if errors.Is(err, playback.ErrGap) {
+func (n forShelf) Archived(ctx context.Context, ref segments.Ref, nearby bool) ([]byte, error) {
+	reader := n.archive.Reader
+	if nearby {
+		reader = reader.Nearby()
+	}
+	body, err := reader.Segment(ctx, ref.Channel, ref.Track, ref.Slot)
+	switch {
+	case errors.Is(err, playback.ErrGap):
 		return nil, nil
+	case errors.Is(err, playback.ErrNotHere):
+		return nil, segments.ErrNotNearby
 	}
 	return body, forViewers(err)
 }

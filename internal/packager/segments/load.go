@@ -11,6 +11,9 @@ import (
 	"lockstep/internal/cluster/wire"
 )
 
+// ErrNotNearby says that only another region's archive can have a segment.
+var ErrNotNearby = errors.New("this region's archive lacks the segment")
+
 var (
 	// errArchiveOnly ends a flight to the stores, none of which has the segment. Its callers go on to
 	// wait for the archive, but the flight's turn is free again.
@@ -72,9 +75,9 @@ func (s *Shelf) load(r read, done func(*Segment, error)) {
 	}, func(segment *Segment, err error) {
 		switch {
 		case errors.Is(err, errForgotten):
-			s.fromArchive(s.archiveReads, r.Ref, r.chosen, done)
+			s.fromArchive(r, true, done)
 		case errors.Is(err, errArchiveOnly):
-			s.fromArchive(s.archiveTurns(r), r.Ref, r.chosen, done)
+			s.fromArchive(r, s.sources.IsArchived(r.Ref), done)
 		default:
 			done(segment, err)
 		}
@@ -103,7 +106,7 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 	defer cancel()
 	archived, unarchived := make(chan *Segment, 1), make(chan struct{})
 	askArchive := sync.OnceFunc(func() {
-		s.fromArchive(s.archiveTurns(r), r.Ref, r.chosen, func(segment *Segment, err error) {
+		s.fromArchive(r, s.sources.IsArchived(r.Ref), func(segment *Segment, err error) {
 			if err != nil {
 				close(unarchived)
 				return
@@ -135,22 +138,19 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 	return nil, err
 }
 
-// archiveTurns says where a read of a slot that the stores still know waits for the archive. If the region has
-// not archived it, the read may wait long for other regions, and must not keep what the region has from its viewers.
-func (s *Shelf) archiveTurns(r read) *flight.Pool[key, *Segment] {
-	if s.sources.IsArchived(r.Ref) {
-		return s.archiveReads
+// fromArchive reads a segment that may well be nearby, in the region's own archive, or one that is not. The
+// latter may wait long for other regions, so it has other turns: it must not keep what the region has from its viewers.
+func (s *Shelf) fromArchive(r read, nearby bool, done func(*Segment, error)) {
+	ref, chosen, turns := r.Ref, r.chosen, r.guesses
+	if nearby {
+		turns = s.archiveReads
 	}
-	return r.guesses
-}
-
-func (s *Shelf) fromArchive(turns *flight.Pool[key, *Segment], ref Ref, chosen chooser, done func(*Segment, error)) {
 	turns.Do(ref.key(), func(ctx context.Context) (*Segment, error) {
 		if segment := s.cached(ref.key()); segment != nil {
 			return segment, nil
 		}
 		_, knownBefore := chosen()
-		body, err := s.sources.Archived(ctx, ref)
+		body, err := s.sources.Archived(ctx, ref, nearby)
 		choice, known := chosen()
 		switch {
 		case err != nil && known && !knownBefore:
@@ -168,7 +168,13 @@ func (s *Shelf) fromArchive(turns *flight.Pool[key, *Segment], ref Ref, chosen c
 			return nil, err
 		}
 		return s.rewind.keep(ref, newSegment(body, outcome.Value{Checksum: outcome.ChecksumOf(body), Size: uint32(len(body))})), nil
-	}, done)
+	}, func(segment *Segment, err error) {
+		if errors.Is(err, ErrNotNearby) {
+			s.fromArchive(r, false, done)
+		} else {
+			done(segment, err)
+		}
+	})
 }
 
 func (s *Shelf) kept(values []outcome.Value, scratch *Scratch) [][]byte {

@@ -55,6 +55,7 @@ func TestReadsThatLeaveACutOffRegionTakeNoTurnOfItsOwnArchive(t *testing.T) {
 		"live, at a guest":           {func(r *rig, ref segments.Ref) { r.Live(ref, choice, ignore) }, false, 0},
 		"rewinds, at a home":         {func(r *rig, ref segments.Ref) { r.Rewind(ref, ignore) }, true, 0},
 		"rewinds, below their floor": {func(r *rig, ref segments.Ref) { r.Rewind(ref, ignore) }, false, 100},
+		"rewinds past its retention": {func(r *rig, ref segments.Ref) { r.Rewind(ref, ignore) }, false, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, []*store{good(never)}, func(r *rig) {

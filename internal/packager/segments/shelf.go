@@ -60,7 +60,8 @@ type Sources interface {
 	// Strained reports whether the packager is short of processors. It does not block.
 	Strained() bool
 	// Archived returns a segment's verified bytes from an archive, or none for a gap.
-	Archived(context.Context, Ref) ([]byte, error)
+	// If nearby is set, it fails with ErrNotNearby once this region's archive has said that it lacks them.
+	Archived(ctx context.Context, ref Ref, nearby bool) ([]byte, error)
 }
 
 // Keeper holds what viewers had fetched from the stores and the cache has dropped, until the archive
@@ -113,7 +114,7 @@ type class struct {
 	cache    *weighted.LRU[key, *Segment]
 	flights  *flight.Pool[key, *Segment]
 	joins    *flight.Pool[key, *Segment] // apart from flights, which they wait for
-	guesses  *flight.Pool[key, *Segment] // reads of archives for what the region is not known to have archived
+	guesses  *flight.Pool[key, *Segment] // reads of archives that may have to wait for other regions
 	priority wire.Priority
 
 	flightRoom, joinRoom room

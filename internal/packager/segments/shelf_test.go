@@ -132,7 +132,10 @@ func (r *rig) Put(value outcome.Value, body []byte) {
 	}
 }
 
-func (r *rig) Archived(ctx context.Context, ref segments.Ref) ([]byte, error) {
+func (r *rig) Archived(ctx context.Context, ref segments.Ref, nearby bool) ([]byte, error) {
+	if nearby && r.isElsewhere(ref) {
+		return nil, segments.ErrNotNearby
+	}
 	if r.hung || r.isElsewhere(ref) {
 		<-ctx.Done()
 	}
