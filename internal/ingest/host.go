@@ -54,6 +54,8 @@ type Host interface {
 	Open(ref store.Ref) (Draft, error)
 	// PassOn returns a Draft that goes to the store of this site which takes the slot, or nil if there is none.
 	PassOn(ref store.Ref) Draft
+	// Kept says that this store has taken a copy from an encoder that does not follow moves. It must not block.
+	Kept(ref store.Ref, c Copy)
 	// KeepRemnant makes what a request brought of an unfinished slot durable, for as long as the slot may need it. It may block.
 	// One for WholeTrack is needed until the next.
 	KeepRemnant(ref store.Ref, remnant []byte) error

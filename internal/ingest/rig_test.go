@@ -146,7 +146,8 @@ type rig struct {
 	saved     []saved
 	stated    store.Statement
 	remnants  map[store.Ref][][]byte
-	unclosed  int    // drafts
+	unclosed  int // drafts
+	kept      []timeline.Slot
 	meanwhile func() // runs whenever a request sleeps
 }
 
@@ -185,6 +186,7 @@ func (r *rig) PassOn(ref store.Ref) Draft {
 	r.unclosed++
 	return &draft{r, saved{Ref: ref, passed: true}}
 }
+func (r *rig) Kept(ref store.Ref, _ Copy) { r.kept = append(r.kept, ref.Slot) }
 func (r *rig) KeepRemnant(ref store.Ref, remnant []byte) error {
 	if r.full {
 		return errors.New("no room")

@@ -59,6 +59,7 @@ type delivery struct {
 	at      store.Location
 	savedAt time.Duration
 	feeder  *Feeder
+	outside bool // from an outside encoder itself
 
 	saved, settled bool
 	err            error
@@ -267,6 +268,9 @@ func (t *Track) deliver(host Host, d *delivery) {
 	if errors.Is(d.err, store.ErrOutOfTime) && waited < longest*d.ref.Channel.SegmentDuration() && int64(len(t.early)) < d.ref.Channel.Slots(most) {
 		d.err, t.early = nil, append(t.early, d)
 		return
+	}
+	if d.err == nil && !d.passed && d.outside {
+		host.Kept(d.ref, d.copy)
 	}
 	d.settled = true
 	d.closeDraft()

@@ -95,6 +95,7 @@ func (u *Upload) Write(p []byte) error {
 	}
 	for _, d := range u.unsaved { // unlocked, since it waits for the disk
 		host, track := u.Host, u.Track
+		d.outside = u.mayResume()
 		d.draft.Save(d.copy, func(at store.Location, err error) {
 			track.mu.Lock()
 			defer track.mu.Unlock()

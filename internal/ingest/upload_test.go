@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 )
 
@@ -195,6 +196,9 @@ func TestSlotsThatHaveMovedArePassedOnUnchanged(t *testing.T) {
 	}
 	if owner.expect("complete 17"); !bytes.Equal(join(owner.saved[0].init, owner.saved[0].segment), join(passed.init, passed.segment)) {
 		t.Error("the channel's own form was changed again")
+	}
+	if !slices.Equal(r.kept, []timeline.Slot{16}) || len(owner.kept) > 0 {
+		t.Errorf("the hosts may pass on %v and %v as well; want only what the first kept from the encoder", r.kept, owner.kept)
 	}
 }
 

@@ -125,8 +125,11 @@ func (ch *channel) inPlay(a age, do func(*track, *openSpan)) {
 		}
 		for _, seat := range ch.seats {
 			n, end := max(from, seat.from), min(to, seat.to)
-			for left := most; left > 0 && seat.mine && ch.active(); left-- {
+			for left := most; left > 0 && ch.active(); left-- {
 				i := t.open.Search(n)
+				for i < len(t.open) && t.open[i].From < end && !seat.follows(&t.open[i].Val) {
+					i++
+				}
 				if i == len(t.open) || max(n, t.open[i].From) >= end {
 					break
 				}

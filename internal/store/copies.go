@@ -235,10 +235,10 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 		}
 		return
 	}
-	sp := t.undecided(n, t.mediaEnd(t.ch.horizon()))
-	if sp == nil {
+	if n < t.ch.floor.Below || n >= t.mediaEnd(t.ch.horizon()) {
 		return
 	}
+	sp := t.rangeAt(n, n+1) // in any seat, since the store may have lost its own while the copy came
 	r := &sp.Val
 	if isOwn {
 		r.own, r.ownValue = ownComplete, c.Value

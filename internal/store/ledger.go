@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/cluster/outcome"
@@ -50,7 +51,7 @@ func (t *track) decide(from, to timeline.Slot, choice outcome.Choice) {
 	t.tellOutcome(from, to, choice)
 }
 
-// learn enters an outcome for those slots of [from, to) that are this store's.
+// learn enters an outcome for those slots of [from, to) that this store follows.
 func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 	ch := t.ch
 	from = max(from, ch.floor.Below)
@@ -71,6 +72,12 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 				ch.noteResumed(start)
 			}
 			t.enter(start, from, choice)
+			continue
+		}
+		for _, sp := range slices.Clone(t.open.Within(start, from)) {
+			if seat.follows(&sp.Val) {
+				t.enter(sp.From, sp.To, choice)
+			}
 		}
 	}
 }

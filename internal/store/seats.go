@@ -17,6 +17,9 @@ const beforeAll timeline.Slot = -1
 //
 // Who votes follows from the benches alone. The cluster file says where the site's encoder sends, and a
 // store follows those slots too, so that it can lend its copies to a bench that it is not on.
+//
+// A store may confirm a copy and then learn that the seat is not its own: it missed the move, or the file has
+// changed. So in any seat it follows each slot of which it has a copy, and lends that until it knows the outcome.
 type seat struct {
 	from, to timeline.Slot
 	bench    uint64
@@ -27,6 +30,9 @@ type seat struct {
 	peers    [outcome.Sites]*peer // nil for this site, and for a store that the cluster file lacks
 	missed   outcome.SiteSet      // peers presumed down, whose copies are being made up for
 }
+
+// follows reports whether the store works on an open range of the seat.
+func (s *seat) follows(r *openRange) bool { return s.mine || !r.copies[0].IsGap() }
 
 // role is what a store does about a slot.
 type role uint8

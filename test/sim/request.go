@@ -152,6 +152,7 @@ type storeHost struct{ *storeNode }
 func (h storeHost) Now() timeline.Instant              { return h.instant() }
 func (h storeHost) Life() ingest.Life                  { return h }
 func (storeHost) Open(store.Ref) (ingest.Draft, error) { return nil, errNoRoom }
+func (storeHost) Kept(store.Ref, ingest.Copy)          {}
 func (storeHost) PassOn(store.Ref) ingest.Draft        { return nil }
 
 // Sleep is only for an encoder that sends a segment's chunks side by side.

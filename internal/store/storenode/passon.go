@@ -9,18 +9,46 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/wire"
 	"lockstep/internal/ingest"
 	"lockstep/internal/store"
 )
 
 // PassOn lets an encoder keep its address while its channel moves between the stores of its site.
 func (h ingestHost) PassOn(ref store.Ref) ingest.Draft {
-	lineup := h.lineup.Load()
+	if p := h.passingOf(ref); p != nil {
+		return p
+	}
+	return nil
+}
+
+// Kept also passes on a copy that this store has taken in place of the one that the cluster file names. A store
+// that is out of touch cannot tell a late move from one that was decided without it, and after that the other
+// store speaks for the site. A failure costs nothing more: the copy is durable here, and is offered or lent.
+func (h ingestHost) Kept(ref store.Ref, c ingest.Copy) {
+	p := h.passingOf(ref)
+	if p == nil {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), ref.Channel.Duration())
+		defer cancel()
+		copies := []found{{ref: ref, want: c.Value.Digest}}
+		p.segment = make([]byte, c.Value.Size)
+		if h.lookUp(copies) == nil && h.readCopies(ctx, p.segment, copies, wire.Live) == nil {
+			_ = p.deliver(ctx, c.Init)
+		}
+	}()
+}
+
+// passingOf returns nil unless the cluster file gives the slot to another store.
+func (n *node) passingOf(ref store.Ref) *passing {
+	lineup := n.lineup.Load()
 	owner, known := lineup.stores[lineup.cluster.Tenures(lineup.self.Site, ref.Channel).At(ref.Slot).Store]
-	if !known || owner.Name == h.name {
+	if !known || owner.Name == n.name {
 		return nil
 	}
-	return &passing{node: h.node, ref: ref, to: owner}
+	return &passing{node: n, ref: ref, to: owner}
 }
 
 // passing is a copy for another store. It goes once it is whole, so that a store which is slow or
@@ -40,15 +68,21 @@ func (p *passing) Close()               {}
 func (p *passing) Save(c ingest.Copy, done func(store.Location, error)) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.ref.Channel.Duration())
 	defer cancel()
-	err := p.send(ctx, c.Init)
-	for deadline, _ := ctx.Deadline(); err != nil && causeOf(err).Status >= http.StatusInternalServerError && time.Until(deadline) > 2*ingest.RecheckEvery; {
-		time.Sleep(ingest.RecheckEvery)
-		err = p.send(ctx, c.Init)
-	}
+	err := p.deliver(ctx, c.Init)
 	if all, key := &p.node.remnants, remnantKeyOf(p.ref); err == nil {
 		all.remove(key, all.numbers(key))
 	}
 	done(store.Location{}, err)
+}
+
+// deliver sends the copy until the other store takes it or refuses it for good, or ctx's deadline is near.
+func (p *passing) deliver(ctx context.Context, init []byte) error {
+	err := p.send(ctx, init)
+	for deadline, _ := ctx.Deadline(); err != nil && causeOf(err).Status >= http.StatusInternalServerError && time.Until(deadline) > 2*ingest.RecheckEvery; {
+		time.Sleep(ingest.RecheckEvery)
+		err = p.send(ctx, init)
+	}
+	return err
 }
 
 func (p *passing) send(ctx context.Context, init []byte) error {
