@@ -7,6 +7,8 @@
 | Case | Result | Evidence |
 |---|---|---|
 | The third store missed the last `apply`, and returns with its disk after `recover`. That file kept less of something, or nothing more | All go to the store's file, and confirm it | Marked test |
+| A node missed an undo, so its file lists the recovered one as replaced | A packager stays on its file, unconfirmed. A store hands its file to all, also if it has that only from a packager | Marked tests |
+| Two stores of another group missed the last `apply`, and return with their disks after `recover` | All go to their file | Reading |
 | A packager missed the last `apply`, which shortened a retention, or dropped a hold or a channel. After `recover`, the third store starts empty on an old copy while the others are out of reach | All go to the packager's file. It is confirmed if that store's copy has its plan | Reading |
 | A store runs an older build, or `apply` came between the stores' empty start and `recover` | A packager's old file can still outrank the recovered one | Reading |
 | The third store had an old file for a while, and the recovered one plans a change of tracks that is still to come | Stores go by the old file's plan of tracks until the next `apply` | Reading |
@@ -23,7 +25,8 @@ In the rebuild, `apply` raises no number for a file that the stores have already
 **What was built.** A third store [defers to the stores that it can reach](third-store-brings-back-old-file.md), `recover` [counts no hearsay](recover-takes-hearsay-for-memory.md), and it [begins an era](old-file-outranks-recovery.md) that outranks old numbers.
 
 **Not chosen.** Letting the recovered file outrank every other. After a `recover` on a stale copy, recordings would be deleted that the newest file keeps.
+Built and taken back: giving way to a listed file that keeps more, and to another group's. [Both undid applied files](node-gives-way-too-readily.md).
 
 **What to do.** Give every host the newest file before it starts on an empty folder, empty the folder of a store that missed an `apply`, and use the `recover` of the stores' build.
 
-**Test.** `TestRecoveredStoresKeepTheirFileAgainstAStoreThatMissedALaterEnd` is marked, and shows the first case. The others have no marked test.
+**Test.** `TestRecoveredStoresKeepTheirFileAgainstAStoreThatMissedALaterEnd` is marked, and shows the first case. The undo cases of `TestAThirdStoreThatStartedAloneConfirmsNoOldFile` and `TestANodeThatMissedARecoveryGivesWayUnlessItsFileMayBeTheLater` are marked, and show the second. The others have no marked test.

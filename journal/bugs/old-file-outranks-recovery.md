@@ -18,9 +18,11 @@ A node that returns with another plan takes the recovered file, unless its own m
 
 | Node | Keeps its file if that | Then |
 |---|---|---|
-| A store that has it from a packager | Keeps anything more: a channel, a hold or a longer retention | It joins the era, and all fetch its file by number |
-| A store that remembers | Keeps anything more, or nothing less. Also if two sites still follow it, or no two have had the recovered file | The same |
-| Any other | Keeps anything more, or lists the recovered file and keeps nothing less | It stays unconfirmed and deletes nothing, until `apply` |
+| A store that has it from a packager | Lists the recovered file as replaced, or keeps anything more: a channel, a hold or a longer retention | It joins the era, and all fetch its file by number |
+| A store that remembers | Does either, or keeps nothing less. Also if two sites still follow it, or no two have had the recovered file | The same |
+| Any other | Lists the recovered file, or keeps anything more | It stays unconfirmed and deletes nothing, until `apply` |
+
+It also [waits for two sites of its group, and keeps its host's own version](node-gives-way-too-readily.md).
 
 **Not chosen.** This was reasoned, and not built: a leap in the edition's own number. A stale `recover` would then outrank the newest file on an absent store or packager, also on older builds, and recordings would be deleted by it.
 Nodes would drop their hosts' own versions of the file, and stores would take the leap for missed files.
@@ -28,8 +30,8 @@ Built and changed: a store that remembers first gave way to any file that it did
 A store that has its file from a packager first gave way unless that listed the recovered one. Nodes would then have gone on deleting by a stale, edited copy, where they used to leave it.
 File times are still needed, since they decide before `recover` has run.
 
-**Cost.** One more field in reports and in the request for one, and two in `cluster-file.json`. Older builds ignore them, and their files are fetched by number as before. The operator's clock plays no part. If the stores' clocks are behind those of an earlier recovery, an absent node's file from that one is again ranked by its number.
-If `recover` is run on a stale file that keeps all that the newest does, a returning node may now give way to it, and the later changes must be applied again. A node's edition can fall.
+**Cost.** Two more fields in reports, one in the request for one, and two in `cluster-file.json`. Older builds ignore them, and their files are fetched by number as before. The operator's clock plays no part. If the stores' clocks are behind those of an earlier recovery, an absent node's file from that one is again ranked by its number.
+If `recover` is run on a stale, edited copy that keeps all that the newest does, a returning node may now give way to it, and the later changes must be applied again. A node's edition can fall.
 [Some cases remain](forgetful-stores-take-wrong-file.md).
 
 **Test.** `TestAThirdStoreThatStartedAloneConfirmsNoOldFile`, `TestRecoveredStoresKeepTheirFileAgainstAThirdThatStartedAlone`, `TestANodeThatMissedARecoveryGivesWayUnlessItsFileMayBeTheLater` and

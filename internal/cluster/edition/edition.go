@@ -41,7 +41,7 @@ type File struct {
 	VersionsSince time.Time `json:"versions_since,omitzero"`
 	// Hearsay says that stores have its plan only from a packager, which may have missed a later one.
 	Hearsay bool `json:"hearsay,omitempty"`
-	// Recalled says that stores have its number only from a packager, and have not been recovered on it since.
+	// Recalled says that stores have its number only from a packager, and have not been recovered on it or met one that remembers it.
 	Recalled bool `json:"recalled,omitempty"`
 
 	cluster   *config.Cluster
@@ -124,9 +124,10 @@ type Report struct {
 	// Era and Seen are State's.
 	Era  Era    `json:"era,omitempty"`
 	Seen uint64 `json:"seen,omitempty"`
-	// Hearsay is InUse's, and Vouched is State's.
-	Hearsay bool `json:"hearsay,omitempty"`
-	Vouched bool `json:"vouched,omitempty"`
+	// Hearsay and Recalled are InUse's, and Vouched is State's.
+	Hearsay  bool `json:"hearsay,omitempty"`
+	Recalled bool `json:"recalled,omitempty"`
+	Vouched  bool `json:"vouched,omitempty"`
 	// Takedowns is a digest of those that the node knows of, if there are any.
 	Takedowns string `json:"takedowns,omitempty"`
 	// Followers is the Text in use at each node that has lately asked for this report. Encoders have

@@ -61,40 +61,76 @@ func (s State) latestEra(heard Reports) Era {
 	return era
 }
 
+// weighing is what a node's verdict on a later era's file rests on. It fetches that file again only if this changes.
+type weighing struct {
+	own, theirs string // each file's Text
+	mayGiveWay  bool
+}
+
+func (s State) weighing(theirs Edition, group Reports) weighing {
+	return weighing{s.InUse.Text, theirs.Text, s.mayGiveWay(theirs.Plan, group)}
+}
+
 // mustWeigh reports whether a store has a file of a later era, which this node would not fetch by its number.
-// A file that is pending at both settles that by itself.
-func (s State) mustWeigh(r Report) bool {
+// A file that is pending at both settles that by itself. The group is the stores of the node's own.
+func (s State) mustWeigh(r Report, group Reports) bool {
 	bothPending := s.Pending != nil && s.Pending.Plan == r.Accepted.Plan && r.Accepted != r.InUse
 	return s.era().precedes(r.Era) && r.Shared && r.InUse.Plan != s.InUse.Plan && r.InUse.Number <= s.agreed() &&
-		r.InUse.Text != s.Declined && !bothPending
+		s.weighing(r.InUse, group) != s.Weighed && !bothPending
 }
 
 // weigh decides between the file in use and one of a later era.
-func (s *State) weigh(f *File, era Era) {
-	switch {
-	case !s.holdsOut(f):
-		// The node's own number, and what an operator gave it, are from before the recovery.
-		s.InUse, s.Pending, s.Edits, s.Own, s.Era = s.InUse.numbered(0), nil, 0, false, era
-		s.Use(f, true)
-	case s.IsStore:
+func (s *State) weigh(f *File, era Era, group Reports) {
+	switch holdsOut := s.holdsOut(f); {
+	case holdsOut && s.IsStore:
 		s.Era = era
+	case holdsOut || !s.mayGiveWay(f.Plan, group):
+		s.Weighed = s.weighing(f.Edition, group)
 	default:
-		s.Declined = f.Text
+		s.giveWay(f, era)
 	}
 }
 
 // holdsOut reports whether the node's file stands against one of a later era. Nothing shows for certain which is the
 // later: a list of replaced files does not tell a stale copy from an undo, and never has an edited copy. So a file
-// stands if the other would delete anything that it keeps, and falls if only it would delete more.
+// stands if it lists the other, or if the other would delete anything that it keeps. If neither keeps more, it
+// stands at a store that remembers.
 func (s State) holdsOut(recovered *File) bool {
-	switch own := s.InUse; {
-	case !config.KeepsAll(recovered.cluster, own.cluster):
-		return true
-	case !config.KeepsAll(own.cluster, recovered.cluster):
-		return false
-	case s.IsStore:
-		return !own.Recalled
-	default:
-		return own.Replaces(recovered)
+	own := s.InUse
+	return own.Replaces(recovered) || !config.KeepsAll(recovered.cluster, own.cluster) ||
+		s.IsStore && !own.Recalled && config.KeepsAll(own.cluster, recovered.cluster)
+}
+
+// mayGiveWay reports whether the node may leave its file for a plan of a later era. It may if its host was given that plan.
+// Otherwise it needs a file that is not its host's alone, whose folders would be lost. And two sites of its group must
+// follow the plan, since stores that have yet to answer may be on its own. A store that only repeats a packager need not wait.
+func (s State) mayGiveWay(plan string, group Reports) bool {
+	follows := func(r Report) bool { return r.InUse.Plan == plan }
+	return s.hostsVersion(plan) != nil || s.Shared && (s.IsStore && s.InUse.Recalled || s.twoSites(group, follows))
+}
+
+// hostsVersion returns the file with a plan that the node was given and does not follow, or nil.
+func (s State) hostsVersion(plan string) *File {
+	for _, f := range []*File{s.Refused, s.Pending} {
+		if f != nil && f.Plan == plan {
+			return f
+		}
 	}
+	return nil
+}
+
+// giveWay follows a later era's file, or the host's version of it. The node's number, and any other file that an
+// operator gave it, are from before the recovery.
+func (s *State) giveWay(f *File, era Era) {
+	shared := true
+	if own := s.hostsVersion(f.Plan); own != nil && own.Text != f.Text {
+		own = own.numbered(f.Number)
+		own.Removed, own.Replaced = f.Removed, f.Replaced
+		f, shared = own, false
+	}
+	if s.Refused != nil && s.Refused.Plan == f.Plan {
+		s.Refused = nil
+	}
+	s.InUse, s.Pending, s.Edits, s.Own, s.Era = s.InUse.numbered(0), nil, 0, false, era
+	s.Use(f, shared)
 }

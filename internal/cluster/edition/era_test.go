@@ -41,6 +41,14 @@ func (l afterLoss) hears(k *keeper, seen uint64) {
 	k.recall(l.t.Context())
 }
 
+// missesUndo marks the cases in which a node's file lists the recovered one, and is the older all the same.
+func missesUndo(t *testing.T, marked bool) testing.TB {
+	if !marked {
+		return t
+	}
+	return openbug.Expect(t, "forgetful-stores-take-wrong-file", "an undo")
+}
+
 func TestAThirdStoreThatStartedAloneConfirmsNoOldFile(t *testing.T) {
 	for _, copied := range []string{"the first file", "the packager's", "its host's version of that"} {
 		for _, since := range []string{"nothing", "an undo", "apply of the same file", "apply of another"} {
@@ -77,8 +85,9 @@ func TestAThirdStoreThatStartedAloneConfirmsNoOldFile(t *testing.T) {
 			}
 			recovered.Seen = old.Number
 			l.a1.put(recovered)
+			check := missesUndo(t, since == "an undo" && third.state.InUse.Recalled)
 			if l.hears(third, old.Number); third.state.InUse.Text != newest.Text || third.state.Pending != nil || third.state.Refusal != "" {
-				t.Errorf("with %s, after %s: the third store reports %+v", copied, since, third.state.Report())
+				check.Errorf("with %s, after %s: the third store reports %+v", copied, since, third.state.Report())
 			}
 		}
 	}
@@ -110,11 +119,11 @@ func TestANodeThatMissedARecoveryGivesWayUnlessItsFileMayBeTheLater(t *testing.T
 				s.InUse.Replaced = []string{recovered.InUse.Text}
 			}
 			heard := Reports{"a1": recovered.Report(), "b1": recovered.Report()}
-			if s.Hear(heard); s.mustWeigh(heard["a1"]) {
-				s.weigh(recovered.InUse, heard["a1"].Era)
+			if s.Hear(heard); s.mustWeigh(heard["a1"], heard) {
+				s.weigh(recovered.InUse, heard["a1"].Era, heard)
 			}
-			if s.Hear(heard); (textOf(s.InUse) == c.recovered) != c.givesWay || s.Pending != nil || s.mustWeigh(heard["a1"]) {
-				t.Errorf("%s, store %v: it reports %+v", name, isStore, s.Report())
+			if s.Hear(heard); (textOf(s.InUse) == c.recovered) != c.givesWay || s.Pending != nil || s.mustWeigh(heard["a1"], heard) {
+				missesUndo(t, c.listed && c.givesWay).Errorf("%s, store %v: it reports %+v", name, isStore, s.Report())
 			}
 			switch {
 			case c.givesWay:
@@ -148,7 +157,7 @@ func TestAPackagersFileStandsAgainstARecoveryOnACopyThatKeepsLess(t *testing.T) 
 func TestRecoveredStoresKeepTheirFileAgainstAStoreThatMissedALaterEnd(t *testing.T) {
 	n := start(t)
 	returned, recovered := State{InUse: n.read(text(60), 5), Shared: true, IsStore: true}, recoveredOn(n.read(text(90), 1), now)
-	returned.weigh(recovered.InUse, recovered.Era)
+	returned.weigh(recovered.InUse, recovered.Era, Reports{"a1": recovered.Report(), "b1": recovered.Report()})
 	if recovered.Source(Reports{"c1": returned.Report()}) != "" {
 		openbug.Expect(t, "forgetful-stores-take-wrong-file", "the store's old file").Errorf("they fetch the store's old file")
 	}

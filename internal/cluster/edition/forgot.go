@@ -66,11 +66,15 @@ func (s *State) Vouch(now time.Time) {
 	s.believe()
 }
 
-// corroborate believes the file in use once a store has its plan by more than a packager's word.
+// corroborate believes the file in use once a store has its plan by more than a packager's word, and likewise its number.
 func (s *State) corroborate(heard Reports) {
 	for _, r := range heard {
 		if r.InUse.Plan == s.InUse.Plan && !r.Hearsay {
 			s.believe()
+		}
+		if s.InUse.Recalled && r.InUse.Plan == s.InUse.Plan && r.InUse.Number >= s.InUse.Number && !r.Hearsay && !r.Recalled {
+			inUse := *s.InUse
+			inUse.Recalled, s.InUse = false, &inUse
 		}
 	}
 }

@@ -30,10 +30,14 @@ func (s *State) succeed(was State) {
 // lacksHistory reports whether a peer remembers more earlier files than this store, which may have started empty on the newest.
 func (s State) lacksHistory(r Report) bool { return s.IsStore && r.Replaced > len(s.InUse.Replaced) }
 
-// learnHistory takes what a fetched file says of those before it.
+// learnHistory takes what a fetched file says of those before it. A store that started on it also takes the time
+// when it was given, by which a peer that fetches it tells whether its own came later.
 func (s *State) learnHistory(f *File) {
 	if f.Text == s.InUse.Text && len(f.Replaced) > len(s.InUse.Replaced) {
 		inUse := *s.InUse
+		if inUse.Given.IsZero() {
+			inUse.Given = f.Given
+		}
 		inUse.VersionsSince, s.InUse = f.VersionsSince, &inUse
 	}
 	s.remember(f.Replaced...)

@@ -121,6 +121,11 @@ func (k *keeper) withOwn(s State, heard Reports) Reports {
 	return heard
 }
 
+// ofGroup leaves the reports of the stores of the node's own group.
+func (k *keeper) ofGroup(s State, heard Reports) Reports {
+	return heard.of(groupOf(s.InUse.cluster, k.name).AllStores())
+}
+
 // change alters the state, draws what follows, and has it on disk before anyone acts on it.
 func (k *keeper) change(alter func(*State, Reports) error) error {
 	k.changing.Lock()
@@ -269,7 +274,7 @@ func (k *keeper) ask(ctx context.Context, informant config.Store) {
 	k.heard[store.Name] = lately[Report]{report, asked}
 	k.mu.Unlock()
 	k.reconsider(nil)
-	if s, heard := k.current(); s.Source(heard) != store.Name && !s.mustWeigh(report) && !s.lacksRemovals(report) && !s.lacksHistory(report) {
+	if s, heard := k.current(); s.Source(heard) != store.Name && !s.mustWeigh(report, k.ofGroup(s, heard)) && !s.lacksRemovals(report) && !s.lacksHistory(report) {
 		return
 	}
 	f, err := store.File(ctx, k.dir())
@@ -296,9 +301,10 @@ func (k *keeper) reconsider(fetched *File) {
 			}
 			s.standFor(fetched)
 		}
+		group := k.ofGroup(*s, heard)
 		for _, r := range heard {
-			if r.InUse == fetched.Edition && s.mustWeigh(r) {
-				s.weigh(fetched, r.Era)
+			if r.InUse == fetched.Edition && s.mustWeigh(r, group) {
+				s.weigh(fetched, r.Era, group)
 			}
 		}
 		s.learnRemovals(fetched)

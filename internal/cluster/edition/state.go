@@ -36,8 +36,8 @@ type State struct {
 	Era Era `json:"era,omitempty"`
 	// SeenEra is the latest era of a node that asks this store.
 	SeenEra Era `json:"-"`
-	// Declined is the Text of a later era's file to which this node does not give way.
-	Declined string `json:"-"`
+	// Weighed is the last time that the node kept its file against a later era's.
+	Weighed weighing `json:"-"`
 	// IsStore says that it may bring a file into force. Other nodes go by the stores, which may still drop the file.
 	IsStore bool `json:"-"`
 	// OnDisk is the Text of the node's own file when it last judged that, and Refusal the verdict. A
@@ -66,7 +66,7 @@ func (s State) Report() Report {
 	return Report{
 		InUse: s.InUse.Edition, Accepted: s.newest().Edition, Shared: s.Shared, Edited: s.Edits > 0,
 		Removals: len(s.InUse.Removed), Replaced: len(s.InUse.Replaced), Era: s.era(), Seen: s.Seen,
-		Hearsay: s.InUse.Hearsay, Vouched: s.Vouched && s.onFirstFile(),
+		Hearsay: s.InUse.Hearsay, Recalled: s.InUse.Recalled, Vouched: s.Vouched && s.onFirstFile(),
 	}
 }
 
@@ -168,13 +168,17 @@ func (s State) founders(heard Reports) Reports {
 	if s.InUse.Number > 0 {
 		return heard
 	}
-	first := Reports{}
-	for _, store := range s.InUse.cluster.Groups()[0].AllStores() {
+	return heard.of(s.InUse.cluster.Groups()[0].AllStores())
+}
+
+func (heard Reports) of(stores []config.Store) Reports {
+	theirs := Reports{}
+	for _, store := range stores {
 		if r, ok := heard[store.Name]; ok {
-			first[store.Name] = r
+			theirs[store.Name] = r
 		}
 	}
-	return first
+	return theirs
 }
 
 // pursue brings the pending file into use if a store has, or if enough stores have accepted it.
