@@ -2,7 +2,10 @@ package edition
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"lockstep/test/openbug"
 )
 
 // A store that was away is given an undo, and first hears a peer that still follows the file before the change.
@@ -79,4 +82,18 @@ func TestAPendingFileComesIntoForceThoughTheOneInUseIsRenumbered(t *testing.T) {
 	n.settle("b1", "c1")
 	n.settle(names...)
 	n.expect(text(90), names...)
+}
+
+func TestAHostKeepsItsVersionOfAFileThatReachesTheThirdStoreLate(t *testing.T) {
+	n := start(t)
+	own := strings.Replace(text(90), "data: b}", "data: disk}", 1)
+	n.give(own, "b1")
+	n.give(text(90), "a1")
+	n.settle(names...)
+	n.expect(own, "b1")
+	n.of["c1"].Seen = n.of["a1"].InUse.Number
+	n.give(text(90), "c1")
+	if n.settle(names...); textOf(n.of["b1"].InUse) != own {
+		openbug.Expect(t, "late-copy-drops-hosts-own-file", "the other hosts' file").Errorf("b1 takes the other hosts' file")
+	}
 }
