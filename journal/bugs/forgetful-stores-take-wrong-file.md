@@ -8,7 +8,7 @@
 |---|---|---|
 | The third store missed the last `apply`, and returns with its disk after `recover`. That file kept less of something, or nothing more | All go to the store's file, and confirm it | Marked test |
 | A node missed an undo, so its file lists the recovered one as replaced | A packager stays on its file, unconfirmed. A store hands its file to all, also if it has that only from a packager | Marked tests |
-| Two stores of another group missed the last `apply`, and return with their disks after `recover` | All go to their file | Reading |
+| Two stores of another group missed the last `apply`, and return with their disks after `recover` | All go to their file, as with `57fe28e` | Real processes |
 | A packager missed the last `apply`, which shortened a retention, or dropped a hold or a channel. After `recover`, the third store starts empty on an old copy while the others are out of reach | All go to the packager's file. It is confirmed if that store's copy has its plan | Reading |
 | A store runs an older build, or `apply` came between the stores' empty start and `recover` | A packager's old file can still outrank the recovered one | Reading |
 | The third store had an old file for a while, and the recovered one plans a change of tracks that is still to come | Stores go by the old file's plan of tracks until the next `apply` | Reading |
