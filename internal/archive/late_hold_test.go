@@ -236,3 +236,18 @@ func TestEverySpanIsDoubtedOnlyIfNoArchiveAnswersAtAll(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowArchiveThatHasDeletedNothingIsNotDoubtedForAnothersExpiry(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.region("b").Archive.Retention = testRetention
+		w.endAfter(20)
+		p := w.start("b1", "a1")
+		w.runBesideAnotherChannel(40)
+		w.inject(func(_, _, _ string) error { time.Sleep(600 * time.Millisecond); return nil })
+		ctx, cancel := context.WithTimeout(w.t.Context(), 2*time.Second)
+		defer cancel()
+		if deleted, doubted, err := p.Deleted(ctx, w.ch, w.ch.First, w.ch.End); err != nil || len(deleted)+len(doubted) > 0 {
+			w.t.Errorf("%v is deleted and %v doubted: %v", deleted, doubted, err)
+		}
+	})
+}

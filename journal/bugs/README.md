@@ -92,6 +92,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |
+| [doubt-outlasts-silence](doubt-outlasts-silence.md) | After a short outage of the archives, an ended channel's playlists answered 503 for as long as they were slow |
 | [early-gap-after-a-move](early-gap-after-a-move.md) | A gap before a track's first media could change its format if a new store decided it |
 | [early-gap-has-two-bodies](early-gap-has-two-bodies.md) | Slates and gaps from before a track's first media changed their bytes when it came |
 | [early-slate-ignores-other-sites](early-slate-ignores-other-sites.md) | A slate before the first media ignored the init segments of other sites' encoders |
@@ -323,6 +324,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slate-format-lost-at-a-move](slate-format-lost-at-a-move.md) | After a move or a pause, a slate was in a format that its track no longer had |
 | [slate-has-two-bodies](slate-has-two-bodies.md) | A slate's URL had two bodies after a change of format, or after one refused init segment |
 | [slates-queue-behind-rewinds](slates-queue-behind-rewinds.md) | Live slates queued behind rewinds, and a frozen HTTP/2 viewer was never dropped |
+| [slow-archive-doubted-for-anothers-expiry](slow-archive-doubted-for-anothers-expiry.md) | A region with a slow bucket refused an ended channel that it had whole, because another region keeps less |
 | [slow-fetch-becomes-gap](slow-fetch-becomes-gap.md) | Segments that were crossing a slow link were given up as gaps |
 | [slow-resend-given-up](slow-resend-given-up.md) | After an outage of all stores, a slot that only a slower encoder resent became a gap |
 | [slow-site-restart-loses-subtitles](slow-site-restart-loses-subtitles.md) | A slow site's subtitles were taken for late just after its store restarted |
@@ -345,6 +347,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [store-removed-on-one-archive](store-removed-on-one-archive.md) | `lockstep apply` removed a store whose slots only one archive had |
 | [store-restart-forgets-lateness](store-restart-forgets-lateness.md) | A store's restart in mid-slot lost a confirmed slot whose pictures are presented late |
 | [store-runs-on-two-folders](store-runs-on-two-folders.md) | A store whose `data` was changed with `apply` ran on the old folder and the new in turn |
+| [stores-never-show-on-a-narrow-link](stores-never-show-on-a-narrow-link.md) | On a narrow link the stores never got to show an ended channel, and its playlists answered 503 |
 | [stray-init-outvotes-two-sites](stray-init-outvotes-two-sites.md) | One site's stray init segment set the format of opening slates, against both other sites |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |
 | [subtitles-given-up-too-soon](subtitles-given-up-too-soon.md) | Subtitles that a site had in time were given up |

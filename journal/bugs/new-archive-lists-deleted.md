@@ -20,7 +20,7 @@ On real processes, in one run each, both cases answered 503 where `57fe28e` answ
 **Not chosen.** Doubting every span when no mark comes within a second would refuse recordings in buckets that are only slow. So while every archive takes 1 to 3 s a read, the last answer stands.
 It stands as well at a packager that hears neither an archive nor a store, which may be serving from memory. Reading every track of each slot would move whole pictures again and again, so a slot's smallest segment stands for it.
 
-**Cost.** For an ended channel that is asked for, one listing a second in each region. While it is in doubt, one small segment from the stores for each slot every 5 s.
+**Cost.** For an ended channel that is asked for, one listing a second in each region. While it is in doubt, one question to the stores for each slot every 5 s.
 While a region hangs, a request may wait 0.1 s more, or 1 s if this region has yet to record the end. If every archive hangs it may wait 3 s, where it waited 1 s.
 
 **Test.** `TestAnEmptiedArchiveDoesNotTakeDeletedSpansForKeptWhileARegionIsDown`, `TestANewArchiveTakesNoSpanForKeptThatTheOtherRegionHasDeleted`, `TestEverySpanIsDoubtedOnlyIfNoArchiveAnswersAtAll`,

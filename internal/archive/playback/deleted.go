@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,8 +49,11 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 		return nil, nil, errSlowMark
 	}
 	var (
-		probes errgroup.Group
-		mu     sync.Mutex
+		probes    errgroup.Group
+		mu        sync.Mutex
+		lacksSome atomic.Bool // this region's archive
+		unread    span.Map[struct{}]
+		firstMark = oldest
 	)
 	probes.SetLimit(probesAtOnce)
 	slot := object.SpanStart(ch, r.span, from)
@@ -59,12 +63,18 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 			slot = end
 			probes.Go(func() error {
 				_, err := shelf.First(ctx, all, func(ctx context.Context, s *shelf.Shelf) (struct{}, error) {
-					return struct{}{}, shows(ctx, s, ch, start)
+					err := shows(ctx, s, ch, start)
+					if s == r.own && shelf.Lacking(err) {
+						lacksSome.Store(true)
+					}
+					return struct{}{}, err
 				})
 				mu.Lock()
 				defer mu.Unlock()
 				if errors.Is(err, shelf.ErrExpired) {
 					deleted.Set(start, end, struct{}{})
+				} else if start >= firstMark && errors.Is(err, context.DeadlineExceeded) {
+					unread.Set(start, end, struct{}{})
 				} else if errors.Is(err, shelf.ErrNotArchived) || err != nil && !shelf.Lacking(err) {
 					doubted.Set(start, end, struct{}{})
 				}
@@ -79,7 +89,12 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 			probeBelow(oldest)
 		}
 	}
-	err = probes.Wait()
+	// Another region's shorter retention, and time that ran out, say nothing against an archive that has shown all it was asked for.
+	if err = probes.Wait(); lacksSome.Load() {
+		for _, late := range unread {
+			doubted.Set(late.From, late.To, struct{}{})
+		}
+	}
 	return deleted, doubted, err
 }
 

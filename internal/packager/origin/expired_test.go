@@ -230,3 +230,23 @@ func TestAPackagerThatReachesNoArchiveListsOnlyWhatTheStoresHave(t *testing.T) {
 		})
 	}
 }
+
+func TestADoubtThatCameOfSilenceEndsWhenAnArchiveAnswersHoweverSlowly(t *testing.T) {
+	for name, c := range map[string]struct {
+		unreached error
+		status    int
+	}{"all were silent": {errors.New("no archive can be read"), 200}, "one had expired it": {nil, 503}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.unreached = c.unreached
+				r.deleted.Set(r.ch.First, r.edge+1, struct{}{})
+				r.endInDoubt()
+				r.getSlowly(playlist).is(503)
+				r.getSlowly(playlist).is(503)
+				r.slowMark = true
+				r.pass(5 * time.Second)
+				r.getSlowly(playlist).is(c.status)
+			})
+		})
+	}
+}

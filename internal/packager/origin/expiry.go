@@ -31,6 +31,8 @@ type expiry struct {
 	// ending is what is gone of an ended channel's last window, and of the slots just before. Their outcomes outlast their media,
 	// so that no read of them tells.
 	ending atomic.Pointer[deletions]
+	// answered is ending as it was when an archive last answered.
+	answered atomic.Pointer[deletions]
 	// sightings is when the stores last showed each slot that is in doubt, by timeline.Mono.
 	sightings atomic.Pointer[map[timeline.Slot]time.Duration]
 	// era counts the changes to the channel's retentions and holds. Rows and manifests in memory serve only in their own,
@@ -109,7 +111,10 @@ func (c *channel) askDeleted(ctx context.Context, s *state) {
 	cluster := o.roster.cluster.Load()
 	from := max(o.options.Core.Floor(ch), ch.End-ch.Slots(2*cluster.Window+cluster.ArchiveSpan))
 	deleted, doubted, err := o.options.Deleted(ctx, ch, min(from, window), ch.End)
-	if err != nil && (len(doubted) == 0 || !o.options.Core.HearsStores()) {
+	if err != nil && len(doubted) == 0 {
+		c.expiry.ending.Store(c.expiry.answered.Load()) // they are only slow, so what their silence put in doubt no longer is
+		return
+	} else if err != nil && !o.options.Core.HearsStores() {
 		return // a packager that is cut off from everything may still have the last window in memory
 	}
 	if last := c.expiry.ending.Load(); last != nil {
@@ -122,7 +127,10 @@ func (c *channel) askDeleted(ctx context.Context, s *state) {
 	for _, stored := range c.stillStored(ctx, ch, doubted) {
 		doubted.Delete(stored.From, stored.To)
 	}
-	c.expiry.ending.Store(&deletions{deleted, doubted})
+	ending := &deletions{deleted, doubted}
+	if c.expiry.ending.Store(ending); err == nil {
+		c.expiry.answered.Store(ending)
+	}
 }
 
 // reply sends a response, unless whoever made it has undertaken to.

@@ -57,6 +57,7 @@ type rig struct {
 
 	unfedArchive bool
 	unreached    error // comes with the archives' doubts
+	slowMark     bool  // the archives answer, but too slowly to tell what is deleted
 
 	mu      sync.Mutex
 	gaps    map[timeline.Slot]bool
@@ -93,6 +94,9 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Shelf: segments.NewShelf(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
 		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: r.era.Load,
 		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error) {
+			if r.slowMark {
+				return nil, nil, errors.New("the archives are too slow to show a span")
+			}
 			if r.probing > 0 {
 				select {
 				case <-time.After(r.probing):

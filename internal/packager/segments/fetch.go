@@ -76,9 +76,9 @@ func (s *Shelf) fetch(ctx context.Context, d Decided, how terms) (body []byte, f
 	}
 }
 
-// AtStores reports whether a store delivers a segment now. It asks each once, and neither reads memory nor fills it.
+// AtStores reports whether a store would deliver a segment now. It asks each once, and none sends the bytes.
 func (s *Shelf) AtStores(ctx context.Context, d Decided) bool {
-	r := race{shelf: s, path: d.copyPath(), want: []outcome.Choice{d.Choice}, terms: terms{priority: wire.Rewind}}
+	r := race{shelf: s, path: d.copyPath(), terms: terms{priority: wire.Rewind}}
 	_, err := r.run(ctx, nil, s.sources.Holders(d.Ref, d.Choice))
 	return err == nil
 }
@@ -94,7 +94,7 @@ type race struct {
 	shelf    *Shelf
 	path     string // at a store
 	homePath string
-	want     []outcome.Choice // what the answer holds, in order
+	want     []outcome.Choice // what the answer holds, in order; with none, only its status is asked for
 	terms
 	routes   []route  // not yet tried
 	lacking  []string // stores that have said ErrNotHeld
@@ -173,7 +173,11 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	}
 	var conn net.Conn
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
-	request, err := http.NewRequestWithContext(traced, http.MethodGet, a.url(path), nil)
+	method := http.MethodGet
+	if len(r.want) == 0 {
+		method = http.MethodHead
+	}
+	request, err := http.NewRequestWithContext(traced, method, a.url(path), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -192,6 +196,8 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	}()
 	hedge.Answering(ctx)
 	switch status := response.StatusCode; {
+	case status == http.StatusOK && method == http.MethodHead:
+		return nil, nil
 	case status == http.StatusOK:
 	case !a.via.IsHome && (status == http.StatusNotFound || status == http.StatusGone):
 		return nil, ErrNotHeld

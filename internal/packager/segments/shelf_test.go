@@ -61,6 +61,9 @@ func (s *store) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	select {
 	case <-time.After(s.after):
+		if r.Method == http.MethodHead {
+			return &http.Response{StatusCode: s.status, Body: http.NoBody}, nil
+		}
 		return &http.Response{StatusCode: s.status, Body: io.NopCloser(bytes.NewReader(s.body))}, nil
 	case <-r.Context().Done():
 		return nil, r.Context().Err()

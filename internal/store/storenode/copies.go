@@ -185,7 +185,9 @@ func (n *node) sendMedia(w http.ResponseWriter, r *http.Request, kind config.Kin
 	if err != nil {
 		panic(http.ErrAbortHandler) // closes the connection
 	}
-	n.metrics.served.Add(float64(size))
+	if r.Method != http.MethodHead {
+		n.metrics.served.Add(float64(size))
+	}
 }
 
 func (n *node) findCopy(r *http.Request) (copies []found, err error) {
