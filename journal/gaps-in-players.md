@@ -258,3 +258,17 @@ No manifest that we could find helps a viewer with default settings. Both faults
 case with no backups, where it stops at a gap that ends the playlist. One audio group for all regions would leave other players with no backup for their sound.
 
 So `TestGaps` could not be both exact and steady on the released Shaka with its defaults. It now gives those trials to the mended one, under the same limits, less the slot that a late join had been allowed.
+
+## A recording that ends in a gap
+
+A model-run test of viewers found that hls.js 1.7.5 stops after such a recording's last picture, with no `ended`. The playlist is not at fault: it has
+`EXT-X-PLAYLIST-TYPE:VOD`, each gap's `EXT-X-GAP` and `EXT-X-ENDLIST`. hls.js ends the stream once the playlist's last fragment is buffered, and its
+`FragmentTracker.bufferedEnd` does not count one that is a gap (`endList && !frag.gap`).
+
+| hls.js, on a recording of 8 slots | The last two are gaps | The last lacks sound | The last lacks pictures |
+|---|---|---|---|
+| As released | Does not end | Does not end | Does not end |
+| With that condition taken out | Ends | Ends | Ends |
+| As released, with `end=` before the gap | Ends | Ends | Ends |
+
+Each was run once, and the first column twice. With the slate it ends too. Leaving closing gaps out of the playlist was not built: a recording spans its whole range, and promise 4 wants the gap marked.

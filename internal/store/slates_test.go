@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
 	"lockstep/test/openbug"
@@ -254,4 +255,26 @@ func TestALoneStrayInitSegmentDoesNotSetTheFormatOfOpeningSlates(t *testing.T) {
 	if got := r.hosts[1].Slots(r.ch, 100, 101)[0].Tracks[0].Marks.Slate(); got != avc {
 		openbug.Expect(t, "lone-stray-init-sets-slate", "stray format").Errorf("the first slate has the stray format %d", got)
 	}
+}
+
+func TestAGapNamesTheLatenessOfThePicturesBeforeIt(t *testing.T) {
+	const avc, twoFramesLate = 1, 2 * 16
+	r := newSlateTrio(t)
+	track := &r.ch.Tracks[0]
+	like, _ := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(avc)
+	init, err := cmaf.Canonical(like.Init(), track.Grid.Timescale, 2*track.Grid.FrameTicks)
+	r.check(err)
+	r.deliver(100)
+	v := outcome.Of([]byte{100})
+	v.Init = outcome.DigestOf(init)
+	for _, h := range r.hosts {
+		r.check(h.Complete(Ref{r.ch, 0, 100}, Copy{v, Location{First: 1, File: 2, Offset: 100}}, init, r.now))
+	}
+	r.feedIn(0, 101, 103)
+	r.feedIn(avc, 103, 104)
+	r.feedIn(0, 104, 105)
+	r.run(5 * time.Second)
+	r.expectSlate(101, avc+twoFramesLate)
+	r.expectSlate(102, avc+twoFramesLate)
+	r.expectSlate(104, avc)
 }

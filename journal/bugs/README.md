@@ -33,6 +33,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
+| [slate-ignores-lateness](slate-ignores-lateness.md) | A slate of sound, or before the first media, ignores how late its track is presented |
 | [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to a rare form of AAC, its slate keeps the first format |
 | [slot-split-between-two-stores](slot-split-between-two-stores.md) | A slot is lost at a site whose encoder turns to another store within it |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |

@@ -13,6 +13,8 @@ type Format uint8
 
 const (
 	avcFormat, hevcFormat Format = 1, 2
+	// lateFrame is added to those two for each frame by which pictures are presented late, up to mostLate.
+	lateFrame, mostLate = 16, 15
 	// aacFormats has the signalling added, times 16, and the channelConfiguration. The rate is the grid's.
 	aacFormats Format = 16
 	// dolbyFormats has below it a bit for E-AC-3, and then fscod, acmod and lfeon.
@@ -29,15 +31,24 @@ const (
 )
 
 // Format returns the one that gives just the slate that t.Like does, or 0 if none does. For AAC that lists its own layout,
-// it returns one with the same elements.
+// it returns one with the same elements. For pictures, the format's slate is also as late as t.Like.
 func (t Track) Format() Format {
 	init := t.Init() // the frames follow from it
 	own, _ := cmaf.ParseInit(init)
 	for f := Format(1); f != 0; f++ {
 		other, ok := t.In(f)
 		if ok && other.Like.Channels == own.Channels && (bytes.Equal(other.Init(), init) || t.Width == 0 && sameProgram(t.sound(), other.sound())) {
-			return f
+			return f + t.lateness()
 		}
+	}
+	return 0
+}
+
+// lateness returns what t.Like's Delay adds to a format. Pictures are late by whole frames. Sound may be by any
+// number of ticks, for which a format has no room.
+func (t Track) lateness() Format {
+	if frames := t.Like.Delay / t.Grid.FrameTicks; t.Width > 0 && frames <= mostLate {
+		return Format(frames) * lateFrame
 	}
 	return 0
 }
@@ -54,7 +65,10 @@ func (t Track) Usual() Format {
 // In returns the track's slate in a format, and whether that is one for its kind of track.
 func (t Track) In(f Format) (Track, bool) {
 	var like []byte
-	t.Like, t.Plain = cmaf.Init{}, false
+	t.Like, t.Plain, t.late = cmaf.Init{}, false, 0
+	if t.Width > 0 {
+		t.late, f = int64(f/lateFrame), f%lateFrame
+	}
 	switch shape, isUnusual := unusual[f]; {
 	case t.Width > 0 && f == hevcFormat:
 		like = t.hevc().init(t.Grid.Timescale)

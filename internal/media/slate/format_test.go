@@ -35,11 +35,13 @@ func TestAFormatGivesTheSlateOfTheInitSegmentThatItIsFrom(t *testing.T) {
 // Outcomes name formats, and manifests the digests of their init segments.
 func TestEveryFormatKeepsItsBytes(t *testing.T) {
 	pictures, _ := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
-	all, later := sha256.New(), sha256.New()
+	all, later, late := sha256.New(), sha256.New(), sha256.New()
 	for _, track := range []Track{{Grid: pictures, Width: 640, Height: 360}, aacTrack(t, 1024, 0x11, 0x90), aacTrack(t, 2048, 0x13, 0x10)} {
 		for f := Format(1); f != 0; f++ {
 			if named, ok := track.In(f); ok && track.Width == 0 && f.isFree() {
 				fmt.Fprintf(later, "%d %d %v %v\n", f, named.Format(), named.Init(), named.Segment(1))
+			} else if ok && track.Width > 0 && f > hevcFormat {
+				fmt.Fprintf(late, "%d %v %v\n", f, named.Init(), named.Segment(1))
 			} else if ok {
 				fmt.Fprintf(all, "%d %d %v %v\n", f, named.Format(), named.Init(), named.Segment(1))
 			}
@@ -47,6 +49,9 @@ func TestEveryFormatKeepsItsBytes(t *testing.T) {
 	}
 	if got := fmt.Sprintf("%x", all.Sum(nil)); got != "790d21552d365a3f2cd698e15bf95a507e2d054a11d4a634680c12dee67d7417" {
 		t.Errorf("the slates have other bytes: %s", got)
+	}
+	if got := fmt.Sprintf("%x", late.Sum(nil)); got != "4662d79fb78ce4812c11224c094b8ca3675abd8724c8567699a1f88ac231b3da" {
+		t.Errorf("the slates of late pictures have other bytes: %s", got)
 	}
 	for f := Format(1); f != 0; f++ {
 		if named, ok := aacTrack(t, 960, 0x11, 0x94).In(f); ok {
@@ -86,5 +91,30 @@ func TestAACThatListsManyElementsHasAFormat(t *testing.T) {
 	config.put(0, 10)
 	if many := aacTrack(t, 1024, config.bytes...); many.Format() == 0 {
 		openbug.Expect(t, "slate-keeps-first-format", "has no format").Errorf("AAC in %d channels has no format", many.Like.Channels)
+	}
+}
+
+func TestOnlyAFormatMakesASlateLate(t *testing.T) {
+	grid, _ := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(30000, 1001), timeline.Ratio{}, 0)
+	for _, codec := range []string{"avc1.64001f", "hvc1.1.6.L93.90"} {
+		onTime := Track{Grid: grid, Width: 640, Height: 360, Like: cmaf.Init{Kind: cmaf.Video, Codec: codec}}
+		for frames := range int64(mostLate + 1) {
+			track := onTime
+			track.Like.Delay = frames * grid.FrameTicks
+			if !bytes.Equal(track.Segment(1), onTime.Segment(1)) {
+				t.Errorf("%s, %d frames late: a slate that names no format has other bytes", codec, frames)
+			}
+			if named, ok := track.In(track.Format()); !ok || named.Delay() != track.Like.Delay || !bytes.Equal(named.Init(), onTime.Init()) {
+				t.Errorf("%s, %d frames late: the format %d is %d ticks late, or has another init segment", codec, frames, track.Format(), named.Delay())
+			}
+		}
+	}
+}
+
+func TestASlateIsAsLateAsTheSoundBeforeIt(t *testing.T) {
+	track := aacTrack(t, 1024, 0x11, 0x90)
+	track.Like.Delay = 3840
+	if named, _ := track.In(track.Format()); named.Delay() != track.Like.Delay {
+		openbug.Expect(t, "slate-ignores-lateness", "ticks late").Errorf("the slate is %d ticks late; want %d", named.Delay(), track.Like.Delay)
 	}
 }

@@ -23,7 +23,12 @@ type Track struct {
 	// Plain asks for H.264 or stereo AAC that decodes only under the slate's own init segment. Like is ignored.
 	// Caches hold these bytes from the first release, so they must never change.
 	Plain bool
+
+	late int64 // frames; only In sets it, since a slate that names no format is on time whatever it is like
 }
+
+// Delay returns how many ticks after its decode time each segment's presentation starts. The init segment does not state it.
+func (t Track) Delay() int64 { return t.late * t.Grid.FrameTicks }
 
 // Init returns the init segment of the track's slates.
 func (t Track) Init() []byte {
@@ -43,6 +48,9 @@ func (t Track) Segment(n timeline.Slot) []byte {
 	chunk := cmaf.Chunk{
 		Sequence: uint32(n), DecodeTime: g.Name(n), SampleDuration: g.FrameTicks,
 		FirstIsSync: true, RestAreSync: t.Width == 0 || t.isHEVC(),
+	}
+	if t.late > 0 {
+		chunk.Offsets = slices.Repeat([]int32{int32(t.Delay())}, len(frames))
 	}
 	for _, frame := range frames {
 		chunk.Sizes = append(chunk.Sizes, uint32(len(frame)))

@@ -157,7 +157,7 @@ func (f *formats) dateDelay(track int, row outcome.Row) int64 {
 	if choice := row.Tracks[track]; choice.NamesInit() {
 		return f.named(track, choice.Init).Delay
 	}
-	return 0
+	return f.delay(track, row)
 }
 
 func (t *text) segmentDate(ch *config.Channel, g *timeline.Grid, n timeline.Slot, delay int64) {

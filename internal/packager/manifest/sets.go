@@ -168,12 +168,12 @@ func (w periodWriter) aligned(tracks []int) bool {
 	})
 }
 
-// delay returns by how many ticks a track's media in a row is presented after its decode time.
+// delay returns by how many ticks a track's media or slate in a row is presented after its decode time.
 func (f *formats) delay(track int, row outcome.Row) int64 {
 	if choice := row.Tracks[track]; !choice.IsGap() {
 		return f.named(track, choice.Init).Delay
 	}
-	return 0
+	return SlateDelay(f.Channel, track, row)
 }
 
 func (w periodWriter) segmentTemplate(g *timeline.Grid, folder, init string) {
@@ -212,11 +212,12 @@ func (w periodWriter) representation(i int) {
 		folder = PartFolder + folder
 	}
 	w.segmentTemplate(g, folder, file)
+	delay := w.delay(i, w.row)
 	if choice.IsGap() {
 		// With no d it lasts to the Period's end, so it stays as it is while the Period grows.
 		w.raw(`<FailoverContent valid="`).raw(strconv.FormatBool(slate))
-		w.raw(`"><FCS t="`).number(g.Name(w.listedFrom)).raw("\"/></FailoverContent>\n")
+		w.raw(`"><FCS t="`).number(g.Name(w.listedFrom) + delay).raw("\"/></FailoverContent>\n")
 	}
-	w.segmentTimeline(g, w.listedFrom, w.listedTo, w.delay(i, w.row))
+	w.segmentTimeline(g, w.listedFrom, w.listedTo, delay)
 	w.raw("</SegmentTemplate>\n</Representation>\n")
 }

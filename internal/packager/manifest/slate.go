@@ -64,6 +64,18 @@ func standInFormat(ch *config.Channel, track int, row outcome.Row) uint8 {
 	return marks.If(ch.SlateIn(row) || marks.Has(outcome.Unfed)).Slate()
 }
 
+// SlateDelay returns by how many ticks a track's slate in a row is presented late, or 0 if it has none there.
+func SlateDelay(ch *config.Channel, track int, row outcome.Row) int64 {
+	choice := row.Tracks[track]
+	if !choice.IsLost() || !ch.SlateIn(row) {
+		return 0
+	}
+	if s, ok := SlateIn(ch, track, choice.Marks.Slate()); ok {
+		return s.Delay()
+	}
+	return 0
+}
+
 // standInFile returns the name of the init segment of a track's gap or slate in a row.
 func standInFile(ch *config.Channel, track int, row outcome.Row) string {
 	if s, ok := SlateIn(ch, track, standInFormat(ch, track, row)); ok {

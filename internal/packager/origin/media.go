@@ -117,7 +117,11 @@ func (c *channel) segmentResponse(s *state, ref segments.Ref, found *segments.Se
 
 // delay returns the ticks by which a segment of the live window is presented late.
 func (s *state) delay(q *request) int64 {
-	init, _ := cmaf.ParseInit(s.Inits.Of(int(q.track), s.Rows[q.slot-s.Rows[0].From].Tracks[q.track].Value))
+	row := s.Rows[q.slot-s.Rows[0].From]
+	if q.standIn == slate {
+		return manifest.SlateDelay(s.Channel, int(q.track), row)
+	}
+	init, _ := cmaf.ParseInit(s.Inits.Of(int(q.track), row.Tracks[q.track].Value))
 	return init.Delay
 }
 

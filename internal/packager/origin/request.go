@@ -176,7 +176,7 @@ func (q *request) parseFile(ch *config.Channel, file []byte) *web.Response {
 	// An MPD names a segment by when it is presented, which an encoder may put up to a quarter of a slot late.
 	g := &track.Grid
 	slot, named := g.SlotNamed(int64(name))
-	if !named && ch.External && q.standIn == noStandIn && track.Kind != config.Text {
+	if !named && ch.External && (q.standIn == noStandIn || q.standIn == slate) && track.Kind != config.Text {
 		slot = g.SlotOf((int64(name) - g.DecodeTime(0)) / g.FrameTicks)
 		q.delay = int64(name) - g.Name(slot)
 		named = 0 < q.delay && 4*q.delay <= (g.Frames(slot)+1)*g.FrameTicks

@@ -179,3 +179,47 @@ func TestAGapBeforeATracksFirstMediaHasOneBody(t *testing.T) {
 		})
 	}
 }
+
+func TestASlateIsAsLateAsThePicturesBeforeIt(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.ch.Slate, r.ch.External = true, true
+		v := &r.ch.Tracks[0]
+		g, old := &v.Grid, r.edge-1000
+		delay := 2 * g.FrameTicks
+		late := uint8(slate.Track{Grid: *g, Width: v.Width, Height: v.Height, Like: cmaf.Init{Delay: delay}}.Format())
+		r.gaps[r.edge], r.gaps[old], r.gaps[r.edge-1] = true, true, true
+		r.formats = map[timeline.Slot]uint8{r.edge: late, old: late, r.edge - 1: 1}
+		r.publish(0, time.Hour)
+		url := func(name int64) string { return fmt.Sprint("/live/news/360p/slate/", name, ".m4s") }
+		for n, want := range map[timeline.Slot]int64{r.edge: delay, old: delay, r.edge - 1: 0} {
+			body, shown := r.get(url(g.Name(n))).is(200).Body, g.Name(n)+want
+			if got := shownAt(t, body); got != shown {
+				t.Errorf("the slate of slot %d is shown at %d; want %d", n, got, shown)
+			}
+			if !bytes.Equal(r.get(url(shown)).is(200).Body, body) {
+				t.Errorf("the slate of slot %d has another body under its $Time$", n)
+			}
+			query := fmt.Sprint("?start=", r.timeOf(n), "&end=", r.timeOf(n+1))
+			r.get(mpd + query).has(fmt.Sprintf(`<FCS t="%d"/></FailoverContent>`+"\n"+`<SegmentTimeline><S t="%d"`, shown, shown))
+			date := r.ch.Epoch.Add(g.FrameTime(g.FirstFrame(n) + want/g.FrameTicks))
+			r.get(playlist + query).has("DATE-TIME:" + date.UTC().Format("2006-01-02T15:04:05.00"))
+		}
+		r.get(url(g.Name(r.edge-1) + delay)).is(404)
+		r.get(fmt.Sprint("/live/news/360p/", g.Name(r.edge)+delay, ".m4s")).is(404)
+	})
+}
+
+// shownAt returns when a slate's presentation starts, and demands that its pictures follow each other with no hole.
+func shownAt(t *testing.T, segment []byte) int64 {
+	t.Helper()
+	samples, err := cmaf.Samples(segment, cmaf.Init{Kind: cmaf.Video, TrackID: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, s := range samples {
+		if s.Offset != samples[0].Offset {
+			t.Errorf("picture %d is %d ticks late, and the first %d", i, s.Offset, samples[0].Offset)
+		}
+	}
+	return samples[0].DecodeTime + samples[0].Offset
+}
