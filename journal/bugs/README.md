@@ -130,6 +130,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-sound-that-starts-gaps-pictures](feed-sound-that-starts-gaps-pictures.md) | When one of a feed's sounds started, stopped or came back, the pictures and the other sounds had a gap |
 | [feed-sparse-for-ever](feed-sparse-for-ever.md) | After a short spell with no stated colour, an HEVC feed lost a slot at every change of matrix |
 | [feed-unknown-language-taken-for-english](feed-unknown-language-taken-for-english.md) | A feed's sound of no stated language was published as the English track |
+| [feed-unstated-keyframe-puts-sdr-on-air](feed-unstated-keyframe-puts-sdr-on-air.md) | An HLG feed's unstated keyframe put a slot of SDR on air |
 | [feed-unstated-look-costs-slots](feed-unstated-look-costs-slots.md) | A keyframe that stated no colour or shape cost a slot of pictures |
 | [feed-unstated-look-kept-for-hours](feed-unstated-look-kept-for-hours.md) | After a feed went from HLG to no stated colour, its SDR pictures were published as HLG |
 | [feed-unstated-look-makes-gaps](feed-unstated-look-makes-gaps.md) | A feed that stated its shape or colour in only some keyframes was all gaps |

@@ -6,7 +6,7 @@ It is the cost of [following such a change](feed-shape-and-colour-frozen.md). Th
 so that slot is lost even if the change falls on a boundary. So is the slot of a new chroma format there, or of a change of height to or from one that 4 does not divide.
 
 **Fixed in part.** A change of range is converted until the slot ends, and costs nothing, unless H.264 leaves the full range and states a colour.
-Nor does [a look that is left unstated](feed-unstated-look-costs-slots.md) before or after.
+Nor does [a look that is left unstated](feed-unstated-look-costs-slots.md) before or after, unless HDR starts: finishing that slot [put SDR on air](feed-unstated-keyframe-puts-sdr-on-air.md).
 
 **Tried,** with ffmpeg 5.1 and 9.0:
 
@@ -20,4 +20,4 @@ Nor does [a look that is left unstated](feed-unstated-look-costs-slots.md) befor
 **Left to try.** A second ffmpeg that converts the rest of the slot to the old look, joined to the first's part at a keyframe. For shape, bars from a given time on worked in a trial on both versions.
 What is missing is a way to give a running ffmpeg that time and the new shape before the picture comes, perhaps in the low bits of the timestamps.
 
-**Test.** `TestAChangeOfLookIsFollowed` is marked for each case that loses its slot.
+**Test.** `TestAChangeOfLookIsFollowed` and `TestAColourThatIsSeldomStatedChangesWithinASlotAtNoCost` are marked for each case that loses its slot.

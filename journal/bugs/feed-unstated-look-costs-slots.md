@@ -5,8 +5,8 @@ An HLG feed in H.264 that left its colour out of every tenth keyframe lost a slo
 
 **Cause.** A run gave up a slot whenever it could not show the rest of it rightly, even if the only evidence was a keyframe that stated nothing. And eight statements in a row made the next omission a change, however often that had proved wrong.
 
-**Fix.** What either look leaves unstated agrees with the other, so the run finishes its slot, and the next takes over at the boundary. A run that is told its colour also finishes a slot in which the matrix or range changes.
-It takes two keyframes in a row to end HDR by stating no colour. It also takes two to end any other statement, HLG by SEI included, if the feed last left it out of just one.
+**Fix.** What either look leaves unstated agrees with the other, so the run finishes its slot, and the next takes over at the boundary, [unless HDR starts](feed-unstated-keyframe-puts-sdr-on-air.md). A run that is told its colour also finishes a slot in which the matrix or range changes.
+It takes two keyframes in a row to end HDR by stating no colour, if keyframes are at most 2.5 s apart. It also takes two to end any other statement, HLG by SEI included, if the feed last left it out of just one.
 
 Slots lost of 18, on real processes with one encoder and a keyframe a second:
 

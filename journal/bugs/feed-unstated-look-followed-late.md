@@ -2,8 +2,9 @@
 
 **Found by** a model, as the cost of [keeping such slots](feed-unstated-look-costs-slots.md).
 
-**How it shows.** The rest of the slot in which a feed goes from HLG or full range to no stated colour, or the other way, is published in the old look. It used to be a gap.
+**How it shows.** The rest of the slot in which a feed goes from HLG or full range to no stated colour, or from none to a stated SDR colour, is published in the old look. It used to be a gap.
 If HDR ends that way at a slot's start, the whole slot is SDR marked as HDR. `57fe28e` had that one right.
+HDR lasts to the second keyframe that states no colour if they are at most 2.5 s apart, and then to the end of that slot. A feed that often leaves its look out keeps the last statement for up to 10 s.
 
 **Cause.** One keyframe that states nothing may be a change or an omission, and the slot is due before the next keyframe tells which.
 

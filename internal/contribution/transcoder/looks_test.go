@@ -304,18 +304,54 @@ func TestAColourThatIsSeldomStatedChangesWithinASlotAtNoCost(t *testing.T) {
 	for name, c := range map[string]struct {
 		seconds []float64
 		options []string
+		toHDR   bool
 	}{
-		"first stated":   {[]float64{4.2, 4.8}, []string{"null" + avc, "null" + hlg + avc}},
-		"another matrix": {[]float64{1.2, 3, 4.8}, []string{"null" + bt709 + h265, silent, "null" + bt601 + h265}},
-		"another range":  {[]float64{1.2, 3, 4.8}, []string{"null" + bt709 + h265, silent, "null" + bt709 + h265 + " -pix_fmt yuvj420p"}},
+		"first stated":        {[]float64{4.2, 4.8}, []string{"null" + avc, "null" + hlg + avc}, true},
+		"first stated as SDR": {[]float64{4.2, 4.8}, []string{"null" + avc, "null" + wide + avc}, false},
+		"another matrix":      {[]float64{1.2, 3, 4.8}, []string{"null" + bt709 + h265, silent, "null" + bt601 + h265}, false},
+		"another range":       {[]float64{1.2, 3, 4.8}, []string{"null" + bt709 + h265, silent, "null" + bt709 + h265 + " -pix_fmt yuvj420p"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			stream := green(t, c.seconds, c.options...)
 			withEachFFmpeg(t, func(t *testing.T) {
 				s := play(t, stream)
-				s.await(t, "three slots", func() bool { return slices.Equal(s.complete(0, first), []int64{0, 1, 2}) })
+				var judge testing.TB = t
+				slots, made := []int64{0, 1, 2}, []int64{0, 1, 2}
+				if c.toHDR {
+					judge, made = openbug.Expect(t, "feed-change-of-look-costs-a-slot", "has pictures in"), []int64{0, 2}
+				}
+				var got []int64
+				s.await(t, fmt.Sprint("three slots of sound, and pictures in ", made), func() bool {
+					got = s.complete(0, first)
+					return slices.Equal(s.complete(1, first), slots) && (slices.Equal(got, made) || slices.Equal(got, slots))
+				})
+				if !slices.Equal(got, slots) {
+					judge.Errorf("the site has pictures in slots %v, want %v", got, slots)
+				}
 				s.seen(t, 0)
 				s.seen(t, 2)
+			})
+		})
+	}
+}
+
+// The site starts on keyframes that state no colour, and the feed states HLG from 0.6 s into slot 0.
+func TestAnHDRFeedThatIsJoinedAtAnUnstatedKeyframeMakesNoSDR(t *testing.T) {
+	for name, codec := range map[string]string{"H.264": avc, "HEVC": h265} {
+		t.Run(name, func(t *testing.T) {
+			stream := green(t, []float64{1.8, 4.8}, "scale=out_color_matrix=bt2020"+codec, "null"+hlg+codec)
+			withEachFFmpeg(t, func(t *testing.T) {
+				s := play(t, stream)
+				var made []int64
+				s.await(t, "two slots of sound, and pictures in slot 1", func() bool {
+					made = s.complete(0, first)
+					return slices.Contains(made, 1) && slices.Equal(s.complete(1, first), []int64{0, 1})
+				})
+				for _, n := range made {
+					if got := s.seen(t, n); !strings.Contains(got, "arib-std-b67") {
+						t.Errorf("slot %d states %s, want HLG", n, got)
+					}
+				}
 			})
 		})
 	}

@@ -2,6 +2,7 @@ package transcoder
 
 import (
 	"cmp"
+	"time"
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
@@ -12,6 +13,10 @@ const habitual = 4
 
 // settled is how many it takes once the feed has left it out and stated it again.
 const settled = 2 * habitual
+
+// doubtedFor is how far apart keyframes may be for HDR to outlast one that states no colour. If it has really ended,
+// SDR is marked as HDR until the next. This allows for the common interval of 2 s at any frame rate.
+const doubtedFor = 2500 * time.Millisecond
 
 // recall fills in the shape and colour that a keyframe leaves out, as some feeds state them in only some keyframes.
 // It belongs to the channel, so that a look does not depend on when a run started.
@@ -25,9 +30,10 @@ func (r *recall) apply(t timeline.PTS, look mpegts.Look) mpegts.Look {
 	if look.Width != r.was.Width || look.Height != r.was.Height {
 		*r = recall{}
 	}
-	// Players cannot cross a change of HDR transfer function, so one keyframe that states no colour never makes it.
+	// Players cannot cross a change of HDR transfer function, so one keyframe that states no colour does not make it if the next is due soon.
+	soon := mpegts.Between(r.colour.seenAt, t).Abs() <= doubtedFor
 	colour := r.colour.holds(t, look.StatesColour())
-	doubted := isHDR(r.was) && r.colour.omitted.now == 1
+	doubted := isHDR(r.was) && soon && r.colour.omitted.now == 1
 	if !colour && !doubted {
 		r.was.Primaries, r.was.Transfer, r.was.Matrix = look.Primaries, look.Transfer, look.Matrix
 	}

@@ -69,3 +69,16 @@ func TestHDREndsOnlyAtTheSecondKeyframeThatStatesNoColour(t *testing.T) {
 		}
 	}
 }
+
+func TestHDRDoesNotOutlastAKeyframeWhereTheyAreFarApart(t *testing.T) {
+	stating := mpegts.Look{Width: 16, Height: 16, Primaries: bt2020, Transfer: hlg, Matrix: bt2020}
+	for apart, want := range map[timeline.PTS]mpegts.Look{2002 * timeline.PTSRate / 1000: stating, 3 * timeline.PTSRate: silent, 5 * timeline.PTSRate: silent} {
+		var r recall
+		for n := range timeline.PTS(habitual) {
+			r.apply(n*apart, stating)
+		}
+		if got := r.apply(habitual*apart, silent); got != want {
+			t.Errorf("with keyframes %d ticks apart, the first that states no colour is %+v, want %+v", apart, got, want)
+		}
+	}
+}

@@ -37,8 +37,8 @@ func (ch *Channel) mustTellColour() bool {
 
 // reform takes a keyframe's look. A run's init segments state the look that it began with, so at another a new run
 // takes over at the next slot, and what a site publishes does not depend on when its ffmpeg started. This
-// run finishes the slot under way, and gives up its pictures only if the feed has stated two looks that it cannot convert between.
-// What is left unstated may not have changed at all, so that costs no slot, though the rest of this one may be shown wrongly.
+// run finishes the slot under way, and gives up its pictures only if HDR starts, or the feed has stated two looks that it cannot convert between.
+// What else is left unstated may not have changed at all, so that costs no slot, though the rest of this one may be shown wrongly.
 func (r *Run) reform(s *mpegts.Stream, look mpegts.Look) {
 	in, was := r.inputOf(s), r.look
 	if in == nil {
@@ -82,12 +82,13 @@ func (c *cutter) admits(look mpegts.Look) bool {
 	shape := func(l mpegts.Look) float64 {
 		return cmp.Or(l.Pixel*float64(l.Width)/float64(max(l.Height, 1)), float64(c.track.Width)/float64(c.track.Height))
 	}
-	// What either look leaves unstated agrees with the other.
+	// What either look leaves unstated agrees with the other, except that a run which began with no colour makes SDR.
+	// Its slot would put that on air in an HDR feed, and players cannot cross from there.
 	look = look.After(c.run.look)
 	was := c.run.look.After(look)
 	return look.Halved == was.Halved && (look.Height == was.Height || scalesByFields(look) && scalesByFields(was)) &&
 		math.Abs(shape(look)/shape(was)-1) < sameShape &&
-		(look.Transfer == was.Transfer || !isHDR(look) && !isHDR(was)) &&
+		(look.Transfer == c.run.look.Transfer || !isHDR(look) && !isHDR(c.run.look)) &&
 		(look.Primaries == bt2020) == (was.Primaries == bt2020)
 }
 
