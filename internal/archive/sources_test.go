@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -52,17 +53,17 @@ func TestANearbyReadWaitsForNoOtherRegionIfItsOwnLacksTheSlot(t *testing.T) {
 		reader := w.start("b1", "c1", "c2", "a1")
 		w.run(8 * spanTime)
 		n := w.firstMedia(0, w.span(1))
-		read := func(r *playback.Reader) error {
-			_, err := r.Segment(w.t.Context(), w.ch, 0, n)
+		read := func(ctx context.Context) error {
+			_, err := reader.Segment(ctx, w.ch, 0, n)
 			return err
 		}
-		w.must(read(reader.Nearby()))
+		w.must(read(playback.Nearby(w.t.Context())))
 		for own, want := range map[error]error{blob.ErrNotFound: playback.ErrNotHere, errors.New("out of reach"): nil} {
 			w.inject(func(region, _, _ string) error { return map[string]error{"a": own}[region] })
-			if err := read(reader.Nearby()); !errors.Is(err, want) {
+			if err := read(playback.Nearby(w.t.Context())); !errors.Is(err, want) {
 				w.t.Errorf("after %q a nearby read gave %v, want %v", own, err, want)
 			}
-			w.must(read(reader.Reader))
+			w.must(read(w.t.Context()))
 			w.inject(func(string, string, string) error { return nil })
 			w.run(time.Minute) // until suspicion has worn off
 		}

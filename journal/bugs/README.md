@@ -110,6 +110,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [failed-read-deletes-copy](failed-read-deletes-copy.md) | Six seconds of failing reads made the scrub delete intact copies |
 | [failed-read-discards-votes](failed-read-discards-votes.md) | One failed read of the votes log discarded the file, and the media that it named |
 | [failing-disk-floods-log](failing-disk-floods-log.md) | A media disk that refused writes logged the same error every second |
+| [far-playlists-crowd-out-archive](far-playlists-crowd-out-archive.md) | While a region was paused, playlists that only it could serve made those of the own archive answer 503 |
 | [far-rewinds-crowd-out-archive](far-rewinds-crowd-out-archive.md) | Rewinds that only another region could serve made those of the region's own archive answer 503 |
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
 | [feed-descriptor-makes-gaps](feed-descriptor-makes-gaps.md) | A new descriptor, or a signalled jump of the counters, made gaps in a whole feed |

@@ -23,7 +23,7 @@ import (
 // ErrGap is the answer for a slot that has no segment.
 var ErrGap = errors.New("the slot is a gap")
 
-// ErrNotHere is Nearby's answer for what the region's own archive lacks.
+// ErrNotHere is a Nearby read's answer for what the region's own archive lacks.
 var ErrNotHere = errors.New("this region's archive lacks the slot")
 
 const (
@@ -47,29 +47,26 @@ type cachedIndex struct {
 
 // Reader is safe for concurrent use.
 type Reader struct {
-	Stats *struct{ Remote, Damaged atomic.Uint64 } // reads
+	Stats struct{ Remote, Damaged atomic.Uint64 } // reads
 
 	own     *shelf.Shelf
 	others  func() shelf.Set
 	harmed  func(mend.Harm)
 	span    int64
 	indexes *lru.Cache[cacheKey, cachedIndex]
-	nearby  bool
 }
 
 // NewReader returns a Reader that tells harmed of what another region delivered and its own lacks.
 func NewReader(own *shelf.Shelf, others func() shelf.Set, span int64, harmed func(mend.Harm)) *Reader {
 	indexes, _ := lru.New[cacheKey, cachedIndex](int(max(cachedSlots/span, 2*readAhead))) // fails only for a size below 1
-	return &Reader{Stats: new(struct{ Remote, Damaged atomic.Uint64 }), own: own, others: others, harmed: harmed, span: span, indexes: indexes}
+	return &Reader{own: own, others: others, harmed: harmed, span: span, indexes: indexes}
 }
 
-// Nearby returns a Reader that gives up as soon as the region's own archive says that it lacks something,
-// so it waits for other regions only while that one is slow or sick.
-func (r *Reader) Nearby() *Reader {
-	nearby := *r
-	nearby.nearby = true
-	return &nearby
-}
+type nearby struct{}
+
+// Nearby returns a context whose reads fail with ErrNotHere as soon as the region's own archive says that it
+// lacks something, so they wait for other regions only while that one is slow or sick.
+func Nearby(ctx context.Context) context.Context { return context.WithValue(ctx, nearby{}, true) }
 
 // Forget drops what has been read so far.
 func (r *Reader) Forget() { r.indexes.Purge() }
@@ -173,7 +170,7 @@ func readAnywhere[T any](ctx context.Context, r *Reader, what mend.Harm, read fu
 	answer, err := shelf.First(ctx, r.others().After(r.own), func(ctx context.Context, s *shelf.Shelf) (T, error) {
 		answer, err := read(ctx, s)
 		switch {
-		case s == r.own && r.nearby && shelf.Lacking(err):
+		case s == r.own && ctx.Value(nearby{}) != nil && shelf.Lacking(err):
 			giveUp(ErrNotHere)
 		case s == r.own && shelf.NeedsRewrite(err):
 			if harmed.Store(true); !errors.Is(err, blob.ErrNotFound) {

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -14,6 +15,7 @@ import (
 	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/manifest"
+	"lockstep/internal/packager/segments"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 	// What a folded row weighs: itself, with room to append, and each track's choice.
 	rowBytes, choiceBytes = 80, 88
 
-	// Rows are read readSlots at a time and folded, by at most archiveReaders from the archives.
+	// Rows are read readSlots at a time and folded, by at most archiveReaders from the region's archive and as many from others.
 	readSlots      = 1024
 	archiveReaders = 32
 )
@@ -31,10 +33,11 @@ const (
 // the tracks and starts of a match share it, so the archive is read once, and only for the range that
 // was asked for. The rows are folded: a stretch weighs by its gaps, and not by its length.
 type history struct {
-	mu        *sync.Mutex // orders the changes to stretches, which replace a slice and never alter one
-	stretches *weighted.LRU[ladder, []outcome.Row]
-	readers   turns
-	reads     *singleflight.Group
+	mu         *sync.Mutex // orders the changes to stretches, which replace a slice and never alter one
+	stretches  *weighted.LRU[ladder, []outcome.Row]
+	readers    turns
+	farReaders turns // for what the region's own archive lacks, which may wait long for other regions
+	reads      *singleflight.Group
 }
 
 // ladder names a channel's rows. They grow wider when a track is added.
@@ -45,7 +48,7 @@ type ladder struct {
 }
 
 func newHistory() history {
-	return history{new(sync.Mutex), weighted.New[ladder, []outcome.Row](historyBytes, nil), make(turns, archiveReaders), new(singleflight.Group)}
+	return history{new(sync.Mutex), weighted.New[ladder, []outcome.Row](historyBytes, nil), make(turns, archiveReaders), make(turns, archiveReaders), new(singleflight.Group)}
 }
 
 // rows returns the folded rows of exactly [from, to), which must not be empty.
@@ -71,7 +74,7 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 		if more == nil {
 			// Every track of a range asks at once. They share a read, and a turn if it needs an archive.
 			shared, err, _ := h.reads.Do(fmt.Sprint(c.name, " ", key.tracks, key.era, n, next), func() (read any, err error) {
-				work := func() error {
+				work := func(ctx context.Context) (err error) {
 					piece, _ := kept(n)
 					if piece == nil {
 						piece, err = readRows(ctx, core, s.Channel, n, next)
@@ -83,10 +86,10 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 					read = piece
 					return err
 				}
-				if n < core.Floor(s.Channel) {
-					err = h.readers.take(work)
-				} else {
-					err = work()
+				if n >= core.Floor(s.Channel) {
+					err = work(ctx)
+				} else if err = h.readers.take(func() error { return work(core.Nearby(ctx)) }); errors.Is(err, segments.ErrNotNearby) {
+					err = h.farReaders.take(func() error { return work(ctx) })
 				}
 				return read, err
 			})

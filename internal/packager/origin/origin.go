@@ -32,6 +32,8 @@ type Core interface {
 	Ask(channel string)
 	// Rows returns the decided rows that cover [from, to), from the stores' outcomes or an archive.
 	Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error)
+	// Nearby returns a context in which Rows fails with segments.ErrNotNearby once this region's archive has said that it lacks some.
+	Nearby(context.Context) context.Context
 	// Floor returns the slot below which Rows needs an archive.
 	Floor(ch *config.Channel) timeline.Slot
 	// Oldest returns the first slot that retention has left in any archive.

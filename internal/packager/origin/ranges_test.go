@@ -114,6 +114,19 @@ func TestAHungArchiveHoldsUpNoManifestThatTheStoresKnow(t *testing.T) {
 	})
 }
 
+func TestASilentRegionHoldsUpNoManifestThatThisOneHasArchived(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.floor, r.elsewhere = r.edge-300, r.edge-600
+		r.publish(0, time.Hour)
+		for i := range timeline.Slot(200) {
+			r.send(playlist + "?start=" + r.timeOf(r.elsewhere-1-i))
+		}
+		r.pass(600 * ms)
+		r.get(playlist+"?start="+r.timeOf(r.elsewhere)).lists(r.elsewhere, r.edge+1)
+		r.pass(time.Minute)
+	})
+}
+
 // TestManyChannelsWatchedFromHoursBackCostInProportion follows every playlist of 400 channels from three hours back.
 func TestManyChannelsWatchedFromHoursBackCostInProportion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -56,8 +56,9 @@ type rig struct {
 	alike    bool // every slot has the same outcome, which spares hashing a long history
 
 	unfedArchive bool
-	unreached    error // comes with the archives' doubts
-	slowMark     bool  // the archives answer, but too slowly to tell what is deleted
+	unreached    error         // comes with the archives' doubts
+	elsewhere    timeline.Slot // the rows below it are only in a region that answers nothing
+	slowMark     bool          // the archives answer, but too slowly to tell what is deleted
 
 	mu      sync.Mutex
 	gaps    map[timeline.Slot]bool
@@ -192,7 +193,20 @@ func (r *rig) readArchive(ctx context.Context, n timeline.Slot) error {
 	return nil
 }
 
+type nearby struct{}
+
+func (r *rig) Nearby(ctx context.Context) context.Context {
+	return context.WithValue(ctx, nearby{}, true)
+}
+
 func (r *rig) Rows(ctx context.Context, _ *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
+	if from < r.elsewhere {
+		if ctx.Value(nearby{}) != nil {
+			return nil, segments.ErrNotNearby
+		}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	r.rowsRead.Add(to - from)
 	if from >= r.floor && from >= r.expired {
 		return r.rows(from, to), nil

@@ -93,6 +93,8 @@ func (n forOrigin) Rows(ctx context.Context, ch *config.Channel, from, to timeli
 	return rows, forViewers(err)
 }
 
+func (forOrigin) Nearby(ctx context.Context) context.Context { return playback.Nearby(ctx) }
+
 func (n forOrigin) Floor(ch *config.Channel) timeline.Slot { return forArchive(n).Floor(ch) }
 
 func (n forOrigin) Oldest(_ context.Context, ch *config.Channel) (timeline.Slot, error) {
@@ -115,6 +117,9 @@ func forViewers(err error) error {
 	}
 	if errors.Is(err, shelf.ErrExpired) {
 		return origin.ErrExpired
+	}
+	if errors.Is(err, playback.ErrNotHere) {
+		return segments.ErrNotNearby
 	}
 	return err
 }
@@ -152,16 +157,12 @@ func (n forShelf) IsArchived(ref segments.Ref) (archived bool) {
 }
 
 func (n forShelf) Archived(ctx context.Context, ref segments.Ref, nearby bool) ([]byte, error) {
-	reader := n.archive.Reader
 	if nearby {
-		reader = reader.Nearby()
+		ctx = playback.Nearby(ctx)
 	}
-	body, err := reader.Segment(ctx, ref.Channel, ref.Track, ref.Slot)
-	switch {
-	case errors.Is(err, playback.ErrGap):
+	body, err := n.archive.Segment(ctx, ref.Channel, ref.Track, ref.Slot)
+	if errors.Is(err, playback.ErrGap) {
 		return nil, nil
-	case errors.Is(err, playback.ErrNotHere):
-		return nil, segments.ErrNotNearby
 	}
 	return body, forViewers(err)
 }

@@ -11,8 +11,8 @@ import (
 	"lockstep/internal/cluster/wire"
 )
 
-// ErrNotNearby says that only another region's archive can have a segment.
-var ErrNotNearby = errors.New("this region's archive lacks the segment")
+// ErrNotNearby says that only another region's archive can have a slot.
+var ErrNotNearby = errors.New("this region's archive lacks the slot")
 
 var (
 	// errArchiveOnly ends a flight to the stores, none of which has the segment. Its callers go on to
