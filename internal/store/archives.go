@@ -227,7 +227,7 @@ func (ch *channel) inTwoWithARefill(by measure, n timeline.Slot) bool {
 
 // counts reports whether a report is believed, and its archive keeps what it covers for so long.
 func (ch *channel) counts(by measure, r report, retention time.Duration) bool {
-	return ch.believes(r) && ch.weigh(by, r) >= retention
+	return (by == asReported || ch.believes(r)) && ch.weigh(by, r) >= retention
 }
 
 // weigh returns how long a report's archive can be relied on. A channel that has left the cluster file has taken its
@@ -286,10 +286,15 @@ func (ch *channel) believes(r report) bool {
 
 // recordedBelow returns the slot below which enough archives are known to hold everything.
 func (ch *channel) recordedBelow() timeline.Slot {
+	return max(ch.enough(ch.archives.once, ch.archives.twice), ch.archives.relayed)
+}
+
+// enough chooses between what one archive holds and what two do.
+func (ch *channel) enough(once, twice timeline.Slot) timeline.Slot {
 	if len(ch.s.cluster.Regions) < archivesNeeded {
-		return max(ch.archives.once, ch.archives.relayed)
+		return once
 	}
-	return max(ch.archives.twice, ch.archives.relayed)
+	return twice
 }
 
 // archivedBelow returns the slot below which no recording depends on this store.

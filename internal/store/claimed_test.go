@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 )
@@ -47,6 +48,39 @@ func TestALostArchiveDoesNotCountForARemovedChannel(t *testing.T) {
 		a.news().hearPackager(home, message)
 		if removed.countArchives(); (removed.recordedBelow() == 120) != (i != 1) {
 			t.Errorf("after message %d, two archives count below %d", i, removed.recordedBelow())
+		}
+	}
+}
+
+func TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt(t *testing.T) {
+	for _, archived := range []timeline.Slot{105, 106} {
+		r := afterOneSlot(t)
+		r.addChannels(1)
+		other, ended, home := r.cluster.Channels[1], *r.ch, &peer{name: "first", place: "north"}
+		with := func(channels ...*config.Channel) {
+			next := *r.cluster
+			next.Channels, next.Edition = channels, next.Edition+1
+			r.cluster = &next
+			for _, h := range r.hosts {
+				h.Reconfigure(&next, r.now)
+			}
+			r.run(20 * time.Second)
+		}
+		ended.End = 106
+		with(&ended, other)
+		r.archive("north", archived, 1)
+		with(other)
+		for _, h := range r.hosts {
+			h.channels[other.ID()].hearPackager(home, archivedTo(100, 1))
+			h.channels[other.ID()].hearPackager(home, &wire.Claimed{})
+		}
+		r.run(10 * time.Second)
+		for _, h := range r.hosts {
+			h.loseDisk()
+			r.run(10 * time.Second)
+			if knows := h.channel(ended.ID()).ending.decided == 106; knows != (archived == 106) {
+				t.Errorf("with the archive at %d of 106, a refilled store knows the end: %t", archived, knows)
+			}
 		}
 	}
 }

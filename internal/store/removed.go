@@ -27,11 +27,17 @@ func (s *Store) tellRemoved() {
 		}
 		p.toldRemoved = now
 		for _, ch := range s.channelList {
-			if end := ch.ending.decided; ch.isRemoved() && end != 0 && ch.archivedBelow() >= end {
+			if end := ch.ending.decided; ch.isRemoved() && end != 0 && ch.wasArchivedBelow() >= end {
 				ch.tell(p, &wire.End{Slot: end, Stage: wire.EndArchived})
 			}
 		}
 	}
+}
+
+// wasArchivedBelow is archivedBelow, whether or not the archives can be reached now. The telling frees nothing, and
+// cannot wait for a doubt to end: by then every store that knew the end may have lost its disk.
+func (ch *channel) wasArchivedBelow() timeline.Slot {
+	return max(ch.archivedBelow(), ch.enough(ch.reached(asReported)))
 }
 
 func (ch *channel) isRemoved() bool { return ch.cfg == nil && !ch.misfit && ch.halted == "" }

@@ -24,6 +24,7 @@ type measure uint8
 const (
 	byFile measure = iota
 	inForce
+	asReported // as byFile, but with the reports that are in doubt; it is no ground for freeing
 )
 
 func (a *archives) termOf(region string) time.Duration {

@@ -93,6 +93,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dead-encoders-chunk-joined](dead-encoders-chunk-joined.md) | A dead encoder's late chunk could end its replacement's copy of a slot |
 | [deleting-outlasts-longer-retention](deleting-outlasts-longer-retention.md) | A packager deleted by the old retention for 5 s after a longer one was in force |
 | [distrusted-pictures-published](distrusted-pictures-published.md) | A distrusted site's pictures were published if its own store missed the file, and a drained site's though another had them |
+| [doubt-hides-removed-channel](doubt-hides-removed-channel.md) | A removed channel could not be put back if the disks were replaced in turn while an archive was out of reach |
 | [doubt-outlasts-silence](doubt-outlasts-silence.md) | After a short outage of the archives, an ended channel's playlists answered 503 for as long as they were slow |
 | [early-gap-after-a-move](early-gap-after-a-move.md) | A gap before a track's first media could change its format if a new store decided it |
 | [early-gap-has-two-bodies](early-gap-has-two-bodies.md) | Slates and gaps from before a track's first media changed their bytes when it came |
