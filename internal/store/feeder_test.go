@@ -290,9 +290,11 @@ func TestTimeWinsOnlyIfTwoStoresTakeWrites(t *testing.T) {
 	}
 }
 
-// The third store cannot even write its votes, so it is absent.
+// The third store says that it is full. Then it cannot even write its votes, so it is absent.
 func TestFullStoresDoNotPresumeAnAbsentOneEmpty(t *testing.T) {
 	r := afterOneSlot(t)
+	r.hosts[2].fill(wire.FetchesOnly)
+	r.feed(2*StateEvery, Slots{101, 200})
 	r.hosts = r.hosts[:2]
 	for range 25 * time.Second / StateEvery {
 		for _, h := range r.hosts {

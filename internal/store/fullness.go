@@ -12,7 +12,7 @@ import (
 
 // A gap wins time only for a pair that can save the slots after it. That takes one store with room for its encoder's
 // copy, and another with room to fetch that. Refused uploads do not tell, since a disk's last room goes to overdue slots.
-// So each store says in its heartbeats what its disk would still take.
+// So each store says in its heartbeats what its disk still has room for. Failed writes do not count: a pair saves slots between them.
 
 // pairRoom is what the disks of a channel's voters in reach allow.
 type pairRoom struct {
@@ -20,13 +20,10 @@ type pairRoom struct {
 	since   time.Duration // running time; when that began
 	until   time.Duration // the same; when encoders will have had time to send what was refused
 	pressed bool          // fewer than two of them take every copy
-
-	// sparedBelow is one past the last live slot that waited for room. An old range may have been joined with later ones that never did.
-	sparedBelow timeline.Slot
 }
 
 // watchRoom keeps pairRoom current. An encoder backs off for about as long as it has been refused, so the wait
-// outlasts a shortage by no more than its length. A disk that fails now and then thus holds up no gap for long.
+// outlasts a shortage by no more than its length.
 func (ch *channel) watchRoom() {
 	s, room, now := ch.s, &ch.pairRoom, ch.s.running()
 	disks := append(make([]wire.Fullness, 0, outcome.Sites), s.disk.room.Fullness)
@@ -52,8 +49,19 @@ func (t *track) noteRoom(sp *openSpan, scene *policy.Scene) {
 	if scene.RoomAt = room.until; sp.Val.Spared == 0 {
 		return
 	}
-	if !scene.Old {
-		room.sparedBelow = max(room.sparedBelow, sp.To)
+	scene.HoldsUpRoom = room.pressed && ch.spanOf(sp.From) < ch.spanOf(ch.slot())
+	if room.out && ch.lacksOnlySpared(sp.From) {
+		scene.RoomAt = 0 // the room may come only from archiving this span
 	}
-	scene.HoldsUpRoom = room.pressed && sp.To <= room.sparedBelow && ch.spanOf(sp.From) < ch.spanOf(ch.slot())
+}
+
+// lacksOnlySpared reports whether slot n's span is over and the first undecided, and all that it lacks waits only for room.
+func (ch *channel) lacksOnlySpared(n timeline.Slot) bool {
+	first, end := ch.firstUndecided(n), (ch.spanOf(n)+1)*ch.cfg.Slots(ch.s.cluster.ArchiveSpan)
+	if ch.spanOf(first) != ch.spanOf(n) || end > ch.opened {
+		return false
+	}
+	return !slices.ContainsFunc(ch.tracks, func(t *track) bool {
+		return slices.ContainsFunc(t.open.Within(first, end), func(sp openSpan) bool { return sp.Val.Spared == 0 })
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/wire"
+	"lockstep/internal/media/timeline"
 	"lockstep/test/openbug"
 )
 
@@ -84,5 +85,103 @@ func TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore(t *testing.T) {
 	r.keepAtThirdEncoder(30*time.Second, wire.FetchesOnly, wire.FetchesOnly, wire.FetchesOnly)
 	if r.keepAtThirdEncoder(6*time.Second, wire.Roomy, wire.FetchesOnly, wire.FetchesOnly); r.stateOf(101) != "open" {
 		openbug.Expect(t, "full-stores-agree-on-gaps", "is gap").Errorf("with two disks still full, the slot is %s", r.stateOf(101))
+	}
+}
+
+// The third store's disk fills and stops its votes before it can say so.
+func TestFullStoresWaitForOneThatFellSilentAtOnce(t *testing.T) {
+	r := afterOneSlot(t)
+	r.hosts = r.hosts[:2]
+	if r.keepAtThirdEncoder(25*time.Second, wire.FetchesOnly, wire.FetchesOnly); r.stateOf(101) != "open" {
+		openbug.Expect(t, "full-stores-agree-on-gaps", "is gap").Errorf("the slot is %s", r.stateOf(101))
+	}
+}
+
+func TestASiteThatWentWithRoomIsNotWaitedFor(t *testing.T) {
+	r, owed := afterOneSlot(t), []Slots{{101, 109}, {110, 200}}
+	r.hosts = r.hosts[:2]
+	r.loseAtThePair(12*time.Second, wire.Roomy, owed...)
+	if r.loseAtThePair(12*time.Second, wire.Shut, owed...); r.stateOf(109) != "gap" {
+		t.Errorf("the slot is %s", r.stateOf(109))
+	}
+}
+
+// Both stores of the pair restart after the slot has left the window. The slots of their outage get the long wait, and it does not.
+func TestASlotThatWaitedForRoomIsNoOutageAfterARestart(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts      int
+		pair       wire.Fullness
+		checkpoint bool
+	}{
+		"the third is up and full": {3, wire.Pressed, false},
+		"from a checkpoint":        {3, wire.Pressed, true},
+		"the third has gone":       {2, wire.Pressed, false},
+		"and the pair has room":    {2, wire.Roomy, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := afterOneSlot(t)
+			r.keepAtThirdEncoder(30*time.Second, wire.Shut, wire.Shut, wire.Shut)
+			for _, h := range r.hosts {
+				h.commits.checkpointDue = c.checkpoint
+			}
+			if r.keepAtThirdEncoder(time.Second, wire.Shut, wire.Shut, wire.Shut); r.stateOf(101) != "open" {
+				t.Fatalf("before the restart, the slot is %s", r.stateOf(101))
+			}
+			r.hosts = r.hosts[:c.hosts]
+			r.restartAllAfter(2 * time.Second)
+			if r.keepAtThirdEncoder(15*time.Second, c.pair, c.pair, wire.Shut); r.stateOf(101) != "gap" {
+				t.Errorf("the slot is %s", r.stateOf(101))
+			}
+		})
+	}
+}
+
+// loseAtThePair runs with c's disk shut. Its encoder has every slot from 101, and the others only those owed.
+func (r *trio) loseAtThePair(d time.Duration, pair wire.Fullness, owed ...Slots) {
+	for range d / StateEvery {
+		for i, h := range r.hosts {
+			st := Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{owed}}
+			if h.fill(pair); i == 2 {
+				st.Owed[0] = []Slots{{101, 200}}
+				h.fill(wire.Shut)
+			}
+			h.State(r.ch, st, r.now)
+		}
+		r.run(StateEvery)
+	}
+}
+
+// The slots before and after the restart stand alike in all else.
+func TestSlotsThatWaitedForRoomAreNotJoinedWithAnOutages(t *testing.T) {
+	r, owed := afterOneSlot(t), []Slots{{102, 103}, {200, 201}}
+	r.loseAtThePair(20*time.Second, wire.Shut, owed...)
+	r.restartAllAfter(60 * time.Second)
+	r.loseAtThePair(10*time.Second, wire.Shut, owed...)
+	if r.loseAtThePair(15*time.Second, wire.Pressed, owed...); r.stateOf(106) != "gap" || r.stateOf(120) != "open" {
+		t.Errorf("the slot that waited is %s, and the outage's is %s", r.stateOf(106), r.stateOf(120))
+	}
+}
+
+// The span ends before slot 110, and nothing of it can be freed before it is decided.
+func TestGapsDoNotWaitForRoomThatOnlyTheyWouldFree(t *testing.T) {
+	for owedFrom, want := range map[timeline.Slot]string{109: "open", 110: "gap"} {
+		r := afterOneSlot(t)
+		if r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{owedFrom, 200}); r.stateOf(101) != want || r.stateOf(103) != want {
+			t.Errorf("with slots owed from %d, the lost ones are %s and %s", owedFrom, r.stateOf(101), r.stateOf(103))
+		}
+	}
+}
+
+// Its votes could not be written for a long time, so it starts again when room returns.
+func TestAFullSiteThatIsStartingAgainIsStillWaitedFor(t *testing.T) {
+	r := afterOneSlot(t)
+	all := r.hosts
+	r.keepAtThirdEncoder(time.Second, wire.Shut, wire.Shut, wire.Shut)
+	r.hosts = all[:2]
+	r.keepAtThirdEncoder(13*time.Second, wire.Shut, wire.Shut)
+	r.hosts = all
+	all[2].mustOpen()
+	if r.keepAtThirdEncoder(3*time.Second, wire.Roomy, wire.Roomy, wire.Roomy); r.stateOf(101) != "open" {
+		t.Errorf("the slot is %s", r.stateOf(101))
 	}
 }

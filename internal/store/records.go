@@ -93,7 +93,7 @@ func (s *Store) snapshot() []byte {
 				b = t.appendInit(b, known.digest)
 			}
 			for i := range t.open {
-				if r := &t.open[i]; r.Val.Mine().Binding() || !r.Val.copies[0].IsGap() {
+				if r := &t.open[i]; r.Val.Mine().Binding() || !r.Val.copies[0].IsGap() || r.Val.Spared != 0 {
 					b = t.appendRange(b, r)
 				}
 			}
@@ -254,6 +254,9 @@ func codeRange(c *codec.Coder, sp *openSpan) {
 		if fields.Value(c, &r.copies[i].Value); !r.copies[i].IsGap() {
 			codeLocation(c, &r.copies[i].At)
 		}
+	}
+	if r.Spared != 0 || c.Reading() && c.Version != 1 && c.More() {
+		codec.Uint(c, &r.Spared)
 	}
 }
 

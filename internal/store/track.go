@@ -195,7 +195,7 @@ func (t *track) join(i int, limit timeline.Slot) {
 func (r *openRange) heardAlike(other *openRange) bool {
 	sameFiles := r.regard == other.regard && r.plan == other.plan
 	sameLack := r.lackedElsewhere == other.lackedElsewhere && r.disownedElsewhere == other.disownedElsewhere
-	return r.Records == other.Records && r.heardIn == other.heardIn && sameLack && sameFiles
+	return r.Records == other.Records && r.heardIn == other.heardIn && r.Spared == other.Spared && sameLack && sameFiles
 }
 
 // standsAlone reports whether a range is one slot with media, if only a copy that cannot be read just now.

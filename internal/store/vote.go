@@ -147,7 +147,7 @@ func (t *track) step(sp *openSpan) {
 	}
 	seat := ch.seatAt(sp.From)
 	r.dropForgotten(seat)
-	before, scene := r.Mine(), t.scene(sp)
+	before, spared, scene := r.Mine(), r.Spared, t.scene(sp)
 	role, _ := ch.roleAt(sp.From)
 	var wanted policy.Fetch
 	var fetches bool
@@ -189,7 +189,7 @@ func (t *track) step(sp *openSpan) {
 		t.decide(sp.From, sp.To, choice)
 		return
 	}
-	if mine != before && mine.Binding() {
+	if mine != before && mine.Binding() || r.Spared != spared {
 		t.saveRange(sp)
 	}
 	lends := (role != voter || r.keptBack() && r.atRisk(&scene) || r.lacksOffered()) && !r.copies[0].IsGap()

@@ -380,5 +380,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |
 | [verify-misses-a-takedown](verify-misses-a-takedown.md) | `archive verify` passed an archive that had missed a takedown |
 | [viewers-exhaust-packager](viewers-exhaust-packager.md) | Slow readers took a packager past its stated memory, and start-over on every channel got reloads refused |
+| [wait-for-room-stalls-live](wait-for-room-stalls-live.md) | The wait for room stalled pairs that would have gone on publishing |
 | [waiting-chunks-mixed-or-lost](waiting-chunks-mixed-or-lost.md) | Waiting for a second version of a chunk mixed two encoders' frames, and lost slots that had been whole |
 | [wiped-archive-does-not-refill](wiped-archive-does-not-refill.md) | A wiped archive did not refill, or stopped at one missing object, and `verify` passed |

@@ -4,17 +4,17 @@
 
 **Cause.** Time wins over a third site's copy only for a healthy pair. The rule asked whether the stores keep up, and not whether their disks take copies.
 
-**Fixed in part.** A store's heartbeats say what its media log would take now: every copy, overdue uploads, only fetches, or nothing. A pair can save a slot if one takes uploads and the other takes fetches.
-While no pair in reach can, the third site is written off only after `wait_for_site`. The wait outlasts the shortage by as long as that lasted, up to 3.5 s, so that the encoder can send its copy again.
+**Fixed in part.** A store's heartbeats say what its media log has room for: every copy, overdue uploads, only fetches, or nothing. A pair can save a slot if one takes uploads and the other takes fetches.
+While no pair in reach can, a third site that is in reach, or last said that it was full, is written off only after `wait_for_site`. [The wait itself stalled live in three ways](wait-for-room-stalls-live.md), and was narrowed. The wait outlasts the shortage by as long as that lasted, up to 3.5 s, so that the encoder can send its copy again.
 
 | Case, on real processes | `57fe28e` | Now |
 |---|---|---|
-| The case above | Gaps | No gap in eight runs |
-| [One disk nearly full, the third site down](nearly-full-pair-stalls-at-a-gap.md), with one gap or eight in a row | On time | On time in six runs of each |
-| Two disks full for 32 s, the third site down, two true gaps | Live is back 2.2 s after room | 3.1 s, in one run |
+| The case above | Gaps | No gap in six runs |
+| [One disk nearly full, the third site down](nearly-full-pair-stalls-at-a-gap.md), with one gap or eight in a row | On time | On time in three runs of each |
 
 **Open.** A disk's last room goes to overdue slots, so two stores may go on saving though one or both refuse live uploads. Time then wins, as before. Each of these still gave a gap:
 two disks have just filled, and one of them fetches into its last file; all three are nearly full; or room returns to one store seconds before the others. In the first two, live was within three segments when the gap was listed.
+By the code, so do a holder that falls silent before it can say that it is full, and a slot that is all that the first undecided span lacks.
 
 **What failed.** Five earlier forms went by refused uploads, and were undone. The reasons here are from the code.
 
@@ -35,4 +35,4 @@ Letting a slot that has left the window wait in every case would close part of t
 A true gap in the window can put off the return from full disks by up to 3.5 s.
 
 **Tests.** `TestTimeWinsOnlyIfTwoStoresTakeWrites`, `TestFullStoresDoNotPresumeAnAbsentOneEmpty`, `TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne` and
-`TestAGapNeedsOneDiskThatTakesUploadsAndAnotherThatFetches` fail without the fix. `TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore` is marked.
+`TestAGapNeedsOneDiskThatTakesUploadsAndAnotherThatFetches` fail without the fix. `TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore` and `TestFullStoresWaitForOneThatFellSilentAtOnce` are marked.

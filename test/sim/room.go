@@ -107,7 +107,7 @@ func (s *storeNode) room() store.Room {
 
 func (d *diskFaults) fullness() wire.Fullness {
 	switch {
-	case d.noRoomToFetch+d.mediaFails > 0:
+	case d.noRoomToFetch > 0:
 		return wire.Shut
 	case d.full > 0:
 		return wire.FetchesOnly

@@ -44,7 +44,7 @@ var bugs = []bug{
 	{"messages leave before the sync", "store/commit.go",
 		"	s.env.Write(w)\n", "	s.env.Write(w)\n	s.finish(&batch{})\n"},
 	{"promises and votes are not logged", "store/vote.go",
-		"if mine != before && mine.Binding() {", "if mine.Offer != before.Offer {"},
+		"if mine != before && mine.Binding() ||", "if mine.Offer != before.Offer ||"},
 	{"the votes log is not synced", "store/statelog/log.go",
 		"	return l.votes.Sync()\n", "	return nil\n"},
 	{"a restarted store does not wait out its leases", "store/freshness.go",

@@ -41,7 +41,7 @@ type Header struct {
 	Fullness Fullness // of a store's disk
 }
 
-// Fullness says which copies a store's disk would take now. Each takes fewer than the one before.
+// Fullness says which copies a store's disk has room for. Each takes fewer than the one before.
 type Fullness uint8
 
 const (

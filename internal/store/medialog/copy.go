@@ -75,6 +75,17 @@ func (l *Log) refusal(purpose Purpose) error {
 	if l.writing() > policy.SyncPatience {
 		return ErrSlow
 	}
+	return l.shortageFor(purpose)
+}
+
+// HasRoom reports whether there is room to begin a copy, whether or not writes succeed just now.
+func (l *Log) HasRoom(purpose Purpose) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.shortageFor(purpose) == nil
+}
+
+func (l *Log) shortageFor(purpose Purpose) error {
 	switch s := &l.space; {
 	case purpose <= Ingest && s.Refusing():
 		return s.shortage("votes and repairs", s.votes+ingestFiles*s.FileSize)

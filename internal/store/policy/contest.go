@@ -19,7 +19,10 @@ type Contest struct {
 	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be shunned
 
 	Expecting outcome.SiteSet // sites that have asked about the slot, with neither a copy nor a "no copy" of their own
-	Spared    outcome.SiteSet // sites that would have been written off, had two sites had room
+
+	// Spared sites would have been written off, had two sites had room. This is stored: after a restart
+	// nothing else tells the slot from an outage's, whose long wait would keep a full disk from emptying.
+	Spared outcome.SiteSet
 
 	seen       [outcome.Sites]paxos.Record // the records at the last Step
 	changedAt  time.Duration

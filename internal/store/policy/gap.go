@@ -85,7 +85,8 @@ func (c *Contest) empty(site outcome.Site) bool {
 // is the one place where time is weighed against media. A peer that is dead, starting, slow or owed
 // the slot by its encoder is treated alike: it has Patience for a live slot, unless it is reprieved, and WaitForSite for an old one.
 //
-// While no two sites have room to save a slot, a gap gains no time. Even an absent peer may then only be too full to write its votes.
+// While no two sites have room to save a slot, a gap gains no time. A peer out of reach is then waited for only if its
+// last word was that it is full, since it may merely be unable to write its votes.
 func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	if c.empty(site) || c.Records[site].Offered() && c.delivers(sc, site) {
 		return false
@@ -100,15 +101,15 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	if sc.Aged && sc.over(waited, sc.WaitForSite) {
 		return true
 	}
-	hadItsTime := c.hadItsTime(sc, site)
-	if !sc.over(sc.Now, sc.RoomAt) {
+	hadItsTime, peer := c.hadItsTime(sc, site), sc.Peers[site]
+	if (peer.Live || peer.Full) && !sc.over(sc.Now, sc.RoomAt) {
 		if hadItsTime {
 			c.Spared = c.Spared.With(site)
 		}
 		return false
 	}
 	// A slot that has aged in that wait must not keep the pair from using the little room that it now has.
-	return hadItsTime || c.Spared.Has(site) && sc.Aged && sc.HoldsUpRoom && (absent || sc.Peers[site].Full)
+	return hadItsTime || c.Spared.Has(site) && sc.Aged && sc.HoldsUpRoom && (absent || peer.Full)
 }
 
 // waitedFor returns an absent peer's time from when it went, and a present one's from when it could have spoken.
@@ -137,8 +138,8 @@ func (c *Contest) hadItsTime(sc *Scene, site outcome.Site) bool {
 		}
 		return gone || sc.Overdue && sc.timeWins() && sc.over(waited, sc.patience()) && !c.mayStillBring(sc, site)
 	}
-	// A drop-out that one of the pair saw is not an outage, whose media the third site alone may hold.
-	witnessed := sc.Witnessed && sc.over(peer.Missed, PresumedDown) || c.Records[c.Third(site)].Stage == paxos.GivenUp
+	// A drop-out that one of the pair saw, like a slot that waited only for room, is not an outage, whose media the third site alone may hold.
+	witnessed := (sc.Witnessed || c.Spared.Has(site)) && sc.over(peer.Missed, PresumedDown) || c.Records[c.Third(site)].Stage == paxos.GivenUp
 	return absent && witnessed && sc.over(waited, 2*RejoinSpread)
 }
 

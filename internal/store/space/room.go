@@ -26,7 +26,7 @@ type Room struct {
 	Urgent   bool     // uploads will soon be refused, or are
 	Refusing bool     // they are
 	Stuck    bool     // there is not even room to move a copy
-	// Fullness is what the disk would still take, given its room and any write that has just failed.
+	// Fullness is what the disk still has room for.
 	Fullness wire.Fullness
 	// Writing is how long the write or sync of media that is under way has taken.
 	Writing time.Duration

@@ -28,11 +28,11 @@ func roomOf(media *medialog.Log) store.Room {
 
 func fullnessOf(media *medialog.Log) wire.Fullness {
 	switch {
-	case media.Refusal(medialog.Backlog) == nil:
+	case media.HasRoom(medialog.Backlog):
 		return wire.Roomy
-	case media.Refusal(medialog.Closing) == nil:
+	case media.HasRoom(medialog.Closing):
 		return wire.Pressed
-	case media.Refusal(medialog.Deciding) == nil:
+	case media.HasRoom(medialog.Deciding):
 		return wire.FetchesOnly
 	}
 	return wire.Shut

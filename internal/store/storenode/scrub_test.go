@@ -2,9 +2,16 @@ package storenode
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"testing/synctest"
+
+	"lockstep/internal/base/disk/disktest"
+	"lockstep/internal/cluster/wire"
+	"lockstep/internal/store/medialog"
 )
 
 func TestScrubHealsACopyThatNobodyReads(t *testing.T) {
@@ -28,4 +35,22 @@ func TestScrubHealsACopyThatNobodyReads(t *testing.T) {
 	s.stop() // and with it the copy in memory
 	s.start(Options{})
 	s.awaitCopy(segment)
+}
+
+func TestAFailedWriteIsNoLackOfRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data := t.TempDir()
+		folder := disktest.Faulty{Folder: medialog.Folder(data), BeforeSync: func() error { return syscall.EIO }}
+		media := must(medialog.Open(medialog.Options{Data: data, Folder: folder, Log: slog.New(slog.DiscardHandler)}))
+		defer media.Close()
+		before, c := fullnessOf(media), must(media.Begin(medialog.Deciding))
+		defer c.Close()
+		_ = c.Append([]byte("media"))
+		if _, err := c.Commit(); err == nil || media.Refusal(medialog.Deciding) == nil {
+			t.Fatal("the write did not fail")
+		}
+		if got := fullnessOf(media); got != before || got == wire.Shut {
+			t.Errorf("the disk's fullness went from %d to %d", before, got)
+		}
+	})
 }
