@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"testing"
 	"time"
 
@@ -250,4 +251,34 @@ func TestASlowArchiveThatHasDeletedNothingIsNotDoubtedForAnothersExpiry(t *testi
 			w.t.Errorf("%v is deleted and %v doubted: %v", deleted, doubted, err)
 		}
 	})
+}
+
+// Only an error lets the doubt end while the archives are slow, and only a doubt keeps what was deleted from being listed.
+func TestAnArchiveThatShowsNoSpanAndDeniesNoneIsDoubtedWithAnError(t *testing.T) {
+	for name, fault := range map[string]func() error{
+		"its reads fail":     func() error { return errInjected },
+		"its reads are slow": func() error { time.Sleep(4 * time.Second); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.region("b").Archive.Retention = testRetention
+				w.endAfter(3)
+				p := w.start("b1", "a1")
+				w.runBesideAnotherChannel(20)
+				index := object.Indexes(w.ch).Key(w.spanAt(1))
+				w.inject(func(region, _, key string) error {
+					if region == "a" && path.Dir(key) == path.Dir(index) {
+						return fault()
+					}
+					time.Sleep(map[string]time.Duration{"b": 10 * time.Millisecond}[region])
+					return nil
+				})
+				ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
+				defer cancel()
+				if _, doubted, err := p.Deleted(ctx, w.ch, w.ch.First, w.ch.End); err == nil || !object.AllHeld(doubted, w.ch.First, w.ch.End) {
+					w.t.Errorf("%v is doubted: %v", doubted, err)
+				}
+			})
+		})
+	}
 }

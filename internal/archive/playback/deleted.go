@@ -24,12 +24,16 @@ const (
 	probesAtOnce = 16
 )
 
-var errSlowMark = errors.New("the archives are too slow to show a span")
+var (
+	errSlowMark = errors.New("the archives are too slow to show a span")
+	errUnread   = errors.New("this region's archive has shown no span")
+)
 
 // Deleted returns those of the spans over [from, to) that retention has deleted in every region, whole or in part. The cluster
 // file cannot tell, since a hold or a longer retention may have come too late. A span is doubted if it has expired in some region,
 // none has shown it, and one only lacks it or has not answered by the end of ctx. If no archive answers at all, the whole
-// range is doubted, with an error. It reads from each span, so the range should be short.
+// range is doubted, with an error. An error also comes with doubts that rest only on this region's archive not answering.
+// It reads from each span, so the range should be short.
 func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error) {
 	all, began := r.others().After(r.own), timeline.Mono()
 	asking, cancel := context.WithTimeout(ctx, markWithin)
@@ -49,11 +53,11 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 		return nil, nil, errSlowMark
 	}
 	var (
-		probes    errgroup.Group
-		mu        sync.Mutex
-		lacksSome atomic.Bool // this region's archive
-		unread    span.Map[struct{}]
-		firstMark = oldest
+		probes               errgroup.Group
+		mu                   sync.Mutex
+		lacksSome, showsSome atomic.Bool        // this region's archive
+		unread               span.Map[struct{}] // above the first mark
+		firstMark            = oldest
 	)
 	probes.SetLimit(probesAtOnce)
 	slot := object.SpanStart(ch, r.span, from)
@@ -66,6 +70,8 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 					err := shows(ctx, s, ch, start)
 					if s == r.own && shelf.Lacking(err) {
 						lacksSome.Store(true)
+					} else if s == r.own && err == nil {
+						showsSome.Store(true)
 					}
 					return struct{}{}, err
 				})
@@ -73,7 +79,7 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 				defer mu.Unlock()
 				if errors.Is(err, shelf.ErrExpired) {
 					deleted.Set(start, end, struct{}{})
-				} else if start >= firstMark && errors.Is(err, context.DeadlineExceeded) {
+				} else if start >= firstMark && err != nil && !shelf.Lacking(err) {
 					unread.Set(start, end, struct{}{})
 				} else if errors.Is(err, shelf.ErrNotArchived) || err != nil && !shelf.Lacking(err) {
 					doubted.Set(start, end, struct{}{})
@@ -89,11 +95,15 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 			probeBelow(oldest)
 		}
 	}
-	// Another region's shorter retention, and time that ran out, say nothing against an archive that has shown all it was asked for.
-	if err = probes.Wait(); lacksSome.Load() {
-		for _, late := range unread {
-			doubted.Set(late.From, late.To, struct{}{})
-		}
+	// Another region's shorter retention, and reads that failed, say nothing against an archive that shows some spans and lacks none.
+	if err = probes.Wait(); len(unread) == 0 || showsSome.Load() && !lacksSome.Load() {
+		return deleted, doubted, err
+	}
+	if !lacksSome.Load() && len(deleted)+len(doubted) == 0 {
+		err = errUnread
+	}
+	for _, late := range unread {
+		doubted.Set(late.From, late.To, struct{}{})
 	}
 	return deleted, doubted, err
 }

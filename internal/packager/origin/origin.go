@@ -58,7 +58,7 @@ type Options struct {
 	// ArchiveEra rises when rows that were read from the archives must be read again. Nil stands for never.
 	ArchiveEra func() uint64
 	// Deleted returns those of a few slots that every archive has deleted, whatever the cluster file keeps now. Of those that are
-	// doubted, no archive that answered has a copy; they come with an error if none answered. Nil stands for none.
+	// doubted, no archive that answered has a copy; they come with an error if only silence or failures caused them. Nil stands for none.
 	Deleted func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error)
 	Now     func() timeline.Instant // timeline.Now, outside tests
 }
