@@ -52,6 +52,8 @@ type Live interface {
 	Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration)
 	// AlsoArchived follows Archived, and says that the same archive holds [from, to), beyond its holes.
 	AlsoArchived(ch *config.Channel, from, to timeline.Slot)
+	// Unreadable takes the place of Archived until that is next called. What was reported of this one channel is in doubt.
+	Unreadable(ch *config.Channel)
 }
 
 // Credentials is how a packager proves who it is, and which cluster's.

@@ -33,7 +33,7 @@ const (
 )
 
 // duty is this packager's care of one channel: one goroutine records and expires, one fills, one follows
-// the recording while there are holes, and one patrols.
+// the recording while there are holes, one patrols, and one finds out whether the recordings can be read.
 type duty struct {
 	*stint
 	channel  atomic.Pointer[config.Channel] // as the cluster file has it
@@ -49,6 +49,7 @@ type duty struct {
 	expiredBelow timeline.Slot // how far it came
 	expiredPast  object.Held   // and what it passed over; these three are the recording goroutine's own
 	stalledSince atomic.Int64  // timeline.Mono since which it has tried to write and not succeeded; else 0
+	unreadable   atomic.Bool   // see watchReadable
 
 	mu       sync.Mutex
 	due      time.Duration // as Recorder.Due
@@ -74,6 +75,7 @@ func (t *stint) startDuty(ctx context.Context, running *sync.WaitGroup, ch *conf
 	running.Go(func() { d.fill(ctx) })
 	running.Go(func() { d.follow(ctx) })
 	running.Go(func() { d.patrol(ctx) })
+	running.Go(func() { d.watchReadable(ctx) })
 	return d
 }
 

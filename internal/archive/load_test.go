@@ -55,6 +55,7 @@ func (d *distant) Rows(ch *config.Channel, from, to timeline.Slot) (rows []outco
 func (*distant) Floor(ch *config.Channel) timeline.Slot        { return ch.First }
 func (*distant) End(ch *config.Channel) timeline.Slot          { return ch.End }
 func (*distant) Init(*config.Channel, outcome.InitName) []byte { return tiny }
+func (*distant) Unreadable(*config.Channel)                    {}
 func (*distant) Claimed(uint64)                                {}
 
 func (*distant) AlsoArchived(*config.Channel, timeline.Slot, timeline.Slot) {}

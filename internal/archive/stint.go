@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,9 +95,10 @@ func (t *stint) run(ctx context.Context) error {
 // The packager repeats a report until it is withdrawn, so none may outlast its duty or this call.
 func (t *stint) vouch(ctx context.Context) error {
 	var (
-		checkedAt time.Duration
-		checked   *config.Cluster
-		told      = map[*duty]bool{} // and whether all of its chain had been checked by then
+		checkedAt  time.Duration
+		checked    *config.Cluster
+		told       = map[*duty]bool{} // and whether all of its chain had been checked by then
+		unreadable = map[*duty]bool{} // those of which that was told instead
 	)
 	withdrawAllBut := func(held map[*duty]record.Extent) {
 		for d := range told {
@@ -107,17 +109,22 @@ func (t *stint) vouch(ctx context.Context) error {
 		}
 	}
 	defer withdrawAllBut(nil)
+	defer t.tellUnreadable(unreadable, nil)
 	for sleep(ctx, tickEvery) {
 		cluster, held, untold := t.config.Current(), map[*duty]record.Extent{}, false
 		recent := map[*duty]mend.Run{}
+		var lacking []*duty
 		for _, d := range *t.duties.Load() {
-			if extent, ok := d.recorder.Extent(); ok {
+			if d.unreadable.Load() {
+				lacking = append(lacking, d)
+			} else if extent, ok := d.recorder.Extent(); ok {
 				recent[d] = d.recentRun()
 				whole, before := told[d]
 				held[d], untold = extent, untold || !before || !whole && extent.Unchecked == config.Forever
 			}
 		}
 		withdrawAllBut(held)
+		t.tellUnreadable(unreadable, lacking)
 		if cluster == checked && !untold && timeline.Mono()-checkedAt < t.checkEvery(cluster, len(held)) {
 			continue
 		}
@@ -153,6 +160,22 @@ func (t *stint) vouch(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// tellUnreadable says which duties cannot read their channels, and takes that back for the others in told, which it updates.
+func (t *stint) tellUnreadable(told map[*duty]bool, duties []*duty) {
+	for d := range told {
+		if !slices.Contains(duties, d) {
+			t.live.Archived(d.channel.Load(), 0, 0, 0)
+			delete(told, d)
+		}
+	}
+	for _, d := range duties {
+		if !told[d] {
+			t.live.Unreadable(d.channel.Load())
+			told[d] = true
+		}
+	}
 }
 
 // checkEvery spreads the cost of reading the claim over the channels that wait for it.

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -59,6 +61,50 @@ func TestAReportEndsWithItsDuty(t *testing.T) {
 			w.stop(owner.name, deputy.name) // the stint ends before its next look at the claim
 			if deputy.reportsOn.Load() != 0 {
 				w.t.Errorf("after %s: the second home's report outlasts its duty and its stint", delay)
+			}
+		})
+	}
+}
+
+func TestAChannelWhoseRecordingsCannotBeReadDoesNotCount(t *testing.T) {
+	for _, c := range []struct {
+		failing         []string
+		ended, restarts bool
+		counts          bool
+	}{
+		{failing: []string{"get", "list", "put"}},
+		{failing: []string{"get", "list", "put"}, restarts: true},
+		{failing: []string{"get", "list", "put"}, ended: true},
+		{failing: []string{"get"}},
+		{failing: []string{"put"}, counts: true},
+	} {
+		inWorld(t, func(w *world) {
+			if w.keep = true; c.ended {
+				w.endAfter(2)
+			}
+			p := w.start(w.home("a"))
+			w.run(5 * spanTime)
+			id := p.reportsOn.Load()
+			w.inject(func(_, op, key string) error {
+				if strings.HasPrefix(key, w.ch.Name) && slices.Contains(c.failing, op) {
+					return errInjected
+				}
+				return nil
+			})
+			if c.restarts {
+				w.stop(p.name)
+				p = w.start(p.name)
+			}
+			w.run(3 * spanTime)
+			if (p.reportsOn.Load() != 0) != c.counts || p.cannotRead.Load() == c.counts {
+				w.t.Errorf("%+v: it reports on archive %d, and says that it cannot read: %t", c, p.reportsOn.Load(), p.cannotRead.Load())
+			}
+			if finds := p.finds.Load(); id == 0 || finds == nil || *finds != id {
+				w.t.Errorf("%+v: the whole archive is put in doubt", c)
+			}
+			w.inject(nil)
+			if w.run(2 * spanTime); p.reportsOn.Load() != id {
+				w.t.Errorf("%+v: the recordings are back, and are not reported", c)
 			}
 		})
 	}

@@ -194,8 +194,9 @@ type packager struct {
 	delays atomic.Bool               // its next write of the canary is given up
 	late   atomic.Pointer[lateWrite] // which may yet land
 
-	finds     atomic.Pointer[uint64] // the archive that it last said it finds
-	reportsOn atomic.Uint64          // the archive of the report that it would repeat
+	finds      atomic.Pointer[uint64] // the archive that it last said it finds
+	cannotRead atomic.Bool            // that is its last word on the channel
+	reportsOn  atomic.Uint64          // the archive of the report that it would repeat
 
 	lastWord         atomic.Int64 // the slot below which it last said that the archive holds all
 	alsoFrom, alsoTo atomic.Int64 // its last word on what lies beyond the holes
@@ -320,6 +321,7 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 	if ch.Name != w.ch.Name {
 		return
 	}
+	s.cannotRead.Store(false)
 	if s.reportsOn.Store(id); id == 0 {
 		return
 	}
@@ -341,6 +343,13 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 	}
 	s.lastWord.Store(below)
 	w.locked(func() { w.archived[s.region] = report{id, max(before.below, below), keeps, ch.HoldsID()} })
+}
+
+func (s stores) Unreadable(ch *config.Channel) {
+	if ch.Name == s.w.ch.Name {
+		s.reportsOn.Store(0)
+		s.cannotRead.Store(true)
+	}
 }
 
 func (s stores) Claimed(id uint64) { s.finds.Store(&id) }

@@ -19,6 +19,8 @@ type archive struct {
 	toldAt time.Duration
 
 	alsoFrom, alsoTo timeline.Slot
+
+	unreadable bool // id is 0 since the channel's recordings cannot be read
 }
 
 // Claimed says which archive this packager finds in its region's place, or with id 0 that it can vouch for none.
@@ -44,7 +46,14 @@ func (p *Packager) ArchivedIn(cfg *config.Channel, id uint64, below timeline.Slo
 	if holds := cfg.HoldsID(); id != ch.archive.id || keeps != ch.archive.keeps || holds != ch.archive.holds || below < ch.archive.mark.Below {
 		ch.archive = archive{id: id, keeps: keeps, holds: holds, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - wire.ReportEvery}
 	}
-	ch.archive.below = below
+	ch.archive.below, ch.archive.unreadable = below, false
+}
+
+// Unreadable says that this packager cannot read a channel's recordings, whatever archive it finds. That holds until the next ArchivedIn.
+func (p *Packager) Unreadable(cfg *config.Channel) {
+	if ch := p.channels[cfg.ID()]; ch != nil {
+		ch.archive = archive{unreadable: true, toldAt: p.now.Mono - wire.ReportEvery}
+	}
 }
 
 // AlsoArchived adds to ArchivedIn that the archive holds [from, to), beyond its holes. It replaces what was said before.
@@ -87,12 +96,16 @@ func (ch *channel) reportArchived() {
 
 // reportClaim lets the stores doubt what they were told before, by this packager or by one that has gone.
 func (ch *channel) reportClaim() {
-	if ch.p.claimed == nil || ch.p.since(ch.archive.toldAt) < wire.ReportEvery {
+	claimed := ch.p.claimed
+	if ch.archive.unreadable {
+		claimed = &wire.Claimed{}
+	}
+	if claimed == nil || ch.p.since(ch.archive.toldAt) < wire.ReportEvery {
 		return
 	}
 	ch.archive.toldAt = ch.p.now.Mono
 	for _, s := range ch.voters(config.Always) {
-		ch.tell(s, ch.p.claimed)
+		ch.tell(s, claimed)
 	}
 }
 

@@ -89,7 +89,7 @@ func (ch *channel) hearPackagerArchived(p *peer, m *wire.Archived) {
 
 // dropSpeaker takes a packager from a report's speakers, with all that have fallen silent.
 func (ch *channel) dropSpeaker(r *report, p *peer) {
-	r.speakers = slices.DeleteFunc(r.speakers, func(s speaker) bool { return s.name == p.name || ch.s.since(s.at) > policy.ReportStands })
+	r.speakers = slices.DeleteFunc(r.speakers, func(s speaker) bool { return s.name == p.name || !ch.s.stillSpeaks(s) })
 }
 
 // hearClaimed stops counting a region's report, until the next, if a home does not find that archive and no other
@@ -100,10 +100,21 @@ func (ch *channel) hearClaimed(p *peer, m *wire.Claimed) {
 		return
 	}
 	if ch.dropSpeaker(r, p); r.id != m.Archive && len(r.speakers) == 0 {
-		r.heard, r.lastWords, ch.s.disk.doubted[p.place] = false, nil, true
+		r.heard, r.lastWords = false, nil
+		ch.s.disk.doubted[p.place] = ch.s.disk.doubted[p.place] || !ch.s.isSpokenFor(p.place)
 		ch.countArchives()
 	}
 }
+
+// isSpokenFor reports whether a packager of the region goes on reporting any channel. If so, a doubt is about one channel alone.
+func (s *Store) isSpokenFor(region string) bool {
+	return slices.ContainsFunc(s.channelList, func(ch *channel) bool {
+		r := ch.archives.reportOf(region)
+		return r != nil && ch.cfg != nil && slices.ContainsFunc(r.speakers, s.stillSpeaks)
+	})
+}
+
+func (s *Store) stillSpeaks(who speaker) bool { return s.since(who.at) <= policy.ReportStands }
 
 // reportOf returns nil if the region has made none.
 func (a *archives) reportOf(region string) *report {

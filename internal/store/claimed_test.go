@@ -84,3 +84,23 @@ func TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestADoubtOnOneChannelLeavesTheOthersCounted(t *testing.T) {
+	r := afterOneSlot(t)
+	r.addChannels(1)
+	a, home := r.hosts[0], &peer{name: "first", place: "north"}
+	a.Reconfigure(r.cluster, r.now)
+	sick, well, removed := a.news(), a.channels[r.cluster.Channels[1].ID()], a.channel(99)
+	for _, ch := range []*channel{sick, well} {
+		ch.hearPackager(home, archivedTo(101, 1))
+	}
+	removed.hearArchived("north", archivedTo(101, 1))
+	sick.hearPackager(home, &wire.Claimed{})
+	if removed.countArchives(); sick.recordedBelow() != 0 || well.recordedBelow() != 101 || removed.recordedBelow() != 101 {
+		t.Errorf("the archive counts below %d, %d and %d; want 0, 101 and 101", sick.recordedBelow(), well.recordedBelow(), removed.recordedBelow())
+	}
+	well.hearPackager(home, &wire.Claimed{})
+	if removed.countArchives(); removed.recordedBelow() != 0 {
+		t.Error("with every channel in doubt, the archive counts for a removed one")
+	}
+}

@@ -27,7 +27,7 @@ type keeping struct {
 	room       Room
 	refusedAt  time.Duration     // when the disk last refused uploads; 0 if it has not
 	archiveIDs map[string]uint64 // by region
-	doubted    map[string]bool   // regions that have reported on no channel since a report of theirs was put in doubt
+	doubted    map[string]bool   // regions that have reported on no channel since their last standing report was put in doubt
 	suspects   suspects
 	shedding   shedding
 	refillDue  bool // some copies that it should hold are neither held nor queued for repair

@@ -371,6 +371,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [unread-spans-misjudged](unread-spans-misjudged.md) | Spans that a region's archive had not answered for were doubted too long, or not at all |
 | [unread-terms-skip-notice](unread-terms-skip-notice.md) | A packager that could not read its archive's terms told the stores that a notice was over |
 | [unreadable-file-not-read-again](unreadable-file-not-read-again.md) | A cluster file that was unreadable for a moment was never read again |
+| [unreadable-recordings-still-counted](unreadable-recordings-still-counted.md) | An archive still counted when its claim could be read and a channel's recordings could not |
 | [untimed-statement-speaks-for-ever](untimed-statement-speaks-for-ever.md) | A channel that started while its encoders were cut off lost every slot until they were heard again |
 | [up-on-a-renamed-folder](up-on-a-renamed-folder.md) | `up` on a renamed folder started a new cluster in the old place, and listed the history as gaps |
 | [upgrade-changes-slate-bytes](upgrade-changes-slate-bytes.md) | After the upgrade from the first release, slates that it listed had other bytes under the same URLs |

@@ -184,7 +184,7 @@ const Lasting = 24 * time.Hour
 // From a store it has no id, and says that the reports which that store has itself allow those slots to expire.
 type Archived struct {
 	outcome.Bookmark
-	Archive uint64 // its id; 0 if the region has none that it can vouch for
+	Archive uint64 // its id; 0 if the region has none that it can vouch for on this channel
 
 	AlsoFrom, AlsoTo timeline.Slot // later slots that it holds whole, while it has holes before them
 

@@ -198,6 +198,10 @@ func (n forArchive) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.AlsoArchived(ch, from, to) })
 }
 
+func (n forArchive) Unreadable(ch *config.Channel) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Unreadable(ch) })
+}
+
 func (n forArchive) Claimed(id uint64) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Claimed(id) })
 }
