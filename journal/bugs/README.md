@@ -50,6 +50,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [abandon-passes-the-stores](abandon-passes-the-stores.md) | `archive abandon` gave up slots that the stores still had, and reported success when it did nothing |
 | [absent-taken-for-a-second-outcome](absent-taken-for-a-second-outcome.md) | The simulator took an absent track for a second outcome |
 | [adapter-disowns-a-backlog](adapter-disowns-a-backlog.md) | After a cut of over 30 segments, the link's return turned slots that the encoders kept into gaps |
+| [added-region-keeps-a-hole-at-its-start](added-region-keeps-a-hole-at-its-start.md) | An added region that keeps longer was left with a lasting hole at its start |
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
 | [answer-confirms-dropped-slots](answer-confirms-dropped-slots.md) | An upload got 200 though some of its slots had been dropped |

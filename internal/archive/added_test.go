@@ -1,0 +1,135 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/shelf"
+	"lockstep/internal/media/timeline"
+)
+
+// withHistory runs regions a and b until they have deleted a good deal.
+func (w *world) withHistory() {
+	w.gap = func(int, timeline.Slot) bool { return false }
+	w.region("a").Archive.Retention, w.region("b").Archive.Retention = 8*spanTime, 8*spanTime
+	w.start("a1", "b1")
+	w.run(30 * spanTime)
+}
+
+// addTooSlowly starts region c, which marks its start and cannot copy until the others have deleted the span there.
+func (w *world) addTooSlowly() {
+	recent := object.TrackKey(w.ch, 0, w.now()-4*testSpan, w.now())
+	w.inject(func(region, op, key string) error {
+		if region == "c" && op == "put" && strings.HasPrefix(key, object.TrackDir(w.ch, 0)) && key < recent {
+			return errInjected
+		}
+		return nil
+	})
+	w.start("c1")
+	w.run(2 * spanTime)
+	start := w.verify("c", false).From
+	if w.run(3 * spanTime); start == w.ch.First || start >= w.verify("a", false).From {
+		w.t.Fatalf("its start at %d has not been overtaken", start)
+	}
+	w.inject(nil)
+}
+
+func (w *world) expectHoled(region string, holed bool) {
+	w.t.Helper()
+	if s, r := w.packagers[region+"1"].Status(), w.verify(region, false); s.Holed > 0 != holed || r.Broken() > 0 != holed || s.Filling > 0 {
+		w.t.Errorf("region %s has %+v and %+v", region, s, r)
+	}
+}
+
+func TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt(t *testing.T) {
+	for name, add := range map[string]func(*world){
+		"overtaken": (*world).addTooSlowly,
+		"overtaken and restarted": func(w *world) {
+			w.addTooSlowly()
+			w.stop("c1")
+			w.run(spanTime)
+			w.start("c1")
+		},
+		"with one track of a span that the stores have freed": func(w *world) {
+			stray := w.verify("a", false).From
+			key := object.TrackKey(w.ch, 0, stray, stray+testSpan)
+			pictures := w.files("a")[key]
+			w.locked(func() { w.keep = true })
+			w.run(12 * spanTime) // so that the others delete what lies before the stores' floor
+			w.restore("c", map[string]string{key: pictures})
+			w.inject(func(region, op, key string) error {
+				if region == "c" && op == "find" {
+					time.Sleep(spanTime / 4) // the mender comes before the first index
+				}
+				return nil
+			})
+			w.start("c1")
+			w.run(spanTime)
+			w.inject(nil)
+		},
+		"on a channel older than its retention": func(w *world) {
+			w.region("c").Archive.Retention = 26 * spanTime
+			w.start("c1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.withHistory()
+				add(w)
+				w.run(10 * spanTime)
+				w.expectHoled("c", false)
+				if ours, theirs := w.verify("c", false).From, w.verify("a", false).From; ours >= theirs {
+					w.t.Errorf("it starts at %d, and the others at %d", ours, theirs)
+				}
+			})
+		})
+	}
+}
+
+func TestAnAddedRegionMissesAFirstSpanThatItOnceHad(t *testing.T) {
+	for name, folders := range map[string][]string{"that span": nil, "all spans": {"index", "tracks"}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.withHistory()
+				w.addTooSlowly()
+				w.run(10 * spanTime)
+				w.stop("c1")
+				first := w.verify("c", false).From
+				w.must(os.Remove(w.path("c", object.Indexes(w.ch).Key(first))))
+				for track := range w.ch.Tracks {
+					w.must(os.Remove(w.path("c", object.TrackKey(w.ch, track, first, first+testSpan))))
+				}
+				for _, folder := range folders {
+					w.must(os.RemoveAll(w.path("c", w.ch.Name+"/"+folder)))
+				}
+				p := w.start("c1")
+				w.run(12 * spanTime)
+				w.expectHoled("c", true)
+				if _, err := p.Segment(w.t.Context(), w.ch, 0, first); err == nil || errors.Is(err, shelf.ErrExpired) {
+					w.t.Errorf("the lost span gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestWhatOnlyOneRegionKeptOfAnOldChannelIsMissedWhenItIsWiped(t *testing.T) {
+	for name, folder := range map[string]string{"the archive": "", "the channel's folder": "news"} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.region("c").Archive.Retention = 26 * spanTime
+				w.start("c1")
+				w.withHistory()
+				w.stop("c1")
+				w.must(os.RemoveAll(w.path("c", folder)))
+				w.start("c1")
+				w.run(8 * spanTime)
+				w.expectHoled("c", true)
+			})
+		})
+	}
+}
