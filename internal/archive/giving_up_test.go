@@ -104,6 +104,22 @@ func TestALostSegmentIsGivenUpAndRepairedIfItTurnsUp(t *testing.T) {
 	})
 }
 
+func TestSalvageLooksBelowAFloorThatOneSiteAloneHas(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
+		w.endAfter(6)
+		lost := w.span(2)
+		w.lose(lost)
+		w.ahead = map[string]timeline.Slot{"store0": w.span(4)}
+		w.start("a1")
+		w.run(9 * spanTime)
+		w.stop("a1")
+		if losses, err := w.salvage("a"); err != nil || !slices.Equal(losses, []audit.SegmentID{{Track: 0, Slot: lost}, {Track: 1, Slot: lost}}) {
+			w.t.Fatalf("it gave up %v, with %v", losses, err)
+		}
+	})
+}
+
 func TestAbandonRefusesWhatTheStoresStillHave(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.addStores(1)

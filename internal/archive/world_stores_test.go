@@ -19,14 +19,14 @@ import (
 func (w *world) addStores(count int) {
 	for site := range count {
 		name := fmt.Sprint("store", site)
-		w.cluster.Sites[site].Stores = []config.Store{{Name: name, Address: name}}
+		w.cluster.Sites[site].Stores = []config.Store{{Name: name, Address: name, Site: outcome.Site(site)}}
 	}
 }
 
 func (w *world) serveStore(answer http.ResponseWriter, req *http.Request) {
 	switch url := req.URL.Path; {
 	case url == "/status":
-		mtls.Reply(answer, store.Status{Channels: []store.ChannelStatus{{Name: w.ch.Name, Floor: w.floor()}}})
+		mtls.Reply(answer, store.Status{Channels: []store.ChannelStatus{{Name: w.ch.Name, Floor: max(w.floor(), w.ahead[req.URL.Host])}}})
 	case url == takedown.BookPath:
 		mtls.Reply(answer, takedown.Book{Decided: w.decided})
 	case strings.HasPrefix(url, "/slots/"):

@@ -51,16 +51,17 @@ type world struct {
 	packagers   map[string]*packager
 	archived    map[string]report // by region
 	freed       timeline.Slot
-	file        uint64           // the number of the cluster file, for packagers that start
-	id          string           // the cluster's
-	stale       atomic.Bool      // no two sites confirm the cluster file
-	overtaken   atomic.Bool      // they would no longer, if they were asked again
-	lost        timeline.Slot    // the stores have nothing below, whatever is archived
-	decided     config.Takedowns // in the stores' books
-	forgotFirst bool             // the stores no longer know the first init segments
-	emptied     atomic.Bool      // every store says that it has no copy, whatever its floor
-	watched     []int            // tracks that packagers have in memory, even then
-	keep        bool             // the stores free nothing
+	file        uint64                   // the number of the cluster file, for packagers that start
+	id          string                   // the cluster's
+	stale       atomic.Bool              // no two sites confirm the cluster file
+	overtaken   atomic.Bool              // they would no longer, if they were asked again
+	lost        timeline.Slot            // the stores have nothing below, whatever is archived
+	decided     config.Takedowns         // in the stores' books
+	forgotFirst bool                     // the stores no longer know the first init segments
+	emptied     atomic.Bool              // every store says that it has no copy, whatever its floor
+	watched     []int                    // tracks that packagers have in memory, even then
+	keep        bool                     // the stores free nothing
+	ahead       map[string]timeline.Slot // floors that single stores give an operator
 	fault       func(region, op, key string) error
 	says        func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
 }

@@ -79,6 +79,7 @@ func TestAFirstInitSegmentBelowTheFloorIsTakenFromTheArchives(t *testing.T) {
 		t.Fatalf("before any media it lacks %v", lacking)
 	}
 	r.hear("a", r.body(&wire.Floor{Bookmark: outcome.Bookmark{Below: 110}}))
+	r.hear("b", r.body(&wire.Floor{Bookmark: outcome.Bookmark{Below: 110}}))
 	for cfg, names := range r.ArchivedFirstInits() {
 		r.RestoreFirstInit(cfg, names[0], []byte("moov"))
 	}

@@ -33,6 +33,7 @@ type channel struct {
 	visit  *visit  // nil at a home
 	guests []*guest
 
+	floors    floors
 	wants     wants
 	archive   archive
 	freshness freshness
@@ -46,6 +47,7 @@ func (p *Packager) newChannel(cfg *config.Channel) *channel {
 		floor: start, whole: cfg.First, run: start, waypoint: start, unfed: start, listedAt: p.now,
 		view:      NoView(cfg),
 		trouble:   trouble{countFrom: cfg.SlotAt(p.now.Wall)},
+		floors:    floors{said: [outcome.Sites]outcome.Bookmark{start, start, start}, askedAt: never},
 		wants:     wants{liveAt: never, pastAt: never, recentAt: never, grewAt: never},
 		archive:   archive{mark: start, toldAt: p.now.Mono},
 		freshness: freshness{neededAt: never, askedAt: never, doubtAt: never},
@@ -127,16 +129,6 @@ func (ch *channel) hearRow(row outcome.Row) {
 		ch.noteGaps(outcome.Row{From: start, To: end, Tracks: row.Tracks})
 		ch.tellGuests(&wire.Row{Row: outcome.Row{From: start, To: end, Tracks: row.Tracks}})
 		ch.whole, _ = ch.rows.Hole(ch.whole, config.Forever)
-		ch.touch()
-	}
-}
-
-func (ch *channel) raiseFloor(mark outcome.Bookmark) {
-	if mark.Below > ch.floor.Below {
-		ch.floor = mark
-		ch.rows.Delete(config.Always, mark.Below)
-		ch.whole, _ = ch.rows.Hole(max(ch.whole, mark.Below), config.Forever)
-		ch.pruneInits()
 		ch.touch()
 	}
 }

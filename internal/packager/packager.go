@@ -134,6 +134,7 @@ func (p *Packager) Tick(now timeline.Instant) {
 		for _, ch := range p.channelList {
 			ch.keepVisiting()
 			ch.dropAbsentGuests()
+			ch.checkLoneFloor()
 			ch.catchUp()
 			ch.wantRecent()
 			ch.wantInits()
@@ -198,7 +199,7 @@ func (ch *channel) hear(s *peer, message wire.Message) {
 	case *wire.Init:
 		ch.hearInit(m)
 	case *wire.Floor:
-		ch.raiseFloor(m.Bookmark)
+		ch.hearFloor(s, m.Bookmark)
 	case *wire.Waypoint:
 		ch.hearWaypoint(m.Bookmark)
 	case *wire.End:

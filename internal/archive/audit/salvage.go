@@ -31,7 +31,7 @@ type SegmentID struct {
 // repair, it writes their track objects with fillers in their place, and packagers go on from there.
 // Every store and region must answer, or else nothing is known to be lost.
 func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID, error) {
-	floor, err := v.floors.of(ctx, ch)
+	floor, err := v.floors.ofTwo(ctx, ch)
 	if err != nil {
 		return nil, err
 	}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/cluster/config"
 	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 )
@@ -37,11 +39,23 @@ type floors struct {
 // of returns the slot below which some store has left a channel to the archives. It is the channel's first
 // unless one says so. The error names the stores that did not answer.
 func (f *floors) of(ctx context.Context, ch *config.Channel) (floor timeline.Slot, silent error) {
+	sites, silent := f.ranked(ctx, ch)
+	return sites[0], silent
+}
+
+// ofTwo is like of, for two sites. From there on, packagers count on the stores for what their archives lack.
+func (f *floors) ofTwo(ctx context.Context, ch *config.Channel) (floor timeline.Slot, silent error) {
+	sites, silent := f.ranked(ctx, ch)
+	return sites[1], silent
+}
+
+// ranked returns each site's floor, the highest first.
+func (f *floors) ranked(ctx context.Context, ch *config.Channel) (sites []timeline.Slot, silent error) {
 	var (
 		asking sync.WaitGroup
 		mu     sync.Mutex
 	)
-	floor = ch.First
+	sites = slices.Repeat([]timeline.Slot{ch.First}, outcome.Sites)
 	for _, node := range storesOf(f.cluster, ch) {
 		asking.Go(func() {
 			ask, _ := f.statuses.LoadOrStore(node.Name, sync.OnceValues(func() (status store.Status, err error) {
@@ -53,13 +67,15 @@ func (f *floors) of(ctx context.Context, ch *config.Channel) (floor timeline.Slo
 			silent = errors.Join(silent, err)
 			for _, theirs := range status.Channels {
 				if theirs.Name == ch.Name {
-					floor = max(floor, min(theirs.Floor, ch.End))
+					sites[node.Site] = max(sites[node.Site], min(theirs.Floor, ch.End))
 				}
 			}
 		})
 	}
 	asking.Wait()
-	return floor, silent
+	slices.Sort(sites)
+	slices.Reverse(sites)
+	return sites, silent
 }
 
 func askStore(ctx context.Context, creds shelf.Credentials, node config.Store, path string, answer any) error {
