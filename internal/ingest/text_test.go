@@ -193,6 +193,22 @@ func TestSubtitlesThatRunFarAheadAreHeld(t *testing.T) {
 	}
 }
 
+func TestEarlySubtitlesThatAreSentAgainTakeNoMoreRoom(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.horizon = 18
+	for n := int64(18); n < 38; n++ {
+		for range 2 {
+			if _, err := r.upload(text, 100, textFragment(said(n*2000, n*2000+2000, "Hello"))); !errors.Is(err, ErrEarly) {
+				t.Fatalf("slot %d is answered with %v", n, err)
+			}
+		}
+	}
+	r.horizon = 38
+	if r.pass(time.Second); len(r.events) != 20 || r.events[19] != "complete 37" {
+		t.Errorf("the store heard %v", r.events)
+	}
+}
+
 func TestFillerSubtitlesMakeNoCopy(t *testing.T) {
 	blank, words := textFragment(said(30030, 32000, "")), textFragment(said(32000, 34000, "Hello"))
 	for name, requests := range map[string][][]byte{

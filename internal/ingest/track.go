@@ -263,7 +263,9 @@ func (t *Track) deliver(host Host, d *delivery) {
 	}
 	waited, longest, most := host.Now().Mono-d.savedAt, time.Duration(waitSlots), int64(maxEarly)
 	if d.track.Kind == config.Text { // they may be written long before their pictures
-		longest, most = maxTextSlots, maxTextSlots
+		if longest, most = maxTextSlots, maxTextSlots; errors.Is(d.err, store.ErrOutOfTime) {
+			t.makeWayFor(d)
+		}
 	}
 	if errors.Is(d.err, store.ErrOutOfTime) && waited < longest*d.ref.Channel.SegmentDuration() && int64(len(t.early)) < d.ref.Channel.Slots(most) {
 		d.err, t.early = nil, append(t.early, d)
@@ -272,9 +274,24 @@ func (t *Track) deliver(host Host, d *delivery) {
 	if d.err == nil && !d.passed && d.outside {
 		host.Kept(d.ref, d.copy)
 	}
+	d.settle()
+}
+
+func (d *delivery) settle() {
 	d.settled = true
 	d.closeDraft()
 	d.feeder.settled(d.ref)
+}
+
+// makeWayFor lets go of an early copy that d repeats. Its sender was told to try again, and each try would take another place.
+func (t *Track) makeWayFor(d *delivery) {
+	t.early = slices.DeleteFunc(t.early, func(held *delivery) bool {
+		if held.ref.Slot == d.ref.Slot && held.copy.Value == d.copy.Value {
+			held.err = ErrEarly
+			held.settle()
+		}
+		return held.settled
+	})
 }
 
 // retry offers the early copies again.

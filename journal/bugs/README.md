@@ -101,6 +101,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [early-gap-has-two-bodies](early-gap-has-two-bodies.md) | Slates and gaps from before a track's first media changed their bytes when it came |
 | [early-slate-ignores-other-sites](early-slate-ignores-other-sites.md) | A slate before the first media ignored the init segments of other sites' encoders |
 | [early-subtitles-dropped](early-subtitles-dropped.md) | Subtitles that were sent 14 s early were dropped |
+| [early-subtitles-held-twice](early-subtitles-held-twice.md) | Subtitles that were sent 40 s or more early through a moved channel's old store were lost |
+| [early-subtitles-lost-at-a-move](early-subtitles-lost-at-a-move.md) | Subtitles that were sent early were lost at a move, with no fault |
 | [empty-store-drops-hosts-own-file](empty-store-drops-hosts-own-file.md) | A store that started empty dropped its host's own folder and addresses |
 | [end-takes-back-slots](end-takes-back-slots.md) | With the source ahead, an `end` took back published slots, and a later one revived the channel |
 | [ended-channel-doubted-though-served](ended-channel-doubted-though-served.md) | An ended channel's playlists answered 503 though every segment was served |
