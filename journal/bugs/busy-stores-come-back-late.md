@@ -6,9 +6,13 @@
 from 50 to 90%, but at 90% it did not stay on time.
 A site that returns to a lone survivor must fetch the window too: with small differing segments that took 7 s at 30%, 13 to 17 s at 45%, and 40 s at 60%.
 
+Real processes show it when they are short of processors. The drill `two-down-one-back` failed once in CI, beside other work at a load of about 500: one channel came back after 6.7 s, where 2.4 is usual.
+With one core for each drill, judge included, it failed in 6 runs of 15 on `57fe28e` and 3 of 15 on `6be89d1`. With two or three, none of 12 did.
+
 **Cause.** A window's uploads and fetches must be done in the time that live leaves over. In the two late seeds that were traced, one step of a slot also waited up to 4 s behind uploads,
 and the store first answered some 400 questions that packagers had sent during the pause.
 
 **Tried.** [Pacing](../overload-feedback.md), and [replies, arrears and the short window](../replies-and-arrears.md). Dropping the old questions was not built: by the simulator's costs they are a small part of the time.
 
 **Test.** `TestStoresWithLittleToSpareComeBackFromAPause` is marked for the 5 s. It fails if they are not back in a minute.
+`TestScenarios/two-down-one-back` is marked for lateness and 503s alone, and only if live is back within about 10 s.

@@ -6,8 +6,11 @@
 If HDR ends that way at a slot's start, the whole slot is SDR marked as HDR. `57fe28e` had that one right.
 HDR lasts to the second keyframe that states no colour if they are at most 2.5 s apart, and then to the end of that slot. A feed that often leaves its look out keeps the last statement for up to 10 s.
 
+An encoder that starts on an HLG feed's unstated keyframe publishes SDR if the next is a slot or more away, as `57fe28e` does. In a model-run test, a channel that opened so at its only site
+then lost 11 slots of 11, in three runs of three, since the store refused HLG until the window was all gaps.
+
 **Cause.** One keyframe that states nothing may be a change or an omission, and the slot is due before the next keyframe tells which.
 
 **Tried.** Taking it for a change, which lost a slot at every omission, or turned an HDR track to SDR and back. That is worse, and comes more often.
 
-**Test.** `TestAFeedThatStopsStatingItsLookIsFollowedAtNoCost` is marked for those slots.
+**Test.** `TestAFeedThatStopsStatingItsLookIsFollowedAtNoCost` and `TestAnHDRFeedThatStatesNothingForAWholeSlotMakesNoSDR` are marked for those slots.

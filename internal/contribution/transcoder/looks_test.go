@@ -357,6 +357,22 @@ func TestAnHDRFeedThatIsJoinedAtAnUnstatedKeyframeMakesNoSDR(t *testing.T) {
 	}
 }
 
+// The feed states HLG only from slot 1 on.
+func TestAnHDRFeedThatStatesNothingForAWholeSlotMakesNoSDR(t *testing.T) {
+	s := play(t, green(t, []float64{3.2, 4.8}, "scale=out_color_matrix=bt2020"+avc, "null"+hlg+avc))
+	s.await(t, "slot 1", func() bool { return s.copies[0][first+1] != nil })
+	for _, n := range []int64{0, 1} {
+		var judge testing.TB = t
+		if n == 0 {
+			judge = openbug.Expect(t, "feed-unstated-look-followed-late", "slot 0 ")
+			s.await(t, "slot 0", func() bool { return s.copies[0][first] != nil })
+		}
+		if got := s.seen(judge, n); !strings.Contains(got, "arib-std-b67") {
+			judge.Errorf("slot %d states %s, want HLG", n, got)
+		}
+	}
+}
+
 func withoutPicture(stream []byte, lost int) (rest []byte) {
 	pictures := 0
 	for packet := range slices.Chunk(stream, mpegts.PacketSize) {
