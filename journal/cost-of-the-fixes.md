@@ -14,6 +14,7 @@ p99.9 from 287 to 330. `b2b56f3` has that tail too.
 **Later fixes changed little.** At `62c9cb5`, against the first release again, stores took 0.71 of the processor time and wrote 0.87 of the bytes by their own count. The steady p99 was 301 ms, against 198.
 At `d7f2bbe` those figures were 0.76, 0.87, and 301 ms against 195. Packagers then took 1.15 times the first release's processor time, in ranges that do not overlap; their own seconds were as at `62c9cb5`.
 At `d24e930` they were 0.66, 0.87, and 306 ms against 196, and packagers took 0.97.
+At `75b362f` they were 0.71, 0.87, and 318 ms against 204, and packagers took 1.13, in ranges that overlap. The host kept three of those six runs waiting for processors, so they say less.
 
 ## Method
 
@@ -93,6 +94,15 @@ part has about 24,500. Processor time is in seconds, over all nodes of a role. W
 | `d24e930` | 1 | 0 | 155, 306, 318, 342 | 191, 303, 342, 346 | 43.1 | 43.8 | 2,749; 2,819 |
 | | 2 | 0 | 156, 311, 360, 361 | 192, 308, 341, 353 | 42.8 | 43.1 | 2,775; 2,848 |
 | | 3 | 0 | 155, 296, 323, 324 | 196, 310, 339, 356 | 46.7 | 45.8 | 2,809; 2,881 |
+
+| Commit | Run | Bad slots | Steady lag | Lag through the loss | Stores | Packagers | Written: own count; kernel's | Waited for the host, s |
+|---|---|---|---|---|---|---|---|---|
+| `87e0ef2` | 1 | 0 | 175, 204, 293, 310 | 322, 394, 415, 416 | 66.8 | 43.7 | 3,113; 3,113 | 2 |
+| | 2 | 0 | 174, 195, 283, 299 | 322, 377, 423, 437 | 61.9 | 43.5 | 3,150; 3,150 | 2 |
+| | 3 | 0 | 359, 798, 827, 925 | 497, 909, 944, 957 | 93.2 | 65.9 | 3,307; 3,308 | 734 |
+| `75b362f` | 1 | 0 | 157, 302, 319, 487 | 193, 306, 343, 348 | 43.7 | 45.3 | 2,776; 2,849 | 1 |
+| | 2 | 0 | 172, 318, 366, 392 | 205, 393, 449, 455 | 47.4 | 49.5 | 2,744; 2,811 | 109 |
+| | 3 | 0 | 174, 699, 804, 875 | 194, 315, 362, 363 | 51.8 | 60.5 | 2,748; 2,813 | 314 |
 
 The kernel counts 71 to 73 MB more than the stores do at `5644fa9`, 38 at `b2b56f3` and under 1 at `87e0ef2`. The cause was not looked for.
 

@@ -461,3 +461,6 @@ The second ran on `1cc386b`: 70,000 plain seeds from 3500000000, 15,000 with par
 
 A third ran on `1c3460a`: 70,000 plain seeds from 4100000000, and 15,000 each with parts and subtitles from 1004100000000 and 2004100000000. None had two outcomes, lost media, took a viewer back or crashed.
 240 were late while `recover` held slots, and six [otherwise](bugs/rare-seeds-late.md), of which one [is fixed](bugs/nearly-full-pair-stalls-at-a-gap.md). One left slots open for minutes after a move, which is fixed too.
+
+A fourth ran on `6be89d1`, in the same shares from 5100000000, 1005100000000 and 2005100000000. 222 were late while `recover` held slots, four [otherwise](bugs/rare-seeds-late.md), and one had [an avoidable gap](bugs/windows-far-end-given-up.md).
+Those five fail at the same moment on `57fe28e`.

@@ -26,7 +26,8 @@
 | 1007100002271 | After a day's outage, the third store comes back empty and is paused. The other two say "no copy" of the old slots of a short window, and have not given up on it 4 s later. |
 | 8844643 | The source jumps back by 10 s and then 19 s, and eight slots are decided as skipped. The edge stands still while the source passes through them again. Nothing is undecided. |
 | 4100045430 | All stores return, and the third goes into a crash loop. Its peers decide the newer gaps, but still wait for it on the window's oldest slots, so there is no first edge after 5 s. |
+| 5100003327, 5100005579, 2005100001618, 2005100005778 | Not traced. Each fails at the same moment on `57fe28e`. |
 
-Of the seeds from 4100024894 on, all but the last fail at the same moment on `794e05a`. There 4100045430 rolls other faults. It still fails with the newer waits for encoders and for room switched off.
+Of the seeds from 4100024894 to 4100045430, all but the last fail at the same moment on `794e05a`. There 4100045430 rolls other faults. It still fails with the newer waits for encoders and for room switched off.
 
 **Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` is marked for those seeds.
