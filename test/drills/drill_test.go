@@ -28,6 +28,7 @@ func scenario(t *testing.T, name string) string {
 func TestScenarios(t *testing.T) {
 	t.Parallel()
 	const backByMs = 40_000 // after a pause of 30 s
+	isApartFromThePause := func(v judge.Violation) bool { return v.At < 8 || v.At > 55 }
 	paused := func(r drill.Report) bool { return r.PausedSeconds > 10 && r.Lag.Excused.Worst > 10_000 }
 	repaired := func(r drill.Report) bool { return r.Cost.MediaBetweenSites > 0 }
 	hit := func(r drill.Report) bool { return r.Lag.WindowMedia.Count > 0 && r.PausedSeconds == 0 }
@@ -62,7 +63,7 @@ func TestScenarios(t *testing.T) {
 			var report drill.Report
 			if readJSON(t, file, &report); err != nil && name == "quick-turns" && isOnlyHeldUp(report) {
 				openbug.Expect(t, "slow-start-in-quick-turns", "live was held up").Errorf("live was held up: %v", report.ByKind)
-			} else if err != nil && name == "two-down-one-back" && isOnlyHeldUp(report) && report.Lag.Excused.Worst < backByMs {
+			} else if err != nil && name == "two-down-one-back" && isOnlyHeldUp(report) && report.Lag.Excused.Worst < backByMs && !slices.ContainsFunc(report.Examples, isApartFromThePause) {
 				openbug.Expect(t, "busy-stores-come-back-late", "live came back late").Errorf("live came back late: %v", report.ByKind)
 			} else {
 				rig.Must(t, err)

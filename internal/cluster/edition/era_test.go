@@ -86,8 +86,11 @@ func TestAThirdStoreThatStartedAloneConfirmsNoOldFile(t *testing.T) {
 			recovered.Seen = old.Number
 			l.a1.put(recovered)
 			check := missesUndo(t, since == "an undo" && third.state.InUse.Recalled)
-			if l.hears(third, old.Number); third.state.InUse.Text != newest.Text || third.state.Pending != nil || third.state.Refusal != "" {
+			if l.hears(third, old.Number); third.state.InUse.Text != newest.Text {
 				check.Errorf("with %s, after %s: the third store reports %+v", copied, since, third.state.Report())
+			}
+			if third.state.Pending != nil || third.state.Refusal != "" {
+				t.Errorf("with %s, after %s: the third store reports %+v", copied, since, third.state.Report())
 			}
 		}
 	}
@@ -122,8 +125,11 @@ func TestANodeThatMissedARecoveryGivesWayUnlessItsFileMayBeTheLater(t *testing.T
 			if s.Hear(heard); s.mustWeigh(heard["a1"], heard) {
 				s.weigh(recovered.InUse, heard["a1"].Era, heard)
 			}
-			if s.Hear(heard); (textOf(s.InUse) == c.recovered) != c.givesWay || s.Pending != nil || s.mustWeigh(heard["a1"], heard) {
+			if s.Hear(heard); (textOf(s.InUse) == c.recovered) != c.givesWay {
 				missesUndo(t, c.listed && c.givesWay).Errorf("%s, store %v: it reports %+v", name, isStore, s.Report())
+			}
+			if s.Pending != nil || s.mustWeigh(heard["a1"], heard) {
+				t.Errorf("%s, store %v: it reports %+v", name, isStore, s.Report())
 			}
 			switch {
 			case c.givesWay:

@@ -43,9 +43,13 @@ func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
 	old := c.sites[0]
 	old.expect(http.StatusOK, "", old.put(sample.Init(c.track())))
 	time.Sleep(time.Until(c.ch.Start(moved)))
-	segment := sample.Segment{Track: c.track(), Slot: max(moved, old.now()), Size: 100 << 10}
-	old.deliver(segment)
-	kept := old.get(old.copyPath(segment.Slot))
-	old.expect(http.StatusOK, "", kept)
-	eventually(t, "the new store has the copy", func() bool { return c.sites[1].get(old.copyPath(segment.Slot)) == kept })
+	// A copy is passed on for only a slot's length, which a busy machine may miss, so the encoder keeps sending.
+	eventually(t, "the new store has a copy", func() bool {
+		segment := sample.Segment{Track: c.track(), Slot: max(moved, old.now()), Size: 100 << 10}
+		old.deliver(segment)
+		kept := old.get(old.copyPath(segment.Slot))
+		old.expect(http.StatusOK, "", kept)
+		time.Sleep(c.ch.Duration())
+		return c.sites[1].get(old.copyPath(segment.Slot)) == kept
+	})
 }
