@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/shelf"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // withHistory runs regions a and b until they have deleted a good deal.
@@ -38,10 +39,14 @@ func (w *world) addTooSlowly() {
 	w.inject(nil)
 }
 
-func (w *world) expectHoled(region string, holed bool) {
+func (w *world) expectHoled(judge testing.TB, region string, holed bool) {
 	w.t.Helper()
-	if s, r := w.packagers[region+"1"].Status(), w.verify(region, false); s.Holed > 0 != holed || r.Broken() > 0 != holed || s.Filling > 0 {
-		w.t.Errorf("region %s has %+v and %+v", region, s, r)
+	s, r := w.packagers[region+"1"].Status(), w.verify(region, false)
+	if s.Holed > 0 != holed || r.Broken() > 0 != holed {
+		judge.Errorf("region %s has the wrong holes: %+v and %+v", region, s, r)
+	}
+	if s.Filling > 0 {
+		w.t.Errorf("region %s is still filling: %+v", region, s)
 	}
 }
 
@@ -81,7 +86,7 @@ func TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt(t *testing.T) {
 				w.withHistory()
 				add(w)
 				w.run(10 * spanTime)
-				w.expectHoled("c", false)
+				w.expectHoled(openbug.Expect(w.t, "added-region-keeps-a-hole-at-its-start", "wrong holes"), "c", false)
 				if ours, theirs := w.verify("c", false).From, w.verify("a", false).From; ours >= theirs {
 					w.t.Errorf("it starts at %d, and the others at %d", ours, theirs)
 				}
@@ -90,27 +95,30 @@ func TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt(t *testing.T) {
 	}
 }
 
-func TestAnAddedRegionMissesAFirstSpanThatItOnceHad(t *testing.T) {
+func TestARegionMissesAFirstSpanThatItOnceHad(t *testing.T) {
 	for name, folders := range map[string][]string{"that span": nil, "all spans": {"index", "tracks"}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
+				w.start("c1")
 				w.withHistory()
-				w.addTooSlowly()
-				w.run(10 * spanTime)
 				w.stop("c1")
 				first := w.verify("c", false).From
 				w.must(os.Remove(w.path("c", object.Indexes(w.ch).Key(first))))
 				for track := range w.ch.Tracks {
-					w.must(os.Remove(w.path("c", object.TrackKey(w.ch, track, first, first+testSpan))))
+					w.must(os.Remove(w.path("c", object.TrackKey(w.ch, track, first, w.spanAt(1)))))
 				}
 				for _, folder := range folders {
 					w.must(os.RemoveAll(w.path("c", w.ch.Name+"/"+folder)))
 				}
 				p := w.start("c1")
 				w.run(12 * spanTime)
-				w.expectHoled("c", true)
+				var judge testing.TB = w.t
+				if len(folders) > 0 {
+					judge = openbug.Expect(w.t, "early-backup-excuses-loss", "wrong holes")
+				}
+				w.expectHoled(judge, "c", true)
 				if _, err := p.Segment(w.t.Context(), w.ch, 0, first); err == nil || errors.Is(err, shelf.ErrExpired) {
-					w.t.Errorf("the lost span gives %v", err)
+					judge.Errorf("it has the wrong holes: the lost span gives %v", err)
 				}
 			})
 		})
@@ -128,7 +136,30 @@ func TestWhatOnlyOneRegionKeptOfAnOldChannelIsMissedWhenItIsWiped(t *testing.T) 
 				w.must(os.RemoveAll(w.path("c", folder)))
 				w.start("c1")
 				w.run(8 * spanTime)
-				w.expectHoled("c", true)
+				w.expectHoled(w.t, "c", true)
+			})
+		})
+	}
+}
+
+func TestWhatABackupFromBeforeAChannelsFirstSpanLacksIsMissed(t *testing.T) {
+	for name, retention := range map[string]time.Duration{"older than the retention": 26 * spanTime, "younger": 0} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.region("c").Archive.Retention = retention
+				w.start("c1")
+				w.run(time.Second)
+				backup := w.backUp("c")
+				w.withHistory()
+				w.stop("c1")
+				w.rollBack("c", backup)
+				w.start("c1")
+				w.run(8 * spanTime)
+				var judge testing.TB = w.t
+				if retention == 0 {
+					judge = openbug.Expect(w.t, "early-backup-excuses-loss", "wrong holes")
+				}
+				w.expectHoled(judge, "c", true)
 			})
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/shelf"
@@ -41,7 +42,7 @@ func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline
 		f.begun = true
 	}
 	if unwanted = min(unwanted, over.End, f.Live.Floor(ch)); f.at < unwanted {
-		if err := f.markBelow(ctx, ch, unwanted); err != nil {
+		if err := expire.Mark(ctx, f.Store, ch, unwanted); err != nil {
 			return false, err
 		}
 		if err := f.passOver(ctx, ch, window{f.at, unwanted}); err != nil {
@@ -80,9 +81,6 @@ func (f *Filler) Step(ctx context.Context, ch *config.Channel, unwanted timeline
 		if err = f.passOver(ctx, ch, expired[i]); unhindered && f.obstacle != nil {
 			clearTo = expired[i].from
 		}
-	}
-	if err == nil {
-		err = f.fixStart(ctx, ch)
 	}
 	if err != nil {
 		return false, err

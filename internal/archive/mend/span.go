@@ -106,9 +106,6 @@ func (m Mender) span(ctx context.Context, ch *config.Channel, slot timeline.Slot
 			m.Mended.Indexes.Add(1)
 		}
 	}
-	if err == nil && lacksIndex && x.From <= marked {
-		err = m.fixStart(ctx, ch)
-	}
 	return p, err
 }
 

@@ -48,18 +48,12 @@ func (m Mender) void(ctx context.Context, ch *config.Channel, slot timeline.Slot
 	} else if slot < floor {
 		p.next = min(p.next, floor)
 	}
-	if p.final = p.final && slot < floor; p.final && deleted && silent == nil {
-		unbegun, err := m.unbegun(ctx, ch, slot)
-		if err != nil {
-			return passage{}, err
+	if p.final = p.final && slot < floor; p.final && deleted && !own.earlier && silent == nil {
+		// A new archive simply starts where the others' history does. A Gleaner gets what they have before that.
+		if start, err := m.startAt(ctx, ch, slot, min(resumes, floor)); err != nil || start > slot {
+			return passage{next: start, expired: true}, err
 		}
-		if unbegun || !own.earlier {
-			// A new archive simply starts where the others' history does. A Gleaner gets what they have before that.
-			if start, err := m.startAt(ctx, ch, slot, min(resumes, floor)); err != nil || start > slot {
-				return passage{next: start, expired: true}, err
-			}
-			cause = fmt.Errorf("%w: %w", errFormerArchive, cause)
-		}
+		cause = fmt.Errorf("%w: %w", errFormerArchive, cause)
 	}
 	if p.hole = slotsError(slot, min(p.next, ch.End), cause); !p.final && slot < floor {
 		p.hole = fmt.Errorf("%w; if an archive is unmounted, mount it, and if they are lost, run lockstep archive confirm --history", p.hole)
@@ -92,7 +86,6 @@ func (m Mender) startAt(ctx context.Context, ch *config.Channel, from, to timeli
 		lapsed, badLapsed := claim.ReadLapsed(ctx, s, m.Claim.Region, ch)
 		return formerly{known, lapsed}, errors.Join(badKnown, badLapsed)
 	})
-	wanted := to
 	for _, word := range words {
 		for id, retention := range word.known {
 			if id == m.Claim.ID {
@@ -105,10 +98,7 @@ func (m Mender) startAt(ctx context.Context, ch *config.Channel, from, to timeli
 	if err != nil || to <= from {
 		return from, err
 	}
-	if to < wanted { // what follows is lost, so no start is awaited there
-		return to, expire.Mark(ctx, m.Store, ch, to)
-	}
-	return to, m.markBelow(ctx, ch, to)
+	return to, expire.Mark(ctx, m.Store, ch, to)
 }
 
 func accountOf(ctx context.Context, s *shelf.Shelf, ch *config.Channel, slot timeline.Slot) (a account, err error) {

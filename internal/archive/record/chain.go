@@ -46,9 +46,6 @@ func (c *Chain) load(ctx context.Context, ch *config.Channel, end timeline.Slot)
 	defer c.mu.Unlock()
 	w := c.writer
 	filled, err := w.Claim.Filled(ctx, w.Store, ch)
-	if err == nil && end == ch.First && filled == ch.First { // an archive that has lost its indexes still has its note
-		err = w.Claim.AwaitStart(ctx, w.Store, ch, ch.First)
-	}
 	if err == nil && end == ch.First && filled != config.Forever {
 		filled, err = config.Forever, w.Claim.SetFilled(ctx, w.Store, ch, config.Forever)
 	}

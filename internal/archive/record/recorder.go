@@ -191,13 +191,7 @@ func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 			return nil
 		}
 	}
-	if err := r.fixStart(ctx, ch, x); err != nil {
-		return err
-	}
 	wrote, err := w.ensureSmall(ctx, object.Indexes(ch).Key(x.From), x.Encode())
-	if err == nil {
-		err = r.fixStart(ctx, ch, x) // a mender may have moved the start here meanwhile
-	}
 	if err != nil {
 		return err
 	}
@@ -206,20 +200,6 @@ func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 		r.extend(x.To)
 	}
 	return nil
-}
-
-// fixStart ends the wait for the start of the history, if x is the chain's first index and lies there.
-func (r *Recorder) fixStart(ctx context.Context, ch *config.Channel, x *object.Index) error {
-	if r.head != nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, StallTimeout)
-	defer cancel()
-	w := r.writer
-	if at, awaited, err := w.Claim.Start(ctx, w.Store, ch); !awaited || at < x.From {
-		return err
-	}
-	return w.Claim.FixStart(ctx, w.Store, ch)
 }
 
 // resume reads the end of the chain, at the same cost however old the channel is.
