@@ -191,3 +191,21 @@ Tests that aim at one part found more, some of them wrong answers and lost media
 The first set had parts, subtitles, jumps of the source, S3, real bitrates on a few channels and up to 150 small ones. The faults were kills, pauses, cuts,
 power cuts, and disks that were emptied, rolled back, frozen, full, failing or rotten. Four of that recorder's checks were never seen to fail, and it gained excuses as it went, for cases that the manual allows.
 [Earlier records](#the-records-of-bdb2e95-and-50191f7) had 400 channels, ffmpeg, nginx and TLS viewers.
+
+## The records of 794e05a to 193a0df
+
+These are of `794e05a` (30 runs, 395 faults), and of `e504e7b` and `193a0df` together (13 runs, 371 faults), on one busy machine, with encoders that differ.
+Models that wrote none of the product made them, with a second recorder that is not in this repository.
+The figures are failures in checks made.
+
+| Promise | Verdict | `794e05a` | `e504e7b`, `193a0df` |
+|---|---|---|---|
+| 1. Exact boundaries | Held | 0 in 2,095,390 entries | 0 in 1,974,585 |
+| 2. Listed means saved at two sites, with one body | Held | 0 in 47,132, and 0 in 441,010 bodies | 0 in 54,241, and 0 in 315,847 bodies |
+| 3. Only forward | Held | 0 in 268,166 manifests | 0 in 285,446 |
+| 4. No wrong length | Held | 0 in 419,953 segments | 0 in 304,013 |
+| 4. No gap if a site in reach had a copy | **Missed** in other tests | Three finds, with cut-off encoders and full disks | 0 in 25,288 gaps. About 1,100 had a copy only out of reach, or in a stretch that the source had skipped. |
+| 5. Three segments at most | **Missed** in other tests | 0 in 61,179 | 0 in 57,900 |
+| 5. Back within 5 s | **Missed** | 6 in 27,686, at 400 channels | 1 in 26,824, at 400 channels |
+
+Both sets had 400 small channels, ffmpeg, disk faults, nginx and TLS viewers. In each, one of the recorder's checks was never seen to fail. It excuses the time around faults, by the manual's definitions.

@@ -112,10 +112,7 @@ func TestARegionMissesAFirstSpanThatItOnceHad(t *testing.T) {
 				}
 				p := w.start("c1")
 				w.run(12 * spanTime)
-				var judge testing.TB = w.t
-				if len(folders) > 0 {
-					judge = openbug.Expect(w.t, "early-backup-excuses-loss", "wrong holes")
-				}
+				judge := openbug.Expect(w.t, "early-backup-excuses-loss", "wrong holes")
 				w.expectHoled(judge, "c", true)
 				if _, err := p.Segment(w.t.Context(), w.ch, 0, first); err == nil || errors.Is(err, shelf.ErrExpired) {
 					judge.Errorf("it has the wrong holes: the lost span gives %v", err)

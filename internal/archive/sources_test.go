@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/playback"
 	"lockstep/internal/cluster/config"
+	"lockstep/test/openbug"
 )
 
 func TestAReadIsServedFromElsewhereWithinTwoSeconds(t *testing.T) {
@@ -66,6 +68,31 @@ func TestANearbyReadWaitsForNoOtherRegionIfItsOwnLacksTheSlot(t *testing.T) {
 			w.must(read(w.t.Context()))
 			w.inject(func(string, string, string) error { return nil })
 			w.run(time.Minute) // until suspicion has worn off
+		}
+	})
+}
+
+// Some tracks of the past are only at a store that is down, so asking for them fails slowly. Region b has them all.
+func TestANewArchiveCatchesUpThoughAStoreWithSomeOfThePastIsDown(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keep = true
+		w.start("b1")
+		w.run(20 * spanTime)
+		past := w.now()
+		w.inject(func(region, op, key string) error {
+			if n, err := strconv.ParseInt(key, 10, 64); region == "a" && op == "find" && err == nil && n < past {
+				time.Sleep(6 * time.Second)
+				return errInjected
+			}
+			return nil
+		})
+		w.start("a1")
+		if w.run(4 * spanTime); w.below("a") < past {
+			openbug.Expect(w.t, "new-archive-waits-for-a-down-store", "is behind").Errorf("it is behind by %d slots", past-w.below("a"))
+		}
+		w.inject(nil)
+		if w.run(10 * spanTime); w.below("a") < past {
+			w.t.Errorf("with the store back, it has reported below %d of %d", w.below("a"), past)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/cluster/config"
+	"lockstep/test/openbug"
 )
 
 func rewrite(w *world, region, key string, change func([]byte) []byte) {
@@ -64,6 +65,21 @@ func TestEveryHarmToEveryObjectIsFoundAndRepaired(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestVerifyFindsADamagedNoteOfAChannelsEnd(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(2)
+		w.start("a1", "b1")
+		w.run(5 * spanTime)
+		w.stop("a1")
+		if r := w.verify("a", false); r.Broken() != 0 {
+			w.t.Fatalf("before the damage: %+v", r)
+		}
+		if damage(w, "a", object.EndKey(w.ch)); w.verify("a", false).Broken() == 0 {
+			openbug.Expect(w.t, "end-note-not-verified", "passes").Error("the archive passes")
+		}
+	})
 }
 
 func TestAnObjectIsRepairedFromTwoDamagedCopiesAndOtherwiseLeftAsItIs(t *testing.T) {

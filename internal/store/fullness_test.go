@@ -136,6 +136,16 @@ func TestASlotThatWaitedForRoomIsNoOutageAfterARestart(t *testing.T) {
 	}
 }
 
+func TestASlotThatWaitedForRoomDoesNotHoldUpAPressedPairThoughItsSiteHasRoom(t *testing.T) {
+	r := afterOneSlot(t)
+	if r.keepAtThirdEncoder(30*time.Second, wire.Shut, wire.Shut, wire.Shut); r.stateOf(101) != "open" {
+		t.Fatalf("while the disks are full, the slot is %s", r.stateOf(101))
+	}
+	if r.keepAtThirdEncoder(15*time.Second, wire.Pressed, wire.Pressed, wire.Roomy); r.stateOf(101) != "gap" {
+		t.Errorf("the slot is %s", r.stateOf(101))
+	}
+}
+
 // loseAtThePair runs with c's disk shut. Its encoder has every slot from 101, and the others only those owed.
 func (r *trio) loseAtThePair(d time.Duration, pair wire.Fullness, owed ...Slots) {
 	for range d / StateEvery {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/paxos"
@@ -67,15 +68,26 @@ func (s *Store) tickRecovery() {
 	}
 }
 
-// recall asks every node in reach about every slot that is undecided here.
+// recall asks every node in reach about every slot that is undecided here, and for the init segments that the
+// decided ones name. Only a packager may still have those, and no encoder sends an ended channel's again.
 func (ch *channel) recall() {
-	ask := func(from, to timeline.Slot) {
+	askAll := func(m wire.Message) {
 		for _, p := range ch.s.peerList {
 			if ch.s.since(p.heardAt) < policy.EchoWithin {
-				ch.tell(p, &wire.Want{From: from, To: to})
+				ch.tell(p, m)
 			}
 		}
 	}
+	for _, t := range ch.tracks {
+		seen := map[outcome.Digest]bool{}
+		for _, e := range t.ledger {
+			if !seen[e.Val.Init] && t.lacksInit(e) {
+				seen[e.Val.Init] = true
+				askAll(&wire.WantInit{Track: t.index, Digest: e.Val.Init})
+			}
+		}
+	}
+	ask := func(from, to timeline.Slot) { askAll(&wire.Want{From: from, To: to}) }
 	var unknown span.Map[bool]
 	unknown.Set(ch.top(), ch.top()+wire.MaxRows, true)
 	for _, t := range ch.tracks {

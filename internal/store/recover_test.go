@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/cluster/config"
+	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/cluster/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/test/openbug"
@@ -35,6 +36,32 @@ func TestARecoveryAsksOnceForSlotsInARow(t *testing.T) {
 	}
 	if most := int(2*time.Second/policy.Repeat) + 1; wants == 0 || wants > most {
 		t.Errorf("it asked %d times; want at most %d", wants, most)
+	}
+}
+
+// No encoder sends an ended channel's init segment again, and a packager that restarts asks only the stores for it.
+func TestStoresThatRecallASlotFromAPackagerGetItsInitSegmentToo(t *testing.T) {
+	r := afterOneSlot(t)
+	known := r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(100).Val
+	digest := outcome.DigestOf(initSegment)
+	row := wire.Append(nil, wire.Topic{ID: r.ch.ID(), Fingerprint: r.ch.Fingerprint()},
+		&wire.Row{Row: outcome.Row{From: 100, To: 101, Tracks: []outcome.Choice{{Value: known.Value}}}})
+	for _, h := range r.hosts {
+		h.saved = Saved{}
+		h.mustOpen()
+		h.Recover(r.now)
+	}
+	for range 2 * policy.RecoverAfter / TickEvery {
+		for _, h := range r.hosts {
+			r.check(h.Receive("p", wire.Seal(wire.Header{}, row), r.now))
+		}
+		r.run(TickEvery)
+	}
+	if r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(100) == nil {
+		t.Fatal("the slot was not recalled")
+	}
+	if !slices.Contains(r.initsAsked, digest) {
+		t.Error("the packager was not asked for the init segment")
 	}
 }
 

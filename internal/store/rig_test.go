@@ -15,14 +15,15 @@ import (
 
 // trio is three stores with a perfect network and disk. Faults are the business of test/sim.
 type trio struct {
-	tb      testing.TB
-	cluster *config.Cluster
-	ch      *config.Channel
-	now     timeline.Instant
-	hosts   []*host
-	queue   []func()
-	sent    [][]byte        // every envelope from b to a
-	listed  []timeline.Slot // the first slot of every row from a to the packager
+	tb         testing.TB
+	cluster    *config.Cluster
+	ch         *config.Channel
+	now        timeline.Instant
+	hosts      []*host
+	queue      []func()
+	sent       [][]byte         // every envelope from b to a
+	listed     []timeline.Slot  // the first slot of every row from a to the packager
+	initsAsked []outcome.Digest // by a of the packager
 
 	cut map[[2]string]bool // what the first sends the second is lost
 }
@@ -184,6 +185,8 @@ func (h *host) Send(to string, envelope []byte) {
 		for _, item := range items {
 			if row, ok := item.Message.(*wire.Row); ok {
 				h.listed = append(h.listed, row.From)
+			} else if want, ok := item.Message.(*wire.WantInit); ok {
+				h.initsAsked = append(h.initsAsked, want.Digest)
 			}
 		}
 	}

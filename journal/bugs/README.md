@@ -6,12 +6,15 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
+| [added-region-keeps-a-hole-at-its-start](added-region-keeps-a-hole-at-its-start.md) | An added region that keeps longer can be left with a lasting hole at its start |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [chunks-of-either-encoder](chunks-of-either-encoder.md) | A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
 | [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that are cut off by closing their connections lose the outage, though they still have it |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' floors are not read, and can be freed unarchived |
+| [early-backup-excuses-loss](early-backup-excuses-loss.md) | After a restore from a backup that is older than a channel, what is lost passes for expired |
+| [end-note-not-verified](end-note-not-verified.md) | `archive verify` and `repair` pass a missing or damaged `end.txt` |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
@@ -26,6 +29,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [lone-stray-init-sets-slate](lone-stray-init-sets-slate.md) | A stray init segment sets the format of opening slates, unless two sites have sent another |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
+| [new-archive-waits-for-a-down-store](new-archive-waits-for-a-down-store.md) | A new archive records the past slowly while a store with some of it is down |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
@@ -52,7 +56,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [abandon-passes-the-stores](abandon-passes-the-stores.md) | `archive abandon` gave up slots that the stores still had, and reported success when it did nothing |
 | [absent-taken-for-a-second-outcome](absent-taken-for-a-second-outcome.md) | The simulator took an absent track for a second outcome |
 | [adapter-disowns-a-backlog](adapter-disowns-a-backlog.md) | After a cut of over 30 segments, the link's return turned slots that the encoders kept into gaps |
-| [added-region-keeps-a-hole-at-its-start](added-region-keeps-a-hole-at-its-start.md) | An added region that keeps longer was left with a lasting hole at its start |
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
 | [answer-confirms-dropped-slots](answer-confirms-dropped-slots.md) | An upload got 200 though some of its slots had been dropped |
@@ -264,6 +267,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [radio-clip-has-two-tracks](radio-clip-has-two-tracks.md) | A clip of a radio channel held another track before the one that was asked for |
 | [read-races-a-move](read-races-a-move.md) | A store answered 404 for a copy that it had just moved, and logged it as damaged |
 | [readmitted-store-misses-channel](readmitted-store-misses-channel.md) | A store that had once lost its disk could not vote on a channel that started while it was stopped |
+| [rebuild-forgets-init-segments](rebuild-forgets-init-segments.md) | After a rebuild, an ended channel answered 503 once its packagers restarted |
 | [rebuild-forgets-removed](rebuild-forgets-removed.md) | A cluster whose stores were all rebuilt forgot its removed channels |
 | [rebuilt-cluster-says-not-on-air](rebuilt-cluster-says-not-on-air.md) | After the stores were rebuilt, an expired channel answered 404 in place of 410 |
 | [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md) | A store that was rebuilt with a stale cluster file kept that in place of the one in force |
@@ -343,6 +347,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [snapshot-after-empty-mount-cuts-notice](snapshot-after-empty-mount-cuts-notice.md) | A snapshot that was mounted after an empty moment cut a notice short |
 | [sound-dips-between-sites](sound-dips-between-sites.md) | A real feed's sound nearly vanished for a moment where one site's segment followed another's |
 | [spare-store-takes-old-address](spare-store-takes-old-address.md) | An empty store dropped the address and folder of its own file for those of the file in force |
+| [spared-slot-of-a-hung-encoder](spared-slot-of-a-hung-encoder.md) | A slot that had waited for room stalled live if its only site's encoder hung |
 | [srt-listener-keeps-callers-wait](srt-listener-keeps-callers-wait.md) | SRT delayed a feed by its caller's wait, and by its clock's drift |
 | [srt-listener-waits-for-dead-sender](srt-listener-waits-for-dead-sender.md) | An SRT listener did not take a restarted sender for 5 s |
 | [srt-rival-never-turned-away](srt-rival-never-turned-away.md) | A second SRT sender was never turned away if the first kept stalling |

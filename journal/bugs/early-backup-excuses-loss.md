@@ -3,10 +3,10 @@
 **Found by** a model-run test of the archive, in one run on each of two builds. `57fe28e` does the same.
 
 **How it shows.** A region keeps longer than the others. Its archive is rolled back to a copy from before a channel's first span, and the channel is younger than its retention.
-What only that region kept answers 410, `verify` passes and `status` is content. Nothing tells the operator to look for a newer backup. A test shows the same if all of such a channel's indexes and tracks are removed.
+What only that region kept answers 410, `verify` passes and `status` is content. Nothing tells the operator to look for a newer backup. A test shows the same if such a channel's very first span, or all its spans, are removed from the archive.
 
 **Cause.** By reading: the backup has the archive's id and nothing of the channel, so it passes for an archive that has yet to start it. It starts where the others' history does.
 
 **Not fixed.** No fix has been tried. The missing fact is how far this archive once reached, which the other regions do not note.
 
-**Test.** `TestWhatABackupFromBeforeAChannelsFirstSpanLacksIsMissed` is marked for the younger channel, and `TestARegionMissesAFirstSpanThatItOnceHad` for the loss of all spans.
+**Test.** `TestWhatABackupFromBeforeAChannelsFirstSpanLacksIsMissed` is marked for the younger channel, and `TestARegionMissesAFirstSpanThatItOnceHad` for both removals.

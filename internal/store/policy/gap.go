@@ -97,8 +97,7 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 	if c.crossing(sc, site) {
 		return false
 	}
-	absent, waited := c.waitedFor(sc, site)
-	if sc.Aged && sc.over(waited, sc.WaitForSite) {
+	if _, waited := c.waitedFor(sc, site); sc.Aged && sc.over(waited, sc.WaitForSite) {
 		return true
 	}
 	hadItsTime, peer := c.hadItsTime(sc, site), sc.Peers[site]
@@ -109,7 +108,7 @@ func (c *Contest) writtenOff(sc *Scene, site outcome.Site) bool {
 		return false
 	}
 	// A slot that has aged in that wait must not keep the pair from using the little room that it now has.
-	return hadItsTime || c.Spared.Has(site) && sc.Aged && sc.HoldsUpRoom && (absent || peer.Full)
+	return hadItsTime || c.Spared.Has(site) && sc.Aged && sc.HoldsUpRoom
 }
 
 // waitedFor returns an absent peer's time from when it went, and a present one's from when it could have spoken.
