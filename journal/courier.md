@@ -7,7 +7,7 @@ gaps of 1,200 of 2,460 track slots on the first release, though three encoders h
 ## Delivery is its own package
 
 An encoder of real feeds needs the same keeping and stating, and its segments are bytes, where the stand-in's are tokens.
-Delivery used to share one struct with cutting. It is now `standin/courier`, which sees a segment as a state (growing, short,
+Delivery used to share one struct with cutting. It is now `encoder/uploader`, which sees a segment as a state (growing, short,
 complete) and a `Body` of numbered pieces.
 
 | Option | Against |

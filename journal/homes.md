@@ -25,7 +25,7 @@ home asks its stores, and one message was added: `Vouch`. The guest's origin the
 
 | Check | Result |
 |---|---|
-| `test/homes`: every track watched at all five packagers of a region, with a 1 MiB cache | 1.000 and 1.001 bytes fetched for one published |
+| `test/owners`: every track watched at all five packagers of a region, with a 1 MiB cache | 1.000 and 1.001 bytes fetched for one published |
 | The same: a hot channel's first home is killed, and then its second is frozen | No failed request. The latest segment was in hand 2.1 s after its end, and 1.4 s in a second run. |
 | `scenarios/hot-channel.yaml`, one run | No bad slot; worst lag 371 ms at the packagers that ran |
 | `scenarios/starved-packager.yaml`: a tenth of a core for a minute, where its neighbours used a quarter; one run | No bad slot; worst lag 1,031 ms there and 606 ms elsewhere |

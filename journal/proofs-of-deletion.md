@@ -13,7 +13,7 @@ Freeing a copy only lowers a count. It takes effect once the record of it is syn
 | Where | What goes | Proof |
 |---|---|---|
 | `floor.go`, `expire` | Decided copies below the floor | Two archives. The floor itself needs `retention` to have passed, here or at a peer |
-| `floor.go`, `raiseFloor` | Undecided copies below the floor | Two archives. The rest become suspects |
+| `floor.go`, `raiseLowWatermark` | Undecided copies below the floor | Two archives. The rest become suspects |
 | `floor.go`, `emptyEnded`; `takedowns.go` | The last copies of an ended channel, or of a takedown | Two archives, and `retention` |
 | `shed.go` | A copy, for room | Two archives, with different ids even if the file has one region. Here a refilling one counts, as one of the two, for the run that it has checked |
 | `departure.go` | The same | Both other sites' promises to keep theirs, or one site's and one archive's report. A store that is leaving a copy, starting or has forgotten promises nothing |
@@ -40,7 +40,7 @@ Freeing a copy only lowers a count. It takes effect once the record of it is syn
 
 | Where | What is left undone | Proof |
 |---|---|---|
-| `floor.go`, `raiseFloor` | Voting on, learning and taking uploads of the slots below a floor | They are decided: by this store's reports, a peer's floor, or an archive in `recover` |
+| `floor.go`, `raiseLowWatermark` | Voting on, learning and taking uploads of the slots below a floor | They are decided: by this store's reports, a peer's floor, or an archive in `recover` |
 | `floor.go`, `expire` | Keeping outcomes below the floor | The store holds no copy there that two archives lack |
 | `repair.go`, `wants` | Fetching a copy again | It is below the floor, or has expired, or was another site's duty and two archives hold it |
 | `repair.go`, `startRepairs` | The same, until there is room | An archive holds it, or both other sites are known to |

@@ -26,7 +26,7 @@ count a suspend too, with no system call for each request.
 
 Comparing lines found only import lists. The copies were alike in purpose and not in text, and showed only on reading:
 three servers, three JSON clients, three JSON replies, five quiet logs and three ways to emit a metric. They are now
-`internal/cluster/mtls` and `internal/base/monitor`. A search for unreachable functions found none but five that only tests,
+`internal/transport/mtls` and `internal/base/monitor`. A search for unreachable functions found none but five that only tests,
 benchmarks and the simulator call.
 
 Left alone: the judge has its own parsers and arithmetic on purpose, and each benchmark reads the kernel's accounts in a

@@ -15,11 +15,11 @@ import (
 	"syscall"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/node/storenode"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/transport/pki"
 )
 
 // readBack is how many of the newest slots are read back and compared.

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 const zipfExponent = 1.1

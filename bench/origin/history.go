@@ -11,12 +11,12 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
-	"lockstep/internal/standin/picture"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // liveViewers is what the viewers of the live edge saw.

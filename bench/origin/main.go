@@ -22,7 +22,7 @@ import (
 	"syscall"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 type benchCase struct {

@@ -7,8 +7,8 @@ import (
 	"net"
 	"strings"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // protocol is what viewers speak, to the packager and to its rivals alike.

@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 	"lockstep/test/nginx"
 )
 

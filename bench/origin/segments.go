@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
 )
 
 const (

@@ -12,11 +12,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/node/packagernode"
 	"lockstep/internal/operator/local"
-	"lockstep/internal/packager/packagernode"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/drill/relay"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
 )
 
 var (

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
+	"lockstep/internal/control/edition"
 	"lockstep/internal/operator/apply"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 )
 
 type applyCmd struct {

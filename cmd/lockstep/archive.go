@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/audit"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // verifyAtOnce is how many channels are read at a time.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/audit"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 type archiveConfirmCmd struct {

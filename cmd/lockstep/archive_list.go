@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/audit"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 type archiveListCmd struct {

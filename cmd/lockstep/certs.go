@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 type certsCmd struct {

@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/control/edition"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // clusterFlags say which cluster an operator's command is about.

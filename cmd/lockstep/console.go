@@ -7,7 +7,7 @@ import (
 	"net"
 	"strconv"
 
-	"lockstep/internal/cluster/edition"
+	"lockstep/internal/control/edition"
 	"lockstep/internal/operator/console"
 )
 

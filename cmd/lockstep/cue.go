@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/standin/source"
+	"lockstep/internal/encoder/synthetic/source"
 )
 
 type cueCmd struct {

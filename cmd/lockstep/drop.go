@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/standin/source"
+	"lockstep/internal/encoder/synthetic/source"
+	"lockstep/internal/plan/config"
 )
 
 const sourceTimeout = 10 * time.Second

@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"lockstep/internal/standin/encoder/encodernode"
+	"lockstep/internal/node/encodernode"
 )
 
 type encoderCmd struct{ nodeFlags }

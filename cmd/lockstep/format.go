@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/plan/config"
 )
 
 type formatCmd struct {

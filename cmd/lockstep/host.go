@@ -11,8 +11,8 @@ import (
 	"slices"
 	"syscall"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 )
 
 type hostCmd struct {

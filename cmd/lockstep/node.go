@@ -8,8 +8,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
+	"lockstep/internal/control/edition"
+	"lockstep/internal/plan/config"
 )
 
 // nodeFlags are the flags of the commands that run one node.

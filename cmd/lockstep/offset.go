@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/contribution/survey"
+	"lockstep/internal/encoder/survey"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 type offsetCmd struct {

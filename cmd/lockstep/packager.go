@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 
-	"lockstep/internal/packager/packagernode"
+	"lockstep/internal/node/packagernode"
 )
 
 // packagerGarbage is how far, in per cent, a packager's heap may grow past what it keeps. Most of it is

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/balance"
+	"lockstep/internal/plan/config"
 )
 
 type placeCmd struct {

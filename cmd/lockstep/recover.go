@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/control/edition"
 	"lockstep/internal/operator/recovery"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 type recoverCmd struct {
@@ -122,7 +122,7 @@ func recoveryState(s recovery.Store) string {
 		return fmt.Sprint("out of reach: ", s.Err)
 	case s.Said.HoldsBack:
 		return "holds back from older slots that another node may know"
-	case s.Said.Forgot:
+	case s.Said.LostState:
 		return "forgot, and is waiting: " + cmp.Or(s.Said.Reason, "it votes on live slots or has retired, but older ones lack its vote")
 	}
 	return "needs no recovery"

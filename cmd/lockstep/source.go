@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"lockstep/internal/standin/source/sourcenode"
+	"lockstep/internal/node/sourcenode"
 )
 
 type sourceCmd struct{ nodeFlags }

@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/status"
+	"lockstep/internal/plan/config"
 )
 
 const (

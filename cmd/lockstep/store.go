@@ -6,7 +6,7 @@ import (
 	"os"
 	"runtime"
 
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/node/storenode"
 )
 
 type storeCmd struct {

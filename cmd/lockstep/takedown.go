@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"lockstep/internal/cluster/takedown"
+	"lockstep/internal/control/takedown"
 	"lockstep/internal/operator/rights"
 )
 

@@ -18,13 +18,13 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
-	"lockstep/internal/cluster/pki"
-	"lockstep/internal/contribution/survey"
+	"lockstep/internal/control/edition"
+	"lockstep/internal/encoder/survey"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/console"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // What `up` runs if it is told nothing: little enough for a laptop with two cores.

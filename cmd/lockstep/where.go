@@ -6,8 +6,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 type whereCmd struct {

@@ -25,10 +25,10 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/encoder/synthetic"
+	"lockstep/internal/node/encodernode"
 	"lockstep/internal/operator/local"
-	"lockstep/internal/standin/encoder"
-	"lockstep/internal/standin/encoder/encodernode"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/judge"
 )
 
@@ -81,7 +81,7 @@ func (f flags) measure(kib int) error {
 	for _, site := range cluster.Config.Sites {
 		for _, e := range site.Encoders {
 			group.Go(func() error {
-				return encodernode.RunWith(ctx, config.Fixed(cluster.Config), encoder.Options{Name: e.Name, MinPart: minPart, Log: log})
+				return encodernode.RunWith(ctx, config.Fixed(cluster.Config), synthetic.Options{Name: e.Name, MinPart: minPart, Log: log})
 			})
 		}
 	}

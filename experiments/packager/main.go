@@ -16,10 +16,10 @@ import (
 
 	_ "net/http/pprof"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/packager/packagernode"
+	"lockstep/internal/node/packagernode"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 func main() {

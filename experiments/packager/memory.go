@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // memory is a segments.Keeper on the heap.

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/link"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/pki"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/transport/link"
+	"lockstep/internal/transport/pki"
 )
 
 // allowedLag is the fifth promise.

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/pki"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/statelog"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/drill/relay"
 )
 

@@ -16,8 +16,8 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
 )
 
 type raceCmd struct {

@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/fields"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/fields"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 )
 
@@ -95,17 +95,17 @@ func newRival(o store.Options, me outcome.Site, who contender, now timeline.Inst
 }
 
 // The rival is spared init segments and the source's clock.
-func (*rival) PutInit(*config.Channel, int, []byte, timeline.Instant) error { return nil }
-func (*rival) Begin(store.Ref, timeline.Instant) (bool, error)              { return true, nil }
-func (*rival) Progress(store.Ref, timeline.Instant)                         {}
-func (*rival) State(*config.Channel, store.Statement, timeline.Instant)     {}
+func (*rival) PutInit(*config.Channel, int, []byte, timeline.Instant) error  { return nil }
+func (*rival) Begin(store.Ref, timeline.Instant) (bool, error)               { return true, nil }
+func (*rival) Progress(store.Ref, timeline.Instant)                          {}
+func (*rival) State(*config.Channel, store.ProgressReport, timeline.Instant) {}
 
 func (r *rival) Complete(ref store.Ref, c store.Copy, _ []byte, now timeline.Instant) error {
 	r.report(ref, c.Value, now)
 	return nil
 }
 
-func (*rival) Spoil(store.Ref, timeline.Instant) {} // a log has no routes to turn
+func (*rival) MarkIncomplete(store.Ref, timeline.Instant) {} // a log has no routes to turn
 
 func (r *rival) Short(ref store.Ref, now timeline.Instant) { r.report(ref, outcome.Value{}, now) }
 

@@ -19,13 +19,13 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/link"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/pki"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/statelog"
+	"lockstep/internal/transport/link"
+	"lockstep/internal/transport/pki"
 )
 
 // decider is the part of a store that the race is about. *store.Store is one.
@@ -33,7 +33,7 @@ type decider interface {
 	PutInit(*config.Channel, int, []byte, timeline.Instant) error
 	Begin(store.Ref, timeline.Instant) (bool, error)
 	Progress(store.Ref, timeline.Instant)
-	State(*config.Channel, store.Statement, timeline.Instant)
+	State(*config.Channel, store.ProgressReport, timeline.Instant)
 	Complete(store.Ref, store.Copy, []byte, timeline.Instant) error
 	Short(store.Ref, timeline.Instant)
 	Fetched(store.Fetch, store.Location, timeline.Instant)
@@ -251,7 +251,7 @@ func (h *host) encode(cluster *config.Cluster, site outcome.Site, in input) {
 					must(err)
 				}
 				if h.decider.Progress(ref, now); ref.Track == 0 {
-					h.decider.State(ref.Channel, store.Statement{Now: now.Wall.Sub(clock.Epoch) - delay}, now)
+					h.decider.State(ref.Channel, store.ProgressReport{Now: now.Wall.Sub(clock.Epoch) - delay}, now)
 				}
 			})
 		}

@@ -28,7 +28,7 @@ type change struct{ file, old, new string }
 
 const (
 	ownCopyDue  = "func (c *Contest) ownCopyDue(sc *Scene) bool {"
-	streamOpens = "func (l *life) Stream(wanted store.Stream) {"
+	streamOpens = "func (l *incarnation) Stream(wanted store.Stream) {"
 )
 
 // The product waits by the site's own view of the source. "timer" waits a fixed time from the first
@@ -38,7 +38,7 @@ var (
 	timer = change{"internal/store/policy/fetch.go", ownCopyDue,
 		ownCopyDue + "\nreturn !c.Mine().Offered() && c.Mine().Stage == paxos.Waiting && !sc.over(sc.Now-c.firstCopy.at, sc.RepairAfter)\n"}
 	noLeases  = change{"internal/packager/packager.go", "!o.NoLeases", "false"}
-	noStreams = change{"internal/store/storenode/streams.go", streamOpens, streamOpens + "\nreturn\n"}
+	noStreams = change{"internal/node/storenode/streams.go", streamOpens, streamOpens + "\nreturn\n"}
 
 	rules    = map[string][]change{"product": nil, "whole": {noStreams}, "timer": {timer}, "unleased": {timer, noLeases}}
 	policies = []struct{ rule, repairAfter string }{

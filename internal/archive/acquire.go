@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/expire"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	maxClaimRetry = 15 * time.Second
 )
 
-// Run claims the region's archive and looks after it until ctx ends. When the claim is lost or the
+// Run claims the region's archive and looks after it until ctx ends. When the ownership record is lost or the
 // cluster file moves the archive, all that was known of it is dropped and it starts again. Failures
 // are retried for ever and shown in Status.
 func (a *Archive) Run(ctx context.Context) {
@@ -30,7 +30,7 @@ func (a *Archive) Run(ctx context.Context) {
 	defer keeping.Wait()
 	keeping.Go(func() { a.keepReach(ctx) })
 	defer a.viewable.Store(nil)
-	var lost *stint
+	var lost *session
 	for retry := minClaimRetry; ctx.Err() == nil; retry = min(2*retry, maxClaimRetry) {
 		t, err := a.acquire(ctx, lost)
 		if ctx.Err() != nil {
@@ -38,9 +38,9 @@ func (a *Archive) Run(ctx context.Context) {
 		}
 		if a.noteTrouble(err); err == nil {
 			a.log.Info("archive: claimed", "id", t.writer.Claim.ID, "region", t.region.Name)
-			a.stint.Store(t)
+			a.session.Store(t)
 			err = t.run(ctx)
-			a.stint.Store(nil)
+			a.session.Store(nil)
 			a.viewable.Store(nil)
 			if a.Forget(); ctx.Err() == nil {
 				a.log.Warn("archive: starting afresh", "id", t.writer.Claim.ID, "cause", err)
@@ -58,8 +58,8 @@ func (a *Archive) Run(ctx context.Context) {
 	}
 }
 
-// acquire returns a stint of the archive that the cluster file names now. lost is the one before, if any.
-func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
+// acquire returns a session of the archive that the cluster file names now. lost is the one before, if any.
+func (a *Archive) acquire(ctx context.Context, lost *session) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*record.StallTimeout) // to read, and to write
 	defer cancel()
 	cluster := a.config.Current()
@@ -71,11 +71,11 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 	if err != nil {
 		return nil, err
 	}
-	owner := claim.Owner{Cluster: a.creds.ClusterID(), Region: region.Name}
-	c, err := claim.Read(ctx, store)
+	owner := ownership.Owner{Cluster: a.creds.ClusterID(), Region: region.Name}
+	c, err := ownership.Read(ctx, store)
 	found, asked := c.ID, false
 	if errors.Is(err, blob.ErrNotFound) {
-		ours := claim.New(owner)
+		ours := ownership.New(owner)
 		if asked = !a.remembered.isOf(region.Name, cluster); asked {
 			ours.Blind = !a.askWitnesses(ctx, cluster, region.Name, found)
 		}
@@ -87,7 +87,7 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 	if err := c.Check(owner, cluster); err != nil {
 		return nil, err
 	}
-	marked, err := claim.Takedowns(ctx, store) // the archive remembers them even if every node has lost its disk
+	marked, err := ownership.Takedowns(ctx, store) // the archive remembers them even if every node has lost its disk
 	if err != nil {
 		return nil, err
 	}
@@ -96,16 +96,16 @@ func (a *Archive) acquire(ctx context.Context, lost *stint) (*stint, error) {
 	if !asked {
 		a.askWitnesses(ctx, cluster, region.Name, found)
 	}
-	return a.newStint(region, store, c), nil
+	return a.newSession(region, store, c), nil
 }
 
-// stake claims a place that has no claim, and returns the claim that won. The cluster file's retention
+// stake claims a place that has no ownership record, and returns the ownership record that won. The cluster file's retention
 // is in force from the start unless it would at once delete recordings that no retention has touched so far.
 // What lies in a place that was wiped under this packager is only what it has written since.
-func (a *Archive) stake(ctx context.Context, store blob.Store, ours claim.Claim, retention time.Duration, wiped bool) (claim.Claim, error) {
-	found, err := claim.Inspect(ctx, &shelf.Shelf{Reader: store}, a.config.Current().Channels, a.decided)
+func (a *Archive) stake(ctx context.Context, store blob.Store, ours ownership.Claim, retention time.Duration, wiped bool) (ownership.Claim, error) {
+	found, err := ownership.Inspect(ctx, &reader.Reader{Reader: store}, a.config.Current().Channels, a.decided)
 	if err != nil {
-		return claim.Claim{}, err
+		return ownership.Claim{}, err
 	}
 	passed := func(ch *config.Channel) bool { return expire.Reach(ch, a.span, retention, time.Now()) > ch.First }
 	if wiped || found.Expired || !slices.ContainsFunc(found.Recorded, passed) {
@@ -114,17 +114,17 @@ func (a *Archive) stake(ctx context.Context, store blob.Store, ours claim.Claim,
 	if err := ours.Stake(ctx, store); err != nil {
 		return ours, err
 	}
-	return claim.Read(ctx, store)
+	return ownership.Read(ctx, store)
 }
 
 // decided returns the outcomes of as much of [from, to) as the stores, or else another region, can tell.
 func (a *Archive) decided(ctx context.Context, ch *config.Channel, from, to timeline.Slot) []outcome.Row {
-	if floor := max(from, a.live.Floor(ch)); floor < to {
-		if rows, ok := a.live.Rows(ch, floor, to); ok {
+	if lowWatermark := max(from, a.live.LowWatermark(ch)); lowWatermark < to {
+		if rows, ok := a.live.Rows(ch, lowWatermark, to); ok {
 			return rows
 		}
 	}
-	rows, _ := shelf.First(ctx, a.otherRegions(), func(ctx context.Context, s *shelf.Shelf) ([]outcome.Row, error) {
+	rows, _ := reader.First(ctx, a.otherRegions(), func(ctx context.Context, s *reader.Reader) ([]outcome.Row, error) {
 		x, err := s.IndexFrom(ctx, ch, from)
 		if err != nil {
 			return nil, err

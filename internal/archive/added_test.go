@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 	"lockstep/test/openbug"
 )
@@ -64,11 +64,11 @@ func TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt(t *testing.T) {
 			key := object.TrackKey(w.ch, 0, stray, stray+testSpan)
 			pictures := w.files("a")[key]
 			w.locked(func() { w.keep = true })
-			w.run(12 * spanTime) // so that the others delete what lies before the stores' floor
+			w.run(12 * spanTime) // so that the others delete what lies before the stores' low watermark
 			w.restore("c", map[string]string{key: pictures})
 			w.inject(func(region, op, key string) error {
 				if region == "c" && op == "find" {
-					time.Sleep(spanTime / 4) // the mender comes before the first index
+					time.Sleep(spanTime / 4) // the repairer comes before the first index
 				}
 				return nil
 			})
@@ -114,7 +114,7 @@ func TestARegionMissesAFirstSpanThatItOnceHad(t *testing.T) {
 				w.run(12 * spanTime)
 				judge := openbug.Expect(w.t, "early-backup-excuses-loss", "wrong holes")
 				w.expectHoled(judge, "c", true)
-				if _, err := p.Segment(w.t.Context(), w.ch, 0, first); err == nil || errors.Is(err, shelf.ErrExpired) {
+				if _, err := p.Segment(w.t.Context(), w.ch, 0, first); err == nil || errors.Is(err, reader.ErrExpired) {
 					judge.Errorf("it has the wrong holes: the lost span gives %v", err)
 				}
 			})

@@ -9,15 +9,15 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 func TestALongerRetentionLeavesAnEndedChannelExpired(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.keep = true // the floor stays below the last windows
+		w.keep = true // the low watermark stays below the last windows
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
 		w.endAfter(4)
@@ -57,11 +57,11 @@ func TestWhatOnlyALostArchiveKeptIsMissingAndNotExpired(t *testing.T) {
 			p := w.start("a1")
 			w.run(8 * spanTime)
 			_, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.span(2)))
-			if s := p.Status(); errors.Is(err, shelf.ErrExpired) == lost || s.Holed > 0 != lost || w.verify("a", false).Broken() > 0 != lost {
+			if s := p.Status(); errors.Is(err, reader.ErrExpired) == lost || s.Holed > 0 != lost || w.verify("a", false).Broken() > 0 != lost {
 				w.t.Errorf("after an archive that kept %s, an old slot gives %v, with %+v and %+v", retention, err, s, w.verify("a", false))
 			}
-			if w.now()-w.floor() > 4*testSpan {
-				w.t.Errorf("the stores keep %d slots", w.now()-w.floor())
+			if w.now()-w.lowWatermark() > 4*testSpan {
+				w.t.Errorf("the stores keep %d slots", w.now()-w.lowWatermark())
 			}
 		})
 	}
@@ -72,7 +72,7 @@ func TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt
 		w.keep = true // for want of a region that is down
 		w.region("a").Archive.Retention = testRetention
 		w.endAfter(24)
-		w.start(w.home("a"))
+		w.start(w.owner("a"))
 		w.run(20 * spanTime)
 		w.expectRetained("a")
 		w.change(func() { w.region("a").Archive.Retention = 0 })
@@ -90,7 +90,7 @@ func TestUnderANewHoldAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt(t *test
 			w.keep = true // for want of a region that is down
 			w.region("a").Archive.Retention = testRetention
 			w.endAfter(24)
-			w.start(w.home("a"))
+			w.start(w.owner("a"))
 			w.run(20 * spanTime)
 			w.expectKept("a", w.ch.First, w.spanAt(8), false)
 			held := *w.ch
@@ -109,7 +109,7 @@ func TestUnderANewHoldAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt(t *test
 
 func TestWhatALostArchiveHadExpiredUnderAShorterRetentionIsNotMissing(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.keep = true // the floor stays below the last windows
+		w.keep = true // the low watermark stays below the last windows
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
 		w.endAfter(4)
@@ -163,7 +163,7 @@ func TestWhatALostArchiveHadBelowItsMarkIsMissingAndNotExpired(t *testing.T) {
 				p := w.start("a1")
 				w.run(8 * spanTime)
 				_, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.spanAt(2)))
-				if s := p.Status(); errors.Is(err, shelf.ErrExpired) || s.Holed == 0 {
+				if s := p.Status(); errors.Is(err, reader.ErrExpired) || s.Holed == 0 {
 					w.t.Errorf("a slot that only it had gives %v, with %+v", err, s)
 				}
 			})

@@ -1,13 +1,13 @@
-// Package archive runs one packager's part in its region's archive. It holds the claim, decides which
+// Package archive runs one packager's part in its region's archive. It holds the ownership record, decides which
 // channels this packager records, and gives each job its turns. The jobs are packages of their own:
 //
 //	record    extends each channel's chain as slots are decided
-//	mend      fills holes, and keeps checking the rest
+//	repair      fills holes, and keeps checking the rest
 //	expire    deletes what has passed the retention
 //	playback  reads for viewers
 //	audit     is the operator's tools
 //
-// They stand on claim (whose an archive is), shelf (checked reads), object (the format) and blob.
+// They stand on claim (whose an archive is), reader (checked reads), object (the format) and blob.
 package archive
 
 import (
@@ -24,17 +24,17 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/archive/mend"
+	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/playback"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/repair"
 	"lockstep/internal/base/monitor"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
-// harmQueue bounds what viewers' reads may ask to have mended. The patrol or a later read finds the rest.
+// harmQueue bounds what viewers' reads may ask to have repaired. The scrub or a later read finds the rest.
 const harmQueue = 64
 
 var errUnclaimed = errors.New("this region's archive is not claimed")
@@ -58,7 +58,7 @@ type Live interface {
 
 // Credentials is how a packager proves who it is, and which cluster's.
 type Credentials interface {
-	shelf.Credentials
+	reader.Credentials
 	ClusterID() string
 }
 
@@ -76,34 +76,34 @@ type Archive struct {
 	open       func(config.Archive) (blob.Store, error)
 	confirmed  func() bool // two sites follow this node's cluster file
 
-	others  atomic.Pointer[shelf.Set]
-	stint   atomic.Pointer[stint]                // nil while the archive is not claimed
-	trouble atomic.Pointer[trouble]              // with the claim; nil if there is none
+	others  atomic.Pointer[reader.Set]
+	session atomic.Pointer[session]              // nil while the archive is not claimed
+	trouble atomic.Pointer[trouble]              // with the ownership record; nil if there is none
 	newest  atomic.Int64                         // Unix seconds at the end of the newest slot decided on any channel
 	abroad  atomic.Pointer[map[string]*recorded] // by other regions, when each last answered
 	changed chan struct{}
-	harms   chan mend.Harm
+	harms   chan repair.Harm
 
-	viewable atomic.Pointer[blob.Store] // nil until the claim is checked and the archive's takedowns are known
+	viewable atomic.Pointer[blob.Store] // nil until the ownership record is checked and the archive's takedowns are known
 
 	configured atomic.Pointer[config.Cluster] // by the last call of reconfigure
 
-	reach     atomic.Pointer[claim.Reach]
+	reach     atomic.Pointer[ownership.Reach]
 	reachPath string // empty for a packager with no data folder
 
-	remembered     remembered // only the current stint's keeping of the retention touches it
+	remembered     remembered // only the current session's keeping of the retention touches it
 	saved          remembered // what the data folder has of it
 	askedWitnesses bool       // whether the data folder's word has been compared with the other regions'
 	rememberedPath string     // empty for a packager with no data folder
 
 	era atomic.Uint64
 
-	canary     claim.Canary // only the current stint's vouch touches it
-	rolledBack atomic.Bool  // a canary has been lost since the packager started
+	canary     ownership.Canary // only the current session's vouch touches it
+	rolledBack atomic.Bool      // a canary has been lost since the packager started
 
-	recording, mending *semaphore.Weighted // memory for turns
-	pace               *record.Pace
-	counts             counts
+	recording, repairing *semaphore.Weighted // memory for turns
+	pace                 *record.Pace
+	counts               counts
 }
 
 // New returns a packager's archive. It does not touch the archive, so a packager starts while that is down.
@@ -122,11 +122,11 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, pack
 	}
 	a := &Archive{
 		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, log: log,
-		complaints: monitor.NewComplaints(log), open: open, confirmed: cfg.Confirmed, canary: claim.Canary{Packager: packager},
-		changed: make(chan struct{}, 1), harms: make(chan mend.Harm, harmQueue),
-		recording: semaphore.NewWeighted(turnBudget), mending: semaphore.NewWeighted(mendBudget), pace: record.NewPace(),
+		complaints: monitor.NewComplaints(log), open: open, confirmed: cfg.Confirmed, canary: ownership.Canary{Packager: packager},
+		changed: make(chan struct{}, 1), harms: make(chan repair.Harm, harmQueue),
+		recording: semaphore.NewWeighted(turnBudget), repairing: semaphore.NewWeighted(repairBudget), pace: record.NewPace(),
 	}
-	a.Reader = playback.NewReader(&shelf.Shelf{Reader: viewed{a}, Region: thisRegion}, a.otherRegions, a.span, func(h mend.Harm) {
+	a.Reader = playback.NewReader(&reader.Reader{Reader: viewed{a}, Region: thisRegion}, a.otherRegions, a.span, func(h repair.Harm) {
 		select {
 		case a.harms <- h:
 		default:
@@ -139,12 +139,12 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, pack
 	return a, nil
 }
 
-// thisRegion names the packager's own shelf. No region can have this name.
+// thisRegion names the packager's own reader. No region can have this name.
 const thisRegion = "this region"
 
 func (a *Archive) reconfigure(cluster *config.Cluster) {
 	region, _ := regionOf(cluster, a.packager)
-	others := shelf.Others(cluster, region.Name, a.packager, a.creds)
+	others := reader.Others(cluster, region.Name, a.packager, a.creds)
 	a.others.Store(&others)
 	// Viewers are kept from expired indexes in memory only by the retention and holds, which may now reach back to them.
 	if was := a.configured.Swap(cluster); was != nil && !config.KeepsAlike(was, cluster) {
@@ -165,7 +165,7 @@ func (a *Archive) beginEra() {
 	a.era.Add(1)
 }
 
-func (a *Archive) otherRegions() shelf.Set { return *a.others.Load() }
+func (a *Archive) otherRegions() reader.Set { return *a.others.Load() }
 
 func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {
 	for _, region := range cluster.Regions {
@@ -194,18 +194,18 @@ func (v viewed) List(ctx context.Context, dir, after string, limit int) ([]strin
 	return nil, errUnclaimed
 }
 
-// claimed is viewed for other regions. They wait for the stint, since they note whatever retention they find.
+// claimed is viewed for other regions. They wait for the session, since they note whatever retention they find.
 type claimed struct{ *Archive }
 
 func (c claimed) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	if c.stint.Load() == nil {
+	if c.session.Load() == nil {
 		return nil, errUnclaimed
 	}
 	return viewed(c).Get(ctx, key, offset, length)
 }
 
 func (c claimed) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
-	if c.stint.Load() == nil {
+	if c.session.Load() == nil {
 		return nil, errUnclaimed
 	}
 	return viewed(c).List(ctx, dir, after, limit)
@@ -216,7 +216,7 @@ func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", blob.Handler(claimed{a}))
 	mux.HandleFunc("GET "+stuckPath, a.answerStuck)
-	mux.HandleFunc("GET "+claim.ReachPath, a.answerReach)
+	mux.HandleFunc("GET "+ownership.ReachPath, a.answerReach)
 	return mux
 }
 
@@ -240,7 +240,7 @@ func (a *Archive) noteTrouble(cause error) {
 		now.since = before.since
 	}
 	a.trouble.Store(&now)
-	if errors.Is(cause, claim.ErrRefused) {
+	if errors.Is(cause, ownership.ErrRefused) {
 		a.complain("nothing is recorded in this region", cause)
 	} else {
 		a.complain("its claim cannot be checked", cause)

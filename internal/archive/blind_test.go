@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/ownership"
 	"lockstep/test/openbug"
 )
 
@@ -15,7 +15,7 @@ import (
 func (w *world) loseEveryRecord() (recordings, snapshot string) {
 	snapshot = w.recordUnder("a hold")
 	recordings = w.backUp("a")
-	w.must(os.RemoveAll(filepath.Join(recordings, claim.Dir)))
+	w.must(os.RemoveAll(filepath.Join(recordings, ownership.Dir)))
 	w.safeguard("a hold", false)
 	w.stop("a1")
 	w.must(os.RemoveAll(w.path("a", "")))
@@ -34,8 +34,8 @@ func TestABlindClaimSparesABackupForADayAndNotUnderTheFirstFile(t *testing.T) {
 		later  time.Duration
 		spared bool
 	}{
-		"within the day":   {3, claim.Notice - time.Hour, true},
-		"after the day":    {3, claim.Notice, false},
+		"within the day":   {3, ownership.Notice - time.Hour, true},
+		"after the day":    {3, ownership.Notice, false},
 		"under first file": {1, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {

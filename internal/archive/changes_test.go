@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // Region a records the early spans before anybody has heard of the track, and b long after.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lockstep/internal/archive/audit"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 func TestConfirmingOneChannelsRetentionEndsNoOthersNotice(t *testing.T) {

@@ -104,7 +104,7 @@ func TestALostSegmentIsGivenUpAndRepairedIfItTurnsUp(t *testing.T) {
 	})
 }
 
-func TestSalvageLooksBelowAFloorThatOneSiteAloneHas(t *testing.T) {
+func TestSalvageLooksBelowALowWatermarkThatOneSiteAloneHas(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
 		w.endAfter(6)
@@ -135,7 +135,7 @@ func TestAbandonRefusesWhatTheStoresStillHave(t *testing.T) {
 	})
 }
 
-func TestAbandonStopsAtTheStoresFloor(t *testing.T) {
+func TestAbandonStopsAtTheStoresLowWatermark(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.endAfter(12)

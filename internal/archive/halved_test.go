@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/plan/config"
 )
 
 // halveThenHold lets a fail to delete one object of its third span, and then holds the first five.
@@ -39,7 +39,7 @@ func TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken(t *testing.T) {
 			if findings := w.verify(region, false).Findings; len(findings) > 0 {
 				w.t.Errorf("after a repair, %s has %+v", region, findings)
 			}
-			if _, err := w.packagers[region+"1"].Rows(w.t.Context(), w.ch, w.spanAt(2), w.spanAt(3)); !errors.Is(err, shelf.ErrExpired) {
+			if _, err := w.packagers[region+"1"].Rows(w.t.Context(), w.ch, w.spanAt(2), w.spanAt(3)); !errors.Is(err, reader.ErrExpired) {
 				w.t.Errorf("%s would list it: %v", region, err)
 			}
 		}

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/plan/config"
 )
 
 // holdTooLate lets an ended channel expire in two regions and in the stores, which keep its outcomes, and then holds it.
@@ -35,7 +35,7 @@ func (w *world) expectGoneWithNoAlarm() {
 		if deleted, _, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || !object.AllHeld(deleted, w.ch.First, w.ch.End) {
 			w.t.Errorf("%s tells viewers that only %v is deleted: %v", region, deleted, err)
 		}
-		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, shelf.ErrExpired) {
+		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, reader.ErrExpired) {
 			w.t.Errorf("%s would list it: %v", region, err)
 		}
 	}

@@ -20,11 +20,11 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // distant is stores, and an object store, that take a round trip to answer. It keeps no media.
@@ -52,7 +52,7 @@ func (d *distant) Rows(ch *config.Channel, from, to timeline.Slot) (rows []outco
 	return rows, true
 }
 
-func (*distant) Floor(ch *config.Channel) timeline.Slot        { return ch.First }
+func (*distant) LowWatermark(ch *config.Channel) timeline.Slot { return ch.First }
 func (*distant) End(ch *config.Channel) timeline.Slot          { return ch.End }
 func (*distant) Init(*config.Channel, outcome.InitName) []byte { return tiny }
 func (*distant) Unreadable(*config.Channel)                    {}

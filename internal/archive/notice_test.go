@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/plan/config"
 )
 
 // shortenB lets a and c delete for a while, and then gives b, which kept everything, their retention too.
@@ -68,7 +68,7 @@ func TestNoRegionCallsGoneWhatAnotherKeepsUnderNotice(t *testing.T) {
 		w.run(2 * spanTime)
 		w.stop("b1") // its last word stands
 		if w.run(2 * spanTime); w.packagers["a1"].KeptFrom(w.ch) < w.spanAt(20) {
-			w.t.Errorf("after the notice of %s was cut short, viewers are still served", claim.Notice)
+			w.t.Errorf("after the notice of %s was cut short, viewers are still served", ownership.Notice)
 		}
 	})
 }
@@ -84,7 +84,7 @@ func TestALongerRetentionBringsBackNoIndexFromMemory(t *testing.T) {
 		w.run(16 * spanTime)
 		w.expectKept("a", w.spanAt(1), w.spanAt(2), false)
 		w.change(func() { w.region("a").Archive.Retention = 0 })
-		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, shelf.ErrExpired) {
+		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, reader.ErrExpired) {
 			w.t.Errorf("reading what has expired: %v", err)
 		}
 	})
@@ -101,7 +101,7 @@ func TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep(t *t
 			w.confirmRetention("b")
 			w.run(2 * spanTime)
 			w.stop("a1")
-			w.must(os.RemoveAll(w.path("a", claim.Dir+"/abroad")))
+			w.must(os.RemoveAll(w.path("a", ownership.Dir+"/abroad")))
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -149,7 +149,7 @@ func TestOtherRegionsLearnOfALongerRetentionThatARestoreBringsBack(t *testing.T)
 		if w.run(3 * time.Minute); p.KeptFrom(w.ch) != w.ch.First {
 			w.t.Error("viewers are refused what b has")
 		}
-		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, shelf.ErrExpired) || p.Era() == era {
+		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, reader.ErrExpired) || p.Era() == era {
 			w.t.Errorf("what was deleted is listed from memory: %v, in era %d", err, era)
 		}
 	})
@@ -175,7 +175,7 @@ func TestARegionThatCannotReadItsTermsDoesNotVouchForAShorterRetention(t *testin
 		w.shortenB()
 		w.run(2 * spanTime)
 		w.stop("b1")
-		w.must(os.WriteFile(w.path("b", claim.Dir+"/terms.json"), nil, 0o600))
+		w.must(os.WriteFile(w.path("b", ownership.Dir+"/terms.json"), nil, 0o600))
 		p := w.start("b1")
 		said := func() (keeps time.Duration) {
 			w.run(4 * spanTime)

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // noticesEvery is how often a region's record is read though it has agreed with the cluster file. A restore may change it.
@@ -18,13 +18,13 @@ const noticesEvery = time.Minute
 
 // watchNotices follows the retentions and holds that the other regions have in force, which the cluster file does not tell
 // while a notice runs. It reads each region's record after every new file, and again until the two agree.
-func (t *stint) watchNotices(ctx context.Context) {
+func (t *session) watchNotices(ctx context.Context) {
 	var (
 		seen          *config.Cluster
 		due           []config.Region
 		seenAt, askAt time.Duration
 		failures      int
-		noted         = map[string]claim.Account{}
+		noted         = map[string]ownership.Account{}
 	)
 	for again := true; again; again = sleep(ctx, tickEvery) {
 		if cluster := t.config.Current(); cluster != seen || timeline.Mono()-seenAt >= noticesEvery {
@@ -57,27 +57,27 @@ func deletesAny(cluster *config.Cluster, region config.Region) bool {
 }
 
 // readAbroad returns the records of those regions that answer.
-func (t *stint) readAbroad(ctx context.Context, regions []config.Region) map[string]claim.Account {
+func (t *session) readAbroad(ctx context.Context, regions []config.Region) map[string]ownership.Account {
 	asked := t.otherRegions().Only(func(name string) bool {
 		return slices.ContainsFunc(regions, func(r config.Region) bool { return r.Name == name })
 	})
-	read, _ := shelf.Each(ctx, asked, func(ctx context.Context, s *shelf.Shelf) (claim.Account, error) {
-		c, err := claim.Read(ctx, s)
+	read, _ := reader.Each(ctx, asked, func(ctx context.Context, s *reader.Reader) (ownership.Account, error) {
+		c, err := ownership.Read(ctx, s)
 		if err != nil {
-			return claim.Account{}, err
+			return ownership.Account{}, err
 		}
 		record, err := c.Record(ctx, s)
-		return claim.Account{ID: c.ID, Record: record}, err
+		return ownership.Account{ID: c.ID, Record: record}, err
 	})
 	return read
 }
 
 // noteAbroad keeps in this archive what the other regions have said, unless noted shows that it has that.
-func (t *stint) noteAbroad(ctx context.Context, read, noted map[string]claim.Account) {
-	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
+func (t *session) noteAbroad(ctx context.Context, read, noted map[string]ownership.Account) {
+	ctx, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
 	defer cancel()
 	for region, account := range read {
-		if !reflect.DeepEqual(account, noted[region]) && claim.NoteAccount(ctx, t.writer.Store, region, account) == nil {
+		if !reflect.DeepEqual(account, noted[region]) && ownership.NoteAccount(ctx, t.writer.Store, region, account) == nil {
 			noted[region] = account // else the next reading tries again
 		}
 	}
@@ -85,10 +85,10 @@ func (t *stint) noteAbroad(ctx context.Context, read, noted map[string]claim.Acc
 
 // lastWordOf returns what a region that has not answered this packager may have in force, or nil if that may be anything.
 // The cluster's first file tells, since no notice runs before a second.
-func (t *stint) lastWordOf(ctx context.Context, name string) *recorded {
-	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
+func (t *session) lastWordOf(ctx context.Context, name string) *recorded {
+	ctx, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
 	defer cancel()
-	if account, err := claim.ReadAccount(ctx, t.writer.Store, name); err == nil {
+	if account, err := ownership.ReadAccount(ctx, t.writer.Store, name); err == nil {
 		return recordedIn(account.Record)
 	}
 	cluster := t.config.Current() // before its number, which so is no earlier file's
@@ -96,7 +96,7 @@ func (t *stint) lastWordOf(ctx context.Context, name string) *recorded {
 	if i < 0 || !t.confirmed() || t.config.Standing().Number > 1 {
 		return nil
 	}
-	return &recorded{claim.Retention{InForce: cluster.Regions[i].Archive.Retention}, claim.AllTerms{}.Wanted(cluster, cluster.Regions[i])}
+	return &recorded{ownership.Retention{InForce: cluster.Regions[i].Archive.Retention}, ownership.AllTerms{}.Wanted(cluster, cluster.Regions[i])}
 }
 
 // hearAbroad takes a region's word, which stands while that is silent. One that keeps more than the last may reach back

@@ -11,17 +11,17 @@ import (
 	"path/filepath"
 	"time"
 
-	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/ownership"
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/mtls"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/transport/mtls"
 )
 
 const saveReachEvery = time.Second
 
 // loadReach reads what an earlier run kept in a data folder. A packager that has lost that is one witness fewer.
 func (a *Archive) loadReach(dir string) {
-	var reach claim.Reach
+	var reach ownership.Reach
 	if dir != "" {
 		a.reachPath = filepath.Join(dir, "reach.json")
 		text, err := os.ReadFile(a.reachPath)
@@ -30,18 +30,18 @@ func (a *Archive) loadReach(dir string) {
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			a.log.Warn("archive: starting without knowing how far it had come", "path", a.reachPath, "cause", err)
-			reach = claim.Reach{}
+			reach = ownership.Reach{}
 		}
 	}
 	if reach.Cluster != a.creds.ClusterID() || reach.Since == 0 {
-		reach = claim.Reach{Cluster: a.creds.ClusterID(), Since: time.Now().Unix()}
+		reach = ownership.Reach{Cluster: a.creds.ClusterID(), Since: time.Now().Unix()}
 	}
 	a.reach.Store(&reach)
 }
 
 // keepReach raises the reach as recording goes on, and saves it, until ctx ends and once more then.
 func (a *Archive) keepReach(ctx context.Context) {
-	var saved *claim.Reach
+	var saved *ownership.Reach
 	save := func() {
 		reach := a.raisedReach()
 		if a.reach.Store(&reach); a.reachPath == "" || saved != nil && maps.Equal(reach.Below, saved.Below) {
@@ -61,15 +61,15 @@ func (a *Archive) keepReach(ctx context.Context) {
 	save()
 }
 
-// raisedReach adds what the duties know now. It drops a channel only when that has surely left the cluster file.
-func (a *Archive) raisedReach() claim.Reach {
+// raisedReach adds what the channel workers know now. It drops a channel only when that has surely left the cluster file.
+func (a *Archive) raisedReach() ownership.Reach {
 	was, reach := *a.reach.Load(), map[string]timeline.Slot{}
 	maps.Copy(reach, was.Below)
-	if t := a.stint.Load(); t != nil {
-		for _, d := range *t.duties.Load() {
+	if t := a.session.Load(); t != nil {
+		for _, d := range *t.channelWorkers.Load() {
 			ch := d.channel.Load()
 			if extent, ok := d.recorder.Extent(); ok && extent.End > ch.First {
-				key := claim.ReachKey(ch)
+				key := ownership.ReachKey(ch)
 				reach[key] = max(reach[key], extent.End)
 			}
 		}
@@ -77,7 +77,7 @@ func (a *Archive) raisedReach() claim.Reach {
 	if channels := a.config.Current().Channels; len(reach) > len(was.Below) && a.confirmed() {
 		named := map[string]bool{}
 		for _, ch := range channels {
-			named[claim.ReachKey(ch)] = true
+			named[ownership.ReachKey(ch)] = true
 		}
 		maps.DeleteFunc(reach, func(key string, _ timeline.Slot) bool { return !named[key] })
 	}

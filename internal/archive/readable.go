@@ -5,14 +5,14 @@ import (
 	"context"
 
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/shelf"
 	"lockstep/internal/media/timeline"
 )
 
-// watchReadable finds out whether the channel's recordings can be read, which the claim does not show. It looks only
+// watchReadable finds out whether the channel's recordings can be read, which the ownership record does not show. It looks only
 // while other work fails. Such a failure proves nothing by itself: the cause may be a full disk, a store or another region.
-func (d *duty) watchReadable(ctx context.Context) {
+func (d *channelWorker) watchReadable(ctx context.Context) {
 	for sleep(ctx, timeline.OnBeat(d.spanTime()/2, d.beat())) {
 		d.mu.Lock()
 		failing := cmp.Or(d.failure, d.obstacle, d.setback) != nil
@@ -27,8 +27,8 @@ func (d *duty) watchReadable(ctx context.Context) {
 	}
 }
 
-// readNewest reads the channel's newest index, if it has one. Harm to that one object is a mender's matter.
-func (d *duty) readNewest(ctx context.Context) error {
+// readNewest reads the channel's newest index, if it has one. Harm to that one object is a repairer's matter.
+func (d *channelWorker) readNewest(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	ch := d.asDecided(d.channel.Load())
@@ -36,7 +36,7 @@ func (d *duty) readNewest(ctx context.Context) error {
 	if !found {
 		return err
 	}
-	if _, err = d.writer.Own.IndexAt(ctx, ch, from); shelf.NeedsRewrite(err) {
+	if _, err = d.writer.Own.IndexAt(ctx, ch, from); reader.NeedsRewrite(err) {
 		return nil
 	}
 	return err

@@ -14,14 +14,14 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/mend"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/playback"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/repair"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 var seeds = flag.Uint64("seeds", 6, "how many seeds of random faults to run")
@@ -90,7 +90,7 @@ func TestARegionThatWasAwayCopiesWhatTheStoresHaveFreed(t *testing.T) {
 		w.run(3 * spanTime)
 		w.stop("c1")
 		w.run(10 * spanTime)
-		if w.floor() != w.ch.End {
+		if w.lowWatermark() != w.ch.End {
 			w.t.Fatal("the stores have not freed the channel")
 		}
 		w.stop("a1") // the region that c leans on first
@@ -144,7 +144,7 @@ func TestCheckingAChainFromItsEndCutsNoRunOfGapsAnew(t *testing.T) {
 		w.gap = func(_ int, n timeline.Slot) bool { return n > w.ch.First && n < w.ch.End-2*testSpan }
 		p := w.start("a1", "b1")
 		w.run(16 * spanTime)
-		follower := mend.Follower{Mender: p.stint.Load().mender}
+		follower := repair.Follower{Repairer: p.session.Load().repairer}
 		w.stop("b1")
 		for key, b := range w.files("b") {
 			if x, _, err := object.Decode([]byte(b)); err == nil && x.Blank() {
@@ -169,16 +169,16 @@ func TestStartingCostsTheSameHoweverOldTheChannelIs(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var calls []int64
 		for _, spans := range []time.Duration{3, 60} {
-			w.start(w.home("a"))
+			w.start(w.owner("a"))
 			w.run(spans * spanTime)
-			w.stop(w.home("a"))
-			p := w.start(w.home("a"))
+			w.stop(w.owner("a"))
+			p := w.start(w.owner("a"))
 			w.run(0)
 			if status := p.Status().Channels[0]; !status.Resumed || status.Below < w.below("a") {
 				w.t.Fatalf("it did not resume: %+v", status)
 			}
 			calls = append(calls, p.gets.Load()+p.lists.Load())
-			w.stop(w.home("a"))
+			w.stop(w.owner("a"))
 		}
 		if !slices.Equal(calls, []int64{5, 5}) {
 			w.t.Errorf("starting took %v calls, not the claim, the takedowns, a listing, an index and a note", calls)
@@ -272,9 +272,9 @@ func TestReadsGiveTheTruthOrNoVerdict(t *testing.T) {
 		w.inject(func(region, op, _ string) error {
 			return map[string]error{"c put": errInjected}[region+" "+op]
 		})
-		reader := w.start("c1") // whose own archive stays empty
+		playing := w.start("c1") // whose own archive stays empty
 
-		rows, err := reader.Rows(ctx, w.ch, w.ch.First+1, w.ch.End-1)
+		rows, err := playing.Rows(ctx, w.ch, w.ch.First+1, w.ch.End-1)
 		w.must(err)
 		if want := object.Append(nil, w.rows(w.ch.First, w.ch.End, 0), w.ch.First+1, w.ch.End-1); fmt.Sprint(rows) != fmt.Sprint(want) {
 			w.t.Errorf("rows %v, want %v", rows, want)
@@ -285,16 +285,16 @@ func TestReadsGiveTheTruthOrNoVerdict(t *testing.T) {
 			}
 		}
 		for n := w.ch.First; n < w.ch.End; n++ {
-			b, err := reader.Segment(ctx, w.ch, 1, n)
+			b, err := playing.Segment(ctx, w.ch, 1, n)
 			if w.gap(1, n) && !errors.Is(err, playback.ErrGap) || !w.gap(1, n) && (err != nil || string(b) != string(segmentBytes(1, n))) {
 				w.t.Errorf("slot %d: %q, %v", n, b, err)
 			}
 		}
-		if init, err := reader.Init(ctx, w.ch, outcome.InitName{Track: 1}); err != nil || string(init) != string(w.initBytes(1, w.ch.First)) {
+		if init, err := playing.Init(ctx, w.ch, outcome.InitName{Track: 1}); err != nil || string(init) != string(w.initBytes(1, w.ch.First)) {
 			w.t.Errorf("init %q, %v", init, err)
 		}
 		w.stop("a1", "b1")
-		if _, err := reader.Init(ctx, w.ch, outcome.InitName{}); err == nil || errors.Is(err, shelf.ErrNotArchived) || errors.Is(err, shelf.ErrExpired) {
+		if _, err := playing.Init(ctx, w.ch, outcome.InitName{}); err == nil || errors.Is(err, reader.ErrNotArchived) || errors.Is(err, reader.ErrExpired) {
 			w.t.Errorf("with the other regions away the answer was %v", err)
 		}
 	})

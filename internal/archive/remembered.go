@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // witnessesWithin is how long a packager that starts, or remembers nothing, waits for the other regions before it takes up its archive.
@@ -24,7 +24,7 @@ const witnessesWithin = 2 * time.Second
 // remembered is the retentions and holds that a packager last knew its region's archive to record. It is kept outside the
 // archive, so that neither a restore nor a new place can take a hold or a longer retention away without its notice.
 type remembered struct {
-	claim.Account
+	ownership.Account
 	Region string `json:"region"`
 }
 
@@ -51,9 +51,9 @@ func (a *Archive) loadRemembered(dir string) {
 }
 
 // askWitnesses has a packager take what the other regions have noted of its region's archive, since its data folder may be empty or old.
-// It comes before a stint, since they note whatever they find once the archive is served. id is the archive's, if it is claimed.
+// It comes before a session, since they note whatever they find once the archive is served. id is the archive's, if it is claimed.
 // It reports whether the region's past is known: it is remembered, or there are other regions and all say that it has none.
-func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, region string, id claim.ID) (known bool) {
+func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, region string, id ownership.ID) (known bool) {
 	remembers := a.remembered.isOf(region, cluster)
 	if remembers && a.askedWitnesses {
 		return true
@@ -61,14 +61,14 @@ func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, reg
 	a.askedWitnesses = true
 	ctx, cancel := context.WithTimeout(ctx, witnessesWithin)
 	defer cancel()
-	accounts, _ := shelf.Each(ctx, a.otherRegions(), func(ctx context.Context, s *shelf.Shelf) (claim.Account, error) {
-		account, err := claim.ReadAccount(ctx, s, region)
+	accounts, _ := reader.Each(ctx, a.otherRegions(), func(ctx context.Context, s *reader.Reader) (ownership.Account, error) {
+		account, err := ownership.ReadAccount(ctx, s, region)
 		if errors.Is(err, blob.ErrNotFound) {
-			return claim.Account{}, nil
+			return ownership.Account{}, nil
 		}
 		return account, err
 	})
-	var best claim.Account
+	var best ownership.Account
 	for _, other := range cluster.Regions {
 		switch account := accounts[other.Name]; {
 		case account.ID == 0:
@@ -87,7 +87,7 @@ func (a *Archive) askWitnesses(ctx context.Context, cluster *config.Cluster, reg
 }
 
 // recall returns what the archive records, and what is in force: the same, but for what a restore has undone.
-func (t *stint) recall(ctx context.Context) (found, inForce claim.Record, err error) {
+func (t *session) recall(ctx context.Context) (found, inForce ownership.Record, err error) {
 	if found, err = t.writer.Claim.Record(ctx, t.writer.Store); err != nil {
 		return found, found, err
 	}
@@ -101,11 +101,11 @@ func (t *stint) recall(ctx context.Context) (found, inForce claim.Record, err er
 	return found, inForce, nil
 }
 
-func (t *stint) remember(record claim.Record) {
+func (t *session) remember(record ownership.Record) {
 	if len(record.Channels) == 0 {
 		record.Channels = nil
 	}
-	next := remembered{claim.Account{ID: t.writer.Claim.ID, Record: record}, t.region.Name}
+	next := remembered{ownership.Account{ID: t.writer.Claim.ID, Record: record}, t.region.Name}
 	if t.remembered = next; reflect.DeepEqual(next, t.saved) || t.rememberedPath == "" {
 		return
 	}

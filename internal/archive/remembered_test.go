@@ -10,8 +10,8 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/plan/config"
 )
 
 // safeguards are the ways in which a cluster file can make region a keep the whole channel, or stop doing so.
@@ -53,9 +53,9 @@ func (w *world) recordUnder(safeguard string) (backup string) {
 	return backup
 }
 
-func (w *world) record(region string) claim.Record {
+func (w *world) record(region string) ownership.Record {
 	folder := blob.NewFolder(w.path(region, ""))
-	c, err := claim.Read(w.t.Context(), folder)
+	c, err := ownership.Read(w.t.Context(), folder)
 	w.must(err)
 	r, err := c.Record(w.t.Context(), folder)
 	w.must(err)
@@ -92,7 +92,7 @@ func TestARestoreDoesNotTakeAwayANotice(t *testing.T) {
 					}
 
 					w.stop("a1", "a2")
-					w.run(claim.Notice)
+					w.run(ownership.Notice)
 					w.start("a1")
 					w.runBesideAnotherChannel(4)
 					w.expectKept("a", w.ch.First, w.ch.End, false)
@@ -111,8 +111,8 @@ func TestAnOperatorsConfirmationOverrulesWhatAPackagerRemembers(t *testing.T) {
 			},
 			"after a restore": func(w *world, backup string) { w.copyIn("a", backup); w.confirmRetention("a") },
 			"of damaged notes": func(w *world, _ string) {
-				w.must(os.WriteFile(w.path("a", claim.Dir+"/terms.json"), nil, 0o600))
-				w.must(os.WriteFile(w.path("a", claim.Dir+"/retention.json"), nil, 0o600))
+				w.must(os.WriteFile(w.path("a", ownership.Dir+"/terms.json"), nil, 0o600))
+				w.must(os.WriteFile(w.path("a", ownership.Dir+"/retention.json"), nil, 0o600))
 				w.confirmRetention("a")
 			},
 		} {
@@ -137,7 +137,7 @@ func TestARestoreIntoAPlaceClaimedAnewDoesNotTakeAwayANotice(t *testing.T) {
 			inWorld(t, func(w *world) {
 				w.recordUnder(safeguard)
 				backup := w.backUp("a")
-				w.must(os.RemoveAll(filepath.Join(backup, claim.Dir)))
+				w.must(os.RemoveAll(filepath.Join(backup, ownership.Dir)))
 				w.safeguard(safeguard, false)
 				w.runBesideAnotherChannel(2)
 				w.expectKept("a", w.ch.First, w.ch.End, true)
@@ -173,10 +173,10 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 				w.start("a2")
 				w.runBesideAnotherChannel(2)
 				folder := blob.NewFolder(w.path("a", ""))
-				c, err := claim.Read(w.t.Context(), folder)
+				c, err := ownership.Read(w.t.Context(), folder)
 				w.must(err)
-				w.must(claim.SetTerms(w.t.Context(), folder, claim.Record{TermsRevision: 1}))
-				w.must(c.SetRetention(w.t.Context(), folder, claim.Retention{InForce: testRetention}, 1))
+				w.must(ownership.SetTerms(w.t.Context(), folder, ownership.Record{TermsRevision: 1}))
+				w.must(c.SetRetention(w.t.Context(), folder, ownership.Retention{InForce: testRetention}, 1))
 				w.stop("a2")
 			}},
 		} {
@@ -187,7 +187,7 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 					}
 					w.recordUnder(safeguard)
 					backup := w.backUp("a")
-					w.must(os.RemoveAll(filepath.Join(backup, claim.Dir)))
+					w.must(os.RemoveAll(filepath.Join(backup, ownership.Dir)))
 					w.safeguard(safeguard, false)
 					w.runBesideAnotherChannel(2)
 					w.stop("a1")
@@ -220,7 +220,7 @@ func TestASnapshotThatFollowsAnEmptyMountDoesNotTakeAwayANotice(t *testing.T) {
 					w.region("a").Packagers[1].Data = w.t.TempDir()
 					snapshot := w.recordUnder(safeguard)
 					whole := w.backUp("a")
-					w.must(os.RemoveAll(filepath.Join(whole, claim.Dir)))
+					w.must(os.RemoveAll(filepath.Join(whole, ownership.Dir)))
 					w.safeguard(safeguard, false)
 					w.stop("a1")
 					w.must(os.RemoveAll(w.path("a", "")))
@@ -245,12 +245,12 @@ func TestASnapshotThatFollowsAnEmptyMountDoesNotTakeAwayANotice(t *testing.T) {
 
 func TestANoticeThatRanOutInASnapshotEndsNoLaterOne(t *testing.T) {
 	past, hold := time.Unix(1, 0), config.Hold{From: time.Unix(2, 0)}
-	under := func(due time.Time) claim.Record {
-		own := claim.Retention{InForce: time.Hour, Pending: time.Minute, Due: due}
-		return claim.Record{Own: own, Channels: claim.AllTerms{"news": {Retention: own, Holds: []claim.KeptHold{{Hold: hold, Lapses: due}}}}}
+	under := func(due time.Time) ownership.Record {
+		own := ownership.Retention{InForce: time.Hour, Pending: time.Minute, Due: due}
+		return ownership.Record{Own: own, Channels: ownership.AllTerms{"news": {Retention: own, Holds: []ownership.KeptHold{{Hold: hold, Lapses: due}}}}}
 	}
-	early, late := under(past), under(past.Add(claim.Notice))
-	for _, r := range []claim.Record{early.Inherited(late), late.Inherited(early)} {
+	early, late := under(past), under(past.Add(ownership.Notice))
+	for _, r := range []ownership.Record{early.Inherited(late), late.Inherited(early)} {
 		if terms := r.Channels["news"]; r.Own.Due.Equal(past) || terms.Due.Equal(past) || terms.Holds[0].Lapses.Equal(past) {
 			t.Errorf("the earlier notice stands: %+v", r)
 		}
@@ -258,12 +258,12 @@ func TestANoticeThatRanOutInASnapshotEndsNoLaterOne(t *testing.T) {
 }
 
 func TestALaterBackupOfAnArchiveThatHasComeBackTakesNothingAway(t *testing.T) {
-	short := claim.Retention{InForce: time.Minute}
-	at := func(revision claim.Revision) claim.Record {
-		return claim.Record{Own: short, OwnRevision: revision, TermsRevision: revision}
+	short := ownership.Retention{InForce: time.Minute}
+	at := func(revision ownership.Revision) ownership.Record {
+		return ownership.Record{Own: short, OwnRevision: revision, TermsRevision: revision}
 	}
 	known := at(9)
-	known.Own.InForce, known.Channels = time.Hour, claim.AllTerms{"news": {Retention: short, Holds: make([]claim.KeptHold, 1)}}
+	known.Own.InForce, known.Channels = time.Hour, ownership.AllTerms{"news": {Retention: short, Holds: make([]ownership.KeptHold, 1)}}
 	if r := known.Inherited(at(0)).Inherited(at(1)).Then(at(8)); r.Own != known.Own || len(r.Channels["news"].Holds) != 1 {
 		t.Errorf("in force: %+v", r)
 	}
@@ -289,7 +289,7 @@ func TestAPackagerThatComesBackWithAnOldDataFolderAsksTheOtherRegions(t *testing
 					snapshot := w.recordUnder(safeguard)
 					old := remembered{Region: "a"}
 					whole := w.backUp("a")
-					w.must(os.RemoveAll(filepath.Join(whole, claim.Dir)))
+					w.must(os.RemoveAll(filepath.Join(whole, ownership.Dir)))
 					w.safeguard(safeguard, false)
 					c.before(w)
 					w.runBesideAnotherChannel(8)
@@ -297,7 +297,7 @@ func TestAPackagerThatComesBackWithAnOldDataFolderAsksTheOtherRegions(t *testing
 
 					w.rollBack("a", snapshot)
 					w.copyIn("a", whole)
-					claimed, err := claim.Read(w.t.Context(), blob.NewFolder(w.path("a", "")))
+					claimed, err := ownership.Read(w.t.Context(), blob.NewFolder(w.path("a", "")))
 					w.must(err)
 					old.ID, old.Record = claimed.ID, w.record("a")
 					text, err := json.Marshal(old)

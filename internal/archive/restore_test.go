@@ -15,9 +15,9 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // removeSpan takes a span's index and objects out of a region.
@@ -94,7 +94,7 @@ func TestConfirmingALostHistoryDoesNotCoverWhatTheStoresStillHave(t *testing.T) 
 	})
 }
 
-func TestABackupThatComesLateIsVerifiedMendedAndCopied(t *testing.T) {
+func TestABackupThatComesLateIsVerifiedRepairedAndCopied(t *testing.T) {
 	t.Run("of an archive that nobody remembers", func(t *testing.T) { restoreLate(t, false) })
 	t.Run("of one that is missed", func(t *testing.T) { restoreLate(t, true) })
 }
@@ -168,7 +168,7 @@ func TestOneLostSpanDoesNotCostTheRunBehindIt(t *testing.T) {
 	}
 }
 
-func TestAHoleThatCannotBeFilledDoesNotEndThePatrolOfWhatLiesBefore(t *testing.T) {
+func TestAHoleThatCannotBeFilledDoesNotEndTheScrubOfWhatLiesBefore(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.endAfter(8)
 		w.gap = func(int, timeline.Slot) bool { return false }
@@ -222,7 +222,7 @@ func TestAFirstInitIsNotReplacedByAnotherRegionsOtherOne(t *testing.T) {
 		w.endAfter(2)
 		w.start("a1", "b1")
 		w.run(5 * spanTime)
-		w.forgotFirst = true
+		w.lostStateFirst = true
 		key, other := object.InitKey(w.ch, 0, outcome.Digest{}), []byte("a later encoder's")
 		rewrite(w, "b", key, func([]byte) []byte { return other })
 		rewrite(w, "b", object.InitChecksumKey(w.ch, 0), func([]byte) []byte { return []byte(outcome.ChecksumOf(other).String()) })
@@ -262,7 +262,7 @@ func TestWhatOneRegionHasDeletedAndAnotherOnlyLacksHasNotExpired(t *testing.T) {
 		p := w.start("a1", "b1")
 		w.run(14 * spanTime)
 		w.removeSpan("a", 1)
-		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.span(1))); err == nil || errors.Is(err, shelf.ErrExpired) {
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.span(1))); err == nil || errors.Is(err, reader.ErrExpired) {
 			w.t.Errorf("a keeps everything, and the answer was %v", err)
 		}
 	})
@@ -347,7 +347,7 @@ func TestAnArchiveSeededFromOneThatKeepsLessRecordsWhatTheStoresStillHave(t *tes
 		inWorld(t, func(w *world) {
 			w.region("b").Archive.Retention = testRetention
 			w.endAfter(14)
-			if restarts { // its claim and notes are older than the copy
+			if restarts { // its ownership record and notes are older than the copy
 				w.start("a1")
 				w.run(0)
 				w.stop("a1")
@@ -357,8 +357,8 @@ func TestAnArchiveSeededFromOneThatKeepsLessRecordsWhatTheStoresStillHave(t *tes
 			w.restore("a", w.files("b"))
 			w.start("a1")
 			w.run(5 * spanTime)
-			if w.expectKept("a", w.ch.First, w.ch.End, true); w.floor() != w.ch.End {
-				w.t.Errorf("the stores still keep slots from %d", w.floor())
+			if w.expectKept("a", w.ch.First, w.ch.End, true); w.lowWatermark() != w.ch.End {
+				w.t.Errorf("the stores still keep slots from %d", w.lowWatermark())
 			}
 		})
 	}

@@ -9,14 +9,14 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // expireAtLeastEvery is how long retention leaves a channel alone.
@@ -31,7 +31,7 @@ func (a *Archive) Witness(end time.Time) {
 
 // keepTime serves a packager that follows nothing on air. Its region's other packagers record what is, so the newest
 // index of such a channel shows a slot to be decided.
-func (t *stint) keepTime(ctx context.Context) {
+func (t *session) keepTime(ctx context.Context) {
 	const idleSpans = 3
 	for turn := 0; sleep(ctx, t.shortestSpan(t.config.Current())); turn++ {
 		outlook, cluster, _ := t.outlook()
@@ -58,24 +58,24 @@ func (t *stint) keepTime(ctx context.Context) {
 }
 
 // outlook also returns the cluster file that it speaks of, and the packager's region in it.
-func (a *Archive) outlook() (claim.Outlook, *config.Cluster, config.Region) {
+func (a *Archive) outlook() (ownership.Outlook, *config.Cluster, config.Region) {
 	confirmed := a.confirmed() // before the file is read, or it might confirm a later one
 	cluster := a.config.Current()
 	region, _ := regionOf(cluster, a.packager)
-	return claim.Outlook{Wanted: region.Archive.Retention, Confirmed: confirmed, Host: time.Now(), Newest: time.Unix(a.newest.Load(), 0)}, cluster, region
+	return ownership.Outlook{Wanted: region.Archive.Retention, Confirmed: confirmed, Host: time.Now(), Newest: time.Unix(a.newest.Load(), 0)}, cluster, region
 }
 
 // recorded is what an archive says about how long it keeps things.
 type recorded struct {
-	own      claim.Retention
-	channels claim.AllTerms
+	own      ownership.Retention
+	channels ownership.AllTerms
 }
 
-func recordedIn(r claim.Record) *recorded { return &recorded{r.Own, r.Channels} }
+func recordedIn(r ownership.Record) *recorded { return &recorded{r.Own, r.Channels} }
 
 // obeys reports whether the record is just what a cluster file wants of a region, with nothing waiting.
 func (r *recorded) obeys(cluster *config.Cluster, region config.Region) bool {
-	return r != nil && r.own == (claim.Retention{InForce: region.Archive.Retention}) && r.channels.Equal(r.channels.Wanted(cluster, region))
+	return r != nil && r.own == (ownership.Retention{InForce: region.Archive.Retention}) && r.channels.Equal(r.channels.Wanted(cluster, region))
 }
 
 // keeps returns how long a region's archive keeps a channel, which is never less than this node's file says.
@@ -84,22 +84,22 @@ func (r *recorded) keeps(cluster *config.Cluster, region config.Region, ch *conf
 	if r == nil {
 		return 0
 	}
-	return claim.Longer(r.of(ch).InForce, inFile(cluster, ch).RetentionIn(region))
+	return ownership.Longer(r.of(ch).InForce, inFile(cluster, ch).RetentionIn(region))
 }
 
 // keepsMore reports whether the record keeps anything that another does not.
 func (r *recorded) keepsMore(other *recorded) bool {
-	for _, named := range []claim.AllTerms{r.channels, other.channels} {
+	for _, named := range []ownership.AllTerms{r.channels, other.channels} {
 		for name := range named {
 			if r.channels.Of(name, r.own).KeepMore(other.channels.Of(name, other.own)) {
 				return true
 			}
 		}
 	}
-	return claim.Terms{Retention: r.own}.KeepMore(claim.Terms{Retention: other.own})
+	return ownership.Terms{Retention: r.own}.KeepMore(ownership.Terms{Retention: other.own})
 }
 
-func (r *recorded) of(ch *config.Channel) claim.Terms { return r.channels.Of(ch.Name, r.own) }
+func (r *recorded) of(ch *config.Channel) ownership.Terms { return r.channels.Of(ch.Name, r.own) }
 
 // releasing returns the channels of which more may be deleted once a notice has run out.
 func (r *recorded) releasing(cluster *config.Cluster) (names []string) {
@@ -114,11 +114,11 @@ func (r *recorded) releasing(cluster *config.Cluster) (names []string) {
 
 // loadRetention reads what the archive records, unless that is known. Without it the stores would be told that the
 // cluster file's retention is in force, so it returns why it cannot if that would let them free more. Otherwise keepRetention complains.
-func (t *stint) loadRetention(ctx context.Context, cluster *config.Cluster) error {
+func (t *session) loadRetention(ctx context.Context, cluster *config.Cluster) error {
 	if t.retention.Load() != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
 	defer cancel()
 	_, inForce, err := t.recall(ctx)
 	if err == nil {
@@ -136,7 +136,7 @@ func (t *stint) loadRetention(ctx context.Context, cluster *config.Cluster) erro
 // keepRetention reads the retention and holds that the archive records, and moves them towards what the cluster file
 // wants. Once the two agree there is nothing to read until the next file, even if that wants the same:
 // another packager may have recorded one that this one missed. But a blind claim waits for an operator's word.
-func (t *stint) keepRetention(ctx context.Context) error {
+func (t *session) keepRetention(ctx context.Context) error {
 	file := t.config.Standing().Number
 	if _, cluster, region := t.outlook(); t.retentionOf != nil && *t.retentionOf == file && t.retention.Load().obeys(cluster, region) && !t.sparesAny(cluster) {
 		return nil
@@ -152,7 +152,7 @@ func (t *stint) keepRetention(ctx context.Context) error {
 	t.retention.Store(&recorded{own, channels}) // which stays in force if the disk is too full to take another
 	if !next.channels.Equal(found.Channels) || found.TermsRevision < inForce.TermsRevision || !maps.Equal(found.Confirmed, inForce.Confirmed) {
 		inForce.Channels, inForce.TermsRevision = next.channels, inForce.TermsRevision+1
-		if err := claim.SetTerms(ctx, store, inForce); err != nil {
+		if err := ownership.SetTerms(ctx, store, inForce); err != nil {
 			return err
 		}
 		t.remember(inForce)
@@ -193,14 +193,14 @@ func inFile(cluster *config.Cluster, ch *config.Channel) *config.Channel {
 }
 
 // keeps is recorded.keeps for this region.
-func (t *stint) keeps(cluster *config.Cluster, ch *config.Channel) time.Duration {
+func (t *session) keeps(cluster *config.Cluster, ch *config.Channel) time.Duration {
 	region, _ := regionOf(cluster, t.packager)
 	return t.retention.Load().keeps(cluster, region, ch)
 }
 
-// owes returns the retention that a channel is recorded, mended and reported for. While a shorter one waits it is the old
+// owes returns the retention that a channel is recorded, repaired and reported for. While a shorter one waits it is the old
 // one, so that the stores free nothing that a change of mind would want. Until the record is read, it is the file's.
-func (t *stint) owes(cluster *config.Cluster, ch *config.Channel) time.Duration {
+func (t *session) owes(cluster *config.Cluster, ch *config.Channel) time.Duration {
 	if region, _ := regionOf(cluster, t.packager); t.retention.Load() == nil {
 		return ch.RetentionIn(region)
 	}
@@ -215,7 +215,7 @@ func (a *Archive) before(ch *config.Channel, retention time.Duration) timeline.S
 
 // cutoff returns the slot below which a channel's recordings may be deleted now, but for those that are
 // held. Every rule on what must be kept belongs here.
-func (t *stint) cutoff(ch *config.Channel) (timeline.Slot, object.Held) {
+func (t *session) cutoff(ch *config.Channel) (timeline.Slot, object.Held) {
 	recorded := t.retention.Load()
 	outlook, cluster, region := t.outlook()
 	wanted := cluster.Channel(ch.Name)
@@ -235,13 +235,13 @@ func (t *stint) cutoff(ch *config.Channel) (timeline.Slot, object.Held) {
 // or its parts. It never waits.
 func (a *Archive) Held(ch *config.Channel, from, to timeline.Slot) bool {
 	cluster, abroad := a.config.Current(), a.recordedAbroad()
-	var terms claim.Terms
+	var terms ownership.Terms
 	add := func(r *recorded) {
 		if r != nil {
 			terms.Holds = append(terms.Holds, r.of(ch).Holds...)
 		}
 	}
-	if t := a.stint.Load(); t != nil {
+	if t := a.session.Load(); t != nil {
 		add(t.retention.Load())
 	}
 	for _, region := range cluster.Regions {
@@ -253,21 +253,21 @@ func (a *Archive) Held(ch *config.Channel, from, to timeline.Slot) bool {
 // KeptFrom returns the slot below which this region has let a channel go, or is about to, and no other
 // keeps it longer, even under notice. Holds apart, that is. It never waits.
 func (a *Archive) KeptFrom(ch *config.Channel) timeline.Slot {
-	t, cluster := a.stint.Load(), a.config.Current()
+	t, cluster := a.session.Load(), a.config.Current()
 	if t == nil {
 		return ch.First
 	}
 	longest, abroad := t.keeps(cluster, ch), a.recordedAbroad()
 	for _, region := range cluster.Regions {
 		if region.Name != t.region.Name {
-			longest = claim.Longer(longest, abroad[region.Name].keeps(cluster, region, ch))
+			longest = ownership.Longer(longest, abroad[region.Name].keeps(cluster, region, ch))
 		}
 	}
 	return a.before(ch, longest)
 }
 
 // expire applies the retention to the channel, when that is due.
-func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Index) {
+func (d *channelWorker) expire(ctx context.Context, ch *config.Channel, head *object.Index) {
 	now, retention := timeline.Mono(), d.keeps(d.config.Current(), ch)
 	if d.expiredAt != 0 && now-d.expiredAt < min(max(retention/16, d.spanTime()), expireAtLeastEvery) {
 		return
@@ -277,7 +277,7 @@ func (d *duty) expire(ctx context.Context, ch *config.Channel, head *object.Inde
 	if !slices.Equal(held, d.expiredPast) || now-d.expiredAt >= expireAtLeastEvery {
 		d.expiredBelow, d.expiredPast = 0, held // a hold may have lapsed, or a restore brought something back
 	}
-	// A duty deletes nothing that it vouches for. Under a shorter retention, that is for the next one.
+	// A channel worker deletes nothing that it vouches for. Under a shorter retention, that is for the next one.
 	if cutoff = min(cutoff, d.before(ch, d.vouchesFor)); cutoff <= max(d.expiredBelow, ch.First) {
 		return
 	}

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"lockstep/internal/archive/audit"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 )
 
@@ -70,10 +70,10 @@ func TestWhatEveryRegionHasDeletedIsExpiredAndANewRegionStartsAfterIt(t *testing
 		if r := w.verify("c", false); r.From > oldest+3*testSpan || w.now()-r.To > 3*testSpan || len(r.Findings) > 0 {
 			w.t.Errorf("the others start at slot %d, and the new region has %+v", oldest, r)
 		}
-		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.ch.First); !errors.Is(err, shelf.ErrExpired) {
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.ch.First); !errors.Is(err, reader.ErrExpired) {
 			w.t.Errorf("an expired slot gave %v", err)
 		}
-		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.now()); !errors.Is(err, shelf.ErrNotArchived) {
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.now()); !errors.Is(err, reader.ErrNotArchived) {
 			w.t.Errorf("a live slot gave %v", err)
 		}
 	})
@@ -145,7 +145,7 @@ func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
 				_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w)
 				w.must(err)
 			} else {
-				w.run(claim.Notice)
+				w.run(ownership.Notice)
 			}
 			p = w.start("a1")
 			p.Witness(time.Now())
@@ -241,7 +241,7 @@ func TestAPackagerWithNothingOnAirTakesTheTimeFromItsRegionsRecordings(t *testin
 		if r := w.verify("a", false); r.From != w.ch.First {
 			w.t.Fatalf("with only its clock to go by: %+v", r)
 		}
-		// Its stores tell this packager nothing of that channel now, but its homes record it.
+		// Its stores tell this packager nothing of that channel now, but its owners record it.
 		w.restore("a", map[string]string{object.Indexes(elsewhere).Key(elsewhere.SlotAt(time.Now())): ""})
 		w.run(3 * spanTime)
 		w.expectKept("a", w.ch.First, w.span(1), false)
@@ -262,7 +262,7 @@ func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
 		if s := p.Status(); s.Failing+s.Filling+s.Holed > 0 || w.below("c") != w.ch.End || w.verify("c", false).Broken() > 0 {
 			w.t.Errorf("%+v, %+v", s, w.verify("c", false))
 		}
-		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.ch.First)); !errors.Is(err, shelf.ErrExpired) {
+		if _, err := p.Segment(w.t.Context(), w.ch, 0, w.firstMedia(0, w.ch.First)); !errors.Is(err, reader.ErrExpired) {
 			w.t.Errorf("its first segment gave %v", err)
 		}
 	})

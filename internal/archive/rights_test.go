@@ -12,11 +12,11 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // spanAt returns the first slot of the channel's nth span.
@@ -37,9 +37,9 @@ func (w *world) restartWith(edit func(*config.Channel)) {
 // expectKept checks a region's own copy of [from, to), or that it has none.
 func (w *world) expectKept(region string, from, to timeline.Slot, kept bool) {
 	w.t.Helper()
-	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
+	own := &reader.Reader{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
 	for n := from; n < to; n++ {
-		if err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n)); kept && err != nil || !kept && !errors.Is(err, shelf.ErrExpired) {
+		if err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n)); kept && err != nil || !kept && !errors.Is(err, reader.ErrExpired) {
 			w.t.Fatalf("%s, slot %d of %d to %d: kept should be %v: %v", region, n, from, to, kept, err)
 		}
 	}
@@ -76,7 +76,7 @@ func TestAChannelsOwnRetentionWaitsForItsNoticeBothWays(t *testing.T) {
 	})
 }
 
-func TestAHoldOutlastsTheRetentionAndIsMended(t *testing.T) {
+func TestAHoldOutlastsTheRetentionAndIsRepaired(t *testing.T) {
 	inWorld(t, func(w *world) {
 		for _, region := range []string{"a", "b", "c"} {
 			w.region(region).Archive.Retention = testRetention
@@ -142,28 +142,28 @@ func TestADroppedHoldLapsesOnlyAfterItsNotice(t *testing.T) {
 func TestTermsChangeOnlyOnAConfirmedFileAndShrinkOnlyADayLater(t *testing.T) {
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	ch := testChannel("news", now)
-	cluster, region, own := &config.Cluster{Channels: []*config.Channel{ch}}, config.Region{Archive: config.Archive{Retention: time.Hour}}, claim.Retention{InForce: time.Hour}
-	next := func(all claim.AllTerms, later time.Duration, confirmed bool) claim.AllTerms {
-		return all.Next(own, cluster, region, claim.Outlook{Wanted: time.Hour, Confirmed: confirmed, Host: now.Add(later), Newest: now.Add(later)})
+	cluster, region, own := &config.Cluster{Channels: []*config.Channel{ch}}, config.Region{Archive: config.Archive{Retention: time.Hour}}, ownership.Retention{InForce: time.Hour}
+	next := func(all ownership.AllTerms, later time.Duration, confirmed bool) ownership.AllTerms {
+		return all.Next(own, cluster, region, ownership.Outlook{Wanted: time.Hour, Confirmed: confirmed, Host: now.Add(later), Newest: now.Add(later)})
 	}
 	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
 	wanted := next(nil, 0, true)
-	if !wanted.Equal(claim.AllTerms{}.Wanted(cluster, region)) {
+	if !wanted.Equal(ownership.AllTerms{}.Wanted(cluster, region)) {
 		t.Fatalf("keeping more should take effect at once: %+v", wanted)
 	}
 	ch.ArchiveRetention, ch.Holds = 0, nil
 	if !next(wanted, 0, false).Equal(wanted) {
 		t.Error("an unconfirmed file changed them")
 	}
-	waiting := next(next(wanted, 0, true), claim.Notice-time.Second, true)
+	waiting := next(next(wanted, 0, true), ownership.Notice-time.Second, true)
 	if terms := waiting["news"]; terms.InForce != 9*time.Hour || len(terms.HoldsOn(ch)) != 1 || !terms.Waiting() {
 		t.Errorf("just before the day is over: %+v", terms)
 	}
-	if after := next(waiting, claim.Notice, true); len(after) != 0 {
+	if after := next(waiting, ownership.Notice, true); len(after) != 0 {
 		t.Errorf("after it: %+v", after)
 	}
 	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
-	if undone := next(waiting, claim.Notice, true); !undone.Equal(wanted) {
+	if undone := next(waiting, ownership.Notice, true); !undone.Equal(wanted) {
 		t.Errorf("changing the file back gave %+v", undone)
 	}
 }
@@ -172,12 +172,12 @@ func TestAChannelThatIsPutBackWithoutItsTermsGetsTheSameNotice(t *testing.T) {
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	ch := testChannel("match", now)
 	with, without := &config.Cluster{Channels: []*config.Channel{ch}}, &config.Cluster{}
-	region, own := config.Region{Archive: config.Archive{Retention: time.Hour}}, claim.Retention{InForce: time.Hour}
-	outlook := claim.Outlook{Wanted: time.Hour, Confirmed: true, Host: now, Newest: now}
+	region, own := config.Region{Archive: config.Archive{Retention: time.Hour}}, ownership.Retention{InForce: time.Hour}
+	outlook := ownership.Outlook{Wanted: time.Hour, Confirmed: true, Host: now, Newest: now}
 	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
-	recorded := claim.AllTerms{}.Wanted(with, region)
+	recorded := ownership.AllTerms{}.Wanted(with, region)
 	ch.ArchiveRetention, ch.Holds = 0, nil
-	for how, removed := range map[string]claim.AllTerms{"by a packager": recorded.Next(own, without, region, outlook), "at once": recorded.Wanted(without, region)} {
+	for how, removed := range map[string]ownership.AllTerms{"by a packager": recorded.Next(own, without, region, outlook), "at once": recorded.Wanted(without, region)} {
 		if terms := removed.Next(own, with, region, outlook).Of(ch.Name, own); terms.InForce != 9*time.Hour || len(terms.HoldsOn(ch)) != 1 || !terms.Waiting() {
 			t.Errorf("its removal was recorded %s, and it came back with %+v", how, terms)
 		}
@@ -187,7 +187,7 @@ func TestAChannelThatIsPutBackWithoutItsTermsGetsTheSameNotice(t *testing.T) {
 // expectErased checks that a region has no byte of a takedown, and every other slot.
 func (w *world) expectErased(region string, takedown config.Takedown) {
 	w.t.Helper()
-	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
+	own := &reader.Reader{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
 	all := strings.Join(slices.Collect(maps.Values(w.files(region))), "")
 	for n := w.ch.First; n < w.ch.End; n++ {
 		if n < takedown.From || n >= takedown.To {
@@ -199,7 +199,7 @@ func (w *world) expectErased(region string, takedown config.Takedown) {
 	if r := w.verify(region, false); len(r.Findings) > 0 || r.TakenDown == 0 || r.Lost > 0 {
 		w.t.Fatalf("%s: %+v", region, r)
 	}
-	if marked, err := claim.Takedowns(w.t.Context(), own); err != nil || !marked.Has(takedown) {
+	if marked, err := ownership.Takedowns(w.t.Context(), own); err != nil || !marked.Has(takedown) {
 		w.t.Fatalf("%s has the marks %v: %v", region, marked, err)
 	}
 }
@@ -231,7 +231,7 @@ func TestATakedownIsErasedEverywhereAndNeverRefilled(t *testing.T) {
 		w.run(6 * spanTime)
 		w.expectErased("a", takedown)
 
-		// With no word from any store, the archive's own mark keeps a damaged object from being mended with them.
+		// With no word from any store, the archive's own mark keeps a damaged object from being repaired with them.
 		w.stop("a1")
 		a, key := w.start("a1"), object.TrackKey(w.ch, 0, w.spanAt(2), w.spanAt(3))
 		w.must(os.Remove(w.path("a", key)))
@@ -293,7 +293,7 @@ func TestTheListShowsGapsHoldsAndTakedownsWithoutReadingMedia(t *testing.T) {
 			}
 			return nil
 		})
-		oldest, err := a.stint.Load().writer.Own.Oldest(w.t.Context(), w.ch)
+		oldest, err := a.session.Load().writer.Own.Oldest(w.t.Context(), w.ch)
 		w.must(err)
 		list, err := audit.List(w.t.Context(), w.cluster, "a", w, w.ch, 0, w.spanAt(28))
 		w.must(err)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/record"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -19,9 +19,9 @@ const (
 
 var errRolledBack = errors.New("it has been rolled back, or a backup has been copied over it")
 
-// checkCanary follows a check of the claim that began at now. It returns lost if the archive has gone back since the
-// stint began, so that nothing known of it still holds, and err if that is not known.
-func (t *stint) checkCanary(ctx context.Context, cluster *config.Cluster, channels int, now time.Duration) (lost, err error) {
+// checkCanary follows a check of the ownership record that began at now. It returns lost if the archive has gone back since the
+// session began, so that nothing known of it still holds, and err if that is not known.
+func (t *session) checkCanary(ctx context.Context, cluster *config.Cluster, channels int, now time.Duration) (lost, err error) {
 	every := min(spansPerCanary*t.shortestSpan(cluster)/time.Duration(max(channels, 1)), cmp.Or(cluster.Retention, config.DefaultRetention)/canariesPerRetention)
 	if t.canaryAt != 0 && now-t.canaryAt < every {
 		return nil, nil

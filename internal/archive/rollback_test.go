@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/plan/config"
 )
 
 // backUp copies a region's folder, with its notes, and returns where to.
@@ -55,7 +55,7 @@ func TestATakedownIsErasedAgainAfterARestoreUnderARunningPackager(t *testing.T) 
 				w.run(time.Minute + 2*spanTime)
 				w.expectErased("a", takedown)
 				w.run(settleTime)
-				if erased, err := p.stint.Load().writer.Claim.Erased(w.t.Context(), p.stint.Load().writer.Store, takedown); !erased {
+				if erased, err := p.session.Load().writer.Claim.Erased(w.t.Context(), p.session.Load().writer.Store, takedown); !erased {
 					w.t.Errorf("it is not noted as erased: %v", err)
 				}
 			})
@@ -77,10 +77,10 @@ func TestARolledBackArchiveNoLongerCountsForWhatItHasLost(t *testing.T) {
 			}
 			calls := 0
 			w.inject(func(_, op, key string) error {
-				if op == "put" && !strings.HasPrefix(key, claim.Dir) {
+				if op == "put" && !strings.HasPrefix(key, ownership.Dir) {
 					return errInjected
 				}
-				if strings.HasPrefix(key, claim.Dir) { // between any two steps of a check
+				if strings.HasPrefix(key, ownership.Dir) { // between any two steps of a check
 					w.locked(func() {
 						if calls++; calls == moment+1 {
 							w.rollBack("a", backup)
@@ -124,17 +124,17 @@ func TestAFullDiskIsNotTakenForARollback(t *testing.T) {
 	inWorld(t, func(w *world) {
 		p := w.start("a1")
 		w.run(3 * spanTime)
-		before := p.stint.Load()
+		before := p.session.Load()
 		w.inject(func(_, op, _ string) error { return map[string]error{"put": syscall.ENOSPC}[op] })
 		w.run(5 * time.Minute)
 		w.inject(nil)
-		if w.run(5 * time.Minute); p.stint.Load() != before || p.Status().Problem != "" {
+		if w.run(5 * time.Minute); p.session.Load() != before || p.Status().Problem != "" {
 			w.t.Errorf("it has started afresh: %+v", p.Status())
 		}
 	})
 }
 
-func TestAWriteOfTheCanaryThatLandsInALaterStintIsNoRollback(t *testing.T) {
+func TestAWriteOfTheCanaryThatLandsInALaterSessionIsNoRollback(t *testing.T) {
 	inWorld(t, func(w *world) {
 		p := w.start("a1")
 		w.run(3 * time.Minute)
@@ -143,7 +143,7 @@ func TestAWriteOfTheCanaryThatLandsInALaterStintIsNoRollback(t *testing.T) {
 		w.run(2 * time.Minute)
 		w.copyIn("a", backup)
 		w.run(3 * time.Minute)
-		stint, late := p.stint.Load(), p.late.Load()
+		session, late := p.session.Load(), p.late.Load()
 		word := func() string {
 			b, err := os.ReadFile(w.path("a", late.key))
 			w.must(err)
@@ -153,7 +153,7 @@ func TestAWriteOfTheCanaryThatLandsInALaterStintIsNoRollback(t *testing.T) {
 			w.run(tickEvery)
 		}
 		w.must(os.WriteFile(w.path("a", late.key), late.body, 0o600))
-		if w.run(3 * time.Minute); p.stint.Load() != stint {
+		if w.run(3 * time.Minute); p.session.Load() != session {
 			w.t.Error("it has started afresh")
 		}
 	})

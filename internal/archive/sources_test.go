@@ -10,7 +10,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/playback"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/test/openbug"
 )
 

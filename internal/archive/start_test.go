@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/ownership"
 )
 
 func TestAPackagerReadsItsRecordingsWhileItWaitsForASilentRegion(t *testing.T) {
@@ -22,7 +22,7 @@ func TestAPackagerReadsItsRecordingsWhileItWaitsForASilentRegion(t *testing.T) {
 		if _, err := p.Segment(ctx, w.ch, 0, w.ch.First); err != nil {
 			w.t.Errorf("a viewer is refused: %v", err)
 		}
-		if _, err := claim.Read(ctx, claimed{p.Archive}); err == nil {
+		if _, err := ownership.Read(ctx, claimed{p.Archive}); err == nil {
 			w.t.Error("other regions are served before they have been asked")
 		}
 	})

@@ -10,23 +10,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/archive/mend"
+	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/repair"
 	"lockstep/internal/base/monitor"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // Status is how a packager sees its region's archive.
 type Status struct {
-	Region    string          `json:"region"`
-	ID        claim.ID        `json:"id,omitzero"`
-	Problem   string          `json:"problem,omitempty"` // why the stores are told nothing of this archive
-	Refused   bool            `json:"refused,omitempty"` // it is not this region's
-	Retention claim.Retention `json:"retention"`
-	Releasing []string        `json:"releasing,omitempty"` // channels on which a shorter retention, or the lapse of a hold, is waiting
-	Unfreed   string          `json:"unfreed,omitempty"`   // why deleting frees no space
+	Region    string              `json:"region"`
+	ID        ownership.ID        `json:"id,omitzero"`
+	Problem   string              `json:"problem,omitempty"` // why the stores are told nothing of this archive
+	Refused   bool                `json:"refused,omitempty"` // it is not this region's
+	Retention ownership.Retention `json:"retention"`
+	Releasing []string            `json:"releasing,omitempty"` // channels on which a shorter retention, or the lapse of a hold, is waiting
+	Unfreed   string              `json:"unfreed,omitempty"`   // why deleting frees no space
 
 	Waiting     float64 `json:"waiting_seconds"` // the longest that a span is overdue
 	Failing     int     `json:"failing"`         // channels with an Error
@@ -40,12 +40,12 @@ type Status struct {
 // ChannelStatus is how far one channel is archived.
 type ChannelStatus struct {
 	Channel string        `json:"channel"`
-	Owner   bool          `json:"owner"`   // this packager is its first home
+	Owner   bool          `json:"owner"`   // this packager is its first owner
 	Resumed bool          `json:"resumed"` // Below has been read from the archive
 	Below   timeline.Slot `json:"below"`
 	Until   time.Time     `json:"until,omitzero"` // when slot Below starts
 
-	Error        string `json:"error,omitempty"`        // why recording or mending last failed
+	Error        string `json:"error,omitempty"`        // why recording or repairing last failed
 	Filling      bool   `json:"filling,omitempty"`      // some slots are yet to be copied, and until then it does not count
 	Hole         string `json:"hole,omitempty"`         // recordings that no region could supply
 	Disagreement string `json:"disagreement,omitempty"` // with the stores or another region
@@ -63,9 +63,9 @@ func (a *Archive) Status() Status {
 	region, _ := regionOf(a.config.Current(), a.packager)
 	status := Status{Region: region.Name}
 	if trouble := a.trouble.Load(); trouble != nil {
-		status.Problem, status.Refused = trouble.cause.Error(), errors.Is(trouble.cause, claim.ErrRefused)
+		status.Problem, status.Refused = trouble.cause.Error(), errors.Is(trouble.cause, ownership.ErrRefused)
 	}
-	t := a.stint.Load()
+	t := a.session.Load()
 	if t == nil {
 		return status
 	}
@@ -75,7 +75,7 @@ func (a *Archive) Status() Status {
 	if t.freesNothing.Load() {
 		status.Unfreed = blob.ErrKeepsVersions.Error()
 	}
-	for _, d := range *t.duties.Load() {
+	for _, d := range *t.channelWorkers.Load() {
 		ch, overdue := d.status()
 		status.Channels, status.Waiting = append(status.Channels, ch), max(status.Waiting, overdue.Seconds())
 		status.Failing += int(monitor.One(ch.Error != ""))
@@ -87,7 +87,7 @@ func (a *Archive) Status() Status {
 	return status
 }
 
-func (d *duty) status() (status ChannelStatus, overdue time.Duration) {
+func (d *channelWorker) status() (status ChannelStatus, overdue time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	ch := d.channel.Load()
@@ -109,7 +109,7 @@ func (d *duty) status() (status ChannelStatus, overdue time.Duration) {
 
 type counts struct {
 	written                                 record.Stats
-	mended                                  mend.Stats
+	repaired                                repair.Stats
 	failures, expiredIndexes, failedDeletes atomic.Uint64
 }
 
@@ -132,8 +132,8 @@ func (a *Archive) Collect(out chan<- prometheus.Metric) {
 	count("objects", "Objects written.", &a.counts.written.Objects)
 	count("written_bytes", "Bytes of track objects written.", &a.counts.written.Bytes)
 	count("copied_bytes", "Bytes recorded from another region and not from a store.", &a.counts.written.CopiedBytes)
-	count("mended_indexes", "Indexes that were missing or damaged, and have been written.", &a.counts.mended.Indexes)
-	count("mended_objects", "Damaged track objects and init segments that have been replaced.", &a.counts.mended.Objects)
+	count("mended_indexes", "Indexes that were missing or damaged, and have been written.", &a.counts.repaired.Indexes)
+	count("mended_objects", "Damaged track objects and init segments that have been replaced.", &a.counts.repaired.Objects)
 	count("failures", "Tries to record that failed.", &a.counts.failures)
 	count("remote_reads", "Reads that another region answered.", &a.Stats.Remote)
 	count("damaged_reads", "Reads that met a damaged object in this region.", &a.Stats.Damaged)

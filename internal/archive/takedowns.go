@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 	settleTime = 2 * record.StallTimeout
 )
 
-// erasure is how far this stint has come with one takedown.
+// erasure is how far this session has come with one takedown.
 type erasure struct {
 	began, next time.Duration // by timeline.Mono
 	done        bool
@@ -26,11 +26,11 @@ type erasure struct {
 
 // erase carries out the takedowns of the channels that this packager records. Each is marked, erased at once, and
 // gone over again after settleTime. Only a pass that then finds nothing is noted in the archive as the last.
-func (t *stint) erase(ctx context.Context) {
+func (t *session) erase(ctx context.Context) {
 	erasures := map[config.Takedown]*erasure{}
 	for sleep(ctx, eraseEvery) {
 		for _, takedown := range t.config.Takedowns() {
-			d, e := (*t.duties.Load())[takedown.Channel], erasures[takedown]
+			d, e := (*t.channelWorkers.Load())[takedown.Channel], erasures[takedown]
 			if d == nil || e != nil && (e.done || timeline.Mono() < e.next) {
 				continue
 			}
@@ -39,7 +39,7 @@ func (t *stint) erase(ctx context.Context) {
 				erasures[takedown] = e
 			}
 			var err error
-			d.turn(ctx, t.mending, func(ch *config.Channel) { err = t.erasePass(ctx, ch, takedown, e) })
+			d.turn(ctx, t.repairing, func(ch *config.Channel) { err = t.erasePass(ctx, ch, takedown, e) })
 			if err != nil && ctx.Err() == nil {
 				e.next = timeline.Mono() + maxBackoff
 				t.counts.failedDeletes.Add(1)
@@ -49,11 +49,11 @@ func (t *stint) erase(ctx context.Context) {
 	}
 }
 
-func (t *stint) erasePass(ctx context.Context, ch *config.Channel, takedown config.Takedown, e *erasure) (err error) {
+func (t *session) erasePass(ctx context.Context, ch *config.Channel, takedown config.Takedown, e *erasure) (err error) {
 	c, store := t.writer.Claim, t.writer.Store
 	noting, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
-	if err := claim.MarkTakedown(noting, store, takedown); err != nil {
+	if err := ownership.MarkTakedown(noting, store, takedown); err != nil {
 		return err
 	}
 	if !t.rolledBack.Load() { // a backup that is copied in brings the bytes back, and leaves the note
@@ -62,7 +62,7 @@ func (t *stint) erasePass(ctx context.Context, ch *config.Channel, takedown conf
 		}
 	}
 	settled := timeline.Mono()-e.began >= settleTime
-	objects, err := t.mender.Erase(ctx, ch, takedown)
+	objects, err := t.repairer.Erase(ctx, ch, takedown)
 	if from, to := takedown.Slots(ch); objects > 0 {
 		t.log.Info("archive: erased recordings that were taken down", "channel", ch.Name, "from", ch.Start(from).UTC(), "to", ch.Start(to).UTC(), "objects", objects)
 	}

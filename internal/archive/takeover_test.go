@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/plan/config"
 )
 
 // startPair starts region a: the owner of the world's channel, and its deputy, which owns a twin of it.
@@ -29,7 +29,7 @@ func TestASlowArchiveGetsNoSecondWriter(t *testing.T) {
 			w.endAfter(8)
 			var writing, most atomic.Int32
 			w.inject(func(_, op, key string) error {
-				if op != "put" || strings.HasPrefix(key, claim.Dir) {
+				if op != "put" || strings.HasPrefix(key, ownership.Dir) {
 					return nil
 				}
 				if strings.HasPrefix(key, w.ch.Name) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/test/openbug"
 )
 
@@ -50,7 +50,7 @@ func TestEveryHarmToEveryObjectIsFoundAndRepaired(t *testing.T) {
 					}
 					for name, harm := range harms {
 						if key == newest && name == "removed" {
-							continue // that is an archive that is behind, which the recorder mends
+							continue // that is an archive that is behind, which the recorder repairs
 						}
 						harm(w, key)
 						harmed := w.files("a")

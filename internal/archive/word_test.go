@@ -12,7 +12,7 @@ func TestAPackagerSaysWhenItCannotVouchForItsArchive(t *testing.T) {
 	for _, fault := range []string{"out of reach", "gone", "gone at a start"} {
 		inWorld(t, func(w *world) {
 			w.keep = true
-			p, dir := w.start(w.home("a")), w.region("a").Archive.Dir
+			p, dir := w.start(w.owner("a")), w.region("a").Archive.Dir
 			w.run(3 * spanTime)
 			id := p.reportsOn.Load()
 			expect := func(when string, want uint64) {
@@ -47,7 +47,7 @@ func TestAPackagerSaysWhenItCannotVouchForItsArchive(t *testing.T) {
 	}
 }
 
-func TestAReportEndsWithItsDuty(t *testing.T) {
+func TestAReportEndsWithItsChannelWorker(t *testing.T) {
 	for delay := time.Duration(0); delay < spanTime; delay += spanTime / 4 {
 		inWorld(t, func(w *world) {
 			owner, deputy := w.startPair()
@@ -55,10 +55,10 @@ func TestAReportEndsWithItsDuty(t *testing.T) {
 			if w.run(3*spanTime + delay); deputy.reportsOn.Load() == 0 {
 				w.t.Fatal("the second home does not cover")
 			}
-			for w.start(owner.name); (*deputy.stint.Load().duties.Load())[w.ch.Name] != nil; {
+			for w.start(owner.name); (*deputy.session.Load().channelWorkers.Load())[w.ch.Name] != nil; {
 				w.run(tickEvery / 5)
 			}
-			w.stop(owner.name, deputy.name) // the stint ends before its next look at the claim
+			w.stop(owner.name, deputy.name) // the session ends before its next look at the ownership record
 			if deputy.reportsOn.Load() != 0 {
 				w.t.Errorf("after %s: the second home's report outlasts its duty and its stint", delay)
 			}
@@ -82,7 +82,7 @@ func TestAChannelWhoseRecordingsCannotBeReadDoesNotCount(t *testing.T) {
 			if w.keep = true; c.ended {
 				w.endAfter(2)
 			}
-			p := w.start(w.home("a"))
+			p := w.start(w.owner("a"))
 			w.run(5 * spanTime)
 			id := p.reportsOn.Load()
 			w.inject(func(_, op, key string) error {

@@ -7,12 +7,12 @@ import (
 	"strconv"
 	"strings"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/mtls"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/takedown"
+	"lockstep/internal/control/takedown"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
+	"lockstep/internal/transport/mtls"
 )
 
 // addStores lets the operator's tools ask the stores that the world plays.
@@ -26,7 +26,7 @@ func (w *world) addStores(count int) {
 func (w *world) serveStore(answer http.ResponseWriter, req *http.Request) {
 	switch url := req.URL.Path; {
 	case url == "/status":
-		mtls.Reply(answer, store.Status{Channels: []store.ChannelStatus{{Name: w.ch.Name, Floor: max(w.floor(), w.ahead[req.URL.Host])}}})
+		mtls.Reply(answer, store.Status{Channels: []store.ChannelStatus{{Name: w.ch.Name, LowWatermark: max(w.lowWatermark(), w.ahead[req.URL.Host])}}})
 	case url == takedown.BookPath:
 		mtls.Reply(answer, takedown.Book{Decided: w.decided})
 	case strings.HasPrefix(url, "/slots/"):
@@ -50,7 +50,7 @@ func (w *world) report(node string, track int, n timeline.Slot) store.TrackRepor
 	choice := w.rows(n, n+1, 0)[0].Tracks[track]
 	report := store.TrackReport{State: "media", Value: choice.Value, Marks: choice.Marks, Held: true}
 	switch {
-	case n < w.floor():
+	case n < w.lowWatermark():
 		return store.TrackReport{State: "archived"}
 	case n >= w.now():
 		return store.TrackReport{State: "open"}
@@ -68,7 +68,7 @@ func (w *world) copyAt(node, url, digest string) []byte {
 	if named, isInit := outcome.ParseInitFile(path.Base(url)); isInit && !named.IsZero() {
 		return w.initNamed(outcome.InitName{Track: track, Digest: named})
 	}
-	for n := w.floor(); n < w.now(); n++ {
+	for n := w.lowWatermark(); n < w.now(); n++ {
 		if w.value(track, n).Digest.String() != digest {
 			continue
 		}

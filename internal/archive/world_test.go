@@ -22,13 +22,13 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
@@ -47,23 +47,23 @@ type world struct {
 	ch      *config.Channel
 	gap     func(track int, n timeline.Slot) bool
 
-	mu          sync.Mutex
-	packagers   map[string]*packager
-	archived    map[string]report // by region
-	freed       timeline.Slot
-	file        uint64                   // the number of the cluster file, for packagers that start
-	id          string                   // the cluster's
-	stale       atomic.Bool              // no two sites confirm the cluster file
-	overtaken   atomic.Bool              // they would no longer, if they were asked again
-	lost        timeline.Slot            // the stores have nothing below, whatever is archived
-	decided     config.Takedowns         // in the stores' books
-	forgotFirst bool                     // the stores no longer know the first init segments
-	emptied     atomic.Bool              // every store says that it has no copy, whatever its floor
-	watched     []int                    // tracks that packagers have in memory, even then
-	keep        bool                     // the stores free nothing
-	ahead       map[string]timeline.Slot // floors that single stores give an operator
-	fault       func(region, op, key string) error
-	says        func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
+	mu             sync.Mutex
+	packagers      map[string]*packager
+	archived       map[string]report // by region
+	freed          timeline.Slot
+	file           uint64                   // the number of the cluster file, for packagers that start
+	id             string                   // the cluster's
+	stale          atomic.Bool              // no two sites confirm the cluster file
+	overtaken      atomic.Bool              // they would no longer, if they were asked again
+	lost           timeline.Slot            // the stores have nothing below, whatever is archived
+	decided        config.Takedowns         // in the stores' books
+	lostStateFirst bool                     // the stores no longer know the first init segments
+	emptied        atomic.Bool              // every store says that it has no copy, whatever its low watermark
+	watched        []int                    // tracks that packagers have in memory, even then
+	keep           bool                     // the stores free nothing
+	ahead          map[string]timeline.Slot // low watermarks that single stores give an operator
+	fault          func(region, op, key string) error
+	says           func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
 }
 
 // inWorld runs a test with a channel that starts in mid-span.
@@ -137,7 +137,7 @@ func (w *world) run(d time.Duration) {
 
 func (w *world) now() timeline.Slot { return min(w.ch.SlotAt(time.Now()), w.ch.End) }
 
-func (w *world) floor() timeline.Slot {
+func (w *world) lowWatermark() timeline.Slot {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.freed = max(w.freed, w.ch.First, w.lost)
@@ -176,8 +176,8 @@ func (w *world) rows(from, to timeline.Slot, holders outcome.SiteSet) []outcome.
 
 func (w *world) region(name string) *config.Region { return &w.cluster.Regions[name[0]-'a'] }
 
-// home returns the first home of the world's channel in a region.
-func (w *world) home(region string) string { return w.cluster.Homes(region, w.ch)[0] }
+// owner returns the first owner of the world's channel in a region.
+func (w *world) owner(region string) string { return w.cluster.Owners(region, w.ch)[0] }
 
 // packager is one running Archive, its view of the stores, and its faulty disk.
 type packager struct {
@@ -247,17 +247,17 @@ func (w *world) stop(names ...string) {
 type stores struct{ *packager }
 
 func (s stores) Rows(_ *config.Channel, from, to timeline.Slot) ([]outcome.Row, bool) {
-	if s.cutOff.Load() || from < s.w.floor() || to > s.w.now() {
+	if s.cutOff.Load() || from < s.w.lowWatermark() || to > s.w.now() {
 		return nil, false
 	}
 	return s.w.rows(from, to, outcome.SiteSet(s.region[0]%7)), true
 }
 
-func (s stores) Floor(ch *config.Channel) timeline.Slot {
+func (s stores) LowWatermark(ch *config.Channel) timeline.Slot {
 	if s.cutOff.Load() {
 		return ch.First
 	}
-	return s.w.floor()
+	return s.w.lowWatermark()
 }
 
 func (s stores) End(ch *config.Channel) timeline.Slot {
@@ -268,7 +268,7 @@ func (s stores) End(ch *config.Channel) timeline.Slot {
 }
 
 func (s stores) Init(_ *config.Channel, name outcome.InitName) []byte {
-	if s.cutOff.Load() || s.w.forgotFirst && name.Digest.IsZero() {
+	if s.cutOff.Load() || s.w.lostStateFirst && name.Digest.IsZero() {
 		return nil
 	}
 	return s.w.initNamed(name)
@@ -303,7 +303,7 @@ func (s stores) Segments(ctx context.Context, run []segments.Decided, _ *segment
 func (s stores) segment(ctx context.Context, track int, n timeline.Slot) ([]byte, error) {
 	time.Sleep(10 * time.Millisecond)
 	_ = s.trouble("dial", "") // which can only take its time
-	if s.cutOff.Load() || n < s.w.floor() || ctx.Err() != nil || s.trouble("find", fmt.Sprint(n)) != nil {
+	if s.cutOff.Load() || n < s.w.lowWatermark() || ctx.Err() != nil || s.trouble("find", fmt.Sprint(n)) != nil {
 		return nil, io.EOF
 	}
 	if s.w.emptied.Load() && !slices.Contains(s.w.watched, track) {
@@ -326,17 +326,17 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 	if s.reportsOn.Store(id); id == 0 {
 		return
 	}
-	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
+	own := &reader.Reader{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
 	held := object.HeldBy(ch, testSpan, ch.Holds)
 	var before report
 	if w.locked(func() { before = w.archived[s.region] }); before.id != id || before.keeps != keeps || before.holds != ch.HoldsID() {
 		before.below = ch.First
 	}
-	for n := max(before.below, w.floor()); n < below; n++ {
+	for n := max(before.below, w.lowWatermark()); n < below; n++ {
 		for track := range ch.Tracks {
 			err := w.holds(own, track, n)
 			erased := errors.Is(err, object.ErrTakenDown) && s.config.Takedowns().Touch(ch, n, n+1)
-			expired := errors.Is(err, shelf.ErrExpired) && (w.emptied.Load() || keeps != 0 && time.Since(ch.Start(n)) > keeps && held.At(n) == nil)
+			expired := errors.Is(err, reader.ErrExpired) && (w.emptied.Load() || keeps != 0 && time.Since(ch.Start(n)) > keeps && held.At(n) == nil)
 			if err != nil && !expired && !erased {
 				w.t.Errorf("%s claims slot %d: %v", s.region, n, err)
 			}
@@ -361,10 +361,10 @@ func (s stores) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
 	if ch.Name != w.ch.Name {
 		return
 	}
-	own := &shelf.Shelf{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
+	own := &reader.Reader{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
 	for n := max(from, s.alsoTo.Load()); n < to; n++ {
 		err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n))
-		if err != nil && !errors.Is(err, shelf.ErrExpired) && !errors.Is(err, object.ErrTakenDown) {
+		if err != nil && !errors.Is(err, reader.ErrExpired) && !errors.Is(err, object.ErrTakenDown) {
 			w.t.Errorf("%s claims slot %d, beyond its holes: %v", s.region, n, err)
 		}
 	}
@@ -380,7 +380,7 @@ type report struct {
 	holds uint64
 }
 
-func (w *world) holds(s *shelf.Shelf, track int, n timeline.Slot) error {
+func (w *world) holds(s *reader.Reader, track int, n timeline.Slot) error {
 	ctx := context.Background()
 	x, err := s.IndexOver(ctx, w.ch, n, object.SpanStart(w.ch, testSpan, n))
 	if err != nil {
@@ -491,7 +491,7 @@ func (w *world) RoundTrip(req *http.Request) (*http.Response, error) {
 func (w *world) files(region string) map[string]string {
 	files, dir := map[string]string{}, os.DirFS(w.region(region).Archive.Dir)
 	w.must(fs.WalkDir(dir, ".", func(key string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || strings.HasPrefix(key, claim.Dir) || key[0] == '.' {
+		if err != nil || entry.IsDir() || strings.HasPrefix(key, ownership.Dir) || key[0] == '.' {
 			return err
 		}
 		b, err := fs.ReadFile(dir, key)
@@ -524,7 +524,7 @@ func (w *world) expectWhole(regions ...string) {
 		if r := w.verify(region, false); r.From != w.ch.First || r.To != w.ch.End || len(r.Findings) > 0 {
 			w.t.Fatalf("%s should hold slots %d to %d: %+v", region, w.ch.First, w.ch.End, r)
 		}
-		own := &shelf.Shelf{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
+		own := &reader.Reader{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
 		for n := w.ch.First; n < w.ch.End; n++ {
 			w.must(errors.Join(w.holds(own, 0, n), w.holds(own, 1, n)))
 		}

@@ -89,9 +89,9 @@ func TestASegmentThatKeepsFailingIsNotWaitedFor(t *testing.T) {
 					r.put(video, frames(g.FirstFrame(n), g.FirstFrame(n+1)))
 				}
 			}
-			owed := slices.ContainsFunc(r.stated.Owed[video], func(s store.Slots) bool { return s.From <= bad && bad < s.To })
-			if owed || !slices.Contains(r.discounted, bad) {
-				t.Errorf("%s, and later slots come: %v; it is owed: %v; discounted are %v", name, goesOn, owed, r.discounted)
+			pending := slices.ContainsFunc(r.stated.Pending[video], func(s store.Slots) bool { return s.From <= bad && bad < s.To })
+			if pending || !slices.Contains(r.discounted, bad) {
+				t.Errorf("%s, and later slots come: %v; it is owed: %v; discounted are %v", name, goesOn, pending, r.discounted)
 			}
 			if r.put(video, join(start, rest)); r.events[len(r.events)-1] != "complete 17" {
 				t.Errorf("%s: a try that succeeds gives %v", name, r.events)
@@ -164,7 +164,7 @@ func TestFillerLastsAcrossTheRequestsOfItsSegment(t *testing.T) {
 	r.expect("complete 18, short 19, short 20, complete 21")
 }
 
-func TestFillerThatSpansTwoSlotsSpoilsBoth(t *testing.T) {
+func TestFillerThatSpansTwoSlotsIncompletesBoth(t *testing.T) {
 	r := newRig(t, true)
 	r.put(video, join(goodInit, slat, frames(960, 1079)))
 	r.expect("short 16, short 17")

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
@@ -38,15 +38,15 @@ func CopyLimit(ref store.Ref) int64 { return min(max(oversize*usualSize(ref), Mi
 // Any request may carry it on, even from the middle of a sample. Invariant: a request adds bytes only
 // after all that it repeats have proved to be the same, and must repeat some if the slot has shown two encoders (rivals.go).
 type assembly struct {
-	ref      store.Ref
-	track    *config.Track
-	encoding *encoding
-	life     Life
-	draft    Draft // nil if the bytes are not being kept
-	passed   bool  // the draft goes to another store
-	refused  error // why they are not kept, if they are needed
-	shared   bool  // other requests may join it
-	doubted  bool  // the store was not sure of the encoding when it gave it
+	ref         store.Ref
+	track       *config.Track
+	encoding    *encoding
+	incarnation Incarnation
+	draft       Draft // nil if the bytes are not being kept
+	passed      bool  // the draft goes to another store
+	refused     error // why they are not kept, if they are needed
+	shared      bool  // other requests may join it
+	doubted     bool  // the store was not sure of the encoding when it gave it
 	rivalry
 	count
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store"
 )
 
@@ -32,7 +32,7 @@ func BenchmarkSlot(b *testing.B) {
 			r := newRig(nil, true)
 			var u Upload
 			for b.Loop() {
-				u.Reset(Request{Host: nowhere{r}, Channel: r.ch, Track: &r.tracks[video], Feeder: &r.feeder})
+				u.Reset(Request{Host: nowhere{r}, Channel: r.ch, Track: &r.tracks[video], ProgressSource: &r.progressSource})
 				for p := range slices.Chunk(body, 16<<10) {
 					if err := u.Write(p); err != nil {
 						b.Fatal(err)

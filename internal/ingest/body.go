@@ -5,8 +5,8 @@ import (
 	"io"
 	"slices"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/plan/config"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/cue"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
 )
 
 // binarySCTE35 matches the schemes of events whose data is a whole section: urn:scte:scte35:2013:bin, and its like of other years.
@@ -21,7 +21,7 @@ func binarySCTE35(scheme string) bool {
 
 // signal hands a store the SCTE-35 among the boxes of a sample or segment that starts at so many ticks.
 // The splice is at the event's time: the one in its section is on the clock of whatever fed the encoder.
-func signal(life Life, ch *config.Channel, boxes []byte, ticks, timescale int64, offset time.Duration) error {
+func signal(incarnation Incarnation, ch *config.Channel, boxes []byte, ticks, timescale int64, offset time.Duration) error {
 	start, err := cmaf.TimeOf(ticks, timescale)
 	if err != nil {
 		return refuse(ErrBroken, "%w", err)
@@ -42,7 +42,7 @@ func signal(life Life, ch *config.Channel, boxes []byte, ticks, timescale int64,
 			if start == 0 {
 				s.Sent = 0 // nothing carries it, so the store's clock must say
 			}
-			failed = errors.Join(failed, life.Do(func(store Store, now timeline.Instant) error { return store.Signal(ch, s, now) }))
+			failed = errors.Join(failed, incarnation.Do(func(store Store, now timeline.Instant) error { return store.Signal(ch, s, now) }))
 		}
 	}
 	return failed
@@ -60,7 +60,7 @@ func (u *Upload) signalEvents(slot timeline.Slot, ticks int64) {
 	}
 	// The boxes have the channel's offset already, where they give a time of their own. The others count from the segment's start.
 	start := max(u.began, g.Name(u.Channel.SegmentStart(slot)))
-	if err := signal(u.Host.Life(), u.Channel, u.events, start, g.Timescale, 0); err != nil {
+	if err := signal(u.Host.Incarnation(), u.Channel, u.events, start, g.Timescale, 0); err != nil {
 		u.Host.Dropped(u.ref(slot), fmt.Errorf("a cue is ignored, and its segment kept: %w", err))
 	}
 }
@@ -162,7 +162,7 @@ func (u *EventUpload) signal(boxes []byte, ticks, timescale int64) {
 	if u.channel.Offset.Num != 0 {
 		offset = u.channel.Offset.Times(1)
 	}
-	if err := signal(u.host.Life(), u.channel, boxes, ticks, timescale, offset); err != nil {
+	if err := signal(u.host.Incarnation(), u.channel, boxes, ticks, timescale, offset); err != nil {
 		u.failed(err)
 	}
 }

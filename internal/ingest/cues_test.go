@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/cue"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/cue"
 )
 
 // The time in the section is that of the encoder's own input, and means nothing here.

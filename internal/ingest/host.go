@@ -4,7 +4,7 @@
 //
 // An Upload is one request. Its body is cut into fragments (body.go), whose samples are placed on the
 // track's grid (placer.go) and go straight on into the copy of their slot (visit.go, assembly.go). A Track lets
-// one copy be made from several requests, even across a restart (remnant.go), and a Feeder speaks to the store for encoders that state
+// one copy be made from several requests, even across a restart (remnant.go), and a Progress source speaks to the store for encoders that state
 // nothing themselves (feeder.go).
 //
 // The package does no I/O and has no clock: a Host gives it both, and may call it from many goroutines.
@@ -14,10 +14,10 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/cue"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
 	"lockstep/internal/store"
 )
 
@@ -32,16 +32,16 @@ type Store interface {
 	Progress(ref store.Ref, now timeline.Instant)
 	Discount(ref store.Ref)
 	Complete(ref store.Ref, c store.Copy, init []byte, now timeline.Instant) error
-	Spoil(ref store.Ref, now timeline.Instant)
+	MarkIncomplete(ref store.Ref, now timeline.Instant)
 	Short(ref store.Ref, now timeline.Instant)
 	Refused(ref store.Ref, now timeline.Instant)
 	Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error
-	State(cfg *config.Channel, st store.Statement, now timeline.Instant)
+	State(cfg *config.Channel, st store.ProgressReport, now timeline.Instant)
 }
 
-// Life is one Store, from its opening until it fails. A copy that was begun in one is never reported to the next.
-type Life interface {
-	// Do calls the Store, or returns why its life is over.
+// Incarnation is one Store, from its opening until it fails. A copy that was begun in one is never reported to the next.
+type Incarnation interface {
+	// Do calls the Store, or returns why its incarnation is over.
 	Do(call func(s Store, now timeline.Instant) error) error
 }
 
@@ -49,18 +49,18 @@ type Life interface {
 type Host interface {
 	Now() timeline.Instant
 	Sleep(d time.Duration)
-	Life() Life
+	Incarnation() Incarnation
 	// Open returns a place on this store's disk for a slot's copy.
 	Open(ref store.Ref) (Draft, error)
 	// PassOn returns a Draft that goes to the store of this site which takes the slot, or nil if there is none.
 	PassOn(ref store.Ref) Draft
 	// Kept says that this store has taken a copy from an encoder that does not follow moves. It must not block.
 	Kept(ref store.Ref, c Copy)
-	// KeepRemnant makes what a request brought of an unfinished slot durable, for as long as the slot may need it. It may block.
+	// KeepPartialUpload makes what a request brought of an unfinished slot durable, for as long as the slot may need it. It may block.
 	// One for WholeTrack is needed until the next.
-	KeepRemnant(ref store.Ref, remnant []byte) error
-	// Remnants returns those of a slot, oldest first.
-	Remnants(ref store.Ref) [][]byte
+	KeepPartialUpload(ref store.Ref, partialUpload []byte) error
+	// PartialUploads returns those of a slot, oldest first.
+	PartialUploads(ref store.Ref) [][]byte
 	// Dropped says why a slot was not kept, when no answer to a request will say it.
 	Dropped(ref store.Ref, err error)
 }

@@ -51,7 +51,7 @@ func (t *Track) admitPart(a *assembly) bool {
 	if !ch.External || !ch.HasParts() || a.passed {
 		return true
 	}
-	_ = a.life.Do(func(s Store, _ timeline.Instant) error {
+	_ = a.incarnation.Do(func(s Store, _ timeline.Instant) error {
 		fellows := t.fellows(s, a.ref)
 		if len(fellows) == 0 && a.ref.Slot != ch.SegmentStart(a.ref.Slot) { // a slower site may yet begin it
 			fellows = append(fellows, s.RivalInits(ch, a.ref.Track).OnAir)

@@ -3,9 +3,9 @@ package ingest
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/test/openbug"
 )
@@ -138,8 +138,8 @@ func TestFillerThatIsNotOnRecordIsNotConfirmed(t *testing.T) {
 	}
 }
 
-func TestProgrammeCostsNoRemnants(t *testing.T) {
-	r, track := newRig(t, true), func(r *rig) int { return len(r.remnants[store.Ref{Channel: r.ch, Slot: WholeTrack}]) }
+func TestProgrammeCostsNoPartialUploads(t *testing.T) {
+	r, track := newRig(t, true), func(r *rig) int { return len(r.partialUploads[store.Ref{Channel: r.ch, Slot: WholeTrack}]) }
 	r.sendLetters("PPPPPPFPP")
 	before := track(r)
 	for n := timeline.Slot(25); n < 100; n++ {
@@ -151,14 +151,14 @@ func TestProgrammeCostsNoRemnants(t *testing.T) {
 	}
 }
 
-func FuzzRemnantsOfSubtitlesAndTracks(f *testing.F) {
-	f.Add([]byte{textRemnant, 1, 2, 2, 0})
-	f.Add([]byte{typingRemnant, 1, 1, 2, 2, 1, 2, 4, 2, 2, 0, 4})
+func FuzzPartialUploadsOfSubtitlesAndTracks(f *testing.F) {
+	f.Add([]byte{textPartialUpload, 1, 2, 2, 0})
+	f.Add([]byte{typingPartialUpload, 1, 1, 2, 2, 1, 2, 4, 2, 2, 0, 4})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r, _ := textRig(t, config.WebVTT)
 		r.restart()
 		for _, slot := range []timeline.Slot{WholeTrack, 0} {
-			r.remnants[store.Ref{Channel: r.ch, Track: text, Slot: slot}] = [][]byte{seal(b)}
+			r.partialUploads[store.Ref{Channel: r.ch, Track: text, Slot: slot}] = [][]byte{seal(b)}
 		}
 		_, _ = r.upload(text, 100, textFragment(said(0, 2000, "One")))
 	})

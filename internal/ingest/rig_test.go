@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/cue"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
 	"lockstep/internal/store"
 )
 
@@ -124,31 +124,31 @@ func changed(samples []cmaf.Sample, change func(i int, s *cmaf.Sample)) []cmaf.S
 type rig struct {
 	signals []cue.Signal
 
-	spoiled, discounted []timeline.Slot
-	announced           [][]byte
-	from                Sender
-	full                bool // no draft can be opened
+	incomplete, discounted []timeline.Slot
+	announced              [][]byte
+	from                   Sender
+	full                   bool // no draft can be opened
 	*testing.T
-	ch     *config.Channel
-	tracks [2]Track
-	feeder Feeder
-	now    time.Duration // since the epoch, by both clocks
+	ch             *config.Channel
+	tracks         [2]Track
+	progressSource ProgressSource
+	now            time.Duration // since the epoch, by both clocks
 
-	own       [2][]byte
-	sureAt    time.Duration // of those
-	rivals    store.RivalInits
-	fellows   [][]byte      // of any part
-	decided   bool          // those are
-	horizon   timeline.Slot // if not 0, the first slot that is too far ahead
-	movesAt   timeline.Slot // if not 0, the first slot that another store takes
-	gapsBelow timeline.Slot // the first slot that is not too late
-	events    []string
-	saved     []saved
-	stated    store.Statement
-	remnants  map[store.Ref][][]byte
-	unclosed  int // drafts
-	kept      []timeline.Slot
-	meanwhile func() // runs whenever a request sleeps
+	own            [2][]byte
+	sureAt         time.Duration // of those
+	rivals         store.RivalInits
+	fellows        [][]byte      // of any part
+	decided        bool          // those are
+	horizon        timeline.Slot // if not 0, the first slot that is too far ahead
+	movesAt        timeline.Slot // if not 0, the first slot that another store takes
+	gapsBelow      timeline.Slot // the first slot that is not too late
+	events         []string
+	saved          []saved
+	stated         store.ProgressReport
+	partialUploads map[store.Ref][][]byte
+	unclosed       int // drafts
+	kept           []timeline.Slot
+	meanwhile      func() // runs whenever a request sleeps
 }
 
 type saved struct {
@@ -158,7 +158,7 @@ type saved struct {
 }
 
 func newRig(t *testing.T, external bool) *rig {
-	return &rig{T: t, ch: newChannel(external), now: 34 * time.Second, own: [2][]byte{goodInit, stereo}, remnants: map[store.Ref][][]byte{}}
+	return &rig{T: t, ch: newChannel(external), now: 34 * time.Second, own: [2][]byte{goodInit, stereo}, partialUploads: map[store.Ref][][]byte{}}
 }
 
 func (r *rig) say(format string, args ...any) {
@@ -173,7 +173,7 @@ func (r *rig) Sleep(d time.Duration) {
 		r.meanwhile()
 	}
 }
-func (r *rig) Life() Life                                        { return r }
+func (r *rig) Incarnation() Incarnation                          { return r }
 func (r *rig) Do(call func(Store, timeline.Instant) error) error { return call(r, r.Now()) }
 func (r *rig) Open(ref store.Ref) (Draft, error) {
 	if r.full {
@@ -187,17 +187,17 @@ func (r *rig) PassOn(ref store.Ref) Draft {
 	return &draft{r, saved{Ref: ref, passed: true}}
 }
 func (r *rig) Kept(ref store.Ref, _ Copy) { r.kept = append(r.kept, ref.Slot) }
-func (r *rig) KeepRemnant(ref store.Ref, remnant []byte) error {
+func (r *rig) KeepPartialUpload(ref store.Ref, partialUpload []byte) error {
 	if r.full {
 		return errors.New("no room")
 	}
-	r.remnants[ref] = append(r.remnants[ref], remnant)
+	r.partialUploads[ref] = append(r.partialUploads[ref], partialUpload)
 	return nil
 }
-func (r *rig) Remnants(ref store.Ref) [][]byte { return r.remnants[ref] }
+func (r *rig) PartialUploads(ref store.Ref) [][]byte { return r.partialUploads[ref] }
 
 // restart loses all that is not on disk.
-func (r *rig) restart() { r.tracks, r.feeder, r.unclosed = [2]Track{}, Feeder{}, 0 }
+func (r *rig) restart() { r.tracks, r.progressSource, r.unclosed = [2]Track{}, ProgressSource{}, 0 }
 
 func (r *rig) Dropped(ref store.Ref, err error) { r.say("dropped %d: %s", ref.Slot, CauseOf(err).Word) }
 
@@ -211,14 +211,16 @@ func (r *rig) OwnInit(_ *config.Channel, track int) ([]byte, bool) {
 func (r *rig) AnnounceInit(_ *config.Channel, _ int, segment []byte, _ timeline.Instant) {
 	r.announced = append(r.announced, segment)
 }
-func (r *rig) RivalInits(*config.Channel, int) store.RivalInits                { return r.rivals }
-func (r *rig) SegmentInits(store.Ref) ([][]byte, bool)                         { return r.fellows, r.decided }
-func (r *rig) Progress(store.Ref, timeline.Instant)                            {}
-func (r *rig) Discount(ref store.Ref)                                          { r.discounted = append(r.discounted, ref.Slot) }
-func (r *rig) Spoil(ref store.Ref, _ timeline.Instant)                         { r.spoiled = append(r.spoiled, ref.Slot) }
-func (r *rig) Short(ref store.Ref, _ timeline.Instant)                         { r.say("short %d", ref.Slot) }
-func (r *rig) Refused(ref store.Ref, _ timeline.Instant)                       { r.say("refused %d", ref.Slot) }
-func (r *rig) State(_ *config.Channel, st store.Statement, _ timeline.Instant) { r.stated = st }
+func (r *rig) RivalInits(*config.Channel, int) store.RivalInits { return r.rivals }
+func (r *rig) SegmentInits(store.Ref) ([][]byte, bool)          { return r.fellows, r.decided }
+func (r *rig) Progress(store.Ref, timeline.Instant)             {}
+func (r *rig) Discount(ref store.Ref)                           { r.discounted = append(r.discounted, ref.Slot) }
+func (r *rig) MarkIncomplete(ref store.Ref, _ timeline.Instant) {
+	r.incomplete = append(r.incomplete, ref.Slot)
+}
+func (r *rig) Short(ref store.Ref, _ timeline.Instant)                              { r.say("short %d", ref.Slot) }
+func (r *rig) Refused(ref store.Ref, _ timeline.Instant)                            { r.say("refused %d", ref.Slot) }
+func (r *rig) State(_ *config.Channel, st store.ProgressReport, _ timeline.Instant) { r.stated = st }
 
 func (r *rig) Signal(_ *config.Channel, s cue.Signal, _ timeline.Instant) error {
 	r.signals = append(r.signals, s)
@@ -264,7 +266,7 @@ func (d *draft) Save(c Copy, done func(store.Location, error)) {
 
 func (r *rig) begin(track int) *Upload {
 	u := new(Upload)
-	u.Reset(Request{Host: r, Channel: r.ch, Index: track, Track: &r.tracks[track], Feeder: &r.feeder, From: r.from})
+	u.Reset(Request{Host: r, Channel: r.ch, Index: track, Track: &r.tracks[track], ProgressSource: &r.progressSource, From: r.from})
 	return u
 }
 
@@ -300,7 +302,7 @@ func (r *rig) put(track int, bodies ...[]byte) {
 func (r *rig) pass(d time.Duration) {
 	for end := r.now + d; r.now < end; {
 		r.now += min(store.StateEvery, end-r.now)
-		r.feeder.Tick(r, r.ch, time.Minute)
+		r.progressSource.Tick(r, r.ch, time.Minute)
 		for i := range r.tracks {
 			r.tracks[i].Tick(r, r.ch)
 		}

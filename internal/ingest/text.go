@@ -4,14 +4,14 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/subtitle"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // Subtitles have no frames to count and no keyframes to cut at. Their samples are cut at the slots' ends,
-// and a slot's copy is made whole once they cover it. They never tell the Feeder the time,
+// and a slot's copy is made whole once they cover it. They never tell the Progress source the time,
 // since they may run ahead of the pictures or far behind.
 
 const (
@@ -70,7 +70,7 @@ func (u *Upload) textData(p []byte) (err error) {
 // the encoder is sending, or it would give the next slot up before its words come.
 func (u *Upload) skipText(n timeline.Slot) {
 	u.shortNote = fmt.Sprintf("slot %d: %v", n, Filler)
-	_ = u.Host.Life().Do(func(s Store, now timeline.Instant) error {
+	_ = u.Host.Incarnation().Do(func(s Store, now timeline.Instant) error {
 		_, err := s.Begin(u.ref(n), now)
 		s.Discount(u.ref(n))
 		return err
@@ -129,12 +129,12 @@ func (u *Upload) cutText(end int64) error {
 func (u *Upload) keepText(t *textSlot) error {
 	n, ref := t.slot, u.ref(t.slot)
 	u.collect()
-	u.turnToLife()
+	u.turnToIncarnation()
 	u.visits, u.note = u.visits+1, ""
-	a := &assembly{ref: ref, track: u.config, encoding: u.encoding, life: u.life, doubted: u.doubted, limit: CopyLimit(ref)}
+	a := &assembly{ref: ref, track: u.config, encoding: u.encoding, incarnation: u.incarnation, doubted: u.doubted, limit: CopyLimit(ref)}
 	var keep bool
-	err := u.life.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })
-	u.Feeder.broughtText(ref, err == nil && keep, u.Host.Now())
+	err := u.incarnation.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })
+	u.ProgressSource.broughtText(ref, err == nil && keep, u.Host.Now())
 	switch a.draft, err = u.divert(ref, err); {
 	case a.draft != nil:
 		a.passed = true
@@ -149,14 +149,14 @@ func (u *Upload) keepText(t *textSlot) error {
 			steps := u.config.Grid.Frames(n)
 			c := Copy{Slot: n, Verdict: Complete, Frames: steps, Wanted: steps, Value: outcome.Of(segment), Init: u.encoding.canonical}
 			c.Value.Init = u.encoding.digest
-			u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, feeder: u.Feeder})
+			u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, progressSource: u.ProgressSource})
 			return nil
 		}
 		a.closeDraft()
 	}
 	if err != nil {
 		u.drop(ref, err)
-		_ = u.life.Do(func(s Store, now timeline.Instant) error { s.Refused(ref, now); return nil })
+		_ = u.incarnation.Do(func(s Store, now timeline.Instant) error { s.Refused(ref, now); return nil })
 	}
 	return nil
 }

@@ -3,8 +3,8 @@ package ingest
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // textPace tells subtitles that are always late from a backlog. Pictures may wait for a backlog, since it

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/subtitle"
+	"lockstep/internal/plan/config"
 )
 
 const text = audio // a rig has two tracks
@@ -105,14 +105,14 @@ func TestSubtitlesThatTheStoreCannotKeepAreReportedToIt(t *testing.T) {
 	r.expect("refused 16")
 }
 
-func TestABacklogOfSubtitlesIsOwedWhileItComes(t *testing.T) {
+func TestABacklogOfSubtitlesIsPendingWhileItComes(t *testing.T) {
 	r, _ := textRig(t, config.WebVTT)
 	r.put(video, frames(960, 1019))
 	r.pass(10 * time.Second)
 	r.put(video, frames(1259, 1319))
 	r.put(text, textFragment(said(20000, 22000, "Hello")))
-	if r.pass(time.Second); len(r.stated.Owed[text]) != 1 || r.stated.Owed[text][0].From > 11 {
-		t.Errorf("%v are owed", r.stated.Owed[text])
+	if r.pass(time.Second); len(r.stated.Pending[text]) != 1 || r.stated.Pending[text][0].From > 11 {
+		t.Errorf("%v are owed", r.stated.Pending[text])
 	}
 }
 
@@ -128,7 +128,7 @@ func TestSubtitlesThatOnlyKeepPaceAreNoBacklog(t *testing.T) {
 			}
 			r.pass(2 * time.Second)
 			if n > 2 && r.owes(text, from/2000) != (perSlot > 1) {
-				t.Errorf("at %d times real time, %v are owed after slot %d", perSlot, r.stated.Owed[text], 16+n)
+				t.Errorf("at %d times real time, %v are owed after slot %d", perSlot, r.stated.Pending[text], 16+n)
 			}
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
@@ -55,11 +55,11 @@ type parked struct {
 // delivery is a complete copy on its way to the store.
 type delivery struct {
 	*assembly
-	copy    Copy
-	at      store.Location
-	savedAt time.Duration
-	feeder  *Feeder
-	outside bool // from an outside encoder itself
+	copy           Copy
+	at             store.Location
+	savedAt        time.Duration
+	progressSource *ProgressSource
+	outside        bool // from an outside encoder itself
 
 	saved, settled bool
 	err            error
@@ -67,7 +67,7 @@ type delivery struct {
 
 // putInit takes an init segment from the encoder. The store keeps it as it was sent, since some encoders
 // send it only once. It keeps one that is refused too: the media that follows is not the earlier one's.
-func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (*encoding, error) {
+func (t *Track) putInit(incarnation Incarnation, ref store.Ref, from Sender, segment []byte) (*encoding, error) {
 	earlier := t.encoding
 	e, err := t.read(ref, segment)
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
@@ -75,7 +75,7 @@ func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (
 	}
 	t.typing.hearInit(e == earlier)
 	var contest error
-	failed := life.Do(func(s Store, now timeline.Instant) error {
+	failed := incarnation.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {
 			// The other sites must not take a second encoder's word for this site's, and turn their own away.
 			rivals := s.RivalInits(ref.Channel, ref.Track)
@@ -96,10 +96,10 @@ func (t *Track) putInit(life Life, ref store.Ref, from Sender, segment []byte) (
 // ownInit returns the encoding for a request that does not start with an init segment.
 // A store that has just started is in doubt of it. The media is read and saved all the same, since
 // not every encoder sends anything again, and only its delivery waits.
-func (t *Track) ownInit(life Life, ref store.Ref) (e *encoding, doubted bool, err error) {
+func (t *Track) ownInit(incarnation Incarnation, ref store.Ref) (e *encoding, doubted bool, err error) {
 	var segment []byte
 	var sure bool
-	err = life.Do(func(s Store, _ timeline.Instant) error { segment, sure = s.OwnInit(ref.Channel, ref.Track); return nil })
+	err = incarnation.Do(func(s Store, _ timeline.Instant) error { segment, sure = s.OwnInit(ref.Channel, ref.Track); return nil })
 	switch {
 	case err != nil:
 		return nil, false, err
@@ -199,7 +199,7 @@ func (t *Track) release(a *assembly) {
 // giveUp closes a slot short, since the rest of it has not come.
 func (t *Track) giveUp(a *assembly) {
 	if a.draft != nil && !a.passed {
-		_ = a.life.Do(func(s Store, now timeline.Instant) error { s.Short(a.ref, now); return nil })
+		_ = a.incarnation.Do(func(s Store, now timeline.Instant) error { s.Short(a.ref, now); return nil })
 	}
 	t.abandon(a)
 }
@@ -246,7 +246,7 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 // whose init segment is in doubt, is held: not every encoder sends a segment again.
 func (t *Track) deliver(host Host, d *delivery) {
 	if d.err == nil && d.doubted {
-		d.err = d.life.Do(func(s Store, _ timeline.Instant) (err error) {
+		d.err = d.incarnation.Do(func(s Store, _ timeline.Instant) (err error) {
 			d.doubted, err = d.encoding.inDoubt(s, d.ref)
 			return err
 		})
@@ -256,8 +256,8 @@ func (t *Track) deliver(host Host, d *delivery) {
 		return
 	}
 	if d.err == nil && !d.passed {
-		d.err = d.life.Do(func(s Store, now timeline.Instant) error {
-			d.feeder.state(s, d.ref.Channel, now) // the copy's own frames may bring its slot near enough
+		d.err = d.incarnation.Do(func(s Store, now timeline.Instant) error {
+			d.progressSource.state(s, d.ref.Channel, now) // the copy's own frames may bring its slot near enough
 			return s.Complete(d.ref, store.Copy{Value: d.copy.Value, At: d.at}, d.copy.Init, now)
 		})
 	}
@@ -280,7 +280,7 @@ func (t *Track) deliver(host Host, d *delivery) {
 func (d *delivery) settle() {
 	d.settled = true
 	d.closeDraft()
-	d.feeder.settled(d.ref)
+	d.progressSource.settled(d.ref)
 }
 
 // makeWayFor lets go of an early copy that d repeats. Its sender was told to try again, and each try would take another place.

@@ -79,12 +79,12 @@ func TestASkippedFrameIsToldBeforeItsSlotIsOver(t *testing.T) {
 	r := newRig(t, true)
 	r.put(video, frames(960, 1019))
 	r.put(video, join(frames(1019, 1030), frames(1031, 1040), frames(1040, 1050)))
-	if !slices.Equal(r.spoiled, []timeline.Slot{17}) {
-		t.Fatal(r.spoiled)
+	if !slices.Equal(r.incomplete, []timeline.Slot{17}) {
+		t.Fatal(r.incomplete)
 	}
 }
 
-func TestFillerSpoilsEverySlotThatItReachesInto(t *testing.T) {
+func TestFillerIncompletesEverySlotThatItReachesInto(t *testing.T) {
 	r := newRig(t, true)
 	r.put(audio, fragment(sound(1500, 1597)), join(slat, fragments(sound(1597, 1691), 1)), join(styp, fragment(sound(1691, 1900))))
 	if r.shown(); len(r.saved) != 2 || r.saved[0].Slot != 16 || r.saved[1].Slot != 19 {

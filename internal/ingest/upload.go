@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
@@ -19,12 +19,12 @@ const RecheckEvery = 50 * time.Millisecond
 
 // Request says where an upload goes.
 type Request struct {
-	Host    Host
-	Channel *config.Channel
-	Index   int // of the track
-	Track   *Track
-	Feeder  *Feeder
-	From    Sender
+	Host           Host
+	Channel        *config.Channel
+	Index          int // of the track
+	Track          *Track
+	ProgressSource *ProgressSource
+	From           Sender
 	// Passed is set if another store of this site sends it: one whole slot, already in the channel's form.
 	Passed bool
 }
@@ -36,13 +36,13 @@ type Request struct {
 // site's clock needs the frames' times, and a stream's later slots may fare better.
 type Upload struct {
 	Request
-	config   *config.Track
-	body     body
-	encoding *encoding
-	placer   *placer
-	life     Life // the last one that was told something; nil if none was
-	stream   bool // the body began with an init segment
-	doubted  bool // it did not, and the store was not sure of the one that it gave
+	config      *config.Track
+	body        body
+	encoding    *encoding
+	placer      *placer
+	incarnation Incarnation // the last one that was told something; nil if none was
+	stream      bool        // the body began with an init segment
+	doubted     bool        // it did not, and the store was not sure of the one that it gave
 
 	// The current fragment.
 	samples []cmaf.Sample
@@ -57,19 +57,19 @@ type Upload struct {
 	scratch scratch
 	text    []byte // its samples so far, if they are subtitles
 
-	visit      visit
-	recorded   codec.Coder // the visit's runs
-	remnants   []remnant   // to be saved before it is answered
-	brought    textSlots   // its own subtitles, of slots whose copies it has not made
-	retyped    bool        // it has changed the track's typing, which is to be saved before more is read
-	visits     int
-	completed  bool        // it has made a complete copy
-	unsaved    []*delivery // made by the current Write
-	deliveries []*delivery // saved since, and not known to be settled
-	closedAt   time.Duration
-	refused    error  // why a slot was not kept
-	note       string // on the slot that it left unfinished
-	shortNote  string // on the last slot that it closed short
+	visit          visit
+	recorded       codec.Coder     // the visit's runs
+	partialUploads []partialUpload // to be saved before it is answered
+	brought        textSlots       // its own subtitles, of slots whose copies it has not made
+	retyped        bool            // it has changed the track's typing, which is to be saved before more is read
+	visits         int
+	completed      bool        // it has made a complete copy
+	unsaved        []*delivery // made by the current Write
+	deliveries     []*delivery // saved since, and not known to be settled
+	closedAt       time.Duration
+	refused        error  // why a slot was not kept
+	note           string // on the slot that it left unfinished
+	shortNote      string // on the last slot that it closed short
 }
 
 // Reset readies the Upload for a request, and keeps its memory. Abort must follow in the end.
@@ -101,7 +101,7 @@ func (u *Upload) Write(p []byte) error {
 			defer track.mu.Unlock()
 			d.saved, d.savedAt, d.at, d.err = true, host.Now().Mono, at, err
 			if err != nil && !d.passed {
-				_ = d.life.Do(func(s Store, now timeline.Instant) error { s.Refused(d.ref, now); return nil })
+				_ = d.incarnation.Do(func(s Store, now timeline.Instant) error { s.Refused(d.ref, now); return nil })
 			}
 			track.deliver(host, d)
 		})
@@ -127,8 +127,8 @@ func (u *Upload) Close() error {
 		return err
 	}
 	u.keepTyping()
-	for _, r := range u.remnants { // unlocked, since it waits for the disk
-		if err := u.Host.KeepRemnant(r.Ref, r.bytes); err != nil {
+	for _, r := range u.partialUploads { // unlocked, since it waits for the disk
+		if err := u.Host.KeepPartialUpload(r.Ref, r.bytes); err != nil {
 			u.withhold(err)
 		}
 	}
@@ -160,9 +160,9 @@ func (u *Upload) Abort() {
 
 // Answer is what to tell the encoder.
 type Answer struct {
-	Note string // on the last of its slots that is not complete, if there is one
-	Err  error
-	Life Life // if not nil, what this was told must be durable before a success is reported
+	Note        string // on the last of its slots that is not complete, if there is one
+	Err         error
+	Incarnation Incarnation // if not nil, what this was told must be durable before a success is reported
 }
 
 // Answer follows Close. It is not ready until the request's copies are saved, and the store is sure of
@@ -178,7 +178,7 @@ func (u *Upload) Answer() (a Answer, ready bool) {
 		}
 		u.withhold(ErrEarly)
 	}
-	return Answer{cmp.Or(u.note, u.shortNote), u.refused, u.life}, true
+	return Answer{cmp.Or(u.note, u.shortNote), u.refused, u.incarnation}, true
 }
 
 // collect notes how the copies that are settled have fared.
@@ -209,11 +209,11 @@ func (u *Upload) withhold(err error) {
 	}
 }
 
-// turnToLife has the request go on in the store's present life. The answer waits only for that one's sync.
-func (u *Upload) turnToLife() {
-	earlier := u.life
-	if u.life = u.Host.Life(); earlier != nil && earlier != u.life {
-		u.withhold(errLifeEnded)
+// turnToIncarnation has the request go on in the store's present incarnation. The answer waits only for that one's sync.
+func (u *Upload) turnToIncarnation() {
+	earlier := u.incarnation
+	if u.incarnation = u.Host.Incarnation(); earlier != nil && earlier != u.incarnation {
+		u.withhold(errIncarnationEnded)
 	}
 }
 
@@ -236,9 +236,9 @@ func (u *Upload) initSegment(segment []byte) (err error) {
 		u.encoding, err = newEncoding(u.Channel, u.config, segment)
 		return err
 	}
-	u.turnToLife()
+	u.turnToIncarnation()
 	u.stream, u.doubted = true, false
-	u.encoding, err = u.Track.putInit(u.life, u.ref(0), u.From, segment)
+	u.encoding, err = u.Track.putInit(u.incarnation, u.ref(0), u.From, segment)
 	return err
 }
 
@@ -247,7 +247,7 @@ func (u *Upload) event(emsg []byte) {
 	u.events = cmaf.AppendEvent(u.events, emsg, offset.Num, offset.Den)
 }
 
-// offset returns what is added to the encoder's times. The stand-in has added it itself.
+// offset returns what is added to the encoder's times. The synthetic encoder has added it itself.
 func (u *Upload) offset() timeline.Ratio {
 	if !u.mayResume() || u.Channel.Offset.Num == 0 {
 		return timeline.Ratio{Den: 1}
@@ -260,7 +260,7 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		u.encoding = u.Track.steady.encodingFor(u.From, moof, &u.samples)
 	}
 	if u.encoding == nil {
-		if u.encoding, u.doubted, err = u.Track.ownInit(u.Host.Life(), u.ref(0)); err != nil {
+		if u.encoding, u.doubted, err = u.Track.ownInit(u.Host.Incarnation(), u.ref(0)); err != nil {
 			return f, err
 		}
 	}

@@ -190,7 +190,7 @@ func TestSlotsThatHaveMovedArePassedOnUnchanged(t *testing.T) {
 	passed, owner := r.saved[1], newRig(t, true)
 	owner.ch.Offset = r.ch.Offset
 	u := new(Upload)
-	u.Reset(Request{Host: owner, Channel: owner.ch, Track: &owner.tracks[video], Feeder: &owner.feeder, Passed: true})
+	u.Reset(Request{Host: owner, Channel: owner.ch, Track: &owner.tracks[video], ProgressSource: &owner.progressSource, Passed: true})
 	if err := u.Write(join(passed.init, passed.segment)); err != nil || !passed.passed {
 		t.Fatal(err)
 	}

@@ -21,15 +21,15 @@ func (u *Upload) endRun(r *run) error {
 	}
 	v.frames, v.last = v.frames+int64(len(r.frames)), r.frames[len(r.frames)-1].decoded
 	if now := u.Host.Now(); !v.passed && !v.futile {
-		u.Feeder.reached(v.Ref, g.FrameTime(r.reached), v.keep, now)
+		u.ProgressSource.reached(v.Ref, g.FrameTime(r.reached), v.keep, now)
 		if now.Mono >= v.reportAt { // so that the store does not give the slot up meanwhile
 			v.reportAt = now.Mono + progressEvery
-			_ = v.life.Do(func(s Store, now timeline.Instant) error { s.Progress(v.Ref, now); return nil })
+			_ = v.incarnation.Do(func(s Store, now timeline.Instant) error { s.Progress(v.Ref, now); return nil })
 		}
 	}
 	if a := u.land(); a != nil && !a.over && v.verdict == Complete {
 		if err := u.advance(a); err != nil {
-			return u.spoil(err)
+			return u.markIncomplete(err)
 		}
 	}
 	if isLast := r.reached+1 == g.FirstFrame(v.Slot+1); isLast && v.verdict != Complete && u.stream {
@@ -83,8 +83,8 @@ func (u *Upload) advance(a *assembly) error {
 	u.Track.forget(v.Slot)
 	u.placer.proven, u.completed, u.note, v.over = true, true, "", true
 	if a.draft != nil {
-		u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, feeder: u.Feeder})
-		u.Feeder.saving(a.ref)
+		u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, progressSource: u.ProgressSource})
+		u.ProgressSource.saving(a.ref)
 	} else if a.refused != nil {
 		u.closeShort(a.refused)
 	}
@@ -131,8 +131,8 @@ func (u *Upload) closeShort(refused error) {
 	if v.passed {
 		return
 	}
-	u.Feeder.closed(v.Ref)
-	_ = v.life.Do(func(s Store, now timeline.Instant) error {
+	u.ProgressSource.closed(v.Ref)
+	_ = v.incarnation.Do(func(s Store, now timeline.Instant) error {
 		if refused != nil {
 			s.Refused(v.Ref, now)
 		} else {

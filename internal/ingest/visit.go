@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
-var errLifeEnded = errors.New("the store failed during the request, and may have lost its earlier slots")
+var errIncarnationEnded = errors.New("the store failed during the request, and may have lost its earlier slots")
 
 // visit is one request's passage through one slot.
 type visit struct {
@@ -20,21 +20,21 @@ type visit struct {
 	over   bool // its verdict is given, and further frames of the slot are ignored
 	futile bool // it is another try of a slot that has failed, so nothing waits for it
 
-	life    Life
-	keep    bool  // the store needs the slot
-	passed  bool  // another store of the site takes it
-	refused error // why neither can have it
+	incarnation Incarnation
+	keep        bool  // the store needs the slot
+	passed      bool  // another store of the site takes it
+	refused     error // why neither can have it
 
-	copy      *assembly // nil while the frames before this request's have not come
-	cursor    cursor    // its assembly is nil unless the current run goes into the copy
-	parking   *parked   // set if the current run is kept for later
-	recording bool      // the current run goes into Upload.recorded
-	verdict   Verdict   // Complete while it still may be
-	spoiled   bool      // it is Short for a fault that has been reported
-	differs   bool      // it is over since it repeated frames with other bytes
-	suspect   bool      // it may be the last request of an encoder that its copy has replaced
-	frames    int64
-	last      int64 // decoded, of the last of those
+	copy       *assembly // nil while the frames before this request's have not come
+	cursor     cursor    // its assembly is nil unless the current run goes into the copy
+	parking    *parked   // set if the current run is kept for later
+	recording  bool      // the current run goes into Upload.recorded
+	verdict    Verdict   // Complete while it still may be
+	incomplete bool      // it is Short for a fault that has been reported
+	differs    bool      // it is over since it repeated frames with other bytes
+	suspect    bool      // it may be the last request of an encoder that its copy has replaced
+	frames     int64
+	last       int64 // decoded, of the last of those
 
 	reportAt time.Duration
 }
@@ -57,12 +57,12 @@ func (u *Upload) startRun(r *run) error {
 	}
 	v.recording = false
 	switch g := &u.config.Grid; {
-	case v.over, v.spoiled, v.verdict == Filler:
+	case v.over, v.incomplete, v.verdict == Filler:
 	case r.keyless:
-		return u.spoil(refuse(ErrMisaligned, "slot %d does not start with a keyframe; expected one presented at %d ticks of %d a second", r.slot, g.Name(r.slot), g.Timescale))
+		return u.markIncomplete(refuse(ErrMisaligned, "slot %d does not start with a keyframe; expected one presented at %d ticks of %d a second", r.slot, g.Name(r.slot), g.Timescale))
 	case v.verdict == Short:
 	case inOrder && r.frames[0].decoded <= v.last:
-		return u.spoil(refuse(ErrMisaligned, "a fragment goes back by %d frames within slot %d", v.last+1-r.frames[0].decoded, r.slot))
+		return u.markIncomplete(refuse(ErrMisaligned, "a fragment goes back by %d frames within slot %d", v.last+1-r.frames[0].decoded, r.slot))
 	default:
 		u.record(r)
 		u.route(r, inOrder)
@@ -76,10 +76,10 @@ func (u *Upload) enter(r *run) error {
 	movesOn := v.begun && r.slot > v.Slot
 	u.leave(movesOn && v.copy != nil || !u.mayResume())
 	u.collect()
-	u.turnToLife()
+	u.turnToIncarnation()
 	u.visits, u.recorded.Buf = u.visits+1, u.recorded.Buf[:0]
-	*v = visit{Ref: u.ref(r.slot), begun: true, futile: u.Track.failures.futile(r.slot), life: u.life, reportAt: u.Host.Now().Mono + progressEvery}
-	v.refused = u.life.Do(func(s Store, now timeline.Instant) (err error) {
+	*v = visit{Ref: u.ref(r.slot), begun: true, futile: u.Track.failures.futile(r.slot), incarnation: u.incarnation, reportAt: u.Host.Now().Mono + progressEvery}
+	v.refused = u.incarnation.Do(func(s Store, now timeline.Instant) (err error) {
 		if v.keep, err = s.Begin(v.Ref, now); v.futile {
 			s.Discount(v.Ref)
 		}
@@ -96,7 +96,7 @@ func (u *Upload) enter(r *run) error {
 		return err
 	})
 	if u.doubted {
-		if err := u.life.Do(func(s Store, _ timeline.Instant) (err error) {
+		if err := u.incarnation.Do(func(s Store, _ timeline.Instant) (err error) {
 			u.doubted, err = u.encoding.inDoubt(s, v.Ref)
 			return err
 		}); err != nil {
@@ -145,7 +145,7 @@ func (u *Upload) divertVisit() (passOn Draft) {
 func (u *Upload) open(passOn Draft) {
 	v, g := &u.visit, &u.config.Grid
 	a := &assembly{
-		ref: v.Ref, track: u.config, encoding: u.encoding, life: v.life, draft: passOn, passed: v.passed, refused: v.refused,
+		ref: v.Ref, track: u.config, encoding: u.encoding, incarnation: v.incarnation, draft: passOn, passed: v.passed, refused: v.refused,
 		shared: u.mayResume(), doubted: u.doubted, first: g.FirstFrame(v.Slot), wanted: g.Frames(v.Slot), limit: CopyLimit(v.Ref), requests: 1,
 	}
 	a.frames, a.touchedAt, a.opener = make([]written, 0, a.wanted), u.Host.Now().Mono, u.From
@@ -191,7 +191,7 @@ func (u *Upload) route(r *run, inOrder bool) {
 // skipped notes that the request itself has left frames out, and tells the store before the slot is over.
 func (v *visit) skipped() {
 	if v.verdict = Short; v.keep && !v.passed {
-		_ = v.life.Do(func(s Store, now timeline.Instant) error { s.Spoil(v.Ref, now); return nil })
+		_ = v.incarnation.Do(func(s Store, now timeline.Instant) error { s.MarkIncomplete(v.Ref, now); return nil })
 	}
 }
 
@@ -210,7 +210,7 @@ func (u *Upload) writeRun(p []byte) error {
 		v.cursor.touchedAt = u.Host.Now().Mono
 		same, err := v.cursor.write(p, u.events, &u.scratch)
 		if err != nil {
-			return u.spoil(err)
+			return u.markIncomplete(err)
 		}
 		if !same {
 			u.note, v.over = fmt.Sprintf("slot %d: ignored, since it repeats frames with other bytes", v.Slot), true
@@ -222,13 +222,13 @@ func (u *Upload) writeRun(p []byte) error {
 }
 
 // spoil ends a copy that is the encoder's fault. A stream that has done well so far loses only that slot.
-func (u *Upload) spoil(err error) error {
+func (u *Upload) markIncomplete(err error) error {
 	v := &u.visit
 	u.Track.abandon(v.copy)
 	if !u.stream || !u.completed {
 		return err
 	}
-	v.verdict, v.spoiled, v.cursor = Short, true, cursor{}
+	v.verdict, v.incomplete, v.cursor = Short, true, cursor{}
 	u.drop(v.Ref, err)
 	return nil
 }

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 const (
@@ -37,11 +37,11 @@ type wants struct {
 	initsAt time.Duration
 }
 
-// catchUp asks for what the live edge lacks, and for older rows back to the floor.
+// catchUp asks for what the live edge lacks, and for older rows back to the low watermark.
 func (ch *channel) catchUp() {
 	p, w, top := ch.p, &ch.wants, ch.top()
-	live := max(ch.windowFrom(top), ch.floor.Below)
-	if p.since(max(w.liveAt, w.pastAt)) < 3*pollEvery && ch.storesInArrears() {
+	live := max(ch.windowFrom(top), ch.lowWatermark.Below)
+	if p.since(max(w.liveAt, w.pastAt)) < 3*pollEvery && ch.storesWithBacklog() {
 		return
 	}
 	if p.since(w.liveAt) >= max(w.liveGap, wantEvery) {
@@ -72,7 +72,7 @@ func (ch *channel) catchUp() {
 // window: those that no archive has yet, and those back to the start of the live MPD's Period.
 func (ch *channel) wantRecent() {
 	p, w, v := ch.p, &ch.wants, &ch.view
-	if len(v.Rows) == 0 || ch.whole >= v.Rows[0].From || ch.storesInArrears() {
+	if len(v.Rows) == 0 || ch.whole >= v.Rows[0].From || ch.storesWithBacklog() {
 		return
 	}
 	oldest := ch.waypoint.Below
@@ -98,7 +98,7 @@ func (ch *channel) wantRecent() {
 
 // knownFrom returns the first slot from which every row is known up to slot n.
 func (ch *channel) knownFrom(n timeline.Slot) timeline.Slot {
-	for _, row := range slices.Backward(ch.rows.Within(ch.floor.Below, max(n, ch.floor.Below))) {
+	for _, row := range slices.Backward(ch.rows.Within(ch.lowWatermark.Below, max(n, ch.lowWatermark.Below))) {
 		if row.To < n {
 			break
 		}
@@ -136,20 +136,20 @@ func (ch *channel) wantLive(live, top timeline.Slot) {
 }
 
 // choose returns the next site's store for slot n that is in reach, and the end of its tenure.
-// A guest asks its homes instead.
+// A proxy asks its owners instead.
 func (ch *channel) choose(n timeline.Slot, turn *int) (*peer, timeline.Slot) {
 	if !ch.followsStores() {
-		return ch.chooseHome(turn), config.Forever
+		return ch.chooseOwner(turn), config.Forever
 	}
 	for range outcome.Sites {
 		*turn++
 		tenure := ch.tenures[*turn%outcome.Sites].At(min(n, ch.cfg.End-1))
-		if s := ch.ownerOrStandIn(outcome.Site(*turn%outcome.Sites), tenure, *turn/outcome.Sites); s != nil {
+		if s := ch.ownerOrOutgoing(outcome.Site(*turn%outcome.Sites), tenure, *turn/outcome.Sites); s != nil {
 			return s, tenure.To
 		}
 	}
 	if ch.visit != nil {
-		return ch.chooseHome(turn), config.Forever
+		return ch.chooseOwner(turn), config.Forever
 	}
 	return nil, 0
 }
@@ -159,11 +159,11 @@ func (ch *channel) hearWant(s *peer, m *wire.Want) {
 	if s.out.Crowded() || ch.view.Halted {
 		return
 	}
-	floor := ch.floor
+	lowWatermark := ch.lowWatermark
 	if below := ch.archive.below; below > ch.whole {
-		floor = outcome.Bookmark{Below: below, PeriodStart: below} // only the archive knows these now
+		lowWatermark = outcome.Bookmark{Below: below, PeriodStart: below} // only the archive knows these now
 	}
-	ch.tell(s, &wire.Floor{Bookmark: floor})
+	ch.tell(s, &wire.LowWatermark{Bookmark: lowWatermark})
 	if ch.cfg.End != config.Forever {
 		ch.tell(s, &wire.End{Slot: ch.cfg.End, Stage: wire.EndDecided})
 	}

@@ -3,9 +3,9 @@ package packager
 import (
 	"testing"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // historian is the stores of a channel that has had no gap since its first slot.
@@ -72,14 +72,14 @@ func TestATrackIsUnfedOnlyIfEveryRowUpToTheEdgeSaysSo(t *testing.T) {
 	}
 }
 
-func TestAFirstInitSegmentBelowTheFloorIsTakenFromTheArchives(t *testing.T) {
+func TestAFirstInitSegmentBelowTheLowWatermarkIsTakenFromTheArchives(t *testing.T) {
 	r := newRig(nil)
 	r.cfg.External = true
 	if lacking := r.ArchivedFirstInits(); len(lacking) > 0 {
 		t.Fatalf("before any media it lacks %v", lacking)
 	}
-	r.hear("a", r.body(&wire.Floor{Bookmark: outcome.Bookmark{Below: 110}}))
-	r.hear("b", r.body(&wire.Floor{Bookmark: outcome.Bookmark{Below: 110}}))
+	r.hear("a", r.body(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: 110}}))
+	r.hear("b", r.body(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: 110}}))
 	for cfg, names := range r.ArchivedFirstInits() {
 		r.RestoreFirstInit(cfg, names[0], []byte("moov"))
 	}

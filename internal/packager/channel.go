@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // channel is what a packager knows of one channel.
@@ -18,39 +18,39 @@ type channel struct {
 	tenures    [outcome.Sites]config.Tenures
 	mismatched wire.Mismatches
 
-	rows  span.Map[[]outcome.Choice] // a row's choices never change, so Views share them
-	floor outcome.Bookmark
-	whole timeline.Slot // there is no hole from the floor to here
+	rows         span.Map[[]outcome.Choice] // a row's choices never change, so Views share them
+	lowWatermark outcome.Bookmark
+	whole        timeline.Slot // there is no hole from the low watermark to here
 
 	view     View
 	changed  bool
 	run      outcome.Bookmark // the last that was worked out for a View
-	waypoint outcome.Bookmark // the newest that a store or a home has given
+	waypoint outcome.Bookmark // the newest that a store or an owner has given
 	unfed    outcome.Bookmark // how far findFirstInits has come
 	listedAt timeline.Instant
 
-	homes  []*peer // those to ask before the stores: none for the first home, and both for a guest
-	visit  *visit  // nil at a home
-	guests []*guest
+	owners  []*peer // those to ask before the stores: none for the first owner, and both for a proxy
+	visit   *visit  // nil at an owner
+	proxies []*proxy
 
-	floors    floors
-	wants     wants
-	archive   archive
-	freshness freshness
-	trouble   trouble
+	lowWatermarks lowWatermarks
+	wants         wants
+	archive       archive
+	freshness     freshness
+	trouble       trouble
 }
 
 func (p *Packager) newChannel(cfg *config.Channel) *channel {
 	start := outcome.Outset(cfg.First)
 	return &channel{
 		p: p, topic: wire.Topic{ID: cfg.ID(), Fingerprint: cfg.Fingerprint()},
-		floor: start, whole: cfg.First, run: start, waypoint: start, unfed: start, listedAt: p.now,
-		view:      NoView(cfg),
-		trouble:   trouble{countFrom: cfg.SlotAt(p.now.Wall)},
-		floors:    floors{said: [outcome.Sites]outcome.Bookmark{start, start, start}, askedAt: never},
-		wants:     wants{liveAt: never, pastAt: never, recentAt: never, grewAt: never},
-		archive:   archive{mark: start, toldAt: p.now.Mono},
-		freshness: freshness{neededAt: never, askedAt: never, doubtAt: never},
+		lowWatermark: start, whole: cfg.First, run: start, waypoint: start, unfed: start, listedAt: p.now,
+		view:          NoView(cfg),
+		trouble:       trouble{countFrom: cfg.SlotAt(p.now.Wall)},
+		lowWatermarks: lowWatermarks{said: [outcome.Sites]outcome.Bookmark{start, start, start}, askedAt: never},
+		wants:         wants{liveAt: never, pastAt: never, recentAt: never, grewAt: never},
+		archive:       archive{mark: start, toldAt: p.now.Mono},
+		freshness:     freshness{neededAt: never, askedAt: never, doubtAt: never},
 	}
 }
 
@@ -59,7 +59,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 	for site := range ch.tenures {
 		ch.tenures[site] = ch.p.cluster.Lineage(outcome.Site(site), cfg)
 	}
-	ch.findHomes()
+	ch.findOwners()
 	ch.touch()
 }
 
@@ -79,9 +79,9 @@ func (ch *channel) informants(n timeline.Slot) []*peer {
 	case ch.visit == nil:
 		return ch.withPredecessors(ch.voters(n))
 	case ch.visit.direct:
-		return append(ch.withPredecessors(ch.voters(n)), ch.homes...)
+		return append(ch.withPredecessors(ch.voters(n)), ch.owners...)
 	}
-	return ch.homes
+	return ch.owners
 }
 
 // voters returns the stores that vote on any slot from n on.
@@ -100,13 +100,13 @@ func (ch *channel) voters(n timeline.Slot) []*peer {
 // top returns one past the newest row.
 func (ch *channel) top() timeline.Slot {
 	if len(ch.rows) == 0 {
-		return ch.floor.Below
+		return ch.lowWatermark.Below
 	}
 	return ch.rows[len(ch.rows)-1].To
 }
 
 func (ch *channel) hearRow(row outcome.Row) {
-	from, to := max(row.From, ch.floor.Below), min(row.To, ch.cfg.End)
+	from, to := max(row.From, ch.lowWatermark.Below), min(row.To, ch.cfg.End)
 	if row = row.Trimmed().Padded(len(ch.cfg.Tracks)); len(row.Tracks) != len(ch.cfg.Tracks) {
 		return // it has a track that this packager's cluster file lacks
 	}
@@ -127,7 +127,7 @@ func (ch *channel) hearRow(row outcome.Row) {
 		ch.rows.Set(start, end, row.Tracks)
 		ch.noteInits(row)
 		ch.noteGaps(outcome.Row{From: start, To: end, Tracks: row.Tracks})
-		ch.tellGuests(&wire.Row{Row: outcome.Row{From: start, To: end, Tracks: row.Tracks}})
+		ch.tellProxies(&wire.Row{Row: outcome.Row{From: start, To: end, Tracks: row.Tracks}})
 		ch.whole, _ = ch.rows.Hole(ch.whole, config.Forever)
 		ch.touch()
 	}

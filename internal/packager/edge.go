@@ -1,8 +1,8 @@
 package packager
 
 import (
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // touch has the channel's View worked out again at the next Flush.

@@ -3,10 +3,10 @@ package packager
 import (
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // End returns the slot at which the stores have decided that a channel ends, or config.Forever.
@@ -49,7 +49,7 @@ func (ch *channel) hearEnd(m *wire.End) {
 	default:
 		ch.cfg = ch.cfg.EndingAt(m.Slot)
 		ch.view.Channel = ch.cfg
-		ch.tellGuests(m)
+		ch.tellProxies(m)
 		ch.touch()
 	}
 }

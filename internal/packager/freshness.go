@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 const (
@@ -39,10 +39,10 @@ type freshness struct {
 	stores            map[deponent]*testimony
 }
 
-// deponent is a store as a member of one bench, which has the slots [from, until) for all that it knows.
+// deponent is a store as a member of one voter set, which has the slots [from, until) for all that it knows.
 type deponent struct {
 	store       *peer
-	bench       uint64
+	voterSet    uint64
 	from, until timeline.Slot
 }
 
@@ -90,7 +90,7 @@ func (ch *channel) mayAsk() bool {
 	p, f := ch.p, &ch.freshness
 	doubted := ch.view.FreshUntil < f.doubtAt && ch.listedAt.Mono <= f.doubtAt && p.since(f.askedAt) < 2*maxQuestionGap
 	gap := minQuestionGap
-	if ch.storesInArrears() {
+	if ch.storesWithBacklog() {
 		gap = maxQuestionGap / 2
 	}
 	if doubted {
@@ -123,7 +123,7 @@ func (p *Packager) askQuestions() {
 		alone, isAlone := ch.soleDeponent(min(last, ch.freshness.doubtAt))
 		var lacking outcome.SiteSet
 		for _, s := range voters {
-			if deaf := isAlone && s.site != alone && !s.inArrears; !p.live(s) || s.starting || deaf {
+			if deaf := isAlone && s.site != alone && !s.hasBacklog; !p.live(s) || s.starting || deaf {
 				lacking = lacking.With(s.site)
 			}
 		}
@@ -165,11 +165,11 @@ func (ch *channel) hearAnswer(a *wire.Answer) {
 		return
 	}
 	a.Clear = a.Clear[:min(len(a.Clear), len(ch.cfg.Tracks))] // of tracks that it lacks, it says nothing
-	// What was said of earlier benches is kept until the leases in it have run out.
+	// What was said of earlier voter sets is kept until the leases in it have run out.
 	maps.DeleteFunc(f.stores, func(d deponent, t *testimony) bool {
-		return d.bench < a.Bench && a.From <= ch.view.Edge && ch.p.since(t.latest.Asked) > watchedFor
+		return d.voterSet < a.VoterSet && a.From <= ch.view.Edge && ch.p.since(t.latest.Asked) > watchedFor
 	})
-	who := deponent{s, a.Bench, a.From, a.Until}
+	who := deponent{s, a.VoterSet, a.From, a.Until}
 	t := f.stores[who]
 	if t == nil {
 		t = new(testimony)
@@ -217,18 +217,18 @@ func (ch *channel) shownUntil(next, shift timeline.Slot) time.Duration {
 	return best
 }
 
-// shownFrom returns until when the benches from a number on had decided nothing from slot n on. That takes two
-// members of each bench, up to one of which two had voted for no successor.
+// shownFrom returns until when the voter sets from a number on had decided nothing from slot n on. That takes two
+// members of each voter set, up to one of which two had voted for no successor.
 func (f *freshness) shownFrom(first uint64, n timeline.Slot, shown func(*testimony) time.Duration) time.Duration {
 	best := never
 	for a, x := range f.stores {
 		for b, y := range f.stores {
-			if a.bench != b.bench || a.store.site >= b.store.site || a.bench < first || a.from > n {
+			if a.voterSet != b.voterSet || a.store.site >= b.store.site || a.voterSet < first || a.from > n {
 				continue
 			}
 			pair := min(shown(x), shown(y))
 			if until := min(a.until, b.until); until != config.Forever && pair > best {
-				pair = min(pair, f.shownFrom(a.bench+1, max(n, until), shown))
+				pair = min(pair, f.shownFrom(a.voterSet+1, max(n, until), shown))
 			}
 			best = max(best, pair)
 		}

@@ -3,10 +3,10 @@ package packager
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // archive is how far this packager's region has archived a channel.
@@ -69,7 +69,7 @@ func (p *Packager) IsArchived(cfg *config.Channel, n timeline.Slot) bool {
 	return ch != nil && n < ch.archive.below
 }
 
-// reportArchived tells the stores what they may free. They answer with their floors.
+// reportArchived tells the stores what they may free. They answer with their low watermarks.
 func (ch *channel) reportArchived() {
 	a := &ch.archive
 	if ch.visit != nil {
@@ -79,10 +79,10 @@ func (ch *channel) reportArchived() {
 		ch.reportClaim()
 		return
 	}
-	if a.mark.Below < ch.floor.Below && ch.floor.Below <= a.below {
-		a.mark = ch.floor
+	if a.mark.Below < ch.lowWatermark.Below && ch.lowWatermark.Below <= a.below {
+		a.mark = ch.lowWatermark
 	}
-	if a.below > max(a.mark.Below, ch.floor.Below) && a.below <= ch.whole {
+	if a.below > max(a.mark.Below, ch.lowWatermark.Below) && a.below <= ch.whole {
 		a.mark, _ = ch.markAt(a.mark, a.below)
 		a.mark.Unfed = ch.unfedBelow(a.mark.Below)
 	} else if ch.p.since(a.toldAt) < wire.ReportEvery {
@@ -109,10 +109,10 @@ func (ch *channel) reportClaim() {
 	}
 }
 
-// Floor returns the slot below which only archives know the outcomes.
-func (p *Packager) Floor(cfg *config.Channel) timeline.Slot {
+// Low watermark returns the slot below which only archives know the outcomes.
+func (p *Packager) LowWatermark(cfg *config.Channel) timeline.Slot {
 	if ch := p.channels[cfg.ID()]; ch != nil {
-		return ch.floor.Below
+		return ch.lowWatermark.Below
 	}
 	return cfg.First
 }
@@ -150,7 +150,7 @@ func (p *Packager) KnownFrom(cfg *config.Channel, n timeline.Slot) timeline.Slot
 // Rows returns the outcomes of exactly [from, to), if all are known. Their Tracks must not be changed.
 func (p *Packager) Rows(cfg *config.Channel, from, to timeline.Slot) ([]outcome.Row, bool) {
 	ch := p.channels[cfg.ID()]
-	if ch == nil || ch.view.Halted || from < ch.floor.Below {
+	if ch == nil || ch.view.Halted || from < ch.lowWatermark.Below {
 		return nil, false
 	}
 	if start, end := ch.rows.Hole(max(from, ch.whole), to); start < end {

@@ -4,65 +4,65 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 const (
-	// guestFor is how long a home goes on telling a guest that has said nothing.
-	guestFor = 3 * remindEvery
-	// welcomeRows is the most that a guest is sent at once. It is more than stores keep by default.
+	// proxyFor is how long an owner goes on telling a proxy that has said nothing.
+	proxyFor = 3 * remindEvery
+	// welcomeRows is the most that a proxy is sent at once. It is more than stores keep by default.
 	welcomeRows = 1024
-	// A question is answered again as the home's lease grows, for answerFor. No lease is longer than maxLease.
+	// A question is answered again as the owner's lease grows, for answerFor. No lease is longer than maxLease.
 	answerFor = 2 * time.Second
 	maxLease  = time.Minute
 )
 
-// guest is a packager that follows a channel through this one.
-type guest struct {
+// proxy is a packager that follows a channel through this one.
+type proxy struct {
 	*peer
 	heardAt   time.Duration
-	questions []guestQuestion // oldest first
+	questions []proxyQuestion // oldest first
 }
 
-type guestQuestion struct {
+type proxyQuestion struct {
 	*wire.Question
 	arrived  time.Duration
 	answered time.Duration // the FreshUntil that was last vouched for
 }
 
-// host returns the guest that a peer is, or nil if this packager is no home of the channel.
-func (ch *channel) host(s *peer) *guest {
+// host returns the proxy that a peer is, or nil if this packager is no owner of the channel.
+func (ch *channel) host(s *peer) *proxy {
 	if ch.visit != nil || s.isStore || ch.view.Halted {
 		return nil
 	}
-	i := slices.IndexFunc(ch.guests, func(g *guest) bool { return g.peer == s })
+	i := slices.IndexFunc(ch.proxies, func(g *proxy) bool { return g.peer == s })
 	if i < 0 {
-		i, ch.guests = len(ch.guests), append(ch.guests, &guest{peer: s})
+		i, ch.proxies = len(ch.proxies), append(ch.proxies, &proxy{peer: s})
 	}
-	ch.guests[i].heardAt = ch.p.now.Mono
-	return ch.guests[i]
+	ch.proxies[i].heardAt = ch.p.now.Mono
+	return ch.proxies[i]
 }
 
-func (ch *channel) dropAbsentGuests() {
-	ch.guests = slices.DeleteFunc(ch.guests, func(g *guest) bool { return ch.p.since(g.heardAt) > guestFor })
+func (ch *channel) dropAbsentProxies() {
+	ch.proxies = slices.DeleteFunc(ch.proxies, func(g *proxy) bool { return ch.p.since(g.heardAt) > proxyFor })
 }
 
-func (ch *channel) tellGuests(m wire.Message) {
-	for _, g := range ch.guests {
+func (ch *channel) tellProxies(m wire.Message) {
+	for _, g := range ch.proxies {
 		ch.tell(g.peer, m)
 	}
 }
 
-// hearGuestWant sends the newest of the rows that a guest wants. One that wants them from the floor
+// hearProxyWant sends the newest of the rows that a proxy wants. One that wants them from the low watermark
 // or before has just come, and gets their init segments too.
-func (ch *channel) hearGuestWant(s *peer, m *wire.Want) {
+func (ch *channel) hearProxyWant(s *peer, m *wire.Want) {
 	if ch.host(s) == nil {
 		return
 	}
-	ch.tell(s, &wire.Floor{Bookmark: ch.floor})
-	if ch.view.PeriodKnown && ch.run.Below > ch.floor.Below {
+	ch.tell(s, &wire.LowWatermark{Bookmark: ch.lowWatermark})
+	if ch.view.PeriodKnown && ch.run.Below > ch.lowWatermark.Below {
 		ch.tell(s, &wire.Waypoint{Bookmark: ch.run})
 	}
 	if ch.cfg.End != config.Forever {
@@ -74,7 +74,7 @@ func (ch *channel) hearGuestWant(s *peer, m *wire.Want) {
 			limit = max(limit, welcomeRows)
 		}
 	}
-	isNew, sent := !m.Newest && m.From <= ch.floor.Below, map[outcome.InitName]bool{}
+	isNew, sent := !m.Newest && m.From <= ch.lowWatermark.Below, map[outcome.InitName]bool{}
 	for _, row := range rows[max(0, len(rows)-limit):] {
 		for track, choice := range row.Val {
 			if name := (outcome.InitName{Track: track, Digest: choice.Init}); isNew && !sent[name] {
@@ -86,23 +86,23 @@ func (ch *channel) hearGuestWant(s *peer, m *wire.Want) {
 	}
 }
 
-// hearGuestQuestion treats a guest's question as a viewer's request: it waits for a View that is fresh.
-func (ch *channel) hearGuestQuestion(s *peer, m *wire.Question) {
+// hearProxyQuestion treats a proxy's question as a viewer's request: it waits for a View that is fresh.
+func (ch *channel) hearProxyQuestion(s *peer, m *wire.Question) {
 	if g := ch.host(s); g != nil {
-		g.questions = append(g.questions[max(0, len(g.questions)-maxPending+1):], guestQuestion{m, ch.p.now.Mono, never})
+		g.questions = append(g.questions[max(0, len(g.questions)-maxPending+1):], proxyQuestion{m, ch.p.now.Mono, never})
 		ch.need()
 		ch.vouchTo(g)
 	}
 }
 
 func (ch *channel) vouch() {
-	for _, g := range ch.guests {
+	for _, g := range ch.proxies {
 		ch.vouchTo(g)
 	}
 }
 
-// vouchTo answers a guest's newest question that the View is fresh for, which settles the older ones.
-func (ch *channel) vouchTo(g *guest) {
+// vouchTo answers a proxy's newest question that the View is fresh for, which settles the older ones.
+func (ch *channel) vouchTo(g *proxy) {
 	v := &ch.view
 	for len(g.questions) > 1 && g.questions[1].arrived <= v.FreshUntil {
 		g.questions = g.questions[1:]

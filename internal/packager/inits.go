@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // spareInits is how many init segments a track may have on average before those that no row names go.
@@ -24,7 +24,7 @@ func (p *Packager) Inits(cfg *config.Channel) outcome.Inits {
 func (ch *channel) hearInit(m *wire.Init) {
 	if name := (outcome.InitName{Track: int(m.Track), Digest: m.Digest}); ch.view.Inits[name] == nil {
 		ch.view.Inits = ch.view.Inits.With(name, m.Bytes)
-		ch.tellGuests(m)
+		ch.tellProxies(m)
 		ch.touch()
 	}
 }
@@ -53,21 +53,21 @@ func (ch *channel) wantInits() {
 }
 
 func (ch *channel) askForInit(name outcome.InitName) {
-	for _, s := range ch.informants(ch.floor.Below) {
+	for _, s := range ch.informants(ch.lowWatermark.Below) {
 		if ch.p.live(s) {
 			ch.tell(s, &wire.WantInit{Track: uint8(name.Track), Digest: name.Digest})
 		}
 	}
 }
 
-// hearWantInit answers a guest, or a store that an operator is recovering.
+// hearWantInit answers a proxy, or a store that an operator is recovering.
 func (ch *channel) hearWantInit(s *peer, m *wire.WantInit) {
 	if segment := ch.view.Inits[outcome.InitName{Track: int(m.Track), Digest: m.Digest}]; segment != nil {
 		ch.tell(s, &wire.Init{Track: m.Track, Digest: m.Digest, Bytes: segment})
 	}
 }
 
-// pruneInits forgets the init segments that only rows below the floor named.
+// pruneInits forgets the init segments that only rows below the low watermark named.
 func (ch *channel) pruneInits() {
 	if len(ch.wants.inits) == 0 && len(ch.view.Inits) <= spareInits*len(ch.cfg.Tracks) {
 		return
@@ -91,11 +91,11 @@ func (ch *channel) pruneInits() {
 	maps.DeleteFunc(ch.view.Inits, func(name outcome.InitName, _ []byte) bool { return !named[name] })
 }
 
-// findFirstInits follows the rows from the floor until each track has had media. A track's first
+// findFirstInits follows the rows from the low watermark until each track has had media. A track's first
 // init segment is that of its first slot with media, so every region finds the same one.
 func (ch *channel) findFirstInits() {
-	if ch.unfed.Below < ch.floor.Below {
-		ch.unfed = ch.floor
+	if ch.unfed.Below < ch.lowWatermark.Below {
+		ch.unfed = ch.lowWatermark
 	}
 	u := &ch.unfed
 	for u.Below < ch.whole && u.Unfed.AnyOf(len(ch.cfg.Tracks)) {
@@ -120,7 +120,7 @@ func (p *Packager) ArchivedFirstInits() map[*config.Channel][]outcome.InitName {
 	for _, ch := range p.channelList {
 		for track := range ch.cfg.Tracks {
 			name := outcome.InitName{Track: track}
-			if ch.cfg.External && ch.cfg.Tracks[track].Kind != config.Text && !ch.floor.Unfed.Has(track) && ch.view.FirstInits[name] == nil {
+			if ch.cfg.External && ch.cfg.Tracks[track].Kind != config.Text && !ch.lowWatermark.Unfed.Has(track) && ch.view.FirstInits[name] == nil {
 				lacking[ch.cfg] = append(lacking[ch.cfg], name)
 			}
 		}
@@ -136,10 +136,10 @@ func (p *Packager) RestoreFirstInit(cfg *config.Channel, name outcome.InitName, 
 	}
 }
 
-// unfedBelow returns the tracks that had no media below slot n. Every row from the floor to n must be known.
+// unfedBelow returns the tracks that had no media below slot n. Every row from the low watermark to n must be known.
 func (ch *channel) unfedBelow(n timeline.Slot) outcome.TrackSet {
-	unfed := ch.floor.Unfed
-	for _, row := range ch.rows.Within(ch.floor.Below, n) {
+	unfed := ch.lowWatermark.Unfed
+	for _, row := range ch.rows.Within(ch.lowWatermark.Below, n) {
 		if unfed = unfed.After(row.Val); !unfed.AnyOf(len(row.Val)) {
 			break
 		}

@@ -1,7 +1,7 @@
 // Package packager follows the stores' outcomes, and finds out when its live edge is safe to show.
 //
-// A packager follows the stores of the channels whose home it is. Any other channel it follows only
-// while viewers ask for it, as a guest of that channel's homes (see guest.go and host.go).
+// A packager follows the stores of the channels whose owner it is. Any other channel it follows only
+// while viewers ask for it, as a proxy of that channel's owners (see guest.go and host.go).
 //
 // A Packager is a state machine. It starts no goroutine, reads no clock and does no I/O: its host
 // calls it under one lock, and it acts through Env. It casts no votes and keeps nothing that the
@@ -13,9 +13,9 @@ import (
 	"log/slog"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 type Env interface {
 	// Link replaces the peers to which this packager keeps a link, given as name to address.
 	Link(peers map[string]string)
-	// Send hands an envelope to such a peer, or to a guest that has made the link. It may be lost.
+	// Send hands an envelope to such a peer, or to a proxy that has made the link. It may be lost.
 	Send(to string, envelope []byte)
 	Publish(View)
 }
@@ -114,8 +114,8 @@ func (p *Packager) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 }
 
 func (p *Packager) follow(ch *channel, cfg *config.Channel) {
-	homes := p.cluster.Homes(p.region.Name, cfg)
-	for _, name := range append(p.cluster.Voters(cfg), homes[:]...) {
+	owners := p.cluster.Owners(p.region.Name, cfg)
+	for _, name := range append(p.cluster.Voters(cfg), owners[:]...) {
 		p.meet(name)
 	}
 	if ch.configure(cfg); p.wasHalted != nil && p.wasHalted(cfg) {
@@ -133,8 +133,8 @@ func (p *Packager) Tick(now timeline.Instant) {
 		p.noteUnheard()
 		for _, ch := range p.channelList {
 			ch.keepVisiting()
-			ch.dropAbsentGuests()
-			ch.checkLoneFloor()
+			ch.dropAbsentProxies()
+			ch.checkLoneLowWatermark()
 			ch.catchUp()
 			ch.wantRecent()
 			ch.wantInits()
@@ -168,7 +168,7 @@ func (p *Packager) Flush(now timeline.Instant) {
 	p.owed = p.owed[:0]
 }
 
-// Receive takes an envelope from a store, a home or a guest.
+// Receive takes an envelope from a store, an owner or a proxy.
 func (p *Packager) Receive(from string, envelope []byte, now timeline.Instant) error {
 	p.advance(now)
 	s := p.meet(from)
@@ -198,8 +198,8 @@ func (ch *channel) hear(s *peer, message wire.Message) {
 		ch.hearRow(m.Row)
 	case *wire.Init:
 		ch.hearInit(m)
-	case *wire.Floor:
-		ch.hearFloor(s, m.Bookmark)
+	case *wire.LowWatermark:
+		ch.hearLowWatermark(s, m.Bookmark)
 	case *wire.Waypoint:
 		ch.hearWaypoint(m.Bookmark)
 	case *wire.End:
@@ -209,12 +209,12 @@ func (ch *channel) hear(s *peer, message wire.Message) {
 	case *wire.Vouch:
 		ch.hearVouch(m)
 	case *wire.Question:
-		ch.hearGuestQuestion(s, m)
+		ch.hearProxyQuestion(s, m)
 	case *wire.Want:
 		if s.isStore {
 			ch.hearWant(s, m)
 		} else {
-			ch.hearGuestWant(s, m)
+			ch.hearProxyWant(s, m)
 		}
 	case *wire.WantInit:
 		ch.hearWantInit(s, m)

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
-	"lockstep/internal/cluster/witness"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/protocol/witness"
 )
 
 // rig is a packager whose stores a test speaks for. Faults are the business of test/sim.
@@ -137,7 +137,7 @@ func TestAPeriodsStartIsKnownPastUndecidedSlotsOnlyFromAGapOrAPause(t *testing.T
 func FuzzReceive(f *testing.F) {
 	r := newRig(nil)
 	for _, m := range []wire.Message{
-		gaps(100, 200), answer("a", 101), &wire.Floor{Bookmark: outcome.Bookmark{Below: 103, PeriodStart: 100}},
+		gaps(100, 200), answer("a", 101), &wire.LowWatermark{Bookmark: outcome.Bookmark{Below: 103, PeriodStart: 100}},
 		&wire.Init{Bytes: []byte("moov")}, &wire.Want{From: 100, To: 200},
 	} {
 		f.Add(append(r.body(gaps(100, 105)), r.body(m)...))
@@ -266,7 +266,7 @@ func TestWhatAnArchiveHasLostIsNoLongerReported(t *testing.T) {
 	}
 }
 
-func TestAHomeWithNoReportRepeatsWhichArchiveItFinds(t *testing.T) {
+func TestAnOwnerWithNoReportRepeatsWhichArchiveItFinds(t *testing.T) {
 	r, now := newRig(nil), start
 	expect := func(when string, after time.Duration, want ...uint64) {
 		r.claims, now.Mono = nil, now.Mono+after

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
-	"lockstep/internal/cluster/witness"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/incident"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/protocol/witness"
 )
 
 const (
@@ -28,10 +28,10 @@ type peer struct {
 	isStore       bool
 	linked        bool // this packager makes the link, and sends the heartbeats
 
-	site      outcome.Site // these four are a store's
-	stamp     witness.Stamp
-	starting  bool
-	inArrears bool
+	site       outcome.Site // these four are a store's
+	stamp      witness.Stamp
+	starting   bool
+	hasBacklog bool
 
 	unheard incident.Runs
 
@@ -58,7 +58,7 @@ func (p *Packager) meetPeers() {
 		}
 		return node == nil
 	})
-	// A packager that has left the file keeps its region, and serves as a guest until it is stopped.
+	// A packager that has left the file keeps its region, and serves as a proxy until it is stopped.
 	name := p.region.Name
 	if self := p.cluster.Packager(p.name); self != nil {
 		name = self.Region
@@ -111,7 +111,7 @@ func (p *Packager) updateLinks() {
 		}
 	}
 	for _, ch := range p.channelList {
-		if link(ch.homes); ch.followsStores() {
+		if link(ch.owners); ch.followsStores() {
 			link(ch.voters(config.Always))
 		}
 	}
@@ -119,7 +119,7 @@ func (p *Packager) updateLinks() {
 	p.env.Link(addresses)
 }
 
-// InTouch reports whether any store or home is being heard, or none is needed.
+// InTouch reports whether any store or owner is being heard, or none is needed.
 func (p *Packager) InTouch(now timeline.Instant) bool {
 	p.advance(now)
 	needsStores := slices.ContainsFunc(p.channelList, func(ch *channel) bool { return ch.visit == nil })
@@ -128,12 +128,12 @@ func (p *Packager) InTouch(now timeline.Instant) bool {
 
 func (p *Packager) live(s *peer) bool { return s != nil && p.since(s.echoed) <= liveFor }
 
-// storesInArrears reports whether two of the channel's stores have said that they are short of time.
+// storesWithBacklog reports whether two of the channel's stores have said that they are short of time.
 // It then asks less of them, since questions only lengthen the queues that hold its rows up.
-func (ch *channel) storesInArrears() bool {
+func (ch *channel) storesWithBacklog() bool {
 	var sites outcome.SiteSet
 	for _, s := range ch.voters(ch.view.Edge + 1) {
-		if s.inArrears && ch.p.since(s.echoed) < watchedFor {
+		if s.hasBacklog && ch.p.since(s.echoed) < watchedFor {
 			sites = sites.With(s.site)
 		}
 	}
@@ -146,12 +146,12 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 		return false
 	}
 	if !s.isStore && h.Sent != 0 {
-		// A guest's heartbeat is answered with one that needs no answer.
+		// A proxy's heartbeat is answered with one that needs no answer.
 		if s.heard = h.Sent; !s.linked && p.since(s.sentAt) >= heartbeatEvery/2 {
 			p.send(s, nil)
 		}
 	}
-	s.starting, s.inArrears = h.Starting, h.Arrears > 0
+	s.starting, s.hasBacklog = h.Starting, h.BacklogTime > 0
 	// An echo from the future is one of an earlier run's times.
 	if sample := p.since(h.Echo); h.Echo > s.echoed && sample >= 0 {
 		s.echoed = h.Echo

@@ -3,8 +3,8 @@ package packager
 import (
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 func (ch *channel) hearWaypoint(mark outcome.Bookmark) {
@@ -32,8 +32,8 @@ func (ch *channel) findPeriod() {
 // A Period of the live MPD starts after a gap, at a slot that was made during a pause, and at a slot
 // whose setup is not that of the slot before.
 func (ch *channel) markAt(mark outcome.Bookmark, n timeline.Slot) (outcome.Bookmark, bool) {
-	if mark.Below < ch.floor.Below {
-		mark = ch.floor
+	if mark.Below < ch.lowWatermark.Below {
+		mark = ch.lowWatermark
 	}
 	known, setup := n, mark.Setup // every row from known to n is known and has this setup, and none starts a Period
 	startsAt := func(start timeline.Slot) (outcome.Bookmark, bool) {

@@ -12,8 +12,8 @@ type Status struct {
 	Region    string          `json:"region"`
 	Stores    []StoreStatus   `json:"stores"`
 	Channels  []ChannelStatus `json:"channels"`
-	Visiting  int             `json:"visiting"`  // channels that it follows as a guest
-	Bypassing int             `json:"bypassing"` // those of them whose homes do not deliver
+	Visiting  int             `json:"visiting"`  // channels that it follows as a proxy
+	Bypassing int             `json:"bypassing"` // those of them whose owners do not deliver
 	Questions int64           `json:"questions"` // asked since the start
 	GapSlots  int64           `json:"gap_slots"` // with a gap on any track, among the slots since the start
 }

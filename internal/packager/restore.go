@@ -4,14 +4,14 @@ import (
 	"maps"
 	"math"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // Stores keep a channel's last windows for good, unless they have all lost their disks. An ended
 // channel then has no later slot to list, and its last manifests must come from an archive.
 
-// Unlisted returns the ended channels whose last window reaches below the stores' floor.
+// Unlisted returns the ended channels whose last window reaches below the stores' low watermark.
 func (p *Packager) Unlisted() (channels []*config.Channel) {
 	for _, ch := range p.channelList {
 		if ch.unlisted() {
@@ -23,7 +23,7 @@ func (p *Packager) Unlisted() (channels []*config.Channel) {
 
 func (ch *channel) unlisted() bool {
 	end := ch.cfg.End
-	return end != config.Forever && ch.view.Edge+1 < end && ch.floor.Below > ch.windowFrom(end) && !ch.view.Expired
+	return end != config.Forever && ch.view.Edge+1 < end && ch.lowWatermark.Below > ch.windowFrom(end) && !ch.view.Expired
 }
 
 // Expire gives up listing an Unlisted channel, whose last window has passed the archives' retention.
@@ -42,7 +42,7 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	if ch == nil || !ch.unlisted() || len(rows) == 0 {
 		return
 	}
-	past := &channel{p: p, cfg: ch.cfg, floor: outcome.Outset(rows[0].From), view: View{Inits: maps.Clone(inits)}}
+	past := &channel{p: p, cfg: ch.cfg, lowWatermark: outcome.Outset(rows[0].From), view: View{Inits: maps.Clone(inits)}}
 	for _, row := range rows {
 		past.rows.Set(row.From, row.To, row.Trimmed().Padded(len(ch.cfg.Tracks)).Tracks)
 	}
@@ -54,7 +54,7 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	for name, segment := range inits {
 		v.Inits = v.Inits.With(name, segment)
 	}
-	period, _ := past.markAt(past.floor, window[0].To)
+	period, _ := past.markAt(past.lowWatermark, window[0].To)
 	v.Edge, v.Rows, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, period.PeriodStart, true
 	ch.touch()
 }

@@ -3,14 +3,14 @@ package packager
 import (
 	"testing"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 func TestAnEndedChannelWhoseLastWindowIsNowhereIsNotWaitedFor(t *testing.T) {
 	r := newRig(nil)
-	r.hear("a", r.body(&wire.Floor{Bookmark: outcome.Bookmark{Below: 120}}))
-	r.hear("b", r.body(&wire.Floor{Bookmark: outcome.Bookmark{Below: 120}}))
+	r.hear("a", r.body(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: 120}}))
+	r.hear("b", r.body(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: 120}}))
 	r.hear("a", r.body(&wire.End{Slot: 120, Stage: wire.EndDecided}))
 	for _, cfg := range r.Unlisted() {
 		r.Expire(cfg)

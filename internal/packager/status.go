@@ -3,11 +3,11 @@ package packager
 import (
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
-// Status describes the packager, its stores as it sees them, and the live edge of each channel whose home it is.
+// Status describes the packager, its stores as it sees them, and the live edge of each channel whose owner it is.
 func (p *Packager) Status(now timeline.Instant) Status {
 	p.advance(now)
 	status := Status{Name: p.name, Region: p.region.Name, Questions: p.questions, GapSlots: p.gapSlots}

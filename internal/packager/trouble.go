@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/incident"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -18,8 +18,8 @@ const (
 	creep = 20
 )
 
-// trouble is what a home remembers of a channel for operators. Nothing that is published depends on it.
-// Gaps come from the rows, so a packager that restarts finds them again, back to the stores' floor.
+// trouble is what an owner remembers of a channel for operators. Nothing that is published depends on it.
+// Gaps come from the rows, so a packager that restarts finds them again, back to the stores' low watermark.
 type trouble struct {
 	gaps, late incident.Runs
 	countFrom  timeline.Slot // older gaps were there when this packager came, and are no news
@@ -85,7 +85,7 @@ func (p *Packager) noteUnheard() {
 	}
 }
 
-// Incidents returns a run for each recent trouble of a channel whose home this is, and of its stores.
+// Incidents returns a run for each recent trouble of a channel whose owner this is, and of its stores.
 // With no channel it returns those of all. They are not grouped, since that need not hold the host's lock.
 func (p *Packager) Incidents(only *config.Channel, now timeline.Instant) (all []incident.Incident) {
 	p.advance(now)
@@ -99,13 +99,13 @@ func (p *Packager) Incidents(only *config.Channel, now timeline.Instant) (all []
 			continue
 		}
 		if only != nil {
-			stores = ch.voters(ch.floor.Below)
+			stores = ch.voters(ch.lowWatermark.Below)
 		}
 		for _, run := range ch.trouble.gaps.Since(since) {
-			all = append(all, incident.Of(incident.Gap, ch.cfg.Name, len(ch.homes) == 0, run))
+			all = append(all, incident.Of(incident.Gap, ch.cfg.Name, len(ch.owners) == 0, run))
 		}
 		for _, run := range ch.trouble.late.Since(since) {
-			all = append(all, incident.Of(incident.Late, ch.cfg.Name, len(ch.homes) == 0, run))
+			all = append(all, incident.Of(incident.Late, ch.cfg.Name, len(ch.owners) == 0, run))
 		}
 	}
 	for _, s := range stores {

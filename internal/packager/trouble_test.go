@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/incident"
+	"lockstep/internal/protocol/wire"
 )
 
-func TestAHomeRemembersGapsAndLateSlots(t *testing.T) {
+func TestAnOwnerRemembersGapsAndLateSlots(t *testing.T) {
 	r := newRig(nil)
 	r.cluster.Retention = time.Minute
 	ch, now := r.channelList[0], start

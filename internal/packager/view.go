@@ -3,9 +3,9 @@ package packager
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // Role is how a packager follows a channel.
@@ -13,8 +13,8 @@ type Role uint8
 
 // The roles.
 const (
-	Home       Role = iota
-	Guest           // through its homes
+	Owner      Role = iota
+	Proxy           // through its owners
 	Unfollowed      // nobody has asked for it lately, and its View says nothing
 )
 
@@ -23,8 +23,8 @@ func NoView(cfg *config.Channel) View {
 	return View{Channel: cfg.EndingAt(config.Forever), Edge: cfg.First - 1, FreshUntil: never, Role: Unfollowed}
 }
 
-// Arriving reports whether a guest has yet to hear what its homes know.
-func (v *View) Arriving() bool { return v.Role != Home && len(v.Rows) == 0 && v.FreshUntil == never }
+// Arriving reports whether a proxy has yet to hear what its owners know.
+func (v *View) Arriving() bool { return v.Role != Owner && len(v.Rows) == 0 && v.FreshUntil == never }
 
 // View is what a packager may tell viewers about a channel. Nothing in it changes once published.
 type View struct {

@@ -1,11 +1,11 @@
 package store
 
 import (
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
-// Which tracks a slot has follows from its bench, and is entered as marks on its lead track's
+// Which tracks a slot has follows from its voter set, and is entered as marks on its lead track's
 // outcome. So a store that missed a cluster file cannot see a slot differently. A track
 // that the slot lacks gets an Absent entry in its ledger, which needs no vote and overrides any.
 

@@ -26,7 +26,7 @@ const notDue = time.Duration(math.MaxInt64)
 
 var tickSteps = [ages]int{liveSlots: policy.LiveSteps, oldSlots: policy.OldSteps}
 
-// rest is the least time between two visits by a store in arrears. A visit walks every range in play,
+// rest is the least time between two visits by a store backlogged. A visit walks every range in play,
 // and would otherwise take the more of its time the later it is. News still gets its step at once.
 var rest = [ages]time.Duration{liveSlots: 2 * policy.Chores, oldSlots: policy.Recheck}
 
@@ -76,7 +76,7 @@ func (s *Store) keepAppointments() {
 // visit does what is due on a channel, and returns how many steps that took.
 func (ch *channel) visit(a age) (steps int) {
 	now := ch.s.running()
-	if ch.s.arrears() > 0 {
+	if ch.s.backlogTime() > 0 {
 		ch.restsUntil[a] = now + rest[a]
 	}
 	if a == liveSlots {
@@ -123,11 +123,11 @@ func (ch *channel) inPlay(a age, do func(*track, *openSpan)) {
 		if a == oldSlots {
 			from, to, most = 0, min(live, to), policy.OldRanges
 		}
-		for _, seat := range ch.seats {
-			n, end := max(from, seat.from), min(to, seat.to)
+		for _, membership := range ch.memberships {
+			n, end := max(from, membership.from), min(to, membership.to)
 			for left := most; left > 0 && ch.active(); left-- {
 				i := t.open.Search(n)
-				for i < len(t.open) && t.open[i].From < end && !seat.follows(&t.open[i].Val) {
+				for i < len(t.open) && t.open[i].From < end && !membership.follows(&t.open[i].Val) {
 					i++
 				}
 				if i == len(t.open) || max(n, t.open[i].From) >= end {

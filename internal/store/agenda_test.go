@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -65,7 +65,7 @@ func TestAChannelOfAnotherStoreCostsOneVisitASecond(t *testing.T) {
 	a.Reconfigure(r.cluster, r.now)
 	r.run(TickEvery)
 	for _, ch := range a.channelList {
-		if ch.hasSeat() {
+		if ch.isMember() {
 			continue
 		}
 		if others++; ch.dueAt[liveSlots]-a.running() != policy.IdleChores || ch.dueAt[oldSlots] != notDue {

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/statelog"

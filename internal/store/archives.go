@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -29,18 +29,18 @@ const lasting = wire.Lasting
 type archives struct {
 	reports []report           // at most one for a region
 	terms   []regionTerm       // the same
-	marks   []outcome.Bookmark // every point above the floor that was reported, in order: where the floor may rest
+	marks   []outcome.Bookmark // every point above the low watermark that was reported, in order: where the low watermark may rest
 
 	provisional bool   // the terms were begun on a file with no history, which may not be the cluster's first
 	edition     uint64 // of the last file that the terms have followed; 0 if that is not known
 
 	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
-	relayed     timeline.Slot // a peer's recordedBelow, for a store that has no seat and so gets no reports
+	relayed     timeline.Slot // a peer's recordedBelow, for a store that has no membership and so gets no reports
 
 	awaitsTerms bool                    // the terms hold back what the cluster file would let go
-	peersWords  map[*peer]timeline.Slot // each one's recordedBelow, for a store that has a seat; see letGoByPeers
+	peersWords  map[*peer]timeline.Slot // each one's recordedBelow, for a store that has a membership; see letGoByPeers
 
-	unproven timeline.Slot // so many slots below the floor are still in the ledger; see expire
+	unproven timeline.Slot // so many slots below the low watermark are still in the ledger; see expire
 	emptied  timeline.Slot // an ended channel has no copy below this
 }
 
@@ -66,7 +66,7 @@ type speaker struct {
 	at   time.Duration
 }
 
-// hearPackagerArchived takes a packager's report for its region. A channel's two homes differ by a little, so a
+// hearPackagerArchived takes a packager's report for its region. A channel's two owners differ by a little, so a
 // report counts for less only when a packager's word is new or goes back: the archive may be a restored backup.
 func (ch *channel) hearPackagerArchived(p *peer, m *wire.Archived) {
 	ch.hearArchived(p.place, m)
@@ -92,7 +92,7 @@ func (ch *channel) dropSpeaker(r *report, p *peer) {
 	r.speakers = slices.DeleteFunc(r.speakers, func(s speaker) bool { return s.name == p.name || !ch.s.stillSpeaks(s) })
 }
 
-// hearClaimed stops counting a region's report, until the next, if a home does not find that archive and no other
+// hearClaimed stops counting a region's report, until the next, if an owner does not find that archive and no other
 // speaks for it. One that does shows the fault to be the sender's own. Silence alone puts nothing in doubt.
 func (ch *channel) hearClaimed(p *peer, m *wire.Claimed) {
 	r := ch.archives.reportOf(p.place)
@@ -148,7 +148,7 @@ func (ch *channel) hearArchived(region string, m *wire.Archived) {
 		ch.saveArchives()
 	}
 	at, known := slices.BinarySearchFunc(a.marks, m.Below, func(b outcome.Bookmark, n timeline.Slot) int { return cmp.Compare(b.Below, n) })
-	if !known && m.Below > ch.floor.Below {
+	if !known && m.Below > ch.lowWatermark.Below {
 		a.marks = slices.Insert(a.marks, at, m.Bookmark)
 		ch.save()
 	}
@@ -180,7 +180,7 @@ func (s *Store) meetArchive(region string, id uint64) {
 // countArchives works out once and twice. Two regions that share an archive count as one.
 func (ch *channel) countArchives() {
 	a := &ch.archives
-	if ch.hasSeat() {
+	if ch.isMember() {
 		a.relayed = 0
 	}
 	for i, r := range a.reports {
@@ -309,7 +309,9 @@ func (ch *channel) enough(once, twice timeline.Slot) timeline.Slot {
 }
 
 // archivedBelow returns the slot below which no recording depends on this store.
-func (ch *channel) archivedBelow() timeline.Slot { return max(ch.recordedBelow(), ch.floor.Below) }
+func (ch *channel) archivedBelow() timeline.Slot {
+	return max(ch.recordedBelow(), ch.lowWatermark.Below)
+}
 
 // lateRegions returns the regions for want of whose archives the channel's older slots cannot go. A region is
 // late once it lacks a span that another has followed.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/store/policy"
 )
 

@@ -5,8 +5,8 @@ import (
 	"math"
 
 	"lockstep/internal/base/minheap"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // turn is an open slot's place in a class's queue for one site's bytes.

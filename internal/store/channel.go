@@ -4,19 +4,19 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/cue"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/bench"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
 // channel is a store's state for one channel, whether or not it has a share in it.
 //
 // Invariants: it steps slots and hears messages only while it is active. Once it has an outcome, or has
-// said anything that binds it, its fingerprint never changes and its floor only rises.
+// said anything that binds it, its fingerprint never changes and its low watermark only rises.
 type channel struct {
 	s               *Store
 	id, fingerprint uint64
@@ -29,49 +29,49 @@ type channel struct {
 
 	subscribers []subscriber
 
-	tenures    [outcome.Sites]config.Tenures
-	benches    bench.Chain // empty until the cluster file has had the channel
-	founding   founding
-	seats      []seat
-	token      uint64      // of this life; see bench.Member
-	seized     uint64      // another that it answers to: 0 if it has forgotten no vote on the channel, or one from `recover`
-	renounced  uint64      // a fingerprint under which it left its first seat to another or took part in a succession, and was wiped
-	admissions *admissions // from a record of version 1, until it has benches
-	disputed   bool        // a peer founded the channel with another store of this site
-	reminded   reminder
+	tenures     [outcome.Sites]config.Tenures
+	voterSets   voterset.Chain // empty until the cluster file has had the channel
+	founding    founding
+	memberships []membership
+	token       uint64      // of this incarnation; see bench.Member
+	seized      uint64      // another that it answers to: 0 if it has forgotten no vote on the channel, or one from `recover`
+	renounced   uint64      // a fingerprint under which it left its first membership to another or took part in a reconfiguration, and was wiped
+	admissions  *admissions // from a record of version 1, until it has voter sets
+	disputed    bool        // a peer founded the channel with another store of this site
+	reminded    reminder
 
 	heldBelow   timeline.Slot // it abstains from lower slots, or 0; see holdback.go
 	guessedGain *gain         // set while heldBelow allows for any time that the source may have
 	settling    settling
 	uncompared  uncompared
 
-	succession    bench.Record  // on the last bench
-	promisedAt    time.Duration // running time
-	joiners       [outcome.Sites]joiner
-	standoffUntil time.Duration // a peer waits for a seat, as it does itself
-	refusedSince  time.Duration // running time; see noteRefusal
-	ending        ending
-	legacy        legacy
-	ladder        ladderTurns
-	cues          *cue.Board // nil while it knows of no ad break
+	reconfiguration voterset.Record // on the last voter set
+	promisedAt      time.Duration   // running time
+	joiners         [outcome.Sites]joiner
+	standoffUntil   time.Duration // a peer waits for a membership, as it does itself
+	refusedSince    time.Duration // running time; see noteRefusal
+	ending          ending
+	legacy          legacy
+	ladder          ladderTurns
+	cues            *cue.Board // nil while it knows of no ad break
 
-	segment     time.Duration
-	clock       timeline.Clock
-	feeder      feeder
-	shunning    shunning
-	pairRoom    pairRoom
-	owing       owing
-	lagging     lagging
-	bearings    bearings
-	savedOffset time.Duration
-	opened      timeline.Slot // every slot of its seats below this is open or decided
-	leases      []lease
-	resumed     shortWindow
+	segment          time.Duration
+	clock            timeline.Clock
+	progressSource   progressSource
+	ejecting         ejecting
+	pairRoom         pairRoom
+	pendingSlots     pendingSlots
+	lagging          lagging
+	peerClockOffsets peerClockOffsets
+	savedOffset      time.Duration
+	opened           timeline.Slot // every slot of its memberships below this is open or decided
+	leases           []lease
+	resumed          shortWindow
 
-	floor    outcome.Bookmark
-	archives archives
-	namedAt  time.Duration    // when the cluster file last had the channel
-	recalled outcome.Bookmark // the highest floor that a packager gave in a recovery
+	lowWatermark outcome.Bookmark
+	archives     archives
+	namedAt      time.Duration    // when the cluster file last had the channel
+	recalled     outcome.Bookmark // the highest low watermark that a packager gave in a recovery
 
 	dueAt      [ages]time.Duration // its place in each agenda
 	restsUntil [ages]time.Duration
@@ -80,14 +80,14 @@ type channel struct {
 	choresAt   time.Duration // running time
 	askedAt    time.Duration
 
-	floorAskedAt time.Duration
-	unrepaired   int
+	lowWatermarkAskedAt time.Duration
+	unrepaired          int
 }
 
 func (s *Store) channel(id uint64) *channel {
 	ch := s.channels[id]
 	if ch == nil {
-		ch = &channel{s: s, id: id, feeder: s.newFeeder(), askedAt: never, floorAskedAt: never, namedAt: s.now.Mono, dueAt: [ages]time.Duration{notDue, notDue}}
+		ch = &channel{s: s, id: id, progressSource: s.newProgressSource(), askedAt: never, lowWatermarkAskedAt: never, namedAt: s.now.Mono, dueAt: [ages]time.Duration{notDue, notDue}}
 		ch.reconsider()
 		s.channels[id], s.channelList = ch, append(s.channelList, ch)
 	}
@@ -124,22 +124,22 @@ func (ch *channel) configure(cfg *config.Channel) {
 	ch.agreed = ch.agreed || ch.isBound()
 	c := &ch.clock
 	c.Epoch, c.Segment, c.MaxSkew = cfg.Epoch, ch.segment, s.cluster.MaxSourceSkew
-	if ch.floor.Below <= cfg.First {
-		ch.floor = outcome.Outset(cfg.First)
+	if ch.lowWatermark.Below <= cfg.First {
+		ch.lowWatermark = outcome.Outset(cfg.First)
 	}
 	for site := range ch.tenures {
 		ch.tenures[site] = s.cluster.Tenures(outcome.Site(site), cfg)
 	}
 	ch.drawLines()
-	if len(ch.benches) == 0 {
+	if len(ch.voterSets) == 0 {
 		// Only a store that has forgotten something since a channel began can have voted on it if its disk lacks it.
 		// A channel that is changed before it starts, as when its start is put off, begins afresh.
 		afresh := differs && !s.hindsight.outdated && ch.slot() < cfg.First && fingerprint != ch.renounced
 		ch.found(isNew && (s.history.Now.Incarnation == 0 || s.hindsight.predates(cfg)) || afresh)
 	}
-	ch.drawSeats()
-	ch.meetHomes()
-	ch.markAbsent(ch.floor.Below, config.Forever)
+	ch.drawMemberships()
+	ch.meetOwners()
+	ch.markAbsent(ch.lowWatermark.Below, config.Forever)
 	if e := &ch.ending; e.planned != cfg.End { // a file that changes something else must not put the end off
 		e.planned, e.voteFrom = cfg.End, s.now.Mono+policy.MaxLease
 	}
@@ -149,15 +149,15 @@ func (ch *channel) configure(cfg *config.Channel) {
 
 // isBound reports whether the store has an outcome of the channel, or has said anything that binds it.
 func (ch *channel) isBound() bool {
-	floorHasRisen := ch.floor != outcome.Bookmark{} && ch.floor != outcome.Outset(ch.floor.Below)
-	return floorHasRisen || ch.votedToEnd() || ch.ending.decided != 0 || slices.ContainsFunc(ch.tracks, func(t *track) bool {
+	lowWatermarkHasRisen := ch.lowWatermark != outcome.Bookmark{} && ch.lowWatermark != outcome.Outset(ch.lowWatermark.Below)
+	return lowWatermarkHasRisen || ch.votedToEnd() || ch.ending.decided != 0 || slices.ContainsFunc(ch.tracks, func(t *track) bool {
 		return len(t.ledger) > 0 || t.reach(func(r *openRange) bool { return r.Mine().Binding() }) > beforeAll
 	})
 }
 
 // greet draws a word about the channel from each peer, until one has shown that it has the same one.
 func (ch *channel) greet() {
-	for _, p := range ch.seatAt(ch.slot()).peers {
+	for _, p := range ch.membershipAt(ch.slot()).peers {
 		if !ch.agreed && ch.s.live(p) {
 			ch.tell(p, &wire.Want{From: beforeAll, To: beforeAll + 1})
 		}
@@ -166,7 +166,7 @@ func (ch *channel) greet() {
 
 // wipe drops what was done under a mistaken configuration. It never drops an offer, promise or vote,
 // since the store could come back to that configuration and make another. So that a mistake can still
-// be mended, a store binds itself to nothing until a peer has agreed on the channel.
+// be repaired, a store binds itself to nothing until a peer has agreed on the channel.
 func (ch *channel) wipe() bool {
 	if ch.isBound() {
 		return false
@@ -175,10 +175,10 @@ func (ch *channel) wipe() bool {
 		t.closeRanges(beforeAll, config.Forever, outcome.Value{})
 	}
 	ch.dropSuspects()
-	if len(ch.benches) > 0 && (ch.benches.Last().Number > 0 || ch.succession.Sealed() || ch.founding.leftToAnother()) {
+	if len(ch.voterSets) > 0 && (ch.voterSets.Last().Number > 0 || ch.reconfiguration.Sealed() || ch.founding.leftToAnother()) {
 		ch.renounced = ch.fingerprint
 	}
-	*ch = channel{s: ch.s, id: ch.id, renounced: ch.renounced, feeder: ch.feeder, askedAt: never, floorAskedAt: never, dueAt: ch.dueAt}
+	*ch = channel{s: ch.s, id: ch.id, renounced: ch.renounced, progressSource: ch.progressSource, askedAt: never, lowWatermarkAskedAt: never, dueAt: ch.dueAt}
 	ch.s.commits.checkpointDue = true
 	return true
 }
@@ -186,7 +186,7 @@ func (ch *channel) wipe() bool {
 // chores is what a channel does whether or not it has open slots.
 func (ch *channel) chores() {
 	ch.choresAt = ch.s.running() + policy.IdleChores
-	ch.moveFloor()
+	ch.moveLowWatermark()
 	if !ch.active() {
 		return
 	}
@@ -194,19 +194,19 @@ func (ch *channel) chores() {
 	ch.reviewHold()
 	ch.pursueFounding()
 	ch.askForLegacy()
-	if !ch.hasSeat() || ch.archives.awaitsTerms {
-		ch.askForFloor()
+	if !ch.isMember() || ch.archives.awaitsTerms {
+		ch.askForLowWatermark()
 	}
-	if !ch.hasSeat() {
+	if !ch.isMember() {
 		return
 	}
 	ch.aim()
 	ch.choresAt = ch.s.running() + policy.Chores
 	ch.watchRoom()
 	ch.openExpired()
-	ch.tellShuns()
+	ch.tellEjections()
 	ch.watchRelief()
-	ch.tellOwing()
+	ch.tellPendingSlots()
 	ch.compareInputs()
 	ch.subscribe()
 	for _, t := range ch.tracks {
@@ -218,7 +218,7 @@ func (ch *channel) chores() {
 		ch.askedAt = ch.s.now.Mono
 		ch.greet()
 		ch.compareOutcomes()
-		ch.pursueSuccession()
+		ch.pursueReconfiguration()
 	}
 	if (ch.clock.Offset - ch.savedOffset).Abs() > ch.segment/4 {
 		ch.save()

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
-func TestAnArchiveCountsUntilAHomeMissesItAndNoOtherSpeaksForIt(t *testing.T) {
+func TestAnArchiveCountsUntilAnOwnerMissesItAndNoOtherSpeaksForIt(t *testing.T) {
 	r := filled(t, 3)
 	ch := r.hosts[0].news()
 	first, second := &peer{name: "first", place: "north"}, &peer{name: "second", place: "north"}
@@ -40,12 +40,12 @@ func TestAnArchiveCountsUntilAHomeMissesItAndNoOtherSpeaksForIt(t *testing.T) {
 
 func TestALostArchiveDoesNotCountForARemovedChannel(t *testing.T) {
 	r := filled(t, 3)
-	a, home := r.hosts[0], &peer{name: "first", place: "north"}
+	a, owner := r.hosts[0], &peer{name: "first", place: "north"}
 	removed := a.channel(99)
 	removed.hearArchived("north", archivedTo(120, 1))
 	removed.hearArchived("south", archivedTo(120, 2))
 	for i, message := range []wire.Message{archivedTo(120, 1), &wire.Claimed{}, archivedTo(120, 1)} {
-		a.news().hearPackager(home, message)
+		a.news().hearPackager(owner, message)
 		if removed.countArchives(); (removed.recordedBelow() == 120) != (i != 1) {
 			t.Errorf("after message %d, two archives count below %d", i, removed.recordedBelow())
 		}
@@ -56,7 +56,7 @@ func TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt(t *testing.T) {
 	for _, archived := range []timeline.Slot{105, 106} {
 		r := afterOneSlot(t)
 		r.addChannels(1)
-		other, ended, home := r.cluster.Channels[1], *r.ch, &peer{name: "first", place: "north"}
+		other, ended, owner := r.cluster.Channels[1], *r.ch, &peer{name: "first", place: "north"}
 		with := func(channels ...*config.Channel) {
 			next := *r.cluster
 			next.Channels, next.Edition = channels, next.Edition+1
@@ -71,8 +71,8 @@ func TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt(t *testing.T) {
 		r.archive("north", archived, 1)
 		with(other)
 		for _, h := range r.hosts {
-			h.channels[other.ID()].hearPackager(home, archivedTo(100, 1))
-			h.channels[other.ID()].hearPackager(home, &wire.Claimed{})
+			h.channels[other.ID()].hearPackager(owner, archivedTo(100, 1))
+			h.channels[other.ID()].hearPackager(owner, &wire.Claimed{})
 		}
 		r.run(10 * time.Second)
 		for _, h := range r.hosts {
@@ -88,18 +88,18 @@ func TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt(t *testing.T) {
 func TestADoubtOnOneChannelLeavesTheOthersCounted(t *testing.T) {
 	r := afterOneSlot(t)
 	r.addChannels(1)
-	a, home := r.hosts[0], &peer{name: "first", place: "north"}
+	a, owner := r.hosts[0], &peer{name: "first", place: "north"}
 	a.Reconfigure(r.cluster, r.now)
 	sick, well, removed := a.news(), a.channels[r.cluster.Channels[1].ID()], a.channel(99)
 	for _, ch := range []*channel{sick, well} {
-		ch.hearPackager(home, archivedTo(101, 1))
+		ch.hearPackager(owner, archivedTo(101, 1))
 	}
 	removed.hearArchived("north", archivedTo(101, 1))
-	sick.hearPackager(home, &wire.Claimed{})
+	sick.hearPackager(owner, &wire.Claimed{})
 	if removed.countArchives(); sick.recordedBelow() != 0 || well.recordedBelow() != 101 || removed.recordedBelow() != 101 {
 		t.Errorf("the archive counts below %d, %d and %d; want 0, 101 and 101", sick.recordedBelow(), well.recordedBelow(), removed.recordedBelow())
 	}
-	well.hearPackager(home, &wire.Claimed{})
+	well.hearPackager(owner, &wire.Claimed{})
 	if removed.countArchives(); removed.recordedBelow() != 0 {
 		t.Error("with every channel in doubt, the archive counts for a removed one")
 	}

@@ -1,8 +1,8 @@
 package store
 
 import (
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // Archives record whole spans, in order, so nothing from a channel's first undecided span on can be freed before that
@@ -30,11 +30,11 @@ func (s *Store) CanWait(ref Ref) bool {
 	return first <= ch.slotAt(ch.now()-s.since(s.disk.refusedAt)) && ch.spanOf(ref.Slot) > ch.spanOf(first) && ref.Slot < ch.overdueBelow()
 }
 
-// firstUndecided returns the first slot that some track has yet to decide, in the seat of slot n.
+// firstUndecided returns the first slot that some track has yet to decide, in the membership of slot n.
 func (ch *channel) firstUndecided(n timeline.Slot) timeline.Slot {
 	first := config.Forever
 	for _, t := range ch.tracks {
-		hole, _ := t.ledger.Hole(max(ch.archivedBelow(), ch.seatAt(n).from), config.Forever)
+		hole, _ := t.ledger.Hole(max(ch.archivedBelow(), ch.membershipAt(n).from), config.Forever)
 		first = min(first, hole)
 	}
 	return first

@@ -3,8 +3,8 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/cluster/witness"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store/policy"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // Begin says that this site's encoder has started to upload a slot. If keep is false the bytes are
@@ -22,20 +22,20 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	ch, n := t.ch, ref.Slot
 	earliest := ch.slotAt(ch.hostNow()-s.cluster.MaxSourceSkew) - 1
 	switch {
-	case n > ch.latestUpload(), n < min(earliest, ch.floor.Below, ch.liveFrom()):
+	case n > ch.latestUpload(), n < min(earliest, ch.lowWatermark.Below, ch.liveFrom()):
 		return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps count from the channel's epoch, %s",
 			ErrOutOfTime, n, ch.slot(), ch.cfg.Epoch.UTC().Format(time.RFC3339))
-	case n >= ch.cfg.End && ch.ending.decided == 0 && ch.late(ch.cfg.End-1) > 0 && ch.seatAt(ch.cfg.End-1).mine:
+	case n >= ch.cfg.End && ch.ending.decided == 0 && ch.late(ch.cfg.End-1) > 0 && ch.membershipAt(ch.cfg.End-1).mine:
 		return false, ErrMayGoOn // it may have missed a file that puts the end off
 	case n >= ch.cfg.End:
 		return false, nil
-	case n >= ch.floor.Below && !ch.seatAt(n).mine:
+	case n >= ch.lowWatermark.Below && !ch.membershipAt(n).mine:
 		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, s.cluster.Tenures(s.site, ch.cfg).At(n).Store)
 	}
 	if !t.isText() {
 		ch.noteInput()
 	}
-	if n < ch.floor.Below {
+	if n < ch.lowWatermark.Below {
 		return false, nil // it is input all the same: the source may have jumped back so far
 	}
 	if n >= ch.slot()-2 && t.inStep(n) {
@@ -95,7 +95,7 @@ func (s *Store) OutOfSight(ref Ref) bool {
 		return errors.Is(err, ErrNotMine)
 	}
 	ch, n := t.ch, ref.Slot
-	return n > ch.latestUpload() || n >= ch.floor.Below && !ch.seatAt(n).mine
+	return n > ch.latestUpload() || n >= ch.lowWatermark.Below && !ch.membershipAt(n).mine
 }
 
 // Complete takes this site's copy of a slot, which must be durable, and the init segment that it decodes with.
@@ -126,7 +126,7 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 		return
 	}
 	s.counters.Short++
-	t.spoil(ref.Slot)
+	t.markIncomplete(ref.Slot)
 	*t.upload(ref.Slot) = upload{}
 	if e := t.ledger.At(ref.Slot); e != nil && e.To == e.From+1 && e.Val.own == ownAbsent {
 		e.Val.own = ownShort
@@ -137,13 +137,13 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 	}
 }
 
-// Refused says that the store could not keep an upload. That rules nothing out: the feeder may still owe the slot.
+// Refused says that the store could not keep an upload. That rules nothing out: the progress source may still owe the slot.
 func (s *Store) Refused(ref Ref, now timeline.Instant) {
 	s.advance(now)
 	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
 		*t.upload(ref.Slot) = upload{}
 		if ref.Slot >= t.ch.slot()-t.ch.window() {
-			t.ch.feeder.refusedAt = s.now.Mono
+			t.ch.progressSource.refusedAt = s.now.Mono
 		}
 	}
 }
@@ -214,7 +214,7 @@ func (t *track) undecided(n, horizon timeline.Slot) *openSpan {
 
 // awaits reports whether slot n is this store's, and it has still to learn the outcome.
 func (t *track) awaits(n timeline.Slot) bool {
-	return n >= t.ch.floor.Below && t.ch.seatAt(n).mine && t.ledger.At(n) == nil
+	return n >= t.ch.lowWatermark.Below && t.ch.membershipAt(n).mine && t.ledger.At(n) == nil
 }
 
 // keep records a durable copy if it is, or may become, the chosen one.
@@ -235,10 +235,10 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 		}
 		return
 	}
-	if n < t.ch.floor.Below || n >= t.mediaEnd(t.ch.horizon()) {
+	if n < t.ch.lowWatermark.Below || n >= t.mediaEnd(t.ch.horizon()) {
 		return
 	}
-	sp := t.rangeAt(n, n+1) // in any seat, since the store may have lost its own while the copy came
+	sp := t.rangeAt(n, n+1) // in any membership, since the store may have lost its own while the copy came
 	r := &sp.Val
 	if isOwn {
 		r.own, r.ownValue = ownComplete, c.Value

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/cue"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/wire"
 )
 
 // Ad breaks are decided with the lead track, as the slate is. A store passes on each signal as it hears it, and
@@ -51,7 +51,7 @@ func (ch *channel) hearSignals(all []cue.Signal) {
 		return
 	}
 	ch.s.commits.next.records = ch.appendSignals(ch.s.commits.next.records)
-	for _, p := range ch.seatAt(ch.slot()).peers {
+	for _, p := range ch.membershipAt(ch.slot()).peers {
 		ch.tell(p, &wire.Signals{All: news})
 	}
 }
@@ -93,7 +93,7 @@ func (t *track) tellSignals(p *peer, n timeline.Slot) {
 	if ch.cues == nil {
 		return
 	}
-	bears := t == ch.lead() || ch.feeder.From == "" && !t.isText() && ch.lead().awaits(n)
+	bears := t == ch.lead() || ch.progressSource.From == "" && !t.isText() && ch.lead().awaits(n)
 	if bears && ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
 		ch.tell(p, &wire.Signals{All: ch.cues.Signals()})
 	}

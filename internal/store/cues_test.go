@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/cue"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/cue"
 )
 
 // signal gives a host a cue that was sent so long after the start of slot 105, for a break of 2 s in that slot and the next.
@@ -46,7 +46,7 @@ func TestABreakWhoseCueAndCancelBothTrailIsNotListed(t *testing.T) {
 	}
 }
 
-func TestStoresThatForgotACancelListNoBreakThatIsOver(t *testing.T) {
+func TestStoresThatLostStateACancelListNoBreakThatIsOver(t *testing.T) {
 	r := newTrio(t)
 	r.slotsWithBreaks(100, 104)
 	r.hosts[1].signal(scte35.Out, -4*time.Second)

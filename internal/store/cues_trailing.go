@@ -4,57 +4,57 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
-// An encoder that makes no statements may put a cue, or its cancel, in any track's upload, and a decided break never
+// An encoder that makes no progress reports may put a cue, or its cancel, in any track's upload, and a decided break never
 // changes. So a site offers a slot of the lead track, or proposes its gap, only once the slot's other tracks have come to some
 // site, or will not. No row is listed before then anyway. Subtitles are not waited for, since they wait for the lead.
 
 // owing is each site's last word on what its encoder owes, this one's included.
-type owing [outcome.Sites]struct {
-	tracks []wire.Owed
+type pendingSlots [outcome.Sites]struct {
+	tracks []wire.Pending
 	at     time.Duration // only this site's
 }
 
-// tellOwing tells the peers which uploads may yet bring cues here, if that is news or is due again.
-func (ch *channel) tellOwing() {
-	var tracks []wire.Owed
-	if ch.feeder.From == "" && !ch.feederGone(false) {
-		for i, owed := range ch.feeder.Owed {
-			if t := ch.track(uint8(i)); len(owed) > 0 && t != nil && t != ch.lead() && !t.isText() {
-				tracks = append(tracks, make([]wire.Owed, i+1-len(tracks))...)
-				tracks[i] = wire.Owed{From: owed[0].From, To: owed[len(owed)-1].To}
+// tellPendingSlots tells the peers which uploads may yet bring cues here, if that is news or is due again.
+func (ch *channel) tellPendingSlots() {
+	var tracks []wire.Pending
+	if ch.progressSource.From == "" && !ch.progressSourceGone(false) {
+		for i, pending := range ch.progressSource.Pending {
+			if t := ch.track(uint8(i)); len(pending) > 0 && t != nil && t != ch.lead() && !t.isText() {
+				tracks = append(tracks, make([]wire.Pending, i+1-len(tracks))...)
+				tracks[i] = wire.Pending{From: pending[0].From, To: pending[len(pending)-1].To}
 			}
 		}
 	}
-	said := &ch.owing[ch.s.site]
-	if slices.Equal(tracks, said.tracks) && (tracks == nil || ch.s.since(said.at) < policy.ShunRepeat) {
+	said := &ch.pendingSlots[ch.s.site]
+	if slices.Equal(tracks, said.tracks) && (tracks == nil || ch.s.since(said.at) < policy.EjectionRepeat) {
 		return
 	}
 	said.tracks, said.at = tracks, ch.s.now.Mono
-	for _, p := range ch.seatAt(ch.slot()).peers {
+	for _, p := range ch.membershipAt(ch.slot()).peers {
 		if ch.s.live(p) {
-			ch.tell(p, &wire.Owing{Tracks: tracks})
+			ch.tell(p, &wire.PendingSlots{Tracks: tracks})
 		}
 	}
 }
 
-// hearOwing takes a peer's word. An adapter owes up to two segments past its own clock, which trails with its pictures
+// hearPendingSlots takes a peer's word. An adapter owes up to two segments past its own clock, which trails with its pictures
 // if it has no sound. So a range that ends about now is counted by this site's clock. One that ends earlier is a backlog's,
 // or trails by too much to be listed.
-func (ch *channel) hearOwing(p *peer, m *wire.Owing) {
+func (ch *channel) hearPendingSlots(p *peer, m *wire.PendingSlots) {
 	now := ch.slot()
 	for i := range m.Tracks {
-		if owed := &m.Tracks[i]; owed.From < owed.To && owed.To >= now-ch.cfg.Slots(1) {
-			owed.To = max(owed.To, now+ch.cfg.Slots(2))
+		if pending := &m.Tracks[i]; pending.From < pending.To && pending.To >= now-ch.cfg.Slots(1) {
+			pending.To = max(pending.To, now+ch.cfg.Slots(2))
 		}
 	}
-	ch.owing[p.site].tracks = m.Tracks
+	ch.pendingSlots[p.site].tracks = m.Tracks
 }
 
 // awaitsCues reports whether more cues for a range of the lead track may be on their way.
@@ -90,18 +90,18 @@ func (t *track) mayBringCues(n timeline.Slot) bool {
 	if own >= ownComplete || givenUp >= 2 || slices.ContainsFunc(records[:], paxos.Record.Offered) {
 		return false
 	}
-	owedHere := t.uploading(n, n+1) || ch.feeder.owes(t.index, n, n+1) && !ch.feederGone(n < ch.liveFrom())
-	return own == ownAbsent && ch.feeder.From == "" && owedHere ||
-		slices.ContainsFunc(ch.seatAt(n).peers[:], func(p *peer) bool { return t.owedAt(p, n) && records[p.site].Stage == paxos.Waiting })
+	pendingHere := t.uploading(n, n+1) || ch.progressSource.owes(t.index, n, n+1) && !ch.progressSourceGone(n < ch.liveFrom())
+	return own == ownAbsent && ch.progressSource.From == "" && pendingHere ||
+		slices.ContainsFunc(ch.membershipAt(n).peers[:], func(p *peer) bool { return t.pendingAt(p, n) && records[p.site].Stage == paxos.Waiting })
 }
 
-// owedAt reports whether a peer's last word was that its encoder owes slot n. That outlasts its silence: it may only be
+// pendingAt reports whether a peer's last word was that its encoder owes slot n. That outlasts its silence: it may only be
 // restarting, and then knows nothing until the next upload, which may be the one with the cue.
-func (t *track) owedAt(p *peer, n timeline.Slot) bool {
+func (t *track) pendingAt(p *peer, n timeline.Slot) bool {
 	if p == nil {
 		return false
 	}
-	said, i := t.ch.owing[p.site], int(t.index)
+	said, i := t.ch.pendingSlots[p.site], int(t.index)
 	return i < len(said.tracks) && said.tracks[i].From <= n && n < said.tracks[i].To
 }
 

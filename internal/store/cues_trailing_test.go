@@ -5,22 +5,22 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/cue"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/wire"
 	"lockstep/test/openbug"
 )
 
 // adaptUntil runs to the end of slot n, while the ingest adapters of some hosts state the time and owe that.
-func (r *trio) adaptUntil(n timeline.Slot, fed []*host, owed [][]Slots) {
+func (r *trio) adaptUntil(n timeline.Slot, fed []*host, pending [][]Slots) {
 	for _, h := range r.hosts {
 		h.Dismiss("encoder")
 	}
 	for r.now.Wall.Before(r.ch.Start(n + 1)) {
 		r.run(TickEvery)
 		for _, h := range fed {
-			h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: owed}, r.now)
+			h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: pending}, r.now)
 		}
 	}
 }
@@ -143,8 +143,8 @@ func TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes(t *testing.T) {
 	for _, dies := range []bool{false, true} {
 		r := newTextTrio(t)
 		slow := r.hosts[2:]
-		owed := [][]Slots{picturesTrack: {{103, 120}}}
-		r.adaptUntil(103, slow, owed)
+		pending := [][]Slots{picturesTrack: {{103, 120}}}
+		r.adaptUntil(103, slow, pending)
 		if r.send(103, r.hosts, soundTrack); dies {
 			slow[0].losing, r.hosts, slow = true, r.hosts[:2], nil
 		}
@@ -152,7 +152,7 @@ func TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes(t *testing.T) {
 		for end := r.ch.Start(106).Add(10 * TickEvery); r.now.Wall.Before(end); {
 			r.run(TickEvery)
 			for _, h := range slow {
-				h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: owed}, r.now)
+				h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: pending}, r.now)
 			}
 			sound, pictures := ch.lead().awaits(103), ch.tracks[picturesTrack].awaits(103)
 			if late := ch.late(103); sound && !pictures || !sound && late <= ch.segment {
@@ -178,8 +178,8 @@ func TestSoundThatWaitsForPicturesIsNeverGivenUp(t *testing.T) {
 	}
 }
 
-// owedOnlyAtC runs to the end of slot 105, whose sound a and b get. Only c is owed its pictures.
-func owedOnlyAtC(t *testing.T, cutOff bool) (r *trio, c *host) {
+// pendingOnlyAtC runs to the end of slot 105, whose sound a and b get. Only c is pending its pictures.
+func pendingOnlyAtC(t *testing.T, cutOff bool) (r *trio, c *host) {
 	r = newTextTrio(t)
 	for n := timeline.Slot(103); n < 105; n++ {
 		r.adaptUntil(n, r.hosts, nil)
@@ -206,7 +206,7 @@ func (r *trio) listsBreakWithPictures() bool {
 func TestABreakInTrailingPicturesOutlivesARestartOfTheOneSiteThatHasThem(t *testing.T) {
 	for _, down := range []time.Duration{200 * time.Millisecond, time.Second, 2200 * time.Millisecond} {
 		for _, trail := range []time.Duration{2500 * time.Millisecond, 3200 * time.Millisecond} {
-			r, c := owedOnlyAtC(t, false)
+			r, c := pendingOnlyAtC(t, false)
 			all := r.hosts
 			r.hosts = all[:2]
 			r.run(down)
@@ -221,7 +221,7 @@ func TestABreakInTrailingPicturesOutlivesARestartOfTheOneSiteThatHasThem(t *test
 }
 
 func TestABreakInTrailingPicturesIsListedThoughItsOwnMessageIsLost(t *testing.T) {
-	r, c := owedOnlyAtC(t, false)
+	r, c := pendingOnlyAtC(t, false)
 	r.run(time.Second)
 	c.losing = true
 	c.signal(scte35.Out, 0)
@@ -231,8 +231,8 @@ func TestABreakInTrailingPicturesIsListedThoughItsOwnMessageIsLost(t *testing.T)
 	}
 }
 
-func TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWereOwed(t *testing.T) {
-	r, c := owedOnlyAtC(t, true)
+func TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWerePending(t *testing.T) {
+	r, c := pendingOnlyAtC(t, true)
 	r.run(time.Second)
 	c.losing = false
 	if c.signal(scte35.Out, 0); !r.listsBreakWithPictures() {
@@ -240,7 +240,7 @@ func TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWereOwed(t *tes
 	}
 }
 
-// Its clock follows its pictures, so what it last said that it owed ends short of the slot that is being made.
+// Its clock follows its pictures, so what it last said that it pending ends short of the slot that is being made.
 func TestABreakOutlivesARestartOfASiteThatHasOnlyTrailingPictures(t *testing.T) {
 	r := newTextTrio(t)
 	for n := timeline.Slot(103); n < 105; n++ {
@@ -249,9 +249,9 @@ func TestABreakOutlivesARestartOfASiteThatHasOnlyTrailingPictures(t *testing.T) 
 	}
 	all, c := r.hosts, r.hosts[2]
 	for end := r.now.Wall.Add(600 * time.Millisecond); r.now.Wall.Before(end); r.run(TickEvery) {
-		behind := r.now.Wall.Sub(r.ch.Epoch) - 2700*time.Millisecond
-		current := r.ch.Segment.Into(behind)
-		c.State(r.ch, Statement{Now: behind, Owed: [][]Slots{picturesTrack: {{current, current + 2}}}}, r.now)
+		overloaded := r.now.Wall.Sub(r.ch.Epoch) - 2700*time.Millisecond
+		current := r.ch.Segment.Into(overloaded)
+		c.State(r.ch, ProgressReport{Now: overloaded, Pending: [][]Slots{picturesTrack: {{current, current + 2}}}}, r.now)
 	}
 	r.hosts = all[:2]
 	r.run(300 * time.Millisecond)
@@ -267,14 +267,14 @@ func TestABreakOutlivesARestartOfASiteThatHasOnlyTrailingPictures(t *testing.T) 
 
 // Its clock is far behind, or it has died and its last word has run out.
 func TestSoundDoesNotWaitForASiteWhosePicturesCannotComeInTime(t *testing.T) {
-	for name, f := range map[string]struct{ owedTo, lastWord timeline.Slot }{"far behind": {102, 106}, "dead": {104, 103}} {
+	for name, f := range map[string]struct{ pendingTo, lastWord timeline.Slot }{"far behind": {102, 106}, "dead": {104, 103}} {
 		r := newTextTrio(t)
 		fed, c := r.hosts[:2], r.hosts[2]
 		r.adaptUntil(f.lastWord-1, r.hosts, nil)
 		r.hosts = fed
 		for _, h := range fed {
 			ch := h.news()
-			ch.hearOwing(h.peers[c.name], &wire.Owing{Tracks: []wire.Owed{picturesTrack: {From: 100, To: f.owedTo}}})
+			ch.hearPendingSlots(h.peers[c.name], &wire.PendingSlots{Tracks: []wire.Pending{picturesTrack: {From: 100, To: f.pendingTo}}})
 		}
 		r.adaptUntil(106, fed, nil)
 		r.send(106, fed, soundTrack)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
@@ -15,10 +15,10 @@ import (
 // unless another site's encoder is back. From then on it is waited for as an absent site is.
 
 // unheardEncoder returns the channel's encoder, if that is cut off and has yet to speak of the channel: the store has
-// restarted, or the channel is new. The adapter's word does not count at first, since uploads may be back before statements.
+// restarted, or the channel is new. The adapter's word does not count at first, since uploads may be back before progress reports.
 func (ch *channel) unheardEncoder() string {
-	s, f := ch.s, &ch.feeder
-	if len(s.lines.silent) == 0 || !ch.cfg.IsCutByCluster() || f.From != "" || f.heard && s.ranSince(f.firstAt) >= FirstStatement {
+	s, f := ch.s, &ch.progressSource
+	if len(s.lines.silent) == 0 || !ch.cfg.IsCutByCluster() || f.From != "" || f.heard && s.ranSince(f.firstAt) >= FirstProgressReport {
 		return ""
 	}
 	if encoder := s.cluster.EncoderOf(s.site, ch.cfg); s.isCutOff(encoder) {
@@ -30,13 +30,13 @@ func (ch *channel) unheardEncoder() string {
 // resentFrom returns the first slot that an encoder which is gone but has not hung up may still have, if there is such an encoder.
 func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
 	encoder := ch.unheardEncoder()
-	if ch.feeder.From != "" && ch.feederGone(true) {
-		encoder = ch.feeder.From
+	if ch.progressSource.From != "" && ch.progressSourceGone(true) {
+		encoder = ch.progressSource.From
 	}
 	if encoder == "" {
 		return 0, false
 	}
-	keep := policy.StalledFeeder
+	keep := policy.StalledProgressSource
 	for _, e := range ch.s.cluster.Sites[ch.s.site].Encoders {
 		if e.Name == encoder {
 			keep = cmp.Or(e.Keep, keep)
@@ -58,11 +58,11 @@ func (t *track) mayBeKept(sp *openSpan) bool {
 
 // watchRelief keeps count of how long the channel has had an encoder on time at another site, without a break.
 func (ch *channel) watchRelief() {
-	f := &ch.feeder
+	f := &ch.progressSource
 	relief := time.Duration(0)
 	for site := range outcome.Site(outcome.Sites) {
 		if ch.onTime(site, ch.slot()) {
-			relief = f.reliefFor + min(ch.s.ranSince(f.reliefAt), policy.IdleChores) // a store with no seat has not been looking
+			relief = f.reliefFor + min(ch.s.ranSince(f.reliefAt), policy.IdleChores) // a store with no membership has not been looking
 		}
 	}
 	f.reliefFor, f.reliefAt = relief, ch.s.running()
@@ -73,5 +73,5 @@ func (ch *channel) watchRelief() {
 func (t *track) relieved(sp *openSpan) bool {
 	ch, others := t.ch, sp.Val.Others()
 	mayBring := func(site outcome.Site) bool { return ch.onTime(site, ch.slot()) && !sp.Val.hasNoCopy(site) }
-	return ch.feeder.reliefFor >= ch.s.cluster.WaitForSite && !slices.ContainsFunc(others[:], mayBring)
+	return ch.progressSource.reliefFor >= ch.s.cluster.WaitForSite && !slices.ContainsFunc(others[:], mayBring)
 }

@@ -4,25 +4,25 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/standin/courier"
+	"lockstep/internal/plan/config"
 	"lockstep/test/openbug"
 )
 
-// cutOff has each site's encoder make its last statement, and returns the trio once slot 101 is being made.
+// cutOff has each site's encoder make its last progress report, and returns the trio once slot 101 is being made.
 func cutOff(t *testing.T) *trio {
 	r := afterOneSlot(t)
 	for _, h := range r.hosts {
-		h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{{{101, 103}}}, From: "encoder"}, r.now)
+		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{101, 103}}}, From: "encoder"}, r.now)
 	}
 	return r
 }
 
 func TestALongCutLosesOnlyWhatTheEncodersHaveDropped(t *testing.T) {
-	for _, keep := range []time.Duration{courier.DefaultKeep, 5 * time.Minute} {
+	for _, keep := range []time.Duration{uploader.DefaultKeep, 5 * time.Minute} {
 		r := cutOff(t)
-		if keep != courier.DefaultKeep {
+		if keep != uploader.DefaultKeep {
 			for i := range r.cluster.Sites {
 				r.cluster.Sites[i].Encoders = []config.Encoder{{Name: "encoder", Keep: keep}}
 			}
@@ -52,7 +52,7 @@ func TestEncodersThatHaveGoneForGoodHoldUpNoSlotOnceAnotherIsOnTime(t *testing.T
 	r.run(6 * time.Minute)
 	back := r.ch.SlotAt(r.now.Wall)
 	for range 30 * time.Second / StateEvery {
-		r.hosts[0].State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+		r.hosts[0].State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
 		r.run(StateEvery)
 		if n := r.ch.SlotAt(r.now.Wall) - 4; n > back+1 && r.stateOf(n) != "gap" {
 			t.Fatalf("three segments after its end, slot %d is %s", n, r.stateOf(n))
@@ -77,12 +77,12 @@ func (r *trio) expectGapsOnlyBelow(kept timeline.Slot) {
 	}
 }
 
-func TestAStatementMadeBeforeAnyFrameSpeaksOnlyOfItsPast(t *testing.T) {
+func TestAProgressReportMadeBeforeAnyFrameSpeaksOnlyOfItsPast(t *testing.T) {
 	r := afterOneSlot(t)
 	for range 20 * time.Second / StateEvery {
 		r.run(StateEvery)
 		for _, h := range r.hosts {
-			h.State(r.ch, Statement{From: "encoder"}, r.now)
+			h.State(r.ch, ProgressReport{From: "encoder"}, r.now)
 		}
 	}
 	last := r.ch.SlotAt(r.now.Wall)
@@ -91,11 +91,11 @@ func TestAStatementMadeBeforeAnyFrameSpeaksOnlyOfItsPast(t *testing.T) {
 	r.expectGapsOnlyBelow(last)
 }
 
-func TestAStatementThatWaitedThroughAPauseDoesNotSpeakOfIt(t *testing.T) {
+func TestAProgressReportThatWaitedThroughAPauseDoesNotSpeakOfIt(t *testing.T) {
 	r := cutOff(t)
 	r.now = timeline.Instant{Mono: r.now.Mono + 20*time.Second, Wall: r.now.Wall.Add(20 * time.Second)}
 	for _, h := range r.hosts {
-		h.State(r.ch, Statement{From: "encoder"}, r.now)
+		h.State(r.ch, ProgressReport{From: "encoder"}, r.now)
 	}
 	r.run(10 * time.Second)
 	r.expectGapsOnlyBelow(101)
@@ -112,16 +112,16 @@ func TestStoresThatRestartInACutWaitAsLongAsTheEncodersKeep(t *testing.T) {
 	r.expectGapsOnlyBelow(101)
 	r.restartAllAfter(time.Second)
 	r.run(time.Minute)
-	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall.Add(-courier.DefaultKeep)) - 1)
+	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall.Add(-uploader.DefaultKeep)) - 1)
 }
 
-func TestUploadsThatComeBeforeStatementsDisownNothingAfterARestart(t *testing.T) {
+func TestUploadsThatComeBeforeProgressReportsDisownNothingAfterARestart(t *testing.T) {
 	r := cutOff(t)
 	r.listEncoders()
 	r.run(time.Minute)
 	r.restartAllAfter(time.Second)
 	r.run(10 * time.Second)
-	r.feed(FirstStatement - time.Second)
+	r.feed(FirstProgressReport - time.Second)
 	r.expectGapsOnlyBelow(101)
 	r.feed(10 * time.Second) // so it is an encoder that makes none
 	r.expectGapsOnlyBelow(r.ch.SlotAt(r.now.Wall))
@@ -139,7 +139,7 @@ func TestStoresThatRestartWaitForNoEncoderThatIsNotCutOff(t *testing.T) {
 		"it is back, and dies while they are down": func(r *trio) {
 			r.run(5 * time.Second)
 			for _, h := range r.hosts {
-				h.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+				h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
 			}
 		},
 		"it has left the cluster file": func(r *trio) {
@@ -247,10 +247,10 @@ func afterLongCut(t *testing.T) *trio {
 }
 
 // runOnTime runs for d while the first sites' encoders are on time with no input. Each owes what is given for it.
-func (r *trio) runOnTime(d time.Duration, owed ...[]Slots) {
+func (r *trio) runOnTime(d time.Duration, pending ...[]Slots) {
 	for end := r.now.Mono + d; r.now.Mono < end; r.run(StateEvery) {
-		for i, slots := range owed {
-			r.hosts[i].State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{slots}}, r.now)
+		for i, slots := range pending {
+			r.hosts[i].State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{slots}}, r.now)
 		}
 	}
 }
@@ -270,10 +270,10 @@ func TestVanishedEncodersAreWaitedForAsASiteIsOnceAnotherIsOnTime(t *testing.T) 
 
 func TestAVanishedEncoderIsWaitedForWhileAnotherStillOwesTheSlot(t *testing.T) {
 	backlog := []Slots{{101, 104}}
-	for _, owed := range [][][]Slots{{backlog}, {nil, backlog}} {
+	for _, pending := range [][][]Slots{{backlog}, {nil, backlog}} {
 		r := afterLongCut(t)
-		if r.runOnTime(r.cluster.WaitForSite+time.Minute, owed...); r.stateOf(102) == "gap" {
-			t.Errorf("with %d encoders back, the slot is a gap", len(owed))
+		if r.runOnTime(r.cluster.WaitForSite+time.Minute, pending...); r.stateOf(102) == "gap" {
+			t.Errorf("with %d encoders back, the slot is a gap", len(pending))
 		}
 	}
 }

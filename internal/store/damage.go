@@ -29,7 +29,7 @@ func (s *Store) boundDamage() {
 }
 
 func (s *Store) endDamage() {
-	if s.Damaged() && s.started() && !s.forgot && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
+	if s.Damaged() && s.started() && !s.lostState && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
 		s.files.media.KeptThrough = 0
 		s.saveDamage()
 		s.log.Info("all that its lost records may have named is repaired")
@@ -42,9 +42,9 @@ func (ch *channel) incomplete() bool {
 		return false
 	}
 	end := min(ch.slotAt(ch.now()-ch.s.since(ch.s.startedAt))+1, ch.cfg.End)
-	for _, seat := range ch.seats {
-		from, to := max(seat.from, ch.floor.Below), min(seat.to, end)
-		if seat.mine && from < to && slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.lacksOutcome(from, to) }) {
+	for _, membership := range ch.memberships {
+		from, to := max(membership.from, ch.lowWatermark.Below), min(membership.to, end)
+		if membership.mine && from < to && slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.lacksOutcome(from, to) }) {
 			return true
 		}
 	}

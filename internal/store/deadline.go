@@ -3,8 +3,8 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
@@ -48,7 +48,7 @@ func (ch *channel) liveFrom() timeline.Slot {
 func (ch *channel) windowFrom() timeline.Slot {
 	together, _ := ch.together()
 	alone := notDue
-	for _, p := range ch.seatAt(ch.slot()).peers {
+	for _, p := range ch.membershipAt(ch.slot()).peers {
 		if p != nil && !ch.s.live(p) {
 			alone = min(alone, ch.s.ranSince(p.readyAt)) // one that only looked in as it started was never there
 		}
@@ -76,15 +76,15 @@ func (t *track) holdsUpPeriod(sp *openSpan) bool {
 func (ch *channel) openExpired() {
 	ch.openText()
 	due := ch.overdueBelow()
-	from := max(ch.opened, ch.floor.Below)
+	from := max(ch.opened, ch.lowWatermark.Below)
 	if due <= from {
 		return
 	}
 	ch.opened = due
 	for _, t := range ch.tracks {
-		for _, seat := range ch.seats {
-			if seat.mine {
-				t.openHoles(max(from, seat.from), min(due, seat.to))
+		for _, membership := range ch.memberships {
+			if membership.mine {
+				t.openHoles(max(from, membership.from), min(due, membership.to))
 			}
 		}
 	}

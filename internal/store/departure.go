@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -46,7 +46,7 @@ func (p place) depart(e *entry, kind step) bool {
 		return false
 	}
 	h := departure{place: p, kind: kind, size: int64(e.Size), beganAt: s.running()}
-	for _, peer := range ch.seatAt(p.slot).peers {
+	for _, peer := range ch.membershipAt(p.slot).peers {
 		if s.live(peer) && !sh.passedOver[peer] {
 			h.asked = h.asked.With(peer.site)
 		}
@@ -70,7 +70,7 @@ func (h *departure) ask() {
 }
 
 func (h *departure) awaited() (peers []*peer) {
-	for _, peer := range h.t.ch.seatAt(h.slot).peers {
+	for _, peer := range h.t.ch.membershipAt(h.slot).peers {
 		if peer != nil && (h.asked &^ h.keepers).Has(peer.site) {
 			peers = append(peers, peer)
 		}
@@ -113,7 +113,7 @@ func (t *track) hearLeaving(p *peer, m *wire.Leaving) {
 		sh.departures = slices.Delete(sh.departures, i, i+1) // of two that would leave, the earlier site may
 	}
 	switch {
-	case !s.started() || s.forgot: // its records may name copies that are gone
+	case !s.started() || s.lostState: // its records may name copies that are gone
 		answer.Full = true
 	case e.held:
 		answer.Keeps = true

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/space"
 )
 
@@ -16,14 +16,14 @@ import (
 //   - it is replaced by another copy of the same bytes, already durable (suspects.go, emptying.go);
 //   - the disk is under pressure, and it is proved to be held elsewhere (shed.go, departure.go).
 //
-// Only the first drops the slot's outcome too. A peer's floor is no proof of any of them.
+// Only the first drops the slot's outcome too. A peer's low watermark is no proof of any of them.
 
 // Room is how full the disk is.
 type Room = space.Room
 
 // keeping is the state of all this.
 type keeping struct {
-	lapse      penalty
+	suspicion  penalty
 	room       Room
 	refusedAt  time.Duration     // when the disk last refused uploads; 0 if it has not
 	archiveIDs map[string]uint64 // by region
@@ -105,7 +105,7 @@ func (s *Store) DiskStatus() DiskStatus {
 		status.GivenUp[step.String()] = d.shedding.givenUp[step]
 	}
 	for _, ch := range s.channelList {
-		if ch.cfg == nil || d.room.Spare >= 0 || !ch.hasSeat() {
+		if ch.cfg == nil || d.room.Spare >= 0 || !ch.isMember() {
 			continue
 		}
 		if regions, late := ch.lateRegions(); late {
@@ -140,7 +140,7 @@ func (ch *channel) hearOfDisk(p *peer, message wire.Message) {
 			t.hearStaying(p, m)
 		}
 	case *wire.Archived:
-		if !ch.hasSeat() {
+		if !ch.isMember() {
 			ch.archives.relayed = m.Below
 		} else {
 			ch.hearLetGo(p, m.Below)

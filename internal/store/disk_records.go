@@ -2,7 +2,7 @@ package store
 
 import (
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/fields"
+	"lockstep/internal/protocol/fields"
 )
 
 // The records of what a store keeps and frees. The numbers and layouts are a released format.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 const (
@@ -153,8 +153,8 @@ func TestWhatIsInsideRetentionReturnsToTwoSites(t *testing.T) {
 	a.press(100)
 	c.press(100)
 	r.run(10 * time.Second)
-	if r.expectCopies(100, 130, 1); len(a.fetched) > 0 || a.news().floor.Below != 100 {
-		t.Fatalf("without room it fetched %d, and its floor is %d", len(a.fetched), a.news().floor.Below)
+	if r.expectCopies(100, 130, 1); len(a.fetched) > 0 || a.news().lowWatermark.Below != 100 {
+		t.Fatalf("without room it fetched %d, and its floor is %d", len(a.fetched), a.news().lowWatermark.Below)
 	}
 	a.SetRoom(Room{})
 	r.run(3 * time.Second)
@@ -171,19 +171,19 @@ func TestFullStoresGoOnWithOneArchiveOnlyOnceTheOtherRegionLeavesTheFile(t *test
 	r.run(time.Minute)
 	r.expectCopies(100, 120, 1)
 	r.expectCopies(120, filledTo, 2)
-	r.expectFloor(100)
+	r.expectLowWatermark(100)
 
 	r.cluster.Regions = r.cluster.Regions[:1]
 	r.run(time.Second)
 	r.expectCopies(100, 120, 0)
-	r.expectFloor(120)
+	r.expectLowWatermark(120)
 }
 
-func (r *trio) expectFloor(want timeline.Slot) {
+func (r *trio) expectLowWatermark(want timeline.Slot) {
 	r.tb.Helper()
 	for _, h := range r.hosts {
-		if floor := h.news().floor.Below; floor != want {
-			r.tb.Fatalf("%s has floor %d; want %d", h.name, floor, want)
+		if lowWatermark := h.news().lowWatermark.Below; lowWatermark != want {
+			r.tb.Fatalf("%s has floor %d; want %d", h.name, lowWatermark, want)
 		}
 	}
 }
@@ -195,8 +195,8 @@ func TestArchivesAreCountedByID(t *testing.T) {
 		id     uint64
 	}
 	for name, c := range map[string]struct {
-		words []word
-		floor timeline.Slot
+		words        []word
+		lowWatermark timeline.Slot
 	}{
 		"two archives":             {[]word{{"north", 120, 1}, {"south", 110, 2}}, 110},
 		"one archive, two regions": {[]word{{"north", 120, 1}, {"south", 120, 1}}, 100},
@@ -211,8 +211,8 @@ func TestArchivesAreCountedByID(t *testing.T) {
 		for _, w := range c.words {
 			r.archive(w.region, w.below, w.id)
 		}
-		if r.run(time.Second); r.hosts[0].news().floor.Below != c.floor {
-			t.Errorf("%s: the floor is %d; want %d", name, r.hosts[0].news().floor.Below, c.floor)
+		if r.run(time.Second); r.hosts[0].news().lowWatermark.Below != c.lowWatermark {
+			t.Errorf("%s: the floor is %d; want %d", name, r.hosts[0].news().lowWatermark.Below, c.lowWatermark)
 		}
 	}
 }

@@ -3,9 +3,9 @@ package store
 import (
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // A distrusted site's store keeps none of its encoder's copies. But it may be the one that missed the

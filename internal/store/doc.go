@@ -17,24 +17,24 @@
 //
 // The other files, by the question that they answer:
 //
-//	What does the encoder send?       feeder, stated, reply, rewind, inits, reserve
-//	When is a slot looked at?         agenda, deadline, bearings, running, resume, text
-//	Who is in reach, and who is well? peers, unsent, lapses, routes, laggard, spoiled, barren
+//	What does the encoder send?       progress_source, stated, reply, rewind, inits, reserve
+//	When is a slot looked at?         agenda, deadline, clock_offsets, running, resume, text
+//	Who is in reach, and who is well? peers, unsent, suspicions, routes, slowest_input, incomplete, failing_fetches
 //	How do bytes cross between sites? streams, fetch, catchup, flow, headroom, repair
 //	What may a packager rely on?      freshness, subscribers
 //	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy, holdings
 //	What else is decided with slots?  cues
-//	Which store votes for a site?     seats, benches, succession, founding, hindsight, standins
+//	Which store votes for a site?     memberships, voter_sets, reconfiguration, founding, hindsight, outgoing
 //	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup, removed
 //	What is in the votes log?         records, disk_records, load, upgrade
-//	When may a copy go?               disk, files, archives, floor, shed, departure, emptying, takedowns
+//	When may a copy go?               disk, files, archives, low_watermark, shed, departure, emptying, takedowns
 //	What if the disk is damaged?      scrub, suspects, damage
 //	What does an operator see?        status, report, timing
 //
 // The packages below this one know nothing of it, but for storenode:
 //
 //	paxos     the rules that keep a slot's outcome single; no clock
-//	bench     the rules by which three voters decide the next three; no clock
+//	voter set     the rules by which three voters decide the next three; no clock
 //	policy    when to use them; every duration and amount
 //	space     what each media file is needed for
 //	medialog  copies on disk

@@ -4,14 +4,14 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
-// ending is where a store means a channel to end. The cluster file only proposes that. The last bench
+// ending is where a store means a channel to end. The cluster file only proposes that. The last voter set
 // decides it, as a successor with no members, so it is one decision for all the tracks.
 //
 // A slot of 0 stands for none.
@@ -34,10 +34,10 @@ func (ch *channel) aim() {
 	case e.joining != 0:
 		end = e.joining
 	case e.planned != config.Forever:
-		end = ch.cfg.Slots(ch.cfg.SegmentFrom(max(e.planned, e.seconded, ch.votedBelow(), ch.benches.Last().From)))
+		end = ch.cfg.Slots(ch.cfg.SegmentFrom(max(e.planned, e.seconded, ch.votedBelow(), ch.voterSets.Last().From)))
 	}
 	if e.decided == 0 && ch.votedToEnd() {
-		end = min(end, ch.succession.Vote.From)
+		end = min(end, ch.reconfiguration.Vote.From)
 	}
 	if end < ch.cfg.End {
 		e.voteFrom = ch.s.now.Mono + policy.MaxLease
@@ -45,7 +45,9 @@ func (ch *channel) aim() {
 	ch.cfg = ch.cfg.EndingAt(end)
 }
 
-func (ch *channel) votedToEnd() bool { return ch.succession.VotedIn != 0 && ch.succession.Vote.IsEnd() }
+func (ch *channel) votedToEnd() bool {
+	return ch.reconfiguration.VotedIn != 0 && ch.reconfiguration.Vote.IsEnd()
+}
 
 // mayEndAt reports whether the store may vote for an end now. If not, it soon may.
 func (ch *channel) mayEndAt(end timeline.Slot) bool {
@@ -59,9 +61,9 @@ func (ch *channel) votedBelow() timeline.Slot {
 	return ch.reach(func(r *openRange) bool { return r.Mine().Voted })
 }
 
-// reach is track.reach for all the tracks, and at least the floor.
+// reach is track.reach for all the tracks, and at least the low watermark.
 func (ch *channel) reach(counts func(*openRange) bool) timeline.Slot {
-	reach := ch.floor.Below
+	reach := ch.lowWatermark.Below
 	for _, t := range ch.tracks {
 		reach = max(reach, t.reach(counts))
 	}
@@ -86,7 +88,7 @@ func (ch *channel) dueEnd() timeline.Slot {
 
 // hearDueEnd takes a peer's wish to end the channel. If that cannot be, the peer has missed a file.
 func (ch *channel) hearDueEnd(p *peer, end timeline.Slot) {
-	if passed := max(ch.decidedBelow(), ch.benches.Last().From); passed > end {
+	if passed := max(ch.decidedBelow(), ch.voterSets.Last().From); passed > end {
 		ch.tell(p, &wire.End{Slot: passed - 1, Stage: wire.EndPassed})
 	}
 	ch.ending.seconded = max(ch.ending.seconded, end)

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/bench"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/wire"
 )
 
 func (r *trio) expectEnd(want timeline.Slot, hosts ...*host) {
@@ -48,7 +48,7 @@ func TestAChannelGoesOnIfTheOnlyStoreThatWouldEndItGoesAway(t *testing.T) {
 		r := afterOneSlot(t)
 		a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
 		for _, h := range []*host{a, c} {
-			h.channels[r.ch.ID()].hearMotion(h.peers["b"], &wire.Motion{Record: bench.Record{Promised: 4, Seal: 102, Clear: 102}, Wish: bench.Wish{End: 102}})
+			h.channels[r.ch.ID()].hearProposal(h.peers["b"], &wire.Proposal{Record: voterset.Record{Promised: 4, Seal: 102, Clear: 102}, Wish: voterset.Wish{End: 102}})
 		}
 		if r.hosts = []*host{a, c}; forgets {
 			b.saved = Saved{}
@@ -88,7 +88,7 @@ func TestAChannelIsPutBackAfterEveryDiskWasReplaced(t *testing.T) {
 		}
 		r.restartAllAfter(time.Second)
 		with(&ended, other)
-		if slices.ContainsFunc(r.hosts, func(h *host) bool { return h.forgot || h.channels[ended.ID()].needsRecovery() }) {
+		if slices.ContainsFunc(r.hosts, func(h *host) bool { return h.lostState || h.channels[ended.ID()].needsRecovery() }) {
 			t.Errorf("with %d disks replaced, a store waits for a recovery", replaced)
 		}
 	}

@@ -3,9 +3,9 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -18,7 +18,7 @@ type fetches struct {
 	// when the store is overworked, and doubles with each round. So they get only the time that is left over.
 	pace int
 
-	owed        [outcome.Sites]int64 // bytes that the live window may fetch before the next background fetch
+	pending     [outcome.Sites]int64 // bytes that the live window may fetch before the next background fetch
 	hushedUntil time.Duration
 	liveRate    int64         // in bytes a second
 	rateDueAt   time.Duration // when to work that out again, which walks every track
@@ -56,7 +56,7 @@ func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 	s.counters.FailedFetches++
 	t := s.endFetch(f, peersFault, now)
 	if t != nil && !peersFault && f.class == liveFetch {
-		t.ch.feeder.refusedAt = s.now.Mono
+		t.ch.progressSource.refusedAt = s.now.Mono
 	}
 	if t != nil && f.class == repairFetch {
 		t.ch.unrepaired++
@@ -67,7 +67,7 @@ func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 // fetch gets bytes for an open slot. If the live class is full, a later step asks again.
 func (t *track) fetch(r *openSpan, wanted policy.Fetch, scene *policy.Scene) {
 	ch, s := t.ch, t.ch.s
-	from, class := ch.seatAt(r.From).peers[wanted.From], liveFetch
+	from, class := ch.membershipAt(r.From).peers[wanted.From], liveFetch
 	scene.Due = min(scene.Due, scene.Now+2*scene.RepairAfter) // to judge the attempt
 	if t.mayBeLeftOut(r.From) {
 		return
@@ -93,7 +93,7 @@ func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *peer, class f
 	s.fetches.share(class, from.site, int64(v.Size))
 	s.counters.Fetches++
 	t.wantInit(n, v)
-	if lender := from != t.ch.seatAt(n).peers[from.site]; lender && t.inits.find(v.Init) == nil {
+	if lender := from != t.ch.membershipAt(n).peers[from.site]; lender && t.inits.find(v.Init) == nil {
 		t.ch.tell(from, &wire.WantInit{Track: t.index, Digest: v.Init}) // no voter may ever have seen it
 	}
 	ref := Ref{t.ch.cfg, int(t.index), n}

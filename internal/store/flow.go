@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
@@ -55,7 +55,7 @@ func (s *Store) hasRoom(l fetchClass, from *peer) bool {
 	case l == catchUpFetch:
 	case f.pace > 0 && flow.running >= f.pace:
 		return false
-	case f.catchingUp(from.site) && (flow.running >= policy.Trickle || f.owed[from.site] > 0):
+	case f.catchingUp(from.site) && (flow.running >= policy.Trickle || f.pending[from.site] > 0):
 		return false
 	case flow.onLink >= s.ceiling(l, from):
 		return false
@@ -71,12 +71,12 @@ func (f *fetches) catchingUp(site outcome.Site) bool {
 // share counts a fetch that begins. A full link is shared by connection, so even one background fetch at a time
 // would take a third of it from the live window. Each must be earned by policy.TrickleShare times its bytes.
 func (f *fetches) share(l fetchClass, site outcome.Site, size int64) {
-	switch owed := &f.owed[site]; {
+	switch pending := &f.pending[site]; {
 	case l == catchUpFetch:
-		*owed = max(0, *owed-size)
+		*pending = max(0, *pending-size)
 	case l > catchUpFetch && f.catchingUp(site):
-		*owed += size * policy.TrickleShare
+		*pending += size * policy.TrickleShare
 	case l > catchUpFetch:
-		*owed = 0
+		*pending = 0
 	}
 }

@@ -5,28 +5,28 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/bench"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
-// A channel's first bench is whoever takes each site's first seat; package bench says why that is one store
-// at most. Until a store hears who has, it goes by its cluster file. If a seat is never taken, the other two
+// A channel's first voter set is whoever takes each site's first membership; package voter set says why that is one store
+// at most. Until a store hears who has, it goes by its cluster file. If a membership is never taken, the other two
 // founders fill it as they would a dead store's.
 
-// unknownFounder stands for the site's member on a first bench while the store waits to be handed that seat.
+// unknownFounder stands for the site's member on a first voter set while the store waits to be handed that membership.
 const unknownFounder = 1
 
-// founding is what a store knows of a channel's first seats.
+// founding is what a store knows of a channel's first memberships.
 type founding struct {
-	founders bench.Founders
-	awaited  bool   // it has never had its site's seat, and may be handed it
-	heir     uint64 // to which it has handed the seat
+	founders voterset.Founders
+	awaited  bool   // it has never had its site's membership, and may be handed it
+	heir     uint64 // to which it has handed the membership
 
-	lines  [outcome.Sites]bench.Line
+	lines  [outcome.Sites]voterset.Line
 	toldAt time.Duration
 }
 
@@ -38,7 +38,7 @@ func (f *founding) code(c *codec.Coder) {
 
 func (f *founding) leftToAnother() bool { return f.awaited || f.heir != 0 }
 
-// disown drops what the store did about its own seat. A lost or old disk may have done otherwise.
+// disown drops what the store did about its own membership. A lost or old disk may have done otherwise.
 func (f *founding) disown(s *Store) {
 	if f.awaited, f.heir = false, 0; f.founders[s.site] == s.id {
 		f.founders[s.site] = 0
@@ -48,25 +48,25 @@ func (f *founding) disown(s *Store) {
 // drawLines works out who would have had the channel until its first slot, had it always run.
 func (ch *channel) drawLines() {
 	for site := range outcome.Site(outcome.Sites) {
-		var line bench.Line
+		var line voterset.Line
 		for _, t := range ch.s.cluster.Lineage(site, ch.cfg) {
 			if t.From <= ch.cfg.First && t.Store != "" {
-				line = append(line, bench.Turn{Store: config.NameID(t.Store), From: t.From})
+				line = append(line, voterset.Turn{Store: config.NameID(t.Store), From: t.From})
 			}
 		}
 		ch.founding.lines[site] = line
 	}
 }
 
-// inLine reports whether a peer may be on the channel's last bench by having founded it.
+// inLine reports whether a peer may be on the channel's last voter set by having founded it.
 func (ch *channel) inLine(p *peer) bool {
-	return ch.benches.Last().Number == 0 && slices.ContainsFunc(ch.founding.lines[p.site], func(t bench.Turn) bool { return t.Store == p.id })
+	return ch.voterSets.Last().Number == 0 && slices.ContainsFunc(ch.founding.lines[p.site], func(t voterset.Turn) bool { return t.Store == p.id })
 }
 
-// found gives a channel its first bench. The store may sit on it only if it can never have voted there.
+// found gives a channel its first voter set. The store may sit on it only if it can never have voted there.
 func (ch *channel) found(neverVoted bool) {
 	s := ch.s
-	ch.benches = bench.Chain{ch.plannedBench(bench.Bench{}, beforeAll)}
+	ch.voterSets = voterset.Chain{ch.plannedVoterSet(voterset.Set{}, beforeAll)}
 	if old := ch.admissions; old != nil {
 		if ch.foundAsUpgraded(old) {
 			return
@@ -77,15 +77,15 @@ func (ch *channel) found(neverVoted bool) {
 		return
 	}
 	ch.seized, ch.founding.awaited = 0, true
-	if ch.namedOn(ch.benches[0]) {
-		ch.benches[0].Members[s.site].Store = unknownFounder
+	if ch.namedOn(ch.voterSets[0]) {
+		ch.voterSets[0].Members[s.site].Store = unknownFounder
 	}
 	if ch.founding.lines[s.site].Starts(s.id, s.hindsight.slots(ch.cfg)) {
 		ch.inherit()
 	}
 }
 
-// inherit takes the site's first seat, and sits in it or hands it on.
+// inherit takes the site's first membership, and sits in it or hands it on.
 func (ch *channel) inherit() {
 	s, f := ch.s, &ch.founding
 	f.awaited = false
@@ -93,12 +93,12 @@ func (ch *channel) inherit() {
 		f.heir = heir
 		return
 	}
-	ch.benches[0].Members[s.site] = bench.Member{Store: s.id}
+	ch.voterSets[0].Members[s.site] = voterset.Member{Store: s.id}
 	ch.noteOwnFounding()
 }
 
 func (ch *channel) noteOwnFounding() {
-	if first := ch.benches[0]; first.Number == 0 && ch.sitsOn(first) {
+	if first := ch.voterSets[0]; first.Number == 0 && ch.sitsOn(first) {
 		ch.founding.founders[ch.s.site] = ch.s.id
 	}
 }
@@ -107,8 +107,8 @@ func (ch *channel) noteOwnFounding() {
 func (ch *channel) pursueFounding() {
 	s, f := ch.s, &ch.founding
 	handsOn := f.heir != 0 && f.founders[s.site] == 0
-	settled := ch.benches.Last().Number > 0 || !slices.Contains(f.founders[:], 0)
-	if settled || !handsOn && !ch.hasSeat() || !s.started() || s.since(f.toldAt) < policy.Repeat {
+	settled := ch.voterSets.Last().Number > 0 || !slices.Contains(f.founders[:], 0)
+	if settled || !handsOn && !ch.isMember() || !s.started() || s.since(f.toldAt) < policy.Repeat {
 		return
 	}
 	f.toldAt = s.now.Mono
@@ -123,10 +123,10 @@ func (ch *channel) pursueFounding() {
 
 func (ch *channel) hearFounding(p *peer, m *wire.Founding) {
 	s, f := ch.s, &ch.founding
-	if ch.benches.Last().Number > 0 && (m.Heir != 0 || ch.benches[0].Number > 0) {
-		ch.remindOfBenches(p)
+	if ch.voterSets.Last().Number > 0 && (m.Heir != 0 || ch.voterSets[0].Number > 0) {
+		ch.remindOfVoterSets(p)
 	}
-	if ch.benches[0].Number > 0 || !s.started() {
+	if ch.voterSets[0].Number > 0 || !s.started() {
 		return
 	}
 	inherits := m.Heir == s.id && f.awaited
@@ -135,7 +135,7 @@ func (ch *channel) hearFounding(p *peer, m *wire.Founding) {
 	}
 	if inherits || m.Founders.Adds(f.founders) {
 		ch.learnFounders(m.Founders)
-		ch.drawSeats()
+		ch.drawMemberships()
 		ch.save()
 	}
 	if f.founders.Adds(m.Founders) {
@@ -147,11 +147,11 @@ func (ch *channel) hearFounding(p *peer, m *wire.Founding) {
 	}
 }
 
-// learnFounders corrects the first bench. Hearsay never gives this store a seat, nor takes one from it.
-func (ch *channel) learnFounders(heard bench.Founders) {
-	first, to := &ch.benches[0], config.Forever
-	if len(ch.benches) > 1 && !ch.benches[1].IsEnd() {
-		to = ch.benches[1].From
+// learnFounders corrects the first voter set. Hearsay never gives this store a membership, nor takes one from it.
+func (ch *channel) learnFounders(heard voterset.Founders) {
+	first, to := &ch.voterSets[0], config.Forever
+	if len(ch.voterSets) > 1 && !ch.voterSets[1].IsEnd() {
+		to = ch.voterSets[1].From
 	}
 	for site, founder := range heard {
 		if founder == 0 || ch.founding.founders[site] != 0 {
@@ -159,31 +159,31 @@ func (ch *channel) learnFounders(heard bench.Founders) {
 		}
 		ch.founding.founders[site] = founder
 		if wouldSit := founder == ch.s.id && ch.seized == 0; founder != first.Members[site].Store && !wouldSit {
-			first.Members[site] = bench.Member{Store: founder}
+			first.Members[site] = voterset.Member{Store: founder}
 			ch.unhear(beforeAll, to, outcome.SiteSet(0).With(outcome.Site(site)))
 		}
 	}
 }
 
-// plannedBench returns the stores that the cluster file names for slot n. Those that are on b keep their tokens.
-func (ch *channel) plannedBench(b bench.Bench, n timeline.Slot) bench.Bench {
+// plannedVoterSet returns the stores that the cluster file names for slot n. Those that are on b keep their tokens.
+func (ch *channel) plannedVoterSet(b voterset.Set, n timeline.Slot) voterset.Set {
 	for site, tenures := range ch.tenures {
 		if id := config.NameID(tenures.At(n).Store); id != b.Members[site].Store {
-			b.Members[site] = bench.Member{Store: id}
+			b.Members[site] = voterset.Member{Store: id}
 		}
 	}
 	b.From = n
 	return b
 }
 
-// followFile adds the benches that the cluster file plans up to a slot, with nobody's vote.
+// followFile adds the voter sets that the cluster file plans up to a slot, with nobody's vote.
 func (ch *channel) followFile(upTo timeline.Slot) {
-	for n := ch.benches.Last().From; n <= upTo; n = min(ch.tenures[0].At(n).To, ch.tenures[1].At(n).To, ch.tenures[2].At(n).To, ch.cfg.NextChange(n)) {
-		last := ch.benches.Last()
-		next := ch.plannedBench(last, n)
+	for n := ch.voterSets.Last().From; n <= upTo; n = min(ch.tenures[0].At(n).To, ch.tenures[1].At(n).To, ch.tenures[2].At(n).To, ch.cfg.NextChange(n)) {
+		last := ch.voterSets.Last()
+		next := ch.plannedVoterSet(last, n)
 		if next.Ladder = last.Ladder.With(ladderAt(ch.cfg, n)); next.Members != last.Members || next.Ladder != last.Ladder {
 			next.Number++
-			ch.addBench(next)
+			ch.addVoterSet(next)
 		}
 	}
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -16,14 +16,14 @@ type lease struct {
 	until time.Duration
 }
 
-// longestLease bounds the channel's leases in every life of a store, since its slots never change their
+// longestLease bounds the channel's leases in every incarnation of a store, since its slots never change their
 // length. An answer leases two slots, each until its end at most.
 func (ch *channel) longestLease() time.Duration {
 	return min(policy.MaxLease, ch.segment, time.Duration(len(wire.Answer{}.Leases))*ch.cfg.Duration())
 }
 
 // leasedFor returns how long the store must still refrain from voting on slot n. It does not know what
-// leases an earlier life gave, so it assumes the longest.
+// leases an earlier incarnation gave, so it assumes the longest.
 func (ch *channel) leasedFor(n timeline.Slot) time.Duration {
 	until := ch.s.startedAt + ch.longestLease()
 	for _, l := range ch.leases {
@@ -38,15 +38,15 @@ func (ch *channel) hearQuestion(p *peer, q wire.Question) {
 	q.For = ""
 	ch.answer(p, q)
 	// A store that is behind seems out of reach to packagers, and so do its peers. Relaying would triple their work.
-	if q.Relay == 0 || ch.s.behind() {
+	if q.Relay == 0 || ch.s.overloaded() {
 		return
 	}
 	q.For = p.name
 	var asked []*peer
-	for _, seat := range ch.seats {
-		for _, other := range seat.peers {
+	for _, membership := range ch.memberships {
+		for _, other := range membership.peers {
 			wanted := ch.s.live(other) && q.Relay.Has(other.site)
-			if wanted && seat.to > ch.floor.Below && !slices.Contains(asked, other) {
+			if wanted && membership.to > ch.lowWatermark.Below && !slices.Contains(asked, other) {
 				asked = append(asked, other)
 				ch.tell(other, &q)
 			}
@@ -54,28 +54,28 @@ func (ch *channel) hearQuestion(p *peer, q wire.Question) {
 	}
 }
 
-// answer says how far this store has voted, once for each bench of its own that the question concerns.
+// answer says how far this store has voted, once for each voter set of its own that the question concerns.
 // Of the last it says nothing once it has voted for a successor, which may be deciding slots by now.
 func (ch *channel) answer(p *peer, q wire.Question) {
 	ch.remindOfEnd(p)
 	if !ch.s.started() {
 		return
 	}
-	for i, b := range ch.benches {
-		until, succeeded := config.Forever, i+1 < len(ch.benches) && !ch.benches[i+1].IsEnd()
+	for i, b := range ch.voterSets {
+		until, succeeded := config.Forever, i+1 < len(ch.voterSets) && !ch.voterSets[i+1].IsEnd()
 		if succeeded {
-			until = ch.benches[i+1].From
+			until = ch.voterSets[i+1].From
 		}
-		mayBeSucceeded := i+1 == len(ch.benches) && ch.succession.VotedIn != 0 && !ch.votedToEnd()
+		mayBeSucceeded := i+1 == len(ch.voterSets) && ch.reconfiguration.VotedIn != 0 && !ch.votedToEnd()
 		if ch.sitsOn(b) && max(q.Next, b.From) < until && !mayBeSucceeded {
-			ch.tell(p, ch.testify(wire.Answer{Question: q, Store: ch.s.name, End: ch.cfg.End, Bench: b.Number, From: b.From, Until: until}))
+			ch.tell(p, ch.testify(wire.Answer{Question: q, Store: ch.s.name, End: ch.cfg.End, VoterSet: b.Number, From: b.From, Until: until}))
 		}
 	}
 }
 
-// testify fills in an answer. Slots below the floor, and those that it holds back from, count as voted on.
+// testify fills in an answer. Slots below the low watermark, and those that it holds back from, count as voted on.
 func (ch *channel) testify(a wire.Answer) *wire.Answer {
-	q, unknown := a.Question, max(ch.floor.Below, ch.heldUntil())
+	q, unknown := a.Question, max(ch.lowWatermark.Below, ch.heldUntil())
 	mayBeShort := ch.mayResumeFrom(q.Next) // holes a whole window apart would not break such a one
 	a.Clear = make([]timeline.Slot, len(ch.tracks))
 	for i, t := range ch.tracks {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // A store may claim a hole exactly when no window above the edge is whole, as far as one comb of

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -27,7 +27,7 @@ type pairRoom struct {
 func (ch *channel) watchRoom() {
 	s, room, now := ch.s, &ch.pairRoom, ch.s.running()
 	disks := append(make([]wire.Fullness, 0, outcome.Sites), s.disk.room.Fullness)
-	for _, p := range ch.seatAt(ch.slot()).peers {
+	for _, p := range ch.membershipAt(ch.slot()).peers {
 		if s.live(p) {
 			disks = append(disks, p.fullness)
 		}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
 	"lockstep/test/openbug"
 )
 
@@ -21,9 +21,9 @@ func (h *host) fill(f wire.Fullness) {
 func (r *trio) keepAtThirdEncoder(d time.Duration, disks ...wire.Fullness) {
 	for range d / StateEvery {
 		for i, h := range r.hosts {
-			st := Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{{{102, 200}}}}
+			st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{102, 200}}}}
 			if i == 2 {
-				st.Owed[0][0].From = 101
+				st.Pending[0][0].From = 101
 			}
 			h.State(r.ch, st, r.now)
 			h.fill(disks[i])
@@ -98,10 +98,10 @@ func TestFullStoresWaitForOneThatFellSilentAtOnce(t *testing.T) {
 }
 
 func TestASiteThatWentWithRoomIsNotWaitedFor(t *testing.T) {
-	r, owed := afterOneSlot(t), []Slots{{101, 109}, {110, 200}}
+	r, pending := afterOneSlot(t), []Slots{{101, 109}, {110, 200}}
 	r.hosts = r.hosts[:2]
-	r.loseAtThePair(12*time.Second, wire.Roomy, owed...)
-	if r.loseAtThePair(12*time.Second, wire.Shut, owed...); r.stateOf(109) != "gap" {
+	r.loseAtThePair(12*time.Second, wire.Roomy, pending...)
+	if r.loseAtThePair(12*time.Second, wire.Shut, pending...); r.stateOf(109) != "gap" {
 		t.Errorf("the slot is %s", r.stateOf(109))
 	}
 }
@@ -146,13 +146,13 @@ func TestASlotThatWaitedForRoomDoesNotHoldUpAPressedPairThoughItsSiteHasRoom(t *
 	}
 }
 
-// loseAtThePair runs with c's disk shut. Its encoder has every slot from 101, and the others only those owed.
-func (r *trio) loseAtThePair(d time.Duration, pair wire.Fullness, owed ...Slots) {
+// loseAtThePair runs with c's disk shut. Its encoder has every slot from 101, and the others only those pending.
+func (r *trio) loseAtThePair(d time.Duration, pair wire.Fullness, pending ...Slots) {
 	for range d / StateEvery {
 		for i, h := range r.hosts {
-			st := Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{owed}}
+			st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{pending}}
 			if h.fill(pair); i == 2 {
-				st.Owed[0] = []Slots{{101, 200}}
+				st.Pending[0] = []Slots{{101, 200}}
 				h.fill(wire.Shut)
 			}
 			h.State(r.ch, st, r.now)
@@ -163,21 +163,21 @@ func (r *trio) loseAtThePair(d time.Duration, pair wire.Fullness, owed ...Slots)
 
 // The slots before and after the restart stand alike in all else.
 func TestSlotsThatWaitedForRoomAreNotJoinedWithAnOutages(t *testing.T) {
-	r, owed := afterOneSlot(t), []Slots{{102, 103}, {200, 201}}
-	r.loseAtThePair(20*time.Second, wire.Shut, owed...)
+	r, pending := afterOneSlot(t), []Slots{{102, 103}, {200, 201}}
+	r.loseAtThePair(20*time.Second, wire.Shut, pending...)
 	r.restartAllAfter(60 * time.Second)
-	r.loseAtThePair(10*time.Second, wire.Shut, owed...)
-	if r.loseAtThePair(15*time.Second, wire.Pressed, owed...); r.stateOf(106) != "gap" || r.stateOf(120) != "open" {
+	r.loseAtThePair(10*time.Second, wire.Shut, pending...)
+	if r.loseAtThePair(15*time.Second, wire.Pressed, pending...); r.stateOf(106) != "gap" || r.stateOf(120) != "open" {
 		t.Errorf("the slot that waited is %s, and the outage's is %s", r.stateOf(106), r.stateOf(120))
 	}
 }
 
 // The span ends before slot 110, and nothing of it can be freed before it is decided.
 func TestGapsDoNotWaitForRoomThatOnlyTheyWouldFree(t *testing.T) {
-	for owedFrom, want := range map[timeline.Slot]string{109: "open", 110: "gap"} {
+	for pendingFrom, want := range map[timeline.Slot]string{109: "open", 110: "gap"} {
 		r := afterOneSlot(t)
-		if r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{owedFrom, 200}); r.stateOf(101) != want || r.stateOf(103) != want {
-			t.Errorf("with slots owed from %d, the lost ones are %s and %s", owedFrom, r.stateOf(101), r.stateOf(103))
+		if r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{pendingFrom, 200}); r.stateOf(101) != want || r.stateOf(103) != want {
+			t.Errorf("with slots owed from %d, the lost ones are %s and %s", pendingFrom, r.stateOf(101), r.stateOf(103))
 		}
 	}
 }

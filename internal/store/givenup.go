@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -52,7 +52,7 @@ func (s *Store) hearGivenUp(p *peer, recovery uint64) {
 	}
 	s.log.Warn("a recovery gave this store up, so it compares its outcomes with its peers'", "by", p.name)
 	for _, ch := range s.channelList {
-		ch.uncompared = uncompared{ch.floor.Below, ch.floor.Below}
+		ch.uncompared = uncompared{ch.lowWatermark.Below, ch.lowWatermark.Below}
 		for _, t := range ch.tracks {
 			if len(t.ledger) > 0 {
 				ch.uncompared.to = max(ch.uncompared.to, t.ledger[len(t.ledger)-1].To)
@@ -72,7 +72,7 @@ func (ch *channel) compareOutcomes() {
 	}
 	next := u.to
 	for _, t := range ch.tracks {
-		from := max(u.from, ch.floor.Below)
+		from := max(u.from, ch.lowWatermark.Below)
 		if i := t.ledger.Search(from); i < len(t.ledger) {
 			next = min(next, max(from, t.ledger[i].From))
 		}
@@ -100,7 +100,7 @@ func (ch *channel) noteCompared(row outcome.Row) {
 func (ch *channel) mayTellPackagers(row outcome.Row) bool {
 	s, u := ch.s, ch.uncompared
 	unheard := func(p *peer) bool { return p != nil && p.present && p.heardAt == never }
-	if s.since(s.startedAt) < policy.WitnessWait && slices.ContainsFunc(ch.seatAt(row.From).peers[:], unheard) {
+	if s.since(s.startedAt) < policy.WitnessWait && slices.ContainsFunc(ch.membershipAt(row.From).peers[:], unheard) {
 		return false
 	}
 	return max(row.From, u.from) >= min(row.To, u.to)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
@@ -12,7 +12,7 @@ func TestARepairAlsoTriesTheStoreThatTheClusterFileNames(t *testing.T) {
 	r := afterOneSlot(t)
 	a := r.hosts[0]
 	tr := a.channels[r.ch.ID()].tracks[0]
-	tr.ch.seatAt(100).peers[1] = a.peer("one that b took over from")
+	tr.ch.membershipAt(100).peers[1] = a.peer("one that b took over from")
 	for failures := range 2 {
 		if (repair{t: tr, slot: 100, failures: failures}).supplier(&tr.ledger.At(100).Val) == a.peers["b"] {
 			return

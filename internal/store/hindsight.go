@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // A new store may found a channel alone only if the channel was added after its turn began. Its own file cannot
@@ -21,10 +21,10 @@ import (
 type hindsight struct {
 	// through is the last change of its group's stores that is settled, in Unix nanoseconds. It is durable.
 	through int64
-	// outdated means that the store has forgotten, and may since have had only older files than before.
+	// outdated means that the store has lost state, and may since have had only older files than before.
 	// It may then have voted on such a channel. It is durable.
 	outdated bool
-	// currentSince is when it last ceased to be outdated, in Unix nanoseconds. No earlier life has voted on
+	// currentSince is when it last ceased to be outdated, in Unix nanoseconds. No earlier incarnation has voted on
 	// a channel that its disk lacks and that starts after that. It is durable.
 	currentSince int64
 
@@ -43,7 +43,7 @@ func (h *hindsight) code(c *codec.Coder) {
 	}
 }
 
-// catchUp notes that the store has had every channel that an earlier life can have voted on.
+// catchUp notes that the store has had every channel that an earlier incarnation can have voted on.
 func (h *hindsight) catchUp(now time.Time) {
 	if h.outdated {
 		h.outdated, h.currentSince = false, now.UnixNano()
@@ -148,7 +148,7 @@ func servesUpTo(store config.Store, at time.Time) bool {
 }
 
 // hasNewestFile reports whether both other sites are in reach, and no store has shown a newer file. An
-// earlier life voted on a channel only together with a peer that had it.
+// earlier incarnation voted on a channel only together with a peer that had it.
 func (s *Store) hasNewestFile() bool {
 	heard := outcome.SiteSet(0).With(s.site)
 	for _, p := range s.peerList {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // Moves are called off, a channel is added, and the moves are planned again for the same instants. The new
@@ -62,7 +62,7 @@ func TestASiteHasOneFounderThoughAMoveIsPlannedTwice(t *testing.T) {
 		var founders [outcome.Sites][]string
 		for _, h := range all {
 			h.Reconfigure(later[2], r.now)
-			if ch := h.channels[r.ch.ID()]; ch.sitsOn(ch.benches[0]) {
+			if ch := h.channels[r.ch.ID()]; ch.sitsOn(ch.voterSets[0]) {
 				founders[h.site] = append(founders[h.site], h.name)
 			}
 		}

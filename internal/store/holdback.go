@@ -9,16 +9,16 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-// A recovery seats a store that may have voted before, and only the other nodes can say what came of those votes.
-// While one of them is out of reach, the store holds back: it abstains from the slots that its seat may have voted
+// A recovery admits a store that may have voted before, and only the other nodes can say what came of those votes.
+// While one of them is out of reach, the store holds back: it abstains from the slots that its membership may have voted
 // on, and votes on all later ones. So live goes on, and nothing is decided twice. That ends when its peers have decided
 // those slots without it, or with a recovery in which every such node answers or is given up by the operator.
 
 // gain is what a recovery has added to the held slots.
 type gain struct {
-	seatsEnd  timeline.Slot // where the last of the gained seats ends
-	votedTill time.Duration // monotonic; the last moment at which another holder of those seats may have voted
-	heldBelow timeline.Slot // before it
+	membershipsEnd timeline.Slot // where the last of the gained memberships ends
+	votedTill      time.Duration // monotonic; the last moment at which another holder of those memberships may have voted
+	heldBelow      timeline.Slot // before it
 }
 
 // codeGuessedGain leaves out votedTill, since only the wall clock could carry it over a restart, and that may be set
@@ -30,23 +30,25 @@ func (ch *channel) codeGuessedGain(c *codec.Coder) {
 		return
 	}
 	ch.guessedGain = cmp.Or(ch.guessedGain, &gain{votedTill: ch.s.startedAt})
-	seatsEnd := min(ch.guessedGain.seatsEnd, ch.heldBelow) // so that it never widens
-	if codec.Int(c, &seatsEnd); c.Reading() {
-		ch.guessedGain.seatsEnd = seatsEnd
+	membershipsEnd := min(ch.guessedGain.membershipsEnd, ch.heldBelow) // so that it never widens
+	if codec.Int(c, &membershipsEnd); c.Reading() {
+		ch.guessedGain.membershipsEnd = membershipsEnd
 	}
 	codec.Int(c, &ch.guessedGain.heldBelow)
 }
 
-// holdBack extends the held slots over the seats that the store has gained, up to the first slot that those cannot have voted on.
-func (ch *channel) holdBack(before []seat, votedTill time.Duration) {
+// holdBack extends the held slots over the memberships that the store has gained, up to the first slot that those cannot have voted on.
+func (ch *channel) holdBack(before []membership, votedTill time.Duration) {
 	g := &gain{votedTill: votedTill, heldBelow: ch.heldBelow}
-	for _, now := range ch.seats {
-		had := func(b seat) bool { return b.member && b.from <= max(now.from, ch.floor.Below) && now.to <= b.to }
+	for _, now := range ch.memberships {
+		had := func(b membership) bool {
+			return b.member && b.from <= max(now.from, ch.lowWatermark.Below) && now.to <= b.to
+		}
 		if now.member && !slices.ContainsFunc(before, had) {
-			g.seatsEnd = max(g.seatsEnd, now.to)
+			g.membershipsEnd = max(g.membershipsEnd, now.to)
 		}
 	}
-	if g.seatsEnd > 0 {
+	if g.membershipsEnd > 0 {
 		ch.hold(g)
 	}
 }
@@ -55,13 +57,13 @@ func (ch *channel) holdBack(before []seat, votedTill time.Duration) {
 func (ch *channel) hold(g *gain) {
 	latest, known := ch.latestNow()
 	unvoted := ch.slotAt(latest-ch.s.since(g.votedTill)) + ch.cfg.Slots(2)
-	ch.heldBelow, ch.guessedGain = max(g.heldBelow, min(g.seatsEnd, unvoted)), nil
+	ch.heldBelow, ch.guessedGain = max(g.heldBelow, min(g.membershipsEnd, unvoted)), nil
 	if !known {
 		ch.guessedGain = g
 	}
 }
 
-// settling is when the time that the feeder states last ran ahead of real time. Ingest goes by the newest frame that it has had, so
+// settling is when the time that the progress source states last ran ahead of real time. Ingest goes by the newest frame that it has had, so
 // while an encoder resends a backlog, that time is too early and gains on the true one.
 type settling struct{ shift, since time.Duration }
 
@@ -84,7 +86,7 @@ func (ch *channel) latestNow() (latest time.Duration, known bool) {
 	if latest, known = ch.now(), borneOut; ch.clock.Anchored() {
 		known = ch.s.since(ch.settling.since) >= 2*ch.segment
 	}
-	for _, b := range ch.bearings.peers {
+	for _, b := range ch.peerClockOffsets.peers {
 		if b.until != 0 {
 			latest, known, borneOut = max(latest, ch.s.now.Mono+b.shift), true, true
 		}
@@ -108,7 +110,7 @@ func (ch *channel) reviewHold() {
 		ch.save()
 		ch.stopAbstaining()
 	}
-	if len(ch.heldSeats()) == 0 {
+	if len(ch.heldMemberships()) == 0 {
 		ch.heldBelow = 0
 		ch.save()
 	}
@@ -119,16 +121,16 @@ func (ch *channel) heldUntil() timeline.Slot {
 	return min(ch.heldBelow, ch.cfg.End, cmp.Or(ch.ending.decided, ch.cfg.End))
 }
 
-// heldSeats returns the seats that have a held slot which is undecided here.
-func (ch *channel) heldSeats() (held []seat) {
-	for _, seat := range ch.seats {
-		from, to := max(seat.from, ch.floor.Below), min(seat.to, ch.heldUntil())
+// heldMemberships returns the memberships that have a held slot which is undecided here.
+func (ch *channel) heldMemberships() (held []membership) {
+	for _, membership := range ch.memberships {
+		from, to := max(membership.from, ch.lowWatermark.Below), min(membership.to, ch.heldUntil())
 		undecided := func(t *track) bool {
 			start, end := t.ledger.Hole(from, to)
 			return start < end
 		}
-		if seat.member && from < to && slices.ContainsFunc(ch.tracks, undecided) {
-			held = append(held, seat)
+		if membership.member && from < to && slices.ContainsFunc(ch.tracks, undecided) {
+			held = append(held, membership)
 		}
 	}
 	return held
@@ -140,7 +142,7 @@ func (ch *channel) lacksWitness() bool {
 	silent := func(p *peer) bool {
 		return p != nil && p.present && !r.hasHeard(ch.s, p) && !slices.Contains(r.without, p.name)
 	}
-	return slices.ContainsFunc(ch.heldSeats(), func(s seat) bool {
+	return slices.ContainsFunc(ch.heldMemberships(), func(s membership) bool {
 		return r.partial[ch.id] || slices.ContainsFunc(s.peers[:], silent)
 	})
 }

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -230,17 +230,17 @@ func TestAHoldDoesNotTakeABacklogForTheSourcesTime(t *testing.T) {
 }
 
 func TestAHoldIsNoWiderForASourceThatIsBehindTheHosts(t *testing.T) {
-	const behind = 40 * time.Second
+	const overloaded = 40 * time.Second
 	r := afterOneSlot(t)
 	a := r.hosts[0]
 	r.hosts = []*host{a, r.hosts[2]}
-	r.feedLive(behind, map[*host]feeding{a: {off: -behind, idle: true}, r.hosts[1]: {off: -behind, idle: true}})
-	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -behind}, r.hosts[1]: {off: -behind}})
+	r.feedLive(overloaded, map[*host]feeding{a: {off: -overloaded, idle: true}, r.hosts[1]: {off: -overloaded, idle: true}})
+	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -overloaded}, r.hosts[1]: {off: -overloaded}})
 	a.loseDisk()
 	a.putInits()
-	lostAt := r.ch.SlotAt(r.now.Wall.Add(-behind))
+	lostAt := r.ch.SlotAt(r.now.Wall.Add(-overloaded))
 	a.Recover(r.now)
-	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -behind}})
+	r.feedLive(10*time.Second, map[*host]feeding{a: {off: -overloaded}})
 	if held := a.channels[r.ch.ID()].heldBelow; held != lostAt+2 {
 		t.Errorf("it holds back below %d, not %d", held, lostAt+2)
 	}

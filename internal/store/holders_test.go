@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
 // Sites a and b hold slot 100. Site a's entry names c in place of b, as it does once c has held the
 // bytes and forgotten them, and c's entry counts on a and b.
-func TestAStoreThatForgotTakesNoPeersWordForTheOtherHolder(t *testing.T) {
+func TestAStoreThatLostStateTakesNoPeersWordForTheOtherHolder(t *testing.T) {
 	for _, how := range []string{"empty disk", "restart during the refill", "archived", "old disk"} {
 		t.Run(how, func(t *testing.T) {
 			r := newTrio(t)
@@ -46,7 +46,7 @@ func TestAStoreThatForgotTakesNoPeersWordForTheOtherHolder(t *testing.T) {
 	}
 }
 
-func TestOnlyAStoreThatForgotFetchesWhatBothPeersHoldAndOnlyOnce(t *testing.T) {
+func TestOnlyAStoreThatLostStateFetchesWhatBothPeersHoldAndOnlyOnce(t *testing.T) {
 	r := newTrio(t)
 	c := r.hosts[2]
 	r.supply(100, 105, 1, r.hosts[:2]...)
@@ -85,10 +85,10 @@ func TestWhichOutcomesAStoreCountsItselfAHolderOf(t *testing.T) {
 	if c.mustOpen(); !named(100) {
 		t.Fatal("a restart undid it")
 	}
-	next := track().ch.benches.Last()
+	next := track().ch.voterSets.Last()
 	next.Number, next.From, next.Members[c.site].Token = next.Number+1, 350, track().ch.token+1
 	track().ch.token, track().ch.seized = track().ch.token+1, track().ch.token+1
-	track().ch.learnBenches(next)
+	track().ch.learnVoterSets(next)
 	track().learn(349, 350, elsewhere)
 	track().learn(350, 351, elsewhere)
 	if !named(349) || named(350) {

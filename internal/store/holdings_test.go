@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // A channel that leaves the file is never recorded again, so the second region would never have it.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -99,7 +99,7 @@ func (s *Store) AnnounceInit(cfg *config.Channel, track int, segment []byte, now
 		clear(in.shared[:])
 	}
 	in.told, in.toldAt = m.Digest, s.running()
-	for _, p := range t.ch.seatAt(t.ch.slot()).peers {
+	for _, p := range t.ch.membershipAt(t.ch.slot()).peers {
 		t.ch.tell(p, m)
 	}
 	t.ch.tellPackagers(m)
@@ -112,7 +112,7 @@ func (t *track) shareInit() {
 	if !t.differs || in.told.IsZero() {
 		return
 	}
-	for _, p := range t.ch.seatAt(t.ch.slot()).peers {
+	for _, p := range t.ch.membershipAt(t.ch.slot()).peers {
 		if t.ch.s.live(p) && in.shared[p.site] != p.stamp.Boot {
 			in.shared[p.site] = p.stamp.Boot
 			t.ch.hearWantInit(p, &wire.WantInit{Track: t.index, Digest: in.told})
@@ -252,7 +252,7 @@ func (t *track) wantInit(n timeline.Slot, v outcome.Value) {
 	justAsked := in.asked == v.Init && s.ranSince(in.askedAt) < policy.Repeat // for another slot
 	if !v.IsGap() && !justAsked && in.find(v.Init) == nil {
 		in.asked, in.askedAt = v.Init, s.running()
-		for _, p := range t.ch.seatAt(n).peers {
+		for _, p := range t.ch.membershipAt(n).peers {
 			t.ch.tell(p, &wire.WantInit{Track: t.index, Digest: v.Init})
 		}
 	}

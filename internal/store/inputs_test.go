@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -19,7 +19,7 @@ func (r *trio) lagged(from, to timeline.Slot, delays map[string]time.Duration) (
 	for end := r.ch.Start(to).Add(300 * time.Millisecond); r.now.Wall.Before(end); r.run(TickEvery) {
 		for _, h := range r.hosts {
 			now := r.now.Wall.Sub(r.ch.Epoch) - delays[h.name]
-			h.State(r.ch, Statement{Now: now}, r.now)
+			h.State(r.ch, ProgressReport{Now: now}, r.now)
 			if n := r.ch.Segment.Into(now - TickEvery); n >= from && n < r.ch.Segment.Into(now) {
 				_, err := h.Begin(Ref{r.ch, 0, n}, r.now)
 				r.check(err)
@@ -71,11 +71,11 @@ func TestAChannelsOwnOrderIsKeptThoughItsFirstSiteLags(t *testing.T) {
 	}
 }
 
-func TestTheRouteTurnsAsSoonAsACopyIsSpoiledAndForThatSlotOnly(t *testing.T) {
+func TestTheRouteTurnsAsSoonAsACopyIsIncompleteAndForThatSlotOnly(t *testing.T) {
 	r := newTrio(t)
 	r.lagged(100, 103, map[string]time.Duration{"b": 50 * time.Millisecond, "c": 50 * time.Millisecond}) // so a never sees another's copy
 	a := r.hosts[0]
-	a.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Spoiled: []wire.Spoiled{{Slot: 103}}}, r.now)
+	a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Incomplete: []wire.Incomplete{{Slot: 103}}}, r.now)
 	r.run(2 * TickEvery)
 	if len(a.streamed) != 1 || a.streamed[0].From != "b" || a.streamed[0].Slot != 103 {
 		t.Fatalf("in the middle of the slot, its first sender streams %+v", a.streamed)
@@ -110,7 +110,7 @@ func TestASenderStillKnowsThatEncodersDifferAfterItsCopyWasChosenAgainstTheRoute
 		h.stalled = true
 	}
 	r.lagged(103, 104, nil)
-	a.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Spoiled: []wire.Spoiled{{Slot: 103}}}, r.now)
+	a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Incomplete: []wire.Incomplete{{Slot: 103}}}, r.now)
 	b := r.hosts[1]
 	b.finishFetch(b.fetched[len(b.fetched)-1])
 	if r.run(4 * TickEvery); r.stateOf(103) != "media" || a.channels[r.ch.ID()].differing() == 0 {

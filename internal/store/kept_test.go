@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // Without the slots past its tenure, it could neither hand them over nor answer for them to the other
 // sites' new stores, which would then wait for each other.
-func TestAGroupMovesThoughAnOldStoreForgotOnceTheMoveWasPlanned(t *testing.T) {
+func TestAGroupMovesThoughAnOldStoreLostStateOnceTheMoveWasPlanned(t *testing.T) {
 	for site := range 3 {
 		r := afterOneSlot(t)
 		next := r.replan(func(c *config.Cluster) {

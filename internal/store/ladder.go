@@ -4,25 +4,25 @@ import (
 	"slices"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/bench"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/policy"
 )
 
-// A slot has the tracks of the bench that decides it. The cluster file only proposes a change, which the last
-// bench decides as its successor. So a track's first and last slot are each one decision, and final.
+// A slot has the tracks of the voter set that decides it. The cluster file only proposes a change, which the last
+// voter set decides as its successor. So a track's first and last slot are each one decision, and final.
 //
 // A store that knows of a change votes on nothing from there until it is decided. So it comes in the slot that
 // the file names, unless two sites had voted beyond that without the file. It then comes just after their votes.
 
-// ladderTurns is the next change of tracks for the last bench.
-type ladderTurns struct{ planned, heard bench.LadderTurn }
+// ladderTurns is the next change of tracks for the last voter set.
+type ladderTurns struct{ planned, heard voterset.LadderTurn }
 
-// plannedTurn returns the first change of tracks in this store's file that the last bench lacks.
-func (ch *channel) plannedTurn() bench.LadderTurn {
-	turn, has := bench.LadderTurn{Edition: ch.s.cluster.Edition}, ch.benches.Last().Ladder
+// plannedTurn returns the first change of tracks in this store's file that the last voter set lacks.
+func (ch *channel) plannedTurn() voterset.LadderTurn {
+	turn, has := voterset.LadderTurn{Edition: ch.s.cluster.Edition}, ch.voterSets.Last().Ladder
 	for _, change := range ch.cfg.Changes {
 		if ladder := ladderAt(ch.cfg, change.From); has.With(ladder) != has {
 			turn.From, turn.Ladder = change.From, ladder
@@ -32,7 +32,7 @@ func (ch *channel) plannedTurn() bench.LadderTurn {
 	return turn
 }
 
-func ladderAt(cfg *config.Channel, n timeline.Slot) (ladder bench.Ladder) {
+func ladderAt(cfg *config.Channel, n timeline.Slot) (ladder voterset.Ladder) {
 	for track := range cfg.Tracks {
 		from, to := cfg.Span(track)
 		ladder.Started |= outcome.TrackTurned(track).If(track >= cfg.OpeningTracks() && from <= n)
@@ -42,7 +42,7 @@ func ladderAt(cfg *config.Channel, n timeline.Slot) (ladder bench.Ladder) {
 }
 
 // nextTurn returns the change that the newest file known here plans.
-func (ch *channel) nextTurn() bench.LadderTurn {
+func (ch *channel) nextTurn() voterset.LadderTurn {
 	if ch.ladder.heard.Outranks(ch.ladder.planned) {
 		return ch.ladder.heard
 	}
@@ -52,7 +52,7 @@ func (ch *channel) nextTurn() bench.LadderTurn {
 // turnFrom returns the slot from which the store waits for a change of tracks, or config.Forever.
 func (ch *channel) turnFrom() timeline.Slot {
 	if from := ch.nextTurn().From; from != 0 && from < ch.cfg.End && ch.ending.decided == 0 {
-		return max(from, ch.benches.Last().From)
+		return max(from, ch.voterSets.Last().From)
 	}
 	return config.Forever
 }
@@ -60,11 +60,11 @@ func (ch *channel) turnFrom() timeline.Slot {
 // turnDue reports whether no file can put the change off any more, or media has got there.
 func (ch *channel) turnDue() bool {
 	from := ch.turnFrom()
-	return from != config.Forever && from <= max(ch.slotAt(ch.now()+policy.MoveLead), ch.lead().horizon(), ch.benches.Last().From)
+	return from != config.Forever && from <= max(ch.slotAt(ch.now()+policy.MoveLead), ch.lead().horizon(), ch.voterSets.Last().From)
 }
 
 // hearTurn takes a peer's word on the next change, and reports whether that peer has missed a file.
-func (ch *channel) hearTurn(theirs bench.LadderTurn) (outdated bool) {
+func (ch *channel) hearTurn(theirs voterset.LadderTurn) (outdated bool) {
 	mine := ch.nextTurn()
 	if theirs.Outranks(mine) {
 		if ch.ladder.heard = theirs; theirs.From != mine.From {
@@ -74,7 +74,7 @@ func (ch *channel) hearTurn(theirs bench.LadderTurn) (outdated bool) {
 	return mine.Outranks(theirs) && mine.From != theirs.From
 }
 
-// lostTurns reports whether an outcome has other tracks than its bench, as when every disk has been lost.
+// lostTurns reports whether an outcome has other tracks than its voter set, as when every disk has been lost.
 func (ch *channel) lostTurns() bool {
 	return slices.ContainsFunc(ch.lead().ledger, func(e span.Span[entry]) bool {
 		return e.Val.Marks&outcome.TracksTurned != ch.turnedAt(e.From)
@@ -82,4 +82,4 @@ func (ch *channel) lostTurns() bool {
 }
 
 // turnedAt returns the marks that say which tracks slot n has.
-func (ch *channel) turnedAt(n timeline.Slot) outcome.Marks { return ch.seatAt(n).turned }
+func (ch *channel) turnedAt(n timeline.Slot) outcome.Marks { return ch.membershipAt(n).turned }

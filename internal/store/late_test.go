@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 var lateSeeds = flag.Uint64("late-seeds", 24, "how many seeds move a group late")
@@ -24,7 +24,7 @@ func TestLateMovesNeverGiveASlotTwoSetsOfVoters(t *testing.T) {
 }
 
 // Neither b nor c hears all that happens, and a2 forgets that it admitted their successors.
-func TestAStoreThatForgotIsNotSeatedByStoresThatWereReplaced(t *testing.T) {
+func TestAStoreThatLostStateIsNotSeatedByStoresThatWereReplaced(t *testing.T) {
 	r := afterOneSlot(t)
 	late := r.addLateGroup()
 	r.run(80 * time.Second)
@@ -117,8 +117,8 @@ func (r *trio) expectOneSetOfVoters(n timeline.Slot) {
 	counts := func(x, y *host) bool {
 		ch := x.channels[r.ch.ID()]
 		role, _ := ch.roleAt(n)
-		seat, p := ch.seatAt(n), x.peers[y.name]
-		return role == voter && p != nil && seat.peers[p.site] == p && seat.bench == y.channels[r.ch.ID()].seatAt(n).bench
+		membership, p := ch.membershipAt(n), x.peers[y.name]
+		return role == voter && p != nil && membership.peers[p.site] == p && membership.voterSet == y.channels[r.ch.ID()].membershipAt(n).voterSet
 	}
 	var pairs [][2]*host
 	for i, x := range r.hosts {
@@ -144,7 +144,7 @@ func TestAStandInSaysSoForTheRetention(t *testing.T) {
 	expect := func(when string, want bool) {
 		t.Helper()
 		for _, h := range r.hosts {
-			if got := h.Status(r.now).Channels[0].StandsIn; got != (want && h.name == "a") {
+			if got := h.Status(r.now).Channels[0].Outgoing; got != (want && h.name == "a") {
 				t.Errorf("%s, %s stands in: %v", when, h.name, got)
 			}
 		}

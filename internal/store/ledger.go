@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // entry is a decided slot, or a range of gaps.
@@ -37,7 +37,7 @@ func (t *track) hearOutcome(p *peer, m *wire.Outcome) {
 }
 
 func (t *track) tellOutcome(from, to timeline.Slot, choice outcome.Choice) {
-	for _, p := range t.ch.seatAt(from).peers {
+	for _, p := range t.ch.membershipAt(from).peers {
 		t.ch.tell(p, &wire.Outcome{Track: t.index, From: from, To: to, Choice: choice})
 	}
 }
@@ -54,7 +54,7 @@ func (t *track) decide(from, to timeline.Slot, choice outcome.Choice) {
 // learn enters an outcome for those slots of [from, to) that this store follows.
 func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 	ch := t.ch
-	from = max(from, ch.floor.Below)
+	from = max(from, ch.lowWatermark.Below)
 	for _, e := range t.ledger.Within(from, to) {
 		if e.Val.Value != choice.Value && !e.Val.IsAbsent() && !choice.IsAbsent() {
 			ch.halt(fmt.Sprintf("slot %d of track %s has two outcomes", max(from, e.From), ch.cfg.Tracks[t.index].Name))
@@ -66,8 +66,8 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 		if start >= end {
 			return
 		}
-		seat := ch.seatAt(start)
-		if from = min(end, seat.to); seat.mine {
+		membership := ch.membershipAt(start)
+		if from = min(end, membership.to); membership.mine {
 			if choice.Marks.Has(outcome.Resumes) {
 				ch.noteResumed(start)
 			}
@@ -75,7 +75,7 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 			continue
 		}
 		for _, sp := range slices.Clone(t.open.Within(start, from)) {
-			if seat.follows(&sp.Val) {
+			if membership.follows(&sp.Val) {
 				t.enter(sp.From, sp.To, choice)
 			}
 		}

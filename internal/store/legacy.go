@@ -5,16 +5,16 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
-// An ended channel has no next bench, and its floor never passes its last windows. Once the stores that decided
+// An ended channel has no next voter set, and its low watermark never passes its last windows. Once the stores that decided
 // those have left the cluster file, it falls to whichever store the file then names. So every store that has
-// the channel learns its end, and the outcomes and init segments above its floor. The bytes stay with the archives.
+// the channel learns its end, and the outcomes and init segments above its low watermark. The bytes stay with the archives.
 
 // legacy is how far a store has come with that.
 type legacy struct {
@@ -22,16 +22,16 @@ type legacy struct {
 	askedAt time.Duration
 }
 
-// isOver reports whether the store knows the channel's end, and every outcome from its floor to there.
+// isOver reports whether the store knows the channel's end, and every outcome from its low watermark to there.
 func (ch *channel) isOver() bool {
 	return ch.ending.decided != 0 && ch.firstUnknown() >= ch.ending.decided
 }
 
-// firstUnknown returns the first slot above the floor that some track has no outcome for.
+// firstUnknown returns the first slot above the low watermark that some track has no outcome for.
 func (ch *channel) firstUnknown() timeline.Slot {
 	first := config.Forever
 	for _, t := range ch.tracks {
-		hole, _ := t.ledger.Hole(ch.floor.Below, config.Forever)
+		hole, _ := t.ledger.Hole(ch.lowWatermark.Below, config.Forever)
 		first = min(first, hole)
 	}
 	return first
@@ -71,7 +71,7 @@ func (ch *channel) hearRow(row outcome.Row) {
 	for i, choice := range row.Tracks[:min(len(row.Tracks), len(ch.tracks))] {
 		t := ch.tracks[i]
 		if t.learn(row.From, row.To, choice); ch.active() {
-			t.inherit(max(row.From, ch.floor.Below), min(row.To, ch.ending.decided), choice)
+			t.inherit(max(row.From, ch.lowWatermark.Below), min(row.To, ch.ending.decided), choice)
 		}
 	}
 }

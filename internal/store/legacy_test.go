@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // replaceAllStores gives each site a new store by the manual, and then takes the old ones out of the file.
@@ -41,7 +41,7 @@ func TestAnEndedChannelOutlastsTheStoresThatDecidedIt(t *testing.T) {
 		t.Helper()
 		for _, h := range r.hosts {
 			status := h.Status(r.now)
-			if !status.Voting || status.Forgot || !status.Channels[0].Ended {
+			if !status.Voting || status.LostState || !status.Channels[0].Ended {
 				t.Fatalf("%s, %s says %+v", when, h.name, status)
 			}
 			row, ok := h.channels[r.ch.ID()].rowFrom(105, 106)

@@ -11,7 +11,7 @@ import (
 // linesRecord is the kind of record that names the encoders which are cut off. The number is a released format.
 const linesRecord uint8 = 31
 
-// lines is which of the site's encoders have made statements and not hung up, whatever their channels.
+// lines is which of the site's encoders have made progress reports and not hung up, whatever their channels.
 //
 // Only the silent ones are on disk. One that was speaking when the store stopped, and does not come back,
 // is taken for dead: the store would have missed its hanging up.
@@ -25,7 +25,7 @@ type line struct {
 	silentAt time.Duration // running time
 }
 
-// noteLine notes a statement on a channel. Only the adapter's has no encoder.
+// noteLine notes a progress report on a channel. Only the adapter's has no encoder.
 func (s *Store) noteLine(encoder string, ch *channel) {
 	if encoder != "" {
 		s.dropLine(encoder)
@@ -37,7 +37,7 @@ func (s *Store) dropLine(encoder string) {
 	s.lines.open = slices.DeleteFunc(s.lines.open, func(l line) bool { return l.encoder == encoder })
 }
 
-// isCutOff reports whether an encoder has fallen silent without hanging up, in this life of the store or an earlier one.
+// isCutOff reports whether an encoder has fallen silent without hanging up, in this incarnation of the store or an earlier one.
 func (s *Store) isCutOff(encoder string) bool { return slices.Contains(s.lines.silent, encoder) }
 
 // watchLines works out which encoders are silent, and records any change.

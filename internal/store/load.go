@@ -4,13 +4,13 @@ import (
 	"fmt"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // load replays a disk in the order that it was written: the ledgers are older than the snapshot,
-// but need its floors.
+// but need its low watermarks.
 func (s *Store) load(saved Saved) error {
 	c, later := &s.commits, saved.Batches
 	if len(later) > 0 {
@@ -36,7 +36,7 @@ func (s *Store) load(saved Saved) error {
 	s.history.Now.Position = position + uint64(len(later))
 	for _, ch := range s.channelList {
 		for _, t := range ch.tracks {
-			t.open.Delete(beforeAll, ch.floor.Below) // version 1 decided the init segment as slot -1
+			t.open.Delete(beforeAll, ch.lowWatermark.Below) // version 1 decided the init segment as slot -1
 			t.ledger.Delete(0, ch.ledgerFrom())
 			for _, e := range t.ledger {
 				count(s.files.ledgers, e.Val.file, e.To-e.From)

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
-// Running time passes slowly for stores that are behind, so a dead peer stays live to them for many seconds.
+// Running time passes slowly for stores that are overloaded, so a dead peer stays live to them for many seconds.
 func TestStoresThatAreBehindRouteALateSlotRoundADeadSender(t *testing.T) {
 	r := afterOneSlot(t)
 	r.deliver(101, "a", "b", "c")

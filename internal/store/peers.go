@@ -5,29 +5,29 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
-	"lockstep/internal/cluster/witness"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store/policy"
 )
 
 // peer is a store of another site, or a packager.
 type peer struct {
-	name     string
-	id       uint64
-	present  bool // in the store's share, or a visitor; any other peer is kept only for its stamp
-	visitor  bool // a packager that is home to none of its channels
-	isStore  bool
-	site     outcome.Site
-	place    string
-	starting bool
-	behind   bool
-	stalled  bool
-	fullness wire.Fullness
-	edition  uint64 // of its cluster file
+	name       string
+	id         uint64
+	present    bool // in the store's share, or a visitor; any other peer is kept only for its stamp
+	visitor    bool // a packager that is owner to none of its channels
+	isStore    bool
+	site       outcome.Site
+	place      string
+	starting   bool
+	overloaded bool
+	stalled    bool
+	fullness   wire.Fullness
+	edition    uint64 // of its cluster file
 	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
-	arrears time.Duration
+	backlogTime time.Duration
 
 	testimony   wire.Testimony // its last
 	toldRemoved meeting
@@ -51,7 +51,7 @@ type peer struct {
 	pace       pace
 	inbound    inbound
 	yield      yield
-	lapse      penalty
+	suspicion  penalty
 	graveUntil time.Duration // the end of its penalty for being stalled or out of reach
 
 	unsent  unsent
@@ -82,26 +82,26 @@ func (s *Store) standingOf(p *peer) standing {
 }
 
 // watchStandings has each channel reconsider when this store, or one of its peers, changes standing
-// or begins a lapse.
+// or begins a suspicion.
 func (s *Store) watchStandings() {
 	var changed []*peer
 	for _, p := range s.peerList {
-		lapsed := s.judge(p)
-		if now := s.standingOf(p); lapsed || p.isStore && now != p.standing {
+		suspected := s.judge(p)
+		if now := s.standingOf(p); suspected || p.isStore && now != p.standing {
 			p.standing, changed = now, append(changed, p)
 		}
 	}
 	self := [...]bool{s.started(), s.starting()}
-	ownLapse := s.stalled() && s.disk.lapse.impose(s.now.Mono, policy.FirstLapse)
-	selfChanged := self != s.wasStarted || ownLapse
+	ownSuspicion := s.stalled() && s.disk.suspicion.impose(s.now.Mono, policy.FirstSuspicion)
+	selfChanged := self != s.wasStarted || ownSuspicion
 	if len(changed) == 0 && !selfChanged {
 		return
 	}
 	for _, ch := range s.channelList {
-		concerned := func(seat seat) bool {
-			return seat.mine && (selfChanged || slices.ContainsFunc(seat.peers[:], func(p *peer) bool { return slices.Contains(changed, p) }))
+		concerned := func(membership membership) bool {
+			return membership.mine && (selfChanged || slices.ContainsFunc(membership.peers[:], func(p *peer) bool { return slices.Contains(changed, p) }))
 		}
-		if slices.ContainsFunc(ch.seats, concerned) {
+		if slices.ContainsFunc(ch.memberships, concerned) {
 			ch.reconsider()
 		}
 	}
@@ -138,7 +138,7 @@ func (s *Store) meetPeers(share *config.Share) {
 // live reports whether p talks and hears this store. It goes by running time, so two stores that are
 // both starved stay live to each other. What a peer said before a pause may be out of date.
 func (s *Store) live(p *peer) bool {
-	return p != nil && p.heardUs >= s.stopwatch.resumedAt && s.ranSince(p.promptAt) <= policy.HeardWithin+p.arrears
+	return p != nil && p.heardUs >= s.stopwatch.resumedAt && s.ranSince(p.promptAt) <= policy.HeardWithin+p.backlogTime
 }
 
 // look returns how p looks. A store that starts again and again is no better than a silent one.
@@ -177,7 +177,7 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 	}
 	p.heardAt, p.echo, p.starting, p.stalled = s.now.Mono, h.Sent, h.Starting, h.Stalled
 	wasLive := s.live(p)
-	p.edition, p.behind, p.arrears = h.Edition, h.Behind, min(h.Arrears, policy.MaxArrears)
+	p.edition, p.overloaded, p.backlogTime = h.Edition, h.Behind, min(h.BacklogTime, policy.MaxBacklogTime)
 	p.testimony, p.fullness = h.Testimony, h.Fullness
 	if p.isStore {
 		s.hearGivenUp(p, h.GivenUp)
@@ -186,10 +186,10 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 		s.heardAll = !slices.ContainsFunc(s.peerList, func(p *peer) bool { return p.present && p.heardAt == never })
 	}
 	knowsUs := h.Yours.Boot == s.history.Now.Boot && h.Yours.Incarnation == s.history.Now.Incarnation
-	if knowsUs && p.isStore && !h.Forgot {
+	if knowsUs && p.isStore && !h.LostState {
 		s.vouched = true
 	}
-	if knowsUs && h.Echo >= s.stopwatch.resumedAt && s.ranSince(h.Echo) <= policy.EchoWithin+p.arrears {
+	if knowsUs && h.Echo >= s.stopwatch.resumedAt && s.ranSince(h.Echo) <= policy.EchoWithin+p.backlogTime {
 		if !wasLive {
 			p.liveSince, p.metAt, p.standing = s.running(), s.now.Mono, unreachable
 		}
@@ -220,7 +220,7 @@ func (s *Store) send(p *peer, body []byte) {
 	s.env.Send(p.name, wire.Seal(wire.Header{
 		Mine: synced, Yours: p.stamp, Checked: p.checked,
 		Sent: s.running(), Echo: p.echo, Edition: s.cluster.Edition, Testimony: s.testimony(), GivenUp: p.givingUp.ours,
-		Starting: s.starting() || s.forgot, Forgot: s.forgot, Behind: s.behind(), Stalled: s.stalled(), Arrears: s.arrears(),
+		Starting: s.starting() || s.lostState, LostState: s.lostState, Behind: s.overloaded(), Stalled: s.stalled(), BacklogTime: s.backlogTime(),
 		Fullness: s.disk.room.Fullness,
 	}, body))
 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/wire"
-	"lockstep/internal/cluster/witness"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/protocol/witness"
 )
 
 func TestARunningStoreForgetsOnlyOnAPackagersWordAboutItsOwnDisk(t *testing.T) {
@@ -21,8 +21,8 @@ func TestARunningStoreForgetsOnlyOnAPackagersWordAboutItsOwnDisk(t *testing.T) {
 		a := r.hosts[0]
 		record := c.stamp(a.history.Now)
 		r.check(a.Receive("p", wire.Seal(wire.Header{Yours: record}, nil), r.now))
-		if a.forgot != c.forgets {
-			t.Errorf("%s: it forgot: %t", name, a.forgot)
+		if a.lostState != c.forgets {
+			t.Errorf("%s: it forgot: %t", name, a.lostState)
 		}
 		if r.run(time.Second); !record.Follow(a.history.Now, a.peers["p"].checked) {
 			t.Errorf("%s: the packager never believes it again", name)

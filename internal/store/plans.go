@@ -3,9 +3,9 @@ package store
 import (
 	"cmp"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // A store proposes the slate of the newest cluster file that it or a peer has for the slot. Every part says

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 func (h *host) loseDisk() {
@@ -40,7 +40,7 @@ func TestAStoreThatForgetsJustAfterAMoveIsAdmitted(t *testing.T) {
 	r.expectVoters(r.ch.SlotAt(r.now.Wall), "a2", "b", "c")
 }
 
-// a2 is heard by b alone, and a is dead. Then b loses its disk, so that neither a2 nor b has a seat.
+// a2 is heard by b alone, and a is dead. Then b loses its disk, so that neither a2 nor b has a membership.
 func TestAStoreThatForgetsWhileAMoveIsHalfDoneIsAdmitted(t *testing.T) {
 	r := afterOneSlot(t)
 	a, b := r.hosts[0], r.hosts[1]

@@ -3,8 +3,8 @@ package store
 import (
 	"fmt"
 
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -63,15 +63,15 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		ch.hearOfDisk(p, message)
 	case *wire.Signals:
 		ch.answerSignals(p, m.All)
-	case *wire.Owing:
-		ch.hearOwing(p, m)
-	case *wire.Shun:
-		ch.hearShun(p, m)
+	case *wire.PendingSlots:
+		ch.hearPendingSlots(p, m)
+	case *wire.Ejection:
+		ch.hearEjection(p, m)
 	case *wire.Input:
 		ch.hearInput(p, m)
-	case *wire.Spoiled:
+	case *wire.Incomplete:
 		if t := ch.track(m.Track); t != nil {
-			t.noteSpoiled(p.site, m.Slot)
+			t.noteIncomplete(p.site, m.Slot)
 		}
 	case *wire.Unfed:
 		if t := ch.track(m.Track); t != nil {
@@ -89,10 +89,10 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		ch.hearFounding(p, m)
 	case *wire.Join:
 		ch.hearJoin(p, m)
-	case *wire.Motion:
-		ch.hearMotion(p, m)
-	case *wire.Benches:
-		ch.hearBenches(p, m)
+	case *wire.Proposal:
+		ch.hearProposal(p, m)
+	case *wire.VoterSets:
+		ch.hearVoterSets(p, m)
 	case *wire.End:
 		ch.hearEnd(m)
 	case *wire.Question:
@@ -127,7 +127,7 @@ func (ch *channel) hearPackager(p *peer, message wire.Message) {
 		ch.hearWantInit(p, m)
 	case *wire.Archived:
 		ch.hearPackagerArchived(p, m)
-		ch.tell(p, &wire.Floor{Bookmark: ch.floor})
+		ch.tell(p, &wire.LowWatermark{Bookmark: ch.lowWatermark})
 	case *wire.Claimed:
 		ch.hearClaimed(p, m)
 	default:
@@ -141,8 +141,8 @@ func (ch *channel) hearPackager(p *peer, message wire.Message) {
 // hearFact takes what a Want is answered with.
 func (ch *channel) hearFact(message wire.Message) {
 	switch m := message.(type) {
-	case *wire.Floor:
-		ch.raiseFloor(m.Bookmark)
+	case *wire.LowWatermark:
+		ch.raiseLowWatermark(m.Bookmark)
 	case *wire.Init:
 		if t := ch.track(m.Track); t != nil {
 			t.hearInit(m)

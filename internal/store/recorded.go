@@ -1,9 +1,9 @@
 package store
 
 import (
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // Recorded is how far the archives hold a channel, as an operator has found out for a recovery.

@@ -6,10 +6,10 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/fields"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/fields"
 )
 
 // recordsVersion is in the first record of every snapshot.
@@ -116,13 +116,13 @@ func (s *Store) appendSelf(b []byte) []byte {
 func (s *Store) codeSelf(c *codec.Coder, name *string) {
 	codec.Bytes(c, name)
 	s.history.Code(c)
-	codec.Bool(c, &s.forgot)
+	codec.Bool(c, &s.lostState)
 	codec.Uint(c, &s.commits.ledgerNumber)
 	if c.Version != 1 {
 		s.hindsight.code(c)
 	} else {
 		now := s.now.Wall.UnixNano()
-		s.hindsight = hindsight{through: now, outdated: s.forgot, currentSince: now} // version 1 went by its file
+		s.hindsight = hindsight{through: now, outdated: s.lostState, currentSince: now} // version 1 went by its file
 	}
 }
 
@@ -154,19 +154,19 @@ func (ch *channel) code(c *codec.Coder) {
 	codec.Bytes(c, &ch.halted)
 	codec.Int(c, &ch.clock.Offset)
 	ch.savedOffset = ch.clock.Offset
-	fields.Bookmark(c, &ch.floor)
+	fields.Bookmark(c, &ch.lowWatermark)
 	codec.Slice(c, &ch.archives.marks, maxRanges, fields.Bookmark)
 	if c.Version == 1 {
 		ch.admissions = new(admissions)
 		ch.admissions.code(c)
 		return
 	}
-	ch.benches.Code(c)
+	ch.voterSets.Code(c)
 	codec.Uint(c, &ch.token)
 	codec.Uint(c, &ch.seized)
 	codec.Uint(c, &ch.renounced)
 	ch.founding.code(c)
-	ch.succession.Code(c)
+	ch.reconfiguration.Code(c)
 	codec.Int(c, &ch.ending.decided)
 	awaitsUpgrade := ch.admissions != nil
 	if codec.Bool(c, &awaitsUpgrade); !awaitsUpgrade {
@@ -220,7 +220,7 @@ func (in *inits) code(c *codec.Coder, d outcome.Digest) {
 	}
 }
 
-// readOnlyInit reads version 1's record of the one init segment that a track had for life.
+// readOnlyInit reads version 1's record of the one init segment that a track had for incarnation.
 func (in *inits) readOnlyInit(c *codec.Coder) {
 	var decided, own []byte
 	var ownIsDecided bool

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
-	"lockstep/internal/store/bench"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -82,7 +82,7 @@ func TestADiskOfVersionOneIsRead(t *testing.T) {
 			}
 		}
 		ch := a.channels[r.ch.ID()]
-		if ch.tracks[0].open.At(103).Val.Mine().Offer.Value != z || !bytes.Equal(a.Init(r.ch, 0, z.Init), initSegment) || !ch.seatAt(100).member || a.peers["b"].stamp.Position == 0 {
+		if ch.tracks[0].open.At(103).Val.Mine().Offer.Value != z || !bytes.Equal(a.Init(r.ch, 0, z.Init), initSegment) || !ch.membershipAt(100).member || a.peers["b"].stamp.Position == 0 {
 			t.Errorf("%s: the offer, the init segment, the seat or a peer's stamp is lost", name)
 		}
 	}
@@ -150,7 +150,7 @@ func FuzzReceive(f *testing.F) {
 	}
 	topic := wire.Topic{ID: r.ch.ID(), Fingerprint: r.ch.Fingerprint()}
 	mark := outcome.Bookmark{Below: 101, PeriodStart: 100}
-	for _, m := range []wire.Message{&wire.Question{Lease: true, Relay: 7}, &wire.Want{From: 1, To: 200}, &wire.Archived{Bookmark: mark}, &wire.Floor{Bookmark: mark}, &wire.Join{Token: 7}, &wire.Motion{Record: bench.Record{Promised: 4, Seal: 104, Clear: 104}}} {
+	for _, m := range []wire.Message{&wire.Question{Lease: true, Relay: 7}, &wire.Want{From: 1, To: 200}, &wire.Archived{Bookmark: mark}, &wire.LowWatermark{Bookmark: mark}, &wire.Join{Token: 7}, &wire.Proposal{Record: voterset.Record{Promised: 4, Seal: 104, Clear: 104}}} {
 		f.Add(wire.Append(nil, topic, m), true)
 		f.Add(wire.Append(nil, topic, m), false)
 	}

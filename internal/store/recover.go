@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -47,7 +47,7 @@ func (s *Store) tickRecovery() {
 	done, ask := s.ranSince(r.learnedAt) >= policy.RecoverAfter, s.since(r.askedAt) >= policy.Repeat
 	for _, ch := range s.channelList {
 		switch {
-		case !ch.active() || !ch.hasSeat():
+		case !ch.active() || !ch.isMember():
 		case done:
 			ch.voteAgain()
 		case ask:
@@ -61,7 +61,7 @@ func (s *Store) tickRecovery() {
 		}
 	}
 	if done {
-		r.running, s.forgot, s.vouched = false, false, true
+		r.running, s.lostState, s.vouched = false, false, true
 		s.hindsight.catchUp(s.now.Wall)
 		s.saveSelf()
 		s.log.Warn("recovered: this store votes again")
@@ -107,19 +107,19 @@ func (ch *channel) recall() {
 	}
 }
 
-// hearRecalled takes a packager's answer. Its floor may rest on one archive alone, so it is kept for
+// hearRecalled takes a packager's answer. Its low watermark may rest on one archive alone, so it is kept for
 // the end, in case no node knows the outcomes below it.
 func (ch *channel) hearRecalled(message wire.Message) {
-	if floor, ok := message.(*wire.Floor); !ok {
+	if lowWatermark, ok := message.(*wire.LowWatermark); !ok {
 		ch.hearFact(message)
-	} else if floor.Below > ch.recalled.Below {
-		ch.recalled = floor.Bookmark
+	} else if lowWatermark.Below > ch.recalled.Below {
+		ch.recalled = lowWatermark.Bookmark
 	}
 }
 
 func (ch *channel) voteAgain() {
 	if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.open.Within(0, ch.recalled.Below)) > 0 }) {
-		ch.raiseFloor(ch.recalled)
+		ch.raiseLowWatermark(ch.recalled)
 	}
 	ch.agreed = true
 	ch.seize()
@@ -144,21 +144,21 @@ func (ch *channel) stopAbstaining() {
 	}
 }
 
-// seize takes the seats of this store's earlier lives. If the cluster file gives it a seat that the last
-// bench does not, or the benches have lost a change of tracks, it first adds the benches that the file plans. Any store that recovers adds the same.
+// seize takes the memberships of this store's earlier incarnations. If the cluster file gives it a membership that the last
+// voter set does not, or the voter sets have lost a change of tracks, it first adds the voter sets that the file plans. Any store that recovers adds the same.
 func (ch *channel) seize() {
-	// Its own earlier lives were over when it forgot. Another store that had the seat may have voted until now.
-	before, votedTill := ch.seats, ch.s.forgotAt
-	if last, due := ch.benches.Last(), ch.dueSlot(); ch.awaitsSeat(due) && !ch.namedOn(last) || ch.lostTurns() {
+	// Its own earlier lives were over when it lost state. Another store that had the membership may have voted until now.
+	before, votedTill := ch.memberships, ch.s.lostStateAt
+	if last, due := ch.voterSets.Last(), ch.dueSlot(); ch.awaitsMembership(due) && !ch.namedOn(last) || ch.lostTurns() {
 		ch.followFile(due)
 		votedTill = ch.s.now.Mono
 	}
-	for i, b := range ch.benches {
-		if me := &ch.benches[i].Members[ch.s.site]; ch.namedOn(b) && !ch.sitsOn(b) {
-			ch.seized, me.Token = me.Token, ch.token // later benches may copy the old token from a peer's chain
+	for i, b := range ch.voterSets {
+		if me := &ch.voterSets[i].Members[ch.s.site]; ch.namedOn(b) && !ch.sitsOn(b) {
+			ch.seized, me.Token = me.Token, ch.token // later voter sets may copy the old token from a peer's chain
 		}
 	}
 	ch.noteOwnFounding()
-	ch.learnBenches()
+	ch.learnVoterSets()
 	ch.holdBack(before, votedTill)
 }

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/test/openbug"
 )
@@ -76,8 +76,8 @@ func TestARecoveringStoreKeepsTheOffersThatItHears(t *testing.T) {
 	}
 }
 
-// The old group is gone for good, so nobody is left to seat the new one.
-func TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
+// The old group is gone for good, so nobody is left to membership the new one.
+func TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem(t *testing.T) {
 	r := afterOneSlot(t)
 	late, old := r.addLateGroup(), r.hosts
 	r.play(101, 145)
@@ -85,10 +85,10 @@ func TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
 	r.join(late...)
 	r.run(5 * time.Second)
 	for _, h := range late {
-		if !h.Status(r.now).Forgot {
+		if !h.Status(r.now).LostState {
 			t.Errorf("%s does not ask for `recover`", h.name)
 		}
-		h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now) // or it holds back by max_source_skew
+		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now) // or it holds back by max_source_skew
 		h.Recover(r.now)
 	}
 	r.run(2 * policy.RecoverAfter)
@@ -101,7 +101,7 @@ func TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
 }
 
 // The same, but no encoder tells the new group the source's time.
-func TestStoresThatRecoverWithNoInputTakeTheSeatsThatTheFileGivesThem(t *testing.T) {
+func TestStoresThatRecoverWithNoInputTakeTheMembershipsThatTheFileGivesThem(t *testing.T) {
 	r := afterOneSlot(t)
 	late, old := r.addLateGroup(), r.hosts
 	r.play(101, 145)
@@ -109,7 +109,7 @@ func TestStoresThatRecoverWithNoInputTakeTheSeatsThatTheFileGivesThem(t *testing
 	r.join(late...)
 	r.run(5 * time.Second)
 	for _, h := range late {
-		if !h.Status(r.now).Forgot {
+		if !h.Status(r.now).LostState {
 			t.Errorf("%s does not ask for `recover`", h.name)
 		}
 		h.Recover(r.now)
@@ -126,7 +126,7 @@ func TestStoresThatRecoverWithNoInputTakeTheSeatsThatTheFileGivesThem(t *testing
 }
 
 // Site a has two stores, and one is gone for good. The other admits b, but only to its own channels.
-func TestAStoreAsksForRecoveryUntilItHasEverySeatBack(t *testing.T) {
+func TestAStoreAsksForRecoveryUntilItHasEveryMembershipBack(t *testing.T) {
 	r := newTrio(t)
 	r.addChannels(7)
 	r.cluster.Sites[0].Stores = []config.Store{{Name: "a"}, {Name: "a2"}}
@@ -144,28 +144,28 @@ func TestAStoreAsksForRecoveryUntilItHasEverySeatBack(t *testing.T) {
 	if !slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return ch.Voting }) || status.Voting {
 		t.Fatalf("it should have some seats and lack others: %+v", status)
 	}
-	if !status.Forgot {
+	if !status.LostState {
 		t.Fatal("it does not ask for `recover`")
 	}
 	b.Recover(r.now)
 	r.run(2 * policy.RecoverAfter)
-	if status = b.Status(r.now); status.Forgot || !status.Voting {
+	if status = b.Status(r.now); status.LostState || !status.Voting {
 		t.Fatalf("after `recover` it says %+v", status)
 	}
 }
 
-// Stores a and b are gone for good, so c alone is left to seat a's successor.
-func TestASuccessorThatNoTwoMembersCanSeatAsksForRecovery(t *testing.T) {
+// Stores a and b are gone for good, so c alone is left to membership a's successor.
+func TestASuccessorThatNoTwoMembersCanMembershipAsksForRecovery(t *testing.T) {
 	r := afterOneSlot(t)
 	a2 := r.moveFirstSite(104)
 	r.hosts = r.hosts[2:]
 	r.join(a2)
 	r.run(policy.StuckFor / 2)
-	if a2.Status(r.now).Forgot {
+	if a2.Status(r.now).LostState {
 		t.Fatal("it asks for `recover` at once")
 	}
 	r.run(policy.StuckFor)
-	if !a2.Status(r.now).Forgot {
+	if !a2.Status(r.now).LostState {
 		t.Fatal("it does not ask for `recover`")
 	}
 	a2.Recover(r.now)
@@ -204,14 +204,14 @@ func TestARetiredStoreWhoseLastSlotsLackAVoterAsksForRecovery(t *testing.T) {
 	r.supply(110, 115, 1, c, a2)
 	a.saved = Saved{}
 	r.join(a)
-	if r.run(2 * policy.StuckFor); !a.Status(r.now).Forgot {
+	if r.run(2 * policy.StuckFor); !a.Status(r.now).LostState {
 		t.Fatal("it does not ask for `recover`")
 	}
 	for _, without := range [][]string{nil, {"b"}} {
 		a.Recover(r.now, without...)
 		r.run(config.DefaultWaitForSite + time.Minute)
 		open, status := c.channels[r.ch.ID()].tracks[0].ledger.At(109) == nil, a.Status(r.now)
-		if held := without == nil; open != held || status.HoldsBack != held || status.Forgot {
+		if held := without == nil; open != held || status.HoldsBack != held || status.LostState {
 			t.Fatalf("after `recover` without %v, slot 109 is open: %t, and it says %+v", without, open, status)
 		}
 	}

@@ -3,9 +3,9 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // A channel that has left the cluster file may be put back. A store that is refilled asks only about the channels of
@@ -46,6 +46,6 @@ func (ch *channel) isRemoved() bool { return ch.cfg == nil && !ch.misfit && ch.h
 func (s *Store) hearRemoved(topic wire.Topic, end timeline.Slot) {
 	if ch := s.channel(topic.ID); ch.isRemoved() && !ch.isBound() && (ch.fingerprint == 0 || ch.fingerprint == topic.Fingerprint) {
 		ch.fingerprint, ch.ending.decided = topic.Fingerprint, end
-		ch.raiseFloor(outcome.Bookmark{Below: end, PeriodStart: end})
+		ch.raiseLowWatermark(outcome.Bookmark{Below: end, PeriodStart: end})
 	}
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -32,16 +32,16 @@ func (t *track) needs(n timeline.Slot, e *entry) bool {
 
 // missed returns the sites whose store for slot n is presumed down.
 func (ch *channel) missed(n timeline.Slot) outcome.SiteSet {
-	if len(ch.seats) == 0 {
+	if len(ch.memberships) == 0 {
 		return 0
 	}
-	return ch.seatAt(n).missed
+	return ch.membershipAt(n).missed
 }
 
 // wants is needs, less what the archives have made needless since the repair was queued.
 func (t *track) wants(n timeline.Slot, e *entry) bool {
 	ch := t.ch
-	if n < ch.floor.Below || ch.expired(n) || ch.cfg != nil && n < ch.expiredBelow() && ch.inTwoArchives(n) {
+	if n < ch.lowWatermark.Below || ch.expired(n) || ch.cfg != nil && n < ch.expiredBelow() && ch.inTwoArchives(n) {
 		return false
 	}
 	coversForAnother := !e.Holders.Has(ch.s.site)
@@ -62,10 +62,10 @@ func (t *track) takeStock() {
 	}
 }
 
-// mayHaveForgotten reports whether the store could have held slot n before it forgot. It then counts
+// mayHaveForgotten reports whether the store could have held slot n before it lost state. It then counts
 // itself a holder: each store has its own Holders, and one peer's may name it where the other's does not.
 func (ch *channel) mayHaveForgotten(n timeline.Slot) bool {
-	return ch.s.history.Now.Incarnation > 0 && !ch.seatAt(n).member
+	return ch.s.history.Now.Incarnation > 0 && !ch.membershipAt(n).member
 }
 
 // answerForAll does the same for the outcomes that a store still has when it forgets.
@@ -81,17 +81,17 @@ func (t *track) answerForAll() {
 	}
 }
 
-// watchHolders makes up for a store once it is presumed down, also for one that has handed its seat on.
+// watchHolders makes up for a store once it is presumed down, also for one that has handed its membership on.
 func (ch *channel) watchHolders() {
-	for i := range ch.seats {
-		if seat := &ch.seats[i]; seat.mine && seat.to > ch.archivedBelow() && seat.noteMissed(ch.looks(seat.from)) {
-			ch.makeUpFor(max(seat.from, ch.archivedBelow()), seat.to)
+	for i := range ch.memberships {
+		if membership := &ch.memberships[i]; membership.mine && membership.to > ch.archivedBelow() && membership.noteMissed(ch.looks(membership.from)) {
+			ch.makeUpFor(max(membership.from, ch.archivedBelow()), membership.to)
 		}
 	}
 }
 
-// noteMissed reports whether another of the seat's peers is now presumed down.
-func (s *seat) noteMissed(looks [outcome.Sites]policy.Peer) bool {
+// noteMissed reports whether another of the membership's peers is now presumed down.
+func (s *membership) noteMissed(looks [outcome.Sites]policy.Peer) bool {
 	before := s.missed
 	s.missed = 0
 	for site, look := range looks {
@@ -118,11 +118,11 @@ func (ch *channel) makeUpFor(from, to timeline.Slot) {
 // missingPartners returns the stores out of reach with which this one decided slots that are not archived yet.
 func (s *Store) missingPartners() (names []string) {
 	for _, ch := range s.channelList {
-		for _, seat := range ch.seats {
-			if !seat.mine || max(seat.from, ch.archivedBelow()) >= min(seat.to, ch.top()) {
+		for _, membership := range ch.memberships {
+			if !membership.mine || max(membership.from, ch.archivedBelow()) >= min(membership.to, ch.top()) {
 				continue
 			}
-			for _, p := range seat.peers {
+			for _, p := range membership.peers {
 				if p != nil && !s.live(p) && !slices.Contains(names, p.name) {
 					names = append(names, p.name)
 				}
@@ -219,7 +219,7 @@ func (t *track) askWhoHolds(n timeline.Slot, e *entry) (asked bool) {
 	if !t.ch.active() {
 		return false
 	}
-	for _, p := range t.ch.seatAt(n).peers {
+	for _, p := range t.ch.membershipAt(n).peers {
 		if t.ch.s.live(p) && !e.sites().Has(p.site) {
 			t.ch.tell(p, &wire.Part{Track: t.index, From: n, To: n + 1})
 			asked = true
@@ -239,7 +239,7 @@ func (r repair) supplier(e *entry) *peer {
 	if !e.sites().Has(a) {
 		a, b = b, a
 	}
-	voters, named := ch.seatAt(r.slot).peers, func(site outcome.Site) *peer { return s.peers[ch.tenures[site].At(r.slot).Store] }
+	voters, named := ch.membershipAt(r.slot).peers, func(site outcome.Site) *peer { return s.peers[ch.tenures[site].At(r.slot).Store] }
 	live := make([]*peer, 0, 4)
 	for _, p := range [...]*peer{voters[a], voters[b], named(a), named(b)} {
 		if s.live(p) && !slices.Contains(live, p) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/store/policy"
 )
 
@@ -111,20 +111,20 @@ func TestAStoreThatItsPeersCannotDoWithoutAsksForRecovery(t *testing.T) {
 
 	r.hosts, a.saved = []*host{a, b, c}, Saved{}
 	a.mustOpen()
-	if r.run(policy.StuckFor / 2); a.Status(r.now).Forgot {
+	if r.run(policy.StuckFor / 2); a.Status(r.now).LostState {
 		t.Fatal("it was not admitted")
 	}
-	if r.run(policy.StuckFor); !a.Status(r.now).Forgot {
+	if r.run(policy.StuckFor); !a.Status(r.now).LostState {
 		t.Fatalf("it does not ask, though the slot is %+v", b.Slots(r.ch, 101, 102))
 	}
 	a.Recover(r.now)
-	if r.run(policy.StuckFor); a.Status(r.now).Forgot || b.Slots(r.ch, 101, 102)[0].Tracks[0].State != "media" {
+	if r.run(policy.StuckFor); a.Status(r.now).LostState || b.Slots(r.ch, 101, 102)[0].Tracks[0].State != "media" {
 		t.Fatalf("after the recovery the slot is %+v", b.Slots(r.ch, 101, 102))
 	}
 }
 
 // If the store were then recovered and offered other bytes, ballot 0 would have two values.
-func TestAnOfferThatItsSiteForgotOpensNoBallot(t *testing.T) {
+func TestAnOfferThatItsSiteLostStateOpensNoBallot(t *testing.T) {
 	r := newTrio(t)
 	a, c := r.hosts[0], r.hosts[2]
 	r.supply(100, 101, 1, r.hosts...)
@@ -163,7 +163,7 @@ func TestAStoreDoesNotAskForRecoveryWhileItsPeersWorkThroughABacklog(t *testing.
 				b.finishFetch(b.fetched[done])
 			}
 		}
-		if r.supply(n, n+1, 1, r.hosts...); n > 1005 && a.Status(r.now).Forgot {
+		if r.supply(n, n+1, 1, r.hosts...); n > 1005 && a.Status(r.now).LostState {
 			t.Fatalf("it asks at slot %d, with %d fetched", n, done)
 		}
 	}

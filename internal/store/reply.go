@@ -3,19 +3,19 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
-// Reply answers the statement that State has just taken, if it shows a backlog.
+// Reply answers the progress report that State has just taken, if it shows a backlog.
 //
 // When encoders differ only one copy of a slot is of use, and taking in the other two is half of a store's
 // work. So a store that is short of time puts them off, and then has them dropped: catching up costs less than living.
 //
-// Invariant: a slot that is put off stays owed, so it cannot become a gap for that.
+// Invariant: a slot that is put off stays pending, so it cannot become a gap for that.
 func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 	t, err := s.trackOf(cfg, 0)
 	if err != nil {
@@ -25,30 +25,30 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 	var sends sending
 	var resume resumption
 	lateBelow := ch.slotAt(ch.now() - ch.segment)
-	for i, owed := range ch.feeder.Owed[:min(len(ch.feeder.Owed), len(ch.tracks))] {
-		if len(owed) == 0 || owed[0].From >= lateBelow {
+	for i, pending := range ch.progressSource.Pending[:min(len(ch.progressSource.Pending), len(ch.tracks))] {
+		if len(pending) == 0 || pending[0].From >= lateBelow {
 			continue
 		}
 		if !some {
 			sends, resume = ch.sending(), ch.resumption()
-			lists := func() [][]wire.Owed { return make([][]wire.Owed, len(ch.tracks)) }
+			lists := func() [][]wire.Pending { return make([][]wire.Pending, len(ch.tracks)) }
 			reply, some = wire.Reply{Channel: ch.id, Done: lists(), Later: lists(), Urgent: lists()}, true
 		}
-		reply.Done[i], reply.Later[i], reply.Urgent[i] = ch.tracks[i].sortOwed(owed, &sends, resume)
+		reply.Done[i], reply.Later[i], reply.Urgent[i] = ch.tracks[i].sortPending(pending, &sends, resume)
 	}
 	return reply, some
 }
 
-// sortOwed returns which of a backlog's slots are of no use, which of none just now, and which are at risk.
+// sortPending returns which of a backlog's slots are of no use, which of none just now, and which are at risk.
 // It looks only at those that the encoder could send next, the oldest and the live, so a long backlog costs no more.
-func (t *track) sortOwed(owed []Slots, sends *sending, resume resumption) (done, later, urgent []wire.Owed) {
+func (t *track) sortPending(pending []Slots, sends *sending, resume resumption) (done, later, urgent []wire.Pending) {
 	ch, oldLeft := t.ch, policy.OldRanges
 	current, live, horizon := ch.slot(), ch.liveFrom(), ch.horizon()
-	for i, slots := range owed {
-		if i == len(owed)-1 {
+	for i, slots := range pending {
+		if i == len(pending)-1 {
 			slots.To++ // which it may begin before the next reply
 		}
-		for n := max(slots.From, ch.floor.Below); n < min(slots.To, horizon); n++ {
+		for n := max(slots.From, ch.lowWatermark.Below); n < min(slots.To, horizon); n++ {
 			if oldLeft--; oldLeft < 0 && n < live {
 				n = live - 1
 				continue
@@ -82,7 +82,7 @@ type resumption struct{ whole, short, edge timeline.Slot }
 func (ch *channel) resumption() resumption {
 	edge, ok := ch.resuming()
 	switch s := ch.s; {
-	case !s.behind():
+	case !s.overloaded():
 	case ok:
 		return resumption{s.cluster.WindowFrom(ch.cfg, edge), ch.cfg.ShortWindowFrom(edge), edge}
 	case s.since(s.offAirAt) < policy.Recheck:
@@ -97,14 +97,14 @@ func (r resumption) skips(n timeline.Slot) bool     { return r.whole <= n && n <
 // sending says whether this site is to send a slot, for each set of sites that lack it.
 type sending [1 << outcome.Sites]bool
 
-// sending goes by two routes. Sites may disagree about whom to shun, but the first in the plain order always sends, so one does.
+// sending goes by two routes. Sites may disagree about whom to eject, but the first in the plain order always sends, so one does.
 func (ch *channel) sending() (sends sending) {
-	shunning := policy.Scene{Sites: ch.sites(ch.slot())}
-	ch.markBarren(&shunning.Sites, ch.slot())
-	plain := shunning
-	plain.FallBehind()
+	ejecting := policy.Scene{Sites: ch.sites(ch.slot())}
+	ch.markFetchFailing(&ejecting.Sites, ch.slot())
+	plain := ejecting
+	plain.OverloadedAfter()
 	for empty := range outcome.SiteSet(len(sends)) {
-		route, ok := shunning.Route(empty)
+		route, ok := ejecting.Route(empty)
 		plainRoute, _ := plain.Route(empty)
 		sends[empty] = !ok || route.Sender == ch.s.site || plainRoute.Sender == ch.s.site
 	}
@@ -119,14 +119,14 @@ func (t *track) comesFromPeer(r *openSpan, sends *sending) bool {
 		empty, offeredFor = r.Val.Empty(), r.Val.OfferedFor(t.ch.s.running())
 	}
 	// A store with time to spare does not wait for an offer from one that may have none.
-	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || t.ch.s.behind())
+	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || t.ch.s.overloaded())
 }
 
-func appendSlot(ranges []wire.Owed, n timeline.Slot) []wire.Owed {
+func appendSlot(ranges []wire.Pending, n timeline.Slot) []wire.Pending {
 	if last := len(ranges) - 1; last >= 0 && ranges[last].To == n {
 		ranges[last].To++
-	} else if len(ranges) < wire.MaxOwed {
-		ranges = append(ranges, wire.Owed{From: n, To: n + 1})
+	} else if len(ranges) < wire.MaxPending {
+		ranges = append(ranges, wire.Pending{From: n, To: n + 1})
 	}
 	return ranges
 }

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 func TestAReplyNamesWhatIsDecidedAndWhatOnlyThisSiteHas(t *testing.T) {
@@ -16,15 +16,15 @@ func TestAReplyNamesWhatIsDecidedAndWhatOnlyThisSiteHas(t *testing.T) {
 	for r.now.Wall.Before(r.ch.Start(102).Add(3500 * time.Millisecond)) {
 		r.run(StateEvery)
 		for _, h := range r.hosts {
-			st := Statement{Now: r.now.Wall.Sub(r.ch.Epoch)}
+			st := ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch)}
 			if h == a {
-				st.Owed = [][]Slots{{{100, 104}}}
+				st.Pending = [][]Slots{{{100, 104}}}
 			}
 			h.State(r.ch, st, r.now)
 		}
 	}
 	reply, _ := a.Reply(r.ch)
-	if !slices.Equal(reply.Done[0], []wire.Owed{{From: 100, To: 101}}) || !slices.Equal(reply.Urgent[0], []wire.Owed{{From: 101, To: 102}}) || len(reply.Later[0]) > 0 {
+	if !slices.Equal(reply.Done[0], []wire.Pending{{From: 100, To: 101}}) || !slices.Equal(reply.Urgent[0], []wire.Pending{{From: 101, To: 102}}) || len(reply.Later[0]) > 0 {
 		t.Errorf("the reply is %+v; want slot 100 done with and 101 urgent", reply)
 	}
 	if reply, some := r.hosts[1].Reply(r.ch); some {
@@ -35,7 +35,7 @@ func TestAReplyNamesWhatIsDecidedAndWhatOnlyThisSiteHas(t *testing.T) {
 func TestASilentEncoderIsWaitedForUntilItHangsUp(t *testing.T) {
 	r := afterOneSlot(t)
 	for _, h := range r.hosts {
-		h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder"}, r.now)
+		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder"}, r.now)
 	}
 	if r.run(15 * time.Second); r.stateOf(104) == "gap" {
 		t.Fatal("a slot was given up while its encoders were connected")
@@ -62,15 +62,15 @@ func TestAStarvedStoreAsksFirstForWhatAShortWindowNeeds(t *testing.T) {
 	starved := r.ch.Start(edge + 1).Add(200 * time.Millisecond).Sub(r.now.Wall)
 	r.now = timeline.Instant{Mono: r.now.Mono + starved, Wall: r.now.Wall.Add(starved)}
 	for _, h := range r.hosts {
-		h.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{{{110, edge}}, {{110, edge + 1}}}}, r.now)
+		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{110, edge}}, {{110, edge + 1}}}}, r.now)
 	}
 	a.complete(r.ch, edge, 1)
 	r.run(300 * time.Millisecond)
 	reply, _ := a.Reply(r.ch)
-	if want := []wire.Owed{{From: 115, To: edge}}; !slices.Equal(reply.Urgent[0], want) || len(reply.Later[0]) > 0 {
+	if want := []wire.Pending{{From: 115, To: edge}}; !slices.Equal(reply.Urgent[0], want) || len(reply.Later[0]) > 0 {
 		t.Errorf("the reply is %+v; want the lead's window %v to be urgent", reply, want)
 	}
-	if want := []wire.Owed{{From: 110, To: 118}}; !slices.Equal(reply.Later[1], want) || len(reply.Urgent[1]) > 0 {
+	if want := []wire.Pending{{From: 110, To: 118}}; !slices.Equal(reply.Later[1], want) || len(reply.Urgent[1]) > 0 {
 		t.Errorf("the reply is %+v; want the other track's %v put off", reply, want)
 	}
 }

@@ -3,8 +3,8 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // Status is a store's account of itself.
@@ -13,7 +13,7 @@ type Status struct {
 	Site        string          `json:"site"`
 	Voting      bool            `json:"voting"`               // on every channel of its share
 	Reason      string          `json:"reason,omitempty"`     // why not
-	Forgot      bool            `json:"forgot"`               // it lost its disk, and waits for peers to admit it
+	LostState   bool            `json:"forgot"`               // it lost its disk, and waits for peers to admit it
 	HoldsBack   bool            `json:"holds_back,omitempty"` // it has recovered, but for slots that a node out of reach may know
 	Incarnation uint32          `json:"incarnation"`
 	Peers       []PeerStatus    `json:"peers"`
@@ -36,7 +36,7 @@ type ChannelStatus struct {
 	Voting       bool          `json:"voting"`
 	Now          timeline.Slot `json:"now"`                    // by this site's view of the source
 	Top          timeline.Slot `json:"top"`                    // one past the newest slot decided on every track
-	Floor        timeline.Slot `json:"floor"`                  // slots below it are left to the archives
+	LowWatermark timeline.Slot `json:"floor"`                  // slots below it are left to the archives
 	Archived     timeline.Slot `json:"archived"`               // some archive has every slot below it
 	ArchiveLead  int64         `json:"archive_lead,omitempty"` // how many of the last of those are in too few archives to be freed
 	Open         int64         `json:"open"`                   // undecided slots, summed over tracks
@@ -45,7 +45,7 @@ type ChannelStatus struct {
 	Unfed        bool          `json:"unfed,omitempty"`     // on some track, this site has had no complete copy of late
 	Delivered    timeline.Slot `json:"delivered"`           // one past the newest slot that its encoder has completed on every track since the start
 	Ended        bool          `json:"ended,omitempty"`     // its end is decided, and so is its last slot
-	StandsIn     bool          `json:"stands_in,omitempty"` // inside the retention, it has voted on slots that the cluster file gives to another store
+	Outgoing     bool          `json:"stands_in,omitempty"` // inside the retention, it has voted on slots that the cluster file gives to another store
 	Halted       string        `json:"halted,omitempty"`
 	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
 }
@@ -56,7 +56,7 @@ type Counters struct {
 	Gaps          int64 `json:"gaps"`    // slots decided for a gap
 	NoText        int64 `json:"no_text"` // slots of a text track decided to have no subtitles
 	Ballots       int64 `json:"ballots"` // slots in which this store took part in a ballot above 0
-	Shuns         int64 `json:"shuns"`   // times that a channel passed over a site for being late
+	Ejects        int64 `json:"shuns"`   // times that a channel passed over a site for being late
 	Complete      int64 `json:"complete"`
 	Short         int64 `json:"short"`
 	Fetches       int64 `json:"fetches"`

@@ -3,9 +3,9 @@ package store
 import (
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // Need is whether a store has use for a reserve: an upload that its host keeps in memory, because the

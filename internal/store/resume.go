@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
 )
 
@@ -18,9 +18,9 @@ import (
 // whatever the clocks say and in whatever order regions learn. journal/short-window.md has the options.
 
 // together returns how long this store has had a peer, if it has one. It is not running time, or the
-// meeting would seem ever later to a store that is behind, and it would go on skipping slots.
+// meeting would seem ever later to a store that is overloaded, and it would go on skipping slots.
 func (ch *channel) together() (longest time.Duration, ok bool) {
-	for _, p := range ch.seatAt(ch.slot()).peers {
+	for _, p := range ch.membershipAt(ch.slot()).peers {
 		if ch.s.live(p) {
 			longest, ok = max(longest, ch.s.since(p.metAt)), true
 		}
@@ -48,11 +48,11 @@ func (ch *channel) resuming() (first timeline.Slot, ok bool) {
 // and has nothing that a viewer may have seen.
 func (ch *channel) mayOpenWindow(first, oldest timeline.Slot) bool {
 	from := ch.s.cluster.WindowFrom(ch.cfg, first)
-	if from < max(oldest, ch.floor.Below) || first >= min(ch.slot(), ch.cfg.End) || from >= ch.cfg.ShortWindowFrom(first) {
+	if from < max(oldest, ch.lowWatermark.Below) || first >= min(ch.slot(), ch.cfg.End) || from >= ch.cfg.ShortWindowFrom(first) {
 		return false
 	}
-	seat := ch.seatAt(first)
-	return seat.mine && from >= seat.from && !slices.ContainsFunc(ch.lead().ledger.Within(from, config.Forever), mayBeEdge)
+	membership := ch.membershipAt(first)
+	return membership.mine && from >= membership.from && !slices.ContainsFunc(ch.lead().ledger.Within(from, config.Forever), mayBeEdge)
 }
 
 func mayBeEdge(e span.Span[entry]) bool { return !e.Val.Marks.Has(outcome.Skipped) }
@@ -102,7 +102,7 @@ func (t *track) awaitsSkips(sp *openSpan) bool {
 	if !ok || sp.From < first {
 		// A starved store reads old uploads before the one at first, and one slot decided meanwhile would spoil the window.
 		together, _ := t.ch.together()
-		return !ok && first != 0 && sp.To < first && together < t.ch.s.arrears()
+		return !ok && first != 0 && sp.To < first && together < t.ch.s.backlogTime()
 	}
 	recent := max(sp.From, t.ch.slot()-t.ch.cfg.Slots(2))
 	start, end := t.ledger.Hole(t.ch.s.cluster.WindowFrom(t.ch.cfg, recent), sp.From)

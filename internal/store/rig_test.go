@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // trio is three stores with a perfect network and disk. Faults are the business of test/sim.

@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
-// shunning is one channel's judgement of the sites. A site is judged by what it delivers, whatever
+// ejection is one channel's judgement of the sites. A site is judged by what it delivers, whatever
 // the cause: a slow link, disk, processor or input all show as a slot that had to wait for it. Each
-// store tells its peers whom it shuns, so that all three choose the same policy.Route.
-type shunning struct {
+// store tells its peers whom it ejects, so that all three choose the same policy.Route.
+type ejecting struct {
 	late     [outcome.Sites]penalty
 	said     [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
 	saidAt   [outcome.Sites]time.Duration
@@ -22,63 +22,63 @@ type shunning struct {
 	lateSlot timeline.Slot // the last whose own upload began later than a route waits
 }
 
-// shun passes over sites that were late. One that has just died is passed over anyway, until it is back.
+// eject passes over sites that were late. One that has just died is passed over anyway, until it is back.
 // A store that is behind blames nobody.
-func (ch *channel) shun(tardy outcome.SiteSet, sites *policy.Sites) {
+func (ch *channel) eject(tardy outcome.SiteSet, sites *policy.Sites) {
 	now := ch.s.now.Mono
 	for site := range outcome.Site(outcome.Sites) {
-		p := &ch.shunning.late[site]
-		if !tardy.Has(site) || ch.s.behind() || !sites.Peers[site].Prompt || p.holds(now) {
+		p := &ch.ejecting.late[site]
+		if !tardy.Has(site) || ch.s.overloaded() || !sites.Peers[site].Prompt || p.holds(now) {
 			continue
 		}
-		p.impose(now, policy.FirstShun)
-		ch.s.counters.Shuns++
+		p.impose(now, policy.FirstEjection)
+		ch.s.counters.Ejects++
 		ch.reconsider()
 	}
 }
 
-// tellShuns works out whom this store shuns, and says so if that is news or is due again.
-func (ch *channel) tellShuns() {
-	s, sh := ch.s, &ch.shunning
+// tellEjections works out whom this store ejects, and says so if that is news or is due again.
+func (ch *channel) tellEjections() {
+	s, sh := ch.s, &ch.ejecting
 	ch.judgeOwnUploads()
-	shuns := ch.shuns()
-	// A shun that is lifted as another is imposed is lifted at once, since the route is moving anyway.
-	if graver := shuns&^sh.said[s.site] != 0; !graver && !ch.mayPardon() {
-		shuns |= sh.said[s.site]
+	ejections := ch.ejections()
+	// An ejection that is lifted as another is imposed is lifted at once, since the route is moving anyway.
+	if graver := ejections&^sh.said[s.site] != 0; !graver && !ch.mayPardon() {
+		ejections |= sh.said[s.site]
 	}
-	if shuns == sh.said[s.site] && (shuns == 0 || s.since(sh.saidAt[s.site]) < policy.ShunRepeat) {
+	if ejections == sh.said[s.site] && (ejections == 0 || s.since(sh.saidAt[s.site]) < policy.EjectionRepeat) {
 		return
 	}
-	sh.said[s.site], sh.saidAt[s.site] = shuns, s.now.Mono
-	punctual := ch.feeder.From != "" && !ch.feederSilent(false) && !ch.refusing()
-	for _, p := range ch.seatAt(ch.slot()).peers {
-		ch.tell(p, &wire.Shun{Sites: shuns, Punctual: punctual})
+	sh.said[s.site], sh.saidAt[s.site] = ejections, s.now.Mono
+	punctual := ch.progressSource.From != "" && !ch.progressSourceSilent(false) && !ch.refusing()
+	for _, p := range ch.membershipAt(ch.slot()).peers {
+		ch.tell(p, &wire.Ejection{Sites: ejections, Punctual: punctual})
 	}
 }
 
-// shuns returns the sites that this store has reason to shun.
-func (ch *channel) shuns() outcome.SiteSet {
-	s, shuns := ch.s, ch.lapsed()
+// ejects returns the sites that this store has reason to eject.
+func (ch *channel) ejections() outcome.SiteSet {
+	s, ejections := ch.s, ch.suspected()
 	if ch.refusing() {
 		return 1<<outcome.Sites - 1
 	}
-	if !ch.fed() || ch.shunning.late[s.site].holds(s.now.Mono) {
-		shuns = shuns.With(s.site)
+	if !ch.fed() || ch.ejecting.late[s.site].holds(s.now.Mono) {
+		ejections = ejections.With(s.site)
 	}
-	return shuns
+	return ejections
 }
 
-// judgeOwnUploads has the site shun itself as a sender while its uploads queue. Only it can tell that from a
+// judgeOwnUploads has the site eject itself as a sender while its uploads queue. Only it can tell that from a
 // slow link, so this works with no third site to turn to, and no slot has to wait to show when it is over.
 // One late slot may be a drop-out, so it takes two in a row.
 func (ch *channel) judgeOwnUploads() {
-	s, sh, n := ch.s, &ch.shunning, ch.slot()-1
+	s, sh, n := ch.s, &ch.ejecting, ch.slot()-1
 	awaited := func(t *track) bool { return t.differs && t.begun < n && ch.cfg.Carries(int(t.index), n) }
 	if n == sh.lateSlot || ch.late(n) < 2*s.cluster.RepairAfter || !slices.ContainsFunc(ch.tracks, awaited) {
 		return
 	}
 	if n == sh.lateSlot+1 {
-		sh.late[s.site].impose(s.now.Mono, max(policy.FirstLapse, 2*ch.segment))
+		sh.late[s.site].impose(s.now.Mono, max(policy.FirstSuspicion, 2*ch.segment))
 	}
 	sh.lateSlot = n
 }
@@ -95,13 +95,13 @@ func (ch *channel) fed() bool {
 	n := ch.slot()
 	due := n - 2 // the slot after it may have only just ended
 	missed := func(t *track) bool { return t.begun < due && ch.cfg.Carries(int(t.index), due) }
-	// A shun is not for one slot, and the slot that has just ended may still be undecided.
+	// An ejection is not for one slot, and the slot that has just ended may still be undecided.
 	trusted := ch.cfg.Trusts(ch.s.site, n) || ch.cfg.Trusts(ch.s.site, n-1)
-	return trusted && !ch.feederSilent(false) && (due < ch.cfg.First || !slices.ContainsFunc(ch.tracks, missed))
+	return trusted && !ch.progressSourceSilent(false) && (due < ch.cfg.First || !slices.ContainsFunc(ch.tracks, missed))
 }
 
-func (ch *channel) hearShun(p *peer, m *wire.Shun) {
-	sh := &ch.shunning
+func (ch *channel) hearEjection(p *peer, m *wire.Ejection) {
+	sh := &ch.ejecting
 	if sh.said[p.site] != m.Sites {
 		ch.reconsider()
 	}
@@ -111,12 +111,12 @@ func (ch *channel) hearShun(p *peer, m *wire.Shun) {
 // onTime reports whether another site's voter of slot n is in reach, and its encoder is on time. A site that is well says
 // nothing. So its word to the contrary lapses only once it has been in reach for long enough to have repeated it.
 func (ch *channel) onTime(site outcome.Site, n timeline.Slot) bool {
-	s, sh, p := ch.s, &ch.shunning, ch.seatAt(n).peers[site]
+	s, sh, p := ch.s, &ch.ejecting, ch.membershipAt(n).peers[site]
 	if !s.live(p) {
 		return false
 	}
-	lapsed := min(s.since(sh.saidAt[site]), s.ranSince(p.liveSince)) >= 3*policy.ShunRepeat
-	return sh.punctual[site] || ch.cfg.Trusts(site, n) && (lapsed || !sh.said[site].Has(site))
+	suspected := min(s.since(sh.saidAt[site]), s.ranSince(p.liveSince)) >= 3*policy.EjectionRepeat
+	return sh.punctual[site] || ch.cfg.Trusts(site, n) && (suspected || !sh.said[site].Has(site))
 }
 
 // sites returns how the three voters of slot n look.
@@ -125,11 +125,11 @@ func (ch *channel) sites(n timeline.Slot) policy.Sites {
 	sites := policy.Sites{Order: ch.order(n, 1), Peers: ch.looks(n)}
 	sites.Peers[s.site] = policy.Peer{Live: true, Prompt: true, Starting: s.starting()}
 	for site := range sites.Peers {
-		if s.since(ch.shunning.saidAt[site]) < 3*policy.ShunRepeat {
-			sites.Peers[site].Shuns = ch.shunning.said[site]
+		if s.since(ch.ejecting.saidAt[site]) < 3*policy.EjectionRepeat {
+			sites.Peers[site].Ejects = ch.ejecting.said[site]
 		}
 		if site := outcome.Site(site); !ch.cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
-			sites.Peers[site].Shuns = sites.Peers[site].Shuns.With(site)
+			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)
 		}
 	}
 	return sites
@@ -140,7 +140,7 @@ func (ch *channel) sites(n timeline.Slot) policy.Sites {
 func (t *track) unmatched(sites *policy.Sites) bool {
 	fed := 0
 	for site, look := range sites.Peers {
-		if look.Prompt && !look.Starting && !look.Shuns.Has(outcome.Site(site)) {
+		if look.Prompt && !look.Starting && !look.Ejects.Has(outcome.Site(site)) {
 			fed++
 		}
 	}

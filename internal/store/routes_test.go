@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
@@ -106,7 +106,7 @@ func TestASiteThatDeliversLateIsPassedOverAfterOneSlotAndTriedAgain(t *testing.T
 	}
 	r.expectRoute(104, 106, "a", "c")
 	b.stalled = false
-	r.expectRoute(106, 108+int64(policy.FirstShun/r.ch.Duration()), "a", "b")
+	r.expectRoute(106, 108+int64(policy.FirstEjection/r.ch.Duration()), "a", "b")
 }
 
 func TestASenderWhoseUploadsQueueGivesWayThoughOnlyTwoSitesAreLeft(t *testing.T) {
@@ -133,14 +133,14 @@ func TestASenderWhoseUploadsQueueGivesWayThoughOnlyTwoSitesAreLeft(t *testing.T)
 	r.expectRoute(108, 118, "a", "b")
 }
 
-// A bench may name a store that this one's cluster file lacks, while a stream from its predecessor is open.
-func TestAStreamEndsWhenItsSenderLosesItsSeat(t *testing.T) {
+// A voter set may name a store that this one's cluster file lacks, while a stream from its predecessor is open.
+func TestAStreamEndsWhenItsSenderLosesItsMembership(t *testing.T) {
 	r := newTrio(t)
 	receiver, sender := r.hosts[0], r.hosts[1]
 	ch := receiver.channels[r.ch.ID()]
 	n := ch.slot() + 1
 	ch.tracks[0].stream(n, outcome.SiteSet(0).With(1), false)
-	ch.seatAt(n).peers[1] = nil
+	ch.membershipAt(n).peers[1] = nil
 	ch.tracks[0].stream(n, 0, false)
 
 	ref := Ref{ch.cfg, 0, n}

@@ -3,10 +3,10 @@ package store
 import (
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -35,11 +35,11 @@ func (ch *channel) top() timeline.Slot {
 	top := config.Forever
 	for _, t := range ch.tracks {
 		if len(t.ledger) == 0 {
-			return ch.floor.Below
+			return ch.lowWatermark.Below
 		}
 		top = min(top, t.ledger[len(t.ledger)-1].To)
 	}
-	return max(top, ch.floor.Below)
+	return max(top, ch.lowWatermark.Below)
 }
 
 // announce tells packagers of the live rows that a new outcome completes, and of some older ones if
@@ -63,7 +63,7 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 
 func (ch *channel) hearWant(p *peer, m *wire.Want) {
 	// Packagers ask often while a channel is paused, which must not keep a store that is behind from ending the pause.
-	if !p.isStore && ch.s.behind() && ch.s.ranSince(ch.wantedAt) < policy.RepeatWhenBehind {
+	if !p.isStore && ch.s.overloaded() && ch.s.ranSince(ch.wantedAt) < policy.RepeatWhenOverloaded {
 		return
 	}
 	ch.wantedAt = ch.s.running()
@@ -74,10 +74,10 @@ func (ch *channel) hearWant(p *peer, m *wire.Want) {
 	} else if to < ch.liveFrom() && p.next.Crowded() {
 		return
 	}
-	if p.isStore && from == beforeAll && ch.hasSeat() {
-		ch.tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.recordedBelow())}) // see askForFloor
+	if p.isStore && from == beforeAll && ch.isMember() {
+		ch.tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.recordedBelow())}) // see askForLowWatermark
 	}
-	ch.tell(p, &wire.Floor{Bookmark: ch.floor})
+	ch.tell(p, &wire.LowWatermark{Bookmark: ch.lowWatermark})
 	ch.remindOfEnd(p)
 	ch.tellWaypoint(p)
 	for range wire.MaxRows {
@@ -97,9 +97,9 @@ func (ch *channel) tellWaypoint(p *peer) {
 	if p.isStore {
 		return
 	}
-	behind := ch.top() - 2*ch.window()
+	overloaded := ch.top() - 2*ch.window()
 	for _, mark := range slices.Backward(ch.archives.marks) {
-		if mark.Below <= behind {
+		if mark.Below <= overloaded {
 			ch.tell(p, &wire.Waypoint{Bookmark: mark})
 			return
 		}

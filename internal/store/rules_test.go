@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
 )
 
@@ -26,11 +26,11 @@ func TestASiteWhoseDiskHangsIsMadeUpFor(t *testing.T) {
 	}
 }
 
-func TestAStoreThatRestartsWithNoFeederRemembersTheSourcesTime(t *testing.T) {
+func TestAStoreThatRestartsWithNoProgressSourceRemembersTheSourcesTime(t *testing.T) {
 	const ahead = 30 * time.Second
 	r := afterOneSlot(t)
 	a := r.hosts[0]
-	a.State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch) + ahead}, r.now)
+	a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch) + ahead}, r.now)
 	r.run(time.Second)
 	a.mustOpen()
 	if offset := a.Status(r.now).Channels[0].SourceOffset; offset != ahead {

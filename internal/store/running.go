@@ -27,7 +27,7 @@ func (w *stopwatch) read(now time.Duration) time.Duration {
 
 func (w *stopwatch) tick(now time.Duration) {
 	if lost := now - w.tickedAt - policy.MaxTickCredit; lost > 0 {
-		w.lateAt, w.calmAt = now, min(max(w.calmAt, now)+3*lost, now+policy.CaughtUp+policy.MaxArrears)
+		w.lateAt, w.calmAt = now, min(max(w.calmAt, now)+3*lost, now+policy.CaughtUp+policy.MaxBacklogTime)
 	}
 	w.ran, w.tickedAt = w.read(now), now
 }
@@ -54,13 +54,15 @@ func (s *Store) overworked() bool {
 
 // behind reports whether the store has lately been overworked. It then leaves out what can wait, and
 // does not take others for late.
-func (s *Store) behind() bool {
+func (s *Store) overloaded() bool {
 	return s.overworked() || s.since(s.stopwatch.lateAt) < policy.CaughtUp || s.now.Mono < s.stopwatch.calmAt
 }
 
-// arrears returns how much longer the store will be behind than after a mere hiccup. Work comes in bursts,
-// as slots end. Arrears last from one burst to the next, so that others do not take each lull for a recovery.
-func (s *Store) arrears() time.Duration { return max(-s.since(s.stopwatch.calmAt)-policy.CaughtUp, 0) }
+// backlog time returns how much longer the store will be behind than after a mere hiccup. Work comes in bursts,
+// as slots end. Backlog time last from one burst to the next, so that others do not take each lull for a recovery.
+func (s *Store) backlogTime() time.Duration {
+	return max(-s.since(s.stopwatch.calmAt)-policy.CaughtUp, 0)
+}
 
 func (s *Store) running() time.Duration { return s.stopwatch.read(s.now.Mono) }
 
@@ -78,17 +80,17 @@ func (ch *channel) ranThrough(n timeline.Slot) bool {
 	return ch.late(n-1) <= ch.s.ranSince(ch.s.stopwatch.resumedAt)
 }
 
-// allBehind reports whether the voters of slot n are short of time, so that no two of them could decide it sooner alone.
-func (ch *channel) allBehind(n timeline.Slot) bool {
-	behind, well := 0, 0
-	for site, p := range ch.seatAt(n).peers {
+// allOverloaded reports whether the voters of slot n are short of time, so that no two of them could decide it sooner alone.
+func (ch *channel) allOverloaded(n timeline.Slot) bool {
+	overloaded, well := 0, 0
+	for site, p := range ch.membershipAt(n).peers {
 		me := site == int(ch.s.site)
 		switch {
-		case me && ch.s.behind(), ch.s.live(p) && p.behind:
-			behind++
+		case me && ch.s.overloaded(), ch.s.live(p) && p.overloaded:
+			overloaded++
 		case me, ch.s.live(p):
 			well++
 		}
 	}
-	return behind > 0 && well < 2
+	return overloaded > 0 && well < 2
 }

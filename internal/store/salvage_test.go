@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // withMistakenEpoch returns the trio's cluster with its channel a slot later.

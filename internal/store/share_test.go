@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
-	"lockstep/internal/cluster/witness"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/protocol/witness"
 )
 
 // addGroups adds so many groups of 50 channels, with a store at each site and a packager.
@@ -47,23 +47,23 @@ func TestAnotherGroupsPackagerIsAPeerOnlyWhileItTalks(t *testing.T) {
 	if err := a.Receive("bg7", wire.Seal(wire.Header{}, nil), r.now); err == nil {
 		t.Error("it hears another group's store")
 	}
-	if ch.dropLapsed(); len(a.peerList) != 4 || len(ch.subscribers) != 2 {
+	if ch.dropSuspected(); len(a.peerList) != 4 || len(ch.subscribers) != 2 {
 		t.Errorf("with a visitor it has %d peers and %d subscribers", len(a.peerList), len(ch.subscribers))
 	}
 	r.run(wire.SubscriptionLasts + time.Second)
-	if ch.dropLapsed(); len(a.peerList) != 3 || len(ch.subscribers) != 1 {
+	if ch.dropSuspected(); len(a.peerList) != 3 || len(ch.subscribers) != 1 {
 		t.Errorf("after the visit it has %d peers and %d subscribers", len(a.peerList), len(ch.subscribers))
 	}
 }
 
-func TestAHomeOrAVisitorShowsThatADiskIsOld(t *testing.T) {
+func TestAnOwnerOrAVisitorShowsThatADiskIsOld(t *testing.T) {
 	for _, name := range []string{"p", "pg1"} {
 		r := afterOneSlot(t)
 		r.addGroups(2)
 		a := r.hosts[0]
 		heard := a.history.Now
 		heard = witness.Stamp{Incarnation: heard.Incarnation, Boot: heard.Boot, Position: heard.Position + 100}
-		if r.check(a.Receive(name, wire.Seal(wire.Header{Yours: heard}, nil), r.now)); !a.forgot {
+		if r.check(a.Receive(name, wire.Seal(wire.Header{Yours: heard}, nil), r.now)); !a.lostState {
 			t.Errorf("%s heard more than the disk holds, and the store goes on voting", name)
 		}
 	}

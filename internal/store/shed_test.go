@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 func (r *trio) refilling(region string, id uint64, from, to timeline.Slot) {
@@ -35,7 +35,7 @@ func TestFullStoresCountARefillingArchiveForWhatItHasAndNoMore(t *testing.T) {
 	r.expectCopies(100, 110, 1)
 	r.expectCopies(110, 125, 0)
 	r.expectCopies(125, 130, 1)
-	r.expectFloor(100)
+	r.expectLowWatermark(100)
 }
 
 func TestFullStoresLeaveNoSegmentToArchivesThatWillDeleteItEarly(t *testing.T) {

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // Encoders may change a track's codec or layout, and its slate must follow. Regions cannot work that out alike, since the
@@ -19,7 +19,7 @@ type lastFormat map[outcome.Digest]outcome.Marks
 
 // gapMarks returns what this store proposes with a gap in slot n, given the marks that its peers would name.
 func (t *track) gapMarks(n timeline.Slot, peers outcome.Marks) outcome.Marks {
-	format := cmp.Or(t.slateMarks(n), peers&outcome.SlateFormat) // a new store knows nothing from before its seat
+	format := cmp.Or(t.slateMarks(n), peers&outcome.SlateFormat) // a new store knows nothing from before its membership
 	if cfg := t.ch.cfg; !cfg.External || t.isText() {
 		return format
 	} else if !t.hasNoMediaBefore(n) {
@@ -54,7 +54,7 @@ func (t *track) announcedFormat() outcome.Marks {
 // hasNoMediaBefore reports whether no outcome before slot n has media, as far as a store that sat for them knows.
 // An undecided copy does not count, since its slot may yet be a gap.
 func (t *track) hasNoMediaBefore(n timeline.Slot) bool {
-	if !t.ch.floor.Unfed.Has(int(t.index)) || t.missedOutcomesBefore(n) {
+	if !t.ch.lowWatermark.Unfed.Has(int(t.index)) || t.missedOutcomesBefore(n) {
 		return false
 	}
 	for _, e := range slices.Backward(t.ledger.Within(t.ch.cfg.First, n)) {
@@ -68,8 +68,8 @@ func (t *track) hasNoMediaBefore(n timeline.Slot) bool {
 // missedOutcomesBefore reports whether the store lacks an outcome of slots that it did not sit for, as a new one does.
 // Those may have had media, unless a peer has said that they had none.
 func (t *track) missedOutcomesBefore(n timeline.Slot) bool {
-	return slices.ContainsFunc(t.ch.seats, func(s seat) bool {
-		from, to := max(s.from, t.ch.floor.Below, t.prefix.below), min(s.to, n)
+	return slices.ContainsFunc(t.ch.memberships, func(s membership) bool {
+		from, to := max(s.from, t.ch.lowWatermark.Below, t.prefix.below), min(s.to, n)
 		return !s.member && from < to && t.lacksOutcome(from, to)
 	})
 }

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/test/openbug"
 )
 
@@ -50,7 +50,7 @@ func (r *trio) feedIn(format slate.Format, from, to timeline.Slot) {
 		for _, h := range r.hosts {
 			v := outcome.Of([]byte{byte(n)})
 			v.Init = outcome.DigestOf(like.Init())
-			if !h.channels[r.ch.ID()].seatAt(n).mine {
+			if !h.channels[r.ch.ID()].membershipAt(n).mine {
 				continue
 			}
 			if fed {
@@ -70,7 +70,7 @@ func (r *trio) expectSlate(n timeline.Slot, want uint8) {
 	}
 }
 
-// The new store proposes the gaps, and knows no outcome from before its seat.
+// The new store proposes the gaps, and knows no outcome from before its membership.
 func TestAGapAfterAMoveNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
 	r := newSlateTrio(t)
 	r.feedIn(1, 100, 102)

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
@@ -115,9 +115,9 @@ func TestAnOnlyCopyThatIsResentSoonAfterAnOutageOfAllStoresIsPublished(t *testin
 	resend := func(d time.Duration) {
 		for end := r.now.Mono + d; r.now.Mono < end; r.run(StateEvery) {
 			now := r.now.Wall.Sub(r.ch.Epoch)
-			a.State(r.ch, Statement{Now: now, Owed: [][]Slots{{{101, 110}}}}, r.now)
+			a.State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{{{101, 110}}}}, r.now)
 			for _, h := range r.hosts[1:] {
-				h.State(r.ch, Statement{Now: now}, r.now)
+				h.State(r.ch, ProgressReport{Now: now}, r.now)
 			}
 		}
 	}
@@ -169,7 +169,7 @@ func TestAnEncoderThatIsSlowToReachItsRestartedStoreIsNotPassedOver(t *testing.T
 	r.restartAllAfter(9 * time.Second)
 	for end := r.now.Mono + 3*time.Second; r.now.Mono < end; r.run(StateEvery) {
 		for _, h := range r.hosts[1:] {
-			h.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
+			h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
 		}
 	}
 	for n := timeline.Slot(101); n < 106; n++ {

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
 )
 
-func TestTheFloorLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
+func TestTheLowWatermarkLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
 	r := newTrio(t)
 	r.supply(100, 140, 1, r.hosts...)
 	a, ch := r.hosts[0], r.hosts[0].channels[r.ch.ID()]
@@ -20,8 +20,8 @@ func TestTheFloorLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
 	for n := timeline.Slot(101); n <= 115; n++ {
 		ch.hearArchived("north", archivedTo(n, 1))
 	}
-	if ch.moveFloor(); ch.floor.Below != 115-r.cluster.Window {
-		t.Fatalf("the floor is %d", ch.floor.Below)
+	if ch.moveLowWatermark(); ch.lowWatermark.Below != 115-r.cluster.Window {
+		t.Fatalf("the floor is %d", ch.lowWatermark.Below)
 	}
 }
 

@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-func TestAStatementThatWaitedOutAPauseDoesNotSetTheClockBack(t *testing.T) {
+func TestAProgressReportThatWaitedOutAPauseDoesNotSetTheClockBack(t *testing.T) {
 	r := afterOneSlot(t)
 	all, a := r.hosts, r.hosts[0]
 	ch := a.channels[r.ch.ID()]
-	old := Statement{Now: ch.now()}
+	old := ProgressReport{Now: ch.now()}
 	r.hosts = nil
 	r.run(20 * time.Second)
 	if a.State(r.ch, old, r.now); ch.now() != old.Now+20*time.Second {

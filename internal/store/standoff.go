@@ -8,19 +8,19 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-// noteStandoff notes that a store of another site asks for a seat while this one does. If both were
-// members, the third cannot seat them alone.
+// noteStandoff notes that a store of another site asks for a membership while this one does. If both were
+// members, the third cannot membership them alone.
 func (ch *channel) noteStandoff() {
-	if ch.awaitsSeat(ch.slot()) {
+	if ch.awaitsMembership(ch.slot()) {
 		ch.standoffUntil = ch.s.now.Mono + policy.EchoWithin
 	}
 }
 
-// noteRefusal keeps the time since which this store has been asking a member in reach for its seat.
+// noteRefusal keeps the time since which this store has been asking a member in reach for its membership.
 func (ch *channel) noteRefusal() {
-	s, members := ch.s, ch.peersOn(ch.benches.Last())
+	s, members := ch.s, ch.peersOn(ch.voterSets.Last())
 	switch {
-	case !ch.awaitsSeat(ch.slot()) || !slices.ContainsFunc(members[:], s.live):
+	case !ch.awaitsMembership(ch.slot()) || !slices.ContainsFunc(members[:], s.live):
 		ch.refusedSince = 0
 	case ch.refusedSince == 0:
 		ch.refusedSince = s.running()
@@ -28,15 +28,15 @@ func (ch *channel) noteRefusal() {
 }
 
 // needsRecovery reports whether the channel waits for a vote of this store's that only an operator
-// can allow. The store then says that it forgot, since that is what `lockstep recover` acts on.
+// can allow. The store then says that it lost state, since that is what `lockstep recover` acts on.
 func (ch *channel) needsRecovery() bool {
 	if !ch.active() {
 		return false
 	}
-	forgot := ch.namedOn(ch.benches.Last()) // though it may have been admitted to other channels since
+	lostState := ch.namedOn(ch.voterSets.Last()) // though it may have been admitted to other channels since
 	noSecondMember := ch.refusedSince != 0 && ch.s.ranSince(ch.refusedSince) >= policy.StuckFor
-	unseated := forgot || noSecondMember || ch.s.now.Mono < ch.standoffUntil
-	return unseated && ch.awaitsSeat(ch.slot()) || slices.ContainsFunc(ch.tracks, (*track).stuck)
+	nonMember := lostState || noSecondMember || ch.s.now.Mono < ch.standoffUntil
+	return nonMember && ch.awaitsMembership(ch.slot()) || slices.ContainsFunc(ch.tracks, (*track).stuck)
 }
 
 // oldest is a track's oldest open slot, and since when it has been that.
@@ -63,11 +63,11 @@ func (t *track) stuck() bool {
 		return false
 	}
 	able := 0
-	for _, p := range ch.seatAt(n).peers {
+	for _, p := range ch.membershipAt(n).peers {
 		if s.live(p) && s.ranSince(p.liveSince) >= policy.StuckFor {
 			able++
 		}
 	}
 	// One peer alone can never decide the slot. A member only holds back from it, and says that instead.
-	return able == 2 || able == 1 && !ch.seatAt(n).member
+	return able == 2 || able == 1 && !ch.membershipAt(n).member
 }

@@ -1,16 +1,16 @@
 package store
 
-import "lockstep/internal/cluster/wire"
+import "lockstep/internal/protocol/wire"
 
-// Stated returns the statement that the named encoder sent.
-func Stated(from string, sent wire.Statement) Statement {
-	st := Statement{From: from, Spoiled: sent.Spoiled, Signals: sent.Signals, Owed: make([][]Slots, len(sent.Owed))}
+// Stated returns the progress report that the named encoder sent.
+func Stated(from string, sent wire.ProgressReport) ProgressReport {
+	st := ProgressReport{From: from, Incomplete: sent.Incomplete, Signals: sent.Signals, Pending: make([][]Slots, len(sent.Pending))}
 	if sent.Timed {
 		st.Now = sent.Now
 	}
-	for track, ranges := range sent.Owed {
+	for track, ranges := range sent.Pending {
 		for _, r := range ranges {
-			st.Owed[track] = append(st.Owed[track], Slots(r))
+			st.Pending[track] = append(st.Pending[track], Slots(r))
 		}
 	}
 	return st

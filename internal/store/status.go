@@ -3,9 +3,9 @@ package store
 import (
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
 )
 
@@ -22,7 +22,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 	s.advance(now)
 	status := Status{
 		Name: s.name, Site: s.cluster.Sites[s.site].Name,
-		Forgot:      s.forgot || slices.ContainsFunc(s.channelList, (*channel).needsRecovery),
+		LostState:   s.lostState || slices.ContainsFunc(s.channelList, (*channel).needsRecovery),
 		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.active() && ch.heldBelow > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters,
 	}
@@ -38,7 +38,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
 		if ch := s.channels[cfg.ID()]; ch.misfit {
 			status.Channels = append(status.Channels, ChannelStatus{Name: cfg.Name, Halted: misfitReason})
-		} else if ch.hasSeat() {
+		} else if ch.isMember() {
 			status.Channels = append(status.Channels, ch.status())
 		}
 	}
@@ -61,13 +61,13 @@ func (s *Store) Status(now timeline.Instant) Status {
 
 func (ch *channel) status() ChannelStatus {
 	status := ChannelStatus{
-		Name: ch.cfg.Name, Now: ch.slot(), Top: ch.top(), Floor: ch.floor.Below, Archived: ch.lastArchived(),
+		Name: ch.cfg.Name, Now: ch.slot(), Top: ch.top(), LowWatermark: ch.lowWatermark.Below, Archived: ch.lastArchived(),
 		Unrepaired: ch.unrepaired, SourceOffset: ch.clock.Offset, Halted: ch.halted,
 	}
 	status.ArchiveLead = max(0, status.Archived-ch.archivedBelow())
 	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
-	status.Voting = ch.active() && !ch.s.starting() && !ch.awaitsSeat(status.Now)
-	status.StandsIn = slices.ContainsFunc(ch.seats, func(s seat) bool {
+	status.Voting = ch.active() && !ch.s.starting() && !ch.awaitsMembership(status.Now)
+	status.Outgoing = slices.ContainsFunc(ch.memberships, func(s membership) bool {
 		kept := max(s.from, ch.expiredBelow()) < min(s.to, status.Now+1, ch.cfg.End)
 		return kept && s.named && ch.tenures[ch.s.site].At(s.from).Store != ch.s.name
 	})
@@ -94,7 +94,7 @@ func (t *track) unfed(now timeline.Slot) bool {
 		return false
 	}
 	for n := from; n < now; n++ {
-		if due := ch.cfg.Carries(int(t.index), n) && n < ch.cfg.End && ch.seatAt(n).mine; !due || !ch.cfg.Trusts(ch.s.site, n) {
+		if due := ch.cfg.Carries(int(t.index), n) && n < ch.cfg.End && ch.membershipAt(n).mine; !due || !ch.cfg.Trusts(ch.s.site, n) {
 			return false
 		}
 	}
@@ -110,7 +110,7 @@ func (s *Store) Slots(cfg *config.Channel, from, to timeline.Slot) []SlotReport 
 	var reports []SlotReport
 	from = max(from, ch.cfg.First)
 	for n := from; n < min(to, ch.cfg.End) && n-from < MaxSlotReports; n++ {
-		if !ch.seatAt(n).mine {
+		if !ch.membershipAt(n).mine {
 			continue
 		}
 		report := SlotReport{Slot: n}
@@ -136,7 +136,7 @@ func (t *track) report(n timeline.Slot) TrackReport {
 				report.Holders = append(report.Holders, s.cluster.Sites[site].Name)
 			}
 		}
-	} else if n < t.ch.floor.Below {
+	} else if n < t.ch.lowWatermark.Below {
 		report.State = "archived"
 	}
 	if sp := t.ledger.At(n); sp != nil {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/witness"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/space"
 )
@@ -26,15 +26,15 @@ type Store struct {
 	site    outcome.Site
 	cluster *config.Cluster
 
-	now       timeline.Instant
-	startedAt time.Duration
-	forgotAt  time.Duration // or when it started, if that is later
-	stopwatch stopwatch
-	offAirAt  time.Duration // when an encoder last owed a slot for want of which its channel has no live window
+	now         timeline.Instant
+	startedAt   time.Duration
+	lostStateAt time.Duration // or when it started, if that is later
+	stopwatch   stopwatch
+	offAirAt    time.Duration // when an encoder last pending a slot for want of which its channel has no live window
 
 	history   witness.History
 	hindsight hindsight
-	forgot    bool // no peers have admitted this incarnation yet
+	lostState bool // no peers have admitted this incarnation yet
 	vouched   bool // a peer has found nothing missing from this disk
 	heardAll  bool // every witness has been heard since the start
 	nonce     uint64
@@ -67,7 +67,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	s := &Store{
 		env: o.Env, log: o.Log, name: o.Name, id: config.NameID(o.Name), site: stores[i].Site,
-		now: now, startedAt: now.Mono, forgotAt: now.Mono, stopwatch: stopwatch{tickedAt: now.Mono, lateAt: never}, offAirAt: never, nonce: o.Boot,
+		now: now, startedAt: now.Mono, lostStateAt: now.Mono, stopwatch: stopwatch{tickedAt: now.Mono, lateAt: never}, offAirAt: never, nonce: o.Boot,
 		peers: map[string]*peer{}, channels: map[uint64]*channel{},
 		files: newFiles(), disk: newKeeping(),
 	}
@@ -100,7 +100,7 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.meetPeers(share)
 	s.hindsight.read(cluster, s.name)
 	for _, ch := range s.channelList {
-		ch.cfg, ch.seats, ch.misfit = nil, nil, false
+		ch.cfg, ch.memberships, ch.misfit = nil, nil, false
 	}
 	for _, cfg := range share.Channels {
 		s.channel(cfg.ID()).configure(cfg)
@@ -157,15 +157,15 @@ func (s *Store) started() bool {
 	return s.vouched && (s.heardAll || s.since(s.startedAt) >= policy.WitnessWait)
 }
 
-// starting reports whether the store may not vote yet, if only for the leases of an earlier life.
+// starting reports whether the store may not vote yet, if only for the leases of an earlier incarnation.
 func (s *Store) starting() bool { return !s.started() || s.since(s.startedAt) < policy.MaxLease }
 
 // forget disowns every offer, promise and vote. Outcomes and copies stay, since they are still true.
 func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
-	s.forgotAt = s.now.Mono
-	s.forgot, s.vouched, s.hindsight.outdated = true, false, true
+	s.lostStateAt = s.now.Mono
+	s.lostState, s.vouched, s.hindsight.outdated = true, false, true
 	s.files.media.KeptThrough = space.Unlisted // see damage.go
 	s.scrub.alarm(s.now.Mono)                  // what is left of its records may name copies that are gone
 	for _, p := range s.peerList {
@@ -174,7 +174,7 @@ func (s *Store) forget(known witness.Stamp, why string) {
 	}
 	for _, ch := range s.channelList {
 		if ch.renounce(); ch.cfg != nil {
-			ch.drawSeats()
+			ch.drawMemberships()
 		}
 	}
 	s.eachTrack((*track).disown)

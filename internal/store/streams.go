@@ -1,15 +1,15 @@
 package store
 
 import (
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
 // subscriptions is a track's Streams of one slot.
 type subscriptions struct {
 	slot timeline.Slot
-	from [outcome.Sites]string // by store, since a site's seat may change hands meanwhile
+	from [outcome.Sites]string // by store, since a site's membership may change hands meanwhile
 }
 
 // subscribe has the slot that is being made streamed here, if this site is its route's receiver or
@@ -18,7 +18,7 @@ type subscriptions struct {
 func (ch *channel) subscribe() {
 	s, next := ch.s, ch.slotAt(ch.now()+policy.Chores)
 	for n := max(next-1, 0); n <= next; n++ {
-		if ch.late(n) > s.cluster.RepairAfter || n >= ch.cfg.End || s.behind() {
+		if ch.late(n) > s.cluster.RepairAfter || n >= ch.cfg.End || s.overloaded() {
 			continue
 		}
 		if role, _ := ch.roleAt(n); role != voter {
@@ -64,7 +64,7 @@ func (t *track) stream(n timeline.Slot, from outcome.SiteSet, standby bool) {
 		*had = subscriptions{slot: n}
 	}
 	ref := Ref{t.ch.cfg, int(t.index), n}
-	for site, p := range t.ch.seatAt(n).peers {
+	for site, p := range t.ch.membershipAt(n).peers {
 		var wanted string
 		if p != nil && from.Has(outcome.Site(site)) {
 			wanted = p.name

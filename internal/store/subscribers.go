@@ -4,29 +4,29 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
 // subscriber is a packager to which a channel is announced.
 type subscriber struct {
 	*peer
-	home    bool // by the cluster file, so it need not ask
+	owner   bool // by the cluster file, so it need not ask
 	askedAt time.Duration
 }
 
-// meetHomes makes the channel's homes its subscribers. Those of the last file stay for one more
+// meetOwners makes the channel's owners its subscribers. Those of the last file stay for one more
 // subscription, since they may not have this file yet.
-func (ch *channel) meetHomes() {
+func (ch *channel) meetOwners() {
 	for i := range ch.subscribers {
-		if sub := &ch.subscribers[i]; sub.home {
-			sub.home, sub.askedAt = false, ch.s.now.Mono
+		if sub := &ch.subscribers[i]; sub.owner {
+			sub.owner, sub.askedAt = false, ch.s.now.Mono
 		}
 	}
 	for _, region := range ch.s.cluster.Regions {
-		for _, name := range ch.s.cluster.Homes(region.Name, ch.cfg) {
+		for _, name := range ch.s.cluster.Owners(region.Name, ch.cfg) {
 			if p := ch.s.peers[name]; p != nil {
-				ch.subscriber(p).home = true
+				ch.subscriber(p).owner = true
 			}
 		}
 	}
@@ -36,21 +36,21 @@ func (ch *channel) meetHomes() {
 func (ch *channel) subscriber(p *peer) *subscriber {
 	i := slices.IndexFunc(ch.subscribers, func(sub subscriber) bool { return sub.peer == p })
 	if i < 0 {
-		ch.dropLapsed()
+		ch.dropSuspected()
 		i, ch.subscribers = len(ch.subscribers), append(ch.subscribers, subscriber{peer: p})
 	}
 	ch.subscribers[i].askedAt = ch.s.now.Mono
 	return &ch.subscribers[i]
 }
 
-func (ch *channel) dropLapsed() {
+func (ch *channel) dropSuspected() {
 	ch.subscribers = slices.DeleteFunc(ch.subscribers, func(sub subscriber) bool {
-		return !sub.home && ch.s.since(sub.askedAt) > wire.SubscriptionLasts
+		return !sub.owner && ch.s.since(sub.askedAt) > wire.SubscriptionLasts
 	})
 }
 
 func (ch *channel) tellPackagers(m wire.Message) {
-	ch.dropLapsed()
+	ch.dropSuspected()
 	for _, sub := range ch.subscribers {
 		if ch.s.since(sub.heardAt) < policy.EchoWithin {
 			ch.tell(sub.peer, m)

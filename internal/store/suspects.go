@@ -4,15 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 )
 
 // suspect is a copy that could not be read. A failed read is no proof that it is lost, so its files
 // stay until another copy is durable here or none is needed, and the scrub keeps trying it. Meanwhile
 // the store acts as if it lacked the copy: it does not serve it or vouch for it, and fetches it again.
-// The undecided copies that the floor has passed wait here too, until the archives are known to hold their slots.
+// The undecided copies that the low watermark has passed wait here too, until the archives are known to hold their slots.
 type suspect struct {
 	place
 	Copy
@@ -134,11 +134,11 @@ func (c suspect) needless() bool {
 	if r := c.t.open.At(c.slot); r != nil {
 		return slices.ContainsFunc(r.Val.copies[:], func(held Copy) bool { return held.Value == c.Value })
 	}
-	return c.slot < min(ch.floor.Below, ch.recordedBelow())
+	return c.slot < min(ch.lowWatermark.Below, ch.recordedBelow())
 }
 
-// stray reports whether the copy's slot is below the floor. It is then kept only for want of proof, and is not tried.
-func (c suspect) stray() bool { return c.slot < c.t.ch.floor.Below }
+// stray reports whether the copy's slot is below the low watermark. It is then kept only for want of proof, and is not tried.
+func (c suspect) stray() bool { return c.slot < c.t.ch.lowWatermark.Below }
 
 // strayOf finds a stray by its digest.
 func (s *Store) strayOf(ref Ref, want outcome.Digest) (Copy, bool) {

@@ -1,9 +1,9 @@
 package store
 
 import (
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // LiveFrom returns a slot before which nothing is live in any region, so that it may be taken down. While
@@ -21,7 +21,7 @@ func (s *Store) LiveFrom(cfg *config.Channel) (timeline.Slot, bool) {
 }
 
 // Forsake gives up the copies of a takedown that have expired, and returns how many it still has. Most go with the
-// floor, but that never passes the last windows of a channel, however long it is paused. Outcomes stay, and no rule on
+// low watermark, but that never passes the last windows of a channel, however long it is paused. Outcomes stay, and no rule on
 // voting or repair changes: a copy that is archived and past the retention is one that nobody asks for again.
 func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left int, known bool) {
 	s.advance(now)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // regionTerm is the longest retention that a region's archive may have in force for a channel, up to lasting. A shorter one in
@@ -44,9 +44,9 @@ func (ch *channel) setTerm(region string, keeps time.Duration) {
 	ch.saveArchives()
 }
 
-// raiseTerms follows the cluster file upwards. A store with no seat hears no region, and so keeps no terms.
+// raiseTerms follows the cluster file upwards. A store with no membership hears no region, and so keeps no terms.
 func (ch *channel) raiseTerms() {
-	if ch.cfg == nil || !ch.hasSeat() {
+	if ch.cfg == nil || !ch.isMember() {
 		return
 	}
 	ch.beginTerms()
@@ -101,7 +101,7 @@ func (ch *channel) firstTerm(region string) time.Duration {
 func (s *Store) sharedTerm(region string) (lowest time.Duration) {
 	for _, ch := range s.channelList {
 		term := ch.archives.termOf(region)
-		if term == 0 || ch.cfg == nil || ch.cfg.ArchiveRetention != 0 || !ch.hasSeat() || ch.termsAreUnfounded() {
+		if term == 0 || ch.cfg == nil || ch.cfg.ArchiveRetention != 0 || !ch.isMember() || ch.termsAreUnfounded() {
 			continue
 		}
 		if lowest = min(cmp.Or(lowest, term), term); term <= ch.keepsIn(region) {
@@ -122,14 +122,14 @@ func (ch *channel) inForceIn(region string) time.Duration {
 }
 
 // letGoByPeers returns the slot below which no term holds a copy back, since a store that has missed files can only assume its terms.
-// It takes the word of both peers, one of which has accepted each file that came into force. And it counts only below the floor,
-// from where no region records: so a store never moves its floor on their word, and one that is stale frees nothing new.
+// It takes the word of both peers, one of which has accepted each file that came into force. And it counts only below the low watermark,
+// from where no region records: so a store never moves its low watermark on their word, and one that is stale frees nothing new.
 func (ch *channel) letGoByPeers() timeline.Slot {
 	if len(ch.archives.peersWords) == 0 || !ch.active() {
 		return 0
 	}
-	below, said := ch.floor.Below, 0
-	for _, p := range ch.seatAt(ch.slot()).peers {
+	below, said := ch.lowWatermark.Below, 0
+	for _, p := range ch.membershipAt(ch.slot()).peers {
 		if word, ok := ch.archives.peersWords[p]; ok {
 			below, said = min(below, word), said+1
 		}

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
 )
 
@@ -50,27 +50,27 @@ func (t *track) outwaited(from, to timeline.Slot) bool {
 	return t.isText() && t.ch.picturesDecidedAt(from, to) <= t.ch.s.running()-policy.TextGrace
 }
 
-// owesPictures reports whether this site's feeder owes any pictures or sound of [from, to).
+// owesPictures reports whether this site's progress source owes any pictures or sound of [from, to).
 func (ch *channel) owesPictures(from, to timeline.Slot) bool {
-	return slices.ContainsFunc(ch.tracks, func(t *track) bool { return !t.isText() && ch.feeder.owes(t.index, from, to) })
+	return slices.ContainsFunc(ch.tracks, func(t *track) bool { return !t.isText() && ch.progressSource.owes(t.index, from, to) })
 }
 
 // textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last slot's sound,
 // and that slot has outwaited its subtitles, it does not wait at all, and the gap is decided before the pictures.
 // Subtitles that the store could not take are not late: they come with the encoder's backlog, in any order.
-// After a refusal that holds even if nothing is owed, since an encoder may resend and make no statements.
+// After a refusal that holds even if nothing is pending, since an encoder may resend and make no progress reports.
 // Nor are subtitles late if their encoder has stalled, and has said nothing since the pictures were decided.
-func (t *track) textMissing(sp *openSpan, late time.Duration, owed bool) bool {
+func (t *track) textMissing(sp *openSpan, late time.Duration, pending bool) bool {
 	ch, last := t.ch, sp.To-1
 	if !t.isText() || t.textOnItsWay(last) {
 		return false
 	}
-	storeIsToBlame := late >= ch.deadline() || ch.s.behind() || ch.s.starting()
-	if ch.refusing() || owed && (storeIsToBlame || ch.feeder.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
+	storeIsToBlame := late >= ch.deadline() || ch.s.overloaded() || ch.s.starting()
+	if ch.refusing() || pending && (storeIsToBlame || ch.progressSource.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
 		return false
 	}
 	isEnding := ch.shortFrom() <= late && late < ch.segment/2
-	stopped := !owed && t.begun < last-1 && ch.lead().completed(last-1) && t.outwaited(last-1, last)
+	stopped := !pending && t.begun < last-1 && ch.lead().completed(last-1) && t.outwaited(last-1, last)
 	return isEnding && stopped || t.outwaited(sp.From, sp.To)
 }
 

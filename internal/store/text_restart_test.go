@@ -9,7 +9,7 @@ import (
 )
 
 // restartSlowSite plays slots 103 to 109. The first site is so far behind, and alone gets subtitles, just before its pictures.
-// Its store restarts so long after the start of slot 106. If mute, its feeder then says nothing until pictures come, as with whole segments.
+// Its store restarts so long after the start of slot 106. If mute, its progress source then says nothing until pictures come, as with whole segments.
 func (r *trio) restartSlowSite(lag, after time.Duration, mute bool) {
 	slow, speaks := r.hosts[:1], true
 	for r.now.Wall.Before(r.ch.Start(114)) {
@@ -31,15 +31,15 @@ func (r *trio) restartSlowSite(lag, after time.Duration, mute bool) {
 			}
 		}
 		for _, h := range r.hosts[1:] {
-			h.State(r.ch, Statement{Now: now}, r.now)
+			h.State(r.ch, ProgressReport{Now: now}, r.now)
 		}
 		if n := r.ch.Segment.Into(now - lag); speaks {
-			slow[0].State(r.ch, Statement{Now: now, Owed: [][]Slots{picturesTrack: {{n, n + 4}}}}, r.now)
+			slow[0].State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{picturesTrack: {{n, n + 4}}}}, r.now)
 		}
 	}
 }
 
-func TestSubtitlesThatComeBeforeAnyStatementKeepASlowSiteInStep(t *testing.T) {
+func TestSubtitlesThatComeBeforeAnyProgressReportKeepASlowSiteInStep(t *testing.T) {
 	for _, lag := range []time.Duration{time.Second, 1900 * time.Millisecond} {
 		for _, after := range []time.Duration{0, 500 * time.Millisecond, 1500 * time.Millisecond} {
 			r := newTextTrio(t)

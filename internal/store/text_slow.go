@@ -3,9 +3,9 @@ package store
 import (
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -26,8 +26,8 @@ func (ch *channel) lags(n timeline.Slot) bool {
 		case t.delivered > n:
 			return t.delivered == n+1 && ch.s.ranSince(t.deliveredAt) < policy.TextGrace
 		}
-		mayOwe := !ch.feeder.heard || ch.feeder.owes(t.index, n, n+1) // after a start, subtitles may come before any statement
-		return mayOwe && !ch.feederGone(false)
+		mayOwe := !ch.progressSource.heard || ch.progressSource.owes(t.index, n, n+1) // after a start, subtitles may come before any progress report
+		return mayOwe && !ch.progressSourceGone(false)
 	})
 }
 
@@ -39,7 +39,7 @@ func (t *track) textOnItsWay(n timeline.Slot) bool {
 	if n <= t.begun {
 		return t.uploading(n, n+1)
 	}
-	return n <= t.begun+subtitlerLead && !t.spoils.has(t.ch.s.site, n) && t.ch.lags(t.begun+1)
+	return n <= t.begun+subtitlerLead && !t.incompletes.has(t.ch.s.site, n) && t.ch.lags(t.begun+1)
 }
 
 // recallSubtitles has a store that starts go on from the last subtitles that its own encoder brought.
@@ -58,7 +58,7 @@ func (t *track) recallSubtitles() {
 
 func (t *track) tellSubtitled(n timeline.Slot) {
 	if ch := t.ch; t.isText() && ch.cfg.Trusts(ch.s.site, n) {
-		for _, p := range ch.seatAt(n).peers {
+		for _, p := range ch.membershipAt(n).peers {
 			ch.tell(p, &wire.Subtitled{Track: t.index, Slot: n})
 		}
 	}
@@ -75,7 +75,7 @@ func (t *track) hearSubtitled(site outcome.Site, n timeline.Slot) {
 // awaitsSubtitler reports whether a site may yet bring the only subtitles of a range. Its word that they have come
 // outweighs its forecast that they would be short.
 func (t *track) awaitsSubtitler(sp *openSpan, site outcome.Site) bool {
-	expected := sp.From <= t.subtitled[site]+subtitlerLead && !t.spoils.has(site, sp.From)
+	expected := sp.From <= t.subtitled[site]+subtitlerLead && !t.incompletes.has(site, sp.From)
 	return (expected || sp.From <= t.subtitled[site]) && !sp.Val.hasMedia()
 }
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 const soundTrack, picturesTrack, textTrack = 0, 1, 2
@@ -28,12 +28,12 @@ func newTextTrio(t *testing.T) *trio {
 	return r
 }
 
-// speakUntil runs to so long after the end of slot n, while every feeder states the time and owes that.
-func (r *trio) speakUntil(n timeline.Slot, after time.Duration, owed [][]Slots) {
+// speakUntil runs to so long after the end of slot n, while every progress source states the time and owes that.
+func (r *trio) speakUntil(n timeline.Slot, after time.Duration, pending [][]Slots) {
 	for r.now.Wall.Before(r.ch.Start(n + 1).Add(after)) {
 		r.run(TickEvery)
 		for _, h := range r.hosts {
-			h.State(r.ch, Statement{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Owed: owed}, r.now)
+			h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: pending}, r.now)
 		}
 	}
 }
@@ -98,7 +98,7 @@ func TestSubtitlesAtAStoreThatRestartsAreWaitedFor(t *testing.T) {
 		}
 		r.send(103, all[1:], soundTrack, picturesTrack)
 		for range time.Second / TickEvery {
-			all[0].State(r.ch, Statement{Now: r.now.Wall.Sub(r.ch.Epoch), Owed: [][]Slots{textTrack: {{103, 104}}}}, r.now)
+			all[0].State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{textTrack: {{103, 104}}}}, r.now)
 			r.run(TickEvery)
 		}
 		if state := all[1].Slots(r.ch, 103, 104)[0].Tracks[textTrack].State; state != "open" {
@@ -108,21 +108,21 @@ func TestSubtitlesAtAStoreThatRestartsAreWaitedFor(t *testing.T) {
 }
 
 // withSlowSite plays the slots from 103 to just before to, with the first site's input so far behind. Only that site
-// gets subtitles, just after its pictures, and only below textTo. If ownClock is false, its feeder states the others' time
+// gets subtitles, just after its pictures, and only below textTo. If ownClock is false, its progress source states the others' time
 // and owes the pictures. It returns how long after their end each slot's subtitles were decided.
 func (r *trio) withSlowSite(lag time.Duration, ownClock bool, textTo, to timeline.Slot) map[timeline.Slot]time.Duration {
 	slow, decided := r.hosts[:1], map[timeline.Slot]time.Duration{}
 	for r.now.Wall.Before(r.ch.Start(to + 4)) {
 		r.run(TickEvery)
 		now := r.now.Wall.Sub(r.ch.Epoch)
-		st := Statement{From: "encoder", Now: now}
+		st := ProgressReport{From: "encoder", Now: now}
 		for _, h := range r.hosts[1:] {
 			h.State(r.ch, st, r.now)
 		}
 		if n := r.ch.Segment.Into(now - lag); ownClock {
 			st.Now -= lag
 		} else {
-			st.Owed = [][]Slots{picturesTrack: {{n, n + 4}}}
+			st.Pending = [][]Slots{picturesTrack: {{n, n + 4}}}
 		}
 		slow[0].State(r.ch, st, r.now)
 		for n := timeline.Slot(103); n < to; n++ {
@@ -174,7 +174,7 @@ func TestASlowSiteHoldsNoPicturesForSubtitlesThatItCannotBring(t *testing.T) {
 	}
 }
 
-// An encoder that makes no statements may still send again what its store refused.
+// An encoder that makes no progress reports may still send again what its store refused.
 func TestSubtitlesThatStoresRefusedWaitForTheResend(t *testing.T) {
 	r := newTextTrio(t)
 	r.speakUntil(103, 0, nil)
@@ -202,7 +202,7 @@ func TestSubtitlesThatWereForecastShortAreWaitedForOnceTheyCome(t *testing.T) {
 	r := newTextTrio(t)
 	a, ref := r.hosts[:1], Ref{r.ch, textTrack, 103}
 	r.subtitleUntil(103, -time.Second, nil)
-	a[0].Spoil(ref, r.now)
+	a[0].MarkIncomplete(ref, r.now)
 	r.speakUntil(103, 0, nil)
 	_, err := a[0].Begin(ref, r.now)
 	r.check(err)

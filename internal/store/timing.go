@@ -3,8 +3,8 @@ package store
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // Timing is how long after a slot's end, by this host's clock, it passed each step on its slowest

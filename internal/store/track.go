@@ -5,17 +5,17 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
 // track is one rendition's slots.
 //
-// Invariants: a slot is in open or in ledger, never both, and in neither below the channel's floor.
-// Every overdue slot of the store's seats is in one of them.
+// Invariants: a slot is in open or in ledger, never both, and in neither below the channel's low watermark.
+// Every overdue slot of the store's memberships is in one of them.
 type track struct {
 	ch    *channel
 	index uint8
@@ -27,12 +27,12 @@ type track struct {
 	oldest oldest
 	clear  timeline.Slot // it has voted on, and learned, nothing from here on
 
-	uploads    [4]upload        // by slot number, modulo their count
-	begun      timeline.Slot    // the last slot whose upload began on time
-	delivered  timeline.Slot    // one past the newest slot that the encoder has completed since the start
-	differs    bool             // the site's last copy was unlike another site's
-	subscribed [2]subscriptions // by slot number, modulo their count
-	spoils     spoils
+	uploads     [4]upload        // by slot number, modulo their count
+	begun       timeline.Slot    // the last slot whose upload began on time
+	delivered   timeline.Slot    // one past the newest slot that the encoder has completed since the start
+	differs     bool             // the site's last copy was unlike another site's
+	subscribed  [2]subscriptions // by slot number, modulo their count
+	incompletes incompletes
 
 	deliveredAt time.Duration                // running time; when delivered last rose
 	subtitled   [outcome.Sites]timeline.Slot // each peer's newest slot of subtitles that came before its deadline
@@ -85,7 +85,7 @@ const (
 	ownChosen
 )
 
-// upload is the last sign of life from a copy on its way in.
+// upload is the last sign of incarnation from a copy on its way in.
 type upload struct {
 	slot timeline.Slot
 	at   time.Duration
@@ -131,13 +131,13 @@ func (t *track) newRange() openRange {
 }
 
 // rangeAt returns a range that starts at the undecided slot n and ends by limit, making, splitting or
-// joining ranges as needed. Its slots share a seat and a role. Live slots are never joined, since
+// joining ranges as needed. Its slots share a membership and a role. Live slots are never joined, since
 // each has its own timers, and share a range only if they were all overdue when it was made.
 func (t *track) rangeAt(n, limit timeline.Slot) *openSpan {
 	ch, joins := t.ch, false
 	if limit > n+1 {
 		_, roleEnd := ch.roleAt(n)
-		limit, joins = min(limit, ch.seatAt(n).to, roleEnd), true
+		limit, joins = min(limit, ch.membershipAt(n).to, roleEnd), true
 		if kept, cutOff := ch.resentFrom(); cutOff && n < kept {
 			limit = min(limit, kept)
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -27,15 +27,15 @@ func (s *Store) mayLack(p *peer, r *openRange) bool {
 		return false
 	}
 	wait := max(policy.Repeat, 3*p.roundTrip) // its link may have a queue
-	if s.arrears()+p.arrears > 0 {
-		wait = max(wait, policy.RepeatInArrears)
+	if s.backlogTime()+p.backlogTime > 0 {
+		wait = max(wait, policy.RepeatWithBacklog)
 	}
 	return s.ranSince(r.toldAt[p.site]) >= wait
 }
 
 func (t *track) noteUnsent(a age, sp *openSpan) {
 	ch := t.ch
-	for _, p := range ch.seatAt(sp.From).peers {
+	for _, p := range ch.membershipAt(sp.From).peers {
 		if ch.s.mayLack(p, &sp.Val) && !p.unsent.queued[a][ch] {
 			if p.unsent.queued[a] == nil {
 				p.unsent.queued[a] = map[*channel]bool{}
@@ -48,8 +48,8 @@ func (t *track) noteUnsent(a age, sp *openSpan) {
 // serveUnsent sends p its next helping, live slots first.
 func (s *Store) serveUnsent(p *peer) {
 	u, every := &p.unsent, policy.Chores
-	if s.behind() || p.behind {
-		every = policy.RepeatWhenBehind
+	if s.overloaded() || p.overloaded {
+		every = policy.RepeatWhenOverloaded
 	}
 	if len(u.channels[liveSlots])+len(u.channels[oldSlots]) == 0 || p.heardUs < u.servedAt || s.ranSince(u.servedAt) < every {
 		return
@@ -60,7 +60,7 @@ func (s *Store) serveUnsent(p *peer) {
 			ch := u.channels[a][0]
 			delete(u.queued[a], ch)
 			ch.inPlay(a, func(t *track, sp *openSpan) {
-				if slices.Contains(ch.seatAt(sp.From).peers[:], p) && s.mayLack(p, &sp.Val) {
+				if slices.Contains(ch.membershipAt(sp.From).peers[:], p) && s.mayLack(p, &sp.Val) {
 					t.tellPart(p, sp)
 					left--
 				}
@@ -77,20 +77,20 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 	r := &sp.Val
 	r.toldAt[p.site] = t.ch.s.running()
 	role, _ := t.ch.roleAt(sp.From)
-	seat := t.ch.seatAt(sp.From)
-	if seat.lacksForStandIn(r, r.supply) {
+	membership := t.ch.membershipAt(sp.From)
+	if membership.lacksForOutgoing(r, r.supply) {
 		t.ch.tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.index, From: sp.From, To: sp.To, Disowned: t.disowned(sp)})
 	}
 	t.tellSignals(p, sp.From)
 	t.tellUnfed(p, sp.From)
 	for from := sp.From; from < sp.To; {
-		part := wire.Part{Track: t.index, From: from, To: sp.To, Bench: seat.bench}
+		part := wire.Part{Track: t.index, From: from, To: sp.To, VoterSet: membership.voterSet}
 		if role != learner {
 			part.Record, part.Lost = r.Mine(), r.Lost[r.Me]
-		} else if seat.member && r.copies[0].IsGap() && !r.Mine().Binding() {
+		} else if membership.member && r.copies[0].IsGap() && !r.Mine().Binding() {
 			part.Record.Stage = r.Mine().Stage // which binds nothing
 		}
-		if role != voter || r.lent || t.ch.disputed && seat.bench == 0 {
+		if role != voter || r.lent || t.ch.disputed && membership.voterSet == 0 {
 			part.Lent = r.copies[0].Value
 		}
 		t.tellTrust(r, p.site, &part)

@@ -5,13 +5,13 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/bench"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
 )
 
-// Version 1 of the records had no benches. Its stores changed where the cluster file said, once both peers
+// Version 1 of the records had no voter sets. Its stores changed where the cluster file said, once both peers
 // had admitted the new one. So an upgraded store takes from the file the moves that its record bears out.
 //
 // It must take no fewer: both peers of an admitted store know of it, so the old one finds nobody to vote with.
@@ -30,31 +30,31 @@ func (a *admissions) code(c *codec.Coder) {
 	}
 }
 
-// foundAsUpgraded keeps the first bench that version 1 took on the file's word. It reports false, and leaves the
-// channel to be founded like a new one, if version 1 gave this store no seat and the store can never have voted.
+// foundAsUpgraded keeps the first voter set that version 1 took on the file's word. It reports false, and leaves the
+// channel to be founded like a new one, if version 1 gave this store no membership and the store can never have voted.
 // Stores that were replaced before a channel's start may all be in that case, and then nobody could admit them.
 func (ch *channel) foundAsUpgraded(old *admissions) bool {
-	s, first := ch.s, ch.benches[0]
-	keepsSeats := ch.upgrade(old) && !s.forgot && len(old.grants) > 0
+	s, first := ch.s, ch.voterSets[0]
+	keepsMemberships := ch.upgrade(old) && !s.lostState && len(old.grants) > 0
 	ch.token, ch.seized, ch.admissions = 0, 0, nil
-	decided := ch.floor.Below > ch.cfg.First || slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 })
-	if !keepsSeats && !s.forgot && s.history.Now.Incarnation == 0 && !decided && !ch.isBound() {
-		ch.benches = bench.Chain{first}
+	decided := ch.lowWatermark.Below > ch.cfg.First || slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 })
+	if !keepsMemberships && !s.lostState && s.history.Now.Incarnation == 0 && !decided && !ch.isBound() {
+		ch.voterSets = voterset.Chain{first}
 		return false
 	}
-	// Until something is decided, another site's seat may still have to be handed on.
+	// Until something is decided, another site's membership may still have to be handed on.
 	for site, member := range first.Members {
 		if decided || outcome.Site(site) == s.site {
 			ch.founding.founders[site] = member.Store
 		}
 	}
-	if !keepsSeats {
+	if !keepsMemberships {
 		ch.renounce()
 	}
 	return true
 }
 
-// upgrade adds the benches of version 1, and reports whether the store keeps its seats on them.
+// upgrade adds the voter sets of version 1, and reports whether the store keeps its memberships on them.
 func (ch *channel) upgrade(old *admissions) bool {
 	for site, tenures := range ch.tenures {
 		for _, tenure := range tenures[1:] {
@@ -108,16 +108,16 @@ func beginsWithin[T any](m span.Map[T], tenure config.Tenure, matches func(T) bo
 	})
 }
 
-// grantedAll reports whether the grants let the store vote on all the undecided slots of its benches.
+// grantedAll reports whether the grants let the store vote on all the undecided slots of its voter sets.
 // They may stop after the channel's end, since version 1 went on moving a channel that had ended.
 func (ch *channel) grantedAll(grants span.Map[timeline.Slot]) bool {
 	for _, tenure := range ch.tenures[ch.s.site] {
-		benched := tenure.Store == ch.s.name && tenure.From <= ch.benches.Last().From
-		if from, to := grants.Hole(max(tenure.From, ch.floor.Below), min(tenure.To, ch.cfg.End)); benched && from < to {
+		benched := tenure.Store == ch.s.name && tenure.From <= ch.voterSets.Last().From
+		if from, to := grants.Hole(max(tenure.From, ch.lowWatermark.Below), min(tenure.To, ch.cfg.End)); benched && from < to {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(grants, func(g span.Span[timeline.Slot]) bool {
-		return slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.lacksOutcome(max(g.From, ch.floor.Below), g.Val) })
+		return slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.lacksOutcome(max(g.From, ch.lowWatermark.Below), g.Val) })
 	})
 }

@@ -6,10 +6,10 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/fields"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/fields"
 )
 
 // term is a store's time as its site's voter, as version 1 admitted it.
@@ -43,13 +43,13 @@ func (h *host) upgrade(sites ...[]term) {
 			}
 		}
 	}
-	id, fingerprint, floor := h.ch.ID(), h.ch.Fingerprint(), outcome.Outset(h.ch.First)
+	id, fingerprint, lowWatermark := h.ch.ID(), h.ch.Fingerprint(), outcome.Outset(h.ch.First)
 	c := &codec.Coder{Buf: append(Format().Records, channelRecord), Version: 1}
 	codec.Fixed(c, &id)
 	codec.Fixed(c, &fingerprint)
 	codec.Bytes(c, new(string))
 	codec.Int(c, new(time.Duration))
-	fields.Bookmark(c, &floor)
+	fields.Bookmark(c, &lowWatermark)
 	codec.Slice(c, new([]outcome.Bookmark), maxRanges, fields.Bookmark)
 	codeSpans(c, &grants, codec.Int)
 	for site := range fences {
@@ -97,7 +97,7 @@ func TestUpgradedStoresVoteWhereVersionOneAdmittedThem(t *testing.T) {
 	r.expectVoters(108, "a2", "b2", "c")
 }
 
-func TestMovesThatWereOnlyPlannedAtAnUpgradeAreDecidedByTheBench(t *testing.T) {
+func TestMovesThatWereOnlyPlannedAtAnUpgradeAreDecidedByTheVoterSet(t *testing.T) {
 	r := newTrio(t)
 	late := r.replaceTwo(110, 120)
 	for _, h := range r.hosts {
@@ -150,13 +150,13 @@ func TestAStoreThatForgetsLosesTheGrantsOfAChannelThatItsFileLacks(t *testing.T)
 	a.forget(a.history.Now, "its disk is old")
 	r.run(5 * time.Second)
 	a.Reconfigure(full, r.now)
-	if a.channels[r.ch.ID()].seatAt(100).member {
+	if a.channels[r.ch.ID()].membershipAt(100).member {
 		t.Error("it has the seat of the life whose votes it lost")
 	}
 }
 
 // a2 never ran, so b2 had only c's admission.
-func TestAMoveThatWaitedForAnotherAtAnUpgradeIsDecidedByTheBench(t *testing.T) {
+func TestAMoveThatWaitedForAnotherAtAnUpgradeIsDecidedByTheVoterSet(t *testing.T) {
 	r := newTrio(t)
 	late := r.replaceTwo(104, 108)
 	r.hosts[0].upgrade(replaced("a", 104), always("b"), always("c"))
@@ -180,7 +180,7 @@ func TestStoresThatVersionOneReplacedAtOnceAreNoPairAfterAnUpgrade(t *testing.T)
 }
 
 // Version 1 let no store in when two were replaced before a channel's start: each waited for the other's admission.
-func TestAChannelThatVersionOneCouldNotSeatStartsAfterAnUpgrade(t *testing.T) {
+func TestAChannelThatVersionOneCouldNotMembershipStartsAfterAnUpgrade(t *testing.T) {
 	for _, upgradeAt := range []timeline.Slot{102, 112} {
 		r := newTrio(t)
 		r.ch.First = 110

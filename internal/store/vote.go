@@ -4,29 +4,29 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
 // hearPart answers for the slots that are decided, and takes the peer's record for the rest.
 func (t *track) hearPart(p *peer, m *wire.Part) {
 	ch := t.ch
-	from, to := max(m.From, ch.floor.Below), min(m.To, t.horizon())
+	from, to := max(m.From, ch.lowWatermark.Below), min(m.To, t.horizon())
 	if m.Record.Voted {
 		to = min(m.To, ch.cfg.End)
 	} else if stage := m.Record.Stage; to < m.To && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
 		// The peer's clock is ahead, and it may remember a stage from when this one's was too.
-		ch.tell(p, &wire.Part{Track: t.index, From: max(m.From, to), To: m.To, Bench: m.Bench})
+		ch.tell(p, &wire.Part{Track: t.index, From: max(m.From, to), To: m.To, VoterSet: m.VoterSet})
 	}
-	if m.From < ch.floor.Below {
-		ch.tell(p, &wire.Floor{Bookmark: ch.floor})
+	if m.From < ch.lowWatermark.Below {
+		ch.tell(p, &wire.LowWatermark{Bookmark: ch.lowWatermark})
 	}
 	// Outcomes alone would never tell a store that it has been replaced.
-	if m.To > ch.floor.Below && ch.seatAt(m.To-1).bench != m.Bench {
-		ch.remindOfBenches(p)
+	if m.To > ch.lowWatermark.Below && ch.membershipAt(m.To-1).voterSet != m.VoterSet {
+		ch.remindOfVoterSets(p)
 	}
 	live := ch.liveFrom()
 	old := from < live
@@ -50,23 +50,23 @@ func (t *track) hearPart(p *peer, m *wire.Part) {
 // hearRecord takes a peer's record for some undecided slots from n on, and returns where it stopped.
 func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeline.Slot {
 	ch, record := t.ch, m.Record
-	seat := ch.seatAt(n)
-	seated := seat.peers[p.site] == p && seat.bench == m.Bench
+	membership := ch.membershipAt(n)
+	seated := membership.peers[p.site] == p && membership.voterSet == m.VoterSet
 	blank, open := record == paxos.Record{}, t.open.At(n)
-	if seat.bench != m.Bench || !seated && !blank {
-		ch.remindOfBenches(p)
+	if membership.voterSet != m.VoterSet || !seated && !blank {
+		ch.remindOfVoterSets(p)
 	}
 	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.site].Stage == paxos.Waiting)
-	if !seat.mine || saysNothing && m.Lent.IsGap() {
-		_, end := t.ledger.Hole(n, min(limit, seat.to))
-		if seated && seat.mine {
+	if !membership.mine || saysNothing && m.Lent.IsGap() {
+		_, end := t.ledger.Hole(n, min(limit, membership.to))
+		if seated && membership.mine {
 			t.noteExpecting(p.site, n, end)
 		}
 		return end
 	}
 	r := t.rangeAt(n, limit)
 	end, before, lentBefore, wasDistrusted := r.To, r.Val.Records[p.site], r.Val.Lent[p.site], t.distrusted(&r.Val, n)
-	r.Val.dropForgotten(seat)
+	r.Val.dropForgotten(membership)
 	heard := t.screen(&r.Val, p.site, *m)
 	if r.Val.hearLoan(p, heard.Lent); !seated {
 		t.step(r)
@@ -129,10 +129,10 @@ func (r *openRange) lacksOffered() bool {
 	return mine.Offered() && !slices.ContainsFunc(r.copies[:], func(c Copy) bool { return c.Value == mine.Offer.Value })
 }
 
-// dropForgotten clears what a peer said before it forgot. After a recovery it offers and votes
+// dropForgotten clears what a peer said before it lost state. After a recovery it offers and votes
 // afresh, so its old word and its new could open one ballot for two values.
-func (r *openRange) dropForgotten(seat *seat) {
-	for site, p := range seat.peers {
+func (r *openRange) dropForgotten(membership *membership) {
+	for site, p := range membership.peers {
 		if p != nil && r.heardIn[site] != p.stamp.Incarnation {
 			r.heardIn[site], r.Records[site] = p.stamp.Incarnation, paxos.Record{}
 		}
@@ -145,8 +145,8 @@ func (t *track) step(sp *openSpan) {
 	if t != ch.lead() {
 		defer ch.stepAwaitingCues(sp.From)
 	}
-	seat := ch.seatAt(sp.From)
-	r.dropForgotten(seat)
+	membership := ch.membershipAt(sp.From)
+	r.dropForgotten(membership)
 	before, spared, scene := r.Mine(), r.Spared, t.scene(sp)
 	role, _ := ch.roleAt(sp.From)
 	var wanted policy.Fetch
@@ -159,19 +159,19 @@ func (t *track) step(sp *openSpan) {
 			break
 		}
 		if scene.CuesDue = r.cuesDue; r.cuesDue {
-			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer owed
+			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer pending
 		}
 		if r.keptBack() {
 			break
 		}
 		wanted, fetches = r.Step(&scene)
 		if !t.isText() { // late subtitles say nothing of a site's pictures
-			ch.shun(r.Tardy, &scene.Sites)
+			ch.eject(r.Tardy, &scene.Sites)
 		}
 	case abstainer:
 		r.Hear(r.Me, paxos.Record{Stage: paxos.Abstains})
 	case learner:
-		if s.vouched && seat.member && sp.From < ch.closedFrom() {
+		if s.vouched && membership.member && sp.From < ch.closedFrom() {
 			wanted, fetches = r.StepAhead(&scene)
 		}
 	}
@@ -194,12 +194,12 @@ func (t *track) step(sp *openSpan) {
 	}
 	lends := (role != voter || r.keptBack() && r.atRisk(&scene) || r.lacksOffered()) && !r.copies[0].IsGap()
 	news := mine != before || lends != r.lent || role != r.role && mine != paxos.Record{}
-	news = news || seat.lacksForStandIn(r, scene.Own) && r.supply != scene.Own
+	news = news || membership.lacksForOutgoing(r, scene.Own) && r.supply != scene.Own
 	if lost := r.lacksOffered() && (lends || scene.Own == policy.Missing); lost != r.Lost[r.Me] {
 		r.Lost[r.Me], news = lost, true
 	}
 	r.role, r.lent, r.supply, r.dueAt = role, lends, scene.Own, scene.Due
-	for _, p := range seat.peers {
+	for _, p := range membership.peers {
 		switch {
 		case p == nil:
 		case r.toldAt[p.site] == never && !news && (!scene.Overdue || scene.Own == policy.Arriving):
@@ -226,11 +226,11 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 		Late: ch.late(sp.From), Overdue: late >= ch.deadline(), Old: last < ch.liveFrom(),
 		Paused: t.awaits(last - ch.cfg.Slots(outcome.PauseSlots)),
 	}
-	if late >= ch.segment/2 && ch.allBehind(sp.From) {
-		scene.FallBehind()
+	if late >= ch.segment/2 && ch.allOverloaded(sp.From) {
+		scene.OverloadedAfter()
 	}
 	if late >= ch.segment {
-		ch.markBarren(&scene.Sites, sp.From)
+		ch.markFetchFailing(&scene.Sites, sp.From)
 	}
 	scene.Rank()
 	ch.noteFlows(&scene, sp.From)

@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
 )
 
 func TestAPackagerIsToldTheNewestMarkBehindTheLiveWindow(t *testing.T) {

@@ -11,4 +11,4 @@ machine. The mark no longer hides what is there.
 
 **Cost.** A store must answer.
 
-**Test.** `TestAbandonRefusesWhatTheStoresStillHave`, `TestAbandonStopsAtTheStoresFloor`, `TestAnObjectThatNoRegionHasCanBeAbandoned`.
+**Test.** `TestAbandonRefusesWhatTheStoresStillHave`, `TestAbandonStopsAtTheStoresLowWatermark`, `TestAnObjectThatNoRegionHasCanBeAbandoned`.

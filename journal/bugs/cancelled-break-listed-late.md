@@ -11,4 +11,4 @@ encoder then resent a cue that the other sites had cancelled 25 s before. Both r
 
 **Cost.** The bug that it fixed needed another fix, as did an [older form](cancel-in-trailing-pictures.md), in which the break is not yet over.
 
-**Tests.** `TestABreakWhoseCueAndCancelBothTrailIsNotListed`, `TestStoresThatForgotACancelListNoBreakThatIsOver`, `TestAStoreThatMissedACancelListsNoBreak`.
+**Tests.** `TestABreakWhoseCueAndCancelBothTrailIsNotListed`, `TestStoresThatLostStateACancelListNoBreakThatIsOver`, `TestAStoreThatMissedACancelListsNoBreak`.

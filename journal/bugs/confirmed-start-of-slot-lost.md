@@ -10,4 +10,4 @@ Subtitles, and slots that are passed on, [followed later](confirmed-subtitles-an
 
 **Cost.** A new folder, `remnants/`. Each such request makes and syncs a file, and every upload to an external channel is copied once more in memory. Neither was measured.
 
-**Tests.** `TestNoRequestThatWasConfirmedIsLostInARestart`, `TestRemnantsNeverMixTwoEncodersFrames`, `TestRemnantsOutlastARestartInTheirOrder`.
+**Tests.** `TestNoRequestThatWasConfirmedIsLostInARestart`, `TestPartialUploadsNeverMixTwoEncodersFrames`, `TestPartialUploadsOutlastARestartInTheirOrder`.

@@ -13,4 +13,4 @@ So do those of a slot that is far ahead, since a fragment of subtitles is not ch
 **Cost.** A synced file for each such request, and one for subtitles that are cut with the pictures and reach a little into the next slot. Remnants have a version 4, which earlier releases do not read. No time was measured.
 
 **Tests.** `TestNoConfirmedSubtitlesAreLostInARestart`, `TestNoConfirmedFramesOfASlotThatIsPassedOnAreLostInARestart`, `TestConfirmedSubtitlesOutlastManyOtherSlots`, `TestSubtitlesThatAreNotSyncedAreNotConfirmed`,
-`TestSubtitlesThatCannotYetBePassedOnMayBeSentAgain`, `TestRemnantsStayForAsLongAsTheyMayBeNeeded`.
+`TestSubtitlesThatCannotYetBePassedOnMayBeSentAgain`, `TestPartialUploadsStayForAsLongAsTheyMayBeNeeded`.

@@ -8,4 +8,4 @@
 
 **Cost.** As there.
 
-**Test.** `TestACopyConfirmedInASeatThatWasLostIsPublished`, whose store hears of the move between a copy's beginning and its completion.
+**Test.** `TestACopyConfirmedInAMembershipThatWasLostIsPublished`, whose store hears of the move between a copy's beginning and its completion.

@@ -33,5 +33,5 @@ So that a feed which it misreads does not become gaps, a failure counts only whi
 Reading HEVC takes a core for each 55 Mbit/s, beside ffmpeg. A known burst now cuts the run even if it took only another programme's packets.
 
 **Tests.** `TestAStreamThatKeepsFallingShortWithNoCounterSkippingIsNotCounted`, `TestABurstThatSRTGaveUpInsideAPictureIsALoss`, `TestDatagramsThatAFullSocketDroppedAreCounted`,
-`TestAnHEVCPictureWithAPieceMissingSpoilsItsSlotAtAnyRate`, `TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt`, and `TestABurstInsideAPictureIsNeverPassedOn`.
+`TestAnHEVCPictureWithAPieceMissingIncompletesItsSlotAtAnyRate`, `TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt`, and `TestABurstInsideAPictureIsNeverPassedOn`.
 `TestAPictureWithAPieceMissingIsRefusedInAFeedsFirstGroup` is marked as expected to fail.

@@ -20,4 +20,4 @@ Nor does [a look that is left unstated](feed-unstated-look-costs-slots.md) befor
 **Left to try.** A second ffmpeg that converts the rest of the slot to the old look, joined to the first's part at a keyframe. For shape, bars from a given time on worked in a trial on both versions.
 What is missing is a way to give a running ffmpeg that time and the new shape before the picture comes, perhaps in the low bits of the timestamps.
 
-**Test.** `TestAChangeOfLookIsFollowed` and `TestAColourThatIsSeldomStatedChangesWithinASlotAtNoCost` are marked for each case that loses its slot.
+**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAColourThatIsSeldomStatedChangesWithinASlotAtNoCost` are marked for each case that loses its slot.

@@ -14,4 +14,4 @@ Scaling field by field crashed 5.1 on a steady feed of 486 rows, so it is used o
 
 **Cost.** One video slot in MPEG-2. The output for steady feeds kept its bytes in the forms compared, but for rounding in 10 bits of full range on 5.1.
 
-**Test.** `TestAChangeOfLookIsFollowed`. `TestInterlacedPicturesOf486RowsAreEncoded` guards against the crash.
+**Test.** `TestAChangeOfVideoFormatIsFollowed`. `TestInterlacedPicturesOf486RowsAreEncoded` guards against the crash.

@@ -13,4 +13,4 @@ then lost 11 slots of 11, in three runs of three, since the store refused HLG un
 
 **Tried.** Taking it for a change, which lost a slot at every omission, or turned an HDR track to SDR and back. That is worse, and comes more often.
 
-**Test.** `TestAFeedThatStopsStatingItsLookIsFollowedAtNoCost` and `TestAnHDRFeedThatStatesNothingForAWholeSlotMakesNoSDR` are marked for those slots.
+**Test.** `TestAFeedThatStopsStatingItsVideoFormatIsFollowedAtNoCost` and `TestAnHDRFeedThatStatesNothingForAWholeSlotMakesNoSDR` are marked for those slots.

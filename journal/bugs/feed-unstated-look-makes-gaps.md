@@ -8,4 +8,4 @@
 
 **Cost.** At first that had no limit, which was [a bug of its own](feed-unstated-look-kept-for-hours.md).
 
-**Test.** `TestAKeyframeThatStatesNoShapeOrColourChangesNoLook` covers the rule, and `TestALookThatFewKeyframesStateOutlastsItsRun` the encoder. The tester's script failed on real processes before, and passes now.
+**Test.** `TestAKeyframeThatStatesNoShapeOrColourChangesNoVideoFormat` covers the rule, and `TestAVideoFormatThatFewKeyframesStateOutlastsItsRun` the encoder. The tester's script failed on real processes before, and passes now.

@@ -14,4 +14,4 @@ Other segments of programme are left out, or every segment of every track would 
 If a segment's first chunk is lost, the next is half a segment late at that site. Remnants have a version 5, which earlier releases delete. No time was measured.
 
 **Tests.** `TestARestartChangesNothingInWhatIsFiller`, `TestFillerInAStreamOutlastsARestart`, `TestFillerThatIsNotOnRecordIsNotConfirmed`, `TestAChunkThatOvertakesItsStypWaitsForIt`.
-`TestProgrammeCostsNoRemnants` and `TestChunksWaitOnlyOnceForAStypThatIsLost` bound the costs.
+`TestProgrammeCostsNoPartialUploads` and `TestChunksWaitOnlyOnceForAStypThatIsLost` bound the costs.

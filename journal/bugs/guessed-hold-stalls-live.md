@@ -19,6 +19,6 @@ The time of the loss is not stored: only the wall clock could carry it, and a cl
 **Why the first stays.** With no input, the stores in reach are in the same state whether the source was on time or `max_source_skew` ahead, with the absent store knowing outcomes that far.
 Any narrower hold decides those slots twice in the second world. A wrong answer is worse than late gaps, and `--without` or a smaller `max_source_skew` shortens the wait.
 
-**Wrong guess.** When the wider hold failed `TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem`, its stores were told the time. That hid this bug, and a model's second reading refused it.
+**Wrong guess.** When the wider hold failed `TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem`, its stores were told the time. That hid this bug, and a model's second reading refused it.
 
-**Test.** `TestStoresThatRecoverWithNoInputTakeTheSeatsThatTheFileGivesThem` is that test's earlier form, and ends at its mark. `TestAGuessedHoldNarrowsWhenInputReturns` and `TestAGuessedHoldStillCoversWhatWasVotedOnAfterARestart` have the restart.
+**Test.** `TestStoresThatRecoverWithNoInputTakeTheMembershipsThatTheFileGivesThem` is that test's earlier form, and ends at its mark. `TestAGuessedHoldNarrowsWhenInputReturns` and `TestAGuessedHoldStillCoversWhatWasVotedOnAfterARestart` have the restart.

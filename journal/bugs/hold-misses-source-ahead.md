@@ -10,4 +10,4 @@ After `recover --yes`, four listed slots that only the absent store knew had oth
 **Cost.** A channel with no input keeps the wide hold, so live waits up to `max_source_skew` longer, or until a recovery that hears every node.
 That is [an open bug](guessed-hold-stalls-live.md).
 
-**Test.** `TestAHoldCoversASourceThatIsAheadOfTheHosts`. `TestStoresThatRecoverTakeTheSeatsThatTheFileGivesThem` now tells its stores the time. Its earlier form is that bug's test.
+**Test.** `TestAHoldCoversASourceThatIsAheadOfTheHosts`. `TestStoresThatRecoverTakeTheMembershipsThatTheFileGivesThem` now tells its stores the time. Its earlier form is that bug's test.

@@ -10,4 +10,4 @@ for them in every region.
 **Cost.** One listing in each region for a channel and span, but only where such a mark exists. Lengthening a retention now copies back what other regions still
 have.
 
-**Test.** `TestABackupThatComesLateIsVerifiedMendedAndCopied`, `TestTheListGoesByTheObjectsThatAreThere`.
+**Test.** `TestABackupThatComesLateIsVerifiedRepairedAndCopied`, `TestTheListGoesByTheObjectsThatAreThere`.

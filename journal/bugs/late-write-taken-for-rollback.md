@@ -15,4 +15,4 @@ That costs a check of the archive. It cannot hide a rollback, since its word is 
 
 **Cost.** One more GET for a renewal while a failed write to that note has not been seen. If it never lands, as on a full disk, that lasts until the packager restarts.
 
-**Test.** `TestALateWriteIsNoRollbackButItsReturnIs`, `TestAWriteOfTheCanaryThatLandsInALaterStintIsNoRollback`. The case on real processes showed no rollback in one run with the fix.
+**Test.** `TestALateWriteIsNoRollbackButItsReturnIs`, `TestAWriteOfTheCanaryThatLandsInALaterSessionIsNoRollback`. The case on real processes showed no rollback in one run with the fix.

@@ -15,4 +15,4 @@ Taking it for the first would turn the second's programme into gaps for good. Le
 
 **Cost.** None.
 
-**Test.** `TestFillerThatSpansTwoSlotsSpoilsBoth`, `TestFillerDoesNotOutlastItsEncoder`, `TestAnEncoderThatReconnectsWithinFillerIsStillKnownToTypeEverySegment`.
+**Test.** `TestFillerThatSpansTwoSlotsIncompletesBoth`, `TestFillerDoesNotOutlastItsEncoder`, `TestAnEncoderThatReconnectsWithinFillerIsStillKnownToTypeEverySegment`.

@@ -18,6 +18,6 @@ up to `retention` more. After a short fault that lasts until the packager's next
 
 **What it cannot do.** Stores still go by the last report until a packager notices the loss, which takes a minute if the archive hangs, and for as long as none of the region's packagers can reach them.
 
-**Tests.** `TestAnArchiveCountsUntilAHomeMissesItAndNoOtherSpeaksForIt`, `TestALostArchiveDoesNotCountForARemovedChannel`, `TestAHomeWithNoReportRepeatsWhichArchiveItFinds` and
+**Tests.** `TestAnArchiveCountsUntilAnOwnerMissesItAndNoOtherSpeaksForIt`, `TestALostArchiveDoesNotCountForARemovedChannel`, `TestAnOwnerWithNoReportRepeatsWhichArchiveItFinds` and
 `TestAPackagerSaysWhenItCannotVouchForItsArchive` fail without the fix. On real processes the floor stayed and 35 of 35 segments answered, in one run each with a dead folder, a backlog, and another region's disk.
 One run each also covered a packager that starts after the loss, an archive that comes back, one home that alone cannot reach it, a plain stop, and stores or packagers of `57fe28e`.

@@ -9,4 +9,4 @@ refilled.
 
 **Cost.** Until then it needs room for both.
 
-**Test.** `TestAStoreThatForgotKeepsItsMediaUntilItHasRefilled`.
+**Test.** `TestAStoreThatLostStateKeepsItsMediaUntilItHasRefilled`.

@@ -27,5 +27,5 @@ Telling a returning store the chain at once: that only narrows the race. Passing
 
 **Cost.** While a move is late, each slot from an outside encoder is sent to the new store too, and is on both disks if that store is up.
 
-**Tests.** `TestACopyConfirmedInASeatThatWasLostIsPublished`, `TestACopyConfirmedForAMoveThatIsThenPutOffIsPublished`, `TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy`
+**Tests.** `TestACopyConfirmedInAMembershipThatWasLostIsPublished`, `TestACopyConfirmedForAMoveThatIsThenPutOffIsPublished`, `TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy`
 and `TestSlotsThatHaveMovedArePassedOnUnchanged`.

@@ -14,4 +14,4 @@ errors and goes on. The patrol has a goroutine of its own.
 **Cost.** None known; not measured.
 
 **Test.** `TestOneLostSpanDoesNotCostTheRunBehindIt`, `TestRepairGoesOnPastAFileThatTheDiskCannotRead`, `TestAnUnreadableIndexOrObjectIsWrittenAgain`,
-`TestAHoleThatCannotBeFilledDoesNotEndThePatrolOfWhatLiesBefore`.
+`TestAHoleThatCannotBeFilledDoesNotEndTheScrubOfWhatLiesBefore`.

@@ -17,6 +17,6 @@ so a report waits for a store that is down and has the only copy left. A viewer'
 
 **What is left.** [What one store alone keeps](copies-below-two-floors-unread.md) is still not read.
 
-**Tests.** `TestAFloorIsTheSecondHighestSites`, `TestALoneFloorOutlastsAPauseAndAShortSilenceOfTheOthers` and `TestSalvageLooksBelowAFloorThatOneSiteAloneHas` fail without the fix.
+**Tests.** `TestALowWatermarkIsTheSecondHighestSites`, `TestALoneLowWatermarkOutlastsAPauseAndAShortSilenceOfTheOthers` and `TestSalvageLooksBelowALowWatermarkThatOneSiteAloneHas` fail without the fix.
 On real processes 130 of 130 segments answered at every step, in one run each with the silent link, with a on `57fe28e`, and with b restarted meanwhile. Without the fix 116 answered 503, and 28 for good.
 With b down as well, 72 to 82 answered in three runs, against 1 without the fix; with one archive kept, all did. 3,000 fresh seeds passed.

@@ -4,4 +4,4 @@
 
 **Fix.** Encoders keep three minutes and state what they owe. Silence counts only in running time. The cost was not measured.
 
-**Test.** `TestRefusedCopiesThatAreStillOwedAreNoGap`, `TestAFeedersSilenceCountsOnlyInRunningTime`, `TestTwoMinutesAreKeptAndTheLiveWindowIsResentFirst`.
+**Test.** `TestRefusedCopiesThatAreStillPendingAreNoGap`, `TestAProgressSourcesSilenceCountsOnlyInRunningTime`, `TestTwoMinutesAreKeptAndTheLiveWindowIsResentFirst`.

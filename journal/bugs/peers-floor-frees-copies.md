@@ -9,4 +9,4 @@ reports itself. A store with no seat gets no reports, so it asks a seated peer w
 
 **Cost.** A store that restarts while a region is down keeps some copies that its peers have freed. One more field in a record.
 
-**Test.** `TestAPeersFloorFreesNothingWithoutTheStoresOwnProof` and `TestAnUndecidedCopyBelowAPeersFloorStaysUntilItIsArchived`.
+**Test.** `TestAPeersLowWatermarkFreesNothingWithoutTheStoresOwnProof` and `TestAnUndecidedCopyBelowAPeersLowWatermarkStaysUntilItIsArchived`.

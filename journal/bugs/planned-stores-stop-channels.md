@@ -8,4 +8,4 @@ A model-run fault test of the first release found it.
 
 **Cost.** Not measured.
 
-**Test.** `TestPlanningStoresAndCallingThemOffChangesNoVoter`, `TestFreshnessTakesTwoMembersOfEveryBenchUpToAnOpenOne`
+**Test.** `TestPlanningStoresAndCallingThemOffChangesNoVoter`, `TestFreshnessTakesTwoMembersOfEveryVoterSetUpToAnOpenOne`

@@ -9,4 +9,4 @@ gone never asked for help.
 
 **Cost.** None.
 
-**Test.** `TestAStoreAsksForRecoveryUntilItHasEverySeatBack`, `TestASuccessorThatNoTwoMembersCanSeatAsksForRecovery`
+**Test.** `TestAStoreAsksForRecoveryUntilItHasEveryMembershipBack`, `TestASuccessorThatNoTwoMembersCanMembershipAsksForRecovery`

@@ -12,5 +12,5 @@ Uploads may be back before statements, so for 12 s [the adapter's word](adapter-
 
 **Cost.** A new kind of record, which older releases skip. If hung or cut-off encoders die after their stores have restarted, no store sees them hang up. Gaps then wait for their `keep`, unless another encoder is on time.
 
-**Test.** `TestStoresThatRestartInACutWaitAsLongAsTheEncodersKeep`, `TestUploadsThatComeBeforeStatementsDisownNothingAfterARestart` and `TestAChannelThatIsAddedInACutWaitsForItsEncoders` fail without the fix.
+**Test.** `TestStoresThatRestartInACutWaitAsLongAsTheEncodersKeep`, `TestUploadsThatComeBeforeProgressReportsDisownNothingAfterARestart` and `TestAChannelThatIsAddedInACutWaitsForItsEncoders` fail without the fix.
 `TestStoresThatRestartWaitForNoEncoderThatIsNotCutOff` holds dead encoders' gaps to their time.

@@ -9,4 +9,4 @@ Stores flipped between the two ids 24 to 34 times a minute, and counted the old 
 
 **Cost.** None.
 
-**Tests.** `TestAReportEndsWithItsDuty` fails without the fix. On real processes there was one warning and no flip, in one run with a moved archive and one with an empty disk.
+**Tests.** `TestAReportEndsWithItsChannelWorker` fails without the fix. On real processes there was one warning and no flip, in one run with a moved archive and one with an empty disk.

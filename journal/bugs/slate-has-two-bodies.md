@@ -13,4 +13,4 @@ archive. Only while none delivers does it use one that the window names, and cac
 only if its gap names one: see [slate-keeps-first-format](slate-keeps-first-format.md).
 
 **Test.** `TestASlateHasOneBodyWhateverFormatsAPackagerHasMet`, `TestAnInitSegmentThatNoSlotNamesChangesNoManifest`,
-`TestAFirstInitSegmentBelowTheFloorIsTakenFromTheArchives`
+`TestAFirstInitSegmentBelowTheLowWatermarkIsTakenFromTheArchives`

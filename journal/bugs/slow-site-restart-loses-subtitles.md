@@ -11,4 +11,4 @@ were published, but did not count as in step, and the site gave up the next slot
 
 **Left.** The [first slot after the restart](first-subtitles-after-restart-lost.md) could still be given up before its subtitles came.
 
-**Test.** `TestSubtitlesThatComeBeforeAnyStatementKeepASlowSiteInStep`
+**Test.** `TestSubtitlesThatComeBeforeAnyProgressReportKeepASlowSiteInStep`

@@ -13,4 +13,4 @@ or its peers restart while it is away. It is back in time to deliver them. A sho
 
 **What to do.** Feed pictures to two sites, or send cues ahead of their time by more than the pictures trail.
 
-**Test.** `TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWereOwed` is marked.
+**Test.** `TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWerePending` is marked.

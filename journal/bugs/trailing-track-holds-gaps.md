@@ -4,4 +4,4 @@
 
 **Fix.** Each track is judged by its own pace. The cost was not measured.
 
-**Test.** `TestATrailingTrackIsOwedUntilItStops`.
+**Test.** `TestATrailingTrackIsPendingUntilItStops`.

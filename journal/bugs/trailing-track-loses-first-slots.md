@@ -18,4 +18,4 @@ Between 2.5 and three segments lies only the time that a gap needs to be listed.
 
 **Cost.** None.
 
-**Test.** `TestATrackThatTrailsFromTheStartIsOwed`
+**Test.** `TestATrackThatTrailsFromTheStartIsPending`

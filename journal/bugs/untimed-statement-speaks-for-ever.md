@@ -8,4 +8,4 @@
 
 **Cost.** None for an encoder that has no input and goes on saying so. One that hangs before its first frame is waited for like any other that hangs.
 
-**Test.** `TestAStatementMadeBeforeAnyFrameSpeaksOnlyOfItsPast` and `TestAStatementThatWaitedThroughAPauseDoesNotSpeakOfIt` fail without the fix.
+**Test.** `TestAProgressReportMadeBeforeAnyFrameSpeaksOnlyOfItsPast` and `TestAProgressReportThatWaitedThroughAPauseDoesNotSpeakOfIt` fail without the fix.

@@ -12,4 +12,4 @@ which would stop the handing on.
 
 **Cost.** None measured.
 
-**Test.** `TestAChannelThatVersionOneCouldNotSeatStartsAfterAnUpgrade`
+**Test.** `TestAChannelThatVersionOneCouldNotMembershipStartsAfterAnUpgrade`

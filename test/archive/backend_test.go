@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 

@@ -23,14 +23,14 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/archive/ownership"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
+	"lockstep/internal/transport/pki"
 	"lockstep/test/rig"
 )
 
@@ -119,7 +119,7 @@ func (r *recording) archived(t *testing.T, region int, ch *config.Channel, below
 	if err != nil {
 		return err
 	}
-	claimed, err := claim.Read(t.Context(), r.backend(t, region))
+	claimed, err := ownership.Read(t.Context(), r.backend(t, region))
 	if err != nil {
 		return err
 	}
@@ -225,7 +225,7 @@ func (r *recording) awaitFreed(t *testing.T, ch *config.Channel, n timeline.Slot
 			if err = errors.Join(err, json.Unmarshal(body, &status)); err != nil {
 				return err
 			}
-			if !slices.ContainsFunc(status.Channels, func(c store.ChannelStatus) bool { return c.Name == ch.Name && c.Floor > n }) {
+			if !slices.ContainsFunc(status.Channels, func(c store.ChannelStatus) bool { return c.Name == ch.Name && c.LowWatermark > n }) {
 				return fmt.Errorf("%s still keeps slot %d: %+v", node.Name, n, status.Channels)
 			}
 			return nil
@@ -314,7 +314,7 @@ func (r *recording) testRepair(t *testing.T) {
 		return nil
 	})
 
-	// With their packagers down, only an operator mends them.
+	// With their packagers down, only an operator repairs them.
 	r.packagers(crashing).Kill()
 	r.packagers(inS3).Kill()
 	harm()

@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 

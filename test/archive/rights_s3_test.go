@@ -13,9 +13,9 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 
@@ -50,7 +50,7 @@ func TestATakedownCoversEveryFormOfASegmentAndErasesItFromABucket(t *testing.T) 
 	}
 	bucket, err := blob.Open(r.Config.Regions[inS3].Archive)
 	rig.Must(t, err)
-	own := &shelf.Shelf{Reader: bucket}
+	own := &reader.Reader{Reader: bucket}
 	// erasedAre checks every segment of the span against its digest.
 	erasedAre := func(from, to timeline.Slot) error {
 		x, err := own.IndexAt(t.Context(), ch, gone-1)

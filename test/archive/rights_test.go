@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
-	"lockstep/internal/cluster/takedown"
+	"lockstep/internal/control/takedown"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/test/rig"
 )
 

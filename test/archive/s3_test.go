@@ -24,7 +24,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 

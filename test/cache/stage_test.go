@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/drill/relay"
 	"lockstep/internal/verify/judge/parse"
 	"lockstep/test/nginx"

@@ -18,10 +18,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/operator/local"
-	"lockstep/internal/standin/picture"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/test/rig"
 )
 
@@ -135,7 +135,7 @@ func TestRoleAndSiteLimitWhatACertificateMayDo(t *testing.T) {
 	const operator, store, packager, source = pki.OperatorName, "coralline-store-1", "east-packager-1", "source"
 	encoders := []string{"ashford-encoder-1", "ashford-ingest"}
 	everyone := append([]string{operator, store, packager, source, "coralline-encoder-1", "coralline-ingest"}, encoders...)
-	for _, door := range []struct {
+	for _, admission := range []struct {
 		node, request string
 		body          []byte
 		open          []string
@@ -153,11 +153,11 @@ func TestRoleAndSiteLimitWhatACertificateMayDo(t *testing.T) {
 		{source, "GET /record", nil, []string{operator}},
 		{source, "POST /faults", []byte("{}"), []string{operator}},
 	} {
-		method, path, _ := strings.Cut(door.request, " ")
+		method, path, _ := strings.Cut(admission.request, " ")
 		for _, holder := range everyone {
-			status, text := send(t, c.Credentials(holder).Client(door.node), method, "https://"+c.Processes.Named(door.node).Address+path, door.body)
-			if open := slices.Contains(door.open, holder); open == (status == http.StatusForbidden) || status == http.StatusNotFound {
-				t.Errorf("%s on %s as %s: %d %s", door.request, door.node, holder, status, text)
+			status, text := send(t, c.Credentials(holder).Client(admission.node), method, "https://"+c.Processes.Named(admission.node).Address+path, admission.body)
+			if open := slices.Contains(admission.open, holder); open == (status == http.StatusForbidden) || status == http.StatusNotFound {
+				t.Errorf("%s on %s as %s: %d %s", admission.request, admission.node, holder, status, text)
 			}
 		}
 	}

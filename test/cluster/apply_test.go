@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/control/edition"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )

@@ -5,7 +5,7 @@ package cluster
 import (
 	"testing"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 

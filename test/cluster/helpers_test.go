@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/operator/local"
-	"lockstep/internal/standin/source"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )

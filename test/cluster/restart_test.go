@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
 	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )

@@ -20,8 +20,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 

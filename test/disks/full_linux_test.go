@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/test/rig"
 	"lockstep/test/sample"
 )
@@ -259,7 +259,7 @@ func TestFileSystemIsFilledBySomethingElse(t *testing.T) {
 	rig.Must(t, errors.Join(os.Remove(filler), os.Remove(filler+"2")))
 	c.awaitHealth(s, http.StatusOK, "ok")
 	status, err := storenode.NewClient(c.creds, s).Status(t.Context())
-	if err != nil || status.Forgot {
+	if err != nil || status.LostState {
 		t.Fatalf("%+v, %v", status, err)
 	}
 	c.Processes.At(c.Config.Sites[1].Name).Kill() // so that nothing is published without the store

@@ -21,8 +21,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 	"lockstep/test/sample"
 )

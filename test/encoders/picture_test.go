@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/operator/local"
-	"lockstep/internal/standin/picture"
+	"lockstep/internal/plan/config"
 )
 
 // decode returns what ffmpeg makes of a track, which it must decode without complaint.

@@ -16,7 +16,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 

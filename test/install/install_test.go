@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/test/rig"
 )
 

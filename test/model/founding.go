@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/store/bench"
+	"lockstep/internal/protocol/voterset"
 )
 
-// Rules of a site's first seat that can be left out.
+// Rules of a site's first membership that can be left out.
 const (
 	FilesWord      Flaw = "a store takes the first seat that its file gives it"
 	TrustsPlan     Flaw = "a turn that is still to come counts as older than the channel"
@@ -21,7 +21,7 @@ const (
 // SearchFounding adds a channel while the stores of one site change. It runs the production bench.Line.
 //
 // Moves are planned and called off until their time has come. Each store skips any files, and may get an old
-// one at any time. One store at most may take the first seat, and one must if no disk is lost. The first bench
+// one at any time. One store at most may take the first membership, and one must if no disk is lost. The first voter set
 // is those of the three sites, which do not affect each other.
 func SearchFounding(flaw Flaw) Result { return explore(founding{flaw}) }
 
@@ -42,7 +42,7 @@ type founder struct {
 	begun               [founders]bool // moves that it saw pass before it had the channel
 	found, awaits, sits bool
 	heir                uint64
-	forgot              bool
+	lostState           bool
 }
 
 type foundingState struct {
@@ -54,11 +54,11 @@ type foundingState struct {
 	lostDisk    bool
 }
 
-func (f siteFile) line() bench.Line {
-	line := bench.Line{{Store: 1}}
+func (f siteFile) line() voterset.Line {
+	line := voterset.Line{{Store: 1}}
 	for n, planned := range f.moves {
 		if planned {
-			line = append(line, bench.Turn{Store: uint64(n + 1), From: int64(n)})
+			line = append(line, voterset.Turn{Store: uint64(n + 1), From: int64(n)})
 		}
 	}
 	return line
@@ -78,7 +78,7 @@ func (m founding) moves(s foundingState, do func(string, foundingState)) {
 		}
 		if !s.lostDisk {
 			step("loses its disk", func(s *foundingState) {
-				s.stores[me], s.lostDisk = founder{file: at.file, forgot: m.flaw != ForgetsFounds}, true
+				s.stores[me], s.lostDisk = founder{file: at.file, lostState: m.flaw != ForgetsFounds}, true
 			})
 		}
 	}
@@ -131,7 +131,7 @@ func (m founding) run(s *foundingState, me int, file uint8) {
 				begun = append(begun, int64(n))
 			}
 		}
-		at.found, at.awaits, at.begun = true, !at.forgot, [founders]bool{}
+		at.found, at.awaits, at.begun = true, !at.lostState, [founders]bool{}
 		if at.awaits && (line.Starts(id, begun) || m.flaw == FilesWord && line[len(line)-1].Store == id) {
 			m.inherit(s, me)
 		}

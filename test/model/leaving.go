@@ -3,7 +3,7 @@ package model
 import (
 	"fmt"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // Rules of giving up a copy under pressure that can be left out.

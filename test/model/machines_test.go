@@ -6,7 +6,7 @@ import (
 )
 
 func TestEachProtocolHoldsAndNeedsEveryRule(t *testing.T) {
-	inTurn, contested := BenchBounds{Successions: 2, Leaders: 1}, BenchBounds{Successions: 1, Leaders: 2, HeldUp: true}
+	inTurn, contested := VoterSetBounds{Reconfigurations: 2, Leaders: 1}, VoterSetBounds{Reconfigurations: 1, Leaders: 2, HeldUp: true}
 	if *large {
 		inTurn.Leaders, contested.Leaders = 2, 3
 	}
@@ -16,9 +16,9 @@ func TestEachProtocolHoldsAndNeedsEveryRule(t *testing.T) {
 		flaws  []Flaw
 	}{
 		{"archives", SearchArchives, []Flaw{NoClaim, BlindClaim, OldIDCounted}},
-		{"homes", SearchHomes, []Flaw{ShareWithLatecomers}},
-		{"benches in turn", func(flaw Flaw) Result { return SearchBenches(flaw, inTurn) }, []Flaw{AnyBench, KeepsToken, VotePastSeal, SealOverVote, SuccessorOnBond}},
-		{"a contested bench", func(flaw Flaw) Result { return SearchBenches(flaw, contested) }, []Flaw{KeepsToken, IgnoresVote}},
+		{"homes", SearchOwners, []Flaw{ShareWithLatecomers}},
+		{"benches in turn", func(flaw Flaw) Result { return SearchVoterSets(flaw, inTurn) }, []Flaw{AnyVoterSet, KeepsToken, VotePastSeal, SealOverVote, SuccessorOnBond}},
+		{"a contested bench", func(flaw Flaw) Result { return SearchVoterSets(flaw, contested) }, []Flaw{KeepsToken, IgnoresVote}},
 		{"a first seat", SearchFounding, []Flaw{FilesWord, TrustsPlan, TrustsOldFile, HandsOnAndSits, SkipsAhead, ForgetsFounds}},
 		{"leaving", SearchLeaving, []Flaw{LeaverKeeps, StaleKeeps, YieldAndLeave, OnePeerKeeps}},
 	} {

@@ -43,8 +43,8 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		{Flaw: OldIncarnation, Digests: 2, Losses: 1},
 		{Flaw: HeardIsNothing, Digests: 2, Losses: 1},
 		{Flaw: AbstainerIsEmpty, Digests: 2, Losses: 2},
-		{Flaw: FloorIsNothing, Digests: 2, Losses: 1},
-		{Flaw: NoFloor, Digests: 2},
+		{Flaw: LowWatermarkIsNothing, Digests: 2, Losses: 1},
+		{Flaw: NoLowWatermark, Digests: 2},
 		{Flaw: AnswerLearnedOnly, Digests: 1, Asking: true},
 		{Flaw: RestartEndsLease, Digests: 1, Asking: true, Leases: true},
 	} {

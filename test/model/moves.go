@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // expand makes every move that any site can make.
@@ -109,7 +109,7 @@ func (m *search) learn(s state, v outcome.Decree) {
 	m.reach(s)
 }
 
-// cleanUp lets a floor pass a listed slot at any site, whether or not it has heard the outcome.
+// cleanUp lets a low watermark pass a listed slot at any site, whether or not it has heard the outcome.
 // Hearing the outcome from a peer does the same to a site, so it needs no move of its own.
 func (m *search) cleanUp(s state, me outcome.Site) {
 	at := &s.sites[me]
@@ -117,7 +117,7 @@ func (m *search) cleanUp(s state, me outcome.Site) {
 		return
 	}
 	at.standing, at.stale = cleaned, [outcome.Sites]recordSet{}
-	if m.Flaw == NoFloor {
+	if m.Flaw == NoLowWatermark {
 		at.standing, at.sent = voting, 0
 	}
 	m.reach(s)
@@ -172,7 +172,7 @@ func (m *search) holdsAnything(at site, heard paxos.Record) bool {
 	case abstaining:
 		return m.Flaw != AbstainerIsEmpty
 	default:
-		return m.Flaw != FloorIsNothing
+		return m.Flaw != LowWatermarkIsNothing
 	}
 }
 

@@ -21,17 +21,17 @@ type Flaw string
 
 // The first three are the shortcuts that the design warns of.
 const (
-	OfferIsVote       Flaw = "an offer counts as a vote"
-	WipedSiteVotes    Flaw = "a wiped site votes on old slots"
-	GapWithoutPrepare Flaw = "a gap is proposed without a prepare"
-	OneAdmission      Flaw = "one peer's admission is enough"
-	OldIncarnation    Flaw = "a peer still hears the old incarnation"
-	HeardIsNothing    Flaw = "an admission ignores what the peer has heard"
-	AbstainerIsEmpty  Flaw = "an admission ignores the peer's own abstention"
-	FloorIsNothing    Flaw = "an admission ignores the peer's floor"
-	NoFloor           Flaw = "a site cleans up without a floor"
-	AnswerLearnedOnly Flaw = "an answer leaves out votes that are not yet decided"
-	RestartEndsLease  Flaw = "a restarted site votes at once"
+	OfferIsVote           Flaw = "an offer counts as a vote"
+	WipedSiteVotes        Flaw = "a wiped site votes on old slots"
+	GapWithoutPrepare     Flaw = "a gap is proposed without a prepare"
+	OneAdmission          Flaw = "one peer's admission is enough"
+	OldIncarnation        Flaw = "a peer still hears the old incarnation"
+	HeardIsNothing        Flaw = "an admission ignores what the peer has heard"
+	AbstainerIsEmpty      Flaw = "an admission ignores the peer's own abstention"
+	LowWatermarkIsNothing Flaw = "an admission ignores the peer's floor"
+	NoLowWatermark        Flaw = "a site cleans up without a floor"
+	AnswerLearnedOnly     Flaw = "an answer leaves out votes that are not yet decided"
+	RestartEndsLease      Flaw = "a restarted site votes at once"
 )
 
 // Result is the end of a search. Violation is empty if there was none; otherwise Steps is a

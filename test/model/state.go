@@ -1,7 +1,7 @@
 // Package model searches every order of events in one slot's agreement, within a bound.
 //
 // Offers, promises, votes and decisions are made by the production paxos.Slot. Forgetting, the
-// clean-up floor, the freshness question and leases are restated here from the store's rules, and
+// clean-up low watermark, the freshness question and leases are restated here from the store's rules, and
 // the simulator checks the store's own code for them.
 //
 // The network is not a queue. Any record that a site has ever synced may be the one that a peer
@@ -13,8 +13,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // The slot's possible outcomes. Two that differ only in the mark of a pause count as two digests.
@@ -27,9 +27,9 @@ type standing uint8
 
 const (
 	voting     standing = iota
-	claiming            // it forgot, and waits for both peers to admit it
+	claiming            // it lost state, and waits for both peers to admit it
 	abstaining          // a peer held something when it was admitted
-	cleaned             // it keeps the outcome, or only a floor, in place of its record
+	cleaned             // it keeps the outcome, or only a low watermark, in place of its record
 )
 
 type site struct {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 )
 
 // New writes a configuration with the given http block into dir. It does not start the process.

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // Options describe a test's cluster. The zero Options is one small channel at three sites and in four regions.

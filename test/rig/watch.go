@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 	"lockstep/internal/verify/judge/watch"
 )

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // MaxSize is the most bytes of frames that a Segment holds.

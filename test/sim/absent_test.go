@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // A store decides the lead and dies before it says so. Its peers decide a gap for a track that the slot lacks.

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/standin/feed"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/paxos"
 )
 
 // channel is the truth about one channel, which no node knows.
@@ -33,7 +33,7 @@ type channel struct {
 	shown        span.Map[struct{}] // by any live window
 	leftOut      span.Map[struct{}] // of short ones
 	ailing       timeline.Slot      // the source's slot when two sites last had not been healthy for long
-	freed        timeline.Slot      // a store has let go of an archived segment just below, so its floor has been here
+	freed        timeline.Slot      // a store has let go of an archived segment just below, so its low watermark has been here
 	settled      timeline.Slot      // every slot below has been found decided, archived and saved
 }
 
@@ -140,7 +140,7 @@ func (w *world) archivedBelow(ch *channel) timeline.Slot {
 	return marks[max(0, len(marks)-2)]
 }
 
-// fingerprint is cfg.Fingerprint, which is too slow to work out for every statement.
+// fingerprint is cfg.Fingerprint, which is too slow to work out for every progress report.
 func (w *world) fingerprint(cfg *config.Channel) uint64 {
 	if w.prints[cfg] == 0 {
 		w.prints[cfg] = cfg.Fingerprint()

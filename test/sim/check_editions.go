@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/archive/claim"
+	"lockstep/internal/archive/ownership"
 )
 
 // fileJudge is the truth about which file is in force, and about how long a retention has been asked for.
@@ -74,7 +74,7 @@ func (f *files) noteConfirmed(retention time.Duration) {
 }
 
 // noteRecorded takes a packager's turn at bringing the archive up to date with a file.
-func (h *fileHost) noteRecorded(o claim.Outlook) {
+func (h *fileHost) noteRecorded(o ownership.Outlook) {
 	defer func() { h.dueAsRead = maps.Clone(h.dueFrom) }()
 	if !o.Confirmed {
 		return

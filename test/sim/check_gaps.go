@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // offerMargin is time enough for an offer to be synced and heard.

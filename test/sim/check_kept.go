@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // The waits within which media wins over time.
@@ -83,13 +83,13 @@ func (w *world) keeps(ch *channel, track int, site outcome.Site, n timeline.Slot
 	if !ch.Trusts(site, n) || !s.seated.lasted(w.now, since) || !s.configured.lasted(w.now, since) || !w.source.steady.lasted(w.now, since) {
 		return false
 	}
-	owing := w.sites[site].owing
+	pendingSlots := w.sites[site].pendingSlots
 	for _, c := range ch.fate(track, n).copies {
 		if c.at == s && c.savedAt > 0 {
-			return c.intact() && (c.lateBy < ch.SegmentDuration() && s.timely.lasted(w.now, since) || owing.lasted(w.now, since))
+			return c.intact() && (c.lateBy < ch.SegmentDuration() && s.timely.lasted(w.now, since) || pendingSlots.lasted(w.now, since))
 		}
 	}
-	return owing.lasted(w.now, since) && since < encoderBudget-10*time.Second
+	return pendingSlots.lasted(w.now, since) && since < encoderBudget-10*time.Second
 }
 
 // missed reports whether a site's store did not run from a slot's start until its deadline, and knows that it is old.

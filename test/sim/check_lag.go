@@ -3,15 +3,15 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // comeback is how long a pair of sites may take to publish again. An encoder that states nothing may be
 // about to resend any slot, so its store waits for its first upload and then for a deadline: media wins.
 func (w *world) comeback(a, b outcome.Site) time.Duration {
-	if w.sites[a].habits.NoStatements || w.sites[b].habits.NoStatements {
+	if w.sites[a].habits.NoProgressReports || w.sites[b].habits.NoProgressReports {
 		return grace + w.catchUp + w.segment()*3/2
 	}
 	return grace + w.catchUp
@@ -40,15 +40,15 @@ func (w *world) checkLag(ch *channel) {
 		paired = 1<<outcome.Sites - 1
 	}
 	for _, p := range w.packagers {
-		owed := false
+		pending := false
 		for site := range outcome.Site(outcome.Sites) {
-			owed = owed || paired.Has(site) && w.linkedFor(p.place, int(site), grace) && p.healthy.lasted(w.now, grace)
+			pending = pending || paired.Has(site) && w.linkedFor(p.place, int(site), grace) && p.healthy.lasted(w.now, grace)
 		}
-		// A guest follows a channel only for its viewers, so it is judged by what they wait for.
+		// A proxy follows a channel only for its viewers, so it is judged by what they wait for.
 		patience := time.Second
-		if p.isGuest(ch) {
-			patience += time.Second // in which it passes over homes that are down
-		} else if owed && due >= ch.First {
+		if p.isProxy(ch) {
+			patience += time.Second // in which it passes over owners that are down
+		} else if pending && due >= ch.First {
 			if w.mark("lag judged"); siteDown {
 				w.mark("lag judged with a site down")
 			}
@@ -63,15 +63,15 @@ func (w *world) checkLag(ch *channel) {
 		}
 		if visit := p.waiting[ch]; visit != nil {
 			// A request waits for slots that have been voted on, and a source that went back holds those up.
-			visit.owed = visit.owed && owed && w.sourceTime() > w.source.highest
-			if visit.owed && (visit.edge < due || w.promptViewers) && due >= ch.First && p.mono()-visit.arrived > patience {
+			visit.pending = visit.pending && pending && w.sourceTime() > w.source.highest
+			if visit.pending && (visit.edge < due || w.promptViewers) && due >= ch.First && p.mono()-visit.arrived > patience {
 				w.failf("late for a viewer", "%s holds a request for %s from edge %d, and the source is in %d; %s",
 					p.name, ch.Name, visit.edge, n, ch.undecided(max(ch.First, visit.edge+1), n))
 			}
 			if p.mono()-visit.arrived <= 2*ch.SegmentDuration() {
 				continue
 			}
-			if delete(p.waiting, ch); visit.owed {
+			if delete(p.waiting, ch); visit.pending {
 				w.failf("viewer turned away", "%s has no fresh view of %s in two segments; sites %03b are healthy; %s",
 					p.name, ch.Name, paired, ch.undecided(max(ch.First, edgeOf(p.views[ch])+1), n))
 			}

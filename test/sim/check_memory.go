@@ -4,22 +4,22 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/wire"
-	"lockstep/internal/cluster/witness"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/protocol/witness"
 	"lockstep/internal/store"
 )
 
 // memory follows what a store's disk has lost, and who could tell.
 type memory struct {
-	era       int                        // counts losses
-	floors    map[*channel]timeline.Slot // that it has announced in this era
-	flooredAt time.Duration              // when one last rose; what leaves with it for another peer may be older
-	stamp     witness.Stamp              // the last that it sent
-	untold    uint64                     // writes begun since it was first sent
-	heard     map[*process]hearing
+	era           int                        // counts losses
+	lowWatermarks map[*channel]timeline.Slot // that it has announced in this era
+	flooredAt     time.Duration              // when one last rose; what leaves with it for another peer may be older
+	stamp         witness.Stamp              // the last that it sent
+	untold        uint64                     // writes begun since it was first sent
+	heard         map[*process]hearing
 
-	suspect  bool   // the disk has lost something, and the store has not yet said that it forgot
+	suspect  bool   // the disk has lost something, and the store has not yet said that it lost state
 	kept     uint64 // the position up to which a suspect disk is known to be whole
 	declared bool   // the operator says so at each start, until a write has recorded it
 	telltale *process
@@ -27,8 +27,8 @@ type memory struct {
 
 // hearing is the last stamp that was sent to a witness with nothing in its way.
 type hearing struct {
-	position uint64
-	life     int
+	position    uint64
+	incarnation int
 }
 
 // backup is a copy of a store's disk.
@@ -40,7 +40,7 @@ type backup struct {
 
 func (s *storeNode) noteWitness(peer *process, h wire.Header) {
 	if !s.suspect && !h.Starting && peer.healthy.lasted(s.now, time.Second) && s.linkedFor(s.place, peer.place, time.Second) && peer.reliable() {
-		s.heard[peer] = hearing{position: h.Mine.Position, life: peer.life}
+		s.heard[peer] = hearing{position: h.Mine.Position, incarnation: peer.incarnation}
 	}
 }
 
@@ -49,12 +49,12 @@ func (p *process) reliable() bool {
 	return !isStore || s.seated.on
 }
 
-// checkMemory demands that a store says it forgot when it did, and never for a plain crash.
+// checkMemory demands that a store says it lost state when it did, and never for a plain crash.
 func (s *storeNode) checkMemory(h wire.Header) {
 	switch {
 	case h.Mine.Incarnation > s.stamp.Incarnation && s.stamp != witness.Stamp{} && s.era == 0:
 		s.failf("a crash counts as forgetting", "%s", s.name)
-	case s.suspect && h.Forgot:
+	case s.suspect && h.LostState:
 		s.mark("store knows that it forgot")
 		s.suspect, s.telltale = false, nil
 		clear(s.heard)
@@ -72,7 +72,7 @@ func (s *storeNode) mustDeclare(saved store.Saved) bool {
 		return s.declared
 	}
 	for _, p := range s.everyProcess() {
-		if h, ok := s.heard[p]; ok && h.position > s.kept && h.life == p.life && p.healthy.on && s.links[s.place][p.place].on {
+		if h, ok := s.heard[p]; ok && h.position > s.kept && h.incarnation == p.incarnation && p.healthy.on && s.links[s.place][p.place].on {
 			s.telltale = p
 		}
 	}
@@ -88,7 +88,7 @@ func (s *storeNode) mustDeclare(saved store.Saved) bool {
 // watchWitnesses ends a run in the one case that the design excuses: an undeclared old disk whose
 // witness goes out of reach.
 func (s *storeNode) watchWitnesses() {
-	if p := s.telltale; p != nil && s.up && (!p.healthy.on || p.life != s.heard[p].life || !s.links[s.place][p.place].on || s.pauses > 0) {
+	if p := s.telltale; p != nil && s.up && (!p.healthy.on || p.incarnation != s.heard[p].incarnation || !s.links[s.place][p.place].on || s.pauses > 0) {
 		s.mark("excused: an old disk's witness went out of reach")
 		panic(excused{})
 	}
@@ -100,7 +100,7 @@ func (s *storeNode) lose(kept uint64) {
 		s.kept = kept
 	}
 	s.era++
-	s.suspect, s.floors, s.telltale = true, map[*channel]timeline.Slot{}, nil
+	s.suspect, s.lowWatermarks, s.telltale = true, map[*channel]timeline.Slot{}, nil
 	s.misled = s.misled || s.wallError != 0 || s.source.shift != 0
 	s.unseatFrom(s.now)
 	for _, c := range s.media.copies {
@@ -110,15 +110,15 @@ func (s *storeNode) lose(kept uint64) {
 
 // unseatFrom notes that the store may have lost its votes. If another site's has too, only `recover` may help.
 func (s *storeNode) unseatFrom(t time.Duration) {
-	s.awaitSeatFrom(t)
+	s.awaitMembershipFrom(t)
 	s.lostVotes = true
-	s.twoForgot = s.twoForgot || slices.ContainsFunc(s.stores, func(other *storeNode) bool {
+	s.twoLostState = s.twoLostState || slices.ContainsFunc(s.stores, func(other *storeNode) bool {
 		return other.site != s.site && other.lostVotes && !other.seated.on
 	})
 }
 
-// awaitSeatFrom notes that a move gives the store a seat. That never calls for `recover`.
-func (s *storeNode) awaitSeatFrom(t time.Duration) {
+// awaitMembershipFrom notes that a move gives the store a membership. That never calls for `recover`.
+func (s *storeNode) awaitMembershipFrom(t time.Duration) {
 	s.lostVotes = s.lostVotes && !s.seated.on
 	s.seated.on, s.unseat = false, max(s.unseat, t)
 }

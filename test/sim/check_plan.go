@@ -4,10 +4,10 @@ import (
 	"math/bits"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
+	"lockstep/internal/plan/config"
 )
 
 // plan is the truth about how a channel ends. The file only proposes an end.
@@ -111,7 +111,7 @@ func (s *storeNode) checkLadder(ch *channel, from, to timeline.Slot, decided out
 	}
 }
 
-// voted returns the part of an outcome that was voted on. Its tracks are those of its bench.
+// voted returns the part of an outcome that was voted on. Its tracks are those of its voter set.
 func voted(v outcome.Decree) outcome.Decree {
 	v.Marks &^= outcome.TracksTurned
 	return v

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // awaitRecovery runs a healed cluster until nothing is left of its faults.
@@ -18,7 +18,7 @@ func (w *world) awaitRecovery() {
 		targets = append(targets, w.liveSlot(ch))
 	}
 	for began, excusedTo := w.now, w.now; ; {
-		w.visitGuests()
+		w.visitProxies()
 		w.runFor(time.Second)
 		var lacking string
 		for i, target := range targets {
@@ -28,10 +28,10 @@ func (w *world) awaitRecovery() {
 		}
 		if lacking == "" {
 			w.mark("recovered")
-			w.twoForgot = false
+			w.twoLostState = false
 			return
 		}
-		if waited := w.now - began; w.twoForgot && (waited == 20*time.Second || waited == 40*time.Second) {
+		if waited := w.now - began; w.twoLostState && (waited == 20*time.Second || waited == 40*time.Second) {
 			w.recoverForgetful()
 		}
 		if w.now-began < w.cluster.WaitForSite && w.awaitsRuinedCopy() {
@@ -59,9 +59,9 @@ func (w *world) awaitsRuinedCopy() bool {
 	return false
 }
 
-// visitGuests has every packager follow every channel: a guest follows only what is asked for, and
-// leaves what is not used. In a crowd, some guest would otherwise have just left at every look.
-func (w *world) visitGuests() {
+// visitProxies has every packager follow every channel: a proxy follows only what is asked for, and
+// leaves what is not used. In a crowd, some proxy would otherwise have just left at every look.
+func (w *world) visitProxies() {
 	for _, p := range w.packagers {
 		for _, ch := range w.channels {
 			switch {
@@ -147,18 +147,18 @@ func (f *fate) intactAt(archived bool) (sites outcome.SiteSet) {
 
 // freeable returns the slot below which stores may leave segments to the archives.
 func (w *world) freeable(ch *channel) timeline.Slot {
-	floor := max(ch.First, ch.freed, w.expiredOfEnded(ch, 0))
+	lowWatermark := max(ch.First, ch.freed, w.expiredOfEnded(ch, 0))
 	for _, s := range w.stores {
-		floor = max(floor, s.floors[ch])
+		lowWatermark = max(lowWatermark, s.lowWatermarks[ch])
 		if s.pressed { // only what is inside the retention comes back
-			floor = max(floor, min(w.archivedBelow(ch), w.liveSlot(ch)-ch.Segment.Into(w.cluster.Retention)))
+			lowWatermark = max(lowWatermark, min(w.archivedBelow(ch), w.liveSlot(ch)-ch.Segment.Into(w.cluster.Retention)))
 		}
 	}
-	return floor
+	return lowWatermark
 }
 
 // expiredOfEnded returns the slot below which a channel that has ended is archived, and older than the retention
-// and a margin. No store needs those copies, though its floor stays below them.
+// and a margin. No store needs those copies, though its low watermark stays below them.
 func (w *world) expiredOfEnded(ch *channel, margin time.Duration) timeline.Slot {
 	if ch.ended == 0 {
 		return ch.First

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
+	"lockstep/internal/plan/config"
 )
 
 const unlisted timeline.Slot = math.MinInt64

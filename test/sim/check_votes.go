@@ -4,13 +4,13 @@ import (
 	"math/big"
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/encoder/synthetic"
+	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/standin/encoder"
-	"lockstep/internal/standin/feed"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
 )
 
 // checkSaid judges all that a store sends, whether or not it arrives.
@@ -23,8 +23,8 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 		}
 		switch m := item.Message.(type) {
 		case *wire.Part:
-			if m.Record.Binding() && m.From < s.floors[ch] && s.now > s.flooredAt {
-				s.failf("vote below the floor", "%s on slot %d, with floor %d", s.name, m.From, s.floors[ch])
+			if m.Record.Binding() && m.From < s.lowWatermarks[ch] && s.now > s.flooredAt {
+				s.failf("vote below the floor", "%s on slot %d, with floor %d", s.name, m.From, s.lowWatermarks[ch])
 			}
 			ch.update(int(m.Track), m.From, m.To, func(f *fate, from, to timeline.Slot) { s.checkRecord(hearer, ch, int(m.Track), from, to, f, m.Record) })
 		case *wire.Outcome:
@@ -39,13 +39,13 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 			if m.Stage == wire.EndDecided {
 				s.checkEnd(ch, m.Slot)
 			}
-		case *wire.Floor:
+		case *wire.LowWatermark:
 			if archived := s.archivedBelow(ch); m.Below > archived {
 				s.failf("floor above the archives", "%s has floor %d; two regions have archived below %d", s.name, m.Below, archived)
 			}
-			if m.Below > max(ch.First, s.floors[ch]) {
+			if m.Below > max(ch.First, s.lowWatermarks[ch]) {
 				s.mark("floor")
-				s.floors[ch], s.flooredAt = m.Below, s.now
+				s.lowWatermarks[ch], s.flooredAt = m.Below, s.now
 			}
 		}
 	}
@@ -221,7 +221,7 @@ func (r *request) checkFrames(c ingest.Copy) {
 			}
 		}
 	}
-	if tokens := r.part.BodyOf(c.Slot).(*encoder.Frames).Tokens; !slices.Equal(tokens, want) || c.Frames != int64(len(want)) {
+	if tokens := r.part.BodyOf(c.Slot).(*synthetic.Frames).Tokens; !slices.Equal(tokens, want) || c.Frames != int64(len(want)) {
 		r.to.failf("wrong frames", "%s %d/%d at %s has %d frames %v; want %v", ch.Name, r.ref.Track, c.Slot, r.to.name, c.Frames, tokens, want)
 	}
 }

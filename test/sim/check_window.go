@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // checkShortWindow returns where the window of an edge must start, given where a whole one would. It may start

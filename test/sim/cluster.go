@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // wrap is the time between two wraps of the timestamps, to a nanosecond.
@@ -60,7 +60,7 @@ func (w *world) drawCluster() *config.Cluster {
 		name := fmt.Sprint("r", i)
 		c.Regions = append(c.Regions, config.Region{Name: name, Packagers: []config.Packager{{Name: name + "p", Region: name}}})
 	}
-	if first := &c.Regions[0]; len(c.Regions) == 1 { // each channel has two homes and a guest
+	if first := &c.Regions[0]; len(c.Regions) == 1 { // each channel has two owners and a proxy
 		first.Packagers = append(first.Packagers, config.Packager{Name: "r0q", Region: first.Name}, config.Packager{Name: "r0s", Region: first.Name})
 	}
 	segment := pick(d, ratio(2, 1), ratio(2, 1), ratio(1, 1), ratio(48, 25), ratio(1001, 500))

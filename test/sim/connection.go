@@ -14,11 +14,11 @@ const retransmit = 200 * ms
 // connection is what package link gives two processes: envelopes arrive in order and once, a short
 // cut only delays them, and when it breaks, all that is on its way is lost.
 type connection struct {
-	ends  [2]*process
-	lives [2]int
-	up    bool
-	since time.Duration // while up, when it last worked; while down, when it last could not be dialled
-	ways  [2]way        // from each end
+	ends         [2]*process
+	incarnations [2]int
+	up           bool
+	since        time.Duration // while up, when it last worked; while down, when it last could not be dialled
+	ways         [2]way        // from each end
 }
 
 // way is one direction of a connection.
@@ -51,13 +51,13 @@ func (c *connection) tend() {
 	case c.up == works:
 		c.since = now
 	case works && now-c.since >= redialEvery:
-		c.up, c.since, c.lives = true, now, [2]int{a.life, b.life}
+		c.up, c.since, c.incarnations = true, now, [2]int{a.incarnation, b.incarnation}
 	}
 }
 
 // current reports whether both ends are still the lives that made the connection.
 func (c *connection) current() bool {
-	return c.ends[0].up && c.ends[1].up && c.lives == [2]int{c.ends[0].life, c.ends[1].life}
+	return c.ends[0].up && c.ends[1].up && c.incarnations == [2]int{c.ends[0].incarnation, c.ends[1].incarnation}
 }
 
 func (c *connection) reset() {
@@ -89,7 +89,7 @@ func (c *connection) send(from *process, size int, deliver func()) bool {
 // arrive hands over the packets that are due. Those that meet a cut are sent again.
 func (c *connection) arrive(end int) {
 	way, from, to := &c.ways[end], c.ends[end], c.ends[1-end]
-	for len(way.queue) > 0 && way.queue[0].at <= to.now && to.life == c.lives[1-end] {
+	for len(way.queue) > 0 && way.queue[0].at <= to.now && to.incarnation == c.incarnations[1-end] {
 		if to.net[from.place][to.place].cuts > 0 {
 			way.queue[0].at = to.now + retransmit
 			to.after(retransmit, func() { c.arrive(end) })
@@ -97,6 +97,6 @@ func (c *connection) arrive(end int) {
 		}
 		deliver := way.queue[0].deliver
 		way.queue = way.queue[1:]
-		to.handle(event{life: to.life, run: deliver})
+		to.handle(event{incarnation: to.incarnation, run: deliver})
 	}
 }

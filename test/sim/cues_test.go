@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/cue"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/standin/feed"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/cue"
 )
 
 var cueSeeds = flag.Uint64("cue-seeds", 24, "how many seeds each test of ad breaks plays")

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/cluster/edition"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/control/edition"
 )
 
 // daysOfFiles names a story in which cluster files and retentions change over many days. Every other story
@@ -27,7 +27,7 @@ type files struct {
 	hosts    []*fileHost
 	cut      map[[2]*fileHost]int // faults that keep the first from hearing the second
 	skipped  time.Duration        // time in which nothing ran
-	recorded claim.Retention      // by the region's archive
+	recorded ownership.Retention  // by the region's archive
 	fileJudge
 }
 
@@ -41,8 +41,8 @@ type fileHost struct {
 	reported edition.Report // as last traced
 	followed *writtenFile   // as last judged
 	down     int
-	clock    time.Duration   // its error
-	known    claim.Retention // as a packager last read it; zero keeps everything
+	clock    time.Duration       // its error
+	known    ownership.Retention // as a packager last read it; zero keeps everything
 
 	dueAsRead map[time.Duration]time.Time // the judge's dueFrom at that time
 }
@@ -50,7 +50,7 @@ type fileHost struct {
 func (w *world) playDaysOfFiles() {
 	w.mark(daysOfFiles)
 	w.began = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	f := &files{world: w, cut: map[[2]*fileHost]int{}, recorded: claim.Retention{InForce: firstRetention}}
+	f := &files{world: w, cut: map[[2]*fileHost]int{}, recorded: ownership.Retention{InForce: firstRetention}}
 	f.dueFrom = map[time.Duration]time.Time{firstRetention: w.began}
 	first := f.write(firstRetention)
 	for i, name := range []string{"a1", "b1", "c1", "p", "q"} {
@@ -140,7 +140,7 @@ func (f *files) skipBy(d time.Duration) {
 // confirm is `lockstep archive confirm --retention`.
 func (f *files) confirm() {
 	if f.dice.chance(0.3) {
-		f.recorded = claim.Retention{InForce: f.inForce().retention}
+		f.recorded = ownership.Retention{InForce: f.inForce().retention}
 		f.noteConfirmed(f.recorded.InForce)
 	}
 }
@@ -161,7 +161,7 @@ func (h *fileHost) often(period time.Duration, work func()) {
 
 // forget loses what a restart loses.
 func (h *fileHost) forget() {
-	h.heard, h.heardAt, h.known = edition.Reports{}, map[string]time.Duration{}, claim.Retention{}
+	h.heard, h.heardAt, h.known = edition.Reports{}, map[string]time.Duration{}, ownership.Retention{}
 }
 
 func (h *fileHost) recent() edition.Reports {
@@ -205,9 +205,9 @@ func (h *fileHost) reconsider() {
 	h.checkFollowed()
 }
 
-func (h *fileHost) outlook() claim.Outlook {
+func (h *fileHost) outlook() ownership.Outlook {
 	c := h.state.InUse.Cluster()
-	return claim.Outlook{
+	return ownership.Outlook{
 		Wanted: c.Regions[0].Archive.Retention, Confirmed: h.confirms(h.recent()),
 		Host: h.time().Add(h.clock), Newest: h.time(),
 	}
@@ -233,7 +233,7 @@ func (h *fileHost) reconfirmed() bool {
 
 func (h *fileHost) confirms(heard edition.Reports) bool {
 	c := h.state.InUse.Cluster()
-	return h.state.Standing(heard, c.Benches(c.Channels, h.time())...).Confirmed
+	return h.state.Standing(heard, c.VoterSets(c.Channels, h.time())...).Confirmed
 }
 
 func (h *fileHost) expire() {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/media/cmaf"
-	"lockstep/internal/standin/encoder"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 )
 
@@ -20,10 +20,10 @@ const uploadPatience = 3 * time.Second
 type encoderNode struct {
 	*process
 	site     *site
-	core     *encoder.Encoder
-	requests map[*encoder.Upload]*request
+	core     *synthetic.Encoder
+	requests map[*synthetic.Upload]*request
 	inits    map[madeTrack]outcome.Digest // of the init segment that each track's copies need
-	stating  map[string]int               // the life of each store that has a statement waiting
+	stating  map[string]int               // the life of each store that has a progress report waiting
 	retuned  bool                         // it runs with other settings, so its init segments differ
 }
 
@@ -39,12 +39,12 @@ func (w *world) newEncoder(s *site, name string) *encoderNode {
 }
 
 func (e *encoderNode) boot() {
-	e.requests = map[*encoder.Upload]*request{}
+	e.requests = map[*synthetic.Upload]*request{}
 	e.inits, e.stating = map[madeTrack]outcome.Digest{}, map[string]int{}
-	e.core = encoder.New(encoder.Options{
-		Cluster: e.settings(), Name: e.name, Life: uint64(e.life), Send: e.upload, State: e.state, MinPart: e.minPart, Log: e.log.With("node", e.name),
+	e.core = synthetic.New(synthetic.Options{
+		Cluster: e.settings(), Name: e.name, Life: uint64(e.incarnation), Send: e.upload, State: e.state, MinPart: e.minPart, Log: e.log.With("node", e.name),
 	})
-	e.every(encoder.TickEvery, func() { e.core.Tick(e.instant()) })
+	e.every(synthetic.TickEvery, func() { e.core.Tick(e.instant()) })
 }
 
 func (e *encoderNode) die() {
@@ -61,18 +61,18 @@ func (e *encoderNode) die() {
 func (e *encoderNode) reload()                { e.core.Reconfigure(e.settings()) }
 func (e *encoderNode) receive(string, []byte) {}
 
-func (e *encoderNode) upload(p encoder.Part) {
+func (e *encoderNode) upload(p synthetic.Part) {
 	r, made := e.requests[p.Upload], madeTrack{p.Channel.ID(), p.Track}
 	if r == nil {
-		r = &request{from: e, life: e.life, upload: p.Upload, to: e.processes[p.Store].node.(*storeNode), needs: e.inits[made]}
+		r = &request{from: e, incarnation: e.incarnation, upload: p.Upload, to: e.processes[p.Store].node.(*storeNode), needs: e.inits[made]}
 		e.requests[p.Upload] = r
-		if r.storeLife = r.to.life; r.to.up { // its kernel resets the connection if it dies, even with the request unread
+		if r.storeIncarnation = r.to.incarnation; r.to.up { // its kernel resets the connection if it dies, even with the request unread
 			r.to.requests = append(r.to.requests, r)
 		}
-		e.later(p.Channel.SegmentDuration()+uploadPatience, func() { r.answer(encoder.NoAnswer) })
+		e.later(p.Channel.SegmentDuration()+uploadPatience, func() { r.answer(synthetic.NoAnswer) })
 	}
-	if !r.to.up || r.to.life != r.storeLife || !e.net.open(e.place, e.place) {
-		r.answer(encoder.NoAnswer)
+	if !r.to.up || r.to.incarnation != r.storeIncarnation || !e.net.open(e.place, e.place) {
+		r.answer(synthetic.NoAnswer)
 		return
 	}
 	body := p.Append(nil)
@@ -98,15 +98,15 @@ func retune(init []byte) []byte {
 	return init
 }
 
-// state posts statements. As on the real connection, the next post waits for the answer to the last.
-func (e *encoderNode) state(to string, all []wire.Statement) {
+// state posts progress reports. As on the real connection, the next post waits for the answer to the last.
+func (e *encoderNode) state(to string, all []wire.ProgressReport) {
 	s := e.processes[to].node.(*storeNode)
-	life, waiting := e.stating[to]
-	if !s.up || waiting && life == s.life || !e.net.open(e.place, e.place) {
+	incarnation, waiting := e.stating[to]
+	if !s.up || waiting && incarnation == s.incarnation || !e.net.open(e.place, e.place) {
 		return
 	}
-	stating, asker := e.stating, e.life
-	stating[to] = s.life
+	stating, asker := e.stating, e.incarnation
+	stating[to] = s.incarnation
 	s.later(e.net[e.place][e.place].delay, func() {
 		delete(stating, to)
 		s.spend(time.Duration(len(all)) * messageCost / 6) // a real channel has six tracks
@@ -114,7 +114,7 @@ func (e *encoderNode) state(to string, all []wire.Statement) {
 		var replies []wire.Reply
 		for _, st := range all {
 			if cfg := s.loaded.Channel(s.channel(st.Channel).Name); cfg != nil && st.Fingerprint == s.fingerprint(cfg) {
-				s.intake(cfg).feeder.Yield(cfg, s.instant())
+				s.intake(cfg).progressSource.Yield(cfg, s.instant())
 				s.core.State(cfg, store.Stated(e.name, st), s.instant())
 				if reply, some := s.core.Reply(cfg); some {
 					replies = append(replies, reply)
@@ -122,7 +122,7 @@ func (e *encoderNode) state(to string, all []wire.Statement) {
 			}
 		}
 		s.spend(time.Duration(len(replies)) * messageCost / 6)
-		if e.life == asker {
+		if e.incarnation == asker {
 			e.later(ms/4, func() { e.core.Replied(to, replies) })
 		}
 	})

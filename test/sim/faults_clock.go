@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // setClock steps a host's wall clock, and steps it back when the fault ends.

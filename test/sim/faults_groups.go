@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // groupFaults move a channel to stores that may not be running when their turn comes.
@@ -59,7 +59,7 @@ func (w *world) addGroup() (added []*storeNode) {
 	}
 	for _, store := range next.Group(group).AllStores() {
 		s := w.addStore(store)
-		s.awaitSeatFrom(w.now + config.MoveTakes + 2*config.MinNotice)
+		s.awaitMembershipFrom(w.now + config.MoveTakes + 2*config.MinNotice)
 		added = append(added, s)
 	}
 	for i, p := range next.Group(group).Packagers {

@@ -1,6 +1,6 @@
 package sim
 
-import "lockstep/internal/cluster/outcome"
+import "lockstep/internal/outcome"
 
 // drawStarvation picks from a process that is slow to one that gets a few calls in each second.
 func (w *world) drawStarvation() int { return pick(w.dice, 300, 3000, 30000)/int(w.weight) + 4 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // harm does something to the ways between a place and some others, in one direction or both.

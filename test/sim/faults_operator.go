@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // soon is a time at which a change of the cluster file may take effect.
@@ -99,7 +99,7 @@ func (w *world) moveStore(site outcome.Site) (undo func()) {
 	if !w.publishFile(next) {
 		return nil
 	}
-	w.addStore(added).awaitSeatFrom(w.now)
+	w.addStore(added).awaitMembershipFrom(w.now)
 	return nothing
 }
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // planFaults are changes of plan. Any host may miss any of them.
@@ -54,7 +54,7 @@ var planFaults = []fault{
 		w.runFor(w.dice.between(0, 2*config.MinNotice))
 		return together(undo, func() {
 			for _, s := range missing {
-				s.awaitSeatFrom(w.now) // it may have given the channel up, and must be seated again
+				s.awaitMembershipFrom(w.now) // it may have given the channel up, and must be admitted again
 			}
 		})
 	}},

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // drawHabits gives a run's encoders the ways of real ones: none, the same at every site, or each its own.
@@ -21,7 +21,7 @@ func (w *world) drawHabits(c *config.Cluster) {
 
 func (w *world) drawEncoderHabits(c *config.Cluster) (h config.Habits) {
 	has := func(habit string) bool { return w.dice.chance(0.4) || habit == focus }
-	h.Whole, h.NoResends, h.NoStatements = has("whole segments"), has("no resends"), has("no statements")
+	h.Whole, h.NoResends, h.NoProgressReports = has("whole segments"), has("no resends"), has("no statements")
 	if has("skewed tracks") {
 		h.VideoLag = c.Channels[0].Duration() / pick[time.Duration](w.dice, 20, 5, 5)
 	}
@@ -33,7 +33,7 @@ func (w *world) drawEncoderHabits(c *config.Cluster) (h config.Habits) {
 
 func (w *world) markHabits(h config.Habits) {
 	for habit, has := range map[string]bool{
-		"whole segments": h.Whole, "no resends": h.NoResends, "no statements": h.NoStatements,
+		"whole segments": h.Whole, "no resends": h.NoResends, "no statements": h.NoProgressReports,
 		"skewed tracks": h.VideoLag > 0, "changing inits": h.Restarts != config.SameInits,
 	} {
 		if has {
@@ -43,13 +43,13 @@ func (w *world) markHabits(h config.Habits) {
 }
 
 // owes reports whether an encoder keeps what its store has not taken, and says so.
-func owes(h config.Habits) bool { return !h.NoResends && !h.NoStatements }
+func owes(h config.Habits) bool { return !h.NoResends && !h.NoProgressReports }
 
 // dutiful makes every encoder one that owes, and leaves its other habits.
 func dutiful(_ *world, c *config.Cluster) {
 	for i := range c.Sites {
 		h := &c.Sites[i].Encoders[0].Habits
-		h.NoResends, h.NoStatements = false, false
+		h.NoResends, h.NoProgressReports = false, false
 	}
 }
 

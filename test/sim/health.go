@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // spell is how long something has been true.
@@ -59,10 +59,10 @@ func (w *world) observe() {
 	}
 	for _, s := range w.sites {
 		e := s.encoder
-		s.owing.set(owes(s.habits) && e.fit() && w.links[e.place][e.place].on, w.now)
+		s.pendingSlots.set(owes(s.habits) && e.fit() && w.links[e.place][e.place].on, w.now)
 		s.fed.set(e.fit() && s.input.sound() && w.now >= s.lateUntil && w.links[e.place][e.place].on, w.now)
 	}
-	allWell := allLinked && !w.twoForgot
+	allWell := allLinked && !w.twoLostState
 	for _, s := range w.stores {
 		s.healthy.set(s.fit() && s.disk == diskFaults{} && w.now >= s.slowUntil, w.now)
 		allWell = allWell && s.healthy.lasted(w.now, w.admission())
@@ -109,7 +109,7 @@ func (w *world) feeds(s *storeNode) bool {
 	return true
 }
 
-// admission is how long all three sites must be well before one that forgot counts again: the peers
+// admission is how long all three sites must be well before one that lost state counts again: the peers
 // admit it, and decide the slots that it abstains from.
 func (w *world) admission() time.Duration { return grace + w.segment() }
 

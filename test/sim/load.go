@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // The full job, which the channels of a loaded run stand for between them.

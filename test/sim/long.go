@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // RunLong plays a channel of 30000/1001 video and 48 kHz audio for so long, frame by frame, from
@@ -47,7 +47,7 @@ func (w *world) forgetSettled() {
 	for _, ch := range w.channels {
 		below := w.archivedBelow(ch)
 		for _, s := range w.stores {
-			below = min(below, s.floors[ch])
+			below = min(below, s.lowWatermarks[ch])
 		}
 		ch.settled, ch.edges = max(ch.settled, below-1000), ch.edges[max(0, len(ch.edges)-1000):]
 		for track := range ch.fates {

@@ -14,10 +14,10 @@ type loop struct {
 }
 
 type event struct {
-	at    time.Duration
-	owner *process // nil for an event of the world itself
-	life  int
-	run   func()
+	at          time.Duration
+	owner       *process // nil for an event of the world itself
+	incarnation int
+	run         func()
 }
 
 // after runs f in d, whatever has died meanwhile.

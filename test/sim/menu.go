@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // themes are faults that are dangerous together, and that chance alone would seldom combine.
@@ -68,12 +68,12 @@ var moments = []func(wire.Message) bool{
 		answer, ok := m.(*wire.Answer)
 		return ok && answer.Leases[0] > time.Second/2
 	},
-	isMotion,
+	isProposal,
 }
 
-func isMotion(m wire.Message) bool {
-	motion, ok := m.(*wire.Motion)
-	return ok && motion.Record.Sealed()
+func isProposal(m wire.Message) bool {
+	proposal, ok := m.(*wire.Proposal)
+	return ok && proposal.Record.Sealed()
 }
 
 func isOutcome(m wire.Message) bool { _, ok := m.(*wire.Outcome); return ok }

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/protocol/wire"
 )
 
 // route is the way from one place to another. Faults stack, so each is a count or a sum.
@@ -64,12 +64,12 @@ func (p *process) Send(to string, envelope []byte) {
 	}
 	work := time.Duration(len(items)) * messageCost
 	p.spend(work)
-	r, life := &p.net[p.place][peer.place], p.life
+	r, incarnation := &p.net[p.place][peer.place], p.incarnation
 	deliver := func() {
-		if !p.ordered && (r.cuts > 0 || !p.up || p.life != life) && p.dice.chance(0.5) {
+		if !p.ordered && (r.cuts > 0 || !p.up || p.incarnation != incarnation) && p.dice.chance(0.5) {
 			return
 		}
-		if s, ok := p.node.(*storeNode); ok && p.life == life {
+		if s, ok := p.node.(*storeNode); ok && p.incarnation == incarnation {
 			s.noteWitness(peer, header)
 		}
 		if reader, ok := peer.node.(*packagerNode); ok {

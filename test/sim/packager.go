@@ -4,17 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
+	"lockstep/internal/plan/config"
 )
 
 // packagerNode hosts the production packager, with a viewer and a recorder for each channel.
 type packagerNode struct {
 	*process
-	guestIn *config.Cluster // the file by which guestOf was worked out
-	guestOf map[string]bool
+	proxyIn *config.Cluster // the file by which proxyOf was worked out
+	proxyOf map[string]bool
 
 	region    *region
 	core      *packager.Packager
@@ -38,7 +38,7 @@ func (r *region) below(ch *channel) timeline.Slot { return max(r.archived[ch], c
 type visit struct {
 	arrived time.Duration // by the packager's clock
 	edge    timeline.Slot // the newest that it can have seen
-	owed    bool          // the region has been entitled to publish ever since
+	pending bool          // the region has been entitled to publish ever since
 }
 
 func (w *world) newPackager(r *region, name string) {
@@ -96,7 +96,7 @@ func (p *packagerNode) Publish(v packager.View) {
 	p.checkView(ch, &v)
 	p.checkEndShown(ch, &v)
 	if visit := p.waiting[ch]; visit != nil && visit.arrived <= v.FreshUntil {
-		if p.mark("viewer answered"); v.Role == packager.Guest {
+		if p.mark("viewer answered"); v.Role == packager.Proxy {
 			p.mark("viewer answered by a guest")
 		}
 		delete(p.waiting, ch)
@@ -110,12 +110,12 @@ func (p *packagerNode) browse() {
 	ch := pick(p.dice, p.channels...)
 	v := p.views[ch]
 	switch {
-	case v == nil && !p.isGuest(ch):
+	case v == nil && !p.isProxy(ch):
 	case v != nil && p.mono() <= v.FreshUntil:
 		p.mark("viewer answered under a lease")
 		p.checkFetchable(ch, v)
 	case p.waiting[ch] == nil:
-		p.waiting[ch] = &visit{arrived: p.mono(), edge: edgeOf(v), owed: true}
+		p.waiting[ch] = &visit{arrived: p.mono(), edge: edgeOf(v), pending: true}
 		p.core.Ask(ch.Name, p.instant())
 		if p.core.Flush(p.instant()); v != nil {
 			p.checkFetchable(ch, v)
@@ -123,18 +123,18 @@ func (p *packagerNode) browse() {
 	}
 }
 
-// isGuest reports whether the packager's own file has a channel, and gives it other homes.
-func (p *packagerNode) isGuest(ch *channel) bool {
-	if p.guestIn != p.file {
+// isProxy reports whether the packager's own file has a channel, and gives it other owners.
+func (p *packagerNode) isProxy(ch *channel) bool {
+	if p.proxyIn != p.file {
 		placed := *p.file
 		placed.Place()
-		p.guestIn, p.guestOf = p.file, map[string]bool{}
+		p.proxyIn, p.proxyOf = p.file, map[string]bool{}
 		for _, cfg := range placed.Channels {
-			homes := placed.Homes(placed.Packager(p.name).Region, cfg)
-			p.guestOf[cfg.Name] = !slices.Contains(homes[:], p.name)
+			owners := placed.Owners(placed.Packager(p.name).Region, cfg)
+			p.proxyOf[cfg.Name] = !slices.Contains(owners[:], p.name)
 		}
 	}
-	return p.guestOf[ch.Name]
+	return p.proxyOf[ch.Name]
 }
 
 // fetch tries the stores that the core names.
@@ -151,7 +151,7 @@ func (p *packagerNode) fetch(ch *channel, track int, slot timeline.Slot, choice 
 // from another region.
 func (p *packagerNode) record(ch *channel) {
 	r, cfg := p.region, p.file.Channel(ch.Name)
-	if r.outages+ch.unarchivable > 0 || cfg == nil || p.isGuest(ch) {
+	if r.outages+ch.unarchivable > 0 || cfg == nil || p.isProxy(ch) {
 		return
 	}
 	if r.unfilled > 0 {
@@ -165,7 +165,7 @@ func (p *packagerNode) record(ch *channel) {
 			break
 		}
 	}
-	if r.below(ch) < max(p.core.Floor(cfg), p.expiredOfEnded(ch, 0)) || slices.ContainsFunc(p.stores, func(s *storeNode) bool { return s.pressed }) {
+	if r.below(ch) < max(p.core.LowWatermark(cfg), p.expiredOfEnded(ch, 0)) || slices.ContainsFunc(p.stores, func(s *storeNode) bool { return s.pressed }) {
 		for _, other := range p.regions {
 			if other.outages == 0 && other.below(ch) > r.below(ch) && p.net.open(r.place, other.place) {
 				p.mark("archive filled from another region")

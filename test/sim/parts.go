@@ -1,6 +1,6 @@
 package sim
 
-import "lockstep/internal/cluster/config"
+import "lockstep/internal/plan/config"
 
 // PartSeeds is the first seed whose channels have low-latency parts. Those below it have none.
 const PartSeeds = 1_000_000_000_000

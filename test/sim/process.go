@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // node is a role's host code, as far as its process needs to know it.
@@ -26,14 +26,14 @@ type process struct {
 	staleFile int             // faults that keep a newer one from it
 	wrongFile func(*config.Cluster)
 
-	up         bool
-	kills      int // faults that keep it down
-	pauses     int
-	life       int // counts starts; an event made for one life never reaches the next
-	born       time.Duration
-	healthy    spell
-	configured spell // it has the right file, and a clock within the allowed skew
-	absences   []absence
+	up          bool
+	kills       int // faults that keep it down
+	pauses      int
+	incarnation int // counts starts; an event made for one life never reaches the next
+	born        time.Duration
+	healthy     spell
+	configured  spell // it has the right file, and a clock within the allowed skew
+	absences    []absence
 	processor
 	connections map[*process]*connection
 
@@ -66,7 +66,7 @@ func (p *process) refreshFile() {
 
 // later runs f in d, unless this life ends first.
 func (p *process) later(d time.Duration, f func()) {
-	p.push(event{at: p.now + d, owner: p, life: p.life, run: f})
+	p.push(event{at: p.now + d, owner: p, incarnation: p.incarnation, run: f})
 }
 
 // every runs f each period, for this life.
@@ -85,7 +85,7 @@ func (p *process) start() {
 	}
 	p.tracef("%s starts", p.name)
 	p.up, p.born, p.bornAt = true, p.now, p.clock.at(p.now)
-	p.life++
+	p.incarnation++
 	p.node.boot()
 }
 

@@ -33,7 +33,7 @@ func (p *process) free() bool { return p.pauses == 0 && p.busyUntil <= p.now+ms 
 
 func (p *process) handle(e event) {
 	switch {
-	case !p.up || e.life != p.life:
+	case !p.up || e.incarnation != p.incarnation:
 	case len(p.queue) == 0 && p.free():
 		p.occupy(eventCost)
 		e.run()

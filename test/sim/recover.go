@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // disaster leaves fewer than two sites that remember, so that publishing waits for an operator's
@@ -118,11 +118,11 @@ func (w *world) lostForGood() bool {
 	return false
 }
 
-// recoverForgetful is `lockstep recover`, which acts on the stores that say that they forgot. It is
+// recoverForgetful is `lockstep recover`, which acts on the stores that say that they lost state. It is
 // needed when a store lost its votes while one of another site was still to be admitted.
 func (w *world) recoverForgetful() {
 	for _, s := range w.stores {
-		if s.core.Status(s.instant()).Forgot {
+		if s.core.Status(s.instant()).LostState {
 			w.mark("recover: one loss soon after another")
 			w.amnesia, w.recovered = true, true
 			w.listWhatStoresKnow()

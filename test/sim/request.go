@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/standin/encoder"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
@@ -18,24 +18,24 @@ var errNoRoom = errors.New("the disk takes no copy")
 
 // request is one upload, which goes through the production adapter.
 type request struct {
-	from            *encoderNode
-	to              *storeNode
-	life, storeLife int
-	upload          *encoder.Upload
-	needs           outcome.Digest // the init segment that it was made under
+	from                          *encoderNode
+	to                            *storeNode
+	incarnation, storeIncarnation int
+	upload                        *synthetic.Upload
+	needs                         outcome.Digest // the init segment that it was made under
 
 	adapter  *ingest.Upload
 	ref      store.Ref
-	part     encoder.Part // the latest
-	saving   int          // copies
-	ended    bool         // at the store
+	part     synthetic.Part // the latest
+	saving   int            // copies
+	ended    bool           // at the store
 	answered bool
 }
 
 // answer ends the request at the encoder, once.
 func (r *request) answer(status int) {
 	e := r.from
-	if r.answered || e.life != r.life {
+	if r.answered || e.incarnation != r.incarnation {
 		return
 	}
 	r.answered = true
@@ -46,7 +46,7 @@ func (r *request) answer(status int) {
 		}
 		e.core.Answered(r.upload, status, "", e.instant())
 	})
-	if r.to.life == r.storeLife {
+	if r.to.incarnation == r.storeIncarnation {
 		r.to.later(ms, r.abort)
 	}
 }
@@ -67,7 +67,7 @@ func (r *request) refuse(err error) {
 }
 
 // take runs at the store, for each part of the body.
-func (r *request) take(p encoder.Part, body []byte) {
+func (r *request) take(p synthetic.Part, body []byte) {
 	s := r.to
 	if r.ended {
 		return
@@ -80,7 +80,7 @@ func (r *request) take(p encoder.Part, body []byte) {
 		}
 		in := s.intake(r.ref.Channel)
 		r.adapter = new(ingest.Upload)
-		r.adapter.Reset(ingest.Request{Host: requestHost{storeHost{s}, r}, Channel: r.ref.Channel, Index: p.Track, Track: in.tracks[p.Track], Feeder: &in.feeder})
+		r.adapter.Reset(ingest.Request{Host: requestHost{storeHost{s}, r}, Channel: r.ref.Channel, Index: p.Track, Track: in.tracks[p.Track], ProgressSource: &in.progressSource})
 	}
 	r.part = p
 	err := r.adapter.Write(body)
@@ -120,8 +120,8 @@ func (r *request) finish() {
 
 // intake is the adapter's state for one channel, in one life of a store.
 type intake struct {
-	feeder ingest.Feeder
-	tracks []*ingest.Track
+	progressSource ingest.ProgressSource
+	tracks         []*ingest.Track
 }
 
 func (s *storeNode) intake(ch *config.Channel) *intake {
@@ -139,7 +139,7 @@ func (s *storeNode) intake(ch *config.Channel) *intake {
 func (s *storeNode) tickAdapter() {
 	for _, ch := range s.loaded.Channels {
 		in := s.intake(ch)
-		in.feeder.Tick(storeHost{s}, ch, s.loaded.MaxSourceSkew)
+		in.progressSource.Tick(storeHost{s}, ch, s.loaded.MaxSourceSkew)
 		for _, track := range in.tracks {
 			track.Tick(storeHost{s}, ch)
 		}
@@ -150,7 +150,7 @@ func (s *storeNode) tickAdapter() {
 type storeHost struct{ *storeNode }
 
 func (h storeHost) Now() timeline.Instant              { return h.instant() }
-func (h storeHost) Life() ingest.Life                  { return h }
+func (h storeHost) Incarnation() ingest.Incarnation    { return h }
 func (storeHost) Open(store.Ref) (ingest.Draft, error) { return nil, errNoRoom }
 func (storeHost) Kept(store.Ref, ingest.Copy)          {}
 func (storeHost) PassOn(store.Ref) ingest.Draft        { return nil }
@@ -158,9 +158,9 @@ func (storeHost) PassOn(store.Ref) ingest.Draft        { return nil }
 // Sleep is only for an encoder that sends a segment's chunks side by side.
 func (storeHost) Sleep(time.Duration) {}
 
-// A simulated encoder sends each slot in one request, and again from its start, so remnants are of no use.
-func (storeHost) KeepRemnant(store.Ref, []byte) error { return nil }
-func (storeHost) Remnants(store.Ref) [][]byte         { return nil }
+// A simulated encoder sends each slot in one request, and again from its start, so partial uploads are of no use.
+func (storeHost) KeepPartialUpload(store.Ref, []byte) error { return nil }
+func (storeHost) PartialUploads(store.Ref) [][]byte         { return nil }
 
 func (h storeHost) Do(call func(ingest.Store, timeline.Instant) error) error {
 	return call(watchedCore{h.core, h.storeNode}, h.instant())

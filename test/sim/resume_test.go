@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // These runs have the reference load's ladder, links and differing encoders, and no chance faults. A link has one

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // archiveScenes leave a cluster of two regions with one archive, for longer than its retention.

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // diskScenes give the stores disks that hold little more than their retention.

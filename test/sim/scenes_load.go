@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // loadScenes starve processes unevenly, as a machine does that has too much to do. All the media exists throughout.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // moveTroubles are what a move is worst placed to meet.
@@ -64,7 +64,7 @@ var moveScenes = []scene{
 			faultNamed("end a channel").begin(w, 0)
 		}
 		w.runFor(w.dice.between(0, 2*config.MinNotice))
-		w.awaitMoment(w.unlucky, isMotion)
+		w.awaitMoment(w.unlucky, isProposal)
 		w.during(w.dice.between(0, 3*time.Second), faultNamed("empty disk").begin(w, w.unlucky))
 		w.runFor(3 * config.MinNotice)
 	}},

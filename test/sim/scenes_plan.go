@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // planScenes each have sites miss a cluster file while it matters most.

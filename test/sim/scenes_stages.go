@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
-// stageScenes do what ruleScenes do, for the rules about guests, ends, timestamps and spare copies.
+// stageScenes do what ruleScenes do, for the rules about proxies, ends, timestamps and spare copies.
 var stageScenes = []scene{
 	{"a disk is lost while no region archives", nil, func(w *world) {
 		archives := each(w.regions, func(r *region) func() { return add(&r.outages, 1) })
@@ -26,11 +26,11 @@ var stageScenes = []scene{
 		}
 		archives()
 	}},
-	{"both homes are down", []setting{withGuest, eagerViewers}, func(w *world) {
-		homes := slices.DeleteFunc(slices.Clone(w.packagers[:3]), func(p *packagerNode) bool { return p.isGuest(w.channels[0]) })
-		w.during(3*grace+w.catchUp, each(homes, (*packagerNode).kill))
+	{"both homes are down", []setting{withProxy, eagerViewers}, func(w *world) {
+		owners := slices.DeleteFunc(slices.Clone(w.packagers[:3]), func(p *packagerNode) bool { return p.isProxy(w.channels[0]) })
+		w.during(3*grace+w.catchUp, each(owners, (*packagerNode).kill))
 	}},
-	{"a guest's region is cut off", []setting{withGuest, eagerViewers}, func(w *world) {
+	{"a guest's region is cut off", []setting{withProxy, eagerViewers}, func(w *world) {
 		w.during(3*w.segment(), w.harm(w.regions[0].place, true, true, 1, cut))
 	}},
 	{"one site misses the file that gives extra time", nil, func(w *world) {
@@ -55,8 +55,8 @@ var stageScenes = []scene{
 	}},
 }
 
-// withGuest gives the first of two regions three packagers.
-func withGuest(w *world, c *config.Cluster) {
+// withProxy gives the first of two regions three packagers.
+func withProxy(w *world, c *config.Cluster) {
 	twoRegions(w, c)
 	first := &c.Regions[0]
 	first.Packagers = append(first.Packagers, config.Packager{Name: "r0q", Region: "r0"}, config.Packager{Name: "r0s", Region: "r0"})

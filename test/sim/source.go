@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
+	"lockstep/internal/encoder/synthetic/feed"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/standin/feed"
 )
 
 // source is the clock that every channel's frames are stamped by.

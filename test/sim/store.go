@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/standin/encoder"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/statelog"
 )
@@ -36,10 +36,10 @@ type storeNode struct {
 	memory
 	misled bool  // its clocks alone would not tell it the source's time
 	timely spell // not misled
-	seated spell // it has had the chance to be admitted since it last forgot or took over a channel
+	seated spell // it has had the chance to be admitted since it last lost state or took over a channel
 	unseat time.Duration
 
-	lostVotes bool // which is why it is not seated, if it is not
+	lostVotes bool // which is why it is not admitted, if it is not
 }
 
 // diskFaults stack, as those of a route do.
@@ -56,7 +56,7 @@ func (w *world) newStore(c config.Store) *storeNode {
 	s := &storeNode{process: w.newProcess(c.Name, int(c.Site)), site: c.Site, votes: newFolder()}
 	s.node, s.misled = s, w.source.shift != 0
 	s.seated.set(true, -time.Hour)
-	s.floors, s.heard = map[*channel]timeline.Slot{}, map[*process]hearing{}
+	s.lowWatermarks, s.heard = map[*channel]timeline.Slot{}, map[*process]hearing{}
 	log, _, err := statelog.Open(s.votes)
 	if err != nil || log.Write(store.Format()) != nil {
 		panic("a new folder cannot be formatted")
@@ -112,7 +112,7 @@ func (s *storeNode) die() {
 		s.votes.failIn, s.pending = -1, nil
 	}
 	for _, r := range slices.Clone(s.requests) {
-		r.answer(encoder.NoAnswer)
+		r.answer(synthetic.NoAnswer)
 		r.ended = true
 	}
 	s.requests = nil

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // TextSeeds is the first seed whose channels have subtitles. They have no parts.

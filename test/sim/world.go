@@ -15,9 +15,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // Result is the end of one run.
@@ -73,7 +73,7 @@ type world struct {
 	faults        []*activeFault
 	unlucky       outcome.Site // the one site that may lose data in this round
 	links         [][]spell    // between places
-	twoForgot     bool         // two sites have waited for admission at once
+	twoLostState  bool         // two sites have waited for admission at once
 	recovered     bool         // an operator has run recover after a loss during a move
 	amnesia       bool         // a vote that nobody heard of may have been lost unnoticed
 
@@ -83,13 +83,13 @@ type world struct {
 
 // site is what the nodes of one site have in common.
 type site struct {
-	index     outcome.Site
-	encoder   *encoderNode
-	habits    config.Habits
-	input     input
-	lateUntil time.Duration // when the last frame that was held up arrives
-	owing     spell         // its encoder runs, resends, and tells the stores what it owes
-	fed       spell         // its encoder runs as configured, gets every frame, and reaches the stores
+	index        outcome.Site
+	encoder      *encoderNode
+	habits       config.Habits
+	input        input
+	lateUntil    time.Duration // when the last frame that was held up arrives
+	pendingSlots spell         // its encoder runs, resends, and tells the stores what it owes
+	fed          spell         // its encoder runs as configured, gets every frame, and reaches the stores
 }
 
 // Run plays one seed. With a trace, it writes every event there.

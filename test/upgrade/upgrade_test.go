@@ -18,12 +18,12 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/node/storenode"
 	"lockstep/internal/operator/local"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/transport/pki"
 )
 
 // released is described in its README. It must never be rewritten.
@@ -141,7 +141,7 @@ func (c cluster) expectNewSlot() {
 	}
 }
 
-func (c cluster) expectNoStoreForgot() {
+func (c cluster) expectNoStoreLostState() {
 	c.t.Helper()
 	operator, err := pki.Load(c.Config.Credentials, pki.OperatorName)
 	rig.Must(c.t, err)
@@ -166,7 +166,7 @@ func TestReleasedDisksOpenWholeAndTheChannelGoesOn(t *testing.T) {
 	c.expectNewSlot()
 	c.expectPublished()
 	c.expectBodies("undecided.sha256")
-	c.expectNoStoreForgot()
+	c.expectNoStoreLostState()
 
 	// Once the old slots have expired, the archives alone serve them.
 	operator, err := pki.Load(c.Config.Credentials, pki.OperatorName)
@@ -175,7 +175,7 @@ func TestReleasedDisksOpenWholeAndTheChannelGoesOn(t *testing.T) {
 	for _, s := range c.Config.Stores() {
 		rig.Eventually(t, 90*time.Second, func() error {
 			status, err := storenode.NewClient(operator, s).Status(t.Context())
-			if err != nil || status.Channels[0].Floor < ch.First+50 {
+			if err != nil || status.Channels[0].LowWatermark < ch.First+50 {
 				return fmt.Errorf("%s has not left the old slots to the archives: %+v, %w", s.Name, status.Channels, err)
 			}
 			return nil

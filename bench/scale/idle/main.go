@@ -20,9 +20,9 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 const channelsEach = 50

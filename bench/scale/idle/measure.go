@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // node is a real process.

@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
-	"lockstep/internal/cluster/link"
-	"lockstep/internal/cluster/mtls"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/control/edition"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/link"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
 )
 
 var quiet = slog.New(slog.DiscardHandler)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 )
 
@@ -16,9 +16,9 @@ const lagSpans = 3
 // dueEnd returns how far the other regions and the stores show that this one should have recorded by now. A region
 // that does not answer is noted, and not asked again.
 func (a *audit) dueEnd(ctx context.Context) (due timeline.Slot) {
-	newest, silent := shelf.Each(ctx, a.others, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
+	newest, silent := reader.Each(ctx, a.others, func(ctx context.Context, s *reader.Reader) (*object.Index, error) {
 		x, err := s.Newest(ctx, a.ch)
-		if shelf.IsHarm(err) {
+		if reader.IsHarm(err) {
 			return nil, nil
 		}
 		return x, err
@@ -28,8 +28,8 @@ func (a *audit) dueEnd(ctx context.Context) (due timeline.Slot) {
 	}
 	a.peers = a.others.Only(func(region string) bool { _, answered := newest[region]; return answered })
 	limit := a.ch.SlotAt(time.Now()) - a.ch.Slots(lagSpans*a.cluster.ArchiveSpan)
-	floor, _ := a.floors.of(ctx, a.ch) // an archive can be verified while the cluster is down
-	due = min(floor, object.SpanStart(a.ch, a.cluster.ArchiveSpan, max(limit, a.ch.First)))
+	lowWatermark, _ := a.lowWatermarks.of(ctx, a.ch) // an archive can be verified while the cluster is down
+	due = min(lowWatermark, object.SpanStart(a.ch, a.cluster.ArchiveSpan, max(limit, a.ch.First)))
 	for _, x := range newest {
 		if x != nil && x.To <= limit {
 			due = max(due, x.To)

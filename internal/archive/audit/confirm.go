@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/control/edition"
+	"lockstep/internal/plan/config"
 )
 
 var errUnclaimed = errors.New("no packager has claimed the archive; see lockstep status")
@@ -19,7 +19,7 @@ func open(region config.Region) (blob.Store, error) {
 	if region.Archive.S3 != nil {
 		return blob.Open(region.Archive)
 	}
-	folder, err := blob.NewFolderLike(region.Archive.Dir, claim.Dir)
+	folder, err := blob.NewFolderLike(region.Archive.Dir, ownership.Dir)
 	if err != nil { // or else an unmounted disk, or the wrong machine, would pass as an empty archive
 		return nil, fmt.Errorf("the archive is not on this machine, or nothing is recorded yet: %w", err)
 	}
@@ -27,32 +27,32 @@ func open(region config.Region) (blob.Store, error) {
 }
 
 // openClaimed returns a region's archive if it is that region's. With errUnclaimed it returns it too.
-func openClaimed(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (blob.Store, claim.Claim, error) {
+func openClaimed(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (blob.Store, ownership.Claim, error) {
 	store, err := open(region)
 	if err != nil {
-		return nil, claim.Claim{}, err
+		return nil, ownership.Claim{}, err
 	}
-	c, err := claim.Read(ctx, store)
+	c, err := ownership.Read(ctx, store)
 	if errors.Is(err, blob.ErrNotFound) {
 		return store, c, errUnclaimed
 	} else if err != nil {
 		return nil, c, err
 	}
-	return store, c, c.Check(claim.Owner{Cluster: creds.ClusterID(), Region: region.Name}, cluster)
+	return store, c, c.Check(ownership.Owner{Cluster: creds.ClusterID(), Region: region.Name}, cluster)
 }
 
-// ConfirmOwner claims an archive for a region on the operator's word: one with no claim, a damaged one,
+// ConfirmOwner claims an archive for a region on the operator's word: one with no ownership record, a damaged one,
 // or another cluster's. It never takes one from another region of this cluster.
-func ConfirmOwner(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (claim.Claim, error) {
+func ConfirmOwner(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials) (ownership.Claim, error) {
 	_, c, err := openClaimed(ctx, cluster, region, creds)
-	if c.Cluster == creds.ClusterID() || !errors.Is(err, errUnclaimed) && !errors.Is(err, claim.ErrRefused) {
+	if c.Cluster == creds.ClusterID() || !errors.Is(err, errUnclaimed) && !errors.Is(err, ownership.ErrRefused) {
 		return c, err
 	}
 	store, err := open(region)
 	if err != nil {
 		return c, err
 	}
-	c = claim.New(claim.Owner{Cluster: creds.ClusterID(), Region: region.Name})
+	c = ownership.New(ownership.Owner{Cluster: creds.ClusterID(), Region: region.Name})
 	return c, c.Impose(ctx, store)
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 )
 
@@ -69,7 +69,7 @@ func (a *audit) loneSpan(ctx context.Context, from timeline.Slot, slots *int64) 
 	switch {
 	case a.belowMark && errors.Is(problem, blob.ErrNotFound):
 		return nil // retention has just deleted it
-	case shelf.NeedsRewrite(problem):
+	case reader.NeedsRewrite(problem):
 		var obstacle error
 		if x, obstacle = a.recoverIndex(ctx, from); x == nil {
 			return a.judge(object.Indexes(a.ch).Key(from), problem, func() error { return obstacle })

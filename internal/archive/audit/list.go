@@ -9,13 +9,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // listAtOnce is how many indexes are read at a time.
@@ -44,11 +44,11 @@ type Stretch struct {
 
 // Catalogue is what one region has of one channel, in order.
 type Catalogue struct {
-	Region    string           `json:"region"`
-	Channel   string           `json:"channel"`
-	Retention claim.Retention  `json:"retention"`
-	Stretches []Stretch        `json:"stretches"`
-	Holds     []claim.KeptHold `json:"holds,omitempty"`
+	Region    string               `json:"region"`
+	Channel   string               `json:"channel"`
+	Retention ownership.Retention  `json:"retention"`
+	Stretches []Stretch            `json:"stretches"`
+	Holds     []ownership.KeptHold `json:"holds,omitempty"`
 }
 
 // kind is a Stretch less its times.
@@ -59,9 +59,9 @@ type kind struct {
 
 // List describes a region's recordings of the slots [from, to), through its packagers. It reads indexes,
 // notes and listings, and no track object.
-func List(ctx context.Context, cluster *config.Cluster, region string, creds shelf.Credentials, ch *config.Channel, from, to timeline.Slot) (Catalogue, error) {
-	l := &lister{ch: ch, shelves: shelf.Others(cluster, "", "", creds).Only(func(name string) bool { return name == region })}
-	notes, err := shelf.First(ctx, l.shelves, l.readNotes)
+func List(ctx context.Context, cluster *config.Cluster, region string, creds reader.Credentials, ch *config.Channel, from, to timeline.Slot) (Catalogue, error) {
+	l := &lister{ch: ch, readers: reader.Others(cluster, "", "", creds).Only(func(name string) bool { return name == region })}
+	notes, err := reader.First(ctx, l.readers, l.readNotes)
 	if err != nil {
 		return Catalogue{}, err
 	}
@@ -86,7 +86,7 @@ func List(ctx context.Context, cluster *config.Cluster, region string, creds she
 
 type lister struct {
 	ch      *config.Channel
-	shelves shelf.Set
+	readers reader.Set
 	slots   span.Map[kind]
 }
 
@@ -99,18 +99,18 @@ func (l *lister) set(from, to timeline.Slot, k kind) {
 // notes is what an archive says of a channel, besides its indexes.
 type notes struct {
 	oldest, end timeline.Slot
-	terms       claim.Terms
+	terms       ownership.Terms
 	takedowns   map[State][]config.Takedown
 }
 
-func (l *lister) readNotes(ctx context.Context, s *shelf.Shelf) (n notes, err error) {
-	c, err := claim.Read(ctx, s)
+func (l *lister) readNotes(ctx context.Context, s *reader.Reader) (n notes, err error) {
+	c, err := ownership.Read(ctx, s)
 	if err != nil {
 		return n, err
 	}
 	own, badRetention := c.Retention(ctx, s)
-	terms, badTerms := claim.ReadTerms(ctx, s)
-	marked, badMarks := claim.Takedowns(ctx, s)
+	terms, badTerms := ownership.ReadTerms(ctx, s)
+	marked, badMarks := ownership.Takedowns(ctx, s)
 	oldest, badOldest := s.Oldest(ctx, l.ch)
 	n = notes{oldest: oldest, end: oldest, terms: terms.Of(l.ch.Name, own), takedowns: map[State][]config.Takedown{}}
 	newest, badNewest := s.Newest(ctx, l.ch)
@@ -136,7 +136,7 @@ const listStep = 1 << 15
 func (l *lister) readEarlier(ctx context.Context, from, to timeline.Slot) error {
 	for from < to {
 		last := to - 1
-		newest, err := shelf.First(ctx, l.shelves, func(ctx context.Context, s *shelf.Shelf) ([]timeline.Slot, error) {
+		newest, err := reader.First(ctx, l.readers, func(ctx context.Context, s *reader.Reader) ([]timeline.Slot, error) {
 			return s.Slots(ctx, object.Indexes(l.ch), last, 1)
 		})
 		if err != nil || len(newest) == 0 {
@@ -154,7 +154,7 @@ func (l *lister) readEarlier(ctx context.Context, from, to timeline.Slot) error 
 func (l *lister) readIndexes(ctx context.Context, from, to timeline.Slot) error {
 	for step := timeline.Slot(0); from < to; from += step {
 		step = min(to-from, listStep)
-		starts, err := l.shelves.IndexesIn(ctx, l.ch, from, from+step)
+		starts, err := l.readers.IndexesIn(ctx, l.ch, from, from+step)
 		if err != nil {
 			return err
 		} else if len(starts) == 0 {
@@ -179,7 +179,7 @@ func (l *lister) objectsIn(ctx context.Context, from, to timeline.Slot) (map[str
 	for track := range l.ch.Tracks {
 		for after, more := object.TracksFrom(l.ch, track, from), true; more; {
 			page := after // a read that has lost its race may still run
-			keys, err := shelf.First(ctx, l.shelves, func(ctx context.Context, s *shelf.Shelf) ([]string, error) {
+			keys, err := reader.First(ctx, l.readers, func(ctx context.Context, s *reader.Reader) ([]string, error) {
 				return s.List(ctx, object.TrackDir(l.ch, track), page, blob.MaxList)
 			})
 			if err != nil {
@@ -211,8 +211,8 @@ func (l *lister) readBatch(ctx context.Context, starts []timeline.Slot, objects 
 	var reads errgroup.Group
 	for i, start := range starts {
 		reads.Go(func() (err error) {
-			found[i], err = shelf.First(ctx, l.shelves, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) { return s.IndexAt(ctx, l.ch, start) })
-			if shelf.Lacking(err) {
+			found[i], err = reader.First(ctx, l.readers, func(ctx context.Context, s *reader.Reader) (*object.Index, error) { return s.IndexAt(ctx, l.ch, start) })
+			if reader.Lacking(err) {
 				return nil
 			}
 			return err

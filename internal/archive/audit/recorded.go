@@ -7,9 +7,9 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // Recording is how far the archives hold a channel. Stores that have lost everything must decide
@@ -21,9 +21,9 @@ type Recording struct {
 
 // Recorded asks every region's archive, through its packagers. With an error, and the regions
 // that did not answer, it still returns what the others said.
-func Recorded(ctx context.Context, cluster *config.Cluster, creds shelf.Credentials, ch *config.Channel) (all Recording, silent []string, err error) {
+func Recorded(ctx context.Context, cluster *config.Cluster, creds reader.Credentials, ch *config.Channel) (all Recording, silent []string, err error) {
 	none := Recording{Below: ch.First, End: config.Forever}
-	regions, err := shelf.Each(ctx, shelf.Others(cluster, "", "", creds), func(ctx context.Context, s *shelf.Shelf) (Recording, error) {
+	regions, err := reader.Each(ctx, reader.Others(cluster, "", "", creds), func(ctx context.Context, s *reader.Reader) (Recording, error) {
 		x, err := s.Newest(ctx, ch)
 		if x == nil {
 			return none, err

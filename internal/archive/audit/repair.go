@@ -6,16 +6,16 @@ import (
 	"fmt"
 
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // recoverIndex finds a lost index in another region, or else rebuilds it from the track objects. If the two
 // differ, only an operator can tell which is right.
 func (a *audit) recoverIndex(ctx context.Context, from timeline.Slot) (*object.Index, error) {
-	theirs, elsewhere := shelf.First(ctx, a.others, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
+	theirs, elsewhere := reader.First(ctx, a.others, func(ctx context.Context, s *reader.Reader) (*object.Index, error) {
 		return s.IndexFrom(ctx, a.ch, from)
 	})
 	rebuilt, err := a.own.Rebuild(ctx, a.ch, a.cluster.ArchiveSpan, from)
@@ -79,7 +79,7 @@ func (a *audit) initFromStores(ctx context.Context, name outcome.InitName) ([]by
 	var err error
 	for _, file := range files {
 		var init []byte
-		if init, err = a.fromStores(ctx, name.Track, file, shelf.MaxInitBytes, matches); err == nil {
+		if init, err = a.fromStores(ctx, name.Track, file, reader.MaxInitBytes, matches); err == nil {
 			return init, nil
 		}
 	}

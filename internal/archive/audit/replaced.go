@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 )
 
 // Replaced is the evidence that regions have had more than the archives that they answer from. An archive cannot show
@@ -29,18 +29,18 @@ type Replaced struct {
 
 // past is what is known of one region, apart from what its archive holds.
 type past struct {
-	claimed bool        // that archive has answered with a claim
-	staked  time.Time   // when that was made
-	until   time.Time   // the latest time of the source that another archive of the region can hold, if it had one
-	reach   claim.Reach // by the word of its packagers
+	claimed bool            // that archive has answered with an ownership record
+	staked  time.Time       // when that was made
+	until   time.Time       // the latest time of the source that another archive of the region can hold, if it had one
+	reach   ownership.Reach // by the word of its packagers
 }
 
 // FindReplaced asks what the other regions and its own packagers remember of each region. Call it before Recorded,
 // so that what is recorded between the two raises no doubt.
-func FindReplaced(ctx context.Context, cluster *config.Cluster, creds shelf.Credentials) Replaced {
+func FindReplaced(ctx context.Context, cluster *config.Cluster, creds reader.Credentials) Replaced {
 	type notes struct {
-		own  claim.Claim
-		seen map[string]claim.Sighting
+		own  ownership.Claim
+		seen map[string]ownership.Sighting
 	}
 	r := Replaced{cluster.ArchiveSpan, cluster.MaxSourceSkew, map[string]*past{}}
 	var asking sync.WaitGroup
@@ -50,13 +50,13 @@ func FindReplaced(ctx context.Context, cluster *config.Cluster, creds shelf.Cred
 		asking.Go(func() { its.reach = reachOf(ctx, region, creds) })
 	}
 	// A region that fails here is taken as replaced, so the error adds nothing.
-	answers, _ := shelf.Each(ctx, shelf.Others(cluster, "", "", creds), func(ctx context.Context, s *shelf.Shelf) (n notes, err error) {
-		if n.own, err = claim.Read(ctx, s); err != nil && !errors.Is(err, blob.ErrNotFound) {
+	answers, _ := reader.Each(ctx, reader.Others(cluster, "", "", creds), func(ctx context.Context, s *reader.Reader) (n notes, err error) {
+		if n.own, err = ownership.Read(ctx, s); err != nil && !errors.Is(err, blob.ErrNotFound) {
 			return n, err
 		}
-		n.seen = map[string]claim.Sighting{}
+		n.seen = map[string]ownership.Sighting{}
 		for _, region := range cluster.Regions {
-			if n.seen[region.Name], err = claim.ReadSighting(ctx, s, region.Name); err != nil {
+			if n.seen[region.Name], err = ownership.ReadSighting(ctx, s, region.Name); err != nil {
 				return n, err
 			}
 		}
@@ -84,15 +84,15 @@ func FindReplaced(ctx context.Context, cluster *config.Cluster, creds shelf.Cred
 }
 
 // reachOf returns the furthest that any of a region's packagers has seen. One that does not answer adds nothing, but that
-// the rest may not be all: the stores tell which homes are out of reach.
-func reachOf(ctx context.Context, region config.Region, creds shelf.Credentials) claim.Reach {
-	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
+// the rest may not be all: the stores tell which owners are out of reach.
+func reachOf(ctx context.Context, region config.Region, creds reader.Credentials) ownership.Reach {
+	ctx, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
-	answers, furthest := make([]claim.Reach, len(region.Packagers)), claim.Reach{Below: map[string]timeline.Slot{}}
+	answers, furthest := make([]ownership.Reach, len(region.Packagers)), ownership.Reach{Below: map[string]timeline.Slot{}}
 	for i, p := range region.Packagers {
 		asking.Go(func() {
-			_ = mtls.Call(ctx, creds.Client(p.Name), http.MethodGet, "https://"+p.Address+claim.ReachPath, nil, &answers[i])
+			_ = mtls.Call(ctx, creds.Client(p.Name), http.MethodGet, "https://"+p.Address+ownership.ReachPath, nil, &answers[i])
 		})
 	}
 	asking.Wait()
@@ -114,7 +114,7 @@ func (r Replaced) Beyond(ch *config.Channel, all Recording) []string {
 
 // mayReach returns the slot below which a region may have recorded a channel.
 func (r Replaced) mayReach(p *past, ch *config.Channel, all Recording) timeline.Slot {
-	reach := max(ch.First, p.reach.Below[claim.ReachKey(ch)])
+	reach := max(ch.First, p.reach.Below[ownership.ReachKey(ch)])
 	// What any archive can add was recorded after all.Below began. If the packagers remember that far, no bound by time is needed.
 	// Their notes may be behind, though, so they never speak for an archive that is younger than that.
 	remembered := p.claimed && time.Unix(max(p.reach.Since, p.staked.Unix()), 0).Add(r.skew).Before(ch.Start(all.Below))

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/plan/config"
 )
 
 var errUnconfirmed = errors.New("nothing is deleted to make room until stores at two sites confirm this cluster file")
@@ -20,7 +20,7 @@ var errUnconfirmed = errors.New("nothing is deleted to make room until stores at
 // putInForce records the cluster file's retentions and holds, of only some channels if any are given, and makes room
 // for that if it must and the file is confirmed: a stale one may lack a hold.
 // Damaged terms can only be replaced whole, since the other channels' holds are not known.
-func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *config.Cluster, region config.Region, confirmed expire.Leave, only ...*config.Channel) error {
+func putInForce(ctx context.Context, store blob.Store, c ownership.Claim, cluster *config.Cluster, region config.Region, confirmed expire.Leave, only ...*config.Channel) error {
 	recorded, err := c.Record(ctx, store)
 	if damaged := errors.Is(err, object.ErrDamaged); damaged && len(only) > 0 {
 		return fmt.Errorf("%w, with no --channel", err)
@@ -30,7 +30,7 @@ func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *c
 	wanted, channels, now := recorded, cluster.Channels, time.Now()
 	if len(only) == 0 {
 		wanted.Channels, wanted.TermsRevision = recorded.Channels.Wanted(cluster, region), recorded.TermsRevision.Overruling(now)
-		wanted.Confirmed = recorded.Confirmed.Renewed(now, claim.Everything)
+		wanted.Confirmed = recorded.Confirmed.Renewed(now, ownership.Everything)
 	} else { // the other channels' terms may be a backup's, so the revision stays
 		wanted.Channels, channels = recorded.Channels.WantedFor(only, region), only
 		for _, ch := range only {
@@ -38,9 +38,9 @@ func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *c
 		}
 	}
 	for {
-		err := claim.SetTerms(ctx, store, wanted)
+		err := ownership.SetTerms(ctx, store, wanted)
 		if err == nil && len(only) == 0 {
-			err = c.SetRetention(ctx, store, claim.Retention{InForce: region.Archive.Retention}, recorded.OwnRevision.Overruling(now))
+			err = c.SetRetention(ctx, store, ownership.Retention{InForce: region.Archive.Retention}, recorded.OwnRevision.Overruling(now))
 		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
@@ -58,7 +58,7 @@ func putInForce(ctx context.Context, store blob.Store, c claim.Claim, cluster *c
 // that is too full to record that. It reports whether it deleted anything. Age counts back from the newest
 // recording, if that is earlier than the clock.
 func makeRoom(ctx context.Context, store blob.Store, cluster *config.Cluster, region config.Region, channels []*config.Channel) (made bool, failed error) {
-	own, heads, now := &shelf.Shelf{Reader: store}, map[*config.Channel]*object.Index{}, claim.Outlook{Host: time.Now()}
+	own, heads, now := &reader.Reader{Reader: store}, map[*config.Channel]*object.Index{}, ownership.Outlook{Host: time.Now()}
 	for _, ch := range channels {
 		head, err := own.Newest(ctx, ch)
 		if failed = errors.Join(failed, err); head == nil {

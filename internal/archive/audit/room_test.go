@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // fullDisk takes no write until something has been deleted.
@@ -47,7 +47,7 @@ func TestARetentionCanBeConfirmedOnAFullDisk(t *testing.T) {
 	const span, spans = 5, 10
 	ctx, disk := t.Context(), &fullDisk{Store: blob.NewFolder(t.TempDir())}
 	ch := &config.Channel{Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever, Tracks: []config.Track{{Name: "video"}}}
-	cluster, c := &config.Cluster{ArchiveSpan: span, Channels: []*config.Channel{ch}}, claim.New(claim.Owner{})
+	cluster, c := &config.Cluster{ArchiveSpan: span, Channels: []*config.Channel{ch}}, ownership.New(ownership.Owner{})
 	for from := timeline.Slot(0); from < spans*span; from += span {
 		x := object.NewIndex(ch, span, from, from+span, []outcome.Row{{From: from, To: from + span, Tracks: make([]outcome.Choice, 1)}})
 		if err := blob.Write(ctx, disk.Store.Put, object.Indexes(ch).Key(from), x.Encode()); err != nil {
@@ -65,7 +65,7 @@ func TestARetentionCanBeConfirmedOnAFullDisk(t *testing.T) {
 	}
 	err := putInForce(ctx, disk, c, cluster, keeping(30*time.Second), confirmed(true))
 	recorded, _ := c.Retention(ctx, disk)
-	left, _ := (&shelf.Shelf{Reader: disk}).IndexesIn(ctx, ch, 0, spans*span)
+	left, _ := (&reader.Reader{Reader: disk}).IndexesIn(ctx, ch, 0, spans*span)
 	if err != nil || recorded.InForce != 30*time.Second || len(left) != 3 {
 		t.Errorf("%v, with %+v and the indexes %v", err, recorded, left)
 	}

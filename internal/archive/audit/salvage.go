@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
@@ -31,12 +31,12 @@ type SegmentID struct {
 // repair, it writes their track objects with fillers in their place, and packagers go on from there.
 // Every store and region must answer, or else nothing is known to be lost.
 func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID, error) {
-	floor, err := v.floors.ofTwo(ctx, ch)
+	lowWatermark, err := v.lowWatermarks.ofTwo(ctx, ch)
 	if err != nil {
 		return nil, err
 	}
 	from, err := v.end(ctx, ch)
-	if from = max(from, floor); from < ch.End {
+	if from = max(from, lowWatermark); from < ch.End {
 		from = object.SpanStart(ch, v.cluster.ArchiveSpan, from)
 	}
 	var losses []SegmentID
@@ -48,7 +48,7 @@ func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID
 			found []SegmentID
 		)
 		if rows, _, err = a.askStores(ctx, from, to); rows != nil {
-			found, err = a.salvage(ctx, from, to, rows, floor)
+			found, err = a.salvage(ctx, from, to, rows, lowWatermark)
 		} else if to > ch.SlotAt(time.Now()) {
 			break
 		}
@@ -68,7 +68,7 @@ func (v *Verifier) end(ctx context.Context, ch *config.Channel) (timeline.Slot, 
 }
 
 // salvage sees to a span whose rows are decided.
-func (a *audit) salvage(ctx context.Context, from, to timeline.Slot, rows []outcome.Row, floor timeline.Slot) (losses []SegmentID, err error) {
+func (a *audit) salvage(ctx context.Context, from, to timeline.Slot, rows []outcome.Row, lowWatermark timeline.Slot) (losses []SegmentID, err error) {
 	// Stores answer one after another, so only a second round is sure to come after the decisions.
 	_, words, err := a.askStores(ctx, from, to)
 	if err != nil {
@@ -82,7 +82,7 @@ func (a *audit) salvage(ctx context.Context, from, to timeline.Slot, rows []outc
 		var lost []SegmentID
 		for _, seg := range x.Track(track).Segments {
 			id := SegmentID{track, seg.Slot}
-			if isLost, err := a.isLost(ctx, x, track, seg, words[id], floor); err != nil {
+			if isLost, err := a.isLost(ctx, x, track, seg, words[id], lowWatermark); err != nil {
 				return losses, fmt.Errorf("slot %d: %w", seg.Slot, err)
 			} else if isLost {
 				lost = append(lost, id)
@@ -106,7 +106,7 @@ type word struct {
 
 // isLost asks every store and then every region for a segment's bytes. In that order it cannot miss one that is on its
 // way from the stores to the archives.
-func (a *audit) isLost(ctx context.Context, x *object.Index, track int, seg object.Segment, said word, floor timeline.Slot) (bool, error) {
+func (a *audit) isLost(ctx context.Context, x *object.Index, track int, seg object.Segment, said word, lowWatermark timeline.Slot) (bool, error) {
 	if said.held || a.takedowns.Touch(a.ch, seg.Slot, seg.Slot+1) {
 		return false, nil
 	}
@@ -116,25 +116,25 @@ func (a *audit) isLost(ctx context.Context, x *object.Index, track int, seg obje
 	switch _, err := a.others.After(a.own).Segment(ctx, a.ch, x, track, seg); {
 	case errors.Is(err, object.ErrTakenDown):
 		return false, nil
-	case !shelf.Lacking(err):
+	case !reader.Lacking(err):
 		return false, err
 	case said.doubter != "":
 		return false, fmt.Errorf("%s has a copy that it has only lately failed to read; try again in %s", said.doubter, a.cluster.WaitForSite)
 	}
-	return true, a.requirePasts(ctx, floor)
+	return true, a.requirePasts(ctx, lowWatermark)
 }
 
 // requirePasts fails if an archive lacks what the stores have freed. It may be unmounted, and have what is missing.
-func (a *audit) requirePasts(ctx context.Context, floor timeline.Slot) error {
-	filled, err := shelf.Each(ctx, a.others.After(a.own), func(ctx context.Context, s *shelf.Shelf) (timeline.Slot, error) {
-		theirs, err := claim.Read(ctx, s)
+func (a *audit) requirePasts(ctx context.Context, lowWatermark timeline.Slot) error {
+	filled, err := reader.Each(ctx, a.others.After(a.own), func(ctx context.Context, s *reader.Reader) (timeline.Slot, error) {
+		theirs, err := ownership.Read(ctx, s)
 		if err != nil {
 			return 0, err
 		}
 		return theirs.Filled(ctx, s, a.ch)
 	})
 	for region, below := range filled {
-		if below < floor {
+		if below < lowWatermark {
 			return fmt.Errorf("the archive of %s lacks its past, so it may be unmounted and hold what is missing; see lockstep status", region)
 		}
 	}

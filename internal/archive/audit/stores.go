@@ -10,12 +10,12 @@ import (
 	"sync"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/mtls"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
+	"lockstep/internal/transport/mtls"
 )
 
 // errInNoStore is the word of every store, as opposed to the silence of some.
@@ -29,28 +29,28 @@ func storesOf(cluster *config.Cluster, ch *config.Channel) (stores []config.Stor
 	return stores
 }
 
-// floors asks each store, once, how far it has freed its channels.
-type floors struct {
+// low watermarks asks each store, once, how far it has freed its channels.
+type lowWatermarks struct {
 	cluster  *config.Cluster
-	creds    shelf.Credentials
+	creds    reader.Credentials
 	statuses sync.Map // by store, a func() (store.Status, error)
 }
 
 // of returns the slot below which some store has left a channel to the archives. It is the channel's first
 // unless one says so. The error names the stores that did not answer.
-func (f *floors) of(ctx context.Context, ch *config.Channel) (floor timeline.Slot, silent error) {
+func (f *lowWatermarks) of(ctx context.Context, ch *config.Channel) (lowWatermark timeline.Slot, silent error) {
 	sites, silent := f.ranked(ctx, ch)
 	return sites[0], silent
 }
 
 // ofTwo is like of, for two sites. From there on, packagers count on the stores for what their archives lack.
-func (f *floors) ofTwo(ctx context.Context, ch *config.Channel) (floor timeline.Slot, silent error) {
+func (f *lowWatermarks) ofTwo(ctx context.Context, ch *config.Channel) (lowWatermark timeline.Slot, silent error) {
 	sites, silent := f.ranked(ctx, ch)
 	return sites[1], silent
 }
 
-// ranked returns each site's floor, the highest first.
-func (f *floors) ranked(ctx context.Context, ch *config.Channel) (sites []timeline.Slot, silent error) {
+// ranked returns each site's low watermark, the highest first.
+func (f *lowWatermarks) ranked(ctx context.Context, ch *config.Channel) (sites []timeline.Slot, silent error) {
 	var (
 		asking sync.WaitGroup
 		mu     sync.Mutex
@@ -67,7 +67,7 @@ func (f *floors) ranked(ctx context.Context, ch *config.Channel) (sites []timeli
 			silent = errors.Join(silent, err)
 			for _, theirs := range status.Channels {
 				if theirs.Name == ch.Name {
-					sites[node.Site] = max(sites[node.Site], min(theirs.Floor, ch.End))
+					sites[node.Site] = max(sites[node.Site], min(theirs.LowWatermark, ch.End))
 				}
 			}
 		})
@@ -78,8 +78,8 @@ func (f *floors) ranked(ctx context.Context, ch *config.Channel) (sites []timeli
 	return sites, silent
 }
 
-func askStore(ctx context.Context, creds shelf.Credentials, node config.Store, path string, answer any) error {
-	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
+func askStore(ctx context.Context, creds reader.Credentials, node config.Store, path string, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
 	defer cancel()
 	if err := mtls.Call(ctx, creds.Client(node.Name), http.MethodGet, "https://"+node.Address+path, nil, answer); err != nil {
 		return fmt.Errorf("%s may hold what is missing: %w", node.Name, err)
@@ -107,7 +107,7 @@ func (a *audit) fromStores(ctx context.Context, track int, name string, limit in
 
 // download returns nil if the store says that it has no such thing.
 func download(ctx context.Context, client *http.Client, url string, limit int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, shelf.ReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

@@ -4,15 +4,15 @@ import (
 	"context"
 	"sync"
 
-	"lockstep/internal/archive/claim"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/takedown"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/control/takedown"
+	"lockstep/internal/plan/config"
 )
 
 // takedownsElsewhere returns those that the stores have decided, or other regions have marked. An archive that was away, or
 // comes from a backup, has the bytes and no mark. Whoever is silent is passed over: an archive can be verified while the cluster is down.
-func takedownsElsewhere(ctx context.Context, cluster *config.Cluster, others shelf.Set, creds shelf.Credentials) (all config.Takedowns) {
+func takedownsElsewhere(ctx context.Context, cluster *config.Cluster, others reader.Set, creds reader.Credentials) (all config.Takedowns) {
 	var (
 		asking sync.WaitGroup
 		mu     sync.Mutex
@@ -29,7 +29,9 @@ func takedownsElsewhere(ctx context.Context, cluster *config.Cluster, others she
 			}
 		})
 	}
-	marked, _ := shelf.Each(ctx, others, func(ctx context.Context, s *shelf.Shelf) (config.Takedowns, error) { return claim.Takedowns(ctx, s) })
+	marked, _ := reader.Each(ctx, others, func(ctx context.Context, s *reader.Reader) (config.Takedowns, error) {
+		return ownership.Takedowns(ctx, s)
+	})
 	for _, some := range marked {
 		add(some)
 	}

@@ -13,12 +13,12 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // Finding is one object that is missing or damaged.
@@ -75,21 +75,21 @@ func (r Report) Summary(ch *config.Channel) string {
 
 // Credentials is how an operator proves who asks, and for which cluster.
 type Credentials interface {
-	shelf.Credentials
+	reader.Credentials
 	ClusterID() string
 }
 
 // Verifier reads every byte of a region's archive. It may run while packagers record and delete.
 type Verifier struct {
-	cluster   *config.Cluster
-	creds     Credentials
-	store     blob.Store
-	claim     claim.Claim // zero if nobody has claimed the archive
-	own       *shelf.Shelf
-	others    shelf.Set
-	floors    *floors
-	repair    bool
-	takedowns config.Takedowns // that the archive, a store or another region knows of
+	cluster       *config.Cluster
+	creds         Credentials
+	store         blob.Store
+	claim         ownership.Claim // zero if nobody has claimed the archive
+	own           *reader.Reader
+	others        reader.Set
+	lowWatermarks *lowWatermarks
+	repair        bool
+	takedowns     config.Takedowns // that the archive, a store or another region knows of
 }
 
 // NewVerifier returns a Verifier, unless the archive is somebody else's. Without repair it writes nothing.
@@ -98,22 +98,22 @@ func NewVerifier(ctx context.Context, cluster *config.Cluster, region config.Reg
 	if err != nil && (repair || !errors.Is(err, errUnclaimed)) {
 		return nil, err
 	}
-	own := &shelf.Shelf{Reader: store, Region: region.Name}
+	own := &reader.Reader{Reader: store, Region: region.Name}
 	if err != nil && !slices.ContainsFunc(cluster.Channels, func(ch *config.Channel) bool {
 		_, found, err := own.Last(ctx, object.Indexes(ch), object.MaxSlot)
 		return found || err != nil
 	}) {
 		return nil, fmt.Errorf("it is empty, as when a disk is not mounted: %w", err)
 	}
-	takedowns, err := claim.Takedowns(ctx, store)
+	takedowns, err := ownership.Takedowns(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	others := shelf.Others(cluster, region.Name, "", creds)
+	others := reader.Others(cluster, region.Name, "", creds)
 	takedowns = takedowns.With(takedownsElsewhere(ctx, cluster, others, creds)...)
 	return &Verifier{
 		takedowns: takedowns, cluster: cluster, creds: creds, store: store, claim: c, repair: repair,
-		own: own, others: others, floors: &floors{cluster: cluster, creds: creds},
+		own: own, others: others, lowWatermarks: &lowWatermarks{cluster: cluster, creds: creds},
 	}, nil
 }
 
@@ -122,7 +122,7 @@ type audit struct {
 	*Verifier
 	Report
 	ch         *config.Channel
-	peers      shelf.Set // the other regions that answer
+	peers      reader.Set // the other regions that answer
 	checked    map[outcome.InitName]bool
 	oldestInit map[int]outcome.Digest // by track
 	inHold     bool                   // the span in hand is held, behind the retention
@@ -143,7 +143,7 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 	due := a.dueEnd(ctx) // first, so that recording has all the time that verifying takes
 	newest, found, err := v.own.Last(ctx, object.Indexes(ch), object.MaxSlot)
 	for found && err == nil && a.To <= newest {
-		if err = a.next(ctx, newest); errors.Is(err, shelf.ErrExpired) { // retention has overtaken the check
+		if err = a.next(ctx, newest); errors.Is(err, reader.ErrExpired) { // retention has overtaken the check
 			if oldest, err = v.own.Oldest(ctx, ch); err == nil {
 				a.From, a.To = oldest, oldest
 			}
@@ -166,7 +166,7 @@ func (a *audit) next(ctx context.Context, newest timeline.Slot) error {
 	from := a.To
 	x, problem := a.own.IndexFrom(ctx, a.ch, from)
 	var obstacle error
-	if shelf.NeedsRewrite(problem) {
+	if reader.NeedsRewrite(problem) {
 		x, obstacle = a.recoverIndex(ctx, from)
 	} else if problem != nil {
 		return problem
@@ -192,7 +192,7 @@ func (a *audit) following(ctx context.Context, hole, newest timeline.Slot) (time
 		return hole + 1, nil
 	}
 	next, err := a.own.Following(ctx, a.ch, hole)
-	theirs, silent := shelf.Each(ctx, a.peers, func(ctx context.Context, s *shelf.Shelf) (timeline.Slot, error) {
+	theirs, silent := reader.Each(ctx, a.peers, func(ctx context.Context, s *reader.Reader) (timeline.Slot, error) {
 		return s.Following(ctx, a.ch, hole)
 	})
 	if silent != nil {
@@ -234,7 +234,7 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 		a.checked[name] = true
 		_, problem := a.own.Init(ctx, a.ch, track, digest)
 		if errors.Is(problem, blob.ErrNotFound) && !t.Names(digest) && a.From > a.ch.First {
-			if _, elsewhere := a.peers.Init(ctx, a.ch, track, digest); shelf.Lacking(elsewhere) {
+			if _, elsewhere := a.peers.Init(ctx, a.ch, track, digest); reader.Lacking(elsewhere) {
 				continue // the track's first went with history that has been let go
 			}
 		}
@@ -252,7 +252,7 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 			a.Lost++
 		}
 	}
-	if problem = a.explain(ctx, x.From, problem); a.belowMark && errors.Is(problem, shelf.ErrExpired) {
+	if problem = a.explain(ctx, x.From, problem); a.belowMark && errors.Is(problem, reader.ErrExpired) {
 		return nil
 	}
 	a.Bytes += t.Size
@@ -295,7 +295,7 @@ func (a *audit) readTrack(ctx context.Context, key string, t object.Track) (fill
 // judge counts an object that was read with the given result, and repairs it if that is allowed.
 func (a *audit) judge(key string, problem error, repair func() error) error {
 	a.Objects++
-	if !shelf.NeedsRewrite(problem) {
+	if !reader.NeedsRewrite(problem) {
 		return problem
 	}
 	finding := Finding{Key: key, Problem: problem.Error()}

@@ -11,7 +11,7 @@ import (
 
 const maxErrorBytes = 64 << 10
 
-// strictGets mends two answers to a ranged GET that the S3 library misreads. It takes any 404 for a missing
+// strictGets repairs two answers to a ranged GET that the S3 library misreads. It takes any 404 for a missing
 // object, also a proxy's whose server is down. And it takes a whole object for the range that was asked for.
 type strictGets struct{ inner http.RoundTripper }
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // oddBucket is a server of one object that knows no aws-chunked uploads, and wants a length with each.

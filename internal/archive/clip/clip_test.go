@@ -16,12 +16,12 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/pmp4"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
-	"lockstep/internal/standin/picture"
+	"lockstep/internal/plan/config"
 	"lockstep/test/openbug"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // batch is how many spans one call deletes, so that recording is not held up.
@@ -64,7 +64,7 @@ func Reach(ch *config.Channel, span int64, retention time.Duration, present time
 //
 // It asks leave before the mark and before each span, but never within one, which would leave half of it.
 func Below(ctx context.Context, store blob.Store, ch *config.Channel, cutoff timeline.Slot, held object.Held, head *object.Index, leave Leave) (Deleted, error) {
-	own, mark := &shelf.Shelf{Reader: store}, ch.End
+	own, mark := &reader.Reader{Reader: store}, ch.End
 	if allOver := head.To >= ch.End && cutoff >= ch.End; !allOver {
 		var err error
 		if mark, _, err = own.Last(ctx, object.Indexes(ch), max(min(cutoff, head.From), 0)); err != nil || mark <= ch.First {
@@ -154,7 +154,7 @@ func (d *Deleted) strays(ctx context.Context, store blob.Store, ch *config.Chann
 }
 
 // unheld returns, newest first, a batch of the indexes below mark that cover no held slot.
-func unheld(ctx context.Context, own *shelf.Shelf, ch *config.Channel, mark timeline.Slot, held object.Held) (free []timeline.Slot, err error) {
+func unheld(ctx context.Context, own *reader.Reader, ch *config.Channel, mark timeline.Slot, held object.Held) (free []timeline.Slot, err error) {
 	for atMost := mark - 1; len(free) < batch; {
 		page, err := own.Slots(ctx, object.Indexes(ch), atMost, batch)
 		if err != nil {
@@ -182,13 +182,13 @@ func unheld(ctx context.Context, own *shelf.Shelf, ch *config.Channel, mark time
 
 // reachesHold reports whether the index at from, the newest up to atMost, covers a held slot. Only a run
 // of gaps can, and only the one just before a hold need be read.
-func reachesHold(ctx context.Context, own *shelf.Shelf, ch *config.Channel, from, atMost timeline.Slot, held object.Held) (bool, error) {
+func reachesHold(ctx context.Context, own *reader.Reader, ch *config.Channel, from, atMost timeline.Slot, held object.Held) (bool, error) {
 	if len(held.Within(from, atMost+2)) == 0 {
 		return false, nil
 	}
 	x, err := own.IndexAt(ctx, ch, from)
-	if shelf.NeedsRewrite(err) {
-		return !shelf.IsHarm(err), nil // one that is only unreadable may
+	if reader.NeedsRewrite(err) {
+		return !reader.IsHarm(err), nil // one that is only unreadable may
 	}
 	return err == nil && len(held.Within(x.From, x.To)) > 0, err
 }
@@ -212,7 +212,7 @@ func deleteSpan(ctx context.Context, store blob.Store, ch *config.Channel, from,
 
 // unmarkEmptied takes off the marks that deleteSpan has left below a slot, once nothing is there but what is held.
 func unmarkEmptied(ctx context.Context, store blob.Store, ch *config.Channel, below timeline.Slot, span int64, held object.Held) error {
-	marked, err := (&shelf.Shelf{Reader: store}).Slots(ctx, object.Emptied(ch), below-1, blob.MaxList)
+	marked, err := (&reader.Reader{Reader: store}).Slots(ctx, object.Emptied(ch), below-1, blob.MaxList)
 	for _, from := range marked {
 		if err == nil && len(held.Within(from, object.SpanEnd(ch, span, from, 1))) == 0 {
 			err = store.Delete(ctx, object.Emptied(ch).Key(from))
@@ -227,7 +227,7 @@ func Mark(ctx context.Context, store blob.Store, ch *config.Channel, below timel
 	if err := putMark(ctx, store, marks.Key(below)); err != nil {
 		return err
 	}
-	older, err := (&shelf.Shelf{Reader: store}).Slots(ctx, marks, below-1, batch)
+	older, err := (&reader.Reader{Reader: store}).Slots(ctx, marks, below-1, batch)
 	for _, slot := range older {
 		err = errors.Join(err, store.Delete(ctx, marks.Key(slot)))
 	}

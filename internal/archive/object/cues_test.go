@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 func TestCuesAreKeptAndRebuiltFromTrackObjects(t *testing.T) {

@@ -2,8 +2,8 @@ package object
 
 import (
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // Held is the slots that holds keep. An archive deletes whole spans, so it keeps whole spans.

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // MaxSlot is the highest slot that a name can hold.

@@ -13,9 +13,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"pgregory.net/rapid"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 func segment(track int, n timeline.Slot) []byte {
@@ -115,7 +115,7 @@ func seal(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(b, xxh3.Hash(b))
 }
 
-// A repair must not "mend" what a newer release wrote.
+// A repair must not "repair" what a newer release wrote.
 func TestALaterVersionIsRefusedAndIsNotDamage(t *testing.T) {
 	b := sample.Encode()
 	b[13] = newestVersion + 1

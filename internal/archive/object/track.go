@@ -8,8 +8,8 @@ import (
 	"io"
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // Track is the layout of a track object: the index of that track alone, then its segments in order.

@@ -12,10 +12,10 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -38,14 +38,14 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 	all, began := r.others().After(r.own), timeline.Mono()
 	asking, cancel := context.WithTimeout(ctx, markWithin)
 	defer cancel()
-	mark := func(ctx context.Context, s *shelf.Shelf) (timeline.Slot, error) { return s.Oldest(ctx, ch) }
+	mark := func(ctx context.Context, s *reader.Reader) (timeline.Slot, error) { return s.Oldest(ctx, ch) }
 	var marks map[string]timeline.Slot
 	marked := make(chan struct{})
 	go func() {
 		defer close(marked)
-		marks, _ = shelf.Each(asking, all, mark) // a silent region shows no expiry
+		marks, _ = reader.Each(asking, all, mark) // a silent region shows no expiry
 	}()
-	oldest, err := shelf.First(ctx, all, mark)
+	oldest, err := reader.First(ctx, all, mark)
 	if err != nil {
 		doubted.Set(from, to, struct{}{})
 		return nil, doubted, err
@@ -66,9 +66,9 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 			start, end := slot, object.SpanEnd(ch, r.span, slot, 1)
 			slot = end
 			probes.Go(func() error {
-				_, err := shelf.First(ctx, all, func(ctx context.Context, s *shelf.Shelf) (struct{}, error) {
+				_, err := reader.First(ctx, all, func(ctx context.Context, s *reader.Reader) (struct{}, error) {
 					err := shows(ctx, s, ch, start)
-					if s == r.own && shelf.Lacking(err) {
+					if s == r.own && reader.Lacking(err) {
 						lacksSome.Store(true)
 					} else if s == r.own && err == nil {
 						showsSome.Store(true)
@@ -77,11 +77,11 @@ func (r *Reader) Deleted(ctx context.Context, ch *config.Channel, from, to timel
 				})
 				mu.Lock()
 				defer mu.Unlock()
-				if errors.Is(err, shelf.ErrExpired) {
+				if errors.Is(err, reader.ErrExpired) {
 					deleted.Set(start, end, struct{}{})
-				} else if start >= firstMark && err != nil && !shelf.Lacking(err) {
+				} else if start >= firstMark && err != nil && !reader.Lacking(err) {
 					unread.Set(start, end, struct{}{})
-				} else if errors.Is(err, shelf.ErrNotArchived) || err != nil && !shelf.Lacking(err) {
+				} else if errors.Is(err, reader.ErrNotArchived) || err != nil && !reader.Lacking(err) {
 					doubted.Set(start, end, struct{}{})
 				}
 				return nil
@@ -131,8 +131,8 @@ func (r *Reader) showsSooner(ctx context.Context, ch *config.Channel, from, to t
 	}
 }
 
-// shows returns nil if a shelf has the span at from.
-func shows(ctx context.Context, s *shelf.Shelf, ch *config.Channel, from timeline.Slot) error {
+// shows returns nil if a reader has the span at from.
+func shows(ctx context.Context, s *reader.Reader, ch *config.Channel, from timeline.Slot) error {
 	x, err := s.IndexOver(ctx, ch, from, from)
 	if err != nil || x.Blank() {
 		return err
@@ -150,14 +150,14 @@ func shows(ctx context.Context, s *shelf.Shelf, ch *config.Channel, from timelin
 	return err
 }
 
-func hasTrack(ctx context.Context, s *shelf.Shelf, ch *config.Channel, x *object.Index, track int) error {
+func hasTrack(ctx context.Context, s *reader.Reader, ch *config.Channel, x *object.Index, track int) error {
 	_, err := blob.Read(ctx, s, object.TrackKey(ch, track, x.From, x.To), 0, 1)
 	return err
 }
 
-// hasMedia returns nil if a shelf has a span's objects. One stands for all, unless only some may have come back.
-// Its two reads go at once, so that a shelf that gives its mark within markWithin shows a whole span in three times that.
-func hasMedia(ctx context.Context, s *shelf.Shelf, ch *config.Channel, x *object.Index) error {
+// hasMedia returns nil if a reader has a span's objects. One stands for all, unless only some may have come back.
+// Its two reads go at once, so that a reader that gives its mark within markWithin shows a whole span in three times that.
+func hasMedia(ctx context.Context, s *reader.Reader, ch *config.Channel, x *object.Index) error {
 	var first errgroup.Group
 	first.Go(func() error { return hasTrack(ctx, s, ch, x, 0) })
 	emptied, err := s.Emptied(ctx, ch, x.From)

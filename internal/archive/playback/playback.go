@@ -12,12 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/mend"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/repair"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // ErrGap is the answer for a slot that has no segment.
@@ -49,15 +49,15 @@ type cachedIndex struct {
 type Reader struct {
 	Stats struct{ Remote, Damaged atomic.Uint64 } // reads
 
-	own     *shelf.Shelf
-	others  func() shelf.Set
-	harmed  func(mend.Harm)
+	own     *reader.Reader
+	others  func() reader.Set
+	harmed  func(repair.Harm)
 	span    int64
 	indexes *lru.Cache[cacheKey, cachedIndex]
 }
 
 // NewReader returns a Reader that tells harmed of what another region delivered and its own lacks.
-func NewReader(own *shelf.Shelf, others func() shelf.Set, span int64, harmed func(mend.Harm)) *Reader {
+func NewReader(own *reader.Reader, others func() reader.Set, span int64, harmed func(repair.Harm)) *Reader {
 	indexes, _ := lru.New[cacheKey, cachedIndex](int(max(cachedSlots/span, 2*readAhead))) // fails only for a size below 1
 	return &Reader{own: own, others: others, harmed: harmed, span: span, indexes: indexes}
 }
@@ -120,14 +120,14 @@ func (r *Reader) Segment(ctx context.Context, ch *config.Channel, track int, slo
 	if !ok {
 		return nil, ErrGap
 	}
-	return readAnywhere(ctx, r, mend.Harm{Channel: ch, Slot: x.From, Track: track}, func(ctx context.Context, s *shelf.Shelf) ([]byte, error) {
+	return readAnywhere(ctx, r, repair.Harm{Channel: ch, Slot: x.From, Track: track}, func(ctx context.Context, s *reader.Reader) ([]byte, error) {
 		return s.Segment(ctx, ch, x, track, seg)
 	})
 }
 
 // Init returns an init segment, checked against its digest.
 func (r *Reader) Init(ctx context.Context, ch *config.Channel, name outcome.InitName) ([]byte, error) {
-	return readAnywhere(ctx, r, mend.Harm{Channel: ch, Init: &name}, func(ctx context.Context, s *shelf.Shelf) ([]byte, error) {
+	return readAnywhere(ctx, r, repair.Harm{Channel: ch, Init: &name}, func(ctx context.Context, s *reader.Reader) ([]byte, error) {
 		return s.Init(ctx, ch, name.Track, name.Digest)
 	})
 }
@@ -146,13 +146,13 @@ func (r *Reader) cached(ch *config.Channel, slot timeline.Slot) *object.Index {
 // index returns the index that covers a slot.
 func (r *Reader) index(ctx context.Context, ch *config.Channel, slot timeline.Slot) (*object.Index, error) {
 	if slot < ch.First || slot >= object.MaxSlot {
-		return nil, shelf.ErrNotArchived
+		return nil, reader.ErrNotArchived
 	}
 	if x := r.cached(ch, slot); x != nil {
 		return x, nil
 	}
 	key := r.keyOf(ch, slot)
-	x, err := readAnywhere(ctx, r, mend.Harm{Channel: ch, Slot: key.span, Track: -1}, func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
+	x, err := readAnywhere(ctx, r, repair.Harm{Channel: ch, Slot: key.span, Track: -1}, func(ctx context.Context, s *reader.Reader) (*object.Index, error) {
 		return s.IndexOver(ctx, ch, slot, key.span)
 	})
 	if err != nil {
@@ -163,16 +163,16 @@ func (r *Reader) index(ctx context.Context, ch *config.Channel, slot timeline.Sl
 }
 
 // readAnywhere reads an object from this region or else another, and notes what it meets.
-func readAnywhere[T any](ctx context.Context, r *Reader, what mend.Harm, read func(context.Context, *shelf.Shelf) (T, error)) (T, error) {
+func readAnywhere[T any](ctx context.Context, r *Reader, what repair.Harm, read func(context.Context, *reader.Reader) (T, error)) (T, error) {
 	var harmed atomic.Bool
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	answer, err := shelf.First(ctx, r.others().After(r.own), func(ctx context.Context, s *shelf.Shelf) (T, error) {
+	answer, err := reader.First(ctx, r.others().After(r.own), func(ctx context.Context, s *reader.Reader) (T, error) {
 		answer, err := read(ctx, s)
 		switch {
-		case s == r.own && ctx.Value(nearby{}) != nil && shelf.Lacking(err):
+		case s == r.own && ctx.Value(nearby{}) != nil && reader.Lacking(err):
 			giveUp(ErrNotHere)
-		case s == r.own && shelf.NeedsRewrite(err):
+		case s == r.own && reader.NeedsRewrite(err):
 			if harmed.Store(true); !errors.Is(err, blob.ErrNotFound) {
 				r.Stats.Damaged.Add(1)
 			}
@@ -184,7 +184,7 @@ func readAnywhere[T any](ctx context.Context, r *Reader, what mend.Harm, read fu
 	if err != nil && errors.Is(context.Cause(ctx), ErrNotHere) {
 		return answer, ErrNotHere
 	}
-	if harmed.Load() && (err == nil || errors.Is(err, shelf.ErrNoWholeCopy)) {
+	if harmed.Load() && (err == nil || errors.Is(err, reader.ErrNoWholeCopy)) {
 		r.harmed(what)
 	}
 	return answer, err

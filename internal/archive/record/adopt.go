@@ -10,7 +10,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/reader"
 )
 
 // Prior is what a caller knows of a span's objects before it asks for them to be archived.
@@ -47,7 +47,7 @@ func (w *Writer) ensure(ctx context.Context, key string, lookFirst bool, check f
 		found = check()
 	}
 	switch {
-	case shelf.NeedsRewrite(found):
+	case reader.NeedsRewrite(found):
 		return w.written(key, write(w.Store.Replace))
 	case found != nil:
 		return false, found

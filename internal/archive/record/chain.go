@@ -5,12 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // Chain is how far one channel is archived. Its Recorder moves the end, and may leave holes behind
-// it; a mender fills those, and checks what others wrote. The stores are told only of what lies below all three.
+// it; a repairer fills those, and checks what others wrote. The stores are told only of what lies below all three.
 type Chain struct {
 	writer *Writer
 	known  atomic.Pointer[Extent] // nil until it has been read from the archive
@@ -71,7 +71,7 @@ func (c *Chain) take(ch *config.Channel, end, filled timeline.Slot) {
 	c.known.Store(&next)
 }
 
-// Check says that a mender has looked at an Extent, and that nothing below a slot is left to check.
+// Check says that a repairer has looked at an Extent, and that nothing below a slot is left to check.
 func (c *Chain) Check(over Extent, below timeline.Slot) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -112,7 +112,7 @@ func (c *Chain) Skip(ctx context.Context, ch *config.Channel, from timeline.Slot
 	return c.note(ctx, ch, min(from, c.known.Load().Filled))
 }
 
-// Fill says that a mender has gone over an Extent, and that nothing below a slot is left to get.
+// Fill says that a repairer has gone over an Extent, and that nothing below a slot is left to get.
 func (c *Chain) Fill(ctx context.Context, ch *config.Channel, over Extent, below timeline.Slot) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

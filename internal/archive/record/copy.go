@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/base/hedge"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // regionCopy reads a track's segments, in order, from other regions. It streams the rest of the
 // object, to spare a round trip for each segment, and changes region where a stream fails.
 type regionCopy struct {
-	others shelf.Set
+	others reader.Set
 	ch     *config.Channel
 	index  *object.Index
 	track  int
@@ -29,7 +29,7 @@ func (c *regionCopy) next(ctx context.Context, seg object.Segment) ([]byte, erro
 		}
 		c.stream = nil
 	}
-	opened, err := shelf.First(ctx, c.others, func(attempt context.Context, s *shelf.Shelf) (*stream, error) {
+	opened, err := reader.First(ctx, c.others, func(attempt context.Context, s *reader.Reader) (*stream, error) {
 		return c.open(ctx, attempt, s, seg)
 	})
 	if err != nil {
@@ -41,7 +41,7 @@ func (c *regionCopy) next(ctx context.Context, seg object.Segment) ([]byte, erro
 
 // open starts a stream at a segment. The stream outlives the attempt, whose deadline applies only to
 // that segment. One that loses its race ends with ctx.
-func (c *regionCopy) open(ctx, attempt context.Context, s *shelf.Shelf, seg object.Segment) (*stream, error) {
+func (c *regionCopy) open(ctx, attempt context.Context, s *reader.Reader, seg object.Segment) (*stream, error) {
 	streaming, stop := context.WithCancel(ctx)
 	defer context.AfterFunc(attempt, stop)()
 	key := object.TrackKey(c.ch, c.track, c.index.From, c.index.To)

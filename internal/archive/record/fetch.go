@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
 )
 
 // storeCopy reads a span's segments from the stores, track after track. A request costs more than a

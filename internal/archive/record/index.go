@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // FindIndex returns an index over a slot for which this archive has none: one made from its own track
@@ -24,7 +24,7 @@ func (w *Writer) FindIndex(ctx context.Context, ch *config.Channel, slot timelin
 	}
 	// Without the index before it, a run of gaps might be cut otherwise than in a region that is silent.
 	var last *object.Index
-	cutIsKnown := slot == ch.First || shelf.Lacking(elsewhere)
+	cutIsKnown := slot == ch.First || reader.Lacking(elsewhere)
 	if slot > ch.First {
 		before, err := w.Own.IndexOver(ctx, ch, slot-1, object.SpanStart(ch, w.Span, slot-1))
 		if err == nil {
@@ -40,7 +40,7 @@ func (w *Writer) FindIndex(ctx context.Context, ch *config.Channel, slot timelin
 
 // Contradiction returns an error if the stores still know an index's slots, and decided otherwise.
 func (w *Writer) Contradiction(ch *config.Channel, x *object.Index) error {
-	from := max(x.From, w.Live.Floor(ch))
+	from := max(x.From, w.Live.LowWatermark(ch))
 	if from >= x.To {
 		return nil
 	}
@@ -53,7 +53,7 @@ func (w *Writer) Contradiction(ch *config.Channel, x *object.Index) error {
 
 // borrow returns another region's index over a slot, less any gaps before from.
 func (w *Writer) borrow(ctx context.Context, ch *config.Channel, from, slot timeline.Slot) (*object.Index, error) {
-	return shelf.First(ctx, w.Others(), func(ctx context.Context, s *shelf.Shelf) (*object.Index, error) {
+	return reader.First(ctx, w.Others(), func(ctx context.Context, s *reader.Reader) (*object.Index, error) {
 		x, err := s.IndexOver(ctx, ch, slot, object.SpanStart(ch, w.Span, slot))
 		if err != nil {
 			return nil, err
@@ -64,7 +64,7 @@ func (w *Writer) borrow(ctx context.Context, ch *config.Channel, from, slot time
 
 func (w *Writer) checkSpan(ch *config.Channel, x *object.Index) error {
 	if x.Span != ch.Slots(w.Span) {
-		return fmt.Errorf("%w: it was written in spans of %d slots, not %d; set the span back", shelf.ErrForeign, x.Span, ch.Slots(w.Span))
+		return fmt.Errorf("%w: it was written in spans of %d slots, not %d; set the span back", reader.ErrForeign, x.Span, ch.Slots(w.Span))
 	}
 	return nil
 }

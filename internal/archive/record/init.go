@@ -7,9 +7,9 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // EnsureInits archives the init segments that a track of a span needs. Without lookAgain it trusts
@@ -22,7 +22,7 @@ func (w *Writer) EnsureInits(ctx context.Context, ch *config.Channel, track int,
 			continue
 		}
 		_, err := w.CheckInit(ctx, ch, track, digest)
-		if lostEarly := !t.Names(digest) && errors.As(err, new(Unobtainable)) && w.Live.Floor(ch) > ch.First; err != nil && !lostEarly {
+		if lostEarly := !t.Names(digest) && errors.As(err, new(Unobtainable)) && w.Live.LowWatermark(ch) > ch.First; err != nil && !lostEarly {
 			return err
 		}
 	}
@@ -36,7 +36,7 @@ func (w *Writer) CheckInit(ctx context.Context, ch *config.Channel, track int, d
 	defer cancel()
 	key := object.InitKey(ch, track, digest)
 	_, err = w.Own.Init(reading, ch, track, digest)
-	if wrote = shelf.NeedsRewrite(err); wrote {
+	if wrote = reader.NeedsRewrite(err); wrote {
 		var init []byte
 		if init, err = w.findInit(reading, ch, track, digest); err != nil {
 			return false, Unobtainable{fmt.Errorf("%s: %w", key, err)}
@@ -58,7 +58,7 @@ func (w *Writer) findInit(ctx context.Context, ch *config.Channel, track int, di
 	live, proved := w.Live.Init(ch, outcome.InitName{Track: track, Digest: digest}), true
 	if digest.IsZero() && live != nil {
 		fits, known := w.Own.FitsFirstInit(ctx, ch, track)
-		if proved = known || w.Live.Floor(ch) == ch.First; known && !fits(live) {
+		if proved = known || w.Live.LowWatermark(ch) == ch.First; known && !fits(live) {
 			live = nil
 		}
 	}
@@ -66,7 +66,7 @@ func (w *Writer) findInit(ctx context.Context, ch *config.Channel, track int, di
 		return live, nil
 	}
 	init, err := w.Others().InitFor(ctx, w.Own, ch, track, digest)
-	if shelf.Lacking(err) && live != nil {
+	if reader.Lacking(err) && live != nil {
 		return live, nil
 	}
 	return init, err

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/protocol/wire"
 )
 
 const (

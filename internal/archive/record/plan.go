@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // decided returns the outcomes of [from, to), or false if they are not all known.

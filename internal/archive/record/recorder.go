@@ -8,9 +8,9 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 )
 
 // Recorder extends one channel's chain as its slots are decided. It keeps to the present: what the
-// stores have freed, or nobody delivers, it leaves to a mender. One goroutine takes its turns.
+// stores have freed, or nobody delivers, it leaves to a repairer. One goroutine takes its turns.
 type Recorder struct {
 	Chain
 	wait time.Duration // from a span being settled to writing it
@@ -65,7 +65,7 @@ func (r *Recorder) Turn(ctx context.Context, ch *config.Channel) (more bool, err
 		}
 	}
 	if more, err = r.step(ctx, ch); err != nil {
-		r.current = false // the other home may get further meanwhile
+		r.current = false // the other owner may get further meanwhile
 		r.tries++
 	}
 	r.hurrying = r.hurrying && more
@@ -77,8 +77,8 @@ func (r *Recorder) step(ctx context.Context, ch *config.Channel) (more bool, err
 	if from >= ch.End {
 		return false, r.noteEnd(ctx, ch)
 	}
-	if floor := min(w.Live.Floor(ch), ch.End); from < floor {
-		return true, r.leap(ctx, ch, from, floor)
+	if lowWatermark := min(w.Live.LowWatermark(ch), ch.End); from < lowWatermark {
+		return true, r.leap(ctx, ch, from, lowWatermark)
 	}
 	x, err := plan(ch, w.Span, from, r.head, w.Live.Rows)
 	switch {
@@ -118,12 +118,12 @@ func (r *Recorder) hasWaited(ch *config.Channel, x *object.Index) bool {
 	return overdue
 }
 
-// leap takes the chain to the stores' floor. Where a run of gaps is cut depends on the index before it,
+// leap takes the chain to the stores' low watermark. Where a run of gaps is cut depends on the index before it,
 // so it copies the one that ends there. While a region that may have it is silent, it leaps to the next
-// media instead, and leaves the gaps to the mender too.
-func (r *Recorder) leap(ctx context.Context, ch *config.Channel, from, floor timeline.Slot) error {
+// media instead, and leaves the gaps to the repairer too.
+func (r *Recorder) leap(ctx context.Context, ch *config.Channel, from, lowWatermark timeline.Slot) error {
 	w := r.writer
-	x, lacking := w.borrow(ctx, ch, from, floor-1)
+	x, lacking := w.borrow(ctx, ch, from, lowWatermark-1)
 	if lacking == nil && x.From == from {
 		return r.write(ctx, ch, x, true)
 	}
@@ -133,13 +133,13 @@ func (r *Recorder) leap(ctx context.Context, ch *config.Channel, from, floor tim
 	if lacking == nil && x.From > from {
 		return r.write(ctx, ch, x, true)
 	}
-	if silent := lacking != nil && !shelf.Lacking(lacking); silent {
+	if silent := lacking != nil && !reader.Lacking(lacking); silent {
 		var found bool
-		if floor, found = nextMedia(ch, w.Span, floor, w.Live.Rows); !found {
+		if lowWatermark, found = nextMedia(ch, w.Span, lowWatermark, w.Live.Rows); !found {
 			return fmt.Errorf("the stores have freed slot %d: %w", from, lacking)
 		}
 	}
-	r.extend(floor)
+	r.extend(lowWatermark)
 	return nil
 }
 
@@ -171,7 +171,7 @@ func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 		if !mayPass || r.tries < triesBeforeHole {
 			return cause
 		}
-		expired = expired || ch.End != config.Forever && errors.Is(cause, shelf.ErrExpired)
+		expired = expired || ch.End != config.Forever && errors.Is(cause, reader.ErrExpired)
 		return r.Skip(ctx, ch, x.From)
 	}
 	prior := Absent
@@ -185,7 +185,7 @@ func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 		if err := w.MarkEmptied(ctx, ch, x.From); err != nil {
 			return err
 		}
-		// Inside a hold, any index but the last is proof that its objects were kept. A mender writes it if they turn up.
+		// Inside a hold, any index but the last is proof that its objects were kept. A repairer writes it if they turn up.
 		if x.To < ch.End && object.HeldBy(ch, w.Span, ch.Holds).At(x.From) != nil {
 			r.extend(x.To) // the tries still count, since a failure would resume from before this span
 			return nil
@@ -213,7 +213,7 @@ func (r *Recorder) resume(ctx context.Context, ch *config.Channel) error {
 	}
 	var head *object.Index
 	if found {
-		if head, err = w.Own.IndexAt(ctx, ch, from); shelf.NeedsRewrite(err) {
+		if head, err = w.Own.IndexAt(ctx, ch, from); reader.NeedsRewrite(err) {
 			head, err = r.restore(ctx, ch, from)
 		}
 		if err != nil {

@@ -8,7 +8,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // supply writes the track objects of one span, in order, from wherever their segments are whole.
@@ -63,7 +63,7 @@ func (s *supply) write(ctx context.Context, put blob.PutFunc, track int, reuse b
 func (s *supply) fetch(ctx context.Context, stored *storeCopy, copied *regionCopy, seg object.Segment) (b []byte, err error) {
 	var storeErr error
 	fromStores := func() bool {
-		if storeErr != nil || seg.Slot < s.Live.Floor(s.ch) {
+		if storeErr != nil || seg.Slot < s.Live.LowWatermark(s.ch) {
 			return false
 		}
 		b, storeErr = stored.next(ctx, copied.track, seg)

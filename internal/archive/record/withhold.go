@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 var errOvertaken = errors.New("a takedown came while the object was being written")

@@ -4,7 +4,7 @@
 // written only after the objects that it refers to are durable, so the newest alone is all that a
 // packager needs in order to resume. The one exception is noted in the archive beforehand: where
 // recording must go on past something that it cannot get, the chain is marked as having holes from
-// there (see Chain), and package mend fills them. A restore keeps no such order, so the stores are
+// there (see Chain), and package repair fills them. A restore keeps no such order, so the stores are
 // told of nothing that a packager has not written or checked itself.
 package record
 
@@ -19,14 +19,14 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/claim"
 	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/shelf"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
 )
 
 // StallTimeout ends a write that has not moved on by one segment for this long.
@@ -34,10 +34,10 @@ const StallTimeout = blob.WriteTimeout
 
 // Live is what the packager knows from the stores. It is called from many goroutines.
 type Live interface {
-	// Rows returns the outcomes of [from, to), or false unless all are decided and none is below Floor.
+	// Rows returns the outcomes of [from, to), or false unless all are decided and none is below Low watermark.
 	Rows(ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, bool)
-	// Floor returns the slot below which only archives know the outcomes.
-	Floor(ch *config.Channel) timeline.Slot
+	// LowWatermark returns the slot below which only archives know the outcomes.
+	LowWatermark(ch *config.Channel) timeline.Slot
 	// Init returns an init segment, or nil. The zero digest stands for the track's first.
 	Init(ch *config.Channel, name outcome.InitName) []byte
 	// Segments fetches a segments.Run at the lowest priority: its first at least, and maybe not all.
@@ -51,9 +51,9 @@ type Stats struct{ Objects, Bytes, CopiedBytes atomic.Uint64 }
 // safe for concurrent use, and two that write the same span at once do no harm.
 type Writer struct {
 	Store  blob.Store
-	Own    *shelf.Shelf // reads Store
-	Claim  claim.Claim
-	Others func() shelf.Set
+	Own    *reader.Reader // reads Store
+	Claim  ownership.Claim
+	Others func() reader.Set
 	Span   int64
 	Live   Live
 	Pace   *Pace

@@ -10,7 +10,7 @@ import (
 
 // Form is what a keyframe's headers say of the pictures from there on.
 type Form struct {
-	Look
+	VideoFormat
 	Frame  time.Duration // how long one lasts, or 0 if that is not stated
 	Fields bool          // they may be interlaced
 
@@ -46,7 +46,7 @@ func (u Unit) Form() (Form, bool) {
 }
 
 func h264Form(s h264.SPS) Form {
-	f := formOf(h264Look(s), s.FPS(), !s.FrameMbsOnlyFlag || s.VUI != nil && s.VUI.PicStructPresentFlag)
+	f := formOf(h264VideoFormat(s), s.FPS(), !s.FrameMbsOnlyFlag || s.VUI != nil && s.VUI.PicStructPresentFlag)
 	if !s.FrameMbsOnlyFlag {
 		f.fieldFlagAfter = int(s.Log2MaxFrameNumMinus4) + 4
 	}
@@ -55,7 +55,7 @@ func h264Form(s h264.SPS) Form {
 }
 
 func hevcForm(s h265.SPS) Form {
-	f := formOf(hevcLook(s), s.FPS(), s.VUI != nil && s.VUI.FrameFieldInfoPresentFlag)
+	f := formOf(hevcVideoFormat(s), s.FPS(), s.VUI != nil && s.VUI.FrameFieldInfoPresentFlag)
 	f.numbering = numbering{order: Order{Bits: int(s.Log2MaxPicOrderCntLsbMinus4) + 4, Stride: 1}, structure: f.Fields}
 	return f
 }
@@ -66,14 +66,14 @@ func mpeg2Form(header, picture []byte) Form {
 	if _, e, _ := bytes.Cut(picture, []byte{0, 0, 1, 0xb5}); len(e) >= 6 && e[0]>>4 == 1 {
 		rate, fields = rate*float64(e[5]>>5&3+1)/float64(e[5]&31+1), e[1]&8 == 0
 	}
-	f := formOf(mpeg2Look(header, picture), rate, fields)
+	f := formOf(mpeg2VideoFormat(header, picture), rate, fields)
 	f.numbering.order = Order{Bits: 10, Stride: 1, Strict: true}
 	return f
 }
 
 // formOf passes over a rate that no feed has, since some encoders state their clock's there.
-func formOf(look Look, rate float64, fields bool) Form {
-	f := Form{Look: look, Fields: fields}
+func formOf(videoFormat VideoFormat, rate float64, fields bool) Form {
+	f := Form{VideoFormat: videoFormat, Fields: fields}
 	if 1 <= rate && rate <= 120 {
 		f.Frame = time.Duration(float64(time.Second) / rate)
 	}

@@ -32,7 +32,7 @@ func TestFieldsAreCountedAndNotSlices(t *testing.T) {
 		{typeHEVC, 0, hevc + hevc, 4},
 	} {
 		data, err := hex.DecodeString("000001" + strings.Join(strings.Fields(c.pieces), "000001"))
-		f := Form{Look: Look{Width: 16}, fieldFlagAfter: c.fieldFlagAfter}
+		f := Form{VideoFormat: VideoFormat{Width: 16}, fieldFlagAfter: c.fieldFlagAfter}
 		if got := f.CountFields(Unit{Stream: &Stream{Type: c.kind}, Data: data}); err != nil || got != c.want {
 			t.Errorf("%+v has %d fields, %v", c, got, err)
 		}

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/control/edition"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 const (
@@ -84,7 +84,7 @@ func Prepare(ctx context.Context, known *config.Cluster, creds *pki.Credentials,
 	if err := config.CheckChange(c.Running.Cluster(), c.Next.Cluster(), time.Now(), c.Running.Removed...); err != nil {
 		return nil, fmt.Errorf("the running cluster would refuse it: %w", err)
 	}
-	return c, c.checkStandIns(ctx)
+	return c, c.checkOutgoing(ctx)
 }
 
 func failures(cluster *config.Cluster, reports map[string]answer) (all error) {

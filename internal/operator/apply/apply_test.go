@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/edition"
+	"lockstep/internal/control/edition"
+	"lockstep/internal/plan/config"
 )
 
 // scripted is a store that uses the next file from one time on, and is silent for a while from another.

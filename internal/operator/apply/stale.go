@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/edition"
+	"lockstep/internal/control/edition"
 )
 
 // Undoes names something that has changed since the copy from which the new file was made, and that the new

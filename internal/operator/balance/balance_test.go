@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 )
 
 func TestAProposalIsEvenAcceptedAndKeepsComments(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/operator/status"
-	"lockstep/internal/standin/source"
+	"lockstep/internal/plan/config"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
 	"lockstep/internal/operator/status"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // Cluster is the child processes of one cluster file.

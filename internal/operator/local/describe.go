@@ -6,8 +6,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // Description is the content of cluster.json, from which other programs drive a running cluster.

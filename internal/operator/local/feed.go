@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/contribution/ffmpeg"
-	"lockstep/internal/contribution/survey"
+	"lockstep/internal/encoder/ffmpeg"
+	"lockstep/internal/encoder/survey"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // FeedName is the channel that `up --feed` adds.

@@ -12,8 +12,8 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // Folder is where `lockstep up` keeps one cluster. One process at a time has it open.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // Layout gives the host of every node. A host that is listed twice gets two nodes.

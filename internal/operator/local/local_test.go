@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 func must(t *testing.T, err error) {

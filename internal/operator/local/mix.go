@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // Mix gives generated channels different sizes and segment lengths.

@@ -16,8 +16,8 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // Save checks a cluster, replaces the file at path with it in one step, and returns it as the nodes
@@ -39,7 +39,7 @@ func Save(path string, c *config.Cluster) (*config.Cluster, error) {
 
 // Prepare readies a cluster that lies wholly on this machine: it issues any missing certificates
 // and, if the cluster is new, formats the stores. A cluster is new only if no node and no archive
-// holds anything; an empty store among others that do is a store that forgot.
+// holds anything; an empty store among others that do is a store that lost state.
 func (c *Cluster) Prepare() error {
 	_, err := os.Stat(pki.TrustFile(c.Config.Credentials))
 	mayHaveRun := err == nil

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // stopGrace is how long a node has between SIGTERM and SIGKILL.

@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/mtls"
-	"lockstep/internal/cluster/pki"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 )
 
 // AwaitLive returns once every store and packager listens, and every packager lists a new segment of
-// each of its home channels that the source is feeding. It fails if a process ends first, or ctx does.
+// each of its owner channels that the source is feeding. It fails if a process ends first, or ctx does.
 func (c *Cluster) AwaitLive(ctx context.Context) error {
 	// Viewers' certificates are for public names, and these are our own children.
 	client := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{

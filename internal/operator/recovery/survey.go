@@ -1,4 +1,4 @@
-// Package recovery finds out which stores need `lockstep recover`, and who cannot be asked what they forgot.
+// Package recovery finds out which stores need `lockstep recover`, and who cannot be asked what they lost state.
 package recovery
 
 import (
@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/audit"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/transport/pki"
 )
 
 // linkWithin is how long nodes that have just been started get to reach each other.
@@ -30,7 +30,7 @@ type Store struct {
 }
 
 // Needs reports whether the store waits for a recovery.
-func (s Store) Needs() bool { return s.Err == nil && (s.Said.Forgot || s.Said.HoldsBack) }
+func (s Store) Needs() bool { return s.Err == nil && (s.Said.LostState || s.Said.HoldsBack) }
 
 // Survey is what the nodes in reach have said. Only the stores are asked if none of them needs a recovery.
 type Survey struct {

@@ -22,7 +22,7 @@ func TestARecoveryIsPartialUntilEveryPackagerAndArchiveAnswersOrIsGivenUp(t *tes
 		"another node is given up": {unheard: "p", without: "b", silent: "p", partial: true},
 	} {
 		peers := []store.PeerStatus{{Name: "b", Role: "store", Live: c.unheard != "b"}, {Name: "p", Role: "packager", Place: "north", Live: c.unheard != "p"}}
-		s := Survey{Stores: []Store{{Said: store.Status{Forgot: true, Peers: peers}}}, Recorded: []store.Recorded{{Channel: "news"}}}
+		s := Survey{Stores: []Store{{Said: store.Status{LostState: true, Peers: peers}}}, Recorded: []store.Recorded{{Channel: "news"}}}
 		s.weigh(map[string][]string{"news": strings.Fields(c.archives)}, strings.Fields(c.without))
 		if strings.Join(s.Silent, " ") != c.silent || s.Recorded[0].Partial != c.partial {
 			t.Errorf("%s: silent are %v, and the archives' word is %+v", name, s.Silent, s.Recorded[0])

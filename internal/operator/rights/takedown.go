@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
-	"lockstep/internal/cluster/takedown"
+	"lockstep/internal/control/takedown"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 const (
@@ -55,7 +55,7 @@ func (o Order) Make(ctx context.Context) (behind []string, err error) {
 }
 
 func (o Order) voters() []string {
-	return o.Cluster.Benches([]*config.Channel{o.Cluster.Channel(o.Channel)}, time.Now())[0][:]
+	return o.Cluster.VoterSets([]*config.Channel{o.Cluster.Channel(o.Channel)}, time.Now())[0][:]
 }
 
 func (o Order) askVoters(ctx context.Context, confirmed bool) error {

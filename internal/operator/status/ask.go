@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/mtls"
-	"lockstep/internal/packager/packagernode"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/node/packagernode"
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 )
 
 const patience = 2 * time.Second // for one node's answer

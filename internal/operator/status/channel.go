@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 

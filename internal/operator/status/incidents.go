@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/packager/incident"
+	"lockstep/internal/plan/config"
 )
 
 // namesShown is how many channels or stores a sentence names.
@@ -32,24 +32,24 @@ type Incident struct {
 	What    string   `json:"what"`
 }
 
-// Incidents asks a channel's homes, or with no channel every packager.
+// Incidents asks a channel's owners, or with no channel every packager.
 func (c Client) Incidents(ctx context.Context, ch *config.Channel) Incidents {
 	path := "/incidents"
 	if ch != nil {
 		path += "?channel=" + url.QueryEscape(ch.Name)
 	}
 	var all sync.WaitGroup
-	asked := askHomes[[]incident.Incident](ctx, c, &all, ch, path)
+	asked := askOwners[[]incident.Incident](ctx, c, &all, ch, path)
 	all.Wait()
 	return sumUpIncidents(c.Cluster, asked)
 }
 
-// askHomes asks a channel's homes in every region, or with no channel every packager. The answers are by node.
-func askHomes[T any](ctx context.Context, c Client, all *sync.WaitGroup, ch *config.Channel, path string) map[string]*answer[T] {
+// askOwners asks a channel's owners in every region, or with no channel every packager. The answers are by node.
+func askOwners[T any](ctx context.Context, c Client, all *sync.WaitGroup, ch *config.Channel, path string) map[string]*answer[T] {
 	asked := map[string]*answer[T]{}
 	for _, p := range c.Cluster.Packagers() {
 		if ch != nil {
-			if homes := c.Cluster.Homes(p.Region, ch); !slices.Contains(homes[:], p.Name) {
+			if owners := c.Cluster.Owners(p.Region, ch); !slices.Contains(owners[:], p.Name) {
 				continue
 			}
 		}

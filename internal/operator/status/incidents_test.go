@@ -10,15 +10,15 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/packager/incident"
+	"lockstep/internal/plan/config"
 )
 
 // troubled is what a packager says whose every channel had a gap at each of some times.
 func troubled(c *config.Cluster, p config.Packager, times []time.Time) []incident.Incident {
 	var all []incident.Incident
 	for _, ch := range c.ShareOf(p.Name).Channels {
-		isFirst := c.Homes(p.Region, ch)[0] == p.Name
+		isFirst := c.Owners(p.Region, ch)[0] == p.Name
 		for _, at := range times {
 			all = append(all, incident.Of(incident.Gap, ch.Name, isFirst, incident.Run{From: at, To: at.Add(2 * time.Second), Slots: 1}))
 		}

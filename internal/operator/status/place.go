@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
 
@@ -45,7 +45,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 			node.worsen(Degraded, "cannot write its votes: %s", a.said.Disk.VotesFailure)
 		case a.said.HoldsBack:
 			node.worsen(Degraded, "older slots are undecided, and recordings wait for them; `lockstep recover` says what they need")
-		case a.said.Forgot:
+		case a.said.LostState:
 			node.worsen(Degraded, "lost its disk: %s", a.said.Reason)
 		case slices.ContainsFunc(a.said.Channels, func(ch store.ChannelStatus) bool { return ch.Halted != "" }):
 			node.worsen(Degraded, "%s", a.said.Reason)

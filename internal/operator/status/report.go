@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // State is the health of a node, place, channel or cluster.
@@ -51,8 +51,8 @@ type Report struct {
 	Sites    []Place   `json:"sites"`
 	Regions  []Place   `json:"regions"`
 	Channels []Channel `json:"channels"`
-	// Mend says what would end a pause.
-	Mend string `json:"mend,omitempty"`
+	// Repair says what would end a pause.
+	Repair string `json:"mend,omitempty"`
 }
 
 // Serving reports whether every channel that is due is published on time wherever a packager answers.
@@ -68,7 +68,7 @@ func sumUp(c *config.Cluster, got answers, at time.Time) Report {
 	for _, region := range c.Regions {
 		r.Regions = append(r.Regions, regionPlace(region, got, r.Channels, at))
 	}
-	r.Health, r.Mend = r.overall(), mend(r.Channels)
+	r.Health, r.Repair = r.overall(), repair(r.Channels)
 	return r
 }
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/plan/config"
 )
 
 func TestAStoreIsRetiredOnlyOnceItsSlotsAreArchived(t *testing.T) {

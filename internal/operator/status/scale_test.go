@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"lockstep/internal/archive"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/mtls"
+	"lockstep/internal/node/packagernode"
+	"lockstep/internal/node/storenode"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/packager"
-	"lockstep/internal/packager/packagernode"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/transport/mtls"
 )
 
 // simulated is a node that always says the same, and counts what it sends.
@@ -42,9 +42,9 @@ func healthyShare(c *config.Cluster, name string, dice *rand.Rand) any {
 	}
 	for _, ch := range c.ShareOf(name).Channels {
 		n := ch.SlotAt(now)
-		s.Channels = append(s.Channels, store.ChannelStatus{Name: ch.Name, Voting: true, Now: n, Top: n, Delivered: n, Floor: n - 300 - dice.Int64N(60), SourceOffset: noise()})
+		s.Channels = append(s.Channels, store.ChannelStatus{Name: ch.Name, Voting: true, Now: n, Top: n, Delivered: n, LowWatermark: n - 300 - dice.Int64N(60), SourceOffset: noise()})
 		p.Channels = append(p.Channels, packager.ChannelStatus{Name: ch.Name, Listed: true, Edge: n - 1, Lag: noise(), Still: noise()})
-		if self := c.Packager(name); self != nil && c.Homes(self.Region, ch)[0] == name {
+		if self := c.Packager(name); self != nil && c.Owners(self.Region, ch)[0] == name {
 			below := n - dice.Int64N(60)
 			p.Archive.Channels = append(p.Archive.Channels, archive.ChannelStatus{Channel: ch.Name, Owner: true, Resumed: true, Below: below, Until: ch.Start(below)})
 		}

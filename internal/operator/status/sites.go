@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // fedWithin is how many segments old a site's newest complete copy may be, for its encoder to count as
@@ -77,7 +77,7 @@ func standingOf(v vote, ch *config.Channel, got answers) standing {
 		hinder("does not answer", "start")
 	case a.said.Disk.VotesFailure != "":
 		hinder("cannot write its votes", "repair the disk of")
-	case a.said.Forgot:
+	case a.said.LostState:
 		hinder("has lost its disk, and needs both other sites", "run `lockstep recover` for")
 	case !v.Voting:
 		hinder("does not vote: "+cmp.Or(v.Halted, a.said.Reason), "wait for")
@@ -115,8 +115,8 @@ func (all *standings) obstacles(ofSite func(standing) string, ofLink string) (wo
 	return words
 }
 
-// mend says what would end the first pause.
-func mend(channels []Channel) string {
+// repair says what would end the first pause.
+func repair(channels []Channel) string {
 	for _, ch := range channels {
 		if ch.State == Paused {
 			remedies := ch.sites.obstacles(func(s standing) string { return s.remedy }, "restore the link between %s and %s")

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
-	"lockstep/internal/store/storenode"
 )
 
 // What a site's encoder delivered for a track's slot. All but the last two are a store's own words.
@@ -65,7 +65,7 @@ type Copy struct {
 	Chosen bool   `json:"chosen"` // it is the published one, byte for byte
 }
 
-// History asks the stores that vote on the slots [from, to) of a channel, and its homes.
+// History asks the stores that vote on the slots [from, to) of a channel, and its owners.
 func (c Client) History(ctx context.Context, ch *config.Channel, from, to timeline.Slot) History {
 	from, to = max(from, ch.First), min(to, ch.End)
 	var all sync.WaitGroup
@@ -81,7 +81,7 @@ func (c Client) History(ctx context.Context, ch *config.Channel, from, to timeli
 			}
 		}
 	}
-	listings := askHomes[map[timeline.Slot]time.Duration](ctx, c, &all, ch, fmt.Sprintf("/slots/%s?from=%d&to=%d", ch.Name, from, to))
+	listings := askOwners[map[timeline.Slot]time.Duration](ctx, c, &all, ch, fmt.Sprintf("/slots/%s?from=%d&to=%d", ch.Name, from, to))
 	all.Wait()
 	var reports [outcome.Sites][]store.TimedSlot
 	for site := range asked {

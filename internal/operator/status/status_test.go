@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"lockstep/internal/archive"
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/node/packagernode"
+	"lockstep/internal/node/storenode"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/packager"
-	"lockstep/internal/packager/packagernode"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
-	"lockstep/internal/store/storenode"
 )
 
 var now = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
@@ -107,7 +107,7 @@ func TestEachTroubleIsNamed(t *testing.T) {
 			d := &g.stores["b-1"].said.Disk
 			d.Refusal, d.Unarchived, d.LateRegions = "disk full", []string{"ch001"}, []string{"south"}
 		}, Degraded, "such as ch001, that too few archives hold; get south archiving"},
-		{func(g answers) { g.stores["b-1"].said.Forgot = true }, Degraded, "lost its disk"},
+		{func(g answers) { g.stores["b-1"].said.LostState = true }, Degraded, "lost its disk"},
 		{func(g answers) { g.stores["b-1"].said.ConfigRefusal = "line 3\x1b[2J" }, Degraded, "refused the cluster file: line 3 [2J"},
 		{func(g answers) { g.stores["b-1"].said.CertificateExpires = now.Add(time.Hour) }, Degraded, "certificate ends on 2027-01-05"},
 		{func(g answers) { g.stores["b-1"].said.Peers[2].Live = false }, Degraded, "does not hear c-1"},
@@ -149,7 +149,7 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) {
 			twoDown(g)
 			g.stores["b-1"] = &answer[storenode.Status]{}
-			g.stores["b-1"].said.Forgot = true
+			g.stores["b-1"].said.LostState = true
 		}, Paused, "start a-1, or run `lockstep recover` for b-1"},
 		{func(g answers) { // only this command is cut off
 			g.stores["a-1"], g.stores["b-1"] = &answer[storenode.Status]{err: refused}, &answer[storenode.Status]{err: refused}

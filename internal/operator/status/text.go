@@ -15,7 +15,7 @@ const maxListed = 12
 
 // Text is the report for a terminal. It lists the worst channels first.
 func (r Report) Text(all bool) string {
-	text := table([][]any{{strings.ToUpper(string(r.State)) + ": " + r.Reason}, {cmp.Or(r.Mend, r.stoppable())}, {""}})
+	text := table([][]any{{strings.ToUpper(string(r.State)) + ": " + r.Reason}, {cmp.Or(r.Repair, r.stoppable())}, {""}})
 
 	nodes := [][]any{{"PLACE", "NODE", "STATE", "CHANNELS", ""}}
 	for _, place := range slices.Concat(r.Sites, r.Regions) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // Step is how long after a slot's end it passed one step at one place, by that place's clock.
@@ -22,7 +22,7 @@ type Step struct {
 type Timing struct {
 	Copied  []Step `json:"copied,omitempty"`  // a site's own copy was complete
 	Decided []Step `json:"decided,omitempty"` // a site knew the outcome
-	Listed  []Step `json:"listed,omitempty"`  // a region's live edge passed it, at the slower of its homes
+	Listed  []Step `json:"listed,omitempty"`  // a region's live edge passed it, at the slower of its owners
 }
 
 // noted returns the steps with one more. Of two at one place the later counts.

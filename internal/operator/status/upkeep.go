@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lockstep/internal/archive"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/store/storenode"
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/plan/config"
 )
 
 const certificateNotice = 30 * 24 * time.Hour

@@ -32,17 +32,17 @@ type Incident struct {
 	Regions []string `json:"regions"`
 	// Count is a number that the channels or stores are sure to reach.
 	Count int `json:"count"`
-	// Firsts is, for each packager that told of it, how many of the channels it is the first home of.
+	// Firsts is, for each packager that told of it, how many of the channels it is the first owner of.
 	// A region's add up without counting a channel twice, so no packager has to send all their names.
 	Firsts map[string]int `json:"firsts,omitempty"`
 
-	// seen has every name that Of was given, and whether this is its first home.
+	// seen has every name that Of was given, and whether this is its first owner.
 	seen map[string]bool
 }
 
 // Of returns the incident of one run of a channel or store, as one packager saw it.
-func Of(kind Kind, name string, isFirstHome bool, run Run) Incident {
-	return Incident{Kind: kind, Run: run, Names: []string{name}, seen: map[string]bool{name: isFirstHome}}
+func Of(kind Kind, name string, isFirstOwner bool, run Run) Incident {
+	return Incident{Kind: kind, Run: run, Names: []string{name}, seen: map[string]bool{name: isFirstOwner}}
 }
 
 // Account groups what Of returned at one packager, for sending to an operator.
@@ -51,8 +51,8 @@ func Account(packager, region string, all []Incident) []Incident {
 	for i := range groups {
 		g := &groups[i]
 		g.Regions, g.Count, g.Firsts[packager] = []string{region}, len(g.seen), 0
-		for _, isFirstHome := range g.seen {
-			if isFirstHome {
+		for _, isFirstOwner := range g.seen {
+			if isFirstOwner {
 				g.Firsts[packager]++
 			}
 		}

@@ -1,9 +1,9 @@
 package manifest
 
 import (
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // withHeadroom allows for segments that are larger than a track's average.

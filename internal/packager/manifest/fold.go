@@ -3,7 +3,7 @@ package manifest
 import (
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // AppendFolded appends consecutive rows with only what an Event or a Recording is made from, so that

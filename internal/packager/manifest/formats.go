@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/text/language"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // The transfer characteristics of HDR (ITU-T H.273).

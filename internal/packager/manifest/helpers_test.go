@@ -5,10 +5,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 const today timeline.Slot = 899_000_000

@@ -11,7 +11,7 @@ import (
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"pgregory.net/rapid"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 func parseMedia(t rapid.TB, text []byte) *playlist.Media {

@@ -3,9 +3,9 @@ package manifest
 import (
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/cue"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
 )
 
 // Join returns the rows of the whole segments in consecutive rows of parts, which start with a segment.

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
-	"lockstep/internal/standin/picture"
 	"lockstep/internal/verify/judge"
 	"lockstep/internal/verify/judge/parse"
 )

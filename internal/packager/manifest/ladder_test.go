@@ -10,11 +10,11 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // rich has H.264 and HDR HEVC; English, Spanish and described AAC; and English E-AC-3 5.1.

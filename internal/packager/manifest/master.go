@@ -3,8 +3,8 @@ package manifest
 import (
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // master is a multivariant playlist in the making.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // skipTargets is the least distance from a playlist's end, in target durations, that HLS lets a

@@ -12,8 +12,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 type parsedMPD struct {

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
-	"lockstep/internal/standin/picture"
 	"lockstep/test/openbug"
 )
 

@@ -3,9 +3,9 @@ package manifest
 import (
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // period is a DASH Period: slots in which each track either has every segment, under one init segment,

@@ -3,10 +3,10 @@ package manifest
 import (
 	"bytes"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // SlateFolder is the folder, inside a track's, of its slate's init.mp4 and {tfdt}.m4s.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/subtitle"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // A text track has a segment in every slot, since a gap is served as an empty one, and it has one init

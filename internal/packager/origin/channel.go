@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 const (

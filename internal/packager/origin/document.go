@@ -12,10 +12,10 @@ import (
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/base/spare"
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 // body is a manifest in one encoding.

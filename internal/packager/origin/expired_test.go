@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/packager"
+	"lockstep/internal/plan/config"
 )
 
 func TestAHeldRangePlaysThoughTheChannelsLastWindowHasExpired(t *testing.T) {
@@ -120,11 +120,11 @@ func TestWhatExpiredIsNotListedFromMemoryOnceARestoredArchiveWouldKeepIt(t *test
 
 func TestAnEndedChannelsOutcomesAtTheStoresListNothingDeleted(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.ch, r.floor = r.ch.EndingAt(r.edge+1), r.edge-2*window
+		r.ch, r.lowWatermark = r.ch.EndingAt(r.edge+1), r.edge-2*window
 		r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{r.ch}, Window: window, ArchiveSpan: 4})
 		r.publish(0, time.Hour)
 		r.deleted.Set(r.ch.First, r.edge-window, struct{}{})
-		r.get(playlist + "?start=" + r.timeOf(r.floor) + "&end=" + r.timeOf(r.floor+2)).is(410)
+		r.get(playlist + "?start=" + r.timeOf(r.lowWatermark) + "&end=" + r.timeOf(r.lowWatermark+2)).is(410)
 		r.get(playlist + "?start=" + r.timeOf(r.edge-window)).is(200)
 	})
 }

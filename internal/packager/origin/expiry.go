@@ -109,7 +109,7 @@ func (c *channel) askDeleted(ctx context.Context, s *state) {
 	}
 	// The stores keep the outcomes of two windows for good, from the start of a span.
 	cluster := o.roster.cluster.Load()
-	from := max(o.options.Core.Floor(ch), ch.End-ch.Slots(2*cluster.Window+cluster.ArchiveSpan))
+	from := max(o.options.Core.LowWatermark(ch), ch.End-ch.Slots(2*cluster.Window+cluster.ArchiveSpan))
 	deleted, doubted, err := o.options.Deleted(ctx, ch, min(from, window), ch.End)
 	if err != nil && len(doubted) == 0 {
 		c.expiry.ending.Store(c.expiry.answered.Load()) // they are only slow, so what their silence put in doubt no longer is

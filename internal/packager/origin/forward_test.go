@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 const ms = time.Millisecond

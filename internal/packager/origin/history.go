@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"lockstep/internal/base/weighted"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -86,7 +86,7 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 					read = piece
 					return err
 				}
-				if n >= core.Floor(s.Channel) {
+				if n >= core.LowWatermark(s.Channel) {
 					err = work(ctx)
 				} else if err = h.readers.take(func() error { return work(core.Nearby(ctx)) }); errors.Is(err, segments.ErrNotNearby) {
 					err = h.farReaders.take(func() error { return work(ctx) })

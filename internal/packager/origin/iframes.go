@@ -5,10 +5,10 @@ import (
 	"context"
 	"net/http"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 // cutIFrameFolder reports whether a file of a track is in its I-frame folder, and returns its name there.

@@ -4,13 +4,13 @@ import (
 	"context"
 	"net/http"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 // liveSlots is how far behind the edge a read still counts as live, if the window reaches so far.
@@ -58,7 +58,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	if q.firstFrame {
 		return c.firstFrame(s, *q, later)
 	}
-	shelf := c.origin.options.Shelf
+	reader := c.origin.options.Reader
 	ref := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}
 	age := s.Edge - q.slot
 	live := s.listed() && age < min(int64(len(s.Rows)), s.Channel.Slots(liveSlots))
@@ -72,19 +72,19 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 		return c.joint(s, q, live, later)
 	}
 	wanted := q.standIn
-	if found := shelf.Cached(ref, live); found != nil {
+	if found := reader.Cached(ref, live); found != nil {
 		return c.segmentResponse(s, ref, found, wanted, live, later)
 	}
 	done := c.whenLoaded(s, ref, wanted, live, later)
 	if live {
-		shelf.Live(ref, s.Rows[int64(len(s.Rows))-1-age].Tracks[q.track], done)
+		reader.Live(ref, s.Rows[int64(len(s.Rows))-1-age].Tracks[q.track], done)
 	} else {
-		shelf.Rewind(ref, done)
+		reader.Rewind(ref, done)
 	}
 	return web.Later
 }
 
-// whenLoaded returns what answers a request once the shelf has its segment.
+// whenLoaded returns what answers a request once the reader has its segment.
 func (c *channel) whenLoaded(s *state, ref segments.Ref, wanted standIn, live bool, later web.Replier) func(*segments.Segment, error) {
 	return func(found *segments.Segment, err error) {
 		if err != nil {

@@ -41,7 +41,7 @@ func TestASegmentIsFetchedOnceHoweverManyAsk(t *testing.T) {
 
 func TestAGapIsListedAndGone(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.floor = r.edge - 1000
+		r.lowWatermark = r.edge - 1000
 		slots := []timeline.Slot{r.edge - 1, r.edge - 500, r.edge - 5000} // live, at the stores, archived
 		for _, n := range slots {
 			r.gaps[n] = true
@@ -102,7 +102,7 @@ func TestAnEarlyRequestIsHeldOrGetsA404ThatNoCacheKeeps(t *testing.T) {
 
 func TestASegmentOutlivesTheStores(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.floor, r.expired = r.edge-3, r.edge-9000
+		r.lowWatermark, r.expired = r.edge-3, r.edge-9000
 		r.publish(0, 0)
 		r.get(r.segmentPath(r.edge - 8000)).isSegment(r.edge - 8000)
 		equal(t, "reads of the store", r.storeReads.Load(), 0)
@@ -113,7 +113,7 @@ func TestASegmentOutlivesTheStores(t *testing.T) {
 
 func TestAPackagerThatReachesNoStoreServesTheArchive(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.floor = r.edge
+		r.lowWatermark = r.edge
 		n := r.edge - 1000
 		r.get(r.segmentPath(n)).isSegment(n)
 		r.get(fmt.Sprint(playlist, "?start=", r.timeOf(n), "&end=", r.timeOf(n+30))).lists(n, n+30)
@@ -138,7 +138,7 @@ func TestOnlyRewindsHaveLowPriority(t *testing.T) {
 
 func TestAStormOfRewindsIsShedAndLiveIsNot(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.floor, r.stuck = r.edge-100, make(chan struct{})
+		r.lowWatermark, r.stuck = r.edge-100, make(chan struct{})
 		r.publish(0, time.Hour)
 		var storm []*call
 		for n := r.edge - 6000; n < r.edge-1000; n++ {

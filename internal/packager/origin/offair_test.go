@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 )
 
@@ -52,7 +52,7 @@ func TestAPackagerThatIsCutOffServesTheArchivePastItsEdge(t *testing.T) {
 		r.publish(0, time.Second)
 		r.pass(10 * time.Minute)
 		old, recent := r.edge+50, r.edge+250
-		r.floor = recent + 30
+		r.lowWatermark = recent + 30
 		calls := []*call{r.send(r.segmentPath(old)), r.send(fmt.Sprint(playlist, "?start=", r.timeOf(old), "&end=", r.timeOf(old+30)))}
 		refused := []*call{r.send(playlist), r.send(playlist + "?start=" + r.timeOf(old)), r.send(r.segmentPath(recent))}
 		r.pass(4100 * ms)

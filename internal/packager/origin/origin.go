@@ -14,13 +14,13 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 // ErrExpired says that the archives no longer keep a slot.
@@ -34,11 +34,11 @@ type Core interface {
 	Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error)
 	// Nearby returns a context in which Rows fails with segments.ErrNotNearby once this region's archive has said that it lacks some.
 	Nearby(context.Context) context.Context
-	// Floor returns the slot below which Rows needs an archive.
-	Floor(ch *config.Channel) timeline.Slot
+	// LowWatermark returns the slot below which Rows needs an archive.
+	LowWatermark(ch *config.Channel) timeline.Slot
 	// Oldest returns the first slot that retention has left in any archive.
 	Oldest(ctx context.Context, ch *config.Channel) (timeline.Slot, error)
-	// HearsStores reports whether any store is being heard, or any home if this packager needs no store.
+	// HearsStores reports whether any store is being heard, or any owner if this packager needs no store.
 	HearsStores() bool
 	// ArchivedInit returns an init segment from an archive: for the zero digest, the track's first.
 	ArchivedInit(ctx context.Context, ch *config.Channel, name outcome.InitName) ([]byte, error)
@@ -48,7 +48,7 @@ type Core interface {
 type Options struct {
 	Cluster *config.Cluster
 	Core    Core
-	Shelf   *segments.Shelf
+	Reader  *segments.Cache
 	Metrics func() []byte // the page at /metrics, or nil if it is not public; it may block
 	// Confirmed reports whether the cluster file is known to be the one in force. Nil stands for always.
 	Confirmed func() bool

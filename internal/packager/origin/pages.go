@@ -67,7 +67,7 @@ func (o *Origin) Health() web.Response {
 		if s.listed() {
 			return healthy
 		}
-		starting = starting || s.Role == packager.Home && s.due(now)
+		starting = starting || s.Role == packager.Owner && s.due(now)
 	}
 	if starting {
 		return web.Text(http.StatusServiceUnavailable, "this packager lists no channel yet")
@@ -83,7 +83,7 @@ func (s *state) due(now time.Time) bool {
 	return slot > s.Channel.First+stalledSegments && slot < s.Channel.End
 }
 
-// Stalled returns the sorted names of the channels that are halted, or have their home here and are on
+// Stalled returns the sorted names of the channels that are halted, or have their owner here and are on
 // air with an edge that is missing or has stopped.
 func (o *Origin) Stalled() []string {
 	now := o.options.Now()
@@ -94,7 +94,7 @@ func (o *Origin) Stalled() []string {
 		if !s.listed() {
 			stopped = s.due(now.Wall)
 		}
-		if stopped && s.Role == packager.Home || s.Halted {
+		if stopped && s.Role == packager.Owner || s.Halted {
 			stalled = append(stalled, c.name)
 		}
 	}

@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 // A channel that has parts has two states, made from one View and so equally fresh. In one the slots are
@@ -111,11 +111,11 @@ func (c *channel) joint(s *state, q *request, live bool, later web.Replier) web.
 		parts = s.parts
 		j.Channel, j.Slot, j.Parts = parts.Channel, parts.Channel.Slots(q.slot), parts.Channel.Parts
 	}
-	shelf := c.origin.options.Shelf
-	if found := shelf.CachedJoint(j, live); found != nil {
+	reader := c.origin.options.Reader
+	if found := reader.CachedJoint(j, live); found != nil {
 		return c.segmentResponse(s, ref, found, wanted, live, later)
 	}
-	shelf.Join(j, live, func(ctx context.Context) (segments.Ancestry, error) { return c.trace(ctx, parts, j) }, c.whenLoaded(s, ref, wanted, live, later))
+	reader.Join(j, live, func(ctx context.Context) (segments.Ancestry, error) { return c.trace(ctx, parts, j) }, c.whenLoaded(s, ref, wanted, live, later))
 	return web.Later
 }
 
@@ -154,8 +154,8 @@ func (j joiner) Rows(ctx context.Context, _ *config.Channel, from, to timeline.S
 	return manifest.Join(j.parts, rows), err
 }
 
-func (j joiner) Floor(*config.Channel) timeline.Slot {
-	return j.parts.SegmentFrom(j.Core.Floor(j.parts))
+func (j joiner) LowWatermark(*config.Channel) timeline.Slot {
+	return j.parts.SegmentFrom(j.Core.LowWatermark(j.parts))
 }
 
 func (j joiner) ArchivedInit(ctx context.Context, _ *config.Channel, name outcome.InitName) ([]byte, error) {

@@ -69,7 +69,7 @@ func TestAPartIsNotListedFromAStaleView(t *testing.T) {
 
 func TestASegmentIsItsPartsWhereverTheyAre(t *testing.T) {
 	simulateParts(t, func(r *rig) {
-		r.floor = r.edge - 398 // in the middle of a segment
+		r.lowWatermark = r.edge - 398 // in the middle of a segment
 		for _, first := range []timeline.Slot{r.edge - 4, r.edge - 100, r.edge - 400, r.edge - 800} {
 			var want []byte
 			for n := first; n < first+4; n++ {

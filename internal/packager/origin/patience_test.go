@@ -10,7 +10,7 @@ import (
 func TestACacheThatSaysHowLongItWaitsIsAnsweredInTime(t *testing.T) {
 	simulate(t, func(r *rig) {
 		within := func(q *web.Request) { q.Patience = 3 * time.Second }
-		r.floor, r.stuck = r.edge-100, make(chan struct{})
+		r.lowWatermark, r.stuck = r.edge-100, make(chan struct{})
 		r.publish(0, time.Hour)
 		r.get(playlist, within).is(200)
 		soon, late, hung := r.send(reload(r.edge+1), within), r.send(reload(r.edge+2), within), r.send(r.segmentPath(r.edge-1000), within)

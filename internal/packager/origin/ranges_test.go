@@ -10,10 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
 )
 
 func (c *call) lacks(parts ...string) {
@@ -103,20 +103,20 @@ func TestAStartThatHasExpiredIsGoneWhole(t *testing.T) {
 
 func TestAHungArchiveHoldsUpNoManifestThatTheStoresKnow(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.floor, r.stuck = r.edge-300, make(chan struct{})
+		r.lowWatermark, r.stuck = r.edge-300, make(chan struct{})
 		r.publish(0, time.Hour)
 		for i := range timeline.Slot(200) {
-			r.send(playlist + "?start=" + r.timeOf(r.floor-1-i))
+			r.send(playlist + "?start=" + r.timeOf(r.lowWatermark-1-i))
 		}
 		r.pass(600 * ms)
-		r.get(playlist+"?start="+r.timeOf(r.floor)).lists(r.floor, r.edge+1)
+		r.get(playlist+"?start="+r.timeOf(r.lowWatermark)).lists(r.lowWatermark, r.edge+1)
 		r.pass(time.Minute)
 	})
 }
 
 func TestASilentRegionHoldsUpNoManifestThatThisOneHasArchived(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.floor, r.elsewhere = r.edge-300, r.edge-600
+		r.lowWatermark, r.elsewhere = r.edge-300, r.edge-600
 		r.publish(0, time.Hour)
 		for i := range timeline.Slot(200) {
 			r.send(playlist + "?start=" + r.timeOf(r.elsewhere-1-i))
@@ -137,8 +137,8 @@ func TestManyChannelsWatchedFromHoursBackCostInProportion(t *testing.T) {
 			ch.Name = fmt.Sprint("ch", i)
 			cluster.Channels = append(cluster.Channels, &ch)
 		}
-		r.floor, r.alike = r.edge-300, true
-		r.origin = origin.New(t.Context(), origin.Options{Cluster: cluster, Core: r, Shelf: segments.NewShelf(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now})
+		r.lowWatermark, r.alike = r.edge-300, true
+		r.origin = origin.New(t.Context(), origin.Options{Cluster: cluster, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now})
 		from := r.edge - back
 		reload := func() {
 			r.edge++

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"testing"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/packager/manifest"
-	"lockstep/internal/standin/picture"
+	"lockstep/internal/plan/config"
 )
 
 // The sums are of what the first release served as these tracks' slate/init.mp4, and as the slate of slot 1001.

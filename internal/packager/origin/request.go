@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"lockstep/internal/base/when"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 // MaxSpan is the most slots in a manifest with ?start=: 48 hours of 2 s segments.

@@ -20,14 +20,14 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/standin/picture"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -38,7 +38,7 @@ const (
 	master                 = "/live/news/master.m3u8"
 )
 
-// rig is an Origin and its Shelf on a simulated clock. The rig itself plays the core, the stores and
+// rig is an Origin and its Reader on a simulated clock. The rig itself plays the core, the stores and
 // the archive.
 type rig struct {
 	*testing.T
@@ -60,15 +60,15 @@ type rig struct {
 	elsewhere    timeline.Slot // the rows below it are only in a region that answers nothing
 	slowMark     bool          // the archives answer, but too slowly to tell what is deleted
 
-	mu      sync.Mutex
-	gaps    map[timeline.Slot]bool
-	formats map[timeline.Slot]uint8 // of the slates of the first track
-	unfed   bool                    // its gaps are marked so
-	floor   timeline.Slot           // the stores have freed what lies below
-	expired timeline.Slot           // and so has the archive
-	deleted span.Map[struct{}]      // by every archive, though the cluster file keeps it now
-	probing time.Duration           // how long the archives take to tell that
-	stuck   chan struct{}           // if set, reads of the archive wait for it
+	mu           sync.Mutex
+	gaps         map[timeline.Slot]bool
+	formats      map[timeline.Slot]uint8 // of the slates of the first track
+	unfed        bool                    // its gaps are marked so
+	lowWatermark timeline.Slot           // the stores have freed what lies below
+	expired      timeline.Slot           // and so has the archive
+	deleted      span.Map[struct{}]      // by every archive, though the cluster file keeps it now
+	probing      time.Duration           // how long the archives take to tell that
+	stuck        chan struct{}           // if set, reads of the archive wait for it
 }
 
 func newChannel() *config.Channel {
@@ -92,7 +92,7 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r := &rig{T: t, ch: ch, started: time.Now(), edge: ch.First + age, gaps: map[timeline.Slot]bool{}}
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
 	r.origin = origin.New(t.Context(), origin.Options{
-		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Shelf: segments.NewShelf(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
+		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
 		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: r.era.Load,
 		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error) {
 			if r.slowMark {
@@ -109,7 +109,7 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 			return slices.Clone(r.deleted.Within(from, to)), nil, nil
 		},
 	})
-	r.origin.Publish(packager.View{Channel: ch, FreshUntil: -1}) // as a home does when it starts
+	r.origin.Publish(packager.View{Channel: ch, FreshUntil: -1}) // as an owner does when it starts
 	return r
 }
 
@@ -166,7 +166,7 @@ func (r *rig) rows(from, to timeline.Slot) (rows []outcome.Row) {
 	return rows
 }
 
-func (r *rig) Floor(*config.Channel) timeline.Slot { return r.floor }
+func (r *rig) LowWatermark(*config.Channel) timeline.Slot { return r.lowWatermark }
 
 func (r *rig) HearsStores() bool { return !r.cutOff.Load() }
 
@@ -208,7 +208,7 @@ func (r *rig) Rows(ctx context.Context, _ *config.Channel, from, to timeline.Slo
 		return nil, ctx.Err()
 	}
 	r.rowsRead.Add(to - from)
-	if from >= r.floor && from >= r.expired {
+	if from >= r.lowWatermark && from >= r.expired {
 		return r.rows(from, to), nil
 	}
 	return r.rows(from, to), r.readArchive(ctx, from)
@@ -222,12 +222,12 @@ func (r *rig) ArchivedInit(_ context.Context, _ *config.Channel, name outcome.In
 }
 
 func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {
-	return r.choice(ref.Track, ref.Slot), ref.Slot >= r.floor
+	return r.choice(ref.Track, ref.Slot), ref.Slot >= r.lowWatermark
 }
 
-func (r *rig) Homes(segments.Ref) []segments.Holder { return nil }
-func (r *rig) Strained() bool                       { return false }
-func (r *rig) IsArchived(segments.Ref) bool         { return false }
+func (r *rig) Owners(segments.Ref) []segments.Holder { return nil }
+func (r *rig) Overloaded() bool                      { return false }
+func (r *rig) IsArchived(segments.Ref) bool          { return false }
 
 func (r *rig) Holders(segments.Ref, outcome.Choice) []segments.Holder {
 	client := &http.Client{Transport: r}
@@ -242,7 +242,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	track := r.ch.Track(parts[3])
 	name, _ := strconv.ParseInt(parts[4], 10, 64)
 	n, _ := r.ch.Tracks[track].Grid.SlotNamed(name)
-	if n < r.floor || r.deleted.At(n) != nil {
+	if n < r.lowWatermark || r.deleted.At(n) != nil {
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(segmentBytes(track, n)))}, nil
@@ -250,7 +250,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (r *rig) Archived(ctx context.Context, ref segments.Ref, _ bool) ([]byte, error) {
 	r.archiveReads.Add(1)
-	if ref.Slot >= r.floor {
+	if ref.Slot >= r.lowWatermark {
 		return nil, errors.New("not archived at ashford")
 	}
 	if err := r.readArchive(ctx, ref.Slot); err != nil || r.choice(ref.Track, ref.Slot).IsGap() {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/packager"
+	"lockstep/internal/plan/config"
 )
 
 // roster has the channels that the packager follows or has been asked for, so that the rest of a large

@@ -7,11 +7,11 @@ import (
 
 	"lockstep/internal/base/flight"
 	"lockstep/internal/base/weighted"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
+	"lockstep/internal/plan/config"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 )
 
@@ -114,7 +114,7 @@ func TestAnInitSegmentThatNoSlotNamesChangesNoManifest(t *testing.T) {
 
 func TestALiveSlateWaitsForNoRewind(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.ch.Slate, r.gaps[r.edge], r.floor, r.stuck = true, true, r.edge-100, make(chan struct{})
+		r.ch.Slate, r.gaps[r.edge], r.lowWatermark, r.stuck = true, true, r.edge-100, make(chan struct{})
 		r.publish(0, time.Hour)
 		for n := r.edge - 50_000; n < r.edge-49_700; n++ {
 			r.send(fmt.Sprint(playlist, "?start=", r.timeOf(n), "&end=", r.timeOf(n+40_000)))

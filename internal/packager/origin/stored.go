@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/base/span"
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
 )
 
 const (
@@ -44,7 +44,7 @@ func (c *channel) stillStored(ctx context.Context, ch *config.Channel, doubted s
 	defer c.expiry.sightings.Store(&seen)
 	var samples []sample
 	for _, doubt := range doubted {
-		from, to := max(doubt.From, o.Core.Floor(ch)), min(doubt.To, ch.End)
+		from, to := max(doubt.From, o.Core.LowWatermark(ch)), min(doubt.To, ch.End)
 		if from >= to {
 			continue
 		}
@@ -72,7 +72,7 @@ func (c *channel) stillStored(ctx context.Context, ch *config.Channel, doubted s
 func (c *channel) sight(ctx context.Context, samples []sample) {
 	o := c.origin.options
 	read := func(s *sample) {
-		if o.Shelf.AtStores(ctx, s.Decided) {
+		if o.Reader.AtStores(ctx, s.Decided) {
 			s.seenAt = o.Now().Mono
 		} else if ctx.Err() == nil {
 			s.seenAt = 0

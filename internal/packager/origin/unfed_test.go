@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 	"lockstep/test/openbug"
 )
 

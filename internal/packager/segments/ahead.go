@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // watchedSegments is for how long after a live read its track counts as watched.
@@ -22,7 +22,7 @@ type trackKey struct {
 	track   int
 }
 
-func (s *Shelf) watch(ref Ref) {
+func (s *Cache) watch(ref Ref) {
 	w := &s.watched
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -32,7 +32,7 @@ func (s *Shelf) watch(ref Ref) {
 	w.until[trackKey{ref.Channel.Name, ref.Track}] = time.Now().Add(watchedSegments * ref.Channel.SegmentDuration())
 }
 
-func (s *Shelf) isWatched(ref Ref) bool {
+func (s *Cache) isWatched(ref Ref) bool {
 	w, track := &s.watched, trackKey{ref.Channel.Name, ref.Track}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -45,10 +45,10 @@ func (s *Shelf) isWatched(ref Ref) bool {
 
 // Expect starts to fetch a new row's watched tracks, so that they cross the wide area while the
 // playlist is on its way to the first viewer. The archive needs them anyway. It does not block.
-func (s *Shelf) Expect(ch *config.Channel, row outcome.Row) {
+func (s *Cache) Expect(ch *config.Channel, row outcome.Row) {
 	for track, choice := range row.Tracks {
 		if ref := (Ref{ch, track, row.From}); !choice.IsGap() && s.isWatched(ref) {
-			s.load(read{class: &s.live, Ref: ref, chosen: known(choice), viaHomes: true}, func(*Segment, error) {})
+			s.load(read{class: &s.live, Ref: ref, chosen: known(choice), viaOwners: true}, func(*Segment, error) {})
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/protocol/wire"
 )
 
 // All channels end their slots together, and a request costs both ends more than a small segment's bytes
@@ -47,7 +47,7 @@ type bundles struct {
 var errAlone = errors.New("nothing shares its request")
 
 // fetchBundled returns a small live segment, or else the order in which to ask its holders for it alone.
-func (s *Shelf) fetchBundled(ctx context.Context, d Decided, holders []Holder) (body []byte, rest []Holder) {
+func (s *Cache) fetchBundled(ctx context.Context, d Decided, holders []Holder) (body []byte, rest []Holder) {
 	for i, store := range holders {
 		if s.suspects.Has(route{store, store.Name}.suspicion(false)) {
 			break
@@ -98,7 +98,7 @@ func (all *bundles) close(b *bundle) {
 }
 
 // bring asks one store for a bundle, and gives up when a single read would ask the next.
-func (s *Shelf) bring(ctx context.Context, store Holder, wanted []Decided) ([][]byte, error) {
+func (s *Cache) bring(ctx context.Context, store Holder, wanted []Decided) ([][]byte, error) {
 	if len(wanted) == 1 {
 		return nil, errAlone
 	}

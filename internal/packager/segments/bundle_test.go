@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/protocol/wire"
 )
 
 // small is the bytes of a small segment, which differ from slot to slot.
@@ -79,11 +79,11 @@ func TestSmallLiveSegmentsShareARequest(t *testing.T) {
 				near, far := &smallStore{asked: map[string]int{}}, &smallStore{asked: map[string]int{}}
 				near.runs.after, near.runs.status, near.runs.body = c.near.after, c.near.status, c.near.body
 				far.runs.after, far.runs.status = 5*ms, http.StatusOK
-				shelf, began := segments.NewShelf(r.Context(), smallSources{r, near, far}, r, cacheBytes), time.Now()
+				cache, began := segments.NewCache(r.Context(), smallSources{r, near, far}, r, cacheBytes), time.Now()
 				var loads sync.WaitGroup
 				for n := range timeline.Slot(wanted) {
 					loads.Add(1)
-					shelf.Live(r.ref(n), outcome.Choice{Value: outcome.Of(small(n)), Holders: c.voters}, func(s *segments.Segment, err error) {
+					cache.Live(r.ref(n), outcome.Choice{Value: outcome.Of(small(n)), Holders: c.voters}, func(s *segments.Segment, err error) {
 						defer loads.Done()
 						if err != nil || !bytes.Equal(s.Bytes, small(n)) {
 							t.Errorf("slot %d has other bytes, or none: %v", n, err)

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 
 	"lockstep/internal/base/flight"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
 )
 

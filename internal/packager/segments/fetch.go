@@ -16,8 +16,8 @@ import (
 
 	"lockstep/internal/base/hedge"
 	"lockstep/internal/base/socket"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 const (
@@ -35,33 +35,33 @@ var ErrNotHeld = errors.New("it does not hold the segment")
 
 // terms is how a fetch goes about it.
 type terms struct {
-	priority wire.Priority
-	viaHomes bool
-	doubt    func()   // if set, it is called when another source should be asked too
-	scratch  *Scratch // if set, it owns the bytes
+	priority  wire.Priority
+	viaOwners bool
+	doubt     func()   // if set, it is called when another source should be asked too
+	scratch   *Scratch // if set, it owns the bytes
 }
 
-// fetch gets a segment's bytes from the stores, or first from its homes. It tries until ctx ends or all
+// fetch gets a segment's bytes from the stores, or first from its owners. It tries until ctx ends or all
 // the stores lack the copy.
-func (s *Shelf) fetch(ctx context.Context, d Decided, how terms) (body []byte, fromStore bool, err error) {
+func (s *Cache) fetch(ctx context.Context, d Decided, how terms) (body []byte, fromStore bool, err error) {
 	choice := d.Choice
-	var homes []Holder
-	if how.viaHomes {
-		homes = s.sources.Homes(d.Ref)
+	var owners []Holder
+	if how.viaOwners {
+		owners = s.sources.Owners(d.Ref)
 	}
 	holders := s.sources.Holders(d.Ref, choice)
-	if how.priority == wire.Live && len(homes) == 0 && choice.Size <= maxBundled {
+	if how.priority == wire.Live && len(owners) == 0 && choice.Size <= maxBundled {
 		if body, holders = s.fetchBundled(ctx, d, holders); body != nil {
 			return body, true, nil
 		}
 	}
 	path := d.copyPath()
-	for pause := retryAfter; ; pause, homes, holders = 2*pause, nil, s.sources.Holders(d.Ref, choice) {
-		r := race{shelf: s, path: path, want: []outcome.Choice{choice}, terms: how}
-		if len(homes) > 0 {
-			r.homePath = guestPath(d.Ref, choice)
+	for pause := retryAfter; ; pause, owners, holders = 2*pause, nil, s.sources.Holders(d.Ref, choice) {
+		r := race{cache: s, path: path, want: []outcome.Choice{choice}, terms: how}
+		if len(owners) > 0 {
+			r.ownerPath = proxyPath(d.Ref, choice)
 		}
-		bodies, err := r.run(ctx, homes, holders)
+		bodies, err := r.run(ctx, owners, holders)
 		if err == nil {
 			return bodies[0], r.fromStore.Load(), nil
 		}
@@ -77,8 +77,8 @@ func (s *Shelf) fetch(ctx context.Context, d Decided, how terms) (body []byte, f
 }
 
 // AtStores reports whether a store would deliver a segment now. It asks each once, and none sends the bytes.
-func (s *Shelf) AtStores(ctx context.Context, d Decided) bool {
-	r := race{shelf: s, path: d.copyPath(), terms: terms{priority: wire.Rewind}}
+func (s *Cache) AtStores(ctx context.Context, d Decided) bool {
+	r := race{cache: s, path: d.copyPath(), terms: terms{priority: wire.Rewind}}
 	_, err := r.run(ctx, nil, s.sources.Holders(d.Ref, d.Choice))
 	return err == nil
 }
@@ -91,10 +91,10 @@ func (d Decided) copyPath() string {
 
 // race is one round of asking the stores, which the first verified copy wins.
 type race struct {
-	shelf    *Shelf
-	path     string // at a store
-	homePath string
-	want     []outcome.Choice // what the answer holds, in order; with none, only its status is asked for
+	cache     *Cache
+	path      string // at a store
+	ownerPath string
+	want      []outcome.Choice // what the answer holds, in order; with none, only its status is asked for
 	terms
 	routes   []route  // not yet tried
 	lacking  []string // stores that have said ErrNotHeld
@@ -105,12 +105,12 @@ type race struct {
 
 func (r *race) low() bool { return r.priority != wire.Live }
 
-func (r *race) run(ctx context.Context, homes, holders []Holder) ([][]byte, error) {
+func (r *race) run(ctx context.Context, owners, holders []Holder) ([][]byte, error) {
 	patience, err, asked := time.Duration(1), ErrNotHeld, 0
 	if r.low() {
 		patience = lowPatience
 	}
-	for _, h := range slices.Concat(homes, holders) {
+	for _, h := range slices.Concat(owners, holders) {
 		r.routes = append(r.routes, route{h, h.Name})
 	}
 	bodies, ok := hedge.Race[route, [][]byte]{
@@ -123,7 +123,7 @@ func (r *race) run(ctx context.Context, homes, holders []Holder) ([][]byte, erro
 			if len(r.routes) == 0 {
 				return next, false
 			}
-			i := r.shelf.best(r.routes, r.low())
+			i := r.cache.best(r.routes, r.low())
 			next, asked = r.routes[i], asked+1
 			r.routes = slices.Delete(r.routes, i, i+1)
 			return next, true
@@ -134,11 +134,11 @@ func (r *race) run(ctx context.Context, homes, holders []Holder) ([][]byte, erro
 				return
 			}
 			r.failures++
-			r.shelf.suspects.Add(failed.suspicion(r.low()))
+			r.cache.suspects.Add(failed.suspicion(r.low()))
 			err = fmt.Errorf("%s: %w", failed.via.Name, why)
 		},
-		Overtaken: func(slow route) { r.shelf.suspects.Add(slow.suspicion(r.low())) },
-		Hedged:    func() { r.shelf.Stats.Hedged.Add(1) },
+		Overtaken: func(slow route) { r.cache.suspects.Add(slow.suspicion(r.low())) },
+		Hedged:    func() { r.cache.Stats.Hedged.Add(1) },
 	}.Run(ctx)
 	if !ok {
 		return nil, cmp.Or(ctx.Err(), err)
@@ -167,8 +167,8 @@ func (r *race) size() (bytes int64) {
 
 func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	path := r.path
-	if a.via.IsHome {
-		path = r.homePath
+	if a.via.IsOwner {
+		path = r.ownerPath
 		hedge.Answering(ctx) // it may have to fetch the segment first, so its silence says nothing
 	}
 	var conn net.Conn
@@ -199,7 +199,7 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	case status == http.StatusOK && method == http.MethodHead:
 		return nil, nil
 	case status == http.StatusOK:
-	case !a.via.IsHome && (status == http.StatusNotFound || status == http.StatusGone):
+	case !a.via.IsOwner && (status == http.StatusNotFound || status == http.StatusGone):
 		return nil, ErrNotHeld
 	default:
 		return nil, errors.New(response.Status)
@@ -208,12 +208,12 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	bodies := make([][]byte, len(r.want))
 	err = r.scratch.fill(r.size(), func(rest []byte) error {
 		n, err := io.ReadFull(response.Body, rest)
-		if !a.via.IsHome {
-			r.shelf.Stats.Bytes.Add(int64(n)) // the losers of a race have crossed too
+		if !a.via.IsOwner {
+			r.cache.Stats.Bytes.Add(int64(n)) // the losers of a race have crossed too
 		}
 		for i, choice := range r.want {
 			if bodies[i], rest = rest[:choice.Size], rest[choice.Size:]; err == nil && !choice.Matches(bodies[i]) {
-				r.shelf.Stats.Corrupt.Add(1)
+				r.cache.Stats.Corrupt.Add(1)
 				return errors.New("its copy does not match the decided digest")
 			}
 		}
@@ -222,10 +222,10 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.via.IsHome {
-		r.shelf.Stats.FromHomes.Add(1)
+	if a.via.IsOwner {
+		r.cache.Stats.FromOwners.Add(1)
 	} else {
-		r.shelf.Stats.FromStores.Add(int64(len(bodies)))
+		r.cache.Stats.FromStores.Add(int64(len(bodies)))
 		r.fromStore.Store(true)
 	}
 	return bodies, nil

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
 	"lockstep/internal/media/cmaf"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // Joint names consecutive parts of one segment, from Ref's slot on, as viewers get them: the whole
@@ -39,13 +39,13 @@ func NeedsParameterSets(ch *config.Channel, track int, parts []outcome.Choice) b
 }
 
 // CachedJoint is Cached for a Joint.
-func (s *Shelf) CachedJoint(j Joint, live bool) *Segment {
+func (s *Cache) CachedJoint(j Joint, live bool) *Segment {
 	return s.serve(j.Ref, s.cached(j.key()), live)
 }
 
 // Join loads a Joint and calls done once. It is a gap if any of its parts is. trace returns the Ancestry
 // of its last part, and may block; Join does not.
-func (s *Shelf) Join(j Joint, live bool, trace func(context.Context) (Ancestry, error), done func(*Segment, error)) {
+func (s *Cache) Join(j Joint, live bool, trace func(context.Context) (Ancestry, error), done func(*Segment, error)) {
 	c := &s.rewind
 	if live {
 		c = &s.live
@@ -74,7 +74,7 @@ func (s *Shelf) Join(j Joint, live bool, trace func(context.Context) (Ancestry, 
 	}, done)
 }
 
-func (s *Shelf) join(j Joint, live bool, a Ancestry) (*Segment, error) {
+func (s *Cache) join(j Joint, live bool, a Ancestry) (*Segment, error) {
 	before := len(a.Choices) - int(j.Parts)
 	bodies, results := make([][]byte, j.Parts), make(chan error, j.Parts)
 	for i, choice := range a.Choices[before:] {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"lockstep/internal/base/flight"
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // ErrNotNearby says that only another region's archive can have a slot.
@@ -24,19 +24,19 @@ var (
 )
 
 // Live loads a segment near the live edge and calls done once. It does not block.
-func (s *Shelf) Live(ref Ref, choice outcome.Choice, done func(*Segment, error)) {
+func (s *Cache) Live(ref Ref, choice outcome.Choice, done func(*Segment, error)) {
 	s.watch(ref)
-	s.load(read{class: &s.live, Ref: ref, chosen: known(choice), viaHomes: true}, s.counted(done))
+	s.load(read{class: &s.live, Ref: ref, chosen: known(choice), viaOwners: true}, s.counted(done))
 }
 
 // Rewind loads an older segment, or learns that it is a gap, and calls done once. It does not block.
 // The error is flight.ErrShed if too many viewers are rewinding.
-func (s *Shelf) Rewind(ref Ref, done func(*Segment, error)) {
+func (s *Cache) Rewind(ref Ref, done func(*Segment, error)) {
 	chosen := func() (outcome.Choice, bool) { return s.sources.Choice(ref) }
-	s.load(read{class: &s.rewind, Ref: ref, chosen: chosen, viaHomes: true}, s.counted(done))
+	s.load(read{class: &s.rewind, Ref: ref, chosen: chosen, viaOwners: true}, s.counted(done))
 }
 
-func (s *Shelf) counted(done func(*Segment, error)) func(*Segment, error) {
+func (s *Cache) counted(done func(*Segment, error)) func(*Segment, error) {
 	return func(segment *Segment, err error) {
 		if err != nil && !errors.Is(err, flight.ErrShed) {
 			s.Stats.Failed.Add(1)
@@ -52,20 +52,20 @@ func known(choice outcome.Choice) chooser {
 	return func() (outcome.Choice, bool) { return choice, true }
 }
 
-// read is one viewer's or guest's need of a segment.
+// read is one viewer's or proxy's need of a segment.
 type read struct {
 	*class
 	Ref
-	chosen   chooser
-	viaHomes bool
+	chosen    chooser
+	viaOwners bool
 }
 
-func (s *Shelf) load(r read, done func(*Segment, error)) {
+func (s *Cache) load(r read, done func(*Segment, error)) {
 	r.flights.Do(r.key(), func(ctx context.Context) (*Segment, error) {
 		if segment := s.cached(r.key()); segment != nil {
 			return segment, nil // another flight landed after the caller looked
 		}
-		if r.priority != wire.Live && s.sources.Strained() {
+		if r.priority != wire.Live && s.sources.Overloaded() {
 			if !s.rewindTurns.try() {
 				return nil, flight.ErrShed
 			}
@@ -86,7 +86,7 @@ func (s *Shelf) load(r read, done func(*Segment, error)) {
 
 // fromHolders asks the archive too as soon as the holders are in doubt, and takes the first answer.
 // What the region has archived need not cross the wide area again, so then the archive has a head start.
-func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
+func (s *Cache) fromHolders(ctx context.Context, r read) (*Segment, error) {
 	choice, known := r.chosen()
 	switch {
 	case !known:
@@ -124,7 +124,7 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 		case <-time.After(lowPatience * hedgeAfter):
 		}
 	}
-	body, fromStore, err := s.fetch(ctx, Decided{r.Ref, choice}, terms{priority: r.priority, viaHomes: r.viaHomes, doubt: askArchive})
+	body, fromStore, err := s.fetch(ctx, Decided{r.Ref, choice}, terms{priority: r.priority, viaOwners: r.viaOwners, doubt: askArchive})
 	switch {
 	case err == nil:
 		segment := newSegment(body, choice.Value)
@@ -140,7 +140,7 @@ func (s *Shelf) fromHolders(ctx context.Context, r read) (*Segment, error) {
 
 // fromArchive reads a segment that may well be nearby, in the region's own archive, or one that is not. The
 // latter may wait long for other regions, so it has other turns: it must not keep what the region has from its viewers.
-func (s *Shelf) fromArchive(r read, nearby bool, done func(*Segment, error)) {
+func (s *Cache) fromArchive(r read, nearby bool, done func(*Segment, error)) {
 	ref, chosen, turns := r.Ref, r.chosen, r.guesses
 	if nearby {
 		turns = s.archiveReads
@@ -177,7 +177,7 @@ func (s *Shelf) fromArchive(r read, nearby bool, done func(*Segment, error)) {
 	})
 }
 
-func (s *Shelf) kept(values []outcome.Value, scratch *Scratch) [][]byte {
+func (s *Cache) kept(values []outcome.Value, scratch *Scratch) [][]byte {
 	bodies := s.keeper.Get(values, scratch.fill)
 	for _, body := range bodies {
 		if body != nil {

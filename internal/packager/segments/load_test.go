@@ -33,12 +33,12 @@ func TestARewindTurnsToTheArchiveAtTheFirstLetdown(t *testing.T) {
 
 func TestAHungArchiveHoldsUpNoRewindThatAStoreCanServe(t *testing.T) {
 	simulate(t, []*store{{status: 404}, good(10 * ms)}, func(r *rig) {
-		r.hung, r.floor = true, 5000
+		r.hung, r.lowWatermark = true, 5000
 		for n := range timeline.Slot(400) {
 			r.Rewind(r.ref(n), func(*segments.Segment, error) {})
 		}
 		for n := range timeline.Slot(100) {
-			r.rewindTakes(r.floor+n, 10*ms)
+			r.rewindTakes(r.lowWatermark+n, 10*ms)
 		}
 		time.Sleep(time.Minute)
 	})
@@ -47,9 +47,9 @@ func TestAHungArchiveHoldsUpNoRewindThatAStoreCanServe(t *testing.T) {
 func TestReadsThatLeaveACutOffRegionTakeNoTurnOfItsOwnArchive(t *testing.T) {
 	ignore := func(*segments.Segment, error) {}
 	for name, c := range map[string]struct {
-		crowd      func(*rig, segments.Ref)
-		isArchived bool
-		floor      timeline.Slot
+		crowd        func(*rig, segments.Ref)
+		isArchived   bool
+		lowWatermark timeline.Slot
 	}{
 		"live, at a home":            {func(r *rig, ref segments.Ref) { r.Live(ref, choice, ignore) }, true, 0},
 		"live, at a guest":           {func(r *rig, ref segments.Ref) { r.Live(ref, choice, ignore) }, false, 0},
@@ -59,7 +59,7 @@ func TestReadsThatLeaveACutOffRegionTakeNoTurnOfItsOwnArchive(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, []*store{good(never)}, func(r *rig) {
-				r.archived, r.elsewhere, r.isArchived, r.floor = media, 100, c.isArchived, c.floor
+				r.archived, r.elsewhere, r.isArchived, r.lowWatermark = media, 100, c.isArchived, c.lowWatermark
 				for n := range timeline.Slot(60) {
 					c.crowd(r, r.ref(r.elsewhere+n))
 				}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 )
 
 // Decided is a segment, and what the stores chose for it.
@@ -22,8 +22,8 @@ func Run(all []Decided) []Decided {
 // Record returns a Run of one channel for the archive to record: its first segment at least, and
 // maybe not all. The archive bounds its own reads, so none is shed. It leaves nothing in memory, since
 // the archive reads each segment once. The bytes last until scratch is released.
-func (s *Shelf) Record(ctx context.Context, run []Decided, scratch *Scratch) (bodies [][]byte, err error) {
-	if s.sources.Strained() {
+func (s *Cache) Record(ctx context.Context, run []Decided, scratch *Scratch) (bodies [][]byte, err error) {
+	if s.sources.Overloaded() {
 		if !s.recordTurns.await(ctx) {
 			return nil, ctx.Err()
 		}
@@ -70,7 +70,7 @@ func (s *Shelf) Record(ctx context.Context, run []Decided, scratch *Scratch) (bo
 }
 
 // fetchRun asks each store once for all the segments, and returns nil if none delivers them all.
-func (s *Shelf) fetchRun(ctx context.Context, run []Decided, how terms) [][]byte {
+func (s *Cache) fetchRun(ctx context.Context, run []Decided, how terms) [][]byte {
 	if len(run) < 2 {
 		return nil
 	}
@@ -85,8 +85,8 @@ func (s *Shelf) fetchRun(ctx context.Context, run []Decided, how terms) [][]byte
 }
 
 // raceFor returns a race whose one answer is all the segments.
-func (s *Shelf) raceFor(run []Decided, how terms) *race {
-	r, names := &race{shelf: s, terms: how}, make([]wire.RunCopy, len(run))
+func (s *Cache) raceFor(run []Decided, how terms) *race {
+	r, names := &race{cache: s, terms: how}, make([]wire.RunCopy, len(run))
 	for i, d := range run {
 		names[i] = wire.RunCopy{Channel: d.Channel.Name, Track: d.Track, Slot: d.Slot, Digest: d.Choice.Digest}
 		r.want = append(r.want, d.Choice)

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"testing"
 
-	"lockstep/internal/cluster/wire"
 	"lockstep/internal/packager/segments"
+	"lockstep/internal/protocol/wire"
 )
 
 func (r *rig) decided(count int) (run []segments.Decided) {

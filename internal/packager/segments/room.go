@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lockstep/internal/base/flight"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // Rewinds are bounded by their bytes, since a small one spends its time on the round trip and takes little of

@@ -4,16 +4,16 @@ import (
 	"net/http"
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
-// Holder is a store or a home that may have a segment. Its two clients must not share connections, so
+// Holder is a store or an owner that may have a segment. Its two clients must not share connections, so
 // that no live read queues behind a low-priority one.
 type Holder struct {
 	Name      string
 	URL       string // scheme and address
 	Live, Low *http.Client
-	IsHome    bool
+	IsOwner   bool
 	Site      outcome.Site // of a store
 }
 
@@ -42,7 +42,7 @@ type suspicion struct {
 func (r route) suspicion(low bool) suspicion { return suspicion{r.via.Name, r.from, low} }
 
 // best returns the position of the first route that is not a suspect, or else 0.
-func (s *Shelf) best(routes []route, low bool) int {
+func (s *Cache) best(routes []route, low bool) int {
 	return max(0, slices.IndexFunc(routes, func(r route) bool {
 		return !s.suspects.Has(r.suspicion(false)) && !s.suspects.Has(r.suspicion(low))
 	}))

@@ -5,7 +5,7 @@ import (
 
 	"lockstep/internal/base/disk"
 	"lockstep/internal/base/spare"
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/protocol/wire"
 )
 
 const (

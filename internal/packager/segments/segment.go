@@ -4,7 +4,7 @@ import (
 	"os"
 	"sync/atomic"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 const (
@@ -48,7 +48,7 @@ func (s *Segment) justBecameHot() bool {
 
 // mirror gives a segment its own file. Sockets keep pointing at a file's pages after sendfile has
 // returned, so pages are never reused: they are only let go, by closing the file.
-func (s *Shelf) mirror(segment *Segment) {
+func (s *Cache) mirror(segment *Segment) {
 	file, err := memoryFile(segment.Bytes)
 	if err != nil {
 		return // the segment is still served, by copying

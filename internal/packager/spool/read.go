@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // Get implements segments.Keeper.

@@ -1,7 +1,7 @@
-// Package spool keeps what a home has fetched until its archive has had time to take it, so that no
+// Package spool keeps what an owner has fetched until its archive has had time to take it, so that no
 // byte crosses the wide area twice.
 //
-// A span of a home's channels is gigabytes, so the bytes go to files. They are never synced, since a
+// A span of an owner's channels is gigabytes, so the bytes go to files. They are never synced, since a
 // spool is only a cache.
 // Whatever goes wrong, be it a full, slow or lying disk, costs a second fetch and nothing else.
 package spool
@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 func running(t *testing.T, dir string, test func(*testing.T, *Spool)) {

@@ -33,7 +33,7 @@ const (
 	writing                   // what the socket had no room for
 	lingering                 // after the last response
 	silent                    // it is to speak TLS, and has sent nothing yet
-	knocking                  // it waits at the door
+	knocking                  // it waits at admission control
 	shaking                   // hands
 	multiplexing              // HTTP/2, in which each stream has a state of its own
 	closed

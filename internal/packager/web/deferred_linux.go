@@ -67,9 +67,9 @@ func (l *loop) serveDeferred() {
 	for l.now = began; len(l.deferred) > 0 && l.now-began < lowSlice; l.now = timeline.Mono() {
 		l.takeDeferred(&l.deferred[0].response)
 	}
-	opened := l.answerDoor(true)
+	opened := l.answerAdmission(true)
 	if l.restUntil = l.now + min(l.now-began, lowSlice); !opened && len(l.deferred) == 0 && len(l.knocking) > 0 {
-		l.restUntil = l.now + doorRetry
+		l.restUntil = l.now + admissionRetry
 	}
 	l.report()
 }

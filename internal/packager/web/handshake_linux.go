@@ -17,8 +17,8 @@ const (
 	// slowHandshake is how long a handshake keeps its place when all are taken and others wait.
 	slowHandshake = time.Second
 
-	// doorRetry is how soon a loop looks again at a door that was shut.
-	doorRetry = 5 * time.Millisecond
+	// admissionRetry is how soon a loop looks again at an admission control that was shut.
+	admissionRetry = 5 * time.Millisecond
 )
 
 var notSecure = Text(http.StatusBadRequest, "this address speaks HTTPS, and the request was plain HTTP")
@@ -36,20 +36,20 @@ type handshake struct {
 func (c *conn) knock() {
 	c.phase, c.since = knocking, c.loop.now
 	c.loop.knocking = append(c.loop.knocking, c)
-	c.loop.door.waiting.Add(1)
+	c.loop.admission.waiting.Add(1)
 }
 
-// answerDoor begins handshakes, oldest first, for one slice at most. A loop that is not idle begins
+// answerAdmission begins handshakes, oldest first, for one slice at most. A loop that is not idle begins
 // only those that are assured. It reports whether it began any.
-func (l *loop) answerDoor(idle bool) (began bool) {
+func (l *loop) answerAdmission(idle bool) (began bool) {
 	if len(l.knocking) == 0 {
 		return false
 	}
 	for from := l.now; len(l.knocking) > 0 && l.now-from < lowSlice; l.now = timeline.Mono() {
-		if !l.makeRoomForHandshake() || !l.door.letIn(l.now, idle) {
+		if !l.makeRoomForHandshake() || !l.admission.letIn(l.now, idle) {
 			break
 		}
-		l.nextAtDoor().beginHandshake()
+		l.nextAtAdmission().beginHandshake()
 		began = true
 	}
 	l.report()
@@ -58,20 +58,20 @@ func (l *loop) answerDoor(idle bool) (began bool) {
 
 // turnAway refuses those who have knocked for too long, so that they try another packager.
 func (l *loop) turnAway() {
-	for len(l.knocking) > 0 && l.now-l.knocking[0].since > l.server.Limits.Door {
+	for len(l.knocking) > 0 && l.now-l.knocking[0].since > l.server.Limits.Admission {
 		l.server.Stats.Refused.Add(1)
-		l.nextAtDoor().close()
+		l.nextAtAdmission().close()
 	}
 }
 
-func (l *loop) nextAtDoor() *conn {
+func (l *loop) nextAtAdmission() *conn {
 	c := l.knocking[0]
 	l.knocking[0], l.knocking = nil, l.knocking[1:]
-	l.door.waiting.Add(-1)
+	l.admission.waiting.Add(-1)
 	return c
 }
 
-// makeRoomForHandshake keeps viewers who stop half-way from holding the door against the rest.
+// makeRoomForHandshake keeps viewers who stop half-way from holding admission control against the rest.
 func (l *loop) makeRoomForHandshake() bool {
 	most := l.server.Limits.Handshakes
 	if len(l.shaking) >= most && l.now-l.shaking[0].since > slowHandshake {
@@ -83,7 +83,7 @@ func (l *loop) makeRoomForHandshake() bool {
 func (c *conn) beginHandshake() {
 	h := &handshake{}
 	s := &session{conn: c, unread: true, limit: maxOwed, shake: h}
-	s.tls = tls.Server(s, c.loop.door.config)
+	s.tls = tls.Server(s, c.loop.admission.config)
 	h.resume, h.stop = iter.Pull(func(pause func(struct{}) bool) {
 		h.pause = pause
 		h.err = s.tls.Handshake()

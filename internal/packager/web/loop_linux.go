@@ -28,12 +28,12 @@ const (
 
 // loop serves its share of the connections from one goroutine. Only post may be called from others.
 type loop struct {
-	server  *Server
-	backlog *backlog
-	door    *door // nil without TLS
-	epollFD int
-	epoll   *os.File // the runtime's own poller watches it, so an idle loop holds no thread
-	wakeFD  int
+	server    *Server
+	backlog   *backlog
+	admission *admission // nil without TLS
+	epollFD   int
+	epoll     *os.File // the runtime's own poller watches it, so an idle loop holds no thread
+	wakeFD    int
 
 	conns []*conn // by the number in their events
 	free  []int32 // unused numbers
@@ -70,7 +70,7 @@ type letter struct {
 	response Response
 }
 
-func newLoop(s *Server, b *backlog, d *door) (*loop, error) {
+func newLoop(s *Server, b *backlog, d *admission) (*loop, error) {
 	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func newLoop(s *Server, b *backlog, d *door) (*loop, error) {
 	err = errors.Join(err, unix.SetNonblock(epollFD, true),
 		unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, wakeFD, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: wakeEvent}))
 	l := &loop{
-		server: s, backlog: b, door: d, epollFD: epollFD, epoll: os.NewFile(uintptr(epollFD), "epoll"), wakeFD: wakeFD,
+		server: s, backlog: b, admission: d, epollFD: epollFD, epoll: os.NewFile(uintptr(epollFD), "epoll"), wakeFD: wakeFD,
 		in: make([]byte, MaxHead), out: make([]byte, 0, 2*inlineBody), frames: newFrameReader(),
 	}
 	if err != nil {
@@ -126,7 +126,7 @@ func (l *loop) work(events []unix.EpollEvent) bool {
 	for l.now = l.yielded; l.now-l.swept < sweepEvery; {
 		if ready := poll(l.epollFD, events); len(ready) > 0 || len(l.again) > 0 {
 			l.takeTurn(ready)
-			l.answerDoor(false)
+			l.answerAdmission(false)
 			continue
 		}
 		switch l.turn = 0; {
@@ -229,7 +229,7 @@ func (l *loop) readMail() {
 
 func (l *loop) adopt(fd int) {
 	c := &conn{loop: l, fd: fd, number: int32(len(l.conns)), since: l.now, fresh: true}
-	if l.door != nil {
+	if l.admission != nil {
 		c.phase = silent
 	}
 	if last := len(l.free) - 1; last >= 0 {

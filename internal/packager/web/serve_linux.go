@@ -24,9 +24,9 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 		return err
 	}
 	unsent := newBacklog(s.Limits.Unsent)
-	var secure *door
+	var secure *admission
 	if s.TLS != nil {
-		secure = newDoor(s)
+		secure = newAdmission(s)
 	}
 	loops := make([]*loop, runtime.GOMAXPROCS(0))
 	for i := range loops {

@@ -13,8 +13,8 @@ type slowReader struct {
 func (l *loop) sweep() {
 	l.swept, l.date = l.now.Truncate(sweepEvery), AppendDate(l.date[:0]) // all loops wake together
 	l.expireDeferred()
-	if l.door != nil {
-		l.door.settle(l.now)
+	if l.admission != nil {
+		l.admission.settle(l.now)
 		l.turnAway()
 	}
 	var slow []slowReader

@@ -94,10 +94,10 @@ type Limits struct {
 	Stall       time.Duration // for a viewer to take more of a response
 	Unsent      int           // bytes of distinct bodies kept alive by slow viewers; half as much again at worst
 
-	// The event loop's door for TLS viewers.
+	// The event loop's admission control for TLS viewers.
 	Share      float64       // of the processors' time; while the process uses more, no handshake begins
 	Assured    int           // connections that are let in however busy the process is
-	Door       time.Duration // for a viewer to be let in; then it is refused
+	Admission  time.Duration // for a viewer to be let in; then it is refused
 	Handshakes int           // under way at once in one loop
 }
 
@@ -111,14 +111,14 @@ func DefaultLimits() (Limits, error) {
 		Connections: max(openFiles/2, openFiles-4096),
 		Head:        10 * time.Second, Idle: 75 * time.Second, Stall: 15 * time.Second,
 		Unsent: 192 << 20,
-		Share:  0.7, Assured: 256 * runtime.GOMAXPROCS(0), Door: 3 * time.Second, Handshakes: 128,
+		Share:  0.7, Assured: 256 * runtime.GOMAXPROCS(0), Admission: 3 * time.Second, Handshakes: 128,
 	}, err
 }
 
 // Stats counts what a server has done.
 type Stats struct {
 	Connections atomic.Int64    // open now
-	Refused     atomic.Int64    // connections over the limit, or not let in at the door
+	Refused     atomic.Int64    // connections over the limit, or not let in at admission control
 	Responses   [6]atomic.Int64 // by the status code's first digit
 	Bytes       atomic.Int64    // of bodies
 }

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk/disktest"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // smallDisk gives files of 1 MiB, and roomyDisk of 4.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 
 	"lockstep/internal/base/disk"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // ErrCorrupt means that the disk did not give the bytes asked for: they are damaged, their file is
@@ -17,7 +17,7 @@ import (
 // error of Read, such as too many open files, says nothing about the copy.
 var ErrCorrupt = errors.New("the copy on disk is damaged or cannot be read")
 
-// ErrGarbled is an ErrCorrupt in which the device did answer, with other bytes. That seldom mends.
+// ErrGarbled is an ErrCorrupt in which the device did answer, with other bytes. That seldom repairs.
 var ErrGarbled = fmt.Errorf("%w: it reads as other bytes", ErrCorrupt)
 
 var errNotInRing = errors.New("not in the ring")

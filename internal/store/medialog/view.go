@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // ErrOvertaken means that a View's bytes changed while they were being written.

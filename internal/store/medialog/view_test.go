@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 func TestAViewSendsCopiesAcrossFilesAndTheRingsEnd(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // Contest is an undecided Slot with the timers that drive it. The timers are never stored.
@@ -16,7 +16,7 @@ type Contest struct {
 	paxos.Slot
 	Lent  [outcome.Sites]outcome.Value // copies at sites that cannot offer them: they are starting, or abstain
 	Lost  [outcome.Sites]bool          // sites that have said that the bytes which they offered are gone; an offer cannot be taken back
-	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be shunned
+	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be ejected
 
 	Expecting outcome.SiteSet // sites that have asked about the slot, with neither a copy nor a "no copy" of their own
 
@@ -31,7 +31,7 @@ type Contest struct {
 	premature  outcome.SiteSet // sites that had a copy while the scene was Early
 	reprieved  outcome.SiteSet // see reprieve.go
 	overdue    moment
-	inLine     moment // for a barren site's bytes
+	inLine     moment // for a site whose fetches fail's bytes
 	route      Route  // the last that it followed
 	routedAt   time.Duration
 	prepared   int          // how many ballots this site has started
@@ -109,7 +109,7 @@ func (c *Contest) watch(sc *Scene) {
 	for site := range c.Records {
 		c.offered[site].note(c.Records[site].Offered(), sc.Now)
 		anyCopy = anyCopy || c.offered[site].set && !sc.Peers[site].Premature
-		inLine = inLine || sc.inBarrenLine(outcome.Site(site))
+		inLine = inLine || sc.inFetchFailingLine(outcome.Site(site))
 	}
 	c.inLine.note(inLine, sc.Now)
 	c.firstCopy.note(anyCopy, sc.Now)
@@ -147,7 +147,7 @@ func (c *Contest) voteIfAble(sc *Scene, b paxos.Ballot, v outcome.Decree) {
 // peers that have promised its present ballot count.
 func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
 	peers := c.Others()
-	if sc.Peers[peers[0]].Barren {
+	if sc.Peers[peers[0]].FetchFailing {
 		slices.Reverse(peers[:]) // its vote would bind the ballot to bytes that do not come
 	}
 	for _, peer := range peers {
@@ -261,8 +261,8 @@ func (c *Contest) inTouch(sc *Scene, site outcome.Site) bool {
 	if site == c.Me {
 		return true
 	}
-	// With no third site to vote, two that found each other barren would each refuse the other's ballot.
-	passedOver := (sc.Peers[site].Barren || sc.Peers[site].Premature) && c.mayVote(sc, c.Third(site))
+	// With no third site to vote, two that could not fetch from each other would each refuse the other's ballot.
+	passedOver := (sc.Peers[site].FetchFailing || sc.Peers[site].Premature) && c.mayVote(sc, c.Third(site))
 	return sc.Peers[site].Live && !passedOver && !c.failing(sc, site)
 }
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 const (
@@ -25,7 +25,7 @@ type site struct {
 	copy              outcome.Decree
 	short, down, mute bool // a mute site offers, but its bytes cannot be fetched
 	paused            bool // it does not know of the outcomes just before
-	forgot            bool // it abstains, and can only lend its copy
+	lostState         bool // it abstains, and can only lend its copy
 }
 
 // settle runs one slot from its end, with a step for each message and fetch, until a site decides.
@@ -35,14 +35,14 @@ func settle(sites [outcome.Sites]site) (v outcome.Decree, took time.Duration, fe
 	for i, s := range sites {
 		contests[i].Me = outcome.Site(i)
 		scenes[i] = Scene{Segment: segment, RepairAfter: 250 * time.Millisecond, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Paused: s.paused}
-		if scenes[i].Held[0] = s.copy.Value; s.forgot {
+		if scenes[i].Held[0] = s.copy.Value; s.lostState {
 			contests[i].Records[i].Stage = paxos.Abstains
 		}
 	}
 	for ; took < 10*segment; took += step {
 		sent := contests
 		for i := range contests {
-			if sites[i].down || sites[i].forgot {
+			if sites[i].down || sites[i].lostState {
 				continue
 			}
 			c, sc := &contests[i], &scenes[i]
@@ -55,7 +55,7 @@ func settle(sites [outcome.Sites]site) (v outcome.Decree, took time.Duration, fe
 					sc.Peers[peer] = Peer{Live: true, Prompt: true}
 					c.Hear(peer, sent[peer].Mine())
 				}
-				if sites[peer].forgot {
+				if sites[peer].lostState {
 					c.Lent[peer], sc.Peers[peer].Lends = sites[peer].copy.Value, true
 				}
 			}
@@ -92,8 +92,8 @@ func TestContestEndsInTimeAndMovesNoNeedlessBytes(t *testing.T) {
 		"one copy":                        {[...]site{{short: true}, {short: true}, {copy: x}}, x, 1, 0, soon},
 		"all differ":                      {[...]site{{copy: x}, {copy: y}, {copy: z}}, x, 1, 0, soon},
 		"two differ, the best is down":    {[...]site{{down: true}, {copy: y}, {copy: z}}, y, 1, 0, soon},
-		"one copy, at a site that forgot": {[...]site{{short: true}, {short: true}, {copy: x, forgot: true}}, x, 2, 0, soon},
-		"a lent copy is not served":       {[...]site{{short: true}, {short: true}, {copy: x, forgot: true, mute: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
+		"one copy, at a site that forgot": {[...]site{{short: true}, {short: true}, {copy: x, lostState: true}}, x, 2, 0, soon},
+		"a lent copy is not served":       {[...]site{{short: true}, {short: true}, {copy: x, lostState: true, mute: true}}, gap, 0, segment * 3 / 2, segment*3/2 + soon},
 		"two that have paused":            {[...]site{{down: true}, {copy: x, paused: true}, {short: true, paused: true}}, marked, 1, 0, soon},
 		"one of two has paused":           {[...]site{{down: true}, {copy: x, paused: true}, {copy: x}}, x, 0, 0, soon},
 		"the best copy's site has paused": {[...]site{{copy: x, paused: true}, {copy: y}, {copy: z}}, x, 1, 0, soon},

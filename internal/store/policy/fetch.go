@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // Fetch names bytes to get and the site to ask.
@@ -66,7 +66,7 @@ func (c *Contest) failing(sc *Scene, site outcome.Site) bool {
 	d := c.deliveries[site]
 	usedUp := d.wasted >= sc.patience() || d.running && sc.over(d.wasted+sc.Now-d.at, sc.patience())
 	// A turn behind fetches that all fail is as good as an attempt. Otherwise a crowd of slots would be given up a few at a time.
-	usedUp = usedUp || sc.inBarrenLine(site) && sc.over(sc.Now-max(c.inLine.at, sc.Peers[site].BarrenSince), sc.patience())
+	usedUp = usedUp || sc.inFetchFailingLine(site) && sc.over(sc.Now-max(c.inLine.at, sc.Peers[site].FetchFailingSince), sc.patience())
 	usedUp = usedUp || c.outstayed(sc, site)
 	return usedUp && sc.Peers[c.Third(site)].Live
 }
@@ -82,8 +82,8 @@ func (c *Contest) crossing(sc *Scene, site outcome.Site) bool {
 	return sc.Old || sc.Unpaired || !sc.over(sc.Late, sc.lastCall())
 }
 
-func (sc *Scene) inBarrenLine(site outcome.Site) bool {
-	return sc.Peers[site].Barren && sc.InLine.Has(site)
+func (sc *Scene) inFetchFailingLine(site outcome.Site) bool {
+	return sc.Peers[site].FetchFailing && sc.InLine.Has(site)
 }
 
 func (c *Contest) delivers(sc *Scene, site outcome.Site) bool {
@@ -112,11 +112,11 @@ func (c *Contest) obtainable(sc *Scene, v outcome.Value) bool {
 	return sc.holds(v) || c.suppliers(sc, v) > 0
 }
 
-// atHand reports whether v is obtainable without a site that is barren.
+// atHand reports whether v is obtainable without a site whose fetches fail.
 func (c *Contest) atHand(sc *Scene, v outcome.Value) bool {
 	others := c.Others()
 	return sc.holds(v) || slices.ContainsFunc(others[:], func(peer outcome.Site) bool {
-		return c.Records[peer].Holds(v) && c.delivers(sc, peer) && !sc.Peers[peer].Barren
+		return c.Records[peer].Holds(v) && c.delivers(sc, peer) && !sc.Peers[peer].FetchFailing
 	})
 }
 
@@ -147,7 +147,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 		return Fetch{}, false
 	}
 	// A leader cannot leave it to the best placed site, and nor can any once there is no time to lose.
-	urgent := c.Leading() || sc.Overdue && !sc.Old && !sc.Behind
+	urgent := c.Leading() || sc.Overdue && !sc.Old && !sc.Overloaded
 	if !c.quiet(sc, sc.stall()) && !urgent {
 		if c.suppliers(sc, v) > 1 && !c.quiet(sc, sc.RepairAfter) || !c.differingOffers(sc) && c.matchExpected(sc) {
 			return Fetch{}, false

@@ -3,8 +3,8 @@ package policy
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // advanceStage says "no copy" on this site's own evidence alone, and gives up only when nothing
@@ -82,7 +82,7 @@ func (c *Contest) empty(site outcome.Site) bool {
 }
 
 // writtenOff reports whether a peer has had its time to deliver a copy or say that it has none. It
-// is the one place where time is weighed against media. A peer that is dead, starting, slow or owed
+// is the one place where time is weighed against media. A peer that is dead, starting, slow or pending
 // the slot by its encoder is treated alike: it has Patience for a live slot, unless it is reprieved, and WaitForSite for an old one.
 //
 // While no two sites have room to save a slot, a gap gains no time. A peer out of reach is then waited for only if its
@@ -145,7 +145,7 @@ func (c *Contest) hadItsTime(sc *Scene, site outcome.Site) bool {
 // timeWins reports whether a live slot may be given up to keep the edge on time. That needs a healthy
 // pair. Stores that are all behind would only be blaming each other for a queue that is everywhere.
 func (sc *Scene) timeWins() bool {
-	if !sc.Behind {
+	if !sc.Overloaded {
 		return true
 	}
 	sc.Due = min(sc.Due, sc.Now+Chores) // nothing else says when they have caught up

@@ -1,6 +1,6 @@
 package policy
 
-import "lockstep/internal/cluster/outcome"
+import "lockstep/internal/outcome"
 
 // decree returns v with its mark. A needless mark of a pause costs viewers a
 // DASH Period, so any site's word that there was no pause prevails.
@@ -14,7 +14,7 @@ func (c *Contest) decree(sc *Scene, v outcome.Value, paused bool) outcome.Decree
 // mediaMarks leaves out what only a gap needs. Sites may differ in that, and their offers must match.
 func (sc *Scene) mediaMarks() outcome.Marks { return sc.Marks &^ outcome.SlateFormat }
 
-// offer offers v, if the site holds it and has made no offer. If the slot is itself as late as a pause, or stores are behind,
+// offer offers v, if the site holds it and has made no offer. If the slot is itself as late as a pause, or stores are overloaded,
 // it follows the mark on a peer's offer of the same bytes, since a difference in that alone would cost a ballot.
 func (c *Contest) offer(sc *Scene, v outcome.Value) {
 	if c.Mine().Offered() || !sc.holds(v) {
@@ -22,7 +22,7 @@ func (c *Contest) offer(sc *Scene, v outcome.Value) {
 	}
 	offer := c.decree(sc, v, sc.Paused)
 	for _, peer := range c.Others() {
-		theirs, late := c.Records[peer].Offer, sc.Late > outcome.PauseSlots*sc.Segment || sc.Behind
+		theirs, late := c.Records[peer].Offer, sc.Late > outcome.PauseSlots*sc.Segment || sc.Overloaded
 		if marked := (outcome.Decree{Value: v, Marks: sc.mediaMarks() | outcome.Paused, Cues: sc.Cues}); late && sc.Peers[peer].Live && theirs == marked {
 			offer = theirs
 		}

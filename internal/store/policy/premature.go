@@ -3,8 +3,8 @@ package policy
 import (
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // An encoder that runs faster than real time, or has the wrong time, completes slots before they have happened.

@@ -3,8 +3,8 @@ package policy
 import (
 	"testing"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 func TestTheOnlySiteThatMayVoteIsFirstInLine(t *testing.T) {

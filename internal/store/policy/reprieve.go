@@ -1,8 +1,8 @@
 package policy
 
 import (
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // A site whose store was out of service has not had its Patience: its copy may be at its encoder, or on its disk. Unless

@@ -3,8 +3,8 @@ package policy
 import (
 	"slices"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // Route is the way that a slot's bytes take when encoders differ. The sender offers its own copy. The
@@ -13,7 +13,7 @@ import (
 // Each site works the route out alone. Sites that disagree lose time and bytes, and then hold a ballot.
 type Route struct{ Sender, Receiver outcome.Site }
 
-// Route returns the first pair of sites, in order of preference, that can both vote and do not shun
+// Route returns the first pair of sites, in order of preference, that can both vote and do not eject
 // each other. If all such pairs do, the first is as good as any. No site in empty is the sender.
 func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 	const (
@@ -28,10 +28,10 @@ func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 				continue
 			}
 			flaws := 0
-			if from.Shuns.Has(sender) {
+			if from.Ejects.Has(sender) {
 				flaws += unfed
 			}
-			if from.Shuns.Has(receiver) || to.Shuns.Has(sender) {
+			if from.Ejects.Has(receiver) || to.Ejects.Has(sender) {
 				flaws += slow
 			}
 			if flaws < least {
@@ -43,10 +43,10 @@ func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 }
 
 // Standby returns the ends of a route whose bytes the third site should have at hand, so that whichever
-// end dies, the next route's stream is already running. It spares a link that is shunned.
+// end dies, the next route's stream is already running. It spares a link that is ejected.
 func (s *Sites) Standby(r Route, third outcome.Site) (from outcome.SiteSet) {
 	for _, end := range [...]outcome.Site{r.Sender, r.Receiver} {
-		if !s.Peers[end].Shuns.Has(third) && !s.Peers[third].Shuns.Has(end) {
+		if !s.Peers[end].Ejects.Has(third) && !s.Peers[third].Ejects.Has(end) {
 			from = from.With(end)
 		}
 	}
@@ -63,15 +63,15 @@ func (c *Contest) Empty() (empty outcome.SiteSet) {
 	return empty
 }
 
-func (p *Peer) ready() bool { return p.Prompt && !p.Starting && !p.Barren && !p.Premature }
+func (p *Peer) ready() bool { return p.Prompt && !p.Starting && !p.FetchFailing && !p.Premature }
 
-// Rank puts the route's ends first in the order, so that a ballot too passes over a site that is shunned.
+// Rank puts the route's ends first in the order, so that a ballot too passes over a site that is ejected.
 func (s *Sites) Rank() {
 	if r, ok := s.Route(0); ok {
 		s.Order = [...]outcome.Site{r.Sender, r.Receiver, 0 + 1 + 2 - r.Sender - r.Receiver}
 		return
 	}
-	if i := slices.IndexFunc(s.Order[:], func(site outcome.Site) bool { return s.Peers[site].Barren }); i >= 0 {
+	if i := slices.IndexFunc(s.Order[:], func(site outcome.Site) bool { return s.Peers[site].FetchFailing }); i >= 0 {
 		s.Order[i], s.Order[outcome.Sites-1] = s.Order[outcome.Sites-1], s.Order[i]
 	}
 	// A leader votes first. One that is starting would keep a site that can vote now from doing so, and that site may not stay.

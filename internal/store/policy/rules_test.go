@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
-	"lockstep/internal/store/paxos"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
 )
 
 // Each test here fails without one rule of timing that random faults seldom need.
@@ -249,10 +249,10 @@ func TestABallotIsTakenOverAsItsLeaderGoes(t *testing.T) {
 	expectWait(t, "having only heard of the leader, it leads", s.untilBallot(), time.Second)
 }
 
-func TestABarrenSiteIsPassedOverButNotWrittenOff(t *testing.T) {
+func TestAFetchFailingSiteIsPassedOverButNotWrittenOff(t *testing.T) {
 	s := following(paxos.Record{Offer: x, Voted: true, VotedIn: paxos.NewBallot(1, 0), Vote: x})
 	s.Step(&s.Scene)
-	s.Peers[0].Barren = true
+	s.Peers[0].FetchFailing = true
 	s.Rank()
 	expectWait(t, "it leads", s.untilBallot(), 0)
 	s.Hear(0, paxos.Record{Promised: s.Mine().Promised})
@@ -262,7 +262,7 @@ func TestABarrenSiteIsPassedOverButNotWrittenOff(t *testing.T) {
 	}
 
 	s = newStage(1, offersX, noCopy, noCopy)
-	s.Peers[0].Barren, s.Overdue = true, true
+	s.Peers[0].FetchFailing, s.Overdue = true, true
 	if expectWait(t, "it fetches the only copy", s.untilFetch(), 0); s.Mine().Stage == paxos.GivenUp {
 		t.Error("it gives up a copy that it has not tried to get")
 	}
@@ -272,17 +272,17 @@ func TestATurnBehindFailingFetchesCountsAsAnAttempt(t *testing.T) {
 	givesUp := func(deliveredAfter time.Duration) time.Duration {
 		s := newStage(1, offersX, noCopy, noCopy)
 		s.Overdue, s.InLine = true, outcome.SiteSet(0).With(0)
-		s.Peers[0].Barren, s.Peers[0].BarrenSince = true, s.Now+deliveredAfter
+		s.Peers[0].FetchFailing, s.Peers[0].FetchFailingSince = true, s.Now+deliveredAfter
 		return s.until(func(bool) bool { return s.Mine().Stage == paxos.GivenUp })
 	}
 	expectWait(t, "it gives up", givesUp(-time.Minute), time.Second)
 	expectWait(t, "if some bytes came meanwhile, it gives up", givesUp(time.Second/2), 3*time.Second/2)
 }
 
-func TestABarrenSiteGetsItsPromiseIfTheThirdCannotVote(t *testing.T) {
+func TestAFetchFailingSiteGetsItsPromiseIfTheThirdCannotVote(t *testing.T) {
 	ballot := paxos.NewBallot(1, 0)
 	s := newStage(1, paxos.Record{Offer: x, Promised: ballot}, offersY, paxos.Record{Stage: paxos.Abstains})
-	s.Held[0], s.Peers[0].Barren = y.Value, true
+	s.Held[0], s.Peers[0].FetchFailing = y.Value, true
 	if s.Step(&s.Scene); s.Mine().Promised != ballot {
 		t.Errorf("it has promised %v; expected %v", s.Mine().Promised, ballot)
 	}
@@ -291,12 +291,12 @@ func TestABarrenSiteGetsItsPromiseIfTheThirdCannotVote(t *testing.T) {
 func TestStoresThatAreAllBehindGiveUpNoSiteThatIsStillThere(t *testing.T) {
 	for name, third := range map[string]Peer{"slow": {Live: true}, "restarting": {Silent: time.Minute, Unheard: time.Second}} {
 		s := newStage(0, noCopy, noCopy, silent)
-		s.Peers[2], s.Late, s.Overdue, s.Behind = third, Deadline(segment), true, true
+		s.Peers[2], s.Late, s.Overdue, s.Overloaded = third, Deadline(segment), true, true
 		gaveUp := func(bool) bool { return s.Mine().Stage == paxos.GivenUp }
 		if took := s.until(gaveUp); gaveUp(false) {
 			t.Errorf("it gave up a site that is %s after %v", name, took)
 		}
-		s.Behind = false
+		s.Overloaded = false
 		expectWait(t, "once they have caught up, it gives that site up", s.until(gaveUp), 0)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // Scene is everything outside the records that a site's next move depends on.
@@ -15,20 +15,20 @@ type Scene struct {
 	WaitForSite time.Duration
 	Sites
 
-	Late      time.Duration // the source's time since the slot's end, as this site sees it; in a range, the first slot's
-	Overdue   bool          // the deadline has passed; the wait for a peer's word runs from then
-	Old       bool          // no live manifest can be waiting for the slot
-	Aged      bool          // it is Old, or had left the live window before this site and a peer met
-	Paused    bool          // the slot outcome.PauseSlots earlier is undecided here
-	Witnessed bool          // this site's encoder had the source around the slot, and lost only some of it
-	Passed    bool          // the slot has not begun by this site's clock, but a later one has media
-	Early     bool          // the slot's end is over a segment off, by the source's time here and by the host's clock
-	Leased    bool          // a lease forbids voting just now
-	Unpaired  bool          // the slot began before this site was well in touch with any peer that is now live and may vote
-	Behind    bool          // the slot is late, and every pair of sites has one that is behind
-	Unmatched bool          // no two sites' own copies are expected to match
-	CuesDue   bool          // another track may yet bring an ad cue for the slot, so no gap is proposed
-	OnStandby bool          // the third site of a route streams from both its ends
+	Late       time.Duration // the source's time since the slot's end, as this site sees it; in a range, the first slot's
+	Overdue    bool          // the deadline has passed; the wait for a peer's word runs from then
+	Old        bool          // no live manifest can be waiting for the slot
+	Aged       bool          // it is Old, or had left the live window before this site and a peer met
+	Paused     bool          // the slot outcome.PauseSlots earlier is undecided here
+	Witnessed  bool          // this site's encoder had the source around the slot, and lost only some of it
+	Passed     bool          // the slot has not begun by this site's clock, but a later one has media
+	Early      bool          // the slot's end is over a segment off, by the source's time here and by the host's clock
+	Leased     bool          // a lease forbids voting just now
+	Unpaired   bool          // the slot began before this site was well in touch with any peer that is now live and may vote
+	Overloaded bool          // the slot is late, and every pair of sites has one that is behind
+	Unmatched  bool          // no two sites' own copies are expected to match
+	CuesDue    bool          // another track may yet bring an ad cue for the slot, so no gap is proposed
+	OnStandby  bool          // the third site of a route streams from both its ends
 
 	RoomAt      time.Duration // until then no two sites have room to save a slot, or have only just got it
 	HoldsUpRoom bool          // for want of room, later slots may not be saved before this one is decided
@@ -52,11 +52,11 @@ type Scene struct {
 type Supply uint8
 
 const (
-	// Expected copies have not been ruled out by the feeder's word or its silence.
+	// Expected copies have not been ruled out by the progress source's word or its silence.
 	Expected Supply = iota
-	// Arriving copies are being uploaded, or are owed by the feeder.
+	// Arriving copies are being uploaded, or are owed by the progress source.
 	Arriving
-	// Withheld copies are owed by the feeder, but it cannot send them now, or the store cannot take them.
+	// Withheld copies are owed by the progress source, but it cannot send them now, or the store cannot take them.
 	Withheld
 	// Missing copies will not come. Only then does a site say "no copy".
 	Missing
@@ -70,31 +70,31 @@ type Sites struct {
 
 // Peer is how a site looks from here. Its times are running time.
 type Peer struct {
-	Live      bool            // it talks, and hears us
-	Prompt    bool            // it is live, and not suspected of having just died
-	Mute      bool            // the other peer has been heard for a while since it was, so this store's own queue does not explain its silence
-	Starting  bool            // it is live, but may not vote yet
-	Full      bool            // by its last word, its disk takes no upload
-	Barren    bool            // its bytes for other slots have not come, so it is passed over if another will do
-	Premature bool            // its copy was complete before the slot had happened, so it comes last
-	Lends     bool            // the store that lends the site's copy is live; it may be another than the voter
-	Shuns     outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
-	Silent    time.Duration   // how long it has been starting or not live, while this site had the other peer
-	Missed    time.Duration   // the same, with or without the other peer
-	Unheard   time.Duration   // how long it has not been live at all
-	Since     time.Duration   // when it came within reach, or soon after the other peer did if that is earlier
+	Live         bool            // it talks, and hears us
+	Prompt       bool            // it is live, and not suspected of having just died
+	Mute         bool            // the other peer has been heard for a while since it was, so this store's own queue does not explain its silence
+	Starting     bool            // it is live, but may not vote yet
+	Full         bool            // by its last word, its disk takes no upload
+	FetchFailing bool            // its bytes for other slots have not come, so it is passed over if another will do
+	Premature    bool            // its copy was complete before the slot had happened, so it comes last
+	Lends        bool            // the store that lends the site's copy is live; it may be another than the voter
+	Ejects       outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
+	Silent       time.Duration   // how long it has been starting or not live, while this site had the other peer
+	Missed       time.Duration   // the same, with or without the other peer
+	Unheard      time.Duration   // how long it has not been live at all
+	Since        time.Duration   // when it came within reach, or soon after the other peer did if that is earlier
 
-	BarrenSince time.Duration // nothing that was asked of it has come since then
-	FlowsUntil  time.Duration // its bytes have lately come at MinRate or more, unless this is past
+	FetchFailingSince time.Duration // nothing that was asked of it has come since then
+	FlowsUntil        time.Duration // its bytes have lately come at MinRate or more, unless this is past
 }
 
-// FallBehind sets Behind. Whom sites shun or suspect then changes from moment to moment, and they would disagree
+// OverloadedAfter sets Behind. Whom sites eject or suspect then changes from moment to moment, and they would disagree
 // about the route, so it goes by the order alone, but round a site that is mute: a dead one stays live to them for many seconds.
-func (sc *Scene) FallBehind() {
-	sc.Behind = true
+func (sc *Scene) OverloadedAfter() {
+	sc.Overloaded = true
 	for site := range sc.Peers {
 		peer := &sc.Peers[site]
-		peer.Shuns, peer.Prompt = 0, peer.Live && !peer.Mute
+		peer.Ejects, peer.Prompt = 0, peer.Live && !peer.Mute
 	}
 }
 

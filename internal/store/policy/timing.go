@@ -3,7 +3,7 @@ package policy
 import (
 	"time"
 
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/outcome"
 )
 
 // Every duration of a store is in this file, or is one of the cluster file's repair_after and wait_for_site.
@@ -20,8 +20,8 @@ const (
 	Pause = time.Second
 	// CaughtUp is how long its ticks must come on time before a store stops putting old slots off.
 	CaughtUp = 500 * time.Millisecond
-	// MaxArrears bounds how much longer a store stays behind for the time that it has lost. It spans the lull between two slots' ends.
-	MaxArrears = 2500 * time.Millisecond
+	// MaxBacklogTime bounds how much longer a store stays behind for the time that it has lost. It spans the lull between two slots' ends.
+	MaxBacklogTime = 2500 * time.Millisecond
 	// PutOff is how long after another site's offer a store still has its own encoder hold a slot back.
 	PutOff = 4 * time.Second
 	// Chores is how often a store looks after each channel that it has a share in, and IdleChores each other.
@@ -30,26 +30,26 @@ const (
 	Recheck = time.Second
 	// Repeat is how long a message has to take effect before it is sent again. It is above any round trip.
 	Repeat = 300 * time.Millisecond
-	// RepeatWhenBehind is for a store whose slots are open because work is queueing, and not because messages
+	// RepeatWhenOverloaded is for a store whose slots are open because work is queueing, and not because messages
 	// were lost. It repeats its records, and answers a channel's Wants, no more often.
-	RepeatWhenBehind = 2 * time.Second
-	// RepeatInArrears is for one record, when a slot takes seconds to get through the queues.
-	RepeatInArrears = 8 * time.Second
+	RepeatWhenOverloaded = 2 * time.Second
+	// RepeatWithBacklog is for one record, when a slot takes seconds to get through the queues.
+	RepeatWithBacklog = 8 * time.Second
 
-	// StateEvery lets a store miss several of a feeder's statements before it takes it for silent.
+	// StateEvery lets a store miss several of a progress source's progress reports before it takes it for silent.
 	StateEvery = 200 * time.Millisecond
-	// StalledFeeder is how long an encoder may be silent with its connection open. It ends the wait for one
+	// StalledProgressSource is how long an encoder may be silent with its connection open. It ends the wait for one
 	// that hangs, or whose machine has gone without a word. One that is only cut off keeps its segments as long.
-	StalledFeeder = 3 * time.Minute
-	// FirstStatement is how long after its uploads an encoder's statements may come back: they give up a dead connection, and then a dial.
-	FirstStatement = 12 * time.Second
+	StalledProgressSource = 3 * time.Minute
+	// FirstProgressReport is how long after its uploads an encoder's progress reports may come back: they give up a dead connection, and then a dial.
+	FirstProgressReport = 12 * time.Second
 	// Heartbeat is the longest that a store is silent towards a store of another site.
 	Heartbeat = 60 * time.Millisecond
 	// PackagerHeartbeat may be longer, since a packager's own heartbeats are answered at once.
 	PackagerHeartbeat = 300 * time.Millisecond
 	// Suspect is three missed heartbeats. It only moves routes, so a mistake costs some bytes.
 	Suspect = 200 * time.Millisecond
-	// MuteAfter takes its place when stores are behind. It is ordinary time, and counts only while the other peer is heard.
+	// MuteAfter takes its place when stores are overloaded. It is ordinary time, and counts only while the other peer is heard.
 	MuteAfter = time.Second
 	// A store is live if it was heard within HeardWithin, and had heard this one within EchoWithin.
 	HeardWithin, EchoWithin = 500 * time.Millisecond, 2 * time.Second
@@ -74,16 +74,16 @@ const (
 	StepIn = 100 * time.Millisecond
 	// RetryFetch spaces the attempts to get one slot's bytes from one site.
 	RetryFetch = 100 * time.Millisecond
-	// A site that was late is shunned for FirstShun. That doubles while it stays late, since each
+	// A site that was late is ejected for FirstEjection. That doubles while it stays late, since each
 	// new try costs one slow slot.
-	FirstShun, LongestShun = 20 * time.Second, 320 * time.Second
-	// FirstLapse takes the place of FirstShun for a fault that shows before any slot is late.
-	FirstLapse = 4 * time.Second
+	FirstEjection, LongestEjection = 20 * time.Second, 320 * time.Second
+	// FirstSuspicion takes the place of FirstEjection for a fault that shows before any slot is late.
+	FirstSuspicion = 4 * time.Second
 	// LongQueue is how much longer than its best, within PaceMemory, a round trip may take. It allows for
 	// a peer that answers only with its next heartbeat.
 	LongQueue, PaceMemory = Suspect + Heartbeat, time.Minute
-	// ShunRepeat is how often a store says whom it shuns. Its word lapses if two repeats are lost.
-	ShunRepeat = time.Second
+	// EjectionRepeat is how often a store says whom it ejects. Its word lapses if two repeats are lost.
+	EjectionRepeat = time.Second
 	// CompareEvery is how often at most the stores of a channel tell each other how far its input has got.
 	CompareEvery = time.Second
 	// Lagging is how far behind both others a site's input must be for it to send no slots, until a quarter of that is
@@ -110,7 +110,7 @@ const (
 
 	// RecoverAfter is how long nobody must have had anything to add before a recovery ends.
 	RecoverAfter = 3 * time.Second
-	// StuckFor is how long peers may fail to decide a slot that this store abstains from, or to seat it.
+	// StuckFor is how long peers may fail to decide a slot that this store abstains from, or to membership it.
 	StuckFor = 30 * time.Second
 	// EndLead is how long before its time an end is decided, so that packagers know it by the last slot.
 	// It is well inside config.MinNotice, so no file that puts the end off can still be accepted.
@@ -119,10 +119,10 @@ const (
 	// until the last moment at which a move can be taken back, nothing has been done about it.
 	MoveLead = 3 * time.Second
 
-	// ReportStands is how long a packager's report outweighs its fellow home's word that the archive is not there. It allows for a lost repeat.
+	// ReportStands is how long a packager's report outweighs its fellow owner's word that the archive is not there. It allows for a lost repeat.
 	ReportStands = 12 * time.Second
-	// AskFloorEvery is how often a store with no seat, or that waits for a region's notice, asks what it no longer needs.
-	AskFloorEvery = 10 * time.Second
+	// AskLowWatermarkEvery is how often a store with no membership, or that waits for a region's notice, asks what it no longer needs.
+	AskLowWatermarkEvery = 10 * time.Second
 	// Lull is a pause in writes that suggests the burst at a slot's end is over, and a checkpoint may begin.
 	Lull = 100 * time.Millisecond
 	// ReleaseEvery is how often files that nothing refers to are let go.
@@ -166,7 +166,7 @@ const (
 	// Housekeeping is how often the media log measures its room, which other programs may be using up.
 	Housekeeping = 500 * time.Millisecond
 	// A votes log that cannot be read is tried so often, and for so long, before the store goes on as one
-	// that forgot. That is longer than a multipath device takes to fail over.
+	// that lost state. That is longer than a multipath device takes to fail over.
 	RereadEvery, RereadFor = 250 * time.Millisecond, 10 * time.Second
 	// SalvageEvery is how often damaged votes files are read again, in case more of them can be.
 	SalvageEvery = 2 * time.Second
@@ -207,7 +207,7 @@ func Outstay(retention time.Duration) time.Duration { return retention + time.Mi
 // site, it leaves a gap one segment to be decided and listed within the promised three.
 func Deadline(segment time.Duration) time.Duration { return segment * 3 / 2 }
 
-// Patience is how long silence is borne, from a feeder or a peer, before a slot does without it.
+// Patience is how long silence is borne, from a progress source or a peer, before a slot does without it.
 // An old slot is in no hurry.
 func Patience(segment time.Duration, old bool) time.Duration {
 	if old {
@@ -222,10 +222,10 @@ func (sc *Scene) patience() time.Duration { return Patience(sc.Segment, sc.Old) 
 func (sc *Scene) lastCall() time.Duration { return outcome.PauseSlots*sc.Segment - sc.patience() }
 
 // routeWait is how long each end of a route waits for the other. It covers sites whose inputs are
-// some hundred milliseconds apart, and the last chunk's crossing. When stores are behind, each of a route's
+// some hundred milliseconds apart, and the last chunk's crossing. When stores are overloaded, each of a route's
 // steps waits in a queue, and the ballot and second fetch that would replace it would wait in the same one.
 func (sc *Scene) routeWait() time.Duration {
-	if sc.Behind {
+	if sc.Overloaded {
 		return 2 * max(2*sc.RepairAfter, Patience(sc.Segment, false))
 	}
 	return 2 * sc.RepairAfter

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/wire"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 

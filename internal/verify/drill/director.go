@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/standin/source"
+	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/verify/drill/relay"
 	"lockstep/internal/verify/drill/scenario"
 	"lockstep/internal/verify/judge"

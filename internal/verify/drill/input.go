@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/drill/scenario"
 )
 

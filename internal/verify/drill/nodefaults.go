@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/drill/cost"
 	"lockstep/internal/verify/drill/scenario"
 )

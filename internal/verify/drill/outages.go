@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/drill/scenario"
 	"lockstep/internal/verify/judge"
 	"lockstep/internal/verify/judge/watch"

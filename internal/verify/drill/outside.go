@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/drill/scenario"
 	"lockstep/internal/verify/judge"
 	"lockstep/internal/verify/judge/watch"

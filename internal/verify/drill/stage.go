@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/drill/relay"
 	"lockstep/internal/verify/drill/scenario"
 )

@@ -105,11 +105,11 @@ func healthOf(c *Cluster, outages []Outage, segment time.Duration) *health {
 	slices.Sort(moments)
 	moments = append(slices.Compact(moments), Endless-recovery)
 
-	forgot, sweep := make([]bool, sites), sweepOf(outages)
+	lostState, sweep := make([]bool, sites), sweepOf(outages)
 	for i, from := range moments[:len(moments)-1] {
 		to := moments[i+1]
 		now := sweep.at(from)
-		voting := votingSites(c, now, forgot)
+		voting := votingSites(c, now, lostState)
 		quorum := slices.Contains(voting, true)
 		if !quorum {
 			h.paused = h.paused.add(span{from, to})
@@ -154,27 +154,27 @@ func (h *health) witnessed(but int, end Time) bool {
 }
 
 // votingSites returns which sites are part of a healthy pair under these outages. A site that lost
-// its disk stays in forgot, and out of any pair, until it can talk to both of the others.
-func votingSites(c *Cluster, now []Outage, forgot []bool) []bool {
+// its disk stays in lost state, and out of any pair, until it can talk to both of the others.
+func votingSites(c *Cluster, now []Outage, lostState []bool) []bool {
 	peers := func(site int) (n int) {
 		for other, name := range c.Sites {
-			if other != site && !forgot[other] && !isOut(now, Store, name) && !isCut(now, c.Sites[site], name) {
+			if other != site && !lostState[other] && !isOut(now, Store, name) && !isCut(now, c.Sites[site], name) {
 				n++
 			}
 		}
 		return n
 	}
 	for site, name := range c.Sites {
-		forgot[site] = forgot[site] || isOut(now, Disk, name)
+		lostState[site] = lostState[site] || isOut(now, Disk, name)
 	}
 	for site, name := range c.Sites {
 		if !isOut(now, Disk, name) && !isOut(now, Store, name) && peers(site) == len(c.Sites)-1 {
-			forgot[site] = false
+			lostState[site] = false
 		}
 	}
 	voting := make([]bool, len(c.Sites))
 	for site, name := range c.Sites {
-		voting[site] = !forgot[site] && !isOut(now, Store, name) && !isOut(now, Quorum, "") && peers(site) > 0
+		voting[site] = !lostState[site] && !isOut(now, Store, name) && !isOut(now, Quorum, "") && peers(site) > 0
 	}
 	return voting
 }

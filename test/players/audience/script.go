@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/outcome"
+	"lockstep/internal/encoder/synthetic/feed"
+	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
-	"lockstep/internal/standin/feed"
-	"lockstep/internal/standin/picture"
+	"lockstep/internal/plan/config"
 )
 
 // Script is an origin whose gaps are fixed beforehand. It serves the product's manifests and

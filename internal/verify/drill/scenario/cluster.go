@@ -9,9 +9,9 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 )
 
 // clusterKeys are the keys of the cluster file that a scenario may set.
@@ -63,7 +63,7 @@ func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Clus
 	return config.ParseTree(root, dir)
 }
 
-// Encoders gives the stand-in encoders of some sites their habits.
+// Encoders gives the synthetic encoders of some sites their habits.
 type Encoders struct {
 	At            Names         `yaml:"at"` // all sites if empty
 	Keep          time.Duration `yaml:"keep"`

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 const (

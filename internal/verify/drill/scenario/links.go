@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
 )
 
 // Link sets the round trip or the capacity between each place of Between and each of And.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/cluster/config"
+	"lockstep/internal/plan/config"
 )
 
 // Step is one occurrence of a Fault, with nothing left to chance. Its At includes repeats and jitter.

@@ -94,7 +94,7 @@ func (r rereader) playlist(ctx context.Context, ch *channel, l *log) {
 func (r rereader) get(ctx context.Context, origin int, path string, use func(reply)) {
 	for done := false; !done && ctx.Err() == nil; {
 		r.pools[origin].get(ctx, path, func(got reply) {
-			// A denial is final: it is not something that a repair should have to mend.
+			// A denial is final: it is not something that a repair should have to repair.
 			busy := got.status == 0 || got.status >= http.StatusInternalServerError || got.status == http.StatusTooManyRequests
 			if done = !busy || !r.again(ctx); done {
 				use(got)

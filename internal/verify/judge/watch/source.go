@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/standin/source"
+	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/verify/judge"
 )
 

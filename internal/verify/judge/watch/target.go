@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/cluster/config"
-	"lockstep/internal/cluster/pki"
-	"lockstep/internal/standin/source"
+	"lockstep/internal/encoder/synthetic/source"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 )
 

@@ -1,0 +1,169 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/repair"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+)
+
+const (
+	// turnBudget bounds memory: a turn holds one segment, or a run of small ones, and one write buffer.
+	// It allows 128 turns on a 16 Mbit/s ladder, enough for 400 such channels from stores that are 80 ms away.
+	turnBudget = 512 << 20
+	// repairBudget is the same for repairing, which so can never keep recording waiting.
+	repairBudget  = 128 << 20
+	minTurnWeight = wire.MaxRunBytes
+
+	maxLookEvery = 3 * time.Second
+	maxBeat      = 500 * time.Millisecond
+	minBackoff   = 500 * time.Millisecond
+	maxBackoff   = 5 * time.Second
+)
+
+// channel worker is this packager's care of one channel: one goroutine records and expires, one fills, one follows
+// the recording while there are holes, one scrubs, and one finds out whether the recordings can be read.
+type channelWorker struct {
+	*session
+	channel  atomic.Pointer[config.Channel] // as the cluster file has it
+	first    bool                           // this packager is its first owner
+	recorder *record.Recorder
+	stop     context.CancelFunc
+
+	// vouchesFor is the retention; see stint.owes. All that the channel worker knows of the chain leaves out what is older and not held,
+	// so another retention or other holds take a new channel worker, which checks the chain afresh and gets back what the stores still have.
+	vouchesFor time.Duration
+
+	expiredAt    time.Duration // when retention last finished
+	expiredBelow timeline.Slot // how far it came
+	expiredPast  object.Held   // and what it passed over; these three are the recording goroutine's own
+	stalledSince atomic.Int64  // timeline.Mono since which it has tried to write and not succeeded; else 0
+	unreadable   atomic.Bool   // see watchReadable
+
+	mu       sync.Mutex
+	due      time.Duration // as Recorder.Due
+	failure  error         // of the last turn at recording
+	obstacle error         // to checking or filling
+	setback  error         // of the scrub's last step
+	findings repair.Findings
+	recent   repair.Run
+}
+
+// startChannelWorker starts a channel worker. A first owner waits for the channel's own share of a span before it writes,
+// which spreads a region's writes evenly over time. A second waits half a span more.
+func (t *session) startChannelWorker(ctx context.Context, running *sync.WaitGroup, ch *config.Channel, first bool, retention time.Duration) *channelWorker {
+	d := &channelWorker{session: t, first: first, vouchesFor: retention}
+	d.channel.Store(ch)
+	wait := time.Duration(config.NameID(t.region.Name+"\x00"+ch.Name) % uint64(d.spanTime()*3/4+1))
+	if !first {
+		wait += d.spanTime() / 2
+	}
+	d.recorder = t.writer.NewRecorder(wait)
+	ctx, d.stop = context.WithCancel(ctx)
+	running.Go(func() { d.record(ctx) })
+	running.Go(func() { d.fill(ctx) })
+	running.Go(func() { d.follow(ctx) })
+	running.Go(func() { d.scrub(ctx) })
+	running.Go(func() { d.watchReadable(ctx) })
+	return d
+}
+
+func (d *channelWorker) spanTime() time.Duration {
+	ch := d.channel.Load()
+	return ch.Segment.Times(ch.Slots(d.span))
+}
+func (d *channelWorker) lookEvery() time.Duration { return min(d.spanTime()/10, maxLookEvery) }
+
+// beat is on what all channel workers' pauses end, so that their looks and writes share wakings and syncs.
+func (d *channelWorker) beat() time.Duration { return min(d.lookEvery(), maxBeat) }
+
+func (d *channelWorker) untilNextLook() time.Duration {
+	return timeline.OnBeat(d.lookEvery()-d.beat()+1, d.beat())
+}
+
+func (d *channelWorker) stalledFor() time.Duration {
+	if since := d.stalledSince.Load(); since != 0 {
+		return timeline.Mono() - time.Duration(since)
+	}
+	return 0
+}
+
+// turn calls work with the channel as it was decided, within a budget of memory.
+func (d *channelWorker) turn(ctx context.Context, budget *semaphore.Weighted, work func(*config.Channel)) {
+	ch, weight := d.asDecided(d.channel.Load()), int64(minTurnWeight)
+	for track := range ch.Tracks {
+		weight = max(weight, int64(float64(ch.HighestBitrate(track, ch.First, config.Forever))/8*ch.Duration().Seconds()))
+	}
+	if weight = min(weight, repairBudget); budget.Acquire(ctx, weight) == nil {
+		defer budget.Release(weight)
+		work(ch)
+	}
+}
+
+func (d *channelWorker) record(ctx context.Context) {
+	defer d.recorder.Close()
+	for pause, failures := time.Duration(0), 0; sleep(ctx, pause); {
+		var (
+			more, ended bool
+			err         error
+		)
+		began := timeline.Mono()
+		wasWell := d.stalledSince.CompareAndSwap(0, int64(began))
+		d.turn(ctx, d.recording, func(ch *config.Channel) {
+			more, err = d.recorder.Turn(ctx, ch)
+			if head := d.recorder.Head(); head != nil {
+				ended = head.To >= ch.End
+				d.Witness(ch.Start(head.To))
+				d.expire(ctx, ch, head) // also after a failure: deleting may be what makes room
+			}
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		// Finding the work done by the second owner does not show that this packager could do it.
+		if err == nil && (wasWell || more || ended) {
+			d.stalledSince.Store(0)
+		}
+		d.noteTurn(err, timeline.Mono()-began)
+		switch due := d.recorder.Due() - timeline.Mono(); {
+		case err != nil:
+			pause, failures = backoff(failures, maxBackoff), failures+1
+		case more:
+			pause, failures = 0, 0
+		case d.recorder.Due() != 0 && due > 0:
+			pause, failures = min(d.untilNextLook(), timeline.OnBeat(due, d.beat())), 0
+		default:
+			pause, failures = d.untilNextLook(), 0
+		}
+	}
+}
+
+// backoff is partly random, so that channels do not all come back at once.
+func backoff(failures int, longest time.Duration) time.Duration {
+	pause := min(minBackoff<<min(failures, 16), longest)
+	return pause/2 + rand.N(pause/2)
+}
+
+func (d *channelWorker) noteTurn(err error, took time.Duration) {
+	if err != nil {
+		d.counts.failures.Add(1)
+		d.complain("recording failed and is retried", fmt.Errorf("%s: %w", d.channel.Load().Name, err))
+	}
+	if d.first && (err != nil || took > d.spanTime()) {
+		d.troubledAt.Store(int64(timeline.Mono()))
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.due, d.failure = d.recorder.Due(), err
+}

@@ -1,0 +1,169 @@
+package archive
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+)
+
+const (
+	stuckPath = "/archive/v1/stuck"
+
+	// stuckSpans is how long a first owner that answers may fail to write before the second steps in.
+	stuckSpans = 5
+	// missesForDead is how many questions in a row a first owner must leave unanswered.
+	missesForDead = 2
+	minAskEvery   = 1500 * time.Millisecond
+)
+
+// stuck is a first owner's answer to a second, which so needs no look at the archive.
+type stuck struct {
+	All      bool     `json:"all"` // it has long been without an ownership record
+	Channels []string `json:"channels"`
+}
+
+func (a *Archive) answerStuck(w http.ResponseWriter, _ *http.Request) {
+	var answer stuck
+	limit := stuckSpans * a.shortestSpan(a.config.Current())
+	if trouble := a.trouble.Load(); trouble != nil {
+		answer.All = timeline.Mono()-trouble.since > limit
+	}
+	if t := a.session.Load(); t != nil {
+		for name, d := range *t.channelWorkers.Load() {
+			if d.stalledFor() > stuckSpans*d.spanTime() {
+				answer.Channels = append(answer.Channels, name)
+			}
+		}
+	}
+	mtls.Reply(w, answer)
+}
+
+// colleague is the first owner of some channels of which this packager is the second.
+type colleague struct {
+	config.Packager
+	channels []*config.Channel
+	said     atomic.Pointer[stuck]
+	misses   atomic.Int64
+}
+
+func (t *session) ask(ctx context.Context, c *colleague, every time.Duration) {
+	client := t.creds.Client(c.Name)
+	for again := true; again; again = sleep(ctx, every) {
+		var answer stuck
+		asking, cancel := context.WithTimeout(ctx, every)
+		err := mtls.Call(asking, client, http.MethodGet, "https://"+c.Address+stuckPath, nil, &answer)
+		if cancel(); err != nil {
+			c.misses.Add(1)
+		} else {
+			c.misses.Store(0)
+			c.said.Store(&answer)
+		}
+	}
+}
+
+// assign keeps a channel worker running for each channel that this packager should record now. It returns when
+// the cluster file no longer has the archive where the session began.
+func (t *session) assign(ctx context.Context, running *sync.WaitGroup) error {
+	for {
+		cluster := t.config.Current()
+		if t.hasMoved(cluster) {
+			return errMoved
+		}
+		region, _ := regionOf(cluster, t.packager)
+		own, colleagues := t.divide(cluster, region)
+		asking, stopAsking := context.WithCancel(ctx)
+		every := max(t.shortestSpan(cluster)/4, minAskEvery)
+		for _, c := range colleagues {
+			running.Go(func() { t.ask(asking, c, every) })
+		}
+		for again := true; again; again = sleep(ctx, tickEvery) && t.config.Current() == cluster {
+			t.keepChannelWorkers(ctx, running, cluster, own, t.covered(colleagues))
+		}
+		if stopAsking(); ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+// divide returns the channels of which this packager is the first owner, and the first owners of those
+// of which it is the second.
+func (t *session) divide(cluster *config.Cluster, region config.Region) (own []*config.Channel, colleagues map[string]*colleague) {
+	colleagues = map[string]*colleague{}
+	for _, ch := range cluster.ShareOf(t.packager).Channels {
+		switch owners := cluster.Owners(region.Name, ch); t.packager {
+		case owners[0]:
+			own = append(own, ch)
+		case owners[1]:
+			if colleagues[owners[0]] == nil {
+				i := slices.IndexFunc(region.Packagers, func(p config.Packager) bool { return p.Name == owners[0] })
+				colleagues[owners[0]] = &colleague{Packager: region.Packagers[i]}
+			}
+			colleagues[owners[0]].channels = append(colleagues[owners[0]].channels, ch)
+		}
+	}
+	return own, colleagues
+}
+
+// covered returns the channels whose first owners do not record them. If one answers and is stuck, the
+// likeliest cause is that the archive is slow for everybody, and a second writer would slow it further.
+// So this packager steps in only while its own writes go well.
+func (t *session) covered(colleagues map[string]*colleague) (channels []*config.Channel) {
+	struggling := sync.OnceValue(t.struggling)
+	for _, c := range colleagues {
+		said, dead := c.said.Load(), c.misses.Load() >= missesForDead
+		for _, ch := range c.channels {
+			isStuck := said != nil && (said.All || slices.Contains(said.Channels, ch.Name))
+			if dead || isStuck && !struggling() {
+				channels = append(channels, ch)
+			}
+		}
+	}
+	return channels
+}
+
+// struggling reports whether a turn on this packager's own channels has lately failed or been slow.
+func (t *session) struggling() bool {
+	at := time.Duration(t.troubledAt.Load())
+	for _, d := range *t.channelWorkers.Load() {
+		if d.first && (d.stalledFor() > d.spanTime() || at != 0 && timeline.Mono()-at < stuckSpans*d.spanTime()) {
+			return true
+		}
+	}
+	return false
+}
+
+// keepChannelWorkers starts and stops channel workers until there is one for each of the channels.
+func (t *session) keepChannelWorkers(ctx context.Context, running *sync.WaitGroup, cluster *config.Cluster, own, covered []*config.Channel) {
+	old, next := *t.channelWorkers.Load(), make(map[string]*channelWorker, len(own)+len(covered))
+	for i, ch := range slices.Concat(own, covered) {
+		d, first, retention := old[ch.Name], i < len(own), t.owes(cluster, ch)
+		if d == nil || d.first != first || d.channel.Load().First != ch.First || d.vouchesFor != retention || d.channel.Load().HoldsID() != ch.HoldsID() {
+			d = t.startChannelWorker(ctx, running, ch, first, retention)
+		}
+		d.channel.Store(ch)
+		next[ch.Name] = d
+	}
+	for name, d := range old {
+		if next[name] != d {
+			d.stop()
+		}
+	}
+	t.channelWorkers.Store(&next)
+}
+
+// describer returns the one packager of a region that keeps the archive's description.
+func describer(region config.Region) string {
+	var names []string
+	for _, p := range region.Packagers {
+		names = append(names, p.Name)
+	}
+	return config.Rendezvous(ownership.Dir, names)
+}

@@ -1,0 +1,285 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/repair"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	tickEvery  = 500 * time.Millisecond
+	sweepEvery = 5 * time.Minute
+
+	// spansPerCheck is how many spans a packager records for each reading of the ownership record, at most.
+	spansPerCheck = 4
+)
+
+var errMoved = errors.New("the cluster file has moved the archive, or renamed its region")
+
+// session is the time for which a packager has found one claim in one place, with no rollback. All that it knows about
+// the archive's contents lives and dies with it.
+type session struct {
+	*Archive
+	region   config.Region // as it was at the start
+	writer   *record.Writer
+	repairer repair.Repairer
+
+	retention      atomic.Pointer[recorded] // nil until it has been read
+	channelWorkers atomic.Pointer[map[string]*channelWorker]
+	described      *config.Cluster // the cluster file of which the archive has a copy
+	retentionOf    *uint64         // the number of the cluster file at which retention was last kept, if it has been
+
+	confirmations atomic.Pointer[ownership.Confirmations] // as last read; it is set before retention
+
+	canaryAt time.Duration // when the canary was last renewed; it is vouch's own
+
+	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes
+	troubledAt   atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow
+}
+
+func (a *Archive) newSession(region config.Region, store blob.Store, c ownership.Claim) *session {
+	t := &session{Archive: a, region: region, writer: &record.Writer{
+		Store: store, Own: &reader.Reader{Reader: store, Region: thisRegion}, Claim: c, Others: a.otherRegions,
+		Span: a.span, Live: a.live, Pace: a.pace, Stats: &a.counts.written, Takedowns: a.config.Takedowns,
+	}}
+	t.repairer = repair.Repairer{Writer: t.writer, Repaired: &a.counts.repaired}
+	a.canary.Restart()
+	t.channelWorkers.Store(&map[string]*channelWorker{})
+	return t
+}
+
+// isAt reports whether a region's archive is in the session's place.
+func (t *session) isAt(region config.Region) bool {
+	return t.region.Archive.Dir == region.Archive.Dir && reflect.DeepEqual(t.region.Archive.S3, region.Archive.S3)
+}
+
+// hasMoved reports whether a cluster file puts the archive elsewhere, or names its region otherwise.
+func (t *session) hasMoved(cluster *config.Cluster) bool {
+	region, _ := regionOf(cluster, t.packager)
+	return region.Name != t.region.Name || !t.isAt(region)
+}
+
+// run returns why the session has ended, once all its work has stopped.
+func (t *session) run(ctx context.Context) error {
+	ctx, end := context.WithCancelCause(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { end(t.vouch(ctx)) })
+	running.Go(func() { t.heal(ctx) })
+	running.Go(func() { t.sweep(ctx) })
+	running.Go(func() { t.meet(ctx) })
+	running.Go(func() { t.watchNotices(ctx) })
+	running.Go(func() { t.erase(ctx) })
+	running.Go(func() { t.keepTime(ctx) })
+	end(t.assign(ctx, &running))
+	running.Wait()
+	t.beginEra()
+	return context.Cause(ctx)
+}
+
+// vouch tells the stores how far each channel is archived. It notes that first, and then reads the
+// claim: if that is still the same, so is the place that the writes went to. It returns when it is not.
+// The packager repeats a report until it is withdrawn, so none may outlast its channel worker or this call.
+func (t *session) vouch(ctx context.Context) error {
+	var (
+		checkedAt  time.Duration
+		checked    *config.Cluster
+		told       = map[*channelWorker]bool{} // and whether all of its chain had been checked by then
+		unreadable = map[*channelWorker]bool{} // those of which that was told instead
+	)
+	withdrawAllBut := func(held map[*channelWorker]record.Extent) {
+		for d := range told {
+			if _, still := held[d]; !still {
+				t.live.Archived(d.channel.Load(), 0, 0, 0)
+				delete(told, d)
+			}
+		}
+	}
+	defer withdrawAllBut(nil)
+	defer t.tellUnreadable(unreadable, nil)
+	for sleep(ctx, tickEvery) {
+		cluster, held, untold := t.config.Current(), map[*channelWorker]record.Extent{}, false
+		recent := map[*channelWorker]repair.Run{}
+		var lacking []*channelWorker
+		for _, d := range *t.channelWorkers.Load() {
+			if d.unreadable.Load() {
+				lacking = append(lacking, d)
+			} else if extent, ok := d.recorder.Extent(); ok {
+				recent[d] = d.recentRun()
+				whole, before := told[d]
+				held[d], untold = extent, untold || !before || !whole && extent.Unchecked == config.Forever
+			}
+		}
+		withdrawAllBut(held)
+		t.tellUnreadable(unreadable, lacking)
+		if cluster == checked && !untold && timeline.Mono()-checkedAt < t.checkEvery(cluster, len(held)) {
+			continue
+		}
+		checkedAt, checked = timeline.Mono(), cluster
+		lost, err := t.checkClaim(ctx, cluster)
+		if lost == nil && err == nil {
+			lost, err = t.checkCanary(ctx, cluster, len(held), checkedAt)
+		}
+		if lost != nil || ctx.Err() != nil {
+			return lost
+		}
+		if err == nil {
+			err = t.loadRetention(ctx, cluster)
+		}
+		t.noteTrouble(err)
+		id := uint64(t.writer.Claim.ID)
+		if err != nil {
+			id = 0
+		}
+		// A channel worker that is about to give way to one for a longer retention would tell the stores that the shorter is in force.
+		maps.DeleteFunc(held, func(d *channelWorker, _ record.Extent) bool {
+			return ownership.Longer(d.vouchesFor, t.owes(cluster, d.channel.Load())) != d.vouchesFor
+		})
+		withdrawAllBut(held)
+		t.live.Claimed(id)
+		for d, extent := range held {
+			t.live.Archived(d.channel.Load(), id, extent.Held(), d.vouchesFor)
+			t.live.AlsoArchived(d.channel.Load(), recent[d].From, recent[d].To)
+			told[d] = extent.Unchecked == config.Forever
+		}
+		if err == nil {
+			t.keepNotes(ctx, cluster)
+		}
+	}
+	return nil
+}
+
+// tellUnreadable says which channel workers cannot read their channels, and takes that back for the others in told, which it updates.
+func (t *session) tellUnreadable(told map[*channelWorker]bool, channelWorkers []*channelWorker) {
+	for d := range told {
+		if !slices.Contains(channelWorkers, d) {
+			t.live.Archived(d.channel.Load(), 0, 0, 0)
+			delete(told, d)
+		}
+	}
+	for _, d := range channelWorkers {
+		if !told[d] {
+			t.live.Unreadable(d.channel.Load())
+			told[d] = true
+		}
+	}
+}
+
+// checkEvery spreads the cost of reading the ownership record over the channels that wait for it.
+func (t *session) checkEvery(cluster *config.Cluster, channels int) time.Duration {
+	span := t.shortestSpan(cluster)
+	return min(span, max(spansPerCheck*span/time.Duration(max(channels, 1)), 2*tickEvery))
+}
+
+func (a *Archive) shortestSpan(cluster *config.Cluster) time.Duration {
+	span := time.Minute
+	for _, ch := range cluster.ShareOf(a.packager).Channels {
+		span = min(span, ch.Segment.Times(ch.Slots(a.span)))
+	}
+	return span
+}
+
+// checkClaim returns lost if the place no longer has the session's claim, and err if that is not known.
+func (t *session) checkClaim(ctx context.Context, cluster *config.Cluster) (lost, err error) {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	if t.hasMoved(cluster) {
+		return errMoved, nil
+	}
+	owner := ownership.Owner{Cluster: t.writer.Claim.Cluster, Region: t.region.Name}
+	found, err := ownership.Read(ctx, t.writer.Store)
+	switch {
+	case reader.IsHarm(err):
+		return fmt.Errorf("its claim has gone, as when a disk is wiped or unmounted: %w", err), nil
+	case err != nil:
+		return nil, err
+	case found.ID != t.writer.Claim.ID:
+		return fmt.Errorf("archive %s has taken its place", found.ID), nil
+	}
+	if lost = found.Check(owner, cluster); lost == nil && found.Owner != owner && t.confirmed() {
+		found.Owner = owner // the region has a new name
+		err = found.Impose(ctx, t.writer.Store)
+	}
+	return lost, err
+}
+
+// keepNotes brings up to date what the archive records of the cluster file. One packager of the
+// region keeps a copy of all of it, from which a cluster can be rebuilt.
+func (t *session) keepNotes(ctx context.Context, cluster *config.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	region, _ := regionOf(cluster, t.packager)
+	if err := t.keepRetention(ctx); err != nil {
+		t.complain("its retention cannot be recorded", err)
+	}
+	if t.described == cluster || !t.confirmed() || describer(region) != t.packager {
+		return
+	}
+	err := errors.Join(ownership.NoteRemoved(ctx, t.writer.Store, cluster, t.config.Removed()),
+		blob.Write(ctx, t.writer.Store.Replace, ownership.ClusterFileKey, config.Marshal(cluster)))
+	if err != nil {
+		t.complain("the cluster file cannot be copied to it", err)
+	} else {
+		t.described = cluster
+	}
+}
+
+// heal repairs, one at a time, what viewers' reads have found.
+func (t *session) heal(ctx context.Context) {
+	var last repair.Harm
+	for {
+		select {
+		case harm := <-t.harms:
+			if harm == last && len(t.harms) > 0 {
+				continue // viewers of one span report it many times
+			}
+			last, harm.Channel = harm, t.asDecided(harm.Channel)
+			if err := t.repairer.Heal(ctx, harm); err != nil && ctx.Err() == nil {
+				t.complain("an object is missing or damaged, and cannot be mended", fmt.Errorf("%s: %w", harm.Channel.Name, err))
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *session) sweep(ctx context.Context) {
+	for again := true; again; again = sleep(ctx, sweepEvery) {
+		sweeping, cancel := context.WithTimeout(ctx, record.StallTimeout)
+		err := t.writer.Store.Sweep(sweeping)
+		cancel()
+		region, _ := regionOf(t.config.Current(), t.packager)
+		keepsVersions := errors.Is(err, blob.ErrKeepsVersions)
+		t.freesNothing.Store(keepsVersions && region.Archive.Retention != 0)
+		if t.freesNothing.Load() || err != nil && !keepsVersions && ctx.Err() == nil {
+			t.complain("space is not being freed", err)
+		}
+	}
+}
+
+// asDecided returns a channel with the end that was decided, whatever this node's file says.
+func (a *Archive) asDecided(ch *config.Channel) *config.Channel { return ch.EndingAt(a.live.End(ch)) }
+
+// sleep reports whether it slept for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

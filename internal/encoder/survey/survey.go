@@ -1,0 +1,124 @@
+// Package survey finds the frame rate and the offset that fit a feed.
+package survey
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"lockstep/internal/encoder/input"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// length is how long a feed is watched, from its first picture.
+const length = 2 * time.Second
+
+// Feed is what was seen of one.
+type Feed struct {
+	Rate     timeline.Ratio
+	HasSound bool
+
+	// prompt is the picture that was least delayed, and came at promptAt.
+	prompt   mpegts.Unit
+	promptAt time.Time
+}
+
+// Listen watches the feed at an address. It fails if no picture has come within patience.
+func Listen(ctx context.Context, address string, patience time.Duration) (Feed, error) {
+	listening, stop := context.WithCancel(ctx)
+	defer stop()
+	timer := time.AfterFunc(patience, stop)
+	defer timer.Stop()
+	var f Feed
+	var steps []time.Duration
+	var last mpegts.Unit
+	demuxer := mpegts.Demuxer{OnUnit: func(u mpegts.Unit) {
+		now := time.Now()
+		switch {
+		case u.Stream.Kind == mpegts.Sound:
+			f.HasSound = true
+			return
+		case !u.Timed, last.Timed && last.Stream.PID != u.Stream.PID:
+			return
+		case last.Timed:
+			steps = append(steps, mpegts.Between(last.DTS, u.DTS))
+		default:
+			timer.Reset(length)
+		}
+		if last = u; !f.prompt.Timed || mpegts.Between(f.prompt.DTS, u.DTS) > now.Sub(f.promptAt) {
+			f.prompt, f.promptAt = u, now
+		}
+	}}
+	received := 0
+	err := input.Read(listening, address, func(p []byte) {
+		received += len(p)
+		_, _ = demuxer.Write(p) // it never fails
+	})
+	switch {
+	case listening.Err() == nil || ctx.Err() != nil:
+		return f, cmp.Or(ctx.Err(), err)
+	case received == 0:
+		return f, fmt.Errorf("nothing arrived in %s; start the feed first", patience)
+	case len(steps) == 0:
+		return f, errors.New("what arrives is not an MPEG-TS with H.264, HEVC or MPEG-2 pictures")
+	}
+	f.Rate = rateOf(steps)
+	return f, nil
+}
+
+// rateOf takes the mean of the steps, since timestamps are rounded, and leaves out holes.
+func rateOf(steps []time.Duration) timeline.Ratio {
+	median := slices.Sorted(slices.Values(steps))[len(steps)/2]
+	var sum, count float64
+	for _, step := range steps {
+		if step > 0 && step < median*7/4 {
+			sum, count = sum+step.Seconds(), count+1
+		}
+	}
+	return UsualRate(count / sum)
+}
+
+// UsualRate returns the usual frame rate that is nearest to so many frames a second, or to a half or quarter of them.
+func UsualRate(frames float64) timeline.Ratio {
+	for i := 0; i < 2 && frames > 61; i++ {
+		frames /= 2
+	}
+	rates := []timeline.Ratio{timeline.NewRatio(25, 1), timeline.NewRatio(25, 2), timeline.NewRatio(50, 1), timeline.NewRatio(10, 1), timeline.NewRatio(20, 1)}
+	for _, whole := range []int64{15, 24, 30, 48, 60} {
+		rates = append(rates, timeline.NewRatio(whole, 1), timeline.NewRatio(whole*1000, 1001))
+	}
+	miss := func(r timeline.Ratio) float64 { return math.Abs(float64(r.Num)/float64(r.Den) - frames) }
+	return slices.MinFunc(rates, func(a, b timeline.Ratio) int { return cmp.Compare(miss(a), miss(b)) })
+}
+
+// Offset returns the offset that fits the feed to a grid that counts from epoch.
+func (f Feed) Offset(epoch time.Time, grid timeline.Grid) timeline.PTS {
+	return Offset(f.prompt, f.promptAt.Sub(epoch), grid)
+}
+
+// Ahead returns how far ahead of this host's clock the feed is, by some offset.
+func (f Feed) Ahead(epoch time.Time, offset timeline.PTS) time.Duration {
+	return mpegts.Between(timeline.PTSOf(f.promptAt.Sub(epoch)), f.prompt.DTS+offset)
+}
+
+// Offset returns the one by which a picture is decoded about when it arrived, and shown on a frame of the grid.
+func Offset(picture mpegts.Unit, arrived time.Duration, grid timeline.Grid) timeline.PTS {
+	shown := grid.FrameTime(grid.NearestFrame(arrived + mpegts.Between(picture.DTS, picture.PTS)))
+	return (timeline.PTSOf(shown) - picture.PTS) & (timeline.PTSWrap - 1)
+}
+
+// GridOf returns the grid of a channel's video track with the most frames.
+func GridOf(ch *config.Channel) (finest timeline.Grid) {
+	for _, t := range ch.Tracks {
+		if rate := t.Grid.Rate; t.Kind == config.Video && rate.Num*finest.Rate.Den >= finest.Rate.Num*rate.Den {
+			finest = t.Grid
+		}
+	}
+	return finest
+}

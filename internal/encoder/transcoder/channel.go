@@ -1,0 +1,232 @@
+// Package transcoder turns a channel's MPEG-TS feed into its tracks at one site. The feed's own timestamps
+// and the cluster file's offset place every frame, so sites agree with no word between them.
+//
+// ffmpeg decodes and encodes, and hides whatever it can. So it is never shown a loss: each ffmpeg is one
+// Run, which gets an unbroken piece of the feed from a keyframe on, and ends where that piece does. A slot
+// is complete only if it lies wholly within one run. See journal/contribution-feed.md.
+//
+// A Channel is a state machine. It starts no goroutine, reads no clock, does no I/O and saves nothing:
+// its host calls it under the uploader's lock.
+package transcoder
+
+import (
+	"log/slog"
+	"reflect"
+	"slices"
+	"time"
+
+	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// silence is how long a stream may bring nothing before it counts as stopped.
+	silence = 2 * time.Second
+	// missedTicks is a time between ticks which shows that the encoder was not running.
+	missedTicks = 500 * time.Millisecond
+	// soundSkew is how far the timestamps of sound and pictures that arrive together may be apart.
+	soundSkew = 10 * time.Second
+	// sayEvery spaces the log lines about one kind of trouble.
+	sayEvery = 10 * time.Second
+)
+
+// Channel is one feed at one site.
+type Channel struct {
+	out    *uploader.Channel
+	launch func(*Run) Process
+	log    *slog.Logger
+
+	cfg     *config.Channel
+	maxSkew time.Duration
+	now     timeline.Instant // of the call under way
+
+	demuxer   mpegts.Demuxer
+	video     *mpegts.Stream
+	sounds    []*mpegts.Stream
+	tickedAt  time.Duration
+	heardAt   map[*mpegts.Stream]time.Duration
+	heardOf   map[*mpegts.Stream]*sound
+	spoken    map[*mpegts.Stream]string // each sound's language, as last listed
+	form      mpegts.Form
+	stated    mpegts.VideoFormat // by the newest keyframe alone
+	preferred preference
+	recall    recall
+	pace      pace
+	reorder   reorder
+	thinning  thinning
+	clock     clock
+	credit    credit
+
+	runs       []*Run
+	early      []early
+	launchAt   time.Duration // the earliest that a run may replace one
+	encodingAt time.Duration // when there last was a run
+	saidAt     map[string]time.Duration
+}
+
+// New returns a Channel that hands its segments to out. Call Configure next.
+func New(out *uploader.Channel, launch func(*Run) Process, log *slog.Logger, now timeline.Instant) *Channel {
+	ch := &Channel{out: out, launch: launch, log: log, now: now, encodingAt: now.Mono, saidAt: map[string]time.Duration{}}
+	ch.heardOf = map[*mpegts.Stream]*sound{}
+	ch.demuxer = mpegts.Demuxer{OnProgramme: ch.programme, OnUnit: ch.unit, OnLoss: ch.loss, OnCue: ch.cue}
+	return ch
+}
+
+// Configure follows a change of the cluster file that leaves the channel's fingerprint as it was.
+func (ch *Channel) Configure(cfg *config.Channel, maxSkew time.Duration, tenures config.Tenures) {
+	changed := !reflect.DeepEqual(cfg, ch.cfg)
+	ch.cfg, ch.maxSkew = cfg, maxSkew
+	for _, r := range ch.runs {
+		if current := ch.current(); changed && r.from > current && !r.fitsPlan(current) {
+			r.abort() // it has not begun
+		} else if changed {
+			r.until = min(r.until, ch.planEnd(max(r.from, current)))
+		}
+	}
+	ch.discardEarly(func(o config.FeedOffset) bool { return !slices.Contains(cfg.Feed.Offsets, o) })
+	ch.out.Route(cfg, tenures)
+}
+
+// Close ends the runs and the uploads.
+func (ch *Channel) Close() {
+	for _, r := range ch.runs {
+		r.abort()
+	}
+	ch.out.Close()
+}
+
+// Receive takes the feed's next bytes.
+func (ch *Channel) Receive(p []byte, now timeline.Instant) {
+	ch.now = now
+	_, _ = ch.demuxer.Write(p) // it never fails
+}
+
+func (ch *Channel) programme(streams []*mpegts.Stream) {
+	before := ch.heardAt
+	ch.video, ch.sounds, ch.heardAt = nil, nil, map[*mpegts.Stream]time.Duration{}
+	for _, s := range streams {
+		switch {
+		case s.Kind == mpegts.Pictures && ch.video == nil:
+			ch.video = s
+		case s.Kind == mpegts.Sound:
+			ch.sounds = append(ch.sounds, s)
+		}
+		if ch.heardAt[s] = before[s]; before[s] == 0 {
+			ch.heardAt[s] = ch.now.Mono
+		}
+	}
+	for s := range before {
+		if slices.Contains(streams, s) {
+			continue
+		}
+		delete(ch.heardOf, s)
+		for _, r := range ch.runs {
+			r.stop(s)
+		}
+	}
+	ch.stopRelabelled()
+}
+
+func (ch *Channel) loss(s *mpegts.Stream) {
+	for stream, sound := range ch.heardOf {
+		if s == stream || s == ch.video { // then the timestamps may have jumped
+			sound.lose()
+		}
+	}
+	for _, r := range ch.runs {
+		if r.reads(s) {
+			ch.say("some of the feed was lost or damaged, so its slots are short at this site until the next keyframe", "slot", ch.current())
+			r.cut()
+		}
+	}
+}
+
+func (ch *Channel) unit(u mpegts.Unit) {
+	switch {
+	case !u.Timed && u.Stream == ch.video:
+		ch.pace.fields += ch.form.CountFields(u)
+	case !u.Timed:
+	case u.Stream == ch.video:
+		ch.picture(u)
+	case ch.pace.begun && mpegts.Between(ch.pace.last, u.DTS).Abs() > soundSkew:
+		ch.loss(u.Stream)
+		return
+	}
+	if u.Stream.Kind == mpegts.Sound {
+		u = ch.hearSound(u)
+	}
+	ch.heardAt[u.Stream] = ch.now.Mono
+	for _, r := range ch.runs {
+		r.feed(u)
+	}
+}
+
+func (ch *Channel) picture(u mpegts.Unit) {
+	bridged := ch.reorder.bridges(u, &ch.pace, ch.grid().Rate)
+	follows := ch.pace.follows(u.DTS, ch.grid().Rate) || bridged
+	if ch.thinning.lacks(ch.form.Order(u), u.PTS, &ch.pace, ch.grid().Rate) || !follows {
+		ch.loss(u.Stream)
+	}
+	if form, ok := u.Form(); ok {
+		if form.Fields && ch.form.Width == 0 {
+			ch.pace.steps = nil // a field may have been counted as a frame
+		}
+		ch.stated = ch.preferred.apply(u, form.VideoFormat)
+		form.VideoFormat = ch.recall.apply(u.PTS, ch.stated)
+		ch.form = form
+		ch.pace.state(form.Frame)
+		for _, r := range ch.runs {
+			r.reform(u.Stream, form.VideoFormat)
+		}
+	}
+	ch.pace.fields = ch.form.CountFields(u)
+	ch.follow(u)
+	if u.Key {
+		ch.cover(u)
+	}
+}
+
+func (ch *Channel) cue(section []byte) {
+	ch.out.SetTime(ch.sourceNow(), ch.clock.timed)
+	// The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
+	offset := -(-ch.cueOffset(section)).Unwrap(0)
+	if err := ch.out.Cue(section, offset); err != nil {
+		ch.say("an SCTE-35 section of the feed cannot be read, and is passed over", "cause", err)
+	}
+}
+
+// Tick ends runs that are over or stuck, and tells the uploader the time and what is pending. Call it before the uploader's.
+func (ch *Channel) Tick(now timeline.Instant) {
+	// An encoder that was not running has heard no silence: the feed may be waiting in its socket.
+	if missed := now.Mono - ch.tickedAt; missed > missedTicks {
+		for s, at := range ch.heardAt {
+			ch.heardAt[s] = min(at+missed, now.Mono)
+		}
+	}
+	ch.now, ch.tickedAt = now, now.Mono
+	ch.out.SetTime(ch.sourceNow(), ch.clock.timed)
+	ch.runs = slices.DeleteFunc(ch.runs, func(r *Run) bool { return r.over })
+	for _, r := range ch.runs {
+		ch.encodingAt = now.Mono
+		r.tick()
+	}
+	onAir := ch.cfg.First <= ch.current() && ch.current() < ch.cfg.End
+	switch {
+	case !onAir || now.Mono-ch.encodingAt < sayEvery:
+	case ch.video == nil || !ch.heard(ch.video):
+		ch.say("no H.264, HEVC or MPEG-2 pictures are arriving in the feed")
+	case ch.clock.timed:
+		ch.say("the feed has pictures, and no keyframe to start from")
+	}
+}
+
+func (ch *Channel) heard(s *mpegts.Stream) bool { return ch.now.Mono-ch.heardAt[s] < silence }
+
+func (ch *Channel) say(message string, args ...any) {
+	if ch.now.Mono >= ch.saidAt[message] {
+		ch.saidAt[message] = ch.now.Mono + sayEvery
+		ch.log.Warn(message, args...)
+	}
+}

@@ -1,0 +1,163 @@
+package transcoder
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// rounding covers a timestamp that its source rounded to a millisecond.
+const rounding = time.Millisecond
+
+// cutter sorts one output's frames into slots. ffmpeg is made to give every frame of the grid from the
+// anchor on, so they are placed by counting, and nothing depends on how a version writes times.
+type cutter struct {
+	run    *Run
+	input  *input
+	index  int
+	track  *config.Track
+	out    *uploader.Track
+	anchor int64 // the frame that ffmpeg's filters count as 0
+	init   []byte
+	scale  timeline.Ratio // the init segment's ticks in one of the grid's
+
+	// ffmpeg reports a damaged picture only when it is to be shown, which is after the B-frames that are
+	// predicted from it. So a slot's last frames are held until ffmpeg has got to the time that it rests on.
+	restsOn map[timeline.Slot]time.Duration
+	held    []cmaf.Sample
+
+	captions captions
+
+	next    int64           // frame
+	unowed  timeline.Slot   // the first slot that has never been pending
+	pending []timeline.Slot // in order
+	body    uploader.Chunks // of the first that is pending
+	size    int
+}
+
+func newCutter(r *Run, index int, in *input) *cutter {
+	t := &r.cfg.Tracks[index]
+	c := &cutter{run: r, input: in, index: index, track: t, out: r.channel.out.Track(index), anchor: t.Grid.NearestFrame(r.keyAt)}
+	c.restsOn = map[timeline.Slot]time.Duration{}
+	if t.Kind == config.Audio {
+		c.anchor = t.Grid.NearestFrame(r.keyAt - soundEarly)
+	}
+	if c.next, c.unowed = c.anchor, max(r.from, t.Grid.SlotOf(c.anchor-1)+1); t.Kind == config.Audio {
+		c.next-- // AAC starts with a frame of priming
+	} else {
+		// Pictures before the first whole slot are only decoded. That spares a run the most work just when it
+		// has to catch up, and two runs that overlap cost little more than one.
+		c.anchor = t.Grid.FirstFrame(c.unowed)
+		c.next = c.anchor
+	}
+	return c
+}
+
+// whole reports whether slot n may still lie within the run's unbroken input.
+func (c *cutter) whole(n timeline.Slot) bool {
+	g, in := &c.track.Grid, c.input
+	start, end := g.FrameTime(g.FirstFrame(n))+rounding, g.FrameTime(g.FirstFrame(n+1))-rounding
+	inside := start >= in.from && (!c.run.ending || end <= in.to)
+	return inside && n < c.run.until && !slices.ContainsFunc(in.holes, func(h hole) bool { return h.from < end && start < h.to })
+}
+
+// giveUpBroken closes the slots that are pending and can no longer be whole.
+func (c *cutter) giveUpBroken() { c.giveUp(func(n timeline.Slot) bool { return !c.whole(n) }) }
+
+// owe tells the uploader of the slots up to n, so that the store waits for them.
+func (c *cutter) owe(n timeline.Slot) {
+	for ; c.unowed <= n && c.unowed < c.run.until; c.unowed++ {
+		if c.whole(c.unowed) {
+			c.pending = append(c.pending, c.unowed)
+			c.send(c.unowed, uploader.Segment{})
+		}
+	}
+}
+
+// take makes one chunk of the frames that come together and share a slot, since a header outweighs a frame of sound.
+func (c *cutter) take(samples []cmaf.Sample) {
+	g := &c.track.Grid
+	for _, s := range samples {
+		// A frame takes the captions of its own picture, and of the next if the feed has twice the rate.
+		k := c.next + int64(len(c.held))
+		past := (g.FrameTime(k+1) - g.FrameTime(k)) * 3 / 5
+		s.Data = c.captions.into(s.Data, g.FrameTime(k-1)+past, g.FrameTime(k)+past)
+		c.held = append(c.held, s)
+	}
+	reached := g.FrameTime(c.next+int64(len(c.held))-1) + rounding
+	for len(c.held) > 0 {
+		k, n := c.next, g.SlotOf(c.next)
+		frames := c.held[:min(int64(len(c.held)), g.FirstFrame(n+1)-k)]
+		if k+int64(len(frames)) == g.FirstFrame(n+1) {
+			if reached < c.restsOn[n] {
+				return
+			}
+			delete(c.restsOn, n)
+		}
+		c.held, c.next = c.held[len(frames):], k+int64(len(frames))
+		c.owe(n)
+		c.giveUp(func(pending timeline.Slot) bool { return pending < n || pending == n && !c.whole(n) })
+		if len(c.pending) == 0 || c.pending[0] != n {
+			continue
+		}
+		if c.add(k, frames); c.next < g.FirstFrame(n+1) {
+			c.put(uploader.Growing)
+			continue
+		}
+		c.put(uploader.Complete)
+		c.pending = c.pending[1:]
+	}
+}
+
+func (c *cutter) add(first int64, frames []cmaf.Sample) {
+	if c.body == nil {
+		// A segment may be sent again after another run has begun, so it brings its own init segment.
+		c.body = uploader.Chunks{c.init}
+		c.run.emit(func() { c.out.SetInit(c.init) })
+	}
+	g := &c.track.Grid
+	header := cmaf.Chunk{
+		Sequence: uint32(c.pending[0]), DecodeTime: g.DecodeTime(first) * c.scale.Num / c.scale.Den, SampleDuration: g.FrameTicks * c.scale.Num / c.scale.Den,
+		FirstIsSync: frames[0].Sync, RestAreSync: c.track.Kind == config.Audio,
+	}
+	var data []byte
+	for _, s := range frames {
+		header.Sizes, data = append(header.Sizes, uint32(len(s.Data))), append(data, s.Data...)
+	}
+	c.body, c.size = append(c.body, append(cmaf.AppendChunkHeader(nil, header), data...)), c.size+len(data)
+}
+
+// put hands over the first slot that is pending.
+func (c *cutter) put(state uploader.State) {
+	s := uploader.Segment{State: state, Size: c.size}
+	if c.body != nil {
+		s.Body = c.body
+	}
+	c.send(c.pending[0], s)
+	if state != uploader.Growing {
+		c.body, c.size = nil, 0
+	}
+}
+
+func (c *cutter) send(n timeline.Slot, s uploader.Segment) {
+	c.run.emit(func() { c.out.Put(n, s, c.run.channel.now.Mono) })
+}
+
+// giveUp closes some of the slots that are pending as short. They lack their last frame at least, so no store takes them for complete.
+func (c *cutter) giveUp(which func(timeline.Slot) bool) {
+	for i, n := range slices.Backward(c.pending) {
+		switch {
+		case !which(n):
+			continue
+		case i == 0:
+			c.put(uploader.Short)
+		default:
+			c.send(n, uploader.Segment{State: uploader.Short})
+		}
+		c.pending = slices.Delete(c.pending, i, i+1)
+	}
+}

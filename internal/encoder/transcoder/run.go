@@ -1,0 +1,280 @@
+package transcoder
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// keyTicks is the timestamp that ffmpeg sees on a run's first picture. Sound may start before it.
+	keyTicks = 60 * timeline.PTSRate
+	// MaxBehind is how far ffmpeg may trail the feed, or the end of its input, before it is taken for stuck.
+	MaxBehind = 15 * time.Second
+	// soundSettles is how long after the first sound its decoder and encoder have both had a whole overlap.
+	soundSettles = 80 * time.Millisecond
+	// soundEarly is how long before its keyframe a run encodes sound, so that it has settled in a slot which starts with that picture.
+	soundEarly = 2 * soundSettles
+	// soundHeld is the most sound that ffmpeg keeps back until more comes, in its encoder and in a fragment.
+	soundHeld = 250 * time.Millisecond
+)
+
+// Process is a run's ffmpeg. No method blocks, or calls the Run before it returns.
+type Process interface {
+	// Write queues input, and may keep the slice.
+	Write(p []byte)
+	// Vet has checks called in order, without the lock. Later input waits for them, and if one fails the process is killed there.
+	Vet(check func() error)
+	// Finish ends the input after what is queued, and Kill ends the process.
+	Finish()
+	Kill()
+}
+
+// Run is one ffmpeg, which makes the slots [from, until) for as long as its input is unbroken.
+// The host calls Init and Samples with what each output gives, and last of all Ended.
+type Run struct {
+	channel     *Channel
+	cfg         *config.Channel
+	process     Process
+	from, until timeline.Slot
+	offset      config.FeedOffset // that places them
+	key         timeline.PTS      // of its first picture
+	keyAt       time.Duration
+	videoFormat mpegts.VideoFormat // of that picture
+	toldColour  bool               // its filters are told that, and so cannot follow a change of it
+	toldPixel   bool
+	outdated    bool             // some since have had another
+	sources     []*mpegts.Stream // of each track
+	inputs      []*input
+	cutters     []*cutter // one for each output
+	muxer       mpegts.Muxer
+	vetter      *vetter // if its pictures are HEVC
+	unsent      []byte
+	ending      bool // it gets no more input
+	over        bool
+}
+
+// input is one stream as a run has read it. Frames in [from, to) have come whole, but for the holes; to counts once the run is ending.
+type input struct {
+	stream    *mpegts.Stream
+	begun     bool
+	began     time.Duration // the time of its first sound
+	from, to  time.Duration
+	shown     time.Duration // when the newest picture is
+	furthest  time.Duration // the latest that any picture so far is shown
+	holes     []hole
+	misshown  bool // pictures whose video format the run cannot convert
+	fullRange bool // of the newest keyframe
+	stopped   bool // sound whose last hole has no end
+}
+
+// hole is a time in which sound is missing, which ffmpeg fills with silence, or in which it shows pictures wrongly. It costs only that stream's tracks.
+type hole struct{ from, to time.Duration }
+
+func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
+	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at, videoFormat: ch.form.VideoFormat}
+	for _, offset := range ch.cfg.Feed.Offsets {
+		if offset.From <= from {
+			r.offset = offset
+		}
+	}
+	r.toldColour, r.toldPixel = ch.mustTellColour(), ch.stated.Pixel != r.videoFormat.Pixel
+	var streams []*mpegts.Stream
+	for i, s := range sources {
+		if s == nil {
+			continue
+		}
+		if !slices.Contains(streams, s) {
+			streams, r.inputs = append(streams, s), append(r.inputs, &input{stream: s, fullRange: r.videoFormat.FullRange})
+		}
+		r.cutters = append(r.cutters, newCutter(r, i, r.inputs[slices.Index(streams, s)]))
+	}
+	r.unsent = r.muxer.AppendTables(nil, streams)
+	return r
+}
+
+func (r *Run) inputOf(s *mpegts.Stream) *input {
+	if i := slices.IndexFunc(r.inputs, func(in *input) bool { return in.stream == s }); i >= 0 && !r.ending && !r.inputs[i].stopped {
+		return r.inputs[i]
+	}
+	return nil
+}
+
+func (r *Run) reads(s *mpegts.Stream) bool { return r.inputOf(s) != nil }
+
+func (r *Run) timeOf(t timeline.PTS) time.Duration { return r.keyAt + mpegts.Between(r.key, t) }
+
+// soundFrom returns from when a run's sound is whole, by the times of its keyframe and its first sound.
+func soundFrom(key, first time.Duration) time.Duration {
+	return max(key-soundEarly, first) + soundSettles
+}
+
+func (r *Run) feed(u mpegts.Unit) {
+	in, isSound := r.inputOf(u.Stream), u.Stream.Kind == mpegts.Sound
+	switch {
+	case in == nil, !in.begun && !u.Timed:
+		return
+	case !u.Timed:
+	case !isSound && r.timeOf(u.PTS) < r.keyAt:
+		return // it opens an open group, and needs pictures from before the keyframe
+	case in.begun:
+		// A unit may be two halves joined by a loss that only the next will show, so the newest is never counted.
+		in.to = r.timeOf(u.DTS)
+	case isSound:
+		u, in.begun, in.from = u.FromFrameStart(), true, soundFrom(r.keyAt, r.timeOf(u.PTS))
+		in.began = r.timeOf(u.PTS)
+	default:
+		in.begun, in.from = true, r.keyAt
+	}
+	if !isSound {
+		r.notePicture(in, u)
+		r.markIncompleteMisshown(in)
+		r.vet(u)
+	}
+	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))
+	r.unsent = nil
+}
+
+// notePicture records a picture's captions, and what it may be predicted from: any that is decoded before it.
+func (r *Run) notePicture(in *input, u mpegts.Unit) {
+	if u.Timed {
+		in.shown = r.timeOf(u.PTS)
+		in.furthest = max(in.furthest, in.shown)
+	}
+	constructs := u.Captions()
+	for _, c := range r.cutters {
+		if c.input != in {
+			continue
+		}
+		if n := r.cfg.Segment.Into(in.shown + rounding); in.shown < in.furthest && n >= c.track.Grid.SlotOf(c.next) {
+			c.restsOn[n] = in.furthest
+		}
+		if len(constructs) > 0 {
+			c.captions.add(in.shown, constructs)
+		}
+	}
+}
+
+// missSound says that sound is missing before a unit that the run is about to be fed.
+func (r *Run) missSound(u mpegts.Unit) {
+	if in := r.inputOf(u.Stream); in != nil && in.begun {
+		r.markIncomplete(in, hole{in.to, r.timeOf(u.PTS) + soundSettles})
+	}
+}
+
+// stop says that a stream brings no more. The other tracks outlast sound, once ffmpeg has had some to start with.
+func (r *Run) stop(s *mpegts.Stream) {
+	switch in := r.inputOf(s); {
+	case in == nil:
+	case s.Kind == mpegts.Sound && in.begun && in.to > in.began+soundPrimes:
+		in.stopped = true
+		r.markIncomplete(in, hole{in.to - soundHeld, math.MaxInt64})
+	default:
+		r.cut()
+	}
+}
+
+func (r *Run) markIncomplete(in *input, h hole) {
+	// No slot is pending for longer than MaxBehind, so older holes no longer matter.
+	in.holes = append(slices.DeleteFunc(in.holes, func(old hole) bool { return old.to < h.from-2*MaxBehind-r.cfg.Duration() }), h)
+	for _, c := range r.cutters {
+		c.giveUpBroken()
+	}
+}
+
+// makes reports whether the run makes each track from the given stream, and no other track.
+func (r *Run) makes(sources []*mpegts.Stream) bool {
+	return slices.Equal(r.sources, sources) && !slices.ContainsFunc(r.inputs, func(in *input) bool { return in.stopped })
+}
+
+// handOver ends the run before slot n, or as soon after it as it has made no frame. The next run owes the rest in its place.
+func (r *Run) handOver(n timeline.Slot) {
+	if n <= r.from {
+		r.abort()
+		return
+	}
+	for _, c := range r.cutters {
+		n = max(n, c.track.Grid.SlotOf(c.next-1)+1)
+	}
+	r.until = min(r.until, n)
+	for _, c := range r.cutters {
+		c.giveUpBroken()
+	}
+}
+
+// cut ends the run's input here. ffmpeg still finishes the slots that came whole.
+func (r *Run) cut() {
+	if !r.ending {
+		r.ending = true
+		r.process.Finish()
+		for _, c := range r.cutters {
+			c.giveUpBroken()
+		}
+	}
+}
+
+// abort ends the run at once.
+func (r *Run) abort() {
+	r.ending, r.over = true, true
+	r.process.Kill()
+	for _, c := range r.cutters {
+		c.giveUp(func(timeline.Slot) bool { return true })
+	}
+}
+
+func (r *Run) tick() {
+	ch := r.channel
+	reached := ch.clock.reading
+	if own := r.timeOf(ch.clock.lastDTS); r.cfg.Segment.Into(own) >= r.until {
+		reached = own // the clock may have leapt to the next offset, while sound and late pictures are still to come
+	}
+	if r.until <= r.cfg.Segment.Into(reached-silence) {
+		r.cut()
+	}
+	for _, in := range r.inputs {
+		if !ch.heard(in.stream) {
+			r.stop(in.stream)
+		}
+	}
+	stuckBefore := r.cfg.Segment.Into(reached - MaxBehind)
+	for _, c := range r.cutters {
+		if !r.ending {
+			c.owe(ch.current())
+		}
+		if !r.ending && len(c.pending) > 0 && c.pending[0] < stuckBefore {
+			ch.say("ffmpeg cannot keep up with the feed, and is started again", "behind", MaxBehind)
+			r.abort()
+		}
+	}
+}
+
+// Outputs returns how many ffmpeg has.
+func (r *Run) Outputs() int { return len(r.cutters) }
+
+// Init takes an output's init segment.
+func (r *Run) Init(output int, segment []byte, parsed cmaf.Init) {
+	if c := r.cutters[output]; !r.over {
+		c.init, c.scale = segment, timeline.NewRatio(parsed.Timescale, c.track.Grid.Timescale)
+	}
+}
+
+// Samples takes an output's next frames.
+func (r *Run) Samples(output int, samples []cmaf.Sample, now timeline.Instant) {
+	if !r.over {
+		r.channel.now = now
+		r.cutters[output].take(samples)
+	}
+}
+
+// Ended says that ffmpeg has, and why. The next keyframe starts another.
+func (r *Run) Ended(cause error, now timeline.Instant) {
+	if r.channel.now = now; !r.ending {
+		r.channel.say("ffmpeg ended, as it does at a damaged frame, and starts again at the next keyframe", "cause", cause)
+	}
+	r.abort()
+}

@@ -1,0 +1,91 @@
+package transcoder_test
+
+import (
+	"bytes"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep/internal/encoder/transcoder"
+	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// site is a transcoder with a store that takes everything.
+type site struct {
+	sync.Mutex
+	*transcoder.Channel
+	cfg      *config.Channel
+	uploader uploader.Uploader
+	log      bytes.Buffer
+	away     bool
+	ended    []uploader.Part
+	copies   [2]map[timeline.Slot]uploader.Chunks // by track: the init segment, and then chunks
+}
+
+var tenures = config.Tenures{{Store: "store", To: config.Forever}}
+
+func newSite(t *testing.T, rate timeline.Ratio, offset timeline.PTS, now timeline.Instant, launch func(*site, *transcoder.Run) transcoder.Process) *site {
+	s := &site{copies: [2]map[timeline.Slot]uploader.Chunks{{}, {}}}
+	s.cfg = &config.Channel{
+		Name: "feed", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever,
+		Feed: &config.Feed{Offsets: []config.FeedOffset{{Ticks: offset}}},
+	}
+	video, err := timeline.NewGrid(s.cfg.Segment, rate, timeline.Ratio{}, 0)
+	audio, _ := timeline.NewGrid(s.cfg.Segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.cfg.Tracks = []config.Track{
+		{Name: "video", Kind: config.Video, Grid: video, Width: 160, Height: 90, Bitrate: 200_000},
+		{Name: "audio", Kind: config.Audio, Grid: audio, Bitrate: 96_000},
+	}
+	s.uploader.Options = uploader.Options{
+		Send: func(p uploader.Part) {
+			if p.Last {
+				s.ended = append(s.ended, p)
+			}
+		},
+		Failed: func(*uploader.Upload, int, string) {}, Abandoned: func(*config.Channel, int, timeline.Slot) {},
+	}
+	s.Channel = transcoder.New(s.uploader.Open(s.cfg), func(r *transcoder.Run) transcoder.Process { return launch(s, r) },
+		slog.New(slog.NewTextHandler(&s.log, nil)), now)
+	s.Configure(s.cfg, time.Minute, tenures)
+	return s
+}
+
+// deliver answers the uploads that have ended.
+func (s *site) deliver(now timeline.Instant) {
+	s.uploader.Tick(now.Mono)
+	ended := s.ended
+	s.ended = nil
+	for _, p := range ended {
+		if s.away {
+			s.uploader.Answered(p.Upload, uploader.NoAnswer, "away", now.Mono)
+			continue
+		}
+		if !p.Init && frames(p.Body.(uploader.Chunks)) == s.cfg.Tracks[p.Track].Grid.Frames(p.Slot) {
+			s.copies[p.Track][p.Slot] = p.Body.(uploader.Chunks)
+		}
+		s.uploader.Answered(p.Upload, http.StatusOK, "", now.Mono)
+	}
+}
+
+func frames(chunks uploader.Chunks) int64 {
+	samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
+	return int64(len(samples))
+}
+
+// complete returns a track's complete slots, counted from first.
+func (s *site) complete(track int, first timeline.Slot) (slots []int64) {
+	for _, n := range slices.Sorted(maps.Keys(s.copies[track])) {
+		slots = append(slots, n-first)
+	}
+	return slots
+}

@@ -1,0 +1,114 @@
+package uploader
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
+)
+
+// stateEvery lets a store miss several progress reports before it takes the encoder for silent.
+const stateEvery = 200 * time.Millisecond
+
+// farewell is how long a store that is sent nothing more gets empty progress reports. It would take silence on
+// an open connection for an encoder that is starved, and wait for it.
+const farewell = time.Minute
+
+// Report tells each store the source's time and what it has still to get, if that is due. Call it after
+// a Tick, but only when every segment that the input so far has begun has been Put: a store takes a
+// slot that has ended and is not pending as one that will never come.
+func (c *Uploader) Report(now time.Duration) {
+	if c.State == nil || now < c.stateAt {
+		return
+	}
+	c.stateAt = max(c.stateAt, now-stateEvery/2) + stateEvery
+	progressReports := map[*store][]wire.ProgressReport{}
+	for _, ch := range c.channels {
+		s := wire.ProgressReport{Channel: ch.topic.ID, Fingerprint: ch.topic.Fingerprint, Timed: ch.timed, Now: ch.sourceNow}
+		s.Pending, s.Incomplete, s.Signals = make([][]wire.Pending, len(ch.tracks)), ch.incomplete(), ch.dueSignals()
+		for i, t := range ch.tracks {
+			s.Pending[i] = t.pending()
+		}
+		for _, r := range ch.tracks[0].routes {
+			told := progressReports[r.store]
+			if toldAlready := len(told) > 0 && told[len(told)-1].Channel == s.Channel; !toldAlready && !r.over() {
+				progressReports[r.store] = append(told, s)
+			}
+		}
+	}
+	for _, s := range c.stores {
+		if len(progressReports[s]) > 0 {
+			s.stateUntil = now + farewell
+		}
+		if now < s.stateUntil {
+			c.State(s.name, progressReports[s])
+		}
+	}
+}
+
+// Replied takes a store's answer to its progress reports, which replaces its last.
+func (c *Uploader) Replied(store string, all []wire.Reply) {
+	byID := map[uint64]wire.Reply{}
+	for _, reply := range all {
+		byID[reply.Channel] = reply
+	}
+	for _, ch := range c.channels {
+		reply := byID[ch.topic.ID]
+		for i, t := range ch.tracks {
+			for _, r := range t.routes {
+				if r.store.name == store {
+					r.advice = advice{ofTrack(reply.Later, i), ofTrack(reply.Urgent, i)}
+				}
+			}
+			if done := ofTrack(reply.Done, i); len(done) > 0 {
+				t.parcels = slices.DeleteFunc(t.parcels, func(p *parcel) bool { return p.State != Growing && p.upload == nil && within(done, p.slot) })
+			}
+		}
+	}
+}
+
+func ofTrack(lists [][]wire.Pending, i int) []wire.Pending {
+	if i >= len(lists) {
+		return nil
+	}
+	return lists[i]
+}
+
+// advice is what a store's last reply said of a track.
+type advice struct{ later, urgent []wire.Pending }
+
+// classOn returns how urgent a parcel is to a route's store.
+func (t *Track) classOn(r *route, p *parcel) class {
+	if within(r.advice.urgent, p.slot) {
+		return live
+	}
+	return t.channel.classOf(p.slot)
+}
+
+func within(ranges []wire.Pending, n timeline.Slot) bool {
+	return slices.ContainsFunc(ranges, func(r wire.Pending) bool { return r.From <= n && n < r.To })
+}
+
+// pending returns the slots of which a complete copy may still come. If they make too many ranges, the
+// oldest are joined, which at worst makes a store wait for a slot that will not come.
+func (t *Track) pending() (ranges []wire.Pending) {
+	for _, p := range t.parcels {
+		switch last := len(ranges) - 1; {
+		case p.State == Short || p.spurned() || t.spurnsInit(p.slot):
+		case last >= 0 && ranges[last].To == p.slot:
+			ranges[last].To++
+		default:
+			ranges = append(ranges, wire.Pending{From: p.slot, To: p.slot + 1})
+		}
+	}
+	if extra := len(ranges) - wire.MaxPending; extra > 0 {
+		ranges[extra].From = ranges[0].From
+		return ranges[extra:]
+	}
+	return ranges
+}
+
+func (t *Track) spurnsInit(n timeline.Slot) bool {
+	return slices.ContainsFunc(t.routes, func(r *route) bool { return r.spurnsInit && r.from <= n && n < r.to })
+}

@@ -1,0 +1,122 @@
+package uploader
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// MaxUploads is the most requests that an encoder has under way to one store.
+	MaxUploads = 4096
+	// maxStreams leaves room for finished segments: a stream holds its place for a whole slot.
+	maxStreams = MaxUploads * 3 / 4
+	// These keep old segments from delaying live ones at a store that has just come back.
+	maxBacklog, maxBacklogBytes = 96, 24 << 20
+	probeEvery                  = 100 * time.Millisecond
+)
+
+// class is how urgent an upload is. Each has its own queue, and all but live share the limits of the backlog.
+type class uint8
+
+const (
+	live   class = iota // init segments, the slot being made and the one before
+	recent              // the rest of the live window
+	old
+	expiring // kept for half its time already
+	classes
+)
+
+// store shares out the uploads to one store among the tracks.
+type store struct {
+	name       string
+	busy       [classes]int
+	waiting    [classes][]*route // each at most once
+	called     *route            // whose turn it is, during drain
+	away       bool              // the last upload got no answer
+	probeAt    time.Duration
+	stateUntil time.Duration
+	chains     chains
+
+	backlogBytes int // roughly, in the uploads that are not live
+	// pace is how many of those a class may have under way, beyond one. It doubles with each round,
+	// and falls to 0 when the store says that it is overloaded. So they get only the time that is left over.
+	pace int
+}
+
+func (c *Uploader) storeNamed(name string) *store {
+	i := slices.IndexFunc(c.stores, func(s *store) bool { return s.name == name })
+	if i < 0 {
+		i, c.stores = len(c.stores), append(c.stores, &store{name: name})
+	}
+	return c.stores[i]
+}
+
+func (s *store) backlog() int { return s.busy[recent] + s.busy[old] + s.busy[expiring] }
+
+func (s *store) full() bool { return s.busy[live]+s.backlog() >= MaxUploads }
+
+func (s *store) room(c class) bool {
+	switch {
+	case s.away || s.full():
+		return false
+	case c == live:
+		return true
+	case len(s.waiting[live]) > 0, c > recent && len(s.waiting[recent]) > 0:
+		return false
+	case c != expiring && s.busy[c] > s.pace:
+		return false
+	}
+	return s.backlog() < maxBacklog && s.backlogBytes < maxBacklogBytes
+}
+
+func (s *store) roomToStream() bool { return s.busy[live] < maxStreams }
+
+// admit reports whether an upload may start. If not, the route's track is pumped once it may.
+// A track that has just had its turn at the backlog goes behind those that wait.
+func (s *store) admit(r *route, c class) bool {
+	if s.room(c) && (c == live || len(s.waiting[c]) == 0 || s.called == r) {
+		return true
+	}
+	if !r.queued[c] {
+		r.queued[c], s.waiting[c] = true, append(s.waiting[c], r)
+	}
+	return false
+}
+
+func (s *store) admitInit(r *route, now time.Duration) bool {
+	if s.away && now >= s.probeAt && !s.full() {
+		s.probeAt = now + probeEvery
+		return true
+	}
+	return s.admit(r, live)
+}
+
+func (s *store) ended(u *Upload, status int, now time.Duration) {
+	answered := status != NoAnswer
+	if u.chains {
+		s.chains.ended(status)
+	}
+	s.busy[u.class]--
+	s.backlogBytes -= u.size
+	if status == Overloaded || !answered {
+		s.pace = 0
+	} else if u.class != live {
+		s.pace = min(s.pace+1, maxBacklog)
+	}
+	if !answered && !s.away {
+		s.probeAt = now
+	}
+	s.away = !answered
+}
+
+// drain gives free places to the tracks that have waited longest, the most urgent class first.
+func (s *store) drain(now time.Duration) {
+	for c := range classes {
+		for len(s.waiting[c]) > 0 && s.room(c) {
+			r := s.waiting[c][0]
+			r.queued[c], s.waiting[c], s.called = false, s.waiting[c][1:], r
+			r.track.pump(now)
+		}
+	}
+	s.called = nil
+}

@@ -1,0 +1,31 @@
+package uploader
+
+import (
+	"net/http"
+	"testing"
+)
+
+func TestTheBacklogIsPacedByWhatTheStoreSays(t *testing.T) {
+	s := new(store)
+	// round starts all the uploads of a class that have room, has them answered, and returns how many they were.
+	round := func(c class, status int) (started int) {
+		for ; s.room(c); started++ {
+			s.busy[c]++
+		}
+		for range started {
+			s.ended(&Upload{class: c}, status, 0)
+		}
+		return started
+	}
+	for _, want := range []int{1, 2, 4, 8, 16, 32, 64, maxBacklog} {
+		if got := round(old, http.StatusOK); got != want {
+			t.Fatalf("a store with time to spare was sent %d old segments at once; want %d", got, want)
+		}
+	}
+	round(old, Overloaded)
+	for c, want := range map[class]int{live: MaxUploads, recent: 1, old: 1, expiring: maxBacklog} {
+		if got := round(c, Overloaded); got != want {
+			t.Errorf("a store that is behind was sent %d of class %d at once; want %d", got, c, want)
+		}
+	}
+}

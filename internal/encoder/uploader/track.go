@@ -1,0 +1,222 @@
+package uploader
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// firstRetry is the wait after a refusal. It doubles, up to a segment.
+const firstRetry = 50 * time.Millisecond
+
+// Track delivers one rendition. A live segment's first try goes at once. Everything else goes one at a time.
+type Track struct {
+	channel    *Channel
+	index      int
+	init       []byte
+	parcels    []*parcel // by slot
+	routes     []*route
+	incomplete [2]timeline.Slot // one past the newest, by slot number modulo their count
+
+	retrying   bool
+	crowdedOut bool // the store had no room, and has taken no live segment since
+	retryAt    time.Duration
+	backoff    time.Duration
+}
+
+// route is the store that takes a range of a track's slots.
+type route struct {
+	track       *Track
+	from, to    timeline.Slot
+	store       *store
+	hasInit     bool
+	sendingInit bool
+	spurnsInit  bool // the store found fault with it, so no segment can follow
+	queued      [classes]bool
+	advice      advice
+}
+
+// over reports whether the store's last slot is too old to be sent.
+func (r *route) over() bool {
+	ch := r.track.channel
+	return min(r.to, ch.cfg.End) < ch.current-ch.keep()
+}
+
+// SetInit gives the init segment that a store must have before the track's segments. A store reads each
+// upload under the last init that it got, so a maker whose init changes while older segments are
+// kept also puts each segment's own init at the front of its Body.
+func (t *Track) SetInit(init []byte) {
+	if bytes.Equal(init, t.init) {
+		return
+	}
+	t.init = init
+	for _, r := range t.routes {
+		r.hasInit = false
+	}
+}
+
+func (t *Track) reroute(tenures config.Tenures) {
+	before := t.routes
+	t.routes = nil
+	for _, tenure := range tenures {
+		r := &route{track: t, from: tenure.From, store: t.channel.uploader.storeNamed(tenure.Store)}
+		if i := slices.IndexFunc(before, func(old *route) bool { return old.store == r.store && old.from == r.from }); i >= 0 {
+			r = before[i]
+		}
+		r.to = tenure.To
+		t.routes = append(t.routes, r)
+	}
+}
+
+func (t *Track) close() {
+	t.routes = nil
+	t.abandon(func(*parcel) bool { return true })
+}
+
+// routeOf returns the route that a parcel could start on now, or nil.
+func (t *Track) routeOf(p *parcel) *route {
+	i := slices.IndexFunc(t.routes, func(r *route) bool { return p.slot < r.to })
+	if i < 0 || !t.routes[i].hasInit || p.upload != nil || p.Body == nil {
+		return nil
+	}
+	if p.State != Short && within(t.routes[i].advice.later, p.slot) && t.channel.classOf(p.slot) != expiring {
+		return nil
+	}
+	return t.routes[i]
+}
+
+// pump sends whatever may be sent now.
+func (t *Track) pump(now time.Duration) {
+	for _, r := range t.routes {
+		t.sendInit(r, now)
+	}
+	for _, p := range slices.Backward(t.parcels) {
+		if p.upload == nil && !t.isRetry(p) && !t.join(p) {
+			t.start(p, false)
+		}
+		if p.upload != nil {
+			t.proceed(p)
+		}
+	}
+	if t.retrying || now < t.retryAt {
+		return
+	}
+	if p := t.nextRetry(); p != nil && t.start(p, true) {
+		t.proceed(p)
+	}
+}
+
+// sendInit also probes a store that is away, since an init segment is small and is answered at once.
+func (t *Track) sendInit(r *route, now time.Duration) {
+	needed := (!r.hasInit || r.store.away) && t.init != nil && !r.over()
+	if !needed || r.sendingInit || now < t.retryAt || !r.store.admitInit(r, now) {
+		return
+	}
+	u := t.begin(r, live)
+	u.Init, r.sendingInit = true, true
+	u.last = Part{Upload: u, Body: Chunks{t.init}, Last: true}
+	t.channel.uploader.Send(u.last)
+}
+
+// start reports whether it began an upload of the parcel.
+func (t *Track) start(p *parcel, again bool) bool {
+	r := t.routeOf(p)
+	if r == nil {
+		return false
+	}
+	class := t.classOn(r, p)
+	if p.State == Growing && (p.broken || !r.store.roomToStream()) || !r.store.admit(r, class) {
+		return false
+	}
+	chains := !again && !p.broken && t.beginChain(r.store)
+	u := t.begin(r, class)
+	if u.Slot, u.parcels, u.again, u.chains = p.slot, []*parcel{p}, again, chains; class != live {
+		u.size = p.Size
+		r.store.backlogBytes += u.size
+	}
+	p.upload, t.retrying = u, t.retrying || again
+	return true
+}
+
+func (t *Track) begin(r *route, class class) *Upload {
+	r.store.busy[class]++
+	return &Upload{Store: r.store.name, Channel: t.channel.cfg, Track: t.index, track: t, route: r, class: class}
+}
+
+// proceed sends the next part of a parcel's upload, if there is one.
+func (t *Track) proceed(p *parcel) {
+	u := p.upload
+	if u.last.Last || p != u.newest() {
+		return
+	}
+	pieces, last := u.pieces(), p.State != Growing && !t.awaitsPart(u)
+	if !last && pieces <= u.sent {
+		return
+	}
+	u.last, u.state, u.sent = Part{Upload: u, Body: u.body(), From: u.sent, Last: last}, p.State, pieces
+	t.channel.uploader.Send(u.last)
+}
+
+// Answered ends an upload with the store's HTTP status and message, or with NoAnswer and the cause.
+// A store may answer before the last part, and then no more parts follow.
+func (c *Uploader) Answered(u *Upload, status int, message string, now time.Duration) {
+	t, r, accepted := u.track, u.route, status/100 == 2
+	r.store.ended(u, status, now)
+	t.retrying = t.retrying && !u.again
+	if u.Init {
+		r.spurnsInit = findsFault(status)
+		current := bytes.Equal(u.last.Append(nil), t.init)
+		r.sendingInit, r.hasInit = false, accepted && current || r.hasInit && status == NoAnswer
+	} else {
+		r.hasInit = r.hasInit && status != http.StatusPreconditionFailed
+		for _, p := range u.parcels {
+			t.settle(u, p, status)
+		}
+	}
+	t.crowdedOut = status == http.StatusInsufficientStorage || t.crowdedOut && (!accepted || u.Init || u.class != live)
+	if !accepted {
+		t.backOff(u, status, now)
+		c.Failed(u, status, message)
+	} else if !u.Init {
+		t.backoff, t.retryAt = 0, 0 // whatever made the store refuse is over
+	}
+	t.pump(now)
+	r.store.drain(now)
+}
+
+// settle drops one of the upload's parcels if the store now has the best of it.
+func (t *Track) settle(u *Upload, p *parcel, status int) {
+	accepted, sentAsItIs := status/100 == 2, p != u.newest() || u.state == p.State
+	p.upload, p.broken, p.tried = nil, true, u.last.Last && !accepted
+	lacksInit := status == http.StatusPreconditionFailed
+	if p.faults++; !findsFault(status) || lacksInit {
+		p.faults = 0
+	}
+	isThis := func(other *parcel) bool { return other == p }
+	switch {
+	case accepted && u.last.Last && sentAsItIs:
+		t.parcels = slices.DeleteFunc(t.parcels, isThis)
+	case !accepted && !lacksInit && u.last.Last && t.channel.uploader.Terms.NoResends:
+		t.abandon(isThis)
+	}
+}
+
+// backOff lets a track try again at once, and then less and less often.
+func (t *Track) backOff(u *Upload, status int, now time.Duration) {
+	if status == NoAnswer {
+		if !u.Init {
+			t.retryAt = now + firstRetry
+		}
+		return
+	}
+	longest := t.channel.cfg.Duration()
+	if u.Init {
+		longest /= 4 // it is small, and live segments wait for it
+	}
+	t.retryAt = now + min(t.backoff, longest)
+	t.backoff = min(max(firstRetry, 2*t.backoff), longest)
+}

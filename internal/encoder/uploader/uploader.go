@@ -1,0 +1,141 @@
+// Package uploader gets an encoder's segments to its site's stores. It keeps each one until a store has
+// taken it, sends live ones first, and tells the stores the source's time and what is still pending.
+// It knows nothing of how segments are made: see Body.
+//
+// An Uploader is a state machine. It starts no goroutine, reads no clock, does no I/O and saves
+// nothing: its host calls it under one lock, and it acts through Options. Since nothing is saved,
+// an encoder that restarts owes nothing, and rejoins without it.
+package uploader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/wire"
+)
+
+// DefaultKeep covers two minutes without a store, and leaves a third to send what has piled up.
+const DefaultKeep = 3 * time.Minute
+
+// Options is how an Uploader acts. No function may block, or call the Uploader before it returns.
+type Options struct {
+	// Send starts or continues an upload. The host ends every upload with one call of Answered,
+	// even one that got no answer in time.
+	Send func(Part)
+	// State hands a store the progress reports on all its channels. It may be nil. Any that has not gone
+	// out by the next call may be dropped.
+	State func(store string, all []wire.ProgressReport)
+	// Failed reports an upload that was not taken, and Abandoned a segment that never will be.
+	Failed    func(u *Upload, status int, message string)
+	Abandoned func(ch *config.Channel, track int, slot timeline.Slot)
+}
+
+// Terms is what may change while an Uploader runs.
+type Terms struct {
+	Keep   time.Duration // how long a segment is worth sending; DefaultKeep if 0
+	Window timeline.Slot // the segments of a live manifest, which are sent again before older ones
+	// Chains sends a segment's parts in one request. No Body may then start with an init segment, since
+	// a store would take the request for a stream, and answer only for its last part.
+	Chains    bool
+	NoResends bool // give up a segment at its first failure, as most real encoders do
+}
+
+// Uploader delivers the segments of one encoder.
+type Uploader struct {
+	Options
+	Terms Terms
+
+	channels []*Channel // in the order of their opening, so that a simulation replays
+	stores   []*store
+	stateAt  time.Duration
+}
+
+// Channel is one channel's part of an Uploader.
+type Channel struct {
+	uploader *Uploader
+	cfg      *config.Channel
+	topic    wire.Topic
+	tracks   []*Track
+
+	sourceNow time.Duration
+	timed     bool
+	current   timeline.Slot
+	signals   []cue.Signal
+	// backlogAt is the source's time when a slot that is no longer live last waited for a store.
+	backlogAt time.Duration
+}
+
+// Open adds a channel. Call Route next.
+func (c *Uploader) Open(cfg *config.Channel) *Channel {
+	ch := &Channel{uploader: c, cfg: cfg, topic: wire.Topic{ID: cfg.ID(), Fingerprint: cfg.Fingerprint()}}
+	c.channels = append(c.channels, ch)
+	return ch
+}
+
+// Route follows a change of the cluster file that leaves the channel's fingerprint as it was.
+func (ch *Channel) Route(cfg *config.Channel, tenures config.Tenures) {
+	for i := len(ch.tracks); i < len(cfg.Tracks); i++ {
+		ch.tracks = append(ch.tracks, &Track{channel: ch, index: i})
+	}
+	for _, t := range ch.tracks[len(cfg.Tracks):] {
+		t.close()
+	}
+	ch.cfg, ch.tracks = cfg, ch.tracks[:len(cfg.Tracks)]
+	for _, t := range ch.tracks {
+		t.reroute(tenures)
+	}
+}
+
+// Track returns the track at that position in the ladder.
+func (ch *Channel) Track(i int) *Track { return ch.tracks[i] }
+
+// SetTime gives the source's time. Unless timed, it is only the host's guess. Call it before each Tick.
+func (ch *Channel) SetTime(sourceNow time.Duration, timed bool) {
+	ch.sourceNow, ch.timed, ch.current = sourceNow, timed, ch.cfg.Segment.Into(sourceNow)
+}
+
+// Close ends the channel's uploads under way, and starts no more.
+func (ch *Channel) Close() {
+	for _, t := range ch.tracks {
+		t.close()
+	}
+	ch.uploader.channels = slices.DeleteFunc(ch.uploader.channels, func(other *Channel) bool { return other == ch })
+}
+
+// Tick gives up what is too old, and sends what is due.
+func (c *Uploader) Tick(now time.Duration) {
+	for _, ch := range c.channels {
+		keep := ch.keep()
+		for _, t := range ch.tracks {
+			t.abandon(func(p *parcel) bool { return max(ch.current-p.slot, p.slot-ch.current) > keep })
+			t.pump(now)
+		}
+	}
+}
+
+// keep returns for how many slots after its own a segment is worth sending.
+func (ch *Channel) keep() timeline.Slot {
+	const fewest = 3
+	if ch.uploader.Terms.NoResends {
+		return ch.cfg.Slots(1) // it may be sent while it is live
+	}
+	return max(ch.cfg.Slots(fewest), timeline.Slot(cmp.Or(ch.uploader.Terms.Keep, DefaultKeep)/ch.cfg.Duration())+1)
+}
+
+// classOf sorts a slot by how much viewers need it.
+func (ch *Channel) classOf(n timeline.Slot) class {
+	switch age := ch.current - n; {
+	case age <= ch.cfg.Slots(1):
+		return live
+	case age <= ch.cfg.Slots(ch.uploader.Terms.Window+outcome.PauseSlots): // the window of an edge that trails by all that it may
+		return recent
+	case age <= ch.keep()/2:
+		return old
+	}
+	return expiring
+}

@@ -1,0 +1,197 @@
+package ingest
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/store"
+)
+
+// A request may end within a slot, as all do from an encoder whose sound is cut off the slots' ends. Its encoder will not
+// send those frames again once it has a 200, and no copy has them yet. So they go to the disk first, as a partial upload, from
+// which a later request carries the copy on if the store has lost it from its memory.
+//
+// A partial upload is a version, the digest of its encoding, its sender, its runs with their bytes, and a CRC-32C of all that. Each run has
+// its sequence number, and the placer as its fragment left it, since the rest of the slot must be placed in the same way.
+
+// Partial uploads of subtitles (text_remnant.go) and of a whole track (filler_remnant.go) have other layouts, and versions of their own.
+const anonymousPartialUpload, unnumberedPartialUpload, textPartialUpload, typingPartialUpload, partialUploadVersion = 1, 2, 4, 5, 6
+
+type partialUpload struct {
+	store.Ref
+	bytes []byte
+}
+
+func seal(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli))
+}
+
+// unseal returns a reader of a partial upload, which has failed already if that is damaged.
+func unseal(b []byte) *codec.Coder {
+	end := max(len(b)-crc32.Size, 0)
+	c := codec.Reader(b[:end])
+	c.Check(end > 0 && crc32.Checksum(b[:end], castagnoli) == binary.BigEndian.Uint32(b[end:]), "a remnant's checksum")
+	return c
+}
+
+func codeVersion(c *codec.Coder, want uint8) {
+	version := want
+	codec.Uint(c, &version)
+	c.Check(version == want, "a remnant's version")
+}
+
+func codePartialUploadHead(c *codec.Coder, encoding *outcome.Digest, from *Sender) (version uint8) {
+	version = partialUploadVersion
+	codec.Uint(c, &version)
+	c.Check(version == partialUploadVersion || version == unnumberedPartialUpload || version == anonymousPartialUpload, "a remnant's version")
+	codec.Array(c, encoding[:])
+	if version != anonymousPartialUpload {
+		codec.Bytes(c, &from.Host)
+		codec.Bytes(c, &from.Agent)
+		codec.Bytes(c, &from.Connection)
+	}
+	return version
+}
+
+// codeRun codes all of a run but its number and its bytes.
+func codeRun(c *codec.Coder, r *run, events *[]byte) {
+	codec.Bool(c, &r.opens)
+	codec.Bytes(c, events)
+	codec.Slice(c, &r.frames, cmaf.MaxSamples, func(c *codec.Coder, f *frame) {
+		lag := int64(f.lag)
+		codec.Int(c, &f.decoded)
+		codec.Int(c, &f.shown)
+		codec.Int(c, &lag)
+		codec.Uint(c, &f.size)
+		codec.Bool(c, &f.sync)
+		f.lag = int32(lag)
+	})
+}
+
+// placing is a placer, and the edit list for which it holds. That is no part of an encoding's digest.
+type placing struct {
+	placer
+	edit int64
+}
+
+func codePlacing(c *codec.Coder, p *placing) {
+	codec.Int(c, &p.edit)
+	codec.Int(c, &p.bias)
+	codec.Int(c, &p.slot)
+	for _, v := range []*int64{&p.late, &p.passed, &p.last} {
+		codec.Int(c, v)
+	}
+	for _, v := range []*bool{&p.informed, &p.proven, &p.opened, &p.keyless} {
+		codec.Bool(c, v)
+	}
+	c.Check(p.late >= 0 && p.late <= maxLateFrames, "a remnant's lateness")
+}
+
+// record starts on a run of the current visit, whose bytes follow. That is in case the request ends within the slot.
+func (u *Upload) record(r *run) {
+	v, c := &u.visit, &u.recorded
+	if v.recording = v.keep && u.mayResume() && int64(len(c.Buf))+r.bytes <= 2*CopyLimit(v.Ref); !v.recording {
+		return
+	}
+	if len(c.Buf) == 0 {
+		codePartialUploadHead(c, &u.encoding.digest, &u.From)
+	}
+	codec.Uint(c, &r.number)
+	codePlacing(c, &placing{*u.placer, u.encoding.Edit})
+	codeRun(c, r, &u.events)
+}
+
+// setAside makes a partial upload of the visit. Only the last few of a long request can still be of use.
+func (u *Upload) setAside() {
+	if b := u.recorded.Buf; len(b) > 0 {
+		u.partialUploads = append(u.partialUploads[max(0, len(u.partialUploads)+1-maxUnfinished):], partialUpload{u.visit.Ref, seal(b)})
+	}
+}
+
+// readPartialUpload returns a partial upload's runs and their last placing, or none if it is damaged or of another encoding.
+func readPartialUpload(b []byte, e *encoding) (runs []parked, last placing) {
+	c := unseal(b)
+	if c.Err() != nil {
+		return nil, placing{}
+	}
+	var digest outcome.Digest
+	from := Sender{Connection: string(b[len(c.Buf):])} // if it names none, it shares no other's
+	for version := codePartialUploadHead(c, &digest, &from); c.More() && digest == e.digest; {
+		p := parked{encoding: e, from: from}
+		if version == partialUploadVersion {
+			codec.Uint(c, &p.number)
+		}
+		codePlacing(c, &last)
+		codeRun(c, &p.run, &p.events)
+		for _, f := range p.frames {
+			p.bytes += int64(f.size)
+		}
+		if c.Err() != nil || len(p.frames) == 0 || p.bytes > int64(len(c.Buf)) {
+			return nil, placing{}
+		}
+		p.data, c.Buf = c.Buf[:p.bytes], c.Buf[p.bytes:]
+		runs = append(runs, p)
+	}
+	return runs, last
+}
+
+// recallPlacer brings back the placer of the newest partial upload near a slot, and reports whether there is one.
+// A placer that has yet to learn its encoder's lateness puts the end of one slot in the next.
+func (u *Upload) recallPlacer(near timeline.Slot) bool {
+	if !u.mayResume() {
+		return false
+	}
+	for _, slot := range []timeline.Slot{near, near - 1} {
+		for _, b := range slices.Backward(u.Host.PartialUploads(u.ref(slot))) {
+			if _, p := readPartialUpload(b, u.encoding); p.informed && p.edit == u.encoding.Edit {
+				*u.placer = p.placer
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// recall brings back what earlier requests left of the visit's slot, if no copy of it is under way. They are
+// taken again in their order and as their senders', so a restart changes nothing in which runs are joined.
+func (u *Upload) recall() {
+	v := &u.visit
+	if !v.keep || v.refused != nil || !u.mayResume() || u.Track.unfinishedOf(v.Slot, u.encoding) != nil {
+		return
+	}
+	for _, b := range u.Host.PartialUploads(v.Ref) {
+		if runs, _ := readPartialUpload(b, u.encoding); len(runs) > 0 {
+			earlier := Upload{Request: u.Request, config: u.config, encoding: u.encoding, doubted: u.doubted}
+			earlier.From, earlier.visit = runs[0].from, visit{Ref: v.Ref, incarnation: v.incarnation, keep: true, passed: v.passed}
+			earlier.replay(runs)
+		}
+	}
+}
+
+// replay is the visit of a request that was answered long ago. It leaves even a whole copy for the present one to finish.
+func (u *Upload) replay(runs []parked) {
+	v := &u.visit
+	defer u.detach()
+	if runs[0].opens {
+		var passOn Draft
+		if v.passed {
+			passOn, v.refused = u.divert(v.Ref, store.ErrNotMine)
+		}
+		u.open(passOn)
+	}
+	for i, p := range runs {
+		p.slot, u.events = v.Slot, p.events
+		u.route(&p.run, i > 0)
+		if err := u.writeRun(p.data); err != nil || v.over || v.verdict != Complete {
+			return
+		}
+		if a := u.land(); a != nil && u.gather(a) != nil {
+			return
+		}
+	}
+}

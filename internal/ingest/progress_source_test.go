@@ -1,0 +1,185 @@
+package ingest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+	"lockstep/test/openbug"
+)
+
+func (r *rig) putSlot(track int, n timeline.Slot) {
+	g, samples := r.ch.Tracks[track].Grid, pictures
+	if track == audio {
+		samples = sound
+	}
+	r.put(track, fragment(samples(g.FirstFrame(n), g.FirstFrame(n+1))))
+}
+
+func (r *rig) owes(track int, n timeline.Slot) bool {
+	return slices.ContainsFunc(r.stated.Pending[track], func(s store.Slots) bool { return s.From <= n && n < s.To })
+}
+
+func (r *rig) expectNow(behind time.Duration) {
+	r.Helper()
+	if off := r.now - behind - r.stated.Now; off.Abs() > 100*time.Millisecond {
+		r.Errorf("at %v the stated time is %v off", r.now, off)
+	}
+}
+
+func TestATrailingTrackIsPendingUntilItStops(t *testing.T) {
+	r := newRig(t, true)
+	for n := timeline.Slot(16); n < 30; n++ { // pictures come 7 s after sound
+		r.putSlot(audio, n)
+		r.pass(time.Second)
+		r.putSlot(video, n-3)
+		r.pass(time.Second)
+		if r.expectNow(0); !r.owes(video, n-2) || n > 18 && r.owes(video, n-3) {
+			t.Fatalf("after slot %d: %v", n-3, r.stated.Pending)
+		}
+	}
+	if r.pass(4500 * time.Millisecond); r.owes(video, 27) || r.owes(audio, 30) {
+		t.Errorf("dead encoders owe %v", r.stated.Pending)
+	}
+}
+
+func TestResendsArePendingAndDoNotMoveTheClock(t *testing.T) {
+	r := newRig(t, true)
+	for n := timeline.Slot(16); n < 24; n++ {
+		r.putSlot(video, n)
+		r.pass(time.Second)
+		r.putSlot(video, 29-n) // newest first
+		r.pass(time.Second)
+		if r.expectNow(0); !r.owes(video, 5) {
+			t.Fatalf("after slot %d: %v", n, r.stated.Pending)
+		}
+	}
+}
+
+func TestAJumpIsBelievedOnceItIsBorneOut(t *testing.T) {
+	for _, jump := range []timeline.Slot{-5, 5} {
+		r := newRig(t, true)
+		for n := timeline.Slot(16); n < 26; n++ {
+			shift := map[bool]timeline.Slot{true: jump}[n == 18 || n >= 21]
+			r.putSlot(video, n+shift)
+			r.pass(time.Second)
+			r.putSlot(video, n-1+shift) // a retry
+			if r.pass(time.Second); n < 22 {
+				r.expectNow(0)
+			}
+		}
+		r.expectNow(time.Duration(-jump) * 2 * time.Second)
+	}
+}
+
+func TestAStoreThatWasPausedGivesNothingUp(t *testing.T) {
+	r := newRig(t, true)
+	for n := timeline.Slot(16); n < 20; n++ {
+		r.putSlot(video, n)
+		r.pass(2 * time.Second)
+	}
+	r.now += 20 * time.Second
+	if r.pass(time.Second); !r.owes(video, 20) {
+		t.Error(r.stated.Pending)
+	}
+}
+
+func TestTheAdapterIsQuietWhileTheEncoderSpeaks(t *testing.T) {
+	r := newRig(t, false)
+	r.progressSource.Yield(r.ch, r.Now())
+	r.putSlot(video, 16)
+	if r.pass(time.Second); r.stated.Pending != nil {
+		t.Error(r.stated)
+	}
+}
+
+// Its link was dead, and an upload gets through before its next progress report.
+func TestTheAdapterDoesNotSpeakForAnEncoderThatWasCutOff(t *testing.T) {
+	for _, cut := range []time.Duration{store.StalledProgressSource - 2*time.Second, store.StalledProgressSource + 2*time.Second, time.Hour} {
+		r := newRig(t, false)
+		r.progressSource.Yield(r.ch, r.Now())
+		r.now += cut
+		for back := r.now; r.now < back+firstProgressReport+2*time.Second; {
+			sentAt := r.now
+			r.putSlot(video, r.ch.Segment.Into(r.now)-1)
+			// With no progress report for that long, they are another encoder's.
+			if r.pass(2 * time.Second); (r.stated.Pending != nil) != (sentAt >= back+firstProgressReport) {
+				t.Fatalf("%v after a cut of %v it states %v", sentAt-back, cut, r.stated)
+			}
+		}
+	}
+}
+
+func TestAShortCopyThatComesLatePutsNoDeadlineOff(t *testing.T) {
+	r := newRig(t, false)
+	r.putSlot(video, 16)
+	r.pass(4 * time.Second)
+	r.put(video, frames(1019, 1078))
+	if r.pass(3500 * time.Millisecond); r.owes(video, 18) {
+		t.Error(r.stated.Pending)
+	}
+	r.expectNow(0)
+}
+
+func TestALateShortCopyPutsNoDeadlineOffForATrackThatIsNeverHeard(t *testing.T) {
+	r := newRig(t, false)
+	r.pass(6 * time.Second)
+	r.put(video, frames(1079, 1100))
+	if r.pass(2500 * time.Millisecond); !r.owes(audio, 18) {
+		t.Error("sound is given up within a deadline:", r.stated.Pending)
+	}
+	if r.pass(time.Second); r.owes(audio, 18) {
+		t.Error(r.stated.Pending)
+	}
+}
+
+func TestATrackThatTrailsFromTheStartIsPending(t *testing.T) {
+	r := newRig(t, true)
+	for n := timeline.Slot(16); n < 22; n++ { // the pictures of slot 16 come after these
+		r.putSlot(audio, n)
+		r.pass(2 * time.Second)
+	}
+	if !r.owes(video, 16) {
+		openbug.Expect(t, "trailing-track-loses-first-slots", "not waited for").Error("its first slot is not waited for")
+	}
+}
+
+func TestATrackThatAChangeStartsHasAsLongToTrailAsOneThatOpensTheChannel(t *testing.T) {
+	r := newRig(t, true)
+	r.ch.Tracks[video].From = 20
+	for n := timeline.Slot(16); n < 22; n++ {
+		r.putSlot(audio, n)
+		r.pass(2 * time.Second)
+	}
+	if !r.owes(video, 20) {
+		t.Error("two segments behind, its first slot is not waited for")
+	}
+	r.putSlot(audio, 22)
+	if r.pass(2 * time.Second); r.owes(video, 20) {
+		t.Error("three segments behind, it still is")
+	}
+}
+
+func TestShortCopiesInABacklogDoNotGiveUpTheRestOfIt(t *testing.T) {
+	for _, restarted := range []bool{true, false} {
+		r := newRig(t, true)
+		r.putSlot(video, 16)
+		r.pass(time.Second)
+		if r.now += 40 * time.Second; restarted {
+			r.restart()
+		}
+		g := r.ch.Tracks[video].Grid
+		for n := timeline.Slot(17); n < 27; n++ {
+			first := g.FirstFrame(n)
+			r.put(video, join(frames(first, first+10), frames(first+20, g.FirstFrame(n+1))))
+			if r.pass(600 * time.Millisecond); !r.owes(video, 30) || n > 22 && r.owes(video, r.ch.Segment.Into(r.now)-3) {
+				t.Fatalf("restarted: %t; after slot %d: %v", restarted, n, r.stated.Pending)
+			}
+		}
+		if r.pass(firstResend); r.owes(video, 30) {
+			t.Errorf("restarted: %t; an encoder that has stopped owes %v", restarted, r.stated.Pending)
+		}
+	}
+}

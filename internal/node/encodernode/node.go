@@ -1,0 +1,166 @@
+// Package encodernode runs an encoder as a process: frames in over UDP, segments out over HTTPS.
+package encodernode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/encoder/synthetic"
+	"lockstep/internal/encoder/synthetic/feed"
+	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/transcodernode"
+	"lockstep/internal/node/uploadernode"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/transport/pki"
+)
+
+// receiveBuffer holds the frames that arrive while a burst of uploads has the processors.
+const receiveBuffer = 4 << 20
+
+type node struct {
+	creds *pki.Credentials
+	live  *config.Live
+	site  string
+
+	mu     sync.Mutex
+	core   *synthetic.Encoder
+	stores *uploadernode.Client
+	feeds  transcodernode.Feeds
+}
+
+// Run runs the named encoder until ctx ends.
+func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) error {
+	return RunWith(ctx, live, synthetic.Options{Name: name, Log: log})
+}
+
+// RunWith is Run with the core's options. It sets Cluster, Send, State and Life itself.
+func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error {
+	cluster := live.Current()
+	site, self, found := synthetic.Find(cluster, o.Name)
+	if !found {
+		return fmt.Errorf("the cluster file has no encoder named %q", o.Name)
+	}
+	creds, err := pki.Load(cluster.Credentials, o.Name)
+	if err != nil {
+		return err
+	}
+	socket, err := listen(ctx, cmp.Or(self.Listen, self.Address))
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { socket.Close() })
+	n := &node{creds: creds, live: live, site: cluster.Sites[site].Name}
+	n.stores = uploadernode.NewClient(ctx, &n.mu, live, creds)
+	n.stores.Answered = func(u *uploader.Upload, status int, message string) {
+		n.core.Answered(u, status, message, timeline.Now())
+	}
+	n.stores.Replied = func(store string, all []wire.Reply) { n.core.Replied(store, all) }
+	defer func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.stores.Close()
+	}()
+
+	n.mu.Lock()
+	o.Cluster, o.Send, o.State, o.Life = cluster, n.stores.Send, n.stores.State, rand.Uint64()
+	n.core = synthetic.New(o)
+	n.feeds = transcodernode.Feeds{Site: site, Encoder: o.Name, Lock: &n.mu, Uploader: n.core.Uploader(), Log: o.Log}
+	n.feeds.Reconfigure(ctx, cluster)
+	n.mu.Unlock()
+	live.OnChange(func(*config.Cluster) { n.reconfigure(ctx) })
+	if live.Current() != cluster {
+		n.reconfigure(ctx)
+	}
+
+	o.Log.Info("encoder is running", "site", n.site, "address", socket.LocalAddr())
+	group.Go(func() error { return n.receive(ctx, socket) })
+	group.Go(func() error { return n.tick(ctx) })
+	return group.Wait()
+}
+
+func listen(ctx context.Context, address string) (*net.UDPConn, error) {
+	socket, err := new(net.ListenConfig).ListenPacket(ctx, "udp", address)
+	if err != nil {
+		return nil, err
+	}
+	udp := socket.(*net.UDPConn)
+	if err := errors.Join(udp.SetReadBuffer(receiveBuffer), stampArrivals(udp)); err != nil {
+		udp.Close()
+		return nil, err
+	}
+	return udp, nil
+}
+
+func (n *node) reconfigure(ctx context.Context) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.core.Reconfigure(n.live.Current())
+	n.feeds.Reconfigure(ctx, n.live.Current())
+	n.stores.Prune()
+}
+
+func (n *node) tick(ctx context.Context) error {
+	ticker := time.NewTicker(synthetic.TickEvery)
+	defer ticker.Stop()
+	for {
+		n.mu.Lock()
+		now := timeline.Now()
+		n.feeds.Tick(now)
+		n.core.Tick(now)
+		n.mu.Unlock()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (n *node) cue(c feed.Cue, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err != nil {
+		n.core.Unreadable(err)
+	} else {
+		n.core.Cue(c, timeline.Now())
+	}
+}
+
+func (n *node) receive(ctx context.Context, socket *net.UDPConn) error {
+	codec := feed.NewCodec(func() []byte { return n.creds.FeedKey(n.site) })
+	datagram, stamp := make([]byte, feed.MaxDatagram+1), make([]byte, maxStamp)
+	var frames []feed.Frame
+	for {
+		size, stampSize, _, _, err := socket.ReadMsgUDPAddrPort(datagram, stamp)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("receiving frames: %w", err)
+		}
+		if feed.IsCue(datagram[:size]) {
+			n.cue(codec.ParseCue(datagram[:size]))
+			continue
+		}
+		frames, err = codec.Parse(frames[:0], datagram[:size])
+		n.mu.Lock()
+		if err != nil {
+			n.core.Unreadable(err)
+		}
+		now := timeline.Now()
+		n.core.Receive(frames, waited(stamp[:stampSize], now.Wall), now)
+		n.mu.Unlock()
+	}
+}

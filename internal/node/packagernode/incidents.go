@@ -1,0 +1,48 @@
+package packagernode
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/packager"
+	"lockstep/internal/packager/incident"
+	"lockstep/internal/transport/mtls"
+)
+
+// maxListings is the most slots that one request may ask about.
+const maxListings = 1000
+
+// serveIncidents answers GET /incidents, for the ?channel or else for all whose owner this is.
+func (n *node) serveIncidents(w http.ResponseWriter, r *http.Request) {
+	name := r.FormValue("channel")
+	only := n.config.Current().Channel(name)
+	if only == nil && name != "" {
+		http.Error(w, fmt.Sprintf("there is no channel %q", name), http.StatusNotFound)
+		return
+	}
+	var all []incident.Incident
+	n.follower.do(func(core *packager.Packager, now timeline.Instant) { all = core.Incidents(only, now) })
+	mtls.Reply(w, incident.Account(n.self.Name, n.self.Region, all))
+}
+
+// serveListings answers GET /slots/{channel}?from&to with the lag at which each slot was listed.
+func (n *node) serveListings(w http.ResponseWriter, r *http.Request) {
+	ch := n.config.Current().Channel(r.PathValue("channel"))
+	from, fromErr := strconv.ParseUint(r.FormValue("from"), 10, 48)
+	to, toErr := strconv.ParseUint(r.FormValue("to"), 10, 48)
+	switch {
+	case ch == nil:
+		http.Error(w, fmt.Sprintf("there is no channel %q", r.PathValue("channel")), http.StatusNotFound)
+	case fromErr != nil || toErr != nil || to < from || to-from > maxListings:
+		http.Error(w, fmt.Sprintf("expected ?from=N&to=M, for at most %d slots", maxListings), http.StatusBadRequest)
+	default:
+		var lags map[timeline.Slot]time.Duration
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) {
+			lags = core.Lags(ch, timeline.Slot(from), timeline.Slot(to))
+		})
+		mtls.Reply(w, lags)
+	}
+}

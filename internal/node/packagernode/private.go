@@ -1,0 +1,90 @@
+package packagernode
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"lockstep/internal/archive"
+	"lockstep/internal/packager"
+	"lockstep/internal/packager/origin"
+	"lockstep/internal/packager/segments"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/link"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+const (
+	privateConnections = 2048
+	privateTimeout     = 5 * time.Minute // for a whole archive object to be read
+)
+
+// Status is the answer to GET /status.
+type Status struct {
+	packager.Status
+	Started            time.Time       `json:"started"`
+	Stalled            []string        `json:"stalled,omitempty"` // the channels whose live edge has stopped
+	Viewers            ViewerStatus    `json:"viewers"`
+	Archive            archive.Status  `json:"archive"`
+	CertificateExpires time.Time       `json:"certificate_expires"`
+	File               config.Standing `json:"file"`
+	ConfigRefused      string          `json:"config_refused,omitempty"` // why the file on disk is not in use
+}
+
+// ViewerStatus is the load from viewers.
+type ViewerStatus struct {
+	Connections int64 `json:"connections"`
+	Held        int64 `json:"held"` // requests
+	CacheBytes  int64 `json:"cache_bytes"`
+}
+
+func (n *node) status() Status {
+	status := Status{
+		Status: n.follower.status(), Started: n.started, Stalled: n.origin.Stalled(),
+		Viewers: ViewerStatus{n.viewers.Stats.Connections.Load(), n.origin.Stats.Held.Load(), n.reader.Used()},
+		Archive: n.archive.Status(), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
+	}
+	if err := n.config.Refusal(); err != nil {
+		status.ConfigRefused = err.Error()
+	}
+	return status
+}
+
+// servePrivate answers operators, proxies and other regions, over mutual TLS, until ctx ends.
+func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /archive/", pki.Allow(n.archive.Handler(), pki.Packager, pki.Operator))
+	mux.Handle(link.Path, pki.Allow(n.proxies, pki.Packager))
+	channel := func(name string) *config.Channel { return n.config.Current().Channel(name) }
+	mux.Handle(segments.ProxyPattern, pki.Allow(n.unlessTakenDown(n.reader.Proxies(channel)), pki.Packager))
+	mux.Handle(config.ServicePath, n.config.Service)
+	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Operator))
+	mux.Handle("GET /status", pki.Allow(mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Operator))
+	mux.Handle("GET /incidents", pki.Allow(mtls.Compressed(n.serveIncidents), pki.Operator))
+	mux.Handle("GET /slots/{channel}", pki.Allow(http.HandlerFunc(n.serveListings), pki.Operator))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		health := n.origin.Health()
+		w.Header().Set("Content-Type", health.Type)
+		w.WriteHeader(health.Status)
+		_, _ = w.Write(health.Body)
+	})
+	server := mtls.Server{Credentials: n.creds, Handler: mux, Log: n.log, Timeout: privateTimeout}
+	return server.Serve(ctx, netutil.LimitListener(listener, privateConnections))
+}
+
+// unlessTakenDown keeps an owner's cache from a proxy that has yet to hear of a takedown.
+func (n *node) unlessTakenDown(proxies http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		slot, err := strconv.ParseInt(r.PathValue("slot"), 10, 64)
+		if ch := n.config.Current().Channel(r.PathValue("channel")); err == nil && ch != nil && n.config.Takedowns().Touch(ch, slot, slot+1) {
+			http.Error(w, origin.ErrTakenDown.Error(), http.StatusGone)
+			return
+		}
+		proxies.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,93 @@
+package packagernode
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/packager"
+	"lockstep/internal/packager/origin"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	restoreEvery  = time.Second
+	restoreWithin = time.Minute
+	// restoreSlots is how far back the start of an ended channel's last DASH Period is looked for.
+	restoreSlots = 10_000
+)
+
+// keepRestoring lists ended channels from the archives when the stores no longer can.
+func (n *node) keepRestoring(ctx context.Context) {
+	timeline.Every(ctx, restoreEvery, func() {
+		var unlisted []*config.Channel
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { unlisted = core.Unlisted() })
+		for _, ch := range unlisted {
+			if err := n.restore(ctx, ch); err != nil {
+				n.follower.complaints.Add("an ended channel cannot be listed from the archives", "channel", ch.Name, "error", err)
+			}
+		}
+	})
+}
+
+func (n *node) restore(ctx context.Context, ch *config.Channel) error {
+	ctx, cancel := context.WithTimeout(ctx, restoreWithin)
+	defer cancel()
+	history, window := forOrigin{n}, ch.Slots(n.config.Current().Window)
+	rows, err := history.Rows(ctx, ch, max(ch.First, ch.End-ch.Slots(restoreSlots)), ch.End)
+	if err != nil {
+		rows, err = history.Rows(ctx, ch, max(ch.First, ch.End-window), ch.End) // older ones may have expired
+	}
+	if errors.Is(err, origin.ErrExpired) {
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Expire(ch) })
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var inits outcome.Inits
+	last := rows[max(0, len(rows)-int(window)):]
+	for name, lacks := inits.Lacks(last...); lacks; name, lacks = inits.Lacks(last...) {
+		segment, err := history.ArchivedInit(ctx, ch, name)
+		if err != nil || len(segment) == 0 {
+			return err
+		}
+		inits = inits.With(name, segment)
+	}
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Restore(ch, rows, inits) })
+	return nil
+}
+
+// keepFirstInits reads from the archives the init segments that slates and gaps are modelled on, so that
+// every region describes them alike, and none waits for an archive to serve one.
+func (n *node) keepFirstInits(ctx context.Context) {
+	failedAt := map[string]time.Duration{} // by channel
+	timeline.Every(ctx, restoreEvery, func() {
+		var lacking map[*config.Channel][]outcome.InitName
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { lacking = core.ArchivedFirstInits() })
+		maps.DeleteFunc(failedAt, func(_ string, at time.Duration) bool { return timeline.Mono()-at > restoreWithin })
+		for ch, names := range lacking {
+			if _, failed := failedAt[ch.Name]; failed {
+				continue
+			}
+			for _, name := range names {
+				if err := n.restoreFirstInit(ctx, ch, name); err != nil {
+					failedAt[ch.Name] = timeline.Mono()
+				}
+			}
+		}
+	})
+}
+
+func (n *node) restoreFirstInit(ctx context.Context, ch *config.Channel, name outcome.InitName) error {
+	ctx, cancel := context.WithTimeout(ctx, restoreWithin)
+	defer cancel()
+	segment, err := n.archive.Init(ctx, ch, name)
+	if err == nil {
+		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.RestoreFirstInit(ch, name, segment) })
+	}
+	return err
+}

@@ -1,0 +1,44 @@
+package packagernode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
+
+const recheckRowsEvery = 50 * time.Millisecond
+
+// rowSources is the two places that know the outcomes of one range of slots.
+type rowSources struct {
+	// recent returns the core's rows from the stores' low watermark on, if it has them all.
+	recent   func() (rows []outcome.Row, lowWatermark timeline.Slot, ok bool)
+	archived func(ctx context.Context, below timeline.Slot) ([]outcome.Row, error)
+}
+
+// read takes from the archives what lies below the stores' low watermark. While the core lacks any of the
+// rest, it takes whichever is first to have the range: the archives may be slow to say that they have not.
+func (s rowSources) read(ctx context.Context, to timeline.Slot) ([]outcome.Row, error) {
+	recent, lowWatermark, ok := s.recent()
+	if !ok {
+		all, err := s.archivedUnlessCaughtUp(ctx, to)
+		if recent, lowWatermark, ok = s.recent(); err == nil || !ok {
+			return all, err
+		}
+	}
+	older, err := s.archived(ctx, lowWatermark)
+	return slices.Concat(older, recent), err
+}
+
+func (s rowSources) archivedUnlessCaughtUp(ctx context.Context, to timeline.Slot) ([]outcome.Row, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go timeline.Every(ctx, recheckRowsEvery, func() {
+		if _, _, ok := s.recent(); ok {
+			cancel()
+		}
+	})
+	return s.archived(ctx, to)
+}

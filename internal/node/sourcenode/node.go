@@ -1,0 +1,86 @@
+// Package sourcenode runs the source as a process: frames out over UDP, and a control endpoint.
+package sourcenode
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"lockstep/internal/encoder/relay"
+	"lockstep/internal/encoder/synthetic/source"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+const (
+	// sendEvery trades a little delay for fuller datagrams.
+	sendEvery      = 2 * time.Millisecond
+	maxConnections = 256
+	requestTimeout = 30 * time.Second
+)
+
+type node struct {
+	live   *config.Live
+	relays *relay.Relays
+
+	mu   sync.Mutex
+	core *source.Source
+}
+
+// Run runs the source until ctx ends.
+func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) error {
+	cluster := live.Current()
+	if _, err := cluster.Node("source", name); err != nil {
+		return err
+	}
+	creds, err := pki.Load(cluster.Credentials, name)
+	if err != nil {
+		return err
+	}
+	out, err := newSender(creds, log)
+	if err != nil {
+		return err
+	}
+	defer out.socket.Close()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(cluster.Source.Listen, cluster.Source.Address))
+	if err != nil {
+		return fmt.Errorf("control endpoint: %w", err)
+	}
+
+	out.resolve(cluster)
+	n := &node{live: live, relays: &relay.Relays{Log: log}, core: source.New(cluster, out.send, time.Now())}
+	n.relays.Reconfigure(ctx, cluster)
+	n.core.SendCue = out.sendCue
+	reconfigure := func(*config.Cluster) {
+		out.resolve(live.Current())
+		n.relays.Reconfigure(ctx, live.Current())
+		n.do(func(now time.Time) { n.core.Reconfigure(live.Current(), now) })
+	}
+	if live.OnChange(reconfigure); live.Current() != cluster {
+		reconfigure(nil)
+	}
+
+	log.Info("source is running", "control", listener.Addr())
+	ctx, stop := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stop()
+	workers.Go(func() { timeline.Every(ctx, sendEvery, func() { n.do(n.core.Advance) }) })
+	workers.Go(func() { timeline.Every(ctx, resolveEvery, func() { out.resolve(live.Current()) }) })
+	server := mtls.Server{Credentials: creds, Handler: n.routes(log), Log: log, Timeout: requestTimeout}
+	return server.Serve(ctx, netutil.LimitListener(listener, maxConnections))
+}
+
+func (n *node) do(f func(now time.Time)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f(time.Now())
+}

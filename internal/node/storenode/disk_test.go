@@ -1,0 +1,174 @@
+package storenode
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockstep/internal/outcome"
+	"lockstep/test/sample"
+)
+
+func TestAcknowledgedCopiesSurviveARestart(t *testing.T) {
+	c := startCluster(t)
+	s, segment := c.sites[0], c.segment()
+	s.expect(http.StatusOK, "", s.put(segment.Bytes()))
+	for _, s := range c.sites {
+		s.stop()
+	}
+	s.start(Options{})
+	s.expect(http.StatusOK, string(segment.Bytes()), s.get(s.copyPath(segment.Slot)))
+	c.sites[1].start(Options{})
+	c.sites[1].awaitCopy(segment)
+	c.publish(c.sites[:2]...) // with no new init segment, which some encoders never resend
+}
+
+func TestCorruptBlockIsHealedFromAPeer(t *testing.T) {
+	c := startCluster(t)
+	s, segment := c.sites[0], c.publish(c.sites[:]...)
+	s.stop()
+	path := filepath.Join(s.Data, "media", "0000000001")
+	file := must(os.ReadFile(path))
+	at := bytes.Index(file, segment.Bytes()[:1000])
+	clear(file[at+4096 : at+8192])
+	must(0, os.WriteFile(path, file, 0o600))
+	s.start(Options{})
+
+	s.expect(http.StatusNotFound, "damaged", s.get(s.copyPath(segment.Slot)))
+	s.awaitCopy(segment)
+	if counters := s.status().Counters; counters.Corrupt != 1 {
+		t.Fatalf("%+v", counters)
+	}
+	s.stop()
+	s.start(Options{})
+	s.awaitCopy(segment)
+}
+
+func TestLostDiskIsRefilledFromPeers(t *testing.T) {
+	for name, harm := range map[string]func(data string) error{
+		"empty":         os.RemoveAll,
+		"damaged votes": func(data string) error { return os.Truncate(must(filepath.Glob(stateDir(data) + "/votes-*"))[0], 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			s, segment := c.sites[2], c.publish(c.sites[1:]...)
+			s.stop()
+			must(0, harm(s.Data))
+			s.start(Options{})
+			s.awaitVoting()
+			s.awaitCopy(segment)
+			if s.status().Incarnation == c.sites[0].status().Incarnation {
+				t.Fatal("it votes as the store that it was")
+			}
+		})
+	}
+}
+
+func TestRestoredStoreWaitsForBothPeersOrAnOperator(t *testing.T) {
+	c := startCluster(t)
+	s := c.sites[1]
+	c.sites[2].stop()
+	s.stop()
+	s.start(Options{Restored: true})
+	eventually(t, "it hears a peer", func() bool { return strings.Contains(s.get("/status").body, `"live":true`) })
+	if status := s.status(); !status.LostState || status.Voting {
+		t.Fatalf("%+v", status)
+	}
+	s.expect(http.StatusServiceUnavailable, "not voting", s.get("/healthz"))
+	must(0, Client{s.Store, s.operator}.Recover(t.Context(), nil))
+	s.awaitVoting()
+}
+
+func TestFailingVotesLogRefusesAndRecovers(t *testing.T) {
+	c := startCluster(t)
+	s, saved := c.sites[1], c.publish(c.sites[:]...)
+	before := s.status().Incarnation
+	s.votesFault.failing.Store(true)
+	s.expect(http.StatusServiceUnavailable, "cannot write its votes log: input/output error", s.put(c.segment().Bytes()))
+	eventually(t, "health fails", func() bool { return strings.Contains(s.get("/healthz").body, "votes log") })
+	s.expect(http.StatusOK, string(saved.Bytes()), s.get(s.copyPath(saved.Slot)))
+	c.publish(c.sites[0], c.sites[2])
+
+	s.votesFault.failing.Store(false)
+	s.awaitVoting()
+	c.sites[2].stop()
+	c.publish(c.sites[:2]...)
+	if s.status().Incarnation != before {
+		t.Fatal("a failed write counted as forgetting")
+	}
+}
+
+func TestFailingMediaLogAcknowledgesNothing(t *testing.T) {
+	c := startCluster(t)
+	s, segment := c.sites[0], c.segment()
+	s.mediaFault.failing.Store(true)
+	s.expect(http.StatusServiceUnavailable, "input/output error", s.put(segment.Bytes()))
+	s.expect(http.StatusNotFound, "", s.get(s.copyPath(segment.Slot)))
+	s.mediaFault.failing.Store(false)
+	eventually(t, "the disk is tried again", func() bool { return s.status().Disk.Refusal == "" })
+	c.publish(c.sites[:]...)
+}
+
+func TestVotesDoNotWaitForMedia(t *testing.T) {
+	c := startCluster(t)
+	s := c.sites[0]
+	release := s.mediaFault.hang(t)
+	stuck := c.segment()
+	w, answered := s.stream()
+	must(w.Write(stuck.Bytes()))
+	must(0, w.Close())
+	for _, peer := range c.sites[1:] {
+		peer.expect(http.StatusOK, "", peer.put(stuck.Bytes()))
+	}
+	c.sites[1].awaitState(stuck.Slot, "media")
+	c.sites[2].stop() // so the gap needs this store's vote
+	lost := c.segment()
+	for _, s := range c.sites[:2] {
+		s.expect(http.StatusOK, "short", s.put(lost.Chunks(2)[1]))
+	}
+	c.sites[1].awaitState(lost.Slot, "gap")
+	if len(answered) > 0 {
+		t.Fatalf("answered before the sync: %v", <-answered)
+	}
+	release()
+	s.expect(http.StatusOK, "", <-answered)
+}
+
+func TestHungVotesLogIsReportedAndAcknowledgesNothing(t *testing.T) {
+	c := startCluster(t)
+	s := c.sites[0]
+	release := s.votesFault.hang(t)
+	s.expect(http.StatusServiceUnavailable, "a sync has taken more than", s.put(c.segment().Bytes()))
+	eventually(t, "health fails", func() bool { return strings.Contains(s.get("/healthz").body, "a sync has taken") })
+	release()
+	s.awaitVoting()
+	c.publish(c.sites[:]...)
+}
+
+func TestHealthFailsWhenTheLiveEdgeStops(t *testing.T) {
+	c := startCluster(t)
+	s := c.sites[0]
+	c.sites[1].stop()
+	c.sites[2].stop()
+	for range outcome.PauseSlots + 2 {
+		s.expect(http.StatusOK, "", s.put(sample.Segment{Track: c.track(), Slot: c.segment().Slot}.Bytes()))
+	}
+	s.expect(http.StatusServiceUnavailable, "the live edge has stopped", s.get("/healthz"))
+}
+
+func TestDataFolderHasOneUser(t *testing.T) {
+	c := startCluster(t)
+	s := c.sites[0]
+	if err := (Options{}).Run(t.Context(), c.config, s.Name, slog.Default()); err == nil || !strings.Contains(err.Error(), "another store is using") {
+		t.Fatalf("a second store got %v", err)
+	}
+	s.stop()
+	if err := Format(s.Data); !errors.Is(err, ErrUsed) {
+		t.Fatalf("formatting a used folder gave %v", err)
+	}
+}

@@ -1,0 +1,88 @@
+package storenode
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/transport/trunk"
+)
+
+// Fetch implements store.Env. It joins the slot's stream from that peer, if there is one.
+func (l *incarnation) Fetch(f store.Fetch) {
+	joined := l.claimStream(f.Ref, f.From)
+	l.node.fetches.Go(func() { l.fetch(f, joined) })
+}
+
+// fetch makes a peer's copy durable here, and tells the core how it went.
+func (l *incarnation) fetch(f store.Fetch, d *download) {
+	defer func() { d.close() }()
+	class, p, silence := rank(f)
+	ctx, cancel := context.WithTimeout(l.ctx, policy.FetchSpan*silence)
+	defer cancel()
+
+	var at store.Location
+	var err error
+	if d != nil {
+		d.transfer.Insist(f.Value.Digest)
+		at, err = d.await(ctx, f.Value, silence)
+	}
+	if mayHelp := err != nil && !errors.Is(err, trunk.ErrStalled); d == nil || mayHelp {
+		d.close()
+		if d, err = l.node.order(f.From, f.Ref, roomFor(f), class, trunk.Order{Digest: f.Value.Digest, Priority: p}, int64(f.Value.Size)); err == nil {
+			at, err = d.await(ctx, f.Value, silence)
+		}
+	}
+	if err != nil && l.ctx.Err() == nil && !errors.Is(err, trunk.ErrNotHeld) {
+		l.node.complaints.Add("a fetch failed", "from", f.From, "channel", f.Channel.Name, "slot", f.Slot, "error", err)
+	}
+	_, isOwn := errors.AsType[ownFault](err)
+	l.tell(func(core *store.Store, now timeline.Instant) {
+		if err != nil {
+			core.FetchFailed(f, !isOwn, now)
+		} else {
+			core.Fetched(f, at, now)
+		}
+	})
+}
+
+func roomFor(f store.Fetch) medialog.Purpose {
+	if f.Closes {
+		return medialog.Deciding
+	}
+	return medialog.Repair
+}
+
+// rank returns a fetch's place on the link and at the peer's disk, and how long the peer may be silent.
+func rank(f store.Fetch) (trunk.Class, priority, time.Duration) {
+	switch {
+	case f.Spare:
+		return trunk.Background, wire.Refill, policy.BackgroundSilence
+	case f.Background:
+		return trunk.Background, wire.Single, policy.BackgroundSilence
+	case f.Bulk:
+		return trunk.CatchUp, wire.Live, policy.LiveSilence
+	}
+	return trunk.Live, wire.Live, policy.LiveSilence
+}
+
+// keepTrunks keeps the live trunks warm, from each peer that is in reach and shares a channel.
+// It also tells the core what they have brought.
+func (n *node) keepTrunks(ctx context.Context) {
+	timeline.Every(ctx, policy.WarmEvery, func() {
+		peers := n.lineup.Load().peers
+		for _, name := range n.mesh.Stats().Connected {
+			if peer := peers[name]; peer.Rate > 0 {
+				n.trunks.Warm(peer)
+			}
+			if bytes := n.arrivedFrom(name).Swap(0); bytes > 0 {
+				n.voter.current().tell(func(core *store.Store, now timeline.Instant) { core.Arrived(name, bytes, now) })
+			}
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package storenode
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/statelog"
+)
+
+// incarnation is one core, from its Open until a write of its votes log fails or the store stops. It is
+// that core's Env. Work begun in one incarnation is never reported to the next.
+type incarnation struct {
+	*voter
+	core    *store.Store
+	disk    *statelog.Log
+	writes  chan store.Write      // the core has one under way at most
+	streams map[streamKey]*stream // that no Fetch has claimed; under the voter's lock
+
+	ctx context.Context // ends, under the voter's lock, with the reason
+	end context.CancelCauseFunc
+}
+
+// do calls the core, unless its incarnation is over.
+func (l *incarnation) do(call func(core *store.Store, now timeline.Instant) error) error {
+	l.mu.Lock()
+	defer l.leave()
+	if l.ctx.Err() != nil {
+		return context.Cause(l.ctx)
+	}
+	return call(l.core, timeline.Now())
+}
+
+// tell is do for news that a core whose incarnation is over has no use for. A flush follows shortly.
+func (l *incarnation) tell(call func(core *store.Store, now timeline.Instant)) {
+	_ = l.do(func(core *store.Store, now timeline.Instant) error { call(core, now); return nil })
+	wake(l.unflushed)
+}
+
+// read asks the core a question. It works after the incarnation is over too, so that saved segments are
+// served while the votes log is failing.
+func (l *incarnation) read(ask func(core *store.Store, now timeline.Instant)) {
+	l.mu.Lock()
+	defer l.leave()
+	ask(l.core, timeline.Now())
+}
+
+// leave must be deferred, and ends a call of the core. One that panics may leave the core half changed, so it ends
+// the process with the lock still held. The panic moves to a goroutine of its own, since net/http recovers from a handler's.
+func (l *incarnation) leave() {
+	if cause := recover(); cause != nil {
+		stack := debug.Stack()
+		go func() { panic(fmt.Sprintf("in the store's core: %v\n\n%s", cause, stack)) }()
+		select {}
+	}
+	l.mu.Unlock()
+}
+
+// awaitSync returns once all that the core has been told is durable.
+func (l *incarnation) awaitSync() error {
+	synced := make(chan struct{})
+	l.tell(func(core *store.Store, _ timeline.Instant) { core.AfterSync(func() { close(synced) }) })
+	timeout := time.NewTimer(policy.SyncPatience)
+	defer timeout.Stop()
+	select {
+	case <-synced:
+		return nil
+	case <-l.ctx.Done():
+		return context.Cause(l.ctx)
+	case <-timeout.C:
+		return errSlowVotes
+	}
+}
+
+func (l *incarnation) Send(to string, envelope []byte) { l.node.mesh.Send(to, envelope) }
+func (l *incarnation) Write(w store.Write)             { l.writes <- w }
+func (l *incarnation) Release(inUse map[uint32]bool)   { l.node.media.Release(inUse) }

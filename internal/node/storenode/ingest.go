@@ -1,0 +1,179 @@
+package storenode
+
+import (
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+const maxUploadsPerTrack = 16
+
+// reader is the memory that reading one upload takes.
+type reader struct {
+	ingest.Upload
+	buffer [16 << 10]byte // one TLS record
+}
+
+var readers = sync.Pool{New: func() any { return new(reader) }}
+
+// serveIngest is Interface 1 of DASH-IF's Live Media Ingest.
+func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
+	lineup := n.lineup.Load()
+	to, unknown := lineup.addressOf(r.URL.Path)
+	var note string
+	var err error
+	switch from, ext := pki.Peer(r), path.Ext(r.URL.Path); {
+	case !slices.Contains([]pki.Role{anonymous, pki.Encoder, pki.Store, pki.Operator}, from.Role):
+		err = refuse(http.StatusForbidden, "this certificate is for a %s; expected an encoder's", from.Role)
+	case (from.Role == pki.Encoder || from.Role == pki.Store) && from.Place != lineup.site():
+		err = refuse(http.StatusForbidden, "this certificate is for a holder at %s; expected one at %s, since an encoder writes only to its own site", from.Place, lineup.site())
+	case r.Method == http.MethodDelete:
+		note = "ignored: the store frees segments itself"
+	case r.Method != http.MethodPut && r.Method != http.MethodPost:
+		w.Header().Set("Allow", "PUT, POST, DELETE")
+		err = refuse(http.StatusMethodNotAllowed, "expected PUT or POST")
+	case to.Channel != nil && (ext == ".mpd" || ext == ".m3u8"):
+		note = "ignored: the cluster file describes the channel"
+	case to.Channel != nil && to.rest == "" && isEmpty(w, r): // a probe of the publishing point
+	case to.isEventTrack():
+		err = n.ingestEvents(w, r, to)
+	case unknown != nil:
+		err = unknown
+	default:
+		note, err = n.ingest(w, r, to)
+	}
+	n.answerUpload(w, r, to, note, err)
+}
+
+func isEmpty(w http.ResponseWriter, r *http.Request) bool {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(policy.ReplyTimeout))
+	_, err := io.ReadFull(r.Body, make([]byte, 1))
+	return errors.Is(err, io.EOF)
+}
+
+func (n *node) answerUpload(w http.ResponseWriter, r *http.Request, to address, note string, err error) {
+	status := http.StatusOK
+	if err != nil {
+		status, note = causeOf(err).Status, err.Error()
+		channel, track := to.names()
+		n.refused(channel, track, err, "path", r.URL.Path, "from", r.RemoteAddr)
+	} else if to.Channel != nil && !to.External && n.voter.overworked.Load() {
+		status = http.StatusAccepted // it is saved, and the synthetic encoder is to hold back its backlog
+	}
+	if n.metrics.uploads.add(status); note != "" {
+		reply(w, r, status, note)
+	} else {
+		mtls.AnswerAndStay(w, r, status)
+	}
+}
+
+// ingest returns once the upload is durable, with a note if it was not a complete copy.
+func (n *node) ingest(w http.ResponseWriter, r *http.Request, to address) (note string, err error) {
+	if err := n.voter.trouble(); err != nil {
+		return "", err
+	}
+	intake := to.intakes[to.track]
+	defer intake.uploads.Add(-1)
+	if intake.uploads.Add(1) > maxUploadsPerTrack {
+		return "", refuse(http.StatusServiceUnavailable, "track %s has %d uploads in progress, which is the limit", to.Tracks[to.track].Name, maxUploadsPerTrack)
+	}
+	u := readers.Get().(*reader)
+	defer readers.Put(u)
+	u.Reset(ingest.Request{
+		Host: ingestHost{n}, Channel: to.Channel, Index: to.track, Track: &intake.track, ProgressSource: to.progressSource,
+		From: senderOf(r), Passed: pki.Peer(r).Role == pki.Store,
+	})
+	defer u.Abort()
+	if err := readBody(u, u.buffer[:], http.NewResponseController(w), r); err != nil {
+		return "", err
+	}
+	answer, ready := u.Answer()
+	for ; !ready; answer, ready = u.Answer() {
+		if time.Sleep(ingest.RecheckEvery); r.Context().Err() != nil {
+			return "", r.Context().Err()
+		}
+	}
+	if answer.Err != nil || answer.Incarnation == nil {
+		return answer.Note, answer.Err
+	}
+	return answer.Note, answer.Incarnation.(ingestIncarnation).awaitSync()
+}
+
+func senderOf(r *http.Request) ingest.Sender {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return ingest.Sender{Host: host, Agent: r.UserAgent(), Connection: r.RemoteAddr}
+}
+
+// bodyTaker is what a request's body is read into.
+type bodyTaker interface {
+	Write(p []byte) error
+	Close() error
+	Patience() (patience time.Duration, turn int)
+}
+
+func readBody(u bodyTaker, buffer []byte, control *http.ResponseController, r *http.Request) error {
+	patience, turn := u.Patience()
+	_ = control.SetReadDeadline(time.Now().Add(patience))
+	body, err := decoded(r)
+	for err == nil {
+		var size int
+		size, err = body.Read(buffer)
+		if err := u.Write(buffer[:size]); err != nil {
+			return err
+		}
+		if p, t := u.Patience(); t != turn {
+			patience, turn = p, t
+			_ = control.SetReadDeadline(time.Now().Add(patience))
+		}
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return u.Close()
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return refuse(http.StatusRequestTimeout, "the upload stalled; expected a segment to end within %v", patience)
+	case errors.As(err, new(refusal)):
+		return err
+	}
+	return refuse(http.StatusBadRequest, "the upload broke off: %w", err)
+}
+
+// decoded returns a request's body without its content coding.
+func decoded(r *http.Request) (io.Reader, error) {
+	switch coding := strings.ToLower(r.Header.Get("Content-Encoding")); coding {
+	case "", "identity":
+		return r.Body, nil
+	case "gzip", "x-gzip":
+		return gzip.NewReader(r.Body)
+	default:
+		return nil, refuse(http.StatusUnsupportedMediaType, "the content coding is %.40q; expected gzip or none", coding)
+	}
+}
+
+// keepFeeding gives the adapter its ticks.
+func (n *node) keepFeeding(ctx context.Context) {
+	timeline.Every(ctx, store.StateEvery, func() {
+		lineup := n.lineup.Load()
+		for _, ch := range lineup.channels {
+			ch.progressSource.Tick(ingestHost{n}, ch.Channel, lineup.cluster.MaxSourceSkew)
+			for _, intake := range ch.intakes {
+				intake.track.Tick(ingestHost{n}, ch.Channel)
+			}
+		}
+	})
+}

@@ -1,0 +1,221 @@
+// Package storenode is the process around a store's core: its server, links, disks and clock.
+//
+// Media goes from an upload or a fetch into the media log, and the core hears of a copy only once
+// it is durable. The core's own records go to the votes log, which has its own file and goroutine.
+package storenode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/base/disk"
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/base/socket"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/transport/link"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/trunk"
+)
+
+// Options change how a store starts. The zero Options are an ordinary start.
+type Options struct {
+	Restored bool // the operator says that the disk may be old
+	// UseCores, if set, is told how many cores the store's channels can use, at the start and at each change.
+	UseCores func(wanted int)
+
+	// These replace the real disks when set.
+	state, media disk.Folder
+}
+
+type node struct {
+	name    string
+	config  *config.Live
+	lineup  atomic.Pointer[lineup]
+	creds   *pki.Credentials
+	secrets pki.Secrets
+	log     *slog.Logger
+
+	useCores func(wanted int)
+
+	listener       *socket.Listener
+	mesh           *link.Mesh
+	media          *medialog.Log
+	voter          *voter
+	reads          *reads
+	reserves       reserves
+	partialUploads partialUploads
+	trunks         *trunk.Pool
+
+	fetches    sync.WaitGroup
+	fetched    atomic.Int64 // bytes
+	arrived    sync.Map     // see arrivedFrom
+	complaints *monitor.Complaints
+	refusals   refusals
+	health     health
+	lines      lines
+	metrics    *metrics
+}
+
+// Run is the named store until ctx ends. A call on a disk that hangs cannot be interrupted, so Run then
+// leaves it behind with an error, and the process must end. All that was acknowledged is synced.
+func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
+	return untilStopped(ctx, func() error { return o.run(ctx, cfg, name, log) })
+}
+
+func untilStopped(ctx context.Context, run func() error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- run() }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(policy.HungDisk):
+		return fmt.Errorf("the store's work had not ended %v after it was told to stop; its disk may hang", policy.HungDisk)
+	}
+}
+
+func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
+	n := &node{name: name, config: cfg, log: log, reads: newReads(), lines: lines{open: map[string]int{}}, complaints: monitor.NewComplaints(log)}
+	changed := make(chan struct{}, 1)
+	cfg.OnChange(func(*config.Cluster) { wake(changed) })
+	if err := n.identify(cfg.Current()); err != nil {
+		return err
+	}
+	self := n.lineup.Load().self
+	n.useCores = o.UseCores
+	n.fitCores()
+
+	lock, err := disk.Lock(self.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if n.listener, err = listen(self.Listen); err != nil {
+		return err
+	}
+	defer n.listener.Close()
+
+	n.media, err = medialog.Open(medialog.Options{
+		Data: self.Data, MaxDisk: self.MaxDisk, Log: log, Folder: o.media,
+		Rate: n.lineup.Load().rate(), Slot: n.lineup.Load().longestSlot(), Recall: n.lineup.Load().recall(),
+	})
+	if err != nil {
+		return fmt.Errorf("opening the media log: %w", err)
+	}
+	defer n.media.Close()
+	n.trunks = trunk.NewPool(n.creds)
+	defer n.trunks.Close()
+	n.mesh = link.New(n.creds, name, n.receive, log)
+	defer n.mesh.Close()
+	n.metrics = newMetrics(n)
+
+	if o.state == nil {
+		o.state = disk.Dir(stateDir(self.Data))
+	}
+	if err := disk.MakeDir(stateDir(self.Data)); err != nil {
+		return err
+	}
+	n.partialUploads.open(self.Data)
+	n.voter = newVoter(n, o.state, o.Restored)
+	if err := n.voter.open(); err != nil {
+		return err
+	}
+	cfg.SetHolder(func() (all []config.Holding) {
+		n.voter.current().read(func(core *store.Store, _ timeline.Instant) { all = core.Holdings() })
+		return all
+	})
+	return n.run(ctx, changed)
+}
+
+// identify finds this store in the cluster file and loads its certificate.
+func (n *node) identify(cluster *config.Cluster) error {
+	self, err := cluster.Node("store", n.name)
+	if err != nil {
+		return err
+	}
+	n.lineup.Store(newLineup(cluster, n.name, &lineup{live: n.config}))
+	if n.creds, err = pki.Load(cluster.Credentials, n.name); err != nil {
+		return err
+	}
+	n.secrets.Path = pki.SecretFile(cluster.Credentials, self.Place)
+	if id := n.creds.Identity(); id.Role != pki.Store || id.Place != self.Place {
+		return fmt.Errorf("the certificate of %s is for a %s at %q; expected a store at %s", n.name, id.Role, id.Place, self.Place)
+	}
+	return nil
+}
+
+func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
+	ctx, stop := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer n.fetches.Wait()
+	defer workers.Wait()
+	defer stop()
+	workers.Go(func() { n.voter.keepTime(ctx) })
+	workers.Go(func() { n.voter.keepWriting(ctx) })
+	workers.Go(func() { n.keepFeeding(ctx) })
+	workers.Go(func() { n.voter.keepDisk(ctx) })
+	workers.Go(func() { n.keepTrunks(ctx) })
+	workers.Go(func() { n.keepForsaking(ctx) })
+	workers.Go(func() { n.keepReserves(ctx) })
+	workers.Go(func() { n.keepPartialUploads(ctx) })
+
+	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log, Anonymous: http.HandlerFunc(n.serveAnonymous), Refused: n.refusedConnection}
+	failed := make(chan error, 1)
+	workers.Go(func() { failed <- server.Serve(ctx, n.listener) })
+	n.mesh.Dial(n.lineup.Load().dialed())
+	n.log.Info("store started", "address", n.listener.Addr().String())
+
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-failed:
+			return err
+		case <-changed:
+			n.reconfigure(n.config.Current())
+		}
+	}
+}
+
+func (n *node) reconfigure(cluster *config.Cluster) {
+	next := newLineup(cluster, n.name, n.lineup.Load())
+	n.voter.reconfigure(next)
+	n.media.SetMaxDisk(next.self.MaxDisk)
+	n.mesh.Dial(next.dialed())
+	n.fitCores()
+}
+
+func (n *node) receive(from string, envelope []byte) {
+	err := n.voter.current().do(func(core *store.Store, now timeline.Instant) error {
+		defer core.Flush(now)
+		return core.Receive(from, envelope, now)
+	})
+	if err != nil && !errors.Is(err, errVotesLog) {
+		n.complaints.Add("refused a message", "from", from, "error", err)
+	}
+}
+
+func stateDir(data string) string { return filepath.Join(data, "state") }
+
+func wake(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

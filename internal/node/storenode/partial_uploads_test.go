@@ -1,0 +1,78 @@
+package storenode
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lockstep/internal/ingest"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
+)
+
+func TestPartialUploadsOutlastARestartInTheirOrder(t *testing.T) {
+	data, ref := t.TempDir(), store.Ref{Channel: &config.Channel{Name: "news"}, Track: 1, Slot: 7}
+	stray := filepath.Join(data, "remnants", ".unfinished")
+	var want []string
+	for i := range 12 {
+		h := ingestHost{&node{}}
+		h.partialUploads.open(data)
+		if _, err := os.Stat(stray); err == nil {
+			t.Fatal("a file that was cut short stays")
+		}
+		var got []string
+		for _, partialUpload := range h.PartialUploads(ref) {
+			got = append(got, string(partialUpload))
+		}
+		if other := (store.Ref{Channel: ref.Channel, Slot: ref.Slot}); !slices.Equal(got, want) || h.PartialUploads(other) != nil {
+			t.Fatalf("it has %q; want %q", got, want)
+		}
+		want = append(want, fmt.Sprint(i))
+		must(0, h.KeepPartialUpload(ref, []byte(want[i])))
+		must(0, os.WriteFile(stray, nil, 0o600))
+	}
+}
+
+// movedAt8 is a store that awaits slot 7, and whose later slots are another's.
+type movedAt8 struct{}
+
+func (movedAt8) OutOfSight(ref store.Ref) bool   { return ref.Slot >= 8 }
+func (movedAt8) AwaitsUpload(ref store.Ref) bool { return ref.Slot == 7 }
+
+func TestPartialUploadsStayForAsLongAsTheyMayBeNeeded(t *testing.T) {
+	const rounds = 5
+	data, ch := t.TempDir(), &config.Channel{Name: "news"}
+	l := &lineup{cluster: &config.Cluster{Retention: rounds * policy.ReleaseEvery}, byID: map[uint64]channel{ch.ID(): {Channel: ch}}}
+	h, slots := ingestHost{&node{}}, []int64{ingest.WholeTrack, 6, 7, 8}
+	h.partialUploads.open(data)
+	for _, version := range []string{"a", "b"} {
+		for _, slot := range slots {
+			must(0, h.KeepPartialUpload(store.Ref{Channel: ch, Slot: slot}, []byte(version)))
+		}
+	}
+	h.partialUploads.open(data)
+	expect := func(want string) {
+		t.Helper()
+		for key, numbers := range h.partialUploads.spent(l, movedAt8{}) {
+			h.partialUploads.remove(key, numbers)
+		}
+		var got string
+		for _, slot := range slots {
+			got += fmt.Sprintf("%s", h.PartialUploads(store.Ref{Channel: ch, Slot: slot}))
+		}
+		if got != want {
+			t.Fatalf("slots %v have %s; want %s", slots, got, want)
+		}
+	}
+	for range rounds {
+		expect("[b][][a b][a b]")
+	}
+	expect("[b][][a b][]")
+	clear(l.byID)
+	if expect("[][][][]"); len(must(os.ReadDir(h.partialUploads.dir))) != 0 {
+		t.Error("files are left")
+	}
+}

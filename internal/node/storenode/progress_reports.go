@@ -1,0 +1,88 @@
+package storenode
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+// serveProgressReports takes what one of the site's encoders says of its channels. The body is read and
+// parsed outside the core's lock, which is then taken once for all of them.
+func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
+	lineup := n.lineup.Load()
+	from := pki.Peer(r)
+	if from.Place != lineup.site() {
+		fail(w, r, refuse(http.StatusForbidden, "this certificate is for an encoder at %s; expected one at %s", from.Place, lineup.site()))
+		return
+	}
+	all, err := readProgressReports(w, r)
+	if err != nil {
+		fail(w, r, refuse(http.StatusBadRequest, "expected an encoder's statements: %w", err))
+		return
+	}
+	// An encoder with another timing for a channel says nothing of ours. Its uploads are refused by name.
+	progressReports := map[*config.Channel]store.ProgressReport{}
+	for _, sent := range all {
+		if ch, ok := lineup.byID[sent.Channel]; ok && ch.fingerprint == sent.Fingerprint {
+			ch.progressSource.Yield(ch.Channel, timeline.Now())
+			progressReports[ch.Channel] = store.Stated(from.Name, sent)
+		}
+	}
+	var replies []wire.Reply
+	n.watchLine(r, from.Name)
+	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {
+		core.Dismiss(from.Name)
+		for ch, st := range progressReports {
+			core.State(ch, st, now)
+			if reply, some := core.Reply(ch); some {
+				replies = append(replies, reply)
+			}
+		}
+	})
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))
+	_, _ = w.Write(wire.AppendReplies(nil, replies))
+}
+
+// lines counts each encoder's open connections that have carried progress reports.
+type lines struct {
+	mu   sync.Mutex
+	open map[string]int
+}
+
+// watchLine has the core told when an encoder closes the last of its lines, which is how it knows dead from slow.
+// A line that the store or its kernel gives up says nothing: the encoder may be cut off, and still keep its segments.
+func (n *node) watchLine(r *http.Request, encoder string) {
+	all := &n.lines
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	isNew := mtls.WhenClosed(r, func(byPeer bool) {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if all.open[encoder]--; all.open[encoder] == 0 {
+			delete(all.open, encoder)
+			if byPeer {
+				n.voter.current().tell(func(core *store.Store, _ timeline.Instant) { core.Dismiss(encoder) })
+			}
+		}
+	})
+	if isNew {
+		all.open[encoder]++
+	}
+}
+
+func readProgressReports(w http.ResponseWriter, r *http.Request) ([]wire.ProgressReport, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, wire.MaxProgressReportsSize))
+	if err != nil {
+		return nil, err
+	}
+	return wire.ParseProgressReports(body)
+}

@@ -1,0 +1,58 @@
+package storenode
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/store"
+)
+
+// reserves is the complete uploads that are in memory only, until the core knows whether it needs them.
+type reserves struct {
+	mu      sync.Mutex
+	waiting []reserve
+}
+
+type reserve struct {
+	*upload
+	digest outcome.Digest
+	done   func(store.Location, error)
+}
+
+func (r reserve) settle(need store.Need) {
+	if need == store.Superseded {
+		r.done(store.Location{}, nil)
+	} else {
+		r.done(r.commit())
+	}
+}
+
+func (all *reserves) add(r reserve) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.waiting = append(all.waiting, r)
+}
+
+// keepReserves settles reserves until ctx ends. An upload that is still waiting then loses its connection.
+func (n *node) keepReserves(ctx context.Context) {
+	all := &n.reserves
+	timeline.Every(ctx, store.TickEvery, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if len(all.waiting) == 0 {
+			return
+		}
+		n.voter.current().read(func(core *store.Store, now timeline.Instant) {
+			all.waiting = slices.DeleteFunc(all.waiting, func(r reserve) bool {
+				need := core.NeedOf(r.ref, r.digest, now)
+				if need != store.NotYet {
+					n.fetches.Go(func() { r.settle(need) })
+				}
+				return need != store.NotYet
+			})
+		})
+	})
+}

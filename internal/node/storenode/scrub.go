@@ -1,0 +1,127 @@
+package storenode
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/base/buffers"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
+)
+
+// movesAtOnce lets small copies share a sync.
+const movesAtOnce = 32
+
+func roomOf(media *medialog.Log) store.Room {
+	s := media.Space()
+	return store.Room{
+		Spare: s.Spare(), Files: s.Closed, Open: s.Open, FileSize: s.FileSize,
+		Urgent: s.Urgent(), Refusing: s.Refusing(), Stuck: s.Stuck(), Writing: s.Writing, Fullness: fullnessOf(media),
+	}
+}
+
+func fullnessOf(media *medialog.Log) wire.Fullness {
+	switch {
+	case media.HasRoom(medialog.Backlog):
+		return wire.Roomy
+	case media.HasRoom(medialog.Closing):
+		return wire.Pressed
+	case media.HasRoom(medialog.Deciding):
+		return wire.FetchesOnly
+	}
+	return wire.Shut
+}
+
+// keepDisk does the disk's own work until ctx ends. That ranks below all other, and rests while the
+// disk is behind with ingest.
+func (v *voter) keepDisk(ctx context.Context) {
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		timeline.Every(ctx, policy.ScrubEvery, func() {
+			l, batch := v.background((*store.Store).ToScrub)
+			for _, held := range batch {
+				if ctx.Err() == nil {
+					l.scrub(held)
+				}
+			}
+		})
+	})
+	workers.Go(func() {
+		timeline.Every(ctx, policy.MoveEvery, func() {
+			l, batch := v.background((*store.Store).ToMove)
+			var moves errgroup.Group
+			moves.SetLimit(movesAtOnce)
+			for _, held := range batch {
+				moves.Go(func() error { return l.move(held) })
+			}
+			if err := moves.Wait(); err != nil {
+				v.node.complaints.Add("a copy could not be moved out of an old media file", "error", err)
+			}
+		})
+	})
+	workers.Go(func() { v.keepSalvaging(ctx) })
+	workers.Wait()
+}
+
+// background asks the core for the next copies to work on, unless the disk is behind.
+func (v *voter) background(next func(*store.Store, timeline.Instant) []store.Held) (l *incarnation, batch []store.Held) {
+	if l = v.current(); !v.node.media.Behind() {
+		_ = l.do(func(core *store.Store, now timeline.Instant) error { batch = next(core, now); return nil })
+	}
+	return l, batch
+}
+
+// scrub goes to the disk even for a recent copy, which a read would be served from memory.
+func (l *incarnation) scrub(held store.Held) {
+	segment := buffers.Get(int(held.Size))
+	defer buffers.Put(segment)
+	l.node.metrics.scrubbed.Add(float64(held.Size))
+	switch err := l.check(segment, held); {
+	case !held.Suspect:
+	case err == nil:
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Intact(held, now) })
+	case errors.Is(err, medialog.ErrGarbled):
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Garbled(held, now) })
+	}
+}
+
+// check fills segment from the device, and tells the core if that fails.
+func (l *incarnation) check(segment []byte, held store.Held) error {
+	err := l.node.media.Check(segment, held.At, held.Value)
+	if errors.Is(err, medialog.ErrCorrupt) && !held.Suspect {
+		isNews := false
+		l.tell(func(core *store.Store, now timeline.Instant) { isNews = core.Unreadable(held, now) })
+		if isNews {
+			l.node.complaints.Add("found a copy that cannot be read; fetching it again", "slot", held.Slot, "error", err)
+		}
+	}
+	return err
+}
+
+// move appends a copy to the media log again.
+func (l *incarnation) move(held store.Held) error {
+	segment := buffers.Get(int(held.Size))
+	defer buffers.Put(segment)
+	if err := l.check(segment, held); err != nil {
+		return err
+	}
+	c, err := l.node.media.Begin(medialog.Move)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.Append(segment); err != nil {
+		return err
+	}
+	to, err := c.Commit()
+	if err == nil {
+		l.tell(func(core *store.Store, now timeline.Instant) { core.Moved(held, to, now) })
+	}
+	return err
+}

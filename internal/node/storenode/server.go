@@ -1,0 +1,116 @@
+package storenode
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lockstep/internal/base/socket"
+	"lockstep/internal/control/takedown"
+	"lockstep/internal/ingest"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/transport/link"
+	"lockstep/internal/transport/pki"
+	"lockstep/internal/transport/trunk"
+)
+
+const (
+	maxConnections = 65536
+	spareFiles     = 2048 // descriptors kept for the logs and for fetches
+)
+
+func (n *node) routes() http.Handler {
+	mux := http.NewServeMux()
+	allow := func(pattern string, handler http.HandlerFunc, roles ...pki.Role) {
+		mux.Handle(pattern, pki.Allow(handler, roles...))
+	}
+	allow("POST "+wire.ProgressReportsPath, n.serveProgressReports, pki.Encoder)
+	allow("GET /copies/{channel}/{track}/part/{name}", n.serveCopy, pki.Operator)
+	allow("GET /copies/{channel}/{track}/{name}", n.serveSegment, pki.Store, pki.Packager, pki.Operator)
+	allow("GET /runs", n.serveRun, pki.Store, pki.Packager, pki.Operator)
+	allow("GET /relay/{store}/copies/{channel}/{track}/{name}", n.serveRelay, pki.Packager)
+	allow("POST "+trunk.Path, n.serveTrunk, pki.Store)
+	allow("GET /status", n.serveStatus, pki.Operator, pki.Packager)
+	allow("GET /slots/{channel}", n.serveSlots, pki.Operator, pki.Packager)
+	allow("POST /recover", n.serveRecover, pki.Operator)
+	allow("POST "+takedown.SealPath, n.serveSeal, pki.Operator)
+	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Operator)
+	mux.HandleFunc("GET /healthz", n.serveHealth)
+	mux.Handle(config.ServicePath, n.config.Service)
+	mux.Handle(link.Path, n.mesh)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, ingestPrefix) {
+			n.serveIngest(w, r) // the mux would redirect a path with two slashes, and encoders do not follow
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	})
+}
+
+// listen takes as many connections as leave the store enough descriptors for its files.
+func listen(address string) (*socket.Listener, error) {
+	var files unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
+		return nil, err
+	}
+	limit := int(min(files.Cur, maxConnections+spareFiles))
+	return socket.Listen(address, max(limit-spareFiles, limit/2))
+}
+
+// refusal is an error with the HTTP status that reports it.
+type refusal struct {
+	status int
+	error
+}
+
+func refuse(status int, format string, args ...any) error {
+	return refusal{status, fmt.Errorf(format, args...)}
+}
+
+// statusOf returns a refusal's status, 503 for any other error, and 200 for none.
+func statusOf(err error) int {
+	if refused, ok := errors.AsType[refusal](err); ok {
+		return refused.status
+	} else if err != nil {
+		return http.StatusServiceUnavailable
+	}
+	return http.StatusOK
+}
+
+// fail answers with an error, and returns its status.
+func fail(w http.ResponseWriter, r *http.Request, err error) int {
+	reply(w, r, statusOf(err), err.Error())
+	return statusOf(err)
+}
+
+// reply answers at once, even while a body is still arriving, and then reads on for a moment: a
+// connection closed with bytes unread is reset, and the sender might never see the answer.
+func reply(w http.ResponseWriter, r *http.Request, status int, text string) {
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
+	if status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	_ = control.SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))
+	w.WriteHeader(status)
+	_, _ = io.WriteString(w, text+"\n")
+	_ = control.Flush()
+	if r.ContentLength == 0 {
+		return
+	}
+	_ = control.SetReadDeadline(time.Now().Add(policy.DrainTimeout))
+	if _, err := io.CopyN(io.Discard, r.Body, ingest.MaxCopy); err != io.EOF { //nolint:errorlint // EOF is never wrapped
+		panic(http.ErrAbortHandler) // closes the connection
+	}
+}

@@ -1,0 +1,103 @@
+package storenode
+
+import (
+	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+	"lockstep/internal/store/medialog"
+	"time"
+)
+
+const (
+	// A smaller upload is saved and answered at once, since its write is a few blocks of a sync that others share.
+	// An encoder sends many of them in turn over each connection, so one that waited for the other sites
+	// would hold up those behind it, which the other sites may be waiting for.
+	minReserve = store.SmallSegment
+	// maxReserve bounds the memory of one reserve. An upload that outgrows it goes to the disk.
+	maxReserve = 8 << 20
+)
+
+// ingestHost gives the adapter this node's clock, core and media log.
+type ingestHost struct{ *node }
+
+func (ingestHost) Now() timeline.Instant             { return timeline.Now() }
+func (ingestHost) Sleep(d time.Duration)             { time.Sleep(d) }
+func (h ingestHost) Incarnation() ingest.Incarnation { return ingestIncarnation{h.voter.current()} }
+
+func (h ingestHost) Dropped(ref store.Ref, err error) {
+	h.refused(ref.Channel.Name, ref.Channel.Tracks[ref.Track].Name, err, "slot", ref.Slot)
+}
+
+func (h ingestHost) Open(ref store.Ref) (ingest.Draft, error) {
+	intake := h.lineup.Load().intakeOf(ref)
+	if intake == nil {
+		return nil, store.ErrNotMine
+	}
+	c, err := h.media.Begin(h.purposeOf(ref))
+	if err != nil {
+		return nil, err
+	}
+	d := &draft{slot: ref.Slot, stager: stager{Copy: c, pieceSize: pieceSize(segmentSize(ref.Channel, ref.Track))}}
+	h.voter.current().read(func(core *store.Store, now timeline.Instant) { d.inMemory = core.MayReserve(ref, now) })
+	intake.drafts.begin(d)
+	return &upload{draft: d, ref: ref, node: h.node, drafts: &intake.drafts}, nil
+}
+
+func (h ingestHost) purposeOf(ref store.Ref) medialog.Purpose {
+	purpose := medialog.Ingest
+	if h.media.Space().Filling() {
+		h.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+			if core.Closes(ref) {
+				purpose = medialog.Closing
+			} else if core.CanWait(ref) {
+				purpose = medialog.Backlog
+			}
+		})
+	}
+	return purpose
+}
+
+type ingestIncarnation struct{ *incarnation }
+
+func (l ingestIncarnation) Do(call func(s ingest.Store, now timeline.Instant) error) error {
+	defer wake(l.unflushed)
+	return l.do(func(core *store.Store, now timeline.Instant) error { return call(core, now) })
+}
+
+// upload takes a copy from this site's encoder to the media log, where peers may read it as it grows.
+type upload struct {
+	*draft
+	ref    store.Ref
+	node   *node
+	drafts *drafts
+}
+
+func (u *upload) Write(p []byte) error {
+	u.inMemory = u.inMemory && u.size < maxReserve
+	_, err := u.stager.Write(p)
+	return err
+}
+
+func (u *upload) Pause() error {
+	u.drafts.update(u.draft, progress{readable: u.size})
+	return u.pause()
+}
+
+func (u *upload) Save(c ingest.Copy, done func(store.Location, error)) {
+	u.drafts.update(u.draft, progress{readable: u.size, digest: c.Value.Digest}) // a peer that is reading it syncs at the same time
+	r, need := reserve{u, c.Value.Digest, done}, store.Needed
+	if u.inMemory && u.size >= minReserve {
+		u.node.voter.current().read(func(core *store.Store, now timeline.Instant) { need = core.NeedOf(u.ref, r.digest, now) })
+	}
+	if need == store.NotYet {
+		u.node.reserves.add(r)
+	} else {
+		r.settle(need)
+	}
+}
+
+func (u *upload) Close() {
+	u.node.metrics.ingested.Add(float64(u.size))
+	u.drafts.update(u.draft, progress{abandoned: true})
+	u.close()
+}

@@ -1,0 +1,180 @@
+package storenode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/base/disk"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/statelog"
+)
+
+var (
+	errVotesLog  = errors.New("the store cannot write its votes log")
+	errSlowVotes = fmt.Errorf("%w: a sync has taken more than %v", errVotesLog, policy.SyncPatience)
+	errStopping  = fmt.Errorf("%w: it is stopping", errVotesLog)
+)
+
+// voter runs the core: it holds its lock, ticks it, writes its log, and opens it again from the
+// disk when a write fails.
+type voter struct {
+	node      *node
+	folder    disk.Folder
+	restored  bool // until a write has recorded it
+	unflushed chan struct{}
+
+	mu          sync.Mutex // around every call of a core, and every change of the lineup
+	incarnation atomic.Pointer[incarnation]
+
+	writingSince atomic.Int64          // by timeline.Mono; 0 between writes
+	overworked   atomic.Bool           // at the last tick
+	failure      atomic.Pointer[error] // of the last write
+}
+
+func newVoter(n *node, folder disk.Folder, restored bool) *voter {
+	return &voter{node: n, folder: folder, restored: restored, unflushed: make(chan struct{}, 1)}
+}
+
+func (v *voter) current() *incarnation { return v.incarnation.Load() }
+
+// trouble returns why nothing can be made durable now, or nil.
+func (v *voter) trouble() error {
+	if err := v.failure.Load(); err != nil {
+		return *err
+	}
+	if since := v.writingSince.Load(); since != 0 && timeline.Mono()-time.Duration(since) > policy.SyncPatience {
+		return errSlowVotes
+	}
+	return nil
+}
+
+// open starts an incarnation from what the disk holds.
+func (v *voter) open() error {
+	log, saved, err := v.readVotes()
+	if err != nil {
+		return fmt.Errorf("reading the votes log: %w", err)
+	}
+	if saved.Damaged {
+		v.node.log.Error("the votes log is damaged; this store counts as one that forgot", "damage", log.Damage())
+	}
+	l := &incarnation{voter: v, disk: log, writes: make(chan store.Write, 1), streams: map[streamKey]*stream{}}
+	l.ctx, l.end = context.WithCancelCause(context.Background())
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	l.core, err = store.Open(store.Options{
+		Cluster: v.node.lineup.Load().cluster, Name: v.node.name, Env: l, Saved: saved,
+		Boot: rand.Uint64() | 1, Restored: v.restored, Log: v.node.log,
+	}, timeline.Now())
+	if err != nil {
+		l.end(errStopping)
+		return err
+	}
+	v.incarnation.Store(l)
+	wake(v.unflushed)
+	return nil
+}
+
+func (v *voter) reconfigure(next *lineup) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.node.lineup.Store(next)
+	if l := v.current(); l.ctx.Err() == nil {
+		l.core.Reconfigure(next.cluster, timeline.Now())
+	}
+}
+
+// keepTime ticks and flushes the core.
+func (v *voter) keepTime(ctx context.Context) {
+	ticker := time.NewTicker(store.TickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			// Ticks measure running time, so one waits its turn behind what has come from the network.
+			runtime.Gosched()
+			room := roomOf(v.node.media)
+			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
+				core.SetRoom(room)
+				core.SetPending(v.node.config.Standing().Pending)
+				core.Tick(now)
+				v.overworked.Store(core.Overworked(now))
+				return nil
+			})
+		case <-v.unflushed:
+			_ = v.current().do(func(core *store.Store, now timeline.Instant) error { core.Flush(now); return nil })
+			time.Sleep(policy.FlushSpacing)
+		}
+	}
+}
+
+// keepWriting does the writes of one incarnation after another.
+func (v *voter) keepWriting(ctx context.Context) {
+	for {
+		l := v.current()
+		err := v.writeFor(ctx, l)
+		v.mu.Lock()
+		l.end(err)
+		v.mu.Unlock()
+		_ = l.disk.Close() // all that was acknowledged is synced
+
+		for err != nil {
+			if ctx.Err() != nil {
+				return
+			}
+			failure := err
+			v.failure.Store(&failure)
+			v.node.metrics.votesFailures.Inc()
+			v.node.complaints.Add("not voting until the votes log can be written", "error", err)
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(policy.ReopenAfter):
+			}
+			if err = v.open(); err != nil {
+				err = fmt.Errorf("%w: %w", errVotesLog, err)
+			}
+		}
+	}
+}
+
+func (v *voter) writeFor(ctx context.Context, l *incarnation) error {
+	var lastSync time.Duration
+	for {
+		select {
+		case <-ctx.Done():
+			return errStopping
+		case w := <-l.writes:
+			if err := v.write(l.disk, w); err != nil {
+				return fmt.Errorf("%w: %w", errVotesLog, err)
+			}
+		}
+		v.restored = false
+		if v.failure.Swap(nil) != nil {
+			v.node.log.Info("the votes log can be written again")
+		}
+		time.Sleep(lastSync + policy.SyncSpacing - timeline.Mono())
+		lastSync = timeline.Mono()
+		_ = l.do(func(core *store.Store, now timeline.Instant) error { core.Synced(now); return nil })
+	}
+}
+
+func (v *voter) write(log *statelog.Log, w store.Write) error {
+	began, before := timeline.Mono(), log.Written()
+	v.writingSince.Store(int64(began))
+	defer v.writingSince.Store(0)
+	err := log.Write(w)
+	v.node.metrics.votesSync.Observe((timeline.Mono() - began).Seconds())
+	v.node.metrics.votesWritten.Add(float64(log.Written() - before))
+	return err
+}

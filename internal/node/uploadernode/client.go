@@ -1,0 +1,127 @@
+// Package uploadernode carries an uploader's uploads and progress reports to the stores, over HTTPS.
+package uploadernode
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/transport/pki"
+)
+
+// Client is the connections of one encoder. Its methods are called with the host's lock held.
+type Client struct {
+	ctx   context.Context //nolint:containedctx // uploads are started by a state machine, which has none
+	lock  sync.Locker
+	live  *config.Live
+	creds *pki.Credentials
+	// Answered is called with the lock held, once for each upload. Set it before the first Send.
+	Answered func(u *uploader.Upload, status int, message string)
+	// Replied is called with the lock held, for each answer to progress reports. It may be nil.
+	Replied func(store string, all []wire.Reply)
+
+	streams map[*uploader.Upload]chan uploader.Part // uploads that wait for more parts
+	pools   map[string]*pool
+}
+
+// NewClient returns a Client that works until ctx ends. lock is the one that guards the uploader.
+func NewClient(ctx context.Context, lock sync.Locker, live *config.Live, creds *pki.Credentials) *Client {
+	return &Client{ctx: ctx, lock: lock, live: live, creds: creds, streams: map[*uploader.Upload]chan uploader.Part{}, pools: map[string]*pool{}}
+}
+
+func (c *Client) poolOf(store string) *pool {
+	if c.pools[store] == nil {
+		p := newPool(store, c.live, c.creds)
+		c.pools[store] = p
+		go p.keepStating(c.ctx, func(all []wire.Reply) {
+			c.lock.Lock()
+			defer c.lock.Unlock()
+			if c.Replied != nil {
+				c.Replied(store, all)
+			}
+		})
+	}
+	return c.pools[store]
+}
+
+// State is courier.Options.State.
+func (c *Client) State(store string, all []wire.ProgressReport) {
+	replace(c.poolOf(store).progressReports, all)
+}
+
+// Send is courier.Options.Send.
+func (c *Client) Send(p uploader.Part) {
+	if parts := c.streams[p.Upload]; parts != nil {
+		replace(parts, p) // each part holds the whole body so far
+		return
+	}
+	r, pool := &request{part: p}, c.poolOf(p.Store)
+	if p.Last {
+		if pool.whole.add(r); pool.whole.senders < maxWhole {
+			pool.whole.senders++
+			go c.sendWhole(pool)
+		}
+		return
+	}
+	r.more = make(chan uploader.Part, 1)
+	c.streams[p.Upload] = r.more
+	go func() {
+		status, message := pool.upload(c.ctx, r)
+		c.lock.Lock()
+		defer c.lock.Unlock()
+		delete(c.streams, p.Upload)
+		c.answered(r, status, message)
+	}()
+}
+
+// replace puts v in a mailbox of one place, which has no other sender.
+func replace[T any](mailbox chan T, v T) {
+	select {
+	case <-mailbox:
+	default:
+	}
+	mailbox <- v
+}
+
+// sendWhole sends from a pool's queue until it is empty.
+func (c *Client) sendWhole(p *pool) {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	for t := p.whole.take(); t != nil && c.ctx.Err() == nil; t = p.whole.take() {
+		status, message := uploader.NoAnswer, "the uploads before it were not answered in time"
+		c.lock.Unlock()
+		if time.Now().Before(t.until) {
+			status, message = p.upload(c.ctx, t.request)
+		}
+		c.lock.Lock()
+		c.answered(t.request, status, message)
+	}
+	p.whole.senders--
+}
+
+func (c *Client) answered(r *request, status int, message string) {
+	if c.ctx.Err() == nil {
+		c.Answered(r.part.Upload, status, message)
+	}
+}
+
+// Prune closes the connections to stores that have left the cluster file.
+func (c *Client) Prune() {
+	for store, p := range c.pools {
+		if _, err := c.live.Current().Node("store", store); err != nil {
+			p.close()
+			delete(c.pools, store)
+		}
+	}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	for _, p := range c.pools {
+		p.close()
+	}
+	clear(c.pools)
+}

@@ -1,0 +1,183 @@
+package config
+
+import (
+	"errors"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
+
+// MaxOffsets is the most new offsets that a feed lists.
+const MaxOffsets = 256
+
+// Feed is an MPEG-TS contribution feed, which each site's encoder turns into the channel's tracks.
+type Feed struct {
+	Inputs [outcome.Sites]string // where each site gets it: a udp:// or srt:// URL
+	// Relay, unless empty, is a URL or a video file that the source sends on to the Inputs.
+	Relay   string
+	Offsets []FeedOffset // in order; the first holds from the start
+}
+
+// FeedOffset is what is added to a feed's timestamps, from a slot on, to give time since the epoch.
+type FeedOffset struct {
+	From  timeline.Slot
+	Ticks timeline.PTS
+}
+
+// FeedURLForm says what ParseFeedURL accepts.
+const FeedURLForm = "udp://HOST:PORT or srt://HOST:PORT"
+
+// ParseFeedURL reads the address of a feed. It takes the udp://@HOST form that players use.
+func ParseFeedURL(text string) (*url.URL, error) {
+	if u, err := url.Parse(text); err == nil && (u.Scheme == "udp" || u.Scheme == "srt") {
+		if port, err := strconv.ParseUint(u.Port(), 10, 16); err == nil && port > 0 {
+			return u, nil
+		}
+	}
+	return nil, errors.New("a feed's address is " + FeedURLForm)
+}
+
+// IsURL tells a feed's address from a file's name.
+func IsURL(relay string) bool { return strings.Contains(relay, "://") }
+
+func (v value) feedURL() string {
+	return scalar(v.required(), "", FeedURLForm, func(s string) (string, bool) {
+		_, err := ParseFeedURL(s)
+		return s, err == nil
+	})
+}
+
+func (v value) ticks() timeline.PTS {
+	return timeline.PTS(v.required().integer(0, 0, int64(timeline.PTSWrap)-1))
+}
+
+// readFeed gives a channel its feed, if it has one. To stores and packagers it is then external.
+func readFeed(c *Cluster, ch *Channel, v value) {
+	if !v.present() {
+		return
+	}
+	field := v.fields("input", "offset", "new_offsets", "relay")
+	f := &Feed{Offsets: []FeedOffset{{Ticks: field("offset").ticks()}}}
+	ch.Feed, ch.External = f, true
+	input := field("input").required()
+	bySite := func(string) value { return input }
+	if input.present() && input.node.Kind == yaml.MappingNode {
+		bySite = input.fields(c.Sites[0].Name, c.Sites[1].Name, c.Sites[2].Name)
+	}
+	for i, site := range c.Sites {
+		if f.Inputs[i] = bySite(site.Name).feedURL(); len(site.Encoders) == 0 {
+			v.failf("needs an encoder at every site, and %s has none", site.Name)
+		}
+	}
+	for _, item := range field("new_offsets").list(0, MaxOffsets) {
+		field := item.fields("from", "offset")
+		next := FeedOffset{field("from").required().slot(ch, 0), field("offset").ticks()}
+		if next.From <= f.Offsets[len(f.Offsets)-1].From {
+			field("from").failf("must be at least one slot after the one before")
+		}
+		f.Offsets = append(f.Offsets, next)
+	}
+	readRelay(c, f, field("relay"))
+	if ch.Offset.Num != 0 {
+		v.failf("has its own offset, so the channel can have none")
+	}
+	checkEncodable(ch, v)
+}
+
+func readRelay(c *Cluster, f *Feed, v value) {
+	if !v.present() {
+		return
+	}
+	if f.Relay = v.path(); IsURL(v.text()) {
+		f.Relay = v.feedURL()
+	}
+	unicast := func(input string) bool {
+		u, err := ParseFeedURL(input)
+		return err == nil && u.Scheme == "udp" && !net.ParseIP(u.Hostname()).IsMulticast()
+	}
+	if c.Source == nil || !unicast(f.Inputs[0]) || !unicast(f.Inputs[1]) || !unicast(f.Inputs[2]) {
+		v.failf("needs a source, and a unicast udp:// input for each site")
+	}
+}
+
+func checkEncodable(ch *Channel, v value) {
+	if v.r.failed() {
+		return
+	}
+	if !slices.ContainsFunc(ch.Tracks, func(t Track) bool { return t.Kind == Video }) {
+		v.failf("needs a ladder with a video track")
+	}
+	for _, t := range ch.Tracks {
+		if t.Kind == Audio && !slices.Contains([]int64{16000, 22050, 24000, 32000, 44100, 48000}, t.AACRate()) {
+			v.failf("is encoded as AAC at 16 to 48 kHz, and the rate of track %s is not that", t.Name)
+		}
+		if t.Width%2 != 0 || t.Height%2 != 0 {
+			v.failf("is encoded as H.264, so track %s needs an even width and height", t.Name)
+		}
+	}
+}
+
+// AACRate returns the samples a second of an audio track, if it is AAC.
+func (t *Track) AACRate() int64 { return audioClock(t.Grid.Rate) }
+
+func marshalFeed(c *Cluster, ch *Channel) mapping {
+	f, inputs := ch.Feed, line()
+	if f == nil {
+		return line()
+	}
+	for i, site := range c.Sites {
+		inputs.set(site.Name, f.Inputs[i])
+	}
+	var later []mapping
+	for _, o := range f.Offsets[1:] {
+		later = append(later, line().set("from", ch.Start(o.From)).set("offset", strconv.FormatInt(int64(o.Ticks), 10)))
+	}
+	return line().set("input", inputs).set("relay", f.Relay).set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10)).set("new_offsets", later)
+}
+
+// renumbered returns a copy for slots of another length. A nil Feed stays nil.
+func (f *Feed) renumbered(renumber func(timeline.Slot) timeline.Slot) *Feed {
+	if f == nil {
+		return nil
+	}
+	c := *f
+	c.Offsets = slices.Clone(f.Offsets)
+	for i, o := range c.Offsets {
+		c.Offsets[i].From = renumber(o.From)
+	}
+	return &c
+}
+
+// OffsetAt returns the offset of slot n, and the first later slot that has a new one, or Forever.
+func (f *Feed) OffsetAt(n timeline.Slot) (ticks timeline.PTS, until timeline.Slot) {
+	for i, o := range f.Offsets {
+		if i > 0 && o.From > n {
+			return ticks, o.From
+		}
+		ticks = o.Ticks
+	}
+	return ticks, Forever
+}
+
+// sameOffsets reports whether two feeds place the slots [from, to) alike. Sites take a file at different
+// moments, and would otherwise show different pictures in one slot.
+func sameOffsets(was, is *Feed, from, to timeline.Slot) bool {
+	for n := from; n < to && was != nil && is != nil; {
+		before, until := was.OffsetAt(n)
+		after, next := is.OffsetAt(n)
+		if n = min(until, next); before != after {
+			return false
+		}
+	}
+	return true
+}
+
+// FromSource reports whether the source makes or relays the channel's input.
+func (ch *Channel) FromSource() bool { return !ch.External || ch.Feed != nil && ch.Feed.Relay != "" }

@@ -1,0 +1,125 @@
+package config
+
+import "lockstep/internal/outcome"
+
+// index finds things in a cluster at a cost that does not grow with it.
+type index struct {
+	groups    []*Group
+	named     map[string]*Group
+	channels  map[uint64]*Channel
+	stores    map[string]*Store
+	packagers map[string]*Packager
+	shares    shares
+}
+
+// Place indexes the cluster. Without it every look-up walks the whole file, which suits a program that
+// is still putting one together. The cluster must not be changed afterwards, nor a copy of it.
+func (c *Cluster) Place() {
+	// Tracks are most of what a channel takes in memory, and most channels have the same ones.
+	ladders := map[[MaxTracks]Track][]Track{}
+	for _, ch := range c.Channels {
+		var key [MaxTracks]Track
+		if copy(key[:], ch.Tracks); ladders[key] == nil {
+			ladders[key] = ch.Tracks
+		}
+		ch.Tracks = ladders[key]
+	}
+	c.index = c.newIndex(c.Channels)
+}
+
+func (c *Cluster) lookup() *index {
+	if c.index != nil {
+		return c.index
+	}
+	return c.newIndex(c.Channels)
+}
+
+// placedCopy returns the cluster with an index, for work that makes many look-ups.
+func (c *Cluster) placedCopy() *Cluster {
+	if c.index != nil {
+		return c
+	}
+	placed := *c
+	placed.index = c.newIndex(c.Channels)
+	return &placed
+}
+
+// nodesOf returns a group, of which only the nodes may be used.
+func (c *Cluster) nodesOf(group string) *Group {
+	if c.index != nil {
+		return c.index.group(group)
+	}
+	return c.newIndex(nil).group(group)
+}
+
+func (x *index) group(name string) *Group {
+	if g := x.named[name]; g != nil {
+		return g
+	}
+	return &Group{Name: name}
+}
+
+func (c *Cluster) newIndex(channels []*Channel) *index {
+	x := &index{
+		named: map[string]*Group{}, channels: make(map[uint64]*Channel, len(channels)),
+		stores: map[string]*Store{}, packagers: map[string]*Packager{},
+	}
+	join := func(name string) *Group {
+		if x.named[name] == nil {
+			x.named[name] = &Group{Name: name}
+			x.groups = append(x.groups, x.named[name])
+		}
+		return x.named[name]
+	}
+	for site := range outcome.Sites {
+		for i, s := range c.Sites[site].Stores {
+			g := join(s.Group)
+			g.Stores[site], x.stores[s.Name] = append(g.Stores[site], s), &c.Sites[site].Stores[i]
+		}
+		for _, e := range c.Sites[site].Encoders {
+			if g := x.named[e.Group]; g != nil {
+				g.Encoders[site] = append(g.Encoders[site], e)
+			}
+		}
+	}
+	for _, region := range c.Regions {
+		for _, p := range region.Packagers {
+			g := join(p.Group)
+			p.Region = region.Name
+			g.Packagers = append(g.Packagers, p)
+		}
+	}
+	for _, g := range x.groups {
+		for i, p := range g.Packagers {
+			x.packagers[p.Name] = &g.Packagers[i]
+		}
+	}
+	for _, ch := range channels {
+		x.channels[ch.ID()] = ch
+		for _, name := range ch.Groups() {
+			g := join(name)
+			g.Channels = append(g.Channels, ch)
+		}
+	}
+	return x
+}
+
+// Channel returns the channel with that name, or nil.
+func (c *Cluster) Channel(name string) *Channel {
+	if c.index == nil {
+		for _, ch := range c.Channels {
+			if ch.Name == name {
+				return ch
+			}
+		}
+	} else if ch := c.index.channels[NameID(name)]; ch != nil && ch.Name == name {
+		return ch
+	}
+	return nil
+}
+
+// Store returns the store with that name, or nil.
+func (c *Cluster) Store(name string) *Store { return c.lookup().stores[name] }
+
+// Packager returns the packager with that name, or nil.
+func (c *Cluster) Packager(name string) *Packager { return c.lookup().packagers[name] }

@@ -1,0 +1,90 @@
+package config
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Share is the part of a cluster that one store or packager deals with all the time. It must not be changed.
+type Share struct {
+	// Channels, for a store, are those of its group, since it may hold or be sent slots of any of them.
+	// For a packager, they are those of which it is an owner.
+	Channels []*Channel
+	// Stores, for a store, are those of its group and of the groups that its channels move from or to, at
+	// every site and with itself. For a packager, they are the voters of its channels.
+	Stores []Store
+	// Packagers, for a store, are the owners of the channels that it votes on. Any other may link to it too.
+	Packagers []Packager
+}
+
+// shares remembers each Share, so that it is worked out once and not under the lock that votes wait for.
+type shares struct {
+	mu    sync.Mutex
+	known map[string]*Share
+}
+
+// ShareOf returns the named node's share, which is empty unless it is a store or a packager. Each list
+// has the same order at every call.
+func (c *Cluster) ShareOf(node string) *Share {
+	c = c.placedCopy()
+	all := &c.index.shares
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.known[node] == nil {
+		share := new(Share)
+		if s := c.Store(node); s != nil {
+			share = c.storeShare(s)
+		} else if p := c.Packager(node); p != nil {
+			share = c.packagerShare(p)
+		}
+		if all.known == nil {
+			all.known = map[string]*Share{}
+		}
+		all.known[node] = share
+	}
+	return all.known[node]
+}
+
+func (c *Cluster) storeShare(s *Store) *Share {
+	share := &Share{Channels: c.Group(s.Group).Channels}
+	groups, owners := map[string]bool{s.Group: true}, map[string]bool{}
+	for _, ch := range share.Channels {
+		for _, name := range ch.Groups() {
+			groups[name] = true
+		}
+		if slices.Contains(c.Voters(ch), s.Name) {
+			for _, region := range c.Regions {
+				for _, name := range c.Owners(region.Name, ch) {
+					owners[name] = true
+				}
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		g := c.Group(name)
+		share.Stores = append(share.Stores, g.AllStores()...)
+		for _, p := range g.Packagers {
+			if owners[p.Name] {
+				share.Packagers = append(share.Packagers, p)
+			}
+		}
+	}
+	return share
+}
+
+func (c *Cluster) packagerShare(p *Packager) *Share {
+	share, voters := new(Share), map[string]bool{}
+	for _, ch := range c.Group(p.Group).Channels {
+		if owners := c.Owners(p.Region, ch); slices.Contains(owners[:], p.Name) {
+			share.Channels = append(share.Channels, ch)
+			for _, name := range c.Voters(ch) {
+				voters[name] = true
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(voters)) {
+		share.Stores = append(share.Stores, *c.Store(name))
+	}
+	return share
+}

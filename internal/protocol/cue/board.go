@@ -1,0 +1,252 @@
+package cue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
+
+// Board is what a store knows of a channel's breaks. The zero Board is empty.
+//
+// Invariant: it depends on which signals and outcomes it has had, and not on their order. So stores that have
+// told each other their signals propose the same.
+type Board struct {
+	signals []heard // in the order that they were sent
+	decided []Break
+	breaks  []Break // what follows from both, by their starts
+	quiet   time.Duration
+}
+
+type heard struct {
+	Signal
+	actions  []scte35.Action
+	recalled bool // it is from before a restart, and has not been heard or renewed since
+}
+
+func (h heard) starts() bool {
+	return slices.ContainsFunc(h.actions, func(a scte35.Action) bool { return a.Verb == scte35.Out })
+}
+
+// Hear takes a signal, and reports whether it is news. One that cannot be read is not.
+func (b *Board) Hear(s Signal) bool {
+	i := slices.IndexFunc(b.signals, func(h heard) bool { return h.Repeats(s) })
+	switch {
+	case i >= 0 && b.signals[i].recalled:
+		b.signals[i].Signal, b.signals[i].recalled = slices.MinFunc([]Signal{b.signals[i].Signal, s}, bySending), false
+	case i >= 0 && bySending(b.signals[i].Signal, s) <= 0:
+		return false
+	case i >= 0:
+		b.signals[i].Signal = s
+	case len(b.signals) == MaxSignals && bySending(s, b.signals[0].Signal) < 0:
+		return false
+	default:
+		parsed, _ := scte35.Parse([]byte(s.Section))
+		if len(parsed.Actions) == 0 {
+			return false
+		}
+		b.signals = append(b.signals, heard{Signal: s, actions: parsed.Actions})
+	}
+	slices.SortFunc(b.signals, func(x, y heard) int { return bySending(x.Signal, y.Signal) })
+	b.signals = b.signals[max(0, len(b.signals)-MaxSignals):]
+	b.resolve()
+	return true
+}
+
+func bySending(x, y Signal) int {
+	return cmp.Or(cmp.Compare(x.Sent, y.Sent), cmp.Compare(x.At, y.At), cmp.Compare(x.Section, y.Section), cmp.Compare(x.Lasts, y.Lasts))
+}
+
+// Learn takes a slot's decided breaks. No signal changes or cancels them afterwards; it can only end them.
+func (b *Board) Learn(cues outcome.Cues) {
+	all := merged(slices.Clone(b.decided), Unpack(cues))
+	slices.SortFunc(all, byStart)
+	if all = all[max(0, len(all)-MaxSignals):]; !slices.Equal(all, b.decided) {
+		b.decided = all
+		b.resolve()
+	}
+}
+
+func byStart(x, y Break) int {
+	return cmp.Or(cmp.Compare(x.Start, y.Start), cmp.Compare(x.Type, y.Type), cmp.Compare(x.Event, y.Event), cmp.Compare(x.Out, y.Out))
+}
+
+// Signals returns those that the board can pass on.
+func (b *Board) Signals() (all []Signal) {
+	for _, h := range b.signals {
+		if !h.recalled || !h.starts() {
+			all = append(all, h.Signal)
+		}
+	}
+	return all
+}
+
+// Sequel returns the signals that some others lack, and that were sent after the first of those, and so could undo them.
+// It starts later than they do, so an exchange of sequels comes to an end.
+func (b *Board) Sequel(others []Signal) []Signal {
+	if len(others) == 0 {
+		return nil
+	}
+	first := slices.MinFunc(others, bySending)
+	return slices.DeleteFunc(b.Signals(), func(s Signal) bool { return bySending(s, first) <= 0 || slices.ContainsFunc(others, s.Repeats) })
+}
+
+// Code saves the signals, or recalls them in place of all that the board has. A recalled signal withdraws and ends as it
+// did, so a cue that is resent late does not bring its break back. But it starts no break until it is heard
+// again or renewed: its own cancel may have come while the store was away.
+func (b *Board) Code(c *codec.Coder) {
+	var all []Signal
+	for _, h := range b.signals {
+		all = append(all, h.Signal)
+	}
+	if CodeSignals(c, &all); !c.Reading() {
+		return
+	}
+	*b = Board{}
+	for _, s := range all {
+		parsed, _ := scte35.Parse([]byte(s.Section))
+		b.signals = append(b.signals, heard{s, parsed.Actions, true})
+	}
+	b.resolve()
+}
+
+// Renew lets the recalled signals count again if peers still keep any cancel of them, which they would tell of.
+// Those keep one for Reach after its splice was due, and half of that is left for the telling.
+func (b *Board) Renew(now time.Duration) {
+	renewed := false
+	for i, h := range b.signals {
+		if h.recalled && now < h.At+Reach/2 {
+			b.signals[i].recalled, renewed = false, true
+		}
+	}
+	if renewed {
+		b.resolve()
+	}
+}
+
+// Quiet returns the time after which nothing on the board is due or running.
+func (b *Board) Quiet() time.Duration { return b.quiet }
+
+// Propose returns the breaks of the slots in [from, to). before is the outcome of the last decided slot below
+// them, which ends at settled: a start or an end that it has missed is marked just after it.
+func (b *Board) Propose(from, to time.Duration, before outcome.Cues, settled time.Duration) outcome.Cues {
+	var all []Break
+	running := Unpack(before)
+	for _, one := range b.breaks {
+		if one.Opens == 0 {
+			one.Opens = max(one.Start, settled)
+		}
+		if !one.Closed() {
+			if one.End = one.end(); one.End < settled && !slices.ContainsFunc(running, one.Is) {
+				continue
+			}
+			one.Closes = max(one.End, settled, one.Opens)
+		}
+		if one.Closes >= to {
+			one = one.open()
+		}
+		if one.Touches(from, to) {
+			all = append(all, one)
+		}
+	}
+	return Pack(all)
+}
+
+// step is one action of a signal.
+type step struct {
+	Signal
+	scte35.Action
+}
+
+// resolve plays the signals, in the order that they were sent, over the breaks that are decided.
+func (b *Board) resolve() {
+	var steps []step
+	b.quiet = 0
+	for _, h := range b.signals {
+		b.quiet = max(b.quiet, h.At, h.Sent)
+		for _, a := range h.actions {
+			next := step{h.Signal, a}
+			if steps = slices.DeleteFunc(steps, next.withdraws); a.Verb != scte35.Cancel {
+				steps = append(steps, next)
+			}
+		}
+	}
+	slices.SortStableFunc(steps, func(x, y step) int {
+		return cmp.Or(cmp.Compare(x.At, y.At), cmp.Compare(y.Verb, x.Verb)) // one break ends before the next starts
+	})
+	b.breaks = slices.Clone(b.decided)
+	for _, s := range steps {
+		if s.Verb == scte35.Out {
+			b.start(s)
+		} else {
+			b.finish(s)
+		}
+	}
+	b.breaks = slices.DeleteFunc(b.breaks, b.onlyRecalled)
+	slices.SortFunc(b.breaks, byStart)
+	for _, one := range b.breaks {
+		b.quiet = max(b.quiet, one.end(), one.Closes)
+	}
+}
+
+// onlyRecalled reports whether a break is undecided, and its start has not been heard since a restart.
+func (b *Board) onlyRecalled(one Break) bool {
+	return one.Opens == 0 && slices.ContainsFunc(b.signals, func(h heard) bool { return h.recalled && h.Section == one.Out && h.At == one.Start })
+}
+
+// withdraws reports whether s cancels or replaces an earlier step, which it can until that is due.
+func (s step) withdraws(earlier step) bool {
+	if s.Event != earlier.Event || s.Sent >= earlier.At {
+		return false
+	}
+	if s.Verb == scte35.Cancel {
+		return (s.Type == 0) == (earlier.Type == 0) // the two kinds of event are numbered apart
+	}
+	return s.Verb == earlier.Verb && s.Type == earlier.Type
+}
+
+// start adds a break, unless the event has one at that time already. It ends any other that has no end.
+func (b *Board) start(s step) {
+	planned := cmp.Or(timeline.NewRatio(1, timeline.PTSRate).Times(s.Duration), max(s.Lasts, 0))
+	fresh := Break{Event: s.Event, Type: s.Type, Start: s.At, Planned: planned, Out: s.Section}
+	repeats := func(known Break) bool {
+		if known.Event != s.Event || known.Type != s.Type || b.onlyRecalled(known) {
+			return false
+		}
+		// A decided break may have started on a later hearing of the same signal.
+		return known.Start <= s.At && s.At < known.end() || (known.Start-s.At).Abs() < repeatsWithin && known.Out == s.Section
+	}
+	for i := range b.breaks {
+		// Its return was lost, and it would hide every break for hours.
+		if one := &b.breaks[i]; one.Type == s.Type && one.Event != s.Event && one.endless() && one.Start < s.At {
+			one.End = min(s.At, one.end())
+		}
+	}
+	if !slices.ContainsFunc(b.breaks, repeats) {
+		b.breaks = append(b.breaks, fresh)
+	}
+}
+
+// finish ends the break that a return is for: its own event's, or else the latest of its type, since many
+// sources give a return an id of its own. Only its own event's may it make longer, and only while that runs.
+func (b *Board) finish(s step) {
+	var found *Break
+	for i := range b.breaks {
+		one := &b.breaks[i]
+		own := one.Event == s.Event
+		inTime := s.At <= one.end() || own && one.In == "" && s.Sent <= one.end()
+		if one.Type != s.Type || one.Start >= s.At || !inTime {
+			continue
+		}
+		if found == nil || own || found.Event != s.Event && one.Start > found.Start {
+			found = one
+		}
+	}
+	if found != nil && !found.Closed() && found.In == "" {
+		found.End, found.In = min(s.At, found.Start+Longest), s.Section
+	}
+}

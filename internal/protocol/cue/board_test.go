@@ -1,0 +1,129 @@
+package cue
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
+
+const slot = 2 * time.Second
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func sent(when float64, verb scte35.Verb, event uint32, at, lasts float64) Signal {
+	a := scte35.Action{Verb: verb, Event: event, Duration: Ticks(seconds(lasts))}
+	s, _ := FromSection(scte35.Insert(a, timeline.PTSOf(seconds(at))), 0, seconds(when))
+	return s
+}
+
+// play decides slots in turn, each on the signals sent before its end. It tells where each break opens and closes.
+func play(t *testing.T, restarts bool, signals ...Signal) string {
+	t.Helper()
+	var board Board
+	var before outcome.Cues
+	var story []string
+	for from := slot; from < time.Minute; from += slot {
+		if restarts {
+			board = Board{}
+		}
+		for _, s := range signals {
+			if s.Sent < from+slot {
+				board.Hear(s)
+			}
+		}
+		board.Learn(before)
+		cues := board.Propose(from, from+slot, before, from)
+		for _, b := range Unpack(cues) {
+			if b.Opens >= from {
+				story = append(story, fmt.Sprintf("%d out %v in slot %d", b.Event, b.Start, from/slot))
+			} else if !slices.ContainsFunc(Unpack(before), b.Is) {
+				t.Errorf("slot %d goes on with a break that the one before lacks", from/slot)
+			}
+			if b.Closed() {
+				story = append(story, fmt.Sprintf("%d %s %v in slot %d", b.Event, map[bool]string{true: "ends", false: "in"}[b.In == ""], b.End, from/slot))
+			}
+		}
+		before = cues
+	}
+	return strings.Join(story, ", ")
+}
+
+func TestSignalsBecomeBreaks(t *testing.T) {
+	const out, in, cancel = scte35.Out, scte35.In, scte35.Cancel
+	first, plain := sent(5, out, 1, 11, 6), "1 out 11s in slot 5, 1 ends 17s in slot 8"
+	for name, c := range map[string]struct {
+		signals []Signal
+		want    string
+	}{
+		"repeats":             {[]Signal{first, sent(6, out, 1, 11, 6), sent(13, out, 1, 11, 6)}, plain},
+		"an update":           {[]Signal{sent(3, out, 1, 30, 2), first}, plain},
+		"a late update":       {[]Signal{first, sent(13, out, 1, 11, 20)}, plain},
+		"a cancel":            {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(8, out, 1, 11, 6)}, ""},
+		"a late cancel":       {[]Signal{first, sent(12, cancel, 1, 0, 0)}, plain},
+		"another's cancel":    {[]Signal{first, sent(7, cancel, 2, 0, 0)}, plain},
+		"cancelled, and anew": {[]Signal{sent(3, out, 1, 9, 6), sent(4, cancel, 1, 0, 0), first}, plain},
+		"an early return":     {[]Signal{first, sent(12, in, 1, 14, 0)}, "1 out 11s in slot 5, 1 in 14s in slot 7"},
+		"a return's own id":   {[]Signal{first, sent(12, in, 9, 17, 0)}, "1 out 11s in slot 5, 1 in 17s in slot 8"},
+		"a later return":      {[]Signal{first, sent(15, in, 1, 21, 0)}, "1 out 11s in slot 5, 1 in 21s in slot 10"},
+		"a return too late":   {[]Signal{first, sent(19, in, 1, 21, 0)}, plain},
+		"a cancelled return":  {[]Signal{first, sent(12, in, 1, 15, 0), sent(13, cancel, 1, 0, 0)}, plain},
+		"a return alone":      {[]Signal{sent(12, in, 1, 14, 0)}, ""},
+		"no duration":         {[]Signal{sent(5, out, 1, 11, 0), sent(40, in, 1, 44, 0)}, "1 out 11s in slot 5, 1 in 44s in slot 22"},
+		"a lost return":       {[]Signal{sent(5, out, 1, 11, 0), sent(27, out, 2, 31, 4)}, "1 out 11s in slot 5, 1 ends 31s in slot 15, 2 out 31s in slot 15, 2 ends 35s in slot 17"},
+		"heard late":          {[]Signal{sent(13, out, 1, 11, 8), sent(17, in, 1, 15, 0)}, "1 out 11s in slot 6, 1 in 15s in slot 8"},
+		"heard when over":     {[]Signal{sent(20, out, 1, 11, 6)}, ""},
+		"the id again":        {[]Signal{first, sent(13, out, 1, 17, 4)}, plain + ", 1 out 17s in slot 8, 1 ends 21s in slot 10"},
+	} {
+		for _, restarts := range []bool{false, true} {
+			if got := play(t, restarts, c.signals...); got != c.want {
+				t.Errorf("%s, restarting %t: %q; want %q", name, restarts, got, c.want)
+			}
+		}
+	}
+}
+
+func TestBoardsAgreeWhateverOrderTheyHearIn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var signals []Signal
+		for range rapid.IntRange(1, 8).Draw(t, "count") {
+			draw := func(limit int) int { return rapid.IntRange(0, limit).Draw(t, "") }
+			signals = append(signals, sent(float64(1+draw(3)), scte35.Verb(draw(2)), uint32(draw(2)), float64(2+draw(12)), float64(draw(6))))
+		}
+		var one, other Board
+		for i, s := range rapid.Permutation(signals).Draw(t, "order") {
+			one.Hear(s)
+			other.Hear(signals[i])
+		}
+		if a, b := one.Propose(0, time.Minute, outcome.Cues{}, 0), other.Propose(0, time.Minute, outcome.Cues{}, 0); a != b {
+			t.Fatalf("%+v against %+v", Unpack(a), Unpack(b))
+		}
+		if slices.ContainsFunc(signals, one.Hear) {
+			t.Fatal("a repeat is news, so stores would pass it round for ever")
+		}
+	})
+}
+
+func TestTheLargestCuesFitAnOutcome(t *testing.T) {
+	section, far := strings.Repeat("x", scte35.MaxSection), time.Duration(1<<62)
+	largest := Break{1<<32 - 1, 0xff, far, far, section, far, far, section, far}
+	if cues := Pack(slices.Repeat([]Break{largest}, 2*MaxBreaks)); len(cues.Coded()) > outcome.MaxCues || len(Unpack(cues)) != MaxBreaks {
+		t.Errorf("%d breaks take %d bytes", len(Unpack(cues)), len(cues.Coded()))
+	}
+}
+
+func FuzzUnpack(f *testing.F) {
+	f.Add(Pack([]Break{{Event: 1, Start: 5, Out: "out"}}).Coded())
+	f.Fuzz(func(t *testing.T, coded string) {
+		if all := Unpack(outcome.CuesOf(coded)); !slices.Equal(Unpack(Pack(all)), all) {
+			t.Errorf("%+v does not survive packing", all)
+		}
+	})
+}

@@ -1,0 +1,132 @@
+package cue
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/outcome"
+)
+
+const (
+	// MaxBreaks is how many breaks may touch one slot. They nest: a break may hold ads and opportunities.
+	MaxBreaks = 8
+	// Longest is when a break ends that nothing has ended sooner.
+	Longest = 4 * time.Hour
+)
+
+// Break is an ad break, as a slot's outcome has it. Every slot from the one that holds Opens to the one that holds
+// Closes repeats it, so a manifest needs no slot outside its window.
+type Break struct {
+	Event   uint32
+	Type    uint8 // as in scte35.Action
+	Start   time.Duration
+	Planned time.Duration // 0 if no duration was given
+	Out     string        // the section that started it
+	// Opens is where manifests mark its start. That is Start, unless that slot was decided before the signal came.
+	Opens time.Duration
+
+	// These are zero before the break's last slot, or the range of gaps that holds it.
+	End    time.Duration
+	In     string        // the section that ended it; empty if its time ran out
+	Closes time.Duration // is to End as Opens is to Start
+}
+
+// Closed reports whether the break's end is known.
+func (b Break) Closed() bool { return b.Closes != 0 }
+
+// Touches reports whether the slots in [from, to) have the break.
+func (b Break) Touches(from, to time.Duration) bool {
+	return b.Opens < to && (!b.Closed() || b.Closes >= from)
+}
+
+// ID names the break in manifests. Sources reuse event ids, so it is a hash of all that is said of the start:
+// whatever sites have heard, one ID cannot come to stand for two things.
+func (b Break) ID() uint32 {
+	const positive = 1<<31 - 1 // some players keep it in a signed integer
+	return uint32(xxh3.Hash(fmt.Appendf(nil, "%d %d %d %d %s", b.Event, b.Type, b.Start, b.Planned, b.Out))) & positive
+}
+
+// Is reports whether two slots' breaks are the same one.
+func (b Break) Is(other Break) bool {
+	return b.Event == other.Event && b.Type == other.Type && b.Start == other.Start && b.Planned == other.Planned && b.Out == other.Out
+}
+
+// end returns when the break ends, as far as is known.
+func (b Break) end() time.Duration {
+	return cmp.Or(b.End, b.Start+min(cmp.Or(b.Planned, Longest), Longest))
+}
+
+// endless reports whether only Longest would end the break.
+func (b Break) endless() bool { return b.Planned == 0 && b.End == 0 }
+
+func (b Break) open() Break {
+	b.End, b.In, b.Closes = 0, "", 0
+	return b
+}
+
+func codeBreaks(c *codec.Coder, all *[]Break) {
+	codec.Slice(c, all, MaxBreaks, func(c *codec.Coder, b *Break) {
+		defer c.EndFrame(c.BeginFrame())
+		codec.Uint(c, &b.Event)
+		codec.Uint(c, &b.Type)
+		codec.Int(c, &b.Start)
+		codec.Int(c, &b.Planned)
+		codec.Bytes(c, &b.Out)
+		codec.Int(c, &b.Opens)
+		codec.Int(c, &b.End)
+		codec.Bytes(c, &b.In)
+		codec.Int(c, &b.Closes)
+	})
+}
+
+// Pack returns the first MaxBreaks of some breaks in the form that is decided.
+func Pack(all []Break) outcome.Cues {
+	if len(all) == 0 {
+		return outcome.Cues{}
+	}
+	var c codec.Coder
+	all = all[:min(len(all), MaxBreaks)]
+	codeBreaks(&c, &all)
+	return outcome.CuesOf(string(c.Buf))
+}
+
+// Unpack is the inverse of Pack. Cues that cannot be read have no breaks, in every region alike.
+func Unpack(cues outcome.Cues) []Break {
+	if cues.IsZero() {
+		return nil
+	}
+	var all []Break
+	c := codec.Reader([]byte(cues.Coded()))
+	if codeBreaks(c, &all); c.Err() != nil {
+		return nil
+	}
+	return all
+}
+
+// Merge returns the breaks of two slots together, each with its end if either has that.
+func Merge(earlier, later outcome.Cues) outcome.Cues {
+	if later.IsZero() || earlier == later {
+		return earlier
+	}
+	return Pack(merged(Unpack(earlier), Unpack(later)))
+}
+
+func merged(all, more []Break) []Break {
+next:
+	for _, b := range more {
+		for i, known := range all {
+			if known.Is(b) {
+				if !known.Closed() {
+					all[i].End, all[i].In, all[i].Closes = b.End, b.In, b.Closes
+				}
+				continue next
+			}
+		}
+		all = append(all, b)
+	}
+	return all
+}

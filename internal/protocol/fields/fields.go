@@ -1,0 +1,111 @@
+// Package fields codes the values that messages and log records share. A Coder whose Version is 1
+// reads them as the first release wrote them; nothing writes that form.
+package fields
+
+import (
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+)
+
+// Range codes the slots [from, to), which must not be empty.
+func Range(c *codec.Coder, from, to *timeline.Slot) {
+	length := uint64(*to - *from)
+	codec.Int(c, from)
+	codec.Uint(c, &length)
+	if c.Reading() {
+		*to = *from + int64(length)
+		c.Check(*from < *to, "range of slots is empty")
+	}
+}
+
+// Digest codes a digest's algorithm and then its hash, or no digest in one byte.
+func Digest(c *codec.Coder, d *outcome.Digest) {
+	if codec.Array(c, d[:1]); d[0] != 0 {
+		codec.Array(c, d[1:])
+	}
+}
+
+// Value codes a segment's size, checksum, digest and init segment, or a gap in one byte.
+func Value(c *codec.Coder, v *outcome.Value) {
+	if c.Version == 1 {
+		versionOne(c, v, new(outcome.Marks))
+	} else if codec.Uint(c, &v.Size); !v.IsGap() {
+		codec.Array(c, v.Checksum[:])
+		Digest(c, &v.Digest)
+		Digest(c, &v.Init)
+	}
+}
+
+func decree(c *codec.Coder, v *outcome.Value, marks *outcome.Marks, cues *outcome.Cues) {
+	if c.Version == 1 {
+		versionOne(c, v, marks)
+		return
+	}
+	Value(c, v)
+	flags := *marks | cuesFollow.If(!cues.IsZero())
+	if codec.Uint(c, &flags); flags.Has(cuesFollow) {
+		codeCues(c, cues)
+	}
+	if c.Reading() {
+		*marks = flags &^ cuesFollow
+	}
+	c.Check(!v.IsGap() || !marks.Has(outcome.Paused), "a gap has the mark of a pause")
+}
+
+// cuesFollow is a bit among the coded marks, so that a slot with no ad break costs no byte. No Marks has it.
+const cuesFollow outcome.Marks = 1 << 12
+
+func codeCues(c *codec.Coder, cues *outcome.Cues) {
+	coded := cues.Coded()
+	if codec.Bytes(c, &coded); c.Reading() {
+		c.Check(len(coded) <= outcome.MaxCues, "a slot's cues are too long")
+		*cues = outcome.CuesOf(coded)
+	}
+}
+
+// versionOne reads a size, with the mark of a pause in the bit above it, and a checksum.
+func versionOne(c *codec.Coder, v *outcome.Value, marks *outcome.Marks) {
+	const paused = 1 << 32
+	var size uint64
+	var checksum outcome.Checksum
+	if codec.Uint(c, &size); size != 0 {
+		codec.Array(c, checksum[:])
+	}
+	c.Check(size != paused && size < 2*paused, "a size is too large, or a gap has the mark of a pause")
+	*v, *marks = outcome.VersionOne(checksum, uint32(size)), outcome.Paused.If(size&paused != 0)
+}
+
+// Choice codes a decided value and its holders.
+func Choice(c *codec.Coder, v *outcome.Choice) {
+	decree(c, &v.Value, &v.Marks, &v.Cues)
+	codec.Uint(c, &v.Holders)
+}
+
+// Bookmark codes a point in a channel's history. It is a frame, so that it can gain fields.
+func Bookmark(c *codec.Coder, b *outcome.Bookmark) {
+	if c.Version != 1 {
+		defer c.EndFrame(c.BeginFrame())
+	}
+	codec.Int(c, &b.Below)
+	codec.Int(c, &b.PeriodStart)
+	if c.Version != 1 {
+		codec.Uint(c, &b.Unfed)
+		codec.Uint(c, &b.Setup)
+	}
+}
+
+// Record codes a site's part in a slot.
+func Record(c *codec.Coder, r *paxos.Record) {
+	decree(c, &r.Offer.Value, &r.Offer.Marks, &r.Offer.Cues)
+	codec.Uint(c, &r.Stage)
+	codec.Uint(c, &r.Promised)
+	codec.Bool(c, &r.Voted)
+	if r.Voted {
+		codec.Uint(c, &r.VotedIn)
+		decree(c, &r.Vote.Value, &r.Vote.Marks, &r.Vote.Cues)
+	}
+	c.Check(r.Stage <= paxos.Abstains && r.VotedIn <= r.Promised && r.Promised.Leader() < outcome.Sites,
+		"record has an unknown stage or ballot")
+}

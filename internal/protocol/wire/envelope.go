@@ -1,0 +1,137 @@
+// Package wire is what stores and packagers say to each other.
+//
+// An envelope is a version byte, a Header and any number of messages, each about one channel.
+// The header and each message are frames. A node skips kinds and fields that it does not know, so
+// later releases can add both, and be installed one node at a time.
+// Envelopes may be lost, repeated or reordered: every message is a progress report that stays true.
+package wire
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/protocol/witness"
+)
+
+// Version is the first byte of every envelope.
+const Version = 2
+
+// Header is a heartbeat. A packager leaves Mine and Checked zero.
+type Header struct {
+	Mine    witness.Stamp // the sender's synced position
+	Yours   witness.Stamp // the last stamp that the sender believed of the receiver
+	Checked witness.Stamp // the receiver's last Yours, which the sender has found in its history
+
+	Sent time.Duration // a clock of the sender's that never goes back
+	Echo time.Duration // the receiver's last Sent, which shows that it is heard
+
+	Starting  bool // the sender may not vote yet
+	LostState bool // the sender has lost what it once witnessed, so its word vouches for nobody
+	Stalled   bool // the sender's disk is keeping it waiting
+	Behind    bool // the sender has lately had more to do than it could
+	// BacklogTime is how much longer the sender expects to be short of time. It is 0 after a mere hiccup.
+	BacklogTime time.Duration
+	Edition     uint64 // of a store's cluster file
+
+	Testimony Testimony
+	// GivenUp names the last recovery in which the sender went on without the receiver, or is 0.
+	GivenUp uint64
+
+	Fullness Fullness // of a store's disk
+}
+
+// Fullness says which copies a store's disk has room for. Each takes fewer than the one before.
+type Fullness uint8
+
+const (
+	// Roomy disks take every copy. A release that does not say is taken to have one.
+	Roomy Fullness = iota
+	// Pressed disks take at least the uploads and fetches of overdue slots that the archives wait for.
+	Pressed
+	// FetchesOnly disks take no upload.
+	FetchesOnly
+	// Shut disks take no copy.
+	Shut
+)
+
+func (h *Header) code(c *codec.Coder) {
+	defer c.EndFrame(c.BeginFrame())
+	h.Mine.Code(c)
+	h.Yours.Code(c)
+	h.Checked.Code(c)
+	codec.Int(c, &h.Sent)
+	codec.Int(c, &h.Echo)
+	codec.Bool(c, &h.Starting)
+	codec.Bool(c, &h.LostState)
+	if c.Later() {
+		codec.Bool(c, &h.Stalled)
+		codec.Bool(c, &h.Behind)
+		codec.Int(c, &h.BacklogTime)
+		codec.Uint(c, &h.Edition)
+	}
+	// The rest is mostly zero, and takes no room then.
+	if h.Testimony != (Testimony{}) || h.GivenUp != 0 || h.Fullness != Roomy || c.Reading() && c.More() {
+		h.Testimony.code(c)
+	}
+	if h.GivenUp != 0 || h.Fullness != Roomy || c.Reading() && c.More() {
+		codec.Uint(c, &h.GivenUp)
+	}
+	if h.Fullness != Roomy || c.Reading() && c.More() {
+		codec.Uint(c, &h.Fullness)
+	}
+}
+
+// Topic names the channel that a message is about, as its sender has it configured.
+type Topic struct{ ID, Fingerprint uint64 }
+
+// Item is a message and its topic.
+type Item struct {
+	Topic
+	Message
+}
+
+// Append adds a message to an envelope's body.
+func Append(body []byte, topic Topic, m Message) []byte {
+	c := codec.Coder{Buf: append(body, byte(m.kind()))}
+	frame := c.BeginFrame()
+	codec.Fixed(&c, &topic.ID)
+	codec.Fixed(&c, &topic.Fingerprint)
+	m.code(&c)
+	c.EndFrame(frame)
+	return c.Buf
+}
+
+// Seal returns a new envelope.
+func Seal(h Header, body []byte) []byte {
+	c := codec.Coder{Buf: append(make([]byte, 0, 80+len(body)), Version)}
+	h.code(&c)
+	return append(c.Buf, body...)
+}
+
+// Open reads a whole envelope, or none of it.
+func Open(envelope []byte) (Header, []Item, error) {
+	c := codec.Reader(envelope)
+	var version uint8
+	if codec.Uint(c, &version); version != Version {
+		return Header{}, nil, fmt.Errorf("envelope has version %d; this build speaks %d", version, Version)
+	}
+	var h Header
+	var items []Item
+	for h.code(c); c.More(); {
+		var k kind
+		codec.Uint(c, &k)
+		frame := c.BeginFrame()
+		if item := (Item{Message: k.blank()}); item.Message != nil {
+			codec.Fixed(c, &item.ID)
+			codec.Fixed(c, &item.Fingerprint)
+			item.code(c)
+			items = append(items, item)
+		}
+		c.EndFrame(frame)
+	}
+	if err := c.Err(); err != nil {
+		return Header{}, nil, fmt.Errorf("malformed envelope: %w", err)
+	}
+	return h, items, nil
+}

@@ -1,0 +1,276 @@
+package wire
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/fields"
+	"lockstep/internal/protocol/paxos"
+)
+
+// Message is a pointer to one of the types in blanks.
+type Message interface {
+	kind() kind
+	code(*codec.Coder)
+}
+
+type kind uint8
+
+// blanks is indexed by kind. The numbers are a released format: add to the end only.
+var blanks = [...]func() Message{
+	1:  func() Message { return new(Part) },
+	2:  func() Message { return new(Outcome) },
+	3:  func() Message { return new(Init) },
+	4:  func() Message { return new(LowWatermark) },
+	5:  func() Message { return new(Join) },
+	6:  func() Message { return new(Proposal) },
+	7:  func() Message { return new(VoterSets) },
+	8:  func() Message { return new(Row) },
+	9:  func() Message { return new(Want) },
+	10: func() Message { return new(Archived) },
+	11: func() Message { return new(Question) },
+	12: func() Message { return new(Answer) },
+	13: func() Message { return new(WantInit) },
+	14: func() Message { return new(End) },
+	15: func() Message { return new(Lack) },
+	16: func() Message { return new(Founding) },
+	17: func() Message { return new(Claimed) },
+	20: func() Message { return new(Leaving) },
+	21: func() Message { return new(Staying) },
+	30: func() Message { return new(Ejection) },
+	31: func() Message { return new(Incomplete) },
+	32: func() Message { return new(Input) },
+	33: func() Message { return new(Signals) },
+	34: func() Message { return new(Subtitled) },
+	35: func() Message { return new(PendingSlots) },
+	36: func() Message { return new(Unfed) },
+	40: func() Message { return new(Vouch) },
+	41: func() Message { return new(Subscribe) },
+	42: func() Message { return new(Waypoint) },
+}
+
+func (k kind) blank() Message {
+	if int(k) >= len(blanks) || blanks[k] == nil {
+		return nil
+	}
+	return blanks[k]()
+}
+
+// Part is a store's record for each slot of [From, To). A store that knows the outcome answers with it.
+type Part struct {
+	Track    uint8
+	From, To timeline.Slot
+	Record   paxos.Record
+	Lent     outcome.Value // a copy that the store holds and may not offer; it binds nothing
+	VoterSet uint64        // the number of the one on which the sender takes these slots to be
+
+	OffersOwn, LendsOwn bool // those bytes came from the site's own encoder
+	Distrusts           bool // the sender's cluster file rules out the receiver's pictures
+	Plan                Plan // on a channel's lead track
+	Lost                bool // the bytes of its offer are gone, and it no longer waits for them
+}
+
+// Plan is the slate's mark that a store's cluster file gives some slots, and the number of that file.
+type Plan struct {
+	Edition uint64
+	Marks   outcome.Marks
+}
+
+func (*Part) kind() kind { return 1 }
+func (m *Part) code(c *codec.Coder) {
+	codec.Uint(c, &m.Track)
+	fields.Range(c, &m.From, &m.To)
+	fields.Record(c, &m.Record)
+	fields.Value(c, &m.Lent)
+	codec.Uint(c, &m.VoterSet)
+	codec.Bool(c, &m.OffersOwn)
+	codec.Bool(c, &m.LendsOwn)
+	codec.Bool(c, &m.Distrusts)
+	codec.Uint(c, &m.Plan.Edition)
+	codec.Uint(c, &m.Plan.Marks)
+	codec.Bool(c, &m.Lost)
+	c.Check(m.To == m.From+1 || !m.Record.Offered() && m.Record.Vote.IsGap() && m.Lent.IsGap(), "one segment is named for many slots")
+}
+
+// Outcome tells a store what was decided for each slot of [From, To).
+type Outcome struct {
+	Track    uint8
+	From, To timeline.Slot
+	Choice   outcome.Choice
+}
+
+func (*Outcome) kind() kind { return 2 }
+func (m *Outcome) code(c *codec.Coder) {
+	codec.Uint(c, &m.Track)
+	fields.Range(c, &m.From, &m.To)
+	fields.Choice(c, &m.Choice)
+	c.Check(m.To == m.From+1 || m.Choice.IsGap(), "one segment is named for many slots")
+}
+
+// Init carries an init segment, and the digest by which outcomes name it.
+type Init struct {
+	Track  uint8
+	Digest outcome.Digest
+	Bytes  []byte
+	Own    bool // it is what the sender's encoder sends now
+}
+
+func (*Init) kind() kind { return 3 }
+func (m *Init) code(c *codec.Coder) {
+	codec.Uint(c, &m.Track)
+	fields.Digest(c, &m.Digest)
+	codec.Bytes(c, &m.Bytes)
+	codec.Bool(c, &m.Own)
+	c.Check(len(m.Bytes) > 0, "init segment is empty")
+}
+
+// WantInit asks for an Init.
+type WantInit struct {
+	Track  uint8
+	Digest outcome.Digest
+}
+
+func (*WantInit) kind() kind { return 13 }
+func (m *WantInit) code(c *codec.Coder) {
+	codec.Uint(c, &m.Track)
+	fields.Digest(c, &m.Digest)
+}
+
+// Low watermark says that every slot below the mark is decided, and left to the archives.
+type LowWatermark struct{ outcome.Bookmark }
+
+func (*LowWatermark) kind() kind            { return 4 }
+func (m *LowWatermark) code(c *codec.Coder) { fields.Bookmark(c, &m.Bookmark) }
+
+// Waypoint is a recent mark, no later than the live window. It spares a packager that has just come the rows before it.
+type Waypoint struct{ outcome.Bookmark }
+
+func (*Waypoint) kind() kind            { return 42 }
+func (m *Waypoint) code(c *codec.Coder) { fields.Bookmark(c, &m.Bookmark) }
+
+// Row announces slots that are decided on every track.
+type Row struct{ outcome.Row }
+
+func (*Row) kind() kind { return 8 }
+func (m *Row) code(c *codec.Coder) {
+	fields.Range(c, &m.From, &m.To)
+	codec.Slice(c, &m.Tracks, config.MaxTracks, func(c *codec.Coder, choice *outcome.Choice) {
+		fields.Choice(c, choice)
+		c.Check(m.To == m.From+1 || choice.IsGap(), "one segment is named for many slots")
+	})
+}
+
+// Want asks a node for its low watermark, and for rows from the start of [From, To) or else its newest.
+type Want struct {
+	From, To timeline.Slot
+	Newest   bool
+}
+
+func (*Want) kind() kind { return 9 }
+func (m *Want) code(c *codec.Coder) {
+	if codec.Bool(c, &m.Newest); !m.Newest {
+		fields.Range(c, &m.From, &m.To)
+	}
+}
+
+// Lasting is a retention that stores count as long as any: a region that was away has that long to copy what it missed.
+const Lasting = 24 * time.Hour
+
+// Archived says which archive the sender's region has, and that it holds every slot below the mark.
+// What the region has said of any other archive is void, on every channel.
+// From a store it has no id, and says that the reports which that store has itself allow those slots to expire.
+type Archived struct {
+	outcome.Bookmark
+	Archive uint64 // its id; 0 if the region has none that it can vouch for on this channel
+
+	AlsoFrom, AlsoTo timeline.Slot // later slots that it holds whole, while it has holes before them
+
+	// Keeps is the retention under which all this was found: slots that are older may be gone. Zero is for ever.
+	Keeps time.Duration
+	Holds uint64 // the channel's HoldsID at the time: what those keep is there, however old
+}
+
+func (*Archived) kind() kind { return 10 }
+func (m *Archived) code(c *codec.Coder) {
+	fields.Bookmark(c, &m.Bookmark)
+	codec.Fixed(c, &m.Archive)
+	codec.Int(c, &m.AlsoFrom)
+	codec.Int(c, &m.AlsoTo)
+	if c.Later() {
+		codec.Int(c, &m.Keeps)
+	}
+	if c.Later() {
+		codec.Fixed(c, &m.Holds)
+	}
+}
+
+// ReportEvery is how often an owner repeats its Archived or its Claimed.
+const ReportEvery = 5 * time.Second
+
+// Claimed takes the place of Archived from an owner that has no report to make on the channel. What its region has
+// reported of any other archive does not count, unless another packager there goes on reporting it.
+type Claimed struct {
+	Archive uint64 // the id of the one that the sender finds; 0 if it finds none that it can vouch for
+}
+
+func (*Claimed) kind() kind            { return 17 }
+func (m *Claimed) code(c *codec.Coder) { codec.Fixed(c, &m.Archive) }
+
+// Question asks how far a store has voted. Its Answer repeats it.
+type Question struct {
+	Boot  uint64        // random for each start of the packager
+	Asked time.Duration // the packager's monotonic clock
+	Next  timeline.Slot // the first slot above its edge
+	Lease bool
+	Relay outcome.SiteSet // sites that the packager needs and cannot reach: ask them for it
+	For   string          // the packager, when a store asks for it
+}
+
+func (*Question) kind() kind { return 11 }
+func (m *Question) code(c *codec.Coder) {
+	codec.Fixed(c, &m.Boot)
+	codec.Int(c, &m.Asked)
+	codec.Int(c, &m.Next)
+	codec.Bool(c, &m.Lease)
+	codec.Uint(c, &m.Relay)
+	codec.Bytes(c, &m.For)
+}
+
+// Answer says that Store has cast no vote at or above Clear, track by track. Its leases add that it
+// will cast none at or above Slot+i for Leases[i].
+type Answer struct {
+	Question
+	Store  string
+	Clear  []timeline.Slot
+	Slot   timeline.Slot
+	Leases [2]time.Duration
+	// The store sits on the voter set of this number, which has the slots [From, Until). If Until is
+	// config.Forever, it has voted for no successor.
+	VoterSet    uint64
+	From, Until timeline.Slot
+	// Holes has a bit for each track on which it has voted neither on Next nor on any slot that is a
+	// whole number of windows above it, less Shift. Every newer window has one of those slots.
+	Holes uint32
+	Shift timeline.Slot
+	// End is where the store may be ending the channel. Of that slot and later ones it says nothing.
+	End timeline.Slot
+}
+
+func (*Answer) kind() kind { return 12 }
+func (m *Answer) code(c *codec.Coder) {
+	m.Question.code(c)
+	codec.Bytes(c, &m.Store)
+	codec.Slice(c, &m.Clear, config.MaxTracks, codec.Int)
+	codec.Int(c, &m.Slot)
+	codec.Int(c, &m.Leases[0])
+	codec.Int(c, &m.Leases[1])
+	codec.Int(c, &m.Until)
+	codec.Uint(c, &m.Holes)
+	codec.Int(c, &m.End)
+	codec.Int(c, &m.Shift)
+	codec.Uint(c, &m.VoterSet)
+	codec.Int(c, &m.From)
+}

@@ -1,0 +1,76 @@
+package wire
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/cue"
+)
+
+// ProgressReportsPath is where an encoder posts its progress reports to a store.
+const ProgressReportsPath = "/statements"
+
+// Limits of one post.
+const (
+	MaxProgressReportsSize = 16 << 20
+	MaxPending             = 256 // ranges of one track
+	maxProgressReports     = 1 << 16
+	maxPendingSlotsTracks  = 64
+)
+
+// Progress report is what a site's encoder tells the store of one channel, several times a second, so that
+// the store need not guess it from uploads. Each replaces the one before.
+type ProgressReport struct {
+	Channel, Fingerprint uint64
+	Timed                bool          // the encoder has had input, and so knows Now
+	Now                  time.Duration // the source's time, since the channel's epoch
+	// Pending lists, for each track and in order, the slots that the encoder is still making, or has
+	// complete and no store has taken. It is a set and not a mark, since uploads overtake each other.
+	Pending [][]Pending
+	// Incomplete lists the slots that have frames missing so far. They may still be pending.
+	Incomplete []Incomplete
+	// Signals is the SCTE-35 that the encoder has heard, until it is past.
+	Signals []cue.Signal
+}
+
+// Pending is the slots [From, To).
+type Pending struct{ From, To timeline.Slot }
+
+// AppendProgressReports appends the body of a post.
+func AppendProgressReports(dst []byte, all []ProgressReport) []byte {
+	c := codec.Coder{Buf: dst}
+	codec.Slice(&c, &all, maxProgressReports, codeProgressReport)
+	return c.Buf
+}
+
+// ParseProgressReports reads the body of a post.
+func ParseProgressReports(body []byte) (all []ProgressReport, err error) {
+	c := codec.Reader(body)
+	codec.Slice(c, &all, maxProgressReports, codeProgressReport)
+	return all, c.Err()
+}
+
+func codeProgressReport(c *codec.Coder, s *ProgressReport) {
+	frame := c.BeginFrame()
+	codec.Fixed(c, &s.Channel)
+	codec.Fixed(c, &s.Fingerprint)
+	codec.Bool(c, &s.Timed)
+	codec.Int(c, &s.Now)
+	codePending(c, &s.Pending)
+	codec.Slice(c, &s.Incomplete, 2*maxPendingSlotsTracks, func(c *codec.Coder, m *Incomplete) { m.code(c) })
+	if c.More() && c.Reading() || len(s.Signals) > 0 {
+		cue.CodeSignals(c, &s.Signals)
+	}
+	c.EndFrame(frame)
+}
+
+func codePending(c *codec.Coder, tracks *[][]Pending) {
+	codec.Slice(c, tracks, maxPendingSlotsTracks, func(c *codec.Coder, track *[]Pending) {
+		codec.Slice(c, track, MaxPending, func(c *codec.Coder, o *Pending) {
+			codec.Int(c, &o.From)
+			codec.Int(c, &o.To)
+			c.Check(0 <= o.From && o.From < o.To, "a range of owed slots")
+		})
+	})
+}

@@ -1,0 +1,27 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+)
+
+func FuzzProgressReports(f *testing.F) {
+	want := []ProgressReport{{Channel: 1, Fingerprint: 2, Timed: true, Now: time.Hour, Pending: [][]Pending{{{3, 5}, {7, 8}}, {{7, 8}}}, Incomplete: []Incomplete{{1, 7}}}}
+	body := AppendProgressReports(nil, want)
+	if got, err := ParseProgressReports(body); err != nil || !reflect.DeepEqual(got, want) {
+		f.Fatalf("got %+v, %v", got, err)
+	}
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		all, err := ParseProgressReports(body)
+		if err != nil {
+			return
+		}
+		body = AppendProgressReports(nil, all)
+		if again, err := ParseProgressReports(body); err != nil || !bytes.Equal(AppendProgressReports(nil, again), body) {
+			t.Errorf("%+v came back as %+v, %v", all, again, err)
+		}
+	})
+}

@@ -1,0 +1,35 @@
+package wire
+
+import "lockstep/internal/base/codec"
+
+// Reply is what a store answers to a Progress report that shows a backlog, so that the encoder sends only
+// what is of use. An encoder may ignore it. The lists are by track, like Statement.Owed.
+type Reply struct {
+	Channel uint64
+	Done    [][]Pending // decided, and the store would not keep a copy
+	Later   [][]Pending // another site is sending them. They stay pending, and are due with the first answer that leaves them out
+	Urgent  [][]Pending // no other site has them, so they go with the live ones
+}
+
+// AppendReplies appends the body of the answer to a post of progress reports.
+func AppendReplies(dst []byte, all []Reply) []byte {
+	c := codec.Coder{Buf: dst}
+	codec.Slice(&c, &all, maxProgressReports, codeReply)
+	return c.Buf
+}
+
+// ParseReplies reads the body of that answer.
+func ParseReplies(body []byte) (all []Reply, err error) {
+	c := codec.Reader(body)
+	codec.Slice(c, &all, maxProgressReports, codeReply)
+	return all, c.Err()
+}
+
+func codeReply(c *codec.Coder, r *Reply) {
+	frame := c.BeginFrame()
+	codec.Fixed(c, &r.Channel)
+	codePending(c, &r.Done)
+	codePending(c, &r.Later)
+	codePending(c, &r.Urgent)
+	c.EndFrame(frame)
+}

@@ -1,0 +1,24 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+)
+
+func FuzzReplies(f *testing.F) {
+	want := []Reply{{Channel: 1, Done: [][]Pending{{{3, 5}}}, Later: [][]Pending{{{5, 6}, {8, 9}}}, Urgent: [][]Pending{{{7, 8}}}}}
+	body := AppendReplies(nil, want)
+	if got, err := ParseReplies(body); err != nil || !reflect.DeepEqual(got, want) {
+		f.Fatalf("got %+v, %v", got, err)
+	}
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if all, err := ParseReplies(body); err == nil {
+			body = AppendReplies(nil, all)
+			if again, err := ParseReplies(body); err != nil || !bytes.Equal(AppendReplies(nil, again), body) {
+				t.Errorf("%+v came back as %+v, %v", all, again, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,170 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"flag"
+	"math"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/witness"
+)
+
+var (
+	media  = outcome.Value{Digest: outcome.Digest{2, 20: 0xdf}, Checksum: outcome.Checksum{0xc5}, Size: 300, Init: outcome.Digest{2, 0x11}}
+	ballot = paxos.NewBallot(3, 2)
+	topic  = Topic{ID: 0x11, Fingerprint: 0x22}
+	header = Header{
+		Mine:    witness.Stamp{Incarnation: 1, Boot: 2, Position: 3},
+		Yours:   witness.Stamp{Incarnation: 4, Boot: 5, Position: 6},
+		Checked: witness.Stamp{Incarnation: 7, Boot: 8, Position: 9},
+		Sent:    time.Second, Echo: time.Millisecond, Starting: true,
+	}
+	question = Question{Boot: 5, Asked: time.Second, Next: 7, Lease: true, For: "north"}
+)
+
+// goldenPath has an envelope for each of samples, in hex. A release may add fields after those, but
+// one that changes them cannot talk to the release before it.
+const goldenPath = "testdata/v2.hex"
+
+var update = flag.Bool("update", false, "write this build's messages to testdata")
+
+var samples = []Message{
+	&Part{Track: 1, From: 7, To: 8, Record: paxos.Record{Offer: outcome.Decree{Value: media}, Stage: paxos.NoCopy, Promised: ballot, Voted: true, VotedIn: ballot, Vote: outcome.Decree{Value: media}}},
+	&Outcome{Track: 1, From: 0, To: 1, Choice: outcome.Choice{Value: media, Holders: 5}},
+	&Init{Track: 2, Digest: media.Init, Bytes: []byte("moov")},
+	&LowWatermark{outcome.Bookmark{Below: 900, PeriodStart: 30}},
+	&Founding{Founders: voterset.Founders{1, 0, 3}, Site: 1, Heir: 2},
+	&Lack{Site: 2, Track: 1, From: 7, To: 9, Disowned: true},
+	&Join{VoterSet: 2, Token: math.MaxUint64},
+	&Proposal{VoterSet: 2, Record: voterset.Record{Promised: 7, Seal: 5, Clear: 6, VotedIn: 4, Vote: voterset.Set{Number: 3, From: 6}}, Wish: voterset.Wish{End: 9}},
+	&VoterSets{Chain: voterset.Chain{{From: -1, Members: [outcome.Sites]voterset.Member{{Store: 1}, {Store: 2, Token: 8}, {Store: 3}}}}},
+	&Row{outcome.Row{From: 7, To: 8, Tracks: []outcome.Choice{{Value: media, Holders: 3}, {}}}},
+	&Want{From: 7, To: 70},
+	&Archived{outcome.Bookmark{Below: 900, PeriodStart: 30}, 77, 950, 990, time.Hour, 5},
+	&Claimed{Archive: 77},
+	&Leaving{Track: 1, Slot: 7, Nonce: 9, Take: true},
+	&Staying{Leaving: Leaving{Track: 1, Slot: 7, Nonce: 9}, Keeps: true},
+	&question,
+	&WantInit{Track: 2, Digest: media.Init},
+	&Answer{Question: question, Store: "ashford", Clear: []int64{7, 8}, Slot: 8, Leases: [2]time.Duration{1, 2}, Until: 99, Holes: 2, VoterSet: 2, From: 5, End: 98},
+	&End{Slot: 98, Stage: EndDecided},
+	&Subscribe{},
+	&Ejection{Sites: 5, Punctual: true},
+	&Incomplete{Track: 2, Slot: 7},
+	&Subtitled{Track: 2, Slot: 7},
+	&Input{Now: time.Hour, Differ: 6, SlowestInput: SlowestInput{Version: 3, Site: 4, From: 9}},
+	&Vouch{Boot: 3, Asked: 4, Edge: 7, End: 98, Lease: 5},
+	&Part{From: 7, To: 8, Lent: media, LendsOwn: true, Distrusts: true, Plan: Plan{Edition: 3, Marks: outcome.SlateTurned}},
+	&Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5, Lasts: 6}}},
+	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.SlateTurned, Cues: outcome.CuesOf("breaks")}},
+	&Waypoint{outcome.Bookmark{Below: 900, PeriodStart: 30}},
+	&PendingSlots{Tracks: []Pending{{}, {From: 7, To: 9}}},
+	&Unfed{Track: 1, Below: 7, Format: 2},
+}
+
+func TestMessagesKeepTheirBytes(t *testing.T) {
+	for k, blank := range blanks {
+		if blank != nil && !slices.ContainsFunc(samples, func(m Message) bool { return m.kind() == kind(k) }) {
+			t.Errorf("kind %d has no sample", k)
+		}
+	}
+	var text []byte
+	for _, m := range samples {
+		envelope := Seal(header, Append(nil, topic, m))
+		text = append(hex.AppendEncode(text, envelope), '\n')
+		h, items, err := Open(envelope)
+		if want := []Item{{topic, m}}; err != nil || h != header || !reflect.DeepEqual(items, want) {
+			t.Errorf("%T is read as %+v, %+v, %v", m, h, items, err)
+		}
+	}
+	if *update {
+		if err := os.WriteFile(goldenPath, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want, err := os.ReadFile(goldenPath); err != nil || !bytes.Equal(text, want) {
+		t.Errorf("messages are written as\n%s(%v)", text, err)
+	}
+}
+
+func TestAHeaderCarriesFullnessWithOrWithoutTheFieldsBeforeIt(t *testing.T) {
+	for _, givenUp := range []uint64{0, 7} {
+		want := header
+		want.GivenUp, want.Fullness = givenUp, FetchesOnly
+		if got, _, err := Open(Seal(want, nil)); err != nil || got != want {
+			t.Errorf("%+v is read as %+v, %v", want, got, err)
+		}
+	}
+}
+
+// later is a message as a later release might write it: of any kind, and with one more field.
+type later struct {
+	Message
+	as kind
+}
+
+func (m later) kind() kind { return m.as }
+func (m later) code(c *codec.Coder) {
+	m.Message.code(c)
+	extra := strings.Repeat("x", 300)
+	codec.Bytes(c, &extra)
+}
+
+func TestKindsAndFieldsOfALaterReleaseAreSkipped(t *testing.T) {
+	var body []byte
+	var want []Item
+	for _, m := range samples {
+		body = Append(Append(body, topic, later{m, 99}), topic, later{m, m.kind()})
+		want = append(want, Item{topic, m})
+	}
+	if _, items, err := Open(Seal(header, body)); err != nil || !reflect.DeepEqual(items, want) {
+		t.Errorf("read %+v, %v", items, err)
+	}
+}
+
+func TestABadEnvelopeIsRefusedWhole(t *testing.T) {
+	good := Append(nil, topic, &Join{Token: 7})
+	with := func(m Message) []byte { return Seal(header, Append(good, topic, m)) }
+	for cause, envelope := range map[string][]byte{
+		"version 1":      {1},
+		"ends inside":    append(Seal(header, good), 7, 9),
+		"is empty":       with(&Outcome{From: 7, To: 7}),
+		"for many slots": with(&Outcome{From: 7, To: 9, Choice: outcome.Choice{Value: media}}),
+		"a gap has the":  with(&Outcome{From: 7, To: 8, Choice: outcome.Choice{Marks: outcome.Paused}}),
+		"unknown stage":  with(&Part{From: 7, To: 8, Record: paxos.Record{Promised: 7}}),
+	} {
+		if _, items, err := Open(envelope); err == nil || items != nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("want an error with %q; got %v and %d messages", cause, err, len(items))
+		}
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	for _, m := range samples {
+		f.Add(Seal(header, Append(nil, topic, m)))
+	}
+	f.Fuzz(func(t *testing.T, envelope []byte) {
+		h, items, err := Open(envelope)
+		if err != nil {
+			return
+		}
+		var body []byte
+		for _, item := range items {
+			body = Append(body, item.Topic, item.Message)
+		}
+		if again, same, err := Open(Seal(h, body)); err != nil || again != h || !reflect.DeepEqual(same, items) {
+			t.Fatalf("%+v %+v was read back as %+v %+v, %v", h, items, again, same, err)
+		}
+	})
+}

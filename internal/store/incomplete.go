@@ -1,0 +1,70 @@
+package store
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+)
+
+// A copy is incomplete from the moment that its input drops out, which is usually long before the slot ends. Its site
+// says so at once, so that another site's copy is already crossing by then. It is only a forecast: if the
+// frames come after all, the copy is as good as any.
+
+// spoils has one past each site's newest incomplete slots, by slot number modulo their count.
+type incompletes [outcome.Sites][4]timeline.Slot
+
+func (s *incompletes) has(site outcome.Site, n timeline.Slot) bool { return s[site][n&3] == n+1 }
+
+// noteIncomplete reports whether it is news, of a slot whose route can still gain by it.
+func (t *track) noteIncomplete(site outcome.Site, n timeline.Slot) bool {
+	ch := t.ch
+	if n < max(ch.slot()-1, 0) || n > ch.slot()+1 || t.incompletes.has(site, n) || !t.awaits(n) {
+		return false
+	}
+	t.incompletes[site][n&3] = n + 1
+	ch.reconsider()
+	return true
+}
+
+// Spoil says that an upload has skipped frames. Short follows when it is over.
+func (s *Store) MarkIncomplete(ref Ref, now timeline.Instant) {
+	s.advance(now)
+	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
+		t.markIncomplete(ref.Slot)
+	}
+}
+
+// spoil takes this site's own copy for incomplete. A store that is behind does not: it has no time for a second stream.
+func (t *track) markIncomplete(n timeline.Slot) {
+	if ch := t.ch; !ch.s.overloaded() && t.noteIncomplete(ch.s.site, n) {
+		for _, p := range ch.membershipAt(n).peers {
+			ch.tell(p, &wire.Incomplete{Track: t.index, Slot: n})
+		}
+	}
+}
+
+// spoil takes a progress source's word.
+func (ch *channel) markIncomplete(all []wire.Incomplete) {
+	for _, m := range all {
+		if t := ch.track(m.Track); t != nil {
+			t.markIncomplete(m.Slot)
+		}
+	}
+}
+
+// sites is the channel's, but that a site whose copy of the slot is incomplete ejects itself as a sender.
+func (t *track) sites(n timeline.Slot) policy.Sites {
+	ch := t.ch
+	sites := ch.sites(n)
+	for site := range outcome.Site(outcome.Sites) {
+		if t.incompletes.has(site, n) {
+			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)
+		}
+	}
+	// One slot loads no link, so the slowest-input site need not take its share.
+	if t.incompletes.has(sites.Order[0], n) {
+		sites.Order = ch.order(n, 2)
+	}
+	return sites
+}

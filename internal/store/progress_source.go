@@ -1,0 +1,200 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+)
+
+// StateEvery is the longest that a progress source may leave between two progress reports on a channel.
+const StateEvery = policy.StateEvery
+
+// StalledProgressSource is how long a store waits for a progress source that has fallen silent with its connection open.
+const StalledProgressSource = policy.StalledProgressSource
+
+// FirstProgressReport is how long after its uploads an encoder's progress reports may come back.
+const FirstProgressReport = policy.FirstProgressReport
+
+// Progress report is what a site's progress source says of one channel. The progress source is the encoder, or the ingest
+// adapter on its behalf. Each progress report replaces the last.
+type ProgressReport struct {
+	// Now is the source's time since the channel's epoch, as the progress report is made. The store believes
+	// it, forwards or back. It is 0 while the progress source has seen no frame.
+	Now time.Duration
+	// Pending has, for each track, the slots of which the progress source has, or still expects, a complete copy
+	// that the store has not acknowledged. The store does not say "no copy" of those.
+	Pending [][]Slots
+	// Incomplete has the tracks' slots that frames are missing from so far, and that will probably be short.
+	Incomplete []wire.Incomplete
+	// Signals has the SCTE-35 that the progress source has heard lately.
+	Signals []cue.Signal
+	// From names the encoder, if it keeps a connection whose end the host reports with Dismiss.
+	From string
+}
+
+// Slots is the range [From, To).
+type Slots struct{ From, To timeline.Slot }
+
+// progress source is what a store has been told of one channel.
+//
+// Invariant: a site says "no copy" of a slot only on its progress source's word, once the progress source is gone, or
+// when it is passed over. The passing of the deadline is never enough.
+type progressSource struct {
+	ProgressReport
+	heard     bool
+	heardAt   time.Duration // running time; after a start, when a progress source has had time to connect
+	begunAt   time.Duration // the same, of its last upload of pictures or sound
+	refusedAt time.Duration // when the store last could not keep a copy
+	firstAt   time.Duration // running time of its first progress report
+	madeAt    time.Duration // monotonic; of its last progress report that cannot have waited through a pause
+	reliefFor time.Duration // running time for which some other site's encoder has been on time
+	reliefAt  time.Duration // when that was last looked at
+}
+
+// State takes a progress source's progress report. The store keeps st.Owed, so the caller must not change it.
+func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Instant) {
+	s.advance(now)
+	t, err := s.trackOf(cfg, 0)
+	if err != nil {
+		return
+	}
+	ch := t.ch
+	if s.noteLine(st.From, ch); !ch.progressSource.heard {
+		ch.progressSource.firstAt = s.running()
+	}
+	if ch.peerClockOffsets.followed && st.Now != 0 {
+		st.Now = ch.now() // with no input, the progress source only counts on from a time that the peers have corrected
+	}
+	// One that is read at the end of a pause may be as old as the pause, and no other need follow.
+	resumedAt := s.stopwatch.resumedAt
+	stale := resumedAt > 0 && s.ranSince(resumedAt) < StateEvery && st.Now < ch.now()
+	if !stale {
+		ch.progressSource.madeAt = s.now.Mono
+	}
+	if ch.progressSource.ProgressReport, ch.progressSource.heard, ch.progressSource.heardAt = st, true, s.running(); st.Now != 0 && !stale {
+		ch.noteStated(st.Now)
+		ch.clock.Anchor(s.now, st.Now)
+		ch.expectAgain()
+		ch.markIncomplete(st.Incomplete)
+	}
+	ch.hearSignals(st.Signals)
+}
+
+// Dismiss says that an encoder no longer stands behind its progress reports: it has closed its last connection,
+// or a post that replaces them all follows.
+func (s *Store) Dismiss(encoder string) {
+	s.dropLine(encoder)
+	for _, ch := range s.channelList {
+		if ch.progressSource.From == encoder {
+			ch.progressSource.From = ""
+		}
+	}
+}
+
+// owes reports whether the last progress report has any of a track's slots [from, to).
+func (f *progressSource) owes(track uint8, from, to timeline.Slot) bool {
+	return int(track) < len(f.Pending) && slices.ContainsFunc(f.Pending[track], func(pending Slots) bool { return pending.From < to && from < pending.To })
+}
+
+// spokeAfter reports whether the last progress report was made after that time of the source. One from a progress source
+// that has seen no frame is timed by the store's clock: frames may have come since.
+func (ch *channel) spokeAfter(t time.Duration) bool {
+	f := &ch.progressSource
+	if !f.heard || ch.unheardEncoder() != "" {
+		return false
+	}
+	return cmp.Or(f.Now, ch.now()-ch.s.since(f.madeAt)) >= t
+}
+
+// spokeOf reports whether the last progress report covers a range. It speaks only of slots that were well over
+// when it was made, however long ago that was.
+func (ch *channel) spokeOf(sp *openSpan) bool {
+	return ch.spokeAfter(ch.cfg.Segment.Times(sp.To + ch.cfg.Slots(1)))
+}
+
+func (s *Store) newProgressSource() progressSource {
+	return progressSource{heardAt: s.running() + policy.RejoinSpread, begunAt: never, refusedAt: never, madeAt: never}
+}
+
+func (ch *channel) progressSourceSilent(old bool) bool {
+	return ch.s.ranSince(ch.progressSource.heardAt) >= policy.Patience(ch.segment, old)
+}
+
+// progressSourceGone reports whether nothing more can be expected of the progress source. One that is silent with its
+// connection open has not died. It is short of processors, and still has all that it had. Nor has one that
+// has yet to reach a store which has just started.
+func (ch *channel) progressSourceGone(old bool) bool {
+	if !ch.progressSource.heard && ch.s.running() < policy.Comeback {
+		return false
+	}
+	if ch.progressSource.From != "" {
+		return ch.s.ranSince(ch.progressSource.heardAt) >= policy.StalledProgressSource
+	}
+	return ch.progressSourceSilent(old)
+}
+
+// refusing reports whether the store could not keep the channel's last copies.
+func (ch *channel) refusing() bool {
+	return ch.s.since(ch.progressSource.refusedAt) < policy.Deadline(ch.segment)
+}
+
+// shortFrom is how late a slot must be for a short copy to count. A copy may be ruled out long before
+// its slot ends, but no gap is published early.
+func (ch *channel) shortFrom() time.Duration { return -ch.cfg.Duration() / 4 }
+
+// passedOver reports whether time wins over a silent progress source, which may only be slow. That needs a site whose encoder is
+// on time and lacks the slot, and a gap that would still keep promise 5. Otherwise every encoder may be short of processors.
+// A store that is just back does not speak for its progress source: if two others are healthy, they do without its word.
+func (t *track) passedOver(sp *openSpan) bool {
+	ch, r := t.ch, &sp.Val
+	if !ch.progressSourceSilent(false) || ch.s.justBack() || ch.late(sp.From) >= outcome.PauseSlots*ch.segment || ch.allOverloaded(sp.From) {
+		return false
+	}
+	for _, site := range r.Others() {
+		if ch.onTime(site, sp.From) && r.hasNoCopy(site) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasNoCopy reports whether a site has said so.
+func (r *openRange) hasNoCopy(site outcome.Site) bool {
+	stage := r.Records[site].Stage
+	return stage == paxos.NoCopy || stage == paxos.GivenUp
+}
+
+// supply says where this site's own copies of an open range stand.
+func (t *track) supply(sp *openSpan) policy.Supply {
+	ch, last := t.ch, sp.To-1
+	late, gone := ch.late(last), ch.progressSourceGone(last < ch.liveFrom()) && !t.mayBeKept(sp)
+	ruledOut := sp.Val.own == ownShort || sp.From == last && t.distrusted(&sp.Val, last)
+	pending := !gone && ch.progressSource.owes(t.index, sp.From, sp.To)
+	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.cfg.Segment.Times(last)+ch.cfg.Duration()/2)) && !t.mayRecover(sp.From) {
+		return policy.Missing
+	}
+	pending = pending || t.isText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
+	switch elsewhere := t.sentElsewhere(sp); {
+	case t.mayRecover(sp.From), elsewhere && !t.holdsUpLive(sp):
+		return policy.Withheld
+	case elsewhere:
+		return policy.Missing
+	case ruledOut && late >= ch.shortFrom(), late >= ch.deadline() && t.passedOver(sp):
+		return policy.Missing
+	case pending && (ch.refusing() || ch.progressSourceSilent(last < ch.liveFrom())):
+		return policy.Withheld
+	case pending || t.uploading(sp.From, sp.To):
+		return policy.Arriving
+	case late >= ch.deadline() && (ch.spokeOf(sp) || gone):
+		return policy.Missing
+	}
+	return policy.Expected
+}

@@ -1,0 +1,227 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+)
+
+// A store that wants a membership asks for it, and any two members of the last voter set can give it. So a living
+// old owner and one peer move a channel while a site is down, and both peers replace a store that is dead
+// or has lost state. Until they have, the voter set goes on as it is, however late the move.
+//
+// Package voter set has the rules that make this safe. This file says only when to use them.
+
+// joiner is a store that is asking for its site's membership.
+type joiner struct {
+	voterset.Member
+	heardAt time.Duration
+}
+
+// dueSlot returns the slot whose stores, by the cluster file, should be on the last voter set by now.
+func (ch *channel) dueSlot() timeline.Slot {
+	return min(max(ch.slotAt(ch.now()+policy.MoveLead), ch.voterSets.Last().From), ch.cfg.End-1)
+}
+
+// awaitsMembership reports whether the store is not on the last voter set, though that names it, or the cluster
+// file does for slot n, and there may be something left to vote on.
+func (ch *channel) awaitsMembership(n timeline.Slot) bool {
+	last := ch.voterSets.Last()
+	called := ch.namedOn(last) || ch.tenures[ch.s.site].At(min(n, ch.cfg.End-1)).Store == ch.s.name
+	return called && !last.IsEnd() && !ch.sitsOn(last) && !ch.isOver()
+}
+
+// pursueReconfiguration repeats what this store has to say of the next voter set.
+func (ch *channel) pursueReconfiguration() {
+	s, last, mine := ch.s, ch.voterSets.Last(), &ch.reconfiguration
+	if !s.started() {
+		return
+	}
+	ch.noteRefusal()
+	// A founder that one peer does not count keeps its membership, since the other may. The next voter set settles it.
+	if ch.awaitsMembership(ch.dueSlot()) || ch.disputed && last.Number == 0 {
+		for _, p := range ch.concerned() {
+			ch.tell(p, &wire.Join{VoterSet: last.Number, Token: ch.token})
+		}
+	}
+	if ch.sitsOn(last) {
+		peers, reachable := ch.peersOn(last), func(p *peer) bool { return ch.wayTo(p) != nil }
+		if mine.Sealed() && s.ranSince(ch.promisedAt) >= ch.ballotTime() && slices.ContainsFunc(peers[:], reachable) {
+			ch.prepare(mine.Seal)
+		}
+		ch.tellProposal()
+		ch.invite()
+	}
+}
+
+// invite sends the chain to each store that the cluster file names and the last voter set does not. It may
+// believe that it has the membership: by founding the channel on another file, or by `recover`.
+func (ch *channel) invite() {
+	last, due := ch.voterSets.Last(), ch.dueSlot()
+	for site, tenures := range ch.tenures {
+		if p := ch.s.peers[tenures.At(due).Store]; ch.s.live(p) && p.id != last.Members[site].Store {
+			ch.remindOfVoterSets(p)
+		}
+	}
+}
+
+// ballotTime is how long a ballot has before this store starts another. It grows, for slow links and disks.
+func (ch *channel) ballotTime() time.Duration {
+	return time.Duration(min(ch.reconfiguration.Promised.Round(), 8)+1) * (policy.Repeat + time.Duration(ch.s.site)*policy.Chores)
+}
+
+func (ch *channel) prepare(from timeline.Slot) {
+	ch.reconfiguration.Prepare(ch.s.site, from, ch.ownReach())
+	ch.promisedAt = ch.s.running()
+	ch.save()
+}
+
+func (ch *channel) ownReach() voterset.Reach {
+	return voterset.Reach{Voted: ch.votedBelow(), Bound: ch.reach(func(r *openRange) bool { return r.Mine().Binding() })}
+}
+
+func (ch *channel) wish() (w voterset.Wish) {
+	w.End, w.Turn, w.TurnDue = ch.dueEnd(), ch.nextTurn(), ch.turnDue()
+	// A late store leaves the slots under way to the old one, and has time to wait out its leases.
+	ahead := min(max(ch.slot()+1, ch.slotAt(ch.now()+policy.MaxLease+policy.Repeat)), ch.cfg.End)
+	for site, j := range ch.joiners {
+		tenure := ch.tenures[site].At(ch.dueSlot())
+		w.Sites[site] = voterset.SiteWish{Store: config.NameID(tenure.Store), From: max(tenure.From, ahead)}
+		if ch.asks(j) {
+			w.Sites[site].Joiner = j.Member
+		}
+	}
+	return w
+}
+
+func (ch *channel) asks(j joiner) bool {
+	return j.Store != 0 && ch.s.since(j.heardAt) < policy.EchoWithin
+}
+
+func (ch *channel) tellProposal() {
+	if !ch.reconfiguration.Sealed() && ch.joiners == [len(ch.joiners)]joiner{} && ch.dueEnd() == 0 && !ch.turnDue() {
+		return
+	}
+	last := ch.voterSets.Last()
+	wish := ch.wish()
+	for _, p := range ch.peersOn(last) {
+		if way := ch.wayTo(p); way != nil && (ch.reconfiguration.Sealed() || wish.Urges()) {
+			m := &wire.Proposal{VoterSet: last.Number, Record: ch.reconfiguration, Wish: wish}
+			if way != p {
+				m.For = p.id
+			}
+			ch.tell(way, m)
+		}
+	}
+}
+
+// wayTo returns the store through which a member can be reached: itself, or one that asks for the third membership.
+func (ch *channel) wayTo(member *peer) *peer {
+	if member == nil || ch.s.live(member) {
+		return member
+	}
+	if j := ch.joiners[0+1+2-ch.s.site-member.site]; ch.asks(j) {
+		return ch.s.storeByID(j.Store)
+	}
+	return nil
+}
+
+func (ch *channel) hearJoin(p *peer, m *wire.Join) {
+	last := ch.voterSets.Last()
+	if m.VoterSet != last.Number {
+		ch.remindOfVoterSets(p)
+		return
+	}
+	ch.noteStandoff()
+	j, asker := &ch.joiners[p.site], voterset.Member{Store: p.id, Token: m.Token}
+	// The store that the file names comes before one that is only returning.
+	planned := ch.tenures[p.site].At(ch.dueSlot()).Store == p.name
+	returns := p.id == last.Members[p.site].Store && (!ch.asks(*j) || j.Store == p.id)
+	if !planned && !returns {
+		return
+	}
+	news := j.Member != asker
+	if *j = (joiner{asker, ch.s.now.Mono}); news && ch.s.started() && ch.sitsOn(last) {
+		ch.tellProposal()
+	}
+}
+
+func (ch *channel) hearProposal(sender *peer, m *wire.Proposal) {
+	last, mine, p := ch.voterSets.Last(), &ch.reconfiguration, sender
+	if m.For != 0 && m.VoterSet >= last.Number {
+		ch.tell(ch.s.storeByID(m.For), &wire.Proposal{VoterSet: m.VoterSet, Record: m.Record, Wish: m.Wish, Author: sender.id})
+		return
+	}
+	if m.Author != 0 {
+		p = ch.s.storeByID(m.Author)
+	}
+	if p == nil || m.VoterSet != last.Number || last.Members[p.site].Store != p.id {
+		ch.remindOfVoterSets(sender)
+		return
+	}
+	if !ch.s.started() || !ch.sitsOn(last) {
+		return
+	}
+	if m.Wish.End != 0 {
+		ch.hearDueEnd(p, m.Wish.End)
+	}
+	outdated := ch.hearTurn(m.Wish.Turn)
+	before, wish := *mine, ch.wish()
+	if outdated && sender == p {
+		ch.tell(p, &wire.Proposal{VoterSet: last.Number, Record: *mine, Wish: wish})
+	}
+	wished, changes := last.Agree(&wish, &m.Wish)
+	if mine.Follow(m.Record, ch.ownReach()); mine.Promised != before.Promised {
+		ch.promisedAt = ch.s.running()
+	} else if changes && !mine.Sealed() {
+		ch.prepare(wished.From)
+	}
+	if next, ok := ch.choose(m.Record, wished, changes); ok && (!next.IsEnd() || ch.mayEndAt(next.From)) {
+		mine.Cast(next)
+	}
+	if mine.Decided(m.Record) {
+		ch.learnVoterSets(mine.Vote)
+	} else if *mine != before {
+		ch.save()
+		ch.tellProposal()
+	}
+}
+
+// choose returns what to vote for beside a peer. A voter set that has sealed for a change which two members no
+// longer agree on is succeeded by one like it, but not at once: the other peer's promise may be on its way.
+func (ch *channel) choose(peer voterset.Record, wished voterset.Set, changes bool) (voterset.Set, bool) {
+	mine := &ch.reconfiguration
+	next, free, ok := mine.Choice(ch.s.site, peer)
+	if !ok || !free {
+		return next, ok
+	}
+	if changes && wished.Members == ch.voterSets.Last().Members {
+		return mine.FitTurn(wished, peer), true
+	}
+	if next, fits := mine.Fit(wished, peer); changes && fits {
+		return next, true
+	}
+	same := ch.voterSets.Last()
+	same.Number++
+	next, _ = mine.Fit(same, peer)
+	return next, mine.Promised.Round() > 1
+}
+
+// noteReturn ends the store's time as one that lost state, once it has a membership again or needs none.
+func (s *Store) noteReturn() {
+	if !s.lostState || !s.started() {
+		return
+	}
+	seated := func(ch *channel) bool { return ch.active() && ch.sitsOn(ch.voterSets.Last()) }
+	waits := func(ch *channel) bool { return ch.active() && ch.awaitsMembership(ch.dueSlot()) }
+	if slices.ContainsFunc(s.channelList, seated) || !slices.ContainsFunc(s.channelList, waits) {
+		s.lostState = false
+		s.saveSelf()
+		s.log.Info("both other sites have admitted this store")
+	}
+}

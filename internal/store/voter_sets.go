@@ -1,0 +1,126 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/voterset"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+)
+
+// Stores tell each other the voter sets that are decided. Every message that depends on a voter set has its
+// number, and one with another number is answered with the chain, so whichever store is behind catches up.
+
+// reminder is the last time that the chain was sent, and to whom.
+type reminder struct {
+	to *peer
+	at time.Duration
+}
+
+// remindOfVoterSets sends a peer the chain, once for a burst of its messages.
+func (ch *channel) remindOfVoterSets(p *peer) {
+	if ch.reminded.to != p || ch.s.since(ch.reminded.at) >= policy.Repeat {
+		ch.reminded = reminder{p, ch.s.now.Mono}
+		ch.tell(p, &wire.VoterSets{LowWatermark: ch.lowWatermark, Chain: ch.voterSets})
+	}
+}
+
+// storeByID returns the store of another site with that id, or nil.
+func (s *Store) storeByID(id uint64) *peer {
+	if i := slices.IndexFunc(s.peerList, func(p *peer) bool { return p.isStore && p.id == id }); i >= 0 {
+		return s.peerList[i]
+	}
+	return nil
+}
+
+// concerned returns the stores in reach that the voter sets or the cluster file name for the channel.
+func (ch *channel) concerned() (peers []*peer) {
+	for _, p := range ch.s.peerList {
+		if !p.isStore || !ch.s.live(p) {
+			continue
+		}
+		planned := slices.ContainsFunc(ch.tenures[p.site], func(t config.Tenure) bool { return t.Store == p.name })
+		if planned || ch.inLine(p) || slices.ContainsFunc(ch.voterSets, func(b voterset.Set) bool { return b.Members[p.site].Store == p.id }) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+func (ch *channel) hearVoterSets(p *peer, m *wire.VoterSets) {
+	last, theirs := ch.voterSets.Last(), m.Chain[0]
+	if theirs.Number == 0 && ch.namedOn(ch.voterSets[0]) && !ch.namedOn(theirs) {
+		ch.disputed = true
+	}
+	if m.Chain.Last().Number < last.Number {
+		ch.remindOfVoterSets(p)
+	} else if news := m.Chain.After(last); len(news) > 0 && !last.IsEnd() {
+		ch.raiseLowWatermark(m.LowWatermark)
+		ch.learnVoterSets(news...)
+	}
+}
+
+// learnVoterSets takes decided voter sets that are newer than all in the chain, and passes them on.
+func (ch *channel) learnVoterSets(news ...voterset.Set) {
+	for _, b := range news {
+		ch.addVoterSet(b)
+	}
+	ch.drawMemberships()
+	if last := ch.voterSets.Last(); last.IsEnd() {
+		ch.learnEnd(last.From)
+	}
+	ch.aim()
+	ch.save()
+	ch.tellVoterSets()
+}
+
+func (ch *channel) tellVoterSets() {
+	for _, p := range ch.concerned() {
+		ch.tell(p, &wire.VoterSets{LowWatermark: ch.lowWatermark, Chain: ch.voterSets})
+	}
+}
+
+func (ch *channel) addVoterSet(b voterset.Set) {
+	last := ch.voterSets.Last()
+	// The leases of a site bind the store that takes its membership, which does not know them.
+	if stays := ch.sitsOn(last) && b.Number == last.Number+1; ch.sitsOn(b) && !stays {
+		ch.ending.voteFrom = ch.s.now.Mono + policy.MaxLease
+		ch.leases = append(ch.leases, lease{b.From, ch.ending.voteFrom})
+	}
+	ch.voterSets = append(ch.voterSets, b)
+	ch.reconfiguration, ch.joiners, ch.ending.joining = voterset.Record{}, [outcome.Sites]joiner{}, 0
+	ch.ladder.heard = voterset.LadderTurn{}
+	ch.unhear(b.From, config.Forever, 1<<outcome.Sites-1) // what peers said there, they said on another voter set
+}
+
+// unhear drops what some sites' peers have said of the slots [from, to), and tells them of those again.
+func (ch *channel) unhear(from, to timeline.Slot, sites outcome.SiteSet) {
+	for _, t := range ch.tracks {
+		t.open.Split(from)
+		for i := t.open.Search(from); i < len(t.open) && t.open[i].From < to; i++ {
+			r := &t.open[i].Val
+			for _, site := range r.Others() {
+				if sites.Has(site) {
+					r.Records[site] = paxos.Record{}
+				}
+			}
+			r.toldAt = untold
+		}
+	}
+}
+
+// renounce gives up every membership that the store holds on the channel, for good.
+func (ch *channel) renounce() {
+	ch.s.nonce++
+	ch.token = ch.s.nonce + uint64(ch.s.history.Now.Incarnation)<<32 | 1<<63
+	ch.seized, ch.reconfiguration, ch.ending.joining = ch.token, voterset.Record{}, 0
+	ch.founding.disown(ch.s)
+	if ch.admissions != nil {
+		ch.admissions.grants = nil
+	}
+}

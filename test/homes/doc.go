@@ -1,3 +1,0 @@
-// Package homes tests a region of several packagers, with real processes: what crosses the wide area,
-// and what viewers see when a channel's homes fail.
-package homes
