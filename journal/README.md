@@ -132,3 +132,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [review](review.md) | A model read the code against the specifications that it relies on, and found wrong answers that the tests shared. | |
 | [baseline](baseline.md) | The first build that did the whole job: a median lag of 295 ms at 400 small channels. | |
 | [first-release-figures](first-release-figures.md) | What the first release measured against the baseline, at 4,000 channels and in ingest, with matching encoders. | |
+| [layout-and-words](layout-and-words.md) | No two folders import each other, and coined words gave way to the ordinary ones. The entry has the table, for reading older entries. | |
