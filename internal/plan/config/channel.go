@@ -35,6 +35,8 @@ type Channel struct {
 	Tracks     []Track        // those that it opens with, and then those that Changes add
 	Changes    []Change       // in order
 
+	FormatChanges []FormatChange // in order; see FormatAt
+
 	Feed *Feed // nil unless its encoders read MPEG-TS; it is then External too
 
 	Group string // the group that it starts in
@@ -59,6 +61,7 @@ type Track struct {
 	Bitrate       int64  // bits a second, as it starts; see Channel.BitrateAt
 	Width, Height int    // video only
 	Codec         string // text only: WebVTT or IMSC
+	Format        Format // as it starts; see Channel.FormatAt
 	// From and Until are where a Change starts and ends it, or else 0; see Channel.Span.
 	From, Until timeline.Slot
 	Description

@@ -50,9 +50,6 @@ func readDescription(field func(string) value, t *Track) (d Description) {
 	if d.Captions = readCaptions(field("captions")); d.Captions != "" && t.Kind != Video {
 		field("captions").failf("are inside the pictures, so only a video track has them")
 	}
-	if field("codec").present() && t.Kind != Text {
-		field("codec").failf("is only for a text track; init segments tell the others'")
-	}
 	if peak := field("peak_bitrate"); peak.present() {
 		if d.PeakBitrate = peak.bitrate(); d.PeakBitrate < t.Bitrate {
 			peak.failf("must be at least the bitrate")

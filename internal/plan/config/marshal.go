@@ -113,7 +113,7 @@ func marshalChannels(c *Cluster) (ladders mapping, channels []mapping) {
 func (ch *Channel) ladderAt(n timeline.Slot) (ladder []Track) {
 	for i, t := range ch.Tracks {
 		if ch.Carries(i, n) {
-			t.Bitrate, t.From, t.Until = ch.BitrateAt(i, n), 0, 0
+			t.Bitrate, t.Format, t.From, t.Until = ch.BitrateAt(i, n), ch.FormatAt(i, n), 0, 0
 			ladder = append(ladder, t)
 		}
 	}
@@ -128,6 +128,7 @@ func marshalTracks(tracks []Track) (lines []mapping) {
 		lines = append(lines, line().set("name", t.Name).set("kind", t.Kind).set("rate", t.Grid.Rate).set("phase", t.Grid.Phase).
 			set("timescale", t.Grid.Timescale).set("bitrate", t.Bitrate).set("width", t.Width).set("height", t.Height).
 			set("language", t.Language).set("role", t.Role).set("codec", t.Codec).set("captions", t.Captions).set("peak_bitrate", t.PeakBitrate))
+		marshalFormat(lines[len(lines)-1], t.Format)
 	}
 	return lines
 }

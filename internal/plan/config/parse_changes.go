@@ -42,7 +42,9 @@ func changeLadder(ch *Channel, where value, from timeline.Slot, ladder []Track) 
 		case ch.Tracks[i].Until != 0:
 			where.failf("track %s has ended, and cannot start again; give it a new name", t.Name)
 		case !ch.Tracks[i].sameForm(t):
-			where.failf("track %s can change only its bitrate; for another rate or size, give it a new name", t.Name)
+			where.failf("track %s can change only its bitrate and format; for another rate or size, give it a new name", t.Name)
+		case ch.FormatAt(i, from) != t.Format:
+			ch.FormatChanges = append(ch.FormatChanges, FormatChange{from, i, t.Format})
 		}
 		bitrates[i] = t.Bitrate
 	}
@@ -59,6 +61,6 @@ func changeLadder(ch *Channel, where value, from timeline.Slot, ladder []Track) 
 
 // sameForm reports whether two tracks are alike in all that a track keeps for life.
 func (t Track) sameForm(o Track) bool {
-	t.Bitrate, t.From, t.Until = o.Bitrate, o.From, o.Until
+	t.Bitrate, t.Format, t.From, t.Until = o.Bitrate, o.Format, o.From, o.Until
 	return t == o
 }

@@ -41,7 +41,8 @@ func readLadders(v value) map[string][]rung {
 }
 
 func readTrack(v value) Track {
-	field := v.fields("name", "kind", "rate", "phase", "timescale", "bitrate", "width", "height", "language", "role", "peak_bitrate", "codec", "captions")
+	field := v.fields("name", "kind", "rate", "phase", "timescale", "bitrate", "width", "height", "language", "role", "peak_bitrate", "codec", "captions",
+		"colour", "aspect", "layout", "delay")
 	t := Track{Name: field("name").name(), Bitrate: defaultTextBitrate}
 	t.Kind = scalar(field("kind").required(), "", "video, audio or text", func(s string) (Kind, bool) {
 		return Kind(s), Kind(s) == Video || Kind(s) == Audio || Kind(s) == Text
@@ -50,6 +51,7 @@ func readTrack(v value) Track {
 		t.Bitrate = field("bitrate").bitrate()
 	}
 	t.Description = readDescription(field, &t)
+	t.Format = readFormat(field, t.Kind)
 	t.Grid.Phase = field("phase").ratio(zero)
 	var timescale int64
 	switch t.Kind {
@@ -142,7 +144,9 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 		if !ch.External && c.Source == nil {
 			entry.failf("%s has nothing to feed it: add `external: true`, or a source", ch.Name)
 		}
-		c.Channels = append(c.Channels, readParts(ch, field("part")))
+		ch = readParts(ch, field("part"))
+		checkFormats(ch, field("ladder"))
+		c.Channels = append(c.Channels, ch)
 	}
 }
 

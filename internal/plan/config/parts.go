@@ -96,6 +96,10 @@ func (ch *Channel) regridded(length timeline.Ratio, renumber func(timeline.Slot)
 	for i, change := range c.Changes {
 		c.Changes[i].From = renumber(change.From)
 	}
+	c.FormatChanges = slices.Clone(ch.FormatChanges)
+	for i, change := range c.FormatChanges {
+		c.FormatChanges[i].From = renumber(change.From)
+	}
 	for i, d := range c.Distrust {
 		c.Distrust[i].From, c.Distrust[i].To = renumber(d.From), renumber(d.To)
 	}
