@@ -1,13 +1,14 @@
 package store
 
 import (
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
-// While a move is late the old store is an outgoing voter, but the site's encoder may be sending to the new one, or keeping
-// its copies for it. Only the new store can then say whether the site has a copy. It lends one that it has. If it
+// While a move is late the old store is an outgoing voter, but the site's encoder may have sent to the new one: an outside
+// encoder at any time, and Lockstep's while the old one was silent. Only the new store can then say whether the site has a copy. It lends one that it has. If it
 // has none, a peer tells the old store so, since the stores of a site have no link.
 
 // sentElsewhere reports whether this store is an outgoing voter on a range, and has still to hear of the site's copies.
@@ -15,9 +16,20 @@ import (
 func (t *track) sentElsewhere(sp *openSpan) bool {
 	ch, s := t.ch, t.ch.s
 	tenure := ch.tenures[s.site].At(sp.From)
-	keepsSendingHere := t.delivered > tenure.From && t.delivered >= sp.To-1
-	fedHere := tenure.Store == s.name || keepsSendingHere || sp.Val.own != ownAbsent
+	fedHere := tenure.Store == s.name || t.sentOnlyHere(sp, tenure.From) || sp.Val.own != ownAbsent
 	return !fedHere && !sp.Val.lackedElsewhere && ch.late(sp.To-1) < s.cluster.WaitForSite
+}
+
+// sentOnlyHere reports whether the site's encoder has sent a range to no other store, though the plan moved the channel
+// at that slot. Lockstep's encoders say so. Of another, the only sign is that its uploads still come here.
+func (t *track) sentOnlyHere(sp *openSpan, plannedMove timeline.Slot) bool {
+	ch := t.ch
+	from := ch.progressSource.OnlyHereFrom
+	if from == 0 {
+		return t.delivered > plannedMove && t.delivered >= sp.To-1
+	}
+	settled := ch.spokeOf(sp) && !ch.progressSource.owes(t.index, sp.From, sp.To)
+	return sp.From >= from && (settled || !ch.progressSourceSilent(false))
 }
 
 // holdsUpLive reports whether time wins over the late store: a range is live and overdue, and the next slot that is

@@ -36,6 +36,8 @@ type ProgressReport struct {
 	Incomplete []wire.Incomplete
 	// Signals has the SCTE-35 that the progress source has heard lately.
 	Signals []cue.Signal
+	// OnlyHereFrom is the slot from which the encoder has sent nothing to another store, or 0 if it does not say.
+	OnlyHereFrom timeline.Slot
 	// From names the encoder, if it keeps a connection whose end the host reports with Dismiss.
 	From string
 }

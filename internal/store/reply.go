@@ -10,7 +10,7 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-// Reply answers the progress report that State has just taken, if it shows a backlog.
+// Reply answers the progress report that State has just taken. It states the site's voters, and sorts any backlog.
 //
 // When encoders differ only one copy of a slot is of use, and taking in the other two is half of a store's
 // work. So a store that is short of time puts them off, and then has them dropped: catching up costs less than living.
@@ -22,6 +22,7 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 		return reply, false
 	}
 	ch := t.ch
+	reply = wire.Reply{Channel: ch.id, Voters: ch.statedVoters()}
 	var sends sending
 	var resume resumption
 	lateBelow := ch.slotAt(ch.now() - ch.segment)
@@ -29,14 +30,14 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 		if len(pending) == 0 || pending[0].From >= lateBelow {
 			continue
 		}
-		if !some {
+		if reply.Done == nil {
 			sends, resume = ch.sending(), ch.resumption()
 			lists := func() [][]wire.Pending { return make([][]wire.Pending, len(ch.tracks)) }
-			reply, some = wire.Reply{Channel: ch.id, Done: lists(), Later: lists(), Urgent: lists()}, true
+			reply.Done, reply.Later, reply.Urgent = lists(), lists(), lists()
 		}
 		reply.Done[i], reply.Later[i], reply.Urgent[i] = ch.tracks[i].sortPending(pending, &sends, resume)
 	}
-	return reply, some
+	return reply, true
 }
 
 // sortPending returns which of a backlog's slots are of no use, which of none just now, and which are at risk.

@@ -27,7 +27,7 @@ func TestAReplyNamesWhatIsDecidedAndWhatOnlyThisSiteHas(t *testing.T) {
 	if !slices.Equal(reply.Done[0], []wire.Pending{{From: 100, To: 101}}) || !slices.Equal(reply.Urgent[0], []wire.Pending{{From: 101, To: 102}}) || len(reply.Later[0]) > 0 {
 		t.Errorf("the reply is %+v; want slot 100 done with and 101 urgent", reply)
 	}
-	if reply, some := r.hosts[1].Reply(r.ch); some {
+	if reply, _ := r.hosts[1].Reply(r.ch); reply.Done != nil || reply.Later != nil || reply.Urgent != nil {
 		t.Errorf("an encoder with no backlog is told %+v", reply)
 	}
 }

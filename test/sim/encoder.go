@@ -112,16 +112,18 @@ func (e *encoderNode) state(to string, all []wire.ProgressReport) {
 		s.spend(time.Duration(len(all)) * messageCost / 6) // a real channel has six tracks
 		s.core.Dismiss(e.name)
 		var replies []wire.Reply
+		backlogs := 0
 		for _, st := range all {
 			if cfg := s.loaded.Channel(s.channel(st.Channel).Name); cfg != nil && st.Fingerprint == s.fingerprint(cfg) {
 				s.intake(cfg).progressSource.Yield(cfg, s.instant())
 				s.core.State(cfg, store.Stated(e.name, st), s.instant())
 				if reply, some := s.core.Reply(cfg); some {
 					replies = append(replies, reply)
+					backlogs += min(len(reply.Done), 1)
 				}
 			}
 		}
-		s.spend(time.Duration(len(replies)) * messageCost / 6)
+		s.spend(time.Duration(backlogs) * messageCost / 6)
 		if e.incarnation == asker {
 			e.later(ms/4, func() { e.core.Replied(to, replies) })
 		}

@@ -27,7 +27,7 @@ var moveScenes = []scene{
 		w.troubledRound(faultNamed("move to another group"), 0)
 		w.round(w.drawTroubles())
 	}},
-	// The old stores go on voting, but the encoders send to the new ones, and keep what those have not taken.
+	// The old stores go on voting, and the encoders go on sending to them.
 	{"a whole group comes late", []setting{dutiful}, func(w *world) {
 		w.during(w.segment(), nothing)
 		defer w.demandMedia()()

@@ -30,14 +30,13 @@ func (c *Uploader) Report(now time.Duration) {
 		for i, t := range ch.tracks {
 			s.Pending[i] = t.pending()
 		}
-		for _, r := range ch.tracks[0].routes {
-			told := progressReports[r.store]
-			if toldAlready := len(told) > 0 && told[len(told)-1].Channel == s.Channel; !toldAlready && !r.over() {
-				progressReports[r.store] = append(told, s)
-			}
+		for _, to := range ch.reportsTo() {
+			s.OnlyHereFrom = ch.onlyTo(to)
+			progressReports[to] = append(progressReports[to], s)
 		}
 	}
 	for _, s := range c.stores {
+		s.untilSilent = max(s.untilSilent-1, 0)
 		if len(progressReports[s]) > 0 {
 			s.stateUntil = now + farewell
 		}
@@ -53,8 +52,12 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 	for _, reply := range all {
 		byID[reply.Channel] = reply
 	}
+	from := c.storeNamed(store)
+	from.untilSilent = silentAfter
 	for _, ch := range c.channels {
 		reply := byID[ch.topic.ID]
+		ch.hearVoters(from, reply.Voters)
+		ch.followVoters()
 		for i, t := range ch.tracks {
 			for _, r := range t.routes {
 				if r.store.name == store {

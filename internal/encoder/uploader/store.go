@@ -36,6 +36,8 @@ type store struct {
 	probeAt    time.Duration
 	stateUntil time.Duration
 	chains     chains
+	// untilSilent is how many more progress reports it may leave unanswered. It is 0 until it has answered one.
+	untilSilent int
 
 	backlogBytes int // roughly, in the uploads that are not live
 	// pace is how many of those a class may have under way, beyond one. It doubles with each round,

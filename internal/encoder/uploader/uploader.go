@@ -61,6 +61,7 @@ type Channel struct {
 	cfg      *config.Channel
 	topic    wire.Topic
 	tracks   []*Track
+	voters   voters
 
 	sourceNow time.Duration
 	timed     bool
@@ -72,7 +73,7 @@ type Channel struct {
 
 // Open adds a channel. Call Route next.
 func (c *Uploader) Open(cfg *config.Channel) *Channel {
-	ch := &Channel{uploader: c, cfg: cfg, topic: wire.Topic{ID: cfg.ID(), Fingerprint: cfg.Fingerprint()}}
+	ch := &Channel{uploader: c, cfg: cfg, voters: newVoters(), topic: wire.Topic{ID: cfg.ID(), Fingerprint: cfg.Fingerprint()}}
 	c.channels = append(c.channels, ch)
 	return ch
 }
@@ -86,9 +87,8 @@ func (ch *Channel) Route(cfg *config.Channel, tenures config.Tenures) {
 		t.close()
 	}
 	ch.cfg, ch.tracks = cfg, ch.tracks[:len(cfg.Tracks)]
-	for _, t := range ch.tracks {
-		t.reroute(tenures)
-	}
+	ch.voters.planned = tenures
+	ch.reroute()
 }
 
 // Track returns the track at that position in the ladder.

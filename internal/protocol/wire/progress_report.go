@@ -32,6 +32,8 @@ type ProgressReport struct {
 	Incomplete []Incomplete
 	// Signals is the SCTE-35 that the encoder has heard, until it is past.
 	Signals []cue.Signal
+	// OnlyHereFrom is the slot from which the encoder has sent nothing to another store of the site. It is 0 if that is not stated.
+	OnlyHereFrom timeline.Slot
 }
 
 // Pending is the slots [From, To).
@@ -59,8 +61,11 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	codec.Int(c, &s.Now)
 	codePending(c, &s.Pending)
 	codec.Slice(c, &s.Incomplete, 2*maxPendingSlotsTracks, func(c *codec.Coder, m *Incomplete) { m.code(c) })
-	if c.More() && c.Reading() || len(s.Signals) > 0 {
+	if c.Later() {
 		cue.CodeSignals(c, &s.Signals)
+	}
+	if c.Later() {
+		codec.Int(c, &s.OnlyHereFrom)
 	}
 	c.EndFrame(frame)
 }

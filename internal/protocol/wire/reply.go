@@ -2,13 +2,14 @@ package wire
 
 import "lockstep/internal/base/codec"
 
-// Reply is what a store answers to a Progress report that shows a backlog, so that the encoder sends only
-// what is of use. An encoder may ignore it. The lists are by track, like Statement.Owed.
+// Reply is what a store answers to a progress report, so that the encoder sends only what is of use, and to the store
+// that votes. An encoder may ignore it. The lists are by track, like ProgressReport.Pending, and empty unless that shows a backlog.
 type Reply struct {
 	Channel uint64
 	Done    [][]Pending // decided, and the store would not keep a copy
 	Later   [][]Pending // another site is sending them. They stay pending, and are due with the first answer that leaves them out
 	Urgent  [][]Pending // no other site has them, so they go with the live ones
+	Voters  Voters
 }
 
 // AppendReplies appends the body of the answer to a post of progress reports.
@@ -31,5 +32,8 @@ func codeReply(c *codec.Coder, r *Reply) {
 	codePending(c, &r.Done)
 	codePending(c, &r.Later)
 	codePending(c, &r.Urgent)
+	if c.Later() {
+		r.Voters.code(c)
+	}
 	c.EndFrame(frame)
 }

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
+
+	"lockstep/internal/plan/config"
 )
 
 func FuzzReplies(f *testing.F) {
 	want := []Reply{{Channel: 1, Done: [][]Pending{{{3, 5}}}, Later: [][]Pending{{{5, 6}, {8, 9}}}, Urgent: [][]Pending{{{7, 8}}}}}
+	want[0].Voters = Voters{3, config.Tenures{{From: config.Always, To: 7, Store: "a"}, {From: 7, To: config.Forever, Store: "b"}}}
 	body := AppendReplies(nil, want)
 	if got, err := ParseReplies(body); err != nil || !reflect.DeepEqual(got, want) {
 		f.Fatalf("got %+v, %v", got, err)
