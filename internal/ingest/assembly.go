@@ -32,8 +32,8 @@ func usualSize(ref store.Ref) int64 {
 // CopyLimit returns the most bytes that a slot's copy may have.
 func CopyLimit(ref store.Ref) int64 { return min(max(oversize*usualSize(ref), MinCopyLimit), MaxCopy) }
 
-// assembly writes one copy of a slot in the channel's own form, as its samples arrive. Each run becomes
-// one chunk, whose header goes out before its samples have come.
+// assembly writes one copy of a slot in the channel's own form, as its samples arrive. Each chunk has
+// a header of its own, which goes out before its samples have come.
 //
 // Any request may carry it on, even from the middle of a sample. Invariant: a request adds bytes only
 // after all that it repeats have proved to be the same, and must repeat some if the slot has shown two encoders (rivals.go).
@@ -74,7 +74,7 @@ func (a *assembly) goesBeyond(other *assembly) bool {
 	return a.filled > other.filled && slices.Equal(a.frames[:other.filled], other.frames[:other.filled])
 }
 
-// fit is how a run stands to an assembly.
+// fit is how a chunk stands to an assembly.
 type fit uint8
 
 const (
@@ -83,7 +83,7 @@ const (
 	behind            // it is out of order
 )
 
-// find returns the index that a run's first frame has in the copy. inOrder is whether the same request
+// find returns the index that a chunk's first frame has in the copy. inOrder is whether the same request
 // brought the frame before it.
 func (a *assembly) find(f frame, inOrder bool) (int, fit) {
 	count := len(a.frames)
@@ -122,7 +122,7 @@ func (a *assembly) name(frames []frame, events []byte, s *scratch) error {
 	if int64(len(a.frames)+len(frames)) > a.wanted {
 		return refuse(ErrMisaligned, "slot %d has more than its %d frames at rate %s", a.ref.Slot, a.wanted, g.Rate)
 	}
-	chunk := cmaf.Chunk{Sequence: uint32(k + 1), DecodeTime: g.DecodeTime(k), SampleDuration: g.FrameTicks, FirstIsSync: frames[0].sync, RestAreSync: isSound}
+	header := cmaf.Chunk{Sequence: uint32(k + 1), DecodeTime: g.DecodeTime(k), SampleDuration: g.FrameTicks, FirstIsSync: frames[0].sync, RestAreSync: isSound}
 	s.sizes, s.offsets, s.sync = s.sizes[:0], s.offsets[:0], s.sync[:0]
 	var reordered, moreKeyframes bool
 	for i, f := range frames {
@@ -134,13 +134,13 @@ func (a *assembly) name(frames []frame, events []byte, s *scratch) error {
 		s.sizes, s.offsets, s.sync = append(s.sizes, f.size), append(s.offsets, offset), append(s.sync, f.sync)
 		reordered, moreKeyframes = reordered || offset != 0, moreKeyframes || i > 0 && f.sync != isSound
 	}
-	if chunk.Sizes = s.sizes; reordered {
-		chunk.Offsets = s.offsets
+	if header.Sizes = s.sizes; reordered {
+		header.Offsets = s.offsets
 	}
 	if moreKeyframes {
-		chunk.Sync = s.sync
+		header.Sync = s.sync
 	}
-	s.header = cmaf.AppendChunkHeader(append(s.header, events...), chunk)
+	s.header = cmaf.AppendChunkHeader(append(s.header, events...), header)
 	return a.emit(s.header)
 }
 
@@ -195,22 +195,22 @@ func (a *assembly) judge() Copy {
 	return c
 }
 
-// cursor is one run's bytes on their way into an assembly.
+// cursor is one chunk's bytes on their way into an assembly.
 type cursor struct {
 	*assembly
 	rest    []frame // from the current one on
 	index   int     // of the current one in the copy
-	at, sum uint32  // what this run has brought of it
+	at, sum uint32  // what this chunk has brought of it
 	number  uint32  // of its fragment
 	repeats bool    // it starts among the frames that the copy has
 }
 
-// cursorAt returns the cursor of a run whose first frame has that index in the copy.
-func (a *assembly) cursorAt(r *run, index int) cursor {
+// cursorAt returns the cursor of a chunk whose first frame has that index in the copy.
+func (a *assembly) cursorAt(r *chunk, index int) cursor {
 	return cursor{assembly: a, rest: r.frames, index: index, number: r.number, repeats: index < a.filled}
 }
 
-// write takes the run's next bytes. same is false if they are not those that the copy has already.
+// write takes the chunk's next bytes. same is false if they are not those that the copy has already.
 func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 	fresh, done := 0, 0 // p[fresh:done] is new to the copy
 	for done < len(p) {
@@ -218,7 +218,7 @@ func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 			if err := c.emit(p[fresh:done]); err != nil {
 				return true, err
 			}
-			c.countRun(c.number, c.repeats)
+			c.countChunk(c.number, c.repeats)
 			if err := c.name(c.rest, events, s); err != nil {
 				return true, err
 			}
@@ -253,7 +253,7 @@ func (c *cursor) write(p, events []byte, s *scratch) (same bool, err error) {
 		}
 	}
 	if c.repeats && len(c.rest) == 0 {
-		c.countRun(c.number, true)
+		c.countChunk(c.number, true)
 	}
 	return true, c.emit(p[fresh:done])
 }

@@ -16,7 +16,7 @@ import (
 // send those frames again once it has a 200, and no copy has them yet. So they go to the disk first, as a partial upload, from
 // which a later request carries the copy on if the store has lost it from its memory.
 //
-// A partial upload is a version, the digest of its encoding, its sender, its runs with their bytes, and a CRC-32C of all that. Each run has
+// A partial upload is a version, the digest of its encoding, its sender, its chunks with their bytes, and a CRC-32C of all that. Each chunk has
 // its sequence number, and the placer as its fragment left it, since the rest of the slot must be placed in the same way.
 
 // Partial uploads of subtitles (text_remnant.go) and of a whole track (filler_remnant.go) have other layouts, and versions of their own.
@@ -58,8 +58,8 @@ func codePartialUploadHead(c *codec.Coder, encoding *outcome.Digest, from *Sende
 	return version
 }
 
-// codeRun codes all of a run but its number and its bytes.
-func codeRun(c *codec.Coder, r *run, events *[]byte) {
+// codeChunk codes all of a chunk but its number and its bytes.
+func codeChunk(c *codec.Coder, r *chunk, events *[]byte) {
 	codec.Bool(c, &r.opens)
 	codec.Bytes(c, events)
 	codec.Slice(c, &r.frames, cmaf.MaxSamples, func(c *codec.Coder, f *frame) {
@@ -92,8 +92,8 @@ func codePlacing(c *codec.Coder, p *placing) {
 	c.Check(p.late >= 0 && p.late <= maxLateFrames, "a remnant's lateness")
 }
 
-// record starts on a run of the current visit, whose bytes follow. That is in case the request ends within the slot.
-func (u *Upload) record(r *run) {
+// record starts on a chunk of the current visit, whose bytes follow. That is in case the request ends within the slot.
+func (u *Upload) record(r *chunk) {
 	v, c := &u.visit, &u.recorded
 	if v.recording = v.keep && u.mayResume() && int64(len(c.Buf))+r.bytes <= 2*CopyLimit(v.Ref); !v.recording {
 		return
@@ -103,7 +103,7 @@ func (u *Upload) record(r *run) {
 	}
 	codec.Uint(c, &r.number)
 	codePlacing(c, &placing{*u.placer, u.encoding.Edit})
-	codeRun(c, r, &u.events)
+	codeChunk(c, r, &u.events)
 }
 
 // setAside makes a partial upload of the visit. Only the last few of a long request can still be of use.
@@ -113,8 +113,8 @@ func (u *Upload) setAside() {
 	}
 }
 
-// readPartialUpload returns a partial upload's runs and their last placing, or none if it is damaged or of another encoding.
-func readPartialUpload(b []byte, e *encoding) (runs []parked, last placing) {
+// readPartialUpload returns a partial upload's chunks and their last placing, or none if it is damaged or of another encoding.
+func readPartialUpload(b []byte, e *encoding) (chunks []parked, last placing) {
 	c := unseal(b)
 	if c.Err() != nil {
 		return nil, placing{}
@@ -127,7 +127,7 @@ func readPartialUpload(b []byte, e *encoding) (runs []parked, last placing) {
 			codec.Uint(c, &p.number)
 		}
 		codePlacing(c, &last)
-		codeRun(c, &p.run, &p.events)
+		codeChunk(c, &p.chunk, &p.events)
 		for _, f := range p.frames {
 			p.bytes += int64(f.size)
 		}
@@ -135,9 +135,9 @@ func readPartialUpload(b []byte, e *encoding) (runs []parked, last placing) {
 			return nil, placing{}
 		}
 		p.data, c.Buf = c.Buf[:p.bytes], c.Buf[p.bytes:]
-		runs = append(runs, p)
+		chunks = append(chunks, p)
 	}
-	return runs, last
+	return chunks, last
 }
 
 // recallPlacer brings back the placer of the newest partial upload near a slot, and reports whether there is one.
@@ -158,36 +158,36 @@ func (u *Upload) recallPlacer(near timeline.Slot) bool {
 }
 
 // recall brings back what earlier requests left of the visit's slot, if no copy of it is under way. They are
-// taken again in their order and as their senders', so a restart changes nothing in which runs are joined.
+// taken again in their order and as their senders', so a restart changes nothing in which chunks are joined.
 func (u *Upload) recall() {
 	v := &u.visit
 	if !v.keep || v.refused != nil || !u.mayResume() || u.Track.unfinishedOf(v.Slot, u.encoding) != nil {
 		return
 	}
 	for _, b := range u.Host.PartialUploads(v.Ref) {
-		if runs, _ := readPartialUpload(b, u.encoding); len(runs) > 0 {
+		if chunks, _ := readPartialUpload(b, u.encoding); len(chunks) > 0 {
 			earlier := Upload{Request: u.Request, config: u.config, encoding: u.encoding, doubted: u.doubted}
-			earlier.From, earlier.visit = runs[0].from, visit{Ref: v.Ref, incarnation: v.incarnation, keep: true, passed: v.passed}
-			earlier.replay(runs)
+			earlier.From, earlier.visit = chunks[0].from, visit{Ref: v.Ref, incarnation: v.incarnation, keep: true, passed: v.passed}
+			earlier.replay(chunks)
 		}
 	}
 }
 
 // replay is the visit of a request that was answered long ago. It leaves even a whole copy for the present one to finish.
-func (u *Upload) replay(runs []parked) {
+func (u *Upload) replay(chunks []parked) {
 	v := &u.visit
 	defer u.detach()
-	if runs[0].opens {
+	if chunks[0].opens {
 		var passOn Draft
 		if v.passed {
 			passOn, v.refused = u.divert(v.Ref, store.ErrNotMine)
 		}
 		u.open(passOn)
 	}
-	for i, p := range runs {
+	for i, p := range chunks {
 		p.slot, u.events = v.Slot, p.events
-		u.route(&p.run, i > 0)
-		if err := u.writeRun(p.data); err != nil || v.over || v.verdict != Complete {
+		u.route(&p.chunk, i > 0)
+		if err := u.writeChunk(p.data); err != nil || v.over || v.verdict != Complete {
 			return
 		}
 		if a := u.land(); a != nil && u.gather(a) != nil {

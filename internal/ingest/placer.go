@@ -26,8 +26,8 @@ type frame struct {
 	sync    bool
 }
 
-// run is the frames of one fragment that lie in one slot.
-type run struct {
+// chunk is the frames of one fragment that lie in one slot.
+type chunk struct {
 	slot    timeline.Slot
 	frames  []frame
 	bytes   int64
@@ -57,11 +57,11 @@ type placer struct {
 	keyless bool          // its slot's first picture was not one
 }
 
-// place appends a fragment's samples to frames, and its runs to runs. offset is added to all times.
-func (p *placer) place(track *config.Track, in *cmaf.Init, offset time.Duration, samples []cmaf.Sample, frames []frame, runs []run) ([]frame, []run, error) {
+// place appends a fragment's samples to frames, and its chunks to chunks. offset is added to all times.
+func (p *placer) place(track *config.Track, in *cmaf.Init, offset time.Duration, samples []cmaf.Sample, frames []frame, chunks []chunk) ([]frame, []chunk, error) {
 	g, tick := &track.Grid, timeline.Ratio{Num: 1, Den: in.Timescale}
 	if tick.Times(samples[0].DecodeTime+max(in.Edit, 0)) > farFuture {
-		return frames, runs, refuse(ErrMisaligned, "tfdt %d is centuries away; expected ticks since the channel's epoch", samples[0].DecodeTime)
+		return frames, chunks, refuse(ErrMisaligned, "tfdt %d is centuries away; expected ticks since the channel's epoch", samples[0].DecodeTime)
 	}
 	offset += tick.Times(max(in.Edit, 0))
 	start := len(frames)
@@ -69,27 +69,27 @@ func (p *placer) place(track *config.Track, in *cmaf.Init, offset time.Duration,
 		s := &samples[i]
 		decodeAt, lag := tick.Times(s.DecodeTime)+offset, tick.Times(s.Offset+min(in.Edit, 0))
 		f := frame{size: s.Size, sync: s.Sync}
-		var next run
+		var next chunk
 		switch {
 		case track.Kind == config.Audio:
 			next = p.placeSound(g, &f, decodeAt, lag)
 		case snapPicture(g, &f, decodeAt, lag):
 			next = p.placePicture(g, f, samples[i:])
 		default:
-			return frames, runs, refuse(ErrMisaligned, "the picture decoded at %d is %v from the nearest frame at rate %s and phase %s; expected at most a quarter of a frame",
+			return frames, chunks, refuse(ErrMisaligned, "the picture decoded at %d is %v from the nearest frame at rate %s and phase %s; expected at most a quarter of a frame",
 				s.DecodeTime, decodeAt+lag-g.FrameTime(f.shown), g.Rate, g.Phase)
 		}
 		if i == 0 || next.opens || next.slot != p.slot || f.decoded != p.last+1 {
-			runs, start = append(runs, next), len(frames)
+			chunks, start = append(chunks, next), len(frames)
 		}
 		p.last, p.slot = f.decoded, next.slot
 		p.informed = p.informed || next.opens || track.Kind == config.Audio
 		frames = append(frames, f)
-		r := &runs[len(runs)-1]
+		r := &chunks[len(chunks)-1]
 		r.frames, r.bytes = frames[start:], r.bytes+int64(f.size)
 		r.reached, r.keyless = max(r.reached, next.reached), r.keyless || next.keyless
 	}
-	return frames, runs, nil
+	return frames, chunks, nil
 }
 
 // checkRate refuses a fragment whose frames all have a length that is not the track's.
@@ -109,7 +109,7 @@ func quarterFrame(g *timeline.Grid) time.Duration {
 
 // placeSound moves a frame to the nearest on the grid. It remembers how far that was, so that jitter
 // cannot send sound that lies midway now one way and now the other.
-func (p *placer) placeSound(g *timeline.Grid, f *frame, at, lag time.Duration) run {
+func (p *placer) placeSound(g *timeline.Grid, f *frame, at, lag time.Duration) chunk {
 	if isPriming, isFar := lag < 0, lag > 0 && lag >= g.Segment.Times(1)/4; isPriming || isFar {
 		at, lag = at+lag, 0
 	}
@@ -121,7 +121,7 @@ func (p *placer) placeSound(g *timeline.Grid, f *frame, at, lag time.Duration) r
 	f.decoded, f.shown = k, k
 	f.lag = int32((lag*time.Duration(g.Timescale) + time.Second/2) / time.Second)
 	slot := g.SlotOf(k)
-	return run{slot: slot, reached: k, opens: k == g.FirstFrame(slot)}
+	return chunk{slot: slot, reached: k, opens: k == g.FirstFrame(slot)}
 }
 
 // snapPicture reports whether the picture is decoded or presented near enough to a frame of the grid.
@@ -135,10 +135,10 @@ func snapPicture(g *timeline.Grid, f *frame, at, lag time.Duration) bool {
 }
 
 // placePicture takes a frame, and its fragment's samples from that frame on.
-func (p *placer) placePicture(g *timeline.Grid, f frame, rest []cmaf.Sample) run {
+func (p *placer) placePicture(g *timeline.Grid, f frame, rest []cmaf.Sample) chunk {
 	continues := p.opened && f.decoded == p.last+1
 	opens := f.sync && !p.isSceneCut(g, f, rest) && p.opensSlot(g, f, continues)
-	r := run{reached: f.shown - p.late, opens: opens}
+	r := chunk{reached: f.shown - p.late, opens: opens}
 	r.slot = g.SlotOf(r.reached)
 	switch {
 	case opens:

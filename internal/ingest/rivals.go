@@ -3,8 +3,8 @@ package ingest
 import "slices"
 
 // An encoder that restarts within a slot, or a standby that takes over, may have the same init segment as the one
-// before. Nothing in a run says whose it is, so one that follows a copy's last frame is taken on trust. That trust
-// ends once the slot has been sent two versions of a frame. A run must then prove itself, by repeating frames of the copy.
+// before. Nothing in a chunk says whose it is, so one that follows a copy's last frame is taken on trust. That trust
+// ends once the slot has been sent two versions of a frame. A chunk must then prove itself, by repeating frames of the copy.
 
 // rivalry is what is known of another encoder's work on a copy's slot.
 type rivalry struct {
@@ -20,7 +20,7 @@ func (r *rivalry) trusts(from Sender) bool {
 	return !r.contradicted && (r.replaced == nil || from == r.opener || from != *r.replaced && from.sameProgram(r.opener))
 }
 
-// trustsParked is the same for a run that has waited. It may be the earlier encoder's if it is older than the copy,
+// trustsParked is the same for a chunk that has waited. It may be the earlier encoder's if it is older than the copy,
 // whoever sent it, or if it came ahead of its turn on another connection.
 func (r *rivalry) trustsParked(p *parked) bool {
 	return !r.contradicted && (r.replaced == nil || p.from == r.opener && p.after >= r.serial)
@@ -32,14 +32,14 @@ func (r *rivalry) suspects(from Sender, first frame) bool {
 	return r.replaced != nil && from != r.opener && first.decoded == r.awaited
 }
 
-// hearEarly notes a run that is ahead of the copy. If it is in the earlier encoder's turn, that one's is no longer to come.
+// hearEarly notes a chunk that is ahead of the copy. If it is in the earlier encoder's turn, that one's is no longer to come.
 func (r *rivalry) hearEarly(p *parked) {
 	if r.suspects(p.from, p.frames[0]) {
 		r.awaited = p.frames[len(p.frames)-1].decoded + 1
 	}
 }
 
-// disowns reports whether a parked run is plainly the earlier encoder's, so that its other bytes say nothing against the copy.
+// disowns reports whether a parked chunk is plainly the earlier encoder's, so that its other bytes say nothing against the copy.
 func (r *rivalry) disowns(p *parked) bool {
 	return r.replaced != nil && p.after < r.serial && p.from == *r.replaced && p.from != r.opener
 }

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// An unfinished copy, or a run that lacks its start, waits this many slots for the rest. A complete
+	// An unfinished copy, or a chunk that lacks its start, waits this many slots for the rest. A complete
 	// copy that is ahead of the site's time waits as long for that.
 	waitSlots = 4
-	// These bound what waits, on each track. The bytes of parked runs are bounded by CopyLimit.
+	// These bound what waits, on each track. The bytes of parked chunks are bounded by CopyLimit.
 	maxUnfinished, maxParked, maxEarly = 8, 1024, 8
 )
 
@@ -42,9 +42,9 @@ type Track struct {
 	early       []*delivery
 }
 
-// parked is a run that came before the frames that it follows.
+// parked is a chunk that came before the frames that it follows.
 type parked struct {
-	run
+	chunk
 	encoding     *encoding
 	data, events []byte
 	at           time.Duration
@@ -217,7 +217,7 @@ func (t *Track) unpark(i int) parked {
 	return p
 }
 
-// catchUp adds to a copy the parked runs that it has reached.
+// catchUp adds to a copy the parked chunks that it has reached.
 func (t *Track) catchUp(a *assembly, s *scratch) error {
 	t.compareCopies()
 	for i := 0; i < len(t.parked) && !a.whole(); i++ {
@@ -233,7 +233,7 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 		}
 		p := t.unpark(i)
 		if i = -1; fit == joins {
-			c := a.cursorAt(&p.run, index)
+			c := a.cursorAt(&p.chunk, index)
 			if _, err := c.write(p.data, p.events, s); err != nil {
 				return err
 			}

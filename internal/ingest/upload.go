@@ -47,9 +47,9 @@ type Upload struct {
 	// The current fragment.
 	samples []cmaf.Sample
 	frames  []frame
-	runs    []run
-	next    int   // index of the run after the current one
-	left    int64 // bytes of the current run
+	chunks  []chunk
+	next    int   // index of the chunk after the current one
+	left    int64 // bytes of the current chunk
 	events  []byte
 	began   int64 // the decode time at which its segment starts, at the earliest; 0 until that is known
 	filler  bool
@@ -58,7 +58,7 @@ type Upload struct {
 	text    []byte // its samples so far, if they are subtitles
 
 	visit          visit
-	recorded       codec.Coder     // the visit's runs
+	recorded       codec.Coder     // the visit's chunks
 	partialUploads []partialUpload // to be saved before it is answered
 	brought        textSlots       // its own subtitles, of slots whose copies it has not made
 	retyped        bool            // it has changed the track's typing, which is to be saved before more is read
@@ -76,7 +76,7 @@ type Upload struct {
 func (u *Upload) Reset(r Request) {
 	*u = Upload{
 		Request: r, config: &r.Channel.Tracks[r.Index], placer: &r.Track.placer, body: body{to: u, held: u.body.held[:0]},
-		samples: u.samples, frames: u.frames, runs: u.runs[:0], events: u.events[:0], scratch: u.scratch,
+		samples: u.samples, frames: u.frames, chunks: u.chunks[:0], events: u.events[:0], scratch: u.scratch,
 		recorded: codec.Coder{Buf: u.recorded.Buf[:0]},
 	}
 	if !u.mayResume() {
@@ -281,14 +281,14 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 	}
 	u.next = 0
 	informed := u.placer.informed
-	if err = u.place(); err == nil && !informed && u.recallPlacer(u.runs[0].slot) {
+	if err = u.place(); err == nil && !informed && u.recallPlacer(u.chunks[0].slot) {
 		err = u.place()
 	}
 	if err == nil {
-		for i := range u.runs {
-			u.runs[i].number = f.Sequence
+		for i := range u.chunks {
+			u.chunks[i].number = f.Sequence
 		}
-		g, first := &u.config.Grid, &u.runs[0]
+		g, first := &u.config.Grid, &u.chunks[0]
 		u.signalEvents(first.slot, g.DecodeTime(first.frames[0].shown))
 		at, end := first.frames[0].decoded, u.frames[len(u.frames)-1].decoded+1
 		u.filler = u.isFiller(at, end, g.FirstFrame(first.slot+u.Channel.Slots(1))-g.FirstFrame(first.slot))
@@ -297,7 +297,7 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 }
 
 func (u *Upload) place() (err error) {
-	u.frames, u.runs, err = u.placer.place(u.config, &u.encoding.Init, u.offset().Times(1), u.samples, u.frames[:0], u.runs[:0])
+	u.frames, u.chunks, err = u.placer.place(u.config, &u.encoding.Init, u.offset().Times(1), u.samples, u.frames[:0], u.chunks[:0])
 	return err
 }
 
@@ -307,19 +307,19 @@ func (u *Upload) data(p []byte) error {
 	}
 	for len(p) > 0 {
 		if u.left == 0 {
-			u.left, u.next = u.runs[u.next].bytes, u.next+1
-			if err := u.startRun(&u.runs[u.next-1]); err != nil {
+			u.left, u.next = u.chunks[u.next].bytes, u.next+1
+			if err := u.startChunk(&u.chunks[u.next-1]); err != nil {
 				return err
 			}
 		}
 		n := min(int64(len(p)), u.left)
-		if err := u.writeRun(p[:n]); err != nil {
+		if err := u.writeChunk(p[:n]); err != nil {
 			return err
 		}
 		if p, u.left = p[n:], u.left-n; u.left > 0 {
 			continue
 		}
-		if err := u.endRun(&u.runs[u.next-1]); err != nil {
+		if err := u.endChunk(&u.chunks[u.next-1]); err != nil {
 			return err
 		}
 	}

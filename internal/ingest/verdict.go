@@ -9,8 +9,8 @@ import (
 
 const progressEvery = 500 * time.Millisecond
 
-// endRun follows a run's last byte, which may settle its slot.
-func (u *Upload) endRun(r *run) error {
+// endChunk follows a chunk's last byte, which may settle its slot.
+func (u *Upload) endChunk(r *chunk) error {
 	v, g := &u.visit, &u.config.Grid
 	u.events, v.cursor = u.events[:0], cursor{}
 	if v.differs && v.recording {
@@ -38,7 +38,7 @@ func (u *Upload) endRun(r *run) error {
 	return nil
 }
 
-// land parks the current run if it is kept for later, and returns the copy that it may have brought on, or nil.
+// land parks the current chunk if it is kept for later, and returns the copy that it may have brought on, or nil.
 func (u *Upload) land() *assembly {
 	v := &u.visit
 	if v.parking == nil {
@@ -49,7 +49,7 @@ func (u *Upload) land() *assembly {
 	return u.Track.unfinishedOf(v.Slot, u.encoding) // it may have got there meanwhile
 }
 
-// gather adds to a copy the parked runs that follow, and lets it rest if it needs more.
+// gather adds to a copy the parked chunks that follow, and lets it rest if it needs more.
 func (u *Upload) gather(a *assembly) error {
 	if a.shared {
 		if err := u.Track.catchUp(a, &u.scratch); err != nil {
@@ -63,7 +63,7 @@ func (u *Upload) gather(a *assembly) error {
 	return nil
 }
 
-// advance follows a run that has gone into a copy, and finishes the copy if that was all of it.
+// advance follows a chunk that has gone into a copy, and finishes the copy if that was all of it.
 func (u *Upload) advance(a *assembly) error {
 	v := &u.visit
 	if err := u.gather(a); err != nil || !a.whole() {

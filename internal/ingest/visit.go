@@ -26,9 +26,9 @@ type visit struct {
 	refused     error // why neither can have it
 
 	copy       *assembly // nil while the frames before this request's have not come
-	cursor     cursor    // its assembly is nil unless the current run goes into the copy
-	parking    *parked   // set if the current run is kept for later
-	recording  bool      // the current run goes into Upload.recorded
+	cursor     cursor    // its assembly is nil unless the current chunk goes into the copy
+	parking    *parked   // set if the current chunk is kept for later
+	recording  bool      // the current chunk goes into Upload.recorded
 	verdict    Verdict   // Complete while it still may be
 	incomplete bool      // it is Short for a fault that has been reported
 	differs    bool      // it is over since it repeated frames with other bytes
@@ -39,8 +39,8 @@ type visit struct {
 	reportAt time.Duration
 }
 
-// startRun decides where a run's bytes go.
-func (u *Upload) startRun(r *run) error {
+// startChunk decides where a chunk's bytes go.
+func (u *Upload) startChunk(r *chunk) error {
 	v := &u.visit
 	if r.slot < 0 {
 		u.leave(true)
@@ -70,8 +70,8 @@ func (u *Upload) startRun(r *run) error {
 	return nil
 }
 
-// enter starts a visit to a run's slot.
-func (u *Upload) enter(r *run) error {
+// enter starts a visit to a chunk's slot.
+func (u *Upload) enter(r *chunk) error {
 	v := &u.visit
 	movesOn := v.begun && r.slot > v.Slot
 	u.leave(movesOn && v.copy != nil || !u.mayResume())
@@ -157,8 +157,8 @@ func (u *Upload) open(passOn Draft) {
 	}
 }
 
-// route sends a run into the slot's copy, or parks it until the frames before it have come.
-func (u *Upload) route(r *run, inOrder bool) {
+// route sends a chunk into the slot's copy, or parks it until the frames before it have come.
+func (u *Upload) route(r *chunk, inOrder bool) {
 	v, a := &u.visit, u.visit.copy
 	fed := a != nil
 	if !fed {
@@ -183,7 +183,7 @@ func (u *Upload) route(r *run, inOrder bool) {
 	case fed:
 		v.skipped()
 	case v.keep && r.bytes <= CopyLimit(v.Ref):
-		v.parking = &parked{run: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, from: u.From, after: u.Track.copies}
+		v.parking = &parked{chunk: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, from: u.From, after: u.Track.copies}
 		v.parking.frames = slices.Clone(r.frames)
 	}
 }
@@ -195,7 +195,7 @@ func (v *visit) skipped() {
 	}
 }
 
-func (u *Upload) writeRun(p []byte) error {
+func (u *Upload) writeChunk(p []byte) error {
 	if u.visit.recording {
 		u.recorded.Buf = append(u.recorded.Buf, p...)
 	}
