@@ -60,10 +60,10 @@ func (s *Store) replay(records []byte, file uint32) error {
 		}
 		switch kind % framed {
 		case selfRecord:
-			var version uint8
+			var version outcome.Version
 			var name string
-			if codec.Uint(c, &version); version > recordsVersion {
-				return fmt.Errorf("records have version %d; this build reads %d", version, recordsVersion)
+			if codec.Uint(c, &version); version > outcome.Newest {
+				return fmt.Errorf("records have version %d; this build reads %d", version, outcome.Newest)
 			}
 			if s.codeSelf(c, &name); name != "" && name != s.name {
 				return fmt.Errorf("this disk is store %s's", name)

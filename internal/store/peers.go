@@ -29,6 +29,7 @@ type peer struct {
 	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
 	backlogTime time.Duration
 
+	versions    wire.Versions  // zero until it is heard
 	testimony   wire.Testimony // its last
 	toldRemoved meeting
 	givingUp    givingUp
@@ -179,6 +180,7 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 	wasLive := s.live(p)
 	p.edition, p.overloaded, p.backlogTime = h.Edition, h.Behind, min(h.BacklogTime, policy.MaxBacklogTime)
 	p.testimony, p.fullness = h.Testimony, h.Fullness
+	s.hearVersions(p, h.Versions)
 	if p.isStore {
 		s.hearGivenUp(p, h.GivenUp)
 	}
@@ -221,6 +223,6 @@ func (s *Store) send(p *peer, body []byte) {
 		Mine: synced, Yours: p.stamp, Checked: p.checked,
 		Sent: s.running(), Echo: p.echo, Edition: s.cluster.Edition, Testimony: s.testimony(), GivenUp: p.givingUp.ours,
 		Starting: s.starting() || s.lostState, LostState: s.lostState, Behind: s.overloaded(), Stalled: s.stalled(), BacklogTime: s.backlogTime(),
-		Fullness: s.disk.room.Fullness,
+		Fullness: s.disk.room.Fullness, Versions: s.versions(),
 	}, body))
 }

@@ -12,9 +12,6 @@ import (
 	"lockstep/internal/protocol/fields"
 )
 
-// recordsVersion is in the first record of every snapshot.
-const recordsVersion = 2
-
 // framed is added to the kind of every record since version 2, whose fields are a codec.Frame. A file
 // may hold records of both versions, since a checkpoint moves entries into its ledger unchanged.
 const framed uint8 = 64
@@ -46,7 +43,8 @@ func appendRecord(b []byte, kind uint8, code func(*codec.Coder)) []byte {
 
 // Format returns the first write for a store of a new cluster.
 func Format() Write {
-	return Write{Records: new(Store).appendSelf(nil), Checkpoint: &Checkpoint{}}
+	s := Store{gate: gate{presumed: outcome.Newest}}
+	return Write{Records: s.appendSelf(nil), Checkpoint: &Checkpoint{}}
 }
 
 func (s *Store) saveSelf() { s.commits.next.records = s.appendSelf(s.commits.next.records) }
@@ -105,8 +103,9 @@ func (s *Store) snapshot() []byte {
 	return s.appendKeeping(b)
 }
 
+// appendSelf adds the first record of every snapshot. A release that does not read its version refuses the disk.
 func (s *Store) appendSelf(b []byte) []byte {
-	version, name := uint8(recordsVersion), s.name
+	version, name := s.gate.version(), s.name
 	return appendRecord(b, selfRecord, func(c *codec.Coder) {
 		codec.Uint(c, &version)
 		s.codeSelf(c, &name)
@@ -123,6 +122,9 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 	} else {
 		now := s.now.Wall.UnixNano()
 		s.hindsight = hindsight{through: now, outdated: s.lostState, currentSince: now} // version 1 went by its file
+	}
+	if c.Version != 1 && c.Later() {
+		s.gate.code(c)
 	}
 }
 

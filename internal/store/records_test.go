@@ -104,7 +104,7 @@ func TestADiskThatIsNotThisStoresIsRefused(t *testing.T) {
 	r, a := busyTrio(t)
 	for cause, saved := range map[string]Saved{
 		"store b's":       r.hosts[1].saved,
-		"version 3":       {Batches: [][]byte{{framed + selfRecord, 1, 3}}},
+		"version 4":       {Batches: [][]byte{{framed + selfRecord, 1, 4}}},
 		"kind is unknown": {Batches: [][]byte{Format().Records, {framed - 1}}},
 	} {
 		a.saved = saved

@@ -19,6 +19,9 @@ type Status struct {
 	Peers       []PeerStatus    `json:"peers"`
 	Channels    []ChannelStatus `json:"channels"`
 	Counters    Counters        `json:"counters"`
+
+	Writes   outcome.Version `json:"writes"`             // the version of outcomes that its gate lets through
+	Outdated []string        `json:"outdated,omitempty"` // nodes that its gate waits for, or has shut out
 }
 
 // PeerStatus is how a store of another site, or a packager, looks from here.

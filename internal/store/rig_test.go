@@ -40,6 +40,7 @@ type host struct {
 	stalled  bool // fetches do not end
 	losing   bool // what it sends is lost
 	hung     bool // writes do not end
+	outdated bool // it stands for a release that has no version gate; see gate_test.go
 }
 
 var initSegment = []byte("moov")
@@ -192,6 +193,7 @@ func (h *host) Send(to string, envelope []byte) {
 	}
 	for _, peer := range h.hosts {
 		if peer.name == to {
+			envelope := h.asReadBy(peer, envelope)
 			h.queue = append(h.queue, func() { h.check(peer.Receive(h.name, envelope, h.trio.now)) })
 		}
 	}

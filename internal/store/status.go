@@ -25,6 +25,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 		LostState:   s.lostState || slices.ContainsFunc(s.channelList, (*channel).needsRecovery),
 		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.active() && ch.heldBelow > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters,
+		Writes: s.gate.version(), Outdated: s.outdatedPeers(),
 	}
 	for _, p := range s.peerList {
 		role := "packager"

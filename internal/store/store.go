@@ -32,6 +32,7 @@ type Store struct {
 	stopwatch   stopwatch
 	offAirAt    time.Duration // when an encoder last pending a slot for want of which its channel has no live window
 
+	gate      gate
 	history   witness.History
 	hindsight hindsight
 	lostState bool // no peers have admitted this incarnation yet
@@ -112,6 +113,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.advance(now)
 	s.stopwatch.tick(s.now.Mono)
 	s.dropVisitors()
+	s.tickGate()
 	s.watchStandings()
 	s.watchLines()
 	s.keepAppointments()

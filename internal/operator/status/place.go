@@ -53,6 +53,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 			node.worsen(Starting, "%s", a.said.Reason)
 		}
 		node.checkDisk(a.said.Disk)
+		node.checkGate(a.said.Writes, a.said.Outdated)
 		for _, r := range a.said.Refusals {
 			node.worsen(Degraded, "refused uploads in the last minute: %s", refusal(r))
 		}

@@ -2,7 +2,8 @@
 //
 // An envelope is a version byte, a Header and any number of messages, each about one channel.
 // The header and each message are frames. A node skips kinds and fields that it does not know, so
-// later releases can add both, and be installed one node at a time.
+// later releases can add both, and be installed one node at a time. New fields of outcomes are the exception: they wait
+// for the version gate, after which a store's envelopes have a version byte that older releases refuse.
 // Envelopes may be lost, repeated or reordered: every message is a progress report that stays true.
 package wire
 
@@ -11,11 +12,9 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/witness"
 )
-
-// Version is the first byte of every envelope.
-const Version = 2
 
 // Header is a heartbeat. A packager leaves Mine and Checked zero.
 type Header struct {
@@ -39,6 +38,8 @@ type Header struct {
 	GivenUp uint64
 
 	Fullness Fullness // of a store's disk
+
+	Versions Versions
 }
 
 // Fullness says which copies a store's disk has room for. Each takes fewer than the one before.
@@ -70,15 +71,19 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Int(c, &h.BacklogTime)
 		codec.Uint(c, &h.Edition)
 	}
-	// The rest is mostly zero, and takes no room then.
-	if h.Testimony != (Testimony{}) || h.GivenUp != 0 || h.Fullness != Roomy || c.Reading() && c.More() {
+	// An older release may stop before any of the rest.
+	versioned := h.Versions != Versions{}
+	if h.Testimony != (Testimony{}) || h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
 		h.Testimony.code(c)
 	}
-	if h.GivenUp != 0 || h.Fullness != Roomy || c.Reading() && c.More() {
+	if h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
 		codec.Uint(c, &h.GivenUp)
 	}
-	if h.Fullness != Roomy || c.Reading() && c.More() {
+	if h.Fullness != Roomy || versioned || c.Reading() && c.More() {
 		codec.Uint(c, &h.Fullness)
+	}
+	if versioned || c.Reading() && c.More() {
+		h.Versions.code(c)
 	}
 }
 
@@ -104,7 +109,7 @@ func Append(body []byte, topic Topic, m Message) []byte {
 
 // Seal returns a new envelope.
 func Seal(h Header, body []byte) []byte {
-	c := codec.Coder{Buf: append(make([]byte, 0, 80+len(body)), Version)}
+	c := codec.Coder{Buf: append(make([]byte, 0, 96+len(body)), byte(h.Versions.Stated().Writes))}
 	h.code(&c)
 	return append(c.Buf, body...)
 }
@@ -112,9 +117,9 @@ func Seal(h Header, body []byte) []byte {
 // Open reads a whole envelope, or none of it.
 func Open(envelope []byte) (Header, []Item, error) {
 	c := codec.Reader(envelope)
-	var version uint8
-	if codec.Uint(c, &version); version != Version {
-		return Header{}, nil, fmt.Errorf("envelope has version %d; this build speaks %d", version, Version)
+	var version outcome.Version
+	if codec.Uint(c, &version); version < outcome.Ungated || version > outcome.Newest {
+		return Header{}, nil, fmt.Errorf("envelope has version %d; this build speaks %d to %d", version, outcome.Ungated, outcome.Newest)
 	}
 	var h Header
 	var items []Item

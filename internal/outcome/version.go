@@ -1,0 +1,17 @@
+package outcome
+
+// Version says which fields an outcome may have. The numbers are a released format.
+//
+// A node skips fields that it does not know, which is harmless in a hint. In an outcome it would list or record
+// something else than the other nodes do. So stores write a version only once every node that they deal with reads it.
+type Version uint8
+
+const (
+	// Ungated is the version of the releases that say nothing of versions.
+	Ungated Version = 2
+	// Presented adds the presentation record, and gaps that name an init segment.
+	Presented Version = 3
+
+	// Newest is the highest that this build reads.
+	Newest = Presented
+)

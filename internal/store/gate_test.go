@@ -1,0 +1,112 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
+)
+
+// asReadBy takes the versions out of an envelope that an outdated host sends or reads. Such a host reads no other envelope.
+func (h *host) asReadBy(peer *host, envelope []byte) []byte {
+	if !h.outdated && !peer.outdated {
+		return envelope
+	}
+	header, _, err := wire.Open(envelope)
+	h.check(err)
+	if outcome.Version(envelope[0]) != outcome.Ungated {
+		h.tb.Fatalf("%s sends %s an envelope of version %d", h.name, peer.name, envelope[0])
+	}
+	body := envelope[len(wire.Seal(header, nil)):]
+	header.Versions = wire.Versions{}
+	return wire.Seal(header, body)
+}
+
+// outdate makes a trio that has not run yet one of the release before the gate.
+func (r *trio) outdate() {
+	for _, h := range r.hosts {
+		h.outdated, h.saved = true, Saved{Batches: [][]byte{new(Store).appendSelf(nil)}}
+	}
+	r.restartAllAfter(0)
+}
+
+// upgrade restarts hosts on this release.
+func (r *trio) upgrade(hosts ...*host) {
+	for _, h := range hosts {
+		h.outdated = false
+		r.run(TickEvery)
+		h.mustOpen()
+		r.run(5 * time.Second)
+	}
+}
+
+// packagerSays has the packager greet every store.
+func (r *trio) packagerSays(v wire.Versions) {
+	for _, h := range r.hosts {
+		r.check(h.Receive("p", wire.Seal(wire.Header{Versions: v}, nil), r.now))
+	}
+	r.run(time.Second)
+}
+
+func (r *trio) expectGate(want outcome.Version, when string) {
+	r.tb.Helper()
+	for _, h := range r.hosts {
+		if got := h.Status(r.now).Writes; got != want {
+			r.tb.Fatalf("%s, %s writes version %d; want %d", when, h.name, got, want)
+		}
+	}
+}
+
+var upToDate = wire.Versions{Reads: outcome.Newest, Ready: outcome.Newest}
+
+func TestANewClusterOpensItsGateWithNodesDown(t *testing.T) {
+	r := newTrio(t)
+	r.hosts = r.hosts[:2]
+	r.run(5 * time.Second)
+	r.expectGate(outcome.Newest, "with a site and the packager down")
+}
+
+func TestTheGateWaitsForEveryNodeOfAnUpgrade(t *testing.T) {
+	r := newTrio(t)
+	r.outdate()
+	r.upgrade(r.hosts[:2]...)
+	r.packagerSays(upToDate)
+	r.expectGate(outcome.Ungated, "with an old store")
+
+	r.upgrade(r.hosts[2])
+	r.expectGate(outcome.Ungated, "while one store has not heard the packager")
+	if waits := r.hosts[2].Status(r.now).Outdated; !slices.Equal(waits, []string{"p"}) {
+		t.Errorf("the gate is said to wait for %v", waits)
+	}
+	r.packagerSays(wire.Versions{Reads: outcome.Newest, Ready: outcome.Ungated})
+	r.expectGate(outcome.Ungated, "with an old proxy")
+	r.packagerSays(upToDate)
+	r.expectGate(outcome.Newest, "with every node upgraded")
+
+	r.restartAllAfter(time.Minute)
+	r.expectGate(outcome.Newest, "after a restart")
+	r.packagerSays(wire.Versions{})
+	r.expectGate(outcome.Newest, "after an old packager's return")
+	if version := outcome.Version(r.sent[len(r.sent)-1][0]); version != outcome.Newest {
+		t.Errorf("envelopes have the version %d, which an older release would read", version)
+	}
+}
+
+func TestANewDiskInAnUpgradeWaitsForWhatItsPeersDo(t *testing.T) {
+	r := newTrio(t)
+	r.outdate()
+	r.hosts[0].saved = Saved{Batches: [][]byte{Format().Records}}
+	r.upgrade(r.hosts[1], r.hosts[2], r.hosts[0])
+	r.expectGate(outcome.Ungated, "with a packager that nobody has heard")
+}
+
+func TestAGateThatIsOpenedAtOneStoreOpensAtItsPeers(t *testing.T) {
+	r := newTrio(t)
+	r.outdate()
+	r.upgrade(r.hosts...)
+	r.hosts[1].OpenGate(outcome.Newest)
+	r.run(time.Second)
+	r.expectGate(outcome.Newest, "after it was opened at one store")
+}
