@@ -107,6 +107,20 @@ func (ch *channel) readClock(now timeline.Instant) (sourceNow time.Duration) {
 	return sourceNow
 }
 
+// arrivalOf returns when a frame is taken to have come. The kernel's stamp is by the wall clock, so a step of that
+// clock while the frame waits makes it seem to have come long before it was made. Such a frame came now, unless it is early even so.
+func (ch *channel) arrivalOf(f feed.Frame, stamped, now timeline.Instant) timeline.Instant {
+	if now.Mono-stamped.Mono <= ch.clock.Segment/2 {
+		return stamped
+	}
+	sourceNow := ch.clock.Now(now)
+	made := f.Timestamp.Unwrap(sourceNow-ch.offset) + ch.offset
+	if made-ch.clock.Now(stamped) > ch.clock.Segment/2 && made-sourceNow <= ch.clock.Segment {
+		return now
+	}
+	return stamped
+}
+
 func (ch *channel) receive(f feed.Frame, now timeline.Instant) {
 	before := ch.clock.Now(now)
 	a := arrival{time: f.Timestamp.Unwrap(before-ch.offset) + ch.offset, at: now.Mono, token: f.Token, stream: f.Stream}

@@ -123,7 +123,7 @@ func (e *Encoder) Receive(frames []feed.Frame, waited time.Duration, now timelin
 	arrived := timeline.Instant{Mono: now.Mono - waited, Wall: now.Wall.Add(-waited)}
 	for _, f := range frames {
 		if ch := e.byID[f.Channel]; ch != nil && int(f.Stream) < len(ch.streams) {
-			ch.receive(f, arrived)
+			ch.receive(f, ch.arrivalOf(f, arrived, now))
 		} else {
 			e.alarms.raise(Stray, 1)
 		}
