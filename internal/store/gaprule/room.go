@@ -1,0 +1,48 @@
+package gaprule
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
+)
+
+// Room is what a shortage of room means for a slot. The zero Room has none.
+type Room struct {
+	// ShortFor is how long ago the last shortage began, and Wait how long it and encoders' resends are still waited for.
+	ShortFor, Wait time.Duration
+	// SpanOver says that the slot's archive span has ended. Full disks give their last room to the first undecided span alone.
+	SpanOver bool
+}
+
+// OutOfRoom reports whether no two of the disks in reach could save a slot. That takes one with room for its encoder's
+// copy, and another with room to fetch that. It sorts the disks.
+func OutOfRoom(disks []wire.Fullness) bool {
+	slices.Sort(disks)
+	return disks[0] >= wire.FetchesOnly || len(disks) > 1 && disks[1] >= wire.Shut
+}
+
+// lacksRoom reports whether a peer is waited for because a gap would gain no time. One that is out of reach may merely be
+// unable to write its votes, so it is too, unless it went with room and was presumed down before the shortage began.
+func (j *judge) lacksRoom(peer *Site) bool {
+	wentEarlier := !peer.Live && peer.Disk < wire.FetchesOnly && peer.Unheard-j.Room.ShortFor >= j.PresumedDown
+	return !wentEarlier && !j.over(0, j.Room.Wait)
+}
+
+// holdsUpRoom reports whether waiting for a site would cost later slots. It does not while two stores take every
+// copy, or one of the pair does and is being fed: that one keeps whatever comes meanwhile.
+func (j *judge) holdsUpRoom(site outcome.Site) bool {
+	roomy := 0
+	for other := range outcome.Site(outcome.Sites) {
+		s := &j.Sites[other]
+		if !s.Live || s.Disk != wire.Roomy {
+			continue
+		}
+		if other != site && s.Encoder == wire.EncoderOnTime {
+			return false
+		}
+		roomy++
+	}
+	return j.Room.SpanOver && roomy < 2
+}
