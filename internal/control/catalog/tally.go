@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// The Mark moves every sixteenth of the shortest retention, within these bounds.
+	minAdvanceEvery = time.Second
+	maxAdvanceEvery = time.Minute
+	// idleAdvanceEvery is for a cluster that deletes nothing. Its notices still have to end.
+	idleAdvanceEvery = time.Hour
+
+	// ReachEvery is how far an archive comes before that is recorded.
+	ReachEvery = 10 * time.Minute
+)
+
+// AdvanceEvery returns how often the Mark should move. It looks at every record.
+func (s *State) AdvanceEvery() time.Duration {
+	shortest := s.ShortestRetention()
+	if shortest == Forever {
+		return idleAdvanceEvery
+	}
+	return min(max(shortest/16, minAdvanceEvery), maxAdvanceEvery)
+}
+
+// Progress is what a packager tells the log's leader. It is not logged, and is repeated for as long as it is true.
+type Progress struct {
+	Region   string `json:"region"`
+	Packager string `json:"packager"`
+	Archive  uint64 `json:"archive,string"` // that it finds in its region's place; 0 if it can vouch for none
+	Used     bool   `json:"used,omitzero"`  // as in Claim
+	// Newest is the end of the newest slot that it has seen decided, on any channel.
+	Newest Time `json:"newest,omitzero"`
+	// Reached is as in Reach, and CaughtUp as CatchUp's Serial, each for all the channels that it owns. With none, Reached is Never.
+	Reached  Time   `json:"reached,omitzero"`
+	CaughtUp uint64 `json:"caught_up,omitzero"`
+}
+
+// Tally turns the progress of every packager into a few commands: an Advance a minute, and a Reach for each region
+// every ten minutes, however many channels and packagers there are. It runs at the log's leader, and a new leader starts an empty one.
+type Tally struct {
+	heard map[string]Progress // by packager
+
+	every       time.Duration // AdvanceEvery
+	everySerial uint64        // when that was worked out
+}
+
+// Hear takes a packager's latest word.
+func (t *Tally) Hear(p Progress) {
+	if t.heard == nil {
+		t.heard = map[string]Progress{}
+	}
+	t.heard[p.Packager] = p
+}
+
+// Due returns the commands to propose now. packagers has the names of each region's, by the plan.
+func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (commands []Command) {
+	var newest Time
+	for _, region := range slices.Sorted(maps.Keys(packagers)) {
+		words := make([]Progress, len(packagers[region]))
+		for i, name := range packagers[region] {
+			if word := t.heard[name]; word.Region == region {
+				words[i], newest = word, max(newest, word.Newest)
+			}
+		}
+		commands = append(commands, dueIn(s, region, words)...)
+	}
+	if t.every == 0 || t.everySerial != s.Serial {
+		t.every, t.everySerial = s.AdvanceEvery(), s.Serial
+	}
+	// The Mark is the earlier of the two, so that neither a clock nor a source that jumps ahead deletes anything early.
+	advance := Advance{Mark: min(At(at), newest), Latest: max(At(at), newest)}
+	clockIsBehind := newest >= max(s.Latest, At(at)).Add(maxAdvanceEvery)
+	if newest > 0 && (advance.Mark >= s.Mark.Add(t.every) || clockIsBehind) {
+		commands = append(commands, Command{Advance: &advance})
+	}
+	return slices.DeleteFunc(commands, func(c Command) bool { return s.Check(c, at) != nil })
+}
+
+// dueIn returns one region's commands. A packager that has not been heard has an empty word, and holds back all but claims.
+func dueIn(s *State, region string, words []Progress) (commands []Command) {
+	if len(words) == 0 {
+		return nil
+	}
+	r, all := s.Regions[region], words[0]
+	for _, word := range words {
+		if word.Archive != 0 && indexOf(r.Archives, word.Archive) < 0 {
+			commands = append(commands, Command{Claim: &Claim{region, word.Archive, word.Used}})
+		}
+		if word.Archive != all.Archive {
+			all.Archive = 0
+		}
+		all.Reached, all.CaughtUp = min(all.Reached, word.Reached), min(all.CaughtUp, word.CaughtUp)
+	}
+	i := indexOf(r.Archives, all.Archive)
+	if i < 0 {
+		return commands
+	}
+	if all.Reached != Never && all.Reached >= r.Archives[i].Reached.Add(ReachEvery) {
+		commands = append(commands, Command{Reach: &Reach{region, all.Archive, all.Reached}})
+	}
+	if r.CaughtUp < r.Behind && r.CaughtUp < all.CaughtUp {
+		commands = append(commands, Command{CatchUp: &CatchUp{region, all.CaughtUp}})
+	}
+	return commands
+}
