@@ -7,9 +7,9 @@ import (
 )
 
 // Plan returns, as bytes to compare, the part of a cluster that all its nodes must agree on: what is published,
-// who votes on it and how long it is kept. Addresses, folders and tuning may differ between hosts.
+// who votes on it, how long it is kept and which users are revoked. Addresses, folders and tuning may differ between hosts.
 func (c *Cluster) Plan() []byte {
-	plan := Cluster{Channels: c.Channels, Window: c.Window, Retention: c.Retention, ArchiveSpan: c.ArchiveSpan}
+	plan := Cluster{Channels: c.Channels, Window: c.Window, Retention: c.Retention, ArchiveSpan: c.ArchiveSpan, Revoked: c.Revoked}
 	for i, site := range c.Sites {
 		plan.Sites[i] = Site{Name: site.Name, DrainFrom: site.DrainFrom}
 		for _, s := range site.Stores {

@@ -20,21 +20,36 @@ func CheckChange(old, next *Cluster, now time.Time, removed ...Removal) error {
 	case next.ArchiveSpan != old.ArchiveSpan:
 		return errors.New("archive_span cannot change: it names the archive's objects")
 	}
-	c := change{old.placedCopy(), next.placedCopy(), now.Add(-old.Retention), now.Add(MinNotice), map[string][]Removal{}}
-	for _, r := range removed {
-		c.removed[r.Name] = append(c.removed[r.Name], r)
+	if err := checkRevoked(old, next); err != nil {
+		return err
 	}
+	c := newChange(old, next, now, MinNotice, removed)
 	for site := range outcome.Site(outcome.Sites) {
 		if err := c.checkSite(site); err != nil {
 			return fmt.Errorf("site %s: %w", old.Sites[site].Name, err)
 		}
 	}
-	for _, was := range old.Channels {
+	if err := c.checkChannels(); err != nil {
+		return err
+	}
+	return CheckSizes(old, next, now)
+}
+
+func newChange(old, next *Cluster, now time.Time, notice time.Duration, removed []Removal) change {
+	c := change{old.placedCopy(), next.placedCopy(), now.Add(-old.Retention), now.Add(notice), map[string][]Removal{}}
+	for _, r := range removed {
+		c.removed[r.Name] = append(c.removed[r.Name], r)
+	}
+	return c
+}
+
+func (c change) checkChannels() error {
+	for _, was := range c.old.Channels {
 		if err := c.checkChannel(was, c.next.Channel(was.Name)); err != nil {
 			return fmt.Errorf("channel %s: %w", was.Name, err)
 		}
 	}
-	for _, is := range next.Channels {
+	for _, is := range c.next.Channels {
 		if was := c.old.Channel(is.Name); was != nil && was.Fingerprint() == is.Fingerprint() {
 			continue
 		}
@@ -42,7 +57,7 @@ func CheckChange(old, next *Cluster, now time.Time, removed ...Removal) error {
 			return fmt.Errorf("channel %s: %w", is.Name, err)
 		}
 	}
-	return CheckSizes(old, next, now)
+	return nil
 }
 
 // change compares two files over the slots that start in [kept, horizon). Stores have freed the

@@ -15,6 +15,7 @@ type Cluster struct {
 	Sites       [outcome.Sites]Site
 	Regions     []Region
 	Channels    []*Channel
+	Revoked     []string // the users whose credentials no longer count, in order
 
 	Window        int64         // slots in a live manifest
 	MaxSourceSkew time.Duration // how far a source may be from a host's clock

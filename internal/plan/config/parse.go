@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -51,11 +50,10 @@ func Parse(text []byte, dir string) (*Cluster, error) {
 
 // ParseTree is Parse for a cluster file that is put together from parts of other YAML files.
 func ParseTree(root *yaml.Node, dir string) (*Cluster, error) {
-	r := &reader{dir: dir, claims: map[claim]int{}, groups: map[string]value{}, storeChanges: map[string][]storeChange{}}
+	r := newReader(dir)
 	c := readCluster(r.value("cluster", root))
 	if r.failed() {
-		slices.SortStableFunc(r.mistakes, func(a, b Mistake) int { return a.Line - b.Line })
-		return nil, r.mistakes
+		return nil, r.err()
 	}
 	return c, nil
 }
@@ -81,7 +79,7 @@ func onlyDocument(text []byte) (*yaml.Node, error) {
 
 func readCluster(root value) *Cluster {
 	field := root.fields("version", "credentials", "window", "max_source_skew", "repair_after", "standby", "wait_for_site", "retention",
-		"archive_span", "source", "sites", "regions", "ladders", "channels")
+		"archive_span", "source", "sites", "regions", "ladders", "channels", "revoked")
 	if version := field("version").integer(Version, 1, 1<<31); version != Version {
 		field("version").failf("this program reads version %d, not %d", Version, version)
 		return nil
@@ -94,6 +92,7 @@ func readCluster(root value) *Cluster {
 		Standby:       field("standby").flag(),
 		WaitForSite:   field("wait_for_site").duration(DefaultWaitForSite, 10*time.Second, 24*time.Hour),
 		ArchiveSpan:   field("archive_span").integer(DefaultArchiveSpan, 1, 1000),
+		Revoked:       readRevoked(field("revoked")),
 	}
 	if c.Credentials == "" {
 		c.Credentials = filepath.Join(root.r.dir, "certs")
@@ -110,15 +109,20 @@ func readCluster(root value) *Cluster {
 		checkGroups(c, root.r)
 	}
 
-	var twoWindows time.Duration
-	for _, ch := range c.Channels {
-		twoWindows = max(twoWindows, ch.Segment.Times(ch.Slots(2*c.Window)))
-	}
+	twoWindows := c.twoWindows()
 	c.Retention = field("retention").duration(max(DefaultRetention, twoWindows), 0, longest)
 	if c.Retention < twoWindows {
 		field("retention").failf("must cover two live windows, which is %s", twoWindows)
 	}
 	return c
+}
+
+// twoWindows returns the length of the longest channel's two live windows, which stores always keep.
+func (c *Cluster) twoWindows() (length time.Duration) {
+	for _, ch := range c.Channels {
+		length = max(length, ch.Segment.Times(ch.Slots(2*c.Window)))
+	}
+	return length
 }
 
 // longest bounds durations that have no natural limit.

@@ -40,6 +40,19 @@ type reader struct {
 	claims       map[claim]int // the line that took something unique
 }
 
+func newReader(dir string) *reader {
+	return &reader{dir: dir, claims: map[claim]int{}, groups: map[string]value{}, storeChanges: map[string][]storeChange{}}
+}
+
+// err returns the mistakes in the order of their lines, or nil.
+func (r *reader) err() error {
+	if !r.failed() {
+		return nil
+	}
+	slices.SortStableFunc(r.mistakes, func(a, b Mistake) int { return a.Line - b.Line })
+	return r.mistakes
+}
+
 // claim is something that only one entry may have, such as a name or a port.
 type claim struct{ kind, what string }
 

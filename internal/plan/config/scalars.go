@@ -43,9 +43,10 @@ func (v value) text() string {
 	return scalar(v, "", "text", func(s string) (string, bool) { return s, s != "" && !strings.ContainsAny(s, "\x00\r\n") })
 }
 
+const nameForm = "a name of up to 63 letters, digits, - and _ that starts with a letter or digit"
+
 func (v value) name() string {
-	const expected = "a name of up to 63 letters, digits, - and _ that starts with a letter or digit"
-	return scalar(v.required(), "", expected, func(s string) (string, bool) { return s, namePattern.MatchString(s) })
+	return scalar(v.required(), "", nameForm, func(s string) (string, bool) { return s, namePattern.MatchString(s) })
 }
 
 func (v value) flag() bool {

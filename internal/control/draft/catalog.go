@@ -1,0 +1,88 @@
+package draft
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Archive is the kind of an event that an admin's command to the catalog makes.
+const Archive document.Kind = "archive"
+
+// followPlan adds the commands that give the catalog the change's retentions and holds, so that both commit together.
+func (d *Draft) followPlan(edits []*edit, nodes *config.Cluster) {
+	var commands []catalog.Command
+	if d.change.Topology != nil {
+		d.state.ReadCatalog(func(c *catalog.State) { commands = c.FollowRegions(nodes.Regions) })
+	}
+	for _, e := range edits {
+		if e.is != nil {
+			d.state.ReadCatalog(func(c *catalog.State) { commands = append(commands, c.FollowChannel(e.is, nodes.ArchiveSpan)...) })
+		}
+	}
+	d.change.Catalog = append(commands, d.change.Catalog...)
+}
+
+// Command gives the catalog an admin's command: one that ends notices, gives up what is lost, or stops or resumes deleting.
+func (d *Draft) Command(command catalog.Command) error {
+	d.needAdmin("confirm, give up or suspend anything in the archives")
+	var err error
+	d.state.ReadCatalog(func(c *catalog.State) { err = c.Check(command, d.now) })
+	if err != nil {
+		return mistake("", err)
+	}
+	d.change.Catalog = append(d.change.Catalog, command)
+	d.note("command", Archive, "", canonical(command))
+	return nil
+}
+
+// reached returns how far each region's archive has had every channel, earliest first.
+func reached(s *state.State, nodes *config.Cluster) (times []time.Time) {
+	s.ReadCatalog(func(c *catalog.State) {
+		for _, region := range nodes.Regions {
+			var at catalog.Time
+			if archives := c.Regions[region.Name].Archives; len(archives) > 0 {
+				at = archives[len(archives)-1].Reached
+			}
+			times = append(times, at.UTC())
+		}
+	})
+	slices.SortFunc(times, time.Time.Compare)
+	return times
+}
+
+// checkHoldings keeps a store or a move in the plan until two archives have its slots, or one where there is one region.
+func (d *Draft) checkHoldings(old, next *config.Cluster) error {
+	times := reached(d.state, old)
+	safe := times[max(0, len(times)-2)]
+	var holdings []config.Holding
+	for _, ch := range old.Channels {
+		holdings = append(holdings, config.Holding{Channel: ch.Name, Archived: ch.SlotAt(safe), Decided: min(ch.End, ch.SlotAt(d.now))})
+	}
+	return config.CheckHoldings(old, next, d.now, holdings)
+}
+
+// Archivable returns the active channels that stores may let go: retention has passed since their ends, and every region has
+// recorded them whole.
+func Archivable(s *state.State, now time.Time) (names []string) {
+	topology := s.Topology()
+	if topology == nil {
+		return nil
+	}
+	nodes, err := topology.Parsed()
+	if err != nil {
+		return nil
+	}
+	recorded, freed := reached(s, nodes.Nodes())[0], now.Add(-nodes.Nodes().Retention)
+	active, _ := s.Tagged(state.ActiveTag)
+	for _, ch := range active {
+		if !ch.End.IsZero() && !ch.End.After(recorded) && !ch.End.After(freed) {
+			names = append(names, ch.Name)
+		}
+	}
+	return names
+}

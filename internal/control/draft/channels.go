@@ -1,0 +1,248 @@
+package draft
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// StartNotice is how long nodes get to hear of a channel that is to start as soon as it can. It is less than config.MinNotice
+// because nothing that has been published is at stake: a node that hears later only joins later.
+const StartNotice = time.Second
+
+// edit is what a draft does to one channel.
+type edit struct {
+	record *state.Channel // as it is in the state; nil if there is none
+	next   state.Channel  // as it is to be; Finish fills in what follows from its keys
+	notice time.Duration
+
+	was, is *config.Channel // nil where there is no channel
+}
+
+// record returns the record that has a name in any letter case, or nil.
+func (d *Draft) record(name string) *state.Channel {
+	key := state.ChannelKey(name)
+	record, known := d.records[key]
+	if !known {
+		record = d.state.Channel(name)
+		d.remember(key, record)
+	}
+	return record
+}
+
+func (d *Draft) remember(key string, record *state.Channel) {
+	d.records[key] = record
+	if record == nil {
+		d.read(key, 0)
+	} else {
+		d.read(key, record.Revision)
+	}
+}
+
+// Channel returns the record of a channel that exists, as it was before the draft.
+func (d *Draft) Channel(name string) (*state.Channel, error) {
+	record := d.record(name)
+	if !record.Exists() || record.Name != name {
+		return nil, refuse(NotFound, "there is no channel named %.80q", name)
+	}
+	return record, nil
+}
+
+// tagged returns the channels that have a tag, and makes the change depend on there being no others.
+func (d *Draft) tagged(tag string) []*state.Channel {
+	records, revision := d.state.Tagged(tag)
+	d.read(state.TagKey(tag), revision)
+	return records
+}
+
+// edit returns the edit of a channel, which at first changes nothing.
+func (d *Draft) edit(name string) *edit {
+	key := state.ChannelKey(name)
+	if d.edits[key] == nil {
+		e := &edit{record: d.record(name), next: state.Channel{Name: name, Stage: state.Deleted}, notice: config.MinNotice}
+		if e.record != nil {
+			e.next = *e.record
+		}
+		d.edits[key] = e
+	}
+	return d.edits[key]
+}
+
+// SetChannel gives a channel all its keys, whether it exists or not.
+func (d *Draft) SetChannel(name string, keys document.Keys) error {
+	err := config.CheckName(name)
+	if err != nil {
+		return mistake("name", err)
+	}
+	if given, named := keys["name"]; named && document.Text(given) != name {
+		return refuse(Mistake, "name: must be left out, or be %q", name)
+	}
+	keys["name"] = name
+	e := d.edit(name)
+	switch {
+	case e.next.Stage == state.Deleted:
+		e.next = state.Channel{Name: name, Stage: state.Active, Removals: e.next.Removals}
+		if slices.ContainsFunc(e.next.Removals, func(r config.Removal) bool { return r.End != 0 }) {
+			e.next.Stage = state.Archived // it can only come back as it was, and the stores have let it go
+		}
+	case e.next.Name != name:
+		return refuse(Conflict, "channel %s exists, and letter case does not tell names apart", e.next.Name)
+	}
+	e.next.Keys = document.Of(document.WithoutNulls(keys))
+	return nil
+}
+
+// CreateChannel adds a channel, and reports whether it is new. With no `start` it starts as soon as it can, and with no `group`
+// it is placed. If the channel exists, the keys must be those that created it or those that it has.
+func (d *Draft) CreateChannel(name string, keys document.Keys) (created bool, err error) {
+	document.WithoutNulls(keys)
+	if keys["name"] == nil {
+		keys["name"] = name
+	}
+	request := Digest(document.Of(keys))
+	if record, err := d.Channel(name); err == nil {
+		if record.Request != request && record.Keys != document.Of(keys) {
+			return false, refuse(Conflict, "channel %s exists, with other keys; change it with PATCH, or replace it by giving its ETag in If-Match", name)
+		}
+		return false, nil
+	}
+	nodes, err := d.nodes()
+	if err != nil {
+		return false, err
+	}
+	if keys["group"] == nil {
+		keys["group"] = d.idlestGroup(nodes)
+	}
+	soon := keys["start"] == nil
+	if soon {
+		keys["start"] = d.firstSegmentAfter(nodes, keys, d.now.Add(StartNotice))
+	}
+	err = d.SetChannel(name, keys)
+	if err != nil {
+		return false, err
+	}
+	e := d.edit(name)
+	e.next.Request = request
+	if soon {
+		e.notice = StartNotice
+	}
+	return true, nil
+}
+
+// firstSegmentAfter returns when a channel with these keys would start, if its `start` were t.
+func (d *Draft) firstSegmentAfter(nodes *config.Topology, keys document.Keys, t time.Time) string {
+	keys["start"] = timeText(t)
+	ch, err := document.ReadChannel(nodes, keys, d.laddersOf(keys, nil))
+	if err == nil { // Finish reports any mistake
+		t = ch.Start(ch.First)
+	}
+	return timeText(t)
+}
+
+func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+// idlestGroup returns the label of the group with the least bitrate for each store. The change does not depend on the loads,
+// or every creation would conflict with every other.
+func (d *Draft) idlestGroup(nodes *config.Topology) (label string) {
+	var least float64
+	for _, g := range nodes.Nodes().Groups() {
+		var stores [outcome.Sites]int
+		for _, s := range g.AllStores() {
+			if s.Until.IsZero() {
+				stores[s.Site]++
+			}
+		}
+		name := config.GroupLabel(g.Name)
+		load := float64(d.state.Load(name)) / float64(max(1, slices.Min(stores[:])))
+		if label == "" || load < least {
+			label, least = name, load
+		}
+	}
+	return label
+}
+
+// PatchChannel changes a channel by a JSON merge patch.
+func (d *Draft) PatchChannel(name string, patch document.Keys) error {
+	record, err := d.Channel(name)
+	if err != nil {
+		return err
+	}
+	keys, err := record.Keys.Patched(document.Of(patch))
+	if err != nil {
+		return mistake("the patch", err)
+	}
+	return d.SetChannel(name, keys.Keys())
+}
+
+// EndChannel ends a channel as soon as it can, unless it ends by then anyway.
+func (d *Draft) EndChannel(name string) error {
+	record, ch, err := d.parsed(name)
+	if err != nil {
+		return err
+	}
+	joined := ch.Joined()
+	end := joined.SlotFrom(d.now.Add(config.MinNotice))
+	switch {
+	case end <= joined.First:
+		return refuse(Mistake, "channel %s has not started; delete it, or give it an `end`", name)
+	case end >= joined.End:
+		return nil
+	}
+	keys := record.Keys.Keys()
+	keys["end"] = timeText(joined.Start(end))
+	return d.SetChannel(name, keys)
+}
+
+// DeleteChannel takes a channel out of the plan. Its recording is then no longer served.
+func (d *Draft) DeleteChannel(name string) error {
+	_, err := d.Channel(name)
+	if err != nil {
+		return err
+	}
+	e := d.edit(name)
+	e.next = state.Channel{Name: name, Stage: state.Deleted, Removals: e.next.Removals}
+	return nil
+}
+
+// ArchiveChannel takes a channel that has ended out of its nodes' shares. The caller must know that the archives have all of it.
+func (d *Draft) ArchiveChannel(name string) error {
+	record, ch, err := d.parsed(name)
+	if err != nil || record.Stage == state.Archived {
+		return err
+	}
+	nodes, _ := d.nodes() // parsed has checked it
+	if retention := nodes.With(ch).Retention; ch.End > ch.SlotFrom(d.now.Add(-retention)) {
+		return refuse(Mistake, "stores hold channel %s until retention (%s) has passed since its end", name, retention)
+	}
+	d.edit(name).next.Stage = state.Archived
+	d.note("archive", document.Channel, name, "")
+	return nil
+}
+
+// parsed returns a channel that exists, as it was before the draft.
+func (d *Draft) parsed(name string) (*state.Channel, *config.Channel, error) {
+	nodes, err := d.nodes()
+	if err != nil {
+		return nil, nil, err
+	}
+	record, err := d.Channel(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	ch, err := record.Read(nodes)
+	return record, ch, err
+}
+
+// Keys returns a channel's keys as the finished draft leaves them. They last changed at revision, which is 0 if the draft
+// changes them.
+func (d *Draft) Keys(name string) (keys document.Document, revision uint64) {
+	record, e := d.record(name), d.edits[state.ChannelKey(name)]
+	if e == nil || record != nil && record.Keys == e.next.Keys && record.Ladders == e.next.Ladders {
+		return record.Keys, record.KeysRevision
+	}
+	return e.next.Keys, 0
+}

@@ -1,0 +1,87 @@
+package draft
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+	"lockstep/internal/protocol/cue"
+)
+
+const (
+	// MaxCues is the most breaks of one channel that may be due or running. Each is up to two of a store's signals.
+	MaxCues = cue.MaxSignals / 4
+	// MaxCueNotice is how far ahead a break may be fired.
+	MaxCueNotice = 30 * time.Minute
+)
+
+// FireCue signals an ad break that starts with the picture nearest to a time.
+func (d *Draft) FireCue(name string, start time.Time, duration time.Duration) (state.Cue, error) {
+	record, ch, err := d.parsed(name)
+	if err != nil {
+		return state.Cue{}, err
+	}
+	switch slot := ch.SlotAt(start); {
+	case start.Before(d.now) || start.After(d.now.Add(MaxCueNotice)):
+		return state.Cue{}, refuse(Mistake, "a break must start in 0s to %s", MaxCueNotice)
+	case duration <= 0 || duration > cue.Longest:
+		return state.Cue{}, refuse(Mistake, "a break's duration must be above 0s, and at most %s", cue.Longest)
+	case slot < ch.First || slot >= ch.End:
+		return state.Cue{}, refuse(Mistake, "channel %s is not on air at %s", name, timeText(start))
+	}
+	start = nearestPicture(ch, start)
+	// Events count up from the time, as the source's do, with the top bit set to keep clear of those.
+	fired := state.Cue{Event: 1<<31 | uint32(d.now.Unix()), Fired: d.now.UTC(), Start: start, End: start.Add(duration)}
+	var cues []state.Cue
+	pending := 0
+	for _, c := range record.Cues {
+		if c.Start.Equal(fired.Start) && c.End.Equal(fired.End) && c.Return.IsZero() {
+			return c, nil
+		}
+		fired.Event = max(fired.Event, c.Event+1)
+		if c.End.After(d.now) && (c.Return.IsZero() || c.Return.After(d.now)) {
+			pending++
+		}
+		if c.End.After(d.now.Add(-cue.Reach)) {
+			cues = append(cues, c)
+		}
+	}
+	if pending >= MaxCues || len(cues) >= 4*MaxCues {
+		return state.Cue{}, refuse(Mistake, "a channel can have %d breaks due or running, and %d within %s", MaxCues, 4*MaxCues, cue.Reach)
+	}
+	d.edit(name).next.Cues = append(cues, fired)
+	d.note("cue", document.Channel, name, canonical(fired))
+	return fired, nil
+}
+
+// RecallCue ends a break early, at a time, or calls it off if it has not started by then.
+func (d *Draft) RecallCue(name string, event uint32, at time.Time) (state.Cue, error) {
+	record, ch, err := d.parsed(name)
+	if err != nil {
+		return state.Cue{}, err
+	}
+	cues := slices.Clone(record.Cues)
+	i := slices.IndexFunc(cues, func(c state.Cue) bool { return c.Event == event })
+	switch {
+	case i < 0:
+		return state.Cue{}, refuse(NotFound, "channel %s has no break with event %d", name, event)
+	case at.Before(d.now):
+		return state.Cue{}, refuse(Mistake, "a break cannot end in the past")
+	case !cues[i].Return.IsZero() || at.After(cues[i].End):
+		return cues[i], nil
+	}
+	cues[i].Return, cues[i].Recalled = nearestPicture(ch, at), d.now.UTC()
+	d.edit(name).next.Cues = cues
+	d.note("recall", document.Channel, name, canonical(cues[i]))
+	return cues[i], nil
+}
+
+func nearestPicture(ch *config.Channel, t time.Time) time.Time {
+	grid := ch.Tracks[max(0, slices.IndexFunc(ch.Tracks, func(t config.Track) bool { return t.Kind == config.Video }))].Grid
+	return ch.Epoch.Add(grid.FrameTime(grid.NearestFrame(t.Sub(ch.Epoch)))).UTC()
+}
+
+// canonical returns a struct as a Document, whose keys are in order.
+func canonical(value any) document.Document { return document.Of(document.Of(value).Value()) }

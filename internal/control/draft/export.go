@@ -1,0 +1,68 @@
+package draft
+
+import (
+	"fmt"
+	"slices"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Export returns the plan as a cluster file. Applying that file changes nothing that any node does.
+//
+// It has the active channels, and the archived ones that the last applied file has, since leaving those out would delete
+// them. With archived set it has all.
+func Export(v *state.View, archived bool) (*document.File, error) {
+	if v.Topology == nil {
+		return nil, ErrNotSeeded
+	}
+	nodes, err := v.Topology.Parsed()
+	if err != nil {
+		return nil, err
+	}
+	file := &document.File{Topology: v.Topology.Document, Revoked: v.Revoked, Ladders: map[string]document.Document{}, Channels: map[string]document.Document{}}
+	for name, ladder := range v.Ladders {
+		file.Ladders[name] = ladder.Value
+	}
+	for record := range v.Channels {
+		wanted := archived || v.Applied.Parts[document.Key(document.Channel, record.Name)] != ""
+		switch {
+		case record.Stage == state.Active:
+			file.Channels[record.Name] = record.Keys
+		case record.Stage == state.Archived && wanted:
+			file.Channels[record.Name], err = exportArchived(file, record, nodes)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("channel %s: %w", record.Name, err)
+		}
+	}
+	return file, nil
+}
+
+// exportArchived returns a channel's keys as a file can have them today. A ladder that has changed or gone since is added to
+// the file under a name of its own, and a group that has gone is replaced.
+func exportArchived(file *document.File, record *state.Channel, nodes *config.Topology) (document.Document, error) {
+	keys, ladders := record.Keys.Keys(), record.Ladders.Keys()
+	groups := []any{keys["group"], keys["encoders"]}
+	moves, _ := keys["moves"].([]any)
+	for _, move := range moves {
+		groups = append(groups, document.Of(move).Keys()["to"])
+	}
+	hasGone := func(group any) bool { return group != nil && !nodes.HasGroup(config.GroupNamed(document.Text(group))) }
+	if slices.ContainsFunc(groups, hasGone) || keys["group"] == nil && !nodes.HasGroup("") {
+		ch, err := record.Read(nodes)
+		if err != nil {
+			return "", err
+		}
+		keys["group"], keys["moves"], keys["encoders"] = config.GroupLabel(ch.Group), nil, nil
+	}
+	for _, user := range document.LadderUsers(keys) {
+		name := document.Text(user["ladder"])
+		if tracks := document.Of(ladders[name]); tracks != file.Ladders[name] {
+			name += "-" + Digest(tracks)[:8]
+			user["ladder"], file.Ladders[name] = name, tracks
+		}
+	}
+	return document.Of(document.WithoutNulls(keys)), nil
+}

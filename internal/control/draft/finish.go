@@ -1,0 +1,216 @@
+package draft
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// MaxRecords bounds the channels that the plan remembers: active, archived and deleted.
+const MaxRecords = 1_000_000
+
+// finishChannels validates every edit, and adds those that change something. old is nil for a plan's first entry.
+func (d *Draft) finishChannels(old, next *config.Topology) error {
+	var edits []*edit
+	for _, key := range slices.Sorted(maps.Keys(d.edits)) {
+		e := d.edits[key]
+		err := d.readEdit(e, old, next)
+		if err != nil {
+			return err
+		}
+		edits = append(edits, e)
+	}
+	if old != nil {
+		err := d.checkEdits(edits, old, next)
+		if err != nil {
+			return err
+		}
+	}
+	for _, e := range edits {
+		d.complete(e, old, next)
+		if e.record != nil && reflect.DeepEqual(*e.record, e.next) {
+			continue
+		}
+		d.change.Channels = append(d.change.Channels, &e.next)
+		d.noteChange(document.Channel, e.next.Name, e.before().Keys, e.next.Keys)
+	}
+	d.followPlan(edits, next.Nodes())
+	return nil
+}
+
+// before returns the channel's record, or that of a deleted one.
+func (e *edit) before() *state.Channel {
+	if e.record == nil {
+		return &state.Channel{Stage: state.Deleted}
+	}
+	return e.record
+}
+
+// readEdit parses the channel as it was and as it is to be.
+func (d *Draft) readEdit(e *edit, old, next *config.Topology) (err error) {
+	if e.record.Exists() {
+		e.was, err = e.record.Read(old)
+		if err != nil {
+			return fmt.Errorf("this member cannot read channel %s: %w", e.record.Name, err)
+		}
+	}
+	if e.next.Stage == state.Deleted {
+		return nil
+	}
+	e.next.Ladders = document.Of(d.laddersOf(e.next.Keys.Keys(), e.record))
+	e.is, err = e.next.Read(next)
+	if err != nil {
+		return d.channelMistake(e, err)
+	}
+	return nil
+}
+
+// channelMistake names the ladders that the plan has, where the parser knows only those that it was given.
+func (d *Draft) channelMistake(e *edit, err error) error {
+	ladders := e.next.Ladders.Keys()
+	for _, name := range document.LaddersOf(e.next.Keys.Keys()) {
+		tracks, edited := d.change.Ladders[name]
+		switch {
+		case ladders[name] != nil:
+		case edited && tracks == "":
+			return refuse(Conflict, "channel %s uses ladder %s", e.next.Name, name)
+		default:
+			return refuse(Mistake, "channel %s: ladder: there is no ladder %.80q; the plan has %.1000s", e.next.Name, name, fmt.Sprint(slices.Sorted(maps.Keys(d.state.Ladders()))))
+		}
+	}
+	return mistake("channel "+e.next.Name, err)
+}
+
+func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
+	var were, are []*config.Channel
+	var removals []config.Removal
+	active, all := d.state.ChannelCount()
+	for _, e := range edits {
+		before := e.before()
+		err := d.checkDeletion(e)
+		if err != nil {
+			return err
+		}
+		if e.was != nil {
+			d.needAdmin(old.Nodes().AdminOnlyFor(e.was, e.is, d.now))
+		} else {
+			active, all = active+1, all+1
+		}
+		switch {
+		case e.was == nil && (active > config.MaxChannels || all > MaxRecords):
+			return refuse(Mistake, "a plan has at most %d active channels, and %d with those that are archived or deleted", config.MaxChannels, MaxRecords)
+		case before.Stage == state.Active && e.next.Stage == state.Archived:
+			// Only its stage changes.
+		case old == next || before.Stage == state.Archived || e.next.Stage == state.Archived:
+			err = next.CheckChannelChange(e.was, e.is, d.now, e.notice, before.Removals)
+			if err == nil && e.was != nil && e.is != nil && before.Stage == state.Active {
+				err = d.checkHoldings(next.With(e.was), next.With(e.is))
+			}
+		default:
+			were, are, removals = appendSome(were, e.was), appendSome(are, e.is), append(removals, before.Removals...)
+		}
+		if err != nil {
+			return mistake("", err)
+		}
+	}
+	if old != next {
+		before, after := old.Unplaced(were), next.Unplaced(are)
+		err := config.CheckChange(before, after, d.now, removals...)
+		if err == nil {
+			err = d.checkHoldings(before, after)
+		}
+		if err != nil {
+			return mistake("", err)
+		}
+	}
+	return nil
+}
+
+func appendSome(channels []*config.Channel, ch *config.Channel) []*config.Channel {
+	if ch == nil {
+		return channels
+	}
+	return append(channels, ch)
+}
+
+func (d *Draft) checkDeletion(e *edit) error {
+	switch {
+	case e.was == nil || e.is != nil || !d.hasStarted(e.was):
+		return nil
+	case e.record.Stage == state.Active:
+		return refuse(Mistake, "channel %s: stores still hold it: give it an `end`, and delete it once its stage is %s", e.was.Name, state.Archived)
+	case len(e.was.Holds) > 0:
+		return refuse(Mistake, "channel %s has a hold; take that out first", e.was.Name)
+	}
+	return nil
+}
+
+func (d *Draft) hasStarted(ch *config.Channel) bool {
+	return ch.First < ch.SlotFrom(d.now.Add(config.MinNotice))
+}
+
+// complete fills in the parts of a record that follow from its keys.
+func (d *Draft) complete(e *edit, old, next *config.Topology) {
+	r, ch := &e.next, e.is
+	if old != nil && (ch == nil || e.was == nil || e.was.Fingerprint() != ch.Fingerprint()) {
+		r.Removals = config.Removals(old.With(appendSome(nil, e.was)...), next.With(appendSome(nil, ch)...), d.now, r.Removals)
+	}
+	if ch == nil {
+		return
+	}
+	// Stores take a channel with another fingerprint for a new one.
+	if !r.Imported && e.was == nil || e.was != nil && e.was.Fingerprint() != ch.Fingerprint() {
+		r.FirstVoters, r.Imported = next.FirstVoters(ch), false
+	}
+	r.Group, r.Start, r.End = config.GroupLabel(ch.LastGroup()), ch.Start(ch.First).UTC(), time.Time{}
+	if ch.End != config.Forever {
+		r.End = ch.Start(ch.End).UTC()
+	}
+	if r.Stage == state.Archived {
+		r.Tags, r.Bitrate, r.Cues = nil, 0, nil
+		return
+	}
+	r.Tags, r.Bitrate = tagsOf(r, ch, next), ch.BitrateIn(config.Forever-1)
+}
+
+func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []string {
+	tags := []string{state.ActiveTag}
+	for _, group := range ch.Groups() {
+		tags = append(tags, state.GroupTag(config.GroupLabel(group)))
+	}
+	if ch.IsCutByCluster() {
+		tags = append(tags, state.EncodersTag(config.GroupLabel(ch.Group)))
+		if ch.Encoders != "" {
+			tags = append(tags, state.EncodersTag(ch.Encoders))
+		}
+	}
+	if ch.FromSource() {
+		tags = append(tags, state.SourceTag)
+	}
+	for _, ladder := range document.LaddersOf(r.Keys.Keys()) {
+		tags = append(tags, state.LadderTag(ladder))
+	}
+	slices.Sort(tags)
+	return slices.Compact(tags)
+}
+
+// keepsFirstVoters reports whether two of the stores that a channel names are still in the plan. They can replace the third.
+func keepsFirstVoters(r *state.Channel, nodes *config.Topology) bool {
+	gone := slices.DeleteFunc(slices.Clone(r.FirstVoters[:]), func(name string) bool { return nodes.Nodes().Store(name) != nil })
+	return len(gone) < outcome.Sites-1
+}
+
+// Digest stands for a document.
+func Digest(d document.Document) string {
+	sum := sha256.Sum256([]byte(d))
+	return hex.EncodeToString(sum[:16])
+}

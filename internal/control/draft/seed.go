@@ -1,0 +1,77 @@
+package draft
+
+import (
+	"fmt"
+	"time"
+
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Seed returns the first entry of a new cluster's log. It changes nothing in a log that has a plan.
+func Seed(file *document.File, who string, now time.Time) (*state.Change, error) {
+	return first(Inheritance{File: file}, who, now)
+}
+
+// Inheritance is what is in force in a cluster that ran before it had a log.
+type Inheritance struct {
+	File      *document.File
+	Voters    map[string]config.VoterSet // by channel
+	Takedowns config.Takedowns
+	Removals  []config.Removal
+	// Catalog has the commands for what the archives keep beyond the plan, while notices run.
+	Catalog []catalog.Command
+}
+
+// Import is Seed for a cluster that is already running. Archives then delete nothing until an admin has confirmed it.
+func Import(in Inheritance, who string, now time.Time) (*state.Change, error) {
+	in.Catalog = append([]catalog.Command{{Suspend: &catalog.Suspend{On: true}}}, in.Catalog...)
+	return first(in, who, now)
+}
+
+// first returns a log's first entry. With no plan before it, there is no change to check.
+func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
+	d := New(state.New(), who, now)
+	nodes, err := document.ParseTopology(in.File.Topology)
+	if err != nil {
+		return nil, mistake("", err)
+	}
+	d.change.Topology = &state.Topology{Document: in.File.Topology}
+	d.change.Catalog = in.Catalog
+	d.change.Applied = &state.Applied{Parts: partsOfFile(in.File), Digests: []string{Digest(document.Of(in.File))}}
+	for _, p := range document.Parts(in.File.Topology) {
+		d.noteChange(p.Kind, p.Name, "", document.Of(p.Keys))
+	}
+	for name, tracks := range in.File.Ladders {
+		d.SetLadder(name, tracks)
+	}
+	for name, keys := range in.File.Channels {
+		err = d.SetChannel(name, keys.Keys())
+		if err != nil {
+			return nil, err
+		}
+		next := &d.edit(name).next
+		next.FirstVoters, next.Imported = in.Voters[name]
+	}
+	for _, r := range in.Removals {
+		next := &d.edit(r.Name).next
+		next.Removals = append(next.Removals, r)
+	}
+	for _, t := range in.Takedowns {
+		d.addTakedown(t)
+	}
+	for _, name := range in.File.Revoked {
+		d.addRevoked(name)
+	}
+	err = d.finishLadders(nodes)
+	if err == nil {
+		err = d.finishChannels(nil, nodes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the plan cannot be put in the log: %w", err)
+	}
+	d.change.Conditions = map[string]uint64{state.TopologyKey: 0}
+	return &d.change, nil
+}

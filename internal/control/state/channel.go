@@ -1,0 +1,128 @@
+package state
+
+import (
+	"strings"
+	"time"
+	"unique"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Stage is how far a channel is in its life. It never goes back, except that a deleted name may be used again where
+// config.CheckChange allows that.
+type Stage string
+
+// The stages.
+const (
+	// Active is a channel that is to come, is on air, or has ended and is still in the stores. It is in its nodes' shares.
+	Active Stage = "active"
+	// Archived is a channel that has ended, and that only the archives have. It is in no share, and is looked up when it is asked for.
+	Archived Stage = "archived"
+	// Deleted is what is left of a channel that has left the plan. It keeps the name from being used again.
+	Deleted Stage = "deleted"
+)
+
+// Channel is the record of one channel. It stands by itself, so that a recording outlasts the ladder that it was made with.
+type Channel struct {
+	Name    string            `json:"name"`
+	Stage   Stage             `json:"stage"`
+	Keys    document.Document `json:"keys,omitempty"`    // as a cluster file has them
+	Ladders document.Document `json:"ladders,omitempty"` // those that Keys name, by name
+
+	// FirstVoters decide its first slots, and who votes after them.
+	FirstVoters config.VoterSet `json:"first_voters,omitzero"`
+	// Imported says that the channel is older than the log. FirstVoters are then those that it had at the import, and
+	// the stores have its voter sets already.
+	Imported bool `json:"imported,omitempty"`
+	// Removals are the earlier channels of this name.
+	Removals []config.Removal `json:"removals,omitempty"`
+	// Cues are the ad breaks that operators have fired, and that were not long over when it last changed.
+	Cues []Cue `json:"cues,omitempty"`
+	// Request is a digest of the body that created it through the API, by which a repeat is known.
+	Request string `json:"request,omitempty"`
+
+	// The rest of the record is worked out from Keys when a change is validated, so that Apply need not parse them.
+	Tags    []string  `json:"tags,omitempty"`
+	Group   string    `json:"group,omitempty"`   // the label of the one in which its moves leave it
+	Bitrate int64     `json:"bitrate,omitempty"` // its load on that group; 0 unless it is Active
+	Start   time.Time `json:"start,omitzero"`
+	End     time.Time `json:"end,omitzero"`
+
+	// Apply sets these. KeysRevision is that of the last change to Keys or Ladders.
+	Revision     uint64 `json:"revision,omitempty"`
+	KeysRevision uint64 `json:"keys_revision,omitempty"`
+
+	key string
+}
+
+// Exists reports whether there is a record, and it is not of a deleted channel.
+func (ch *Channel) Exists() bool { return ch != nil && ch.Stage != Deleted }
+
+// Read returns the channel as nodes use it.
+func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
+	if ch.Stage == Archived {
+		return t.ReadRecorded(document.Tree(ch.Keys.Value()), document.Tree(ch.Ladders.Value()))
+	}
+	return document.ReadChannel(t, ch.Keys.Keys(), ch.Ladders.Keys())
+}
+
+func (s *contents) putChannel(ch *Channel) {
+	was := s.channel(ch.Name)
+	ch.Revision, ch.KeysRevision = s.revision, s.revision
+	if was != nil && was.Keys == ch.Keys && was.Ladders == ch.Ladders {
+		ch.KeysRevision = was.KeysRevision
+	}
+	s.indexChannel(ch)
+}
+
+func (s *contents) indexChannel(ch *Channel) {
+	ch.key, ch.Ladders = strings.ToLower(ch.Name), unique.Make(ch.Ladders).Value() // most channels have the same ones
+	was, replaced := s.channels.ReplaceOrInsert(ch)
+	if !replaced {
+		was = new(Channel)
+	}
+	s.loads[was.Group] -= was.Bitrate
+	s.loads[ch.Group] += ch.Bitrate
+	s.retag(ChannelKey(ch.Name), was.Tags, ch.Tags)
+}
+
+func (s *contents) channel(name string) *Channel {
+	ch, _ := s.channels.Get(&Channel{key: strings.ToLower(name)})
+	return ch
+}
+
+// Channel returns the record that has a name in any letter case, or nil.
+func (s *State) Channel(name string) *Channel {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.channel(name)
+}
+
+// Channels returns at most limit records, in the order of their names, from the first one after a name.
+func (s *State) Channels(after string, limit int) (page []*Channel) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.channels.AscendGreaterOrEqual(&Channel{key: strings.ToLower(after) + "\x00"}, func(ch *Channel) bool {
+		page = append(page, ch)
+		return len(page) < limit
+	})
+	return page
+}
+
+// ChannelCount returns how many channels are active, and how many records there are in all.
+func (s *State) ChannelCount() (active, all int) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if t := s.tags[ActiveTag]; t != nil {
+		active = len(t.members)
+	}
+	return active, s.channels.Len()
+}
+
+// Load returns the bits a second of a group's active channels, by its label.
+func (s *State) Load(group string) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.loads[group]
+}

@@ -1,0 +1,136 @@
+package state
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/follower"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Share is what a node knows of the plan. The zero Share is empty. It is not safe for concurrent use, but what it returns is.
+type Share struct {
+	Items
+	revision uint64
+	nodes    *config.Topology
+	parsed   map[string]*config.Channel // by key
+}
+
+// Items are the decoded items of a share.
+type Items struct {
+	Topology  *Topology
+	Channels  map[string]*Channel         // by ChannelKey
+	TakenDown map[string]config.Takedowns // by TakedownsKey
+	Revoked   []string
+
+	catalogHead    catalog.State
+	catalogRecords map[string]catalog.Channel // by name
+}
+
+// Put decodes an item, or takes it out if it has no value. It passes over kinds that only a later version knows.
+func (s *Items) Put(item follower.Item) error {
+	if s.Channels == nil {
+		s.Channels, s.TakenDown = map[string]*Channel{}, map[string]config.Takedowns{}
+		s.catalogRecords = map[string]catalog.Channel{}
+	}
+	switch kind, name := document.SplitKey(item.Key); {
+	case len(item.Value) == 0 && kind == catalogRecordKind:
+		delete(s.catalogRecords, name)
+	case len(item.Value) == 0:
+		delete(s.Channels, item.Key) // nothing else leaves a share
+	case item.Key == CatalogKey:
+		return decodeItem(item, func(head *catalog.State) { s.catalogHead = *head })
+	case kind == catalogRecordKind:
+		return decodeItem(item, func(record *catalog.Channel) { s.catalogRecords[name] = *record })
+	case item.Key == TopologyKey:
+		return decodeItem(item, func(t *Topology) { s.Topology = t })
+	case item.Key == RevokedKey:
+		return decodeItem(item, func(names *[]string) { s.Revoked = *names })
+	case kind == document.Channel:
+		return decodeItem(item, func(ch *Channel) { s.Channels[item.Key] = ch })
+	case kind == takedownsKind:
+		return decodeItem(item, func(all *config.Takedowns) { s.TakenDown[item.Key] = *all })
+	}
+	return nil
+}
+
+func decodeItem[T any](item follower.Item, keep func(*T)) error {
+	value := new(T)
+	err := json.Unmarshal(item.Value, value)
+	if err != nil {
+		return fmt.Errorf("%s: %w", item.Key, err)
+	}
+	keep(value)
+	return nil
+}
+
+// Takedowns returns those of every channel.
+func (s *Items) Takedowns() config.Takedowns {
+	return config.Takedowns(nil).With(slices.Concat(slices.Collect(maps.Values(s.TakenDown))...)...)
+}
+
+// Catalog returns the catalog, as far as it concerns the share's channels.
+func (s *Items) Catalog() *catalog.State {
+	c := s.catalogHead
+	c.Channels = maps.Clone(s.catalogRecords)
+	return &c
+}
+
+// Apply brings the share up to date, and parses only what has changed. If this version cannot read something, the error
+// names it, the share keeps what it last read of it, and all else is still applied.
+func (s *Share) Apply(changes follower.Changes) error {
+	if s.parsed == nil {
+		s.parsed = map[string]*config.Channel{}
+	}
+	if changes.Whole {
+		s.Channels, s.Revoked = nil, nil
+	}
+	s.revision = changes.Revision
+	var problems []error
+	changed := map[string]bool{}
+	for _, item := range changes.Items {
+		problems, changed[item.Key] = append(problems, s.Put(item)), true
+	}
+	if changed[TopologyKey] && s.Topology != nil {
+		nodes, err := s.Topology.Parsed()
+		if err == nil {
+			s.nodes = nodes
+		}
+		problems = append(problems, err)
+	}
+	maps.DeleteFunc(s.parsed, func(key string, _ *config.Channel) bool { return s.Channels[key] == nil })
+	for key, record := range s.Channels {
+		if s.nodes == nil || !changed[key] && !changed[TopologyKey] {
+			continue
+		}
+		ch, err := record.Read(s.nodes)
+		if err != nil {
+			problems = append(problems, fmt.Errorf("channel %s: %w", record.Name, err))
+			continue
+		}
+		s.parsed[key] = ch
+	}
+	return errors.Join(problems...)
+}
+
+// Cluster returns the share as a node follows it: every node, and only the share's channels, in the order of their names.
+// Of host, which is the node's own file, only the host's settings count. It returns nil until the share has a topology.
+func (s *Share) Cluster(host *config.Cluster) *config.Cluster {
+	if s.nodes == nil {
+		return nil
+	}
+	var channels []*config.Channel
+	for _, key := range slices.Sorted(maps.Keys(s.parsed)) {
+		channels = append(channels, s.parsed[key])
+	}
+	c := s.nodes.Unplaced(channels)
+	document.SetHostSettings(c, host, s.Topology.Former)
+	c.Edition, c.Revoked = s.revision, s.Revoked
+	c.Place()
+	return c
+}

@@ -1,0 +1,118 @@
+package state
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"lockstep/internal/control/follower"
+	"lockstep/internal/plan/document"
+)
+
+var _ follower.Source = (*State)(nil)
+
+// Changes implements follower.Source. Every node has the topology and the revoked users. A store or packager also has its
+// group's active channels, their catalog and all takedowns. An encoder or the source has the active channels that it may have to feed.
+func (s *State) Changes(node string, after uint64) follower.Changes {
+	changes, values := s.changed(node, after)
+	changes.Items = encodeItems(values)
+	return changes
+}
+
+// changed leaves the encoding to its caller, so that Apply does not wait for it.
+func (s *State) changed(node string, after uint64) (follower.Changes, map[string]Revised[any]) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.topology == nil {
+		return follower.Changes{Revision: s.revision, Whole: after == 0}, nil
+	}
+	var tags []*tag
+	keepsMedia := slices.Contains(s.topology.tagsOf(node), everyone)
+	// Under a new topology the node may follow other tags.
+	whole := after < s.topology.Revision || keepsMedia && after < s.archives.Rewritten
+	for _, name := range s.topology.tagsOf(node) {
+		if t := s.tags[name]; t != nil {
+			tags, whole = append(tags, t), whole || after < t.since
+		}
+	}
+	values := map[string]Revised[any]{}
+	if whole {
+		values[TopologyKey] = Revised[any]{s.topology, s.topology.Revision}
+	}
+	if s.revoked.Revision > after || whole && s.revoked.Revision > 0 {
+		values[RevokedKey] = Revised[any]{s.revoked.Value, s.revoked.Revision}
+	}
+	for _, t := range tags {
+		if whole {
+			for key := range t.members {
+				values[key] = s.item(key)
+			}
+			continue
+		}
+		for i := len(t.recent) - 1; i >= 0 && t.recent[i].revision > after; i-- {
+			key := t.recent[i].key
+			if slices.ContainsFunc(tags, func(t *tag) bool { _, has := t.members[key]; return has }) {
+				values[key] = s.item(key)
+			} else {
+				values[key] = Revised[any]{Revision: max(values[key].Revision, t.recent[i].revision)}
+			}
+		}
+	}
+	if keepsMedia {
+		s.addCatalog(values, whole || s.archives.Revision > after)
+	}
+	return follower.Changes{Revision: s.revision, Whole: whole}, values
+}
+
+// addCatalog adds the records that go with the channels among some items, and perhaps the catalog's head.
+func (s *contents) addCatalog(values map[string]Revised[any], head bool) {
+	records := map[string]Revised[any]{}
+	for key, v := range values {
+		kind, name := document.SplitKey(key)
+		if kind != document.Channel {
+			continue
+		}
+		name = s.channel(name).Name
+		record := s.catalogRecord(name)
+		if record.Value != nil {
+			if v.Value == nil {
+				record = v
+			}
+			records[document.Key(catalogRecordKind, name)] = record
+		}
+	}
+	maps.Copy(values, records)
+	if head {
+		values[CatalogKey] = Revised[any]{s.archives.Catalog.Share(nil), s.archives.Revision}
+	}
+}
+
+// Lookup returns the items of one channel, for a packager that is asked for a channel outside its share: one of another
+// group, or one that is archived. It returns none if there is no such channel.
+func (s *State) Lookup(name string) []follower.Item {
+	values := map[string]Revised[any]{}
+	s.mu.RLock()
+	if ch := s.channel(name); ch.Exists() && ch.Name == name {
+		values[ChannelKey(name)] = Revised[any]{ch, ch.Revision}
+		s.addCatalog(values, false)
+	}
+	s.mu.RUnlock()
+	return encodeItems(values)
+}
+
+func encodeItems(values map[string]Revised[any]) (items []follower.Item) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		v := values[key]
+		items = append(items, follower.Item{Key: key, Revision: v.Revision, Value: json.RawMessage(document.Of(v.Value))})
+	}
+	return items
+}
+
+func (s *contents) item(key string) Revised[any] {
+	kind, name := document.SplitKey(key)
+	if kind == takedownsKind {
+		return Revised[any]{s.takedowns[name].Value, s.takedowns[name].Revision}
+	}
+	ch := s.channel(name)
+	return Revised[any]{ch, ch.Revision}
+}

@@ -1,0 +1,93 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// Topology is the record of the cluster's settings, sites, regions and nodes.
+type Topology struct {
+	Document document.Document `json:"document"`
+	// Former has, by node, the addresses that the plan has replaced. See document.SetHostSettings.
+	Former   map[string][]string `json:"former,omitempty"`
+	Revision uint64              `json:"revision,omitempty"`
+
+	parsing sync.Once
+	parsed  *config.Topology
+	err     error
+
+	listing sync.Once
+	follows map[string][]string // the tags of each node's share
+	members []Member
+}
+
+// Member is a store that is to hold a copy of the log.
+type Member struct {
+	Name, Site, Address string
+}
+
+// Parsed returns the topology as package config reads it.
+func (t *Topology) Parsed() (*config.Topology, error) {
+	t.parsing.Do(func() { t.parsed, t.err = document.ParseTopology(t.Document) })
+	return t.parsed, t.err
+}
+
+// Members returns each site's member, in the sites' order, or nothing until the plan is seeded.
+func (s *State) Members() []Member {
+	t := s.Topology()
+	if t == nil {
+		return nil
+	}
+	t.listing.Do(t.list)
+	return t.members
+}
+
+func (t *Topology) tagsOf(node string) []string {
+	t.listing.Do(t.list)
+	return t.follows[node]
+}
+
+// list works from the document alone, so that a member serves its nodes even if its version would refuse the topology.
+func (t *Topology) list() {
+	type node struct{ name, role, site, group, address string }
+	var nodes []node
+	var groups []string
+	hasEncoders := map[[2]string]bool{}
+	for _, p := range document.Parts(t.Document) {
+		if p.Kind != document.Node {
+			continue
+		}
+		text := func(key string) string { return document.Text(p.Keys[key]) }
+		n := node{p.Name, text("role"), text("site"), cmp.Or(text("group"), config.DefaultGroup), text("address")}
+		nodes = append(nodes, n)
+		if n.role == "encoder" {
+			hasEncoders[[2]string{n.site, n.group}] = true
+		}
+		if !slices.Contains(groups, n.group) {
+			groups = append(groups, n.group)
+		}
+	}
+	t.follows = map[string][]string{}
+	for _, n := range nodes {
+		switch n.role {
+		case "source":
+			t.follows[n.name] = []string{SourceTag}
+		case "encoder":
+			// A group that has no encoder at a site is cut by any of that site's; see config.Cluster.EncoderOf.
+			for _, group := range groups {
+				if group == n.group || !hasEncoders[[2]string{n.site, group}] {
+					t.follows[n.name] = append(t.follows[n.name], EncodersTag(group))
+				}
+			}
+		default:
+			t.follows[n.name] = []string{GroupTag(n.group), everyone}
+		}
+		if n.role == "store" && !slices.ContainsFunc(t.members, func(m Member) bool { return m.Site == n.site }) {
+			t.members = append(t.members, Member{n.name, n.site, n.address})
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// MaxRevoked is the most users that a cluster can revoke.
+const MaxRevoked = 10_000
+
+// readRevoked returns the names in order, each once.
+func readRevoked(v value) (names []string) {
+	for _, item := range v.list(0, MaxRevoked) {
+		names = append(names, item.name())
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func marshalRevoked(names []string) (items []mapping) {
+	for _, name := range names {
+		items = append(items, mapping{word(name)})
+	}
+	return items
+}
+
+// checkRevoked keeps an old file from letting a leaked credential back in.
+func checkRevoked(old, next *Cluster) error {
+	for _, name := range old.Revoked {
+		if !slices.Contains(next.Revoked, name) {
+			return fmt.Errorf("user %s has been revoked, and must stay in `revoked`; issue a credential with a new name", name)
+		}
+	}
+	return nil
+}
+
+// HiddenPassphrase stands for a feed's passphrase in all that a reader is shown.
+const HiddenPassphrase = "hidden-from-readers"
+
+var passphrasePattern = regexp.MustCompile(`([?&]passphrase=)[^&]*`)
+
+// WithoutSecrets returns a value of a cluster file as a reader may see it.
+func WithoutSecrets(text string) string {
+	if !strings.Contains(text, "passphrase=") {
+		return text
+	}
+	return passphrasePattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
+}
+
+// AdminOnly returns a step from old to next that only an admin may take, or "" if an operator may take them all.
+// An operator may change channels and ladders, and drain a site. Any other change of nodes could cut an archive off.
+func AdminOnly(old, next *Cluster, now time.Time) string {
+	nodes := func(c Cluster) []byte {
+		c.Channels, c.index, c.Retention, c.Revoked = nil, nil, 0, nil
+		for i := range c.Sites {
+			c.Sites[i].DrainFrom = time.Time{}
+		}
+		return appendTree(nil, treeOf(&c))
+	}
+	// The default retention follows the longest segments.
+	byDefault := func(c *Cluster) bool { return c.Retention == max(DefaultRetention, c.twoWindows()) }
+	switch {
+	case !slices.Equal(old.Revoked, next.Revoked):
+		return "revoke a user"
+	case !bytes.Equal(nodes(*old), nodes(*next)), old.Retention != next.Retention && (!byDefault(old) || !byDefault(next)):
+		return "change the cluster's settings, regions or nodes"
+	}
+	next = next.placedCopy()
+	for _, was := range old.Channels {
+		if step := old.AdminOnlyFor(was, next.Channel(was.Name), now); step != "" {
+			return step
+		}
+	}
+	return ""
+}
+
+// AdminOnlyFor is AdminOnly for one of the cluster's channels. A nil is means that it is removed.
+func (c *Cluster) AdminOnlyFor(was, is *Channel, now time.Time) string {
+	only := func(ch *Channel) *Cluster { return &Cluster{Regions: c.Regions, Channels: []*Channel{ch}} }
+	switch {
+	case was.First >= was.SlotFrom(now.Add(MinNotice)):
+		return "" // nothing of it has been recorded
+	case is == nil:
+		return "remove channel " + was.Name + ", which has started"
+	case !KeepsAll(only(is), only(was)):
+		return "shorten the retention or a hold of channel " + was.Name
+	}
+	return ""
+}
