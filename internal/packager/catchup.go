@@ -61,9 +61,9 @@ func (ch *channel) catchUp() {
 	if from >= to {
 		from, to = ch.rows.Hole(ch.whole, live)
 	}
-	if s, until := ch.choose(from, &w.pastTurn); s != nil {
+	if peers, until := ch.choose(from, &w.pastTurn); peers != nil {
 		w.pastAt, to = p.now.Mono, min(to, until)
-		ch.tell(s, &wire.Want{From: from, To: to})
+		ch.tellEach(peers, &wire.Want{From: from, To: to})
 	}
 	w.next = to
 }
@@ -89,10 +89,10 @@ func (ch *channel) wantRecent() {
 	if to <= oldest || p.since(w.recentAt) < w.recentGap {
 		return
 	}
-	if s, _ := ch.choose(to-1, &w.recentTurn); s != nil {
+	if peers, _ := ch.choose(to-1, &w.recentTurn); peers != nil {
 		w.recentAt, w.recentTo, w.recentGap = p.now.Mono, to, slower(w.recentGap)
 		from, _ := ch.rows.Hole(max(oldest, to-wire.MaxRows), to)
-		ch.tell(s, &wire.Want{From: from, To: to})
+		ch.tellEach(peers, &wire.Want{From: from, To: to})
 	}
 }
 
@@ -129,23 +129,29 @@ func (ch *channel) wantLive(live, top timeline.Slot) {
 	if want.Newest {
 		want.From = max(top, ch.cfg.SlotAt(p.now.Wall)-1)
 	}
-	if s, _ := ch.choose(want.From, &w.liveTurn); s != nil {
+	if peers, _ := ch.choose(want.From, &w.liveTurn); peers != nil {
 		w.liveAt = p.now.Mono
-		ch.tell(s, &want)
+		ch.tellEach(peers, &want)
 	}
 }
 
-// choose returns the next site's store for slot n that is in reach, and the end of its tenure.
+func (ch *channel) tellEach(peers []*peer, m wire.Message) {
+	for _, s := range peers {
+		ch.tell(s, m)
+	}
+}
+
+// choose returns whom to ask about slot n at the next site that is in reach, and the end of that tenure.
 // A proxy asks its owners instead.
-func (ch *channel) choose(n timeline.Slot, turn *int) (*peer, timeline.Slot) {
+func (ch *channel) choose(n timeline.Slot, turn *int) ([]*peer, timeline.Slot) {
 	if !ch.followsStores() {
 		return ch.chooseOwner(turn), config.Forever
 	}
 	for range outcome.Sites {
 		*turn++
 		tenure := ch.tenures[*turn%outcome.Sites].At(min(n, ch.cfg.End-1))
-		if s := ch.ownerOrOutgoing(outcome.Site(*turn%outcome.Sites), tenure, *turn/outcome.Sites); s != nil {
-			return s, tenure.To
+		if stores := ch.storesFor(outcome.Site(*turn%outcome.Sites), tenure, *turn/outcome.Sites); stores != nil {
+			return stores, tenure.To
 		}
 	}
 	if ch.visit != nil {

@@ -1,8 +1,6 @@
 package packager
 
 import (
-	"slices"
-
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -28,16 +26,12 @@ func (ch *channel) adopt(cfg *config.Channel) {
 		ch.resizeRows(len(cfg.Tracks))
 	}
 	ch.cfg = cfg.EndingAt(end)
-	ch.view.Channel = ch.cfg
+	ch.view = ch.view.Under(ch.cfg)
 }
 
 func (ch *channel) resizeRows(tracks int) {
 	for i := range ch.rows {
 		ch.rows[i].Val = outcome.Row{Tracks: ch.rows[i].Val}.Trimmed().Padded(tracks).Tracks
-	}
-	ch.view.Rows = slices.Clone(ch.view.Rows)
-	for i, row := range ch.view.Rows {
-		ch.view.Rows[i] = row.Trimmed().Padded(tracks)
 	}
 }
 

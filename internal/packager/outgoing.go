@@ -10,7 +10,7 @@ import (
 // When a move is late, the old store votes past the end of its tenure, and the store that the cluster
 // file names may not be running. So a packager asks both.
 
-// withPredecessors adds to a channel's voters the stores in reach that may be standing in for them.
+// withPredecessors adds to a channel's voters the stores in reach that may still be voting in their place.
 func (ch *channel) withPredecessors(voters []*peer) []*peer {
 	if len(ch.tenures[0])+len(ch.tenures[1])+len(ch.tenures[2]) == outcome.Sites {
 		return voters
@@ -23,15 +23,19 @@ func (ch *channel) withPredecessors(voters []*peer) []*peer {
 	return voters
 }
 
-// ownerOrOutgoing returns the store in reach to ask about a tenure's slots in a round of the sites, or nil.
-// Every third round goes to the store before it, which has the slots on which it stood in.
-func (ch *channel) ownerOrOutgoing(site outcome.Site, tenure config.Tenure, round int) (chosen *peer) {
+// storesFor returns the stores in reach to ask about a tenure's slots in a round of the sites: the newest that may have
+// them, and in every third round the one before it too, which has the slots on which it voted as an outgoing voter.
+// A store that has long left the channel has nothing, so it is never asked in place of one that votes.
+func (ch *channel) storesFor(site outcome.Site, tenure config.Tenure, round int) (stores []*peer) {
 	for _, t := range slices.Backward(ch.tenures[site]) {
-		if s := ch.p.stores[t.Store]; t.From <= tenure.From && ch.p.live(s) {
-			if chosen = s; t != tenure || round%3 != 2 {
-				break
-			}
+		s := ch.p.stores[t.Store]
+		if t.From > tenure.From || !ch.p.live(s) {
+			continue
+		}
+		stores = append(stores, s)
+		if t != tenure || round%3 != 2 {
+			break
 		}
 	}
-	return chosen
+	return stores
 }

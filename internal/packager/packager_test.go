@@ -22,6 +22,7 @@ type rig struct {
 	last *wire.Question // that it asked
 
 	claims []uint64 // that it sent, to all stores
+	wanted []string // whom it has asked for rows
 }
 
 var start = timeline.Instant{Mono: time.Second, Wall: time.Unix(204, 0)}
@@ -42,11 +43,14 @@ func newRig(witnesses []byte) *rig {
 func (r *rig) Link(map[string]string) {}
 func (r *rig) Publish(v View)         { r.view = v }
 
-func (r *rig) Send(_ string, envelope []byte) {
+func (r *rig) Send(to string, envelope []byte) {
 	_, items, _ := wire.Open(envelope)
 	for _, item := range items {
 		if q, ok := item.Message.(*wire.Question); ok {
 			r.last = q
+		}
+		if _, ok := item.Message.(*wire.Want); ok {
+			r.wanted = append(r.wanted, to)
 		}
 		if c, ok := item.Message.(*wire.Claimed); ok {
 			r.claims = append(r.claims, c.Archive)

@@ -101,11 +101,11 @@ func (p *Packager) Owners(cfg *config.Channel, now timeline.Instant) (names []st
 	return names
 }
 
-func (ch *channel) chooseOwner(turn *int) *peer {
+func (ch *channel) chooseOwner(turn *int) []*peer {
 	for range ch.owners {
 		*turn++
 		if owner := ch.owners[*turn%len(ch.owners)]; ch.p.live(owner) {
-			return owner
+			return []*peer{owner}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -23,6 +24,19 @@ func NoView(cfg *config.Channel) View {
 	return View{Channel: cfg.EndingAt(config.Forever), Edge: cfg.First - 1, FreshUntil: never, Role: Unfollowed}
 }
 
+// Under returns the View for another plan of the same channel, which may have added tracks or called them off.
+// Each row keeps one choice for each of the channel's tracks, which all who read a View rely on.
+func (v View) Under(cfg *config.Channel) View {
+	if len(cfg.Tracks) != len(v.Channel.Tracks) {
+		v.Rows = slices.Clone(v.Rows)
+		for i, row := range v.Rows {
+			v.Rows[i].Tracks = row.Padded(len(cfg.Tracks)).Tracks[:len(cfg.Tracks)]
+		}
+	}
+	v.Channel = cfg
+	return v
+}
+
 // Arriving reports whether a proxy has yet to hear what its owners know.
 func (v *View) Arriving() bool { return v.Role != Owner && len(v.Rows) == 0 && v.FreshUntil == never }
 
@@ -30,7 +44,7 @@ func (v *View) Arriving() bool { return v.Role != Owner && len(v.Rows) == 0 && v
 type View struct {
 	Channel *config.Channel
 	Edge    timeline.Slot // the newest slot listed
-	Rows    []outcome.Row // the live window up to Edge, one Row a slot; empty until there is one
+	Rows    []outcome.Row // the live window up to Edge, one Row a slot and one choice a track; empty until there is one
 	Inits   outcome.Inits // all that Rows name, and those of older rows as they come
 	// FirstInits has each track's first init segment, under the zero digest. It lacks one that only
 	// the archives know.

@@ -47,11 +47,11 @@ func TestAnotherGroupsPackagerIsAPeerOnlyWhileItTalks(t *testing.T) {
 	if err := a.Receive("bg7", wire.Seal(wire.Header{}, nil), r.now); err == nil {
 		t.Error("it hears another group's store")
 	}
-	if ch.dropSuspected(); len(a.peerList) != 4 || len(ch.subscribers) != 2 {
+	if ch.dropExpired(); len(a.peerList) != 4 || len(ch.subscribers) != 2 {
 		t.Errorf("with a visitor it has %d peers and %d subscribers", len(a.peerList), len(ch.subscribers))
 	}
 	r.run(wire.SubscriptionLasts + time.Second)
-	if ch.dropSuspected(); len(a.peerList) != 3 || len(ch.subscribers) != 1 {
+	if ch.dropExpired(); len(a.peerList) != 3 || len(ch.subscribers) != 1 {
 		t.Errorf("after the visit it has %d peers and %d subscribers", len(a.peerList), len(ch.subscribers))
 	}
 }

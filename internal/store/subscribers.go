@@ -36,21 +36,21 @@ func (ch *channel) meetOwners() {
 func (ch *channel) subscriber(p *peer) *subscriber {
 	i := slices.IndexFunc(ch.subscribers, func(sub subscriber) bool { return sub.peer == p })
 	if i < 0 {
-		ch.dropSuspected()
+		ch.dropExpired()
 		i, ch.subscribers = len(ch.subscribers), append(ch.subscribers, subscriber{peer: p})
 	}
 	ch.subscribers[i].askedAt = ch.s.now.Mono
 	return &ch.subscribers[i]
 }
 
-func (ch *channel) dropSuspected() {
+func (ch *channel) dropExpired() {
 	ch.subscribers = slices.DeleteFunc(ch.subscribers, func(sub subscriber) bool {
 		return !sub.owner && ch.s.since(sub.askedAt) > wire.SubscriptionLasts
 	})
 }
 
 func (ch *channel) tellPackagers(m wire.Message) {
-	ch.dropSuspected()
+	ch.dropExpired()
 	for _, sub := range ch.subscribers {
 		if ch.s.since(sub.heardAt) < policy.EchoWithin {
 			ch.tell(sub.peer, m)

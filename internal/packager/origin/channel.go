@@ -77,7 +77,13 @@ func (s *state) init(q *request) []byte {
 
 type waiter struct {
 	request
-	later web.Replier
+	later     web.Replier
+	trackName string // of the request's track, when it came
+}
+
+// lostItsTrack reports whether the plan has called off the track that a waiter asked for.
+func (w *waiter) lostItsTrack(s *state) bool {
+	return s.Channel.Track(w.trackName) != int(w.track)
 }
 
 // stateOf returns the state that follows last, which may be nil.
@@ -222,7 +228,7 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 		return noChannel
 	}
 	o.Stats.Held.Add(1)
-	c.waiters = append(c.waiters, waiter{*q, later})
+	c.waiters = append(c.waiters, waiter{*q, later, s.Channel.Tracks[q.track].Name})
 	first := len(c.waiters) == 1
 	c.due.Store(sooner(c.due.Load(), c.nextReview(s, q, why, o.options.Now().Mono)))
 	c.mu.Unlock()
@@ -294,7 +300,11 @@ func (c *channel) review() {
 	)
 	for i := range c.waiters {
 		w := &c.waiters[i]
-		if why := c.standing(s, &w.request); why == ready || now >= c.deadline(s, &w.request, why) {
+		why := ready
+		if !w.lostItsTrack(s) {
+			why = c.standing(s, &w.request)
+		}
+		if why == ready || now >= c.deadline(s, &w.request, why) {
 			if why == stale || why == early && s.FreshUntil < now-answeredWithin {
 				c.doubted = new(s.FreshUntil)
 			}
@@ -323,7 +333,7 @@ func (c *channel) review() {
 	o.Stats.Held.Add(-int64(len(done)))
 	for i := range done {
 		w := &done[i]
-		reply(w.later, c.conclude(s, w))
+		reply(w.later, contained(func() web.Response { return c.conclude(s, w) }))
 	}
 }
 
@@ -334,6 +344,9 @@ var (
 
 // conclude answers a waiter that will wait no longer.
 func (c *channel) conclude(s *state, w *waiter) web.Response {
+	if w.lostItsTrack(s) {
+		return noTrack
+	}
 	switch why := c.standing(s, &w.request); {
 	case why == ready || w.kind == initSegment || c.isFinal(s, &w.request): // the archive may have it
 		return c.answer(s, &w.request, w.later)

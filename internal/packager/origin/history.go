@@ -109,7 +109,14 @@ func readRows(ctx context.Context, core Core, ch *config.Channel, from, to timel
 	if err != nil {
 		return nil, err
 	}
-	if rows = clip(rows, from, to); !covers(rows, from, to, len(ch.Tracks)) {
+	// The core may have taken a plan with other tracks since the request came.
+	rows = slices.Clone(clip(rows, from, to))
+	for i, row := range rows {
+		if len(row.Tracks) != len(ch.Tracks) {
+			rows[i] = row.Trimmed().Padded(len(ch.Tracks))
+		}
+	}
+	if !covers(rows, from, to, len(ch.Tracks)) {
 		return nil, fmt.Errorf("the rows read for slots %d to %d of %s have a hole", from, to, ch.Name)
 	}
 	return rows, nil

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/base/flight"
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -148,7 +149,16 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 	if c.standing(s, &q) != ready {
 		return c.hold(s, &q, later)
 	}
-	return c.answer(s, &q, later)
+	return contained(func() web.Response { return c.answer(s, &q, later) })
+}
+
+var metABug = web.Text(http.StatusServiceUnavailable, "this request met a bug; the packager's log has it")
+
+// contained makes an answer, so that a bug in doing so costs that request and not the process.
+func contained(answer func() web.Response) web.Response {
+	response := metABug
+	_ = flight.Contain(func() error { response = answer(); return nil })
+	return response
 }
 
 var (

@@ -70,8 +70,7 @@ func (o *Origin) carryOver(cluster *config.Cluster) {
 				}
 				view := packager.NoView(ch)
 				if last := c.state.Load().given(); last.Role != packager.Unfollowed {
-					view = last
-					view.Channel = ch.EndingAt(last.Channel.End)
+					view = last.Under(ch.EndingAt(last.Channel.End))
 				}
 				c.publish(view)
 				after[name] = c

@@ -1,0 +1,54 @@
+package origin_test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/plan/config"
+)
+
+// planWith has the origin take a plan in which a track of that name begins after the edge, or with "" none does.
+// No View follows, as in the moment before the packager's core has taken the same plan.
+func (r *rig) planWith(name string) {
+	ch := *r.ch
+	if name != "" {
+		added := ch.Tracks[0]
+		added.Name, added.From = name, ch.SegmentStart(r.edge)+ch.Slots(10)
+		ch.Tracks = append(slices.Clone(ch.Tracks), added)
+	}
+	r.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{&ch}})
+}
+
+func withAndWithoutParts(t *testing.T, test func(*rig)) {
+	t.Run("segments", func(t *testing.T) { simulate(t, func(r *rig) { r.publish(0, lease); test(r) }) })
+	t.Run("parts", func(t *testing.T) { simulateParts(t, test) })
+}
+
+func TestEveryManifestAnswersAsATrackIsAddedAndCalledOff(t *testing.T) {
+	withAndWithoutParts(t, func(r *rig) {
+		startOver := "?start=" + r.timeOf(r.ch.SegmentStart(r.edge)-r.ch.Slots(3*window))
+		for _, added := range []string{"hd", "", "hd"} {
+			r.planWith(added)
+			for _, path := range []string{master, mpd, playlist, master + startOver, mpd + startOver, playlist + startOver} {
+				r.get(path).is(http.StatusOK)
+			}
+			r.get("/live/news/hd/media.m3u8").is(http.StatusNotFound)
+			r.get("/live/news/hd/media.m3u8" + startOver).is(http.StatusNotFound)
+		}
+	})
+}
+
+func TestAHeldRequestForATrackThatIsCalledOffIsRefused(t *testing.T) {
+	for _, replacement := range []string{"", "uhd"} {
+		withAndWithoutParts(t, func(r *rig) {
+			r.publish(0, -time.Second)
+			r.planWith("hd")
+			waiting := r.send("/live/news/hd/init.mp4").held()
+			r.planWith(replacement)
+			r.pass(10 * time.Millisecond)
+			waiting.is(http.StatusNotFound)
+		})
+	}
+}
