@@ -14,7 +14,7 @@ import (
 
 func TestAStoreThatHasLeftAChannelIsAskedBesideItsSuccessorAndNeverInItsPlace(t *testing.T) {
 	r := newRig(nil)
-	r.cfg.Moves = []config.Move{{From: time.Unix(180, 0), To: "next"}}
+	r.cfg.Moves = []config.Move{{From: time.Unix(100, 0), To: "next"}}
 	cluster := &config.Cluster{Channels: r.cluster.Channels, Window: r.cluster.Window, Regions: r.cluster.Regions}
 	var stores []string
 	for i, name := range []string{"a", "b", "c"} {

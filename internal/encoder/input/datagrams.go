@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/circular"
@@ -40,6 +41,7 @@ func drain(ctx context.Context, from datagrams, take func([]byte)) error {
 // udpDatagrams knows of those that this host dropped, as when the socket was full, and of none that were lost on the way.
 type udpDatagrams struct {
 	*net.UDPConn
+	source          netip.Addr // if it is valid, other senders are ignored
 	buffer, control []byte
 	dropped         uint32
 }
@@ -49,13 +51,18 @@ func newUDPDatagrams(socket *net.UDPConn) *udpDatagrams {
 }
 
 func (d *udpDatagrams) next() (p []byte, missing uint32, err error) {
-	size, controlSize, _, _, err := d.ReadMsgUDPAddrPort(d.buffer, d.control)
-	if err != nil {
-		return nil, 0, err
+	for {
+		size, controlSize, _, from, err := d.ReadMsgUDPAddrPort(d.buffer, d.control)
+		if err != nil {
+			return nil, 0, err
+		}
+		if d.source.IsValid() && from.Addr().Unmap().WithZone("") != d.source {
+			continue
+		}
+		dropped := dropsIn(d.control[:controlSize])
+		missing, d.dropped = dropped-d.dropped, dropped
+		return d.buffer[:size], missing, nil
 	}
-	dropped := dropsIn(d.control[:controlSize])
-	missing, d.dropped = dropped-d.dropped, dropped
-	return d.buffer[:size], missing, nil
 }
 
 // srtDatagrams knows of all, by their sequence numbers. SRT gives up those that it cannot have sent again in time.

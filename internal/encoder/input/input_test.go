@@ -4,16 +4,21 @@ package input
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
 	"golang.org/x/net/ipv4"
+
+	"lockstep/internal/plan/config"
 )
 
 func must(t *testing.T, err error) {
@@ -72,7 +77,14 @@ func TestSRTIsReceivedAsListenerAndAsCaller(t *testing.T) {
 			listener, err := srt.Listen("srt", address, options)
 			must(t, err)
 			t.Cleanup(listener.Close)
-			connect = func() (srt.Conn, error) { return accept(listener, options.Passphrase) }
+			connect = func() (srt.Conn, error) {
+				request, err := listener.Accept2()
+				if err != nil {
+					return nil, err
+				}
+				must(t, request.SetPassphrase(options.Passphrase))
+				return request.Accept()
+			}
 		}
 		var sender io.Writer
 		expect(t, "srt://"+address+"?passphrase=a+long+enough+secret&mode="+mode, func() {
@@ -121,4 +133,107 @@ func TestAnSRTCallersWaitDoesNotDelayItsFeed(t *testing.T) {
 			sender = conn
 		}
 	})
+}
+
+func TestOnlyTheNamedSourceOfAGroupIsTaken(t *testing.T) {
+	group := &net.UDPAddr{IP: net.IPv4(232, 77, 0, 1), Port: freePort(t)}
+	loopback, err := net.InterfaceByName("lo")
+	must(t, err)
+	senders := map[string]*net.UDPConn{}
+	for says, host := range map[string]byte{"feed": 2, "other": 3} {
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, host)})
+		must(t, err)
+		defer socket.Close()
+		must(t, ipv4.NewPacketConn(socket).SetMulticastInterface(loopback))
+		must(t, ipv4.NewPacketConn(socket).SetMulticastTTL(0))
+		senders[says] = socket
+	}
+	go Keep(t.Context(), fmt.Sprintf("udp://127.0.0.3@%s?interface=lo", group), slog.Default(), func([]byte) {})
+	expect(t, fmt.Sprintf("udp://127.0.0.2@%s?interface=lo", group), func() {
+		for says, socket := range senders {
+			_, _ = socket.WriteToUDP([]byte(says), group)
+		}
+	})
+}
+
+// inbox is a subscription that keeps the last thing to arrive.
+type inbox struct {
+	*Subscription
+	last atomic.Pointer[string]
+}
+
+func subscribe(t *testing.T, inputs *Inputs, text string) *inbox {
+	address, err := config.ParseFeedAddress(text)
+	must(t, err)
+	in := new(inbox)
+	in.Subscription = inputs.Subscribe(address, slog.Default(), func(p []byte) { in.last.Store(new(string(p))) })
+	t.Cleanup(in.Close)
+	return in
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never: " + what)
+		}
+	}
+}
+
+func TestCallersOfOneSRTPortReachOnlyTheFeedThatTheyName(t *testing.T) {
+	const secret = "a long enough secret"
+	var inputs Inputs
+	port := fmt.Sprintf("127.0.0.1:%d", freePort(t))
+	red := subscribe(t, &inputs, "srt://"+port+"?mode=listener&streamid=red")
+	blue := subscribe(t, &inputs, "srt://"+port+"?mode=listener&streamid=#!::r=blue&passphrase="+secret)
+	call := func(streamID, passphrase string) (srt.Conn, error) {
+		options := srt.DefaultConfig()
+		options.StreamId, options.Passphrase = streamID, passphrase
+		return srt.Dial("srt", port, options)
+	}
+	reaches := func(streamID, passphrase string, in *inbox) {
+		var conn srt.Conn
+		eventually(t, streamID+" arrives", func() bool {
+			if conn == nil {
+				conn, _ = call(streamID, passphrase)
+				return false
+			}
+			_, _ = conn.Write([]byte(streamID))
+			return in.last.Load() != nil
+		})
+		t.Cleanup(func() { _ = conn.Close() })
+	}
+	reaches("#!::m=publish,r=blue", secret, blue)
+	if red.last.Load() != nil {
+		t.Fatalf("red got %q", *red.last.Load())
+	}
+	for _, stranger := range [][2]string{{"green", ""}, {"", ""}, {"blue", ""}, {"blue", "another long secret"}, {"red", secret}} {
+		if _, err := call(stranger[0], stranger[1]); err == nil {
+			t.Errorf("a caller with the id %q and the passphrase %q was let in", stranger[0], stranger[1])
+		}
+	}
+	if err := red.Err(); err == nil || !strings.Contains(err.Error(), "passphrase") {
+		t.Errorf("red gives the cause %v", err)
+	}
+	blue.Close()
+	reaches("red", "", red)
+	if _, err := call("blue", secret); err == nil {
+		t.Error("a feed that is closed still takes callers")
+	}
+}
+
+func TestAPortThatIsTakenIsNamedAndIsUsedOnceItIsFree(t *testing.T) {
+	for _, form := range []string{"udp://127.0.0.1:%d", "srt://127.0.0.1:%d?mode=listener"} {
+		var ours, theirs Inputs
+		port := freePort(t)
+		address := fmt.Sprintf(form, port)
+		first, second := subscribe(t, &theirs, address), subscribe(t, &ours, address)
+		inUse := func(in *inbox) bool { return errors.Is(in.Err(), syscall.EADDRINUSE) }
+		eventually(t, "one of two finds the port in use", func() bool { return inUse(first) || inUse(second) })
+		if inUse(first) {
+			first, second = second, first
+		}
+		first.Close()
+		eventually(t, "the other gets the port", func() bool { return second.Err() == nil })
+	}
 }

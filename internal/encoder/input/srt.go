@@ -1,149 +1,159 @@
 package input
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"net/url"
+	"fmt"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"lockstep/internal/plan/config"
 )
 
 const (
-	maxCallers = 8
-	// yieldAfter is far above the pauses of a living feed, which sends a clock reference every 100 ms.
-	yieldAfter = 500 * time.Millisecond
-	// recoveredAfter is far above the time for which a stalled sender wakes as it is being ended.
-	recoveredAfter = 5 * time.Second
+	maxCallers = 8 // of one feed
+	// callEvery is how soon a call that has had no answer is joined by another, since gosrt sends its first packet only once.
+	callEvery = 500 * time.Millisecond
 )
 
-// readSRT calls the sender, and returns when that connection ends. With mode=listener it waits for senders instead.
-func readSRT(ctx context.Context, u *url.URL, take func([]byte)) error {
+func srtOptions(a config.FeedAddress) srt.Config {
 	options := srt.DefaultConfig()
-	if err := options.UnmarshalQuery(u.RawQuery); err != nil {
+	options.StreamId, options.Passphrase = a.StreamID, a.Passphrase
+	options.PBKeylen, options.Latency = cmp.Or(a.KeyLength, options.PBKeylen), cmp.Or(a.Latency, options.Latency)
+	return options
+}
+
+// call returns when the connection to the sender ends.
+func (s *socket) call() error {
+	conn, err := dial(s.ctx, s.address)
+	if err != nil {
 		return err
 	}
-	switch u.Query().Get("mode") {
-	case "", "caller":
-		conn, err := srt.Dial("srt", u.Host, options)
-		if err != nil {
-			return err
-		}
-		return drain(ctx, &srtDatagrams{Conn: conn}, take)
-	case "listener":
-		listener, err := srt.Listen("srt", u.Host, options)
-		if err != nil {
-			return err
-		}
-		return serve(ctx, listener, options.Passphrase, take)
-	}
-	return errors.New("the mode is caller or listener")
+	s.setFailure(nil)
+	return drain(s.ctx, &srtDatagrams{Conn: conn}, s.deliver)
 }
 
-// serve takes the feed from one caller at a time. A sender that dies leaves its connection open for
-// seconds, so others are let in meanwhile, and the floor decides whose bytes count.
-func serve(ctx context.Context, listener srt.Listener, passphrase string, take func([]byte)) error {
-	var callers errgroup.Group
-	callers.SetLimit(maxCallers)
-	defer func() { _ = callers.Wait() }() // a caller's end is no failure
-	defer listener.Close()
-	defer context.AfterFunc(ctx, listener.Close)()
-	f := newFloor(take)
-	for caller := 1; ; caller++ {
-		conn, err := accept(listener, passphrase)
-		if err != nil {
-			return err
-		}
-		listen := func() error {
-			defer f.leave(caller)
-			ctx, turnAway := context.WithCancel(ctx)
-			defer turnAway()
-			return drain(ctx, &srtDatagrams{Conn: conn}, func(p []byte) {
-				if !f.offer(caller, p, time.Now()) {
-					turnAway()
-				}
-			})
-		}
-		if !callers.TryGo(listen) {
-			_ = conn.Close()
-		}
+// dial returns the first outcome of overlapping calls. Each has the whole timeout, which a satellite's round trips need.
+func dial(ctx context.Context, a config.FeedAddress) (srt.Conn, error) {
+	type outcome struct {
+		conn srt.Conn
+		err  error
 	}
-}
-
-// floor passes on one caller's bytes, until that one has been silent for yieldAfter. A caller that speaks
-// beside an older one is not that sender restarted, and may have another programme, so it is turned away.
-// One that has had the floor may be the older one's replacement, so it stays until the older has recovered.
-type floor struct {
-	take func([]byte)
-
-	mu      sync.Mutex
-	holder  int
-	heardAt time.Time
-	rivals  map[int]bool // for each caller that has spoken, whether it is to be turned away
-	// stoodIn has, for each caller that has had the floor, how long older ones have spoken since.
-	// That is a sum, or an older one that keeps stalling would let a rival stay for good.
-	stoodIn map[int]time.Duration
-}
-
-func newFloor(take func([]byte)) *floor {
-	return &floor{take: take, rivals: map[int]bool{}, stoodIn: map[int]time.Duration{}}
-}
-
-// offer takes a caller's bytes, and reports whether it may stay. Callers are numbered as they came.
-func (f *floor) offer(caller int, p []byte, now time.Time) (stays bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.rivals[caller] {
-		return false
-	}
-	f.rivals[caller] = false
-	stalled := now.Sub(f.heardAt) >= yieldAfter
-	if caller > f.holder && !stalled {
-		return true
-	}
-	var spoke time.Duration
-	if caller == f.holder && !stalled {
-		spoke = now.Sub(f.heardAt)
-	}
-	f.holder, f.heardAt = caller, now
-	if _, ok := f.stoodIn[caller]; !ok {
-		f.stoodIn[caller] = 0
-	}
-	for other := range f.rivals {
-		switch sum, ok := f.stoodIn[other]; {
-		case other <= caller:
-		case ok && sum+spoke < recoveredAfter:
-			f.stoodIn[other] += spoke
-		default:
-			f.rivals[other] = true
-		}
-	}
-	f.take(p)
-	return true
-}
-
-func (f *floor) leave(caller int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	delete(f.rivals, caller)
-	delete(f.stoodIn, caller)
-}
-
-// accept returns the first caller that has the passphrase, if there is one.
-func accept(listener srt.Listener, passphrase string) (srt.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first := make(chan outcome)
 	for {
-		request, err := listener.Accept2()
-		switch {
-		case err != nil:
-			return nil, err
-		case request.IsEncrypted() != (passphrase != ""):
-			request.Reject(srt.REJ_UNSECURE)
-		case passphrase != "" && request.SetPassphrase(passphrase) != nil:
-			request.Reject(srt.REJ_BADSECRET)
-		default:
-			return request.Accept()
+		go func() {
+			conn, err := srt.DialWithContext(ctx, "srt", a.HostPort(), srtOptions(a))
+			select {
+			case first <- outcome{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		}()
+		select {
+		case o := <-first:
+			return o.conn, o.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(callEvery):
 		}
 	}
+}
+
+// listen gives each caller to the feed that it names.
+func (s *socket) listen() error {
+	options := srtOptions(s.address)
+	options.ListenerControl = prepareListener
+	listener, err := srt.Listen("srt", s.address.HostPort(), options)
+	if err != nil {
+		return err
+	}
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer listener.Close()
+	defer context.AfterFunc(s.ctx, listener.Close)()
+	s.setFailure(nil)
+	for caller := 1; ; caller++ {
+		request, err := listener.Accept2()
+		if err != nil {
+			return err
+		}
+		if f, conn := s.admit(request); conn != nil {
+			callers.Go(func() { f.receive(caller, conn) })
+		}
+	}
+}
+
+// prepareListener undoes gosrt's SO_REUSEADDR, with which a second listener would bind silently and take the first one's senders.
+func prepareListener(_, _ string, conn syscall.RawConn) error {
+	var err error
+	failure := conn.Control(func(fd uintptr) {
+		err = errors.Join(
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR, 0),
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBuffer))
+	})
+	return errors.Join(failure, err)
+}
+
+// admit accepts a caller for the feed whose stream id and passphrase it has, or else refuses it. Several feeds can fit
+// as one channel follows another; the one that is the most exact about the id is meant.
+func (s *socket) admit(request srt.ConnRequest) (*feed, srt.Conn) {
+	named := slices.DeleteFunc(slices.Clone(s.feeds.all()), func(f *feed) bool { return !f.address.Admits(request.StreamId()) })
+	slices.SortStableFunc(named, func(a, b *feed) int { return len(b.address.StreamID) - len(a.address.StreamID) })
+	if len(named) == 0 {
+		s.setFailure(fmt.Errorf("%s: a caller from %s was refused, since no channel has its stream id", s.address, request.RemoteAddr()))
+		request.Reject(srt.REJX_NOTFOUND)
+		return nil, nil
+	}
+	i := slices.IndexFunc(named, func(f *feed) bool { return hasPassphrase(request, f.address.Passphrase) })
+	if i < 0 {
+		named[0].failure.Store(new(fmt.Errorf("%s: a caller from %s was refused, since its passphrase is not the address's", s.address, request.RemoteAddr())))
+		if request.IsEncrypted() == (named[0].address.Passphrase != "") {
+			request.Reject(srt.REJ_BADSECRET)
+		} else {
+			request.Reject(srt.REJ_UNSECURE)
+		}
+		return nil, nil
+	}
+	f := named[i]
+	if !f.callers.TryAcquire(1) {
+		request.Reject(srt.REJ_BACKLOG)
+		return nil, nil
+	}
+	conn, err := request.Accept()
+	if err != nil {
+		f.callers.Release(1)
+		return nil, nil
+	}
+	return f, conn
+}
+
+func hasPassphrase(request srt.ConnRequest, passphrase string) bool {
+	if passphrase == "" {
+		return !request.IsEncrypted()
+	}
+	return request.IsEncrypted() && request.SetPassphrase(passphrase) == nil
+}
+
+// receive reads one caller. A sender that dies leaves its connection open for seconds, so others
+// are let in meanwhile, and the arbiter decides whose bytes count.
+func (f *feed) receive(caller int, conn srt.Conn) {
+	defer f.callers.Release(1)
+	defer f.arbiter.leave(caller)
+	ctx, turnAway := context.WithCancel(f.ctx)
+	defer turnAway()
+	_ = drain(ctx, &srtDatagrams{Conn: conn}, func(p []byte) { // a caller's end is no failure
+		if !f.arbiter.offer(caller, p, time.Now()) {
+			turnAway()
+		}
+	})
 }

@@ -24,7 +24,7 @@ func TestASecondCallerTakesOverOnlyFromOneThatIsSilent(t *testing.T) {
 		"a replaced sender that wakes twice":     {{1, "a", 0}, {2, "b", 600}, {1, "c", 800}, {1, "", 9000}, {2, "d", 9500}},
 	} {
 		var taken string
-		f, start := newFloor(func(p []byte) { taken += string(p) }), time.Unix(1000, 0)
+		f, start := newArbiter(func(p []byte) { taken += string(p) }), time.Unix(1000, 0)
 		for _, o := range offers {
 			if stays := f.offer(o.caller, []byte(o.bytes), start.Add(o.ms*time.Millisecond)); stays == (o.bytes == "!") {
 				t.Errorf("in %s, at %d ms caller %d stays: %v", name, o.ms, o.caller, stays)
@@ -39,7 +39,7 @@ func TestASecondCallerTakesOverOnlyFromOneThatIsSilent(t *testing.T) {
 // The rival calls in the first stall, and both then send every 100 ms.
 func TestARivalStaysUntilTheOlderCallerHasSpokenForFiveSecondsInAll(t *testing.T) {
 	for stallEvery, want := range map[int]int{60_000: 5800, 4000: 6700, 2000: 9400} {
-		f, start, left := newFloor(func([]byte) {}), time.Unix(1000, 0), 0
+		f, start, left := newArbiter(func([]byte) {}), time.Unix(1000, 0), 0
 		for ms := 0; ms < 30_000 && left == 0; ms += 100 {
 			now := start.Add(time.Duration(ms) * time.Millisecond)
 			if (ms == 0 || ms%stallEvery >= 800) && !f.offer(1, nil, now) {

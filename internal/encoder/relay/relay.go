@@ -64,15 +64,13 @@ func (rs *Relays) Reconfigure(ctx context.Context, c *config.Cluster) {
 
 func (rs *Relays) run(ctx context.Context, r *relay, ch *config.Channel, log *slog.Logger) error {
 	var sites [outcome.Sites]net.Conn
-	for site, address := range ch.Feed.Inputs {
-		u, err := config.ParseFeedURL(address)
-		if err == nil {
-			sites[site], err = new(net.Dialer).DialContext(ctx, "udp", u.Host)
-		}
+	for site := range outcome.Site(outcome.Sites) {
+		conn, err := new(net.Dialer).DialContext(ctx, "udp", ch.Feed.Address(site).HostPort())
 		if err != nil {
 			return err
 		}
-		defer sites[site].Close()
+		defer conn.Close()
+		sites[site] = conn
 	}
 	send := func(p []byte) {
 		rs.mu.Lock()

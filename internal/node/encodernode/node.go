@@ -70,6 +70,7 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 	defer func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
+		n.feeds.Close()
 		n.stores.Close()
 	}()
 

@@ -1,9 +1,6 @@
 package config
 
 import (
-	"errors"
-	"net"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +16,7 @@ const MaxOffsets = 256
 
 // Feed is an MPEG-TS contribution feed, which each site's encoder turns into the channel's tracks.
 type Feed struct {
-	Inputs [outcome.Sites]string // where each site gets it: a udp:// or srt:// URL
+	Inputs [outcome.Sites]string // where each site gets it: see ParseFeedAddress
 	// Relay, unless empty, is a URL or a video file that the source sends on to the Inputs.
 	Relay   string
 	Offsets []FeedOffset // in order; the first holds from the start
@@ -31,27 +28,16 @@ type FeedOffset struct {
 	Ticks timeline.PTS
 }
 
-// FeedURLForm says what ParseFeedURL accepts.
-const FeedURLForm = "udp://HOST:PORT or srt://HOST:PORT"
-
-// ParseFeedURL reads the address of a feed. It takes the udp://@HOST form that players use.
-func ParseFeedURL(text string) (*url.URL, error) {
-	if u, err := url.Parse(text); err == nil && (u.Scheme == "udp" || u.Scheme == "srt") {
-		if port, err := strconv.ParseUint(u.Port(), 10, 16); err == nil && port > 0 {
-			return u, nil
-		}
-	}
-	return nil, errors.New("a feed's address is " + FeedURLForm)
-}
-
 // IsURL tells a feed's address from a file's name.
 func IsURL(relay string) bool { return strings.Contains(relay, "://") }
 
+// feedURL does not repeat the address in an error, since it may hold a passphrase.
 func (v value) feedURL() string {
-	return scalar(v.required(), "", FeedURLForm, func(s string) (string, bool) {
-		_, err := ParseFeedURL(s)
-		return s, err == nil
-	})
+	text := scalar(v.required(), "", FeedURLForm, func(s string) (string, bool) { return s, true })
+	if _, err := ParseFeedAddress(text); err != nil && v.present() {
+		v.failf("%v", err)
+	}
+	return text
 }
 
 func (v value) ticks() timeline.PTS {
@@ -99,8 +85,8 @@ func readRelay(c *Cluster, f *Feed, v value) {
 		f.Relay = v.feedURL()
 	}
 	unicast := func(input string) bool {
-		u, err := ParseFeedURL(input)
-		return err == nil && u.Scheme == "udp" && !net.ParseIP(u.Hostname()).IsMulticast()
+		address, err := ParseFeedAddress(input)
+		return err == nil && address.Mode == UDP && !address.isMulticast()
 	}
 	if c.Source == nil || !unicast(f.Inputs[0]) || !unicast(f.Inputs[1]) || !unicast(f.Inputs[2]) {
 		v.failf("needs a source, and a unicast udp:// input for each site")

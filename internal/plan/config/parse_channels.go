@@ -103,6 +103,7 @@ func checkNotRounded(v value, rate timeline.Ratio) {
 }
 
 func readChannels(c *Cluster, v value, ladders map[string][]rung) {
+	ports := feedPorts{}
 	for _, entry := range v.list(0, MaxChannels) {
 		field := entry.fields("name", "ladder", "start", "end", "epoch", "segment", "part", "offset", "external", "feed", "slate", "order", "distrust", "changes", "group", "encoders", "moves",
 			"archive_retention", "holds")
@@ -146,6 +147,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 		}
 		ch = readParts(ch, field("part"))
 		checkFormats(ch, field("ladder"))
+		ports.add(c, ch, field("feed"))
 		c.Channels = append(c.Channels, ch)
 	}
 }

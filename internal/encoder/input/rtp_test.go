@@ -1,0 +1,100 @@
+package input
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pion/rtp"
+
+	"lockstep/internal/media/mpegts"
+)
+
+type recorded [][]byte
+
+func (*recorded) Close() error { return nil }
+
+func (r *recorded) next() (p []byte, missing uint32, err error) {
+	if len(*r) == 0 {
+		return nil, 0, io.EOF
+	}
+	p, *r = (*r)[0], (*r)[1:]
+	return p, 0, nil
+}
+
+// wrapped is a sender's nth datagram. Its numbers wrap at the third.
+func wrapped(sender uint32, n int) []byte {
+	payload := bytes.Repeat([]byte{byte(n)}, mpegts.PacketSize)
+	payload[0] = syncByte
+	header := rtp.Header{Version: 2, PayloadType: 33, SequenceNumber: uint16(n - 3), SSRC: sender, CSRC: make([]uint32, n&1)}
+	datagram, _ := rtp.Packet{Header: header, Payload: payload}.Marshal()
+	return datagram
+}
+
+func TestRTPIsPutInOrderAndItsLossesAreKnown(t *testing.T) {
+	var overtaking []int
+	for n := range reorderWindow + 1 {
+		overtaking = append(overtaking, 4+n)
+	}
+	for _, c := range []struct {
+		name string
+		sent []int // from 1,000 on they are another sender's
+		want string
+	}{
+		{"in order", []int{0, 1, 2, 3, 4}, "0 1 2 3 4"},
+		{"swapped and repeated", []int{0, 2, 4, 2, 3, 1, 1, 5}, "0 1 2 3 4 5"},
+		{"lost, and then too late", slices.Concat([]int{0, 1}, overtaking, []int{2, 21}), "0 1 (2 lost) 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21"},
+		{"a new sender", []int{7, 8, 1024, 1025}, "7 8 0 1"},
+		{"a sender that counts anew", []int{200, 201, 5, 6}, "200 201 5 6"},
+	} {
+		var sent recorded
+		for _, n := range c.sent {
+			sent = append(sent, wrapped(uint32(n/1000), n%1024))
+		}
+		var got []string
+		from := &rtpDatagrams{datagrams: &sent}
+		for p, missing, err := from.next(); err == nil; p, missing, err = from.next() {
+			if missing > 0 {
+				got = append(got, fmt.Sprintf("(%d lost)", missing))
+			}
+			got = append(got, fmt.Sprint(p[1]))
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s: got %v, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestABareStreamIsNotTakenForRTPWhereverItIsCut(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	stream := bytes.Repeat(append([]byte{syncByte}, bytes.Repeat([]byte{0x80}, mpegts.PacketSize-1)...), 20_000)
+	var sent recorded
+	for rest := stream; len(rest) > 0; {
+		size := 1472
+		if random.IntN(3) == 0 { // the end of a picture, at which ffmpeg sends what it has
+			size = len(rest)%mpegts.PacketSize + mpegts.PacketSize
+		}
+		size = min(size, len(rest))
+		sent, rest = append(sent, rest[:size]), rest[size:]
+	}
+	var got []byte
+	_ = drain(t.Context(), &rtpDatagrams{datagrams: &sent}, func(p []byte) { got = append(got, p...) })
+	if !bytes.Equal(got, stream) {
+		t.Errorf("%d bytes of %d arrive", len(got), len(stream))
+	}
+}
+
+func FuzzRTP(f *testing.F) {
+	f.Add(wrapped(1, 0), wrapped(1, 2), wrapped(1, 1))
+	f.Fuzz(func(t *testing.T, a, b, c []byte) {
+		got := 0
+		_ = drain(t.Context(), &rtpDatagrams{datagrams: &recorded{a, b, c}}, func(p []byte) { got += len(p) })
+		if got > len(a)+len(b)+len(c) {
+			t.Errorf("%d bytes come out", got)
+		}
+	})
+}

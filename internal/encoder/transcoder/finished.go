@@ -1,0 +1,16 @@
+package transcoder
+
+import (
+	"time"
+
+	"lockstep/internal/plan/config"
+)
+
+// lastFramesWithin is how far past a channel's end the feed may still bring frames from before it, since sound and pictures
+// are not multiplexed in step, and a decoder needs later pictures to give out earlier ones.
+const lastFramesWithin = 3 * time.Second
+
+// Finished reports whether the feed has passed the channel's end. With no feed, it goes by the host's clock.
+func (ch *Channel) Finished() bool {
+	return ch.cfg.End != config.Forever && ch.sourceNow() > ch.cfg.Segment.Times(ch.cfg.End)+lastFramesWithin
+}
