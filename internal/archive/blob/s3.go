@@ -18,6 +18,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
 
 	"lockstep/internal/plan/config"
 )
@@ -67,6 +68,7 @@ func NewS3(where config.S3) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the archive's S3 endpoint: %w", err)
 	}
+	client.SetS3EnableDualstack(false) // or it would swap Amazon's endpoint for another, which a firewall may not allow
 	prefix := strings.Trim(where.Prefix, "/")
 	if prefix != "" {
 		prefix += "/"
@@ -193,10 +195,19 @@ func (s *S3) Sweep(ctx context.Context) error {
 		return fmt.Errorf("the bucket keeps versions, and its lifecycle rules cannot be read: %w", err)
 	}
 	for _, rule := range rules.Rules {
-		covers := strings.HasPrefix(s.prefix, cmp.Or(rule.RuleFilter.Prefix, rule.RuleFilter.And.Prefix, rule.Prefix))
-		if rule.Status == "Enabled" && covers && !rule.NoncurrentVersionExpiration.IsDaysNull() {
+		if s.removesOldVersions(rule) {
 			return nil
 		}
 	}
 	return ErrKeepsVersions
+}
+
+// removesOldVersions reports whether a lifecycle rule reaches every object of the archive. They have no tags, and are of
+// all sizes. A deleted object's one version is also its newest, so a rule that spares some of those spares it.
+func (s *S3) removesOldVersions(rule lifecycle.Rule) bool {
+	filter, and, expiry := rule.RuleFilter, rule.RuleFilter.And, rule.NoncurrentVersionExpiration
+	byTag := !filter.Tag.IsEmpty() || len(and.Tags) > 0
+	bySize := max(filter.ObjectSizeGreaterThan, filter.ObjectSizeLessThan, and.ObjectSizeGreaterThan, and.ObjectSizeLessThan) > 0
+	covers := strings.HasPrefix(s.prefix, cmp.Or(filter.Prefix, and.Prefix, rule.Prefix)) && !byTag && !bySize
+	return rule.Status == "Enabled" && covers && !expiry.IsDaysNull() && expiry.NewerNoncurrentVersions == 0
 }

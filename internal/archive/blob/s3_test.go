@@ -104,6 +104,9 @@ func TestABucketWithVersionsNeedsALifecycleRule(t *testing.T) {
 		{"", "", nil},
 		{"Enabled", "", ErrKeepsVersions},
 		{"Enabled", fmt.Sprintf(rule, "south/"), ErrKeepsVersions},
+		{"Enabled", strings.Replace(rule, "<Prefix>%s</Prefix>", "<Tag><Key>tmp</Key><Value>1</Value></Tag>", 1), ErrKeepsVersions},
+		{"Enabled", strings.Replace(rule, "<Prefix>%s</Prefix>", "<And><ObjectSizeLessThan>9</ObjectSizeLessThan></And>", 1), ErrKeepsVersions},
+		{"Enabled", strings.Replace(fmt.Sprintf(rule, ""), "</NoncurrentDays>", "</NoncurrentDays><NewerNoncurrentVersions>1</NewerNoncurrentVersions>", 1), ErrKeepsVersions},
 		{"Enabled", fmt.Sprintf(rule, "north/"), nil},
 	} {
 		store := mockBucket(t, config.S3{Region: "here", Prefix: "north"}, func(w http.ResponseWriter, r *http.Request) {

@@ -30,6 +30,9 @@ const (
 // or an ad block. The type that ends each is one more.
 var breakTypes = []uint8{0x22, 0x30, 0x32, 0x34, 0x36, 0x38, 0x3a, 0x44, 0x46}
 
+// IsOverlay reports whether an Action's Type is a chance to show an advertisement over the programme, which goes on.
+func IsOverlay(kind uint8) bool { return kind == 0x38 || kind == 0x3a }
+
 // Verb is what an Action does to a break.
 type Verb uint8
 

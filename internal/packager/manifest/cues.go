@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -73,7 +74,8 @@ func (t *text) section(attribute, section string) *text {
 }
 
 // markers writes the tags that ad inserters read by their place, ahead of segment n. These cannot nest, so
-// they mark the time during which any break is running.
+// they mark the time during which any break is running. They have no type either, so an inserter would replace
+// the programme during an overlay, which therefore has none.
 func (w *breakTags) markers(ch *config.Channel, row outcome.Row, n timeline.Slot) {
 	if row.Cues().IsZero() {
 		return
@@ -83,7 +85,7 @@ func (w *breakTags) markers(ch *config.Channel, row outcome.Row, n timeline.Slot
 	for i, b := range w.read(row) {
 		earlier, lasts := b.Opens < from, !b.Closed() || b.Closes >= to
 		switch b := &w.breaks[i]; {
-		case !b.Touches(from, to):
+		case !b.Touches(from, to), scte35.IsOverlay(b.Type):
 		case earlier && lasts && through == nil:
 			through = b
 		case earlier && entered == nil:

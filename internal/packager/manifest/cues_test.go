@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 )
 
@@ -125,5 +126,44 @@ func TestASegmentHasTheBreaksOfAllItsParts(t *testing.T) {
 	}
 	if got := cue.Unpack(Join(&parts, l.Rows)[0].Cues()); len(got) != 2 || !slices.Contains(got, b) {
 		t.Errorf("%+v; want %+v and one more", got, b)
+	}
+}
+
+func TestAnOverlayHasItsDateRangesAndDoesNotLeaveTheProgramme(t *testing.T) {
+	l, _ := cued(Live, 0, 8)
+	for _, row := range l.Rows {
+		breaks := cue.Unpack(row.Cues())
+		for i := range breaks {
+			breaks[i].Type = []uint8{0x38, 0x3a}[i]
+		}
+		row.Tracks[l.Channel.Lead()].Cues = cue.Pack(breaks)
+	}
+	if tags := tagsOf(Media(l, 0, false)); strings.Contains(tags, "CUE-") || !strings.Contains(tags, "SCTE35-OUT=0xFC01") {
+		t.Error(tags)
+	}
+}
+
+func TestTheMPDDeclaresTheEventsThatSegmentsMayCarry(t *testing.T) {
+	const id3 = `<InbandEventStream schemeIdUri="https://aomedia.org/emsg/ID3"/>`
+	for _, c := range []struct {
+		external bool
+		events   config.Events
+		want     string
+		streams  int // in each set
+	}{
+		{false, "", "", 0},
+		{true, "", id3, 3},
+		{true, "none", "", 0},
+		{true, `urn:a<b="2"`, `<InbandEventStream schemeIdUri="urn:a&lt;b" value="&#34;2&#34;"/>`, 1},
+	} {
+		l, _ := cued(Live, 0, 2)
+		l.Channel.External = c.external
+		for i := range l.Channel.Tracks {
+			l.Channel.Tracks[i].Events = c.events
+		}
+		mpd := string(MPD(l))
+		if !strings.Contains(mpd, c.want) || strings.Count(mpd, "<InbandEventStream") != c.streams*strings.Count(mpd, "<AdaptationSet") {
+			t.Errorf("with the events %q:\n%s", c.events, mpd)
+		}
 	}
 }

@@ -21,7 +21,11 @@ type master struct {
 func Master(l Listing) []byte {
 	m := master{text: newText(384 * int64(len(l.Channel.Tracks)*(1+len(l.Backups)))), formats: l.formats()}
 	m.chooseTracks()
-	m.raw("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n")
+	version := int64(6)
+	if slices.ContainsFunc(m.captions(), config.Service.IsCEA708) {
+		version = 7 // RFC 8216, section 7
+	}
+	m.raw("#EXTM3U\n#EXT-X-VERSION:").number(version).raw("\n#EXT-X-INDEPENDENT-SEGMENTS\n")
 	bases := append([]string{""}, l.Backups...)
 	for place, base := range bases {
 		m.ladder(place, base)

@@ -111,11 +111,12 @@ func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, ini
 		t.raw("#EXT-X-PLAYLIST-TYPE:VOD\n")
 	}
 	t.raw("#EXT-X-MEDIA-SEQUENCE:").number(l.from()).raw("\n")
-	if init != "" {
-		t.initMap(init)
-	}
 	if skipped > 0 {
 		t.raw("#EXT-X-SKIP:SKIPPED-SEGMENTS=").number(skipped).raw("\n")
+	}
+	// EXT-X-SKIP stands for the skipped segments' tags too, so a player takes their last map to be in force after it.
+	if init != "" {
+		t.initMap(init)
 	}
 }
 

@@ -43,6 +43,9 @@ func MPD(l Listing) []byte {
 	}
 	t.mpdHeader(&l, zero, length)
 	t.backups(&l)
+	if ch.HasParts() {
+		t.serviceDescription(ch)
+	}
 	for i, p := range all {
 		start := ch.Segment.Times(p.start - zero)
 		t.raw(`<Period id="`).number(p.start).raw(`" start="`).period(start)
@@ -110,6 +113,12 @@ func (t *text) mpdHeader(l *Listing, zero timeline.Slot, length time.Duration) {
 		t.raw(`" minimumUpdatePeriod="`).period(ch.Duration())
 	}
 	t.raw("\">\n")
+}
+
+// serviceDescription has a player hold its delay by changing speed, as DASH-IF's rules for low latency ask.
+func (t *text) serviceDescription(ch *config.Channel) {
+	t.raw(`<ServiceDescription id="0"><Latency target="`).number(suggestedDelay(ch).Milliseconds())
+	t.raw(`"/><PlaybackRate min="0.9" max="1.1"/></ServiceDescription>` + "\n")
 }
 
 // backups lists the region that the viewer asked and then all regions, for segments and for updates.

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"html"
 	"slices"
 	"strconv"
 
@@ -123,6 +124,7 @@ func (w periodWriter) adaptationSet(s set) {
 	if codingOf(init).hdr != 0 {
 		w.colour(init.Colour)
 	}
+	w.inbandEvents(s.tracks)
 	if track.Kind == config.Video {
 		w.accessibility()
 	}
@@ -141,6 +143,24 @@ func (w periodWriter) adaptationSet(s set) {
 		w.representation(i)
 	}
 	w.raw("</AdaptationSet>\n")
+}
+
+// inbandEvents declares the emsg boxes that a set's segments may carry.
+func (w periodWriter) inbandEvents(tracks []int) {
+	var written []config.EventStream
+	for _, track := range tracks {
+		for _, stream := range w.Channel.EventStreams(track) {
+			if slices.Contains(written, stream) {
+				continue
+			}
+			written = append(written, stream)
+			w.raw(`<InbandEventStream schemeIdUri="`).raw(html.EscapeString(stream.Scheme))
+			if stream.Value != "" {
+				w.raw(`" value="`).raw(html.EscapeString(stream.Value))
+			}
+			w.raw("\"/>\n")
+		}
+	}
 }
 
 func (t *text) descriptor(element, scheme, value string) {

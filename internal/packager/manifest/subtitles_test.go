@@ -55,6 +55,7 @@ func TestSubtitlesAndCaptionsAreDeclared(t *testing.T) {
 	all := string(allManifests(subtitled(Live, true)))
 	for _, want := range []string{
 		`#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text-0",NAME="nl",LANGUAGE="nl",AUTOSELECT=YES,URI="nl/media.m3u8"`,
+		"#EXT-X-VERSION:7\n",
 		`#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC3",LANGUAGE="es",INSTREAM-ID="CC3"`,
 		`CLOSED-CAPTIONS="captions",SUBTITLES="text-0"`, "transcribes-spoken-dialog",
 		`cea-608:2015" value="CC1=eng;CC3=spa"`, `cea-708:2015" value="2=lang:spa"`, `value="caption"`, `codecs="wvtt"`, `codecs="stpp.ttml.im1t"`,

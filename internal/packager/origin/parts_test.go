@@ -97,3 +97,12 @@ func TestALostPartMakesItsSegmentAGapAndChangesNothingListed(t *testing.T) {
 		r.get(r.partPath(first + 3)).is(http.StatusOK)
 	})
 }
+
+func TestACacheMayShareAReloadThatNamesAPart(t *testing.T) {
+	simulateParts(t, func(r *rig) {
+		waiting := r.send(fmt.Sprint(reload(r.edge/4), "&_HLS_part=1")).held()
+		r.publish(1, 300*time.Millisecond)
+		equal(t, "a reload", waiting.is(http.StatusOK).CacheControl, "public, max-age=1, must-revalidate, stale-if-error=0")
+		equal(t, "a plain poll", r.get(playlist).is(http.StatusOK).CacheControl, "no-cache, max-age=0, must-revalidate, stale-if-error=0")
+	})
+}

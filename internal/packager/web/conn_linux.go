@@ -213,6 +213,8 @@ func (c *conn) close() {
 		c.endHandshake()
 	case c.phase == reading && c.session != nil:
 		c.session.sayGoodbye()
+	case c.phase == multiplexing && c.unsent == nil && !c.multiplex.failed:
+		c.goAway()
 	case c.unsent != nil:
 		// Reset, so that the kernel does not keep the rest for a viewer who is not reading.
 		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})

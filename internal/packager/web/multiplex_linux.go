@@ -98,6 +98,14 @@ func (c *conn) sendFrames() bool {
 	return true
 }
 
+// goAway tells a viewer, as its connection is closed, which of its requests were never read and are safe to repeat
+// (RFC 9113, section 6.8). It sends only what the socket takes at once.
+func (c *conn) goAway() {
+	c.multiplex.fail(http2.ErrCodeNo)
+	_, _ = c.session.tls.Write(c.multiplex.control) // if the session has failed, its alert is owed instead
+	c.session.sayGoodbye()
+}
+
 // expireStreams applies the timeouts, and adds to slow the streams that are part-way sent.
 func (c *conn) expireStreams(slow []slowReader) []slowReader {
 	c.multiplex.expire(&c.loop.server.Limits, c.loop.now)

@@ -264,3 +264,13 @@ func TestTLS12AndResumedSessions(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerThatStopsSaysSoOnEachConnection(t *testing.T) {
+	r := startLoop(t, nil)
+	f := r.frame(100)
+	id := f.open("/small")
+	f.expectNext("%d status 200", id)
+	f.expectNext("%d data %s", id, small)
+	r.stop()
+	f.expectNext("away NO_ERROR")
+}

@@ -93,6 +93,7 @@ type rig struct {
 	*site
 	server  *web.Server
 	address string
+	stop    func()
 	secure  *tls.Config // the client's; nil for plain HTTP
 }
 
@@ -132,6 +133,7 @@ func startWith(t *testing.T, kind string, edit func(*web.Server)) *rig {
 		r.secure = &tls.Config{RootCAs: lender.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "127.0.0.1"}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	r.stop = cancel
 	ended := make(chan error)
 	go func() {
 		if kind == eventLoop || kind == overTLS {

@@ -25,6 +25,7 @@ type Description struct {
 	Language    string // BCP 47; overrides the init segment's
 	Role        Role
 	Captions    Captions // video only
+	Events      Events   // not for text
 	PeakBitrate int64    // of its largest segment; 0 for the usual allowance over the average
 }
 
@@ -49,6 +50,9 @@ func readDescription(field func(string) value, t *Track) (d Description) {
 	}
 	if d.Captions = readCaptions(field("captions")); d.Captions != "" && t.Kind != Video {
 		field("captions").failf("are inside the pictures, so only a video track has them")
+	}
+	if d.Events = readEvents(field("events")); d.Events != "" && t.Kind == Text {
+		field("events").failf("do not apply to a text track")
 	}
 	if peak := field("peak_bitrate"); peak.present() {
 		if d.PeakBitrate = peak.bitrate(); d.PeakBitrate < t.Bitrate {

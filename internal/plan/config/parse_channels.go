@@ -41,7 +41,7 @@ func readLadders(v value) map[string][]rung {
 }
 
 func readTrack(v value) Track {
-	field := v.fields("name", "kind", "rate", "phase", "timescale", "bitrate", "width", "height", "language", "role", "peak_bitrate", "codec", "captions",
+	field := v.fields("name", "kind", "rate", "phase", "timescale", "bitrate", "width", "height", "language", "role", "peak_bitrate", "codec", "captions", "events",
 		"colour", "aspect", "layout", "delay")
 	t := Track{Name: field("name").name(), Bitrate: defaultTextBitrate}
 	t.Kind = scalar(field("kind").required(), "", "video, audio or text", func(s string) (Kind, bool) {

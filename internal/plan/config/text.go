@@ -65,6 +65,9 @@ type Service struct {
 	Language string
 }
 
+// IsCEA708 tells the services of that standard from the channels of CEA-608.
+func (s Service) IsCEA708() bool { return strings.HasPrefix(s.ID, "SERVICE") }
+
 var servicePattern = regexp.MustCompile(`^(CC[1-4]|SERVICE([1-9]|[1-5][0-9]|6[0-3]))$`)
 
 // Services returns the services in the order that the file gives them.

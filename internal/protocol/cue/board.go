@@ -24,12 +24,12 @@ type Board struct {
 
 type heard struct {
 	Signal
-	actions  []scte35.Action
+	parsed   scte35.Section
 	recalled bool // it is from before a restart, and has not been heard or renewed since
 }
 
 func (h heard) starts() bool {
-	return slices.ContainsFunc(h.actions, func(a scte35.Action) bool { return a.Verb == scte35.Out })
+	return slices.ContainsFunc(h.parsed.Actions, func(a scte35.Action) bool { return a.Verb == scte35.Out })
 }
 
 // Hear takes a signal, and reports whether it is news. One that cannot be read is not.
@@ -49,7 +49,7 @@ func (b *Board) Hear(s Signal) bool {
 		if len(parsed.Actions) == 0 {
 			return false
 		}
-		b.signals = append(b.signals, heard{Signal: s, actions: parsed.Actions})
+		b.signals = append(b.signals, heard{Signal: s, parsed: parsed})
 	}
 	slices.SortFunc(b.signals, func(x, y heard) int { return bySending(x.Signal, y.Signal) })
 	b.signals = b.signals[max(0, len(b.signals)-MaxSignals):]
@@ -109,7 +109,7 @@ func (b *Board) Code(c *codec.Coder) {
 	*b = Board{}
 	for _, s := range all {
 		parsed, _ := scte35.Parse([]byte(s.Section))
-		b.signals = append(b.signals, heard{s, parsed.Actions, true})
+		b.signals = append(b.signals, heard{s, parsed, true})
 	}
 	b.resolve()
 }
@@ -160,6 +160,7 @@ func (b *Board) Propose(from, to time.Duration, before outcome.Cues, settled tim
 type step struct {
 	Signal
 	scte35.Action
+	timed bool // its section gives the splice's time
 }
 
 // resolve plays the signals, in the order that they were sent, over the breaks that are decided.
@@ -168,8 +169,8 @@ func (b *Board) resolve() {
 	b.quiet = 0
 	for _, h := range b.signals {
 		b.quiet = max(b.quiet, h.At, h.Sent)
-		for _, a := range h.actions {
-			next := step{h.Signal, a}
+		for _, a := range h.parsed.Actions {
+			next := step{h.Signal, a, h.parsed.Timed}
 			if steps = slices.DeleteFunc(steps, next.withdraws); a.Verb != scte35.Cancel {
 				steps = append(steps, next)
 			}
@@ -209,6 +210,16 @@ func (s step) withdraws(earlier step) bool {
 	return s.Verb == earlier.Verb && s.Type == earlier.Type
 }
 
+// follows reports whether an Out is for a later break than one that is running, and not that one's signal again. Many
+// sources give every break one id, and many repeat a signal with no time while its break runs. So under the same id
+// it takes another section that says when it is due, or how long it lasts.
+func (s step) follows(running Break) bool {
+	if s.Event != running.Event {
+		return s.At > running.Start
+	}
+	return s.At >= running.Start+sameSpliceWithin && s.Section != running.Out && (s.timed || s.Duration > 0)
+}
+
 // start adds a break, unless the event has one at that time already. It ends any other that has no end.
 func (b *Board) start(s step) {
 	planned := cmp.Or(timeline.NewRatio(1, timeline.PTSRate).Times(s.Duration), max(s.Lasts, 0))
@@ -222,7 +233,7 @@ func (b *Board) start(s step) {
 	}
 	for i := range b.breaks {
 		// Its return was lost, and it would hide every break for hours.
-		if one := &b.breaks[i]; one.Type == s.Type && one.Event != s.Event && one.endless() && one.Start < s.At {
+		if one := &b.breaks[i]; one.Type == s.Type && one.endless() && s.follows(*one) {
 			one.End = min(s.At, one.end())
 		}
 	}

@@ -59,28 +59,33 @@ func play(t *testing.T, restarts bool, signals ...Signal) string {
 func TestSignalsBecomeBreaks(t *testing.T) {
 	const out, in, cancel = scte35.Out, scte35.In, scte35.Cancel
 	first, plain := sent(5, out, 1, 11, 6), "1 out 11s in slot 5, 1 ends 17s in slot 8"
+	endless := sent(5, out, 1, 11, 0)
+	heardAgain := Signal{Section: endless.Section, At: seconds(20), Sent: seconds(20)}
 	for name, c := range map[string]struct {
 		signals []Signal
 		want    string
 	}{
-		"repeats":             {[]Signal{first, sent(6, out, 1, 11, 6), sent(13, out, 1, 11, 6)}, plain},
-		"an update":           {[]Signal{sent(3, out, 1, 30, 2), first}, plain},
-		"a late update":       {[]Signal{first, sent(13, out, 1, 11, 20)}, plain},
-		"a cancel":            {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(8, out, 1, 11, 6)}, ""},
-		"a late cancel":       {[]Signal{first, sent(12, cancel, 1, 0, 0)}, plain},
-		"another's cancel":    {[]Signal{first, sent(7, cancel, 2, 0, 0)}, plain},
-		"cancelled, and anew": {[]Signal{sent(3, out, 1, 9, 6), sent(4, cancel, 1, 0, 0), first}, plain},
-		"an early return":     {[]Signal{first, sent(12, in, 1, 14, 0)}, "1 out 11s in slot 5, 1 in 14s in slot 7"},
-		"a return's own id":   {[]Signal{first, sent(12, in, 9, 17, 0)}, "1 out 11s in slot 5, 1 in 17s in slot 8"},
-		"a later return":      {[]Signal{first, sent(15, in, 1, 21, 0)}, "1 out 11s in slot 5, 1 in 21s in slot 10"},
-		"a return too late":   {[]Signal{first, sent(19, in, 1, 21, 0)}, plain},
-		"a cancelled return":  {[]Signal{first, sent(12, in, 1, 15, 0), sent(13, cancel, 1, 0, 0)}, plain},
-		"a return alone":      {[]Signal{sent(12, in, 1, 14, 0)}, ""},
-		"no duration":         {[]Signal{sent(5, out, 1, 11, 0), sent(40, in, 1, 44, 0)}, "1 out 11s in slot 5, 1 in 44s in slot 22"},
-		"a lost return":       {[]Signal{sent(5, out, 1, 11, 0), sent(27, out, 2, 31, 4)}, "1 out 11s in slot 5, 1 ends 31s in slot 15, 2 out 31s in slot 15, 2 ends 35s in slot 17"},
-		"heard late":          {[]Signal{sent(13, out, 1, 11, 8), sent(17, in, 1, 15, 0)}, "1 out 11s in slot 6, 1 in 15s in slot 8"},
-		"heard when over":     {[]Signal{sent(20, out, 1, 11, 6)}, ""},
-		"the id again":        {[]Signal{first, sent(13, out, 1, 17, 4)}, plain + ", 1 out 17s in slot 8, 1 ends 21s in slot 10"},
+		"repeats":                           {[]Signal{first, sent(6, out, 1, 11, 6), sent(13, out, 1, 11, 6)}, plain},
+		"an update":                         {[]Signal{sent(3, out, 1, 30, 2), first}, plain},
+		"a late update":                     {[]Signal{first, sent(13, out, 1, 11, 20)}, plain},
+		"a cancel":                          {[]Signal{first, sent(7, cancel, 1, 0, 0), sent(8, out, 1, 11, 6)}, ""},
+		"a late cancel":                     {[]Signal{first, sent(12, cancel, 1, 0, 0)}, plain},
+		"another's cancel":                  {[]Signal{first, sent(7, cancel, 2, 0, 0)}, plain},
+		"cancelled, and anew":               {[]Signal{sent(3, out, 1, 9, 6), sent(4, cancel, 1, 0, 0), first}, plain},
+		"an early return":                   {[]Signal{first, sent(12, in, 1, 14, 0)}, "1 out 11s in slot 5, 1 in 14s in slot 7"},
+		"a return's own id":                 {[]Signal{first, sent(12, in, 9, 17, 0)}, "1 out 11s in slot 5, 1 in 17s in slot 8"},
+		"a later return":                    {[]Signal{first, sent(15, in, 1, 21, 0)}, "1 out 11s in slot 5, 1 in 21s in slot 10"},
+		"a return too late":                 {[]Signal{first, sent(19, in, 1, 21, 0)}, plain},
+		"a cancelled return":                {[]Signal{first, sent(12, in, 1, 15, 0), sent(13, cancel, 1, 0, 0)}, plain},
+		"a return alone":                    {[]Signal{sent(12, in, 1, 14, 0)}, ""},
+		"no duration":                       {[]Signal{sent(5, out, 1, 11, 0), sent(40, in, 1, 44, 0)}, "1 out 11s in slot 5, 1 in 44s in slot 22"},
+		"a lost return":                     {[]Signal{sent(5, out, 1, 11, 0), sent(27, out, 2, 31, 4)}, "1 out 11s in slot 5, 1 ends 31s in slot 15, 2 out 31s in slot 15, 2 ends 35s in slot 17"},
+		"a lost return, and one id for all": {[]Signal{sent(5, out, 1, 11, 0), sent(27, out, 1, 31, 4)}, "1 out 11s in slot 5, 1 ends 31s in slot 15, 1 out 31s in slot 15, 1 ends 35s in slot 17"},
+		"a splice stamped anew":             {[]Signal{sent(5, out, 1, 11, 0), sent(12, out, 1, 11.02, 0), sent(40, in, 1, 44, 0)}, "1 out 11s in slot 5, 1 in 44s in slot 22"},
+		"repeated while it runs":            {[]Signal{endless, heardAgain, sent(40, in, 1, 44, 0)}, "1 out 11s in slot 5, 1 in 44s in slot 22"},
+		"heard late":                        {[]Signal{sent(13, out, 1, 11, 8), sent(17, in, 1, 15, 0)}, "1 out 11s in slot 6, 1 in 15s in slot 8"},
+		"heard when over":                   {[]Signal{sent(20, out, 1, 11, 6)}, ""},
+		"the id again":                      {[]Signal{first, sent(13, out, 1, 17, 4)}, plain + ", 1 out 17s in slot 8, 1 ends 21s in slot 10"},
 	} {
 		for _, restarts := range []bool{false, true} {
 			if got := play(t, restarts, c.signals...); got != c.want {

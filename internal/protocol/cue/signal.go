@@ -24,6 +24,9 @@ const Reach = time.Hour
 // They differ only for a section with no time of its own.
 const repeatsWithin = 5 * time.Second
 
+// sameSpliceWithin allows for sites whose feeds were stamped anew, or whose encoders moved a splice to a frame.
+const sameSpliceWithin = time.Second
+
 // Signal is a section that starts, ends or cancels a break.
 type Signal struct {
 	Section string
