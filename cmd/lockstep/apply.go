@@ -37,7 +37,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, its, err := (&clusterFlags{Config: c.File}).offline(); err == nil && its.ClusterID() != creds.ClusterID() {
+	if _, its, err := (&clusterFlags{Config: c.File, User: c.User}).offline(); err == nil && its.ClusterID() != creds.ClusterID() {
 		return fmt.Errorf("%s has the credentials of another cluster than %s; say which with --config", c.File, c.path())
 	}
 	change, err := apply.Prepare(ctx, known, creds, content, filepath.Dir(c.path()))

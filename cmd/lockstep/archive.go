@@ -14,6 +14,7 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // verifyAtOnce is how many channels are read at a time.
@@ -43,6 +44,9 @@ type archiveScope struct {
 // pick returns the running cluster, and those of its regions and channels that the flags name.
 func (c *archiveCmd) pick() (archiveScope, error) {
 	cluster, creds, err := c.operator()
+	if err == nil {
+		err = creds.Identity().Needs(pki.Operator)
+	}
 	if err != nil {
 		return archiveScope{}, err
 	}
@@ -169,6 +173,9 @@ type archiveSalvageCmd struct {
 }
 
 func (c *archiveSalvageCmd) Run(ctx context.Context, of *archiveCmd) error {
+	if err := of.need(pki.Admin); err != nil {
+		return err
+	}
 	on, err := of.pick()
 	if err != nil {
 		return err
@@ -206,6 +213,9 @@ type archiveAbandonCmd struct {
 }
 
 func (c *archiveAbandonCmd) Run(ctx context.Context, of *archiveCmd) error {
+	if err := of.need(pki.Admin); err != nil {
+		return err
+	}
 	if len(of.Region) == 0 || len(of.Channels) == 0 {
 		return errors.New("name what to give up with --region and --channel")
 	}

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 type archiveConfirmCmd struct {
@@ -17,6 +18,9 @@ type archiveConfirmCmd struct {
 }
 
 func (c *archiveConfirmCmd) Run(ctx context.Context, of *archiveCmd) error {
+	if err := of.need(pki.Admin); err != nil {
+		return err
+	}
 	if len(of.Region) == 0 || !c.Retention && !c.History && !c.Owner {
 		return errors.New("name the archive with --region, and what to confirm with --retention, --history or --owner")
 	}

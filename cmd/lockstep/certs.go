@@ -11,7 +11,8 @@ type certsCmd struct {
 	clusterFlags
 
 	Issue           certsIssueCmd  `cmd:"" help:"Make the authority if there is none, and every certificate that is missing, wrong or within 90 days of its end."`
-	Renew           certsRenewCmd  `cmd:"" help:"Give nodes a new key and certificate."`
+	NewUser         certsUserCmd   `cmd:"" name:"user" help:"Make a credential for a person or a tool, with one of three roles."`
+	Renew           certsRenewCmd  `cmd:"" help:"Give nodes and users a new key and certificate."`
 	AddAuthority    certsAddCmd    `cmd:"" help:"Start a rotation: trust a second authority, which signs from now on."`
 	RetireAuthority certsRetireCmd `cmd:"" help:"End a rotation: trust only the newest authority."`
 }
@@ -33,6 +34,18 @@ type certsIssueCmd struct{}
 
 func (certsIssueCmd) Run(certs *certsCmd) error {
 	return certs.change(pki.Issue, "Each node needs ca.pem and its own <name>.pem; authority.pem stays here.")
+}
+
+type certsUserCmd struct {
+	Name string `arg:"" help:"The user's name. The credential is NAME.pem."`
+	Role string `required:"" enum:"reader,operator,admin" help:"A reader sees status and metrics. An operator also changes channels. An admin also erases, shortens and changes nodes."`
+}
+
+func (c *certsUserCmd) Run(certs *certsCmd) error {
+	issue := func(dir string, cluster *config.Cluster) error {
+		return pki.IssueUser(dir, cluster, c.Name, pki.Role(c.Role))
+	}
+	return certs.change(issue, fmt.Sprintf("The user needs ca.pem and %s.pem, and gives commands --user %s.", c.Name, c.Name))
 }
 
 type certsRenewCmd struct {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"lockstep/internal/transport/pki"
 	"lockstep/internal/verify/judge"
 	"lockstep/internal/verify/judge/watch"
 )
@@ -26,6 +27,9 @@ type checkCmd struct {
 }
 
 func (c *checkCmd) Run(ctx context.Context) error {
+	if err := c.need(pki.Operator); err != nil {
+		return err
+	}
 	cluster, creds, err := c.operator()
 	if err != nil {
 		return err

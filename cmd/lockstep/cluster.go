@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 type clusterFlags struct {
 	Config string `type:"path" placeholder:"FILE" env:"LOCKSTEP_CONFIG" help:"The cluster file (default: the one in --dir)."`
 	Dir    string `type:"path" default:"lockstep-data" help:"The folder of a cluster that 'lockstep up' runs."`
+	User   string `default:"operator" placeholder:"NAME" env:"LOCKSTEP_USER" help:"Whose credential to use: NAME.pem in the credentials folder (default: operator)."`
 }
 
 func (f *clusterFlags) path() string {
@@ -57,12 +59,21 @@ func (f *clusterFlags) operator() (*config.Cluster, *pki.Credentials, error) {
 	return cluster, creds, nil
 }
 
+// need refuses a command that the user's role does not allow, before it has asked any node or touched any archive.
+func (f *clusterFlags) need(role pki.Role) error {
+	_, creds, err := f.offline()
+	if err != nil {
+		return err
+	}
+	return creds.Identity().Needs(role)
+}
+
 // offline is operator by the operator's own file alone.
 func (f *clusterFlags) offline() (*config.Cluster, *pki.Credentials, error) {
 	cluster, err := f.load()
 	if err != nil {
 		return nil, nil, err
 	}
-	creds, err := pki.Load(cluster.Credentials, pki.OperatorName)
+	creds, err := pki.Load(cluster.Credentials, cmp.Or(f.User, pki.OperatorName))
 	return cluster, creds, err
 }

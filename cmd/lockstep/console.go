@@ -22,7 +22,7 @@ func (c *consoleCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	live, err := edition.Follow(ctx, c.path(), log)
+	live, err := edition.Follow(ctx, c.path(), c.User, log)
 	if err != nil {
 		return err
 	}

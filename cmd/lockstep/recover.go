@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/operator/recovery"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 type recoverCmd struct {
@@ -37,6 +38,9 @@ const otherFileAdvice = `Nothing was recovered. Stop all of these stores, give t
 data folders, and start them. If they follow the newest already, copy that over %s. Then run this again`
 
 func (c *recoverCmd) Run(ctx context.Context) error {
+	if err := c.need(pki.Admin); err != nil {
+		return err
+	}
 	cluster, creds, err := c.operator()
 	if err != nil {
 		return err

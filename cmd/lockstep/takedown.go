@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/control/takedown"
 	"lockstep/internal/operator/rights"
+	"lockstep/internal/transport/pki"
 )
 
 type takedownCmd struct {
@@ -18,6 +19,9 @@ type takedownCmd struct {
 }
 
 func (c *takedownCmd) Run(ctx context.Context) error {
+	if err := c.need(pki.Admin); err != nil {
+		return err
+	}
 	cluster, creds, err := c.operator()
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func present(ctx context.Context, folder *local.Folder, cluster *local.Cluster, 
 	if err != nil {
 		return err
 	}
-	live, err := edition.Follow(ctx, local.FileIn(folder.Dir), log)
+	live, err := edition.Follow(ctx, local.FileIn(folder.Dir), pki.OperatorName, log)
 	if err != nil {
 		return err
 	}

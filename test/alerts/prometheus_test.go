@@ -39,6 +39,7 @@ func read(t *testing.T, path string) string {
 
 func startPrometheus(t *testing.T, c *rig.Cluster) prometheus {
 	dir := t.TempDir()
+	c.Run("certs", "user", "prometheus", "--role", "reader")
 	rig.Must(t, os.Symlink(c.Config.Credentials, filepath.Join(dir, "certs")))
 	for name, text := range map[string]string{
 		"prometheus.yml": strings.ReplaceAll(read(t, shipped(t, "prometheus.yml")), "interval: 10s", "interval: 1s"),

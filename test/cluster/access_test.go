@@ -134,24 +134,32 @@ func TestRoleAndSiteLimitWhatACertificateMayDo(t *testing.T) {
 	c := rig.Start(t, rig.Options{})
 	const operator, store, packager, source = pki.OperatorName, "coralline-store-1", "east-packager-1", "source"
 	encoders := []string{"ashford-encoder-1", "ashford-ingest"}
-	everyone := append([]string{operator, store, packager, source, "coralline-encoder-1", "coralline-ingest"}, encoders...)
+	const reader, scheduler, admin = "a-reader", "an-operator", "an-admin"
+	for _, user := range []string{reader, scheduler, admin} {
+		c.Run("certs", "user", user, "--role", user[strings.Index(user, "-")+1:])
+	}
+	everyone := append([]string{reader, scheduler, admin, operator, store, packager, source, "coralline-encoder-1", "coralline-ingest"}, encoders...)
 	for _, admission := range []struct {
 		node, request string
 		body          []byte
 		open          []string
 	}{
-		{"ashford-store-1", "PUT /ingest/ch001/1080p/init.mp4", picture.Init(c.Config.Channels[0], 0), append(encoders, operator)},
-		{"ashford-store-1", "GET /copies/ch001/1080p/init.mp4", nil, []string{operator, store, packager}},
+		{"ashford-store-1", "PUT /ingest/ch001/1080p/init.mp4", picture.Init(c.Config.Channels[0], 0), append(encoders, admin, operator)},
+		{"ashford-store-1", "GET /copies/ch001/1080p/init.mp4", nil, []string{admin, scheduler, operator, store, packager}},
 		{"ashford-store-1", "GET /link", nil, []string{store, packager}},
-		{"ashford-store-1", "GET /status", nil, []string{operator, packager}},
-		{"ashford-store-1", "GET /slots/ch001", nil, []string{operator, packager}},
-		{"ashford-store-1", "GET /metrics", nil, []string{operator}},
-		{"ashford-store-1", "POST /recover", nil, []string{operator}},
-		{"north-packager-1", "GET /status", nil, []string{operator}},
-		{"north-packager-1", "GET /metrics", nil, []string{operator}},
-		{"north-packager-1", "GET /archive/v1/keys/ch001?limit=1", nil, []string{operator, packager}},
-		{source, "GET /record", nil, []string{operator}},
-		{source, "POST /faults", []byte("{}"), []string{operator}},
+		{"ashford-store-1", "GET /status", nil, []string{admin, scheduler, reader, operator, packager}},
+		{"ashford-store-1", "GET /slots/ch001", nil, []string{admin, scheduler, reader, operator, packager}},
+		{"ashford-store-1", "GET /metrics", nil, []string{admin, scheduler, reader, operator}},
+		{"ashford-store-1", "POST /recover", nil, []string{admin, operator}},
+		{"north-packager-1", "GET /status", nil, []string{admin, scheduler, reader, operator}},
+		{"north-packager-1", "GET /metrics", nil, []string{admin, scheduler, reader, operator}},
+		{"north-packager-1", "GET /archive/v1/keys/ch001?limit=1", nil, []string{admin, scheduler, operator, packager}},
+		{source, "GET /record", nil, []string{admin, scheduler, operator}},
+		{source, "POST /faults", []byte("{}"), []string{admin, scheduler, operator}},
+		{"ashford-store-1", "POST /takedowns", nil, []string{admin, operator}},
+		{"ashford-store-1", "POST /edition/removed", nil, []string{admin, operator}},
+		{"ashford-store-1", "PUT /edition/file", nil, []string{admin, scheduler, operator}},
+		{"north-packager-1", "GET /incidents", nil, []string{admin, scheduler, reader, operator}},
 	} {
 		method, path, _ := strings.Cut(admission.request, " ")
 		for _, holder := range everyone {

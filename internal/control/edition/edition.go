@@ -43,6 +43,8 @@ type File struct {
 	Hearsay bool `json:"hearsay,omitempty"`
 	// Recalled says that stores have its number only from a packager, and have not been recovered on it or met one that remembers it.
 	Recalled bool `json:"recalled,omitempty"`
+	// Redacted says that Content is what a reader is shown, so that Edition's digests are not of it.
+	Redacted bool `json:"redacted,omitempty"`
 
 	cluster   *config.Cluster
 	concerned []config.VoterSet // while it is pending: those of the channels that it changes
@@ -78,6 +80,9 @@ func (f *File) reread(dir string) (*File, error) {
 	}
 	read.Given, read.Removed, read.Replaced, read.VersionsSince = f.Given, f.Removed, f.Replaced, f.VersionsSince
 	read.Hearsay, read.Recalled = f.Hearsay, f.Recalled
+	if f.Redacted {
+		read.Edition = f.Edition
+	}
 	return read, nil
 }
 

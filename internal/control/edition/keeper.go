@@ -99,9 +99,9 @@ func keep(ctx context.Context, node Node, reload <-chan os.Signal, log *slog.Log
 	return k, nil
 }
 
-// Follow is Keep for an operator's program, such as the console.
-func Follow(ctx context.Context, path string, log *slog.Logger) (*config.Live, error) {
-	return Keep(ctx, Node{Path: path, Role: string(pki.Operator), Name: pki.OperatorName}, nil, log)
+// Follow is Keep for a user's program, such as the console.
+func Follow(ctx context.Context, path, user string, log *slog.Logger) (*config.Live, error) {
+	return Keep(ctx, Node{Path: path, Role: string(pki.Operator), Name: user}, nil, log)
 }
 
 func (k *keeper) dir() string { return filepath.Dir(k.path) }
@@ -319,7 +319,7 @@ func (k *keeper) named(f *File) bool {
 }
 
 func (k *keeper) selfIn(f *File) (config.Node, error) {
-	if k.name == pki.OperatorName && k.role == string(pki.Operator) {
+	if k.role == string(pki.Operator) {
 		return config.Node{}, nil
 	}
 	return f.cluster.Node(k.role, k.name)

@@ -22,17 +22,17 @@ const (
 	maxRemovedBytes = 8 << 20 // more than the longest list takes
 )
 
-// routes answers under config.ServicePath. Any node of the cluster may read; only an operator may change.
+// routes answers under config.ServicePath. Any node of the cluster may read; only an operator or an admin may change.
 func (k *keeper) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+config.ServicePath+"report", k.serveReport)
-	mux.Handle("GET "+config.ServicePath+"file", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET "+config.ServicePath+"file", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s, _ := k.current()
-		mtls.Reply(w, s.InUse)
+		mtls.Reply(w, s.InUse.shownTo(pki.Peer(r)))
 	}))
 	mux.Handle("PUT "+config.ServicePath+"file", pki.Allow(http.HandlerFunc(k.serveOffer), pki.Operator))
-	mux.Handle("POST "+config.ServicePath+"removed", pki.Allow(http.HandlerFunc(k.serveRemoved), pki.Operator))
-	mux.Handle("POST "+config.ServicePath+"vouch", pki.Allow(http.HandlerFunc(k.serveVouch), pki.Operator))
+	mux.Handle("POST "+config.ServicePath+"removed", pki.Allow(http.HandlerFunc(k.serveRemoved), pki.Admin))
+	mux.Handle("POST "+config.ServicePath+"vouch", pki.Allow(http.HandlerFunc(k.serveVouch), pki.Admin))
 	if k.takedowns != nil {
 		mux.Handle("GET "+takedown.BookPath, k.takedowns)
 	}
@@ -48,7 +48,7 @@ func (k *keeper) serveReport(w http.ResponseWriter, r *http.Request) {
 	}
 	k.mu.Lock()
 	report := k.state.Report()
-	if peer, text := pki.Peer(r), r.URL.Query().Get("using"); peer.Role == pki.Operator {
+	if peer, text := pki.Peer(r), r.URL.Query().Get("using"); peer.Role.IsUser() {
 		report.Followers = recent(k.followers)
 	} else if len(text) == len(report.InUse.Text) {
 		k.followers[peer.Name] = lately[string]{text, time.Now()}
@@ -84,8 +84,16 @@ func (k *keeper) serveOffer(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if err := k.change(func(s *State, _ Reports) error { return k.accept(s, f, time.Now()) }); err != nil {
-		http.Error(w, err.Error(), http.StatusConflict)
+	status := http.StatusConflict
+	err = k.change(func(s *State, _ Reports) error {
+		if err := MayOffer(pki.Peer(r), s.InUse.cluster, f.cluster, time.Now()); err != nil {
+			status = http.StatusForbidden
+			return err
+		}
+		return k.accept(s, f, time.Now())
+	})
+	if err != nil {
+		http.Error(w, err.Error(), status)
 		return
 	}
 	s, _ := k.current()

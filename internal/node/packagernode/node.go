@@ -96,6 +96,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	if n.creds, err = pki.Load(cfg.Current().Credentials, name); err != nil {
 		return err
 	}
+	n.creds.FollowRevocations(cfg)
 	witnesses, err := openWitnessFile(self.Data, n.creds.ClusterID(), log)
 	if err != nil {
 		return err

@@ -63,10 +63,10 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	channel := func(name string) *config.Channel { return n.config.Current().Channel(name) }
 	mux.Handle(segments.ProxyPattern, pki.Allow(n.unlessTakenDown(n.reader.Proxies(channel)), pki.Packager))
 	mux.Handle(config.ServicePath, n.config.Service)
-	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Operator))
-	mux.Handle("GET /status", pki.Allow(mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Operator))
-	mux.Handle("GET /incidents", pki.Allow(mtls.Compressed(n.serveIncidents), pki.Operator))
-	mux.Handle("GET /slots/{channel}", pki.Allow(http.HandlerFunc(n.serveListings), pki.Operator))
+	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Reader))
+	mux.Handle("GET /status", pki.Allow(mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Reader))
+	mux.Handle("GET /incidents", pki.Allow(mtls.Compressed(n.serveIncidents), pki.Reader))
+	mux.Handle("GET /slots/{channel}", pki.Allow(http.HandlerFunc(n.serveListings), pki.Reader))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		health := n.origin.Health()
 		w.Header().Set("Content-Type", health.Type)

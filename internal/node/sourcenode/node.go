@@ -45,6 +45,7 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	if err != nil {
 		return err
 	}
+	creds.FollowRevocations(live)
 	out, err := newSender(creds, log)
 	if err != nil {
 		return err

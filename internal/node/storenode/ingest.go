@@ -39,8 +39,8 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 	var note string
 	var err error
 	switch from, ext := pki.Peer(r), path.Ext(r.URL.Path); {
-	case !slices.Contains([]pki.Role{anonymous, pki.Encoder, pki.Store, pki.Operator}, from.Role):
-		err = refuse(http.StatusForbidden, "this certificate is for a %s; expected an encoder's", from.Role)
+	case !slices.Contains([]pki.Role{anonymous, pki.Encoder, pki.Store, pki.Admin}, from.Role):
+		err = refuse(http.StatusForbidden, "this certificate has the role %s; expected an encoder's", from.Role)
 	case (from.Role == pki.Encoder || from.Role == pki.Store) && from.Place != lineup.site():
 		err = refuse(http.StatusForbidden, "this certificate is for a holder at %s; expected one at %s, since an encoder writes only to its own site", from.Place, lineup.site())
 	case r.Method == http.MethodDelete:

@@ -153,6 +153,7 @@ func (n *node) identify(cluster *config.Cluster) error {
 	if n.creds, err = pki.Load(cluster.Credentials, n.name); err != nil {
 		return err
 	}
+	n.creds.FollowRevocations(n.config)
 	n.secrets.Path = pki.SecretFile(cluster.Credentials, self.Place)
 	if id := n.creds.Identity(); id.Role != pki.Store || id.Place != self.Place {
 		return fmt.Errorf("the certificate of %s is for a %s at %q; expected a store at %s", n.name, id.Role, id.Place, self.Place)

@@ -81,6 +81,9 @@ func Prepare(ctx context.Context, known *config.Cluster, creds *pki.Credentials,
 	if c.Next, err = edition.Read(content, dir, number+1); err != nil {
 		return nil, err
 	}
+	if err := edition.MayOffer(creds.Identity(), c.Running.Cluster(), c.Next.Cluster(), time.Now()); err != nil {
+		return nil, err
+	}
 	if err := config.CheckChange(c.Running.Cluster(), c.Next.Cluster(), time.Now(), c.Running.Removed...); err != nil {
 		return nil, fmt.Errorf("the running cluster would refuse it: %w", err)
 	}

@@ -51,6 +51,24 @@ func WithoutSecrets(text string) string {
 	return passphrasePattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
 }
 
+// WithoutSecrets returns the cluster as a reader may see it.
+func (c *Cluster) WithoutSecrets() *Cluster {
+	shown := *c
+	shown.Channels, shown.index = slices.Clone(c.Channels), nil
+	for i, ch := range shown.Channels {
+		if ch.Feed == nil {
+			continue
+		}
+		channel, feed := *ch, *ch.Feed
+		for site, input := range feed.Inputs {
+			feed.Inputs[site] = WithoutSecrets(input)
+		}
+		feed.Relay = WithoutSecrets(feed.Relay)
+		shown.Channels[i], channel.Feed = &channel, &feed
+	}
+	return &shown
+}
+
 // AdminOnly returns a step from old to next that only an admin may take, or "" if an operator may take them all.
 // An operator may change channels and ladders, and drain a site. Any other change of nodes could cut an archive off.
 func AdminOnly(old, next *Cluster, now time.Time) string {

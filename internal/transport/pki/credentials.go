@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -13,9 +14,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/base/socket"
+	"lockstep/internal/plan/config"
 )
 
 // multiplexedName is the server name by which a client asks for HTTP/2. Others are not offered it:
@@ -29,6 +32,7 @@ const rereadEvery = time.Second
 // effect at the next handshake. It is safe for concurrent use.
 type Credentials struct {
 	dir, name string
+	plan      atomic.Pointer[config.Live] // see FollowRevocations
 
 	mu      sync.Mutex
 	loaded  *material
@@ -143,12 +147,12 @@ func (c *Credentials) Expires() time.Time { return c.current().cert.Leaf.NotAfte
 func (c *Credentials) FeedKey(site string) []byte { return c.current().feedKeys[site] }
 
 // Verify reports whether the other end of a connection is trusted now. A long-lived connection
-// calls it from time to time, so that it does not outlive a retired authority.
+// calls it from time to time, so that it does not outlive a retired authority, or its user's revocation.
 func (c *Credentials) Verify(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("the peer sent no certificate")
 	}
-	return c.current().verify(state.PeerCertificates[0])
+	return cmp.Or(c.current().verify(state.PeerCertificates[0]), c.checkNotRevoked(PeerOf(&state)))
 }
 
 // ServerTLS returns a configuration that admits only holders of this cluster's certificates.

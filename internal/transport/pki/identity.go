@@ -3,7 +3,7 @@
 // A credentials folder holds
 //
 //	ca.pem         the authorities that every node trusts; two during a rotation
-//	<name>.pem     one node's certificate, private key and feed keys, so one rename renews them
+//	<name>.pem     one node's or user's certificate, private key and feed keys, so one rename renews them
 //	authority.pem  the signing keys; only the operator who issues certificates needs it
 package pki
 
@@ -25,16 +25,19 @@ const (
 	Encoder  Role = "encoder"
 	Store    Role = "store"
 	Packager Role = "packager"
-	Operator Role = "operator"
+
+	Reader   Role = "reader"   // may see status, metrics and the plan
+	Operator Role = "operator" // may also read recordings, and change channels and ladders
+	Admin    Role = "admin"    // may also erase, shorten, recover, revoke, and change nodes
 )
 
-// OperatorName is the name of the credential that people and their tools use.
+// OperatorName is the name of the user that every cluster has, and that commands use by default. Its role is Admin.
 const OperatorName = "operator"
 
 // Identity is who a certificate says its holder is. The zero Identity is nobody.
 type Identity struct {
 	Role  Role
-	Place string // site or region; empty for the source and the operator
+	Place string // site or region; empty for the source and for users
 	Name  string
 }
 
@@ -52,7 +55,7 @@ func identityOf(cert *x509.Certificate) Identity {
 		return values[0]
 	}
 	subject := cert.Subject
-	return Identity{Role(first(subject.OrganizationalUnit)), first(subject.Locality), subject.CommonName}
+	return Identity{roleOfUnit(first(subject.OrganizationalUnit)), first(subject.Locality), subject.CommonName}
 }
 
 // Peer returns who sent a request. The server must listen with Credentials.ServerTLS, which has
@@ -67,10 +70,10 @@ func PeerOf(state *tls.ConnectionState) Identity {
 	return identityOf(state.PeerCertificates[0])
 }
 
-// Allow passes on requests from the given roles and answers 403 to all others.
+// Allow passes on requests from the given roles, and from those that include one, and answers 403 to all others.
 func Allow(handler http.Handler, roles ...Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !slices.Contains(roles, Peer(r).Role) {
+		if !slices.ContainsFunc(roles, Peer(r).Role.Includes) {
 			http.Error(w, fmt.Sprintf("this needs a certificate with one of the roles %v", roles), http.StatusForbidden)
 			return
 		}

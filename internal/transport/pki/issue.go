@@ -28,7 +28,7 @@ type holder struct {
 }
 
 func holders(cluster *config.Cluster) []holder {
-	all := []holder{{Identity: Identity{Role: Operator, Name: OperatorName}}}
+	all := []holder{{Identity: Identity{Role: Admin, Name: OperatorName}}}
 	for _, node := range cluster.Nodes() {
 		h := holder{Identity: Identity{Role(node.Role), node.Place, node.Name}, host: node.Host()}
 		for _, site := range cluster.Sites {
@@ -51,7 +51,7 @@ func Issue(dir string, cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	for _, h := range holders(cluster) {
+	for _, h := range holdersIn(dir, cluster) {
 		if m, err := readMaterial(dir, h.Name, nil); err == nil && h.fits(m.cert.Leaf) {
 			continue
 		}
@@ -74,10 +74,10 @@ func Renew(dir string, cluster *config.Cluster, names ...string) error {
 	if err != nil {
 		return err
 	}
-	all := holders(cluster)
+	all := holdersIn(dir, cluster)
 	for _, name := range names {
 		if !slices.ContainsFunc(all, func(h holder) bool { return h.Name == name }) {
-			return fmt.Errorf("the cluster file has no node named %q", name)
+			return fmt.Errorf("the cluster file has no node named %q, and its credentials folder no such user", name)
 		}
 	}
 	for _, h := range all {
@@ -114,7 +114,7 @@ func RetireAuthority(dir string, cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	for _, h := range holders(cluster) {
+	for _, h := range holdersIn(dir, cluster) {
 		m, err := readMaterial(dir, h.Name, nil)
 		if err != nil {
 			return err
@@ -129,7 +129,7 @@ func RetireAuthority(dir string, cluster *config.Cluster) error {
 
 func (a *authority) issue(dir string, h holder) error {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: h.Name, OrganizationalUnit: []string{string(h.Role)}},
+		Subject:     pkix.Name{CommonName: h.Name, OrganizationalUnit: []string{h.Role.unit()}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}
