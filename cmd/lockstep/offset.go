@@ -15,6 +15,7 @@ type offsetCmd struct {
 	Feed    string        `arg:"" placeholder:"URL" help:"Where the feed arrives: udp://HOST:PORT or srt://HOST:PORT."`
 	Config  string        `and:"channel" type:"existingfile" placeholder:"FILE" help:"A cluster file that has the channel already."`
 	Channel string        `and:"channel" placeholder:"NAME" help:"Fit this channel's epoch and grid, and print an entry for its new_offsets."`
+	Program uint16        `placeholder:"N" help:"The programme, in a feed that has several. By default it is the channel's."`
 	In      time.Duration `default:"1m" help:"How soon that entry takes effect."`
 	Wait    time.Duration `default:"10s" help:"How long to wait for a picture."`
 }
@@ -24,7 +25,10 @@ func (c *offsetCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	seen, err := survey.Listen(ctx, c.Feed, c.Wait)
+	if ch != nil && c.Program == 0 {
+		c.Program = ch.Feed.Program
+	}
+	seen, err := survey.Listen(ctx, c.Feed, c.Program, c.Wait)
 	if err != nil {
 		return fmt.Errorf("%w\nIf an encoder has the feed's port, its log gives offset_that_fits", err)
 	}

@@ -29,32 +29,30 @@ type Feed struct {
 	promptAt time.Time
 }
 
-// Listen watches the feed at an address. It fails if no picture has come within patience.
-func Listen(ctx context.Context, address string, patience time.Duration) (Feed, error) {
+// Listen watches one programme of the feed at an address, or with 0 its only one. It fails if no picture has come within patience.
+func Listen(ctx context.Context, address string, programme uint16, patience time.Duration) (Feed, error) {
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
 	timer := time.AfterFunc(patience, stop)
 	defer timer.Stop()
 	var f Feed
-	var steps []time.Duration
-	var last mpegts.Unit
+	var steps stepper
 	demuxer := mpegts.Demuxer{OnUnit: func(u mpegts.Unit) {
 		now := time.Now()
 		switch {
 		case u.Stream.Kind == mpegts.Sound:
 			f.HasSound = true
 			return
-		case !u.Timed, last.Timed && last.Stream.PID != u.Stream.PID:
+		case !steps.take(u):
 			return
-		case last.Timed:
-			steps = append(steps, mpegts.Between(last.DTS, u.DTS))
-		default:
+		case !f.prompt.Timed:
 			timer.Reset(length)
 		}
-		if last = u; !f.prompt.Timed || mpegts.Between(f.prompt.DTS, u.DTS) > now.Sub(f.promptAt) {
+		if !f.prompt.Timed || mpegts.Between(f.prompt.DTS, u.DTS) > now.Sub(f.promptAt) {
 			f.prompt, f.promptAt = u, now
 		}
 	}}
+	demuxer.Choose(programme)
 	received := 0
 	err := input.Read(listening, address, func(p []byte) {
 		received += len(p)
@@ -65,11 +63,43 @@ func Listen(ctx context.Context, address string, patience time.Duration) (Feed, 
 		return f, cmp.Or(ctx.Err(), err)
 	case received == 0:
 		return f, fmt.Errorf("nothing arrived in %s; start the feed first", patience)
-	case len(steps) == 0:
+	case !f.prompt.Timed && !f.HasSound && demuxer.Tables() > 0:
+		return f, errors.New(demuxer.Programmes().WhyNone())
+	case len(steps.frames) == 0:
 		return f, errors.New("what arrives is not an MPEG-TS with H.264, HEVC or MPEG-2 pictures")
 	}
-	f.Rate = rateOf(steps)
+	f.Rate = rateOf(steps.frames)
 	return f, nil
+}
+
+// stepper measures the frames of the first stream of pictures that it is given. A timestamp may stand for many: the standard asks for one only every 0.7 s.
+type stepper struct {
+	frames []time.Duration // the mean length of those between two timestamps
+	last   mpegts.Unit
+	form   mpegts.Form
+	fields int // since that unit's timestamp
+}
+
+// take reports whether the unit is a picture of that stream, with timestamps.
+func (s *stepper) take(u mpegts.Unit) bool {
+	if s.last.Timed && s.last.Stream != u.Stream {
+		return false
+	}
+	if u.Timed {
+		// Fields cannot be told from frames before a keyframe's headers have been read.
+		form, stated := u.Form()
+		if stated && form.Fields && s.form.Width == 0 {
+			s.frames = nil
+		} else if s.last.Timed {
+			s.frames = append(s.frames, 2*mpegts.Between(s.last.DTS, u.DTS)/time.Duration(cmp.Or(s.fields, 2)))
+		}
+		if stated {
+			s.form = form
+		}
+		s.last, s.fields = u, 0
+	}
+	s.fields += s.form.CountFields(u)
+	return u.Timed
 }
 
 // rateOf takes the mean of the steps, since timestamps are rounded, and leaves out holes.

@@ -31,3 +31,14 @@ func TestTheOffsetPutsAPictureOnTheGridAndOnTime(t *testing.T) {
 		t.Errorf("a picture that came at %s is decoded at %s and shown at %s", arrived, decoded, shown)
 	}
 }
+
+func TestTheRateIsFoundWhenFewPicturesHaveTimestamps(t *testing.T) {
+	var steps stepper
+	stream := &mpegts.Stream{Type: 2}
+	for i := range timeline.PTS(50) {
+		steps.take(mpegts.Unit{Stream: stream, Timed: i%12 == 0, DTS: i * 3600, Data: []byte{0, 0, 1, 0, 0, 0x17, 0xff}})
+	}
+	if got := rateOf(steps.frames); got != timeline.NewRatio(25, 1) {
+		t.Errorf("25 is taken for %s", got)
+	}
+}

@@ -2,10 +2,8 @@ package transcoder
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
-	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -27,7 +25,7 @@ func (r *Run) Arguments() []string {
 	// they change form, which would start their count of frames anew. It decodes on one thread, since with two
 	// it sometimes fails to report damage.
 	checks := "crccheck+explode"
-	if slices.ContainsFunc(r.inputs, func(in *input) bool { return in.stream.IsH264() }) {
+	if r.listed.IsH264() {
 		// An open group releases pictures from before the run, and with explode that is fatal at every keyframe.
 		// A damaged picture still ends ffmpeg when it is to be shown, which a slot waits for.
 		checks = "crccheck"
@@ -39,7 +37,7 @@ func (r *Run) Arguments() []string {
 	for j, c := range r.cutters {
 		var output string
 		if c.track.Kind == config.Audio {
-			output = fmt.Sprintf("-map 0:%d %s -c:a pcm_f32le -f nut -flush_packets 1", slices.Index(r.inputs, c.input), c.mix())
+			output = fmt.Sprintf("-map 0:0 %s -c:a pcm_f32le -f nut -flush_packets 1", c.mix())
 		} else {
 			filters, options := c.picture()
 			ends, graph = ends+fmt.Sprintf("[in%d]", j), append(graph, fmt.Sprintf("[in%d]%s[out%[1]d]", j, filters))
@@ -47,8 +45,8 @@ func (r *Run) Arguments() []string {
 		}
 		outputs = append(outputs, strings.Fields(fmt.Sprintf("%s pipe:%d", output, FirstOutput+j))...)
 	}
-	if i := slices.IndexFunc(r.inputs, func(in *input) bool { return in.stream.Kind == mpegts.Pictures }); i >= 0 {
-		split := fmt.Sprintf("[0:%d]%s,settb=1/90000,split=%d%s;", i, r.frames(), len(graph), ends)
+	if r.lane == picturesLane {
+		split := fmt.Sprintf("[0:0]%s,settb=1/90000,split=%d%s;", r.frames(), len(graph), ends)
 		args = append(args, "-filter_complex_threads", "1", "-filter_complex", split+strings.Join(graph, ";"))
 	}
 	return append(args, outputs...)

@@ -2,7 +2,7 @@
 // and the cluster file's offset place every frame, so sites agree with no word between them.
 //
 // ffmpeg decodes and encodes, and hides whatever it can. So it is never shown a loss: each ffmpeg is one
-// Run, which gets an unbroken piece of the feed from a keyframe on, and ends where that piece does. A slot
+// Run, which gets an unbroken piece of one stream from a keyframe on, and ends where that piece does. A slot
 // is complete only if it lies wholly within one run. See journal/contribution-feed.md.
 //
 // A Channel is a state machine. It starts no goroutine, reads no clock, does no I/O and saves nothing:
@@ -10,6 +10,7 @@
 package transcoder
 
 import (
+	"cmp"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -30,6 +31,8 @@ const (
 	soundSkew = 10 * time.Second
 	// sayEvery spaces the log lines about one kind of trouble.
 	sayEvery = 10 * time.Second
+
+	makesNothing = "no pictures are being encoded"
 )
 
 // Channel is one feed at one site.
@@ -42,34 +45,39 @@ type Channel struct {
 	maxSkew time.Duration
 	now     timeline.Instant // of the call under way
 
-	demuxer   mpegts.Demuxer
-	video     *mpegts.Stream
-	sounds    []*mpegts.Stream
-	tickedAt  time.Duration
-	heardAt   map[*mpegts.Stream]time.Duration
-	heardOf   map[*mpegts.Stream]*sound
-	spoken    map[*mpegts.Stream]string // each sound's language, as last listed
-	form      mpegts.Form
-	stated    mpegts.VideoFormat // by the newest keyframe alone
-	preferred preference
-	recall    recall
-	pace      pace
-	reorder   reorder
-	thinning  thinning
-	clock     clock
-	credit    credit
+	demuxer    mpegts.Demuxer
+	streams    []*mpegts.Stream // of the programme
+	pictures   choice
+	video      *mpegts.Stream // which that has settled on
+	sounds     []choice       // by track
+	receivedAt time.Duration  // when bytes last came
+	tabledAt   time.Duration  // and when a table did
+	tickedAt   time.Duration
+	heardAt    map[*mpegts.Stream]time.Duration
+	heardOf    map[*mpegts.Stream]*sound
+	played     map[*mpegts.Stream]bool // it has brought something
+	form       mpegts.Form
+	stated     mpegts.VideoFormat // by the newest keyframe alone
+	preferred  preference
+	recall     recall
+	pace       pace
+	reorder    reorder
+	thinning   thinning
+	clock      clock
+	credit     credit
 
 	runs       []*Run
+	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
 	early      []early
 	launchAt   time.Duration // the earliest that a run may replace one
-	encodingAt time.Duration // when there last was a run
+	encodingAt time.Duration // when there last was a run of pictures
 	saidAt     map[string]time.Duration
 }
 
 // New returns a Channel that hands its segments to out. Call Configure next.
 func New(out *uploader.Channel, launch func(*Run) Process, log *slog.Logger, now timeline.Instant) *Channel {
 	ch := &Channel{out: out, launch: launch, log: log, now: now, encodingAt: now.Mono, saidAt: map[string]time.Duration{}}
-	ch.heardOf = map[*mpegts.Stream]*sound{}
+	ch.heardOf, ch.played, ch.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
 	ch.demuxer = mpegts.Demuxer{OnProgramme: ch.programme, OnUnit: ch.unit, OnLoss: ch.loss, OnCue: ch.cue}
 	return ch
 }
@@ -78,6 +86,9 @@ func New(out *uploader.Channel, launch func(*Run) Process, log *slog.Logger, now
 func (ch *Channel) Configure(cfg *config.Channel, maxSkew time.Duration, tenures config.Tenures) {
 	changed := !reflect.DeepEqual(cfg, ch.cfg)
 	ch.cfg, ch.maxSkew = cfg, maxSkew
+	ch.demuxer.Choose(cfg.Feed.Program)
+	ch.choosePictures()
+	ch.chooseSounds()
 	for _, r := range ch.runs {
 		if current := ch.current(); changed && r.from > current && !r.fitsPlan(current) {
 			r.abort() // it has not begun
@@ -99,34 +110,34 @@ func (ch *Channel) Close() {
 
 // Receive takes the feed's next bytes.
 func (ch *Channel) Receive(p []byte, now timeline.Instant) {
-	ch.now = now
+	ch.now, ch.receivedAt = now, now.Mono
+	tables := ch.demuxer.Tables()
 	_, _ = ch.demuxer.Write(p) // it never fails
+	if ch.demuxer.Tables() != tables {
+		ch.tabledAt = now.Mono
+	}
 }
 
 func (ch *Channel) programme(streams []*mpegts.Stream) {
 	before := ch.heardAt
-	ch.video, ch.sounds, ch.heardAt = nil, nil, map[*mpegts.Stream]time.Duration{}
+	ch.streams, ch.heardAt = streams, map[*mpegts.Stream]time.Duration{}
 	for _, s := range streams {
-		switch {
-		case s.Kind == mpegts.Pictures && ch.video == nil:
-			ch.video = s
-		case s.Kind == mpegts.Sound:
-			ch.sounds = append(ch.sounds, s)
-		}
-		if ch.heardAt[s] = before[s]; before[s] == 0 {
-			ch.heardAt[s] = ch.now.Mono
-		}
+		ch.heardAt[s] = cmp.Or(before[s], ch.now.Mono)
 	}
 	for s := range before {
-		if slices.Contains(streams, s) {
-			continue
-		}
-		delete(ch.heardOf, s)
-		for _, r := range ch.runs {
-			r.stop(s)
+		if !slices.Contains(streams, s) {
+			delete(ch.heardOf, s)
+			delete(ch.played, s)
 		}
 	}
-	ch.stopRelabelled()
+	ch.choosePictures()
+	ch.chooseSounds()
+	// A sound that has gone, or is now labelled as something else, leaves its track at once.
+	for _, r := range ch.runs {
+		if r.lane != picturesLane && r.input.stream != ch.sourceOf(r.lane) {
+			r.cut()
+		}
+	}
 }
 
 func (ch *Channel) loss(s *mpegts.Stream) {
@@ -136,7 +147,7 @@ func (ch *Channel) loss(s *mpegts.Stream) {
 		}
 	}
 	for _, r := range ch.runs {
-		if r.reads(s) {
+		if r.reads(s) || s == ch.video && !r.ending {
 			ch.say("some of the feed was lost or damaged, so its slots are short at this site until the next keyframe", "slot", ch.current())
 			r.cut()
 		}
@@ -144,20 +155,20 @@ func (ch *Channel) loss(s *mpegts.Stream) {
 }
 
 func (ch *Channel) unit(u mpegts.Unit) {
-	switch {
-	case !u.Timed && u.Stream == ch.video:
-		ch.pace.fields += ch.form.CountFields(u)
-	case !u.Timed:
-	case u.Stream == ch.video:
-		ch.picture(u)
-	case ch.pace.begun && mpegts.Between(ch.pace.last, u.DTS).Abs() > soundSkew:
+	if u.Stream.Kind == mpegts.Sound && u.Timed && ch.pace.begun && mpegts.Between(ch.pace.last, u.DTS).Abs() > soundSkew {
 		ch.loss(u.Stream)
 		return
 	}
-	if u.Stream.Kind == mpegts.Sound {
+	ch.heardAt[u.Stream], ch.played[u.Stream] = ch.now.Mono, true
+	switch {
+	case u.Stream.Kind == mpegts.Sound:
 		u = ch.hearSound(u)
+	case u.Stream != ch.video:
+	case u.Timed:
+		ch.picture(u)
+	default:
+		ch.pace.fields += ch.form.CountFields(u)
 	}
-	ch.heardAt[u.Stream] = ch.now.Mono
 	for _, r := range ch.runs {
 		r.feed(u)
 	}
@@ -209,18 +220,21 @@ func (ch *Channel) Tick(now timeline.Instant) {
 	ch.out.SetTime(ch.sourceNow(), ch.clock.timed)
 	ch.runs = slices.DeleteFunc(ch.runs, func(r *Run) bool { return r.over })
 	for _, r := range ch.runs {
-		ch.encodingAt = now.Mono
+		if r.lane == picturesLane {
+			ch.encodingAt = now.Mono
+		}
 		r.tick()
 	}
-	onAir := ch.cfg.First <= ch.current() && ch.current() < ch.cfg.End
-	switch {
-	case !onAir || now.Mono-ch.encodingAt < sayEvery:
-	case ch.video == nil || !ch.heard(ch.video):
-		ch.say("no H.264, HEVC or MPEG-2 pictures are arriving in the feed")
-	case ch.clock.timed:
-		ch.say("the feed has pictures, and no keyframe to start from")
+	if ch.video != nil && ch.isEmpty(ch.video) {
+		ch.choosePictures()
+	}
+	if ch.onAir() && now.Mono-ch.encodingAt >= sayEvery && now.Mono >= ch.saidAt[makesNothing] {
+		status := ch.Status()
+		ch.say(makesNothing, "cause", status.Condition, "detail", status.Detail)
 	}
 }
+
+func (ch *Channel) onAir() bool { return ch.cfg.First <= ch.current() && ch.current() < ch.cfg.End }
 
 func (ch *Channel) heard(s *mpegts.Stream) bool { return ch.now.Mono-ch.heardAt[s] < silence }
 

@@ -40,7 +40,8 @@ type headEnd struct {
 	jump    timeline.PTS
 	ffmpegs []*concealer
 	// beside, unless nil, returns what else is sent with the present frame.
-	beside func() []byte
+	beside    func() []byte
+	soundSent timeline.PTS
 }
 
 func (h *headEnd) now() timeline.Instant {
@@ -131,7 +132,10 @@ func (c *concealer) zero(filter string) (zero timeline.PTS) {
 }
 
 func (c *concealer) work(now timeline.Instant) {
-	c.run.Init(0, []byte("init"), cmaf.Init{Timescale: 25000})
+	isSound := c.run.SoundArguments(0) != nil
+	if !isSound {
+		c.run.Init(0, []byte("init"), cmaf.Init{Timescale: 25000})
+	}
 	zero := c.zero("setpts")
 	show := func() {
 		if c.shown.PTS >= zero {
@@ -140,9 +144,9 @@ func (c *concealer) work(now timeline.Instant) {
 	}
 	c.demuxer.OnUnit = func(u mpegts.Unit) {
 		if u.Stream.Kind == mpegts.Sound {
-			c.run.Init(1, []byte("init"), cmaf.Init{Timescale: 48000})
+			c.run.Init(0, []byte("init"), cmaf.Init{Timescale: 48000})
 			for zero := c.zero("asetpts"); zero+(c.sounded-1)*soundTicks <= u.PTS; c.sounded++ {
-				c.run.Samples(1, []cmaf.Sample{{Data: []byte{0}}}, now)
+				c.run.Samples(0, []cmaf.Sample{{Data: u.Data[len(u.Data)-1:]}}, now)
 			}
 			return
 		}
@@ -154,6 +158,8 @@ func (c *concealer) work(now timeline.Instant) {
 	_, _ = c.input.WriteTo(&c.demuxer)
 	if c.finished && c.shown != nil {
 		show()
+	}
+	if c.finished && (c.shown != nil || isSound) {
 		c.run.Ended(nil, now)
 	}
 }
@@ -279,20 +285,6 @@ func TestACueIsStatedUntilAStoreHasTakenItsSlot(t *testing.T) {
 		h.send(slot*perSlot, nil)
 		if h.uploader.Report(h.now().Mono); slot <= 22 && signals != 1 || slot == 30 && signals != 0 {
 			t.Fatalf("in slot %d, with the store away until 20, %d cues are stated", slot, signals)
-		}
-	}
-}
-
-func TestASoundOfNoKnownLanguageIsNotTakenForEnglish(t *testing.T) {
-	for _, unknown := range []string{"und", "   ", "qaa"} {
-		var sounds []*mpegts.Stream
-		for _, tag := range []string{unknown, "ger", "eng"} {
-			sounds = append(sounds, &mpegts.Stream{Language: tag})
-		}
-		for tag, want := range map[string]int{"en": 2, "en-GB": 2, "de": 1, "fr": 0, "und": 0, "": 0} {
-			if got := slices.Index(sounds, transcoder.SoundIn(sounds, tag)); got != want {
-				t.Errorf("with %q first, a track in %q takes sound %d, want %d", unknown, tag, got, want)
-			}
 		}
 	}
 }

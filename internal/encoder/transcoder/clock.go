@@ -18,6 +18,7 @@ const leap = time.Second
 type clock struct {
 	timed    bool          // some offset of the cluster file fits the feed
 	offset   timeline.PTS  // that one
+	fitting  timeline.PTS  // while none does, the one that would
 	reading  time.Duration // since the epoch
 	at       time.Duration
 	furthest time.Duration // that the source's time has been; stores may have decided the slots up to there
@@ -93,8 +94,9 @@ func (ch *Channel) follow(u mpegts.Unit) {
 	c.lastDTS, c.lastHost, c.furthest = u.DTS, host, max(c.furthest, ch.sourceNow())
 	usable := ch.offsets(u.DTS)
 	if c.timed = len(usable) > 0; !c.timed {
+		c.fitting = fitting()
 		ch.say("nothing is encoded: by its offset the feed is further from this host's clock than max_source_skew; see `lockstep offset`",
-			"offset_that_fits", fitting())
+			"offset_that_fits", c.fitting)
 		for _, r := range ch.runs {
 			r.cut()
 		}

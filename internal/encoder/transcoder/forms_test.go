@@ -91,7 +91,7 @@ func TestUsualFeedsGiveCompleteSlots(t *testing.T) {
 			stream := makeFeed(t, form.rate, form.options)
 			withEachFFmpeg(t, func(t *testing.T) {
 				s, slot := transcode(t, stream, form.out)
-				for track := range len(s.copies) - strings.Count(form.options, "-an") {
+				for track := range len(s.cfg.Tracks) - strings.Count(form.options, "-an") {
 					s.await(t, "two slots", func() bool { return s.copies[track][slot] != nil && s.copies[track][slot+1] != nil })
 					for _, n := range []timeline.Slot{slot, slot + 1} {
 						checkCopy(t, s.copies[track][n], s.cfg.Tracks[track].Grid.Name(n))

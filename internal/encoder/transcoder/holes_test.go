@@ -63,7 +63,7 @@ func TestSoundThatIsListedBeforeItStartsCostsNoPictures(t *testing.T) {
 	h.send(110, nil)
 	h.withSound(func(second float64) bool { return second > 9 }).send(9*perSlot+5, nil)
 	h.expect(0, 1, 2, 3, 4, 5, 6, 7, 8)
-	if got := h.complete(1, first); !slices.Equal(got, []int64{6, 7, 8}) {
+	if got := h.complete(1, first); !slices.Equal(got, []int64{5, 6, 7, 8}) {
 		t.Errorf("the complete slots of sound are %v", got)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"reflect"
 	"time"
 
-	"golang.org/x/text/language"
-
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -23,63 +21,88 @@ const (
 	launchEvery = 250 * time.Millisecond
 )
 
+// lane is the tracks that one ffmpeg makes: an audio track, by its position, or all the video tracks. Each has runs
+// of its own, since an ffmpeg that gets nothing of one of its streams makes no track at all.
+type lane int
+
+const picturesLane lane = -1
+
+func (ch *Channel) laneOf(track int) lane {
+	if ch.cfg.Tracks[track].Kind == config.Video {
+		return picturesLane
+	}
+	return lane(track)
+}
+
+// tracksIn returns those of a lane in slot n.
+func (ch *Channel) tracksIn(l lane, n timeline.Slot) (tracks []int) {
+	for i, t := range ch.cfg.Tracks {
+		if t.Kind != config.Text && ch.laneOf(i) == l && ch.cfg.Carries(i, n) {
+			tracks = append(tracks, i)
+		}
+	}
+	return tracks
+}
+
+// sourceOf returns the stream that a lane is made from, or nil while that is not there or is silent.
+func (ch *Channel) sourceOf(l lane) *mpegts.Stream {
+	if l == picturesLane {
+		return ch.video
+	}
+	if int(l) < len(ch.sounds) && ch.sounds[l].stream != nil && ch.heard(ch.sounds[l].stream) {
+		return ch.sounds[l].stream
+	}
+	return nil
+}
+
 // cover starts, at a keyframe, the runs that the slots up to the lead lack.
 func (ch *Channel) cover(key mpegts.Unit) {
 	if ch.now.Mono < ch.launchAt {
 		return
 	}
+	ch.choosePictures()
+	ch.chooseSounds()
 	for _, offset := range ch.offsets(key.PTS) {
 		at, _ := ch.place(key.PTS, offset)
 		_, until := ch.cfg.Feed.OffsetAt(offset.From)
 		horizon := min(ch.cfg.Segment.Into(at+lead)+1, until, ch.cfg.End)
-		for n := max(ch.cfg.Segment.Into(at), offset.From, ch.cfg.First); n < horizon; {
-			n = ch.runFor(n, key, at).until
+		for l := picturesLane; int(l) < len(ch.cfg.Tracks); l++ {
+			for n := max(ch.cfg.Segment.Into(at), offset.From, ch.cfg.First); n < horizon; {
+				n = ch.coverSlot(l, n, key, at)
+			}
 		}
 	}
 }
 
-// runFor returns the run that makes slot n, and starts it if there is none.
-func (ch *Channel) runFor(n timeline.Slot, key mpegts.Unit, at time.Duration) *Run {
-	sources := ch.sources(n)
+// coverSlot sees that a run makes a lane's slot n, if one can. It returns the next slot to see to.
+func (ch *Channel) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.Duration) timeline.Slot {
+	source, tracks := ch.sourceOf(l), ch.tracksIn(l, n)
 	for _, r := range ch.runs {
-		if r.ending || n < r.from || n >= r.until {
+		if r.lane != l || r.ending || n < r.from || n >= r.until {
 			continue
 		}
-		// Sound comes and goes, and pictures change their look, at every site at once, so the run goes on until the next can make a whole slot.
+		// Such changes come at every site at once, so the run goes on until the next can make a whole slot.
 		if r.outdated {
-			r.handOver(ch.firstWhole(sources, key, at))
-		} else if !r.makes(sources) {
+			r.handOver(ch.cfg.Segment.Into(at-rounding) + 1)
+		} else if r.input.stream != source {
 			r.handOver(ch.cfg.Segment.Into(at+soundAhead) + 1)
 		}
 		if !r.ending && n < r.until {
-			return r
+			return r.until
 		}
 	}
-	r := newRun(ch, sources, key, at, n, min(ch.planEnd(n), n+ch.cfg.Segment.Into(longestRun)))
+	if len(tracks) == 0 {
+		return ch.planEnd(n)
+	}
+	if source == nil {
+		ch.say("the feed has no sound for a track, which has gaps until it does", "track", ch.cfg.Tracks[l].Name, "detail", ch.Status().Detail)
+		return ch.planEnd(n)
+	}
+	r := newRun(ch, source, tracks, key, at, n, min(ch.planEnd(n), n+ch.cfg.Segment.Into(longestRun)))
 	r.process = ch.launch(r)
 	ch.prime(r)
 	ch.runs, ch.launchAt = append(ch.runs, r), ch.now.Mono+launchEvery
-	return r
-}
-
-// firstWhole returns the first slot that a run which starts at a keyframe can make in every track.
-func (ch *Channel) firstWhole(sources []*mpegts.Stream, key mpegts.Unit, at time.Duration) timeline.Slot {
-	n := ch.cfg.Segment.Into(at)
-	for i, s := range sources {
-		from := at
-		switch heard := ch.heardOf[s]; {
-		case s == nil:
-			continue
-		case heard.primes(0):
-			from = soundFrom(at, at+mpegts.Between(key.PTS, heard.recent[0].PTS))
-		case s.Kind == mpegts.Sound:
-			from = at + soundAhead
-		}
-		for g := &ch.cfg.Tracks[i].Grid; g.FrameTime(g.FirstFrame(n))+rounding < from; {
-			n++
-		}
-	}
-	return n
+	return r.until
 }
 
 // planEnd returns the first slot after n that needs another ffmpeg, since its ladder or offset differs.
@@ -102,7 +125,7 @@ func (r *Run) fitsPlan(current timeline.Slot) bool {
 	making := func(cfg *config.Channel, i int) (t config.Track) {
 		if i < len(cfg.Tracks) && cfg.Carries(i, n) {
 			of := &cfg.Tracks[i]
-			t = config.Track{Name: of.Name, Kind: of.Kind, Grid: of.Grid, Width: of.Width, Height: of.Height, Bitrate: cfg.BitrateAt(i, n), Description: of.Description}
+			t = config.Track{Name: of.Name, Kind: of.Kind, Grid: of.Grid, Width: of.Width, Height: of.Height, Bitrate: cfg.BitrateAt(i, n), Description: of.Description, Format: cfg.FormatAt(i, n)}
 		}
 		return t
 	}
@@ -112,38 +135,4 @@ func (r *Run) fitsPlan(current timeline.Slot) bool {
 		}
 	}
 	return true
-}
-
-// sources returns the stream that each track is made from in slot n, or nil for a track that is not made.
-func (ch *Channel) sources(n timeline.Slot) []*mpegts.Stream {
-	sources := make([]*mpegts.Stream, len(ch.cfg.Tracks))
-	for i, t := range ch.cfg.Tracks {
-		switch {
-		case !ch.cfg.Carries(i, n):
-		case t.Kind == config.Video:
-			sources[i] = ch.video
-		case t.Kind == config.Audio:
-			if s := SoundIn(ch.sounds, t.Language); s != nil && ch.usable(s) {
-				sources[i] = s
-			} else {
-				ch.say("the feed has no sound for a track, which has gaps until it does", "track", t.Name)
-			}
-		}
-	}
-	return sources
-}
-
-// SoundIn returns the first sound in that language, or else the first of all, or nil.
-func SoundIn(sounds []*mpegts.Stream, tag string) *mpegts.Stream {
-	// Raw, since Base guesses English for a language that is not stated.
-	wanted, _, _ := language.All.Make(tag).Raw()
-	for _, s := range sounds {
-		if stated, _, _ := language.All.Make(s.Language).Raw(); stated == wanted && wanted != (language.Base{}) {
-			return s
-		}
-	}
-	if len(sounds) == 0 {
-		return nil
-	}
-	return sounds[0]
 }

@@ -1,7 +1,7 @@
 package transcoder
 
 import (
-	"math"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,8 +20,6 @@ const (
 	soundSettles = 80 * time.Millisecond
 	// soundEarly is how long before its keyframe a run encodes sound, so that it has settled in a slot which starts with that picture.
 	soundEarly = 2 * soundSettles
-	// soundHeld is the most sound that ffmpeg keeps back until more comes, in its encoder and in a fragment.
-	soundHeld = 250 * time.Millisecond
 )
 
 // Process is a run's ffmpeg. No method blocks, or calls the Run before it returns.
@@ -35,7 +33,7 @@ type Process interface {
 	Kill()
 }
 
-// Run is one ffmpeg, which makes the slots [from, until) for as long as its input is unbroken.
+// Run is one ffmpeg, which makes a lane's slots [from, until) for as long as its input is unbroken.
 // The host calls Init and Samples with what each output gives, and last of all Ended.
 type Run struct {
 	channel     *Channel
@@ -48,10 +46,11 @@ type Run struct {
 	videoFormat mpegts.VideoFormat // of that picture
 	toldColour  bool               // its filters are told that, and so cannot follow a change of it
 	toldPixel   bool
-	outdated    bool             // some since have had another
-	sources     []*mpegts.Stream // of each track
-	inputs      []*input
-	cutters     []*cutter // one for each output
+	outdated    bool // some since have had another
+	lane        lane
+	input       *input
+	listed      mpegts.Stream // as ffmpeg was told of its input, which may move to another PID
+	cutters     []*cutter     // one for each output
 	muxer       mpegts.Muxer
 	vetter      *vetter // if its pictures are HEVC
 	unsent      []byte
@@ -63,44 +62,36 @@ type Run struct {
 type input struct {
 	stream    *mpegts.Stream
 	begun     bool
-	began     time.Duration // the time of its first sound
 	from, to  time.Duration
 	shown     time.Duration // when the newest picture is
 	furthest  time.Duration // the latest that any picture so far is shown
 	holes     []hole
 	misshown  bool // pictures whose video format the run cannot convert
 	fullRange bool // of the newest keyframe
-	stopped   bool // sound whose last hole has no end
 }
 
 // hole is a time in which sound is missing, which ffmpeg fills with silence, or in which it shows pictures wrongly. It costs only that stream's tracks.
 type hole struct{ from, to time.Duration }
 
-func newRun(ch *Channel, sources []*mpegts.Stream, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
-	r := &Run{channel: ch, cfg: ch.cfg, sources: sources, from: from, until: until, key: key.PTS, keyAt: at, videoFormat: ch.form.VideoFormat}
+func newRun(ch *Channel, source *mpegts.Stream, tracks []int, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
+	r := &Run{channel: ch, cfg: ch.cfg, lane: ch.laneOf(tracks[0]), listed: *source, from: from, until: until, key: key.PTS, keyAt: at, videoFormat: ch.form.VideoFormat}
 	for _, offset := range ch.cfg.Feed.Offsets {
 		if offset.From <= from {
 			r.offset = offset
 		}
 	}
 	r.toldColour, r.toldPixel = ch.mustTellColour(), ch.stated.Pixel != r.videoFormat.Pixel
-	var streams []*mpegts.Stream
-	for i, s := range sources {
-		if s == nil {
-			continue
-		}
-		if !slices.Contains(streams, s) {
-			streams, r.inputs = append(streams, s), append(r.inputs, &input{stream: s, fullRange: r.videoFormat.FullRange})
-		}
-		r.cutters = append(r.cutters, newCutter(r, i, r.inputs[slices.Index(streams, s)]))
+	r.input = &input{stream: source, fullRange: r.videoFormat.FullRange}
+	for _, i := range tracks {
+		r.cutters = append(r.cutters, newCutter(r, i, r.input))
 	}
-	r.unsent = r.muxer.AppendTables(nil, streams)
+	r.unsent = r.muxer.AppendTables(nil, []*mpegts.Stream{&r.listed})
 	return r
 }
 
 func (r *Run) inputOf(s *mpegts.Stream) *input {
-	if i := slices.IndexFunc(r.inputs, func(in *input) bool { return in.stream == s }); i >= 0 && !r.ending && !r.inputs[i].stopped {
-		return r.inputs[i]
+	if r.input.stream == s && !r.ending {
+		return r.input
 	}
 	return nil
 }
@@ -127,7 +118,6 @@ func (r *Run) feed(u mpegts.Unit) {
 		in.to = r.timeOf(u.DTS)
 	case isSound:
 		u, in.begun, in.from = u.FromFrameStart(), true, soundFrom(r.keyAt, r.timeOf(u.PTS))
-		in.began = r.timeOf(u.PTS)
 	default:
 		in.begun, in.from = true, r.keyAt
 	}
@@ -136,6 +126,7 @@ func (r *Run) feed(u mpegts.Unit) {
 		r.markIncompleteMisshown(in)
 		r.vet(u)
 	}
+	u.Stream = &r.listed
 	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))
 	r.unsent = nil
 }
@@ -148,9 +139,6 @@ func (r *Run) notePicture(in *input, u mpegts.Unit) {
 	}
 	constructs := u.Captions()
 	for _, c := range r.cutters {
-		if c.input != in {
-			continue
-		}
 		if n := r.cfg.Segment.Into(in.shown + rounding); in.shown < in.furthest && n >= c.track.Grid.SlotOf(c.next) {
 			c.restsOn[n] = in.furthest
 		}
@@ -167,14 +155,9 @@ func (r *Run) missSound(u mpegts.Unit) {
 	}
 }
 
-// stop says that a stream brings no more. The other tracks outlast sound, once ffmpeg has had some to start with.
+// stop says that a stream brings no more.
 func (r *Run) stop(s *mpegts.Stream) {
-	switch in := r.inputOf(s); {
-	case in == nil:
-	case s.Kind == mpegts.Sound && in.begun && in.to > in.began+soundPrimes:
-		in.stopped = true
-		r.markIncomplete(in, hole{in.to - soundHeld, math.MaxInt64})
-	default:
+	if r.reads(s) {
 		r.cut()
 	}
 }
@@ -185,11 +168,6 @@ func (r *Run) markIncomplete(in *input, h hole) {
 	for _, c := range r.cutters {
 		c.giveUpBroken()
 	}
-}
-
-// makes reports whether the run makes each track from the given stream, and no other track.
-func (r *Run) makes(sources []*mpegts.Stream) bool {
-	return slices.Equal(r.sources, sources) && !slices.ContainsFunc(r.inputs, func(in *input) bool { return in.stopped })
 }
 
 // handOver ends the run before slot n, or as soon after it as it has made no frame. The next run owes the rest in its place.
@@ -236,10 +214,8 @@ func (r *Run) tick() {
 	if r.until <= r.cfg.Segment.Into(reached-silence) {
 		r.cut()
 	}
-	for _, in := range r.inputs {
-		if !ch.heard(in.stream) {
-			r.stop(in.stream)
-		}
+	if !ch.heard(r.input.stream) {
+		r.cut()
 	}
 	stuckBefore := r.cfg.Segment.Into(reached - MaxBehind)
 	for _, c := range r.cutters {
@@ -248,6 +224,7 @@ func (r *Run) tick() {
 		}
 		if !r.ending && len(c.pending) > 0 && c.pending[0] < stuckBefore {
 			ch.say("ffmpeg cannot keep up with the feed, and is started again", "behind", MaxBehind)
+			ch.failures[r.lane] = "it cannot keep up with the feed"
 			r.abort()
 		}
 	}
@@ -275,6 +252,7 @@ func (r *Run) Samples(output int, samples []cmaf.Sample, now timeline.Instant) {
 func (r *Run) Ended(cause error, now timeline.Instant) {
 	if r.channel.now = now; !r.ending {
 		r.channel.say("ffmpeg ended, as it does at a damaged frame, and starts again at the next keyframe", "cause", cause)
+		r.channel.failures[r.lane] = fmt.Sprint(cause)
 	}
 	r.abort()
 }

@@ -26,13 +26,13 @@ type site struct {
 	log      bytes.Buffer
 	away     bool
 	ended    []uploader.Part
-	copies   [2]map[timeline.Slot]uploader.Chunks // by track: the init segment, and then chunks
+	copies   [4]map[timeline.Slot]uploader.Chunks // by track: the init segment, and then chunks
 }
 
 var tenures = config.Tenures{{Store: "store", To: config.Forever}}
 
 func newSite(t *testing.T, rate timeline.Ratio, offset timeline.PTS, now timeline.Instant, launch func(*site, *transcoder.Run) transcoder.Process) *site {
-	s := &site{copies: [2]map[timeline.Slot]uploader.Chunks{{}, {}}}
+	s := &site{copies: [4]map[timeline.Slot]uploader.Chunks{{}, {}, {}, {}}}
 	s.cfg = &config.Channel{
 		Name: "feed", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever,
 		Feed: &config.Feed{Offsets: []config.FeedOffset{{Ticks: offset}}},

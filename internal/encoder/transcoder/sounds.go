@@ -1,22 +1,19 @@
 package transcoder
 
 import (
-	"slices"
 	"time"
 
 	"lockstep/internal/media/mpegts"
 )
 
-// soundPrimes is how much sound ffmpeg must have had for the other tracks to outlast it.
+// soundPrimes is how much of the sound that came before its keyframe a run starts with.
 const soundPrimes = 200 * time.Millisecond
 
 // sound is what is known of one stream's sound since the last loss.
 type sound struct {
 	meter    mpegts.SoundMeter
 	steadier steadier
-	// recent is the newest that has come unbroken. A run starts with it, since an ffmpeg that
-	// gets nothing of one of its streams makes no track at all.
-	recent []mpegts.Unit
+	recent   []mpegts.Unit // the newest that has come unbroken
 }
 
 // lose forgets all that a loss makes unsure.
@@ -61,35 +58,11 @@ func (ch *Channel) hearSound(u mpegts.Unit) mpegts.Unit {
 	return u
 }
 
-// stopRelabelled keeps a sound that has changed its language out of a track that now takes another.
-func (ch *Channel) stopRelabelled() {
-	for _, r := range ch.runs {
-		for _, c := range r.cutters {
-			s := c.input.stream
-			if s.Kind == mpegts.Sound && s.Language != ch.spoken[s] && s != SoundIn(ch.sounds, c.track.Language) {
-				r.stop(s)
-			}
-		}
-	}
-	ch.spoken = map[*mpegts.Stream]string{}
-	for _, s := range ch.sounds {
-		ch.spoken[s] = s.Language
-	}
-}
-
-// usable reports whether a run may start with a sound. A run that is going well is not replaced for one that might not.
-func (ch *Channel) usable(s *mpegts.Stream) bool {
-	goesWithout := slices.ContainsFunc(ch.runs, func(r *Run) bool { return !r.ending && !r.reads(s) })
-	return ch.heard(s) && (ch.heardOf[s].primes(0) || !goesWithout)
-}
-
-// prime gives a new run the recent sound of its streams.
+// prime gives a new run of sound the most recent, so that it has settled by its keyframe.
 func (ch *Channel) prime(r *Run) {
-	for _, in := range r.inputs {
-		if s := ch.heardOf[in.stream]; s != nil {
-			for _, u := range s.recent {
-				r.feed(u)
-			}
+	if s := ch.heardOf[r.input.stream]; s != nil {
+		for _, u := range s.recent {
+			r.feed(u)
 		}
 	}
 }

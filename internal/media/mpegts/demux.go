@@ -1,9 +1,11 @@
-// Package mpegts reads the first programme of an MPEG transport stream, and says where bytes of it were
+// Package mpegts reads one programme of an MPEG transport stream, and says where bytes of it were
 // lost. General demuxers hide that, and it is what a redundant encoder most needs to know.
 package mpegts
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -49,10 +51,11 @@ type Demuxer struct {
 	OnCue func(section []byte)
 
 	partial []byte // the start of a packet
-	pids    map[uint16]*pid
-	mapPID  uint16
-	number  uint16 // of the programme
-	table   []byte // its streams, as last listed
+	multiplex
+	maps    map[uint16]*pid // the tables
+	pids    map[uint16]*pid // the programme's streams
+	table   []byte          // those, as last listed
+	streams []*Stream
 
 	clockPID uint16
 	tally    tally
@@ -73,6 +76,9 @@ type pid struct {
 	body   []byte
 	// spliced is set from a discontinuity_indicator to the next payload, whose counter may then be any.
 	spliced bool
+	// former is the identifier that the stream has moved from. It is read until a unit starts here.
+	former   *pid
+	pictures *pictures // nil for a stream of another kind
 }
 
 // endsUnit reports whether nothing more of the unit under way is to come. One that states no length shows that
@@ -88,8 +94,8 @@ func (state *pid) endsUnit() bool {
 
 // Write takes the next bytes. It never fails.
 func (d *Demuxer) Write(p []byte) (int, error) {
-	if d.pids == nil {
-		d.pids = map[uint16]*pid{0: {}}
+	if d.maps == nil {
+		d.maps = map[uint16]*pid{0: {}}
 	}
 	rest := append(d.partial, p...)
 	for len(rest) >= PacketSize {
@@ -118,15 +124,17 @@ func (d *Demuxer) packet(p []byte) {
 	} else if checked || !d.tally.steady() {
 		d.release()
 	}
+	if d.arriving != nil {
+		d.watch(p)
+	}
 	id := pidAt(p[1:])
-	state := d.pids[id]
+	state := cmp.Or(d.maps[id], d.pids[id])
 	if state == nil {
 		return
 	}
 	flagged, scrambled, starts := p[1]&0x80 != 0, p[3]&0xc0 != 0, p[1]&0x40 != 0
-	payload := p[4:]
+	payload := payloadOf(p)
 	if p[3]&0x20 != 0 {
-		payload = payload[min(1+int(p[4]), len(payload)):]
 		state.spliced = state.spliced || !flagged && p[4] > 0 && p[5]&0x80 != 0
 	}
 	switch {
@@ -153,14 +161,27 @@ func (d *Demuxer) packet(p []byte) {
 	}
 }
 
+func payloadOf(packet []byte) []byte {
+	if packet[3]&0x20 != 0 {
+		return packet[min(5+int(packet[4]), PacketSize):]
+	}
+	return packet[4:]
+}
+
 func (d *Demuxer) lose(state *pid) {
 	state.open, state.body = false, nil
+	if state.pictures != nil {
+		state.pictures.headers = nil
+	}
 	if state.stream != nil {
 		d.report(event{Unit{Stream: state.stream}, true})
 	}
 }
 
 func (d *Demuxer) loseAll() {
+	for _, state := range d.maps {
+		d.lose(state)
+	}
 	for _, state := range d.pids {
 		d.lose(state)
 	}
@@ -186,6 +207,9 @@ func (d *Demuxer) release() {
 // units gathers a PES packet. One that states no length ends where the next starts.
 func (d *Demuxer) units(state *pid, payload []byte, starts bool) {
 	if starts {
+		if state.former != nil {
+			d.leave(state)
+		}
 		if state.open {
 			d.finish(state)
 		}
@@ -200,6 +224,16 @@ func (d *Demuxer) units(state *pid, payload []byte, starts bool) {
 	} else if size > 0 && len(state.body) >= size {
 		state.body = state.body[:size]
 		d.finish(state)
+	}
+}
+
+// leave ends the unit under way at the identifier that a stream has moved from, and reads that no more.
+func (d *Demuxer) leave(state *pid) {
+	former := state.former
+	state.former = nil
+	maps.DeleteFunc(d.pids, func(_ uint16, p *pid) bool { return p == former })
+	if former.open {
+		d.finish(former)
 	}
 }
 
@@ -224,9 +258,14 @@ func (d *Demuxer) finish(state *pid) {
 		if pes[7]&0x40 != 0 && len(fields) >= 10 {
 			u.DTS = timestamp(fields[5:])
 		}
-		u.Key = isKey(u.Stream.Type, u.Data)
 	}
-	d.report(event{Unit: u})
+	ready := true
+	if state.pictures != nil {
+		u, ready = state.pictures.take(u)
+	}
+	if ready {
+		d.report(event{Unit: u})
+	}
 }
 
 func timestamp(b []byte) timeline.PTS {

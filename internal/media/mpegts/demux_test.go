@@ -63,7 +63,7 @@ func TestKeyframesAreToldByTheirHeaders(t *testing.T) {
 		{typeMPEG2, "\x00\x00\x01\xb3\x10\x00\x00\x01\x00\x00\x0f", true},
 		{typeMPEG2, "\x00\x00\x01\x00\x00\x17", false},
 	} {
-		if isKey(c.stream, []byte(c.data)) != c.key {
+		if key, _ := firstPicture(c.stream, []byte(c.data)); key != c.key {
 			t.Errorf("type %#x, %x: want %v", c.stream, c.data, c.key)
 		}
 	}

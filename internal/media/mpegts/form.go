@@ -16,6 +16,7 @@ type Form struct {
 
 	fieldFlagAfter int // in H.264 that may code fields singly, the bits between a slice's parameter set and that flag
 	numbering      numbering
+	reordered      int // the most frames that are decoded before one and shown after it, or 0 if that is not stated
 }
 
 var mpeg2Rates = [16]float64{1: 24 / 1.001, 24, 25, 30 / 1.001, 30, 50, 60 / 1.001, 60}
@@ -51,23 +52,33 @@ func h264Form(s h264.SPS) Form {
 		f.fieldFlagAfter = int(s.Log2MaxFrameNumMinus4) + 4
 	}
 	f.numbering = h264Numbering(s)
+	if s.VUI != nil && s.VUI.BitstreamRestriction != nil {
+		f.reordered = int(s.VUI.BitstreamRestriction.MaxNumReorderFrames)
+	}
 	return f
 }
 
 func hevcForm(s h265.SPS) Form {
 	f := formOf(hevcVideoFormat(s), s.FPS(), s.VUI != nil && s.VUI.FrameFieldInfoPresentFlag)
 	f.numbering = numbering{order: Order{Bits: int(s.Log2MaxPicOrderCntLsbMinus4) + 4, Stride: 1}, structure: f.Fields}
+	for _, frames := range s.MaxNumReorderPics {
+		f.reordered = max(f.reordered, int(frames))
+	}
 	return f
 }
 
 // mpeg2Form reads a sequence header, and the picture's extension to it, which MPEG-1 lacks.
 func mpeg2Form(header, picture []byte) Form {
-	rate, fields := mpeg2Rates[header[4]&15], false
+	rate, fields, lowDelay := mpeg2Rates[header[4]&15], false, false
 	if _, e, _ := bytes.Cut(picture, []byte{0, 0, 1, 0xb5}); len(e) >= 6 && e[0]>>4 == 1 {
 		rate, fields = rate*float64(e[5]>>5&3+1)/float64(e[5]&31+1), e[1]&8 == 0
+		lowDelay = e[5]&0x80 != 0
 	}
 	f := formOf(mpeg2VideoFormat(header, picture), rate, fields)
 	f.numbering.order = Order{Bits: 10, Stride: 1, Strict: true}
+	if !lowDelay {
+		f.reordered = 1
+	}
 	return f
 }
 

@@ -4,14 +4,14 @@ import "bytes"
 
 var startCode = []byte{0, 0, 1}
 
-// isKey reports whether a picture needs none before it. The packet's own flag for that is optional, and
-// broadcast H.264 may have no IDR picture for hours, so the picture's headers are read.
-func isKey(streamType byte, data []byte) bool {
+// firstPicture reports whether the first picture in some bytes needs none before it, and whether they have enough of one to tell.
+// The packet's own flag for that is optional, and broadcast H.264 may have no IDR picture for hours, so the picture's headers are read.
+func firstPicture(streamType byte, data []byte) (key, found bool) {
 	described := false // a sequence header or parameter set has come first
 	for {
-		_, rest, found := bytes.Cut(data, startCode)
-		if data = rest; !found || len(data) < 3 {
-			return false
+		_, data, _ = bytes.Cut(data, startCode)
+		if len(data) < 3 {
+			return false, false
 		}
 		switch streamType {
 		case typeH264:
@@ -19,21 +19,21 @@ func isKey(streamType byte, data []byte) bool {
 			kind := data[0] & 31
 			if kind == slice || kind == idr {
 				intra := data[1]>>4 == 0b1011 || data[1] == 0b10001000 // macroblock 0, and slice type 2 or 7
-				return kind == idr || described && intra
+				return kind == idr || described && intra, true
 			}
 			described = described || kind == sps
 		case typeHEVC:
 			if kind := data[0] >> 1 & 63; kind < 32 {
-				return 16 <= kind && kind <= 21
+				return 16 <= kind && kind <= 21, true
 			}
 		case typeMPEG1, typeMPEG2:
 			const picture, sequence, intra = 0x00, 0xb3, 1
 			if data[0] == picture {
-				return described && data[2]>>3&7 == intra
+				return described && data[2]>>3&7 == intra, true
 			}
 			described = described || data[0] == sequence
 		default:
-			return false
+			return false, true
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 )
 
@@ -25,16 +26,25 @@ const (
 )
 
 // Stream is one entry of the programme's map. It stays the same Stream for as long as one decoder can go on with it,
-// so its Language may change.
+// so its PID, Language and Purpose may change.
 type Stream struct {
 	PID      uint16
 	Type     byte
 	Kind     Kind
 	Language string // ISO 639-2, if stated
+	Purpose  Purpose
 
 	descriptors []byte
 	dolby       bool
 	coding      string // what the descriptors of a private stream tell its decoder
+}
+
+// String names the stream as an operator would look for it, such as `pid 258 ("eng", description)`.
+func (s *Stream) String() string {
+	if s.Kind != Sound {
+		return fmt.Sprint("pid ", s.PID)
+	}
+	return fmt.Sprintf("pid %d (%q, %s)", s.PID, cmp.Or(s.Language, "und"), s.Purpose)
 }
 
 // IsH264 reports whether the stream carries H.264.
@@ -75,59 +85,69 @@ func (d *Demuxer) section(id uint16, state *pid, s []byte) {
 		}
 		return
 	}
-	if len(s) < 16 || CRC(s) != 0 || s[5]&1 == 0 {
+	if len(s) < 12 || CRC(s) != 0 || s[5]&1 == 0 {
 		return // tables are repeated, so the next will do
 	}
-	body := s[8 : len(s)-4]
+	number, body := binary.BigEndian.Uint16(s[3:]), s[8:len(s)-4]
 	switch {
-	case id == 0 && s[0] == 0 && s[6] == 0:
-		d.association(body)
-	case id == d.mapPID && s[0] == 2 && binary.BigEndian.Uint16(s[3:]) == d.number:
-		d.clockPID = pidAt(body)
-		d.programme(body[min(4+lengthAt(body[2:]), len(body)):])
+	case id == 0 && s[0] == 0:
+		d.association(s[6], s[7], body)
+	case s[0] == 2 && len(body) >= 4 && d.listed[number] != nil && d.listed[number].mapPID == id:
+		d.programmeMap(number, body)
 	}
 }
 
-func (d *Demuxer) association(entries []byte) {
-	for ; len(entries) >= 4; entries = entries[4:] {
-		number, id := binary.BigEndian.Uint16(entries), pidAt(entries[2:])
-		if number == 0 || id == 0 {
-			continue // the network's table
-		}
-		if d.number = number; id != d.mapPID {
-			if d.mapPID != 0 {
-				delete(d.pids, d.mapPID)
-			}
-			d.mapPID, d.table, d.pids[id] = id, nil, &pid{} // the new map says which streams go on
-		}
-		return
-	}
-}
-
+// programme takes the streams of the chosen programme's map, or nil if that programme is not there.
 func (d *Demuxer) programme(table []byte) {
 	if bytes.Equal(table, d.table) {
 		return
 	}
 	d.release()
 	d.table = slices.Clone(table)
-	before := d.pids
-	d.pids = map[uint16]*pid{0: before[0], d.mapPID: before[d.mapPID]}
-	var streams []*Stream
-	for rest := d.table; len(rest) >= 5 && len(rest) >= 5+lengthAt(rest[3:]); rest = rest[5+lengthAt(rest[3:]):] {
-		s := describe(rest[:5+lengthAt(rest[3:])])
-		if s.Kind == 0 || d.pids[s.PID] != nil {
-			continue
-		}
+	listed, before := streamsOf(d.table), d.pids
+	// A stream that has left its identifier may be on one that is new.
+	left := slices.DeleteFunc(slices.Clone(d.streams), func(was *Stream) bool {
+		return slices.ContainsFunc(listed, func(s *Stream) bool { return s.PID == was.PID && s.decodesLike(was) })
+	})
+	d.pids, d.streams = map[uint16]*pid{}, nil
+	for _, s := range listed {
 		state := before[s.PID]
-		if state == nil || state.stream == nil || state.stream.Type != s.Type || state.stream.coding != s.coding {
+		moved := slices.IndexFunc(left, func(was *Stream) bool {
+			return s.decodesLike(was) && s.Language == was.Language && s.Purpose == was.Purpose
+		})
+		switch {
+		case state != nil && state.stream.PID == s.PID && s.decodesLike(state.stream):
+		case moved >= 0:
+			former := before[left[moved].PID]
+			state = &pid{stream: former.stream, pictures: former.pictures, former: former}
+			if d.pids[former.stream.PID] == nil {
+				d.pids[former.stream.PID] = former // unless another stream is listed there
+			}
+			left = slices.Delete(left, moved, moved+1)
+		case s.Kind == Pictures:
+			state = &pid{stream: s, pictures: &pictures{}}
+		default:
 			state = &pid{stream: s}
 		}
-		state.stream.Language, state.stream.descriptors = s.Language, s.descriptors
-		d.pids[s.PID], streams = state, append(streams, state.stream)
+		*state.stream = *s
+		d.pids[s.PID], d.streams = state, append(d.streams, state.stream)
 	}
 	if d.OnProgramme != nil {
-		d.OnProgramme(streams)
+		d.OnProgramme(d.streams)
 	}
+}
+
+func (s *Stream) decodesLike(o *Stream) bool { return s.Type == o.Type && s.coding == o.coding }
+
+// streamsOf reads the entries of a programme's map, and leaves out those of other kinds.
+func streamsOf(table []byte) (streams []*Stream) {
+	for rest := table; len(rest) >= 5 && len(rest) >= 5+lengthAt(rest[3:]); rest = rest[5+lengthAt(rest[3:]):] {
+		s := describe(rest[:5+lengthAt(rest[3:])])
+		if s.Kind != 0 && !slices.ContainsFunc(streams, func(o *Stream) bool { return o.PID == s.PID }) {
+			streams = append(streams, s)
+		}
+	}
+	return streams
 }
 
 func describe(entry []byte) *Stream {
@@ -143,12 +163,11 @@ func describe(entry []byte) *Stream {
 		s.Kind = Cues
 	}
 	for rest := s.descriptors; len(rest) >= 2 && len(rest) >= 2+int(rest[1]); rest = rest[2+int(rest[1]):] {
-		const language, registration, dvbAC3, dvbEAC3 = 0x0a, 0x05, 0x6a, 0x7a
+		const registration, dvbAC3, dvbEAC3 = 0x05, 0x6a, 0x7a
 		tag, body := rest[0], string(rest[2:2+int(rest[1])])
 		registered := func(names ...string) bool { return tag == registration && slices.Contains(names, body) }
+		s.label(tag, []byte(body))
 		switch {
-		case tag == language && len(body) >= 3:
-			s.Language = body[:3]
 		case s.Type != typePrivate:
 		case tag == dvbEAC3, registered("EAC3"):
 			s.Kind, s.dolby, s.coding = Sound, true, "EAC3"

@@ -26,7 +26,7 @@ func SurveyFeed(ctx context.Context, relay string) (survey.Feed, error) {
 	if !config.IsURL(relay) {
 		return survey.File(ctx, relay)
 	}
-	return survey.Listen(ctx, relay, feedPatience)
+	return survey.Listen(ctx, relay, 0, feedPatience)
 }
 
 // AddFeed adds a channel whose feed the source relays to a generated cluster, on its last three ports.

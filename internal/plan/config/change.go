@@ -202,7 +202,7 @@ func keepsTracks(was, is *Channel) bool {
 func samePlanBelow(was, is *Channel, horizon timeline.Slot) bool {
 	for n := was.First; n < horizon; n = min(was.NextChange(n), is.NextChange(n)) {
 		before, after := was.PlanAt(n), is.PlanAt(n)
-		if before.Slate != after.Slate || before.Bitrates != after.Bitrates || !slices.Equal(was.ladderAt(n), is.ladderAt(n)) {
+		if before.Slate != after.Slate || before.Bitrates != after.Bitrates || !slices.EqualFunc(was.ladderAt(n), is.ladderAt(n), Track.equalButForPID) {
 			return false
 		}
 	}

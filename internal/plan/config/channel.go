@@ -62,6 +62,7 @@ type Track struct {
 	Width, Height int    // video only
 	Codec         string // text only: WebVTT or IMSC
 	Format        Format // as it starts; see Channel.FormatAt
+	PID           uint16 // the feed's stream that it takes, or 0 to go by its Description
 	// From and Until are where a Change starts and ends it, or else 0; see Channel.Span.
 	From, Until timeline.Slot
 	Description

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,7 @@ type Feed struct {
 	// Relay, unless empty, is a URL or a video file that the source sends on to the Inputs.
 	Relay   string
 	Offsets []FeedOffset // in order; the first holds from the start
+	Program uint16       // the number of the programme to take, or 0 for a feed that has only one
 }
 
 // FeedOffset is what is added to a feed's timestamps, from a slot on, to give time since the epoch.
@@ -49,8 +51,9 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	if !v.present() {
 		return
 	}
-	field := v.fields("input", "offset", "new_offsets", "relay")
+	field := v.fields("input", "offset", "new_offsets", "relay", "program")
 	f := &Feed{Offsets: []FeedOffset{{Ticks: field("offset").ticks()}}}
+	f.Program = uint16(field("program").integer(0, 1, math.MaxUint16))
 	ch.Feed, ch.External = f, true
 	input := field("input").required()
 	bySite := func(string) value { return input }
@@ -125,7 +128,8 @@ func marshalFeed(c *Cluster, ch *Channel) mapping {
 	for _, o := range f.Offsets[1:] {
 		later = append(later, line().set("from", ch.Start(o.From)).set("offset", strconv.FormatInt(int64(o.Ticks), 10)))
 	}
-	return line().set("input", inputs).set("relay", f.Relay).set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10)).set("new_offsets", later)
+	return line().set("input", inputs).set("relay", f.Relay).set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10)).set("new_offsets", later).
+		set("program", f.Program)
 }
 
 // renumbered returns a copy for slots of another length. A nil Feed stays nil.

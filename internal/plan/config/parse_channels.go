@@ -42,7 +42,7 @@ func readLadders(v value) map[string][]rung {
 
 func readTrack(v value) Track {
 	field := v.fields("name", "kind", "rate", "phase", "timescale", "bitrate", "width", "height", "language", "role", "peak_bitrate", "codec", "captions", "events",
-		"colour", "aspect", "layout", "delay")
+		"colour", "aspect", "layout", "delay", "pid")
 	t := Track{Name: field("name").name(), Bitrate: defaultTextBitrate}
 	t.Kind = scalar(field("kind").required(), "", "video, audio or text", func(s string) (Kind, bool) {
 		return Kind(s), Kind(s) == Video || Kind(s) == Audio || Kind(s) == Text
@@ -52,6 +52,7 @@ func readTrack(v value) Track {
 	}
 	t.Description = readDescription(field, &t)
 	t.Format = readFormat(field, t.Kind)
+	t.PID = readPID(field("pid"), t.Kind)
 	t.Grid.Phase = field("phase").ratio(zero)
 	var timescale int64
 	switch t.Kind {
@@ -123,6 +124,7 @@ func readChannels(c *Cluster, v value, ladders map[string][]rung) {
 		ch.Tracks = readChannelTracks(ch, field("ladder"), ladders)
 		readChanges(ch, field("changes"), ladders)
 		readFeed(c, ch, field("feed"))
+		checkPIDs(ch, entry)
 		ch.Group = field("group").group()
 		if encoders := field("encoders"); encoders.present() {
 			ch.Encoders = GroupLabel(encoders.group())

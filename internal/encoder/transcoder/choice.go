@@ -1,0 +1,183 @@
+package transcoder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"golang.org/x/text/language"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/plan/config"
+)
+
+// choice is the stream that a track takes. A track would rather have gaps than carry another.
+type choice struct {
+	stream *mpegts.Stream // nil if it is not there
+	pid    uint16         // that the track named
+	// others were listed beside that stream while it played, so none of them is that stream, though it may be labelled alike.
+	others map[*mpegts.Stream]label
+}
+
+type label struct {
+	language string
+	purpose  mpegts.Purpose
+}
+
+func labelOf(s *mpegts.Stream) label { return label{s.Language, s.Purpose} }
+
+// candidate is a stream that fits a track. A lower rank fits better.
+type candidate struct {
+	stream *mpegts.Stream
+	rank   int
+}
+
+// roles are in the order in which tracks choose, and purposes has the sounds that each takes, best first.
+var (
+	roles    = []config.Role{config.Main, config.Dub, config.Alternate, config.Commentary, config.AudioDescription}
+	purposes = map[config.Role][]mpegts.Purpose{
+		config.Main:             {mpegts.MainSound, mpegts.CleanEffects},
+		config.Dub:              {mpegts.MainSound, mpegts.CleanEffects},
+		config.Alternate:        {mpegts.HardOfHearing, mpegts.CleanEffects, mpegts.MainSound},
+		config.Commentary:       {mpegts.Commentary, mpegts.MainSound},
+		config.AudioDescription: {mpegts.Description},
+	}
+)
+
+// choosePictures settles the stream of the video tracks.
+func (ch *Channel) choosePictures() {
+	var candidates []candidate
+	pid := ch.cfg.PicturesPID()
+	for _, s := range ch.streams {
+		if s.Kind == mpegts.Pictures && (pid == 0 || s.PID == pid) {
+			candidates = append(candidates, candidate{stream: s})
+		}
+	}
+	ch.settle(&ch.pictures, pid, candidates)
+	if ch.pictures.stream != ch.video {
+		for _, r := range ch.runs {
+			r.stop(ch.video)
+		}
+		ch.video, ch.form, ch.pace = ch.pictures.stream, mpegts.Form{}, pace{}
+	}
+}
+
+// chooseSounds settles the stream of each audio track. Those that name a pid go first, so that no other takes theirs for something else.
+func (ch *Channel) chooseSounds() {
+	tracks := ch.cfg.Tracks
+	for len(ch.sounds) < len(tracks) {
+		ch.sounds = append(ch.sounds, choice{})
+	}
+	var order []int
+	for i, t := range tracks {
+		if t.Kind == config.Audio {
+			order = append(order, i)
+		}
+	}
+	turn := func(i int) int {
+		if tracks[i].PID != 0 {
+			return -1
+		}
+		return slices.Index(roles, tracks[i].Role)
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return turn(a) - turn(b) })
+	for at, i := range order {
+		var candidates []candidate
+		for _, s := range ch.streams {
+			rank, fits := ch.fit(i, s, order[:at])
+			if fits {
+				candidates = append(candidates, candidate{s, rank})
+			}
+		}
+		slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+		ch.settle(&ch.sounds[i], tracks[i].PID, candidates)
+	}
+}
+
+// fit reports whether an audio track may take a stream, given the tracks that have chosen before it.
+func (ch *Channel) fit(track int, s *mpegts.Stream, earlier []int) (rank int, fits bool) {
+	t := &ch.cfg.Tracks[track]
+	if s.Kind != mpegts.Sound || t.PID != 0 {
+		return 0, s.Kind == mpegts.Sound && s.PID == t.PID
+	}
+	rank = slices.Index(purposes[t.Role], s.Purpose)
+	wanted, spoken := baseOf(t.Language), baseOf(s.Language)
+	// A sound that states no language passes for that of the first track to ask, if it leads the feed's sounds of its purpose.
+	assumed := wanted != "" && spoken == "" && ch.leads(s)
+	if rank < 0 || wanted != "" && wanted != spoken && !assumed {
+		return 0, false
+	}
+	unmarked := s.Purpose == mpegts.MainSound || s.Purpose == mpegts.CleanEffects
+	for _, i := range earlier {
+		rival, taken := &ch.cfg.Tracks[i], ch.sounds[i].stream
+		otherLanguage := baseOf(rival.Language) != "" && wanted != "" && rival.Language != t.Language
+		otherRole := rival.Role != t.Role
+		// Feeds often carry their main sound twice, in two codecs. So only its language can show that an unmarked sound is something else.
+		mayBeRivals := wanted == "" || spoken == "" || spoken == baseOf(rival.Language) || taken != nil && spoken == baseOf(taken.Language)
+		switch {
+		case !ch.overlap(track, i):
+		case taken == s && (otherRole || otherLanguage),
+			assumed && otherLanguage && !otherRole && rival.PID == 0,
+			t.Role != config.Main && unmarked && otherRole && rival.Role != config.AudioDescription && mayBeRivals:
+			return 0, false
+		}
+	}
+	if assumed {
+		rank += len(purposes[t.Role])
+	}
+	return rank, true
+}
+
+// baseOf returns the language of a tag or an ISO 639-2 code in one spelling, or "" if it states none.
+func baseOf(tag string) string {
+	base, _, _ := language.All.Make(tag).Raw() // Raw, since Base guesses English for a language that is not stated
+	if base == (language.Base{}) {
+		return ""
+	}
+	return base.String()
+}
+
+// leads reports whether every sound of its purpose that is listed before this one is empty.
+func (ch *Channel) leads(s *mpegts.Stream) bool {
+	return !slices.ContainsFunc(ch.streams[:slices.Index(ch.streams, s)], func(o *mpegts.Stream) bool {
+		return o.Kind == mpegts.Sound && o.Purpose == s.Purpose && !ch.isEmpty(o)
+	})
+}
+
+// overlap reports whether two tracks are ever carried together.
+func (ch *Channel) overlap(a, b int) bool {
+	fromA, untilA := ch.cfg.Span(a)
+	fromB, untilB := ch.cfg.Span(b)
+	return fromA < untilB && fromB < untilA
+}
+
+// isEmpty reports whether a stream has been listed for some time, and has never brought anything.
+func (ch *Channel) isEmpty(s *mpegts.Stream) bool { return !ch.played[s] && !ch.heard(s) }
+
+// settle picks one of the candidates, which are in order. A stream that has played stays for as long as none fits better, even
+// through silence. One that is empty gives way to the next, unless that is in another language.
+func (ch *Channel) settle(c *choice, pid uint16, candidates []candidate) {
+	if c.pid != pid || c.others == nil {
+		*c = choice{pid: pid, others: map[*mpegts.Stream]label{}}
+	}
+	maps.DeleteFunc(c.others, func(s *mpegts.Stream, was label) bool { return labelOf(s) != was || !slices.Contains(ch.streams, s) })
+	candidates = slices.DeleteFunc(candidates, func(o candidate) bool {
+		_, isOther := c.others[o.stream]
+		return isOther && pid == 0
+	})
+	was := c.stream
+	c.stream = nil
+	for _, o := range candidates {
+		best := candidates[0]
+		standsIn := baseOf(best.stream.Language) == "" || best.stream.Language == o.stream.Language
+		stays := o.stream == was && ch.played[was] && (o.rank == best.rank || ch.isEmpty(best.stream))
+		if c.stream == nil || stays || ch.isEmpty(c.stream) && !ch.isEmpty(o.stream) && standsIn {
+			c.stream = o.stream
+		}
+	}
+	for _, s := range ch.streams {
+		if s != c.stream && ch.played[c.stream] {
+			c.others[s] = labelOf(s)
+		}
+	}
+}
