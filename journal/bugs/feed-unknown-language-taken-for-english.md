@@ -6,4 +6,4 @@
 
 **Fix.** The tags are compared as stated. **Cost.** None.
 
-**Test.** `TestASoundOfNoKnownLanguageIsNotTakenForEnglish`.
+**Test.** `TestATrackTakesItsOwnSoundOrNone`.

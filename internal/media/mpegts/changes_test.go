@@ -2,6 +2,7 @@ package mpegts
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 )
@@ -44,6 +45,25 @@ func TestACounterMayJumpBetweenWholeUnitsIfTheSenderSaysSo(t *testing.T) {
 		d := Demuxer{OnUnit: func(Unit) { units++ }, OnLoss: func(*Stream) { losses++ }}
 		if _, _ = d.Write(append(stream[:len(stream)-c.cut*PacketSize], next...)); losses != c.want || units != 2-c.want {
 			t.Errorf("%s: %d units and %d losses", name, units, losses)
+		}
+	}
+}
+
+func TestCuesAreFoundInPESPacketsAndOnPrivateStreams(t *testing.T) {
+	sealed := binary.BigEndian.AppendUint32(slices.Clone(cue[:len(cue)-4]), CRC(cue[:len(cue)-4]))
+	for _, streamType := range []byte{typePrivate, typeSCTE35} {
+		var m Muxer
+		s := &Stream{PID: 0x102, Type: streamType}
+		stream := m.AppendUnit(m.AppendTables(nil, []*Stream{s}), Unit{Stream: s, Timed: true, Data: sealed, id: 0xfc}, 0)
+		stream = m.append(stream, s.PID, append([]byte{0}, sealed...))
+		if streamType == typePrivate {
+			stream = m.AppendUnit(stream, Unit{Stream: s, Timed: true, Data: []byte("\x10teletext"), id: 0xbd}, 0)
+		}
+		var got [][]byte
+		d := Demuxer{OnCue: func(section []byte) { got = append(got, section) }, OnUnit: func(Unit) { t.Error("a unit was given") }}
+		_, _ = d.Write(stream)
+		if !slices.EqualFunc(got, [][]byte{sealed, sealed}, bytes.Equal) {
+			t.Errorf("type %#x gives the cues %x", streamType, got)
 		}
 	}
 }

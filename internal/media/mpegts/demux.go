@@ -76,6 +76,7 @@ type pid struct {
 	body   []byte
 	// spliced is set from a discontinuity_indicator to the next payload, whose counter may then be any.
 	spliced bool
+	inPES   bool // cues come in PES packets, as ffmpeg writes them, and not as bare sections
 	// former is the identifier that the stream has moved from. It is read until a unit starts here.
 	former   *pid
 	pictures *pictures // nil for a stream of another kind
@@ -154,7 +155,10 @@ func (d *Demuxer) packet(p []byte) {
 		d.lose(state)
 	}
 	state.last, state.spliced = append(state.last[:0], p...), false
-	if state.stream == nil || state.stream.Kind == Cues {
+	if starts && state.stream != nil && state.stream.Kind == Cues && state.inPES != bytes.HasPrefix(payload, startCode) {
+		state.inPES, state.open, state.body = !state.inPES, false, nil
+	}
+	if state.stream == nil || state.stream.Kind == Cues && !state.inPES {
 		d.sections(id, state, payload, starts)
 	} else {
 		d.units(state, payload, starts)
@@ -258,6 +262,10 @@ func (d *Demuxer) finish(state *pid) {
 		if pes[7]&0x40 != 0 && len(fields) >= 10 {
 			u.DTS = timestamp(fields[5:])
 		}
+	}
+	if state.stream.Kind == Cues {
+		d.cue(state.stream, u.Data)
+		return
 	}
 	ready := true
 	if state.pictures != nil {

@@ -78,11 +78,21 @@ func (d *Demuxer) sections(id uint16, state *pid, payload []byte, starts bool) {
 
 func lengthAt(b []byte) int { return int(b[0]&15)<<8 | int(b[1]) }
 
+// cue passes a section on. A private stream may carry anything, so there it must prove to be one of SCTE-35.
+func (d *Demuxer) cue(from *Stream, s []byte) {
+	const spliceInfo = 0xfc
+	if len(s) >= 3 {
+		s = s[:min(len(s), 3+lengthAt(s[1:]))]
+	}
+	proven := len(s) > 0 && s[0] == spliceInfo && CRC(s) == 0
+	if d.OnCue != nil && (from.Type == typeSCTE35 || proven) {
+		d.OnCue(s)
+	}
+}
+
 func (d *Demuxer) section(id uint16, state *pid, s []byte) {
 	if state.stream != nil {
-		if d.OnCue != nil {
-			d.OnCue(s)
-		}
+		d.cue(state.stream, s)
 		return
 	}
 	if len(s) < 12 || CRC(s) != 0 || s[5]&1 == 0 {
@@ -159,7 +169,7 @@ func describe(entry []byte) *Stream {
 		s.Kind = Sound
 	case 0x81, 0x87: // ATSC's AC-3 and E-AC-3
 		s.Kind, s.dolby = Sound, true
-	case typeSCTE35:
+	case typeSCTE35, typePrivate: // unless a descriptor says that it is sound
 		s.Kind = Cues
 	}
 	for rest := s.descriptors; len(rest) >= 2 && len(rest) >= 2+int(rest[1]); rest = rest[2+int(rest[1]):] {
