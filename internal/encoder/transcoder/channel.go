@@ -78,7 +78,7 @@ type Channel struct {
 func New(out *uploader.Channel, launch func(*Run) Process, log *slog.Logger, now timeline.Instant) *Channel {
 	ch := &Channel{out: out, launch: launch, log: log, now: now, encodingAt: now.Mono, saidAt: map[string]time.Duration{}}
 	ch.heardOf, ch.played, ch.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
-	ch.demuxer = mpegts.Demuxer{OnProgramme: ch.programme, OnUnit: ch.unit, OnLoss: ch.loss, OnCue: ch.cue}
+	ch.demuxer = mpegts.Demuxer{Provisional: true, OnProgramme: ch.programme, OnUnit: ch.unit, OnLoss: ch.loss, OnCue: ch.cue}
 	return ch
 }
 
@@ -232,6 +232,12 @@ func (ch *Channel) Tick(now timeline.Instant) {
 		status := ch.Status()
 		ch.say(makesNothing, "cause", status.Condition, "detail", status.Detail)
 	}
+}
+
+// madeSlot notes that a lane works. From then on the programme is the channel's own: its input may have carried another before it started.
+func (ch *Channel) madeSlot(l lane) {
+	delete(ch.failures, l)
+	ch.demuxer.Provisional = false
 }
 
 func (ch *Channel) onAir() bool { return ch.cfg.First <= ch.current() && ch.current() < ch.cfg.End }

@@ -109,7 +109,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 			continue
 		}
 		c.put(uploader.Complete)
-		delete(c.run.channel.failures, c.run.lane)
+		c.run.channel.madeSlot(c.run.lane)
 		c.pending = c.pending[1:]
 	}
 }

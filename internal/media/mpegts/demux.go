@@ -49,6 +49,8 @@ type Demuxer struct {
 	OnLoss func(*Stream)
 	// OnCue gets each SCTE-35 section, unchecked.
 	OnCue func(section []byte)
+	// Provisional lets a stream's only programme give way to another that is then its only one, as when one match follows another.
+	Provisional bool
 
 	partial []byte // the start of a packet
 	multiplex

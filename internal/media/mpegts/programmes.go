@@ -161,11 +161,13 @@ func (d *Demuxer) programmeMap(number uint16, body []byte) {
 	if number == d.heir {
 		// A head end may give its only programme another number. Its pictures are then where they were.
 		d.heir = 0
-		if !slices.ContainsFunc(d.streams, func(s *Stream) bool { return s.Kind == Pictures && slices.Contains(entry.pictures, s.PID) }) {
+		renumbered := slices.ContainsFunc(d.streams, func(s *Stream) bool { return s.Kind == Pictures && slices.Contains(entry.pictures, s.PID) })
+		if !renumbered {
 			d.programme(nil)
-			return
 		}
-		d.chosen = number
+		if renumbered || d.Provisional {
+			d.chosen = number
+		}
 	}
 	if number == d.chosen {
 		d.clockPID = pidAt(body)

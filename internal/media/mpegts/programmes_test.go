@@ -17,9 +17,9 @@ type spell struct {
 func carrying(numbers ...uint16) spell { return spell{listed: numbers, mapped: numbers, sent: numbers} }
 
 // programmesRead returns whose pictures a demuxer gives in each spell.
-func programmesRead(asked uint16, spells ...spell) (read [][]uint16) {
+func programmesRead(asked uint16, provisional bool, spells ...spell) (read [][]uint16) {
 	m := Muxer{counters: map[uint16]byte{}}
-	d := Demuxer{OnUnit: func(u Unit) {
+	d := Demuxer{Provisional: provisional, OnUnit: func(u Unit) {
 		if now := &read[len(read)-1]; !slices.Contains(*now, uint16(u.Data[0])) {
 			*now = append(*now, uint16(u.Data[0]))
 		}
@@ -76,12 +76,19 @@ func TestOnlyTheChannelsOwnProgrammeIsRead(t *testing.T) {
 		"a gateway leaves the whole list":  {0, []spell{{both, five, five, false}, carrying(2, 5)}, []uint16{5, 5}},
 		"it leaves all the maps too":       {0, []spell{{both, both, five, false}}, []uint16{5}},
 	} {
-		got := programmesRead(c.asked, c.spells...)
+		got := programmesRead(c.asked, false, c.spells...)
 		for i, want := range c.want {
 			if want == 0 && len(got[i]) > 0 || want != 0 && !slices.Equal(got[i], []uint16{want}) {
 				t.Errorf("%s: the programmes read are %v, want %v", name, got, c.want)
 			}
 		}
+	}
+}
+
+func TestAProvisionalProgrammeGivesWayOnlyToOneThatReplacesIt(t *testing.T) {
+	got := programmesRead(0, true, carrying(5), carrying(2), carrying(2, 5), carrying(5))
+	if !slices.EqualFunc(got, [][]uint16{{5}, {2}, {2}, nil}, slices.Equal) {
+		t.Errorf("the programmes read are %v", got)
 	}
 }
 
