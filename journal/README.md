@@ -134,3 +134,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [first-release-figures](first-release-figures.md) | What the first release measured against the baseline, at 4,000 channels and in ingest, with matching encoders. | |
 | [layout-and-words](layout-and-words.md) | No two folders import each other, and coined words gave way to the ordinary ones. The entry has the table, for reading older entries. | |
 | [uploads-follow-voters](uploads-follow-voters.md) | Stores state who votes, and the encoders of Lockstep upload there, however late a move is. | |
+| [runs](runs.md) | An encoder names its run, so a store need not guess whose chunk it has. A copy that was joined on trust ranks last. | |

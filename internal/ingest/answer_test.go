@@ -68,6 +68,10 @@ func TestASegmentThatKeepsFailingIsNotWaitedFor(t *testing.T) {
 	start, rest := frames(1019, 1039), frames(1039, 1079)
 	for name, try := range map[string]func(r *rig){
 		"refused": func(r *rig) { _, _ = r.upload(video, 100, join(start, frames(1030, 1079))) },
+		"too large": func(r *rig) {
+			huge := changed(pictures(1039, 1040), func(_ int, s *cmaf.Sample) { s.Data = make([]byte, MinCopyLimit) })
+			_, _ = r.upload(video, 1<<20, join(start, fragment(huge)))
+		},
 		"cut off": func(r *rig) { _, _ = r.upload(video, 100, join(start, rest[:len(rest)-1])) },
 		"broken off": func(r *rig) {
 			u := r.begin(video)

@@ -35,11 +35,13 @@ func CopyLimit(ref store.Ref) int64 { return min(max(oversize*usualSize(ref), Mi
 // assembly writes one copy of a slot in the channel's own form, as its samples arrive. Each chunk has
 // a header of its own, which goes out before its samples have come.
 //
-// Any request may carry it on, even from the middle of a sample. Invariant: a request adds bytes only
+// Any request of its run may carry it on, even from the middle of a sample. Invariant: a request adds bytes only
 // after all that it repeats have proved to be the same, and must repeat some if the slot has shown two encoders (rivals.go).
 type assembly struct {
 	ref         store.Ref
 	track       *config.Track
+	run         string
+	flaws       outcome.Flaws // that it had from its first frame
 	encoding    *encoding
 	incarnation Incarnation
 	draft       Draft // nil if the bytes are not being kept
@@ -183,16 +185,24 @@ func (a *assembly) judge() Copy {
 	for _, f := range a.frames {
 		shown = append(shown, f.shown)
 	}
-	slices.Sort(shown)
-	for i, k := range shown {
-		if k != shown[0]+int64(i) {
-			return c
-		}
+	if !sortsUnbroken(shown) {
+		return c
 	}
 	g := &a.track.Grid
-	c.Verdict, c.Value = Complete, a.hasher.Value()
+	c.Verdict, c.Value, c.Flaws = Complete, a.hasher.Value(), a.flaws|a.joinFlaws()
 	c.Init, c.Value.Init = a.encoding.published(g.Timescale, (shown[0]-a.first)*g.FrameTicks+int64(a.frames[0].lag))
 	return c
+}
+
+// sortsUnbroken sorts frame numbers, and reports whether each follows the one before.
+func sortsUnbroken(frames []int64) bool {
+	slices.Sort(frames)
+	for i, k := range frames {
+		if k != frames[0]+int64(i) {
+			return false
+		}
+	}
+	return true
 }
 
 // cursor is one chunk's bytes on their way into an assembly.

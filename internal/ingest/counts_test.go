@@ -18,7 +18,7 @@ func TestACopyThatLeapsToAnotherEncodersCountIsRefused(t *testing.T) {
 			{script: "D0-20 R0-20 D50-59 R20-50", proxied: true},
 		} {
 			k.count = func(who rune, from int64) int64 { return counts[who] + from/10 }
-			k.expect(t, t, "R", "lost")
+			k.expect(t, "R", "lost")
 		}
 	}
 }
@@ -52,7 +52,7 @@ func TestNoWayOfCountingCostsAReplacementItsSlot(t *testing.T) {
 						{script: "D0-10 R0-50 R30-50 R50-59"},
 					} {
 						k.count = func(who rune, from int64) int64 { return count(map[rune]int64{'D': dead, 'R': replacement}[who], from) }
-						k.expect(t, t, "R")
+						k.expect(t, "R")
 					}
 				}
 			}

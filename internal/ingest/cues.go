@@ -68,7 +68,7 @@ func (u *Upload) signalEvents(slot timeline.Slot, ticks int64) {
 // segmentStart returns where the segment starts whose first fragment in this request is at so many ticks, or 1 if that is
 // not known. A request may bring a later chunk, which has no styp and need not have a keyframe.
 func (u *Upload) segmentStart(ticks int64) int64 {
-	switch t := u.Track; {
+	switch t := u.run; {
 	case u.marks.typed:
 		t.began = ticks
 	case t.typing.all && t.began <= ticks:

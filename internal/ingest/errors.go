@@ -19,6 +19,8 @@ var (
 	ErrMisaligned = errors.New("misaligned segment")
 	// ErrInit is an init segment that is missing, or does not fit the track.
 	ErrInit = errors.New("init segment needed")
+	// ErrRun is a name of a run that cannot be one.
+	ErrRun = errors.New("bad name of a run")
 	// ErrEarly is a complete copy that the store may not take yet. It is offered again for a while.
 	ErrEarly = errors.New("the copy is ahead of this site's time, and is held until that catches up")
 
@@ -42,6 +44,7 @@ var causes = []struct {
 }{
 	{cmaf.ErrUnsupported, Cause{"codec", http.StatusUnsupportedMediaType}},
 	{ErrInit, Cause{"init", http.StatusPreconditionFailed}},
+	{ErrRun, Cause{"address", http.StatusBadRequest}},
 	{ErrBroken, Cause{"broken", http.StatusBadRequest}},
 	{ErrTooLarge, Cause{"size", http.StatusBadRequest}},
 	{ErrMisaligned, Cause{"misaligned", http.StatusBadRequest}},

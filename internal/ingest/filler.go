@@ -3,6 +3,8 @@ package ingest
 import (
 	"math"
 	"slices"
+
+	"lockstep/internal/outcome"
 )
 
 // A styp box with the brand slat marks its segment as filler. A fragment with no styp is part of the segment that starts
@@ -14,9 +16,10 @@ import (
 //
 // The second may be another encoder, which gives only filler a styp. It shows that by programme where a styp was due.
 // Any init segment may be another's, so the segments before it then reach no further than is usual.
+// A named run's own init segment, sent again, changes none of this.
 // Nor does filler reach across frames that were missed in a restart, if a styp was due by then.
 //
-// A request goes by its own styp boxes. Before its first, it goes by those of the track's other requests,
+// A request goes by its own styp boxes. Before its first, it goes by those of its run's other requests,
 // since each chunk of a segment may be a request. One that may have overtaken a styp waits for it first. Places are where frames are decoded, or for subtitles ticks.
 
 const (
@@ -56,14 +59,24 @@ func (s *typedSegment) resume(at, usual int64) {
 	}
 }
 
-// typing is what the styp boxes of a track's encoder have said.
+// typing is what the styp boxes of a run have said.
 type typing struct {
 	sure     bool            // since its init segment, it has given programme one
 	all      bool            // since then it has sent one, and is taken to give every segment one
 	longest  int64           // of the segments of programme while it was sure; 0 once it is another encoder
 	segments []*typedSegment // in the order that they came
 	news     bool            // an init segment has come since the last fragment
+	blind    blindSpot
 }
+
+// blindSpot is where frames were first taken for programme with no styp to show it.
+type blindSpot struct {
+	noted bool
+	after *typedSegment // the last that was known; it may be nil
+	from  int64
+}
+
+func (b blindSpot) follows(s *typedSegment) bool { return b.noted && b.after == s }
 
 // marks is what a request's styp boxes have said.
 type marks struct {
@@ -86,7 +99,7 @@ func (t *typing) hearInit(same bool) {
 // segment notes a styp box.
 func (u *Upload) segment(isFiller bool) {
 	u.began, u.marks = 0, marks{typed: true, filler: isFiller}
-	if t := &u.Track.typing; !u.Passed {
+	if t := &u.run.typing; !u.Passed {
 		t.sure = t.sure || !isFiller
 		t.all = t.sure || t.longest > 0
 	}
@@ -98,7 +111,7 @@ func (u *Upload) isFiller(at, end, length int64) bool {
 	if u.Passed {
 		return false // its boxes are a store's, and say nothing of the encoder
 	}
-	m, t := &u.marks, &u.Track.typing
+	m, t := &u.marks, &u.run.typing
 	u.retyped, t.news = u.retyped || t.news, false
 	if m.typed && m.segment == nil {
 		m.segment, u.retyped = t.begin(at, max(length, 1), m.filler), true
@@ -129,18 +142,51 @@ func (u *Upload) isFiller(at, end, length int64) bool {
 // awaitStyp gives frames that are missing before a place half a segment to come, if a styp was due among them.
 // It unlocks the track meanwhile. They may be lost, so the rest of their segment does not wait again.
 func (u *Upload) awaitStyp(at int64) {
-	t, until := &u.Track.typing, u.Host.Now().Mono+u.Channel.SegmentDuration()/2
+	t, until := &u.run.typing, u.Host.Now().Mono+u.Channel.SegmentDuration()/2
 	for u.mayResume() && t.all {
 		s := t.lastBefore(at)
-		if s == nil || s.stale || s.waited || at <= max(s.came, s.from+s.length) {
+		known := s != nil && !s.stale
+		switch {
+		case known && (s.waited || at <= max(s.came, s.from+s.length)):
+			return
+		case !known && (u.Run == "" || t.blind.follows(s) || !u.opensSlot()):
+			return // only a name shows that this is the encoder which gave every segment a styp before the restart
+		case u.Host.Now().Mono >= until:
+			if known {
+				s.waited = true
+			}
 			return
 		}
-		if s.waited = u.Host.Now().Mono >= until; !s.waited {
-			u.Track.mu.Unlock()
-			u.Host.Sleep(RecheckEvery)
-			u.Track.mu.Lock()
-		}
+		u.Track.mu.Unlock()
+		u.Host.Sleep(RecheckEvery)
+		u.Track.mu.Lock()
 	}
+}
+
+// opensSlot reports whether the current fragment has a slot's first frame.
+func (u *Upload) opensSlot() bool {
+	return slices.ContainsFunc(u.chunks, func(c chunk) bool { return c.opens })
+}
+
+// stypFlaws follows isFiller. It returns the flaw of a fragment that counts as programme only because no styp said
+// otherwise, though one was due or filler came last. That holds until the next styp, or for the longest segment.
+func (u *Upload) stypFlaws(at, length int64) outcome.Flaws {
+	if !u.mayResume() || u.filler || u.marks.segment != nil && !u.marks.filler {
+		return 0
+	}
+	t := &u.run.typing
+	s := t.lastBefore(at)
+	missed := t.all && (s == nil || s.stale || s.waited && at > s.came)
+	if afterFiller := s != nil && s.filler; !missed && !afterFiller || !u.opensSlot() {
+		return 0
+	}
+	if !t.blind.follows(s) {
+		t.blind = blindSpot{noted: true, after: s, from: at}
+	}
+	if at >= t.blind.from+longestSegment*length {
+		return 0
+	}
+	return outcome.MissingStyp
 }
 
 // begin notes a segment, in place of any that started there.
@@ -149,9 +195,13 @@ func (t *typing) begin(at, length int64, filler bool) *typedSegment {
 	if !t.sure {
 		s.to = s.lasting(2 * t.longest)
 	}
-	t.segments = slices.DeleteFunc(t.segments, func(old *typedSegment) bool { return old.from == at })
-	t.segments = append(t.segments[max(0, len(t.segments)+1-maxSegments):], s)
+	t.add(s)
 	return s
+}
+
+func (t *typing) add(s *typedSegment) {
+	t.segments = slices.DeleteFunc(t.segments, func(old *typedSegment) bool { return old.from == s.from })
+	t.segments = append(t.segments[max(0, len(t.segments)+1-maxSegments):], s)
 }
 
 // lastBefore returns the segment that starts last at or before a place, or nil.

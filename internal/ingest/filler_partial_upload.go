@@ -3,13 +3,14 @@ package ingest
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync"
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
 )
 
-// An encoder does not send a styp again because its store has restarted, so a track's typing is kept on disk as a
+// An encoder does not send a styp again because its store has restarted, so the typing of a track's runs is kept on disk as a
 // partial upload. That has only what tells filler from programme, and so does not change while all is programme.
 // It is saved before a request is answered. A stream may never be, so it is also saved as a segment begins.
 
@@ -47,17 +48,50 @@ func codeTyping(c *codec.Coder, t *typing) {
 	})
 }
 
-// partial upload has the segments of filler, and those that end one. hasFiller is whether there are any.
-func (t *typing) partialUpload() (b []byte, hasFiller bool) {
+// kept returns what goes on disk: the segments of filler, and those that end one.
+func (t *typing) kept() typing {
 	kept := typing{sure: t.sure, all: t.all, longest: t.longest}
 	for _, s := range t.segments {
 		if before := t.lastBefore(s.from - 1); s.filler || before != nil && before.filler {
 			kept.segments = append(kept.segments, s)
 		}
 	}
+	return kept
+}
+
+// typingPartialUpload has the unnamed run's typing, and then the name and typing of each run that has sent a styp.
+// hasFiller is whether any has filler.
+func (t *Track) typingPartialUpload() (b []byte, hasFiller bool) {
 	var c codec.Coder
-	codeTyping(&c, &kept)
-	return seal(c.Buf), len(kept.segments) > 0
+	unnamed := t.unnamed.typing.kept()
+	codeTyping(&c, &unnamed)
+	hasFiller = len(unnamed.segments) > 0
+	byName := func(a, b *run) int { return strings.Compare(a.name, b.name) } // so that the bytes do not change as runs take turns
+	for _, r := range slices.SortedFunc(slices.Values(t.runs), byName) {
+		kept := r.typing.kept()
+		if kept.all || len(kept.segments) > 0 {
+			codec.Bytes(&c, &r.name)
+			codeTyping(&c, &kept)
+			hasFiller = hasFiller || len(kept.segments) > 0
+		}
+	}
+	return seal(c.Buf), hasFiller
+}
+
+// readTyping returns the runs of such a partial upload, with only their typing. It returns none if that is damaged.
+func readTyping(b []byte) []run {
+	c, runs := unseal(b), []run{{}}
+	codeTyping(c, &runs[0].typing)
+	for c.More() {
+		var named run
+		codec.Bytes(c, &named.name)
+		codeTyping(c, &named.typing)
+		runs = append(runs, named)
+	}
+	if c.Err() != nil {
+		return nil
+	}
+	return runs
 }
 
 // keepTyping saves the track's typing if it has changed. It waits for the disk, so the track must not be locked.
@@ -70,7 +104,7 @@ func (u *Upload) keepTyping() {
 	defer kept.mu.Unlock()
 	t.mu.Lock()
 	u.recallTyping()
-	b, hasFiller := t.typing.partialUpload()
+	b, hasFiller := t.typingPartialUpload()
 	t.mu.Unlock()
 	if bytes.Equal(b, kept.partialUpload) {
 		return
@@ -83,7 +117,7 @@ func (u *Upload) keepTyping() {
 	}
 }
 
-// recallTyping brings back the typing of the store's last run, before the track's first bytes are read.
+// recallTyping brings back the typing from before the store's start, before the track's first bytes are read.
 func (u *Upload) recallTyping() {
 	t := u.Track
 	if t.kept.recalled || !u.mayResume() {
@@ -91,13 +125,15 @@ func (u *Upload) recallTyping() {
 	}
 	t.kept.recalled = true
 	for _, b := range slices.Backward(u.Host.PartialUploads(u.ref(WholeTrack))) {
-		var earlier typing
-		c := unseal(b)
-		if codeTyping(c, &earlier); c.Err() == nil {
-			t.typing = earlier
-			_, _, _ = t.ownInit(u.Host.Incarnation(), u.ref(0)) // so that the next init segment is known for the same, if it is
+		runs := readTyping(b)
+		for _, earlier := range runs {
+			r := t.hearRun(earlier.name)
+			r.typing = earlier.typing
+			_, _, _ = r.ownInit(u.Host.Incarnation(), u.ref(0)) // so that the next init segment is known for the same, if it is
+		}
+		if runs != nil {
 			break
 		}
 	}
-	t.kept.partialUpload, _ = t.typing.partialUpload() // nothing has been saved yet, so nothing holds its lock for that
+	t.kept.partialUpload, _ = t.typingPartialUpload() // nothing has been saved yet, so nothing holds its lock for that
 }

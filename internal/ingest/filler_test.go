@@ -1,12 +1,14 @@
 package ingest
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
+	"lockstep/internal/outcome"
 )
 
 // overtake sends a request, and one that should have been first so much later.
@@ -68,33 +70,62 @@ func TestFillerEndsWhereAStypWasDueWhileTheStoreWasDown(t *testing.T) {
 	}
 }
 
+// Slot 20 is filler in each case. Where its styp is missed, nothing can tell, and the copy ranks last.
 func TestFillerIsKnownWhateverComesBefore(t *testing.T) {
-	for _, send := range []func(r *rig){
-		func(r *rig) {
+	for name, c := range map[string]struct {
+		send   func(r *rig)
+		missed bool
+	}{
+		"its styp is very late": {missed: true, send: func(r *rig) {
 			r.sendLetters("PpP")
 			r.overtake(frames(1199, 1259), join(slat, frames(1139, 1199)), 2*time.Second)
-		},
-		func(r *rig) {
+		}},
+		"its styp is overtaken after a restart": {send: func(r *rig) {
 			r.sendLetters("PpP!")
 			r.overtake(frames(1199, 1259), join(slat, frames(1139, 1199)), RecheckEvery)
-		},
-		func(r *rig) { r.sendLetters("P!pP|Ff") },
-		func(r *rig) {
+		}},
+		"the init segment has come again": {send: func(r *rig) { r.sendLetters("P!pP|Ff") }},
+		"the store missed slot 19": {missed: true, send: func(r *rig) {
 			r.sendLetters("PFf!")
-			r.put(video, frames(1199, 1259)) // the store missed the filler in slot 19
-		},
+			r.put(video, frames(1199, 1259))
+		}},
 	} {
-		r := newRig(t, true)
-		if send(r); slices.Contains(r.events, "complete 20") {
-			openbug.Expect(t, "filler-without-its-styp", "is published").Errorf("filler is published: %v", r.events)
+		for _, run := range []string{"A", ""} {
+			r := newRig(t, true).as(run, video)
+			c.send(r)
+			mayRankLast := c.missed || run == ""
+			if slices.Contains(r.events, "complete 20") && (!mayRankLast || r.flaws[20] != outcome.MissingStyp) {
+				t.Errorf("%s, from run %q: %v, with flaws %v", name, run, r.events, r.flaws)
+			}
 		}
 	}
 }
 
-func TestProgrammeAfterFillerIsKnownWithoutItsStyp(t *testing.T) {
-	r := newRig(t, true)
-	r.sendLetters("PpFf")
-	if r.put(video, frames(1259, 1319)); !slices.Contains(r.events, "complete 21") {
-		openbug.Expect(t, "filler-without-its-styp", "is dropped").Errorf("programme is dropped: %v", r.events)
+func TestOnlyFramesWhoseStypIsMissingRankLast(t *testing.T) {
+	for sent, want := range map[string][]timeline.Slot{
+		"PpFfPpPp": nil, "pppp": nil, "pp!pp": nil, "PP!PP": nil, "Pp!pPp": {18}, "P!ppppppppppp": {17, 18, 19, 20, 21, 22, 23, 24},
+	} {
+		r := newRig(t, true).as("A", video)
+		r.sendLetters(sent)
+		if got := slices.Sorted(maps.Keys(r.flaws)); !slices.Equal(got, want) {
+			t.Errorf("%s: the slots %v rank last; want %v", sent, got, want)
+		}
 	}
+}
+
+// Slot 20 is lost. Had it been more filler, slot 21 would have been sent just the same, so this site offers no copy.
+func TestFillerLastsIfTheStypThatEndsItNeverComes(t *testing.T) {
+	r := newRig(t, true).as("A", video)
+	r.sendLetters("PpFf")
+	note, err := r.upload(video, 100, frames(1259, 1319))
+	if r.expect("complete 16, complete 17, short 18, short 19, short 21"); err != nil || !strings.Contains(note, "filler") {
+		t.Errorf("the answer is %q, %v", note, err)
+	}
+}
+
+func TestProgrammeAfterFillerWaitsForItsStyp(t *testing.T) {
+	r := newRig(t, true).as("A", video)
+	r.sendLetters("PpFf")
+	r.overtake(frames(1259, 1319), join(styp, frames(1199, 1259)), 300*time.Millisecond)
+	r.expect("complete 16, complete 17, short 18, short 19, complete 20, complete 21")
 }

@@ -4,8 +4,8 @@
 //
 // An Upload is one request. Its body is cut into fragments (body.go), whose samples are placed on the
 // track's grid (placer.go) and go straight on into the copy of their slot (visit.go, assembly.go). A Track lets
-// one copy be made from several requests, even across a restart (remnant.go), and a Progress source speaks to the store for encoders that state
-// nothing themselves (feeder.go).
+// one copy be made from several requests of an encoder's run (run.go), even across a restart (partial_upload.go). A ProgressSource speaks
+// to the store for encoders that state nothing themselves.
 //
 // The package does no I/O and has no clock: a Host gives it both, and may call it from many goroutines.
 package ingest
@@ -25,12 +25,15 @@ import (
 type Store interface {
 	PutInit(cfg *config.Channel, track int, segment []byte, now timeline.Instant) error
 	OwnInit(cfg *config.Channel, track int) (segment []byte, sure bool)
+	PutRunInit(ref store.Ref, run string, segment []byte, now timeline.Instant) error
+	RunInit(ref store.Ref, run string) (segment []byte, sure bool)
 	AnnounceInit(cfg *config.Channel, track int, segment []byte, now timeline.Instant)
 	RivalInits(cfg *config.Channel, track int) store.RivalInits
 	SegmentInits(ref store.Ref) (inits [][]byte, decided bool)
 	Begin(ref store.Ref, now timeline.Instant) (keep bool, err error)
 	Progress(ref store.Ref, now timeline.Instant)
 	Discount(ref store.Ref)
+	NoteFlaws(ref store.Ref, flaws outcome.Flaws)
 	Complete(ref store.Ref, c store.Copy, init []byte, now timeline.Instant) error
 	MarkIncomplete(ref store.Ref, now timeline.Instant)
 	Short(ref store.Ref, now timeline.Instant)
@@ -54,6 +57,10 @@ type Host interface {
 	Open(ref store.Ref) (Draft, error)
 	// PassOn returns a Draft that goes to the store of this site which takes the slot, or nil if there is none.
 	PassOn(ref store.Ref) Draft
+	// PlannedStore returns the store of this site that the plan gives a slot, or "" if it is this one.
+	PlannedStore(ref store.Ref) string
+	// HandOver brings that store a run's handover, for Upload.Adopt. It must not block.
+	HandOver(to string, ref store.Ref, run string, handover []byte)
 	// Kept says that this store has taken a copy from an encoder that does not follow moves. It must not block.
 	Kept(ref store.Ref, c Copy)
 	// KeepPartialUpload makes what a request brought of an unfinished slot durable, for as long as the slot may need it. It may block.
@@ -97,6 +104,7 @@ type Copy struct {
 	// These are set if it is Complete.
 	Value outcome.Value
 	Init  []byte // the canonical init segment that Value names
+	Flaws outcome.Flaws
 }
 
 func (c Copy) String() string {

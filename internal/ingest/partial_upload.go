@@ -16,11 +16,14 @@ import (
 // send those frames again once it has a 200, and no copy has them yet. So they go to the disk first, as a partial upload, from
 // which a later request carries the copy on if the store has lost it from its memory.
 //
-// A partial upload is a version, the digest of its encoding, its sender, its chunks with their bytes, and a CRC-32C of all that. Each chunk has
-// its sequence number, and the placer as its fragment left it, since the rest of the slot must be placed in the same way.
+// A partial upload is a version, the digest of its encoding, its sender and run, its chunks with their bytes, and a CRC-32C of all that. Each chunk has
+// its sequence number and flaws, and the placer as its fragment left it, since the rest of the slot must be placed in the same way.
 
-// Partial uploads of subtitles (text_remnant.go) and of a whole track (filler_remnant.go) have other layouts, and versions of their own.
-const anonymousPartialUpload, unnumberedPartialUpload, textPartialUpload, typingPartialUpload, partialUploadVersion = 1, 2, 4, 5, 6
+// Partial uploads of subtitles (text_partial_upload.go) and of a whole track (filler_partial_upload.go) have other layouts, and versions of their own.
+const (
+	anonymousPartialUpload, unnumberedPartialUpload, runlessPartialUpload, partialUploadVersion = 1, 2, 6, 7
+	textPartialUpload, typingPartialUpload                                                      = 4, 5
+)
 
 type partialUpload struct {
 	store.Ref
@@ -45,20 +48,23 @@ func codeVersion(c *codec.Coder, want uint8) {
 	c.Check(version == want, "a remnant's version")
 }
 
-func codePartialUploadHead(c *codec.Coder, encoding *outcome.Digest, from *Sender) (version uint8) {
+func codePartialUploadHead(c *codec.Coder, encoding *outcome.Digest, from *Sender, run *string) (version uint8) {
 	version = partialUploadVersion
 	codec.Uint(c, &version)
-	c.Check(version == partialUploadVersion || version == unnumberedPartialUpload || version == anonymousPartialUpload, "a remnant's version")
+	c.Check(slices.Contains([]uint8{partialUploadVersion, runlessPartialUpload, unnumberedPartialUpload, anonymousPartialUpload}, version), "a remnant's version")
 	codec.Array(c, encoding[:])
 	if version != anonymousPartialUpload {
 		codec.Bytes(c, &from.Host)
 		codec.Bytes(c, &from.Agent)
 		codec.Bytes(c, &from.Connection)
 	}
+	if version == partialUploadVersion {
+		codec.Bytes(c, run)
+	}
 	return version
 }
 
-// codeChunk codes all of a chunk but its number and its bytes.
+// codeChunk codes all of a chunk but its number, its flaws and its bytes.
 func codeChunk(c *codec.Coder, r *chunk, events *[]byte) {
 	codec.Bool(c, &r.opens)
 	codec.Bytes(c, events)
@@ -99,9 +105,10 @@ func (u *Upload) record(r *chunk) {
 		return
 	}
 	if len(c.Buf) == 0 {
-		codePartialUploadHead(c, &u.encoding.digest, &u.From)
+		codePartialUploadHead(c, &u.encoding.digest, &u.From, &u.Run)
 	}
 	codec.Uint(c, &r.number)
+	codec.Uint(c, &r.flaws)
 	codePlacing(c, &placing{*u.placer, u.encoding.Edit})
 	codeChunk(c, r, &u.events)
 }
@@ -120,11 +127,15 @@ func readPartialUpload(b []byte, e *encoding) (chunks []parked, last placing) {
 		return nil, placing{}
 	}
 	var digest outcome.Digest
+	var run string
 	from := Sender{Connection: string(b[len(c.Buf):])} // if it names none, it shares no other's
-	for version := codePartialUploadHead(c, &digest, &from); c.More() && digest == e.digest; {
-		p := parked{encoding: e, from: from}
-		if version == partialUploadVersion {
+	for version := codePartialUploadHead(c, &digest, &from, &run); c.More() && digest == e.digest; {
+		p := parked{encoding: e, from: from, run: run}
+		if version >= runlessPartialUpload {
 			codec.Uint(c, &p.number)
+		}
+		if version == partialUploadVersion {
+			codec.Uint(c, &p.flaws)
 		}
 		codePlacing(c, &last)
 		codeChunk(c, &p.chunk, &p.events)
@@ -140,7 +151,7 @@ func readPartialUpload(b []byte, e *encoding) (chunks []parked, last placing) {
 	return chunks, last
 }
 
-// recallPlacer brings back the placer of the newest partial upload near a slot, and reports whether there is one.
+// recallPlacer brings back the placer of the run's newest partial upload near a slot, and reports whether there is one.
 // A placer that has yet to learn its encoder's lateness puts the end of one slot in the next.
 func (u *Upload) recallPlacer(near timeline.Slot) bool {
 	if !u.mayResume() {
@@ -148,7 +159,8 @@ func (u *Upload) recallPlacer(near timeline.Slot) bool {
 	}
 	for _, slot := range []timeline.Slot{near, near - 1} {
 		for _, b := range slices.Backward(u.Host.PartialUploads(u.ref(slot))) {
-			if _, p := readPartialUpload(b, u.encoding); p.informed && p.edit == u.encoding.Edit {
+			chunks, p := readPartialUpload(b, u.encoding)
+			if p.informed && p.edit == u.encoding.Edit && chunks[0].run == u.Run {
 				*u.placer = p.placer
 				return true
 			}
@@ -157,19 +169,25 @@ func (u *Upload) recallPlacer(near timeline.Slot) bool {
 	return false
 }
 
-// recall brings back what earlier requests left of the visit's slot, if no copy of it is under way. They are
+// recall brings back what earlier requests left of the visit's slot, for each run that has no copy of it under way. They are
 // taken again in their order and as their senders', so a restart changes nothing in which chunks are joined.
 func (u *Upload) recall() {
 	v := &u.visit
-	if !v.keep || v.refused != nil || !u.mayResume() || u.Track.unfinishedOf(v.Slot, u.encoding) != nil {
+	if !v.keep || v.refused != nil || !u.mayResume() || u.Track.unfinishedOf(v.Slot, u.Run, u.encoding) != nil {
 		return
 	}
+	var forgotten [][]parked
 	for _, b := range u.Host.PartialUploads(v.Ref) {
-		if chunks, _ := readPartialUpload(b, u.encoding); len(chunks) > 0 {
-			earlier := Upload{Request: u.Request, config: u.config, encoding: u.encoding, doubted: u.doubted}
-			earlier.From, earlier.visit = chunks[0].from, visit{Ref: v.Ref, incarnation: v.incarnation, keep: true, passed: v.passed}
-			earlier.replay(chunks)
+		chunks, _ := readPartialUpload(b, u.encoding)
+		if len(chunks) > 0 && u.Track.unfinishedOf(v.Slot, chunks[0].run, u.encoding) == nil {
+			forgotten = append(forgotten, chunks)
 		}
+	}
+	for _, chunks := range forgotten {
+		earlier := Upload{Request: u.Request, config: u.config, encoding: u.encoding, doubted: u.doubted}
+		earlier.From, earlier.Run = chunks[0].from, chunks[0].run
+		earlier.visit = visit{Ref: v.Ref, incarnation: v.incarnation, keep: true, passed: v.passed}
+		earlier.replay(chunks)
 	}
 }
 
@@ -182,7 +200,7 @@ func (u *Upload) replay(chunks []parked) {
 		if v.passed {
 			passOn, v.refused = u.divert(v.Ref, store.ErrNotMine)
 		}
-		u.open(passOn)
+		u.open(&chunks[0].chunk, passOn)
 	}
 	for i, p := range chunks {
 		p.slot, u.events = v.Slot, p.events

@@ -72,14 +72,15 @@ func TestAnOpeningChunkThatIsSentAgainLosesNoConfirmedOne(t *testing.T) {
 }
 
 func TestPartialUploadsOfEarlierVersionsAreStillRead(t *testing.T) {
-	const head, emptySender, number = 1 + len(outcome.Digest{}), 3, 1
-	for version, sender := range map[byte]int{1: 0, 2: emptySender} {
+	const head, emptySender, emptyRun, number, flaws = 1 + len(outcome.Digest{}), 3, 1, 1, 1
+	const numberAt = head + emptySender + emptyRun
+	for version, has := range map[byte]struct{ sender, number int }{1: {}, 2: {emptySender, 0}, 6: {emptySender, number}} {
 		r := newRig(t, true)
 		r.put(video, frames(960, 970), frames(990, 1000), frames(970, 990))
 		r.restart()
 		kept := r.partialUploads[store.Ref{Channel: r.ch, Track: video, Slot: 16}]
 		for i, b := range kept {
-			b = join([]byte{version}, b[1:head+sender], b[head+emptySender+number:len(b)-crc32.Size])
+			b = join([]byte{version}, b[1:head+has.sender], b[numberAt:numberAt+has.number], b[numberAt+number+flaws:len(b)-crc32.Size])
 			kept[i] = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 		}
 		r.put(video, frames(1000, 1019))

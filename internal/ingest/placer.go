@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -31,10 +32,11 @@ type chunk struct {
 	slot    timeline.Slot
 	frames  []frame
 	bytes   int64
-	reached int64  // the latest frame of the slot that it stands for
-	number  uint32 // its fragment's sequence number (counts.go)
-	opens   bool   // it starts the slot
-	keyless bool   // it shows that the slot did not start with a keyframe
+	reached int64         // the latest frame of the slot that it stands for
+	number  uint32        // its fragment's sequence number (counts.go)
+	flaws   outcome.Flaws // of a copy that it opens
+	opens   bool          // it starts the slot
+	keyless bool          // it shows that the slot did not start with a keyframe
 }
 
 // placer finds the slot and position of each sample from its times alone, so that sites which never

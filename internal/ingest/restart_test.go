@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
-	"lockstep/test/openbug"
 )
 
 func TestNoConfirmedFramesOfASlotThatIsPassedOnAreLostInARestart(t *testing.T) {
@@ -165,25 +164,27 @@ func FuzzPartialUploadsOfSubtitlesAndTracks(f *testing.F) {
 }
 
 // splitSlot sends the start of slot 16 to a site's old store and the rest to its new one, and returns the copies of both.
-func splitSlot(t *testing.T, rest []byte) []saved {
-	old, owner := newRig(t, true), newRig(t, true)
-	old.movesAt = 16
-	old.put(video, frames(960, 990))
-	owner.put(video, rest)
+func splitSlot(t *testing.T, runs [2]string, rest []byte) []saved {
+	old, owner := newSite(t)
+	old.as(runs[0], video).put(video, frames(960, 990))
+	owner.as(runs[1], video).put(video, rest)
+	old.handOverSome(len(old.handovers))
 	old.pass(4 * time.Second)
 	owner.pass(4 * time.Second)
 	return append(old.saved, owner.saved...)
 }
 
 func TestAnEncoderMayTurnToItsNewStoreWithinASlot(t *testing.T) {
-	if len(splitSlot(t, frames(990, 1019))) == 0 {
-		openbug.Expect(t, "slot-split-between-two-stores", "is lost").Error("the slot is lost")
+	if len(splitSlot(t, [2]string{"A", "A"}, frames(990, 1019))) == 0 {
+		t.Error("the slot is lost")
 	}
 }
 
 func TestTwoStoresNeverJoinTwoEncodersHalves(t *testing.T) {
 	theirs := bytes.ReplaceAll(frames(990, 1019), []byte("frame "), []byte("FRAME "))
-	for _, c := range splitSlot(t, theirs) {
-		t.Errorf("slot %d has two encoders' frames", c.Slot)
+	for _, runs := range [][2]string{{"", ""}, {"A", "B"}, {"A", ""}, {"", "B"}} {
+		for _, c := range splitSlot(t, runs, theirs) {
+			t.Errorf("slot %d has the frames of runs %q", c.Slot, runs)
+		}
 	}
 }

@@ -127,7 +127,12 @@ type rig struct {
 	incomplete, discounted []timeline.Slot
 	announced              [][]byte
 	from                   Sender
-	full                   bool // no draft can be opened
+	run                    string
+	runInits               map[trackRun][]byte
+	flaws                  map[timeline.Slot]outcome.Flaws
+	sibling                *rig     // the store that takes the slots from movesAt
+	handovers              []func() // on their way there
+	full                   bool     // no draft can be opened
 	*testing.T
 	ch             *config.Channel
 	tracks         [2]Track
@@ -151,6 +156,11 @@ type rig struct {
 	meanwhile      func() // runs whenever a request sleeps
 }
 
+type trackRun struct {
+	track int
+	run   string
+}
+
 type saved struct {
 	store.Ref
 	init, segment []byte
@@ -158,7 +168,10 @@ type saved struct {
 }
 
 func newRig(t *testing.T, external bool) *rig {
-	return &rig{T: t, ch: newChannel(external), now: 34 * time.Second, own: [2][]byte{goodInit, stereo}, partialUploads: map[store.Ref][][]byte{}}
+	return &rig{
+		T: t, ch: newChannel(external), now: 34 * time.Second, own: [2][]byte{goodInit, stereo}, partialUploads: map[store.Ref][][]byte{},
+		runInits: map[trackRun][]byte{}, flaws: map[timeline.Slot]outcome.Flaws{},
+	}
 }
 
 func (r *rig) say(format string, args ...any) {
@@ -207,6 +220,27 @@ func (r *rig) PutInit(_ *config.Channel, track int, segment []byte, _ timeline.I
 }
 func (r *rig) OwnInit(_ *config.Channel, track int) ([]byte, bool) {
 	return r.own[track], r.now >= r.sureAt
+}
+func (r *rig) PutRunInit(ref store.Ref, run string, segment []byte, _ timeline.Instant) error {
+	r.runInits[trackRun{ref.Track, run}] = segment
+	return nil
+}
+func (r *rig) RunInit(ref store.Ref, run string) ([]byte, bool) {
+	return r.runInits[trackRun{ref.Track, run}], r.now >= r.sureAt
+}
+func (r *rig) NoteFlaws(ref store.Ref, flaws outcome.Flaws) { r.flaws[ref.Slot] = flaws }
+func (r *rig) PlannedStore(ref store.Ref) string {
+	if r.sibling != nil && ref.Slot >= r.movesAt {
+		return "sibling"
+	}
+	return ""
+}
+func (r *rig) HandOver(_ string, ref store.Ref, run string, handover []byte) {
+	r.handovers = append(r.handovers, func() {
+		if err := r.sibling.adopt(ref.Track, run, handover); err != nil {
+			r.Fatal(err)
+		}
+	})
 }
 func (r *rig) AnnounceInit(_ *config.Channel, _ int, segment []byte, _ timeline.Instant) {
 	r.announced = append(r.announced, segment)
@@ -266,7 +300,7 @@ func (d *draft) Save(c Copy, done func(store.Location, error)) {
 
 func (r *rig) begin(track int) *Upload {
 	u := new(Upload)
-	u.Reset(Request{Host: r, Channel: r.ch, Index: track, Track: &r.tracks[track], ProgressSource: &r.progressSource, From: r.from})
+	u.Reset(Request{Host: r, Channel: r.ch, Index: track, Track: &r.tracks[track], ProgressSource: &r.progressSource, From: r.from, Run: r.run})
 	return u
 }
 
@@ -287,6 +321,17 @@ func (r *rig) upload(track, piece int, body []byte) (note string, err error) {
 		r.now += RecheckEvery
 	}
 	return answer.Note, answer.Err
+}
+
+// adopt takes a handover.
+func (r *rig) adopt(track int, run string, handover []byte) error {
+	u := r.begin(track)
+	defer u.Abort()
+	u.Run = run
+	if err := u.Adopt(handover); err != nil {
+		return err
+	}
+	return u.Close()
 }
 
 // put sends requests that must succeed.

@@ -1,9 +1,14 @@
 package ingest
 
-import "slices"
+import (
+	"slices"
+
+	"lockstep/internal/outcome"
+)
 
 // An encoder that restarts within a slot, or a standby that takes over, may have the same init segment as the one
-// before. Nothing in a chunk says whose it is, so one that follows a copy's last frame is taken on trust. That trust
+// before. If they name no run, or the same one, nothing in a chunk says whose it is.
+// So one that follows a copy's last frame is taken on trust. That trust
 // ends once the slot has been sent two versions of a frame. A chunk must then prove itself, by repeating frames of the copy.
 
 // rivalry is what is known of another encoder's work on a copy's slot.
@@ -13,6 +18,33 @@ type rivalry struct {
 	contradicted bool    // other bytes have come for its frames, so what follows may be that encoder's
 	replaced     *Sender // if it has other bytes than an earlier copy, who opened that
 	awaited      int64   // and then the frame, by its decoding, with which that one's encoder would go on
+
+	writer string // the connection that brought its last frames
+	// Another request, or another connection, has carried it on elsewhere than at a sync sample.
+	crossesRequests, crossesConnections bool
+}
+
+// noteJoin hears of a chunk with which another request carries the copy on, and whose first frame has that index.
+func (a *assembly) noteJoin(r *chunk, index int, from Sender) {
+	firstNew := a.filled - index
+	if firstNew >= len(r.frames) {
+		return
+	}
+	if !r.frames[firstNew].sync {
+		a.crossesRequests = true
+		a.crossesConnections = a.crossesConnections || from.Connection != a.writer
+	}
+	a.writer = from.Connection
+}
+
+// joinFlaws returns the flaw of a copy that was joined on trust. A run's name shows that its requests are one encoder's,
+// and so does a connection. Neither does once the slot has been sent two versions of a frame, as through a proxy.
+func (a *assembly) joinFlaws() outcome.Flaws {
+	twoEncoders := a.contradicted || a.replaced != nil
+	if a.crossesConnections && a.run == "" || a.crossesRequests && twoEncoders {
+		return outcome.UnprovenJoin
+	}
+	return 0
 }
 
 // trusts reports whether a request that repeats none of the copy's frames may carry it on.
@@ -44,10 +76,10 @@ func (r *rivalry) disowns(p *parked) bool {
 	return r.replaced != nil && p.after < r.serial && p.from == *r.replaced && p.from != r.opener
 }
 
-// rivals reports whether two copies have other bytes for the same frames, under the same encoding.
+// rivals reports whether two copies have other bytes for the same frames, under the same run and encoding.
 func (a *assembly) rivals(other *assembly) bool {
 	both := min(a.filled, other.filled)
-	return a.ref.Slot == other.ref.Slot && a.encoding.digest == other.encoding.digest && !slices.Equal(a.frames[:both], other.frames[:both])
+	return a.ref.Slot == other.ref.Slot && a.run == other.run && a.encoding.digest == other.encoding.digest && !slices.Equal(a.frames[:both], other.frames[:both])
 }
 
 // compareCopies notes which unfinished copies of a slot have turned out to be of different encoders.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"lockstep/internal/media/cmaf"
-	"lockstep/test/openbug"
 )
 
 // Each case is a slot's requests, from an encoder and from its restart, whose bytes differ.
@@ -53,7 +52,7 @@ func TestARestartedEncoderNeverCarriesOnTheCopyOfTheOneBefore(t *testing.T) {
 					}
 				}
 				mixed := slices.ContainsFunc(r.saved, func(s saved) bool {
-					samples, _ := cmaf.Samples(s.segment, r.tracks[video].encoding.Init)
+					samples, _ := cmaf.Samples(s.segment, r.tracks[video].unnamed.encoding.Init)
 					return slices.ContainsFunc(samples, func(f cmaf.Sample) bool { return !bytes.HasPrefix(f.Data, samples[0].Data[:1]) })
 				})
 				if mixed || (len(r.saved) == 1) != c.completes {
@@ -125,9 +124,7 @@ func TestAReplacementWithAConnectionForEachRequestCompletesItsSlot(t *testing.T)
 	r := newRig(t, true)
 	for i, run := range [][]cmaf.Sample{theirs[:50], ours[:50], ours[50:], pictures(1019, 1029)} {
 		r.from.Connection = strconv.Itoa(i)
-		r.put(video, fragments(run, 50))
+		r.as([]string{"dead", "replacement"}[min(i, 1)], video).put(video, fragments(run, 50))
 	}
-	if len(r.saved) == 0 {
-		openbug.Expect(t, "replacements-last-chunk-distrusted", "no copy").Error("there is no copy")
-	}
+	r.expectShown(video, 960, 1019, 0)
 }

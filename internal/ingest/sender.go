@@ -6,7 +6,7 @@ import (
 	"lockstep/internal/media/cmaf"
 )
 
-// Media that comes with no init segment is read under the last one that the track was sent, even a refused one,
+// Media that names no run and comes with no init segment is read under the last one that the track was sent, even a refused one,
 // since its encoder may have been restarted with other settings. But that init segment may also be from a second
 // encoder, such as a standby. Nothing in the media says which, so the running encoder keeps its own only on
 // two signs together: the other came from elsewhere, and the media has gone on without a break.
@@ -62,7 +62,7 @@ func (s *steady) hearMedia(from Sender, e *encoding, f cmaf.Fragment, now time.D
 	s.from, s.next, s.heardAt = from, f.DecodeTime+f.Duration, now
 }
 
-// running reports whether an encoder other than this one has lately sent media.
-func (s *steady) running(other Sender, now, within time.Duration) bool {
-	return s.heardAt != 0 && now-s.heardAt < within && s.from != other
+// running reports whether the encoder has lately sent media.
+func (s *steady) running(now, within time.Duration) bool {
+	return s.heardAt != 0 && now-s.heardAt < within
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 )
@@ -56,6 +57,27 @@ func TestAnInitSegmentThatCannotGoOnAirIsNotAnnouncedWhileAnotherEncoderRuns(t *
 		r.pass(c.after)
 		if _, err := r.upload(audio, 100, mono); err == nil || len(r.announced) > 0 != c.announces {
 			t.Errorf("%v later: %v, and %d are announced", c.after, err, len(r.announced))
+		}
+	}
+}
+
+// The second init segment comes within a slot of a stream, whose encoder would not reconnect.
+func TestAStreamGoesOnWhateverInitSegmentAnotherEncoderSends(t *testing.T) {
+	for _, runs := range [][2]string{{"", ""}, {"A", "B"}, {"A", ""}, {"", "B"}} {
+		for _, other := range [][]byte{videoInit(30000, 320), bytes.ReplaceAll(goodInit, []byte{0x42, 0xc0, 0x1e}, []byte{0x42, 0xc0, 0x28})} {
+			r := newRig(t, true)
+			r.run = runs[0]
+			stream := r.begin(video)
+			err := stream.Write(join(goodInit, frames(960, 1050)))
+			r.run = runs[1]
+			_, _ = r.upload(video, 100, other)
+			err = errors.Join(err, stream.Write(frames(1050, 1139)), stream.Close())
+			if answer, ready := stream.Answer(); err != nil || !ready || answer.Err != nil || answer.Note != "" {
+				t.Fatalf("runs %q: %v, and the answer is %+v", runs, err, answer)
+			}
+			if r.expectShown(video, 960, 1139, 0); !bytes.Equal(r.saved[2].init, r.saved[0].init) {
+				t.Errorf("runs %q: the stream's last slot has another init segment", runs)
+			}
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"lockstep/internal/media/cmaf"
-	"lockstep/test/openbug"
 )
 
 // takeover plays the requests of a dead encoder (D) and of its replacement (R), each on a connection of its own or else all on one.
@@ -20,10 +19,12 @@ type takeover struct {
 	script            string
 	numbered, proxied bool                             // numbered: the replacement counts its fragments from 1, and the other is far on
 	kept              bool                             // the replacement has one connection for all of its requests
+	named             bool                             // each has a run of its own
+	oneName           bool                             // both use the same name for their runs
 	count             func(who rune, from int64) int64 // if not nil, the number of a fragment that starts with that frame
 }
 
-// play returns what became of the slot: "lost", "mixed", or the encoder whose copy was saved. The store restarts before that step.
+// play returns what became of the slot: "lost", "mixed", "mixed, and last" if it also has a flaw, or the encoder whose copy was saved. The store restarts before that step.
 func (k takeover) play(t *testing.T, restartAt int) string {
 	r := newRig(t, true)
 	for i, step := range strings.Fields(k.script) {
@@ -47,6 +48,12 @@ func (k takeover) play(t *testing.T, restartAt int) string {
 		} else if !k.proxied {
 			r.from.Connection = strconv.Itoa(i)
 		}
+		switch {
+		case k.named:
+			r.as(string(who), video)
+		case k.oneName:
+			r.as("fixed", video)
+		}
 		r.put(video, body)
 	}
 	r.pass(10 * time.Second)
@@ -57,18 +64,21 @@ func (k takeover) play(t *testing.T, restartAt int) string {
 		return "lost"
 	}
 	has := func(text string) bool { return bytes.Contains(r.saved[0].segment, []byte(text)) }
+	if has("Dframe") && has("Rframe") && r.flaws[16] != 0 {
+		return "mixed, and last"
+	}
 	return map[[2]bool]string{{true, true}: "mixed", {true, false}: "D", {false, true}: "R"}[[2]bool{has("Dframe"), has("Rframe")}]
 }
 
 // expect plays it with a restart before each request in turn, and with none.
-func (k takeover) expect(t *testing.T, to testing.TB, want ...string) {
+func (k takeover) expect(t *testing.T, want ...string) {
 	t.Helper()
 	for restartAt, step := range strings.Fields(k.script) {
 		if step == "wait" {
 			continue
 		}
 		if got := k.play(t, restartAt); !slices.Contains(want, got) {
-			to.Errorf("%+v, with the store started before step %d: the slot is %s", k, restartAt, got)
+			t.Errorf("%+v, with the store started before step %d: the slot is %s", k, restartAt, got)
 		}
 	}
 }
@@ -76,8 +86,8 @@ func (k takeover) expect(t *testing.T, to testing.TB, want ...string) {
 func TestAStalledEncoderDoesNotVouchForItsOwnLateChunk(t *testing.T) {
 	for _, numbered := range []bool{false, true} {
 		const script = "D0-30 R0-30 D30-59 D59-69 wait wait wait R30-59 R59-69"
-		takeover{script: script, numbered: numbered, kept: true}.expect(t, t, "R")
-		takeover{script: script, numbered: numbered}.expect(t, t, "R", "lost")
+		takeover{script: script, numbered: numbered, kept: true}.expect(t, "R")
+		takeover{script: script, numbered: numbered}.expect(t, "R", "lost")
 	}
 }
 
@@ -101,7 +111,7 @@ func TestADeadEncodersLateChunksAreNotTakenForItsReplacements(t *testing.T) {
 		"D0-50 R0-50 D50-59",
 		"D0-50 R0-50 D50-59 R59-69",
 	} {
-		takeover{script: script}.expect(t, t, "R", "lost")
+		takeover{script: script}.expect(t, "R", "lost")
 	}
 }
 
@@ -110,7 +120,7 @@ func TestAReplacementThatSendsAllOfItsSlotCompletesIt(t *testing.T) {
 		"D0-20 R0-10 R10-20 R20-30 R30-59 R59-69",
 		"D0-20 D50-59 R0-20 R20-50 R50-59 R59-69",
 	} {
-		takeover{script: script}.expect(t, t, "R")
+		takeover{script: script}.expect(t, "R")
 	}
 	for _, script := range []string{
 		"D0-50 R0-50 R50-59",
@@ -120,20 +130,23 @@ func TestAReplacementThatSendsAllOfItsSlotCompletesIt(t *testing.T) {
 		"D0-50 R0-50 R50-59 R50-59 R59-69",
 		"D0-20 R0-10 R20-30 R10-20 R40-59 R30-40 R59-69",
 	} {
-		takeover{script: script, kept: true}.expect(t, t, "R")
+		takeover{script: script, kept: true}.expect(t, "R")
 		for _, numbered := range []bool{false, true} {
-			takeover{script: script, numbered: numbered}.expect(t, openbug.Expect(t, "replacements-last-chunk-distrusted", "is lost"), "R")
+			takeover{script: script, numbered: numbered, named: true}.expect(t, "R")
+			takeover{script: script, numbered: numbered}.expect(t, "R", "lost")
 		}
 	}
 }
 
-// With the letters of some requests swapped, each script is one that must end otherwise.
+// With the letters of some requests swapped, each script is one that must end otherwise. So only the runs' names tell them apart.
 func TestChunksThatMayBeEitherEncodersAreToldApart(t *testing.T) {
+	const neitherSendsAll = "D0-20 R0-20 D20-50 R50-59"
 	for _, numbered := range []bool{false, true} {
-		takeover{script: "D0-50 R0-50 D50-59 R50-59 R59-69", numbered: numbered}.expect(t, openbug.Expect(t, "chunks-of-either-encoder", "is lost"), "R")
+		takeover{script: "D0-50 R0-50 D50-59 R50-59 R59-69", numbered: numbered, named: true}.expect(t, "D")
+		takeover{script: "D0-50 R0-50 R50-59 D50-59 R59-69", numbered: numbered, named: true}.expect(t, "R")
 		for _, k := range []takeover{
 			{script: "D0-20 R0-20 D20-50 D50-59 R20-50 R50-59 R59-69"},
-			{script: "D0-20 R0-20 D20-50 R50-59"},
+			{script: neitherSendsAll},
 			{script: "D0-20 R0-20 R20-50 D50-59 R50-59"},
 			{script: "D0-20 R0-20 D20-50 D50-59 R20-50 R50-59", kept: true},
 			{script: "D0-20 R0-30 D30-59 R30-59 R59-69"},
@@ -141,7 +154,16 @@ func TestChunksThatMayBeEitherEncodersAreToldApart(t *testing.T) {
 			{script: "D0-50 R0-50 D50-59 R50-59", proxied: true},
 		} {
 			k.numbered = numbered
-			k.expect(t, openbug.Expect(t, "chunks-of-either-encoder", "is mixed"), "R", "lost")
+			named := k
+			named.named = true
+			if k.script == neitherSendsAll {
+				named.expect(t, "lost")
+			} else {
+				named.expect(t, "R", "D")
+			}
+			k.expect(t, "R", "lost", "mixed, and last")
+			k.oneName = true
+			k.expect(t, "R", "lost", "mixed, and last")
 		}
 	}
 }

@@ -38,6 +38,7 @@ func (u *Upload) textFragment(f cmaf.Fragment) error {
 		return refuse(ErrMisaligned, "tfdt %d is centuries away; expected ticks since the channel's epoch", f.DecodeTime)
 	}
 	start := u.textTicks(f.DecodeTime)
+	u.lastSlot, u.hadMedia = max(start/u.config.Grid.Name(1), 0), true
 	u.signalEvents(start/u.config.Grid.Name(1), start)
 	u.filler = u.isFiller(start, u.textTicks(f.DecodeTime+f.Duration), u.config.Grid.Name(1)-u.textSlack())
 	u.events, u.text, u.left = u.events[:0], u.text[:0], f.DataBytes
@@ -131,7 +132,7 @@ func (u *Upload) keepText(t *textSlot) error {
 	u.collect()
 	u.turnToIncarnation()
 	u.visits, u.note = u.visits+1, ""
-	a := &assembly{ref: ref, track: u.config, encoding: u.encoding, incarnation: u.incarnation, doubted: u.doubted, limit: CopyLimit(ref)}
+	a := &assembly{ref: ref, track: u.config, run: u.Run, encoding: u.encoding, incarnation: u.incarnation, doubted: u.doubted, limit: CopyLimit(ref)}
 	var keep bool
 	err := u.incarnation.Do(func(s Store, now timeline.Instant) (err error) { keep, err = s.Begin(ref, now); return err })
 	u.ProgressSource.broughtText(ref, err == nil && keep, u.Host.Now())

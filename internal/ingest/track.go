@@ -24,18 +24,14 @@ const (
 // Track is what the uploads to one track share. The zero Track is ready.
 type Track struct {
 	mu       sync.Mutex
-	encoding *encoding // the last that was read
-	placed   *encoding // of the last media
-	placer   placer
-	text     textSlots
-	typing   typing
+	unnamed  run
+	runs     []*run    // at most store.MaxRuns; the last that was heard is last
+	text     textSlots // of all runs, since every sample of subtitles is a sync sample
 	kept     keptTyping
-	began    int64 // the decode time of the last fragment that followed a styp
-	steady   steady
 	failures failures
 	part     lastPart
 
-	unfinished  []*assembly // that any request may carry on; oldest first
+	unfinished  []*assembly // that other requests may carry on; oldest first
 	parked      []parked    // oldest first
 	parkedBytes int64
 	copies      uint64 // how many have been shared
@@ -49,6 +45,7 @@ type parked struct {
 	data, events []byte
 	at           time.Duration
 	from         Sender
+	run          string
 	after        uint64 // the serial of the track's newest copy when it came
 }
 
@@ -67,13 +64,15 @@ type delivery struct {
 
 // putInit takes an init segment from the encoder. The store keeps it as it was sent, since some encoders
 // send it only once. It keeps one that is refused too: the media that follows is not the earlier one's.
-func (t *Track) putInit(incarnation Incarnation, ref store.Ref, from Sender, segment []byte) (*encoding, error) {
-	earlier := t.encoding
-	e, err := t.read(ref, segment)
+func (t *Track) putInit(incarnation Incarnation, ref store.Ref, r *run, from Sender, segment []byte) (*encoding, error) {
+	earlier := r.encoding
+	e, err := r.read(ref, segment)
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
 		return nil, err // it was meant for another track
 	}
-	t.typing.hearInit(e == earlier)
+	if sameEncoder := r.name != "" && (earlier == nil || e == earlier); !sameEncoder {
+		r.typing.hearInit(e == earlier)
+	}
 	var contest error
 	failed := incarnation.Do(func(s Store, now timeline.Instant) error {
 		if e != nil {
@@ -83,73 +82,66 @@ func (t *Track) putInit(incarnation Incarnation, ref store.Ref, from Sender, seg
 			if mayFinishSegment := ref.Channel.HasParts() && rivals.OnAir != nil && (!contested || t.wasSending(e)); !mayFinishSegment {
 				contest = err // otherwise its media is refused, from the next segment on
 			}
-			if !contested || !t.steady.running(from, now.Mono, patience(ref.Channel)) {
+			if !contested || !t.anotherRuns(r, from, now.Mono, patience(ref.Channel)) {
 				s.AnnounceInit(ref.Channel, ref.Track, e.canonical, now)
 			}
 		}
+		if r.name != "" {
+			return s.PutRunInit(ref, r.name, segment, now)
+		}
 		return s.PutInit(ref.Channel, ref.Track, segment, now)
 	})
-	t.steady.hearInit(from, err != nil || contest != nil)
+	r.steady.hearInit(from, err != nil || contest != nil)
 	return e, errors.Join(err, failed, contest)
 }
 
 // ownInit returns the encoding for a request that does not start with an init segment.
 // A store that has just started is in doubt of it. The media is read and saved all the same, since
 // not every encoder sends anything again, and only its delivery waits.
-func (t *Track) ownInit(incarnation Incarnation, ref store.Ref) (e *encoding, doubted bool, err error) {
+func (r *run) ownInit(incarnation Incarnation, ref store.Ref) (e *encoding, doubted bool, err error) {
 	var segment []byte
 	var sure bool
-	err = incarnation.Do(func(s Store, _ timeline.Instant) error { segment, sure = s.OwnInit(ref.Channel, ref.Track); return nil })
+	err = incarnation.Do(func(s Store, _ timeline.Instant) error { segment, sure = storedInit(s, ref, r.name); return nil })
 	switch {
 	case err != nil:
 		return nil, false, err
 	case segment == nil:
-		return nil, false, noInit(ref)
+		return nil, false, noInit(ref, r.name)
 	}
-	e, err = t.read(ref, segment)
+	e, err = r.read(ref, segment)
 	return e, !sure, err
 }
 
-func noInit(ref store.Ref) error {
+func noInit(ref store.Ref, run string) error {
+	if run != "" {
+		return refuse(ErrInit, "this store has none from run %q for track %s; send it under that name, and then this segment again", run, ref.Channel.Tracks[ref.Track].Name)
+	}
 	return refuse(ErrInit, "this store has none for track %s; send it, and then this segment again", ref.Channel.Tracks[ref.Track].Name)
 }
 
 // inDoubt reports whether the store still doubts an encoding that it gave, or fails if it has disowned it.
-func (e *encoding) inDoubt(s Store, ref store.Ref) (bool, error) {
-	segment, sure := s.OwnInit(ref.Channel, ref.Track)
+func (e *encoding) inDoubt(s Store, ref store.Ref, run string) (bool, error) {
+	segment, sure := storedInit(s, ref, run)
 	if !bytes.Equal(segment, e.sent) {
-		return true, noInit(ref)
+		return true, noInit(ref, run)
 	}
 	return !sure, nil
 }
 
-func (t *Track) read(ref store.Ref, segment []byte) (*encoding, error) {
-	old := t.encoding
-	if old != nil && bytes.Equal(old.sent, segment) {
-		return old, nil
-	}
-	e, err := newEncoding(ref.Channel, &ref.Channel.Tracks[ref.Track], segment)
-	if err != nil {
-		return nil, err
-	}
-	t.encoding = e
-	return e, nil
-}
-
 // hearMedia notes a fragment that has been read. What the placer has learned holds only for one encoding.
-func (t *Track) hearMedia(from Sender, e *encoding, f cmaf.Fragment, now time.Duration) {
-	if old := t.placed; old != nil && (old.digest != e.digest || old.Edit != e.Edit) {
-		t.placer = placer{}
+func (r *run) hearMedia(from Sender, e *encoding, f cmaf.Fragment, now time.Duration) {
+	if old := r.placed; old != nil && (old.digest != e.digest || old.Edit != e.Edit) {
+		r.placer = placer{}
 	}
-	t.placed = e
-	t.steady.hearMedia(from, e, f, now)
+	r.placed = e
+	r.steady.hearMedia(from, e, f, now)
 }
 
-// unfinishedOf returns the copy of a slot that a request with that encoding may carry on, or nil. That
+// unfinishedOf returns the copy of a slot that a request of that run and encoding may carry on, or nil. That
 // is the newest, unless it only repeats the start of an earlier one.
-func (t *Track) unfinishedOf(slot timeline.Slot, e *encoding) (found *assembly) {
+func (t *Track) unfinishedOf(slot timeline.Slot, run string, e *encoding) (found *assembly) {
 	for _, a := range slices.Backward(t.unfinished) {
-		if a.ref.Slot == slot && a.encoding.digest == e.digest && (found == nil || a.goesBeyond(found)) {
+		if a.ref.Slot == slot && a.run == run && a.encoding.digest == e.digest && (found == nil || a.goesBeyond(found)) {
 			found = a
 		}
 	}
@@ -221,7 +213,7 @@ func (t *Track) unpark(i int) parked {
 func (t *Track) catchUp(a *assembly, s *scratch) error {
 	t.compareCopies()
 	for i := 0; i < len(t.parked) && !a.whole(); i++ {
-		if p := &t.parked[i]; p.slot != a.ref.Slot || p.encoding.digest != a.encoding.digest || a.disowns(p) {
+		if p := &t.parked[i]; p.slot != a.ref.Slot || p.run != a.run || p.encoding.digest != a.encoding.digest || a.disowns(p) {
 			continue
 		}
 		index, fit := a.find(t.parked[i].frames[0], false)
@@ -233,6 +225,7 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 		}
 		p := t.unpark(i)
 		if i = -1; fit == joins {
+			a.noteJoin(&p.chunk, index, p.from)
 			c := a.cursorAt(&p.chunk, index)
 			if _, err := c.write(p.data, p.events, s); err != nil {
 				return err
@@ -247,7 +240,7 @@ func (t *Track) catchUp(a *assembly, s *scratch) error {
 func (t *Track) deliver(host Host, d *delivery) {
 	if d.err == nil && d.doubted {
 		d.err = d.incarnation.Do(func(s Store, _ timeline.Instant) (err error) {
-			d.doubted, err = d.encoding.inDoubt(s, d.ref)
+			d.doubted, err = d.encoding.inDoubt(s, d.ref, d.run)
 			return err
 		})
 	}
@@ -258,6 +251,9 @@ func (t *Track) deliver(host Host, d *delivery) {
 	if d.err == nil && !d.passed {
 		d.err = d.incarnation.Do(func(s Store, now timeline.Instant) error {
 			d.progressSource.state(s, d.ref.Channel, now) // the copy's own frames may bring its slot near enough
+			if d.copy.Flaws != 0 {
+				s.NoteFlaws(d.ref, d.copy.Flaws)
+			}
 			return s.Complete(d.ref, store.Copy{Value: d.copy.Value, At: d.at}, d.copy.Init, now)
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 )
@@ -25,8 +26,10 @@ type Request struct {
 	Track          *Track
 	ProgressSource *ProgressSource
 	From           Sender
+	Run            string // from RunName
 	// Passed is set if another store of this site sends it: one whole slot, already in the channel's form.
 	Passed bool
+	Flaws  outcome.Flaws // of that slot
 }
 
 // Upload is one request, whose body is any mix of init segments and fragments. Slots come from the
@@ -39,10 +42,14 @@ type Upload struct {
 	config      *config.Track
 	body        body
 	encoding    *encoding
+	run         *run
 	placer      *placer
-	incarnation Incarnation // the last one that was told something; nil if none was
-	stream      bool        // the body began with an init segment
-	doubted     bool        // it did not, and the store was not sure of the one that it gave
+	handed      bool // the body is a handover
+	hadMedia    bool
+	lastSlot    timeline.Slot // of that media
+	incarnation Incarnation   // the last one that was told something; nil if none was
+	stream      bool          // the body began with an init segment
+	doubted     bool          // it did not, and the store was not sure of the one that it gave
 
 	// The current fragment.
 	samples []cmaf.Sample
@@ -75,7 +82,7 @@ type Upload struct {
 // Reset readies the Upload for a request, and keeps its memory. Abort must follow in the end.
 func (u *Upload) Reset(r Request) {
 	*u = Upload{
-		Request: r, config: &r.Channel.Tracks[r.Index], placer: &r.Track.placer, body: body{to: u, held: u.body.held[:0]},
+		Request: r, config: &r.Channel.Tracks[r.Index], body: body{to: u, held: u.body.held[:0]},
 		samples: u.samples, frames: u.frames, chunks: u.chunks[:0], events: u.events[:0], scratch: u.scratch,
 		recorded: codec.Coder{Buf: u.recorded.Buf[:0]},
 	}
@@ -88,8 +95,10 @@ func (u *Upload) Reset(r Request) {
 func (u *Upload) mayResume() bool { return u.Channel.External && u.Channel.Feed == nil && !u.Passed }
 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
-func (u *Upload) Write(p []byte) error {
-	err := u.take(p)
+func (u *Upload) Write(p []byte) error { return u.save(u.take(p)) }
+
+// save writes what the request's last bytes have finished, and then returns the error that came of them.
+func (u *Upload) save(err error) error {
 	if u.retyped {
 		u.keepTyping()
 	}
@@ -114,6 +123,8 @@ func (u *Upload) take(p []byte) error {
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
 	u.recallTyping()
+	u.turnToRun()
+	u.run.direct = true
 	err := u.body.write(p)
 	if err != nil {
 		u.noteFailure(wasRefused)
@@ -132,6 +143,7 @@ func (u *Upload) Close() error {
 			u.withhold(err)
 		}
 	}
+	u.handOver()
 	return nil
 }
 
@@ -230,6 +242,7 @@ func (u *Upload) ref(slot timeline.Slot) store.Ref {
 }
 
 func (u *Upload) initSegment(segment []byte) (err error) {
+	u.hadMedia = false
 	u.leave(false) // a slot goes on across it only if it means the same
 	u.visit = visit{}
 	if u.Passed {
@@ -238,7 +251,7 @@ func (u *Upload) initSegment(segment []byte) (err error) {
 	}
 	u.turnToIncarnation()
 	u.stream, u.doubted = true, false
-	u.encoding, err = u.Track.putInit(u.incarnation, u.ref(0), u.From, segment)
+	u.encoding, err = u.Track.putInit(u.incarnation, u.ref(0), u.run, u.From, segment)
 	return err
 }
 
@@ -256,11 +269,11 @@ func (u *Upload) offset() timeline.Ratio {
 }
 
 func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
-	if u.encoding == nil && u.mayResume() {
-		u.encoding = u.Track.steady.encodingFor(u.From, moof, &u.samples)
+	if u.encoding == nil && u.mayResume() && u.Run == "" {
+		u.encoding = u.run.steady.encodingFor(u.From, moof, &u.samples)
 	}
 	if u.encoding == nil {
-		if u.encoding, u.doubted, err = u.Track.ownInit(u.Host.Incarnation(), u.ref(0)); err != nil {
+		if u.encoding, u.doubted, err = u.run.ownInit(u.Host.Incarnation(), u.ref(0)); err != nil {
 			return f, err
 		}
 	}
@@ -274,7 +287,7 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		err = checkRate(&u.config.Grid, f, u.encoding.Timescale)
 	}
 	if err == nil && !u.Passed && !u.doubted {
-		u.Track.hearMedia(u.From, u.encoding, f, u.Host.Now().Mono)
+		u.run.hearMedia(u.From, u.encoding, f, u.Host.Now().Mono)
 	}
 	if err != nil || u.config.Kind == config.Text {
 		return f, err
@@ -285,13 +298,16 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		err = u.place()
 	}
 	if err == nil {
-		for i := range u.chunks {
-			u.chunks[i].number = f.Sequence
-		}
 		g, first := &u.config.Grid, &u.chunks[0]
 		u.signalEvents(first.slot, g.DecodeTime(first.frames[0].shown))
 		at, end := first.frames[0].decoded, u.frames[len(u.frames)-1].decoded+1
-		u.filler = u.isFiller(at, end, g.FirstFrame(first.slot+u.Channel.Slots(1))-g.FirstFrame(first.slot))
+		length := g.FirstFrame(first.slot+u.Channel.Slots(1)) - g.FirstFrame(first.slot)
+		u.filler = u.isFiller(at, end, length)
+		flaws := u.Flaws | u.stypFlaws(at, length)
+		for i := range u.chunks {
+			u.chunks[i].number, u.chunks[i].flaws = f.Sequence, flaws
+		}
+		u.lastSlot, u.hadMedia = max(first.slot, 0), true
 	}
 	return f, err
 }

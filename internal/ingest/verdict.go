@@ -32,10 +32,26 @@ func (u *Upload) endChunk(r *chunk) error {
 			return u.markIncomplete(err)
 		}
 	}
+	if err := u.finishBySplice(); err != nil {
+		return u.markIncomplete(err)
+	}
 	if isLast := r.reached+1 == g.FirstFrame(v.Slot+1); isLast && v.verdict != Complete && u.stream {
 		u.leave(true)
 	}
 	return nil
+}
+
+// finishBySplice completes the visit's slot if several runs' frames do, now that it has added to them.
+func (u *Upload) finishBySplice() error {
+	v := &u.visit
+	if v.over || v.verdict != Complete || !u.mayResume() {
+		return nil
+	}
+	a, err := u.Track.splice(v.Slot, &u.scratch)
+	if a == nil {
+		return err
+	}
+	return u.advance(a)
 }
 
 // land parks the current chunk if it is kept for later, and returns the copy that it may have brought on, or nil.
@@ -46,7 +62,7 @@ func (u *Upload) land() *assembly {
 	}
 	u.Track.park(*v.parking, CopyLimit(v.Ref))
 	v.parking = nil
-	return u.Track.unfinishedOf(v.Slot, u.encoding) // it may have got there meanwhile
+	return u.Track.unfinishedOf(v.Slot, u.Run, u.encoding) // it may have got there meanwhile
 }
 
 // gather adds to a copy the parked chunks that follow, and lets it rest if it needs more.
@@ -82,6 +98,9 @@ func (u *Upload) advance(a *assembly) error {
 	u.Track.end(a)
 	u.Track.forget(v.Slot)
 	u.placer.proven, u.completed, u.note, v.over = true, true, "", true
+	if c.Flaws != 0 {
+		u.note = fmt.Sprintf("slot %d: ranks last: %v", c.Slot, c.Flaws)
+	}
 	if a.draft != nil {
 		u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, progressSource: u.ProgressSource})
 		u.ProgressSource.saving(a.ref)
@@ -97,10 +116,14 @@ func (u *Upload) advance(a *assembly) error {
 func (u *Upload) leave(final bool) {
 	v := &u.visit
 	defer u.detach()
-	if endedByAnother := v.copy != nil && v.copy.over && v.verdict == Complete; !v.begun || v.over || endedByAnother {
+	if !v.begun || v.over {
 		return
 	}
 	v.over = true
+	if endedByAnother := v.copy != nil && v.copy.over && v.verdict == Complete; endedByAnother {
+		u.setAside() // this request's answer does not wait for that copy to be saved
+		return
+	}
 	c := Copy{Slot: v.Slot, Verdict: max(v.verdict, Short), Frames: v.frames, Wanted: u.config.Grid.Frames(v.Slot)}
 	refused := v.refused
 	if a := v.copy; a != nil {

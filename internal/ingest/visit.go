@@ -97,7 +97,7 @@ func (u *Upload) enter(r *chunk) error {
 	})
 	if u.doubted {
 		if err := u.incarnation.Do(func(s Store, _ timeline.Instant) (err error) {
-			u.doubted, err = u.encoding.inDoubt(s, v.Ref)
+			u.doubted, err = u.encoding.inDoubt(s, v.Ref, u.Run)
 			return err
 		}); err != nil {
 			return err
@@ -109,7 +109,7 @@ func (u *Upload) enter(r *chunk) error {
 		return v.refused
 	case r.opens:
 		u.recall()
-		u.open(passOn)
+		u.open(r, passOn)
 	case !u.mayResume(), movesOn && (u.placer.proven || u.config.Kind == config.Audio):
 		v.skipped() // this request would have brought the slot's start
 	default:
@@ -142,13 +142,14 @@ func (u *Upload) divertVisit() (passOn Draft) {
 }
 
 // open starts a copy from its first frame. It never carries on another: the encoder may be another too.
-func (u *Upload) open(passOn Draft) {
+func (u *Upload) open(r *chunk, passOn Draft) {
 	v, g := &u.visit, &u.config.Grid
 	a := &assembly{
-		ref: v.Ref, track: u.config, encoding: u.encoding, incarnation: v.incarnation, draft: passOn, passed: v.passed, refused: v.refused,
+		ref: v.Ref, track: u.config, run: u.Run, flaws: r.flaws, encoding: u.encoding, incarnation: v.incarnation, draft: passOn, passed: v.passed, refused: v.refused,
 		shared: u.mayResume(), doubted: u.doubted, first: g.FirstFrame(v.Slot), wanted: g.Frames(v.Slot), limit: CopyLimit(v.Ref), requests: 1,
 	}
 	a.frames, a.touchedAt, a.opener = make([]written, 0, a.wanted), u.Host.Now().Mono, u.From
+	a.writer = u.From.Connection
 	if v.copy = a; a.shared {
 		u.Track.share(a)
 	}
@@ -162,7 +163,7 @@ func (u *Upload) route(r *chunk, inOrder bool) {
 	v, a := &u.visit, u.visit.copy
 	fed := a != nil
 	if !fed {
-		a = u.Track.unfinishedOf(v.Slot, u.encoding)
+		a = u.Track.unfinishedOf(v.Slot, u.Run, u.encoding)
 	}
 	index, fit := 0, ahead
 	if a != nil {
@@ -177,13 +178,16 @@ func (u *Upload) route(r *chunk, inOrder bool) {
 	}
 	switch {
 	case fit == joins && (fed || index < a.filled || a.trusts(u.From)):
+		if !fed || a.writer != u.From.Connection {
+			a.noteJoin(r, index, u.From)
+		}
 		if v.copy, v.cursor = a, a.cursorAt(r, index); !fed {
 			a.requests++
 		}
 	case fed:
 		v.skipped()
 	case v.keep && r.bytes <= CopyLimit(v.Ref):
-		v.parking = &parked{chunk: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, from: u.From, after: u.Track.copies}
+		v.parking = &parked{chunk: *r, encoding: u.encoding, events: slices.Clone(u.events), at: u.Host.Now().Mono, from: u.From, run: u.Run, after: u.Track.copies}
 		v.parking.frames = slices.Clone(r.frames)
 	}
 }

@@ -27,8 +27,9 @@ type inits struct {
 	toldAt  time.Duration         // running time
 	shared  [outcome.Sites]uint64 // the boot of each peer that was live when it was given that
 
-	known  []namedInit                  // oldest first
-	own    outcome.Digest               // what this site's encoder sent last; zero until it has sent one
+	known  []namedInit // oldest first
+	runs   runInits
+	own    outcome.Digest               // what this site's encoder sent last, if it names no run; zero until it has sent one
 	fresh  bool                         // it has sent own since this store started
 	needed int                          // how many were known after the last pruning
 	sites  [outcome.Sites]announcedInit // not kept on disk
@@ -196,6 +197,7 @@ func (t *track) doubtOwnInit() {
 	if !t.inits.fresh {
 		t.inits.own = outcome.Digest{}
 	}
+	t.inits.runs = slices.DeleteFunc(t.inits.runs, func(known runInit) bool { return !known.fresh })
 }
 
 // OwnInit returns the init segment that this site's encoder sent last, or nil. One that the store only
@@ -205,8 +207,11 @@ func (s *Store) OwnInit(cfg *config.Channel, track int) (segment []byte, sure bo
 	if err != nil {
 		return nil, false
 	}
-	witnessesHeard := s.started() || s.since(s.startedAt) >= policy.WitnessWait
-	return t.inits.find(t.inits.own), t.inits.fresh || witnessesHeard
+	return t.inits.find(t.inits.own), t.inits.fresh || s.witnessesHeard()
+}
+
+func (s *Store) witnessesHeard() bool {
+	return s.started() || s.since(s.startedAt) >= policy.WitnessWait
 }
 
 // Init returns the init segment that an outcome names, or nil if this store does not have it.
@@ -274,6 +279,9 @@ func (t *track) pruneInits() {
 		return
 	}
 	named := map[outcome.Digest]bool{in.own: true}
+	for _, run := range in.runs {
+		named[run.digest] = true
+	}
 	for _, recent := range in.known[len(in.known)-spareInits:] {
 		named[recent.digest] = true
 	}

@@ -80,6 +80,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readTrack(c).inits.readOnlyInit(c)
 		case initRecord:
 			s.readTrack(c).inits.code(c, outcome.Digest{})
+		case runInitsRecord:
+			s.readTrack(c).inits.runs.code(c)
 		case rangeRecord:
 			t := s.readTrack(c)
 			r := openSpan{Val: t.newRange()}

@@ -69,6 +69,8 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		ch.hearEjection(p, m)
 	case *wire.Input:
 		ch.hearInput(p, m)
+	case *wire.Flawed:
+		ch.hearFlawed(p, m)
 	case *wire.Incomplete:
 		if t := ch.track(m.Track); t != nil {
 			t.noteIncomplete(p.site, m.Slot)

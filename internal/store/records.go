@@ -90,6 +90,7 @@ func (s *Store) snapshot() []byte {
 			for _, known := range t.inits.known {
 				b = t.appendInit(b, known.digest)
 			}
+			b = t.appendRunInits(b)
 			for i := range t.open {
 				if r := &t.open[i]; r.Val.Mine().Binding() || !r.Val.copies[0].IsGap() || r.Val.Spared != 0 {
 					b = t.appendRange(b, r)
@@ -257,8 +258,12 @@ func codeRange(c *codec.Coder, sp *openSpan) {
 			codeLocation(c, &r.copies[i].At)
 		}
 	}
-	if r.Spared != 0 || c.Reading() && c.Version != 1 && c.More() {
+	flaws := &r.Flaws[r.Me]
+	if r.Spared != 0 || *flaws != 0 || c.Reading() && c.Version != 1 && c.More() {
 		codec.Uint(c, &r.Spared)
+	}
+	if *flaws != 0 || c.Reading() && c.Version != 1 && c.More() {
+		codec.Uint(c, flaws)
 	}
 }
 

@@ -62,6 +62,7 @@ type Counters struct {
 	Ejects        int64 `json:"shuns"`   // times that a channel passed over a site for being late
 	Complete      int64 `json:"complete"`
 	Short         int64 `json:"short"`
+	Flawed        int64 `json:"flawed"` // complete copies that ranked last
 	Fetches       int64 `json:"fetches"`
 	FetchedBytes  int64 `json:"fetched_bytes"` // the host counts these
 	FailedFetches int64 `json:"failed_fetches"`

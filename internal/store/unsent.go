@@ -94,6 +94,7 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 			part.Lent = r.copies[0].Value
 		}
 		t.tellTrust(r, p.site, &part)
+		t.tellFlaws(p, r, &part)
 		t.tellPlan(&part)
 		t.ch.tell(p, &part)
 		from = part.To

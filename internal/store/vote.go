@@ -83,6 +83,7 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeli
 		t.wantInit(n, record.Offer.Value) // so that it is here before the bytes are
 	}
 	r.Val.Hear(p.site, record)
+	t.noteOfferedFlaws(p.site, r)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
 	r.Val.Records[p.site].Stage, r.Val.Lost[p.site] = record.Stage, m.Lost
 	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. An answer

@@ -1,4 +1,4 @@
-# A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy (open)
+# A chunk that may be a dead encoder's or its replacement's can cost the slot, or be joined to the wrong copy
 
 **Found by** a model, in listing what [the fix for a dead encoder's late chunk](dead-encoders-chunk-joined.md) leaves. The first two cases below were also run on real processes.
 
@@ -25,6 +25,9 @@ A rule that refuses the chunk in one loses a whole, confirmed slot in the other.
 
 **Not built.** A decoder in the store. Frames of two encoders may also decode without an error.
 
-**What to do.** Give each run of an encoder its own `User-Agent`. With that, none of 3,778 runs of the test rig mixed frames once the replacement had started the slot again. A late chunk can still cost the slot.
+**Closed by** [runs](../runs.md). Two named runs' frames join only at a sync sample, and the slot is whole if either run sent all of it.
 
-**Test.** `TestChunksThatMayBeEitherEncodersAreToldApart` is marked.
+**The limit that stays.** Uploads that name no run, or give two runs one name, still have the twins above. Every mixed copy in the table now has a flaw, so it is published only if no other site has a better,
+and the answer says so. A mix has no flaw if it all comes over one connection and no frame comes in two versions: that is byte for byte what one encoder may send.
+
+**Tests.** `TestChunksThatMayBeEitherEncodersAreToldApart` and `TestACopyRanksLastIfItWasJoinedOnTrust`.

@@ -1,4 +1,4 @@
-# Filler can be published if its `styp` is lost or very late (open)
+# Filler can be published if its `styp` is lost or very late
 
 **Found by** a model, in listing what [the fix for restarts and overtaking chunks](filler-forgotten-in-a-restart.md) leaves. The first case was also run on real processes.
 
@@ -17,6 +17,11 @@ In the first case, programme that follows filler can be confirmed and dropped as
 
 **Not built.** Refusing every such chunk, which loses the twin's programme if its encoder sends nothing again. A synced file for every segment of programme, which would end the second case.
 
-**What to do.** Send a segment's chunks one after another, and repeat one that fails before the next. Or give every chunk of filler a `styp`.
+**Closed by** [runs](../runs.md). A named run's init segment does not interrupt its filler, which ends the third case. Its chunks wait for a `styp` after a restart too, which ends the second.
+Its filler goes with it to the site's other store.
 
-**Test.** `TestFillerIsKnownWhateverComesBefore` and `TestProgrammeAfterFillerIsKnownWithoutItsStyp` are marked.
+**The limit that stays.** A `styp` that never comes, or comes over half a segment late, leaves the twins of the first and fourth cases: the missing chunk may begin filler or programme, and no later byte says which.
+A slot that is taken for programme then has a flaw, so it is published only if no other site has a better copy, and the answer says so. The same holds for all four cases if no run is named.
+A slot that is taken for filler is short at this site, and the answer says "filler". Subtitles get no such flaw.
+
+**Tests.** `TestFillerIsKnownWhateverComesBefore`, `TestOnlyFramesWhoseStypIsMissingRankLast`, `TestProgrammeAfterFillerWaitsForItsStyp`, `TestFillerLastsIfTheStypThatEndsItNeverComes` and `TestARunsFillerGoesOnAtItsNewStore`.

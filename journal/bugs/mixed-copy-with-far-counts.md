@@ -1,6 +1,6 @@
 # A copy with two encoders' frames was published, though its sequence numbers showed it
 
-**Found by** a model, as the part of [an open bug](chunks-of-either-encoder.md) that the requests give a way to mend.
+**Found by** a model, as the part of [a wider bug](chunks-of-either-encoder.md) that the requests give a way to mend.
 
 **How it showed.** An encoder stalls within a slot, and its replacement starts the slot again, with the same host, `User-Agent` and init segment. The first one's late chunks finish the new copy, which is published.
 

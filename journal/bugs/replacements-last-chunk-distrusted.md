@@ -1,4 +1,4 @@
-# A replacement encoder's whole slot is confirmed and not used, if the one before died just before its last request (open)
+# A replacement encoder's whole slot is confirmed and not used, if the one before died just before its last request
 
 **Found by** a model-run test of [the fix for a dead encoder's late chunk](dead-encoders-chunk-joined.md), which caused it. With one site fed, 13 of 13 such slots were gaps, and none before that fix.
 
@@ -13,6 +13,9 @@ So it is if two of its chunks swap, wherever the earlier encoder died.
 The other went by `mfhd` sequence numbers. It mixed frames when a third run of the encoder joined in mid-slot.
 Any rule that takes this request also takes another encoder's that comes in its place with the same number, and so turns that gap into a segment with two encoders' frames.
 
-**What to do.** Send a slot that starts again on one connection.
+**Closed by** [runs](../runs.md). A named run's chunks join only its own copy, so its slot is whole in any order and over any connections.
 
-**Tests.** `TestAReplacementWithAConnectionForEachRequestCompletesItsSlot` and `TestAReplacementThatSendsAllOfItsSlotCompletesIt` are marked.
+**The limit that stays.** It is as above for uploads that name no run. `D0-50 R0-50 R50-59` and `D0-50 R0-50 D50-59`, with a connection for each request, differ only in the last samples' bytes.
+Taking the last request makes the second a mixed segment, which is published if no other site has a copy. The store keeps it on disk, and answers that the slot is "short so far".
+
+**Tests.** `TestAReplacementWithAConnectionForEachRequestCompletesItsSlot` and `TestAReplacementThatSendsAllOfItsSlotCompletesIt`.

@@ -8,4 +8,4 @@
 
 **Cost.** None measured.
 
-**Tests.** `TestASegmentThatKeepsFailingIsNotWaitedFor`, `TestASegmentThatTheStoreCouldNotKeepIsStillWaitedFor`.
+**Tests.** `TestASegmentThatKeepsFailingIsNotWaitedFor`, `TestASegmentThatIsRetriedInVainIsAGapInTime`, `TestASegmentThatTheStoreCouldNotKeepIsStillWaitedFor`.

@@ -10,4 +10,4 @@
 
 **Cost.** A change of codec at a site counts up to 1.5 segments later.
 
-**Tests.** `TestASecondEncodersInitSegmentChangesNothingForTheOneThatRuns`, `TestAnInitSegmentThatCannotGoOnAirIsNotAnnouncedWhileAnotherEncoderRuns`.
+**Tests.** `TestAStreamGoesOnWhateverInitSegmentAnotherEncoderSends`, `TestASecondEncodersInitSegmentChangesNothingForTheOneThatRuns`, `TestAnInitSegmentThatCannotGoOnAirIsNotAnnouncedWhileAnotherEncoderRuns`.

@@ -1,4 +1,4 @@
-# A slot is lost at a site whose encoder turns to another store within it (open)
+# A slot is lost at a site whose encoder turns to another store within it
 
 **Found by** a model, in listing what [the fix for slots that are passed on](confirmed-subtitles-and-passed-slots-lost.md) leaves. It was also run on real processes.
 
@@ -28,6 +28,9 @@ Only a name for each run of an encoder would tell them apart, and a store cannot
 
 A single store already takes that risk: with both halves sent to it, the last row's segment was published with and without the change. See [what stays](restarted-encoder-frames-mixed.md) of that bug.
 
-**What to do.** Turn an encoder to its new store between segments, or have it start the slot again there.
+**Closed by** [runs](../runs.md). A store hands a named run's partial uploads, init segment, timing and filler to the store that the plan gives the slot.
 
-**Tests.** `TestAnEncoderMayTurnToItsNewStoreWithinASlot` is marked. With the change it passed, and `TestTwoStoresNeverJoinTwoEncodersHalves` failed.
+**The limit that stays.** Uploads that name no run never join across stores, for the reason above. Each store answers that the slot is "short so far".
+A handover is tried for four segments and is not repeated after the sender's restart, so a store that is down for longer just then still costs the site that slot.
+
+**Tests.** `TestAnEncoderMayTurnToItsNewStoreWithinASlot`, `TestTwoStoresNeverJoinTwoEncodersHalves`, `TestASlotIsWholeIfOneRunSentAllOfItAndIsNeverMixed`, and on real sockets `TestARunTurnsToItsNewStoreWithinASlot`.

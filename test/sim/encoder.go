@@ -64,7 +64,7 @@ func (e *encoderNode) receive(string, []byte) {}
 func (e *encoderNode) upload(p synthetic.Part) {
 	r, made := e.requests[p.Upload], madeTrack{p.Channel.ID(), p.Track}
 	if r == nil {
-		r = &request{from: e, incarnation: e.incarnation, upload: p.Upload, to: e.processes[p.Store].node.(*storeNode), needs: e.inits[made]}
+		r = &request{from: e, incarnation: e.incarnation, upload: p.Upload, to: e.processes[p.Store].node.(*storeNode), run: e.runName(), needs: e.inits[made]}
 		e.requests[p.Upload] = r
 		if r.storeIncarnation = r.to.incarnation; r.to.up { // its kernel resets the connection if it dies, even with the request unread
 			r.to.requests = append(r.to.requests, r)

@@ -22,6 +22,7 @@ type request struct {
 	to                            *storeNode
 	incarnation, storeIncarnation int
 	upload                        *synthetic.Upload
+	run                           string
 	needs                         outcome.Digest // the init segment that it was made under
 
 	adapter  *ingest.Upload
@@ -80,7 +81,7 @@ func (r *request) take(p synthetic.Part, body []byte) {
 		}
 		in := s.intake(r.ref.Channel)
 		r.adapter = new(ingest.Upload)
-		r.adapter.Reset(ingest.Request{Host: requestHost{storeHost{s}, r}, Channel: r.ref.Channel, Index: p.Track, Track: in.tracks[p.Track], ProgressSource: &in.progressSource})
+		r.adapter.Reset(ingest.Request{Host: requestHost{storeHost{s}, r}, Channel: r.ref.Channel, Index: p.Track, Track: in.tracks[p.Track], ProgressSource: &in.progressSource, Run: r.run})
 	}
 	r.part = p
 	err := r.adapter.Write(body)
@@ -149,11 +150,13 @@ func (s *storeNode) tickAdapter() {
 // storeHost is the adapter's ingest.Host, outside any request.
 type storeHost struct{ *storeNode }
 
-func (h storeHost) Now() timeline.Instant              { return h.instant() }
-func (h storeHost) Incarnation() ingest.Incarnation    { return h }
-func (storeHost) Open(store.Ref) (ingest.Draft, error) { return nil, errNoRoom }
-func (storeHost) Kept(store.Ref, ingest.Copy)          {}
-func (storeHost) PassOn(store.Ref) ingest.Draft        { return nil }
+func (h storeHost) Now() timeline.Instant                    { return h.instant() }
+func (h storeHost) Incarnation() ingest.Incarnation          { return h }
+func (storeHost) Open(store.Ref) (ingest.Draft, error)       { return nil, errNoRoom }
+func (storeHost) Kept(store.Ref, ingest.Copy)                {}
+func (storeHost) PlannedStore(store.Ref) string              { return "" }
+func (storeHost) HandOver(string, store.Ref, string, []byte) {}
+func (storeHost) PassOn(store.Ref) ingest.Draft              { return nil }
 
 // Sleep is only for an encoder that sends a segment's chunks side by side.
 func (storeHost) Sleep(time.Duration) {}
@@ -183,6 +186,9 @@ func (c watchedCore) Short(ref store.Ref, now timeline.Instant) {
 
 func (c watchedCore) Complete(ref store.Ref, saved store.Copy, init []byte, now timeline.Instant) error {
 	saved.Value = c.node.weighed(saved.Value)
+	if flaws := c.node.flawsAt(c.node.site, ref.Slot); flaws != 0 {
+		c.NoteFlaws(ref, flaws)
+	}
 	s, err := c.node, c.Store.Complete(ref, saved, init, now)
 	if err != nil {
 		return err

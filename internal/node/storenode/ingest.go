@@ -16,6 +16,7 @@ import (
 
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/transport/mtls"
@@ -56,7 +57,7 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 	case unknown != nil:
 		err = unknown
 	default:
-		note, err = n.ingest(w, r, to)
+		note, err = n.ingest(r, to, from.Role == pki.Store, func(u *reader) error { return readBody(u, u.buffer[:], http.NewResponseController(w), r) })
 	}
 	n.answerUpload(w, r, to, note, err)
 }
@@ -83,8 +84,13 @@ func (n *node) answerUpload(w http.ResponseWriter, r *http.Request, to address, 
 	}
 }
 
-// ingest returns once the upload is durable, with a note if it was not a complete copy.
-func (n *node) ingest(w http.ResponseWriter, r *http.Request, to address) (note string, err error) {
+// ingest returns once the upload is durable, with a note if it was not a complete copy. passed is
+// ingest.Request's, and read takes the body to its end.
+func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reader) error) (note string, err error) {
+	run, err := runOf(r)
+	if err != nil {
+		return "", err
+	}
 	if err := n.voter.trouble(); err != nil {
 		return "", err
 	}
@@ -97,10 +103,10 @@ func (n *node) ingest(w http.ResponseWriter, r *http.Request, to address) (note 
 	defer readers.Put(u)
 	u.Reset(ingest.Request{
 		Host: ingestHost{n}, Channel: to.Channel, Index: to.track, Track: &intake.track, ProgressSource: to.progressSource,
-		From: senderOf(r), Passed: pki.Peer(r).Role == pki.Store,
+		From: senderOf(r), Run: run, Passed: passed, Flaws: flawsOf(r, passed),
 	})
 	defer u.Abort()
-	if err := readBody(u, u.buffer[:], http.NewResponseController(w), r); err != nil {
+	if err := read(u); err != nil {
 		return "", err
 	}
 	answer, ready := u.Answer()
@@ -113,6 +119,14 @@ func (n *node) ingest(w http.ResponseWriter, r *http.Request, to address) (note 
 		return answer.Note, answer.Err
 	}
 	return answer.Note, answer.Incarnation.(ingestIncarnation).awaitSync()
+}
+
+func runOf(r *http.Request) (string, error) {
+	names := r.Header.Values(wire.RunHeader)
+	if r.URL.RawQuery != "" {
+		names = slices.Concat(names, r.URL.Query()[wire.RunParameter])
+	}
+	return ingest.RunName(names...)
 }
 
 func senderOf(r *http.Request) ingest.Sender {

@@ -37,9 +37,10 @@ type channel struct {
 
 // intake is what the uploads to one track share.
 type intake struct {
-	uploads atomic.Int32
-	track   ingest.Track
-	drafts  drafts
+	uploads   atomic.Int32
+	handovers atomic.Int32 // on their way to another store
+	track     ingest.Track
+	drafts    drafts
 }
 
 // newLineup keeps the previous self if the store has left the cluster file.

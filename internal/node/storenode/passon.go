@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"lockstep/internal/ingest"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
@@ -36,7 +38,7 @@ func (h ingestHost) Kept(ref store.Ref, c ingest.Copy) {
 		copies := []found{{ref: ref, want: c.Value.Digest}}
 		p.segment = make([]byte, c.Value.Size)
 		if h.lookUp(copies) == nil && h.readCopies(ctx, p.segment, copies, wire.Live) == nil {
-			_ = p.deliver(ctx, c.Init)
+			_ = p.deliver(ctx, c)
 		}
 	}()
 }
@@ -68,7 +70,7 @@ func (p *passing) Close()               {}
 func (p *passing) Save(c ingest.Copy, done func(store.Location, error)) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.ref.Channel.Duration())
 	defer cancel()
-	err := p.deliver(ctx, c.Init)
+	err := p.deliver(ctx, c)
 	if all, key := &p.node.partialUploads, partialUploadKeyOf(p.ref); err == nil {
 		all.remove(key, all.numbers(key))
 	}
@@ -76,29 +78,53 @@ func (p *passing) Save(c ingest.Copy, done func(store.Location, error)) {
 }
 
 // deliver sends the copy until the other store takes it or refuses it for good, or ctx's deadline is near.
-func (p *passing) deliver(ctx context.Context, init []byte) error {
-	err := p.send(ctx, init)
-	for deadline, _ := ctx.Deadline(); err != nil && causeOf(err).Status >= http.StatusInternalServerError && time.Until(deadline) > 2*ingest.RecheckEvery; {
-		time.Sleep(ingest.RecheckEvery)
-		err = p.send(ctx, init)
+func (p *passing) deliver(ctx context.Context, c ingest.Copy) error {
+	url := "https://" + p.to.Address + ingestPrefix + p.ref.Channel.Name + "/" + p.ref.Channel.Tracks[p.ref.Track].Name
+	header := http.Header{wire.FlawsHeader: {strconv.Itoa(int(c.Flaws))}}
+	err := persist(ctx, ingest.RecheckEvery, func() error {
+		return p.node.put(ctx, p.to.Name, url, header, io.MultiReader(bytes.NewReader(c.Init), bytes.NewReader(p.segment)))
+	})
+	if err != nil {
+		return fmt.Errorf("passing slot %d on to %s: %w", p.ref.Slot, p.to.Name, err)
+	}
+	return nil
+}
+
+// flawsOf returns those of the copy in a request, if that is passed on.
+func flawsOf(r *http.Request, passed bool) outcome.Flaws {
+	if !passed {
+		return 0
+	}
+	flaws, _ := strconv.ParseUint(r.Header.Get(wire.FlawsHeader), 10, 8) // an older store sends none
+	return outcome.Flaws(flaws)
+}
+
+// persist calls try, with a pause between tries, until it succeeds or is refused for good, or ctx's deadline is near.
+func persist(ctx context.Context, pause time.Duration, try func() error) error {
+	err := try()
+	for deadline, _ := ctx.Deadline(); err != nil && causeOf(err).Status >= http.StatusInternalServerError && time.Until(deadline) > 2*pause; {
+		time.Sleep(pause)
+		err = try()
 	}
 	return err
 }
 
-func (p *passing) send(ctx context.Context, init []byte) error {
+// put sends a body to another store, and returns its refusal if there is one.
+func (n *node) put(ctx context.Context, store, url string, header http.Header, body io.Reader) error {
 	const maxAnswer = 1 << 10
-	url := "https://" + p.to.Address + ingestPrefix + p.ref.Channel.Name + "/" + p.ref.Channel.Tracks[p.ref.Track].Name
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, io.MultiReader(bytes.NewReader(init), bytes.NewReader(p.segment)))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, body)
 	if err != nil {
 		return err
 	}
-	response, err := p.node.creds.Client(p.to.Name).Do(request)
+	request.Header = header
+	response, err := n.creds.Client(store).Do(request)
 	if err != nil {
-		return fmt.Errorf("passing slot %d on to %s: %w", p.ref.Slot, p.to.Name, err)
+		return err
 	}
 	defer response.Body.Close()
-	if answer, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswer)); response.StatusCode != http.StatusOK {
-		return refuse(response.StatusCode, "%s refused slot %d, which was passed on to it: %s", p.to.Name, p.ref.Slot, bytes.TrimSpace(answer))
+	answer, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if response.StatusCode != http.StatusOK {
+		return refuse(response.StatusCode, "it was refused there: %s", bytes.TrimSpace(answer))
 	}
 	return nil
 }

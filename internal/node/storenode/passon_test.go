@@ -1,19 +1,21 @@
 package storenode
 
 import (
+	"bytes"
 	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 	"lockstep/test/sample"
 )
 
-// The old store hears from no other site, so for all it knows the move is late. If it is not, the new one speaks for the site.
-func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
+// startMove runs only the first site's two stores, and returns the slot from which the plan gives the second their channel.
+func startMove(t *testing.T) (*cluster, timeline.Slot) {
 	t.Parallel()
 	port, reservation, err := local.ReservePorts()
 	if err != nil {
@@ -40,6 +42,12 @@ func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
 		must(0, Format(s.Data))
 		c.sites[i].start(Options{})
 	}
+	return c, moved
+}
+
+// The old store hears from no other site, so for all it knows the move is late. If it is not, the new one speaks for the site.
+func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
+	c, moved := startMove(t)
 	old := c.sites[0]
 	old.expect(http.StatusOK, "", old.put(sample.Init(c.track())))
 	time.Sleep(time.Until(c.ch.Start(moved)))
@@ -52,4 +60,39 @@ func TestAStandInThatIsOutOfTouchGivesTheNewStoreItsCopy(t *testing.T) {
 		time.Sleep(c.ch.Duration())
 		return c.sites[1].get(old.copyPath(segment.Slot)) == kept
 	})
+}
+
+// The new store is never sent the run's init segment, and the old one never sees the slot's end.
+func TestARunTurnsToItsNewStoreWithinASlot(t *testing.T) {
+	c, moved := startMove(t)
+	old, heir := c.sites[0], c.sites[1]
+	byQuery := func(s *site, query string, body []byte) answer {
+		return s.send(s.encoder, http.MethodPut, s.ingestPath()+query, bytes.NewReader(body))
+	}
+	heir.encoder = &http.Client{Transport: namingRun{heir.encoder.Transport, "first run"}}
+	old.expect(http.StatusOK, "", byQuery(old, "?run=first+run", sample.Init(c.track())))
+	old.expect(http.StatusBadRequest, "printable ASCII", byQuery(old, "?run=%0A", sample.Init(c.track())))
+	heir.expect(http.StatusBadRequest, "expected one", byQuery(heir, "?run=another", sample.Init(c.track())))
+	time.Sleep(time.Until(c.ch.Start(moved)))
+	// Each try is a later slot, since a busy machine may miss one.
+	eventually(t, "the new store has a copy", func() bool {
+		segment := sample.Segment{Track: c.track(), Slot: max(moved, old.now()), Size: 100 << 10}
+		halves := segment.Chunks(2)
+		old.expect(http.StatusOK, "", byQuery(old, "?run=first+run", halves[0]))
+		eventually(t, "the new store takes the rest", func() bool { return heir.put(halves[1]).status == http.StatusOK })
+		time.Sleep(c.ch.Duration())
+		return heir.get(old.copyPath(segment.Slot)).status == http.StatusOK
+	})
+}
+
+// namingRun adds a run's name to each request.
+type namingRun struct {
+	http.RoundTripper
+	run string
+}
+
+func (n namingRun) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Lockstep-Run", n.run)
+	return n.RoundTripper.RoundTrip(r)
 }

@@ -3,6 +3,7 @@ package uploadernode
 
 import (
 	"context"
+	"crypto/rand"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ type Client struct {
 	lock  sync.Locker
 	live  *config.Live
 	creds *pki.Credentials
+	run   string // names this start of the encoder
 	// Answered is called with the lock held, once for each upload. Set it before the first Send.
 	Answered func(u *uploader.Upload, status int, message string)
 	// Replied is called with the lock held, for each answer to progress reports. It may be nil.
@@ -29,7 +31,7 @@ type Client struct {
 
 // NewClient returns a Client that works until ctx ends. lock is the one that guards the uploader.
 func NewClient(ctx context.Context, lock sync.Locker, live *config.Live, creds *pki.Credentials) *Client {
-	return &Client{ctx: ctx, lock: lock, live: live, creds: creds, streams: map[*uploader.Upload]chan uploader.Part{}, pools: map[string]*pool{}}
+	return &Client{ctx: ctx, lock: lock, live: live, creds: creds, run: rand.Text(), streams: map[*uploader.Upload]chan uploader.Part{}, pools: map[string]*pool{}}
 }
 
 func (c *Client) poolOf(store string) *pool {
@@ -58,7 +60,7 @@ func (c *Client) Send(p uploader.Part) {
 		replace(parts, p) // each part holds the whole body so far
 		return
 	}
-	r, pool := &request{part: p}, c.poolOf(p.Store)
+	r, pool := &request{part: p, run: c.run}, c.poolOf(p.Store)
 	if p.Last {
 		if pool.whole.add(r); pool.whole.senders < maxWhole {
 			pool.whole.senders++

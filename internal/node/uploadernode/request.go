@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/protocol/wire"
 )
 
 const (
@@ -25,6 +26,7 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 type request struct {
 	part uploader.Part // the newest
 	more chan uploader.Part
+	run  string
 }
 
 type answer struct {
@@ -73,6 +75,7 @@ func (r *request) write(c *conn) error {
 	if r.part.From == 0 {
 		b = r.part.AppendPath(append(b, "PUT "...))
 		b = append(append(b, " HTTP/1.1\r\nHost: "...), c.host...)
+		b = append(append(b, "\r\n"+wire.RunHeader+": "...), r.run...)
 		b = append(b, "\r\nTransfer-Encoding: chunked\r\n\r\n"...)
 	}
 	body, from := r.part.Body, r.part.From

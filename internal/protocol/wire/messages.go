@@ -50,6 +50,7 @@ var blanks = [...]func() Message{
 	40: func() Message { return new(Vouch) },
 	41: func() Message { return new(Subscribe) },
 	42: func() Message { return new(Waypoint) },
+	60: func() Message { return new(Flawed) },
 }
 
 func (k kind) blank() Message {

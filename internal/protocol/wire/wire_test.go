@@ -64,6 +64,7 @@ var samples = []Message{
 	&Incomplete{Track: 2, Slot: 7},
 	&Subtitled{Track: 2, Slot: 7},
 	&Input{Now: time.Hour, Differ: 6, SlowestInput: SlowestInput{Version: 3, Site: 4, From: 9}},
+	&Flawed{Track: 1, Slot: 7, Flaws: outcome.MissingStyp},
 	&Vouch{Boot: 3, Asked: 4, Edge: 7, End: 98, Lease: 5},
 	&Part{From: 7, To: 8, Lent: media, LendsOwn: true, Distrusts: true, Plan: Plan{Edition: 3, Marks: outcome.SlateTurned}},
 	&Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5, Lasts: 6}}},

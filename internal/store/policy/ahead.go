@@ -4,7 +4,7 @@ package policy
 // needs no binding, so that the slot can be decided as soon as it may. It says whether it has no copy,
 // and it asks for the copy of an ended slot that a lone peer has offered.
 func (c *Contest) StepAhead(sc *Scene) (Fetch, bool) {
-	c.notePremature(sc)
+	c.rank(sc)
 	c.watch(sc)
 	c.advanceStage(sc)
 	if matchExpected := sc.Own == Arriving; !sc.over(sc.Late, 0) || matchExpected {
@@ -12,7 +12,7 @@ func (c *Contest) StepAhead(sc *Scene) (Fetch, bool) {
 	}
 	for _, peer := range c.Others() {
 		v, lone := c.Records[peer].Offer.Value, sc.Peers[peer].Live && !sc.Peers[c.Third(peer)].Live
-		if lone && !v.IsGap() && !sc.holds(v) && !c.awaitsTimelyCopy(sc, v) && c.deliveries[peer].idle(sc) {
+		if lone && !v.IsGap() && !sc.holds(v) && !c.awaitsBetterCopy(sc, v) && c.deliveries[peer].idle(sc) {
 			return Fetch{v, peer}, true
 		}
 	}

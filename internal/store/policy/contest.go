@@ -16,6 +16,7 @@ type Contest struct {
 	paxos.Slot
 	Lent  [outcome.Sites]outcome.Value // copies at sites that cannot offer them: they are starting, or abstain
 	Lost  [outcome.Sites]bool          // sites that have said that the bytes which they offered are gone; an offer cannot be taken back
+	Flaws [outcome.Sites]outcome.Flaws // of this site's own copy, and of each peer's that it has offered
 	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be ejected
 
 	Expecting outcome.SiteSet // sites that have asked about the slot, with neither a copy nor a "no copy" of their own
@@ -66,7 +67,7 @@ func (c *Contest) quiet(sc *Scene, d time.Duration) bool { return sc.over(sc.Now
 // returns them; the caller reports its attempt with FetchBegan and FetchEnded.
 func (c *Contest) Step(sc *Scene) (Fetch, bool) {
 	c.Tardy = 0
-	c.notePremature(sc)
+	c.rank(sc)
 	c.watch(sc)
 	c.forgive(sc)
 	c.advanceStage(sc)
@@ -105,10 +106,10 @@ func (c *Contest) watch(sc *Scene) {
 	if c.seen != c.Records {
 		c.seen, c.changedAt = c.Records, sc.Now
 	}
-	anyCopy, inLine := sc.hasCopy() && !sc.Peers[c.Me].Premature, false
+	anyCopy, inLine := sc.hasCopy() && !sc.Peers[c.Me].RanksLast, false
 	for site := range c.Records {
 		c.offered[site].note(c.Records[site].Offered(), sc.Now)
-		anyCopy = anyCopy || c.offered[site].set && !sc.Peers[site].Premature
+		anyCopy = anyCopy || c.offered[site].set && !sc.Peers[site].RanksLast
 		inLine = inLine || sc.inFetchFailingLine(outcome.Site(site))
 	}
 	c.inLine.note(inLine, sc.Now)
@@ -262,7 +263,7 @@ func (c *Contest) inTouch(sc *Scene, site outcome.Site) bool {
 		return true
 	}
 	// With no third site to vote, two that could not fetch from each other would each refuse the other's ballot.
-	passedOver := (sc.Peers[site].FetchFailing || sc.Peers[site].Premature) && c.mayVote(sc, c.Third(site))
+	passedOver := (sc.Peers[site].FetchFailing || sc.Peers[site].RanksLast) && c.mayVote(sc, c.Third(site))
 	return sc.Peers[site].Live && !passedOver && !c.failing(sc, site)
 }
 

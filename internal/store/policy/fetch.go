@@ -143,7 +143,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 	if site, ok := c.lender(sc); ok && v.IsGap() && !sc.hasCopy() && c.needsLoan(sc) {
 		return Fetch{c.Lent[site], site}, c.deliveries[site].idle(sc)
 	}
-	if v.IsGap() || sc.holds(v) || c.ownCopyDue(sc) || c.awaitsTimelyCopy(sc, v) {
+	if v.IsGap() || sc.holds(v) || c.ownCopyDue(sc) || c.awaitsBetterCopy(sc, v) {
 		return Fetch{}, false
 	}
 	// A leader cannot leave it to the best placed site, and nor can any once there is no time to lose.

@@ -63,7 +63,7 @@ func (c *Contest) Empty() (empty outcome.SiteSet) {
 	return empty
 }
 
-func (p *Peer) ready() bool { return p.Prompt && !p.Starting && !p.FetchFailing && !p.Premature }
+func (p *Peer) ready() bool { return p.Prompt && !p.Starting && !p.FetchFailing && !p.RanksLast }
 
 // Rank puts the route's ends first in the order, so that a ballot too passes over a site that is ejected.
 func (s *Sites) Rank() {

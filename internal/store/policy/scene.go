@@ -76,7 +76,7 @@ type Peer struct {
 	Starting     bool            // it is live, but may not vote yet
 	Full         bool            // by its last word, its disk takes no upload
 	FetchFailing bool            // its bytes for other slots have not come, so it is passed over if another will do
-	Premature    bool            // its copy was complete before the slot had happened, so it comes last
+	RanksLast    bool            // its copy is worse than another site's is, or is expected to be; see rank.go
 	Lends        bool            // the store that lends the site's copy is live; it may be another than the voter
 	Ejects       outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
 	Silent       time.Duration   // how long it has been starting or not live, while this site had the other peer
