@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/operator/apply"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 type applyCmd struct {
@@ -33,12 +34,9 @@ func (c *applyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	c.findCluster()
-	known, creds, err := c.offline()
+	known, creds, err := c.ownCluster()
 	if err != nil {
 		return err
-	}
-	if _, its, err := (&clusterFlags{Config: c.File, User: c.User}).offline(); err == nil && its.ClusterID() != creds.ClusterID() {
-		return fmt.Errorf("%s has the credentials of another cluster than %s; say which with --config", c.File, c.path())
 	}
 	change, err := apply.Prepare(ctx, known, creds, content, filepath.Dir(c.path()))
 	if err != nil {
@@ -71,6 +69,18 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	}
 	fmt.Println()
 	return c.replaceOwnFile(content)
+}
+
+// ownCluster is offline, but refuses a new file that is another cluster's.
+func (c *applyCmd) ownCluster() (*config.Cluster, *pki.Credentials, error) {
+	known, creds, err := c.offline()
+	if err != nil {
+		return nil, nil, err
+	}
+	if _, its, err := (&clusterFlags{Config: c.File, User: c.User}).offline(); err == nil && its.ClusterID() != creds.ClusterID() {
+		return nil, nil, fmt.Errorf("%s has the credentials of another cluster than %s; say which with --config", c.File, c.path())
+	}
+	return known, creds, nil
 }
 
 // checkCopy holds the change against the operator's copy, from which it was made.

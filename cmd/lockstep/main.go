@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"lockstep/internal/control/client"
 )
 
 // commands has one line for each subcommand. A subcommand's Run method may ask for a
@@ -42,6 +45,12 @@ type commands struct {
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
 	Targets targetsCmd `cmd:"" group:"Operate" help:"Print the stores and packagers as Prometheus targets."`
 	Recover recoverCmd `cmd:"" group:"Operate" help:"Let stores that lost their disks vote without the word of both other sites."`
+
+	// These call the control API, which nodes do not serve yet.
+	Channel channelCmd `cmd:"" hidden:"" group:"Operate" help:"List, create, change, end and delete channels."`
+	History historyCmd `cmd:"" hidden:"" group:"Operate" help:"Show who changed the plan, and when."`
+	Export  exportCmd  `cmd:"" hidden:"" group:"Operate" help:"Print the plan as a cluster file."`
+	Control controlCmd `cmd:"" hidden:""`
 
 	Check checkCmd `cmd:"" group:"Test" help:"Watch a running cluster as viewers would, and judge the five promises."`
 	Drill drillCmd `cmd:"" group:"Test" help:"Run a cluster under a scenario of load and faults, and judge every promise."`
@@ -77,6 +86,9 @@ func main() {
 	if err := parsed.Run(log); err != nil {
 		parsed.Errorf("%s", err)
 		flush()
+		if refusal, ok := errors.AsType[*client.Error](err); ok {
+			os.Exit(refusal.ExitCode())
+		}
 		os.Exit(1)
 	}
 }

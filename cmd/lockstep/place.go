@@ -14,8 +14,12 @@ import (
 
 type placeCmd struct {
 	clusterFlags
+	placeFlags
 
-	File   string    `arg:"" type:"path" help:"Where to write the cluster file with the moves."`
+	File string `arg:"" type:"path" help:"Where to write the cluster file with the moves."`
+}
+
+type placeFlags struct {
 	From   time.Time `placeholder:"TIME" help:"When the moves begin, in RFC 3339 (default: in five minutes)."`
 	Vacate []string  `placeholder:"GROUP" help:"Groups to move every channel out of."`
 }
@@ -30,14 +34,27 @@ func (c *placeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	cluster, err := config.Parse(text, filepath.Dir(c.path()))
+	proposal, text, err := c.propose(text, filepath.Dir(c.path()))
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.path(), err)
+	}
+	if err := disk.WriteFile(c.File, text, 0o644); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s. ", c.File)
+	return printProposal(proposal)
+}
+
+// propose returns the moves for a cluster file, and the file with them.
+func (c *placeFlags) propose(text []byte, dir string) (*balance.Proposal, []byte, error) {
+	cluster, err := config.Parse(text, dir)
+	if err != nil {
+		return nil, nil, err
 	}
 	cluster.Place()
 	for i, label := range c.Vacate {
 		if c.Vacate[i] = config.GroupNamed(label); len(cluster.Group(c.Vacate[i]).Packagers) == 0 {
-			return fmt.Errorf("the cluster file has no group %q", label)
+			return nil, nil, fmt.Errorf("the cluster file has no group %q", label)
 		}
 	}
 	if c.From.IsZero() {
@@ -45,23 +62,24 @@ func (c *placeCmd) Run() error {
 	}
 	proposal, err := balance.Propose(cluster, c.From, c.Vacate)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if text, err = proposal.Write(cluster, text, time.Now()); err != nil {
-		return err
+		return nil, nil, err
 	}
-	next, err := config.Parse(text, filepath.Dir(c.path()))
+	next, err := config.Parse(text, dir)
 	if err == nil {
 		err = config.CheckChange(cluster, next, time.Now())
 	}
 	if err != nil {
-		return fmt.Errorf("the moves would be refused, so give another --from: %w", err)
+		return nil, nil, fmt.Errorf("the moves would be refused, so give another --from: %w", err)
 	}
-	if err := disk.WriteFile(c.File, text, 0o644); err != nil {
-		return err
-	}
-	fmt.Printf("Wrote %s. It moves %d channels, from %s to %s, and leaves:\n", c.File, len(proposal.To),
-		c.From.UTC().Format(time.RFC3339), c.From.Add(config.MoveTakes).UTC().Format(time.RFC3339))
+	return proposal, text, nil
+}
+
+func printProposal(proposal *balance.Proposal) error {
+	fmt.Printf("It moves %d channels, from %s to %s, and leaves:\n", len(proposal.To),
+		proposal.From.UTC().Format(time.RFC3339), proposal.From.Add(config.MoveTakes).UTC().Format(time.RFC3339))
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "GROUP\tCHANNELS\tMBIT/S")
 	for _, l := range proposal.Loads {

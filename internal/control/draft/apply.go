@@ -8,22 +8,33 @@ import (
 	"lockstep/internal/plan/document"
 )
 
+// Application asks for a cluster file to be applied.
+type Application struct {
+	File *document.File `json:"file"`
+	// Base, which may be nil, is the file from which the operator made this one. With it, two operators who start from one file
+	// conflict only if they change the same key.
+	Base *document.File `json:"base,omitempty"`
+	// BaseIsExport says that Base is an export, unedited. A base that is neither that nor was ever applied may itself have edits
+	// that the operator means to make, so it cannot show what to leave alone.
+	BaseIsExport bool `json:"base_is_export,omitempty"`
+	// Force has the file win every conflict.
+	Force bool `json:"force,omitempty"`
+}
+
 // Apply changes what differs between a cluster file and the one that was last applied, key by key. All else stays as it is, so a
 // file leaves alone what the API has made.
-//
-// base, which may be nil, is the file from which the operator made this one. With it, two operators who start from one file
-// conflict only if they change the same key. force has the file win every conflict.
-func (d *Draft) Apply(file, base *document.File, force bool) error {
+func (d *Draft) Apply(a Application) error {
+	file, base := a.File, a.Base
 	_, err := d.nodes()
 	if err != nil {
 		return err
 	}
 	applied := d.state.Applied()
 	d.read(state.AppliedKey, applied.Revision)
-	m := merger{force: force}
+	m := merger{force: a.Force}
 	wanted, based := partsOfFile(file), map[string]document.Document{}
 	if base != nil {
-		m.hasBase, m.baseWasApplied = true, slices.Contains(applied.Digests, Digest(document.Of(base)))
+		m.hasBase, m.baseIsKnown = true, a.BaseIsExport || slices.Contains(applied.Digests, Digest(document.Of(base)))
 		based = partsOfFile(base)
 	}
 	topology, recorded := partsByKey(d.topology.Document), map[string]document.Document{}
@@ -118,7 +129,7 @@ type versions struct {
 }
 
 type merger struct {
-	hasBase, baseWasApplied, force bool
+	hasBase, baseIsKnown, force bool
 }
 
 // merge returns what a thing is to be, and what is to count as last applied.
@@ -138,14 +149,18 @@ func (m merger) merge(key string, v versions) (value, last document.Document, er
 		}
 		values[field], lasts[field] = value.Value(), last.Value()
 	}
-	return document.Of(document.WithoutNulls(values)), document.Of(document.WithoutNulls(lasts)), nil
+	value, last = document.Of(document.WithoutNulls(values)), document.Of(document.WithoutNulls(lasts))
+	if len(lasts) == 0 {
+		last = "" // no file has said anything of it
+	}
+	return value, last, nil
 }
 
 // pick merges one value. Taking a whole thing out of the file is meant whatever the API has done to it since.
 func (m merger) pick(subject string, v versions, removes bool) (value, last document.Document, err error) {
 	edited := m.hasBase && v.wanted != v.base
 	switch {
-	case m.hasBase && !edited && m.baseWasApplied:
+	case m.hasBase && !edited && m.baseIsKnown:
 		return v.current, v.last, nil // the operator has not touched it, though another file may have since
 	case v.wanted == v.current, edited && v.base == v.current:
 		return v.wanted, v.wanted, nil

@@ -132,7 +132,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 			return mistake("", err)
 		}
 	}
-	return nil
+	return d.checkPorts(edits, old, next)
 }
 
 func appendSome(channels []*config.Channel, ch *config.Channel) []*config.Channel {
@@ -198,6 +198,9 @@ func tagsOf(r *state.Channel, ch *config.Channel, nodes *config.Topology) []stri
 	}
 	for _, ladder := range document.LaddersOf(r.Keys.Keys()) {
 		tags = append(tags, state.LadderTag(ladder))
+	}
+	for _, port := range nodes.Nodes().FeedPorts(ch) {
+		tags = append(tags, portTag(port))
 	}
 	slices.Sort(tags)
 	return slices.Compact(tags)

@@ -103,20 +103,25 @@ func (d *Draft) RemoveHolds(name string, from time.Time) error {
 	return d.SetChannel(name, keys)
 }
 
+// Revoked returns the users that were revoked before the draft.
+func (d *Draft) Revoked() []string {
+	revoked := d.state.Revoked()
+	d.read(state.RevokedKey, revoked.Revision)
+	return revoked.Value
+}
+
 // Revoke shuts a user's credentials out for good.
 func (d *Draft) Revoke(name string) error {
 	err := config.CheckName(name)
 	if err != nil {
 		return mistake("user", err)
 	}
-	revoked := d.state.Revoked()
-	d.read(state.RevokedKey, revoked.Revision)
-	switch {
-	case slices.Contains(revoked.Value, name) || slices.Contains(d.change.Revoked, name):
+	switch revoked := d.Revoked(); {
+	case slices.Contains(revoked, name) || slices.Contains(d.change.Revoked, name):
 		return nil
 	case name == d.change.Who:
 		return refuse(Mistake, "user %s cannot revoke itself, since that could leave no admin; use another admin's credential", name)
-	case len(revoked.Value)+len(d.change.Revoked) >= config.MaxRevoked:
+	case len(revoked)+len(d.change.Revoked) >= config.MaxRevoked:
 		return refuse(Mistake, "a cluster can revoke at most %d users", config.MaxRevoked)
 	}
 	d.needAdmin("revoke a user")

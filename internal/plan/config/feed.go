@@ -22,6 +22,8 @@ type Feed struct {
 	Relay   string
 	Offsets []FeedOffset // in order; the first holds from the start
 	Program uint16       // the number of the programme to take, or 0 for a feed that has only one
+	// FindOffset says that the plan gives no first offset, and leaves it to the sites. Only the control log's plan may.
+	FindOffset bool
 }
 
 // FeedOffset is what is added to a feed's timestamps, from a slot on, to give time since the epoch.
@@ -52,7 +54,10 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 		return
 	}
 	field := v.fields("input", "offset", "new_offsets", "relay", "program")
-	f := &Feed{Offsets: []FeedOffset{{Ticks: field("offset").ticks()}}}
+	f := &Feed{Offsets: []FeedOffset{{}}, FindOffset: !field("offset").present() && !v.r.needsOffsets}
+	if !f.FindOffset {
+		f.Offsets[0].Ticks = field("offset").ticks()
+	}
 	f.Program = uint16(field("program").integer(0, 1, math.MaxUint16))
 	ch.Feed, ch.External = f, true
 	input := field("input").required()
@@ -128,8 +133,11 @@ func marshalFeed(c *Cluster, ch *Channel) mapping {
 	for _, o := range f.Offsets[1:] {
 		later = append(later, line().set("from", ch.Start(o.From)).set("offset", strconv.FormatInt(int64(o.Ticks), 10)))
 	}
-	return line().set("input", inputs).set("relay", f.Relay).set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10)).set("new_offsets", later).
-		set("program", f.Program)
+	m := line().set("input", inputs).set("relay", f.Relay)
+	if !f.FindOffset {
+		m.set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10))
+	}
+	return m.set("new_offsets", later).set("program", f.Program)
 }
 
 // renumbered returns a copy for slots of another length. A nil Feed stays nil.

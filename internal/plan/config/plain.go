@@ -9,6 +9,20 @@ import (
 
 var jsonNumber = regexp.MustCompile(`^-?(0|[1-9][0-9]*)(\.[0-9]+)?$`)
 
+// PlainFile is Plain for a cluster file that is meant for the control log, which it checks. Relative paths start from dir.
+func PlainFile(text []byte, dir string) (any, error) {
+	root, err := onlyDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	r := newReader(dir)
+	readCluster(r.value("cluster", root))
+	if r.failed() {
+		return nil, r.err()
+	}
+	return plainTree(root)
+}
+
 // Plain returns YAML or JSON as the maps, lists and scalars of encoding/json, with anchors and merge keys resolved as
 // Parse resolves them. Every scalar keeps its text, which is all that Parse reads of it. Keys with no value are kept, as nil.
 func Plain(text []byte) (any, error) {
@@ -16,6 +30,10 @@ func Plain(text []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	return plainTree(root)
+}
+
+func plainTree(root *yaml.Node) (any, error) {
 	r := newReader("")
 	// An anchor may refer to itself, or to others that multiply.
 	budget := MaxFileBytes / 2
@@ -23,7 +41,7 @@ func Plain(text []byte) (any, error) {
 	return plain, r.err()
 }
 
-const maxPlainDepth = 12
+const maxPlainDepth = 16
 
 func (v value) plain(depth int, budget *int) any {
 	*budget--

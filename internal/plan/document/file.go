@@ -34,11 +34,7 @@ func SplitKey(key string) (Kind, string) {
 
 // Split checks a cluster file, and takes it apart. Relative paths start from dir.
 func Split(text []byte, dir string) (*File, Host, error) {
-	_, err := config.Parse(text, dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	plain, err := config.Plain(text)
+	plain, err := config.PlainFile(text, dir)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,0 +1,210 @@
+// Package api is the control API: JSON over mutual TLS, at each member of the control log. openapi.yaml describes its calls.
+//
+// An answer is one of three. 2xx is done. 4xx is refused, and nothing has changed. 503 is unknown: the change may yet be made, and
+// is safe to repeat with the same Idempotency-Key. Every answer but 503 is as if the calls of all clients, at all members, had
+// run one at a time.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+	"lockstep/internal/transport/pki"
+)
+
+// Path is where a member serves the API.
+const Path = "/v1/"
+
+// Server answers the API at one member.
+type Server struct {
+	state  *state.State
+	log    raftlog.Log
+	now    func() time.Time
+	limits *limits
+	mux    *http.ServeMux
+}
+
+// New returns the API of a member whose log feeds s. Changes are judged at the time that now gives.
+func New(s *state.State, log raftlog.Log, now func() time.Time) *Server {
+	server := &Server{state: s, log: log, now: now, limits: newLimits(), mux: http.NewServeMux()}
+	allowed := map[string][]string{}
+	for _, r := range routes {
+		server.mux.Handle(r.method+" "+r.path, server.handler(r))
+		allowed[r.path] = append(allowed[r.path], r.method)
+	}
+	for path, methods := range allowed {
+		server.mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header()["Allow"] = methods
+			fail(w, failure{http.StatusMethodNotAllowed, fmt.Sprint("this path takes only ", methods)})
+		})
+	}
+	server.mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		fail(w, failure{http.StatusNotFound, "there is no such call; GET /v1/openapi.json lists them"})
+	})
+	return server
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+// call is one request.
+type call struct {
+	*Server
+	ctx     context.Context
+	request *http.Request
+	route   route
+	user    pki.Identity
+	body    []byte
+	// deadline is when the call gives up waiting for the log. Time spent on validation puts it off.
+	deadline time.Time
+}
+
+// reply is an answer that is no error.
+type reply struct {
+	status   int // 0 for 200
+	body     any
+	etag     string
+	stage    state.Stage
+	revision uint64 // of the change that the call made
+	// tagWithRevision says that the ETag is the revision at which the change commits.
+	tagWithRevision bool
+}
+
+// Headers of answers.
+const (
+	RevisionHeader = "Lockstep-Revision"
+	StageHeader    = "Lockstep-Stage"
+)
+
+func (s *Server) handler(r route) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		c := &call{Server: s, ctx: request.Context(), request: request, route: r, user: pki.Peer(request)}
+		err := c.authorize(r.role)
+		if err == nil {
+			err = c.checkQuery(r)
+		}
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		leave, err := c.admit(w, r)
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		defer leave()
+		c.deadline = time.Now().Add(AnswerWithin)
+		answer, err := r.serve(c)
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		answer.write(w, c.user.Role == pki.Reader)
+	}
+}
+
+func (c *call) authorize(least pki.Role) error {
+	err := c.user.Needs(least)
+	if err != nil {
+		return failure{http.StatusForbidden, err.Error()}
+	}
+	return c.checkNotAmong(c.state.Revoked().Value)
+}
+
+// checkNotAmong refuses a revoked user. A member may be behind, so it is asked again with each reading and change.
+func (c *call) checkNotAmong(revoked []string) error {
+	_, found := slices.BinarySearch(revoked, c.user.Name)
+	if found {
+		return failure{http.StatusForbidden, fmt.Sprintf("user %s has been revoked", c.user.Name)}
+	}
+	return nil
+}
+
+// checkQuery refuses a parameter that the call would ignore. A misspelt dry_run must not make a change.
+func (c *call) checkQuery(r route) error {
+	known := r.parameters()
+	for name := range c.request.URL.Query() {
+		if !slices.Contains(known, name) {
+			return malformed("unknown parameter %.80q; this call takes %v", name, known)
+		}
+	}
+	return nil
+}
+
+func (r reply) write(w http.ResponseWriter, hideSecrets bool) {
+	value := document.Of(r.body).Value()
+	if hideSecrets {
+		value = document.WithText(value, config.WithoutSecrets)
+	}
+	if r.etag != "" {
+		w.Header().Set("ETag", `"`+r.etag+`"`)
+	}
+	if r.stage != "" {
+		w.Header().Set(StageHeader, string(r.stage))
+	}
+	if r.revision != 0 {
+		w.Header().Set(RevisionHeader, strconv.FormatUint(r.revision, 10))
+	}
+	writeJSON(w, max(r.status, http.StatusOK), value)
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferWithin))
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false) // feeds' addresses have ampersands
+	_ = encoder.Encode(value)    // a client that has left needs no answer
+}
+
+// Failure is the body of every answer that is not 2xx.
+type Failure struct {
+	Error string `json:"error"`
+}
+
+// failure is an error with its status.
+type failure struct {
+	status int
+	cause  string
+}
+
+func (f failure) Error() string { return f.cause }
+
+func malformed(format string, args ...any) error {
+	return failure{http.StatusBadRequest, fmt.Sprintf(format, args...)}
+}
+
+func notFound(kind document.Kind, name string) error {
+	return failure{http.StatusNotFound, fmt.Sprintf("there is no %s named %.80q", kind, name)}
+}
+
+var refusalStatus = map[draft.Reason]int{
+	draft.Mistake: http.StatusUnprocessableEntity, draft.Conflict: http.StatusConflict, draft.NotFound: http.StatusNotFound,
+}
+
+func fail(w http.ResponseWriter, err error) {
+	status := http.StatusInternalServerError
+	if f, ok := errors.AsType[failure](err); ok {
+		status = f.status
+	} else if refusal, ok := errors.AsType[*draft.Refusal](err); ok {
+		status = refusalStatus[refusal.Reason]
+	} else if errors.Is(err, draft.ErrNotSeeded) {
+		status = http.StatusServiceUnavailable
+	}
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", "1")
+	}
+	writeJSON(w, status, Failure{err.Error()})
+}

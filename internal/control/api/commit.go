@@ -1,0 +1,222 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/document"
+	"lockstep/internal/transport/pki"
+)
+
+const (
+	// maxPause bounds how long a change of many channels holds back the others; see state.Change.Pause.
+	maxPause = 3 * time.Second
+	// pauseMargin is what such a change asks for beyond the time of its validation: enough for two commits.
+	pauseMargin = 500 * time.Millisecond
+	// lookEvery is how often a change that is held back looks whether it still is. It also spreads retries.
+	lookEvery = 10 * time.Millisecond
+)
+
+// read answers from the state, once that has every change that was confirmed before the call.
+func (c *call) read(answer func() (reply, error)) (reply, error) {
+	err := c.barrier()
+	if err == nil {
+		err = c.checkNotAmong(c.state.Revoked().Value)
+	}
+	if err != nil {
+		return reply{}, err
+	}
+	if c.state.Topology() == nil {
+		return reply{}, draft.ErrNotSeeded
+	}
+	return answer()
+}
+
+func (c *call) barrier() error {
+	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+	defer cancel()
+	err := c.log.Barrier(ctx)
+	if err != nil {
+		return failure{http.StatusServiceUnavailable, fmt.Sprintf("%v; nothing was changed", err)}
+	}
+	return nil
+}
+
+func (c *call) propose(change *state.Change) (raftlog.Result, error) {
+	entry := change.Encode()
+	if len(entry) > raftlog.MaxProposal {
+		return raftlog.Result{}, failure{http.StatusRequestEntityTooLarge, fmt.Sprintf("the change is over the limit of %d MiB; make it in parts", raftlog.MaxProposal>>20)}
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+	defer cancel()
+	result, err := c.log.Propose(ctx, raftlog.Proposal{Data: entry})
+	if err != nil {
+		return result, failure{http.StatusServiceUnavailable, fmt.Sprintf("%v; the change may or may not be made, and is safe to repeat", err)}
+	}
+	return result, nil
+}
+
+// step is what a call does to a draft. answer is called once that is finished and valid. Both may be called many times.
+type step struct {
+	edit   func(*draft.Draft) error
+	answer func(*draft.Draft, *state.Change) reply // the change is nil if there is none
+}
+
+// attempt is one validation of a step.
+type attempt struct {
+	draft  *draft.Draft
+	change *state.Change // nil if there is nothing to commit
+	reply  reply
+	err    error
+	took   time.Duration
+}
+
+// commit validates a step against this member's state, and proposes it. That state may be behind, but then the change is stale,
+// and is validated again. So a change takes one commit and no other round trip. An answer that commits nothing needs a barrier.
+func (c *call) commit(s step) (reply, error) {
+	dryRun, err := c.flag("dry_run")
+	if err != nil {
+		return reply{}, err
+	}
+	fresh, pausing := c.route.carriesPlan(), false // too costly to validate twice
+	if fresh {
+		err = c.barrier()
+	}
+	for err == nil {
+		if !pausing {
+			c.awaitPause()
+		}
+		a := c.validate(s)
+		c.deadline = c.deadline.Add(a.took)
+		switch {
+		case a.change != nil && !dryRun:
+			if pausing {
+				a.change.Pause = new(time.Duration(0))
+			}
+			done, err := c.proposeAttempt(&a)
+			if done || err != nil {
+				return a.reply, err
+			}
+		case !fresh:
+			fresh, err = true, c.barrier()
+			continue
+		case a.draft.Current():
+			return a.reply, a.err // any pause runs out by itself
+		}
+		fresh = true
+		switch {
+		case time.Now().After(c.deadline):
+			err = failure{http.StatusServiceUnavailable, "other changes to the same thing kept coming first; nothing was changed"}
+		case a.draft.Wide():
+			pausing = true
+			_, err = c.propose(&state.Change{Who: c.user.Name, Pause: new(min(2*a.took+pauseMargin, maxPause))})
+			if err == nil {
+				err = c.barrier() // those that were under way come first
+			}
+		default:
+			time.Sleep(rand.N(lookEvery))
+		}
+	}
+	return reply{}, err
+}
+
+// proposeAttempt reports whether the change was made. If not, and with no error, it was stale.
+func (c *call) proposeAttempt(a *attempt) (done bool, err error) {
+	result, err := c.propose(a.change)
+	switch outcome := state.Outcome(result.Data); {
+	case err != nil, outcome == state.Stale:
+		return false, err
+	case strings.HasPrefix(string(outcome), string(state.Refused)):
+		return false, failure{http.StatusUnprocessableEntity, strings.TrimPrefix(string(outcome), string(state.Refused))}
+	case outcome != state.Done:
+		return false, fmt.Errorf("the log could not apply the change: %s", outcome)
+	}
+	a.reply.revision = result.Revision
+	if a.reply.tagWithRevision {
+		a.reply.etag = tagOf(result.Revision)
+	}
+	return true, nil
+}
+
+// awaitPause goes by this member's clock, which may differ from the leader's. So it never waits longer than a pause can be.
+func (c *call) awaitPause() {
+	giveUp := time.Now().Add(maxPause)
+	for c.state.PausedUntil().After(c.now()) && time.Now().Before(giveUp) && time.Until(c.deadline) > pauseMargin && c.ctx.Err() == nil {
+		time.Sleep(lookEvery)
+	}
+}
+
+func (c *call) validate(s step) (a attempt) {
+	started := time.Now()
+	defer func() { a.took = time.Since(started) }()
+	a.draft = draft.New(c.state, c.user.Name, c.now())
+	receipt, err := c.receipt()
+	if err == nil {
+		err = c.checkNotAmong(a.draft.Revoked())
+	}
+	if err != nil {
+		return attempt{draft: a.draft, err: err}
+	}
+	if receipt != nil {
+		if earlier := a.draft.Receipt(receipt.Key); earlier != nil {
+			a.reply, a.err = repeat(earlier, receipt)
+			return a
+		}
+	}
+	err = s.edit(a.draft)
+	if err == nil {
+		a.change, err = a.draft.Finish()
+	}
+	if step := a.draft.AdminOnly(); step != "" && !c.user.Role.Includes(pki.Admin) {
+		err = failure{http.StatusForbidden, fmt.Sprintf("only an admin may %s, and %s has the role %s", step, c.user.Name, c.user.Role)}
+	}
+	if err != nil {
+		return attempt{draft: a.draft, err: err}
+	}
+	a.reply = s.answer(a.draft, a.change)
+	if a.change != nil && receipt != nil {
+		receipt.Answer = document.Of(keptReply{document.Of(a.reply.body), a.reply.etag, a.reply.tagWithRevision})
+		a.change.Receipt = receipt
+	}
+	return a
+}
+
+// receipt returns what identifies the request, or nil if it has no Idempotency-Key.
+func (c *call) receipt() (*state.Receipt, error) {
+	key := c.request.Header.Get("Idempotency-Key")
+	switch {
+	case key == "":
+		return nil, nil
+	case len(key) > MaxKey || strings.ContainsFunc(key, func(r rune) bool { return r < ' ' || r > '~' }):
+		return nil, malformed("an Idempotency-Key has at most %d characters, of printable ASCII", MaxKey)
+	}
+	request := fmt.Sprintln(c.request.Method, c.request.URL.RequestURI(), c.request.Header.Values("If-Match")) + string(c.body)
+	return &state.Receipt{Key: c.user.Name + " " + key, Request: draft.Digest(document.Document(request))}, nil
+}
+
+// keptReply is a reply as a receipt has it.
+type keptReply struct {
+	Body            document.Document `json:"body"`
+	ETag            string            `json:"etag,omitempty"`
+	TagWithRevision bool              `json:"tag_with_revision,omitempty"`
+}
+
+func repeat(earlier, receipt *state.Receipt) (reply, error) {
+	if earlier.Request != receipt.Request {
+		return reply{}, failure{http.StatusUnprocessableEntity, "this Idempotency-Key was used for another request"}
+	}
+	var kept keptReply
+	err := json.Unmarshal([]byte(earlier.Answer), &kept)
+	if kept.TagWithRevision {
+		kept.ETag = tagOf(earlier.Revision)
+	}
+	return reply{body: kept.Body, etag: kept.ETag, revision: earlier.Revision}, err
+}

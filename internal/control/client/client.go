@@ -1,0 +1,204 @@
+// Package client calls the control API. It goes on to the next member when one does not answer, and repeats a change under one
+// idempotency key, so that the change is made once at most.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"lockstep/internal/control/api"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// answerWithin is how long one member gets. It says by itself sooner that it has no quorum.
+	answerWithin = api.AnswerWithin + 1500*time.Millisecond
+	// wholeWithin is that for a call that carries or checks the whole plan.
+	wholeWithin = 2 * time.Minute
+	maxAnswer   = 1 << 30
+)
+
+// Member is one place where the API may be.
+type Member struct {
+	Name string
+	URL  string // with no path
+	HTTP *http.Client
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	members []Member
+	first   atomic.Int64 // the one that last answered
+}
+
+// New returns a client that tries the members in order.
+func New(members ...Member) *Client { return &Client{members: members} }
+
+// Credentials is how a user proves who it is.
+type Credentials interface {
+	Client(peer string) *http.Client
+}
+
+// Of returns a client for the cluster of a file. It tries each site's first store, and then each site's second, since the members
+// may have changed since the file was written.
+func Of(cluster *config.Cluster, creds Credentials) *Client {
+	var members []Member
+	for rank := range 2 {
+		for _, site := range cluster.Sites {
+			if rank < len(site.Stores) {
+				s := site.Stores[rank]
+				members = append(members, Member{s.Name, "https://" + s.Address, creds.Client(s.Name)})
+			}
+		}
+	}
+	return New(members...)
+}
+
+// Error is an answer that is not 2xx. With no member in reach its status is 503.
+type Error struct {
+	Status int
+	Cause  string
+}
+
+func (e *Error) Error() string { return e.Cause }
+
+// Exit codes of the commands that call the API. Any other failure is 1.
+const (
+	ExitMistake   = 2
+	ExitConflict  = 3
+	ExitNotFound  = 4
+	ExitForbidden = 5
+	ExitUnknown   = 6 // the change may or may not have been made
+)
+
+// ExitCode says to a script what kind of error this is.
+func (e *Error) ExitCode() int {
+	switch e.Status {
+	case http.StatusBadRequest, http.StatusUnprocessableEntity, http.StatusRequestEntityTooLarge:
+		return ExitMistake
+	case http.StatusConflict, http.StatusPreconditionFailed:
+		return ExitConflict
+	case http.StatusNotFound:
+		return ExitNotFound
+	case http.StatusForbidden:
+		return ExitForbidden
+	case http.StatusServiceUnavailable:
+		return ExitUnknown
+	}
+	return 1
+}
+
+// Mistake returns an Error for a mistake that is found before any call.
+func Mistake(err error) error { return &Error{http.StatusBadRequest, err.Error()} }
+
+// Request is one call.
+type Request struct {
+	Method  string
+	Path    string // below /v1/, and escaped
+	Query   url.Values
+	Body    any // as JSON, unless it is nil
+	IfMatch string
+	DryRun  bool
+	// Whole says that the call carries or checks the whole plan, and so may take long.
+	Whole bool
+}
+
+// Answer is what comes with a 2xx answer's body.
+type Answer struct {
+	Created bool
+	ETag    string
+}
+
+// Do makes a call, and decodes its answer's body into into.
+func (c *Client) Do(ctx context.Context, r Request, into any) (Answer, error) {
+	var body []byte
+	if r.Body != nil {
+		var err error
+		body, err = json.Marshal(r.Body)
+		if err != nil {
+			return Answer{}, err
+		}
+	}
+	key, first := rand.Text(), int(c.first.Load())
+	var failures []error
+	for i := range c.members {
+		n := (first + i) % len(c.members)
+		answer, err := c.members[n].do(ctx, r, body, key, into)
+		refusal, answered := errors.AsType[*Error](err)
+		if err == nil || answered && refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests {
+			c.first.Store(int64(n))
+			return answer, err
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", c.members[n].Name, err))
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	summary := "no member could answer"
+	if r.Method != http.MethodGet && !r.DryRun {
+		summary += ", so the change may or may not be made"
+	}
+	return Answer{}, &Error{http.StatusServiceUnavailable, fmt.Sprintf("%s:\n%v", summary, errors.Join(failures...))}
+}
+
+func (m Member) do(ctx context.Context, r Request, body []byte, key string, into any) (Answer, error) {
+	within := answerWithin
+	if r.Whole {
+		within = wholeWithin
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, r.Method, m.URL+api.Path+r.Path+r.query(), bytes.NewReader(body))
+	if err != nil {
+		return Answer{}, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if r.Method != http.MethodGet {
+		request.Header.Set("Idempotency-Key", key)
+	}
+	if r.IfMatch != "" {
+		request.Header.Set("If-Match", r.IfMatch)
+	}
+	response, err := m.HTTP.Do(request)
+	if err != nil {
+		return Answer{}, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if err != nil {
+		return Answer{}, err
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return Answer{response.StatusCode == http.StatusCreated, response.Header.Get("ETag")}, json.Unmarshal(text, into)
+	}
+	var failure api.Failure
+	if json.Unmarshal(text, &failure) != nil || failure.Error == "" {
+		return Answer{}, fmt.Errorf("it serves no control API, and answered %s", response.Status)
+	}
+	return Answer{}, &Error{response.StatusCode, failure.Error}
+}
+
+func (r Request) query() string {
+	query := url.Values{}
+	for name, values := range r.Query {
+		if len(values) > 0 && values[0] != "" {
+			query[name] = values
+		}
+	}
+	if r.DryRun {
+		query.Set("dry_run", "true")
+	}
+	if len(query) == 0 {
+		return ""
+	}
+	return "?" + query.Encode()
+}
