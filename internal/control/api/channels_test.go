@@ -131,7 +131,7 @@ func TestMistakesAreNamedAndChangeNothing(t *testing.T) {
 		{422, "colour: unknown key", "PUT /v1/channels/x", `{"ladder": "hd", "colour": 1}`},
 		{422, "expected a name", "PUT /v1/channels/a%2Fb", `{"ladder": "hd"}`},
 		{422, "must be left out", "PATCH /v1/channels/news", `{"name": "other"}`},
-		{422, "group elsewhere has no stores", "PUT /v1/channels/x", `{"ladder": "hd", "group": "elsewhere"}`},
+		{422, "there is no group elsewhere", "PUT /v1/channels/x", `{"ladder": "hd", "group": "elsewhere"}`},
 		{422, "at least 5s ahead", "PUT /v1/channels/x", `{"ladder": "hd", "start": ` + c.in(-time.Minute) + `}`},
 		{422, "at least 5s ahead", "PATCH /v1/channels/news", `{"end": ` + c.in(time.Second) + `}`},
 		{422, "end: expected a time", "PATCH /v1/channels/news", `{"end": "tomorrow"}`},

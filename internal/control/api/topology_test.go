@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -112,5 +113,19 @@ func TestAHostKeepsItsOwnWayToANodeUntilThatIsMerelyOld(t *testing.T) {
 	got := c.shareOf("a-store-0").Cluster(host)
 	if s := got.Store("a-store-0"); s.Address != "moved:1" || s.Listen != "moved:1" || s.Data != "/srv/d" || got.Store("b-store-0").Address != "tunnel:1" {
 		t.Errorf("the host has %+v, and reaches b at %s", s, got.Store("b-store-0").Address)
+	}
+}
+
+func TestMembersCanBeStoresThatCarryNoChannels(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.admin().expect(201, "PUT /v1/nodes/b-control", `{"role": "store", "site": "b", "group": "control", "member": true, "address": "control:1"}`)
+	if got := fmt.Sprint(c.plan().Members()); got != "[{a-store-0 a a0:1} {b-control b control:1} {c-store-0 c c0:1}]" {
+		t.Errorf("the members are %s", got)
+	}
+	c.admin().refused(422, "b has one member", "PATCH /v1/nodes/b-store-0", `{"member": true}`)
+	c.admin().refused(422, "there is no group control", "PUT /v1/channels/final", `{"ladder": "hd", "group": "control"}`)
+	c.admin().expect(201, "PUT /v1/channels/final", `{"ladder": "hd"}`)
+	if channels := c.shareOf("b-control").Channels; len(channels) > 0 {
+		t.Errorf("the member carries %d channels", len(channels))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,19 +49,19 @@ type Credentials interface {
 	Client(peer string) *http.Client
 }
 
-// Of returns a client for the cluster of a file. It tries each site's first store, and then each site's second, since the members
-// may have changed since the file was written.
+// Of returns a client for the cluster of a file. It tries each site's member, and then one more store of each site, since the
+// members may have changed since the file was written.
 func Of(cluster *config.Cluster, creds Credentials) *Client {
-	var members []Member
-	for rank := range 2 {
-		for _, site := range cluster.Sites {
-			if rank < len(site.Stores) {
-				s := site.Stores[rank]
-				members = append(members, Member{s.Name, "https://" + s.Address, creds.Client(s.Name)})
-			}
+	var first, second []Member
+	at := func(s config.Store) Member { return Member{s.Name, "https://" + s.Address, creds.Client(s.Name)} }
+	for _, site := range cluster.Sites {
+		member := site.Member()
+		first = append(first, at(member))
+		if i := slices.IndexFunc(site.Stores, func(s config.Store) bool { return s.Name != member.Name }); i >= 0 {
+			second = append(second, at(site.Stores[i]))
 		}
 	}
-	return New(members...)
+	return New(append(first, second...)...)
 }
 
 // Error is an answer that is not 2xx. With no member in reach its status is 503.

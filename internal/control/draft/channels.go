@@ -150,6 +150,9 @@ func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 func (d *Draft) idlestGroup(nodes *config.Topology) (label string) {
 	var least float64
 	for _, g := range nodes.Nodes().Groups() {
+		if g.OnlyForControl() {
+			continue
+		}
 		var stores [outcome.Sites]int
 		for _, s := range g.AllStores() {
 			if s.Until.IsZero() {

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 
 	"lockstep/internal/plan/config"
@@ -53,7 +54,10 @@ func (t *Topology) tagsOf(node string) []string {
 
 // list works from the document alone, so that a member serves its nodes even if its version would refuse the topology.
 func (t *Topology) list() {
-	type node struct{ name, role, site, group, address string }
+	type node struct {
+		name, role, site, group, address string
+		member                           bool
+	}
 	var nodes []node
 	var groups []string
 	hasEncoders := map[[2]string]bool{}
@@ -62,7 +66,7 @@ func (t *Topology) list() {
 			continue
 		}
 		text := func(key string) string { return document.Text(p.Keys[key]) }
-		n := node{p.Name, text("role"), text("site"), cmp.Or(text("group"), config.DefaultGroup), text("address")}
+		n := node{p.Name, text("role"), text("site"), cmp.Or(text("group"), config.DefaultGroup), text("address"), strings.EqualFold(text("member"), "true")}
 		nodes = append(nodes, n)
 		if n.role == "encoder" {
 			hasEncoders[[2]string{n.site, n.group}] = true
@@ -86,8 +90,12 @@ func (t *Topology) list() {
 		default:
 			t.follows[n.name] = []string{GroupTag(n.group), everyone}
 		}
-		if n.role == "store" && !slices.ContainsFunc(t.members, func(m Member) bool { return m.Site == n.site }) {
+		// This is config.Site.Member.
+		switch i := slices.IndexFunc(t.members, func(m Member) bool { return m.Site == n.site }); {
+		case n.role == "store" && i < 0:
 			t.members = append(t.members, Member{n.name, n.site, n.address})
+		case n.role == "store" && n.member:
+			t.members[i] = Member{n.name, n.site, n.address}
 		}
 	}
 }

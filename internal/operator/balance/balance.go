@@ -33,7 +33,7 @@ type Proposal struct {
 func Propose(c *config.Cluster, from time.Time, vacate []string) (*Proposal, error) {
 	p := &Proposal{From: from, To: map[*config.Channel]string{}}
 	for _, g := range c.Groups() {
-		p.Loads = append(p.Loads, p.loadOf(g, slices.Contains(vacate, g.Name)))
+		p.Loads = append(p.Loads, p.loadOf(g, slices.Contains(vacate, g.Name) || g.OnlyForControl()))
 	}
 	takers := slices.DeleteFunc(slices.Clone(p.Loads), func(l *Load) bool { return l.stores == 0 })
 	if len(takers) == 0 {

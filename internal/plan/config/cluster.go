@@ -80,6 +80,7 @@ type Store struct {
 	Data        string
 	From, Until time.Time // zero for no bound
 	MaxDisk     int64     // bytes; 0 for the whole file system
+	Member      bool      // see Site.Member
 }
 
 // Region is one place that serves viewers and keeps an archive.

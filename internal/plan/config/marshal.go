@@ -59,7 +59,7 @@ func marshalSite(c *Cluster, i int) mapping {
 	}
 	for _, s := range site.Stores {
 		stores = append(stores, nodeLine(s.Name, s.Address, s.Listen).set("group", s.Group).set("data", s.Data).
-			set("max_disk", exactBytes(s.MaxDisk)).set("from", s.From).set("until", s.Until))
+			set("max_disk", exactBytes(s.MaxDisk)).set("from", s.From).set("until", s.Until).set("member", s.Member))
 	}
 	return m.set("encoders", encoders).set("stores", stores)
 }

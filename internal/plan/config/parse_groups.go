@@ -67,6 +67,9 @@ func checkMoveSpacing(m Move, changes []storeChange, where value) {
 // checkGroups demands of each group a store for every slot at every site, and a packager in every region.
 func checkGroups(c *Cluster, r *reader) {
 	for _, g := range c.Groups() {
+		if g.OnlyForControl() {
+			continue
+		}
 		where := r.groups[g.Name]
 		checkSpacing(r.storeChanges[g.Name])
 		for site, stores := range g.Stores {

@@ -97,6 +97,7 @@ func readSites(c *Cluster, v value) {
 			site.Stores = append(site.Stores, store)
 			v.r.storeChanges[store.Group] = append(v.r.storeChanges[store.Group], itsChanges...)
 		}
+		checkOneMember(site, field("stores"))
 		if len(v.r.mistakes) == before {
 			for _, g := range c.Groups() {
 				if len(g.Stores[i]) > 0 {
@@ -128,12 +129,13 @@ func readEncoder(v value, site *Site) Encoder {
 }
 
 func readStore(v value, site outcome.Site) (Store, []storeChange) {
-	field := v.fields("name", "address", "listen", "data", "max_disk", "from", "until", "group")
+	field := v.fields("name", "address", "listen", "data", "max_disk", "from", "until", "group", "member")
 	s := Store{
 		Name: field("name").nodeName(), Site: site, Group: field("group").group(), Address: field("address").uniqueAddress("TCP"),
 		MaxDisk: field("max_disk").bytes(0), From: field("from").time(time.Time{}), Until: field("until").time(time.Time{}),
 	}
 	s.Listen, s.Data = field("listen").address(s.Address, true), field("data").dataFolder(s.Address)
+	s.Member = field("member").flag()
 	var changes []storeChange
 	if !s.From.IsZero() {
 		changes = append(changes, storeChange{s.From, site, field("from")})

@@ -32,8 +32,8 @@ func ParseTopology(root *yaml.Node) (*Topology, error) {
 // Nodes returns the topology as a cluster with no channels. It must not be changed.
 func (t *Topology) Nodes() *Cluster { return t.cluster }
 
-// HasGroup reports whether any store or packager is in the named group.
-func (t *Topology) HasGroup(name string) bool { return t.cluster.index.named[name] != nil }
+// HasGroup reports whether the named group can carry channels.
+func (t *Topology) HasGroup(name string) bool { return len(t.cluster.Group(name).Packagers) > 0 }
 
 // ReadChannels reads a list of channels and the ladders that they name. It checks the channels against each other too.
 func (t *Topology) ReadChannels(channels, ladders *yaml.Node) ([]*Channel, error) {
@@ -47,7 +47,7 @@ func (t *Topology) ReadChannels(channels, ladders *yaml.Node) ([]*Channel, error
 		}
 		for _, name := range groups {
 			if !t.HasGroup(name) {
-				r.groups[name].failf("group %s has no stores", GroupLabel(name))
+				r.groups[name].failf("there is no group %s with stores and packagers", GroupLabel(name))
 			}
 		}
 	}
@@ -74,7 +74,9 @@ func (t *Topology) ReadRecorded(keys, ladders *yaml.Node) (*Channel, error) {
 	if !t.HasGroup(ch.Group) {
 		var names []string
 		for _, g := range t.cluster.Groups() {
-			names = append(names, g.Name)
+			if t.HasGroup(g.Name) {
+				names = append(names, g.Name)
+			}
 		}
 		ch.Group = Rendezvous(ch.Name, names)
 	}
