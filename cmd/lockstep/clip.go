@@ -7,12 +7,14 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
 
 	"lockstep/internal/archive/clip"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/base/when"
 )
 
@@ -41,6 +43,7 @@ func (i *instant) UnmarshalText(text []byte) (err error) {
 }
 
 func (c *clipCmd) Run(ctx context.Context) error {
+	archives := c.archives()
 	origin, err := c.origin()
 	if err != nil {
 		return err
@@ -57,7 +60,7 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	defer func() { _ = file.Cleanup() }() // does nothing once the file has its name
 
 	result, err := clip.Export(ctx, clip.Request{
-		Origin: origin, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio, Progress: clipProgress(),
+		Origin: origin, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio, Archives: archives, Progress: clipProgress(),
 	}, file)
 	if err != nil {
 		return err
@@ -67,8 +70,26 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("%s: %s from %s to %s, %s\n", c.Output, strings.Join(result.Tracks, " and "),
 		result.Start.UTC().Format(clipTime), result.End.UTC().Format(clipTime), humanize.IBytes(uint64(result.Bytes)))
-	printGaps(result)
+	printGaps(result, archives != nil)
 	return nil
+}
+
+// archives returns the way to the channel's late copies, or nil if the command was given --origin without --config.
+func (c *clipCmd) archives() func() (clip.Archives, error) {
+	if c.Origin != "" && c.Config == "" {
+		return nil
+	}
+	return sync.OnceValues(func() (clip.Archives, error) {
+		cluster, creds, err := c.operator()
+		if err != nil {
+			return clip.Archives{}, err
+		}
+		ch := cluster.Channel(c.Channel)
+		if ch == nil {
+			return clip.Archives{}, fmt.Errorf("the cluster file has no channel %q", c.Channel)
+		}
+		return clip.Archives{Channel: ch, Regions: reader.Others(cluster, "", "", creds)}, nil
+	})
 }
 
 func (c *clipCmd) origin() (*url.URL, error) {
@@ -97,17 +118,27 @@ func clipProgress() func(done, slots int, bytes int64) {
 	}
 }
 
-func printGaps(result clip.Result) {
-	if len(result.Gaps) == 0 {
+func printGaps(result clip.Result, triedLate bool) {
+	printStretches("late copy", result.Late, result)
+	printStretches("gap", result.Gaps, result)
+	switch {
+	case len(result.Gaps) == 0:
 		fmt.Println("no gaps")
+	case !triedLate:
+		fmt.Fprintln(os.Stderr, "Give --config to fill gaps from any late copies that the archives have.")
+	case result.LateUnknown != nil:
+		fmt.Fprintf(os.Stderr, "These gaps may have late copies that could not be read: %v\n", result.LateUnknown)
 	}
-	for _, gap := range result.Gaps {
-		where := fmt.Sprintf("at %s in the clip", gap.Start.Sub(result.Start).Round(time.Millisecond))
-		if gap.Start.Before(result.Start) {
+}
+
+func printStretches(what string, stretches []clip.Gap, result clip.Result) {
+	for _, s := range stretches {
+		where := fmt.Sprintf("at %s in the clip", s.Start.Sub(result.Start).Round(time.Millisecond))
+		if s.Start.Before(result.Start) {
 			where = "before the clip's first frame"
-		} else if !gap.Start.Before(result.End) {
+		} else if !s.Start.Before(result.End) {
 			where = "after the clip's last frame"
 		}
-		fmt.Printf("gap in %s: %s from %s, %s\n", gap.Track, gap.End.Sub(gap.Start).Round(time.Millisecond), gap.Start.UTC().Format(clipTime), where)
+		fmt.Printf("%s in %s: %s from %s, %s\n", what, s.Track, s.End.Sub(s.Start).Round(time.Millisecond), s.Start.UTC().Format(clipTime), where)
 	}
 }

@@ -4,6 +4,7 @@
 //	record    extends each channel's chain as slots are decided
 //	repair      fills holes, and keeps checking the rest
 //	expire    deletes what has passed the retention
+//	late      keeps the late copies of gaps
 //	playback  reads for viewers
 //	audit     is the operator's tools
 //

@@ -284,6 +284,9 @@ func (d *channelWorker) expire(ctx context.Context, ch *config.Channel, head *ob
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	deleted, err := expire.Below(ctx, d.writer.Store, ch, cutoff, held, head, func(ctx context.Context) bool { return d.config.Reconfirm(ctx, file) })
+	if err == nil && !deleted.More {
+		err = d.expireLate(ctx, ch, cutoff, held, file)
+	}
 	if deleted.Any() {
 		d.counts.expiredIndexes.Add(uint64(deleted.Indexes))
 		d.log.Info("archive: deleted recordings", "channel", ch.Name, "from", ch.Start(deleted.From).UTC(), "to", ch.Start(deleted.To).UTC(), "retention", retention)

@@ -84,6 +84,8 @@ func (t *session) run(ctx context.Context) error {
 	running.Go(func() { t.watchNotices(ctx) })
 	running.Go(func() { t.erase(ctx) })
 	running.Go(func() { t.keepTime(ctx) })
+	running.Go(func() { t.collectLate(ctx) })
+	running.Go(func() { t.compareLate(ctx) })
 	end(t.assign(ctx, &running))
 	running.Wait()
 	t.beginEra()

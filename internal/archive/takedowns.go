@@ -56,6 +56,9 @@ func (t *session) erasePass(ctx context.Context, ch *config.Channel, takedown co
 	if err := ownership.MarkTakedown(noting, store, takedown); err != nil {
 		return err
 	}
+	if err := t.eraseLate(ctx, ch, takedown); err != nil {
+		return err
+	}
 	if !t.rolledBack.Load() { // a backup that is copied in brings the bytes back, and leaves the note
 		if e.done, err = c.Erased(noting, store, takedown); e.done || err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
-	"lockstep/test/openbug"
 )
 
 func (r *rig) putSlot(track int, n timeline.Slot) {
@@ -135,14 +134,38 @@ func TestALateShortCopyPutsNoDeadlineOffForATrackThatIsNeverHeard(t *testing.T) 
 	}
 }
 
-func TestATrackThatTrailsFromTheStartIsPending(t *testing.T) {
+// Until it is heard it cannot be told from a dead track, so its first slots are gaps. They are kept as late copies.
+func TestATrackThatTrailsFromTheStartLeavesLateCopies(t *testing.T) {
 	r := newRig(t, true)
 	for n := timeline.Slot(16); n < 22; n++ { // the pictures of slot 16 come after these
 		r.putSlot(audio, n)
 		r.pass(2 * time.Second)
 	}
-	if !r.owes(video, 16) {
-		openbug.Expect(t, "trailing-track-loses-first-slots", "not waited for").Error("its first slot is not waited for")
+	if r.owes(video, 16) {
+		t.Error("a track that may be dead holds the channel up")
+	}
+	r.lateBelow = 20
+	r.putSlot(video, 16)
+	if len(r.saved) != 7 {
+		t.Errorf("%d copies are saved; want six of sound and one of pictures", len(r.saved))
+	}
+}
+
+func TestLateCopiesHoldUpNoOtherSlot(t *testing.T) {
+	for _, isGap := range []bool{false, true} {
+		r := newRig(t, true)
+		for n := timeline.Slot(16); n < 30; n++ {
+			r.putSlot(video, n)
+			r.pass(2 * time.Second)
+		}
+		if isGap {
+			r.lateBelow = 20
+		}
+		r.putSlot(video, 18)
+		r.pass(store.StateEvery)
+		if r.owes(video, 25) == isGap {
+			t.Errorf("slot 18 is a gap: %t; after its resend, %v is pending", isGap, r.stated.Pending)
+		}
 	}
 }
 

@@ -147,6 +147,7 @@ type rig struct {
 	horizon        timeline.Slot // if not 0, the first slot that is too far ahead
 	movesAt        timeline.Slot // if not 0, the first slot that another store takes
 	gapsBelow      timeline.Slot // the first slot that is not too late
+	lateBelow      timeline.Slot // earlier slots are gaps whose copies the store takes
 	events         []string
 	saved          []saved
 	stated         store.ProgressReport
@@ -260,6 +261,8 @@ func (r *rig) Signal(_ *config.Channel, s cue.Signal, _ timeline.Instant) error 
 	r.signals = append(r.signals, s)
 	return nil
 }
+
+func (r *rig) IsGap(ref store.Ref) bool { return ref.Slot < r.lateBelow }
 
 func (r *rig) Begin(ref store.Ref, _ timeline.Instant) (bool, error) {
 	if ref.Slot < r.gapsBelow {

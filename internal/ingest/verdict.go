@@ -21,7 +21,7 @@ func (u *Upload) endChunk(r *chunk) error {
 	}
 	v.frames, v.last = v.frames+int64(len(r.frames)), r.frames[len(r.frames)-1].decoded
 	if now := u.Host.Now(); !v.passed && !v.futile {
-		u.ProgressSource.reached(v.Ref, g.FrameTime(r.reached), v.keep, now)
+		u.ProgressSource.reached(v.Ref, g.FrameTime(r.reached), v.keep && !v.late, now)
 		if now.Mono >= v.reportAt { // so that the store does not give the slot up meanwhile
 			v.reportAt = now.Mono + progressEvery
 			_ = v.incarnation.Do(func(s Store, now timeline.Instant) error { s.Progress(v.Ref, now); return nil })

@@ -22,6 +22,7 @@ type visit struct {
 
 	incarnation Incarnation
 	keep        bool  // the store needs the slot
+	late        bool  // only as a late copy, so its resend is no reason to wait for other slots
 	passed      bool  // another store of the site takes it
 	refused     error // why neither can have it
 
@@ -83,6 +84,7 @@ func (u *Upload) enter(r *chunk) error {
 		if v.keep, err = s.Begin(v.Ref, now); v.futile {
 			s.Discount(v.Ref)
 		}
+		v.late = v.keep && s.IsGap(v.Ref)
 		if err != nil || !u.Channel.External {
 			return err
 		}

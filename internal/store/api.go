@@ -91,6 +91,7 @@ type Fetch struct {
 	class    fetchClass
 	began    time.Duration // running time
 	failures int           // of a repair, before this attempt
+	late     bool          // the slot is a gap
 }
 
 // Stream asks the host for a head start on a Fetch that is expected to follow.

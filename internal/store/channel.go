@@ -150,7 +150,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 // isBound reports whether the store has an outcome of the channel, or has said anything that binds it.
 func (ch *channel) isBound() bool {
 	lowWatermarkHasRisen := ch.lowWatermark != outcome.Bookmark{} && ch.lowWatermark != outcome.Outset(ch.lowWatermark.Below)
-	return lowWatermarkHasRisen || ch.votedToEnd() || ch.ending.decided != 0 || slices.ContainsFunc(ch.tracks, func(t *track) bool {
+	return lowWatermarkHasRisen || ch.s.late.KnowsChannel(ch.id) || ch.votedToEnd() || ch.ending.decided != 0 || slices.ContainsFunc(ch.tracks, func(t *track) bool {
 		return len(t.ledger) > 0 || t.reach(func(r *openRange) bool { return r.Mine().Binding() }) > beforeAll
 	})
 }

@@ -45,6 +45,9 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	if !ch.cfg.Trusts(s.site, n) || !ch.cfg.Carries(ref.Track, n) {
 		return false, nil
 	}
+	if p := (place{t, n}); p.takesLate() {
+		return p.beginLate()
+	}
 	if e := t.ledger.At(n); e != nil {
 		if e.Val.IsGap() && !t.isText() && n < min(earliest, ch.liveFrom()) {
 			return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps may be at most %v behind the host's clock",
@@ -108,12 +111,16 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	if ref.Slot >= t.ch.horizon() && ref.Slot < t.ch.cfg.End {
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until its feeder says otherwise", ErrOutOfTime, ref.Slot, t.ch.slot())
 	}
+	c.Init = t.keepInit(init)
+	if p := (place{t, ref.Slot}); p.isGap() && t.upload(ref.Slot).slot != ref.Slot { // nothing has waited for it
+		p.keepLate(c, true)
+		return nil
+	}
 	s.counters.Complete++
 	t.ch.noteCopied(ref.Slot)
 	if *t.upload(ref.Slot) = (upload{}); ref.Slot >= t.delivered {
 		t.delivered, t.deliveredAt = ref.Slot+1, s.running()
 	}
-	c.Init = t.keepInit(init)
 	t.keep(ref.Slot, c, true)
 	return nil
 }
@@ -142,7 +149,7 @@ func (s *Store) Refused(ref Ref, now timeline.Instant) {
 	s.advance(now)
 	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
 		*t.upload(ref.Slot) = upload{}
-		if ref.Slot >= t.ch.slot()-t.ch.window() {
+		if ref.Slot >= t.ch.slot()-t.ch.window() && !s.IsGap(ref) {
 			t.ch.progressSource.refusedAt = s.now.Mono
 		}
 	}
@@ -152,6 +159,9 @@ func (s *Store) Refused(ref Ref, now timeline.Instant) {
 // store knows of no decision, the one that it voted for or else the first.
 func (s *Store) Lookup(ref Ref, want outcome.Digest) (Copy, bool) {
 	copies, voted := s.copiesOf(ref)
+	if want.IsZero() && s.IsGap(ref) {
+		return Copy{}, false // a late copy is found only by its digest
+	}
 	if want.IsZero() {
 		want = voted // a peer may have announced it already
 	}
@@ -173,7 +183,9 @@ func (s *Store) copiesOf(ref Ref) (copies [outcome.Sites]Copy, voted outcome.Dig
 	if t == nil || ref.Slot < 0 {
 		return copies, voted
 	}
-	if e := t.ledger.At(ref.Slot); e != nil && e.Val.held {
+	if c, held := (place{t, ref.Slot}).lateCopy(); held {
+		copies[0] = c
+	} else if e := t.ledger.At(ref.Slot); e != nil && e.Val.held {
 		copies[0] = Copy{e.Val.Value, e.Val.at}
 	} else if r := t.open.At(ref.Slot); r != nil {
 		copies, voted = r.Val.copies, r.Val.Mine().Vote.Digest
@@ -220,6 +232,9 @@ func (t *track) awaits(n timeline.Slot) bool {
 // keep records a durable copy if it is, or may become, the chosen one.
 func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 	s := t.ch.s
+	if p := (place{t, n}); p.isGap() {
+		p.keepLate(c, isOwn)
+	}
 	if sp := t.ledger.At(n); sp != nil {
 		if isOwn && sp.To == sp.From+1 {
 			t.compare(c.Value, sp.Val.Value, sp.Val.own == ownChosen)
@@ -235,7 +250,7 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 		}
 		return
 	}
-	if n < t.ch.lowWatermark.Below || n >= t.mediaEnd(t.ch.horizon()) {
+	if n < t.ch.lowWatermark.Below || n >= t.mediaEnd(t.ch.horizon()) || (place{t, n}).isGap() {
 		return
 	}
 	sp := t.rangeAt(n, n+1) // in any membership, since the store may have lost its own while the copy came

@@ -54,6 +54,8 @@ type DiskStatus struct {
 	Unarchived  []string `json:"unarchived,omitempty"`
 	LateRegions []string `json:"late_regions,omitempty"`
 	Moved       int64    `json:"moved"` // copies moved out of files that were mostly unused
+	// Late is the late copies of gaps that the archives do not have yet.
+	Late LateCounts `json:"late,omitzero"`
 	// GivenUp counts the copies given up since the start, by where else they were.
 	GivenUp map[string]int64 `json:"given_up,omitempty"`
 }
@@ -94,7 +96,7 @@ func (s *Store) DiskStatus() DiskStatus {
 	d := &s.disk
 	status := DiskStatus{
 		Missing: s.missingPartners(), Damaged: s.Damaged(), GivingUp: d.shedding.step.String(),
-		Moved: d.shedding.moved, GivenUp: map[string]int64{},
+		Moved: d.shedding.moved, GivenUp: map[string]int64{}, Late: s.late.Counts(),
 	}
 	for _, c := range d.suspects.queue {
 		if !c.stray() {

@@ -43,7 +43,7 @@ func (u suspect) appendRecord(b []byte) []byte { return u.t.appendRecord(b, susp
 func (u *suspect) code(c *codec.Coder) {
 	codec.Int(c, &u.slot)
 	fields.Value(c, &u.Value)
-	codeLocation(c, &u.At)
+	u.At.Code(c)
 	c.Check(u.slot >= 0 && !u.IsGap(), "a suspect copy is of no segment")
 }
 
@@ -64,6 +64,7 @@ func (s *Store) appendKeeping(b []byte) []byte {
 	for _, u := range s.disk.suspects.queue {
 		b = u.appendRecord(b)
 	}
+	b = s.appendLate(b)
 	if s.Damaged() {
 		b = appendRecord(b, damageRecord, s.codeDamage)
 	}

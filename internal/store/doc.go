@@ -26,6 +26,7 @@
 //	What else is decided with slots?  cues
 //	Which store votes for a site?     memberships, voter_sets, reconfiguration, founding, hindsight, outgoing
 //	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup, removed
+//	What becomes of a gap's media?    late_copies
 //	What is in the votes log?         records, disk_records, load, upgrade
 //	When may a copy go?               disk, files, archives, low_watermark, shed, departure, emptying, takedowns
 //	What if the disk is damaged?      scrub, suspects, damage
@@ -36,6 +37,7 @@
 //	paxos     the rules that keep a slot's outcome single; no clock
 //	voter set     the rules by which three voters decide the next three; no clock
 //	policy    when to use them; every duration and amount
+//	late      which late copy of a gap is kept, and until when
 //	space     what each media file is needed for
 //	medialog  copies on disk
 //	statelog  records on disk

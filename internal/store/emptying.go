@@ -43,7 +43,9 @@ func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
 	if !p.holds(h.Copy) {
 		return
 	}
-	if r := p.t.open.At(p.slot); r != nil {
+	if _, isLate := p.lateCopy(); isLate {
+		p.carryOut(s.late.Moved(p.lateKey(), to))
+	} else if r := p.t.open.At(p.slot); r != nil {
 		r.Val.copies[slices.Index(r.Val.copies[:], h.Copy)].At = to
 		p.t.saveRange(r)
 	} else {

@@ -48,7 +48,7 @@ func (s *Store) Fetched(f Fetch, at Location, now timeline.Instant) {
 // lacksInit reports whether the bytes for an undecided slot have come without their init segment.
 func (s *Store) lacksInit(f Fetch) bool {
 	t, _ := s.trackOf(f.Channel, f.Track)
-	return t != nil && t.ledger.At(f.Slot) == nil && t.inits.find(f.Value.Init) == nil
+	return t != nil && !f.late && t.ledger.At(f.Slot) == nil && t.inits.find(f.Value.Init) == nil
 }
 
 // FetchFailed ends a fetch. Only failures that are the peer's fault count towards doing without it.
@@ -58,7 +58,7 @@ func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 	if t != nil && !peersFault && f.class == liveFetch {
 		t.ch.progressSource.refusedAt = s.now.Mono
 	}
-	if t != nil && f.class == repairFetch {
+	if t != nil && f.class == repairFetch && !f.late {
 		t.ch.unrepaired++
 		s.fetches.retries = append(s.fetches.retries, repair{t: t, slot: f.Slot, askedAt: s.now.Mono, failures: f.failures + 1})
 	}
@@ -126,7 +126,9 @@ func (s *Store) endFetch(f Fetch, peersFault bool, now timeline.Instant) *track 
 		return nil
 	}
 	t := ch.tracks[f.Track]
-	if f.class == repairFetch {
+	if f.late {
+		s.late.FetchEnded(place{t, f.Slot}.lateKey(), s.running())
+	} else if f.class == repairFetch {
 		ch.unrepaired--
 	}
 	if r := t.open.At(f.Slot); r != nil {

@@ -33,9 +33,11 @@ func (p place) in(file uint32) *entry {
 	return nil
 }
 
-// copies returns the slot's decided copy, or else all its undecided ones. The rest are zero.
+// copies returns the slot's late or decided copy, or else all its undecided ones. The rest are zero.
 func (p place) copies() (all [outcome.Sites]Copy) {
-	if e := p.t.ledger.At(p.slot); e != nil && e.Val.held {
+	if c, held := p.lateCopy(); held {
+		all[0] = c
+	} else if e := p.t.ledger.At(p.slot); e != nil && e.Val.held {
 		all[0] = Copy{e.Val.Value, e.Val.at}
 	} else if r := p.t.open.At(p.slot); r != nil {
 		all = r.Val.copies

@@ -293,6 +293,7 @@ func (t *track) pruneInits() {
 			named[c.Init] = true
 		}
 	}
+	t.ch.eachLateCopy(func(_ place, c Copy) { named[c.Init] = true })
 	in.known = slices.DeleteFunc(in.known, func(known namedInit) bool { return !named[known.digest] })
 	in.needed = len(in.known)
 }

@@ -86,6 +86,9 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	s := t.ch.s
 	open := t.open.At(from)
 	voted := open != nil && open.Val.Mine().Voted
+	if choice.IsLost() {
+		t.keepLosers(from, to)
+	}
 	kept, delivered := t.closeRanges(from, to, choice.Value)
 	e := entry{Choice: choice, own: delivered}
 	if !kept.IsGap() {

@@ -96,6 +96,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readTrack(c).replaySuspect(c)
 		case signalsRecord:
 			s.readChannel(c).board().Code(c)
+		case lateRecord:
+			s.replayLate(c)
 		case damageRecord:
 			s.codeDamage(c)
 		case linesRecord:
@@ -158,6 +160,9 @@ func (s *Store) eachCopy(visit func(place, Copy)) {
 			}
 		}
 	})
+	for _, ch := range s.channelList {
+		ch.eachLateCopy(visit)
+	}
 	for _, u := range s.disk.suspects.queue {
 		visit(u.place, u.Copy)
 	}

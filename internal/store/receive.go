@@ -87,6 +87,8 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		if t := ch.track(m.Track); t != nil {
 			t.hearLack(p, m)
 		}
+	case *wire.Late:
+		ch.hearLate(p, m)
 	case *wire.Founding:
 		ch.hearFounding(p, m)
 	case *wire.Join:

@@ -255,7 +255,7 @@ func codeRange(c *codec.Coder, sp *openSpan) {
 	fields.Value(c, &r.ownValue)
 	for i := range r.copies {
 		if fields.Value(c, &r.copies[i].Value); !r.copies[i].IsGap() {
-			codeLocation(c, &r.copies[i].At)
+			r.copies[i].At.Code(c)
 		}
 	}
 	flaws := &r.Flaws[r.Me]
@@ -272,7 +272,7 @@ func codeEntry(c *codec.Coder, from, to *timeline.Slot, e *entry) {
 	fields.Choice(c, &e.Choice)
 	codeOwn(c, &e.own)
 	if codec.Bool(c, &e.held); e.held {
-		codeLocation(c, &e.at)
+		e.at.Code(c)
 	}
 	c.Check(*to == *from+1 || e.Value == outcome.Value{}, "one segment is named for many slots")
 }
@@ -280,11 +280,4 @@ func codeEntry(c *codec.Coder, from, to *timeline.Slot, e *entry) {
 func codeOwn(c *codec.Coder, o *own) {
 	codec.Uint(c, o)
 	c.Check(*o <= ownChosen, "a copy's state is unknown")
-}
-
-func codeLocation(c *codec.Coder, at *Location) {
-	codec.Uint(c, &at.First)
-	codec.Uint(c, &at.File)
-	codec.Uint(c, &at.Offset)
-	c.Check(at.First <= at.File && at.File-at.First < 1<<16 && at.File+1 != 0, "a copy's files are out of order")
 }

@@ -123,6 +123,7 @@ func (ch *channel) voteAgain() {
 	}
 	ch.agreed = true
 	ch.seize()
+	ch.abstainFromLate()
 	if ch.lacksWitness() {
 		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.cfg.Name, "below", ch.heldBelow)
 	} else {

@@ -36,6 +36,7 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 			reply.Done, reply.Later, reply.Urgent = lists(), lists(), lists()
 		}
 		reply.Done[i], reply.Later[i], reply.Urgent[i] = ch.tracks[i].sortPending(pending, &sends, resume)
+		ch.tracks[i].listGaps(&reply)
 	}
 	return reply, true
 }

@@ -40,7 +40,7 @@ func (s *Store) NeedOf(ref Ref, own outcome.Digest, now timeline.Instant) Need {
 	if err != nil {
 		return Needed
 	}
-	if e := t.ledger.At(ref.Slot); e != nil && e.Val.Digest != own {
+	if e := t.ledger.At(ref.Slot); e != nil && e.Val.Digest != own && !e.Val.IsLost() {
 		return Superseded
 	} else if e == nil && t.goesOnWithout(ref.Slot) {
 		return NotYet

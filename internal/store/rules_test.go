@@ -64,6 +64,7 @@ func TestACompleteCopyThatFollowsAShortOneInTimeIsPublished(t *testing.T) {
 
 func TestAnUploadIsRefusedIfItsSlotHasLongBeenAGap(t *testing.T) {
 	r := afterOneSlot(t)
+	r.cluster.Retention = r.cluster.MaxSourceSkew // inside the retention it would be a late copy
 	r.run(r.cluster.MaxSourceSkew + time.Minute)
 	for n, want := range map[timeline.Slot]error{100: nil, 105: ErrTooLate, 150: nil} {
 		if _, err := r.hosts[0].Begin(Ref{r.ch, 0, n}, r.now); !errors.Is(err, want) {

@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/witness"
+	"lockstep/internal/store/late"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/space"
 )
@@ -56,6 +57,7 @@ type Store struct {
 	scrub    scrub
 	recovery recovery
 	disk     keeping
+	late     late.Book
 	counters Counters
 }
 
@@ -126,6 +128,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.tellRemoved()
 	s.callTurns()
 	s.tickRepairs()
+	s.tickLate()
 	s.tickDisk()
 	s.planCheckpoint()
 	s.Flush(now)

@@ -83,6 +83,10 @@ func (s *Store) Unreadable(h Held, now timeline.Instant) (isNews bool) {
 	s.scrub.alarm(s.now.Mono)
 	s.suspect(suspect{h.place, c})
 	s.free(c)
+	if _, isLate := h.place.lateCopy(); isLate {
+		h.place.carryOut(s.late.Unreadable(h.place.lateKey()))
+		return true
+	}
 	if r := t.open.At(n); r != nil {
 		_ = slices.DeleteFunc(r.Val.copies[:], func(held Copy) bool { return held == c }) // shifts and clears in place
 		r.Val.own = ownShort
@@ -127,6 +131,9 @@ func (t *track) mayRecover(n timeline.Slot) bool {
 // needless reports whether there is proof that the copy may go.
 func (c suspect) needless() bool {
 	ch := c.t.ch
+	if key := c.lateKey(); ch.s.late.Knows(key) {
+		return !ch.s.late.Misses(key, c.Value)
+	}
 	if sp := c.t.ledger.At(c.slot); sp != nil {
 		spare := ch.s.disk.shedding.step >= inTwoArchives && ch.inTwoArchives(c.slot)
 		return sp.Val.held || sp.Val.Value != c.Value || spare || ch.expired(c.slot)
@@ -138,7 +145,7 @@ func (c suspect) needless() bool {
 }
 
 // stray reports whether the copy's slot is below the low watermark. It is then kept only for want of proof, and is not tried.
-func (c suspect) stray() bool { return c.slot < c.t.ch.lowWatermark.Below }
+func (c suspect) stray() bool { return c.slot < c.t.ch.lowWatermark.Below && !c.isGap() }
 
 // strayOf finds a stray by its digest.
 func (s *Store) strayOf(ref Ref, want outcome.Digest) (Copy, bool) {

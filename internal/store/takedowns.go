@@ -30,6 +30,7 @@ func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left in
 		return 0, false
 	}
 	from, to := takedown.Slots(ch.cfg)
+	ch.takeDownLate(from, to)
 	expired := min(ch.expiredBelow(), ch.recordedBelow())
 	for _, t := range ch.tracks {
 		t.letExpire(from, max(from, min(to, expired)))

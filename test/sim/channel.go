@@ -28,6 +28,7 @@ type channel struct {
 	firstInits   [config.MaxTracks]outcome.Digest // of each track's first media, once a packager has named it
 	unarchivable int                              // faults that keep every region from recording it
 	made         [outcome.Sites][]made
+	late         lateFates
 	sacred       [2]timeline.Slot   // a scene demands media from the first up to the second
 	edges        []edge             // each rise of the newest slot listed anywhere
 	shown        span.Map[struct{}] // by any live window

@@ -36,9 +36,13 @@ func (w *world) noteMade(ch *channel) {
 
 // gotEveryFrame reports whether a site has had flawless input from before a slot until now. An encoder has one segment to rejoin.
 func (w *world) gotEveryFrame(ch *channel, site *site, n timeline.Slot) bool {
+	return w.gotFrames(ch, site.fed, n)
+}
+
+func (w *world) gotFrames(ch *channel, fed spell, n timeline.Slot) bool {
 	start := ch.Segment.Times(n)
 	d := max(w.live(ch)-start, 0) + ch.SegmentDuration() + offerMargin
-	return n >= ch.First && w.now-ch.added >= d && w.source.flawless.lasted(w.now, d) && site.fed.lasted(w.now, d) && start > ch.lead+w.source.highest
+	return n >= ch.First && w.now-ch.added >= d && w.source.flawless.lasted(w.now, d) && fed.lasted(w.now, d) && start > ch.lead+w.source.highest
 }
 
 func (s *storeNode) noteAbsence() {

@@ -39,6 +39,7 @@ func (w *world) watch() {
 	w.observe()
 	for _, ch := range w.channels {
 		w.noteMade(ch)
+		w.checkLateKept(ch)
 		w.checkLag(ch)
 	}
 }
@@ -88,6 +89,7 @@ func (w *world) observe() {
 	for _, s := range w.stores {
 		s.seated.set(s.seated.on || allWell && w.now >= s.unseat+w.admission() && w.sourceTime() > w.source.highest+w.admission(), w.now)
 	}
+	w.observeCalm()
 }
 
 // fit reports whether a process runs, with the right file and a clock within the allowed skew.

@@ -54,7 +54,10 @@ func (p *packagerNode) boot() {
 		Boot: p.dice.Uint64() | 1, NoLeases: !p.leases, Log: p.log.With("node", p.name),
 	}, p.instant())
 	p.every(max(p.tick, packager.TickEvery), func() { p.core.Tick(p.instant()) })
-	p.every(time.Second, func() { p.witnesses = p.core.Witnesses() })
+	p.every(time.Second, func() {
+		p.witnesses = p.core.Witnesses()
+		p.recordLate()
+	})
 	p.every(500*ms, func() {
 		for _, ch := range p.channels {
 			p.record(ch)

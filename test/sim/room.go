@@ -133,6 +133,7 @@ func (w *world) onceArchivedBelow(ch *channel) (below timeline.Slot) {
 // checkReleased demands proof for every deletion of a listed segment.
 func (w *world) checkReleased(c *heldCopy) {
 	w.mark("copy freed")
+	w.checkLateReleased(c)
 	f, s := c.ch.fate(c.track, c.slot), c.at
 	if f.value.Value != c.Value {
 		return

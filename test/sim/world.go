@@ -72,6 +72,7 @@ type world struct {
 	ambush        ambush
 	faults        []*activeFault
 	unlucky       outcome.Site // the one site that may lose data in this round
+	calm          spell        // every store and link is well
 	links         [][]spell    // between places
 	twoLostState  bool         // two sites have waited for admission at once
 	recovered     bool         // an operator has run recover after a loss during a move
@@ -83,13 +84,14 @@ type world struct {
 
 // site is what the nodes of one site have in common.
 type site struct {
-	index        outcome.Site
-	encoder      *encoderNode
-	habits       config.Habits
-	input        input
-	lateUntil    time.Duration // when the last frame that was held up arrives
-	pendingSlots spell         // its encoder runs, resends, and tells the stores what it owes
-	fed          spell         // its encoder runs as configured, gets every frame, and reaches the stores
+	index             outcome.Site
+	encoder           *encoderNode
+	habits            config.Habits
+	input             input
+	lateUntil         time.Duration // when the last frame that was held up arrives
+	pendingSlots      spell         // its encoder runs, resends, and tells the stores what it owes
+	fed               spell         // its encoder runs as configured, gets every frame, and reaches the stores
+	resends, hasInput spell         // like those two, whether or not it reaches them
 }
 
 // Run plays one seed. With a trace, it writes every event there.

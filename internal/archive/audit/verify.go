@@ -38,6 +38,7 @@ type Report struct {
 	GapSlots  int64         `json:"gap_slots"`     // with a gap on any track
 	Lost      int64         `json:"lost"`          // segments that were given up
 	TakenDown int64         `json:"taken_down"`    // segments that have been erased
+	Late      int64         `json:"late_copies"`   // segments of gaps
 	HeldSlots int64         `json:"held_slots"`    // that holds keep before From
 	Earlier   int64         `json:"earlier_slots"` // others that it has before From
 	Objects   int64         `json:"objects"`
@@ -70,7 +71,11 @@ func (r Report) Summary(ch *config.Channel) string {
 	default:
 		return "nothing is recorded"
 	}
-	return fmt.Sprintf("%s, %d objects, %s, %d slots with a gap", extent, r.Objects, humanize.IBytes(uint64(r.Bytes)), r.GapSlots)
+	summary := fmt.Sprintf("%s, %d objects, %s, %d slots with a gap", extent, r.Objects, humanize.IBytes(uint64(r.Bytes)), r.GapSlots)
+	if r.Late > 0 {
+		summary += fmt.Sprintf(", %d late copies", r.Late)
+	}
+	return summary
 }
 
 // Credentials is how an operator proves who asks, and for which cluster.
@@ -150,7 +155,7 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 		}
 	}
 	if err == nil {
-		err = errors.Join(a.verifyHeld(ctx, a.From), a.verifyEarlier(ctx, a.From))
+		err = errors.Join(a.verifyHeld(ctx, a.From), a.verifyEarlier(ctx, a.From), a.verifyLate(ctx))
 	}
 	if err == nil && a.To < due {
 		a.Findings = append(a.Findings, Finding{

@@ -1,8 +1,10 @@
 // Package clip exports a range of a channel as one MP4 file. It reads what a viewer would, so it
-// needs no credential and works on live and archived slots alike. Nothing is re-encoded.
+// needs no credential and works on live and archived slots alike. Given the archives too, it fills gaps from their late copies.
+// Nothing is re-encoded.
 package clip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +29,8 @@ type Request struct {
 	Start, End   time.Time
 	Video, Audio string // track names; empty for the best video and the first audio
 
+	// Archives is called only if the range has a gap. If it is nil, late copies are not used.
+	Archives func() (Archives, error)
 	Progress func(done, slots int, bytes int64) // may be nil
 }
 
@@ -36,6 +40,10 @@ type Result struct {
 	Start, End time.Time // of its first and last media
 	Bytes      int64
 	Gaps       []Gap
+	// Late is the stretches that were gaps for viewers, and have media in the clip.
+	Late []Gap
+	// LateUnknown is why some of Gaps may have late copies that were not found, or nil.
+	LateUnknown error
 }
 
 // Gap is a stretch of the range in which a track has no media. There the clip is silent, or holds
@@ -56,7 +64,7 @@ func Export(ctx context.Context, req Request, w io.WriterAt) (Result, error) {
 	}
 	result := describe(tracks)
 	if tracks = trim(tracks); len(tracks) == 0 {
-		return Result{}, errors.New("the whole range is a gap")
+		return Result{}, errors.Join(errors.New("the whole range is a gap"), result.LateUnknown)
 	}
 	movie := newMovie(w, tracks)
 	align(movie.tracks)
@@ -89,7 +97,13 @@ func Export(ctx context.Context, req Request, w io.WriterAt) (Result, error) {
 func describe(tracks []*track) (result Result) {
 	for _, t := range tracks {
 		result.Tracks = append(result.Tracks, t.name)
+		result.LateUnknown = cmp.Or(result.LateUnknown, t.lateUnknown)
 		for i, e := range t.entries {
+			if e.late != nil && i > 0 && t.entries[i-1].late != nil {
+				result.Late[len(result.Late)-1].End = e.end
+			} else if e.late != nil {
+				result.Late = append(result.Late, Gap{t.name, e.start, e.end})
+			}
 			switch {
 			case !e.gap:
 				if result.Start.IsZero() || e.start.Before(result.Start) {
@@ -151,7 +165,7 @@ func fetchSlot(ctx context.Context, tracks []*track, n int) <-chan slotMedia {
 	for i, t := range tracks {
 		if e := t.entries[n]; !e.gap {
 			fetches.Go(func() (err error) {
-				segments[i], err = get(ctx, t.folder.JoinPath(e.file))
+				segments[i], err = t.getSegment(ctx, e)
 				return err
 			})
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lockstep/internal/archive/late"
 	"lockstep/internal/packager/manifest"
 )
 
@@ -16,7 +17,8 @@ type entry struct {
 	file, init string
 	decodeTime int64
 	start, end time.Time
-	gap        bool // a slate counts as the gap that it covers
+	gap        bool       // a slate counts as the gap that it covers
+	late       *late.Name // if it was a gap, and late copies have made it whole: the first of those
 }
 
 var errOnAir = errors.New("the end of the range has not been published yet")

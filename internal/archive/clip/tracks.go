@@ -3,6 +3,7 @@ package clip
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -23,6 +24,9 @@ const (
 	attemptTimeout = time.Minute
 )
 
+// errGone is the answer for a gap, and for what has expired or is taken down.
+var errGone = errors.New("410 Gone")
+
 // track is one rendition's part of the range.
 type track struct {
 	name                  string
@@ -30,6 +34,9 @@ type track struct {
 	entries               []entry     // one for each slot
 	inits                 []namedInit // in the order of their first use; none if the range is all gaps
 	timescale, frameTicks int64
+
+	late        lateTrack
+	lateUnknown error // why a gap may have a late copy that was not found
 }
 
 type namedInit struct {
@@ -91,7 +98,7 @@ func openTracks(ctx context.Context, req Request) ([]*track, error) {
 			pick.name = pick.among[0]
 		}
 		// The master may leave out a track that starts or ends within the range.
-		t, err := openTrack(ctx, folder.JoinPath(pick.name), pick.name)
+		t, err := openTrack(ctx, folder.JoinPath(pick.name), pick.name, req.Archives)
 		if err != nil && !slices.Contains(pick.among, pick.name) || err == nil && len(t.inits) > 0 && t.isSound() != pick.sound {
 			return nil, fmt.Errorf("%s has no such track %q; choose from %q", req.Channel, pick.name, pick.among)
 		} else if err != nil {
@@ -116,7 +123,7 @@ func appendName(names []string, uri string) []string {
 	return names
 }
 
-func openTrack(ctx context.Context, folder *url.URL, name string) (*track, error) {
+func openTrack(ctx context.Context, folder *url.URL, name string, archives func() (Archives, error)) (*track, error) {
 	text, err := get(ctx, folder.JoinPath("media.m3u8"))
 	if err != nil {
 		return nil, err
@@ -126,6 +133,7 @@ func openTrack(ctx context.Context, folder *url.URL, name string) (*track, error
 	if t.entries, err = readPlaylist(string(text)); err != nil {
 		return nil, err
 	}
+	t.lateUnknown = t.fillGaps(ctx, archives)
 	for _, e := range t.entries {
 		if !e.gap && t.initNamed(e.init) < 0 {
 			if err := t.readInit(ctx, e); err != nil {
@@ -156,7 +164,7 @@ func (t *track) checkOneCodec() error {
 // readInit fetches a slot's init segment. With the first, it learns a frame's length from the slot itself.
 func (t *track) readInit(ctx context.Context, e entry) (err error) {
 	init := namedInit{file: e.init}
-	if init.bytes, err = get(ctx, t.folder.JoinPath(e.init)); err != nil {
+	if init.bytes, err = t.getInit(ctx, e); err != nil {
 		return err
 	}
 	if init.Init, err = cmaf.ParseInit(init.bytes); err != nil {
@@ -165,7 +173,7 @@ func (t *track) readInit(ctx context.Context, e entry) (err error) {
 	if t.inits = append(t.inits, init); len(t.inits) > 1 {
 		return nil
 	}
-	segment, err := get(ctx, t.folder.JoinPath(e.file))
+	segment, err := t.getSegment(ctx, e)
 	if err != nil {
 		return err
 	}
@@ -208,6 +216,9 @@ func getOnce(ctx context.Context, from *url.URL) (body []byte, passing bool, err
 	whole := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), maxDownload)+bytes.MinRead))
 	_, err = whole.ReadFrom(http.MaxBytesReader(nil, resp.Body, maxDownload))
 	body = whole.Bytes()
+	if resp.StatusCode == http.StatusGone {
+		return nil, false, fmt.Errorf("%s: %w: %.200q", from, errGone, strings.TrimSpace(string(body)))
+	}
 	if resp.StatusCode != http.StatusOK {
 		return nil, resp.StatusCode >= 500, fmt.Errorf("%s: %s: %.200q", from, resp.Status, strings.TrimSpace(string(body)))
 	}

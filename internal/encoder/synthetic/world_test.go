@@ -190,6 +190,8 @@ func (s *sink) PutInit(_ *config.Channel, _ int, segment []byte, _ timeline.Inst
 	return nil
 }
 
+func (*sink) IsGap(store.Ref) bool { return false }
+
 func (s *sink) Begin(ref store.Ref, _ timeline.Instant) (bool, error) {
 	if ref.Slot != s.r.Slot {
 		s.w.t.Fatalf("slot %d went out under the name of slot %d", ref.Slot, s.r.Slot)

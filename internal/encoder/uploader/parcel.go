@@ -56,6 +56,7 @@ func (t *Track) Put(n timeline.Slot, s Segment, now time.Duration) {
 
 // abandon gives up parcels, and ends their uploads with what has been made.
 func (t *Track) abandon(which func(*parcel) bool) {
+	t.abandonLate(which)
 	t.parcels = slices.DeleteFunc(t.parcels, func(p *parcel) bool {
 		if !which(p) {
 			return false

@@ -64,6 +64,7 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 					r.advice = advice{ofTrack(reply.Later, i), ofTrack(reply.Urgent, i)}
 				}
 			}
+			t.setAside(ofTrack(reply.Gaps, i))
 			if done := ofTrack(reply.Done, i); len(done) > 0 {
 				t.parcels = slices.DeleteFunc(t.parcels, func(p *parcel) bool { return p.State != Growing && p.upload == nil && within(done, p.slot) })
 			}

@@ -23,6 +23,7 @@ const (
 	recent              // the rest of the live window
 	old
 	expiring // kept for half its time already
+	late     // its slot is a gap; see late.go
 	classes
 )
 
@@ -55,7 +56,7 @@ func (c *Uploader) storeNamed(name string) *store {
 
 func (s *store) backlog() int { return s.busy[recent] + s.busy[old] + s.busy[expiring] }
 
-func (s *store) full() bool { return s.busy[live]+s.backlog() >= MaxUploads }
+func (s *store) full() bool { return s.busy[live]+s.backlog()+s.busy[late] >= MaxUploads }
 
 func (s *store) room(c class) bool {
 	switch {
@@ -63,6 +64,8 @@ func (s *store) room(c class) bool {
 		return false
 	case c == live:
 		return true
+	case c == late:
+		return s.roomForLate()
 	case len(s.waiting[live]) > 0, c > recent && len(s.waiting[recent]) > 0:
 		return false
 	case c != expiring && s.busy[c] > s.pace:

@@ -19,6 +19,7 @@ type Track struct {
 	index      int
 	init       []byte
 	parcels    []*parcel // by slot
+	late       lateCopies
 	routes     []*route
 	incomplete [2]timeline.Slot // one past the newest, by slot number modulo their count
 
@@ -102,6 +103,7 @@ func (t *Track) pump(now time.Duration) {
 			t.proceed(p)
 		}
 	}
+	defer t.sendLate(now)
 	if t.retrying || now < t.retryAt {
 		return
 	}
@@ -166,6 +168,12 @@ func (t *Track) proceed(p *parcel) {
 func (c *Uploader) Answered(u *Upload, status int, message string, now time.Duration) {
 	t, r, accepted := u.track, u.route, status/100 == 2
 	r.store.ended(u, status, now)
+	if u.class == late {
+		t.settleLate(u, status, message, now)
+		t.pump(now)
+		r.store.drain(now)
+		return
+	}
 	t.retrying = t.retrying && !u.again
 	if u.Init {
 		r.spurnsInit = findsFault(status)

@@ -44,6 +44,8 @@ func (n *node) routes() http.Handler {
 	allow("POST /recover", n.serveRecover, pki.Admin)
 	allow("POST "+takedown.SealPath, n.serveSeal, pki.Admin)
 	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Reader)
+	allow("GET "+wire.LatePath, n.serveLateChannels, pki.Packager)
+	allow("POST "+wire.LatePath+"/{channel}", n.serveLateCopies, pki.Packager)
 	mux.HandleFunc("GET /healthz", n.serveHealth)
 	mux.Handle(config.ServicePath, n.config.Service)
 	mux.Handle(link.Path, n.mesh)

@@ -51,6 +51,7 @@ var blanks = [...]func() Message{
 	41: func() Message { return new(Subscribe) },
 	42: func() Message { return new(Waypoint) },
 	60: func() Message { return new(Flawed) },
+	80: func() Message { return new(Late) },
 }
 
 func (k kind) blank() Message {

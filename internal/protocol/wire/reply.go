@@ -10,6 +10,7 @@ type Reply struct {
 	Later   [][]Pending // another site is sending them. They stay pending, and are due with the first answer that leaves them out
 	Urgent  [][]Pending // no other site has them, so they go with the live ones
 	Voters  Voters
+	Gaps    [][]Pending // those of Done that are gaps. A complete copy is no longer pending, and is sent last, as a late copy
 }
 
 // AppendReplies appends the body of the answer to a post of progress reports.
@@ -34,6 +35,9 @@ func codeReply(c *codec.Coder, r *Reply) {
 	codePending(c, &r.Urgent)
 	if c.Later() {
 		r.Voters.code(c)
+	}
+	if r.Gaps != nil || c.Reading() && c.More() {
+		codePending(c, &r.Gaps)
 	}
 	c.EndFrame(frame)
 }

@@ -72,6 +72,7 @@ var samples = []Message{
 	&Waypoint{outcome.Bookmark{Below: 900, PeriodStart: 30}},
 	&PendingSlots{Tracks: []Pending{{}, {From: 7, To: 9}}},
 	&Unfed{Track: 1, Below: 7, Format: 2},
+	&Late{Track: 1, Slot: 7, VoterSet: 2, Record: paxos.Record{Promised: ballot}, Held: media, Maker: 4, Chosen: media, Done: true, Asks: true},
 }
 
 func TestMessagesKeepTheirBytes(t *testing.T) {

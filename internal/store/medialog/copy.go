@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/store/policy"
 )
 
@@ -28,6 +29,14 @@ const (
 
 // Location is where the log keeps a copy: in the files First to File, with its trailer at Offset in the last.
 type Location struct{ First, File, Offset uint32 }
+
+// Code writes or reads a Location, as the votes log has it.
+func (at *Location) Code(c *codec.Coder) {
+	codec.Uint(c, &at.First)
+	codec.Uint(c, &at.File)
+	codec.Uint(c, &at.Offset)
+	c.Check(at.First <= at.File && at.File-at.First < 1<<16 && at.File+1 != 0, "a copy's files are out of order")
+}
 
 // Copy is a segment on its way into the log. One goroutine uses it, and must Close it.
 type Copy struct {

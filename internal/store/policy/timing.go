@@ -148,6 +148,14 @@ const (
 	GarbledFor = 30 * time.Second
 	// HurryFor is how long the scrub hurries once it has found damage, which seldom comes alone.
 	HurryFor = 30 * time.Second
+	// LateTurn is how long each site has to lead a ballot on a late copy before the next in the channel's order does.
+	// An undecided one is repeated, and a failed fetch of one tried again, as often.
+	LateTurn = time.Second
+	// LateRecheck is how often a store reminds its peers of a chosen late copy that the archives still lack.
+	LateRecheck = 5 * time.Second
+	// LateLinger is the least for which an archived late copy is remembered, so that the slots before it can still be
+	// decided, and every region hears of it.
+	LateLinger = 30 * time.Second
 )
 
 // The host's disks. These are in ordinary time, and so are the next group.

@@ -1,0 +1,92 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/expire"
+	"lockstep/internal/archive/late"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+// verifyLate reads every late copy, and compares them with the other regions'. No index lists them, so only those can show that one is missing.
+func (a *audit) verifyLate(ctx context.Context) error {
+	err := late.Each(ctx, a.store, a.ch, 0, config.Forever, func(name late.Name) error { return a.lateCopy(ctx, name) })
+	if err != nil {
+		return err
+	}
+	waited := false
+	return late.EachMissing(ctx, a.store, a.peers, a.ch, func(name late.Name) error {
+		if !a.keepsLate(name) {
+			return nil
+		}
+		if !waited { // it may be on its way
+			waited = true
+			select {
+			case <-time.After(2 * late.AskEvery):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		_, problem := late.Read(ctx, a.store, a.ch, name)
+		if !a.keepsLate(name) {
+			return nil
+		}
+		return a.judge(name.Key(a.ch), problem, func() error { return a.repairLate(ctx, name) })
+	})
+}
+
+// keepsLate reports whether the cluster file wants a late copy in this region.
+func (a *audit) keepsLate(name late.Name) bool {
+	region := a.cluster.Regions[slices.IndexFunc(a.cluster.Regions, func(r config.Region) bool { return r.Name == a.Region })]
+	span := a.cluster.ArchiveSpan
+	kept := name.Slot >= expire.Reach(a.ch, span, a.ch.RetentionIn(region), time.Now())
+	held := object.HeldBy(a.ch, span, a.ch.Holds)
+	return (kept || held.At(name.Slot) != nil) && !a.takedowns.Touch(a.ch, name.Slot, name.Slot+1)
+}
+
+func (a *audit) lateCopy(ctx context.Context, name late.Name) error {
+	key := name.Key(a.ch)
+	c, problem := late.Read(ctx, a.store, a.ch, name)
+	switch {
+	case errors.Is(problem, blob.ErrNotFound):
+		return nil // it has been deleted since the listing
+	case a.takedowns.Touch(a.ch, name.Slot, name.Slot+1):
+		problem = fmt.Errorf("%w: slot %d is taken down, and not yet erased", object.ErrDamaged, name.Slot)
+		return a.judge(key, problem, func() error { return a.store.Delete(ctx, key) })
+	case problem == nil:
+		a.compareLate(ctx, c)
+	}
+	a.Late, a.Bytes = a.Late+1, a.Bytes+int64(len(c.Init)+len(c.Segment))
+	return a.judge(key, problem, func() error { return a.repairLate(ctx, name) })
+}
+
+func (a *audit) compareLate(ctx context.Context, c late.Copy) {
+	theirs, _ := reader.Each(ctx, a.peers, func(ctx context.Context, r *reader.Reader) (outcome.Value, error) {
+		return late.ReadValue(ctx, r, a.ch, c.Name)
+	})
+	for _, region := range slices.Sorted(maps.Keys(theirs)) {
+		if theirs[region] != c.Value {
+			a.Findings = append(a.Findings, Finding{
+				Key: c.Key(a.ch), Problem: "region " + region + " has another late copy of the slot",
+				Obstacle: "delete the wrong one, and it is copied again",
+			})
+		}
+	}
+}
+
+func (a *audit) repairLate(ctx context.Context, name late.Name) error {
+	c, err := late.ReadAny(ctx, a.others, a.ch, name)
+	if err != nil {
+		return err
+	}
+	return blob.Write(ctx, a.store.Replace, name.Key(a.ch), c.Encode(a.ch))
+}

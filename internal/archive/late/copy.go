@@ -1,0 +1,103 @@
+// Package late keeps the late copies of gaps in an archive. The stores choose them (package store/late), and only clips read them.
+//
+// Each is an object of its own, which no index refers to. It holds an index of its one slot, then its init segment, and then
+// its segment. So it can be checked, copied and played with nothing else at hand, and every region writes the same bytes.
+package late
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+// maxInit and maxSegment are above what a store takes.
+const maxInit, maxSegment = 4 << 20, 128 << 20
+
+// Name is one track's slot.
+type Name struct {
+	Track int
+	Slot  timeline.Slot
+}
+
+// Key returns the name of its object.
+func (n Name) Key(ch *config.Channel) string { return object.LateKey(ch, n.Track, n.Slot) }
+
+// Copy is a late copy and its init segment.
+type Copy struct {
+	Name
+	Value         outcome.Value
+	Init, Segment []byte
+}
+
+// Encode returns the object's bytes.
+func (c Copy) Encode(ch *config.Channel) []byte {
+	row := outcome.Row{From: c.Slot, To: c.Slot + 1, Tracks: []outcome.Choice{{Value: c.Value}}}
+	return slices.Concat(object.NewIndex(ch, 1, row.From, row.To, []outcome.Row{row}).Encode(), c.Init, c.Segment)
+}
+
+// check reports bytes that are not those that the Value names.
+func (c Copy) check() error {
+	if !c.Value.Matches(c.Segment) || outcome.DigestOf(c.Init) != c.Value.Init {
+		return fmt.Errorf("%w: the late copy of slot %d does not match its digests", object.ErrDamaged, c.Slot)
+	}
+	return nil
+}
+
+// Decode is the inverse of Encode, and checks every byte.
+func Decode(ch *config.Channel, name Name, b []byte) (Copy, error) {
+	value, rest, err := decodeIndex(ch, name, b)
+	if err != nil {
+		return Copy{}, err
+	}
+	initSize := max(len(rest)-int(value.Size), 0)
+	c := Copy{Name: name, Value: value, Init: rest[:initSize], Segment: rest[initSize:]}
+	return c, c.check()
+}
+
+func decodeIndex(ch *config.Channel, name Name, b []byte) (v outcome.Value, rest []byte, err error) {
+	x, rest, err := object.Decode(b)
+	if err != nil {
+		return v, nil, err
+	}
+	if x.Fingerprint != ch.Fingerprint() || x.From != name.Slot || x.To != name.Slot+1 || x.Tracks() != 1 || x.Blank() {
+		return v, nil, fmt.Errorf("%w: it is not a late copy of slot %d of this channel", object.ErrDamaged, name.Slot)
+	}
+	return x.Rows[0].Tracks[0].Value, rest, nil
+}
+
+// Read returns one archive's late copy.
+func Read(ctx context.Context, archive blob.Reader, ch *config.Channel, name Name) (Copy, error) {
+	body, err := archive.Get(ctx, name.Key(ch), 0, maxInit+maxSegment)
+	if err != nil {
+		return Copy{}, err
+	}
+	defer func() { _ = body.Close() }()
+	b, err := io.ReadAll(body)
+	if err != nil {
+		return Copy{}, err
+	}
+	return Decode(ch, name, b)
+}
+
+// ReadValue returns what one archive's late copy says of itself, and reads none of its media.
+func ReadValue(ctx context.Context, archive blob.Reader, ch *config.Channel, name Name) (outcome.Value, error) {
+	head, err := blob.Read(ctx, archive, name.Key(ch), 0, object.MaxHeaderBytes(1))
+	if err != nil {
+		return outcome.Value{}, err
+	}
+	v, _, err := decodeIndex(ch, name, head)
+	return v, err
+}
+
+// ReadAny returns a late copy from the first region that has it whole.
+func ReadAny(ctx context.Context, regions reader.Set, ch *config.Channel, name Name) (Copy, error) {
+	return reader.First(ctx, regions, func(ctx context.Context, r *reader.Reader) (Copy, error) { return Read(ctx, r, ch, name) })
+}

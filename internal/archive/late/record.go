@@ -1,0 +1,138 @@
+package late
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+)
+
+// ErrOtherCopy says that two different late copies of one slot have turned up. The archive keeps the one that it has.
+var ErrOtherCopy = errors.New("two late copies of one slot differ")
+
+// Recorder puts one channel's late copies into an archive. Two that write the same one at once do no harm.
+type Recorder struct {
+	Archive blob.Store
+	Others  reader.Set
+	Channel *config.Channel
+	// Wants reports whether a slot is to be kept: it is neither taken down nor past the retention.
+	Wants func(timeline.Slot) bool
+	// Vouch fails unless the archive is still the one that reports name. It is asked after the writes, and before their report.
+	Vouch func(context.Context) error
+}
+
+// Collect archives all the late copies that some stores have for it, and reports them. A copy or a store that fails does not stop the rest.
+func (r Recorder) Collect(ctx context.Context, stores []Store, blank wire.LateReport) (failed error) {
+	settled := map[wire.LateCopy]bool{} // so that each is read once, and not once for each store
+	for _, store := range stores {
+		failed = cmp.Or(failed, r.collectFrom(ctx, store, blank, settled))
+	}
+	return failed
+}
+
+func (r Recorder) collectFrom(ctx context.Context, store Store, report wire.LateReport, settled map[wire.LateCopy]bool) (failed error) {
+	for {
+		due, err := store.Report(ctx, r.Channel, report)
+		if err != nil || len(due) == 0 {
+			return cmp.Or(err, failed)
+		}
+		report.Has, report.After = nil, &due[len(due)-1]
+		for _, c := range due {
+			if !settled[c] {
+				err = r.settle(ctx, store, c)
+				settled[c], failed = err == nil, cmp.Or(failed, err)
+			}
+			if settled[c] {
+				report.Has = append(report.Has, c)
+			}
+		}
+		if err := r.Vouch(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// settle makes sure that a late copy is whole and durable in the archive, unless it is not wanted there.
+func (r Recorder) settle(ctx context.Context, store Store, c wire.LateCopy) error {
+	name := Name{int(c.Track), c.Slot}
+	if name.Track >= len(r.Channel.Tracks) || name.Slot < 0 || name.Slot > object.MaxSlot {
+		return fmt.Errorf("a store names slot %d of track %d, which the channel lacks", name.Slot, name.Track)
+	}
+	if !r.Wants(name.Slot) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, blob.WriteTimeout)
+	defer cancel()
+	had, err := Read(ctx, r.Archive, r.Channel, name)
+	switch {
+	case err == nil && had.Value != c.Value:
+		return fmt.Errorf("%s: %w", name.Key(r.Channel), ErrOtherCopy)
+	case err == nil:
+		return r.Archive.Settle(ctx, name.Key(r.Channel))
+	case !reader.NeedsRewrite(err):
+		return err
+	}
+	put := r.Archive.Replace
+	if errors.Is(err, blob.ErrNotFound) {
+		put = r.Archive.Put
+	}
+	got, err := r.fetch(ctx, store, name, c.Value)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name.Key(r.Channel), err)
+	}
+	err = r.write(ctx, put, got)
+	if errors.Is(err, blob.ErrExists) {
+		return r.settle(ctx, store, c) // the other owner, or a copy from another region, was quicker
+	}
+	return err
+}
+
+// fetch asks the store, and then the other regions: once two of them have a copy, the stores free it.
+func (r Recorder) fetch(ctx context.Context, store Store, name Name, v outcome.Value) (Copy, error) {
+	got, fromStore := store.Fetch(ctx, r.Channel, name, v)
+	if fromStore = cmp.Or(fromStore, got.check()); fromStore == nil {
+		return got, nil
+	}
+	got, err := ReadAny(ctx, r.Others, r.Channel, name)
+	if err == nil && got.Value != v {
+		err = ErrOtherCopy
+	}
+	if err != nil {
+		return Copy{}, errors.Join(fromStore, err)
+	}
+	return got, nil
+}
+
+// write looks for a takedown last, and gives the write no more than blob.WriteTimeout. So the second pass of an erasure finds whatever it lets in.
+func (r Recorder) write(ctx context.Context, put blob.PutFunc, c Copy) error {
+	if !r.Wants(c.Slot) {
+		return nil
+	}
+	return blob.Write(ctx, put, c.Key(r.Channel), c.Encode(r.Channel))
+}
+
+// CopyMissing copies what other regions have and this archive lacks, as after an outage or on a new disk. A copy that fails does not stop the rest.
+func (r Recorder) CopyMissing(ctx context.Context) (failed error) {
+	err := EachMissing(ctx, r.Archive, r.Others, r.Channel, func(name Name) error {
+		if !r.Wants(name.Slot) {
+			return nil
+		}
+		c, err := ReadAny(ctx, r.Others, r.Channel, name)
+		if err == nil {
+			err = r.write(ctx, r.Archive.Put, c)
+		}
+		if err != nil && !errors.Is(err, blob.ErrExists) {
+			failed = cmp.Or(failed, fmt.Errorf("%s: %w", name.Key(r.Channel), err))
+		}
+		return ctx.Err()
+	})
+	return cmp.Or(err, failed)
+}

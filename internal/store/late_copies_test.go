@@ -1,0 +1,283 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+)
+
+// withGaps returns a trio with two regions, in which the slots from 101 to 110 at least are gaps.
+func withGaps(t *testing.T) *trio {
+	r := afterOneSlot(t)
+	r.cluster.Regions = append(r.cluster.Regions, config.Region{Name: "south"})
+	r.feed(30 * time.Second)
+	if state := r.stateOf(110); state != "gap" {
+		t.Fatalf("slot 110 is %s", state)
+	}
+	return r
+}
+
+func lateValue(content string) outcome.Value {
+	v := outcome.Of([]byte(content))
+	v.Init = outcome.DigestOf(initSegment)
+	return v
+}
+
+// sendLate uploads a copy into media file 9, if the store wants it, and reports whether it did.
+func (h *host) sendLate(n timeline.Slot, content string) bool {
+	ref := Ref{h.ch, 0, n}
+	keep, err := h.Begin(ref, h.trio.now)
+	h.check(err)
+	if keep {
+		h.check(h.Complete(ref, Copy{lateValue(content), Location{First: 9, File: 9, Offset: uint32(n)}}, initSegment, h.trio.now))
+	}
+	return keep
+}
+
+func (h *host) holdsLate(n timeline.Slot, content string) bool {
+	_, held := h.Lookup(Ref{h.ch, 0, n}, lateValue(content).Digest)
+	return held
+}
+
+// reportLate returns the late copies that a store has for a region's archive, after it has reported some.
+func (h *host) reportLate(region string, archive uint64, has ...wire.LateCopy) []wire.LateCopy {
+	h.LateChannels(region, archive)
+	return h.LateCopies(h.ch, region, wire.LateReport{Archive: archive, Fingerprint: h.ch.Fingerprint(), Has: has}, h.trio.now)
+}
+
+// expectLate checks that the slot is still a gap, and that each store holds that copy of it and offers it to the archives.
+func (r *trio) expectLate(n timeline.Slot, content string) wire.LateCopy {
+	r.tb.Helper()
+	want := wire.LateCopy{Slot: n, Value: lateValue(content)}
+	for _, h := range r.hosts {
+		due := h.LateCopies(h.ch, "north", wire.LateReport{Archive: 99, Fingerprint: h.ch.Fingerprint(), After: &wire.LateCopy{Slot: n - 1}}, r.now)
+		if len(due) == 0 || due[0] != want || !h.holdsLate(n, content) || h.holds(n) {
+			r.tb.Fatalf("%s offers %+v; it holds %q of slot %d: %t, and serves it as decided: %t", h.name, due, content, n, h.holdsLate(n, content), h.holds(n))
+		}
+	}
+	if state := r.stateOf(n); state != "gap" {
+		r.tb.Fatalf("slot %d is %s", n, state)
+	}
+	return want
+}
+
+func (r *trio) expectNoLateCopy() {
+	r.tb.Helper()
+	for _, h := range r.hosts {
+		if counts := h.DiskStatus().Late; counts != (LateCounts{}) || h.uses(9) || h.uses(3) {
+			r.tb.Fatalf("%s has %+v; it uses their files: %t, %t", h.name, counts, h.uses(9), h.uses(3))
+		}
+	}
+}
+
+func TestOfThreeLateCopiesTheFirstSitesIsKeptUntilTwoArchivesHaveIt(t *testing.T) {
+	r := withGaps(t)
+	for _, h := range r.hosts {
+		h.sendLate(105, "from "+h.name)
+	}
+	r.feed(time.Second)
+	chosen, a := r.expectLate(105, "from a"), r.hosts[0]
+	other := wire.LateCopy{Slot: 105, Value: lateValue("from b")}
+
+	a.reportLate("north", 1, chosen)
+	a.reportLate("south", 1, chosen) // the same archive
+	a.reportLate("south", 2, other)
+	a.reportLate("north", 3) // it has been wiped
+	a.reportLate("south", 2, chosen)
+	r.feed(r.cluster.Retention + r.cluster.WaitForSite + time.Minute)
+	r.restartAllAfter(time.Second)
+	r.feed(10 * time.Second)
+	r.expectLate(105, "from a")
+
+	a.reportLate("south", 2, chosen)
+	a.reportLate("north", 3, chosen)
+	r.feed(time.Second)
+	r.expectNoLateCopy()
+}
+
+func TestAnArchiveWithAShortRetentionDoesNotStandInForTheStores(t *testing.T) {
+	r := withGaps(t)
+	a := r.hosts[0]
+	a.sendLate(105, "late")
+	r.feed(time.Second)
+	chosen := r.expectLate(105, "late")
+	a.reportLate("north", 1, chosen)
+	a.LateCopies(r.ch, "south", wire.LateReport{Archive: 2, Fingerprint: r.ch.Fingerprint(), Keeps: time.Hour, Has: []wire.LateCopy{chosen}}, r.now)
+	r.feed(time.Second)
+	r.expectLate(105, "late")
+}
+
+func TestACopyThatAStoreHeldWhenTimeWonIsKept(t *testing.T) {
+	r := afterOneSlot(t)
+	all := r.hosts
+	r.cutLinks([2]string{"a", "c"}, [2]string{"b", "c"})
+	r.deliver(101, "", "", "only c's")
+	r.feed(10 * time.Second)
+	if state := r.stateOf(101); state != "gap" {
+		t.Fatalf("with c cut off, slot 101 is %s", state)
+	}
+	r.cut, r.hosts = nil, all
+	r.feed(10 * time.Second)
+	r.expectLate(101, "only c's")
+}
+
+func TestADistrustedSitesLateCopyIsNotChosen(t *testing.T) {
+	r := withGaps(t)
+	r.hosts[0].sendLate(105, "bad") // it has missed the file
+	ch, cluster := *r.ch, *r.cluster
+	ch.Distrust = []config.Distrust{{Site: 0, From: 100, To: config.Forever}}
+	cluster.Channels = []*config.Channel{&ch}
+	for _, h := range r.hosts[1:] {
+		h.Reconfigure(&cluster, r.now)
+	}
+	r.feed(10 * time.Second)
+	if due := r.hosts[0].reportLate("north", 1); len(due) > 0 {
+		t.Fatalf("it is chosen: %+v", due)
+	}
+	r.hosts[2].sendLate(105, "good")
+	r.feed(15 * time.Second)
+	r.expectLate(105, "good")
+}
+
+func TestALateCopyThatFindsNoSecondSiteIsDroppedInTheEnd(t *testing.T) {
+	r := withGaps(t)
+	a := r.hosts[0]
+	r.hosts = r.hosts[:1]
+	a.sendLate(105, "late")
+	r.feed(r.cluster.Retention + r.cluster.WaitForSite - time.Minute)
+	if !a.holdsLate(105, "late") || len(a.reportLate("north", 1)) > 0 {
+		t.Fatal("it should be held, and not chosen")
+	}
+	r.feed(time.Minute)
+	r.expectNoLateCopy()
+}
+
+// Sites a and b choose a copy, archive it and forget it. Site c has another, and was away all the while.
+func TestASlotThatIsForgottenIsNotDecidedAgain(t *testing.T) {
+	r := withGaps(t)
+	all := r.hosts
+	r.hosts = all[:2]
+	all[2].sendLate(105, "second")
+	all[0].sendLate(105, "first")
+	r.feed(2 * time.Second)
+	chosen := r.expectLate(105, "first")
+	all[0].reportLate("north", 1, chosen)
+	all[0].reportLate("south", 2, chosen)
+	r.feed(r.cluster.Retention + time.Minute)
+	r.hosts = all
+	r.restartAllAfter(time.Second)
+	r.feed(time.Minute)
+	for _, h := range all {
+		if due := h.reportLate("north", 1); len(due) > 0 {
+			t.Errorf("%s offers %+v", h.name, due)
+		}
+	}
+}
+
+func TestAPressedDiskTakesNoLateCopy(t *testing.T) {
+	r := withGaps(t)
+	a, ref := r.hosts[0], Ref{r.ch, 0, 105}
+	a.press(1)
+	if keep, err := a.Begin(ref, r.now); keep || !errors.Is(err, ErrNoRoomForLate) {
+		t.Errorf("Lockstep's encoder is told %t, %v", keep, err)
+	}
+	r.ch.External = true
+	if keep, err := a.Begin(ref, r.now); keep || err != nil {
+		t.Errorf("an outside encoder is told %t, %v", keep, err)
+	}
+	r.hosts[1].sendLate(105, "late")
+	r.feed(3 * time.Second)
+	if a.holdsLate(105, "late") || !r.hosts[2].holdsLate(105, "late") {
+		t.Error("only the store with room should fetch it")
+	}
+}
+
+func TestALateCopyIsMovedAndFetchedAgainLikeAnyOther(t *testing.T) {
+	r := withGaps(t)
+	a, ref := r.hosts[0], Ref{r.ch, 0, 105}
+	a.sendLate(105, "late")
+	r.feed(r.cluster.Retention + 2*time.Minute)
+	a.SetRoom(Room{FileSize: 1 << 20, Files: map[uint32]int64{9: 1 << 20}})
+	moves := a.ToMove(r.now)
+	if len(moves) != 1 {
+		t.Fatalf("to empty its file, it moves %+v", moves)
+	}
+	a.Moved(moves[0], Location{First: 10, File: 10}, r.now)
+	r.feed(time.Second)
+	a.mustOpen()
+	r.feed(5 * time.Second)
+	moved, _ := a.Lookup(ref, lateValue("late").Digest)
+	if moved.At.File != 10 || a.uses(9) {
+		t.Fatalf("after a restart it is at %+v", moved.At)
+	}
+	a.Corrupt(ref, moved, r.now)
+	r.feed(10 * time.Second)
+	a.ToScrub(r.now)
+	r.feed(time.Second)
+	if again, held := a.Lookup(ref, moved.Digest); !held || again.At.File != 3 || a.uses(10) {
+		t.Errorf("after a failed read it is at %+v", again.At)
+	}
+}
+
+func TestAnOnlyLateCopyOutlastsAFailedRead(t *testing.T) {
+	r := withGaps(t)
+	a, ref := r.hosts[0], Ref{r.ch, 0, 105}
+	a.sendLate(105, "late")
+	held, _ := a.Lookup(ref, lateValue("late").Digest)
+	a.Corrupt(ref, held, r.now)
+	r.feed(3 * time.Second)
+	for _, h := range a.ToScrub(r.now) {
+		a.Intact(h, r.now)
+	}
+	r.feed(3 * time.Second)
+	r.expectLate(105, "late")
+}
+
+func TestATakedownFreesLateCopiesAtEverySite(t *testing.T) {
+	r := withGaps(t)
+	r.hosts[1].sendLate(105, "late")
+	r.feed(3 * time.Second)
+	r.expectLate(105, "late")
+	r.hosts[2].Forsake(config.Takedown{Channel: r.ch.Name, From: 105, To: 106}, r.now)
+	r.feed(time.Second)
+	r.expectNoLateCopy()
+	if r.hosts[0].sendLate(105, "another") {
+		t.Error("another copy is taken")
+	}
+}
+
+func TestAnEncoderIsToldWhichOfItsBacklogAreGaps(t *testing.T) {
+	r := withGaps(t)
+	a := r.hosts[0]
+	a.sendLate(103, "late")
+	a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{100, 105}}}}, r.now)
+	reply, _ := a.Reply(r.ch)
+	if done, gaps := reply.Done[0], reply.Gaps[0]; len(done) != 1 || len(gaps) != 2 || gaps[0] != (wire.Pending{From: 101, To: 103}) || gaps[1].From != 104 {
+		t.Errorf("it is done with %v, and is to send %v late", done, gaps)
+	}
+}
+
+func TestNoLateCopyIsChosenWhileAnOlderReleaseRuns(t *testing.T) {
+	r := newTrio(t)
+	r.outdate()
+	for _, h := range r.hosts[:2] {
+		h.outdated = false
+	}
+	r.supply(100, 101, 1, r.hosts...)
+	r.feed(30 * time.Second)
+	a := r.hosts[0]
+	a.sendLate(105, "late")
+	r.feed(10 * time.Second)
+	if !a.holdsLate(105, "late") || len(a.reportLate("north", 1)) > 0 {
+		t.Fatal("it should be held, and not chosen")
+	}
+	a.OpenGate(outcome.Presented)
+	r.hosts[2].outdated = false
+	r.feed(10 * time.Second)
+	r.expectLate(105, "late")
+}
