@@ -98,6 +98,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [archive-load](archive-load.md) | Channels write at different moments, within a budget of bytes and a pace. | |
 | [archive-proof](archive-proof.md) | An archive has a claim with an id, mends itself, and waits a day before a shorter retention. | |
 | [rights](rights.md) | Two seals decide a takedown, and archives put zeros in its place. Holds stay below the retention's mark. | |
+| [late-copies](late-copies.md) | The media of a gap gets a second decision that nothing waits for, and an archive object of its own. Only clips use it. | |
 
 ## Scale
 

@@ -10,7 +10,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
-| [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that are cut off by closing their connections lose the outage, though they still have it |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' floors are not read, and can be freed unarchived |
 | [early-backup-excuses-loss](early-backup-excuses-loss.md) | After a restore from a backup that is older than a channel, what is lost passes for expired |
 | [end-note-not-verified](end-note-not-verified.md) | `archive verify` and `repair` pass a missing or damaged `end.txt` |
@@ -40,7 +39,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [trailing-cue-of-an-absent-site](trailing-cue-of-an-absent-site.md) | Trailing pictures are published without their break if no peer knew that they were owed |
-| [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trails by more than 2.5 segments from its very start loses its first slots |
 | [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed can name an init segment that answers 404 |
 | [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region is down, a store that is new or has missed a cluster file frees only after both its peers |
 | [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
@@ -81,6 +79,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clip-across-sample-codes](clip-across-sample-codes.md) | A clip across a change from `avc1` to `avc3`, or `hvc1` to `hev1`, had no pictures after it |
 | [clip-cuts-late-pictures](clip-cuts-late-pictures.md) | A clip lacked its last pictures if a later encoder showed pictures later than the first |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
+| [closed-cut-taken-for-death](closed-cut-taken-for-death.md) | Encoders that were cut off by closing their connections lost the outage, though they still had it |
 | [commands-keep-stale-copy](commands-keep-stale-copy.md) | Commands kept a stale cluster file if only packagers or archives' places had changed |
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
@@ -374,6 +373,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [trailing-old-encoder-refused](trailing-old-encoder-refused.md) | With parts, a rolling change of format cost a segment if the old encoder trailed |
 | [trailing-subtitles-hold-pictures](trailing-subtitles-hold-pictures.md) | After a pause, subtitles that are always late kept the pictures off air for as long as they trail |
 | [trailing-track-holds-gaps](trailing-track-holds-gaps.md) | Pictures that trailed the sound held another channel's gap for 26 s |
+| [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trailed by more than 2.5 segments from its very start lost its first slots |
 | [two-bodies-one-digest](two-bodies-one-digest.md) | Two bodies with one digest could be served under one name |
 | [two-new-disks-split-cluster](two-new-disks-split-cluster.md) | Two new disks split the cluster for good, if the third store had been replaced or moved |
 | [unfed-channel-never-starts](unfed-channel-never-starts.md) | A channel with no input yet could never start once its stores had moved or lost their disks |

@@ -1,4 +1,4 @@
-# Encoders that are cut off by closing their connections lose the outage, though they still have it (open)
+# Encoders that were cut off by closing their connections lost the outage, though they still had it
 
 **Found by** a model, in [the fix for cuts that hold their bytes](cut-off-encoders-given-up.md). On real processes, proxies closed and refused all three encoders' connections for 30 s. 13 of 15 slots were gaps on each of two channels.
 
@@ -19,6 +19,13 @@ The same holds for a store that starts and hears nothing: its disk and its messa
 
 **Not built.** A farewell from an encoder that stops, which a killed one cannot send. A record on disk of every open connection, and not only the silent ones: after a power cut that the encoders do not survive, it would hold every gap back for their `keep`.
 
-**What to do.** Put no proxy between an encoder and its store, and have firewalls there drop packets and not reject them.
+**How it was closed.** The media is no longer lost: the encoders' resends become [late copies](../late-copies.md), which the archives keep and `clip` uses.
+The gap for viewers is a [limit](../../docs/promises.md#limits).
 
-**Test.** `TestEncodersThatAreCutOffAreWaitedForWithoutTheirConnections` is marked.
+**Why the gap stays.** Take two runs with three healthy sites. At one instant all three encoders' connections are closed, in the first run because the encoders are killed, and in the second by proxies.
+
+1. Until the proxies let them through again, every store has had the same input in both runs. A run's name, a site's status and a declared format all come over those connections, so they add nothing.
+2. In the first run, promises 4 and 5 require each slot to be listed as a gap within three segments of its end.
+3. So it is in the second run too, if the cut lasts longer than that, and promise 3 makes that final.
+
+**Tests.** `TestEncodersThatAreCutOffWithoutTheirConnectionsLeaveLateCopies`; `TestACutByClosedConnectionsIsKeptAsLateCopies` in the simulator; `TestGapsThatTimeWonAreWholeInClips` on real processes.

@@ -8,7 +8,7 @@
 
 **What failed.** The longer wait alone moved the loss from 60 s to 120 s. Its test drove only the core, and the cut that was rerun lasted 90 s. A longer idle timeout was not tried: TCP's keep-alive would end the connection at 150 s.
 
-**What it left.** [A longer cut](long-cut-loses-all.md), which is fixed, and [one that closes the connections](closed-cut-taken-for-death.md), which is open.
+**What it left.** [A longer cut](long-cut-loses-all.md), which is fixed, and [one that closes the connections](closed-cut-taken-for-death.md), which leaves gaps and late copies.
 
 **Cost.** If two or three sites' encoders vanish without a word and no other is on time, publishing pauses for three minutes, not one, before gaps or the slate are listed.
 

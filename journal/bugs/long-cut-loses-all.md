@@ -14,6 +14,6 @@ After any silence, the adapter stays quiet until uploads have come for 12 s with
 Live goes on when any encoder is back. The archives and `start=` playlists across the outage wait until its slots are older than `keep`, or [for `wait_for_site` from that return](vanished-encoders-hold-the-archive.md) if that ends sooner.
 Neither ends in the first three minutes of silence, unless the store restarts. Another make of encoder that takes over after a silence is spoken for 12 s later.
 
-**What stays.** [A cut that closes the connections](closed-cut-taken-for-death.md) is open.
+**What stays.** [A cut that closes the connections](closed-cut-taken-for-death.md) leaves gaps, and late copies.
 
 **Tests.** `TestALongCutLosesOnlyWhatTheEncodersHaveDropped` and `TestTheAdapterDoesNotSpeakForAnEncoderThatWasCutOff` fail without the fix. The same cut on real processes leaves 19 gaps: the oldest slots, which the encoders had dropped.
