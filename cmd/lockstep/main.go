@@ -8,11 +8,11 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/control/client"
 )
 
@@ -69,7 +69,7 @@ func main() {
 		kong.Description("A live video origin: three sites encode, and every region serves the same manifest."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
-		kong.Vars{"version": version()})
+		kong.Vars{"version": "lockstep " + monitor.Version()})
 
 	flush := func() {}
 	if _, ok := parsed.Selected().Target.Addr().Interface().(service); ok {
@@ -99,12 +99,4 @@ func (cli *commands) logger(to io.Writer) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(to, options))
 	}
 	return slog.New(slog.NewTextHandler(to, options))
-}
-
-// version is the tag or commit that the Go tool stamped into the binary.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return "lockstep " + info.Main.Version
-	}
-	return "lockstep"
 }

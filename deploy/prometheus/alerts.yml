@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: 'The encoders at {{ $labels.place }} deliver no complete copies of {{ $value }} channels.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "unfed" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepFeedTrouble
+        expr: sum by (job, place, condition) (lockstep_store_feeds{condition!="working"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: 'The encoders at {{ $labels.place }} cannot make all of {{ $value }} channels: {{ $labels.condition }}.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "input" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
       - alert: LockstepLinkDown
         expr: |
           (

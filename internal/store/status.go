@@ -74,13 +74,14 @@ func (ch *channel) status() ChannelStatus {
 	})
 	status.Delivered = config.Forever
 	for _, t := range ch.tracks {
-		if ch.cfg.Carries(int(t.index), status.Now-1) {
+		madeHere := ch.cfg.Feed == nil || ch.cfg.Tracks[t.index].Kind != config.Text // Lockstep's encoder makes no subtitles
+		if madeHere && ch.cfg.Carries(int(t.index), status.Now-1) {
 			status.Delivered = min(status.Delivered, t.delivered)
 		}
 		for i := range t.open {
 			status.Open += t.open[i].To - t.open[i].From
 		}
-		status.Unfed = status.Unfed || t.unfed(status.Now)
+		status.Unfed = status.Unfed || madeHere && t.unfed(status.Now)
 	}
 	status.Mismatched = ch.mismatched.Recent(ch.s.now.Mono)
 	return status

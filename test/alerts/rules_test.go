@@ -50,6 +50,8 @@ var faults = []fault{
 	{"StoreNotVoting", set("lockstep_store_voting", store, zero)},
 	{"StoreForgot", map[string]string{"lockstep_store_voting{" + store + "}": zero, "lockstep_store_forgot{" + store + "}": one}},
 	{"SiteUnfed", set("lockstep_store_channels_unfed", store, one)},
+	{"FeedTrouble", set("lockstep_store_feeds", `condition="no such stream"`, one)},
+	{"", set("lockstep_store_feeds", `condition="working"`, one)},
 	{"LinkDown", set("lockstep_store_peer_up", store, zero)},
 	{"LinkDown", set("lockstep_packager_store_up", packager, zero)},
 	{"CopiesUnrepaired", set("lockstep_store_unrepaired_copies", store, one)},

@@ -30,6 +30,7 @@ func (s Samples) Counter(name, help string, value int64, labels ...string) {
 // Node reports what stores and packagers have in common, under the same names.
 func (s Samples) Node(configRefused bool, certificateExpires time.Time) {
 	s.prefix = "lockstep_"
+	s.Gauge("build_info", "1, with the release that this node runs.", 1, "version", Version())
 	s.Gauge("config_refused", "1 while the cluster file on disk is one that this node has refused.", One(configRefused))
 	s.Gauge("certificate_expiry_timestamp_seconds", "When this node's certificate stops being valid.", float64(certificateExpires.Unix()))
 }

@@ -25,10 +25,13 @@ const (
 	WrongOffset             // no offset puts the feed near this host's clock
 	NoKeyframe              // pictures arrive, and none to start from
 	FFmpegFailing           // it has ended or fallen behind, and has made no slot since
+	PortInUse               // the input cannot be opened; only the host knows that
+
+	Conditions // how many there are
 )
 
 func (c Condition) String() string {
-	names := []string{"working", "no packets", "not MPEG-TS", "no such programme", "no such stream", "wrong offset", "no keyframe", "ffmpeg failing"}
+	names := []string{"working", "no packets", "not MPEG-TS", "no such programme", "no such stream", "wrong offset", "no keyframe", "ffmpeg failing", "port in use"}
 	if int(c) >= len(names) {
 		return fmt.Sprint("condition ", uint8(c))
 	}

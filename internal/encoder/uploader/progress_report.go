@@ -25,7 +25,7 @@ func (c *Uploader) Report(now time.Duration) {
 	c.stateAt = max(c.stateAt, now-stateEvery/2) + stateEvery
 	progressReports := map[*store][]wire.ProgressReport{}
 	for _, ch := range c.channels {
-		s := wire.ProgressReport{Channel: ch.topic.ID, Fingerprint: ch.topic.Fingerprint, Timed: ch.timed, Now: ch.sourceNow}
+		s := wire.ProgressReport{Channel: ch.topic.ID, Fingerprint: ch.topic.Fingerprint, Timed: ch.timed, Now: ch.sourceNow, Input: ch.input}
 		s.Pending, s.Incomplete, s.Signals = make([][]wire.Pending, len(ch.tracks)), ch.incomplete(), ch.dueSignals()
 		for i, t := range ch.tracks {
 			s.Pending[i] = t.pending()

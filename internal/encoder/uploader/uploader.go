@@ -67,6 +67,7 @@ type Channel struct {
 	timed     bool
 	current   timeline.Slot
 	signals   []cue.Signal
+	input     wire.InputState
 	// backlogAt is the source's time when a slot that is no longer live last waited for a store.
 	backlogAt time.Duration
 }
@@ -93,6 +94,9 @@ func (ch *Channel) Route(cfg *config.Channel, tenures config.Tenures) {
 
 // Track returns the track at that position in the ladder.
 func (ch *Channel) Track(i int) *Track { return ch.tracks[i] }
+
+// SetInput says, for operators, what the encoder is getting of the channel's feed.
+func (ch *Channel) SetInput(state wire.InputState) { ch.input = state }
 
 // SetTime gives the source's time. Unless timed, it is only the host's guess. Call it before each Tick.
 func (ch *Channel) SetTime(sourceNow time.Duration, timed bool) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"lockstep/internal/archive"
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
@@ -27,6 +28,7 @@ const (
 // Status is the answer to GET /status.
 type Status struct {
 	packager.Status
+	Version            string          `json:"version"`
 	Started            time.Time       `json:"started"`
 	Stalled            []string        `json:"stalled,omitempty"` // the channels whose live edge has stopped
 	Viewers            ViewerStatus    `json:"viewers"`
@@ -45,7 +47,7 @@ type ViewerStatus struct {
 
 func (n *node) status() Status {
 	status := Status{
-		Status: n.follower.status(), Started: n.started, Stalled: n.origin.Stalled(),
+		Status: n.follower.status(), Version: monitor.Version(), Started: n.started, Stalled: n.origin.Stalled(),
 		Viewers: ViewerStatus{n.viewers.Stats.Connections.Load(), n.origin.Stats.Held.Load(), n.reader.Used()},
 		Archive: n.archive.Status(), CertificateExpires: n.creds.Expires(), File: n.config.Standing(),
 	}

@@ -63,6 +63,7 @@ type node struct {
 	arrived    sync.Map     // see arrivedFrom
 	complaints *monitor.Complaints
 	refusals   refusals
+	encoders   encoders
 	health     health
 	lines      lines
 	metrics    *metrics

@@ -37,6 +37,7 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 			progressReports[ch.Channel] = store.Stated(from.Name, sent)
 		}
 	}
+	n.encoders.hear(from.Name, r.Header.Get(wire.VersionHeader), lineup, all)
 	var replies []wire.Reply
 	n.watchLine(r, from.Name)
 	n.voter.current().tell(func(core *store.Store, now timeline.Instant) {

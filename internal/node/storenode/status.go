@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -21,6 +22,8 @@ import (
 // Status is the answer to GET /status.
 type Status struct {
 	store.Status
+	Version            string          `json:"version"`
+	Encoders           []EncoderStatus `json:"encoders,omitempty"`
 	Problems           []string        `json:"problems"` // /healthz fails if there are any
 	Stalled            []string        `json:"stalled,omitempty"`
 	Disk               DiskStatus      `json:"disk"`
@@ -56,7 +59,7 @@ func (d DiskStatus) problems() (all []string) {
 func (n *node) status() Status {
 	space := n.media.Space()
 	s := Status{
-		Problems: []string{}, Refusals: n.refusals.list(),
+		Problems: []string{}, Refusals: n.refusals.list(), Version: monitor.Version(), Encoders: n.encoders.list(),
 		Disk: DiskStatus{
 			Used: space.Used, Free: space.Free, Filling: space.Filling(),
 			Refusal: message(n.media.Refusal(medialog.Ingest)), VotesFailure: message(n.voter.trouble()),

@@ -16,7 +16,8 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// assignEvery is how often inputs are opened and closed as channels near their starts and pass their ends.
+// assignEvery is how often inputs are opened and closed as channels near their starts and pass their ends,
+// and how often their state is noted.
 const assignEvery = 250 * time.Millisecond
 
 // Feeds is the feeds of one encoder. They share its uploader with the synthetic encoder's channels, since a store
@@ -37,6 +38,7 @@ type Feeds struct {
 type feed struct {
 	*transcoder.Channel
 	booking
+	out          *uploader.Channel
 	log          *slog.Logger
 	stop         context.CancelFunc
 	subscription *input.Subscription // nil unless it holds its input
@@ -69,8 +71,9 @@ func (f *Feeds) Reconfigure(ctx context.Context, c *config.Cluster) {
 func (f *Feeds) start(ctx context.Context, cfg *config.Channel) *feed {
 	ctx, stop := context.WithCancel(ctx)
 	log, now := f.Log.With("channel", cfg.Name), timeline.Now()
-	ch := transcoder.New(f.Uploader.Open(cfg), func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) }, log, now)
-	return &feed{Channel: ch, booking: booking{address: cfg.Feed.Address(f.Site), began: now.Wall}, log: log, stop: stop}
+	out := f.Uploader.Open(cfg)
+	ch := transcoder.New(out, func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) }, log, now)
+	return &feed{Channel: ch, booking: booking{address: cfg.Feed.Address(f.Site), began: now.Wall}, out: out, log: log, stop: stop}
 }
 
 // Tick is called before each of the uploader's.
@@ -108,6 +111,7 @@ func (f *Feeds) assign(now timeline.Instant) {
 		if !running.holds {
 			running.release()
 		}
+		running.out.SetInput(running.state())
 	}
 }
 

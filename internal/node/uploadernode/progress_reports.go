@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -60,7 +61,8 @@ func (c *conn) hangUp() {
 // state reports whether the connection can be used again.
 func (c *conn) state(all []wire.ProgressReport, replied func([]wire.Reply)) bool {
 	body := wire.AppendProgressReports(nil, all)
-	post := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", wire.ProgressReportsPath, c.host, len(body), body)
+	post := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n%s",
+		wire.ProgressReportsPath, c.host, wire.VersionHeader, monitor.Version(), len(body), body)
 	if c.send(post, statePatience) != nil {
 		return false
 	}

@@ -21,12 +21,13 @@ const offAirAfter = 2
 type Channel struct {
 	Name string `json:"name"`
 	Health
-	Live   timeline.Slot  `json:"live"`            // the slot that the source is in
-	Edge   *timeline.Slot `json:"edge"`            // the newest slot that any region lists; null before the first
-	LagMS  int64          `json:"lag_ms"`          // in the slowest region; it grows while the edge stands still
-	Gaps   int            `json:"gaps"`            // slots of the live window with a gap on any track
-	Voting []string       `json:"voting"`          // sites
-	Unfed  []string       `json:"unfed,omitempty"` // sites whose encoders deliver no complete copies of it
+	Live   timeline.Slot  `json:"live"`             // the slot that the source is in
+	Edge   *timeline.Slot `json:"edge"`             // the newest slot that any region lists; null before the first
+	LagMS  int64          `json:"lag_ms"`           // in the slowest region; it grows while the edge stands still
+	Gaps   int            `json:"gaps"`             // slots of the live window with a gap on any track
+	Voting []string       `json:"voting"`           // sites
+	Unfed  []string       `json:"unfed,omitempty"`  // sites whose encoders deliver no complete copies of it
+	Inputs []Input        `json:"inputs,omitempty"` // of a channel with a feed
 
 	sites standings
 }
@@ -58,12 +59,14 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 			listings[ch.Name] = append(listings[ch.Name], listing{p.Name, stalled, ch})
 		}
 	}
-	links := linksOf(got)
+	links, inputs := linksOf(got), inputsOf(c, got)
 	all := make([]Channel, len(c.Channels))
 	for i, ch := range c.Channels {
 		all[i] = judgeChannel(ch, votes[ch.Name], listings[ch.Name], at)
 		all[i].weighSites(c, ch, got, links, votes[ch.Name], listings[ch.Name])
 		all[i].checkInput(ch, listings[ch.Name])
+		all[i].Inputs = inputs[ch.Name]
+		all[i].explainInputs()
 	}
 	return all
 }
@@ -72,7 +75,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 func (c *Channel) checkInput(ch *config.Channel, listings []listing) {
 	isBlank := func(l listing) bool { return !l.Ended && l.Blank >= ch.Slots(offAirAfter) }
 	if c.State == Gap && !c.sites.anyFed() && slices.ContainsFunc(listings, isBlank) {
-		c.worsen(OffAir, "no site has input")
+		c.worsen(OffAir, "no site's encoder delivers it")
 	}
 }
 

@@ -36,6 +36,10 @@ func (h History) story(t Track) string {
 		return "published as encoded at " + list(makers) + h.others(t, "complete but other bytes")
 	case "gap":
 		return "a gap, because no site delivered a complete copy in time" + h.others(t, "complete but too late")
+	case notCarried:
+		return "not in the channel's ladder in this slot."
+	case noSubtitles:
+		return "no subtitles came, so viewers get an empty segment."
 	case "open":
 		return "not decided yet" + h.others(t, "complete")
 	case "archived":

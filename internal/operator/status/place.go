@@ -12,16 +12,18 @@ import (
 type Place struct {
 	Name string `json:"name"`
 	Health
-	Nodes []Node `json:"nodes"`
+	Nodes    []Node `json:"nodes"`
+	Encoders []Node `json:"encoders,omitempty"`
 	// Needed says why a site cannot be stopped now without a pause, a gap or a risk to saved media.
 	Needed string `json:"needed,omitempty"`
 }
 
-// Node is a store or packager.
+// Node is a store, packager or encoder.
 type Node struct {
 	Name string `json:"name"`
 	Health
-	Channels int    `json:"channels"`          // that it votes on, or lists
+	Channels int    `json:"channels"` // that it votes on, lists, or has the feeds of
+	Version  string `json:"version,omitempty"`
 	Viewers  string `json:"viewers,omitempty"` // a packager's base URL
 }
 
@@ -36,6 +38,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 	newest := got.newestFile()
 	for _, s := range site.Stores {
 		a, node := got.stores[s.Name], Node{Name: s.Name, Health: Health{State: OK}}
+		node.Version = a.said.Version
 		switch {
 		case a.err != nil && !s.Until.IsZero() && at.After(s.Until) && !got.miss(s.Name):
 			node.Reason = "retired"
@@ -93,6 +96,7 @@ func regionPlace(region config.Region, got answers, channels []Channel, at time.
 	var nodes []Node
 	for _, p := range region.Packagers {
 		a, node := got.packagers[p.Name], Node{Name: p.Name, Health: Health{State: OK}, Viewers: p.ViewerURL()}
+		node.Version = a.said.Version
 		if a.err != nil {
 			node.worsen(Down, "%v", a.err)
 		}

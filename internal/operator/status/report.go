@@ -20,7 +20,7 @@ const (
 	Starting State = "starting" // nothing is due yet, or a store does not vote yet
 	Degraded State = "degraded" // viewers notice nothing, but redundancy is reduced
 	Gap      State = "gap"      // the live window has a gap
-	OffAir   State = "off-air"  // no site has input, and the newest slots are gaps on every track
+	OffAir   State = "off-air"  // no site makes it, and the newest slots are gaps on every track
 	Late     State = "late"     // the live edge has stopped, or trails by more than three segments
 	Paused   State = "paused"   // fewer than two sites can decide slots together, so nothing new is published
 	Halted   State = "halted"   // two outcomes were seen for one slot
@@ -63,6 +63,7 @@ func sumUp(c *config.Cluster, got answers, at time.Time) Report {
 	for i, site := range c.Sites {
 		place := sitePlace(site, got, r.Channels, at)
 		place.Needed = needed(outcome.Site(i), r.Channels)
+		place.Encoders = encodersOf(c, outcome.Site(i), got, r.Channels)
 		r.Sites = append(r.Sites, place)
 	}
 	for _, region := range c.Regions {

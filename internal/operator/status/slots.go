@@ -28,8 +28,14 @@ const (
 // refusalLasts is how long a store reports a refusal.
 const refusalLasts = time.Minute
 
+// The outcomes that stores report as gaps, though nothing is missing.
+const (
+	notCarried  = "not carried"
+	noSubtitles = "no subtitles"
+)
+
 // What became of a track's slot, from least to most telling.
-var outcomes = []string{Unknown, "open", "archived", "gap", "media"}
+var outcomes = []string{Unknown, "open", "archived", "gap", notCarried, noSubtitles, "media"}
 
 // History is what the three sites know of some slots of a channel.
 type History struct {
@@ -39,6 +45,7 @@ type History struct {
 	Slots   []Slot   `json:"slots"`
 	// Refusals is why the stores have refused the channel's uploads in the last minute.
 	Refusals []string `json:"refusals,omitempty"`
+	Inputs   []Input  `json:"inputs,omitempty"` // as they are now
 }
 
 // Slot is one slot on every track.
@@ -53,7 +60,7 @@ type Slot struct {
 
 // Track is one track's slot.
 type Track struct {
-	Outcome string              `json:"outcome"` // "media", "gap", "open", "archived" or "unknown"
+	Outcome string              `json:"outcome"` // "media", "gap", "open", "archived", "not carried", "no subtitles" or "unknown"
 	Digest  outcome.Digest      `json:"digest,omitzero"`
 	Holders []string            `json:"holders,omitempty"` // sites known to hold the chosen bytes
 	Copies  [outcome.Sites]Copy `json:"copies"`
@@ -90,11 +97,14 @@ func (c Client) History(ctx context.Context, ch *config.Channel, from, to timeli
 		}
 	}
 	h := merge(c.Cluster, ch, from, to, reports)
+	feeds := inputs{}
 	for site, a := range statuses {
 		if a != nil {
+			feeds.add(h.Sites[site], a.said.Encoders)
 			h.noteRefusals(ch, site, a.said.Refusals)
 		}
 	}
+	h.Inputs = feeds[ch.Name]
 	h.noteListings(c.Cluster, listings)
 	h.explainAll()
 	return h
@@ -158,6 +168,12 @@ func (h *History) explainAll() {
 }
 
 func (t *Track) add(site int, said store.TrackReport) {
+	switch {
+	case said.State == "gap" && said.Marks.Has(outcome.Absent):
+		said.State = notCarried
+	case said.State == "gap" && said.Marks.Has(outcome.Text):
+		said.State = noSubtitles
+	}
 	if said.State != "archived" {
 		t.Copies[site] = Copy{said.Own, said.Chosen}
 	}
@@ -168,6 +184,9 @@ func (t *Track) add(site int, said store.TrackReport) {
 	slices.Sort(t.Holders)
 	t.Holders = slices.Compact(t.Holders)
 }
+
+// isIdle reports whether nothing was due on the track, so that it says nothing of how the slot fared.
+func (t Track) isIdle() bool { return t.Outcome == notCarried || t.Outcome == noSubtitles }
 
 // ParseSlot reads a slot's number, or a time in it.
 func ParseSlot(ch *config.Channel, text string) (timeline.Slot, error) {

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/node/packagernode"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/operator/local"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
@@ -87,6 +88,10 @@ func TestEachTroubleIsNamed(t *testing.T) {
 	blank := func(g answers) {
 		g.packagers["south-1"].said.Channels[0].Gaps, g.packagers["south-1"].said.Channels[0].Blank = 3, 3
 	}
+	getting := func(g answers, store, condition string) {
+		input := storenode.InputStatus{Channel: "ch001", Condition: condition, Detail: "why", OnAir: true}
+		g.stores[store].said.Encoders = []storenode.EncoderStatus{{Name: "encoder", Inputs: []storenode.InputStatus{input}}}
+	}
 	unfed := func(g answers) {
 		for _, s := range g.stores {
 			s.said.Channels[0].Delivered -= 4
@@ -130,6 +135,23 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		}, Degraded, "ch001/audio: it is Opus"},
 		{func(g answers) { g.packagers["south-1"].said.Channels[0].Gaps = 2 }, Gap, "2 gaps in the live window"},
 		{func(g answers) { blank(g); unfed(g) }, OffAir, "OFF-AIR: 1 channel off air\n"},
+		{func(g answers) {
+			blank(g)
+			unfed(g)
+			getting(g, "a-1", "port in use")
+			getting(g, "b-1", "wrong offset")
+			getting(g, "c-1", "wrong offset")
+		},
+			OffAir, "port in use at a (why); wrong offset at b and c (why)"},
+		{func(g answers) { getting(g, "b-1", "no such stream") }, Degraded, "no such stream at b (why)"},
+		{func(g answers) {
+			getting(g, "b-1", "no packets")
+			g.stores["b-1"].said.Encoders[0].Inputs[0].OnAir = false
+		}, OK, "on time"},
+		{func(g answers) { getting(g, "b-1", "working") }, OK, "on time"},
+		{func(g answers) {
+			g.stores["a-1"].said.Version, g.stores["b-1"].said.Version, g.packagers["north-1"].said.Version = "v2", "v3", "v3"
+		}, OK, "Version v3: 2 nodes\nVersion v2: a-1\n"},
 		{blank, Gap, "3 gaps"}, // its input is back
 		{func(g answers) { unfed(g); g.packagers["south-1"].said.Channels[0].Gaps = 3 }, Gap, "3 gaps"}, // only one track is missing
 		{func(g answers) { g.packagers["south-1"].said.Channels[0].Edge -= 3 }, OK, "on time"},
@@ -207,6 +229,19 @@ func TestHistoryAsksEachSlotsOwnStore(t *testing.T) {
 	})
 	if got != want || !strings.Contains(history.Text(), "gap+media") {
 		t.Errorf("got  %s\nwant %s\n%s", got, want, history.Text())
+	}
+}
+
+func TestASlotIsNoGapOnATrackThatHadNothingDue(t *testing.T) {
+	c := cluster()
+	tracks := []store.TrackReport{
+		{Own: Complete, State: "media", Chosen: true}, {Own: Absent, State: "gap", Marks: outcome.Absent}, {Own: Absent, State: "gap", Marks: outcome.Text},
+	}
+	said := []store.TimedSlot{{SlotReport: store.SlotReport{Slot: 0, Tracks: tracks}}}
+	history := merge(c, c.Channels[0], 0, 1, [3][]store.TimedSlot{said, said, said})
+	history.explainAll()
+	if text := history.Text(); strings.Contains(text, "gap") || strings.Contains(text, Absent) || !strings.Contains(text, "180p: not in the channel's ladder") {
+		t.Error(text)
 	}
 }
 

@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -19,11 +20,11 @@ func (r Report) Text(all bool) string {
 
 	nodes := [][]any{{"PLACE", "NODE", "STATE", "CHANNELS", ""}}
 	for _, place := range slices.Concat(r.Sites, r.Regions) {
-		for _, n := range place.Nodes {
+		for _, n := range slices.Concat(place.Nodes, place.Encoders) {
 			nodes = append(nodes, []any{place.Name, n.Name, n.State, n.Channels, cmp.Or(n.Reason, n.Viewers)})
 		}
 	}
-	text += table(nodes) + "\n"
+	text += table(nodes) + r.versions() + "\n"
 
 	listed := slices.Clone(r.Channels)
 	slices.SortStableFunc(listed, func(a, b Channel) int { return b.State.rank() - a.State.rank() })
@@ -43,6 +44,28 @@ func (r Report) Text(all bool) string {
 		text += fmt.Sprintf("and %d more, none worse (--all lists them)\n", left)
 	}
 	return text
+}
+
+// versions says which release the nodes run, and names those that differ from most.
+func (r Report) versions() string {
+	running := map[string][]string{}
+	for _, place := range slices.Concat(r.Sites, r.Regions) {
+		for _, n := range slices.Concat(place.Nodes, place.Encoders) {
+			if n.Version != "" {
+				running[n.Version] = append(running[n.Version], n.Name)
+			}
+		}
+	}
+	var lines [][]any
+	byUse := func(a, b string) int { return cmp.Or(len(running[b])-len(running[a]), strings.Compare(a, b)) }
+	for i, version := range slices.SortedFunc(maps.Keys(running), byUse) {
+		who := count(len(running[version]), "node")
+		if i > 0 && len(running[version]) <= maxListed {
+			who = list(running[version])
+		}
+		lines = append(lines, []any{fmt.Sprintf("Version %s: %s", version, who)})
+	}
+	return table(lines)
 }
 
 // stoppable says which sites could be stopped now.
@@ -86,6 +109,12 @@ func (h History) Text() string {
 			fmt.Fprintf(&reasons, "\nSlot %d\n  %s\n", slot.Slot, strings.Join(slot.Why, "\n  "))
 		}
 	}
+	if len(h.Inputs) > 0 {
+		reasons.WriteString("\nThe feed now\n")
+	}
+	for _, in := range h.Inputs {
+		reasons.WriteString(table([][]any{{"  " + in.String()}}))
+	}
 	for _, refusal := range h.Refusals {
 		reasons.WriteString(table([][]any{{""}, {refusal}}))
 	}
@@ -96,7 +125,7 @@ func (h History) Text() string {
 func distinct(slot Slot, word func(Track) string) string {
 	var words []string
 	for _, t := range slot.Tracks {
-		if w := word(t); !slices.Contains(words, w) {
+		if w := word(t); !t.isIdle() && !slices.Contains(words, w) {
 			words = append(words, w)
 		}
 	}

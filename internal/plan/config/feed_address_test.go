@@ -96,3 +96,12 @@ func TestTwoChannelsCannotHoldOneInputAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestChannelsMayShareAnInputIfEachNamesItsOwnProgramme(t *testing.T) {
+	for programme, allowed := range map[string]bool{", program: 2": true, ", program: 1": false, "": false} {
+		next := "  - {name: next, ladder: fed, start: '2026-01-01T00:00:00Z', feed: {input: 'udp://:5000', offset: 0" + programme + "}"
+		if _, err := parseFeed(t, "{input: 'udp://:5000', offset: 0, program: 1}}\n"+next); (err == nil) != allowed {
+			t.Errorf("%s: got %v", next, err)
+		}
+	}
+}

@@ -54,6 +54,8 @@ func (c *Cluster) CheckSharedPort(port FeedPort, ch, other *Channel) error {
 			site, other.Name, port.Port, PortHandover)
 	case !onAirWithin(0, ch, other) || ours.Socket() != theirs.Socket() || ours.isMulticast() || ours.toldApart(theirs):
 		return nil
+	case ours == theirs && ch.Feed.Program != other.Feed.Program && min(ch.Feed.Program, other.Feed.Program) != 0:
+		return nil // each takes its own programme of one multiplex
 	case ours.Mode == SRTListener:
 		return fmt.Errorf("at %s, channel %s listens on port %d at the same time; give each its own streamid, or its own port", site, other.Name, port.Port)
 	}

@@ -19,7 +19,7 @@ const (
 	maxPendingSlotsTracks  = 64
 )
 
-// Progress report is what a site's encoder tells the store of one channel, several times a second, so that
+// ProgressReport is what a site's encoder tells the store of one channel, several times a second, so that
 // the store need not guess it from uploads. Each replaces the one before.
 type ProgressReport struct {
 	Channel, Fingerprint uint64
@@ -34,6 +34,7 @@ type ProgressReport struct {
 	Signals []cue.Signal
 	// OnlyHereFrom is the slot from which the encoder has sent nothing to another store of the site. It is 0 if that is not stated.
 	OnlyHereFrom timeline.Slot
+	Input        InputState
 }
 
 // Pending is the slots [From, To).
@@ -66,6 +67,9 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	}
 	if c.Later() {
 		codec.Int(c, &s.OnlyHereFrom)
+	}
+	if c.Later() {
+		s.Input.code(c)
 	}
 	c.EndFrame(frame)
 }

@@ -43,6 +43,13 @@ export const advised = {
       player.attachMedia(video);
       video.play().catch(() => {});
     });
+    // After a change of rendition in mid-segment it takes the new one's earlier parts to be still due, and may load nothing more while they are listed.
+    player.on("hlsFragBuffered", (/** @type {string} */ _, /** @type {any} */ { frag, part }) => {
+      if (!part || frag.type !== "main") return;
+      for (const earlier of player.levels[frag.level].details?.partList ?? []) {
+        if (earlier.fragment.sn === frag.sn && earlier.index < part.index && !earlier.loaded) earlier.elementaryStreams = part.elementaryStreams;
+      }
+    });
   },
   dashjs(player, video, url) {
     // While it waits for this API's answer about a new Period, it may switch to a set that it cannot play.

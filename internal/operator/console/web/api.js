@@ -2,9 +2,10 @@
 
 /**
  * @typedef {{state: string, reason?: string}} Health
- * @typedef {Health & {name: string, channels: number, viewers?: string}} ClusterNode
- * @typedef {Health & {name: string, nodes: ClusterNode[], needed?: string}} Place
- * @typedef {Health & {name: string, edge: number | null, lag_ms: number}} Channel
+ * @typedef {Health & {name: string, channels: number, version?: string, viewers?: string}} ClusterNode
+ * @typedef {Health & {name: string, nodes: ClusterNode[], encoders?: ClusterNode[], needed?: string}} Place
+ * @typedef {{site: string, condition: string, detail: string}} Input
+ * @typedef {Health & {name: string, edge: number | null, lag_ms: number, inputs?: Input[]}} Channel
  * @typedef {Health & {at: string, sites: Place[], regions: Place[], channels: Channel[], mend?: string, running?: Record<string, boolean>}} Report
  * @typedef {{own: string, chosen: boolean}} Copy
  * @typedef {{outcome: string, copies: Copy[]}} Track

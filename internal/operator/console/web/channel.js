@@ -41,6 +41,9 @@ export function showChannel(report, channel) {
   byID("name").textContent = channel.name;
   Object.assign(byID("reason"), { className: channel.state, textContent: channel.reason ? `${channel.state.replace("-", " ")}: ${channel.reason}` : channel.state });
 
+  byID("inputs").hidden = !channel.inputs;
+  byID("inputs").replaceChildren(...(channel.inputs ?? []).map(({ site, condition, detail }) => element("li", {}, `${site}: ${condition} (${detail})`)));
+
   // Stay with a packager for as long as it serves.
   const origins = report.regions.flatMap((region) => region.nodes).toSorted((a, b) => rank(a) - rank(b));
   const origin = origins[0].viewers ?? "";

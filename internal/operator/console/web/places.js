@@ -19,6 +19,9 @@ function askToKill({ name, needed }) {
   dialog.showModal();
 }
 
+/** @param {import("./api.js").ClusterNode} node */
+const describe = ({ name, version, state, reason }) => `${name}${version ? ` (${version})` : ""}: ${reason ?? state}`;
+
 /** @param {Place} place */
 const makeCard = ({ name }) => element("li", {}, element("b", {}, name), element("small", {}), element("button", { hidden: true }));
 
@@ -28,7 +31,7 @@ export function showPlaces({ sites, regions, running }) {
     reconcile(byID(id), places, (place) => place.name, makeCard, (card, place) => {
       const [, detail, button] = /** @type {HTMLButtonElement[]} */ ([...card.children]);
       card.className = `place ${place.state}`;
-      card.title = place.nodes.map((node) => `${node.name}: ${node.reason ?? node.state}`).join("\n");
+      card.title = [...place.nodes, ...(place.encoders ?? [])].map(describe).join("\n");
       detail.textContent = { ok: verb, down: `down: ${place.nodes[0]?.reason}`, paused: "paused: waiting for two sites" }[place.state] ?? place.reason ?? "";
       button.hidden = id !== "sites" || !running;
       button.onclick = () => (running?.[place.name] ? askToKill(place) : control(place.name, "start"));

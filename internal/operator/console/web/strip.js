@@ -8,6 +8,9 @@ import { byID, element, reconcile, roam } from "./dom.js";
 /** Over all tracks, a cell shows the first of these that any track has. */
 const WORST_FIRST = ["gap", "refused", "absent", "short", "distrusted", "unknown", "open", "archived", "complete", "chosen", "media"];
 
+/** The outcomes of a track on which nothing was due. */
+const IDLE = ["not carried", "no subtitles"];
+
 const strip = byID("strip");
 const trackChoice = /** @type {HTMLSelectElement} */ (byID("track"));
 const time = /** @type {HTMLInputElement} */ (byID("time"));
@@ -76,7 +79,9 @@ async function load(asked) {
 
 /** Returns a class for each site's cell, and one for the outcome's. @param {Slot} slot */
 function cells(slot) {
-  const tracks = slot.tracks.filter((_, i) => [0, i + 1].includes(trackChoice.selectedIndex));
+  const chosen = slot.tracks.filter((_, i) => [0, i + 1].includes(trackChoice.selectedIndex));
+  const tracks = chosen.filter(({ outcome }) => !IDLE.includes(outcome));
+  if (tracks.length === 0) return [...chosen[0].copies.map(() => "open"), "open"];
   const worst = (/** @type {string[]} */ words) => WORST_FIRST.find((word) => words.includes(word)) ?? "unknown";
   const sites = tracks[0].copies.map((_, site) =>
     worst(tracks.map(({ outcome, copies: { [site]: { own, chosen } } }) => {

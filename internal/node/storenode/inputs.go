@@ -1,0 +1,94 @@
+package storenode
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/encoder/transcoder"
+	"lockstep/internal/protocol/wire"
+)
+
+// inputsLast is how long an encoder's last post is shown. It posts five times a second.
+const inputsLast = 5 * time.Second
+
+// EncoderStatus is what one of the site's encoders last said of itself.
+type EncoderStatus struct {
+	Name    string        `json:"name"`
+	Version string        `json:"version,omitempty"`
+	Inputs  []InputStatus `json:"inputs,omitempty"`
+
+	heard time.Time
+}
+
+// InputStatus is what an encoder is getting of a channel's feed.
+type InputStatus struct {
+	Channel   string `json:"channel"`
+	Condition string `json:"condition"` // the name of a transcoder.Condition
+	Detail    string `json:"detail"`    // it may quote the feed or ffmpeg
+	OnAir     bool   `json:"on_air"`    // by the encoder's time; before that, a silent input is no trouble
+}
+
+// Troubled reports whether the encoder should be making something that it is not.
+func (s InputStatus) Troubled() bool { return s.OnAir && s.Condition != transcoder.Working.String() }
+
+// encoders is bounded by the site's certificates for encoders, and their inputs by the store's channels.
+type encoders struct {
+	mu   sync.Mutex
+	last map[string]EncoderStatus
+}
+
+func (all *encoders) hear(name, version string, lineup *lineup, reports []wire.ProgressReport) {
+	const maxVersion = 64
+	said := EncoderStatus{Name: name, Version: clipped(version, maxVersion), heard: time.Now()}
+	for _, r := range reports {
+		ch, ours := lineup.byID[r.Channel]
+		if !ours || r.Input.Detail == "" {
+			continue
+		}
+		slot := ch.Segment.Into(r.Now)
+		said.Inputs = append(said.Inputs, InputStatus{
+			Channel: ch.Name, Condition: transcoder.Condition(r.Input.Condition).String(),
+			Detail: clipped(r.Input.Detail, transcoder.MaxDetail), OnAir: ch.First <= slot && slot < ch.End,
+		})
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.last == nil {
+		all.last = map[string]EncoderStatus{}
+	}
+	all.last[name] = said
+}
+
+func clipped(text string, most int) string {
+	return strings.ToValidUTF8(text[:min(len(text), most)], "")
+}
+
+func (all *encoders) list() []EncoderStatus {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	maps.DeleteFunc(all.last, func(_ string, e EncoderStatus) bool { return time.Since(e.heard) > inputsLast })
+	return slices.SortedFunc(maps.Values(all.last), func(a, b EncoderStatus) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// sampleEncoders stands in for the encoders' own metrics, since they have no port to ask.
+func sampleEncoders(m monitor.Samples, all []EncoderStatus, troubles monitor.Troubles) {
+	feeds := map[string]float64{}
+	for _, e := range all {
+		m.Gauge("encoder_info", "1 for each of the site's encoders that reports to this store.", 1, "encoder", e.Name, "version", e.Version)
+		for _, in := range e.Inputs {
+			if in.OnAir {
+				feeds[in.Condition]++
+			}
+			troubles.Note("input", in.Channel, in.Troubled() && !slices.Contains(troubles["input"], in.Channel))
+		}
+	}
+	for condition := range transcoder.Conditions {
+		name := condition.String()
+		m.Gauge("feeds", "Feeds of channels on air, by what this site's encoder is getting.", feeds[name], "condition", name)
+	}
+}

@@ -1,0 +1,109 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+// Input is what one site's encoder is getting of a channel's feed.
+type Input struct {
+	Site string `json:"site"`
+	storenode.InputStatus
+}
+
+func (in Input) String() string { return fmt.Sprintf("%s: %s (%s)", in.Site, in.Condition, in.Detail) }
+
+// inputs has each channel's, in the order of the sites.
+type inputs map[string][]Input
+
+func inputsOf(c *config.Cluster, got answers) inputs {
+	all := inputs{}
+	for _, s := range c.Stores() {
+		all.add(c.Sites[s.Site].Name, got.stores[s.Name].said.Encoders)
+	}
+	return all
+}
+
+// add keeps one for each site, though around a move an encoder reports to two stores.
+func (all inputs) add(site string, encoders []storenode.EncoderStatus) {
+	for _, e := range encoders {
+		for _, in := range e.Inputs {
+			if !slices.ContainsFunc(all[in.Channel], func(known Input) bool { return known.Site == site }) {
+				all[in.Channel] = append(all[in.Channel], Input{site, in})
+			}
+		}
+	}
+}
+
+// inputTroubles words each condition that keeps encoders from making a channel, with the first site's detail.
+func inputTroubles(all []Input) string {
+	var firsts []Input
+	sites := map[string][]string{}
+	for _, in := range all {
+		if !in.Troubled() {
+			continue
+		}
+		if sites[in.Condition] == nil {
+			firsts = append(firsts, in)
+		}
+		sites[in.Condition] = append(sites[in.Condition], in.Site)
+	}
+	var words []string
+	for _, in := range firsts {
+		words = append(words, fmt.Sprintf("%s at %s (%s)", in.Condition, list(sites[in.Condition]), in.Detail))
+	}
+	return strings.Join(words, "; ")
+}
+
+// explainInputs gives the encoders' own word for why a channel lacks media.
+func (c *Channel) explainInputs() {
+	switch why := inputTroubles(c.Inputs); {
+	case why == "":
+	case c.State == OK, c.State == Starting:
+		c.worsen(Degraded, "%s", why)
+	case c.State == OffAir:
+		c.Reason = why
+	case c.State == Degraded, c.State == Gap:
+		c.Reason += ": " + why
+	}
+}
+
+// encodersOf lists a site's encoders as its stores hear them. A site's state goes by its stores, which tell of any lack of copies.
+func encodersOf(c *config.Cluster, site outcome.Site, got answers, channels []Channel) (nodes []Node) {
+	heard, unheard := map[string][]storenode.EncoderStatus{}, map[string]int{}
+	for _, s := range c.Sites[site].Stores {
+		for _, e := range got.stores[s.Name].said.Encoders {
+			heard[e.Name] = append(heard[e.Name], e)
+		}
+	}
+	for i, ch := range c.Channels {
+		isOurs := ch.Feed != nil || !ch.External
+		if isOurs && slices.Contains(channels[i].Unfed, c.Sites[site].Name) {
+			unheard[c.EncoderOf(site, ch)]++
+		}
+	}
+	for _, e := range c.Sites[site].Encoders {
+		node, feeds := Node{Name: e.Name, Health: Health{State: OK}}, inputs{}
+		feeds.add("", heard[e.Name])
+		switch {
+		case heard[e.Name] != nil:
+			node.Version, node.Channels = heard[e.Name][0].Version, len(feeds)
+		case unheard[e.Name] > 0:
+			node.worsen(Down, "its stores do not hear it, and lack copies of %s", count(unheard[e.Name], "channel"))
+		default:
+			node.Reason = "no store that answers has heard from it lately"
+		}
+		for _, said := range heard[e.Name] {
+			if i := slices.IndexFunc(said.Inputs, storenode.InputStatus.Troubled); i >= 0 {
+				node.worsen(Degraded, "%s: %s", said.Inputs[i].Channel, said.Inputs[i].Condition)
+			}
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
