@@ -109,7 +109,7 @@ func (ch *channel) reportClaim() {
 	}
 }
 
-// Low watermark returns the slot below which only archives know the outcomes.
+// LowWatermark returns the slot below which only archives know the outcomes.
 func (p *Packager) LowWatermark(cfg *config.Channel) timeline.Slot {
 	if ch := p.channels[cfg.ID()]; ch != nil {
 		return ch.lowWatermark.Below

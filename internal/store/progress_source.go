@@ -23,7 +23,7 @@ const StalledProgressSource = policy.StalledProgressSource
 // FirstProgressReport is how long after its uploads an encoder's progress reports may come back.
 const FirstProgressReport = policy.FirstProgressReport
 
-// Progress report is what a site's progress source says of one channel. The progress source is the encoder, or the ingest
+// ProgressReport is what a site's progress source says of one channel. The progress source is the encoder, or the ingest
 // adapter on its behalf. Each progress report replaces the last.
 type ProgressReport struct {
 	// Now is the source's time since the channel's epoch, as the progress report is made. The store believes

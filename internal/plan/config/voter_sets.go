@@ -8,10 +8,10 @@ import (
 	"lockstep/internal/outcome"
 )
 
-// Voter set is the names of a channel's voters at one time, by site.
+// VoterSet is the names of a channel's voters at one time, by site.
 type VoterSet [outcome.Sites]string
 
-// Voter sets returns the distinct voter sets of some channels at a time, in the channels' order.
+// VoterSets returns the distinct voter sets of some channels at a time, in the channels' order.
 func (c *Cluster) VoterSets(channels []*Channel, at time.Time) []VoterSet {
 	return voterSetsBy(c.Tenures, channels, at)
 }

@@ -21,7 +21,7 @@ type Member struct {
 	Token uint64
 }
 
-// Voter set is the members that vote from a slot until the next voter set's From. One with none ends the channel.
+// Set is the members that vote from a slot until the next voter set's From. One with none ends the channel.
 type Set struct {
 	Number  uint64 // from 0
 	From    timeline.Slot

@@ -141,7 +141,7 @@ func (m *WantInit) code(c *codec.Coder) {
 	fields.Digest(c, &m.Digest)
 }
 
-// Low watermark says that every slot below the mark is decided, and left to the archives.
+// LowWatermark says that every slot below the mark is decided, and left to the archives.
 type LowWatermark struct{ outcome.Bookmark }
 
 func (*LowWatermark) kind() kind            { return 4 }

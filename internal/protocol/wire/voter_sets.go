@@ -39,7 +39,7 @@ func (m *Proposal) code(c *codec.Coder) {
 	codec.Fixed(c, &m.Author)
 }
 
-// Voter sets tells a store which voter sets are decided. Any that it leaves out lie below Low watermark.
+// VoterSets tells a store which voter sets are decided. Any that it leaves out lie below LowWatermark.
 type VoterSets struct {
 	LowWatermark outcome.Bookmark
 	Chain        voterset.Chain
