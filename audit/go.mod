@@ -3,6 +3,7 @@ module lockstep/audit
 go 1.26.0
 
 require (
+	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/alecthomas/kong v1.17.0
 	github.com/klauspost/compress v1.20.5
 	github.com/zeebo/xxh3 v1.1.0

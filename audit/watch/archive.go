@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/zeebo/xxh3"
 
 	"lockstep/audit/record"
@@ -94,14 +95,10 @@ func parseObject(data []byte, blank record.Filed) (filed []record.Filed, err err
 
 // skipBreaks passes over a count of ad breaks, and each one's place, length and bytes.
 func skipBreaks(data []byte) (rest []byte, whole bool) {
-	r := segmentReader{rest: data}
-	for count := r.word(); count > 0 && !r.bad; count-- {
-		r.word()
-		length := int(r.word())
-		if length > len(r.rest) {
-			return nil, false
-		}
-		r.rest = r.rest[length:]
+	r := bits.NewFixedSliceReader(data)
+	for count := r.ReadUint32(); count > 0 && r.AccError() == nil; count-- {
+		r.ReadUint32()
+		r.ReadBytes(int(r.ReadUint32()))
 	}
-	return r.rest, !r.bad
+	return data[r.GetPos():], r.AccError() == nil
 }

@@ -178,7 +178,7 @@ func TestSegment(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	want.Broken, want.NoKeyframe, want.Filler = true, true, true
-	if got, err := parseSegment(slices.Concat(box("styp", []byte("slat")), fragment(0, 0x10000), fragment(3000, 0))); got != want || err != nil {
+	if got, err := parseSegment(slices.Concat(box("styp", []byte("slat"), words(0)), fragment(0, 0x10000), fragment(3000, 0))); got != want || err != nil {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	for _, cut := range []int{1, 12} {

@@ -1,7 +1,6 @@
 package cmaf
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -180,9 +179,4 @@ func canonicalHEVC(hvcC []byte) ([]byte, error) {
 		}
 	}
 	return w.out, r.err
-}
-
-// payload returns a reader of a NAL unit's bits, without the bytes that keep start codes out of it.
-func payload(unit []byte) *bitReader {
-	return &bitReader{r: &reader{rest: bytes.ReplaceAll(unit, []byte{0, 0, 3}, []byte{0, 0})}}
 }

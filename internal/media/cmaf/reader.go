@@ -89,21 +89,4 @@ func (b *bitReader) read(n int) int {
 	return int(b.held >> b.left & (1<<n - 1))
 }
 
-func (b *bitReader) flag() bool     { return b.read(1) == 1 }
 func (b *bitReader) remaining() int { return b.left + 8*len(b.r.rest) }
-
-// golomb reads an Exp-Golomb code. A signed one has the same length, so this skips those too.
-func (b *bitReader) golomb() int {
-	zeros := 0
-	for zeros < 31 && !b.flag() {
-		zeros++
-	}
-	return 1<<zeros - 1 + b.read(zeros)
-}
-
-// skipGolombs skips n codes, or all that are left.
-func (b *bitReader) skipGolombs(n int) {
-	for ; n > 0 && b.r.err == nil; n-- {
-		b.golomb()
-	}
-}
