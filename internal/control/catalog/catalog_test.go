@@ -258,7 +258,7 @@ func TestAnyCommandsKeepTheInvariants(t *testing.T) {
 					if c.Advance == nil && c.Confirm == nil && c.Abandon == nil && !keepsAll {
 						rt.Fatalf("%s: %s keeps less of %s with no notice", c.Encode(), duty.Region, channel)
 					}
-					if !duty.Wanted.Within(old.Wanted) && max(r.Regions[duty.Region].Widened, r.Channels[channel].Widened) <= was.Serial {
+					if !duty.Wanted.Within(old.Wanted) && duty.Widened <= was.Serial {
 						rt.Fatalf("%s: %s wants more of %s, and an earlier CatchUp would still count", c.Encode(), duty.Region, channel)
 					}
 				}

@@ -10,11 +10,11 @@ import (
 	"slices"
 )
 
-// ErrSuspended refuses an Advance.
+// ErrSuspended refuses to raise the Mark. An import may set the first.
 var ErrSuspended = errors.New("deleting is suspended until an operator confirms the catalog")
 
 func (c Advance) check(s *State, _ Time) error {
-	return cmp.Or(unless(!s.Suspended, ErrSuspended), unless(c.Mark >= 0, errNegative),
+	return cmp.Or(unless(!s.Suspended || c.Mark <= s.Mark || s.Mark == 0, ErrSuspended), unless(c.Mark >= 0, errNegative),
 		unless(c.Mark <= c.Latest, errors.New("the mark would be ahead of the present")))
 }
 
@@ -23,7 +23,8 @@ func (c Advance) apply(s *State, _ Time) { s.Mark, s.Latest = max(s.Mark, c.Mark
 func (c Claim) check(s *State, _ Time) error {
 	for _, name := range slices.Sorted(maps.Keys(s.Regions)) {
 		r := s.Regions[name]
-		if name != c.Region && !r.hasLeft() && indexOf(r.Archives, c.Archive) >= 0 {
+		isItsLatest := len(r.Archives) > 0 && r.Archives[len(r.Archives)-1].ID == c.Archive
+		if name != c.Region && !r.hasLeft() && isItsLatest {
 			return fmt.Errorf("archive %016x is region %s's; give %s a folder or prefix of its own", c.Archive, name, c.Region)
 		}
 	}
@@ -49,18 +50,26 @@ func (c Claim) apply(s *State, now Time) {
 	}
 }
 
-// rename follows a claim of the archive of a region that has left. The claimant takes on what that one kept and owed.
+// rename follows a claim of an archive that another region had. The claimant keeps it as long, and if that region has left,
+// takes on what it owed.
 func (s *State) rename(oldName string, c Claim, now Time) {
 	old, wait := s.Regions[oldName], s.newWait(now)
 	s.keepAtLeast(c.Region, old.ordinary(s.Mark).keeps(), wait)
-	if !s.isGone(old) {
+	if old.hasLeft() && !s.isGone(old) {
 		s.takeOn(c.Region, []string{oldName}, s.Serial)
 	}
 	moved := indexOf(old.Archives, c.Archive)
 	Reach{c.Region, c.Archive, old.Archives[moved].Reached}.apply(s, now)
-	old.Archives = slices.Delete(slices.Clone(old.Archives), moved, moved+1)
-	s.Regions[oldName] = old
-	for name, r := range s.Regions { // each can now copy what the old name owed
+	if old.hasLeft() {
+		old.Archives = slices.Delete(slices.Clone(old.Archives), moved, moved+1)
+		s.Regions[oldName] = old
+	}
+	s.noteNewSource()
+}
+
+// noteNewSource has every region catch up again, since what a region that had left owes can be copied once more.
+func (s *State) noteNewSource() {
+	for name, r := range s.Regions {
 		r.Widened, r.Behind = s.Serial, s.Serial
 		s.Regions[name] = r
 	}

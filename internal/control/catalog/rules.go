@@ -24,25 +24,38 @@ func (c SetRegion) apply(s *State, now Time) {
 	if isNew && s.Mark > 0 { // before the first Mark nothing has expired, so there is a whole past to be had
 		r.Start, r.Widened, r.Behind = now, s.Serial, s.Serial
 	}
-	if r.hasLeft() {
-		r.Widened, r.Behind = s.Serial, s.Serial
-	}
+	isBack := r.hasLeft()
 	r.Left = Wait{}
 	if !known {
 		r.Retention.Planned = planned
 	}
 	s.Regions[c.Region] = r
-	if r.Retention.Planned != planned {
-		inForce := pair{mark: s.Mark, region: r}.inForce(r.Retention)
-		s.setRegionRetention(c.Region, Retention{Planned: planned}.after(inForce, false, wait))
+	if isBack {
+		s.noteNewSource()
 	}
+	if r.Retention.Planned != planned {
+		s.planRetention(c.Region, planned, 0, wait)
+	}
+}
+
+// planRetention plans a region's retention. The one in force gets the notice, or atLeast if that is longer.
+func (s *State) planRetention(region string, planned, atLeast time.Duration, wait Wait) {
+	r := s.Regions[region]
+	was := r.ordinary(s.Mark)
+	if was.runs(r.Retention.Wait) {
+		wait = wait.following(r.Retention.Wait)
+	}
+	s.setRegionRetention(region, Retention{Planned: planned}.after(max(was.keeps(), atLeast), false, wait))
 }
 
 // newWait counts a change of rules, and returns a notice that starts with it.
 func (s *State) newWait(now Time) Wait {
-	s.Serial++
+	s.Serial, s.Latest = s.Serial+1, now
 	return Wait{s.Serial, now.Add(Notice)}
 }
+
+// following returns a notice that takes the place of a running one. It ends no sooner, though a clock has gone back.
+func (w Wait) following(running Wait) Wait { return Wait{w.Serial, max(w.Due, running.Due)} }
 
 // after returns the retention with a notice for what was in force before it, unless that keeps no more.
 func (r Retention) after(earlier time.Duration, inherited bool, wait Wait) Retention {
@@ -154,8 +167,7 @@ func (c SetChannel) apply(s *State, now Time) {
 		return
 	}
 	if c.Retention != before.Retention.Planned {
-		earlier, inherited := s.earlierRetention(before)
-		after.Retention = Retention{Planned: c.Retention}.after(earlier, inherited, wait)
+		after.Retention = s.nextRetention(before, c.Retention, 0, wait)
 	}
 	for _, h := range s.standingHolds(before) {
 		after.Holds = append(after.Holds, holds(Range(h.From, h.Until).Minus(c.Held), cmp.Or(h.Lapses, wait))...)
@@ -195,13 +207,15 @@ func (s *State) standingHolds(ch Channel) []Hold {
 	return slices.DeleteFunc(slices.Clone(ch.Holds), hasLapsed)
 }
 
-// earlierRetention returns the longest of its own that a channel has in force anywhere, and whether it goes by the regions' too.
-func (s *State) earlierRetention(ch Channel) (own time.Duration, inherited bool) {
+// nextRetention returns a channel's retention once another is planned. The longest that is in force anywhere
+// gets the notice, or atLeast if that is longer.
+func (s *State) nextRetention(ch Channel, planned, atLeast time.Duration, wait Wait) Retention {
 	r := ch.Retention
+	earlier, inherited := max(r.Planned, atLeast), r.Planned == 0
 	if s.runsAnywhere(ch, r.Wait) {
-		return max(r.Planned, r.Earlier), r.Planned == 0 || r.EarlierInherited
+		earlier, inherited, wait = max(earlier, r.Earlier), inherited || r.EarlierInherited, wait.following(r.Wait)
 	}
-	return r.Planned, r.Planned == 0
+	return Retention{Planned: planned}.after(earlier, inherited, wait)
 }
 
 // setChannel changes a channel's rules, and saves what was excused under the last ones.
@@ -265,9 +279,8 @@ func (c Import) apply(s *State, now Time) {
 	}
 	before := s.channel(c.Channel)
 	after := before
-	if c.Retention > s.pair(c.Region, before).keeps() {
-		earlier, inherited := s.earlierRetention(before)
-		after.Retention = before.Retention.after(max(earlier, c.Retention), inherited, wait)
+	if c.Retention > cmp.Or(before.Retention.Planned, s.Regions[c.Region].Retention.Planned) {
+		after.Retention = s.nextRetention(before, before.Retention.Planned, c.Retention, wait)
 	}
 	after.Holds = nil
 	for _, h := range s.standingHolds(before) {
@@ -280,11 +293,11 @@ func (c Import) apply(s *State, now Time) {
 	s.changeStanding(c.Region, c.Channel, func(standing *Standing) { standing.Excused = standing.Excused.Union(c.Expired) })
 }
 
-// keepAtLeast puts a retention in force in a region for a notice, unless the one in force is as long.
+// keepAtLeast puts a retention in force in a region for a whole notice, unless the plan's is as long.
 func (s *State) keepAtLeast(region string, retention time.Duration, wait Wait) {
-	r := s.Regions[region]
-	if retention > r.ordinary(s.Mark).keeps() {
-		s.setRegionRetention(region, r.Retention.after(retention, false, wait))
+	planned := s.Regions[region].Retention.Planned
+	if retention > planned {
+		s.planRetention(region, planned, retention, wait)
 	}
 }
 

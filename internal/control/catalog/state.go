@@ -43,7 +43,7 @@ type State struct {
 	Serial uint64 `json:"serial,omitzero"`
 	// Mark is the time from which every retention counts back. It is never ahead of the present, and only rises.
 	Mark Time `json:"mark,omitzero"`
-	// Latest is the latest that the present could be when the Mark last moved. Notices count from no earlier.
+	// Latest is the latest that the present could be at the last Advance or change of rules. Notices count from no earlier.
 	Latest Time `json:"latest,omitzero"`
 	// Suspended stops the Mark and all deleting, until an operator has confirmed an imported or recovered state.
 	Suspended bool `json:"suspended,omitzero"`

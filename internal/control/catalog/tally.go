@@ -56,15 +56,19 @@ func (t *Tally) Hear(p Progress) {
 	t.heard[p.Packager] = p
 }
 
-// Due returns the commands to propose now. packagers has the names of each region's, by the plan.
+// Due returns the commands to propose now, each as an entry of its own. packagers has the names of each region's, by the plan.
 func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (commands []Command) {
+	// The word of a packager that has left must not count when its region is put back.
+	maps.DeleteFunc(t.heard, func(name string, word Progress) bool { return !slices.Contains(packagers[word.Region], name) })
 	var newest Time
+	for _, word := range t.heard {
+		newest = max(newest, word.Newest)
+	}
 	for _, region := range slices.Sorted(maps.Keys(packagers)) {
 		words := make([]Progress, len(packagers[region]))
 		for i, name := range packagers[region] {
-			if word := t.heard[name]; word.Region == region {
-				words[i], newest = word, max(newest, word.Newest)
-			}
+			words[i] = t.heard[name]
+			words[i].Reached = min(words[i].Reached, newest) // its channels may all have ended, or be yet to start
 		}
 		commands = append(commands, dueIn(s, region, words)...)
 	}
@@ -73,6 +77,9 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 	}
 	// The Mark is the earlier of the two, so that neither a clock nor a source that jumps ahead deletes anything early.
 	advance := Advance{Mark: min(At(at), newest), Latest: max(At(at), newest)}
+	if s.Suspended {
+		advance.Mark = min(advance.Mark, s.Mark)
+	}
 	clockIsBehind := newest >= max(s.Latest, At(at)).Add(maxAdvanceEvery)
 	if newest > 0 && (advance.Mark >= s.Mark.Add(t.every) || clockIsBehind) {
 		commands = append(commands, Command{Advance: &advance})
@@ -99,7 +106,7 @@ func dueIn(s *State, region string, words []Progress) (commands []Command) {
 	if i < 0 {
 		return commands
 	}
-	if all.Reached != Never && all.Reached >= r.Archives[i].Reached.Add(ReachEvery) {
+	if all.Reached >= r.Archives[i].Reached.Add(ReachEvery) {
 		commands = append(commands, Command{Reach: &Reach{region, all.Archive, all.Reached}})
 	}
 	if r.CaughtUp < r.Behind && r.CaughtUp < all.CaughtUp {

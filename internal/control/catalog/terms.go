@@ -25,6 +25,8 @@ type Duty struct {
 	Wanted, Owed Set           // see the package's comment
 	MayDelete    bool          // what is not wanted
 
+	// Widened is the Serial at which it last came to want more. What it does not owe may have been deleted until then.
+	Widened uint64
 	// Due is when the last running notice ends, after which it keeps less. It is 0 if there is none.
 	Due Time
 }
@@ -42,7 +44,7 @@ func (s *State) Terms(channel string) Terms {
 			Region: name, Archives: r.Archives, Left: r.hasLeft(),
 			Keeps: p.keeps(), Wanted: p.wanted(), Owed: p.owed(),
 			MayDelete: !s.Suspended && !r.hasLeft() && !p.runs(r.Spared),
-			Due:       p.due(),
+			Due:       p.due(), Widened: max(r.Widened, ch.Widened),
 		})
 	}
 	return terms

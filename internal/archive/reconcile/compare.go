@@ -1,0 +1,112 @@
+// Package reconcile compares what the catalog says of a channel with what is there. It has three pure functions, which
+// between them make every decision about a recording:
+//
+//	Compare   what an archive is to record, copy, erase, delete and report
+//	Freeable  which copies a store may free, given those reports
+//	Explain   what a viewer is told of a span that no archive has given
+//
+// Their cost depends on the number of ranges in their sets, and not on the age of the channel.
+package reconcile
+
+import (
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// Listing is what is known of one archive's objects of one channel. Each set lies within the one before, but for Nowhere.
+type Listing struct {
+	Listed  Slots // that have been looked for
+	Present Slots // that have any object
+	Whole   Slots // that have all their objects, by name
+	Checked Slots // whose objects have been written or read since the archive was last found to be the same
+
+	Erased  Slots // that have been seen to hold no byte of any of the takedowns
+	Nowhere Slots // that are not whole, and that every store and region has said that it lacks
+}
+
+// Situation is all that Compare goes by.
+type Situation struct {
+	Grid
+	Terms   catalog.Terms
+	Region  string
+	Archive uint64
+	Listing
+
+	Decided   timeline.Slot // every slot below this has its outcome
+	Stored    timeline.Slot // no store has a copy below this, whatever its low watermark
+	Takedowns config.Takedowns
+}
+
+// Plan is what an archive is to do and say about one channel.
+type Plan struct {
+	List   Slots // nothing is known of these
+	Record Slots // the stores wait for these: write them, or check what is there
+	Copy   Slots // only other regions can have these
+	Erase  Slots
+	Delete Slots // but only by terms that the log has just confirmed
+
+	Report Report // to the stores
+	Lost   Slots  // owed, and nowhere to be had
+
+	// Reached is the time up to which the archive has all that it owes and can get. It is Never for an ended channel that lacks nothing.
+	Reached catalog.Time
+	// CaughtUp says that it has all that it wants and another region owes, as far as that can be had.
+	CaughtUp bool
+}
+
+// Compare returns the plan. A region that the catalog does not have is given nothing to do.
+func Compare(s Situation) Plan {
+	plan := Plan{Report: Report{Region: s.Region, Archive: s.Archive, Terms: s.Terms}}
+	duty, known := s.Terms.Of(s.Region)
+	if !known || duty.Left {
+		return plan
+	}
+	// What any archive once had was decided, so a packager that hears no store still knows what it lacks.
+	decided := s.Below(max(s.Decided, s.slotFrom(reached(s.Terms.Duties...))))
+	wanted, owed := s.Touching(duty.Wanted), s.Touching(duty.Owed)
+	due, stored := wanted.Intersect(decided), s.Over(s.Stored, config.Forever)
+
+	plan.Record = due.Intersect(stored).Minus(s.Checked)
+	plan.List = decided.Minus(s.Listed).Minus(plan.Record)
+	plan.Copy = due.Minus(stored).Intersect(s.Listed).Minus(s.Whole)
+	for _, takedown := range s.Takedowns.Of(s.Channel.Name) {
+		plan.Erase = plan.Erase.Union(s.Over(takedown.Slots(s.Channel)))
+	}
+	plan.Erase = plan.Erase.Intersect(s.Present).Minus(s.Erased)
+	_, claimed := duty.Archive(s.Archive)
+	if claimed && duty.MayDelete {
+		plan.Delete = s.Present.Minus(wanted)
+	}
+	plan.Report.Held = s.Checked.Intersect(stored)
+	plan.Lost = s.Nowhere.Intersect(owed)
+
+	settled := s.Whole.Union(s.Nowhere)
+	plan.Reached = catalog.Never
+	awaited := owed.Minus(settled).Union(Range(s.Channel.First, s.Channel.End).Minus(decided))
+	if len(awaited) > 0 {
+		plan.Reached = catalog.StartOf(s.Channel, awaited[0])
+	}
+	plan.CaughtUp = due.Minus(owed).Intersect(s.owedElsewhere()).Within(settled)
+	return plan
+}
+
+func (s Situation) owedElsewhere() Slots {
+	var owed catalog.Set
+	for _, duty := range s.Terms.Duties {
+		if duty.Region != s.Region && !duty.Left {
+			owed = owed.Union(duty.Owed)
+		}
+	}
+	return s.Touching(owed)
+}
+
+// reached returns the furthest that any archive of some regions is known to have come.
+func reached(duties ...catalog.Duty) (furthest catalog.Time) {
+	for _, duty := range duties {
+		for _, archive := range duty.Archives {
+			furthest = max(furthest, archive.Reached)
+		}
+	}
+	return furthest
+}

@@ -1,0 +1,63 @@
+package worker
+
+import (
+	"time"
+
+	"lockstep/internal/archive/reconcile"
+	"lockstep/internal/control/catalog"
+)
+
+// markLagAllowed is how far the catalog's mark may trail the newest span before expiry is said to be waiting for the log.
+// The mark moves at least once a minute while anything has a retention.
+const markLagAllowed = 5 * time.Minute
+
+// Status is how a Worker stood at the end of its last turn.
+type Status struct {
+	// Report is for the stores. Take it first, then check that the archive is still the same, and only then send it.
+	Report reconcile.Report
+
+	Lost reconcile.Slots
+	// MayHaveExpired says that Lost goes by a copy of the catalog that the log has not confirmed.
+	MayHaveExpired bool
+
+	Missing reconcile.Slots // wanted, and still to be got
+	// ExpiryWaits says that the archive keeps more than it should for want of the log, and so is growing.
+	ExpiryWaits bool
+
+	Reached  catalog.Time
+	CaughtUp uint64 // the last Serial under which it was
+}
+
+// Status is the zero Status until the first turn has ended.
+func (w *Worker) Status() Status {
+	if s := w.status.Load(); s != nil {
+		return *s
+	}
+	return Status{}
+}
+
+func (t *turn) publish(mayHaveExpired bool) {
+	plan, terms := t.plan, t.plan.Report.Terms
+	s := Status{
+		Report: plan.Report, Lost: plan.Lost, Missing: plan.Record.Union(plan.Copy).Minus(t.listing.Nowhere),
+		MayHaveExpired: mayHaveExpired, Reached: plan.Reached, CaughtUp: t.Status().CaughtUp,
+	}
+	if plan.CaughtUp {
+		s.CaughtUp = terms.Serial
+	}
+	duty, known := terms.Of(t.Region)
+	ch := t.live.Channel
+	markIsLate := catalog.StartOf(ch, min(t.live.Decided, ch.End)-ch.Slots(t.live.Span)) > terms.Mark.Add(markLagAllowed)
+	s.ExpiryWaits = known && duty.Keeps != catalog.Forever && markIsLate || t.syncErr != nil && len(plan.Delete) > 0
+	t.status.Store(&s)
+}
+
+// Sum fills in a packager's progress from the workers of all the channels that it owns. serial is that of its copy of the catalog.
+func Sum(p catalog.Progress, serial uint64, workers []*Worker) catalog.Progress {
+	p.Reached, p.CaughtUp = catalog.Never, serial
+	for _, w := range workers {
+		s := w.Status()
+		p.Reached, p.CaughtUp = min(p.Reached, s.Reached), min(p.CaughtUp, s.CaughtUp)
+	}
+	return p
+}

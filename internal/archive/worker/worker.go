@@ -1,0 +1,285 @@
+// Package worker carries out reconcile's plan for one channel in one archive. It has no clock and starts no goroutine:
+// its caller gives it turns, so the simulator runs it as it is. Package spans is the Archive on a real store.
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"lockstep/internal/archive/reconcile"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// So many spans of each kind make a turn, so that no kind of work keeps another waiting.
+const (
+	recordBatch = 4
+	copyBatch   = 1
+	deleteBatch = 16
+)
+
+// Why Ensure could not get a span. Any other error is the archive's own.
+var (
+	ErrNowhere     = errors.New("no store or region has it")
+	ErrUnavailable = errors.New("a store or region that may have it does not give it")
+	// ErrUnsettled is no fault: a run of gaps gets its index only when the next outcomes show where it is cut.
+	ErrUnsettled = errors.New("its index is not settled yet")
+)
+
+// ErrStillNeeded says that Delete has left an index: it is a channel's newest, or its run of gaps is partly wanted.
+var ErrStillNeeded = errors.New("the index is still needed")
+
+// Log is the node's view of the replicated log.
+type Log interface {
+	// Terms answers from the node's own copy, at once.
+	Terms(channel string) catalog.Terms
+	// Sync returns once that copy has all that was committed before the call.
+	Sync(ctx context.Context) error
+}
+
+// Page is one listing of an archive. It covers the slots up to To.
+type Page struct {
+	To             timeline.Slot
+	Present, Whole reconcile.Slots
+}
+
+// Archive is one region's archive, span by span. Each call is safe to repeat, and to make beside the channel's other owner.
+// Each slot that it is given starts a span.
+type Archive interface {
+	// List covers at least the span at from.
+	List(ctx context.Context, g reconcile.Grid, from timeline.Slot) (Page, error)
+	// Ensure checks a span, and writes what it lacks from the stores or other regions. Its result, error or not, holds up to next.
+	Ensure(ctx context.Context, g reconcile.Grid, from timeline.Slot) (next timeline.Slot, err error)
+	// Erase leaves no byte of a takedown in the slots [from, to).
+	Erase(ctx context.Context, g reconcile.Grid, from, to timeline.Slot) error
+	// Delete removes a span, and nothing of any that is outside unwanted. It has come as far as next.
+	Delete(ctx context.Context, g reconcile.Grid, from timeline.Slot, unwanted reconcile.Slots) (next timeline.Slot, err error)
+}
+
+// Live is what the packager knows of the channel at the start of a turn. The fields are those of reconcile.Situation.
+type Live struct {
+	reconcile.Grid
+	Decided, Stored timeline.Slot
+	Takedowns       config.Takedowns
+}
+
+// Worker looks after one channel. It lives only while its packager finds the same archive with no rollback, since all
+// that it knows is of that one. One goroutine takes its turns, and any may read its Status.
+type Worker struct {
+	Region    string
+	ArchiveID uint64
+	Archive   Archive
+	Log       Log
+	Logger    *slog.Logger
+	// DryRun logs each deletion and does not make it, so that the catalog can be tried beside another way of deleting.
+	DryRun bool
+
+	listing   reconcile.Listing
+	tried     reconcile.Slots // in vain; Rescan lets them be tried again
+	postponed reconcile.Slots // failed; they are tried again when nothing else is left
+	logged    reconcile.Slots // by a dry run
+	takedowns int             // how many listing.Erased speaks of
+	widened   uint64          // the Duty's, when the listing was last used
+
+	rescanDue  bool
+	rescanFrom timeline.Slot
+
+	status atomic.Pointer[Status]
+}
+
+// Rescan makes the next turn list one more page, round and round the channel. That finds what has been lost or
+// restored behind the worker's back. Call it about once a span, between turns.
+func (w *Worker) Rescan() { w.rescanDue = true }
+
+// turn is one call of Turn.
+type turn struct {
+	*Worker
+	live    Live
+	plan    reconcile.Plan
+	worked  bool
+	syncErr error
+}
+
+// Turn does a little of each kind of work, and reports whether more may be waiting. One kind that fails does not stop
+// the others: on a full archive it is deleting that makes room.
+func (w *Worker) Turn(ctx context.Context, live Live) (more bool, err error) {
+	t := &turn{Worker: w, live: live}
+	takedowns := len(live.Takedowns.Of(live.Channel.Name))
+	if takedowns != w.takedowns {
+		w.listing.Erased, w.takedowns = nil, takedowns
+	}
+	t.compare()
+	err = errors.Join(t.list(ctx), t.delete(ctx), t.erase(ctx), t.obtain(ctx))
+	if t.worked {
+		t.compare()
+	}
+	last := w.Status()
+	mayHaveExpired := len(t.plan.Lost) > 0 && (last.MayHaveExpired || !t.plan.Lost.Within(last.Lost))
+	if mayHaveExpired { // another packager may have deleted them under a later mark
+		t.sync(ctx)
+		mayHaveExpired = t.syncErr != nil
+	}
+	t.publish(mayHaveExpired)
+	return t.worked && err == nil, err
+}
+
+func (t *turn) compare() {
+	terms := t.Log.Terms(t.live.Channel.Name)
+	duty, _ := terms.Of(t.Region)
+	if duty.Widened != t.widened {
+		// The other owner may have deleted what is wanted again, under a mark that this one never saw.
+		// And a region that is back may have what was nowhere.
+		l, owed := &t.listing, t.live.Touching(duty.Owed)
+		doubtful := l.Whole.Minus(owed)
+		l.Nowhere, t.tried = l.Nowhere.Intersect(owed), nil
+		l.Listed, l.Whole, l.Checked = l.Listed.Minus(doubtful), l.Whole.Minus(doubtful), l.Checked.Minus(doubtful)
+		t.widened = duty.Widened
+	}
+	t.plan = reconcile.Compare(reconcile.Situation{
+		Grid: t.live.Grid, Terms: terms, Region: t.Region, Archive: t.ArchiveID,
+		Listing: t.listing, Decided: t.live.Decided, Stored: t.live.Stored, Takedowns: t.live.Takedowns,
+	})
+}
+
+// sync brings the plan up to date with the log, if that answers.
+func (t *turn) sync(ctx context.Context) {
+	t.syncErr = t.Log.Sync(ctx)
+	t.compare()
+}
+
+func (t *turn) list(ctx context.Context) error {
+	from, rescanning := max(t.rescanFrom, t.live.Channel.First), len(t.plan.List) == 0
+	if !rescanning {
+		from = t.plan.List[0]
+	} else if !t.rescanDue {
+		return nil
+	}
+	page, err := t.Archive.List(ctx, t.live.Grid, from)
+	if err != nil {
+		return fmt.Errorf("listing from slot %d: %w", from, err)
+	}
+	if rescanning {
+		t.rescanDue, t.rescanFrom = false, page.To
+		if page.To >= min(t.live.Decided, t.live.Channel.End) {
+			t.rescanFrom = 0
+		}
+	}
+	l, covered := &t.listing, reconcile.Range(from, page.To)
+	l.Listed = l.Listed.Union(covered)
+	l.Present = l.Present.Minus(covered).Union(page.Present)
+	l.Whole = l.Whole.Minus(covered).Union(page.Whole)
+	l.Checked = l.Checked.Intersect(l.Whole)
+	l.Erased = l.Erased.Minus(covered) // a backup may have brought the bytes back
+	l.Nowhere = l.Nowhere.Minus(page.Whole)
+	t.tried, t.worked = t.tried.Minus(covered), true
+	t.compare()
+	return nil
+}
+
+func (t *turn) delete(ctx context.Context) error {
+	if len(t.plan.Delete.Minus(t.logged)) == 0 {
+		return nil
+	}
+	// The mark alone makes this safe. Asking first spares what a late hold or a longer retention can still save.
+	t.sync(ctx)
+	if t.syncErr != nil {
+		return nil // Status says so
+	}
+	var (
+		deleted, failed reconcile.Slots
+		errs            error
+	)
+	for range deleteBatch {
+		left := t.plan.Delete.Minus(t.logged).Minus(failed)
+		if len(left) == 0 {
+			break
+		}
+		done, err := t.deleteFirst(ctx, left)
+		switch {
+		case err == nil:
+			deleted, t.worked = deleted.Union(done), true
+		case errors.Is(err, ErrStillNeeded):
+			t.worked = true
+		default:
+			failed, errs = failed.Union(done), errors.Join(errs, fmt.Errorf("deleting slot %d: %w", left[0], err))
+		}
+		t.compare() // the node may have heard of a hold meanwhile
+	}
+	message, ch := "archive: deleted recordings", t.live.Channel
+	if t.DryRun {
+		message = "archive: the catalog would delete recordings"
+	}
+	for from, to := range deleted.Ranges() {
+		t.Logger.Info(message, "channel", ch.Name, "from", ch.Start(from).UTC(), "to", ch.Start(to).UTC())
+	}
+	return errs
+}
+
+// deleteFirst deletes the first span of a set, and returns the slots that it has dealt with.
+func (t *turn) deleteFirst(ctx context.Context, slots reconcile.Slots) (reconcile.Slots, error) {
+	if t.DryRun {
+		t.logged = t.logged.Union(slots[:2])
+		return slots[:2], nil
+	}
+	from, to := t.live.SpanAt(slots[0])
+	duty, _ := t.plan.Report.Terms.Of(t.Region)
+	unwanted := reconcile.Range(0, config.Forever).Minus(t.live.Touching(duty.Wanted))
+	next, err := t.Archive.Delete(ctx, t.live.Grid, from, unwanted)
+	l, done := &t.listing, reconcile.Range(from, max(next, to)).Intersect(unwanted)
+	l.Whole, l.Checked = l.Whole.Minus(done), l.Checked.Minus(done)
+	if err == nil || errors.Is(err, ErrStillNeeded) {
+		l.Present = l.Present.Minus(done)
+	}
+	return done, err
+}
+
+func (t *turn) erase(ctx context.Context) (errs error) {
+	for from, to := range t.plan.Erase.Ranges() {
+		if err := t.Archive.Erase(ctx, t.live.Grid, from, to); err != nil {
+			errs = errors.Join(errs, fmt.Errorf("erasing a takedown at slot %d: %w", from, err))
+			continue
+		}
+		t.listing.Erased, t.worked = t.listing.Erased.Union(reconcile.Range(from, to)), true
+	}
+	return errs
+}
+
+// obtain records and copies. A span that fails is put aside, and never holds up those behind it.
+func (t *turn) obtain(ctx context.Context) error {
+	aside := t.tried.Union(t.postponed)
+	toRecord, toCopy := t.plan.Record.Minus(aside), t.plan.Copy.Minus(aside)
+	if len(toRecord)+len(toCopy) == 0 {
+		t.postponed = nil
+		return nil
+	}
+	return errors.Join(t.ensure(ctx, toRecord, recordBatch), t.ensure(ctx, toCopy, copyBatch))
+}
+
+func (t *turn) ensure(ctx context.Context, slots reconcile.Slots, batch int) error {
+	for ; batch > 0 && len(slots) > 0; batch-- {
+		from, to := t.live.SpanAt(slots[0])
+		next, err := t.Archive.Ensure(ctx, t.live.Grid, from)
+		l, done := &t.listing, reconcile.Range(from, max(min(next, slots[1]), to))
+		slots, t.worked = slots.Minus(done), true
+		l.Listed, l.Erased = l.Listed.Union(done), l.Erased.Minus(done)
+		if err == nil {
+			l.Present, l.Whole, l.Checked = l.Present.Union(done), l.Whole.Union(done), l.Checked.Union(done)
+			l.Nowhere = l.Nowhere.Minus(done)
+			continue
+		}
+		l.Whole = l.Whole.Minus(done) // what it has left behind is found by the next Rescan
+		if errors.Is(err, ErrNowhere) {
+			l.Nowhere, t.tried = l.Nowhere.Union(done), t.tried.Union(done)
+			continue
+		}
+		t.postponed = t.postponed.Union(done)
+		if !errors.Is(err, ErrUnsettled) {
+			return fmt.Errorf("archiving slot %d: %w", from, err)
+		}
+	}
+	return nil
+}

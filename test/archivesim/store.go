@@ -1,0 +1,62 @@
+package archivesim
+
+import (
+	"slices"
+
+	"lockstep/internal/archive/reconcile"
+)
+
+// store is a site's copies, and the reports by which it frees them.
+type store struct {
+	copies  [maxChannels]spans
+	saved   [maxChannels]spans // all that has been decided
+	reports [maxChannels][]reconcile.Report
+	down    int
+	deaf    [maxRegions]int // to a region's reports
+}
+
+// saveNewSpans puts each span that has just ended at two sites or three.
+func (w *world) saveNewSpans(c *channel) {
+	for n := range (w.decided(c) &^ w.stores[0].saved[c.n]).all {
+		without := w.rand.IntN(len(w.stores) + 1)
+		for i := range w.stores {
+			w.stores[i].saved[c.n] |= one(n)
+			if i != without {
+				w.stores[i].copies[c.n] |= one(n)
+			}
+		}
+	}
+}
+
+func (p *packager) report(c *channel, report reconcile.Report) {
+	p.judge.checkReport(p.region, c, report)
+	for i := range p.stores {
+		s := &p.stores[i]
+		if s.down > 0 || s.deaf[p.region.n] > 0 || p.cutOff > 0 {
+			continue
+		}
+		others := slices.DeleteFunc(s.reports[c.n], func(r reconcile.Report) bool { return r.Region == report.Region })
+		s.reports[c.n] = append(others, report)
+	}
+}
+
+func (w *world) free(s *store) {
+	for _, c := range w.channels {
+		if s.down > 0 || s.copies[c.n] == 0 {
+			continue
+		}
+		freed := s.copies[c.n] & c.spans(reconcile.Freeable(c.Grid, s.reports[c.n]))
+		for n := range freed.all {
+			w.judge.checkFreeing(s, c, n)
+		}
+		s.copies[c.n] &^= freed
+	}
+}
+
+// stored returns the spans of which any store has a copy.
+func (w *world) stored(c *channel) (copies spans) {
+	for _, s := range w.stores {
+		copies |= s.copies[c.n]
+	}
+	return copies
+}
