@@ -3,12 +3,12 @@ package ingest
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store"
 )
 
@@ -72,42 +72,16 @@ func (e *encoding) published(timescale, delay int64) ([]byte, outcome.Digest) {
 	return segment, outcome.DigestOf(segment)
 }
 
-// barrier names the field in which another init segment differs so that players cannot cross from one
-// to the other, or returns "". Profile, level, parameter sets and Delay may all change.
+// barrier is presentation.Barrier to another init segment, if there is one.
 func (e *encoding) barrier(segment []byte) string {
 	if segment == nil || bytes.Equal(segment, e.canonical) {
 		return ""
 	}
 	other, err := cmaf.ParseInit(segment)
-	differs := func(field string, own, other any) string {
-		return fmt.Sprintf("%s is %v; expected %v", field, own, other)
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return ""
-	case e.Family() != other.Family():
-		return differs("codec", e.Family(), other.Family())
-	case e.Kind == cmaf.Audio && e.Codec != other.Codec:
-		return differs("codec", e.Codec, other.Codec)
-	case e.Channels != other.Channels:
-		return differs("channel count", e.Channels, other.Channels)
-	case e.SampleRate != other.SampleRate:
-		return differs("sample rate", e.SampleRate, other.SampleRate)
-	case dynamicRange(e.Colour) != dynamicRange(other.Colour):
-		return differs("transfer function", dynamicRange(e.Colour), dynamicRange(other.Colour))
 	}
-	return ""
-}
-
-func dynamicRange(c cmaf.Colour) string {
-	const pq, hlg = 16, 18
-	switch c.Transfer {
-	case pq:
-		return "PQ"
-	case hlg:
-		return "HLG"
-	}
-	return "SDR"
+	return presentation.Barrier(&e.Init, &other)
 }
 
 // checkRivals refuses an encoding that players could not cross to. What two sites' encoders send outranks

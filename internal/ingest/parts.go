@@ -7,7 +7,7 @@ import (
 	"lockstep/internal/store"
 )
 
-// A segment of parts is listed under one init segment, so its parts must not differ in a way that players cannot cross.
+// A segment of parts is listed under one init segment, so its parts must not differ in a way that players cannot cross, nor in their delay.
 // Such a change therefore goes on air at a segment's start. Until then the new format's parts are short, and the old one's
 // encoder finishes its segment even if it has been outvoted.
 
@@ -15,13 +15,14 @@ import (
 type lastPart struct {
 	slot     timeline.Slot
 	encoding *encoding
+	init     []byte // as it is published, with its delay
 }
 
 // fellows returns the init segments of the other parts of a part's segment: the decided ones, or else all that may yet be chosen.
 func (t *Track) fellows(s Store, ref store.Ref) [][]byte {
 	inits, decided := s.SegmentInits(ref)
 	if last, ch := t.part, ref.Channel; !decided && last.encoding != nil && last.slot != ref.Slot && ch.SegmentOf(last.slot) == ch.SegmentOf(ref.Slot) {
-		inits = append(inits, last.encoding.canonical)
+		inits = append(inits, last.init)
 	}
 	return inits
 }
@@ -46,7 +47,7 @@ func (t *Track) finishesSegment(s Store, ref store.Ref, e *encoding) bool {
 }
 
 // admitPart reports whether a complete copy may stand in its segment, and notes it if so.
-func (t *Track) admitPart(a *assembly) bool {
+func (t *Track) admitPart(a *assembly, c Copy) bool {
 	ch, fits := a.ref.Channel, true
 	if !ch.External || !ch.HasParts() || a.passed {
 		return true
@@ -56,11 +57,11 @@ func (t *Track) admitPart(a *assembly) bool {
 		if len(fellows) == 0 && a.ref.Slot != ch.SegmentStart(a.ref.Slot) { // a slower site may yet begin it
 			fellows = append(fellows, s.RivalInits(ch, a.ref.Track).OnAir)
 		}
-		fits = a.encoding.fits(fellows...)
+		fits = a.encoding.fits(fellows...) && haveDelay(fellows, c.Init)
 		return nil
 	})
 	if fits {
-		t.part = lastPart{a.ref.Slot, a.encoding}
+		t.part = lastPart{a.ref.Slot, a.encoding, c.Init}
 	}
 	return fits
 }

@@ -142,6 +142,7 @@ type rig struct {
 	own            [2][]byte
 	sureAt         time.Duration // of those
 	rivals         store.RivalInits
+	delays         []int64       // that were announced
 	fellows        [][]byte      // of any part
 	decided        bool          // those are
 	horizon        timeline.Slot // if not 0, the first slot that is too far ahead
@@ -245,6 +246,9 @@ func (r *rig) HandOver(_ string, ref store.Ref, run string, handover []byte) {
 }
 func (r *rig) AnnounceInit(_ *config.Channel, _ int, segment []byte, _ timeline.Instant) {
 	r.announced = append(r.announced, segment)
+}
+func (r *rig) AnnounceDelay(_ store.Ref, ticks int64, _ timeline.Instant) {
+	r.delays = append(r.delays, ticks)
 }
 func (r *rig) RivalInits(*config.Channel, int) store.RivalInits { return r.rivals }
 func (r *rig) SegmentInits(store.Ref) ([][]byte, bool)          { return r.fellows, r.decided }

@@ -90,7 +90,11 @@ func (u *Upload) advance(a *assembly) error {
 		u.Track.abandon(a)
 		c.Verdict = Short
 	}
-	if c.Verdict != Complete || !u.Track.admitPart(a) {
+	if err := u.Track.checkDelay(a, c); err != nil {
+		u.Track.abandon(a)
+		return u.markIncomplete(err)
+	}
+	if c.Verdict != Complete || !u.Track.admitPart(a, c) {
 		v.verdict = Short
 		u.leave(true)
 		return nil

@@ -88,7 +88,7 @@ func (u *Upload) enter(r *chunk) error {
 		if err != nil || !u.Channel.External {
 			return err
 		}
-		contested, err := u.encoding.checkRivals(s.RivalInits(u.Channel, u.Index))
+		contested, err := u.encoding.checkFormat(u.Channel.FormatAt(u.Index, r.slot), s.RivalInits(u.Channel, u.Index))
 		if contested {
 			s.AnnounceInit(u.Channel, u.Index, u.encoding.canonical, now)
 		}

@@ -12,7 +12,7 @@ type InitName struct {
 	Digest Digest
 }
 
-// Inits is some of a channel's init segments. It is shared between goroutines, so it is never
+// Inits is some of a channel's init segments, and of its presentation records under the lead track. It is shared between goroutines, so it is never
 // changed: With makes another.
 type Inits map[InitName][]byte
 
@@ -29,15 +29,23 @@ func (in Inits) With(name InitName, segment []byte) Inits {
 // NamesInit reports whether v is media, or a joined gap that keeps its first part's init segment.
 func (v Value) NamesInit() bool { return !v.IsGap() || !v.Init.IsZero() }
 
-// Lacks returns an init segment that rows name and that is not here, if there is one.
+func (c *Choice) needsSame(other *Choice) bool {
+	return c.Init == other.Init && c.NamesInit() == other.NamesInit() && c.Names == other.Names
+}
+
+// Lacks returns an init segment or presentation record that rows name and that is not here, if there is one.
 func (in Inits) Lacks(rows ...Row) (InitName, bool) {
 	var before []Choice
 	for _, row := range rows {
 		for track := range row.Tracks {
 			choice := &row.Tracks[track]
-			looked := track < len(before) && before[track].Init == choice.Init && before[track].NamesInit()
-			if !looked && choice.NamesInit() && in.Of(track, choice.Value) == nil {
-				return InitName{track, choice.Init}, true
+			if track < len(before) && before[track].needsSame(choice) {
+				continue
+			}
+			for d := range choice.Needs {
+				if in[InitName{track, d}] == nil {
+					return InitName{track, d}, true
+				}
 			}
 		}
 		before = row.Tracks

@@ -43,11 +43,12 @@ const (
 	Resumes Marks = 1 << 2
 )
 
-// SlateFormat holds, on a gap, the slate.Format of the track's media before it, and Unfed. With 0 a slate is like the track's first media.
+// SlateFormat holds, on a gap, Unfed, and the slate.Format of a gap from before the version gate. A later gap names an init
+// segment instead (see Names). With neither, a slate is like the track's first media.
 const SlateFormat Marks = 0xff<<slateFormatAt | Unfed
 
-// Unfed is set on a gap that was decided before any of its track's media. It names a format even without a slate, and
-// nothing that is published of it depends on the media to come.
+// Unfed is set on a gap that was decided before any of its track's media. Nothing
+// that is published of it depends on the media to come.
 const Unfed Marks = 1 << 15
 
 // Dated is set on a lost part that is not Unfed. If it makes its segment a gap, that keeps the date of its first part.
@@ -98,6 +99,7 @@ type Decree struct {
 	Value
 	Marks Marks
 	Cues  Cues
+	Names Names
 }
 
 // Choice is a Decree that is decided. Holders is a hint for readers: it differs between stores, and must
@@ -107,6 +109,7 @@ type Choice struct {
 	Marks   Marks
 	Holders SiteSet
 	Cues    Cues
+	Names   Names
 }
 
 // IsAbsent reports whether the channel does not have the track in this slot.
@@ -116,7 +119,7 @@ func (c Choice) IsAbsent() bool { return c.Marks.Has(Absent) }
 func (c Choice) IsLost() bool { return c.IsGap() && !c.Marks.Has(Absent|Text) }
 
 // Decree returns the part of c that is the same everywhere.
-func (c Choice) Decree() Decree { return Decree{c.Value, c.Marks, c.Cues} }
+func (c Choice) Decree() Decree { return Decree{c.Value, c.Marks, c.Cues, c.Names} }
 
 // Row is the choice on every track of a channel, in the ladder's order, for the slots [From, To).
 // It covers more than one slot only if every track has a gap.

@@ -77,9 +77,11 @@ func (ch *channel) hearProxyWant(s *peer, m *wire.Want) {
 	isNew, sent := !m.Newest && m.From <= ch.lowWatermark.Below, map[outcome.InitName]bool{}
 	for _, row := range rows[max(0, len(rows)-limit):] {
 		for track, choice := range row.Val {
-			if name := (outcome.InitName{Track: track, Digest: choice.Init}); isNew && !sent[name] {
-				sent[name] = true
-				ch.hearWantInit(s, &wire.WantInit{Track: uint8(track), Digest: choice.Init})
+			for d := range choice.Needs {
+				if name := (outcome.InitName{Track: track, Digest: d}); isNew && !sent[name] {
+					sent[name] = true
+					ch.hearWantInit(s, &wire.WantInit{Track: uint8(track), Digest: d})
+				}
 			}
 		}
 		ch.tell(s, &wire.Row{Row: outcome.Row{From: row.From, To: row.To, Tracks: row.Val}})

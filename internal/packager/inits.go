@@ -32,10 +32,12 @@ func (ch *channel) hearInit(m *wire.Init) {
 // noteInits remembers to ask for the init segments that a row names.
 func (ch *channel) noteInits(row outcome.Row) {
 	for track, choice := range row.Tracks {
-		name := outcome.InitName{Track: track, Digest: choice.Init}
-		if !choice.IsGap() && ch.view.Inits[name] == nil && !slices.Contains(ch.wants.inits, name) {
-			ch.wants.inits = append(ch.wants.inits, name)
-			ch.askForInit(name)
+		for d := range choice.Needs {
+			name := outcome.InitName{Track: track, Digest: d}
+			if ch.view.Inits[name] == nil && !slices.Contains(ch.wants.inits, name) {
+				ch.wants.inits = append(ch.wants.inits, name)
+				ch.askForInit(name)
+			}
 		}
 	}
 }
@@ -75,8 +77,8 @@ func (ch *channel) pruneInits() {
 	named := map[outcome.InitName]bool{}
 	note := func(choices []outcome.Choice) {
 		for track, choice := range choices {
-			if !choice.IsGap() {
-				named[outcome.InitName{Track: track, Digest: choice.Init}] = true
+			for d := range choice.Needs {
+				named[outcome.InitName{Track: track, Digest: d}] = true
 			}
 		}
 	}

@@ -53,6 +53,7 @@ type channel struct {
 	ending          ending
 	legacy          legacy
 	ladder          ladderTurns
+	presenting      presenting
 	cues            *cue.Board // nil while it knows of no ad break
 
 	segment          time.Duration
@@ -131,6 +132,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 		ch.tenures[site] = s.cluster.Tenures(outcome.Site(site), cfg)
 	}
 	ch.drawLines()
+	ch.recallRecord()
 	if len(ch.voterSets) == 0 {
 		// Only a store that has forgotten something since a channel began can have voted on it if its disk lacks it.
 		// A channel that is changed before it starts, as when its start is put off, begins afresh.

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
@@ -33,7 +34,9 @@ type inits struct {
 	fresh  bool                         // it has sent own since this store started
 	needed int                          // how many were known after the last pruning
 	sites  [outcome.Sites]announcedInit // not kept on disk
-	slate  lastFormat
+	delays announcedDelays
+
+	lastNames outcome.Names // of the last outcome whose Names were sent ahead to the packagers
 }
 
 // announcedInit is what another site has said that its encoder sends.
@@ -100,6 +103,7 @@ func (s *Store) AnnounceInit(cfg *config.Channel, track int, segment []byte, now
 		clear(in.shared[:])
 	}
 	in.told, in.toldAt = m.Digest, s.running()
+	t.noteAgreement()
 	for _, p := range t.ch.membershipAt(t.ch.slot()).peers {
 		t.ch.tell(p, m)
 	}
@@ -125,6 +129,8 @@ func (t *track) shareInit() {
 type RivalInits struct {
 	OnAir []byte   // that of the newest media in the live window; nil if it has none
 	Sites [][]byte // what other sites have lately said that their encoders send
+
+	Delays []int64 // and how late, in ticks, if they differ in that
 }
 
 // RivalInits returns a track's.
@@ -144,6 +150,7 @@ func (s *Store) RivalInits(cfg *config.Channel, track int) (rivals RivalInits) {
 			rivals.Sites = append(rivals.Sites, other.bytes)
 		}
 	}
+	rivals.Delays = t.rivalDelays()
 	return rivals
 }
 
@@ -189,6 +196,7 @@ func (ch *channel) hearSitesInit(p *peer, m *wire.Init) {
 	}
 	if t.hearInit(m); m.Own {
 		t.inits.sites[p.site] = announcedInit{m.Bytes, ch.s.now.Mono}
+		t.noteAgreement()
 	}
 }
 
@@ -245,10 +253,19 @@ func (t *track) keepInit(segment []byte) outcome.Digest {
 }
 
 func (t *track) hearInit(m *wire.Init) {
-	if t.inits.add(m.Digest, m.Bytes) {
-		t.saveInit(m.Digest)
+	if t.keepNamed(m.Digest, m.Bytes) {
+		t.ch.mergeRecord(m.Bytes)
+	}
+}
+
+// keepNamed saves an init segment or a presentation record, and reports whether it is new.
+func (t *track) keepNamed(d outcome.Digest, coded []byte) bool {
+	isNew := t.inits.add(d, coded)
+	if isNew {
+		t.saveInit(d)
 		t.pruneInits()
 	}
+	return isNew
 }
 
 // wantInit asks the other sites for the init segment that v names, unless it is here.
@@ -278,19 +295,29 @@ func (t *track) pruneInits() {
 	if len(in.known) <= 2*in.needed+spareInits {
 		return
 	}
-	named := map[outcome.Digest]bool{in.own: true}
+	named := map[outcome.Digest]bool{in.own: true, t.ch.presenting.digest: true}
 	for _, run := range in.runs {
 		named[run.digest] = true
 	}
-	for _, recent := range in.known[len(in.known)-spareInits:] {
-		named[recent.digest] = true
+	newest := map[bool]int{} // by whether they are presentation records
+	for _, known := range slices.Backward(in.known) {
+		isRecord := presentation.Is(known.bytes)
+		if newest[isRecord]++; newest[isRecord] <= spareInits {
+			named[known.digest] = true
+		}
 	}
+	note := func(names outcome.Names) { named[names.GapInit()], named[names.Record()] = true, true }
 	for i := range t.ledger {
 		named[t.ledger[i].Val.Init] = true
+		note(t.ledger[i].Val.Names)
 	}
 	for i := range t.open {
 		for _, c := range t.open[i].Val.copies {
 			named[c.Init] = true
+		}
+		for _, r := range t.open[i].Val.Records {
+			note(r.Offer.Names)
+			note(r.Vote.Names)
 		}
 	}
 	t.ch.eachLateCopy(func(_ place, c Copy) { named[c.Init] = true })

@@ -101,6 +101,8 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	}
 	t.put(from, to, e)
 	t.wantInit(from, choice.Value)
+	t.noteMedia(from, choice.Value)
+	t.learnNames(from, choice.Names)
 	t.ch.learnCues(choice.Cues)
 	t.clear = max(t.clear, to)
 	if !choice.IsGap() {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -50,8 +49,8 @@ func (ch *channel) askForLegacy() {
 		wants = append(wants, &wire.Want{From: from, To: max(ch.cfg.End, from+1)})
 	}
 	for _, t := range ch.tracks {
-		if i := slices.IndexFunc(t.ledger, t.lacksInit); i >= 0 {
-			wants = append(wants, &wire.WantInit{Track: t.index, Digest: t.ledger[i].Val.Init})
+		for _, d := range t.lackedInits() {
+			wants = append(wants, &wire.WantInit{Track: t.index, Digest: d})
 		}
 	}
 	l.whole = len(wants) == 0
@@ -62,8 +61,16 @@ func (ch *channel) askForLegacy() {
 	}
 }
 
-func (t *track) lacksInit(e span.Span[entry]) bool {
-	return !e.Val.IsGap() && t.inits.find(e.Val.Init) == nil
+// lackedInits returns the init segments and presentation records that the ledger names, and that are not here.
+func (t *track) lackedInits() (lacked []outcome.Digest) {
+	for i := range t.ledger {
+		for d := range t.ledger[i].Val.Needs {
+			if t.inits.find(d) == nil && !slices.Contains(lacked, d) {
+				lacked = append(lacked, d)
+			}
+		}
+	}
+	return lacked
 }
 
 // hearRow learns the row's slots that are this store's and, if the channel has ended, the others too.

@@ -49,7 +49,7 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 	}
 	switch m := message.(type) {
 	case *wire.Part:
-		if t := ch.track(m.Track); t != nil {
+		if t := ch.track(m.Track); t != nil && t.admitsPart(p, m) {
 			t.hearPart(p, m)
 		}
 		if m.To > ch.cfg.End {
@@ -71,13 +71,11 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		ch.hearInput(p, m)
 	case *wire.Flawed:
 		ch.hearFlawed(p, m)
+	case *wire.Delay:
+		ch.hearDelay(p, m)
 	case *wire.Incomplete:
 		if t := ch.track(m.Track); t != nil {
 			t.noteIncomplete(p.site, m.Slot)
-		}
-	case *wire.Unfed:
-		if t := ch.track(m.Track); t != nil {
-			t.hearUnfed(m)
 		}
 	case *wire.Subtitled:
 		if t := ch.track(m.Track); t != nil {

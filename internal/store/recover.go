@@ -6,7 +6,6 @@ import (
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
@@ -79,12 +78,8 @@ func (ch *channel) recall() {
 		}
 	}
 	for _, t := range ch.tracks {
-		seen := map[outcome.Digest]bool{}
-		for _, e := range t.ledger {
-			if !seen[e.Val.Init] && t.lacksInit(e) {
-				seen[e.Val.Init] = true
-				askAll(&wire.WantInit{Track: t.index, Digest: e.Val.Init})
-			}
+		for _, d := range t.lackedInits() {
+			askAll(&wire.WantInit{Track: t.index, Digest: d})
 		}
 	}
 	ask := func(from, to timeline.Slot) { askAll(&wire.Want{From: from, To: to}) }

@@ -89,4 +89,7 @@ type TrackReport struct {
 
 	Marks   outcome.Marks `json:"marks,omitzero"`    // that were decided with it
 	Doubted bool          `json:"doubted,omitempty"` // a copy here has lately failed a read, and may yet pass one
+
+	GapInit outcome.Digest `json:"gap_init,omitzero"` // these two are its outcome.Names
+	Record  outcome.Digest `json:"record,omitzero"`
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -9,52 +10,70 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/wire"
 )
 
-func TestAGapNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
-	r := newSlateTrio(t)
-	const avc, hevc = 1, 2
-	slots := []struct{ media, slate uint8 }{{0, avc}, {avc, 0}, {0, avc}, {hevc, 0}, {0, hevc}, {0, hevc}, {avc, 0}, {0, avc}}
-	for i, slot := range slots {
-		n := r.ch.First + timeline.Slot(i)
-		r.feedIn(slate.Format(slot.media), n, n+1)
-	}
-	r.run(5 * time.Second)
-	r.restartAllAfter(time.Minute)
-	r.run(config.DefaultWaitForSite)
-	for i, slot := range append(slots, slots[len(slots)-1]) {
-		n := r.ch.First + timeline.Slot(i)
-		got := r.hosts[0].Slots(r.ch, n, n+1)[0].Tracks[0]
-		if (got.State == "gap") != (slot.media == 0) || got.Marks.Slate() != slot.slate {
-			t.Errorf("slot %d is %s with the format %d; want %+v", n, got.State, got.Marks.Slate(), slot)
-		}
-	}
-}
+// The tests give formats by their numbers, which are short.
+const avc, hevc, twoFramesLate slate.Format = 1, 2, 2 * 16
 
-// newSlateTrio returns a trio whose channel has an outside encoder and a slate.
-func newSlateTrio(t *testing.T) *trio {
+// newSlateTrio returns a trio whose channel has an outside encoder and a slate. Each edit changes the channel.
+func newSlateTrio(t *testing.T, edits ...func(*config.Channel)) *trio {
 	r := newTrio(t)
 	r.ch.Tracks[0].Width, r.ch.Tracks[0].Height = 640, 360
 	r.ch.External, r.ch.Slate = true, true
+	for _, edit := range edits {
+		edit(r.ch)
+	}
 	r.restartAllAfter(0)
 	return r
 }
 
+func noSlate(ch *config.Channel) { ch.Slate = false }
+
+// eachSideOfTheGate runs a test on a new cluster, and on one whose gate a packager that is not yet upgraded holds shut.
+func eachSideOfTheGate(t *testing.T, test func(t *testing.T, newTrio func(...func(*config.Channel)) *trio)) {
+	for name, shut := range map[string]bool{"open": false, "shut": true} {
+		t.Run(name, func(t *testing.T) {
+			test(t, func(edits ...func(*config.Channel)) *trio {
+				r := newSlateTrio(t, edits...)
+				if shut {
+					r.packagerSays(wire.Versions{})
+				}
+				return r
+			})
+		})
+	}
+}
+
+// initIn returns an encoder's canonical init segment in a format, or nil for 0.
+func (r *trio) initIn(format slate.Format) []byte {
+	track := &r.ch.Tracks[0]
+	like, ok := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(format)
+	if !ok {
+		return nil
+	}
+	init, err := cmaf.Canonical(like.Init(), track.Grid.Timescale, like.Delay())
+	r.check(err)
+	return init
+}
+
 // feedIn gives each running store that sits for a slot its copy in a format, or a short one for 0.
 func (r *trio) feedIn(format slate.Format, from, to timeline.Slot) {
-	track := &r.ch.Tracks[0]
-	like, fed := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(format)
+	r.feedUnder(r.initIn(format), from, to)
+}
+
+func (r *trio) feedUnder(init []byte, from, to timeline.Slot) {
 	for n := from; n < to; n++ {
 		r.deliver(n)
 		for _, h := range r.hosts {
 			v := outcome.Of([]byte{byte(n)})
-			v.Init = outcome.DigestOf(like.Init())
+			v.Init = outcome.DigestOf(init)
 			if !h.channels[r.ch.ID()].membershipAt(n).mine {
 				continue
 			}
-			if fed {
-				r.check(h.Complete(Ref{r.ch, 0, n}, Copy{v, Location{First: 1, File: 2, Offset: uint32(n)}}, like.Init(), r.now))
+			if init != nil {
+				r.check(h.Complete(Ref{r.ch, 0, n}, Copy{v, Location{First: 1, File: 2, Offset: uint32(n)}}, init, r.now))
 			} else {
 				h.Short(Ref{r.ch, 0, n}, r.now)
 			}
@@ -62,41 +81,158 @@ func (r *trio) feedIn(format slate.Format, from, to timeline.Slot) {
 	}
 }
 
-func (r *trio) expectSlate(n timeline.Slot, want uint8) {
+// announce has some sites' encoders send an init segment.
+func (r *trio) announce(format slate.Format, sites ...int) {
+	for _, site := range sites {
+		r.hosts[site].AnnounceInit(r.ch, 0, r.initIn(format), r.now)
+	}
+}
+
+func (r *trio) gap(n timeline.Slot) TrackReport {
 	r.tb.Helper()
 	got := r.hosts[1].Slots(r.ch, n, n+1)[0].Tracks[0]
-	if got.State != "gap" || got.Marks.Slate() != want {
-		r.tb.Errorf("slot %d is %s with the format %d; want %d", n, got.State, got.Marks.Slate(), want)
+	if got.State != "gap" {
+		r.tb.Fatalf("slot %d is %s", n, got.State)
+	}
+	return got
+}
+
+// gapInit returns what the init segment says that a gap names. Two stores must have it.
+func (r *trio) gapInit(n timeline.Slot) (parsed cmaf.Init) {
+	r.tb.Helper()
+	holders := 0
+	for _, h := range r.hosts {
+		if init := h.Init(r.ch, 0, r.gap(n).GapInit); init != nil {
+			parsed, _ = cmaf.ParseInit(init)
+			holders++
+		}
+	}
+	if holders < 2 {
+		r.tb.Errorf("%d stores have the init segment of gap %d", holders, n)
+	}
+	return parsed
+}
+
+// expectSlate checks a gap's format: that of the init segment which it names, or its number while the gate is shut.
+func (r *trio) expectSlate(n timeline.Slot, want slate.Format) {
+	r.tb.Helper()
+	gap := r.gap(n)
+	got := slate.Format(gap.Marks.Slate())
+	if r.hosts[1].Writes(outcome.Presented) {
+		got = presentation.Slate(&r.ch.Tracks[0], r.gapInit(n)).Format()
+	} else if !gap.GapInit.IsZero() || !gap.Record.IsZero() {
+		r.tb.Errorf("gap %d has new fields while the gate is shut", n)
+	}
+	if got != want {
+		r.tb.Errorf("gap %d has the format %d; want %d", n, got, want)
+	}
+}
+
+func (r *trio) expectUnfed(n timeline.Slot, want bool) {
+	r.tb.Helper()
+	if marks := r.gap(n).Marks; marks.Has(outcome.Unfed) != want {
+		r.tb.Errorf("gap %d has the marks %#x", n, marks)
+	}
+}
+
+func TestAGapNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
+	eachSideOfTheGate(t, func(_ *testing.T, newTrio func(...func(*config.Channel)) *trio) {
+		r := newTrio()
+		slots := []struct{ media, slate slate.Format }{{0, avc}, {avc, 0}, {0, avc}, {hevc, 0}, {0, hevc}, {0, hevc}, {avc, 0}, {0, avc}}
+		for i, slot := range slots {
+			n := r.ch.First + timeline.Slot(i)
+			r.feedIn(slot.media, n, n+1)
+		}
+		r.run(5 * time.Second)
+		r.restartAllAfter(time.Minute)
+		r.run(config.DefaultWaitForSite)
+		for i, slot := range append(slots, slots[len(slots)-1]) {
+			if slot.media == 0 {
+				r.expectSlate(r.ch.First+timeline.Slot(i), slot.slate)
+			}
+		}
+	})
+}
+
+func TestAGapNamesTheLatenessOfThePicturesBeforeIt(t *testing.T) {
+	eachSideOfTheGate(t, func(_ *testing.T, newTrio func(...func(*config.Channel)) *trio) {
+		r := newTrio()
+		r.feedIn(avc+twoFramesLate, 100, 101)
+		r.feedIn(0, 101, 103)
+		r.feedIn(avc, 103, 104)
+		r.feedIn(0, 104, 105)
+		r.run(5 * time.Second)
+		r.expectSlate(101, avc+twoFramesLate)
+		r.expectSlate(102, avc+twoFramesLate)
+		r.expectSlate(104, avc)
+	})
+}
+
+func asSound(ch *config.Channel) {
+	grid, _ := timeline.NewGrid(ch.Segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)
+	ch.Tracks[0] = config.Track{Name: "a", Kind: config.Audio, Grid: grid}
+}
+
+// No number stands for four pairs of channels, or for late sound.
+func TestAGapNamesAnyLayoutAndLatenessOfSound(t *testing.T) {
+	r := newSlateTrio(t, asSound)
+	fourPairs := cmaf.AAC{Timescale: 48000, SampleRate: 48000, Channels: 8, Config: []byte{0x11, 0x80, 0x00, 0xd0, 0x00, 0x00, 0x21, 0x19, 0x4c, 0x00}}
+	late, err := cmaf.Canonical(fourPairs.Init(), 48000, 3840)
+	r.check(err)
+	r.feedUnder(slate.StereoAAC(r.ch.Tracks[0].Grid).Init(), 100, 101)
+	r.feedUnder(late, 101, 102)
+	r.feedIn(0, 102, 103)
+	r.run(5 * time.Second)
+	if got := r.gapInit(102); got.Config != string(fourPairs.Config) || got.Delay != 3840 {
+		t.Errorf("the gap names %+v", got)
 	}
 }
 
 // The new store proposes the gaps, and knows no outcome from before its membership.
 func TestAGapAfterAMoveNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
-	r := newSlateTrio(t)
-	r.feedIn(1, 100, 102)
-	r.feedIn(2, 102, 104)
-	r.join(r.moveFirstSite(110))
-	r.run(50 * time.Second)
-	r.expectSlate(110, 2)
-	r.expectSlate(125, 2)
+	for _, hasSlate := range []bool{true, false} {
+		r := newSlateTrio(t, func(ch *config.Channel) { ch.Slate = hasSlate })
+		r.feedIn(avc, 100, 102)
+		r.feedIn(hevc, 102, 104)
+		r.join(r.moveFirstSite(110))
+		r.run(50 * time.Second)
+		for _, n := range []timeline.Slot{110, 125} {
+			r.expectSlate(n, hevc)
+			r.expectUnfed(n, false)
+		}
+	}
 }
 
 func TestAGapNamesItsFormatAfterAllStoresAreReplaced(t *testing.T) {
 	r := newSlateTrio(t)
-	r.feedIn(1, 100, 102)
-	r.feedIn(2, 102, 104)
+	r.feedIn(avc, 100, 102)
+	r.feedIn(hevc, 102, 104)
 	r.replaceAllStores("a2", "b2", "c2")
-	r.expectSlate(r.ch.SlotAt(r.now.Wall)-4, 2)
+	r.expectSlate(r.ch.SlotAt(r.now.Wall)-4, hevc)
+}
+
+// declaring returns an edit that declares a format from a slot on.
+func declaring(from timeline.Slot, f config.Format) func(*config.Channel) {
+	return func(ch *config.Channel) {
+		ch.Tracks[0].Bitrate = 1e6
+		if from == ch.First {
+			ch.Tracks[0].Format = f
+			return
+		}
+		change := ch.PlanAt(from)
+		change.From = from
+		ch.Changes, ch.FormatChanges = append(ch.Changes, change), append(ch.FormatChanges, config.FormatChange{From: from, Format: f})
+	}
 }
 
 // The format changes while one site is alone, and its copies have not crossed when live comes back.
-func TestAGapAfterAPauseNamesTheFormatOfTheBacklog(t *testing.T) {
-	r := newSlateTrio(t)
-	r.feedIn(1, 100, 102)
+func TestAGapAfterAPauseNamesTheFormatThatIsDeclaredForTheBacklog(t *testing.T) {
+	r := newSlateTrio(t, declaring(102, config.Format{Codec: config.HEVC}))
+	r.feedIn(avc, 100, 102)
 	r.run(time.Second)
 	all := r.hosts
 	r.hosts = all[:1]
-	r.feedIn(2, 102, 120)
+	r.feedIn(hevc, 102, 120)
 	r.feedIn(0, 120, 130)
 	r.hosts = all
 	for _, h := range all[1:] {
@@ -104,132 +240,83 @@ func TestAGapAfterAPauseNamesTheFormatOfTheBacklog(t *testing.T) {
 		h.mustOpen()
 	}
 	r.feedIn(0, 130, 134)
-	r.expectSlate(125, 2)
-	r.expectSlate(131, 2)
+	r.expectSlate(125, hevc)
+	r.expectSlate(131, hevc)
+}
+
+func TestSlatesFollowADeclarationFromItsFirstSlot(t *testing.T) {
+	eachSideOfTheGate(t, func(_ *testing.T, newTrio func(...func(*config.Channel)) *trio) {
+		r := newTrio(declaring(100, config.Format{Codec: config.HEVC, Delay: 2, HasDelay: true}), declaring(103, config.Format{Codec: config.H264, HasDelay: true}))
+		r.run(time.Second)
+		r.announce(avc, 0, 1) // which their stores refuse
+		r.feedIn(0, 100, 104)
+		r.run(5 * time.Second)
+		r.expectSlate(100, hevc+twoFramesLate)
+		r.expectSlate(102, hevc+twoFramesLate)
+		r.expectSlate(103, avc)
+	})
 }
 
 func TestAGapBeforeATracksFirstMediaNamesAFormat(t *testing.T) {
-	const avc, hevc = 1, 2
-	for _, hasSlate := range []bool{true, false} {
-		for announced, want := range map[slate.Format]uint8{0: avc, hevc: hevc} {
-			r := newSlateTrio(t)
-			r.ch.Slate = hasSlate
-			r.restartAllAfter(0)
-			track := &r.ch.Tracks[0]
-			if like, ok := (slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}).In(announced); ok {
-				for _, h := range r.hosts {
-					h.AnnounceInit(r.ch, 0, like.Init(), r.now)
+	eachSideOfTheGate(t, func(_ *testing.T, newTrio func(...func(*config.Channel)) *trio) {
+		for _, hasSlate := range []bool{true, false} {
+			for announced, want := range map[slate.Format]slate.Format{0: avc, hevc: hevc} {
+				r := newTrio(func(ch *config.Channel) { ch.Slate = hasSlate })
+				if r.run(time.Second); announced != 0 {
+					r.announce(announced, 0, 1, 2)
 				}
-			}
-			r.feedIn(0, 100, 102)
-			r.feedIn(hevc, 102, 103)
-			r.feedIn(0, 103, 104)
-			r.run(5 * time.Second)
-			unfed := outcome.SlateIn(want) | outcome.Unfed
-			for i, marks := range []outcome.Marks{unfed, unfed, 0, outcome.SlateIn(hevc).If(hasSlate)} {
-				n := 100 + timeline.Slot(i)
-				if got := r.hosts[0].Slots(r.ch, n, n+1)[0].Tracks[0].Marks & outcome.SlateFormat; got != marks {
-					t.Errorf("slate %v, announced %d: slot %d has the marks %#x; want %#x", hasSlate, announced, n, got, marks)
+				r.feedIn(0, 100, 102)
+				r.run(4 * time.Second)
+				r.feedIn(hevc, 104, 105)
+				r.feedIn(0, 105, 106)
+				r.run(5 * time.Second)
+				for _, n := range []timeline.Slot{100, 101} {
+					r.expectSlate(n, want)
+					r.expectUnfed(n, true)
 				}
+				r.expectUnfed(105, false)
 			}
 		}
-	}
+	})
 }
 
 func TestALostPartIsDated(t *testing.T) {
-	r := newSlateTrio(t)
-	r.ch.Slate, r.ch.Parts = false, 2
-	r.restartAllAfter(0)
-	r.feedIn(1, 100, 101)
+	r := newSlateTrio(t, noSlate, func(ch *config.Channel) { ch.Parts = 2 })
+	r.feedIn(avc, 100, 101)
 	r.feedIn(0, 101, 102)
 	r.run(10 * time.Second)
-	r.expectSlate(101, outcome.Dated.Slate())
-	track := &r.ch.Tracks[0]
-	if _, isFormat := (slate.Track{Grid: track.Grid}).In(slate.Format(outcome.Dated.Slate())); isFormat {
+	if marks := r.gap(101).Marks; marks != outcome.Dated {
+		t.Errorf("the part has the marks %#x", marks)
+	}
+	if _, isFormat := (slate.Track{Grid: r.ch.Tracks[0].Grid}).In(slate.Format(outcome.Dated.Slate())); isFormat {
 		t.Error("the mark is a format of sound")
 	}
 }
 
-func TestAGapBeforeATracksFirstMediaFollowsAnySitesEncoder(t *testing.T) {
-	const hevc = 2
-	for site := range outcome.Sites {
-		r := newSlateTrio(t)
-		r.run(time.Second)
-		track := &r.ch.Tracks[0]
-		like, _ := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(hevc)
-		r.hosts[site].AnnounceInit(r.ch, 0, like.Init(), r.now)
-		r.feedIn(0, 100, 102)
-		r.run(5 * time.Second)
-		r.expectSlate(100, hevc)
-		r.expectSlate(101, hevc)
-	}
-}
-
-// The new store proposes the gaps, and no peer names a format for them.
-func TestAGapAfterAMoveIsNotTakenForOneBeforeTheFirstMedia(t *testing.T) {
-	r := newSlateTrio(t)
-	r.ch.Slate = false
-	r.restartAllAfter(0)
-	r.feedIn(2, 100, 104)
-	r.join(r.moveFirstSite(110))
-	r.run(50 * time.Second)
-	r.expectSlate(110, 0)
-	r.expectSlate(125, 0)
-}
-
 func TestAGapAfterAMoveAndBeforeTheFirstMediaNamesAFormat(t *testing.T) {
-	r := newSlateTrio(t)
-	r.ch.Slate = false
-	r.restartAllAfter(0)
+	r := newSlateTrio(t, noSlate)
 	r.join(r.moveFirstSite(110))
 	r.run(50 * time.Second)
-	if got := r.hosts[1].Slots(r.ch, 110, 111)[0].Tracks[0]; !got.Marks.Has(outcome.Unfed) {
-		t.Errorf("the gap names no format: %#x", got.Marks)
-	}
+	r.expectSlate(110, avc)
+	r.expectUnfed(110, true)
 }
 
-// No new store has heard the encoder, and the last has heard none of the first three.
+// No new store has heard the encoders, and the last has heard none of the first three.
 func TestGapsBeforeTheFirstMediaKeepTheirFormatWhenAllStoresAreReplaced(t *testing.T) {
-	const hevc = 2
 	for _, hasSlate := range []bool{true, false} {
-		r := newSlateTrio(t)
-		r.ch.Slate = hasSlate
-		r.restartAllAfter(0)
+		r := newSlateTrio(t, func(ch *config.Channel) { ch.Slate = hasSlate })
 		r.run(time.Second)
-		r.announce(hevc, 0)
+		r.announce(hevc, 0, 1)
 		r.replaceAllStores("a2", "b2", "c2")
 		r.run(10 * time.Second)
-		for _, e := range r.hosts[0].news().tracks[0].ledger {
-			if got := e.Val.Marks & outcome.SlateFormat; got != outcome.SlateIn(hevc)|outcome.Unfed {
-				t.Errorf("slate %v: slots %d to %d have the marks %#x", hasSlate, e.From, e.To, got)
-			}
+		for _, e := range r.hosts[1].news().tracks[0].ledger {
+			r.expectSlate(e.From, hevc)
+			r.expectUnfed(e.From, true)
 		}
 	}
 }
 
-func TestAStoreDoesNotSayThatSlotsWhoseOutcomesItLacksHadNoMedia(t *testing.T) {
-	r := newSlateTrio(t)
-	r.feedIn(0, 100, 104)
-	r.run(5 * time.Second)
-	tr := r.hosts[1].news().tracks[0]
-	tr.ledger.Delete(102, 103)
-	tr.prefix = unfedSpan{}
-	if got := tr.knownUnfed().below; got != 102 {
-		t.Errorf("it vouches for the slots below %d", got)
-	}
-}
-
-// announce has some sites' encoders send an init segment.
-func (r *trio) announce(format slate.Format, sites ...int) {
-	track := &r.ch.Tracks[0]
-	like, _ := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(format)
-	for _, site := range sites {
-		r.hosts[site].AnnounceInit(r.ch, 0, like.Init(), r.now)
-	}
-}
-
 func TestTwoSitesInitSegmentsOutvoteAStrayOneBeforeTheFirstMedia(t *testing.T) {
-	const avc, hevc = 1, 2
 	for stray := range outcome.Sites {
 		for _, f := range [][2]slate.Format{{avc, hevc}, {hevc, avc}} {
 			r := newSlateTrio(t)
@@ -238,43 +325,83 @@ func TestTwoSitesInitSegmentsOutvoteAStrayOneBeforeTheFirstMedia(t *testing.T) {
 			r.announce(f[1], (stray+1)%outcome.Sites, (stray+2)%outcome.Sites)
 			r.feedIn(0, 100, 102)
 			r.run(5 * time.Second)
-			r.expectSlate(100, uint8(f[1]))
-			r.expectSlate(101, uint8(f[1]))
+			r.expectSlate(100, f[1])
+			r.expectSlate(101, f[1])
 		}
 	}
 }
 
 func TestALoneStrayInitSegmentDoesNotSetTheFormatOfOpeningSlates(t *testing.T) {
-	const avc, hevc = 1, 2
-	r := newSlateTrio(t)
-	r.run(time.Second)
-	r.announce(hevc, 0)
-	r.feedIn(0, 100, 103)
-	r.feedIn(avc, 103, 104)
-	r.run(5 * time.Second)
-	if got := r.hosts[1].Slots(r.ch, 100, 101)[0].Tracks[0].Marks.Slate(); got != avc {
-		openbug.Expect(t, "lone-stray-init-sets-slate", "stray format").Errorf("the first slate has the stray format %d", got)
+	for stray := range outcome.Sites {
+		r := newSlateTrio(t)
+		r.run(time.Second)
+		r.announce(hevc, stray)
+		r.feedIn(0, 100, 103)
+		r.feedIn(avc, 103, 104)
+		r.run(5 * time.Second)
+		r.expectSlate(100, avc)
 	}
 }
 
-func TestAGapNamesTheLatenessOfThePicturesBeforeIt(t *testing.T) {
-	const avc, twoFramesLate = 1, 2 * 16
-	r := newSlateTrio(t)
-	track := &r.ch.Tracks[0]
-	like, _ := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(avc)
-	init, err := cmaf.Canonical(like.Init(), track.Grid.Timescale, 2*track.Grid.FrameTicks)
-	r.check(err)
-	r.deliver(100)
-	v := outcome.Of([]byte{100})
-	v.Init = outcome.DigestOf(init)
-	for _, h := range r.hosts {
-		r.check(h.Complete(Ref{r.ch, 0, 100}, Copy{v, Location{First: 1, File: 2, Offset: 100}}, init, r.now))
+func TestAGapBeforeATracksFirstMediaFollowsALoneEncoderWhoseFormatIsDeclared(t *testing.T) {
+	for site := range outcome.Sites {
+		r := newSlateTrio(t, declaring(100, config.Format{Codec: config.HEVC}))
+		r.run(time.Second)
+		r.announce(hevc, site)
+		r.feedIn(0, 100, 102)
+		r.run(5 * time.Second)
+		r.expectSlate(100, hevc)
+		r.expectSlate(101, hevc)
 	}
-	r.feedIn(0, 101, 103)
-	r.feedIn(avc, 103, 104)
-	r.feedIn(0, 104, 105)
-	r.run(5 * time.Second)
-	r.expectSlate(101, avc+twoFramesLate)
-	r.expectSlate(102, avc+twoFramesLate)
-	r.expectSlate(104, avc)
+}
+
+func TestEveryLeadOutcomeNamesARecordOfTheFormatsSoFar(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(avc, 100, 103)
+	r.feedIn(hevc, 103, 106)
+	r.run(time.Second)
+	if ballots := r.hosts[0].counters.Ballots; ballots != 0 {
+		t.Errorf("records cost %d ballots", ballots)
+	}
+	r.restartAllAfter(0)
+	slots := r.hosts[0].Slots(r.ch, 100, 106)
+	for _, slot := range slots {
+		for _, h := range r.hosts {
+			if !presentation.Is(h.Init(r.ch, 0, slot.Tracks[0].Record)) {
+				t.Fatalf("%s lacks the record of slot %d", h.name, slot.Slot)
+			}
+		}
+	}
+	record, err := presentation.Decode(r.hosts[0].Init(r.ch, 0, slots[5].Tracks[0].Record))
+	r.check(err)
+	for n, want := range map[timeline.Slot]slate.Format{100: avc, 103: hevc} {
+		if f, _ := record.At(0, n+2); f.From != n || f.Source != presentation.Published || !bytes.Equal(f.Init, r.initIn(want)) {
+			t.Errorf("the format of slot %d is %s from slot %d", n+2, f.Parsed.Codec, f.From)
+		}
+	}
+}
+
+// The disks are as the release before left them: no record, and perhaps no media since the low watermark.
+func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
+	for _, forgotten := range []timeline.Slot{0, 102} {
+		r := newSlateTrio(t)
+		r.outdate()
+		r.feedIn(hevc+twoFramesLate, 100, 102)
+		r.feedIn(0, 102, 104)
+		r.run(5 * time.Second)
+		for _, h := range r.hosts {
+			ch := h.news()
+			if ch.lead().ledger.Delete(0, forgotten); len(ch.lead().ledger) == 0 {
+				t.Fatal("no gap is decided")
+			}
+			ch.presenting, ch.lead().formats, h.outdated = presenting{}, trackFormats{}, false
+			ch.lead().inits.known = []namedInit{{outcome.DigestOf(r.initIn(hevc + twoFramesLate)), r.initIn(hevc + twoFramesLate)}}
+			ch.recallRecord()
+		}
+		r.packagerSays(upToDate)
+		r.expectGate(outcome.Newest, "after the upgrade")
+		r.feedIn(0, 108, 110)
+		r.run(5 * time.Second)
+		r.expectSlate(109, hevc+twoFramesLate)
+	}
 }

@@ -144,6 +144,7 @@ func (t *track) report(n timeline.Slot) TrackReport {
 	if sp := t.ledger.At(n); sp != nil {
 		report.Cues = append(report.Cues, sp.Val.Cues.Coded()...)
 		report.Marks, report.Doubted = sp.Val.Marks, t.mayRecover(n)
+		report.GapInit, report.Record = sp.Val.Names.GapInit(), sp.Val.Names.Record()
 	}
 	report.Own, report.Chosen = [...]string{"absent", "short", "complete", "complete"}[delivered], delivered == ownChosen
 	if !t.ch.cfg.Trusts(s.site, n) {

@@ -20,12 +20,12 @@ type track struct {
 	ch    *channel
 	index uint8
 
-	open   span.Map[openRange]
-	ledger span.Map[entry]
-	inits  inits
-	prefix unfedSpan
-	oldest oldest
-	clear  timeline.Slot // it has voted on, and learned, nothing from here on
+	open    span.Map[openRange]
+	ledger  span.Map[entry]
+	inits   inits
+	formats trackFormats
+	oldest  oldest
+	clear   timeline.Slot // it has voted on, and learned, nothing from here on
 
 	uploads     [4]upload        // by slot number, modulo their count
 	begun       timeline.Slot    // the last slot whose upload began on time

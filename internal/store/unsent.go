@@ -82,7 +82,6 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 		t.ch.tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.index, From: sp.From, To: sp.To, Disowned: t.disowned(sp)})
 	}
 	t.tellSignals(p, sp.From)
-	t.tellUnfed(p, sp.From)
 	for from := sp.From; from < sp.To; {
 		part := wire.Part{Track: t.index, From: from, To: sp.To, VoterSet: membership.voterSet}
 		if role != learner {
@@ -96,6 +95,7 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 		t.tellTrust(r, p.site, &part)
 		t.tellFlaws(p, r, &part)
 		t.tellPlan(&part)
+		t.tellRecord(p, &part)
 		t.ch.tell(p, &part)
 		from = part.To
 	}

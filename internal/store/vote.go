@@ -185,6 +185,7 @@ func (t *track) step(sp *openSpan) {
 	}
 	if mine.Voted {
 		t.clear = max(t.clear, sp.To)
+		t.holdNamed(nil, mine.Vote.Names) // if it is this store's own proposal, from the record
 	}
 	if choice, ok := r.Decided(); ok {
 		t.decide(sp.From, sp.To, choice)
@@ -233,6 +234,7 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 	if late >= ch.segment {
 		ch.markFetchFailing(&scene.Sites, sp.From)
 	}
+	t.present(sp, &scene)
 	scene.Rank()
 	ch.noteFlows(&scene, sp.From)
 	t.noteRoom(sp, &scene)

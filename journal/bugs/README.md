@@ -24,22 +24,17 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [late-copy-drops-hosts-own-file](late-copy-drops-hosts-own-file.md) | A cluster file copied late to one store makes another host drop its own version |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
-| [lone-stray-init-sets-slate](lone-stray-init-sets-slate.md) | A stray init segment sets the format of opening slates, unless two sites have sent another |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gains an `EXT-X-MAP` in front of a gap part that it had listed |
 | [new-archive-waits-for-a-down-store](new-archive-waits-for-a-down-store.md) | A new archive records the past slowly while a store with some of it is down |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
-| [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recipe-keeps-first-look](recipe-keeps-first-look.md) | The ffmpeg recipe keeps a feed's first colours and aspect ratio |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
-| [slate-ignores-lateness](slate-ignores-lateness.md) | A slate of sound, or before the first media, ignores how late its track is presented |
-| [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to a rare form of AAC, its slate keeps the first format |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [trailing-cue-of-an-absent-site](trailing-cue-of-an-absent-site.md) | Trailing pictures are published without their break if no peer knew that they were owed |
-| [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed can name an init segment that answers 404 |
 | [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region is down, a store that is new or has missed a cluster file frees only after both its peers |
 | [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
 
@@ -195,6 +190,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [live-reads-crowd-out-archive](live-reads-crowd-out-archive.md) | In a region that was cut off or far away, live viewers made rewinds of its own archive answer 503 |
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
 | [log-test-starved-at-its-start](log-test-starved-at-its-start.md) | The test of quiet logs failed on a machine that was starved |
+| [lone-stray-init-sets-slate](lone-stray-init-sets-slate.md) | A stray init segment sets the format of opening slates, unless two sites have sent another |
 | [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone had was lost if that site was slow to offer it, or died first |
 | [long-cut-loses-all](long-cut-loses-all.md) | Encoders that were cut off for over three minutes lost the whole outage, and not only what they had dropped |
 | [long-filler-published](long-filler-published.md) | The second slot of a long filler segment was published in place of two good copies |
@@ -253,6 +249,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [packagers-file-stops-stores](packagers-file-stops-stores.md) | One packager's damaged or left-over folder made healthy stores disown their votes |
 | [panic-in-core-swallowed](panic-in-core-swallowed.md) | A panic in a store's core could be swallowed, and the store would go on voting |
 | [parts-expire-recordings](parts-expire-recordings.md) | A request for an ended low-latency channel's live playlist made all its recordings answer 410 |
+| [parts-of-unlike-lateness-overlap](parts-of-unlike-lateness-overlap.md) | A segment whose parts come from encoders of unlike lateness has overlapping presentation times |
 | [peers-floor-frees-copies](peers-floor-frees-copies.md) | A store deleted its copies on a peer's floor, which might rest on one archive |
 | [pictures-only-site-owes-too-little](pictures-only-site-owes-too-little.md) | A short restart lost a trailing break if the site with the pictures had no sound |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
@@ -335,6 +332,8 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [site-with-no-input-keeps-wrong-time](site-with-no-input-keeps-wrong-time.md) | A site with no input kept its dead encoder's wrong time, and the channel stalled when another site went down |
 | [slate-format-lost-at-a-move](slate-format-lost-at-a-move.md) | After a move or a pause, a slate was in a format that its track no longer had |
 | [slate-has-two-bodies](slate-has-two-bodies.md) | A slate's URL had two bodies after a change of format, or after one refused init segment |
+| [slate-ignores-lateness](slate-ignores-lateness.md) | A slate of sound, or before the first media, ignores how late its track is presented |
+| [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to a rare form of AAC, its slate keeps the first format |
 | [slates-queue-behind-rewinds](slates-queue-behind-rewinds.md) | Live slates queued behind rewinds, and a frozen HTTP/2 viewer was never dropped |
 | [slot-split-between-two-stores](slot-split-between-two-stores.md) | A slot is lost at a site whose encoder turns to another store within it |
 | [slow-archive-doubted-for-anothers-expiry](slow-archive-doubted-for-anothers-expiry.md) | A region with a slow bucket refused an ended channel that it had whole, because another region keeps less |
@@ -377,6 +376,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [two-bodies-one-digest](two-bodies-one-digest.md) | Two bodies with one digest could be served under one name |
 | [two-new-disks-split-cluster](two-new-disks-split-cluster.md) | Two new disks split the cluster for good, if the third store had been replaced or moved |
 | [unfed-channel-never-starts](unfed-channel-never-starts.md) | A channel with no input yet could never start once its stores had moved or lost their disks |
+| [unfed-playlist-names-missing-init](unfed-playlist-names-missing-init.md) | The playlist of a track that was never fed can name an init segment that answers 404 |
 | [unfed-sites-keep-a-peers-mistake](unfed-sites-keep-a-peers-mistake.md) | Four seconds of one site's wrong time turned a channel into gaps for good, if the other two had no input |
 | [unknown-deletion-listed](unknown-deletion-listed.md) | An ended channel's playlists listed deleted recordings while an archive was slow or silent |
 | [unread-spans-misjudged](unread-spans-misjudged.md) | Spans that a region's archive had not answered for were doubted too long, or not at all |

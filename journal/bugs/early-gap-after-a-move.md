@@ -20,4 +20,4 @@ A store that has heard no encoder's init segment names that format.
 A new store still names no format if it or both its peers are of an older release, or while a slot before its seat is undecided.
 
 **Tests.** `TestAGapAfterAMoveAndBeforeTheFirstMediaNamesAFormat` and `TestGapsBeforeTheFirstMediaKeepTheirFormatWhenAllStoresAreReplaced` fail without the fix.
-`TestAStoreDoesNotSayThatSlotsWhoseOutcomesItLacksHadNoMedia` guards it.
+That message has since given way to [the presentation record](../declared-formats.md).

@@ -9,4 +9,6 @@ in 5 of 6 channels, and ffmpeg decoded only those from the HLS recording.
 
 **Cost.** None was seen. Announcements are not kept on disk, so a store that restarts before the first media goes without them until an encoder sends its init segment again.
 
-**Test.** `TestAGapBeforeATracksFirstMediaFollowsAnySitesEncoder`
+**Since then.** One site's word [no longer counts](../declared-formats.md), and a lone encoder's format is declared.
+
+**Test.** `TestAGapBeforeATracksFirstMediaFollowsALoneEncoderWhoseFormatIsDeclared`

@@ -1,4 +1,4 @@
-# A stray init segment sets the format of opening slates, unless two sites have sent another (open)
+# A stray init segment sets the format of opening slates, unless two sites have sent another
 
 **Found by** a model-run test of viewers. It shows on real processes, whichever site is sent the stray one.
 
@@ -14,6 +14,6 @@
 
 **Fixed in part.** [Two sites outvote the third](stray-init-outvotes-two-sites.md).
 
-**What to do.** Send the right init segment before the channel starts, to that site or to both others. Afterwards, use `lockstep clip`.
+**Closed.** One site's word no longer counts. Opening slates follow the [declared format](../declared-formats.md), or else two sites' agreement. A lone encoder's format must be declared.
 
-**Test.** `TestALoneStrayInitSegmentDoesNotSetTheFormatOfOpeningSlates` is marked.
+**Tests.** `TestALoneStrayInitSegmentDoesNotSetTheFormatOfOpeningSlates`, `TestAGapBeforeATracksFirstMediaFollowsALoneEncoderWhoseFormatIsDeclared`, `TestSlatesFollowADeclarationFromItsFirstSlot`

@@ -9,4 +9,4 @@ were listed as `avc1` for good, in 6 of 6 channels. `794e05a` listed them rightl
 
 **Cost.** On a track that has truly had no media, such gaps named no format, [until peers said so](early-gap-after-a-move.md).
 
-**Test.** `TestAGapAfterAMoveIsNotTakenForOneBeforeTheFirstMedia`
+**Test.** `TestAGapAfterAMoveNamesTheFormatOfTheMediaBeforeIt`

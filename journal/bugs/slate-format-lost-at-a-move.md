@@ -12,4 +12,4 @@ the undecided copies, its own and those offered, that follow its last outcome wi
 
 **Cost.** A byte or two in each such record, on channels of outside encoders that have a slate.
 
-**Tests.** `TestAGapAfterAMoveNamesTheFormatOfTheMediaBeforeIt`, `TestAGapNamesItsFormatAfterAllStoresAreReplaced`, `TestAGapAfterAPauseNamesTheFormatOfTheBacklog`
+**Tests.** `TestAGapAfterAMoveNamesTheFormatOfTheMediaBeforeIt`, `TestAGapNamesItsFormatAfterAllStoresAreReplaced`, `TestAGapAfterAPauseNamesTheFormatThatIsDeclaredForTheBacklog`

@@ -1,4 +1,4 @@
-# A slate of sound, or before the first media, ignores how late its track is presented (open)
+# A slate of sound, or before the first media, ignores how late its track is presented
 
 **Found by** a model-run test of viewers, whose encoders presented B-frames two frames late. A slate began 80 ms before the programme ended, and left a hole of 80 ms after it.
 hls.js decoded 392 of 400 pictures and never ended the recording. Shaka jumped 0.6 s.
@@ -20,7 +20,7 @@ These are recordings of 8 slots from real processes, with pictures two frames la
 
 In a rolling upgrade from `57fe28e`, packagers first, both regions kept every listed entry and its bytes. All four players then crossed late slates live with no jump.
 
-**Open.** An encoder may also present sound late, by any number of ticks up to a quarter of a slot. Sound has few formats left, and the marks have no free bit, so that needs a new field in a gap's value,
+**What that left.** An encoder may also present sound late, by any number of ticks up to a quarter of a slot. Sound has few formats left, and the marks have no free bit, so that needs a new field in a gap's value,
 on the wire, in the votes log and in archives. It was not built. Before a track's first media its lateness is not known, since ingest learns it from the pictures, and a listed slate cannot change.
 
 **Wrong guesses.** Taking the delay from the slot before, in the packager, would change slates that are already listed, and that slot may be undecided or gone.
@@ -29,5 +29,7 @@ Taking it from the track's first init segment would change them too. These were 
 **Cost.** Packagers must be upgraded before stores if an outside encoder's channel has a slate: an older one does not know these formats, and serves such a slate on time, in the track's first format.
 A late slate has 4 more bytes for each picture.
 
-**Tests.** `TestAGapNamesTheLatenessOfThePicturesBeforeIt`, `TestASlateIsAsLateAsThePicturesBeforeIt`, `TestOnlyAFormatMakesASlateLate`, `TestEveryFormatKeepsItsBytes`,
-and `TestASlateIsAsLateAsTheSoundBeforeIt`, which is marked.
+**Closed.** The init segment that a gap [now names](../declared-formats.md) states the delay in ticks, for sound too. Before the first media it is the declared `delay`. With none declared, that slate is on time.
+
+**Tests.** `TestAGapNamesTheLatenessOfThePicturesBeforeIt`, `TestAGapNamesAnyLayoutAndLatenessOfSound`, `TestSlatesFollowADeclarationFromItsFirstSlot`, `TestASlateIsAsLateAsThePicturesBeforeIt`,
+`TestASlateIsAsLateAsTheSoundBeforeIt`, `TestASlateIsLikeTheInitSegmentThatItsGapNames`, `TestOnlyAFormatMakesASlateLate`

@@ -1,4 +1,4 @@
-# After encoders change a track to a rare form of AAC, its slate keeps the first format (open)
+# After encoders change a track to a rare form of AAC, its slate keeps the first format
 
 **Found by** a model-run test of viewers, which changed a track from stereo to 5.1 and then lost a slot. The slate decoded under its own init segment,
 which the manifests name, but not under the track's new one. That held for every change of codec or layout.
@@ -13,7 +13,7 @@ H.264, HEVC, AC-3, E-AC-3, and AAC-LC and HE-AAC with a numbered channel configu
 AAC with frames of 960 samples has numbers that the others left free. So has AAC-LC that lists its own layout in a `program_config_element`, by how many single, paired and low-frequency elements it has.
 Its slate has the same elements, which decode under the track's init segment wherever the loudspeakers stand. ffmpeg 5.1 decoded 19 of its 20 such layouts so, and under the slate's own init segment.
 
-**Open.** AAC that lists over three single or paired elements, as ffmpeg's twentieth does with 16 channels, or tags them out of turn, or is HE-AAC that lists its layout. Its gaps name no format,
+**What that left.** AAC that lists over three single or paired elements, as ffmpeg's twentieth does with 16 channels, or tags them out of turn, or is HE-AAC that lists its layout. Its gaps name no format,
 so their slate is like the track's first media. A new track for the new format avoids it.
 
 No numbering can cover them all: an element has 16 tags, which makes far more layouts than 255. A table of up to four single and six paired elements was built, and ffmpeg dropped channels from 26 of its 68 slates.
@@ -26,5 +26,7 @@ bookmark, as a Period's start is, fails after a pause: the window is decided bef
 **Cost.** Packagers must be upgraded before stores if an outside encoder's channel has a slate: an older one lists and serves these gaps in the first format.
 A slate behind the live window takes one more read of its slot's row.
 
-**Tests.** `TestAGapNamesTheFormatOfTheMediaBeforeIt`, `TestASlateFollowsAChangeOfCodec`, `TestAFormatGivesTheSlateOfTheInitSegmentThatItIsFrom`, `TestEveryFormatKeepsItsBytes`,
-`TestAACThatListsItsOwnLayoutHasAFormat`, `TestAACWithFramesOf960SamplesHasAFormat`, `TestASlateDecodesInEveryCodec`, and `TestAACThatListsManyElementsHasAFormat`, which is marked.
+**Closed.** A gap now [names its format's init segment](../declared-formats.md), and its slate is made from that. Gaps that were decided earlier keep their numbers and bytes.
+
+**Tests.** `TestAGapNamesTheFormatOfTheMediaBeforeIt`, `TestAGapNamesAnyLayoutAndLatenessOfSound`, `TestASlateFollowsAACThatListsManyElements`, `TestASlateIsLikeTheInitSegmentThatItsGapNames`,
+`TestASlateFollowsAChangeOfCodec`, `TestEveryFormatKeepsItsBytes`, `TestASlateDecodesInEveryCodec`

@@ -1,4 +1,4 @@
-# The playlist of a track that was never fed can name an init segment that answers 404 (open)
+# The playlist of a track that was never fed can name an init segment that answers 404
 
 **Found by** a model reading the manifests. All of such a playlist's entries are gaps, under `EXT-X-MAP:URI="init.mp4"`. In Chromium, hls.js asks for that map, and gets the 404.
 
@@ -7,7 +7,7 @@
 **Fixed for outside encoders.** Stores mark a gap that they decide before its track's first media, and a playlist that opens on one has no map until media comes.
 On real processes the `start=` playlist then only grew, and ffmpeg read every picture of the recording. A channel with a slate, and DASH, name an init segment that exists.
 
-**Open.** Gaps without that mark: an older release's, the stand-in's, and the slots before a track joined the ladder. Playlists that open on those are published with that line.
+**What that left.** Gaps without that mark: an older release's, the stand-in's, and the slots before a track joined the ladder. Playlists that open on those are published with that line.
 
 **Tried,** on real processes:
 
@@ -19,5 +19,8 @@ On real processes the `start=` playlist then only grew, and ffmpeg read every pi
 
 **Cost.** None but the mark's.
 
-**Tests.** `TestThePlaylistOfATrackThatWasNeverFedNamesNoMissingInitSegment` and `TestARecordingOfATrackThatWasNeverFedNamesNoMissingInitSegment` are marked for gaps without the mark.
-`TestATrackThatHasHadMediaKeepsItsMapThroughAWindowOfGaps` guards against the last try.
+**Closed.** Every channel's gaps are now marked before their track's first media, and later ones [name an init segment](../declared-formats.md) that exists. A playlist that opens on slots without the track has no map,
+if they have a presentation record. Playlists that open on an older release's gaps keep the line that they were published with.
+
+**Tests.** `TestThePlaylistOfATrackThatWasNeverFedNamesNoMissingInitSegment`, `TestARecordingOfATrackThatWasNeverFedNamesNoMissingInitSegment`, `TestARecordingThatOpensOnAGapHasTheMapThatTheGapNames`,
+`TestGapsThatNameNothingKeepTheMapThatTheyWerePublishedWith`, `TestATrackThatHasHadMediaKeepsItsMapThroughAWindowOfGaps`

@@ -23,11 +23,13 @@ func (s *storeNode) checkSaid(hearer int, h wire.Header, items []wire.Item) {
 		}
 		switch m := item.Message.(type) {
 		case *wire.Part:
+			s.checkGated(h, m.Record.Offer.Names, m.Record.Vote.Names)
 			if m.Record.Binding() && m.From < s.lowWatermarks[ch] && s.now > s.flooredAt {
 				s.failf("vote below the floor", "%s on slot %d, with floor %d", s.name, m.From, s.lowWatermarks[ch])
 			}
 			ch.update(int(m.Track), m.From, m.To, func(f *fate, from, to timeline.Slot) { s.checkRecord(hearer, ch, int(m.Track), from, to, f, m.Record) })
 		case *wire.Outcome:
+			s.checkGated(h, m.Choice.Names)
 			s.checkOutcome(ch, int(m.Track), m.From, m.To, m.Choice.Decree())
 		case *wire.Row:
 			s.checkOutcome(ch, ch.Lead(), m.From, m.To, m.Tracks[ch.Lead()].Decree())
@@ -86,6 +88,7 @@ func (s *storeNode) checkRecord(hearer int, ch *channel, track int, from, to tim
 	if cfg := s.loaded.Channel(ch.Name); !r.Vote.IsGap() && cfg != nil && s.core.Init(cfg, track, r.Vote.Init) == nil {
 		s.failf("vote without the init segment", "%s on %s %d/%d", s.name, ch.Name, track, from)
 	}
+	s.checkNamed(ch, track, from, r.Vote)
 	if r.Vote.IsGap() && !f.gapVoted {
 		f.gapVoted = true
 		s.checkGap(ch, track, from, to, f)

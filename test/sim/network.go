@@ -58,6 +58,7 @@ func (p *process) Send(to string, envelope []byte) {
 	}
 	p.fold(envelope)
 	peer := p.processes[to]
+	envelope = p.asReadBy(peer, header, envelope)
 	if s, ok := p.node.(*storeNode); ok {
 		s.checkSaid(peer.place, header, items)
 		s.ambush.watch(s.site, items)

@@ -35,13 +35,14 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 			openbug.Expect(t, "rare-seeds-late", "late at").Errorf("seed %d: %v", seed, v)
 		}
 	}
-	for _, seed := range []uint64{3400052992, 3500051142} {
-		if v := Run(seed, nil).Violation; v != nil {
-			openbug.Expect(t, "rare-seeds-late", "late for a viewer").Errorf("seed %d: %v", seed, v)
-		}
+	if v := Run(3400052992, nil).Violation; v != nil {
+		openbug.Expect(t, "rare-seeds-late", "late for a viewer").Error(v)
 	}
-	if v := Run(4100037606, nil).Violation; v != nil { // late for HLS or for DASH first, by a few bytes more on the wire
-		openbug.Expect(t, "rare-seeds-late", "late").Error(v)
+	// Stores come back with little to spare. A few bytes on the wire decide whether the edge, its Period or a viewer is late first.
+	for _, seed := range []uint64{3500051142, 4100037606} {
+		if v := Run(seed, nil).Violation; v != nil {
+			openbug.Expect(t, "rare-seeds-late", ": late").Errorf("seed %d: %v", seed, v)
+		}
 	}
 	if v := Run(3400046316, nil).Violation; v != nil {
 		openbug.Expect(t, "rare-seeds-late", "no recovery").Error(v)

@@ -22,6 +22,8 @@ type process struct {
 	name  string
 	place int // sites first, then regions
 
+	upgradedAt time.Duration // until then it stands for an older release; see RunUpgrade
+
 	file      *config.Cluster // the host's copy of the cluster file
 	staleFile int             // faults that keep a newer one from it
 	wrongFile func(*config.Cluster)

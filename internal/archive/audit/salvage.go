@@ -177,7 +177,7 @@ func (a *audit) askStores(ctx context.Context, from, to timeline.Slot) ([]outcom
 						said.doubter = node.Name
 					}
 					if words[at] = said; !t.IsGap() || t.State == "gap" {
-						decided[at] = outcome.Choice{Value: t.Value, Marks: t.Marks, Cues: outcome.CuesOf(string(t.Cues))}
+						decided[at] = outcome.Choice{Value: t.Value, Marks: t.Marks, Cues: outcome.CuesOf(string(t.Cues)), Names: outcome.NamesOf(t.GapInit, t.Record)}
 					}
 				}
 			}

@@ -211,7 +211,7 @@ func (a *audit) following(ctx context.Context, hole, newest timeline.Slot) (time
 
 // index checks all that an index refers to. problem is what reading this archive's own copy of it gave.
 func (a *audit) index(ctx context.Context, x *object.Index, problem error) error {
-	for track := 0; track < x.Tracks() && !x.Blank(); track++ {
+	for track := 0; track < x.Tracks(); track++ {
 		if err := a.track(ctx, x, track); err != nil {
 			return err
 		}
@@ -246,6 +246,9 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 		if err := a.judge(object.InitKey(a.ch, track, digest), problem, func() error { return a.repairInit(ctx, name) }); err != nil {
 			return err
 		}
+	}
+	if x.Blank() {
+		return nil // it has no track objects
 	}
 	fillers, problem := a.readTrack(ctx, key, t)
 	for _, seg := range fillers {

@@ -6,15 +6,16 @@
 //
 //	u32 size, "free", "LKAR", u16 version, u16 tracks
 //	u64 fingerprint, u64 span, u64 from, u64 to
-//	rows: u64 slots, then for each track a choice (all zero for a gap)
+//	rows: u64 slots, then for each track a choice (of size 0 for a gap)
 //	u64 XXH3-64 of everything before
 //
 // A choice is u32 size and 16 bytes of checksum. In version 2 there follow 21 bytes of digest, 21 of
-// the init segment's digest, and u32 marks. cues.go has what version 3 adds. An index has the lowest version that can express it, so
+// the init segment's digest, and u32 marks. cues.go and records.go have what version 3 adds. An index has the lowest version that can express it, so
 // outcomes of the first release keep the bytes that it gave them.
 package object
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -161,7 +162,7 @@ var choiceBytes = [newestVersion + 1]int{1: 20, 2: 66, 3: 66}
 // encodedSize returns the size of an index; or for the version with cues, the most that it can be.
 func encodedSize(version uint16, rows, tracks int) int {
 	if version == cuedVersion {
-		return encodedSize(version-1, rows, tracks) + 4 + rows*(cueHeadBytes+outcome.MaxCues)
+		return encodedSize(version-1, rows, tracks) + 4 + rows*(cueHeadBytes+outcome.MaxCues+recordEntryBytes)
 	}
 	return headBytes + rows*(8+tracks*choiceBytes[version]) + sumBytes
 }
@@ -179,7 +180,7 @@ func (x *Index) version() uint16 {
 
 // archived returns the part of a choice that an archive keeps.
 func archived(c outcome.Choice) outcome.Choice {
-	return outcome.Choice{Value: c.Value, Marks: c.Marks &^ outcome.LiveOnly, Cues: c.Cues}
+	return outcome.Choice{Value: c.Value, Marks: c.Marks &^ outcome.LiveOnly, Cues: c.Cues, Names: c.Names}
 }
 
 // Encode returns the index's bytes.
@@ -202,7 +203,8 @@ func (x *Index) Encode() []byte {
 		for _, c := range row.Tracks {
 			b = append(binary.BigEndian.AppendUint32(b, c.Size), c.Checksum[:]...)
 			if version > 1 {
-				b = binary.BigEndian.AppendUint32(append(append(b, c.Digest[:]...), c.Init[:]...), uint32(c.Marks))
+				init := cmp.Or(c.Names.GapInit(), c.Init)
+				b = binary.BigEndian.AppendUint32(append(append(b, c.Digest[:]...), init[:]...), uint32(c.Marks))
 			}
 		}
 	}
@@ -225,9 +227,9 @@ func Decode(b []byte) (x *Index, rest []byte, err error) {
 	}
 	x = &Index{Fingerprint: be.Uint64(b[16:]), Span: int64(be.Uint64(b[24:])), From: int64(be.Uint64(b[32:])), To: int64(be.Uint64(b[40:]))}
 	tracks, rows := int(be.Uint16(b[14:])), b[headBytes:size-sumBytes]
-	var cues map[int]outcome.Cues
+	var table map[uint32][]byte
 	if version == cuedVersion {
-		if cues, rows, err = readCueTable(rows); err != nil {
+		if table, rows, err = readCueTable(rows); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -246,11 +248,16 @@ func Decode(b []byte) (x *Index, rest []byte, err error) {
 				c.Value = outcome.VersionOne(outcome.Checksum(value[4:]), be.Uint32(value))
 				continue
 			}
-			c.Cues = cues[len(x.Rows)*tracks+i]
+			c.Cues = outcome.CuesOf(string(table[uint32(len(x.Rows)*tracks+i)]))
 			if c.Size = be.Uint32(value); !c.IsGap() {
 				c.Checksum = outcome.Checksum(value[4:])
 			}
 			c.Digest, c.Init, c.Marks = outcome.Digest(value[20:]), outcome.Digest(value[41:]), outcome.Marks(be.Uint32(value[62:]))
+			var gapInit outcome.Digest
+			if c.IsGap() {
+				gapInit, c.Init = c.Init, gapInit
+			}
+			c.Names = outcome.NamesOf(gapInit, x.recordAt(table, tracks, i))
 		}
 		x.Rows, next = append(x.Rows, row), row.To
 	}

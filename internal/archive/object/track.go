@@ -17,6 +17,8 @@ type Track struct {
 	Header   []byte
 	Segments []Segment
 	Size     int64
+
+	named []outcome.Digest // by the outcomes' Names
 }
 
 // MaxHeaderBytes returns the most that the index at the start of a track object can take.
@@ -45,6 +47,11 @@ func (x *Index) Track(track int) Track {
 			t.Segments = append(t.Segments, Segment{Value: v, Slot: row.From, Offset: t.Size})
 			t.Size += int64(v.Size)
 		}
+		for digest := range row.Tracks[0].Names.Each {
+			if !slices.Contains(t.named, digest) {
+				t.named = append(t.named, digest)
+			}
+		}
 	}
 	return t
 }
@@ -57,7 +64,7 @@ func (t Track) Find(slot timeline.Slot) (Segment, bool) {
 	return Segment{}, false
 }
 
-// Inits returns the digests of the init segments that the object needs beside it. If it has any
+// Inits returns the digests of the init segments and presentation records that the object needs beside it. If it has any
 // media they start with the zero digest, since the track's first init segment is kept for ever.
 func (t Track) Inits() (digests []outcome.Digest) {
 	for _, s := range t.Segments {
@@ -67,12 +74,17 @@ func (t Track) Inits() (digests []outcome.Digest) {
 			}
 		}
 	}
+	for _, digest := range t.named {
+		if !slices.Contains(digests, digest) {
+			digests = append(digests, digest)
+		}
+	}
 	return digests
 }
 
-// Names reports whether any of the object's segments is decoded with an init segment.
+// Names reports whether any of the object's outcomes names an init segment or record.
 func (t Track) Names(init outcome.Digest) bool {
-	return slices.ContainsFunc(t.Segments, func(s Segment) bool { return s.Init == init })
+	return slices.Contains(t.named, init) || slices.ContainsFunc(t.Segments, func(s Segment) bool { return s.Init == init })
 }
 
 // Join rebuilds a span's index from the indexes at the start of its track objects.

@@ -107,9 +107,6 @@ func WriteTrack(ctx context.Context, put blob.PutFunc, key string, t object.Trac
 // Objects archives all that an index refers to, but not the index. An object that is Unobtainable is
 // given to pass, and the rest go on if that returns nil.
 func (w *Writer) Objects(ctx context.Context, ch *config.Channel, x *object.Index, prior Prior, pass func(error) error) error {
-	if x.Blank() {
-		return nil
-	}
 	settle := func(err error) error {
 		if errors.As(err, new(Unobtainable)) && ctx.Err() == nil {
 			return pass(err)
@@ -121,6 +118,9 @@ func (w *Writer) Objects(ctx context.Context, ch *config.Channel, x *object.Inde
 	for track := range x.Tracks() {
 		if err := settle(w.EnsureInits(ctx, ch, track, x, prior != Absent)); err != nil {
 			return err
+		}
+		if x.Blank() {
+			continue // it has no track objects
 		}
 		if err := settle(w.ensureTrack(ctx, from, track, prior)); err != nil {
 			return err

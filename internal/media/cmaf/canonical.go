@@ -30,6 +30,20 @@ func Canonical(segment []byte, timescale, delay int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return rewritten(segment, in, timescale, delay)
+}
+
+// Restated is Canonical, but gives pictures another colour. It describes a format, and is not for an encoder's media.
+func Restated(segment []byte, timescale, delay int64, colour Colour) ([]byte, error) {
+	in, err := ParseInit(segment)
+	if err != nil {
+		return nil, err
+	}
+	in.Colour = colour
+	return rewritten(segment, in, timescale, delay)
+}
+
+func rewritten(segment []byte, in Init, timescale, delay int64) ([]byte, error) {
 	if in.Kind == Text {
 		return TextInit(in.Codec, timescale), nil
 	}

@@ -7,7 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-// Format is all that a slate takes from an init segment, in one byte, so that it can be decided with a gap.
+// Format is all that a slate takes from an init segment, in one byte. Gaps from before the version gate have one.
 // The numbers are a released format. 0 says nothing.
 type Format uint8
 
@@ -67,7 +67,7 @@ func (t Track) In(f Format) (Track, bool) {
 	var like []byte
 	t.Like, t.Plain, t.late = cmaf.Init{}, false, 0
 	if t.Width > 0 {
-		t.late, f = int64(f/lateFrame), f%lateFrame
+		t.late, f = int64(f/lateFrame)*t.Grid.FrameTicks, f%lateFrame
 	}
 	switch shape, isUnusual := unusual[f]; {
 	case t.Width > 0 && f == hevcFormat:

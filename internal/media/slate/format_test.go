@@ -8,7 +8,6 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 func aacTrack(t *testing.T, samplesPerFrame int64, config ...byte) Track {
@@ -81,7 +80,7 @@ func TestAACWithFramesOf960SamplesHasAFormat(t *testing.T) {
 	}
 }
 
-func TestAACThatListsManyElementsHasAFormat(t *testing.T) {
+func TestASlateFollowsAACThatListsManyElements(t *testing.T) {
 	config := bits{bytes: []byte{0x11, 0x80}, at: 16}
 	config.put(3, 10)
 	config.put(4<<20, 24)
@@ -89,8 +88,10 @@ func TestAACThatListsManyElementsHasAFormat(t *testing.T) {
 		config.put(pair|tag, 5)
 	}
 	config.put(0, 10)
-	if many := aacTrack(t, 1024, config.bytes...); many.Format() == 0 {
-		openbug.Expect(t, "slate-keeps-first-format", "has no format").Errorf("AAC in %d channels has no format", many.Like.Channels)
+	many := aacTrack(t, 1024, config.bytes...)
+	own, _ := cmaf.ParseInit(Track{Grid: many.Grid}.Following(many.Like).Init())
+	if own.Config != many.Like.Config || own.Channels != 8 {
+		t.Errorf("the slate has %d channels, and the configuration %x", own.Channels, own.Config)
 	}
 }
 
@@ -114,7 +115,10 @@ func TestOnlyAFormatMakesASlateLate(t *testing.T) {
 func TestASlateIsAsLateAsTheSoundBeforeIt(t *testing.T) {
 	track := aacTrack(t, 1024, 0x11, 0x90)
 	track.Like.Delay = 3840
-	if named, _ := track.In(track.Format()); named.Delay() != track.Like.Delay {
-		openbug.Expect(t, "slate-ignores-lateness", "ticks late").Errorf("the slate is %d ticks late; want %d", named.Delay(), track.Like.Delay)
+	late := track.Following(track.Like)
+	init, _ := cmaf.ParseInit(late.Init())
+	samples, err := cmaf.Samples(late.Segment(1), init)
+	if err != nil || late.Delay() != 3840 || samples[0].Offset != 3840 || samples[len(samples)-1].Offset != 3840 {
+		t.Errorf("the slate is %d ticks late; want 3840: %v", late.Delay(), err)
 	}
 }

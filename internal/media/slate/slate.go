@@ -24,11 +24,11 @@ type Track struct {
 	// Caches hold these bytes from the first release, so they must never change.
 	Plain bool
 
-	late int64 // frames; only In sets it, since a slate that names no format is on time whatever it is like
+	late int64 // ticks; only In and Following set it, since a slate that names no format is on time whatever it is like
 }
 
 // Delay returns how many ticks after its decode time each segment's presentation starts. The init segment does not state it.
-func (t Track) Delay() int64 { return t.late * t.Grid.FrameTicks }
+func (t Track) Delay() int64 { return t.late }
 
 // Init returns the init segment of the track's slates.
 func (t Track) Init() []byte {

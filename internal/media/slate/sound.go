@@ -23,6 +23,13 @@ func Silence(in cmaf.Init) ([]byte, error) {
 	return s.frame, err
 }
 
+// SilenceInit returns the init segment of the silence that follows a track's sound, or nil if there is no such silence.
+// It leaves out what encoders add of their own, such as a bitrate.
+func SilenceInit(in cmaf.Init) []byte {
+	s, _ := soundLike(in)
+	return s.init
+}
+
 func soundLike(in cmaf.Init) (sound, error) {
 	switch in.Family() {
 	case "AAC":

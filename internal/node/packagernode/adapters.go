@@ -110,6 +110,9 @@ func (n forOrigin) HearsStores() (hears bool) {
 
 func (n forOrigin) ArchivedInit(ctx context.Context, ch *config.Channel, name outcome.InitName) ([]byte, error) {
 	init, err := n.archive.Init(ctx, ch, name)
+	if errors.Is(err, reader.ErrNotArchived) {
+		return nil, errors.Join(origin.ErrNoInit, forViewers(err))
+	}
 	return init, forViewers(err)
 }
 

@@ -27,12 +27,12 @@ func AppendFolded(folded []outcome.Row, rows ...outcome.Row) []outcome.Row {
 const foldedMarks = outcome.Absent | outcome.SlateTurned | outcome.SlateFormat | outcome.Text
 
 func fold(c outcome.Choice) outcome.Choice {
-	return outcome.Choice{Value: outcome.Value{Size: min(c.Size, 1), Init: c.Init}, Marks: c.Marks & foldedMarks, Cues: c.Cues}
+	return outcome.Choice{Value: outcome.Value{Size: min(c.Size, 1), Init: c.Init}, Marks: c.Marks & foldedMarks, Cues: c.Cues, Names: c.Names}
 }
 
 func foldsAlike(a, b outcome.Choice) bool {
 	if a.Marks.Has(outcome.Text) && b.Marks.Has(outcome.Text) {
 		return true
 	}
-	return a.Init == b.Init && (a.Size == 0) == (b.Size == 0) && (a.Marks^b.Marks)&foldedMarks == 0 && a.Cues == b.Cues
+	return a.Init == b.Init && (a.Size == 0) == (b.Size == 0) && (a.Marks^b.Marks)&foldedMarks == 0 && a.Cues == b.Cues && a.Names == b.Names
 }

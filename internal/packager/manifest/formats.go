@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/media/slate"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // The transfer characteristics of HDR (ITU-T H.273).
@@ -31,6 +32,7 @@ type formats struct {
 type slateName struct {
 	track  int
 	format uint8
+	like   outcome.Digest // in place of format
 }
 
 func (l *Listing) formats() *formats {
@@ -50,7 +52,7 @@ func (f *formats) named(track int, digest outcome.Digest) *cmaf.Init {
 
 // slate returns what the init segment of a track's slates in a format says.
 func (f *formats) slate(track int, format uint8) *cmaf.Init {
-	name := slateName{track, format}
+	name := slateName{track: track, format: format}
 	if f.slates[name] == nil {
 		s, ok := SlateIn(f.Channel, track, format)
 		if !ok {
@@ -64,12 +66,23 @@ func (f *formats) slate(track int, format uint8) *cmaf.Init {
 
 // standIn returns what the init segment of a track's gap or slate in a row says.
 func (f *formats) standIn(track int, row outcome.Row) *cmaf.Init {
-	return f.slate(track, standInFormat(f.Channel, track, row))
+	name := slateName{track: track, like: slateModel(f.Channel, row.Tracks[track])}
+	if name.like.IsZero() {
+		return f.slate(track, standInFormat(f.Channel, track, row))
+	}
+	if f.slates[name] == nil {
+		init, _ := cmaf.ParseInit(SlateLike(f.Channel, track, f.Inits[outcome.InitName{Track: track, Digest: name.like}]).Init())
+		f.slates[name] = &init
+	}
+	return f.slates[name]
 }
 
 // nextSlate returns what the init segment would say of a slate that followed a row.
 func (f *formats) nextSlate(track int, row outcome.Row) *cmaf.Init {
 	choice, t := row.Tracks[track], &f.Channel.Tracks[track]
+	if !slateModel(f.Channel, choice).IsZero() {
+		return f.standIn(track, row)
+	}
 	if choice.IsGap() || !f.Channel.External {
 		return f.slate(track, choice.Marks.Slate())
 	}
@@ -99,14 +112,14 @@ func AnyInit(inits outcome.Inits, rows []outcome.Row, track int) (segment []byte
 	}
 	var digest outcome.Digest
 	for name, candidate := range inits {
-		if name.Track == track && (segment == nil || bytes.Compare(name.Digest[:], digest[:]) < 0) {
+		if name.Track == track && !presentation.Is(candidate) && (segment == nil || bytes.Compare(name.Digest[:], digest[:]) < 0) {
 			segment, digest = candidate, name.Digest
 		}
 	}
 	return segment
 }
 
-// usual returns what a track is like: its newest listed init segment, or else a listed slate's format, its model, or its slate's.
+// usual returns what a track is like: its newest listed init segment, or else a listed gap's format, its model, or its slate's.
 func (f *formats) usual(track int) *cmaf.Init {
 	for _, row := range slices.Backward(f.Rows) {
 		if choice := row.Tracks[track]; !choice.IsGap() {
@@ -114,6 +127,9 @@ func (f *formats) usual(track int) *cmaf.Init {
 		}
 	}
 	for _, row := range slices.Backward(f.Rows) {
+		if named := row.Tracks[track].Names.GapInit(); !named.IsZero() {
+			return f.named(track, named)
+		}
 		if marks := row.Tracks[track].Marks; marks.Has(outcome.Unfed) || marks.Slate() != 0 && !f.isLikeModel(track, marks.Slate()) {
 			return f.slate(track, marks.Slate())
 		}

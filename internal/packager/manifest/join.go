@@ -52,6 +52,7 @@ func opened(first []outcome.Choice, startsPeriod bool) []outcome.Choice {
 			Value: outcome.Value{Size: part.Size, Init: part.Init},
 			Marks: part.Marks&^outcome.Paused | outcome.Paused.If(startsPeriod),
 			Cues:  part.Cues,
+			Names: part.Names,
 		}
 	}
 	return segment
@@ -66,6 +67,7 @@ func extend(segment, parts []outcome.Choice) {
 			segment[i].Size += part.Size
 		case part.Marks.Has(outcome.Dated | outcome.Unfed):
 			segment[i].Size = 0
+			segment[i].Names = outcome.NamesOf(part.Names.GapInit(), segment[i].Names.Record())
 		default:
 			segment[i].Value = outcome.Value{}
 		}

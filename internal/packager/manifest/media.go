@@ -136,7 +136,8 @@ func initOf(ch *config.Channel, track int, row outcome.Row) (folder, init string
 
 // initAt returns the init segment in force at slot n. A gap keeps the one before it. Gaps that open a
 // live window take the one after them; in the other forms that would rewrite the playlist when it came.
-// Gaps that were decided before the track's first media have none, since its first init segment may not exist.
+// Gaps that were decided before the track's first media have none, since its first init segment may not exist. Nor have
+// slots that lack the track, unless they are from before presentation records, and so are published with one.
 func (l *Listing) initAt(track int, n timeline.Slot) (init string) {
 	if l.Channel.Tracks[track].Codec == config.WebVTT {
 		return "" // it is listed as text files
@@ -147,10 +148,12 @@ func (l *Listing) initAt(track int, n timeline.Slot) (init string) {
 		}
 		init = cmp.Or(l.mapOf(track, row), init)
 	}
-	if l.Rows[0].Tracks[track].Marks.Has(outcome.Unfed) {
+	opening := l.Rows[0].Tracks[track]
+	isOutside := opening.IsAbsent() && !l.Rows[0].Record().IsZero() && l.Channel.Tracks[track].Kind != config.Text
+	if opening.Marks.Has(outcome.Unfed) || isOutside {
 		return init
 	}
-	return cmp.Or(init, outcome.FirstInitFile)
+	return cmp.Or(init, outcome.InitFile(opening.Names.GapInit()))
 }
 
 // dateDelay is delay, but that a segment which has lost a later part keeps the date that was listed with its first.

@@ -48,6 +48,7 @@ func sharePeriod(ch *config.Channel, a, b outcome.Row) bool {
 		if x.Marks.Has(outcome.Text) && y.Marks.Has(outcome.Text) {
 			return true
 		}
-		return x.IsGap() == y.IsGap() && x.IsAbsent() == y.IsAbsent() && (x.IsGap() || x.Init == y.Init) && !(x.Marks ^ y.Marks).Has(outcome.SlateFormat)
+		sameStandIn := !(x.Marks ^ y.Marks).Has(outcome.SlateFormat) && x.Names.GapInit() == y.Names.GapInit()
+		return x.IsGap() == y.IsGap() && x.IsAbsent() == y.IsAbsent() && (x.IsGap() || x.Init == y.Init) && sameStandIn
 	})
 }

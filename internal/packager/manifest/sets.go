@@ -193,7 +193,7 @@ func (f *formats) delay(track int, row outcome.Row) int64 {
 	if choice := row.Tracks[track]; !choice.IsGap() {
 		return f.named(track, choice.Init).Delay
 	}
-	return SlateDelay(f.Channel, track, row)
+	return SlateDelay(f.Channel, f.Inits, track, row)
 }
 
 func (w periodWriter) segmentTemplate(g *timeline.Grid, folder, init string) {

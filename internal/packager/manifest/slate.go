@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/slate"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // SlateFolder is the folder, inside a track's, of its slate's init.mp4 and {tfdt}.m4s.
@@ -42,13 +43,28 @@ func Slate(ch *config.Channel, track int, init []byte) slate.Track {
 	return s
 }
 
-// SlateIn returns a track's slate in the format that a gap names, if it names one.
+// slateModel returns the init segment that a gap's slate is like, or the zero Digest if it names none. The synthetic
+// encoder has one format, and keeps the plain slate.
+func slateModel(ch *config.Channel, gap outcome.Choice) outcome.Digest {
+	if !ch.External {
+		return outcome.Digest{}
+	}
+	return gap.Names.GapInit()
+}
+
+// SlateLike returns the slate for a gap that names an init segment. The slate's own is listed under that one's digest.
+func SlateLike(ch *config.Channel, track int, init []byte) slate.Track {
+	like, _ := cmaf.ParseInit(init) // stores name only those that parse
+	return presentation.Slate(&ch.Tracks[track], like)
+}
+
+// SlateIn returns a track's slate in the numbered format that an older gap has, if it has one.
 func SlateIn(ch *config.Channel, track int, format uint8) (slate.Track, bool) {
 	t := &ch.Tracks[track]
 	return slate.Track{Grid: t.Grid, Width: t.Width, Height: t.Height}.In(slate.Format(format))
 }
 
-// SlateNamed returns the slate whose init segment has a digest.
+// SlateNamed returns the slate in a numbered format whose init segment has a digest.
 func SlateNamed(ch *config.Channel, track int, digest outcome.Digest) (slate.Track, bool) {
 	for format := uint8(1); format != 0; format++ {
 		if s, ok := SlateIn(ch, track, format); ok && outcome.DigestOf(s.Init()) == digest {
@@ -65,10 +81,13 @@ func standInFormat(ch *config.Channel, track int, row outcome.Row) uint8 {
 }
 
 // SlateDelay returns by how many ticks a track's slate in a row is presented late, or 0 if it has none there.
-func SlateDelay(ch *config.Channel, track int, row outcome.Row) int64 {
+func SlateDelay(ch *config.Channel, inits outcome.Inits, track int, row outcome.Row) int64 {
 	choice := row.Tracks[track]
 	if !choice.IsLost() || !ch.SlateIn(row) {
 		return 0
+	}
+	if named := slateModel(ch, choice); !named.IsZero() {
+		return SlateLike(ch, track, inits[outcome.InitName{Track: track, Digest: named}]).Delay()
 	}
 	if s, ok := SlateIn(ch, track, choice.Marks.Slate()); ok {
 		return s.Delay()
@@ -78,6 +97,9 @@ func SlateDelay(ch *config.Channel, track int, row outcome.Row) int64 {
 
 // standInFile returns the name of the init segment of a track's gap or slate in a row.
 func standInFile(ch *config.Channel, track int, row outcome.Row) string {
+	if named := slateModel(ch, row.Tracks[track]); !named.IsZero() {
+		return outcome.InitFile(named)
+	}
 	if s, ok := SlateIn(ch, track, standInFormat(ch, track, row)); ok {
 		return outcome.InitFile(outcome.DigestOf(s.Init()))
 	}

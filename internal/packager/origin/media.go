@@ -2,15 +2,18 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"lockstep/internal/media/cmaf"
+	slates "lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // liveSlots is how far behind the edge a read still counts as live, if the window reaches so far.
@@ -21,6 +24,9 @@ var gap = func() web.Response {
 	r.CacheControl = forever
 	return r
 }()
+
+// ErrNoInit is the error of Core.ArchivedInit for an init segment that no region has.
+var ErrNoInit = errors.New("no archive has this init segment")
 
 var missing = newBody([]byte(manifest.MissingContent))
 
@@ -40,17 +46,33 @@ func (c *channel) initSegment(s *state, q *request, later web.Replier) web.Respo
 	ch, track := s.Channel, int(q.track)
 	switch {
 	case q.standIn != noStandIn && !q.init.IsZero():
-		return c.slateInit(recipe{channel: ch, kind: initSegment, track: q.track, init: q.init, slate: true}, later)
+		return c.slateInit(s, recipe{channel: ch, kind: initSegment, track: q.track, init: q.init, slate: true}, later)
 	case q.standIn != noStandIn:
 		return c.standIn(s, recipe{kind: initSegment, track: q.track}, later)
 	case s.init(q) != nil:
-		return mediaResponse(&ch.Tracks[track], newBody(s.init(q)))
+		return initResponse(&ch.Tracks[track], newBody(s.init(q)))
 	}
 	name := outcome.InitName{Track: track, Digest: q.init}
 	return c.made(recipe{channel: ch, kind: initSegment, track: q.track, init: q.init}, later, func(ctx context.Context) (body, error) {
 		init, err := c.core(s).ArchivedInit(ctx, ch, name)
 		return newBody(init), err
-	}, func(b *body) web.Response { return mediaResponse(&ch.Tracks[track], *b) })
+	}, func(b *body) web.Response { return initResponse(&ch.Tracks[track], *b) })
+}
+
+// initResponse keeps from viewers the presentation records, which lie among the init segments.
+func initResponse(track *config.Track, b body) web.Response {
+	if presentation.Is(b.bytes) {
+		return noName
+	}
+	return mediaResponse(track, b)
+}
+
+// namedInit returns an init segment that an outcome names.
+func (c *channel) namedInit(ctx context.Context, s *state, name outcome.InitName) ([]byte, error) {
+	if init := s.Inits[name]; init != nil {
+		return init, nil
+	}
+	return c.core(s).ArchivedInit(ctx, s.Channel, name)
 }
 
 // mediaSegment answers for a slot at or behind the edge.
@@ -119,19 +141,25 @@ func (c *channel) segmentResponse(s *state, ref segments.Ref, found *segments.Se
 func (s *state) delay(q *request) int64 {
 	row := s.Rows[q.slot-s.Rows[0].From]
 	if q.standIn == slate {
-		return manifest.SlateDelay(s.Channel, int(q.track), row)
+		return manifest.SlateDelay(s.Channel, s.Inits, int(q.track), row)
 	}
 	init, _ := cmaf.ParseInit(s.Inits.Of(int(q.track), row.Tracks[q.track].Value))
 	return init.Delay
 }
 
 // slateInit responds with the init segment of the slates in one format.
-func (c *channel) slateInit(r recipe, later web.Replier) web.Response {
-	return c.made(r, later, func(context.Context) (body, error) {
+func (c *channel) slateInit(s *state, r recipe, later web.Replier) web.Response {
+	return c.made(r, later, func(ctx context.Context) (body, error) {
 		if named, ok := manifest.SlateNamed(r.channel, int(r.track), r.init); ok {
 			return newBody(named.Init()), nil
 		}
-		return body{passing: true}, nil
+		like, err := c.namedInit(ctx, s, outcome.InitName{Track: int(r.track), Digest: r.init})
+		if errors.Is(err, ErrNoInit) || presentation.Is(like) {
+			return body{passing: true}, nil
+		} else if err != nil {
+			return body{}, err
+		}
+		return newBody(manifest.SlateLike(r.channel, int(r.track), like).Init()), nil
 	}, func(b *body) web.Response {
 		if b.passing {
 			return noSlate
@@ -140,15 +168,21 @@ func (c *channel) slateInit(r recipe, later web.Replier) web.Response {
 	})
 }
 
-// slateFormat returns the format that was decided with a gap.
-func (c *channel) slateFormat(ctx context.Context, s *state, track int, n timeline.Slot) (format uint8, err error) {
+// decidedSlate returns the slate in the format that was decided with a gap, if any was.
+func (c *channel) decidedSlate(ctx context.Context, s *state, track int, n timeline.Slot) (_ slates.Track, decided bool, err error) {
 	rows := clip(s.Rows, n, n+1)
 	if !covers(rows, n, n+1, len(s.Channel.Tracks)) {
 		if rows, err = readRows(ctx, c.core(s), s.Channel, n, n+1); err != nil {
-			return 0, err
+			return slates.Track{}, false, err
 		}
 	}
-	return rows[0].Tracks[track].Marks.Slate(), nil
+	gap := rows[0].Tracks[track]
+	if gap.Names.GapInit().IsZero() {
+		numbered, decided := manifest.SlateIn(s.Channel, track, gap.Marks.Slate())
+		return numbered, decided, nil
+	}
+	like, err := c.namedInit(ctx, s, outcome.InitName{Track: track, Digest: gap.Names.GapInit()})
+	return manifest.SlateLike(s.Channel, track, like), true, err
 }
 
 // standIn responds with a slate, or with the init segment of those that name no format. They are like the track's
@@ -166,11 +200,11 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 	r.channel, r.slate = ch, true
 	return c.made(r, later, func(ctx context.Context) (body, error) {
 		if r.kind == segment && ch.External {
-			format, err := c.slateFormat(ctx, s, name.Track, r.from)
+			named, decided, err := c.decidedSlate(ctx, s, name.Track, r.from)
 			if err != nil {
 				return body{}, err
 			}
-			if named, ok := manifest.SlateIn(ch, name.Track, format); ok {
+			if decided {
 				return newBody(named.Segment(r.from)), nil
 			}
 		}

@@ -55,6 +55,7 @@ type rig struct {
 	keepsAll bool // the cluster file wants even what has expired
 	alike    bool // every slot has the same outcome, which spares hashing a long history
 
+	named        outcome.Inits // in the archive, beside each track's first
 	unfedArchive bool
 	unreached    error         // comes with the archives' doubts
 	elsewhere    timeline.Slot // the rows below it are only in a region that answers nothing
@@ -62,13 +63,14 @@ type rig struct {
 
 	mu           sync.Mutex
 	gaps         map[timeline.Slot]bool
-	formats      map[timeline.Slot]uint8 // of the slates of the first track
-	unfed        bool                    // its gaps are marked so
-	lowWatermark timeline.Slot           // the stores have freed what lies below
-	expired      timeline.Slot           // and so has the archive
-	deleted      span.Map[struct{}]      // by every archive, though the cluster file keeps it now
-	probing      time.Duration           // how long the archives take to tell that
-	stuck        chan struct{}           // if set, reads of the archive wait for it
+	formats      map[timeline.Slot]uint8            // of the slates of the first track
+	names        map[timeline.Slot][2]outcome.Names // of gaps, by track
+	unfed        bool                               // its gaps are marked so
+	lowWatermark timeline.Slot                      // the stores have freed what lies below
+	expired      timeline.Slot                      // and so has the archive
+	deleted      span.Map[struct{}]                 // by every archive, though the cluster file keeps it now
+	probing      time.Duration                      // how long the archives take to tell that
+	stuck        chan struct{}                      // if set, reads of the archive wait for it
 }
 
 func newChannel() *config.Channel {
@@ -150,7 +152,7 @@ func (r *rig) choice(track int, n timeline.Slot) outcome.Choice {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.gaps[n] {
-		return outcome.Choice{Marks: (outcome.SlateIn(r.formats[n]) | outcome.Unfed.If(r.unfed)).If(track == 0)}
+		return outcome.Choice{Marks: (outcome.SlateIn(r.formats[n]) | outcome.Unfed.If(r.unfed)).If(track == 0), Names: r.names[n][track]}
 	}
 	return outcome.Choice{Value: outcome.Of(segmentBytes(track, n))}
 }
@@ -218,7 +220,13 @@ func (r *rig) ArchivedInit(_ context.Context, _ *config.Channel, name outcome.In
 	if r.unfedArchive {
 		return nil, errors.New("no init segment is archived")
 	}
-	return r.inits[name.Track], nil
+	if name.Digest.IsZero() {
+		return r.inits[name.Track], nil
+	}
+	if r.named[name] == nil {
+		return nil, origin.ErrNoInit
+	}
+	return r.named[name], nil
 }
 
 func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {

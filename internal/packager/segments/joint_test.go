@@ -2,7 +2,6 @@ package segments
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // The segment before may have ended with another site's part, whose parameter sets a decoder still has.
@@ -34,37 +32,5 @@ func TestAnOutsideEncodersSegmentOfPartsOpensWithItsParameterSets(t *testing.T) 
 	got, err := cache.join(Joint{Ref{ch, 0, 0}, 2}, true, ancestry)
 	if err != nil || !bytes.Equal(got.Bytes, append(opening, parts[1]...)) {
 		t.Errorf("the segment is not its first part with parameter sets and then its second: %v", err)
-	}
-}
-
-func TestPartsOfSitesThatDifferInLatenessDoNotOverlap(t *testing.T) {
-	ch := &config.Channel{Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(1, 2), End: config.Forever, External: true}
-	grid, _ := timeline.NewGrid(ch.Segment, timeline.NewRatio(30, 1), timeline.Ratio{}, 0)
-	ch.Tracks = []config.Track{{Name: "v", Kind: config.Video, Grid: grid, Bitrate: 100_000, Width: 160, Height: 90}}
-	cache, ancestry := NewCache(t.Context(), nil, NoKeeper{}, 1<<20), Ancestry{Inits: outcome.Inits{}}
-	for n, delay := range []int64{2 * grid.FrameTicks, 0} {
-		slot := timeline.Slot(n)
-		init, _ := cmaf.Canonical(picture.Init(ch, 0), grid.Timescale, delay)
-		part := cmaf.AppendChunkHeader(nil, cmaf.Chunk{
-			DecodeTime: grid.Name(slot), SampleDuration: grid.FrameTicks, FirstIsSync: true,
-			Sizes: slices.Repeat([]uint32{5}, 15), Offsets: slices.Repeat([]int32{int32(delay)}, 15),
-		})
-		part = append(part, bytes.Repeat([]byte{0, 0, 0, 1, 0x65}, 15)...)
-		value := outcome.Of(part)
-		value.Init = outcome.DigestOf(init)
-		ancestry.Inits[outcome.InitName{Digest: value.Init}], ancestry.Choices = init, append(ancestry.Choices, outcome.Choice{Value: value})
-		cache.live.keep(Ref{ch, 0, slot}, newSegment(part, value))
-	}
-	got, err := cache.join(Joint{Ref{ch, 0, 0}, 2}, true, ancestry)
-	if err != nil {
-		t.Fatal(err)
-	}
-	init, _ := cmaf.ParseInit(picture.Init(ch, 0))
-	samples, err := cmaf.Samples(got.Bytes, init)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if last, next := samples[14], samples[15]; next.DecodeTime+next.Offset <= last.DecodeTime+last.Offset {
-		openbug.Expect(t, "parts-of-unlike-lateness-overlap", "before the first has ended").Error("the second part is presented before the first has ended")
 	}
 }

@@ -110,6 +110,28 @@ func (ch *Channel) FormatAt(track int, n timeline.Slot) Format {
 	return ch.Tracks[track].Format
 }
 
+// Formats returns all that are declared of a track in the channel's life, in order.
+func (ch *Channel) Formats(track int) []Format {
+	formats := []Format{ch.Tracks[track].Format}
+	for _, change := range ch.FormatChanges {
+		if change.Track == track {
+			formats = append(formats, change.Format)
+		}
+	}
+	return formats
+}
+
+// FormatSince returns the slot from which a track has had the Format that it has in slot n.
+func (ch *Channel) FormatSince(track int, n timeline.Slot) timeline.Slot {
+	since, _ := ch.Span(track)
+	for _, change := range ch.FormatChanges {
+		if change.Track == track && change.From <= n {
+			since = change.From
+		}
+	}
+	return since
+}
+
 // DelayTicks returns a format's Delay in the track's ticks.
 func (t *Track) DelayTicks(f Format) int64 {
 	if t.Kind == Video {

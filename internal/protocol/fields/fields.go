@@ -38,24 +38,45 @@ func Value(c *codec.Coder, v *outcome.Value) {
 	}
 }
 
-func decree(c *codec.Coder, v *outcome.Value, marks *outcome.Marks, cues *outcome.Cues) {
+func decree(c *codec.Coder, v *outcome.Value, marks *outcome.Marks, cues *outcome.Cues, names *outcome.Names) {
 	if c.Version == 1 {
 		versionOne(c, v, marks)
 		return
 	}
 	Value(c, v)
-	flags := *marks | cuesFollow.If(!cues.IsZero())
-	if codec.Uint(c, &flags); flags.Has(cuesFollow) {
+	flags := uint64(*marks | cuesFollow.If(!cues.IsZero()))
+	if !names.IsZero() {
+		flags |= namesFollow
+	}
+	if codec.Uint(c, &flags); outcome.Marks(flags).Has(cuesFollow) {
 		codeCues(c, cues)
 	}
-	if c.Reading() {
-		*marks = flags &^ cuesFollow
+	if flags&namesFollow != 0 {
+		codeNames(c, names)
 	}
+	if c.Reading() {
+		*marks = outcome.Marks(flags) &^ cuesFollow
+	}
+	c.Check(flags < 2*namesFollow, "a slot has unknown flags")
 	c.Check(!v.IsGap() || !marks.Has(outcome.Paused), "a gap has the mark of a pause")
 }
 
 // cuesFollow is a bit among the coded marks, so that a slot with no ad break costs no byte. No Marks has it.
 const cuesFollow outcome.Marks = 1 << 12
+
+// namesFollow is the bit above the coded marks. A release without the version gate cannot read past it.
+const namesFollow = 1 << 32
+
+// codeNames codes the fields of version outcome.Presented. It is a frame, so that later versions can add theirs.
+func codeNames(c *codec.Coder, names *outcome.Names) {
+	defer c.EndFrame(c.BeginFrame())
+	gapInit, record := names.GapInit(), names.Record()
+	Digest(c, &gapInit)
+	Digest(c, &record)
+	if c.Reading() {
+		*names = outcome.NamesOf(gapInit, record)
+	}
+}
 
 func codeCues(c *codec.Coder, cues *outcome.Cues) {
 	coded := cues.Coded()
@@ -79,7 +100,7 @@ func versionOne(c *codec.Coder, v *outcome.Value, marks *outcome.Marks) {
 
 // Choice codes a decided value and its holders.
 func Choice(c *codec.Coder, v *outcome.Choice) {
-	decree(c, &v.Value, &v.Marks, &v.Cues)
+	decree(c, &v.Value, &v.Marks, &v.Cues, &v.Names)
 	codec.Uint(c, &v.Holders)
 }
 
@@ -98,13 +119,13 @@ func Bookmark(c *codec.Coder, b *outcome.Bookmark) {
 
 // Record codes a site's part in a slot.
 func Record(c *codec.Coder, r *paxos.Record) {
-	decree(c, &r.Offer.Value, &r.Offer.Marks, &r.Offer.Cues)
+	decree(c, &r.Offer.Value, &r.Offer.Marks, &r.Offer.Cues, &r.Offer.Names)
 	codec.Uint(c, &r.Stage)
 	codec.Uint(c, &r.Promised)
 	codec.Bool(c, &r.Voted)
 	if r.Voted {
 		codec.Uint(c, &r.VotedIn)
-		decree(c, &r.Vote.Value, &r.Vote.Marks, &r.Vote.Cues)
+		decree(c, &r.Vote.Value, &r.Vote.Marks, &r.Vote.Cues, &r.Vote.Names)
 	}
 	c.Check(r.Stage <= paxos.Abstains && r.VotedIn <= r.Promised && r.Promised.Leader() < outcome.Sites,
 		"record has an unknown stage or ballot")

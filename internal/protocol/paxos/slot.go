@@ -75,7 +75,7 @@ func (s *Slot) Vote(b Ballot, v outcome.Decree) {
 func (s *Slot) Decided() (outcome.Choice, bool) {
 	for i, a := range s.Records {
 		if b := s.Records[(i+1)%outcome.Sites]; a.Voted && b.Voted && a.VotedIn == b.VotedIn && !a.Clashes(b) {
-			return outcome.Choice{Value: a.Vote.Value, Marks: a.Vote.Marks, Cues: a.Vote.Cues, Holders: s.holders(a.Vote.Value)}, true
+			return outcome.Choice{Value: a.Vote.Value, Marks: a.Vote.Marks, Cues: a.Vote.Cues, Names: a.Vote.Names, Holders: s.holders(a.Vote.Value)}, true
 		}
 	}
 	return outcome.Choice{}, false

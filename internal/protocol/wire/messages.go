@@ -19,7 +19,7 @@ type Message interface {
 
 type kind uint8
 
-// blanks is indexed by kind. The numbers are a released format: add to the end only.
+// blanks is indexed by kind. The numbers are a released format: add to the end only. 36 is no longer sent.
 var blanks = [...]func() Message{
 	1:  func() Message { return new(Part) },
 	2:  func() Message { return new(Outcome) },
@@ -46,10 +46,10 @@ var blanks = [...]func() Message{
 	33: func() Message { return new(Signals) },
 	34: func() Message { return new(Subtitled) },
 	35: func() Message { return new(PendingSlots) },
-	36: func() Message { return new(Unfed) },
 	40: func() Message { return new(Vouch) },
 	41: func() Message { return new(Subscribe) },
 	42: func() Message { return new(Waypoint) },
+	55: func() Message { return new(Delay) },
 	60: func() Message { return new(Flawed) },
 	80: func() Message { return new(Late) },
 }
@@ -73,6 +73,8 @@ type Part struct {
 	Distrusts           bool // the sender's cluster file rules out the receiver's pictures
 	Plan                Plan // on a channel's lead track
 	Lost                bool // the bytes of its offer are gone, and it no longer waits for them
+
+	Presentation outcome.Digest // the sender's presentation record, if the slots may become gaps
 }
 
 // Plan is the slate's mark that a store's cluster file gives some slots, and the number of that file.
@@ -94,6 +96,9 @@ func (m *Part) code(c *codec.Coder) {
 	codec.Uint(c, &m.Plan.Edition)
 	codec.Uint(c, &m.Plan.Marks)
 	codec.Bool(c, &m.Lost)
+	if c.Later() {
+		fields.Digest(c, &m.Presentation)
+	}
 	c.Check(m.To == m.From+1 || !m.Record.Offered() && m.Record.Vote.IsGap() && m.Lent.IsGap(), "one segment is named for many slots")
 }
 

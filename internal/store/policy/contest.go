@@ -175,7 +175,7 @@ func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
 			return c.decree(sc, v, sc.Paused), true
 		}
 	}
-	return outcome.Decree{Marks: sc.Marks, Cues: sc.Cues}, false
+	return outcome.Decree{Marks: sc.Marks, Cues: sc.Cues, Names: outcome.NamesOf(sc.GapInit, sc.Record)}, false
 }
 
 // shouldPrepare starts the first ballot at once on the one site that is next in line. Any other

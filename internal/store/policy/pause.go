@@ -8,7 +8,18 @@ func (c *Contest) decree(sc *Scene, v outcome.Value, paused bool) outcome.Decree
 	for _, r := range c.Records {
 		paused = paused && (!r.Offered() || r.Offer.Marks.Has(outcome.Paused))
 	}
-	return outcome.Decree{Cues: sc.Cues, Value: v, Marks: sc.mediaMarks() | outcome.Paused.If(paused)}
+	return outcome.Decree{Cues: sc.Cues, Names: c.names(sc, v), Value: v, Marks: sc.mediaMarks() | outcome.Paused.If(paused)}
+}
+
+// names returns the presentation record to name with v. That of an offer of the same bytes prevails over this site's,
+// which may be a moment newer, since a difference in that alone would cost a ballot.
+func (c *Contest) names(sc *Scene, v outcome.Value) outcome.Names {
+	for i := range c.Records {
+		if offer := &c.Records[i].Offer; offer.Value == v {
+			return offer.Names
+		}
+	}
+	return outcome.NamesOf(outcome.Digest{}, sc.Record)
 }
 
 // mediaMarks leaves out what only a gap needs. Sites may differ in that, and their offers must match.
@@ -23,7 +34,7 @@ func (c *Contest) offer(sc *Scene, v outcome.Value) {
 	offer := c.decree(sc, v, sc.Paused)
 	for _, peer := range c.Others() {
 		theirs, late := c.Records[peer].Offer, sc.Late > outcome.PauseSlots*sc.Segment || sc.Overloaded
-		if marked := (outcome.Decree{Value: v, Marks: sc.mediaMarks() | outcome.Paused, Cues: sc.Cues}); late && sc.Peers[peer].Live && theirs == marked {
+		if marked := (outcome.Decree{Value: v, Marks: sc.mediaMarks() | outcome.Paused, Cues: sc.Cues, Names: offer.Names}); late && sc.Peers[peer].Live && theirs == marked {
 			offer = theirs
 		}
 	}

@@ -1,0 +1,109 @@
+package ingest
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
+)
+
+func (r *rig) expectRefusal(track int, body []byte, cause string) {
+	r.Helper()
+	if _, err := r.upload(track, 100, body); !errors.Is(err, ErrInit) || !strings.Contains(err.Error(), cause) {
+		r.Errorf("the answer is %v; want a refusal with %q", err, cause)
+	}
+}
+
+func TestAnInitSegmentThatMissesTheDeclarationIsRefusedAtOnce(t *testing.T) {
+	for _, test := range []struct {
+		track    int
+		declared config.Format
+		cause    string
+	}{
+		{audio, config.Format{Layout: config.Surround51}, "channel count is 2; expected 6 (5.1), which the cluster file declares"},
+		{audio, config.Format{Codec: config.HEAAC}, "codec is aac; expected he-aac"},
+		{video, config.Format{Codec: config.HEVC}, "codec is h264; expected hevc"},
+		{video, config.Format{Colour: config.HLG}, "transfer function is SDR; expected HLG"},
+	} {
+		for _, r := range []*rig{newRig(t, true), newPartsRig(t)} {
+			init := map[int][]byte{audio: stereo, video: videoInit(30000, r.ch.Tracks[video].Width)}[test.track]
+			r.ch.Tracks[test.track].Format = test.declared
+			r.rivals.Sites = [][]byte{init, init} // no number of sites outvotes the operator
+			r.expectRefusal(test.track, init, test.cause)
+		}
+	}
+}
+
+func TestWhatPlayersCanCrossIsNotRefusedForADeclaration(t *testing.T) {
+	r := newRig(t, true)
+	r.ch.Tracks[video].Format = config.Format{Codec: config.H264, Colour: config.BT709, Aspect: config.Aspect{Width: 4, Height: 3}}
+	r.ch.Tracks[audio].Format = config.Format{Delay: 100, HasDelay: true}
+	r.put(video, videoInit(30000, r.ch.Tracks[video].Width))
+	r.put(audio, join(stereo, r.soundPart(16)))
+	r.expect("complete 16")
+}
+
+func TestALoneEncoderFollowsADeclaredChangeAgainstWhatIsOnAir(t *testing.T) {
+	r := newRig(t, true)
+	r.ch.Tracks[audio].Format.Layout = config.Stereo
+	r.ch.FormatChanges = []config.FormatChange{{From: 17, Track: audio, Format: config.Format{Layout: config.Mono}}}
+	r.rivals = store.RivalInits{OnAir: stereo, Sites: [][]byte{stereo, stereo}}
+	r.put(audio, join(stereo, r.soundPart(16)))
+	r.expectRefusal(audio, r.soundPart(17), "expected 1 (mono)")
+	r.put(audio, monoInit)
+	r.expectRefusal(audio, r.soundPart(16), "expected 2 (stereo)")
+	r.put(audio, r.soundPart(17))
+	if last := r.saved[len(r.saved)-1]; len(r.saved) != 2 || last.Slot != 17 {
+		t.Errorf("%d copies are saved, and the last is of slot %d", len(r.saved), last.Slot)
+	}
+}
+
+func (r *rig) lateSoundPart(n timeline.Slot, ticks int64) []byte {
+	g := &r.ch.Tracks[audio].Grid
+	return fragment(changed(sound(g.FirstFrame(n), g.FirstFrame(n+1)), func(_ int, s *cmaf.Sample) { s.Offset = ticks }))
+}
+
+func stereoLateBy(ticks int64) []byte {
+	init, _ := cmaf.Canonical(stereo, 48000, ticks)
+	return init
+}
+
+func TestPartsOfSitesThatDifferInLatenessDoNotOverlap(t *testing.T) {
+	t.Run("declared", func(t *testing.T) {
+		r := newPartsRig(t)
+		r.ch.Tracks[audio].Format = config.Format{HasDelay: true}
+		r.expectRefusal(audio, join(stereo, r.lateSoundPart(32, 512)), "512 ticks late; expected 0 ticks, which the cluster file declares")
+	})
+	t.Run("on air", func(t *testing.T) {
+		r := newPartsRig(t)
+		r.rivals.OnAir = stereoLateBy(512)
+		for n := timeline.Slot(32); n < 34; n++ {
+			r.expectRefusal(audio, join(stereo, r.soundPart(n)), "0 ticks late; expected 512 ticks, which is on air")
+		}
+		if len(r.saved) != 0 || !slices.Equal(r.delays, []int64{0, 0}) {
+			t.Errorf("%d copies are saved, and the other sites were told %v", len(r.saved), r.delays)
+		}
+		r.put(audio, r.lateSoundPart(34, 512))
+	})
+	t.Run("two sites change it at a segment's start", func(t *testing.T) {
+		r := newPartsRig(t)
+		r.rivals, r.fellows = store.RivalInits{OnAir: stereoLateBy(512), Delays: []int64{0}}, [][]byte{stereoLateBy(512)}
+		r.put(audio, join(stereo, r.soundPart(33)))
+		r.fellows = nil
+		r.put(audio, join(r.soundPart(34), r.soundPart(35)))
+		r.expect("short 33, complete 34, complete 35")
+	})
+	t.Run("an outvoted site finishes its segment", func(t *testing.T) {
+		r := newPartsRig(t)
+		r.rivals.OnAir = stereoLateBy(512)
+		r.put(audio, join(stereo, r.lateSoundPart(32, 512)))
+		r.rivals.Delays = []int64{0, 0}
+		r.put(audio, r.lateSoundPart(33, 512))
+		r.expectRefusal(audio, r.lateSoundPart(34, 512), "as both other sites send")
+	})
+}

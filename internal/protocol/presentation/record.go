@@ -1,0 +1,135 @@
+// Package presentation is the presentation record: what a region needs to know of a channel, beside its media, to show a slot.
+//
+// The outcome of each slot's lead track names a record by its digest. A record is self-contained, so regions cannot
+// differ, and need no cluster file to agree. No choice of a copy depends on one, since other tracks may be decided first.
+//
+// A record says only what has happened: that an operator's declaration came into force, that two sites' encoders agreed,
+// or that media was decided. So it never goes out of date, and a store may Merge any record that it hears into its own.
+package presentation
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+// formatsKept is how many of a track's newest formats a record has. The older ones serve the gaps of a backlog.
+const formatsKept = 4
+
+// Record is a channel's presentation record. The zero Record is empty.
+type Record struct {
+	formats []Format // by track, and then by first slot
+}
+
+// At returns a track's format in slot n, if the record reaches so far back.
+func (r *Record) At(track int, n timeline.Slot) (Format, bool) {
+	for i := len(r.formats) - 1; i >= 0; i-- {
+		if f := &r.formats[i]; int(f.Track) == track && f.From <= n {
+			return *f, true
+		}
+	}
+	return Format{}, false
+}
+
+// FedBy reports whether the record shows that a track has had media in slot n or before.
+func (r *Record) FedBy(track int, n timeline.Slot) bool {
+	for i := range r.formats {
+		if f := &r.formats[i]; int(f.Track) == track && f.From <= n && f.Source == Published {
+			return true
+		}
+	}
+	return false
+}
+
+// Init returns the init segment of one of the record's formats, or nil.
+func (r *Record) Init(d outcome.Digest) []byte {
+	for i := range r.formats {
+		if r.formats[i].Digest == d {
+			return r.formats[i].Init
+		}
+	}
+	return nil
+}
+
+// Add adds a format unless it only repeats the one that is in force, and reports whether that changed anything.
+func (r *Record) Add(f Format) bool {
+	was, known := r.At(int(f.Track), f.From)
+	if known && was.Source == f.Source && was.Alike(f) {
+		return false
+	}
+	return r.Merge(&Record{formats: []Format{f}})
+}
+
+// Merge adds another record's formats, and reports whether that changed anything. Of two with the same first slot,
+// the better Source stays. Order and repetition do not matter, so stores that exchange their records come to agree.
+func (r *Record) Merge(other *Record) bool {
+	all := slices.Concat(r.formats, other.formats)
+	slices.SortFunc(all, func(a, b Format) int {
+		return cmp.Or(cmp.Compare(a.Track, b.Track), cmp.Compare(a.From, b.From), cmp.Compare(b.Source, a.Source), bytes.Compare(a.Digest[:], b.Digest[:]))
+	})
+	all = slices.CompactFunc(all, func(a, b Format) bool { return a.Track == b.Track && a.From == b.From })
+	var kept []Format
+	for i, f := range all {
+		if i+formatsKept >= len(all) || all[i+formatsKept].Track != f.Track {
+			kept = append(kept, f)
+		}
+	}
+	same := slices.EqualFunc(kept, r.formats, func(a, b Format) bool {
+		return a.Track == b.Track && a.From == b.From && a.Source == b.Source && a.Digest == b.Digest
+	})
+	r.formats = kept
+	return !same
+}
+
+// A record lies among init segments, so it is coded as an ISO BMFF "free" box: a size, the magic, and a frame of fields.
+// Each format is a frame too. New fields go at the end of either, and wait for the version gate.
+const magic, headBytes = "freeLKPR", 12
+
+// Is reports whether bytes that an outcome names are a record, and not an init segment.
+func Is(coded []byte) bool { return len(coded) >= headBytes && string(coded[4:headBytes]) == magic }
+
+// Encode returns the bytes whose digest names the record.
+func (r *Record) Encode() []byte {
+	c := codec.Coder{Buf: append(make([]byte, 4), magic...)}
+	r.code(&c)
+	binary.BigEndian.PutUint32(c.Buf, uint32(len(c.Buf)))
+	return c.Buf
+}
+
+// Decode is the inverse of Encode.
+func Decode(coded []byte) (*Record, error) {
+	if !Is(coded) {
+		return nil, errors.New("it is not a presentation record")
+	}
+	var read, r Record
+	c := codec.Reader(coded[headBytes:])
+	read.code(c)
+	if c.Err() != nil {
+		return nil, c.Err()
+	}
+	r.Merge(&read) // which puts the formats in order
+	return &r, nil
+}
+
+func (r *Record) code(c *codec.Coder) {
+	defer c.EndFrame(c.BeginFrame())
+	codec.Slice(c, &r.formats, config.MaxTracks*formatsKept, codeFormat)
+}
+
+func codeFormat(c *codec.Coder, f *Format) {
+	defer c.EndFrame(c.BeginFrame())
+	codec.Uint(c, &f.Track)
+	codec.Int(c, &f.From)
+	codec.Uint(c, &f.Source)
+	codec.Bytes(c, &f.Init)
+	if c.Reading() {
+		c.Check(f.parse() == nil, "a format's init segment is broken")
+	}
+}

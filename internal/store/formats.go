@@ -1,0 +1,153 @@
+package store
+
+import (
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/slate"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
+)
+
+// A track's format enters the channel's presentation record in three ways: the operator declares it, two sites' encoders
+// announce it, or media is decided in it. A gap names the init segment that the record has for its slot.
+
+// trackFormats spares a track from working the same thing out for every slot.
+type trackFormats struct {
+	noted    presentation.Format // of the last media that was decided
+	numbered struct {
+		of     outcome.Digest
+		format slate.Format
+	}
+}
+
+// noteDeclared records what the cluster file declares for slot n, where the record does not meet it.
+func (ch *channel) noteDeclared(n timeline.Slot) {
+	cfg, done := ch.cfg, &ch.presenting.declared
+	if done.from <= n && n < done.to {
+		return
+	}
+	done.from, done.to = cfg.PlanAt(n).From, cfg.NextChange(n)
+	for i := range cfg.Tracks {
+		if cfg.Tracks[i].Kind == config.Text || !cfg.Carries(i, n) {
+			continue
+		}
+		declared, from := cfg.FormatAt(i, n), cfg.FormatSince(i, n)
+		was, _ := ch.presenting.record.At(i, from)
+		f, err := was.Under(&cfg.Tracks[i], declared)
+		if err != nil || f.Digest == was.Digest {
+			continue
+		}
+		f.Track, f.From, f.Source = uint8(i), from, presentation.Declared
+		if declared == (config.Format{}) {
+			f.Source = presentation.Assumed
+		}
+		ch.addFormat(f)
+	}
+}
+
+// noteAgreement records a format that two sites' encoders announce, for a track that is yet to have media. One site's word
+// is not enough, since its encoder may be a stray one.
+func (t *track) noteAgreement() {
+	ch, index := t.ch, int(t.index)
+	if !ch.cfg.External || t.isText() || t.isFedBy(config.Forever) {
+		return
+	}
+	first, _ := ch.cfg.Span(index)
+	from := max(first, t.clear)
+	declared := ch.cfg.FormatAt(index, from)
+	var heard []presentation.Format
+	for site, announced := range t.inits.sites {
+		if outcome.Site(site) == ch.s.site {
+			announced.bytes = t.inits.find(t.inits.told)
+		}
+		f, err := presentation.NewFormat(ch.cfg, index, from, presentation.Agreed, announced.bytes)
+		if err != nil || presentation.Misfit(&f.Parsed, declared) != "" {
+			continue
+		}
+		for _, other := range heard {
+			agreed, err := other.Under(&ch.cfg.Tracks[index], declared) // an announcement does not say how late it will be
+			if err == nil && f.Alike(other) {
+				ch.addFormat(agreed)
+			}
+		}
+		heard = append(heard, f)
+	}
+}
+
+// noteMedia records the format of slot n's media. If its init segment is not here yet, a peer's record has it.
+func (t *track) noteMedia(n timeline.Slot, v outcome.Value) {
+	if v.IsGap() || t.isText() {
+		return
+	}
+	f := &t.formats.noted
+	if f.Init == nil || f.Digest != v.Init {
+		fresh, err := presentation.NewFormat(t.ch.cfg, int(t.index), n, presentation.Published, t.inits.find(v.Init))
+		if err != nil {
+			return
+		}
+		*f = fresh
+	}
+	f.From = n
+	t.ch.addFormat(*f)
+}
+
+// recallFormats notes the formats that the ledger shows. It may be from a release that kept no record.
+func (t *track) recallFormats() {
+	for i := range t.ledger {
+		t.noteMedia(t.ledger[i].From, t.ledger[i].Val.Value)
+	}
+	if len(t.ledger) == 0 || t.isText() || t.ch.presenting.record.FedBy(int(t.index), config.Forever) {
+		return
+	}
+	last, track := &t.ledger[len(t.ledger)-1], &t.ch.cfg.Tracks[t.index]
+	numbered, ok := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(slate.Format(last.Val.Marks.Slate()))
+	if !ok {
+		return
+	}
+	source := presentation.Published
+	if last.Val.Marks.Has(outcome.Unfed) {
+		source = presentation.Agreed
+	}
+	init, _ := cmaf.Canonical(numbered.Init(), track.Grid.Timescale, numbered.Delay()) // NewFormat refuses a failure
+	f, err := presentation.NewFormat(t.ch.cfg, int(t.index), last.From, source, init)
+	if err == nil {
+		t.ch.addFormat(f)
+	}
+}
+
+// isFedBy reports whether the track is known to have had media in slot n or before.
+func (t *track) isFedBy(n timeline.Slot) bool {
+	return !t.ch.lowWatermark.Unfed.Has(int(t.index)) || t.ch.presenting.record.FedBy(int(t.index), n)
+}
+
+// gapIn returns the marks and the init segment that this store proposes with a gap in slot n.
+// Until the version gate opens, a gap has only the marks, which give most formats a number.
+func (t *track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
+	ch := t.ch
+	if t.isText() {
+		return 0, outcome.Digest{}
+	}
+	gated := ch.s.Writes(outcome.Presented)
+	// Peers of an older release have given a new store no record, so it cannot tell what came before its membership.
+	unfed := !t.isFedBy(n) && (gated || ch.membershipAt(n).voterSet == 0)
+	marks := outcome.Unfed.If(unfed)
+	marks |= outcome.Dated.If(!unfed && ch.cfg.External && ch.cfg.HasParts())
+	f, known := ch.presenting.record.At(int(t.index), n)
+	switch {
+	case !known || f.Source == presentation.Assumed && !unfed: // it is like the track's first media
+	case gated:
+		return marks, f.Digest
+	case ch.cfg.External && (unfed || ch.cfg.EverSlate()):
+		marks |= outcome.SlateIn(uint8(t.numberOf(f)))
+	}
+	return marks, outcome.Digest{}
+}
+
+func (t *track) numberOf(f presentation.Format) slate.Format {
+	last := &t.formats.numbered
+	if last.of != f.Digest {
+		last.of, last.format = f.Digest, presentation.Slate(&t.ch.cfg.Tracks[t.index], f.Parsed).Format()
+	}
+	return last.format
+}

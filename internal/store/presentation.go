@@ -1,0 +1,156 @@
+package store
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+)
+
+// A store keeps one presentation record for each channel, and merges every record that it hears into it. Records lie
+// among the lead track's init segments, and so are saved, asked for and pruned as those are.
+//
+// Invariant: a store takes a peer's part in a slot only if it has all that the part names. So both voters of an outcome
+// have its record and its gap's init segment on disk, and whoever proposes a gap knows the formats that its fellow does.
+
+// presenting is a store's record of a channel.
+type presenting struct {
+	record   presentation.Record
+	digest   outcome.Digest                   // of the record; zero from a change until it is next needed
+	declared struct{ from, to timeline.Slot } // the slots whose declarations have been noted
+	recalled bool                             // from the disk
+	given    [outcome.Sites]givenRecord
+}
+
+// givenRecord is the last record that a site's member of a voter set was sent unasked, or is presumed to have.
+type givenRecord struct {
+	digest   outcome.Digest
+	voterSet uint64
+}
+
+func (ch *channel) addFormat(f presentation.Format) {
+	if ch.presenting.record.Add(f) {
+		ch.presenting.digest = outcome.Digest{}
+	}
+}
+
+// mergeRecord takes bytes that have come among a track's init segments.
+func (ch *channel) mergeRecord(coded []byte) {
+	if !presentation.Is(coded) {
+		return
+	}
+	heard, err := presentation.Decode(coded)
+	if err == nil && ch.presenting.record.Merge(heard) {
+		ch.presenting.digest = outcome.Digest{}
+	}
+}
+
+// recallRecord rebuilds the record from the disk at the start, and has a new cluster file's declarations noted.
+func (ch *channel) recallRecord() {
+	ch.presenting.declared.from, ch.presenting.declared.to = beforeAll, beforeAll
+	if ch.presenting.recalled {
+		return
+	}
+	ch.presenting.recalled = true
+	for _, known := range ch.lead().inits.known {
+		ch.mergeRecord(known.bytes)
+	}
+	for _, t := range ch.tracks {
+		if t.recallFormats(); len(t.ledger) > 0 {
+			t.inits.lastNames = t.ledger[len(t.ledger)-1].Val.Names
+		}
+	}
+	// Other nodes have the last record already. Sending every channel's again would take the links just when they are needed.
+	for site := range ch.presenting.given {
+		if len(ch.voterSets) > 0 {
+			ch.presenting.given[site] = givenRecord{ch.lead().inits.lastNames.Record(), ch.voterSets.Last().Number}
+		}
+	}
+}
+
+// saveRecord makes sure that the record is among the init segments, and returns its digest.
+func (ch *channel) saveRecord() outcome.Digest {
+	p := &ch.presenting
+	if p.digest.IsZero() {
+		coded := p.record.Encode()
+		p.digest = outcome.DigestOf(coded)
+		ch.lead().keepNamed(p.digest, coded)
+	}
+	return p.digest
+}
+
+// present adds to a scene what a decree that starts here says of its presentation.
+func (t *track) present(sp *openSpan, scene *policy.Scene) {
+	ch := t.ch
+	ch.noteDeclared(sp.From)
+	marks, gapInit := t.gapIn(sp.From)
+	scene.Marks, scene.GapInit = scene.Marks|marks, gapInit
+	if t == ch.lead() && ch.s.Writes(outcome.Presented) {
+		scene.Record = ch.saveRecord()
+	}
+}
+
+// holdNamed reports whether the track has what a decree names. It takes a gap's init segment from the record if need be.
+// Otherwise it asks p, if that is not nil.
+func (t *track) holdNamed(p *peer, names outcome.Names) bool {
+	held := true
+	for d := range names.Each {
+		if t.inits.find(d) != nil {
+			continue
+		}
+		if init := t.ch.presenting.record.Init(d); init != nil {
+			t.keepNamed(d, init)
+			continue
+		}
+		held = false
+		t.ch.tell(p, &wire.WantInit{Track: t.index, Digest: d})
+	}
+	return held
+}
+
+// admitsPart reports whether the store has all that a peer's part names. If not, the part counts as lost, and the peer repeats it.
+func (t *track) admitsPart(p *peer, m *wire.Part) bool {
+	if t.ledger.At(m.From) != nil && t.ledger.At(m.From).To >= m.To {
+		return true // it is only answered
+	}
+	hasRecord := t.ch.lead().holdNamed(p, outcome.NamesOf(outcome.Digest{}, m.Presentation))
+	hasOffer, hasVote := t.holdNamed(p, m.Record.Offer.Names), t.holdNamed(p, m.Record.Vote.Names)
+	return hasRecord && hasOffer && hasVote
+}
+
+// tellRecord adds this store's record to a part that may lead to a gap. It sends ahead any record that the part names, once.
+func (t *track) tellRecord(p *peer, part *wire.Part) {
+	ch := t.ch
+	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.isText() && ch.s.readBy(p) >= outcome.Presented {
+		ch.noteDeclared(part.From)
+		part.Presentation = ch.saveRecord()
+	}
+	for _, d := range [...]outcome.Digest{part.Record.Offer.Names.Record(), part.Record.Vote.Names.Record(), part.Presentation} {
+		given := givenRecord{d, part.VoterSet}
+		if !d.IsZero() && ch.presenting.given[p.site] != given {
+			ch.presenting.given[p.site] = given
+			ch.hearWantInit(p, &wire.WantInit{Track: ch.lead().index, Digest: d})
+		}
+	}
+}
+
+// learnNames follows a new outcome. It asks for what that names, or sends it ahead to the packagers, who would have to ask.
+func (t *track) learnNames(n timeline.Slot, names outcome.Names) {
+	if names.IsZero() || names == t.inits.lastNames {
+		return
+	}
+	if !t.holdNamed(nil, names) {
+		for _, p := range t.ch.membershipAt(n).peers {
+			t.holdNamed(p, names)
+		}
+		return
+	}
+	for d := range names.Each {
+		if last := t.inits.lastNames; d != last.GapInit() && d != last.Record() {
+			t.ch.tellPackagers(&wire.Init{Track: t.index, Digest: d, Bytes: t.inits.find(d)})
+		}
+	}
+	t.inits.lastNames = names
+}

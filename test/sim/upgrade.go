@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
+)
+
+// RunUpgrade plays a round of faults while the nodes come, one by one, from a release that has no version gate.
+// Such a node is this release's code, with the versions taken out of all that it sends and reads.
+func RunUpgrade(seed uint64, trace io.Writer) Result {
+	return play(seed, trace, func(w *world) {
+		w.build(w.drawCluster())
+		var last time.Duration
+		for _, p := range w.cores() {
+			p.upgradedAt = w.dice.between(time.Second, 30*time.Second)
+			last = max(last, p.upgradedAt)
+		}
+		w.round(w.drawMenu())
+		w.runFor(max(0, last-w.now) + 2*time.Minute) // an older proxy holds the gate for a minute
+		for _, s := range w.stores {
+			if s.up && s.core.Writes(outcome.Newest) {
+				w.mark("gate opened by an upgrade")
+			}
+		}
+	})
+}
+
+// cores returns the stores and packagers.
+func (w *world) cores() (all []*process) {
+	for _, s := range w.stores {
+		all = append(all, s.process)
+	}
+	for _, p := range w.packagers {
+		all = append(all, p.process)
+	}
+	return all
+}
+
+// asReadBy returns an envelope as it passes between two nodes, of which one may not be upgraded yet.
+func (p *process) asReadBy(peer *process, header wire.Header, envelope []byte) []byte {
+	if p.now >= max(p.upgradedAt, peer.upgradedAt) {
+		return envelope
+	}
+	if outcome.Version(envelope[0]) != outcome.Ungated {
+		p.failf("gate opened early", "%s sends %s an envelope of version %d", p.name, peer.name, envelope[0])
+	}
+	body := envelope[len(wire.Seal(header, nil)):]
+	header.Versions = wire.Versions{}
+	return wire.Seal(header, body)
+}
+
+// checkGated demands that new fields of outcomes travel only in envelopes that an older release refuses.
+func (s *storeNode) checkGated(h wire.Header, names ...outcome.Names) {
+	for _, n := range names {
+		if !n.IsZero() && h.Versions.Writes < outcome.Presented {
+			s.failf("new field before the gate", "%s names a record or a gap's init segment", s.name)
+		}
+	}
+}
