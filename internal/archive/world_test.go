@@ -62,6 +62,7 @@ type world struct {
 	watched        []int                    // tracks that packagers have in memory, even then
 	keep           bool                     // the stores free nothing
 	ahead          map[string]timeline.Slot // low watermarks that single stores give an operator
+	late           lateBook
 	fault          func(region, op, key string) error
 	says           func(node string, track int, n timeline.Slot, truth *store.TrackReport) // edits what a store tells an operator
 }
@@ -480,7 +481,9 @@ func (w *world) RoundTrip(req *http.Request) (*http.Response, error) {
 	case p != nil:
 		p.Handler().ServeHTTP(answer, httptest.NewRequestWithContext(req.Context(), req.Method, req.URL.String(), nil))
 	case strings.HasPrefix(req.URL.Host, "store"):
-		w.serveStore(answer, req)
+		if !w.serveLate(answer, req) {
+			w.serveStore(answer, req)
+		}
 	default:
 		return nil, errors.New("connection refused")
 	}

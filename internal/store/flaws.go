@@ -12,6 +12,9 @@ func (s *Store) NoteFlaws(ref Ref, flaws outcome.Flaws) {
 		return
 	}
 	s.counters.Flawed++
+	if (place{t, ref.Slot}).isGap() {
+		t.flawed[s.site] = wire.Flawed{Slot: ref.Slot, Flaws: flaws} // for keepLate
+	}
 	sp := t.undecided(ref.Slot, t.ch.horizon())
 	if sp != nil && sp.Val.own != ownComplete {
 		sp.Val.Flaws[s.site] = flaws

@@ -54,7 +54,7 @@ func (s *Store) IsGap(ref Ref) bool {
 }
 
 // takesLate reports whether the slot is a gap inside the retention.
-func (p place) takesLate() bool { return p.slot >= p.t.ch.expiredBelow() && p.isGap() }
+func (p place) takesLate() bool { return p.isGap() && p.slot >= p.t.ch.expiredBelow() }
 
 // beginLate answers Begin for a slot that takesLate. With no room, only Lockstep's encoders are asked to try again.
 // Another might go on trying, and send nothing live meanwhile.
@@ -94,8 +94,14 @@ func (s *Store) hasRoomForLate() bool {
 
 // keepLate takes a durable copy of a gap, if its init segment is here.
 func (p place) keepLate(c Copy, isOwn bool) {
+	origin, s := late.Origin{Own: isOwn}, p.t.ch.s
+	if isOwn {
+		r, noted := p.t.open.At(p.slot), p.t.flawed[s.site]
+		origin.Flawed = r != nil && r.Val.Flaws[s.site] != 0 || noted.Slot == p.slot && noted.Flaws != 0
+		p.t.flawed[s.site] = wire.Flawed{}
+	}
 	if p.t.inits.find(c.Init) != nil {
-		p.carryOut(p.t.ch.s.late.Take(p.lateKey(), late.Copy(c), isOwn, p.lateScene()))
+		p.carryOut(s.late.Take(p.lateKey(), late.Copy(c), origin, p.lateScene()))
 	}
 }
 

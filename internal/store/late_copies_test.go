@@ -126,6 +126,16 @@ func TestACopyThatAStoreHeldWhenTimeWonIsKept(t *testing.T) {
 	r.expectLate(101, "only c's")
 }
 
+func TestAFlawedLateCopyRanksLast(t *testing.T) {
+	r := withGaps(t)
+	r.hosts[0].NoteFlaws(Ref{r.ch, 0, 105}, outcome.UnprovenJoin)
+	r.hosts[0].sendLate(105, "flawed")
+	r.feed(2 * time.Second)
+	r.hosts[2].sendLate(105, "good")
+	r.feed(5 * time.Second)
+	r.expectLate(105, "good")
+}
+
 func TestADistrustedSitesLateCopyIsNotChosen(t *testing.T) {
 	r := withGaps(t)
 	r.hosts[0].sendLate(105, "bad") // it has missed the file
@@ -163,15 +173,20 @@ func TestASlotThatIsForgottenIsNotDecidedAgain(t *testing.T) {
 	all := r.hosts
 	r.hosts = all[:2]
 	all[2].sendLate(105, "second")
+	r.cutLinks([2]string{"a", "c"}, [2]string{"b", "c"})
+	all[2].Flush(r.now)
 	all[0].sendLate(105, "first")
 	r.feed(2 * time.Second)
 	chosen := r.expectLate(105, "first")
 	all[0].reportLate("north", 1, chosen)
 	all[0].reportLate("south", 2, chosen)
 	r.feed(r.cluster.Retention + time.Minute)
-	r.hosts = all
+	r.hosts, r.cut = all, nil
 	r.restartAllAfter(time.Second)
 	r.feed(time.Minute)
+	if !all[2].holdsLate(105, "second") {
+		t.Fatal("site c has lost its copy")
+	}
 	for _, h := range all {
 		if due := h.reportLate("north", 1); len(due) > 0 {
 			t.Errorf("%s offers %+v", h.name, due)

@@ -33,7 +33,7 @@ type track struct {
 	differs     bool             // the site's last copy was unlike another site's
 	subscribed  [2]subscriptions // by slot number, modulo their count
 	incompletes incompletes
-	flawed      [outcome.Sites]wire.Flawed // the last from each peer
+	flawed      [outcome.Sites]wire.Flawed // the last from each peer, and for this site that of a late copy
 
 	deliveredAt time.Duration                // running time; when delivered last rose
 	subtitled   [outcome.Sites]timeline.Slot // each peer's newest slot of subtitles that came before its deadline

@@ -29,7 +29,7 @@ type Recorder struct {
 	Vouch func(context.Context) error
 }
 
-// Collect archives all the late copies that some stores have for it, and reports them. A copy or a store that fails does not stop the rest.
+// Collect archives all the late copies that some stores have for it, and reports them. A copy or a store that fails does not stop the others.
 func (r Recorder) Collect(ctx context.Context, stores []Store, blank wire.LateReport) (failed error) {
 	settled := map[wire.LateCopy]bool{} // so that each is read once, and not once for each store
 	for _, store := range stores {
@@ -49,6 +49,9 @@ func (r Recorder) collectFrom(ctx context.Context, store Store, report wire.Late
 			if !settled[c] {
 				err = r.settle(ctx, store, c)
 				settled[c], failed = err == nil, cmp.Or(failed, err)
+			}
+			if errors.Is(err, context.DeadlineExceeded) {
+				return err // the rest would each take as long, and another store may have them
 			}
 			if settled[c] {
 				report.Has = append(report.Has, c)

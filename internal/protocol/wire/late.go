@@ -17,11 +17,23 @@ type Late struct {
 	VoterSet uint64 // the number of the one on which the sender takes the slot to be
 	Record   paxos.Record
 
-	Held   outcome.Value   // the copy on the sender's disk, if there is one
+	Held     outcome.Value // the copy on the sender's disk, if there is one
+	Evidence LateEvidence  // on that copy
+	Chosen   outcome.Value // once it is decided
+	Done     bool          // no store needs a copy any more
+	Asks     bool          // the sender wants an answer, even if this is no news
+}
+
+// LateEvidence is what is known of where a late copy came from. It goes with the copy from store to store.
+type LateEvidence struct {
 	Maker  outcome.SiteSet // the site whose encoder made it; none if it is known to be trusted
-	Chosen outcome.Value   // once it is decided
-	Done   bool            // no store needs a copy any more
-	Asks   bool            // the sender wants an answer, even if this is no news
+	Flawed bool            // it ranks last; see outcome.Flaws
+}
+
+// Code writes or reads it.
+func (e *LateEvidence) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Maker)
+	codec.Bool(c, &e.Flawed)
 }
 
 func (*Late) kind() kind { return 80 }
@@ -31,7 +43,7 @@ func (m *Late) code(c *codec.Coder) {
 	codec.Uint(c, &m.VoterSet)
 	fields.Record(c, &m.Record)
 	fields.Value(c, &m.Held)
-	codec.Uint(c, &m.Maker)
+	m.Evidence.Code(c)
 	fields.Value(c, &m.Chosen)
 	codec.Bool(c, &m.Done)
 	codec.Bool(c, &m.Asks)

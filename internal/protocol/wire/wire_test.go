@@ -71,7 +71,7 @@ var samples = []Message{
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.SlateTurned, Cues: outcome.CuesOf("breaks")}},
 	&Waypoint{outcome.Bookmark{Below: 900, PeriodStart: 30}},
 	&PendingSlots{Tracks: []Pending{{}, {From: 7, To: 9}}},
-	&Late{Track: 1, Slot: 7, VoterSet: 2, Record: paxos.Record{Promised: ballot}, Held: media, Maker: 4, Chosen: media, Done: true, Asks: true},
+	&Late{Track: 1, Slot: 7, VoterSet: 2, Record: paxos.Record{Promised: ballot}, Held: media, Evidence: LateEvidence{Maker: 4, Flawed: true}, Chosen: media, Done: true, Asks: true},
 	&Delay{Track: 1, Ticks: 2002},
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.Unfed, Names: outcome.NamesOf(media.Init, media.Digest)}},
 	&Part{From: 7, To: 9, Record: paxos.Record{Stage: paxos.NoCopy}, Presentation: media.Digest},

@@ -6,11 +6,12 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
 // Nobody is in a hurry, so there are no offers and no ballot 0. A store that holds a trusted copy leads a ballot when its turn comes,
-// and turns go by the channel's order. For example, with three differing copies the first site prepares at once and votes for its own.
+// and turns go by the channel's order, with flawed copies last. For example, with three differing copies the first site prepares at once and votes for its own.
 // The others fetch that copy, put it in place of theirs, and vote.
 
 // restore puts this site's saved record among those that it has heard, which are not saved.
@@ -23,9 +24,9 @@ func (e *entry) mayVote(scene Scene) bool { return scene.Votes && e.mine.Stage !
 
 func (e *entry) holds(v outcome.Value) bool { return e.held && e.copy.Value == v }
 
-func trusts(scene Scene, maker outcome.SiteSet) bool { return maker&^scene.Trusted == 0 }
+func trusts(scene Scene, evidence wire.LateEvidence) bool { return evidence.Maker&^scene.Trusted == 0 }
 
-func (e *entry) holdsTrusted(scene Scene) bool { return e.held && trusts(scene, e.maker) }
+func (e *entry) holdsTrusted(scene Scene) bool { return e.held && trusts(scene, e.evidence) }
 
 // contest takes this site's next steps in an open entry, and notes the decision if there is one.
 func (e *entry) contest(scene Scene) {
@@ -72,6 +73,9 @@ func (e *entry) isItsTurn(scene Scene) bool {
 	promised, turns := e.votes.Mine().Promised, scene.Rank
 	if promised > 0 {
 		turns += outcome.Sites
+	}
+	if e.evidence.Flawed {
+		turns += 2 * outcome.Sites
 	}
 	leads := promised > 0 && promised.Leader() == scene.Me
 	aboutToJoin := e.fetch.failures == 0 && len(e.sources(scene)) > 0

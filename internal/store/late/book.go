@@ -45,6 +45,12 @@ type Copy struct {
 	At medialog.Location
 }
 
+// Origin is where a copy has come from. The zero Origin is another store.
+type Origin struct {
+	Own    bool // this site's encoder made it
+	Flawed bool // and it ranks last
+}
+
 // Scene is what the store knows of a slot just now.
 type Scene struct {
 	Now      time.Duration // running time
@@ -105,19 +111,19 @@ type entry struct {
 
 // state is the part of an entry that is saved.
 type state struct {
-	mine   paxos.Record
-	copy   Copy
-	held   bool            // the copy is retained; otherwise there is none, or it could not be read
-	maker  outcome.SiteSet // as in wire.Late
-	chosen outcome.Value
-	done   bool
+	mine     paxos.Record
+	copy     Copy
+	held     bool // the copy is retained; otherwise there is none, or it could not be read
+	evidence wire.LateEvidence
+	chosen   outcome.Value
+	done     bool
 }
 
 // peer is what another store last said that it holds. It need not be a voter.
 type peer struct {
-	name  string
-	held  outcome.Value
-	maker outcome.SiteSet
+	name     string
+	held     outcome.Value
+	evidence wire.LateEvidence
 }
 
 // maxPeers allows for two stores at each other site, as during a move.
@@ -212,14 +218,14 @@ func (b *Book) EachHeld(id uint64, visit func(Key, Copy)) {
 // Lacks reports whether a copy of a gap could be of use.
 func (b *Book) Lacks(key Key) bool {
 	e := b.find(key)
-	return e == nil || !e.done && !e.held
+	return e == nil || !e.done && !e.held || e.isOpen() && e.evidence.Flawed
 }
 
 // HasRoom reports whether a copy of a slot could be taken.
 func (b *Book) HasRoom(key Key) bool { return b.count < MaxSlots || b.Knows(key) }
 
-// Take is given a durable copy of a gap, and retains it if it is or may become the chosen one. isOwn says that this site's encoder made it.
-func (b *Book) Take(key Key, c Copy, isOwn bool, scene Scene) (do Actions) {
+// Take is given a durable copy of a gap, and retains it if it is or may become the chosen one.
+func (b *Book) Take(key Key, c Copy, origin Origin, scene Scene) (do Actions) {
 	if !b.HasRoom(key) {
 		return do
 	}
@@ -233,29 +239,31 @@ func (b *Book) Take(key Key, c Copy, isOwn bool, scene Scene) (do Actions) {
 	before := e.state
 	e.restore(scene)
 	mayBeChosen := !e.done && (e.chosen.IsGap() || e.chosen == c.Value)
-	if mayBeChosen && (!e.held || e.needs(scene) == c.Value) {
-		e.hold(c, e.makerOf(c.Value, isOwn, scene), &do)
+	evidence := e.evidenceOn(c.Value, origin, scene)
+	isBetter := e.isOpen() && !e.mine.Voted && e.evidence.Flawed && !evidence.Flawed
+	if mayBeChosen && (!e.held || isBetter || e.needs(scene) == c.Value) {
+		e.hold(c, evidence, &do)
 	}
 	b.step(e, before, scene, &do)
 	return do
 }
 
-// makerOf returns who made a copy that has just come.
-func (e *entry) makerOf(v outcome.Value, isOwn bool, scene Scene) outcome.SiteSet {
+// evidenceOn returns that of a copy which has just come.
+func (e *entry) evidenceOn(v outcome.Value, origin Origin, scene Scene) wire.LateEvidence {
 	switch i := slices.IndexFunc(e.peers, func(p peer) bool { return p.held == v }); {
-	case isOwn:
-		return outcome.SiteSet(0).With(scene.Me)
+	case origin.Own:
+		return wire.LateEvidence{Maker: outcome.SiteSet(0).With(scene.Me), Flawed: origin.Flawed}
 	case v == e.copy.Value:
-		return e.maker
+		return e.evidence
 	case i >= 0:
-		return e.peers[i].maker
+		return e.peers[i].evidence
 	}
-	return 0 // the store fetched it for the first decision, and judged its maker then
+	return wire.LateEvidence{} // the store fetched it for the first decision, and judged its maker then
 }
 
-func (e *entry) hold(c Copy, maker outcome.SiteSet, do *Actions) {
+func (e *entry) hold(c Copy, evidence wire.LateEvidence, do *Actions) {
 	e.release(do)
-	e.copy, e.maker, e.held, e.fetch.failures = c, maker, true, 0
+	e.copy, e.evidence, e.held, e.fetch.failures = c, evidence, true, 0
 	do.Retain = append(do.Retain, c)
 }
 
@@ -297,7 +305,7 @@ func (b *Book) Hear(key Key, from string, site outcome.Site, m *wire.Late, scene
 	}
 	before := e.state
 	e.restore(scene)
-	e.hearHeld(peer{from, m.Held, m.Maker})
+	e.hearHeld(peer{from, m.Held, m.Evidence})
 	if was := e.votes.Records[site]; scene.Voters[site] == from && m.VoterSet == scene.VoterSet && e.isOpen() {
 		e.votes.Hear(site, m.Record)
 		if e.votes.Records[site] != was {
@@ -396,7 +404,7 @@ func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
 func (e *entry) word(scene Scene) wire.Late {
 	m := wire.Late{Track: e.Track, Slot: e.Slot, VoterSet: scene.VoterSet, Record: e.mine, Chosen: e.chosen, Done: e.done}
 	if e.held {
-		m.Held, m.Maker = e.copy.Value, e.maker
+		m.Held, m.Evidence = e.copy.Value, e.evidence
 	}
 	return m
 }

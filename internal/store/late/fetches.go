@@ -40,7 +40,7 @@ func (e *entry) sources(scene Scene) (all []Fetch) {
 	needed := e.needs(scene)
 	takesAny := needed.IsGap() && e.isOpen() && e.mayVote(scene) && !e.held
 	for _, p := range e.peers {
-		if (p.held == needed || takesAny) && (p.held == e.chosen || trusts(scene, p.maker)) {
+		if (p.held == needed || takesAny) && (p.held == e.chosen || trusts(scene, p.evidence)) {
 			all = append(all, Fetch{p.name, p.held})
 		}
 	}

@@ -41,7 +41,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Bool(c, &r.held)
 	if r.held {
 		fields.Value(c, &r.copy.Value)
-		codec.Uint(c, &r.maker)
+		r.evidence.Code(c)
 		r.copy.At.Code(c)
 		c.Check(!r.copy.IsGap(), "a late copy is of no segment")
 	}
