@@ -35,8 +35,11 @@ It changes its copy only in the same step in which it votes for the new one, so 
 - A resend of a gap counted, to the ingest adapter, as a sign that more of a backlog was coming, which would have held up other slots' gaps. `TestLateCopiesHoldUpNoOtherSlot` has the case.
 - The first check in the simulator demanded nothing: it went by the existing record of which encoders had made a slot, and that counts only encoders in reach of their store.
 - A store listed a chosen copy that it had yet to fetch, and packagers logged a failure for each.
+- A packager's question walked every slot, which with 65,536 held the store's lock for 5 ms. Each channel now remembers which archives are up to date.
 - Only 131 of 8,000 ordinary seeds chose a late copy. So a test of its own begins each run with a closed cut.
 
 ## Cost
+
+With 65,536 slots, a checkpoint of the votes log grows by 6.7 MB, which took 29 ms to encode on a busy machine (`BenchmarkFullBook`).
 
 An upload of a gap that is older than `max_source_skew` was refused, which told an operator of an encoder with a wrong clock. Inside the `retention` it is now kept.

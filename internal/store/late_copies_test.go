@@ -69,7 +69,7 @@ func (r *trio) expectLate(n timeline.Slot, content string) wire.LateCopy {
 func (r *trio) expectNoLateCopy() {
 	r.tb.Helper()
 	for _, h := range r.hosts {
-		if counts := h.DiskStatus().Late; counts != (LateCounts{}) || h.uses(9) || h.uses(3) {
+		if counts := h.DiskStatus().Late; counts != (LateCounts{GivenUp: counts.GivenUp}) || h.uses(9) || h.uses(3) {
 			r.tb.Fatalf("%s has %+v; it uses their files: %t, %t", h.name, counts, h.uses(9), h.uses(3))
 		}
 	}
@@ -100,6 +100,23 @@ func TestOfThreeLateCopiesTheFirstSitesIsKeptUntilTwoArchivesHaveIt(t *testing.T
 	r.expectNoLateCopy()
 }
 
+func TestAnArchiveIsToldOfAChannelOnlyWhileItHasSomethingToReport(t *testing.T) {
+	r := withGaps(t)
+	a := r.hosts[0]
+	for _, n := range []timeline.Slot{105, 103} {
+		a.sendLate(n, "late")
+		r.feed(time.Second)
+		due := a.LateChannels("north", 1)
+		a.reportLate("north", 1, a.reportLate("north", 1)...)
+		if left := a.LateChannels("north", 1); len(due) != 1 || len(left) != 0 {
+			t.Errorf("for slot %d it is told of %v, and after its report of %v", n, due, left)
+		}
+	}
+	if len(a.LateChannels("north", 2)) != 1 {
+		t.Error("the region's new archive is not told")
+	}
+}
+
 func TestAnArchiveWithAShortRetentionDoesNotStandInForTheStores(t *testing.T) {
 	r := withGaps(t)
 	a := r.hosts[0]
@@ -107,6 +124,7 @@ func TestAnArchiveWithAShortRetentionDoesNotStandInForTheStores(t *testing.T) {
 	r.feed(time.Second)
 	chosen := r.expectLate(105, "late")
 	a.reportLate("north", 1, chosen)
+	a.LateChannels("south", 2)
 	a.LateCopies(r.ch, "south", wire.LateReport{Archive: 2, Fingerprint: r.ch.Fingerprint(), Keeps: time.Hour, Has: []wire.LateCopy{chosen}}, r.now)
 	r.feed(time.Second)
 	r.expectLate(105, "late")
@@ -165,6 +183,9 @@ func TestALateCopyThatFindsNoSecondSiteIsDroppedInTheEnd(t *testing.T) {
 	}
 	r.feed(time.Minute)
 	r.expectNoLateCopy()
+	if counts := a.DiskStatus().Late; counts.GivenUp != 1 {
+		t.Errorf("its status says %+v", counts)
+	}
 }
 
 // Sites a and b choose a copy, archive it and forget it. Site c has another, and was away all the while.

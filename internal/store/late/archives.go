@@ -38,20 +38,31 @@ func (e *entry) isDueTo(a Archive) bool {
 	return !e.chosen.IsGap() && (e.held || e.done) && !slices.ContainsFunc(e.reports, func(r report) bool { return r.Archive == a })
 }
 
-// ChannelsDueTo returns the channels with a chosen copy that an archive has not reported. It voids what any
-// other archive of that region has reported.
+// ChannelsDueTo returns the channels that may have a chosen copy which an archive has not reported. Every packager keeps
+// asking, so it looks at no slot, unless the region has a new archive: what the old one reported is then void.
 func (b *Book) ChannelsDueTo(a Archive) (ids []uint64) {
-	for _, id := range b.channelIDs() {
-		due := false
-		for _, e := range b.channels[id].entries {
-			e.reports = slices.DeleteFunc(e.reports, func(r report) bool { return r.Region == a.Region && r.ID != a.ID })
-			due = due || e.isDueTo(a)
+	if b.archives == nil {
+		b.archives = map[string]uint64{}
+	}
+	if b.archives[a.Region] != a.ID {
+		b.archives[a.Region] = a.ID
+		for _, ch := range b.channels {
+			ch.voidOthers(a)
 		}
-		if due {
+	}
+	for _, id := range b.channelIDs() {
+		if ch := b.channels[id]; len(ch.entries) > 0 && !slices.Contains(ch.upToDate, a) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+func (ch *channel) voidOthers(a Archive) {
+	ch.upToDate = nil
+	for _, e := range ch.entries {
+		e.reports = slices.DeleteFunc(e.reports, func(r report) bool { return r.Region == a.Region && r.ID != a.ID })
+	}
 }
 
 // DueTo returns the first of a channel's chosen copies that an archive has not reported, after one if that is given.
@@ -73,13 +84,17 @@ func (b *Book) DueTo(a Archive, id uint64, after *wire.LateCopy) (due []wire.Lat
 			due = append(due, wire.LateCopy{Track: e.Track, Slot: e.Slot, Value: e.chosen})
 		}
 	}
+	if after == nil && len(due) == 0 && b.archives[a.Region] == a.ID && !slices.Contains(ch.upToDate, a) {
+		ch.upToDate = append(ch.upToDate, a)
+	}
 	return due
 }
 
-// Archived takes an archive's word that it has a copy, and keeps it for so long. It counts only for the chosen one.
+// Archived takes an archive's word that it has a copy, and keeps it for so long. It counts only for the
+// chosen one, and from the archive for which its region last asked ChannelsDueTo.
 func (b *Book) Archived(id uint64, c wire.LateCopy, a Archive, keeps time.Duration, need Need, scene Scene) (do Actions) {
 	e := b.find(Key{id, c.Track, c.Slot})
-	if e == nil || c.IsGap() || e.chosen != c.Value {
+	if e == nil || c.IsGap() || e.chosen != c.Value || b.archives[a.Region] != a.ID {
 		return do
 	}
 	e.reports = slices.DeleteFunc(e.reports, func(r report) bool { return r.Region == a.Region })
@@ -120,21 +135,21 @@ type Counts struct {
 	Open   int   `json:"open,omitempty"`   // no copy is chosen yet
 	Chosen int   `json:"chosen,omitempty"` // they wait for the archives
 	Bytes  int64 `json:"bytes,omitempty"`  // of the copies that this store holds
+	// GivenUp counts the copies that it has dropped since its start, with none known to be chosen.
+	GivenUp int64 `json:"given_up,omitempty"`
 }
 
 // Counts returns the Book's.
-func (b *Book) Counts() (c Counts) {
-	for _, ch := range b.channels {
-		for _, e := range ch.entries {
-			if e.isOpen() {
-				c.Open++
-			} else if !e.done {
-				c.Chosen++
-			}
-			if e.held {
-				c.Bytes += int64(e.copy.Size)
-			}
-		}
+func (b *Book) Counts() Counts { return b.counts }
+
+// add counts a slot's state in, or with a sign of -1 out.
+func (c *Counts) add(s state, sign int) {
+	if s.isOpen() {
+		c.Open += sign
+	} else if !s.done {
+		c.Chosen += sign
 	}
-	return c
+	if s.held {
+		c.Bytes += int64(sign) * int64(s.copy.Size)
+	}
 }

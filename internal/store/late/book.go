@@ -81,6 +81,8 @@ type Message struct {
 type Book struct {
 	channels map[uint64]*channel
 	count    int
+	counts   Counts
+	archives map[string]uint64   // the id by which each region last asked
 	visits   minheap.Heap[visit] // one for each entry, or after a start perhaps more
 	wanting  []Key               // entries that wait for their turn to fetch
 }
@@ -89,6 +91,7 @@ type channel struct {
 	entries []*entry // by slot and track
 	// closedBelow is one past the highest slot on which the store may have forgotten a vote.
 	closedBelow timeline.Slot
+	upToDate    []Archive // those that were found to have reported every chosen copy, since a slot last changed
 }
 
 // entry is one slot.
@@ -172,6 +175,7 @@ func (b *Book) add(key Key, now time.Duration) *entry {
 	at, _ := ch.search(key)
 	ch.entries = slices.Insert(ch.entries, at, e)
 	b.count++
+	b.counts.add(e.state, 1)
 	b.visits.Push(visit{now, key})
 	return e
 }
@@ -182,6 +186,7 @@ func (b *Book) forget(key Key) {
 	ch.closedBelow = max(ch.closedBelow, key.Slot+1)
 	at, found := ch.search(key)
 	if found {
+		b.counts.add(ch.entries[at].state, -1)
 		ch.entries = slices.Delete(ch.entries, at, at+1)
 		b.count--
 	}
@@ -227,6 +232,7 @@ func (b *Book) HasRoom(key Key) bool { return b.count < MaxSlots || b.Knows(key)
 // Take is given a durable copy of a gap, and retains it if it is or may become the chosen one.
 func (b *Book) Take(key Key, c Copy, origin Origin, scene Scene) (do Actions) {
 	if !b.HasRoom(key) {
+		b.counts.GivenUp++
 		return do
 	}
 	e := b.find(key)
@@ -284,7 +290,9 @@ func (b *Book) Moved(key Key, to medialog.Location) Actions {
 // Unreadable says that a slot's copy has failed a read, and that the caller has freed it. If it is read again, Take takes it back.
 func (b *Book) Unreadable(key Key) Actions {
 	e := b.find(key)
+	before := e.state
 	e.release(new(Actions))
+	b.changed(e, before)
 	return Actions{Save: []Record{e.record()}}
 }
 
@@ -346,8 +354,9 @@ func (b *Book) NextDue(now time.Duration) (Key, bool) {
 func (b *Book) Visit(key Key, scene Scene) (do Actions) {
 	e := b.find(key)
 	if e.isOver(scene) {
-		e.release(&do)
 		b.forget(key)
+		e.release(&do)
+		b.counts.GivenUp += int64(len(do.Free))
 		do.Save = append(do.Save, Record{kind: forgotten, Key: key})
 		return do
 	}
@@ -378,7 +387,14 @@ func (e *entry) isOver(scene Scene) bool {
 	return scene.Now-e.stuckAt >= scene.Patience
 }
 
-func (e *entry) isOpen() bool { return e.chosen.IsGap() && !e.done }
+func (s *state) isOpen() bool { return s.chosen.IsGap() && !s.done }
+
+// changed follows every change of an entry's state.
+func (b *Book) changed(e *entry, before state) {
+	b.counts.add(before, -1)
+	b.counts.add(e.state, 1)
+	b.channels[e.Channel].upToDate = nil
+}
 
 // step does all that an entry can do now, and saves and tells whatever has changed since before.
 func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
@@ -395,6 +411,7 @@ func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
 		e.changedAt = scene.Now
 	}
 	if e.state != before {
+		b.changed(e, before)
 		do.Save = append(do.Save, e.record())
 		e.tellVoters(scene, false, do)
 	}

@@ -83,7 +83,13 @@ func (c *contest) carryOut(s *site, do Actions) {
 	if held, ok := s.Held(slot); len(s.retained) > 1 || ok != s.retained[held] || !ok && len(s.retained) > 0 {
 		c.t.Fatalf("seed %d: site %d retains %v", c.seed, s.index, s.retained)
 	}
-	e := s.find(slot)
+	e, counts := s.find(slot), Counts{GivenUp: s.Counts().GivenUp}
+	if e != nil {
+		counts.add(e.state, 1)
+	}
+	if s.Counts() != counts {
+		c.t.Fatalf("seed %d: site %d counts %+v; want %+v", c.seed, s.index, s.Counts(), counts)
+	}
 	if e == nil || e.chosen.IsGap() || e.chosen == c.chosen {
 		return
 	}

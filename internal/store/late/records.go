@@ -55,7 +55,9 @@ func (b *Book) Replay(r Record) {
 		if e == nil {
 			e = b.add(r.Key, 0)
 		}
+		before := e.state
 		e.state = r.state
+		b.changed(e, before)
 	case forgotten:
 		b.forget(r.Key)
 	case closed:

@@ -1,0 +1,33 @@
+package late
+
+import (
+	"testing"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
+)
+
+// BenchmarkFullBook times what must stay quick however many slots there are, since the store's lock is held meanwhile.
+func BenchmarkFullBook(b *testing.B) {
+	var book Book
+	v := outcome.Of([]byte("late"))
+	for n := range int64(MaxSlots) {
+		key := Key{Channel: uint64(n % 100), Slot: n}
+		book.Take(key, Copy{Value: v}, Origin{Own: true}, Scene{})
+		book.Hear(key, "b", 1, &wire.Late{Chosen: v}, Scene{})
+	}
+	b.Run("a packager asks", func(b *testing.B) {
+		for b.Loop() {
+			book.ChannelsDueTo(Archive{"north", 1})
+		}
+	})
+	b.Run("checkpoint", func(b *testing.B) {
+		var c codec.Coder
+		for b.Loop() {
+			c.Buf = c.Buf[:0]
+			book.Snapshot(func(r Record) { r.Code(&c) })
+		}
+		b.ReportMetric(float64(len(c.Buf)), "bytes")
+	})
+}
