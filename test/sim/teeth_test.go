@@ -136,7 +136,7 @@ var bugs = []bug{
 // lairs names, for a bug that few seeds would reach, the scene or fault for every seed to play.
 var lairs = map[string]string{
 	"a store that lost its disk keeps its seat":                            "a disk is lost at the only site that both others hear",
-	"a stand-in gives up the slots that are kept for a late store":         "a whole group comes late",
+	"a stand-in gives up the slots that are kept for a late store":         "a new store has the only copies, and their init segment",
 	"time wins over media that had left the window":                        "the only holder is away as the others return",
 	"a store that has heard every witness still waits for more":            "stores restart in quick turns",
 	"two short copies make a gap":                                          "the live window is media, and older slots wait for the third site",
