@@ -26,9 +26,18 @@ The guesses for unnamed uploads (`rivals.go`, `counts.go`, `sender.go`) could no
 A premature copy already ranked last. That became one mechanism, `policy/rank.go`, with two sources. `outcome.Flaws` is a set of bits, which a site sends with its offer.
 
 - A flawed copy that nobody has offered ranks nothing. Otherwise a flawed receiver would leave its route, while the other two sites, which know nothing of its flaw, waited for it.
-- The wait for a better copy is `repair_after`. A premature copy's wait, until the deadline, would have made every flawed slot of a lone fed site late.
+- The wait for a better copy is twice `repair_after`, as for a route's sender. A premature copy's wait, until the deadline, would have made every flawed slot of a lone fed site late.
 - With two flawed copies the third site's wins. The cheaper rule, by which a receiver with an equal flaw takes the sender's copy, would publish a flawed copy beside a good one.
   The price is a ballot for each slot when all three sites are flawed and differ. Naming the runs ends that.
+
+Two mistakes showed only in the simulator, where messages take time and the third site keeps a reserve.
+
+| Mistake | How it showed | Fix |
+|---|---|---|
+| A flawed site's ballots were passed over, as a premature site's are | Two flawed sites outbid the good one, which ignored them and so never led again. The slot waited until the ranking ended, a segment later | A flawed site may lead, but no leader proposes a flawed copy that ranks last |
+| The third site's reserve stayed in memory | With the other two flawed, its good copy was offered too late, in calm runs | It writes the reserve as soon as it hears of a flaw |
+
+Ranking costs ballots, and overloaded stores have no time for those. In 800 seeds of the scene "stores come back with little to spare", with flawed copies, NUMBER were late. With no flaws, BASE of 800 other seeds were.
 
 ## A hole found on the way
 

@@ -62,7 +62,7 @@ func TestAFlawedCopyWaitsOnlyBrieflyForABetter(t *testing.T) {
 		flawless.encode(100, 103, true)
 		chosen, took := r.contest(103, sites, TickEvery)
 		_, usual := flawless.contest(103, strings.ToLower(sites), TickEvery)
-		if !strings.Contains(sites, string(chosen)) || took > usual+r.cluster.RepairAfter+r.ch.Duration()/8 {
+		if !strings.Contains(sites, string(chosen)) || took > usual+2*r.cluster.RepairAfter+r.ch.Duration()/8 {
 			t.Errorf("of %s, %q is chosen after %v, and without flaws one is after %v", sites, chosen, took, usual)
 		}
 	}

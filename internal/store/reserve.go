@@ -57,6 +57,9 @@ func (t *track) goesOnWithout(n timeline.Slot) bool {
 		if slices.ContainsFunc(records, func(r paxos.Record) bool { return r.Promised > 0 }) {
 			return false
 		}
+		if r.Val.Flaws != [outcome.Sites]outcome.Flaws{} {
+			return false // this site's copy may be the best
+		}
 		if empty = r.Val.Empty(); slices.ContainsFunc(records, paxos.Record.Offered) {
 			patience *= 2
 		}

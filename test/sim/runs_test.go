@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,9 @@ func TestFlawedCopiesMakeNoGapAndNothingLate(t *testing.T) {
 	for i := range uint64(24) {
 		seed := i%3*PartSeeds + FlawSeeds + i
 		r := Run(seed, nil)
-		if r.Violation != nil {
+		if waitsForHeldSlots(r.Violation) {
+			expectHeldLate(t).Errorf("seed %d: %v", seed, r.Violation)
+		} else if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
 		flawed += r.Marks["flawed copy"]
@@ -50,5 +53,42 @@ func TestAMoveToStoresThatAreDownCostsNothing(t *testing.T) {
 		if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
+	}
+}
+
+// Messages take their time here, so two flawed sites may each act before they hear of the other's flaw.
+func TestWithNoFaultAFlawedCopyIsNeverPublishedBesideABetter(t *testing.T) {
+	unlike := func(_ *world, c *config.Cluster) {
+		c.RepairAfter = config.DefaultRepairAfter
+		for i := range c.Sites {
+			c.Sites[i].Encoders[0].Differ, c.Sites[i].Encoders[0].Habits = true, config.Habits{}
+		}
+	}
+	judged := 0
+	watch := func(w *world) {
+		ch := w.channels[0]
+		from := w.liveSlot(ch)
+		for n := from; n < from+10; n++ {
+			w.runFor(w.segment())
+			f := ch.fate(0, n-3)
+			maker := slices.IndexFunc(f.copies, func(c *heldCopy) bool { return c.Value == f.value.Value && !c.init.IsZero() })
+			allFlawed := w.flawsAt(0, n-3)&w.flawsAt(1, n-3)&w.flawsAt(2, n-3) != 0
+			if maker < 0 || allFlawed {
+				continue
+			}
+			judged++
+			if store := f.copies[maker].at; w.flawsAt(store.site, n-3) != 0 {
+				t.Errorf("seed %d: slot %d is %s's flawed copy", w.seed, n-3, store.name)
+			}
+		}
+	}
+	for seed := uint64(FlawSeeds); seed < FlawSeeds+40; seed++ {
+		r := play(seed, nil, func(w *world) { w.perform(scene{"calm", []setting{unlike}, watch}, w.drawCluster()) })
+		if r.Violation != nil {
+			t.Errorf("seed %d: %v", seed, r.Violation)
+		}
+	}
+	if judged < 200 {
+		t.Errorf("only %d slots were judged", judged)
 	}
 }

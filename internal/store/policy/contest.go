@@ -158,7 +158,11 @@ func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
 		}
 		if !bound {
 			// After a pause, a "no copy" from a peer that is not yet live may be long out of date.
-			if v, ok = c.preferred(sc); ok || sc.Peers[peer].Live && c.gapAgreed(sc) {
+			v, ok = c.preferred(sc)
+			if ok && c.heldBack(sc, v.Value) {
+				break
+			}
+			if ok || sc.Peers[peer].Live && c.gapAgreed(sc) {
 				return v, true
 			}
 		} else if v.IsGap() || c.obtainable(sc, v.Value) {
@@ -263,7 +267,7 @@ func (c *Contest) inTouch(sc *Scene, site outcome.Site) bool {
 		return true
 	}
 	// With no third site to vote, two that could not fetch from each other would each refuse the other's ballot.
-	passedOver := (sc.Peers[site].FetchFailing || sc.Peers[site].RanksLast) && c.mayVote(sc, c.Third(site))
+	passedOver := (sc.Peers[site].FetchFailing || sc.Peers[site].RanksLast && c.premature.Has(site)) && c.mayVote(sc, c.Third(site))
 	return sc.Peers[site].Live && !passedOver && !c.failing(sc, site)
 }
 

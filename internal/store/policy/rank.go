@@ -9,7 +9,8 @@ import (
 )
 
 // A complete copy may still be worse than another site's: it has flaws, or it is premature. Its site then ranks last
-// in that slot. It is on no route, its ballots are passed over, and its copy is preferred to none.
+// in that slot. It is on no route, and its copy is preferred to no other. A premature site may not know that it is, so its
+// ballots are passed over. A flawed one knows, and may lead: no leader proposes a flawed copy while it ranks last.
 //
 // A site tells its flaws with its offer, so no peer can second the copy before it knows them. For example, the sender
 // offers a flawed copy. The receiver then offers its own, and the third site fetches that.
@@ -67,10 +68,21 @@ func (c *Contest) flawedSites(sc *Scene, unfit outcome.SiteSet) (flawed outcome.
 func (c *Contest) mayDoBetter(sc *Scene, site outcome.Site, waited time.Duration) bool {
 	record, peer := c.Records[site], sc.Peers[site]
 	switch {
+	case peer.FetchFailing:
 	case site == c.Me && sc.hasCopy(), site != c.Me && record.Offered() && c.delivers(sc, site):
 		return !sc.over(waited, sc.Segment)
 	case peer.Live && !record.Offered() && record.Stage == paxos.Waiting && !peer.Ejects.Has(site):
-		return !sc.over(waited, sc.RepairAfter)
+		return !sc.over(waited, 2*sc.RepairAfter) // as long as a route waits for its sender
+	}
+	return false
+}
+
+// heldBack reports whether v is a flawed copy that ranks last.
+func (c *Contest) heldBack(sc *Scene, v outcome.Value) bool {
+	for site, record := range c.Records {
+		if c.Flaws[site] != 0 && sc.Peers[site].RanksLast && record.Offer.Value == v {
+			return true
+		}
 	}
 	return false
 }
