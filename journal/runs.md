@@ -37,7 +37,7 @@ Two mistakes showed only in the simulator, where messages take time and the thir
 | A flawed site's ballots were passed over, as a premature site's are | Two flawed sites outbid the good one, which ignored them and so never led again. The slot waited until the ranking ended, a segment later | A flawed site may lead, but no leader proposes a flawed copy that ranks last |
 | The third site's reserve stayed in memory | With the other two flawed, its good copy was offered too late, in calm runs | It writes the reserve as soon as it hears of a flaw |
 
-Ranking costs ballots, and overloaded stores have no time for those. In 800 seeds of the scene "stores come back with little to spare", with flawed copies, NUMBER were late. With no flaws, BASE of 800 other seeds were.
+Ranking costs ballots, and overloaded stores have no time for those. In 800 seeds of the scene "stores come back with little to spare", with flawed copies, 4 were late. With no flaws, 1 of 800 other seeds was. That is part of [an open bug](bugs/busy-stores-come-back-late.md).
 
 ## A hole found on the way
 

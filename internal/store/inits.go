@@ -208,12 +208,16 @@ func (t *track) doubtOwnInit() {
 	t.inits.runs = slices.DeleteFunc(t.inits.runs, func(known runInit) bool { return !known.fresh })
 }
 
-// OwnInit returns the init segment that this site's encoder sent last, or nil. One that the store only
-// remembers may be from an old disk, and replaced since. So it is sure only once witnesses have had their say.
+// OwnInit returns the init segment for uploads that name no run: the last that came with no name, or else the
+// newest run's, or nil. One that the store only remembers
+// may be from an old disk, and replaced since. So it is sure only once witnesses have had their say.
 func (s *Store) OwnInit(cfg *config.Channel, track int) (segment []byte, sure bool) {
 	t, err := s.trackOf(cfg, track)
 	if err != nil {
 		return nil, false
+	}
+	if runs := t.inits.runs; t.inits.own.IsZero() && len(runs) > 0 {
+		return s.RunInit(Ref{Channel: cfg, Track: track}, runs[len(runs)-1].run)
 	}
 	return t.inits.find(t.inits.own), t.inits.fresh || s.witnessesHeard()
 }

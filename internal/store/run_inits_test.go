@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lockstep/internal/outcome"
 )
 
 func TestEachRunKeepsItsInitSegmentThroughOthersAndARestart(t *testing.T) {
@@ -42,5 +44,17 @@ func TestARunsInitSegmentIsNotTakenFromAnOldDisk(t *testing.T) {
 	a.channels[r.ch.ID()].tracks[0].doubtOwnInit()
 	if got, _ := a.RunInit(ref, "run"); got != nil {
 		t.Errorf("it still has %q", got)
+	}
+}
+
+func TestUploadsThatNameNoRunUseTheNewestRunsInitSegmentUntilTheySendOne(t *testing.T) {
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	a.channels[r.ch.ID()].tracks[0].inits.own = outcome.Digest{}
+	for _, run := range []string{"first", "second"} {
+		r.check(a.PutRunInit(Ref{Channel: r.ch}, run, []byte(run), r.now))
+		if got, sure := a.OwnInit(r.ch, 0); string(got) != run || !sure {
+			t.Errorf("after run %s they have %q, and sure is %v", run, got, sure)
+		}
 	}
 }
