@@ -19,6 +19,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [agreement](agreement.md) | A site's only message about a slot is its whole record, so one resend rule serves where Paxos has six. | Its clock, by told-not-guessing; its digest, by formats |
 | [raft](raft.md) | Voting stays leaderless. The best tuned Raft ties on lag and writes less, so the target of half its lag was missed. | |
 | [told-not-guessing](told-not-guessing.md) | Encoders state the time and what they owe, and silence counts in running time. Stores that are down or starved no longer make gaps of kept media. | |
+| [one-gap-rule](one-gap-rule.md) | One status from each site and one pure rule decide a gap, in place of five messages and the reprieves. A steady channel sends no status. | |
 | [rules](rules.md) | Each rule of timing was switched off in turn. Six went, two were merged, and the table says what fails without the rest. Half as many rules was missed. | |
 | [restarting-holder](restarting-holder.md) | A site that was heard after a slot ended has Patience past the deadline, and a lender that failed is asked again. | |
 | [repair](repair.md) | A site waits 250 ms for its own copy before it fetches. Fetching at once moved 155 to 183% of the published bytes. | For differing encoders, by routes |

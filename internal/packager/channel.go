@@ -127,6 +127,7 @@ func (ch *channel) hearRow(row outcome.Row) {
 		ch.rows.Set(start, end, row.Tracks)
 		ch.noteInits(row)
 		ch.noteGaps(outcome.Row{From: start, To: end, Tracks: row.Tracks})
+		ch.noteLateCues(outcome.Row{From: start, To: end, Tracks: row.Tracks})
 		ch.tellProxies(&wire.Row{Row: outcome.Row{From: start, To: end, Tracks: row.Tracks}})
 		ch.whole, _ = ch.rows.Hole(ch.whole, config.Forever)
 		ch.touch()

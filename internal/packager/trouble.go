@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/incident"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/cue"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 // Gaps come from the rows, so a packager that restarts finds them again, back to the stores' low watermark.
 type trouble struct {
 	gaps, late incident.Runs
+	cues       incident.Runs
 	countFrom  timeline.Slot // older gaps were there when this packager came, and are no news
 	usualLag   time.Duration
 	listed     span.Map[time.Duration] // when the edge passed each slot, counted from the channel's epoch
@@ -32,6 +34,20 @@ func (ch *channel) noteGaps(row outcome.Row) {
 	if ch.visit == nil && row.HasGap() {
 		ch.trouble.gaps.Add(ch.runOf(row.From, row.To))
 		ch.p.gapSlots += max(0, row.To-max(row.From, ch.trouble.countFrom))
+	}
+}
+
+// noteLateCues takes a row that is new here. A break that opens in it after its start had a cue that came too late.
+func (ch *channel) noteLateCues(row outcome.Row) {
+	if ch.visit != nil || ch.cfg.Lead() >= len(row.Tracks) {
+		return
+	}
+	for _, b := range cue.Unpack(row.Tracks[ch.cfg.Lead()].Cues) {
+		if n := ch.cfg.Segment.Into(b.Opens); b.Opens > b.Start && row.From <= n && n < row.To {
+			run := ch.runOf(ch.cfg.Segment.Into(b.Start), n)
+			run.Lag = b.Opens - b.Start
+			ch.trouble.cues.Add(run)
+		}
 	}
 }
 
@@ -103,6 +119,9 @@ func (p *Packager) Incidents(only *config.Channel, now timeline.Instant) (all []
 		}
 		for _, run := range ch.trouble.gaps.Since(since) {
 			all = append(all, incident.Of(incident.Gap, ch.cfg.Name, len(ch.owners) == 0, run))
+		}
+		for _, run := range ch.trouble.cues.Since(since) {
+			all = append(all, incident.Of(incident.Cue, ch.cfg.Name, len(ch.owners) == 0, run))
 		}
 		for _, run := range ch.trouble.late.Since(since) {
 			all = append(all, incident.Of(incident.Late, ch.cfg.Name, len(ch.owners) == 0, run))

@@ -54,14 +54,15 @@ type channel struct {
 	legacy          legacy
 	ladder          ladderTurns
 	presenting      presenting
-	cues            *cue.Board // nil while it knows of no ad break
+	cues            *cue.Board      // nil while it knows of no ad break
+	lateCues        []time.Duration // when they are due; see cues_late.go
 
 	segment          time.Duration
 	clock            timeline.Clock
 	progressSource   progressSource
 	ejecting         ejecting
 	pairRoom         pairRoom
-	pendingSlots     pendingSlots
+	statuses         statuses
 	lagging          lagging
 	peerClockOffsets peerClockOffsets
 	savedOffset      time.Duration
@@ -206,10 +207,10 @@ func (ch *channel) chores() {
 	ch.choresAt = ch.s.running() + policy.Chores
 	ch.watchRoom()
 	ch.openExpired()
-	ch.tellEjections()
-	ch.watchRelief()
-	ch.tellPendingSlots()
+	ch.judgeOwnUploads()
 	ch.compareInputs()
+	ch.tendStatuses()
+	ch.watchRelief()
 	ch.subscribe()
 	for _, t := range ch.tracks {
 		t.noteOldest()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"lockstep/internal/outcome"
@@ -9,7 +8,7 @@ import (
 )
 
 // A site with no input has only its encoder's last word on the source's time, which may have been wrong, or
-// the source may have jumped since. So the sites that have input tell it their time, and it takes the middle of
+// the source may have jumped since. Every status has its site's time, so from the sites that have input it takes the middle of
 // three: its own and both peers', or its own, one peer's and the host's. No single wrong site can then move it far.
 // What one peer alone has said never becomes its own time, so it comes back when that peer does.
 
@@ -34,13 +33,6 @@ func (ch *channel) hasInput() bool {
 // noteInput has the site go by its own encoder's time again.
 func (ch *channel) noteInput() {
 	ch.progressSource.begunAt, ch.peerClockOffsets.followed = ch.s.running(), false
-}
-
-// timeIsWanted reports whether this site has the source's time to give to a peer that says that it is not fed.
-func (ch *channel) timeIsWanted() bool {
-	return ch.hasInput() && ch.progressSource.Now != 0 && slices.ContainsFunc(ch.membershipAt(ch.slot()).peers[:], func(p *peer) bool {
-		return ch.s.live(p) && ch.ejecting.said[p.site].Has(p.site)
-	})
 }
 
 // takePeerClockOffset hears that the source's time is now sourceNow at a peer. A store that is behind may be reading an old message.

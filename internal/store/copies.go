@@ -40,7 +40,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	}
 	if n >= ch.slot()-2 && t.inStep(n) {
 		t.begun = n // even a copy that is ruled out shows that the encoder will deliver the next
-		t.tellSubtitled(n)
+		t.noteSubtitles(n)
 	}
 	if !ch.cfg.Trusts(s.site, n) || !ch.cfg.Carries(ref.Track, n) {
 		return false, nil

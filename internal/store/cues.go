@@ -45,6 +45,7 @@ func (ch *channel) hearSignals(all []cue.Signal) {
 	for _, s := range all {
 		if ch.inReach(s) && ch.board().Hear(s) {
 			news = append(news, s)
+			ch.noteLateCue(s)
 		}
 	}
 	if len(news) == 0 {
@@ -105,6 +106,7 @@ func (t *track) cuesOf(sp *openSpan) outcome.Cues {
 	if t != ch.lead() {
 		return outcome.Cues{}
 	}
+	ch.settleLateCues()
 	var before outcome.Cues
 	var settled timeline.Slot
 	if i := t.ledger.Search(sp.From); i > 0 {

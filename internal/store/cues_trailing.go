@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/policy"
 )
 
@@ -15,46 +16,34 @@ import (
 // changes. So a site offers a slot of the lead track, or proposes its gap, only once the slot's other tracks have come to some
 // site, or will not. No row is listed before then anyway. Subtitles are not waited for, since they wait for the lead.
 
-// owing is each site's last word on what its encoder owes, this one's included.
-type pendingSlots [outcome.Sites]struct {
-	tracks []wire.Pending
-	at     time.Duration // only this site's
+// cuesToState says whether uploads of the track may yet bring cues here. It is steady while they are pending about now, or keep coming.
+func (t *track) cuesToState() wire.TrackStatus {
+	ch, f := t.ch, &t.ch.progressSource
+	if t == ch.lead() || f.From != "" || !f.heard || ch.progressSourceGone(false) {
+		return wire.TrackStatus{}
+	}
+	var last timeline.Slot
+	if int(t.index) < len(f.Pending) && len(f.Pending[t.index]) > 0 {
+		pending := f.Pending[t.index]
+		last = pending[len(pending)-1].To - 1
+	}
+	recent := ch.slot() - ch.cfg.Slots(1) - 1
+	return wire.TrackStatus{Steady: max(last, t.begun) >= max(recent, 1), Last: last}
 }
 
-// tellPendingSlots tells the peers which uploads may yet bring cues here, if that is news or is due again.
-func (ch *channel) tellPendingSlots() {
-	var tracks []wire.Pending
-	if ch.progressSource.From == "" && !ch.progressSourceGone(false) {
-		for i, pending := range ch.progressSource.Pending {
-			if t := ch.track(uint8(i)); len(pending) > 0 && t != nil && t != ch.lead() && !t.isText() {
-				tracks = append(tracks, make([]wire.Pending, i+1-len(tracks))...)
-				tracks[i] = wire.Pending{From: pending[0].From, To: pending[len(pending)-1].To}
-			}
-		}
+// cuesProgress reads a site's status, given the source's time there and here when it was last heard. An adapter has up to two
+// segments past its own clock pending, and that clock trails with its pictures if it has no sound. So what ends about now is
+// counted by this site's clock. What ends earlier is a backlog, or trails by too much to be listed.
+func (t *track) cuesProgress(stated wire.TrackStatus, there, here time.Duration) progress {
+	ch := t.ch
+	if !stated.Steady {
+		return progress{Until: stated.Last + 1}
 	}
-	said := &ch.pendingSlots[ch.s.site]
-	if slices.Equal(tracks, said.tracks) && (tracks == nil || ch.s.since(said.at) < policy.EjectionRepeat) {
-		return
+	until, now := ch.slotAt(there)+ch.cfg.Slots(2), ch.slotAt(here)
+	if until >= now-ch.cfg.Slots(1) {
+		until = max(until, now+ch.cfg.Slots(2))
 	}
-	said.tracks, said.at = tracks, ch.s.now.Mono
-	for _, p := range ch.membershipAt(ch.slot()).peers {
-		if ch.s.live(p) {
-			ch.tell(p, &wire.PendingSlots{Tracks: tracks})
-		}
-	}
-}
-
-// hearPendingSlots takes a peer's word. An adapter owes up to two segments past its own clock, which trails with its pictures
-// if it has no sound. So a range that ends about now is counted by this site's clock. One that ends earlier is a backlog's,
-// or trails by too much to be listed.
-func (ch *channel) hearPendingSlots(p *peer, m *wire.PendingSlots) {
-	now := ch.slot()
-	for i := range m.Tracks {
-		if pending := &m.Tracks[i]; pending.From < pending.To && pending.To >= now-ch.cfg.Slots(1) {
-			pending.To = max(pending.To, now+ch.cfg.Slots(2))
-		}
-	}
-	ch.pendingSlots[p.site].tracks = m.Tracks
+	return progress{Until: until}
 }
 
 // awaitsCues reports whether more cues for a range of the lead track may be on their way.
@@ -91,18 +80,16 @@ func (t *track) mayBringCues(n timeline.Slot) bool {
 		return false
 	}
 	pendingHere := t.uploading(n, n+1) || ch.progressSource.owes(t.index, n, n+1) && !ch.progressSourceGone(n < ch.liveFrom())
-	return own == ownAbsent && ch.progressSource.From == "" && pendingHere ||
-		slices.ContainsFunc(ch.membershipAt(n).peers[:], func(p *peer) bool { return t.pendingAt(p, n) && records[p.site].Stage == paxos.Waiting })
-}
-
-// pendingAt reports whether a peer's last word was that its encoder owes slot n. That outlasts its silence: it may only be
-// restarting, and then knows nothing until the next upload, which may be the one with the cue.
-func (t *track) pendingAt(p *peer, n timeline.Slot) bool {
-	if p == nil {
-		return false
+	if own == ownAbsent && ch.progressSource.From == "" && pendingHere {
+		return true
 	}
-	said, i := t.ch.pendingSlots[p.site], int(t.index)
-	return i < len(said.tracks) && said.tracks[i].From <= n && n < said.tracks[i].To
+	c := gaprule.Case{Me: ch.s.site, Slot: gaprule.Slot{Number: n}}
+	for site, p := range ch.membershipAt(n).peers {
+		if p != nil {
+			c.Sites[site].Stage, c.Sites[site].Track = records[site].Stage, t.progressOf(p)
+		}
+	}
+	return c.MayBring()
 }
 
 // keptBack reports whether this site has a copy that it does not offer, since it waits for cues.

@@ -8,8 +8,7 @@ import (
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/cue"
-	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
+	"lockstep/internal/store/policy"
 )
 
 // adaptUntil runs to the end of slot n, while the ingest adapters of some hosts state the time and owe that.
@@ -149,7 +148,7 @@ func TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes(t *testing.T) {
 			slow[0].losing, r.hosts, slow = true, r.hosts[:2], nil
 		}
 		ch := r.hosts[1].news()
-		for end := r.ch.Start(106).Add(10 * TickEvery); r.now.Wall.Before(end); {
+		for end := r.ch.Start(107).Add(10*TickEvery - policy.GapTime); r.now.Wall.Before(end); {
 			r.run(TickEvery)
 			for _, h := range slow {
 				h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: pending}, r.now)
@@ -236,7 +235,7 @@ func TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWerePending(t *
 	r.run(time.Second)
 	c.losing = false
 	if c.signal(scte35.Out, 0); !r.listsBreakWithPictures() {
-		openbug.Expect(t, "trailing-cue-of-an-absent-site", "no break").Error("the pictures have no break")
+		t.Error("the pictures have no break")
 	}
 }
 
@@ -267,15 +266,22 @@ func TestABreakOutlivesARestartOfASiteThatHasOnlyTrailingPictures(t *testing.T) 
 
 // Its clock is far behind, or it has died and its last word has run out.
 func TestSoundDoesNotWaitForASiteWhosePicturesCannotComeInTime(t *testing.T) {
-	for name, f := range map[string]struct{ pendingTo, lastWord timeline.Slot }{"far behind": {102, 106}, "dead": {104, 103}} {
+	for name, f := range map[string]struct {
+		behind   time.Duration
+		lastWord timeline.Slot
+	}{"far behind": {12 * time.Second, 106}, "dead": {0, 103}} {
 		r := newTextTrio(t)
 		fed, c := r.hosts[:2], r.hosts[2]
 		r.adaptUntil(f.lastWord-1, r.hosts, nil)
-		r.hosts = fed
-		for _, h := range fed {
-			ch := h.news()
-			ch.hearPendingSlots(h.peers[c.name], &wire.PendingSlots{Tracks: []wire.Pending{picturesTrack: {From: 100, To: f.pendingTo}}})
+		for range 10 {
+			now := r.now.Wall.Sub(r.ch.Epoch) - f.behind
+			c.State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{picturesTrack: {{90, r.ch.Segment.Into(now) + 2}}}}, r.now)
+			r.run(TickEvery)
 		}
+		if stated := fed[1].news().statedBy(fed[1].peers[c.name]); !stated.Tracks[picturesTrack].Steady {
+			t.Fatalf("the site that is %s has stated %+v", name, stated)
+		}
+		r.hosts = fed
 		r.adaptUntil(106, fed, nil)
 		r.send(106, fed, soundTrack)
 		if r.run(5 * TickEvery); fed[1].news().lead().awaits(106) {

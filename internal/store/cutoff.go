@@ -59,11 +59,9 @@ func (t *track) mayBeKept(sp *openSpan) bool {
 // watchRelief keeps count of how long the channel has had an encoder on time at another site, without a break.
 func (ch *channel) watchRelief() {
 	f := &ch.progressSource
-	relief := time.Duration(0)
-	for site := range outcome.Site(outcome.Sites) {
-		if ch.onTime(site, ch.slot()) {
-			relief = f.reliefFor + min(ch.s.ranSince(f.reliefAt), policy.IdleChores) // a store with no membership has not been looking
-		}
+	relief, c := time.Duration(0), ch.encodersCase(ch.slot(), nil)
+	if _, onTime := c.OnTimeSites(); onTime != 0 {
+		relief = f.reliefFor + min(ch.s.ranSince(f.reliefAt), policy.IdleChores) // a store with no membership has not been looking
 	}
 	f.reliefFor, f.reliefAt = relief, ch.s.running()
 }
@@ -71,7 +69,8 @@ func (ch *channel) watchRelief() {
 // relieved reports whether that has lasted for wait_for_site, and every such site lacks the range. One that is
 // still working off a backlog would be written off as soon as this site said "no copy".
 func (t *track) relieved(sp *openSpan) bool {
-	ch, others := t.ch, sp.Val.Others()
-	mayBring := func(site outcome.Site) bool { return ch.onTime(site, ch.slot()) && !sp.Val.hasNoCopy(site) }
-	return ch.progressSource.reliefFor >= ch.s.cluster.WaitForSite && !slices.ContainsFunc(others[:], mayBring)
+	ch := t.ch
+	c := ch.encodersCase(ch.slot(), &sp.Val)
+	_, pending := c.OnTimeSites()
+	return ch.progressSource.reliefFor >= ch.s.cluster.WaitForSite && pending == 0
 }

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/policy"
 )
 
@@ -16,10 +17,9 @@ import (
 
 // pairRoom is what the disks of a channel's voters in reach allow.
 type pairRoom struct {
-	out     bool          // no two of them could save a slot
-	since   time.Duration // running time; when that began
-	until   time.Duration // the same; when encoders will have had time to send what was refused
-	pressed bool          // fewer than two of them take every copy
+	out   bool          // no two of them could save a slot
+	since time.Duration // running time; when that began
+	until time.Duration // the same; when encoders will have had time to send what was refused
 }
 
 // watchRoom keeps pairRoom current. An encoder backs off for about as long as it has been refused, so the wait
@@ -32,13 +32,12 @@ func (ch *channel) watchRoom() {
 			disks = append(disks, p.fullness)
 		}
 	}
-	slices.Sort(disks)
-	alone := len(disks) == 1
-	out := disks[0] >= wire.FetchesOnly || !alone && disks[1] >= wire.Shut
+	out := gaprule.OutOfRoom(disks)
 	if out && !room.out {
 		room.since = now
 	}
-	if room.out, room.pressed = out, alone || disks[1] > wire.Roomy; out {
+	room.out = out
+	if out {
 		room.until = max(room.until, now+min(now-room.since+2*policy.Chores, policy.Comeback))
 	}
 }
@@ -46,12 +45,13 @@ func (ch *channel) watchRoom() {
 // noteRoom tells a range's scene of it. Under pressure, the slots of later spans wait for the first that is undecided.
 func (t *track) noteRoom(sp *openSpan, scene *policy.Scene) {
 	ch, room := t.ch, &t.ch.pairRoom
-	if scene.RoomAt = room.until; sp.Val.Spared == 0 {
+	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0)}
+	if sp.Val.Spared == 0 {
 		return
 	}
-	scene.HoldsUpRoom = room.pressed && ch.spanOf(sp.From) < ch.spanOf(ch.slot())
+	scene.Room.SpanOver = ch.spanOf(sp.From) < ch.spanOf(ch.slot())
 	if room.out && ch.lacksOnlySpared(sp.From) {
-		scene.RoomAt = 0 // the room may come only from archiving this span
+		scene.Room.Wait = 0 // the room may come only from archiving this span
 	}
 }
 

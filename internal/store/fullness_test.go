@@ -6,7 +6,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 // fill sets what the disk takes, and the spans that its last room goes by. One that is not roomy refuses the live slot's upload.
@@ -84,7 +83,7 @@ func TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore(t *testing.T) {
 	r := afterOneSlot(t)
 	r.keepAtThirdEncoder(30*time.Second, wire.FetchesOnly, wire.FetchesOnly, wire.FetchesOnly)
 	if r.keepAtThirdEncoder(6*time.Second, wire.Roomy, wire.FetchesOnly, wire.FetchesOnly); r.stateOf(101) != "open" {
-		openbug.Expect(t, "full-stores-agree-on-gaps", "is gap").Errorf("with two disks still full, the slot is %s", r.stateOf(101))
+		t.Errorf("with two disks still full, the slot is %s", r.stateOf(101))
 	}
 }
 
@@ -93,7 +92,7 @@ func TestFullStoresWaitForOneThatFellSilentAtOnce(t *testing.T) {
 	r := afterOneSlot(t)
 	r.hosts = r.hosts[:2]
 	if r.keepAtThirdEncoder(25*time.Second, wire.FetchesOnly, wire.FetchesOnly); r.stateOf(101) != "open" {
-		openbug.Expect(t, "full-stores-agree-on-gaps", "is gap").Errorf("the slot is %s", r.stateOf(101))
+		t.Errorf("the slot is %s", r.stateOf(101))
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // says so at once, so that another site's copy is already crossing by then. It is only a forecast: if the
 // frames come after all, the copy is as good as any.
 
-// spoils has one past each site's newest incomplete slots, by slot number modulo their count.
+// incompletes has one past each site's newest incomplete slots, by slot number modulo their count.
 type incompletes [outcome.Sites][4]timeline.Slot
 
 func (s *incompletes) has(site outcome.Site, n timeline.Slot) bool { return s[site][n&3] == n+1 }
@@ -27,7 +27,7 @@ func (t *track) noteIncomplete(site outcome.Site, n timeline.Slot) bool {
 	return true
 }
 
-// Spoil says that an upload has skipped frames. Short follows when it is over.
+// MarkIncomplete says that an upload has skipped frames. Short follows when it is over.
 func (s *Store) MarkIncomplete(ref Ref, now timeline.Instant) {
 	s.advance(now)
 	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
@@ -35,22 +35,34 @@ func (s *Store) MarkIncomplete(ref Ref, now timeline.Instant) {
 	}
 }
 
-// spoil takes this site's own copy for incomplete. A store that is behind does not: it has no time for a second stream.
 func (t *track) markIncomplete(n timeline.Slot) {
-	if ch := t.ch; !ch.s.overloaded() && t.noteIncomplete(ch.s.site, n) {
-		for _, p := range ch.membershipAt(n).peers {
-			ch.tell(p, &wire.Incomplete{Track: t.index, Slot: n})
+	t.ch.markIncomplete([]wire.Incomplete{{Track: t.index, Slot: n}})
+}
+
+// markIncomplete takes this site's own copies for incomplete. A store that is behind does not: it has no time for a second stream.
+func (ch *channel) markIncomplete(all []wire.Incomplete) {
+	news := false
+	for _, m := range all {
+		if t := ch.track(m.Track); t != nil && !ch.s.overloaded() {
+			news = t.noteIncomplete(ch.s.site, m.Slot) || news
 		}
+	}
+	if news {
+		ch.restateTime()
+		ch.tellStatus()
 	}
 }
 
-// spoil takes a progress source's word.
-func (ch *channel) markIncomplete(all []wire.Incomplete) {
-	for _, m := range all {
-		if t := ch.track(m.Track); t != nil {
-			t.markIncomplete(m.Slot)
+// ownIncompletes returns this site's incomplete slots that a peer could still take note of.
+func (ch *channel) ownIncompletes() (all []wire.Incomplete) {
+	for _, t := range ch.tracks {
+		for _, next := range t.incompletes[ch.s.site] {
+			if next > 0 && next >= ch.slot()-1 {
+				all = append(all, wire.Incomplete{Track: t.index, Slot: next - 1})
+			}
 		}
 	}
+	return all
 }
 
 // sites is the channel's, but that a site whose copy of the slot is incomplete ejects itself as a sender.

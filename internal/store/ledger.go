@@ -86,6 +86,9 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	s := t.ch.s
 	open := t.open.At(from)
 	voted := open != nil && open.Val.Mine().Voted
+	if voted && choice.IsLost() {
+		t.ch.noteGivenUp(from, to, open.Val.Why)
+	}
 	if choice.IsLost() {
 		t.keepLosers(from, to)
 	}

@@ -40,6 +40,7 @@ type peer struct {
 	heardAt, sentAt, warnedAt time.Duration
 	metAt                     time.Duration // liveSince, on this clock
 	echo                      time.Duration // the peer's clock in its last envelope
+	uptime                    time.Duration // and its wire.Header.Uptime
 	standing                  standing      // at the last tick
 
 	// In running time.
@@ -150,7 +151,7 @@ func (s *Store) look(p, other *peer) policy.Peer {
 	if p != nil {
 		look.Live, look.Starting, readyAt = s.live(p), s.live(p) && p.starting, p.readyAt
 		look.Since, look.Prompt = p.liveSince, s.standingOf(p) > suspected
-		promptAt, look.Full = p.promptAt, p.fullness >= wire.FetchesOnly
+		promptAt = p.promptAt
 	}
 	if !look.Live || look.Starting {
 		look.Missed, look.Unheard = s.ranSince(readyAt), s.ranSince(promptAt)
@@ -177,6 +178,7 @@ func (s *Store) hearHeader(p *peer, h wire.Header) bool {
 		return false
 	}
 	p.heardAt, p.echo, p.starting, p.stalled = s.now.Mono, h.Sent, h.Starting, h.Stalled
+	p.uptime = h.Uptime()
 	wasLive := s.live(p)
 	p.edition, p.overloaded, p.backlogTime = h.Edition, h.Behind, min(h.BacklogTime, policy.MaxBacklogTime)
 	p.testimony, p.fullness = h.Testimony, h.Fullness
@@ -223,6 +225,6 @@ func (s *Store) send(p *peer, body []byte) {
 		Mine: synced, Yours: p.stamp, Checked: p.checked,
 		Sent: s.running(), Echo: p.echo, Edition: s.cluster.Edition, Testimony: s.testimony(), GivenUp: p.givingUp.ours,
 		Starting: s.starting() || s.lostState, LostState: s.lostState, Behind: s.overloaded(), Stalled: s.stalled(), BacklogTime: s.backlogTime(),
-		Fullness: s.disk.room.Fullness, Versions: s.versions(),
+		Fullness: s.disk.room.Fullness, Versions: s.versions(), Paused: s.uptime() - s.running(),
 	}, body))
 }

@@ -156,16 +156,13 @@ func (ch *channel) shortFrom() time.Duration { return -ch.cfg.Duration() / 4 }
 // on time and lacks the slot, and a gap that would still keep promise 5. Otherwise every encoder may be short of processors.
 // A store that is just back does not speak for its progress source: if two others are healthy, they do without its word.
 func (t *track) passedOver(sp *openSpan) bool {
-	ch, r := t.ch, &sp.Val
+	ch := t.ch
 	if !ch.progressSourceSilent(false) || ch.s.justBack() || ch.late(sp.From) >= outcome.PauseSlots*ch.segment || ch.allOverloaded(sp.From) {
 		return false
 	}
-	for _, site := range r.Others() {
-		if ch.onTime(site, sp.From) && r.hasNoCopy(site) {
-			return true
-		}
-	}
-	return false
+	c := ch.encodersCase(sp.From, &sp.Val)
+	lacking, _ := c.OnTimeSites()
+	return lacking != 0
 }
 
 // hasNoCopy reports whether a site has said so.

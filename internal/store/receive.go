@@ -63,24 +63,14 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 		ch.hearOfDisk(p, message)
 	case *wire.Signals:
 		ch.answerSignals(p, m.All)
-	case *wire.PendingSlots:
-		ch.hearPendingSlots(p, m)
-	case *wire.Ejection:
-		ch.hearEjection(p, m)
-	case *wire.Input:
-		ch.hearInput(p, m)
+	case *wire.Status:
+		ch.hearStatus(p, m)
+	case *wire.StatusHeard:
+		ch.hearStatusHeard(p, m)
 	case *wire.Flawed:
 		ch.hearFlawed(p, m)
 	case *wire.Delay:
 		ch.hearDelay(p, m)
-	case *wire.Incomplete:
-		if t := ch.track(m.Track); t != nil {
-			t.noteIncomplete(p.site, m.Slot)
-		}
-	case *wire.Subtitled:
-		if t := ch.track(m.Track); t != nil {
-			t.hearSubtitled(p.site, m.Slot)
-		}
 	case *wire.Lack:
 		if t := ch.track(m.Track); t != nil {
 			t.hearLack(p, m)

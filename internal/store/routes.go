@@ -2,24 +2,20 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
 // ejection is one channel's judgement of the sites. A site is judged by what it delivers, whatever
 // the cause: a slow link, disk, processor or input all show as a slot that had to wait for it. Each
-// store tells its peers whom it ejects, so that all three choose the same policy.Route.
+// store's status says whom it ejects, so that all three choose the same policy.Route.
 type ejecting struct {
-	late     [outcome.Sites]penalty
-	said     [outcome.Sites]outcome.SiteSet // each site's last word, this one's included
-	saidAt   [outcome.Sites]time.Duration
-	punctual [outcome.Sites]bool // see wire.Shun
+	late [outcome.Sites]penalty
 
-	lateSlot timeline.Slot // the last whose own upload began later than a route waits
+	lateSlot   timeline.Slot // the last whose own upload began later than a route waits
+	queuedSlot timeline.Slot // the last that did so after the one before it
 }
 
 // eject passes over sites that were late. One that has just died is passed over anyway, until it is back.
@@ -37,23 +33,14 @@ func (ch *channel) eject(tardy outcome.SiteSet, sites *policy.Sites) {
 	}
 }
 
-// tellEjections works out whom this store ejects, and says so if that is news or is due again.
-func (ch *channel) tellEjections() {
-	s, sh := ch.s, &ch.ejecting
-	ch.judgeOwnUploads()
-	ejections := ch.ejections()
+// ejectionsToState returns whom this store says that it ejects.
+func (ch *channel) ejectionsToState() outcome.SiteSet {
+	ejections, stated := ch.ejections(), ch.statuses.own.Ejects
 	// An ejection that is lifted as another is imposed is lifted at once, since the route is moving anyway.
-	if graver := ejections&^sh.said[s.site] != 0; !graver && !ch.mayPardon() {
-		ejections |= sh.said[s.site]
+	if graver := ejections&^stated != 0; !graver && !ch.mayPardon() {
+		ejections |= stated
 	}
-	if ejections == sh.said[s.site] && (ejections == 0 || s.since(sh.saidAt[s.site]) < policy.EjectionRepeat) {
-		return
-	}
-	sh.said[s.site], sh.saidAt[s.site] = ejections, s.now.Mono
-	punctual := ch.progressSource.From != "" && !ch.progressSourceSilent(false) && !ch.refusing()
-	for _, p := range ch.membershipAt(ch.slot()).peers {
-		ch.tell(p, &wire.Ejection{Sites: ejections, Punctual: punctual})
-	}
+	return ejections
 }
 
 // ejects returns the sites that this store has reason to eject.
@@ -79,8 +66,14 @@ func (ch *channel) judgeOwnUploads() {
 	}
 	if n == sh.lateSlot+1 {
 		sh.late[s.site].impose(s.now.Mono, max(policy.FirstSuspicion, 2*ch.segment))
+		sh.queuedSlot = n
 	}
 	sh.lateSlot = n
+}
+
+// uploadsQueue reports whether that has happened within the last two segments.
+func (ch *channel) uploadsQueue() bool {
+	return ch.ejecting.queuedSlot != 0 && ch.slot() <= ch.ejecting.queuedSlot+1+ch.cfg.Slots(2)
 }
 
 // mayPardon reports whether a route could move back now at no cost in lag: the last slot has had time
@@ -100,33 +93,15 @@ func (ch *channel) fed() bool {
 	return trusted && !ch.progressSourceSilent(false) && (due < ch.cfg.First || !slices.ContainsFunc(ch.tracks, missed))
 }
 
-func (ch *channel) hearEjection(p *peer, m *wire.Ejection) {
-	sh := &ch.ejecting
-	if sh.said[p.site] != m.Sites {
-		ch.reconsider()
-	}
-	sh.said[p.site], sh.saidAt[p.site], sh.punctual[p.site] = m.Sites, ch.s.now.Mono, m.Punctual
-}
-
-// onTime reports whether another site's voter of slot n is in reach, and its encoder is on time. A site that is well says
-// nothing. So its word to the contrary lapses only once it has been in reach for long enough to have repeated it.
-func (ch *channel) onTime(site outcome.Site, n timeline.Slot) bool {
-	s, sh, p := ch.s, &ch.ejecting, ch.membershipAt(n).peers[site]
-	if !s.live(p) {
-		return false
-	}
-	suspected := min(s.since(sh.saidAt[site]), s.ranSince(p.liveSince)) >= 3*policy.EjectionRepeat
-	return sh.punctual[site] || ch.cfg.Trusts(site, n) && (suspected || !sh.said[site].Has(site))
-}
-
 // sites returns how the three voters of slot n look.
 func (ch *channel) sites(n timeline.Slot) policy.Sites {
 	s := ch.s
 	sites := policy.Sites{Order: ch.order(n, 1), Peers: ch.looks(n)}
 	sites.Peers[s.site] = policy.Peer{Live: true, Prompt: true, Starting: s.starting()}
-	for site := range sites.Peers {
-		if s.since(ch.ejecting.saidAt[site]) < 3*policy.EjectionRepeat {
-			sites.Peers[site].Ejects = ch.ejecting.said[site]
+	sites.Peers[s.site].Ejects = ch.statuses.own.Ejects
+	for site, p := range ch.membershipAt(n).peers {
+		if p != nil {
+			sites.Peers[site].Ejects = ch.statedBy(p).Ejects
 		}
 		if site := outcome.Site(site); !ch.cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
 			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)

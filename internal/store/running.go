@@ -66,6 +66,9 @@ func (s *Store) backlogTime() time.Duration {
 
 func (s *Store) running() time.Duration { return s.stopwatch.read(s.now.Mono) }
 
+// uptime returns the monotonic time since the store started.
+func (s *Store) uptime() time.Duration { return s.since(s.startedAt) }
+
 // ranSince returns the running time since an earlier reading of it.
 func (s *Store) ranSince(t time.Duration) time.Duration { return s.running() - t }
 

@@ -20,15 +20,9 @@ type lagging struct {
 	wire.SlowestInput
 	before outcome.SiteSet // the slowest-input site of earlier slots
 
-	leads  [outcome.Sites]lead
-	toldAt time.Duration
-	streak int // comparisons in a row that spoke against the present slowest-input site
-}
-
-// lead is how far a peer's input was ahead of this site's.
-type lead struct {
-	by    time.Duration
-	fresh bool // it has not been counted yet
+	usualShift time.Duration // this site's shift, with its input's jitter smoothed away
+	comparedAt time.Duration
+	streak     int // comparisons in a row that spoke against the present slowest-input site
 }
 
 func (l *lagging) at(n timeline.Slot) outcome.SiteSet {
@@ -44,46 +38,61 @@ func (l *lagging) adopt(next wire.SlowestInput) {
 	}
 }
 
-// hearInput takes a peer's time. A message that queued makes the peer look later, which never makes this site a slowest-input site.
-func (ch *channel) hearInput(p *peer, m *wire.Input) {
-	ch.lagging.adopt(m.SlowestInput)
-	ch.takePeerClockOffset(p, m.Now)
-	ch.lagging.leads[p.site] = lead{m.Now + p.pace.best/2 - ch.now(), true}
-	// A sender is offered nothing but its own bytes, so it has to be told, or it would take no stream when the route turns.
+// compareInputs compares the source's time at the sites that have input, away from a slot's end, when queues are shortest.
+// A heartbeat that queued makes its sender look later, which never makes this site the slowest.
+func (ch *channel) compareInputs() {
+	s, l := ch.s, &ch.lagging
+	if s.since(l.comparedAt) < policy.CompareEvery || !ch.mayPardon() || s.overloaded() {
+		return
+	}
+	l.comparedAt = s.now.Mono
+	l.smooth(ch.shift())
+	var peers int
+	var differ uint32
+	behind := notDue
+	for _, p := range ch.membershipAt(ch.slot()).peers {
+		ps := ch.statusOf(p)
+		if !s.live(p) || !ps.current() || !ps.stated.HasInput {
+			continue
+		}
+		there := ps.sourceNow(s)
+		ch.takePeerClockOffset(p, there)
+		peers, differ, behind = peers+1, differ|ps.stated.Differ, min(behind, there+p.pace.best/2-ch.now())
+	}
+	ch.learnDiffering(differ)
+	if peers == outcome.Sites-1 && ch.differing() != 0 && ch.fed() { // nothing changes while a site is away
+		ch.judgeInput(behind)
+	}
+}
+
+// smooth moves usualShift a little way to a new reading, or all the way if that is too far off to be jitter.
+func (l *lagging) smooth(shift time.Duration) {
+	step := shift - l.usualShift
+	if step.Abs() < policy.Lagging {
+		step /= 4
+	}
+	l.usualShift += step
+}
+
+// learnDiffering takes the tracks whose copies a peer has found to differ. A sender is offered nothing but its own bytes,
+// so it has to be told, or it would take no stream when the route turns.
+func (ch *channel) learnDiffering(tracks uint32) {
+	if tracks&^ch.differing() == 0 {
+		return
+	}
 	sites := ch.sites(ch.slot())
 	if route, ok := sites.Route(0); ok && route.Sender == ch.s.site {
 		for i, t := range ch.tracks {
-			t.differs = t.differs || m.Differ&(1<<i) != 0
+			t.differs = t.differs || tracks&(1<<i) != 0
 		}
 	}
 }
 
-// compareInputs judges this site's input and tells the peers its time, away from a slot's end, when queues are shortest.
-func (ch *channel) compareInputs() {
-	s, l := ch.s, &ch.lagging
-	due := s.since(l.toldAt) >= policy.CompareEvery && ch.mayPardon() && !s.overloaded()
-	if !due || ch.differing() == 0 && !ch.timeIsWanted() || !ch.fed() {
-		return
-	}
-	ch.judgeInput()
-	l.toldAt = s.now.Mono
-	for _, p := range ch.membershipAt(ch.slot()).peers {
-		if s.live(p) {
-			ch.tell(p, &wire.Input{Now: ch.now(), Differ: ch.differing(), SlowestInput: l.SlowestInput})
-		}
-	}
-}
-
-// judgeInput needs word from both peers, so nothing changes while a site is away.
-func (ch *channel) judgeInput() {
+// judgeInput takes how far this site's input is behind the later of the other two.
+func (ch *channel) judgeInput(behind time.Duration) {
 	l, me := &ch.lagging, ch.s.site
-	a, b := &l.leads[(me+1)%outcome.Sites], &l.leads[(me+2)%outcome.Sites]
-	if !a.fresh || !b.fresh {
-		return
-	}
-	a.fresh, b.fresh = false, false
-	overloaded, named := min(a.by, b.by), l.Site.Has(me)
-	fallen, recovered := !named && overloaded >= policy.Lagging, named && overloaded < policy.Lagging/4
+	named := l.Site.Has(me)
+	fallen, recovered := !named && behind >= policy.Lagging, named && behind < policy.Lagging/4
 	if l.streak++; !fallen && !recovered {
 		l.streak = 0
 	}

@@ -41,6 +41,8 @@ type Store struct {
 	heardAll  bool // every witness has been heard since the start
 	nonce     uint64
 
+	statusSerial uint64 // the last that any channel's status was given
+
 	// Each map has a list beside it, so that every walk is in a repeatable order.
 	peers       map[string]*peer
 	peerList    []*peer

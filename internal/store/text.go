@@ -86,24 +86,13 @@ func (ch *channel) witnessed(from, to timeline.Slot) bool {
 	return from == to
 }
 
-// hurryText lets a scene of a text track do without the sites that pictures would wait for.
+// hurryText adds to the scene of a text track what lets it do without the sites that pictures would wait for.
 func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
 	if !t.isText() {
 		return
 	}
-	outwaited := t.outwaited(sp.From, sp.To)
-	scene.Subtitles = true
-	for site, peer := range scene.Peers {
-		switch site := outcome.Site(site); {
-		case sp.Val.Records[site].Offered() || !sp.Val.Lent[site].IsGap(): // it had them in time
-		case peer.Starting: // it may be holding them until it is sure of their init segment
-		case t.awaitsAbsentSubtitler(sp, site, scene):
-		case scene.Overdue: // the site may have kept the slot, so it has as long as it has for the pictures
-			scene.Dispensable[site] = outwaited && !peer.Live && (!scene.Aged || t.ch.witnessed(sp.From, sp.To))
-		default:
-			scene.Dispensable[site] = outwaited && !t.awaitsSubtitler(sp, site) || !peer.Live
-		}
-	}
+	scene.Subtitles, scene.PicturesDecided, scene.MediaKnown = true, t.outwaited(sp.From, sp.To), sp.Val.hasMedia()
+	scene.SawPictures = scene.Aged && t.ch.witnessed(sp.From, sp.To)
 	if scene.Late >= 0 && scene.Late < outcome.PauseSlots*scene.Segment && t.inStep(sp.To-1) {
 		scene.Due = min(scene.Due, scene.Now+policy.Tick) // nothing else says when the pictures are decided
 	}

@@ -2,15 +2,15 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
 // Two sites decide the pictures, so those say nothing of when a slower third can have the subtitles. A site therefore
-// judges its subtitles by its own pictures, and tells its peers while they keep step. Peers that have none then wait
+// judges its subtitles by its own pictures, and its status says whether they keep step. Peers that have none then wait
 // for its word as they would for pictures. A site that has not been bringing subtitles holds nothing up, however slow it is.
 
 // subtitlerLead is how many slots may end between a site's last subtitles and those of its next that still make the deadline.
@@ -56,36 +56,46 @@ func (t *track) recallSubtitles() {
 	}
 }
 
-func (t *track) tellSubtitled(n timeline.Slot) {
-	if ch := t.ch; t.isText() && ch.cfg.Trusts(ch.s.site, n) {
-		for _, p := range ch.membershipAt(n).peers {
-			ch.tell(p, &wire.Subtitled{Track: t.index, Slot: n})
-		}
-	}
+// subtitled is the last subtitles that this site's encoder brought in time.
+type subtitled struct {
+	slot timeline.Slot
+	lead time.Duration // see wire.TrackStatus
 }
 
-// hearSubtitled ignores a site that is too slow to make the deadline: it would hold every slot, and save none.
-// Subtitles that come far ahead of their time say nothing of the slots between.
-func (t *track) hearSubtitled(site outcome.Site, n timeline.Slot) {
-	if t.ch.late(n) < t.ch.deadline() && n < t.ch.horizon() {
-		t.subtitled[site] = n
+// noteSubtitles takes an upload that is in step with its pictures. One that has missed the deadline would hold every slot
+// at the other sites, and save none. One that comes far ahead of its time says nothing of the slots between.
+func (t *track) noteSubtitles(n timeline.Slot) {
+	ch, last := t.ch, &t.subtitled
+	if !t.isText() || !ch.cfg.Trusts(ch.s.site, n) || ch.late(n) >= ch.deadline() || n >= ch.horizon() {
+		return
 	}
+	// The lead has some slack, and only rises while they keep coming, so that jitter is no change of status.
+	if lead := -ch.late(n); lead > last.lead || !t.subtitlesToState().Steady {
+		last.lead = lead + ch.cfg.Duration()/8
+	}
+	last.slot = n
+	if t.restate(); t.incompletes.has(ch.s.site, n) {
+		ch.restateTime() // they have come after all
+	}
+	ch.tellStatus()
 }
 
-// awaitsSubtitler reports whether a site may yet bring the only subtitles of a range. Its word that they have come
-// outweighs its forecast that they would be short.
-func (t *track) awaitsSubtitler(sp *openSpan, site outcome.Site) bool {
-	expected := sp.From <= t.subtitled[site]+subtitlerLead && !t.incompletes.has(site, sp.From)
-	return (expected || sp.From <= t.subtitled[site]) && !sp.Val.hasMedia()
+// subtitlesToState is steady until the next slot's subtitles are out of step.
+func (t *track) subtitlesToState() wire.TrackStatus {
+	ch, last := t.ch, t.subtitled
+	next := last.slot + 1
+	return wire.TrackStatus{Steady: last.slot > 0 && ch.late(next) < ch.deadline() && t.inStep(next), Last: last.slot, Lead: last.lead}
 }
 
-// awaitsAbsentSubtitler reports whether a site that is out of reach probably has the only subtitles of a live range, on its
-// disk or at its encoder: it outlived the slot, or was the only one to bring the last. It may only be restarting.
-func (t *track) awaitsAbsentSubtitler(sp *openSpan, site outcome.Site, scene *policy.Scene) bool {
-	if site == sp.Val.Me || scene.Peers[site].Live || scene.Aged || !t.awaitsSubtitler(sp, site) {
-		return false
+// subtitlesProgress reads a site's status, given the source's time there and here when it was last heard. It ignores
+// a site whose input is so far behind that its subtitles cannot make the deadline here.
+func (t *track) subtitlesProgress(stated wire.TrackStatus, there, here time.Duration) progress {
+	if here-there-stated.Lead >= t.ch.deadline() {
+		return progress{}
 	}
-	alone := t.subtitled[site] > max(t.begun, t.subtitled[sp.Val.Third(site)])
-	outlived := scene.Peers[site].Unheard < scene.Late+policy.Suspect // it may have died just before its next heartbeat
-	return alone || outlived || sp.From <= t.subtitled[site]
+	newest := stated.Last
+	if stated.Steady {
+		newest = max(newest, t.ch.slotAt(there+stated.Lead)-1)
+	}
+	return progress{Brought: stated.Last, Newest: newest, Until: newest + subtitlerLead + 1}
 }

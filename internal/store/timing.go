@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/gaprule"
 )
 
 // Timing is how long after a slot's end, by this host's clock, it passed each step on its slowest
@@ -12,6 +13,8 @@ import (
 type Timing struct {
 	Copied  time.Duration `json:"copied_ns,omitempty"` // the site's own copy was complete
 	Decided time.Duration `json:"decided_ns,omitempty"`
+	// Why is what an undecided slot waits for, or why this store gave it up, on some track.
+	Why string `json:"why,omitempty"`
 }
 
 // TimedSlot is a slot's report, and its timing, which unlike the report does not outlast a restart.
@@ -26,6 +29,11 @@ func (s *Store) TimedSlots(cfg *config.Channel, from, to timeline.Slot) (slots [
 		slot := TimedSlot{SlotReport: report}
 		if known := s.channels[cfg.ID()].tracks[0].timings.At(report.Slot); known != nil {
 			slot.Timing = known.Val
+		}
+		for _, t := range s.channels[cfg.ID()].tracks {
+			if r := t.open.At(report.Slot); r != nil && slot.Why == "" {
+				slot.Why = r.Val.Why.String()
+			}
 		}
 		slots = append(slots, slot)
 	}
@@ -45,6 +53,16 @@ func (ch *channel) noteDecided(from, to timeline.Slot) {
 	}
 	if timing := ch.timingToSet(from); timing != nil {
 		timing.Decided = ch.s.now.Wall.Sub(ch.cfg.Start(to))
+	}
+}
+
+// noteGivenUp keeps the rule's reason for a gap. A store that only joined its peers has none.
+func (ch *channel) noteGivenUp(from, to timeline.Slot, why gaprule.Reason) {
+	if to != from+1 || why.Waits() {
+		return
+	}
+	if timing := ch.timingToSet(from); timing != nil {
+		timing.Why = why.String()
 	}
 }
 

@@ -35,8 +35,8 @@ type track struct {
 	incompletes incompletes
 	flawed      [outcome.Sites]wire.Flawed // the last from each peer, and for this site that of a late copy
 
-	deliveredAt time.Duration                // running time; when delivered last rose
-	subtitled   [outcome.Sites]timeline.Slot // each peer's newest slot of subtitles that came before its deadline
+	deliveredAt time.Duration // running time; when delivered last rose
+	subtitled   subtitled
 
 	timings span.Map[Timing] // of all the channel's tracks, and kept by the first; see timing.go
 }

@@ -81,6 +81,9 @@ func (t *track) tellPart(p *peer, sp *openSpan) {
 	if membership.lacksForOutgoing(r, r.supply) {
 		t.ch.tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.index, From: sp.From, To: sp.To, Disowned: t.disowned(sp)})
 	}
+	if r.hasNoCopy(r.Me) {
+		t.ch.tellStatusFirst(p)
+	}
 	t.tellSignals(p, sp.From)
 	for from := sp.From; from < sp.To; {
 		part := wire.Part{Track: t.index, From: from, To: sp.To, VoterSet: membership.voterSet}

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/policy"
 )
 
@@ -59,9 +60,6 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeli
 	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.site].Stage == paxos.Waiting)
 	if !membership.mine || saysNothing && m.Lent.IsGap() {
 		_, end := t.ledger.Hole(n, min(limit, membership.to))
-		if seated && membership.mine {
-			t.noteExpecting(p.site, n, end)
-		}
 		return end
 	}
 	r := t.rangeAt(n, limit)
@@ -101,20 +99,6 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeli
 		t.step(r)
 	}
 	return end
-}
-
-// noteExpecting notes that a site has sent a blank record of [from, to). That tells one which is at work, and
-// waits for its encoder, from one that is silent.
-func (t *track) noteExpecting(site outcome.Site, from, to timeline.Slot) {
-	ranges := t.open.Within(from, to)
-	for i := range ranges {
-		if r := &ranges[i].Val; !r.Expecting.Has(site) {
-			if r.Expecting = r.Expecting.With(site); r.Mine().Stage == paxos.GivenUp {
-				r.dueAt = 0
-				t.ch.wake(liveSlots, t.ch.s.running())
-			}
-		}
-	}
 }
 
 // hearLoan notes a copy that a store lends, or no longer does. It need not be its site's voter.
@@ -225,7 +209,7 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 		Now: now, Due: now + policy.Recheck,
 		Segment: ch.segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
 		Sites: t.sites(sp.From), Own: t.supply(sp), Marks: t.marksAt(&sp.Val, last) | t.resumeMarks(sp), Cues: t.cuesOf(sp),
-		Late: ch.late(sp.From), Overdue: late >= ch.deadline(), Old: last < ch.liveFrom(),
+		Slot: gaprule.Slot{Number: sp.From, Late: ch.late(sp.From), Overdue: late >= ch.deadline()}, Old: last < ch.liveFrom(),
 		Paused: t.awaits(last - ch.cfg.Slots(outcome.PauseSlots)),
 	}
 	if late >= ch.segment/2 && ch.allOverloaded(sp.From) {
@@ -257,5 +241,8 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 		}
 	}
 	t.hurryText(sp, &scene)
+	if scene.Own == policy.Missing || scene.Subtitles || sp.Val.Mine().Stage >= paxos.NoCopy {
+		scene.Statuses = t.statuses(sp.From)
+	}
 	return scene
 }

@@ -18,7 +18,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
 | [feed-unstated-look-followed-late](feed-unstated-look-followed-late.md) | A feed that starts or stops stating its look has a slot or two in the old one |
 | [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lose their disks, nodes can end up on an old cluster file |
-| [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores on the last of their room can agree on a gap that the third site's encoder keeps whole |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
@@ -34,9 +33,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
-| [trailing-cue-of-an-absent-site](trailing-cue-of-an-absent-site.md) | Trailing pictures are published without their break if no peer knew that they were owed |
 | [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region is down, a store that is new or has missed a cluster file frees only after both its peers |
-| [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
 
 ## Fixed
 
@@ -154,6 +151,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [full-disk-trusts-short-archive](full-disk-trusts-short-archive.md) | Full stores left segments to archives that were about to delete them |
 | [full-disks-never-decide-backlog](full-disks-never-decide-backlog.md) | Two stores that filled with differing copies during a partition never decided them, and stayed full |
 | [full-disks-stay-paused](full-disks-stay-paused.md) | Stores that filled while a region was down stayed paused after its return |
+| [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores on the last of their room can agree on a gap that the third site's encoder keeps whole |
 | [gap-ballot-outruns-a-loan](gap-ballot-outruns-a-loan.md) | A gap was decided while a lent copy was on its way |
 | [gaps-cut-anew-from-their-end](gaps-cut-anew-from-their-end.md) | A refilling archive wrote indexes over a run of gaps that no other region had |
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |
@@ -368,6 +366,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only a slow site had were lost |
 | [third-store-brings-back-old-file](third-store-brings-back-old-file.md) | The third store, back on an empty folder, took a recovered cluster to an old file, and recordings were deleted |
 | [trailing-cue-lost-in-a-restart](trailing-cue-lost-in-a-restart.md) | A short restart of the only site with trailing pictures published them without their break |
+| [trailing-cue-of-an-absent-site](trailing-cue-of-an-absent-site.md) | Trailing pictures are published without their break if no peer knew that they were owed |
 | [trailing-cue-outvoted](trailing-cue-outvoted.md) | A cue or a cancel in trailing pictures came too late if sites without those pictures decided the sound |
 | [trailing-old-encoder-refused](trailing-old-encoder-refused.md) | With parts, a rolling change of format cost a segment if the old encoder trailed |
 | [trailing-subtitles-hold-pictures](trailing-subtitles-hold-pictures.md) | After a pause, subtitles that are always late kept the pictures off air for as long as they trail |
@@ -396,4 +395,5 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [wait-for-room-stalls-live](wait-for-room-stalls-live.md) | The wait for room stalled pairs that would have gone on publishing |
 | [waiting-chunks-mixed-or-lost](waiting-chunks-mixed-or-lost.md) | Waiting for a second version of a chunk mixed two encoders' frames, and lost slots that had been whole |
 | [wall-step-drops-waiting-frames](wall-step-drops-waiting-frames.md) | Frames that waited in the socket while the wall clock stepped were dropped at every site |
+| [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
 | [wiped-archive-does-not-refill](wiped-archive-does-not-refill.md) | A wiped archive did not refill, or stopped at one missing object, and `verify` passed |

@@ -1,10 +1,10 @@
-# Stores on the last of their room can agree on a gap that the third site's encoder keeps whole (open)
+# Stores on the last of their room can agree on a gap that the third site's encoder keeps whole
 
 **Found by** a model-run record of clients' requests. All three disks were full for about 30 s, and two sites lost the same 300 ms of input. 13 of 26 such slots were final gaps, though publishing was paused and no viewer gained any time.
 
 **Cause.** Time wins over a third site's copy only for a healthy pair. The rule asked whether the stores keep up, and not whether their disks take copies.
 
-**Fixed in part.** A store's heartbeats say what its media log has room for: every copy, overdue uploads, only fetches, or nothing. A pair can save a slot if one takes uploads and the other takes fetches.
+**First fix.** A store's heartbeats say what its media log has room for: every copy, overdue uploads, only fetches, or nothing. A pair can save a slot if one takes uploads and the other takes fetches.
 While no pair in reach can, a third site that is in reach, or last said that it was full, is written off only after `wait_for_site`. [The wait itself stalled live in three ways](wait-for-room-stalls-live.md), and was narrowed. The wait outlasts the shortage by as long as that lasted, up to 3.5 s, so that the encoder can send its copy again.
 
 | Case, on real processes | `57fe28e` | Now |
@@ -12,9 +12,17 @@ While no pair in reach can, a third site that is in reach, or last said that it 
 | The case above | Gaps | No gap in six runs |
 | [One disk nearly full, the third site down](nearly-full-pair-stalls-at-a-gap.md), with one gap or eight in a row | On time | On time in three runs of each |
 
-**Open.** A disk's last room goes to overdue slots, so two stores may go on saving though one or both refuse live uploads. Time then wins, as before. Each of these still gave a gap:
+**What that left.** A disk's last room goes to overdue slots, so two stores may go on saving though one or both refuse live uploads. Time then wins, as before. Each of these still gave a gap:
 two disks have just filled, and one of them fetches into its last file; all three are nearly full; or room returns to one store seconds before the others. In the first two, live was within three segments when the gap was listed.
 By the code, so do a holder that falls silent before it can say that it is full, and a slot that is all that the first undecided span lacks.
+
+**Closed** by [one gap rule](../one-gap-rule.md), which has each site's room and encoder before it.
+- A site that falls silent is waited for while the pair has no room, whatever it last said, unless it was presumed down before the shortage began.
+- A slot that has left the window gives way only if waiting would cost later slots. It does not while one of the pair takes every copy and its encoder is on time, since that store keeps whatever comes.
+  Live then stays paused until the holder has room, its encoder drops the slot, or that store fills too.
+
+Both were tested on a fake clock, and not with real disks. Two kinds of gap stay, and are in the promises' limits. A pair that still saves slots is publishing, so time wins as promise 5 says;
+waiting there [stalled live](nearly-full-pair-stalls-at-a-gap.md). And a slot that is all that the first undecided span lacks is given up, since [nothing else frees any room](wait-for-room-stalls-live.md).
 
 **What failed.** Five earlier forms went by refused uploads, and were undone. The reasons here are from the code.
 
@@ -35,4 +43,4 @@ Letting a slot that has left the window wait in every case would close part of t
 A true gap in the window can put off the return from full disks by up to 3.5 s.
 
 **Tests.** `TestTimeWinsOnlyIfTwoStoresTakeWrites`, `TestFullStoresDoNotPresumeAnAbsentOneEmpty`, `TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne` and
-`TestAGapNeedsOneDiskThatTakesUploadsAndAnotherThatFetches` fail without the fix. `TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore` and `TestFullStoresWaitForOneThatFellSilentAtOnce` are marked.
+`TestAGapNeedsOneDiskThatTakesUploadsAndAnotherThatFetches` fail without the fix. `TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore` and `TestFullStoresWaitForOneThatFellSilentAtOnce` fail without the rule.

@@ -11,4 +11,4 @@ With segments of 2 s and one surviving site's input 1.3 s behind, it took 6.2 s,
 
 **Cost.** With segments over 2 s, a restarting site no longer has all the time that promise 5 might leave.
 
-**Test.** `TestAReprieveLeavesALongGapItsTimeAndEndsWithThePeers` fails without the fix. On real processes the two cases now list their gaps after 9.9 s and 5.4 to 5.7 s.
+**Test.** `TestTheLastDeadlineLeavesALongGapItsTimeAndEndsWithThePeers` fails without the fix. On real processes the two cases now list their gaps after 9.9 s and 5.4 to 5.7 s.

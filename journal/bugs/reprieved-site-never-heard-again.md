@@ -10,4 +10,4 @@
 
 **Cost.** None known: where it is now heard, there is no healthy pair without it.
 
-**Test.** `TestASiteWhoseReprieveIsOverGetsItsPromiseIfNothingElseWillDo` fails without the fix, and the seed passes with it.
+**Test.** `TestASiteThatMissedTheLastCallGetsItsPromiseIfNothingElseWillDo` fails without the fix, and the seed passes with it.

@@ -1,4 +1,4 @@
-# Trailing pictures are published without their break if no peer knew that they were owed (open)
+# Trailing pictures are published without their break if no peer knew that they were owed
 
 **Found by** a model, in [the fix for a restart](trailing-cue-lost-in-a-restart.md). The runs that showed it on real processes were of the part that is fixed.
 
@@ -7,10 +7,14 @@ or its peers restart while it is away. It is back in time to deliver them. A sho
 
 **Cause.** The other two know of nothing to wait for, and a decided break never changes.
 
-**Not fixed.** They would have to keep the sound back for any site that they cannot hear. [An attempt of that kind](trailing-cue-outvoted.md) left the sound unsaved until the deadline when no site had pictures, and was taken out.
+**Fix.** A site's [status](../one-gap-rule.md) says that it is bringing a track, and that holds for two segments after it was last heard. A peer that has no status of it, as after a restart, takes it to be bringing them all.
 
-**Fixed in part.** A site with no sound [said too little of what it was owed](pictures-only-site-owes-too-little.md), so that a short restart was enough.
+A cue from a site that was away for longer comes too late for its slot. Its break is listed from the next undecided slot, with its exact start, and the packagers report a `cue` incident.
+A break that is over by then is listed too, once the pictures that brought it are published. No cancel can be trailing any more at that point.
 
-**What to do.** Feed pictures to two sites, or send cues ahead of their time by more than the pictures trail.
+**Not chosen.** Keeping the sound back for any site that cannot be heard. [An attempt of that kind](trailing-cue-outvoted.md) left the sound unsaved until the deadline when no site had pictures.
+Nor is every break listed that is over when its cue comes, since [its cancel may be just behind](cancelled-break-listed-late.md).
 
-**Test.** `TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWerePending` is marked.
+**What stays.** A cancel from such a site cannot undo a break that is decided.
+
+**Tests.** `TestABreakInTrailingPicturesIsListedThoughNoPeerKnewThatTheyWerePending`, `TestAShortBreakThatComesTooLateWithPublishedPicturesIsListedOnceInTheNextSlot` and `TestABreakThatIsMarkedAfterItsStartIsOneIncident`.

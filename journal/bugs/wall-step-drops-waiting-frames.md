@@ -7,6 +7,7 @@ It is then held in doubt, and no later frame bears it out. A virtual machine can
 
 The run's clocks were not recorded, so this is the only cause that was found, and not a proved one. Three kinds of stall were played on a fake clock. With the frames in the socket, or still at the source, and both clocks going on, nothing was lost.
 With only the wall clock going on, the slot was short on every track, and the log had the same line with 7.8 s.
+That run's source also skipped no frame, as it would have had its monotonic clock gone on.
 
 **Fix.** A frame that would be early by its stamp, and is not early now, is taken to have come now. Real feeds were never affected, since the transcoder reads no such stamps.
 

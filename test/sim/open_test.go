@@ -51,7 +51,7 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 
 func TestASlotAtTheFarEndOfTheWindowWaitsForTheOnlySiteThatHasIt(t *testing.T) {
 	if v := Run(2005100003209, nil).Violation; v != nil {
-		openbug.Expect(t, "windows-far-end-given-up", "avoidable gap").Error(v)
+		t.Error(v)
 	}
 }
 

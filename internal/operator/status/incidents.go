@@ -100,6 +100,8 @@ func describe(g incident.Incident, regions int) string {
 	switch g.Kind {
 	case incident.Gap:
 		return fmt.Sprintf("%s: %s with a gap", list(names), slots)
+	case incident.Cue:
+		return fmt.Sprintf("%s: an ad cue came too late, and its break is marked up to %v after its start", list(names), brief(g.Lag))
 	case incident.Late:
 		return fmt.Sprintf("%s: %s late in %s, with a lag of %v at worst", list(names), slots, where, brief(g.Lag))
 	}

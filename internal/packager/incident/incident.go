@@ -21,6 +21,7 @@ type Kind string
 const (
 	Gap     Kind = "gap"     // slots of a channel have a gap on some track
 	Late    Kind = "late"    // slots of a channel were listed over a segment later than usual
+	Cue     Kind = "cue"     // an ad break was listed after the slot in which it starts
 	Unheard Kind = "unheard" // a packager did not hear a store
 )
 

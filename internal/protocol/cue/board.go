@@ -20,6 +20,7 @@ type Board struct {
 	decided []Break
 	breaks  []Break // what follows from both, by their starts
 	quiet   time.Duration
+	missed  []time.Duration // see Missed
 }
 
 type heard struct {
@@ -131,17 +132,23 @@ func (b *Board) Renew(now time.Duration) {
 // Quiet returns the time after which nothing on the board is due or running.
 func (b *Board) Quiet() time.Duration { return b.quiet }
 
+// Missed has a break that starts then listed even if it is over. The caller knows that no slot has it, and that no cancel can follow.
+func (b *Board) Missed(start time.Duration) {
+	b.missed = append(b.missed[max(0, len(b.missed)+1-MaxSignals):], start)
+}
+
 // Propose returns the breaks of the slots in [from, to). before is the outcome of the last decided slot below
 // them, which ends at settled: a start or an end that it has missed is marked just after it.
 func (b *Board) Propose(from, to time.Duration, before outcome.Cues, settled time.Duration) outcome.Cues {
 	var all []Break
 	running := Unpack(before)
 	for _, one := range b.breaks {
+		isMissed := one.Opens == 0 && slices.Contains(b.missed, one.Start)
 		if one.Opens == 0 {
 			one.Opens = max(one.Start, settled)
 		}
 		if !one.Closed() {
-			if one.End = one.end(); one.End < settled && !slices.ContainsFunc(running, one.Is) {
+			if one.End = one.end(); one.End < settled && !isMissed && !slices.ContainsFunc(running, one.Is) {
 				continue
 			}
 			one.Closes = max(one.End, settled, one.Opens)

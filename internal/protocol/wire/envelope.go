@@ -40,7 +40,13 @@ type Header struct {
 	Fullness Fullness // of a store's disk
 
 	Versions Versions
+
+	// Paused is for how long in all a store has not been running since it started. Sent leaves that time out.
+	Paused time.Duration
 }
+
+// Uptime returns how long ago the sending store started, by its monotonic clock.
+func (h *Header) Uptime() time.Duration { return h.Sent + h.Paused }
 
 // Fullness says which copies a store's disk has room for. Each takes fewer than the one before.
 type Fullness uint8
@@ -72,7 +78,7 @@ func (h *Header) code(c *codec.Coder) {
 		codec.Uint(c, &h.Edition)
 	}
 	// An older release may stop before any of the rest.
-	versioned := h.Versions != Versions{}
+	versioned := h.Versions != Versions{} || h.Paused != 0
 	if h.Testimony != (Testimony{}) || h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
 		h.Testimony.code(c)
 	}
@@ -84,6 +90,9 @@ func (h *Header) code(c *codec.Coder) {
 	}
 	if versioned || c.Reading() && c.More() {
 		h.Versions.code(c)
+	}
+	if h.Paused != 0 || c.Reading() && c.More() {
+		codec.Int(c, &h.Paused)
 	}
 }
 

@@ -19,7 +19,7 @@ type Message interface {
 
 type kind uint8
 
-// blanks is indexed by kind. The numbers are a released format: add to the end only. 36 is no longer sent.
+// blanks is indexed by kind. The numbers are a released format: add to the end only. Kinds 31, 32 and 34 to 36 are retired.
 var blanks = [...]func() Message{
 	1:  func() Message { return new(Part) },
 	2:  func() Message { return new(Outcome) },
@@ -40,17 +40,14 @@ var blanks = [...]func() Message{
 	17: func() Message { return new(Claimed) },
 	20: func() Message { return new(Leaving) },
 	21: func() Message { return new(Staying) },
-	30: func() Message { return new(Ejection) },
-	31: func() Message { return new(Incomplete) },
-	32: func() Message { return new(Input) },
+	30: func() Message { return new(Status) },
 	33: func() Message { return new(Signals) },
-	34: func() Message { return new(Subtitled) },
-	35: func() Message { return new(PendingSlots) },
 	40: func() Message { return new(Vouch) },
 	41: func() Message { return new(Subscribe) },
 	42: func() Message { return new(Waypoint) },
 	55: func() Message { return new(Delay) },
 	60: func() Message { return new(Flawed) },
+	65: func() Message { return new(StatusHeard) },
 	80: func() Message { return new(Late) },
 }
 

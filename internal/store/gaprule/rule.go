@@ -46,13 +46,13 @@ func (j *judge) reasons() (a, b Reason) {
 // the other peer would otherwise take it for the end of a long wait.
 func (j *judge) stage() paxos.Stage {
 	a, b := j.reasons()
-	if !a.waits() && !b.waits() && (a.writtenOff() || b.writtenOff()) {
+	if !a.Waits() && !b.Waits() && (a.writtenOff() || b.writtenOff()) {
 		return paxos.GivenUp
 	}
 	for _, site := range j.others() {
 		why := j.Peers[site]
-		lastHope := why.waits() && j.Sites[site].Live && j.partner(site).Empty()
-		if lastHope && (j.Aged || why == JustMet) {
+		lastHope := why.Waits() && j.Sites[site].Live && j.partner(site).Empty()
+		if lastHope && (j.Aged || why == JustMet || why == NoRoom) {
 			return paxos.NoCopy
 		}
 	}
@@ -111,11 +111,11 @@ func (j *judge) await(site outcome.Site) Reason {
 	why := j.awaitWithRoom(site)
 	switch {
 	case j.lacksRoom(peer):
-		if !why.waits() {
+		if !why.Waits() {
 			j.Spared = j.Spared.With(site)
 		}
 		return NoRoom
-	case why.waits() && peer.Spared && j.Aged && j.holdsUpRoom(site):
+	case why.Waits() && peer.Spared && j.Aged && j.holdsUpRoom(site):
 		return HoldsUpRoom
 	}
 	return why
@@ -156,7 +156,7 @@ func (j *judge) awaitWithRoom(site outcome.Site) Reason {
 func (j *judge) awaitForLive(site outcome.Site) Reason {
 	peer, partner := &j.Sites[site], j.partner(site)
 	waited, outlived := j.waited(peer), peer.Unheard < j.Late
-	mayBeResending := outlived && peer.Unheard < partner.MetFor && peer.Stage == paxos.Waiting && !peer.Offered
+	mayBeResending := (peer.Live || outlived && peer.Unheard < partner.MetFor) && peer.Stage == paxos.Waiting && !peer.Offered
 	switch {
 	case !peer.Live && j.over(min(waited, peer.Unheard), j.PresumedDown):
 		return PresumedDown
@@ -174,8 +174,9 @@ func (j *judge) awaitForLive(site outcome.Site) Reason {
 	if outlived {
 		waited = min(waited, j.OverdueFor)
 	}
-	// The partner's input may be well ahead of this site's, so its giving up ends the wait too.
-	hasLastDeadline := outlived && !j.Unpaired && partner.Stage != paxos.GivenUp
+	// A slot from before the pair met has had its Comeback. The partner's input may be well ahead of this site's, so its giving up ends the wait too.
+	hadComeback := j.Unpaired && partner.Live && !partner.Starting
+	hasLastDeadline := outlived && !hadComeback && partner.Stage != paxos.GivenUp
 	if !j.over(waited, j.Patience) || hasLastDeadline && !j.over(j.Late, j.LastDeadline) {
 		return BeforeLastDeadline
 	}

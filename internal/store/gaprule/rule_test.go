@@ -171,7 +171,7 @@ func TestTheCasesOfOldBugs(t *testing.T) {
 		if v.Peers[third] != row.third || v.Gap != row.gap || v.Stage != wantStage || row.wait != 0 && v.Wait != row.wait {
 			t.Errorf("%s, %s: the verdict is %+v", row.bug, row.what, v)
 		}
-		if v.Why.waits() == v.Gap || v.Why.String() == "" {
+		if v.Why.Waits() == v.Gap || v.Why.String() == "" {
 			t.Errorf("%s, %s: a gap is agreed: %t, because %q", row.bug, row.what, v.Gap, v.Why)
 		}
 	}

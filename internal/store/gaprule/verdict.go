@@ -32,6 +32,7 @@ type Reason uint8
 // Reasons to wait.
 const (
 	Undecided Reason = iota
+	OwnEncoder
 	BeforeDeadline
 	MediaExpected
 	CuesDue
@@ -57,6 +58,7 @@ const (
 )
 
 var reasonTexts = [reasons]string{
+	OwnEncoder:         "this site's encoder may yet bring it",
 	BeforeDeadline:     "the deadline has not passed",
 	MediaExpected:      "a site's copy is on its way",
 	CuesDue:            "another track may bring an ad cue",
@@ -79,8 +81,8 @@ var reasonTexts = [reasons]string{
 // String is a clause for operators.
 func (r Reason) String() string { return reasonTexts[r] }
 
-// waits reports whether it is a reason to wait.
-func (r Reason) waits() bool { return r < HasNoCopy }
+// Waits reports whether it is a reason to wait.
+func (r Reason) Waits() bool { return r < HasNoCopy }
 
 // writtenOff reports whether a site is given up without having said that it has no copy.
 func (r Reason) writtenOff() bool { return r > HasNoCopy }

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/store/gaprule"
 )
 
 // Contest is an undecided Slot with the timers that drive it. The timers are never stored.
@@ -19,7 +20,7 @@ type Contest struct {
 	Flaws [outcome.Sites]outcome.Flaws // of this site's own copy, and of each peer's that it has offered
 	Tardy outcome.SiteSet              // sites that were late in the last Step, and should be ejected
 
-	Expecting outcome.SiteSet // sites that have asked about the slot, with neither a copy nor a "no copy" of their own
+	Why gaprule.Reason // for waiting or for a gap, at the last Step
 
 	// Spared sites would have been written off, had two sites had room. This is stored: after a restart
 	// nothing else tells the slot from an outage's, whose long wait would keep a full disk from emptying.
@@ -29,8 +30,9 @@ type Contest struct {
 	changedAt  time.Duration
 	firstCopy  moment // a complete copy became known, here or by an offer
 	offered    [outcome.Sites]moment
-	premature  outcome.SiteSet // sites that had a copy while the scene was Early
-	reprieved  outcome.SiteSet // see reprieve.go
+	premature  outcome.SiteSet       // sites that had a copy while the scene was Early
+	hadCopy    [outcome.Sites]moment // it has offered or lent one
+	pairLacks  moment                // see pairCanGoOn
 	overdue    moment
 	inLine     moment // for a site whose fetches fail's bytes
 	route      Route  // the last that it followed
@@ -109,6 +111,7 @@ func (c *Contest) watch(sc *Scene) {
 	anyCopy, inLine := sc.hasCopy() && !sc.Peers[c.Me].RanksLast, false
 	for site := range c.Records {
 		c.offered[site].note(c.Records[site].Offered(), sc.Now)
+		c.hadCopy[site].note(c.offered[site].set || !c.Lent[site].IsGap(), sc.Now)
 		anyCopy = anyCopy || c.offered[site].set && !sc.Peers[site].RanksLast
 		inLine = inLine || sc.inFetchFailingLine(outcome.Site(site))
 	}
@@ -274,6 +277,6 @@ func (c *Contest) inTouch(sc *Scene, site outcome.Site) bool {
 // offerExpected reports whether a site's own copy is worth waiting for a little longer.
 func (c *Contest) offerExpected(sc *Scene, site outcome.Site) bool {
 	r := c.Records[site]
-	undeclared := !r.Offered() && r.Stage == paxos.Waiting && !sc.Dispensable[site]
+	undeclared := !r.Offered() && r.Stage == paxos.Waiting && !c.dispensable(sc, site)
 	return undeclared && c.takesPart(sc, site) && (!c.firstCopy.set || !sc.over(sc.Now-c.firstCopy.at, sc.RepairAfter))
 }

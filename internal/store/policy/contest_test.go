@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/store/gaprule"
 )
 
 const (
@@ -119,18 +120,18 @@ func TestOneSiteAloneDecidesNothing(t *testing.T) {
 
 func TestAPeerThatHasJustComeBackGetsTimeToSpeak(t *testing.T) {
 	c := Contest{}
-	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Overdue: true}
+	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Slot: gaprule.Slot{Overdue: true}}
 	c.Step(&sc)
 
 	sc.Now += 5 * segment // the slot expired long ago, in a partition
 	healed := sc.Now
 	sc.Peers[1], sc.Peers[2] = Peer{Live: true, Since: healed}, Peer{Live: true, Since: healed}
 	c.Hear(1, paxos.Record{Stage: paxos.NoCopy})
-	for c.Step(&sc); c.Mine().Stage != paxos.GivenUp && sc.Now < healed+segment; c.Step(&sc) {
+	for c.Step(&sc); c.Mine().Stage != paxos.GivenUp && sc.Now < healed+3*segment; c.Step(&sc) {
 		sc.Now += step
 	}
-	if waited := sc.Now - healed; waited != segment/2 {
-		t.Errorf("gave up on a peer %v after it came back, not %v", waited, segment/2)
+	if waited := sc.Now - healed; waited != Comeback {
+		t.Errorf("gave up on a peer %v after it came back, not %v", waited, Comeback)
 	}
 }
 
@@ -161,7 +162,7 @@ func TestALeaderThatMissedAnOfferGetsItWithThePromise(t *testing.T) {
 
 func TestNoGapIsProposedOnTheWordOfPeersThatAreOutOfTouch(t *testing.T) {
 	var c Contest
-	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Overdue: true}
+	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Slot: gaprule.Slot{Overdue: true}}
 	c.Prepare()
 	for _, peer := range c.Others() {
 		c.Hear(peer, paxos.Record{Stage: paxos.NoCopy, Promised: c.Mine().Promised})
@@ -176,7 +177,7 @@ func TestNoGapIsProposedOnTheWordOfPeersThatAreOutOfTouch(t *testing.T) {
 
 func TestTheMarkOfASiteThatIsCutOffIsNeitherCopiedNorContested(t *testing.T) {
 	c := Contest{}
-	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Late: 4 * segment}
+	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Slot: gaprule.Slot{Late: 4 * segment}}
 	sc.Held[0], sc.Peers[1].Live = x.Value, true
 	c.Hear(2, paxos.Record{Offer: outcome.Decree{Value: x.Value, Marks: outcome.Paused}})
 	if c.Step(&sc); c.Mine() != (paxos.Record{Offer: x}) {
@@ -186,7 +187,7 @@ func TestTheMarkOfASiteThatIsCutOffIsNeitherCopiedNorContested(t *testing.T) {
 
 func TestALateSlotFollowsThePeersMarkAndNeedsNoBallot(t *testing.T) {
 	c, marked := Contest{}, outcome.Decree{Value: x.Value, Marks: outcome.Paused}
-	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Late: 4 * segment}
+	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Slot: gaprule.Slot{Late: 4 * segment}}
 	sc.Held[0], sc.Peers[1].Live = x.Value, true
 	c.Hear(1, paxos.Record{Offer: marked})
 	if c.Step(&sc); c.Mine() != (paxos.Record{Offer: marked, Voted: true, Vote: marked}) {
@@ -223,7 +224,7 @@ func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testin
 		"it left shortly before":               {4 * time.Second, true, paxos.NoCopy, PresumedDown - 4*time.Second},
 	} {
 		var contest Contest
-		sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Overdue: true, Own: Missing, Old: true, Aged: true, Witnessed: c.dropOut, WaitForSite: waitForSite}
+		sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Old: true, WaitForSite: waitForSite, Slot: gaprule.Slot{Overdue: true, Aged: true, Witnessed: c.dropOut}}
 		sc.Peers[1].Live, sc.Peers[2].Missed = true, c.missedBefore
 		contest.Hear(1, paxos.Record{Stage: c.peer})
 		third := &sc.Peers[2]
@@ -238,7 +239,7 @@ func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testin
 
 func TestTheWaitForAQueuedCopyRunsFromAnOfferHeardWhileStarting(t *testing.T) {
 	var c Contest
-	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Late: 4 * segment, Own: Arriving}
+	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Arriving, Slot: gaprule.Slot{Late: 4 * segment}}
 	sc.Peers[1].Live = true
 	c.Hear(1, paxos.Record{Offer: x})
 	c.StepAhead(&sc)
@@ -250,7 +251,7 @@ func TestTheWaitForAQueuedCopyRunsFromAnOfferHeardWhileStarting(t *testing.T) {
 
 func TestASilentSenderHoldsUpNoGap(t *testing.T) {
 	c := Contest{Slot: paxos.Slot{Me: 1}}
-	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Overdue: true, Unmatched: true}
+	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Unmatched: true, Slot: gaprule.Slot{Overdue: true}}
 	for site := range sc.Peers {
 		sc.Peers[site] = Peer{Live: true, Prompt: true}
 	}
@@ -279,7 +280,7 @@ func TestASiteThatIsLeasedWaitsToJoinAnOpenBallot(t *testing.T) {
 
 func TestASiteThatGaveUpLongAgoForcesNoGapBesideOneThatAbstains(t *testing.T) {
 	var c Contest
-	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Overdue: true, Own: Missing, Old: true, Aged: true, WaitForSite: waitForSite}
+	sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Old: true, WaitForSite: waitForSite, Slot: gaprule.Slot{Overdue: true, Aged: true}}
 	sc.Peers[1].Live, sc.Peers[2].Live = true, true
 	c.Hear(0, paxos.Record{Stage: paxos.GivenUp})
 	c.Hear(1, paxos.Record{Stage: paxos.Abstains})

@@ -67,7 +67,7 @@ func (c *Contest) failing(sc *Scene, site outcome.Site) bool {
 	usedUp := d.wasted >= sc.patience() || d.running && sc.over(d.wasted+sc.Now-d.at, sc.patience())
 	// A turn behind fetches that all fail is as good as an attempt. Otherwise a crowd of slots would be given up a few at a time.
 	usedUp = usedUp || sc.inFetchFailingLine(site) && sc.over(sc.Now-max(c.inLine.at, sc.Peers[site].FetchFailingSince), sc.patience())
-	usedUp = usedUp || c.outstayed(sc, site)
+	usedUp = usedUp || c.missedLastCall(sc, site)
 	return usedUp && sc.Peers[c.Third(site)].Live
 }
 

@@ -147,7 +147,7 @@ func TestASiteThatWasHeardAfterTheSlotHasAllTheTimeThatAGapLeaves(t *testing.T) 
 	}{
 		"it keeps restarting, and is down": {Peer{Silent: 2 * PresumedDown, Unheard: patience / 2}, left},
 		"it keeps restarting, and is up":   {Peer{Live: true, Starting: true, Silent: 2 * PresumedDown}, left},
-		"it is up, and slow":               {Peer{Live: true}, patience},
+		"it is up, and slow":               {Peer{Live: true}, left},
 		"it went as the slot ended":        {Peer{Silent: deadline + step, Unheard: deadline + step}, 0},
 	} {
 		s := newStage(0, noCopy, noCopy)
@@ -159,7 +159,7 @@ func TestASiteThatWasHeardAfterTheSlotHasAllTheTimeThatAGapLeaves(t *testing.T) 
 	}
 }
 
-func TestAReprieveLeavesALongGapItsTimeAndEndsWithThePeers(t *testing.T) {
+func TestTheLastDeadlineLeavesALongGapItsTimeAndEndsWithThePeers(t *testing.T) {
 	giveUp := func(length time.Duration, peer paxos.Stage) time.Duration {
 		s := newStage(0, noCopy, paxos.Record{Stage: peer})
 		s.Segment, s.Late, s.Overdue, s.Peers[2] = length, Deadline(length), true, Peer{Silent: 2 * PresumedDown}
@@ -170,7 +170,7 @@ func TestAReprieveLeavesALongGapItsTimeAndEndsWithThePeers(t *testing.T) {
 }
 
 // Site 1 was away at the deadline, is back after the last call, and leads a ballot.
-func TestASiteWhoseReprieveIsOverGetsItsPromiseIfNothingElseWillDo(t *testing.T) {
+func TestASiteThatMissedTheLastCallGetsItsPromiseIfNothingElseWillDo(t *testing.T) {
 	ballot := paxos.NewBallot(1, 1)
 	for name, c := range map[string]struct {
 		back, third paxos.Record
@@ -185,6 +185,7 @@ func TestASiteWhoseReprieveIsOverGetsItsPromiseIfNothingElseWillDo(t *testing.T)
 		s := newStage(0, noCopy, silent, c.third)
 		s.Late, s.Overdue, s.Peers[1].Live, s.Peers[2].Live = Deadline(segment), true, false, !c.thirdAway
 		s.Step(&s.Scene)
+		s.Now += s.lastCall() - s.Late
 		s.Late, s.Peers[1].Live, s.Peers[2].Live, c.back.Promised = s.lastCall(), true, true, ballot
 		s.Hear(1, c.back)
 		if s.Step(&s.Scene); (s.Mine().Promised == ballot) != c.promises {

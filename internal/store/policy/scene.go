@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/gaprule"
 )
 
 // Scene is everything outside the records that a site's next move depends on.
@@ -15,26 +16,17 @@ type Scene struct {
 	WaitForSite time.Duration
 	Sites
 
-	Late       time.Duration // the source's time since the slot's end, as this site sees it; in a range, the first slot's
-	Overdue    bool          // the deadline has passed; the wait for a peer's word runs from then
-	Old        bool          // no live manifest can be waiting for the slot
-	Aged       bool          // it is Old, or had left the live window before this site and a peer met
-	Paused     bool          // the slot outcome.PauseSlots earlier is undecided here
-	Witnessed  bool          // this site's encoder had the source around the slot, and lost only some of it
-	Passed     bool          // the slot has not begun by this site's clock, but a later one has media
-	Early      bool          // the slot's end is over a segment off, by the source's time here and by the host's clock
-	Leased     bool          // a lease forbids voting just now
-	Unpaired   bool          // the slot began before this site was well in touch with any peer that is now live and may vote
-	Overloaded bool          // the slot is late, and every pair of sites has one that is behind
-	Unmatched  bool          // no two sites' own copies are expected to match
-	CuesDue    bool          // another track may yet bring an ad cue for the slot, so no gap is proposed
-	OnStandby  bool          // the third site of a route streams from both its ends
+	gaprule.Slot
+	// Statuses are filled in only for a slot that may become a gap.
+	Statuses [outcome.Sites]gaprule.Status
 
-	RoomAt      time.Duration // until then no two sites have room to save a slot, or have only just got it
-	HoldsUpRoom bool          // for want of room, later slots may not be saved before this one is decided
-
-	Subtitles   bool                // pictures wait for the slot, so its gap need not wait for the deadline
-	Dispensable [outcome.Sites]bool // the slot is of subtitles, and no longer waits for that site's word
+	Old       bool // no live manifest can be waiting for the slot
+	Paused    bool // the slot outcome.PauseSlots earlier is undecided here
+	Passed    bool // the slot has not begun by this site's clock, but a later one has media
+	Early     bool // the slot's end is over a segment off, by the source's time here and by the host's clock
+	Leased    bool // a lease forbids voting just now
+	Unmatched bool // no two sites' own copies are expected to match
+	OnStandby bool // the third site of a route streams from both its ends
 
 	Marks outcome.Marks // what the channel's plan adds to any decree that starts here, and a gap's SlateFormat
 	Cues  outcome.Cues  // and the ad breaks that it adds
@@ -77,7 +69,6 @@ type Peer struct {
 	Prompt       bool            // it is live, and not suspected of having just died
 	Mute         bool            // the other peer has been heard for a while since it was, so this store's own queue does not explain its silence
 	Starting     bool            // it is live, but may not vote yet
-	Full         bool            // by its last word, its disk takes no upload
 	FetchFailing bool            // its bytes for other slots have not come, so it is passed over if another will do
 	RanksLast    bool            // its copy is worse than another site's is, or is expected to be; see rank.go
 	Lends        bool            // the store that lends the site's copy is live; it may be another than the voter

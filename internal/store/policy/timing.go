@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/gaprule"
 )
 
 // Every duration of a store is in this file, or is one of the cluster file's repair_after and wait_for_site.
@@ -82,9 +83,9 @@ const (
 	// LongQueue is how much longer than its best, within PaceMemory, a round trip may take. It allows for
 	// a peer that answers only with its next heartbeat.
 	LongQueue, PaceMemory = Suspect + Heartbeat, time.Minute
-	// EjectionRepeat is how often a store says whom it ejects. Its word lapses if two repeats are lost.
-	EjectionRepeat = time.Second
-	// CompareEvery is how often at most the stores of a channel tell each other how far its input has got.
+	// StatusRepeat is how often a store sends its status of a channel again, or asks for a peer's, until it is answered.
+	StatusRepeat = time.Second
+	// CompareEvery is how often at most a store compares the source's time at the three sites.
 	CompareEvery = time.Second
 	// Lagging is how far behind both others a site's input must be for it to send no slots, until a quarter of that is
 	// left. Less would gain no more than the longer way to another receiver can cost.
@@ -101,9 +102,9 @@ const (
 
 	// GapTime is what a gap needs to be listed, from when the first site gives up. The second may see the source some hundred milliseconds later.
 	GapTime = 1250 * time.Millisecond
-	// LongestReprieve is how long past the deadline a restarting site is waited for. A restart takes no longer with long
+	// LongestGrace is how far past the deadline the third site's last deadline may lie. A restart takes no longer with long
 	// segments, and their gaps need the rest: they may have round trips that are longer in proportion.
-	LongestReprieve = 1750 * time.Millisecond
+	LongestGrace = 1750 * time.Millisecond
 	// Comeback is how long after a start, or after two sites meet, live slots wait for copies that encoders have kept.
 	// It leaves their gaps time to be listed within 5 s.
 	Comeback = 3500 * time.Millisecond
@@ -222,6 +223,14 @@ func Patience(segment time.Duration, old bool) time.Duration {
 		return PresumedDown
 	}
 	return min(time.Second, segment/2)
+}
+
+// gapLimits returns the waits of the gap rule.
+func gapLimits(segment, waitForSite time.Duration) gaprule.Limits {
+	return gaprule.Limits{
+		Patience: Patience(segment, false), LastDeadline: min(outcome.PauseSlots*segment-GapTime, Deadline(segment)+LongestGrace),
+		Comeback: Comeback, Rejoin: 2 * RejoinSpread, PresumedDown: PresumedDown, WaitForSite: waitForSite, Suspect: Suspect,
+	}
 }
 
 func (sc *Scene) patience() time.Duration { return Patience(sc.Segment, sc.Old) }

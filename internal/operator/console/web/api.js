@@ -11,7 +11,7 @@
  * @typedef {{outcome: string, copies: Copy[]}} Track
  * @typedef {{slot: number, start: string, tracks: Track[], why: string[], when?: string[]}} Slot
  * @typedef {{channel: string, sites: string[], tracks: string[], slots: Slot[]}} History
- * @typedef {{kind: "gap" | "late" | "unheard", from: string, to: string, names: string[], what: string}} Incident
+ * @typedef {{kind: "gap" | "late" | "cue" | "unheard", from: string, to: string, names: string[], what: string}} Incident
  */
 
 const PATIENCE_MS = 10_000;

@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
+
+// Status is all that a store tells its peers of a channel, apart from single slots. It binds nothing. It holds until the
+// next one, and is phrased so that it does not change while all goes on as before: a steady channel sends none.
+// The store's room is the same for all its channels, and is in the Header.
+//
+// Its first two fields are the whole of this kind in the second release, which therefore still reads them.
+type Status struct {
+	// Serial rises with each change. It is 0 from a release that states nothing more, and must then be repeated to hold.
+	Serial uint64
+
+	Encoder  EncoderState
+	HasInput bool          // its encoder is delivering, so its time is the source's
+	Shift    time.Duration // the source's time since the channel's epoch, less the sender's Header.Uptime
+	Tracks   []TrackStatus // in the ladder's order; the rest are zero
+	// Incomplete has the slots near the live edge of which its own copy will probably be short.
+	Incomplete []Incomplete
+
+	Hints
+}
+
+// EncoderState is what a site knows of its own encoder of a channel.
+type EncoderState uint8
+
+// The numbers are a released format.
+const (
+	// EncoderUnknown is for a store that has yet to hear from it, and for a site that has not said.
+	EncoderUnknown EncoderState = iota
+	// EncoderOnTime speaks on time, and the store takes its copies. If a slot does not come, that is for want of input.
+	EncoderOnTime
+	// EncoderSilent is dead, hung, starved or cut off.
+	EncoderSilent
+	// EncoderBehind makes no progress reports, and its uploads are late or have stopped.
+	EncoderBehind
+	// EncoderRefused has lately had a copy refused by the store.
+	EncoderRefused
+)
+
+// TrackStatus says what is pending of a track that other tracks' slots may wait for: one of subtitles, or one whose
+// uploads may bring cues.
+type TrackStatus struct {
+	// Steady says that the encoder is bringing each slot in its turn, so that Last goes on with the source's time.
+	Steady bool
+	// Last is the newest slot of subtitles that came in time, or the newest that is pending of another track, or 0.
+	Last timeline.Slot
+	// Lead is how long before its end a slot's subtitles come, at most. It is negative if they come after it.
+	Lead time.Duration
+}
+
+// Incomplete names a copy that frames are missing from, though its slot may not have ended.
+type Incomplete struct {
+	Track uint8
+	Slot  timeline.Slot
+}
+
+// Hints steer routes. They have no bearing on whether a slot is given up.
+type Hints struct {
+	// Ejects has the sites with which the sender would rather not exchange live bytes, and its own if its encoder is not delivering.
+	Ejects       outcome.SiteSet
+	Differ       uint32 // a bit for each track whose copies the sender has found to differ
+	SlowestInput SlowestInput
+}
+
+// SlowestInput names the site whose input is well behind both others'. The one with the highest Version holds.
+type SlowestInput struct {
+	Version uint64
+	Site    outcome.SiteSet // one, or none
+	From    timeline.Slot
+}
+
+// maxIncomplete is how many incomplete slots a Status may have.
+const maxIncomplete = 4 * maxPendingSlotsTracks
+
+func (*Status) kind() kind { return 30 }
+
+func (m *Status) code(c *codec.Coder) {
+	onTime := m.Encoder == EncoderOnTime
+	codec.Uint(c, &m.Ejects)
+	codec.Bool(c, &onTime)
+	if !c.Later() {
+		if onTime {
+			m.Encoder = EncoderOnTime
+		}
+		return
+	}
+	codec.Uint(c, &m.Serial)
+	codec.Uint(c, &m.Encoder)
+	codec.Bool(c, &m.HasInput)
+	codec.Int(c, &m.Shift)
+	codec.Slice(c, &m.Tracks, maxPendingSlotsTracks, func(c *codec.Coder, t *TrackStatus) {
+		codec.Bool(c, &t.Steady)
+		codec.Int(c, &t.Last)
+		codec.Int(c, &t.Lead)
+	})
+	codec.Slice(c, &m.Incomplete, maxIncomplete, func(c *codec.Coder, m *Incomplete) { m.code(c) })
+	codec.Uint(c, &m.Differ)
+	codec.Uint(c, &m.SlowestInput.Version)
+	codec.Uint(c, &m.SlowestInput.Site)
+	codec.Int(c, &m.SlowestInput.From)
+}
+
+func (m *Incomplete) code(c *codec.Coder) {
+	codec.Uint(c, &m.Track)
+	codec.Int(c, &m.Slot)
+}
+
+// StatusHeard names the receiver's Status that the sender has, so that it is not sent again. With 0, it asks for one.
+type StatusHeard struct{ Serial uint64 }
+
+func (*StatusHeard) kind() kind            { return 65 }
+func (m *StatusHeard) code(c *codec.Coder) { codec.Uint(c, &m.Serial) }

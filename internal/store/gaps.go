@@ -1,0 +1,81 @@
+package store
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/gaprule"
+)
+
+// This file turns the three sites' statuses into what package gaprule is given. It reads none of their hints.
+
+type progress = gaprule.Progress
+
+// statuses returns what the three voters of slot n have stated, as it bears on that slot of the track.
+func (t *track) statuses(n timeline.Slot) (all [outcome.Sites]gaprule.Status) {
+	ch, s := t.ch, t.ch.s
+	for site, p := range ch.membershipAt(n).peers {
+		if p != nil {
+			all[site] = gaprule.Status{Encoder: ch.statedBy(p).Encoder, Disk: p.fullness, Track: t.progressOf(p)}
+			all[site].Track.Incomplete = t.incompletes.has(p.site, n)
+		}
+	}
+	all[s.site] = gaprule.Status{Encoder: ch.encoderState(), Disk: s.disk.room.Fullness}
+	if t.isText() {
+		all[s.site].Track = t.subtitlesProgress(t.subtitlesToState(), ch.now(), ch.now())
+	}
+	return all
+}
+
+// progressOf returns how far p's encoder has got with the track. A site that has not said may be bringing it.
+func (t *track) progressOf(p *peer) progress {
+	ch := t.ch
+	ps := ch.statusOf(p)
+	var known progress
+	if ps != nil && ps.stated.Serial != 0 {
+		ch.keepUp(ps)
+		known = t.progressAt(ps)
+	}
+	heardAt, steady := ch.now()-ch.s.ranSince(p.promptAt), wire.TrackStatus{Steady: true}
+	switch {
+	case ps.current():
+	case t.isText() && ch.s.live(p):
+		return furthest(known, t.subtitlesProgress(steady, heardAt, heardAt))
+	case !t.isText() && !ch.cfg.IsCutByCluster():
+		return furthest(known, t.cuesProgress(steady, heardAt, heardAt))
+	}
+	return known
+}
+
+// progressAt returns the track's progress by all that a peer has stated.
+func (t *track) progressAt(ps *peerStatus) (known progress) {
+	i := int(t.index)
+	switch {
+	case i >= len(ps.stated.Tracks):
+	case t.isText():
+		known = t.subtitlesProgress(ps.stated.Tracks[i], ps.there, ps.here)
+	default:
+		known = t.cuesProgress(ps.stated.Tracks[i], ps.there, ps.here)
+	}
+	if i < len(ps.earlier) {
+		known = furthest(known, ps.earlier[i])
+	}
+	return known
+}
+
+func furthest(a, b progress) progress {
+	return progress{Brought: max(a.Brought, b.Brought), Newest: max(a.Newest, b.Newest), Until: max(a.Until, b.Until)}
+}
+
+// encodersCase is enough of a case to tell which peers of slot n are on time, and which of those lack a range. r may be nil.
+func (ch *channel) encodersCase(n timeline.Slot, r *openRange) gaprule.Case {
+	c := gaprule.Case{Me: ch.s.site, Slot: gaprule.Slot{Number: n}}
+	for i, p := range ch.membershipAt(n).peers {
+		site := &c.Sites[i]
+		site.Live, site.Encoder = ch.s.live(p), ch.statedBy(p).Encoder
+		if r != nil {
+			site.Stage = r.Records[i].Stage
+		}
+	}
+	return c
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+)
+
+// Each store states one status for a channel. It sends that when it changes, and again until the peer has said that it
+// has it. So a channel on which nothing changes costs no messages, and silence never stands for "all is well".
+// This file exchanges statuses. own_status.go makes this site's, and gaps.go puts all three before the gap rule.
+
+// statuses is what the stores of a channel have stated.
+type statuses struct {
+	own   wire.Status
+	peers []peerStatus // each store that has voted beside this one, or has spoken of the channel
+}
+
+// peerStatus is the exchange with one peer.
+type peerStatus struct {
+	p *peer
+
+	stated  wire.Status // its last
+	boot    uint64      // the run of the peer that stated it
+	heardAt time.Duration
+	// The source's time there and here when that run was last heard. A steady track has got so far, and no further.
+	there, here time.Duration
+	// earlier is each track's progress by its earlier runs. After a restart it knows nothing until the next upload, which may be the one awaited.
+	earlier []progress
+
+	told, acknowledged uint64        // serials of this store's own
+	toldAt, askedAt    time.Duration // running time
+}
+
+// statusOf returns the exchange with p, or nil if there is none.
+func (ch *channel) statusOf(p *peer) *peerStatus {
+	i := slices.IndexFunc(ch.statuses.peers, func(ps peerStatus) bool { return ps.p == p })
+	if i < 0 {
+		return nil
+	}
+	return &ch.statuses.peers[i]
+}
+
+// exchangeWith is statusOf, but begins an exchange if there is none.
+func (ch *channel) exchangeWith(p *peer) *peerStatus {
+	if ch.statusOf(p) == nil {
+		ch.statuses.peers = append(ch.statuses.peers, peerStatus{p: p, heardAt: never, toldAt: never, askedAt: never})
+	}
+	return ch.statusOf(p)
+}
+
+// current reports whether the peer's present run has stated a whole status.
+func (ps *peerStatus) current() bool {
+	return ps != nil && ps.stated.Serial != 0 && ps.boot == ps.p.stamp.Boot
+}
+
+// statedBy returns p's status, or a zero one if that is unknown. One with no serial lapses unless it is repeated.
+func (ch *channel) statedBy(p *peer) *wire.Status {
+	ps := ch.statusOf(p)
+	if ps.current() || ps != nil && ps.stated.Serial == 0 && ch.s.since(ps.heardAt) < 3*policy.StatusRepeat {
+		return &ps.stated
+	}
+	return &unknownStatus
+}
+
+var unknownStatus wire.Status
+
+// sourceNow returns the source's time at the peer, less the time that its envelopes take. Its status must be current.
+func (ps *peerStatus) sourceNow(s *Store) time.Duration {
+	return ps.stated.Shift + ps.p.uptime + s.since(ps.p.heardAt)
+}
+
+// keepUp moves a steady status on to when its peer was last heard.
+func (ch *channel) keepUp(ps *peerStatus) {
+	if ps.current() && ch.s.live(ps.p) {
+		silence := ch.s.since(ps.p.heardAt)
+		ps.there, ps.here = ps.sourceNow(ch.s)-silence, ch.now()-silence
+	}
+}
+
+// statusChanged gives this store's status a new serial. Those count on from the time of its start, so that an
+// acknowledgement of an earlier run's is not taken for one of this run's.
+func (ch *channel) statusChanged() {
+	s := ch.s
+	s.statusSerial = max(s.statusSerial+1, uint64(max(s.now.Wall.UnixMilli(), 0)))
+	ch.statuses.own.Serial = s.statusSerial
+}
+
+// tendStatuses is the chore that brings this store's status up to date, and sends and asks for what is missing.
+func (ch *channel) tendStatuses() {
+	s := ch.s
+	for _, p := range ch.membershipAt(ch.slot()).peers {
+		if p != nil {
+			ch.exchangeWith(p)
+		}
+	}
+	ch.restate()
+	ch.tellStatus()
+	for i := range ch.statuses.peers {
+		ps := &ch.statuses.peers[i]
+		if ch.keepUp(ps); !s.live(ps.p) {
+			continue
+		}
+		if ps.acknowledged != ch.statuses.own.Serial && s.mayRepeatStatus(ps.p, ps.toldAt) {
+			ch.sendStatus(ps)
+		}
+		if !ps.current() && s.mayRepeatStatus(ps.p, ps.askedAt) {
+			ps.askedAt = s.running()
+			ch.tell(ps.p, &wire.StatusHeard{})
+		}
+	}
+}
+
+// mayRepeatStatus reports whether p has had time to answer what it was sent then, or was out of reach.
+func (s *Store) mayRepeatStatus(p *peer, sentAt time.Duration) bool {
+	wait := policy.StatusRepeat
+	if s.backlogTime()+p.backlogTime > 0 {
+		wait = policy.RepeatWhenOverloaded
+	}
+	return sentAt < p.liveSince || s.ranSince(sentAt) >= wait
+}
+
+// tellStatus sends this store's status to the peers that it is news to.
+func (ch *channel) tellStatus() {
+	for i := range ch.statuses.peers {
+		if ps := &ch.statuses.peers[i]; ps.told != ch.statuses.own.Serial {
+			ch.sendStatus(ps)
+		}
+	}
+}
+
+// tellStatusFirst goes ahead of a "no copy", whose weight depends on the state of the encoder. That may have changed
+// while p was out of reach.
+func (ch *channel) tellStatusFirst(p *peer) {
+	ch.restateEncoder()
+	ps := ch.exchangeWith(p)
+	serial := ch.statuses.own.Serial
+	if ps.acknowledged != serial && (ps.told != serial || ps.toldAt != ch.s.running()) {
+		ch.sendStatus(ps)
+	}
+}
+
+func (ch *channel) sendStatus(ps *peerStatus) {
+	status := ch.statuses.own
+	status.Incomplete = ch.ownIncompletes()
+	ps.told, ps.toldAt = status.Serial, ch.s.running()
+	ch.tell(ps.p, &status)
+}
+
+func (ch *channel) hearStatusHeard(p *peer, m *wire.StatusHeard) {
+	ps := ch.exchangeWith(p)
+	if m.Serial != 0 {
+		ps.acknowledged = max(ps.acknowledged, m.Serial)
+		return
+	}
+	ps.acknowledged = 0
+	if ch.statuses.own.Serial != 0 {
+		ch.sendStatus(ps)
+	}
+}
+
+func (ch *channel) hearStatus(p *peer, m *wire.Status) {
+	ps := ch.exchangeWith(p)
+	if ps.current() && m.Serial < ps.stated.Serial {
+		return
+	}
+	if ps.stated.Serial != 0 && !ps.current() {
+		earlier := make([]progress, len(ch.tracks))
+		for i, t := range ch.tracks {
+			earlier[i] = t.progressAt(ps)
+		}
+		ps.earlier = earlier
+	}
+	before := ch.statedBy(p)
+	if before.Ejects != m.Ejects || before.Encoder != m.Encoder || !slices.EqualFunc(before.Tracks, m.Tracks, saysTheSame) {
+		ch.reconsider()
+	}
+	ps.stated, ps.boot, ps.heardAt = *m, p.stamp.Boot, ch.s.now.Mono
+	if m.Serial == 0 {
+		return
+	}
+	ps.there, ps.here = ps.sourceNow(ch.s), ch.now()
+	ch.tell(p, &wire.StatusHeard{Serial: m.Serial})
+	ch.lagging.adopt(m.SlowestInput)
+	for _, incomplete := range m.Incomplete {
+		if t := ch.track(incomplete.Track); t != nil {
+			t.noteIncomplete(p.site, incomplete.Slot)
+		}
+	}
+}
