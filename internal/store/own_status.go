@@ -14,7 +14,7 @@ func (ch *channel) restate() {
 	for _, t := range ch.tracks {
 		t.restate()
 	}
-	hints := wire.Hints{Ejects: ch.ejectionsToState(), Differ: own.Differ, SlowestInput: ch.lagging.SlowestInput}
+	hints := wire.Hints{Ejects: ch.ejectionsToState(), Unreached: ch.unreached(), Differ: own.Differ, SlowestInput: ch.lagging.SlowestInput}
 	if !ch.s.overloaded() {
 		hints.Differ = ch.differing()
 	}

@@ -55,6 +55,16 @@ func (ch *channel) ejections() outcome.SiteSet {
 	return ejections
 }
 
+// unreached returns the sites whose voters are not live here. A site that hears both ends of a cut link could not tell otherwise.
+func (ch *channel) unreached() (sites outcome.SiteSet) {
+	for _, p := range ch.membershipAt(ch.slot()).peers {
+		if p != nil && !ch.s.live(p) {
+			sites = sites.With(p.site)
+		}
+	}
+	return sites
+}
+
 // judgeOwnUploads has the site eject itself as a sender while its uploads queue. Only it can tell that from a
 // slow link, so this works with no third site to turn to, and no slot has to wait to show when it is over.
 // One late slot may be a drop-out, so it takes two in a row.
@@ -101,7 +111,8 @@ func (ch *channel) sites(n timeline.Slot) policy.Sites {
 	sites.Peers[s.site].Ejects = ch.statuses.own.Ejects
 	for site, p := range ch.membershipAt(n).peers {
 		if p != nil {
-			sites.Peers[site].Ejects = ch.statedBy(p).Ejects
+			hints := &ch.statedBy(p).Hints
+			sites.Peers[site].Ejects, sites.Peers[site].Unreached = hints.Ejects, hints.Unreached
 		}
 		if site := outcome.Site(site); !ch.cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
 			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)

@@ -174,7 +174,7 @@ func (ch *channel) hearStatus(p *peer, m *wire.Status) {
 		ps.earlier = earlier
 	}
 	before := ch.statedBy(p)
-	if before.Ejects != m.Ejects || before.Encoder != m.Encoder || !slices.EqualFunc(before.Tracks, m.Tracks, saysTheSame) {
+	if before.Ejects != m.Ejects || before.Unreached != m.Unreached || before.Encoder != m.Encoder || !slices.EqualFunc(before.Tracks, m.Tracks, saysTheSame) {
 		ch.reconsider()
 	}
 	ps.stated, ps.boot, ps.heardAt = *m, p.stamp.Boot, ch.s.now.Mono

@@ -81,6 +81,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trailed the sound |
 | [cues-in-subtitles-ignored](cues-in-subtitles-ignored.md) | An `emsg` box in a text track's upload brought no ad break |
 | [cues-lost-while-stores-are-down](cues-lost-while-stores-are-down.md) | Cues that fell in an outage of all stores were lost, though every picture was filled in |
+| [cut-link-stalls-through-far-site](cut-link-stalls-through-far-site.md) | With one link cut and the third site far away, channels stood still for seconds |
 | [cut-off-encoders-given-up](cut-off-encoders-given-up.md) | Encoders that were all cut off from their stores for over a minute lost the whole outage, though they still had it |
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |

@@ -65,7 +65,8 @@ type Incomplete struct {
 type Hints struct {
 	// Ejects has the sites with which the sender would rather not exchange live bytes, and its own if its encoder is not delivering.
 	Ejects       outcome.SiteSet
-	Differ       uint32 // a bit for each track whose copies the sender has found to differ
+	Unreached    outcome.SiteSet // those whose voters it is not in touch with at all
+	Differ       uint32          // a bit for each track whose copies the sender has found to differ
 	SlowestInput SlowestInput
 }
 
@@ -105,6 +106,7 @@ func (m *Status) code(c *codec.Coder) {
 	codec.Uint(c, &m.SlowestInput.Version)
 	codec.Uint(c, &m.SlowestInput.Site)
 	codec.Int(c, &m.SlowestInput.From)
+	codec.Uint(c, &m.Unreached)
 }
 
 func (m *Incomplete) code(c *codec.Coder) {

@@ -153,7 +153,10 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 			return Fetch{}, false
 		}
 		// A site that has said nothing may be steadily slow; one that has spoken is ready to fetch.
-		if !c.firstInLine(sc, sc.Order, func(r paxos.Record) bool { return !r.Holds(v) && (r != paxos.Record{} || r == c.Mine()) }) {
+		// One that is cut off from the other peer cannot fetch from it.
+		others := c.Others()
+		lacks := func(r paxos.Record) bool { return !r.Holds(v) && (r != paxos.Record{} || r == c.Mine()) }
+		if !sc.apart(others[0], others[1]) && !c.firstInLine(sc, sc.Order, lacks) {
 			return Fetch{}, false
 		}
 	}

@@ -17,10 +17,11 @@ type Route struct{ Sender, Receiver outcome.Site }
 // each other. If all such pairs do, the first is as good as any. No site in empty is the sender.
 func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 	const (
+		apart = 4 // a pair with no link decides nothing
 		unfed = 2 // a sender with nothing to send is worse than a slow pair
 		slow  = 1
 	)
-	least := unfed + slow + 1
+	least := apart + unfed + slow + 1
 	for _, sender := range s.Order {
 		for _, receiver := range s.Order {
 			from, to := &s.Peers[sender], &s.Peers[receiver]
@@ -28,6 +29,9 @@ func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 				continue
 			}
 			flaws := 0
+			if s.apart(sender, receiver) {
+				flaws += apart
+			}
 			if from.Ejects.Has(sender) {
 				flaws += unfed
 			}
@@ -40,6 +44,11 @@ func (s *Sites) Route(empty outcome.SiteSet) (best Route, found bool) {
 		}
 	}
 	return best, found
+}
+
+// apart reports whether two sites have both said that they are not in touch. This site's own links are known at first hand.
+func (s *Sites) apart(a, b outcome.Site) bool {
+	return s.Peers[a].Unreached.Has(b) && s.Peers[b].Unreached.Has(a)
 }
 
 // Standby returns the ends of a route whose bytes the third site should have at hand, so that whichever

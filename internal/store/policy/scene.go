@@ -73,6 +73,7 @@ type Peer struct {
 	RanksLast    bool            // its copy is worse than another site's is, or is expected to be; see rank.go
 	Lends        bool            // the store that lends the site's copy is live; it may be another than the voter
 	Ejects       outcome.SiteSet // sites that were late for it; itself, if its encoder is not delivering
+	Unreached    outcome.SiteSet // sites that it has said it is not in touch with
 	Silent       time.Duration   // how long it has been starting or not live, while this site had the other peer
 	Missed       time.Duration   // the same, with or without the other peer
 	Unheard      time.Duration   // how long it has not been live at all
