@@ -79,3 +79,25 @@ func (ch *channel) encodersCase(n timeline.Slot, r *openRange) gaprule.Case {
 	}
 	return c
 }
+
+// liveIsLate reports whether live has broken promise 5 on a slot that this site has, on its disk or at an encoder
+// that says so. The pair is then not healthy, whatever slows it. Slots from before it met do not count: those are its backlog.
+func (ch *channel) liveIsLate() bool {
+	together, _ := ch.together()
+	from := max(ch.windowFrom(), ch.slotAt(ch.now()-together)+ch.cfg.Slots(1)+1)
+	to := ch.slotAt(ch.now() - outcome.PauseSlots*ch.segment)
+	speaks := ch.progressSource.From != "" && !ch.progressSourceSilent(false)
+	for _, t := range ch.tracks {
+		if t.isText() || from >= to {
+			continue
+		}
+		late := t.open.Within(from, to)
+		for i := range late {
+			sp := &late[i]
+			if sp.Val.own >= ownComplete || speaks && ch.progressSource.owes(t.index, max(sp.From, from), min(sp.To, to)) {
+				return true
+			}
+		}
+	}
+	return false
+}

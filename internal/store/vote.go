@@ -243,6 +243,7 @@ func (t *track) scene(sp *openSpan) policy.Scene {
 	t.hurryText(sp, &scene)
 	if scene.Own == policy.Missing || scene.Subtitles || sp.Val.Mine().Stage >= paxos.NoCopy {
 		scene.Statuses = t.statuses(sp.From)
+		scene.LiveIsLate = scene.Overdue && !scene.Aged && !scene.Unpaired && ch.liveIsLate()
 	}
 	return scene
 }

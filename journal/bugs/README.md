@@ -336,6 +336,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slates-queue-behind-rewinds](slates-queue-behind-rewinds.md) | Live slates queued behind rewinds, and a frozen HTTP/2 viewer was never dropped |
 | [slot-split-between-two-stores](slot-split-between-two-stores.md) | A slot is lost at a site whose encoder turns to another store within it |
 | [slow-archive-doubted-for-anothers-expiry](slow-archive-doubted-for-anothers-expiry.md) | A region with a slow bucket refused an ended channel that it had whole, because another region keeps less |
+| [slow-disks-give-up-third-site](slow-disks-give-up-third-site.md) | Stores whose disks were all too slow gave up a slot that the third site had |
 | [slow-fetch-becomes-gap](slow-fetch-becomes-gap.md) | Segments that were crossing a slow link were given up as gaps |
 | [slow-resend-given-up](slow-resend-given-up.md) | After an outage of all stores, a slot that only a slower encoder resent became a gap |
 | [slow-site-restart-loses-subtitles](slow-site-restart-loses-subtitles.md) | A slow site's subtitles were taken for late just after its store restarted |

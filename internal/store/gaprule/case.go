@@ -41,6 +41,7 @@ type Slot struct {
 	Aged       bool // no live manifest waits for it: it has left the window, or had before this site and a peer met
 	Unpaired   bool // it began before this site was well in touch with any peer
 	Overloaded bool // every pair of sites has one that is short of processors
+	LiveIsLate bool // another slot, which this site has, is three segments late already
 	Witnessed  bool // this site's encoder had the source around it, and lost only some of it
 
 	MediaKnown    bool // some site is known to have had a copy

@@ -46,3 +46,8 @@ func (j *judge) holdsUpRoom(site outcome.Site) bool {
 	}
 	return j.Room.SpanOver && roomy < 2
 }
+
+// underPressure reports whether a disk in reach is short of room. Slots may then be late because this one is undecided.
+func (c *Case) underPressure() bool {
+	return slices.ContainsFunc(c.Sites[:], func(s Site) bool { return s.Live && s.Disk != wire.Roomy })
+}

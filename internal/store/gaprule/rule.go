@@ -166,6 +166,8 @@ func (j *judge) awaitForLive(site outcome.Site) Reason {
 		return BeforeDeadline
 	case j.Overloaded:
 		return Overloaded // the stores would only be blaming each other for a queue that is everywhere
+	case j.LiveIsLate && !j.underPressure():
+		return LiveIsLate
 	case peer.Live && peer.Offered && j.over(peer.MetFor, j.Rejoin):
 		return NotDelivered // its failing has taken a Patience already
 	case peer.Live && peer.Offered:

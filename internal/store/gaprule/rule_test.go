@@ -91,6 +91,7 @@ func brought(site outcome.Site, ago int64) edit {
 func aged(c *Case)       { c.Aged = true }
 func witnessed(c *Case)  { c.Witnessed = true }
 func overloaded(c *Case) { c.Overloaded = true }
+func liveIsLate(c *Case) { c.LiveIsLate = true }
 func spared(c *Case)     { c.Aged, c.Room.SpanOver, c.Sites[third].Spared = true, true, true }
 func subtitles(c *Case)  { c.Subtitles, c.PicturesDecided = true, true }
 func failing(c *Case)    { c.Sites[third].Offered, c.Sites[third].Delivers = true, false }
@@ -123,6 +124,8 @@ var table = []struct {
 	{"reprieved-site-never-heard-again", "it is back with no copy", newCase(6*s, says(me, paxos.GivenUp), says(partner, paxos.Abstains), says(third, paxos.NoCopy)), HasNoCopy, 0, true},
 	{"saturated-stores-give-up-slow-site", "no two stores keep up", newCase(15*s, overloaded), Overloaded, 0, false},
 	{"saturated-stores-give-up-slow-site", "but the third is presumed down", newCase(15*s, overloaded, away(10*s), agreed), PresumedDown, 0, true},
+	{"slow-disks-give-up-third-site", "live is late already", newCase(15*s, liveIsLate, agreed), LiveIsLate, 0, false},
+	{"slow-disks-give-up-third-site", "but for want of room", newCase(15*s, liveIsLate, disks(wire.Roomy, wire.FetchesOnly, wire.Shut), agreed), TimeWins, 0, true},
 	{"slow-fetch-becomes-gap", "its copy is crossing", newCase(20*s, failing, crossing, agreed), MediaExpected, 0, false},
 	{"slow-fetch-becomes-gap", "a fetch fails in the rush after a meeting", newCase(10*s, failing, met(s)), MediaExpected, s, false},
 	{"returning-slow-site-stalls-healthy-pair", "its copy has not crossed in time", newCase(5*s, failing, agreed), NotDelivered, 0, true},

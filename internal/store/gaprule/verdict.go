@@ -40,6 +40,7 @@ const (
 	BeforeLastDeadline
 	JustMet
 	Overloaded
+	LiveIsLate
 	NoRoom
 	MediaWins
 )
@@ -66,6 +67,7 @@ var reasonTexts = [reasons]string{
 	BeforeLastDeadline: "the third site has until its last deadline",
 	JustMet:            "two sites have only just met, and encoders may be sending what they kept",
 	Overloaded:         "no two stores keep up, so a gap would gain no time",
+	LiveIsLate:         "live is waiting for other slots to be saved, so a gap would gain no time",
 	NoRoom:             "no two stores have room, so a gap would gain no time",
 	MediaWins:          "live does not need the slot, and the third site may have it",
 	HasNoCopy:          "no site had a copy",

@@ -39,7 +39,7 @@ func (c *Contest) verdict(sc *Scene) gaprule.Verdict {
 	if v.Wait != gaprule.Indefinitely {
 		sc.Due = min(sc.Due, sc.Now+v.Wait)
 	}
-	if sc.Overloaded && sc.Overdue {
+	if (sc.Overloaded || sc.LiveIsLate) && sc.Overdue {
 		sc.Due = min(sc.Due, sc.Now+Chores) // nothing else says when the stores have caught up
 	}
 	return v
@@ -78,7 +78,7 @@ func (c *Contest) dispensable(sc *Scene, site outcome.Site) bool {
 // pairCanGoOn reports whether one peer lacks an overdue live slot, and could publish on time with this site but for the other.
 func (c *Contest) pairCanGoOn(sc *Scene) bool {
 	others := c.Others()
-	healthy := !sc.Unpaired && !sc.Overloaded && sc.Room.Wait <= 0
+	healthy := !sc.Unpaired && !sc.Overloaded && !sc.LiveIsLate && sc.Room.Wait <= 0
 	return sc.Overdue && !sc.Aged && healthy && c.empty(others[0]) != c.empty(others[1])
 }
 
