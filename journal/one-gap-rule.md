@@ -44,10 +44,23 @@ Speaking the four old messages for those minutes would have kept all the code th
 
 The simulator ran with the new rule deciding, and the old one judging the same state at every step, before the messages were changed.
 
-RESULTS
+| In 18,000 seeds, the old rule would have given a slot up 51,004 times. The new rule did so | Times |
+|---|---|
+| At the same step | 33,702 |
+| Up to 0.8 s later | 3,691 |
+| Up to 2.5 s later | 1,662 |
+| Later still | 301 |
+| Never, since the slot was decided first | The rest, about 11,600 |
+| Earlier | 4 |
+
+Those four were by under a second, where a time lay on the edge between two cases and the old rule had remembered the kinder one. In 13 more steps the old rule took back having given up and the new one did not;
+it now does while there is no room, which covers at least four of them. None of these seeds had an avoidable gap. One was late, on a ballot for media.
+
+With the status in place of the five messages, 19,000 seeds broke no promise. The old build had one late seed in 18,000.
 
 The first form gave up earlier than the old rule in 37 cases of 10,000 seeds. In most, the partner had just gone or restarted, and the slot was taken for one from before a pause. That was fixed.
 
 ## Cost
 
 A true gap that a slow site in reach has not spoken of is decided 4.75 s after the slot's end and not 4 s, with segments of 2 s. With segments of 1 s nothing changes.
+After a pause, one that a silent site in reach may have is decided 3.5 s after the meeting and not 1 s.
