@@ -69,8 +69,17 @@ func JoinRemovals(c *Cluster, now time.Time, lists ...[]Removal) (all []Removal)
 	return all[max(0, len(all)-maxRemovals):]
 }
 
+// carried is kept on disk, so its input is a released format. Fields that tracks have gained since are no part of it.
 func (ch *Channel) carried() uint64 {
-	return xxh3.HashString(fmt.Sprint(ch.Tracks, ch.Slate, ch.Changes, ch.External))
+	var tracks, changes []string
+	for _, t := range ch.Tracks {
+		tracks = append(tracks, fmt.Sprintf("{%s %s %v %d %d %d %s %d %d {%s %s %s %d}}",
+			t.Name, t.Kind, t.Grid, t.Bitrate, t.Width, t.Height, t.Codec, t.From, t.Until, t.Language, t.Role, t.Captions, t.PeakBitrate))
+	}
+	for _, c := range ch.Changes {
+		changes = append(changes, fmt.Sprintf("{%d %t %v}", c.From, c.Slate, c.Bitrates))
+	}
+	return xxh3.HashString(fmt.Sprint(tracks, ch.Slate, changes, ch.External))
 }
 
 // linedUp returns the stores that have a channel in slot n, or would have had it.

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/follower"
+	"lockstep/internal/plan/config"
+)
+
+// lostChanges returns a cluster whose log has lost its latest changes, and the shares of the nodes that had them.
+func lostChanges(t *testing.T) (c *cluster, items []follower.Item) {
+	c = newCluster(t, planText(1, ""))
+	c.admin().expect(201, "POST /v1/channels/news/takedowns", `{"start": `+c.in(-4*time.Hour)+`, "end": `+c.in(-3*time.Hour)+`}`)
+	kept, entries := c.snapshot(c.members[0]), len(c.entries)
+	c.admin().expect(200, "PATCH /v1/nodes", secondGroup)
+	c.admin().expect(201, "PUT /v1/ladders/radio", `[{"name": "audio", "kind": "audio", "bitrate": "64k"}]`)
+	c.admin().expect(201, "PUT /v1/channels/talk", `{"ladder": "radio"}`)
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Hour)+`}`)
+	behind := c.plan().Changes("b-store-0", 0).Items
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(2*time.Hour)+`, "holds": [{"from": `+c.in(0)+`}]}`)
+	c.admin().expect(201, "POST /v1/channels/news/takedowns", `{"start": `+c.in(-2*time.Hour)+`, "end": `+c.in(-time.Hour)+`}`)
+	c.admin().expect(201, "PUT /v1/revocations/maria", "")
+	items = append(append(c.plan().Changes("a-store-0", 0).Items, c.plan().Changes("n-2", 0).Items...), behind...)
+	c.entries = c.entries[:entries]
+	c.must(c.members[0].state.Restore(bytes.NewReader(kept)))
+	return c, items
+}
+
+func TestARecoveryTakesWhatNodesStillHave(t *testing.T) {
+	for _, fork := range []bool{false, true} {
+		c, items := lostChanges(t)
+		since := c.plan().Revision()
+		change, err := draft.Adopt(c.plan(), items, since, fork, "recover", c.time())
+		c.must(err)
+		c.commit(change)
+		share := c.shareOf("north-0")
+		plan := share.Cluster(&config.Cluster{})
+		if len(share.Takedowns()) != 2 || len(plan.Revoked) != 1 || len(plan.Channel("news").Holds) != 1 || len(share.Catalog().Channels["news"].Holds) != 1 {
+			t.Errorf("fork %t: a takedown, a revocation or a hold is lost", fork)
+		}
+		if fork {
+			c.expectKeys("news", `{"end": null}`)
+			c.admin().expect(404, "GET /v1/channels/talk", "")
+		} else {
+			c.expectKeys("news", `{"end": `+c.in(2*time.Hour)+`}`)
+			c.expectKeys("talk", `{"group": "two"}`)
+			c.admin().expect(200, "GET /v1/ladders/radio", "")
+		}
+		again, err := draft.Adopt(c.plan(), items, since, fork, "recover", c.time())
+		if again != nil || err != nil {
+			t.Errorf("fork %t: a second time it makes %+v, %v", fork, again, err)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+// scripted is a member that always gives one answer, or none if its status is 0.
+type scripted struct {
+	status int
+	body   string
+	keys   *[]string
+}
+
+func (s scripted) RoundTrip(r *http.Request) (*http.Response, error) {
+	*s.keys = append(*s.keys, r.Header.Get("Idempotency-Key"))
+	if s.status == 0 {
+		return nil, errors.New("connection reset")
+	}
+	return &http.Response{StatusCode: s.status, Body: io.NopCloser(strings.NewReader(s.body))}, nil
+}
+
+func TestAChangeGoesOnToTheNextMemberUnderOneKey(t *testing.T) {
+	const failure = `{"error": "why"}`
+	for _, test := range []struct {
+		members     []scripted
+		asked, exit int
+	}{
+		{[]scripted{{}, {status: 503, body: failure}, {status: 404, body: "404 page not found"}, {status: 200, body: "{}"}, {}}, 4, 0},
+		{[]scripted{{}, {status: 412, body: failure}, {}}, 2, ExitConflict},
+		{[]scripted{{status: 409, body: failure}, {}}, 1, ExitConflict},
+		{[]scripted{{status: 422, body: failure}, {}}, 1, ExitMistake},
+		{[]scripted{{status: 403, body: failure}, {}}, 1, ExitForbidden},
+		{[]scripted{{status: 404, body: failure}, {}}, 1, ExitNotFound},
+		{[]scripted{{}, {status: 503, body: failure}}, 2, ExitUnknown},
+	} {
+		var keys []string
+		var members []Member
+		for _, s := range test.members {
+			s.keys = &keys
+			members = append(members, Member{URL: "https://member", HTTP: &http.Client{Transport: s}})
+		}
+		_, err := New(members...).Do(t.Context(), Request{Method: http.MethodPatch, Path: "channels/x"}, new(any))
+		exit := 0
+		if refusal, ok := errors.AsType[*Error](err); ok {
+			exit = refusal.ExitCode()
+		}
+		if exit != test.exit || len(keys) != test.asked || keys[0] == "" || keys[0] != keys[len(keys)-1] {
+			t.Errorf("%v: got %v, which exits with %d, after the keys %q", test.members, err, exit, keys)
+		}
+	}
+}
