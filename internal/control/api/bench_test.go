@@ -96,9 +96,12 @@ func BenchmarkPlan(b *testing.B) {
 					c.must(c.plan().Snapshot()(io.Discard))
 				}
 			})
-			b.Run("drain", func(b *testing.B) {
+			b.Run("add-store", func(b *testing.B) {
 				for b.Loop() {
-					call(200, "PATCH /v1/sites/a", `{"drain_from": `+c.in(time.Hour+time.Duration(changes)*time.Second)+`}`)
+					c.admin().expect(201, "PUT /v1/nodes/added", `{"role": "store", "site": "a", "address": "added:1", "from": `+c.in(time.Hour)+`}`)
+					b.StopTimer()
+					c.admin().expect(200, "DELETE /v1/nodes/added", "")
+					b.StartTimer()
 				}
 			})
 			b.Run("create", func(b *testing.B) {

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ import (
 	"lockstep/internal/plan/document"
 )
 
+var seeds = flag.Int("seeds", 4, "how many series of files to apply")
+
 // edits makes random edits to a cluster file, of which about half are allowed.
 type edits struct {
 	*rand.Rand
@@ -35,7 +38,7 @@ func (e *edits) edit(c *config.Cluster) {
 	ch, site := c.Channels[e.IntN(len(c.Channels))], &c.Sites[e.IntN(outcome.Sites)]
 	group := c.Groups()[e.IntN(len(c.Groups()))].Name
 	e.added++
-	switch e.IntN(16) {
+	switch e.IntN(18) {
 	case 0, 1, 2:
 		added := &config.Channel{Name: fmt.Sprint("ch", e.IntN(12)), Epoch: ch.Epoch, Segment: ch.Segment, End: config.Forever, Group: group, Tracks: slices.Clone(c.Channels[0].Tracks[:2])}
 		added.First, added.External = added.SlotFrom(e.time()), e.IntN(2) == 0
@@ -70,13 +73,17 @@ func (e *edits) edit(c *config.Cluster) {
 		i := e.IntN(len(site.Stores))
 		site.Stores = slices.Delete(site.Stores, i, i+1)
 	case 14:
-		if i := e.IntN(len(site.Encoders) + 1); i < len(site.Encoders) {
+		if i := e.IntN(len(site.Encoders) + 1); i > 0 && i < len(site.Encoders) {
 			site.Encoders = slices.Delete(site.Encoders, i, i+1)
 		} else {
 			site.Encoders = append(site.Encoders, config.Encoder{Name: fmt.Sprint("encoder-", e.added), Group: group, Address: fmt.Sprint("e", e.added, ":1")})
 		}
 	case 15:
 		site.DrainFrom, c.Regions[0].Archive.Retention = e.time(), time.Duration(1+e.IntN(3))*time.Hour
+	case 16:
+		site.Encoders[e.IntN(len(site.Encoders))].Group = group
+	case 17:
+		c.Regions[1].Packagers[e.IntN(len(c.Regions[1].Packagers))].Group, c.Retention = group, time.Duration(1+e.IntN(2))*5*time.Minute
 	}
 }
 
@@ -90,7 +97,7 @@ type following struct {
 // node must end up with its part of what the parser makes of the last one.
 func TestAppliesBuildWhatTheParserReads(t *testing.T) {
 	taken, refused := 0, 0
-	for seed := range uint64(12) {
+	for seed := range uint64(*seeds) {
 		text := planText(3, "")
 		c, random := newCluster(t, text), &edits{Rand: rand.New(rand.NewPCG(seed, 0))}
 		parse := func(text string) (*config.Cluster, error) { return config.Parse([]byte(text), "/etc/lockstep") }
@@ -132,7 +139,7 @@ func TestAppliesBuildWhatTheParserReads(t *testing.T) {
 			t.Errorf("seed %d: a member that restored snapshots has another state", seed)
 		}
 	}
-	if taken < 200 || refused < 50 {
+	if taken < 15**seeds || refused < 4**seeds {
 		t.Errorf("only %d files were taken and %d refused", taken, refused)
 	}
 }

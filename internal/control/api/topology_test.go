@@ -63,7 +63,7 @@ func TestAChangeOfNodesGetsItsTurnAmongOthers(t *testing.T) {
 		c.beforeCommit = rival
 	}
 	c.beforeCommit = rival
-	c.operator().expect(200, "PATCH /v1/sites/a", `{"drain_from": `+c.in(time.Minute)+`}`)
+	c.admin().expect(201, "PUT /v1/nodes/a-new", `{"role": "store", "site": "a", "address": "new:1", "from": `+c.in(time.Minute)+`}`)
 	if c.plan().PausedUntil().After(c.time()) {
 		t.Error("the pause outlasts the change")
 	}
@@ -127,5 +127,15 @@ func TestMembersCanBeStoresThatCarryNoChannels(t *testing.T) {
 	c.admin().expect(201, "PUT /v1/channels/final", `{"ladder": "hd"}`)
 	if channels := c.shareOf("b-control").Channels; len(channels) > 0 {
 		t.Errorf("the member carries %d channels", len(channels))
+	}
+}
+
+func TestAChangeOfNodesSendsAChannelToNoNodeThatHasIt(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	before := c.plan().Revision()
+	c.admin().expect(200, "PATCH /v1/nodes", secondGroup)
+	c.operator().expect(200, "PATCH /v1/sites/a", `{"drain_from": `+c.in(time.Minute)+`}`)
+	if got := c.plan().Changes("a-store-0", before); got.Whole || len(got.Items) != 1 {
+		t.Errorf("a store is sent %d items", len(got.Items))
 	}
 }

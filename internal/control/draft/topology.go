@@ -1,11 +1,14 @@
 package draft
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
 
 	"lockstep/internal/control/state"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -62,7 +65,7 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 		d.note("reorder", document.Settings, "", "")
 	}
 	d.needAdmin(config.AdminOnly(old.Nodes(), next.Nodes(), d.now))
-	for _, tag := range affectedTags(old.Nodes(), next.Nodes()) {
+	for _, tag := range affectedTags(old, next) {
 		for _, record := range d.tagged(tag) {
 			if record.Start.After(d.now) && !keepsFirstVoters(record, next) {
 				return nil, refuse(Mistake, "channel %s has yet to start, and needs two of the stores %v; delete it first", record.Name, record.FirstVoters)
@@ -73,30 +76,42 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 	return next, nil
 }
 
-// affectedTags returns the tags of the channels that a change of nodes may concern: those of the groups whose stores or packagers
-// differ, or all if anything else does.
-func affectedTags(old, next *config.Cluster) (tags []string) {
-	rest := func(c *config.Cluster) []byte {
-		other := *c
-		other.Regions = slices.Clone(c.Regions)
-		for i := range other.Sites {
-			other.Sites[i].Stores = nil
-		}
-		for i := range other.Regions {
-			other.Regions[i].Packagers = nil
-		}
-		return config.Marshal(&other)
-	}
-	if !slices.Equal(rest(old), rest(next)) {
+// affectedTags returns the tags of the channels that a change of nodes may concern. A setting that it does not know concerns all.
+func affectedTags(before, after *config.Topology) (tags []string) {
+	old, next := before.Nodes(), after.Nodes()
+	if !bytes.Equal(settingsOfChannels(old), settingsOfChannels(next)) || before.GivesRetention != after.GivesRetention {
 		return []string{state.ActiveTag}
 	}
+	if old.Source != nil && next.Source == nil {
+		tags = append(tags, state.SourceTag)
+	}
 	for _, was := range old.Groups() {
-		if is := next.Group(was.Name); !reflect.DeepEqual(was.Stores, is.Stores) || !slices.Equal(was.Packagers, is.Packagers) {
-			label := config.GroupLabel(was.Name)
+		is, label := next.Group(was.Name), config.GroupLabel(was.Name)
+		if !reflect.DeepEqual(was.Stores, is.Stores) || len(is.Packagers) == 0 {
 			tags = append(tags, state.GroupTag(label), state.EncodersTag(label))
+		}
+		for site := range outcome.Sites {
+			// A group with no encoder at a site is cut by any of that site's.
+			shared := len(was.Encoders[site]) == 0 && !slices.Equal(old.Sites[site].Encoders, next.Sites[site].Encoders)
+			if shared || !slices.Equal(was.Encoders[site], is.Encoders[site]) {
+				tags = append(tags, state.EncodersTag(label))
+			}
 		}
 	}
 	return tags
+}
+
+// settingsOfChannels returns, to compare, a cluster without its nodes and without the settings that no rule on channels reads.
+func settingsOfChannels(c *config.Cluster) []byte {
+	rest := *c
+	rest.Source, rest.Regions = nil, nil
+	rest.MaxSourceSkew, rest.WaitForSite, rest.RepairAfter, rest.Standby = 0, 0, 0, false
+	for i, site := range c.Sites {
+		rest.Sites[i] = config.Site{Name: site.Name}
+	}
+	// S3 limits the size of a channel's objects.
+	usesS3 := slices.ContainsFunc(c.Regions, func(r config.Region) bool { return r.Archive.S3 != nil })
+	return fmt.Append(config.Marshal(&rest), usesS3)
 }
 
 func partsByKey(topology document.Document) map[string]document.Document {

@@ -28,15 +28,14 @@ func (s *State) changed(node string, after uint64) (follower.Changes, map[string
 	}
 	var tags []*tag
 	keepsMedia := slices.Contains(s.topology.tagsOf(node), everyone)
-	// Under a new topology the node may follow other tags.
-	whole := after < s.topology.Revision || keepsMedia && after < s.archives.Rewritten
+	whole := after < s.tagsSince(node) || keepsMedia && after < s.archives.Rewritten
 	for _, name := range s.topology.tagsOf(node) {
 		if t := s.tags[name]; t != nil {
 			tags, whole = append(tags, t), whole || after < t.since
 		}
 	}
 	values := map[string]Revised[any]{}
-	if whole {
+	if whole || s.topology.Revision > after {
 		values[TopologyKey] = Revised[any]{s.topology, s.topology.Revision}
 	}
 	if s.revoked.Revision > after || whole && s.revoked.Revision > 0 {

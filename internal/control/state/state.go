@@ -46,6 +46,8 @@ type contents struct {
 	tags          map[string]*tag
 	loads         map[string]int64 // bits a second, by group
 	takedownCount int
+	// sameTagsSince has, for some nodes, a revision before the topology's from which each has followed the same tags.
+	sameTagsSince map[string]uint64
 }
 
 // Revised is a value with the revision that last changed it.
@@ -94,8 +96,7 @@ func (s *State) Apply(entry raftlog.Entry) []byte {
 
 func (s *contents) write(c *Change, entry raftlog.Entry) {
 	if c.Topology != nil {
-		c.Topology.Revision = s.revision
-		s.topology = c.Topology
+		s.putTopology(c.Topology)
 	}
 	for name, tracks := range c.Ladders {
 		s.ladders[name] = Revised[document.Document]{tracks, s.revision}

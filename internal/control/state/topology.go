@@ -47,6 +47,23 @@ func (s *State) Members() []Member {
 	return t.members
 }
 
+func (s *contents) putTopology(next *Topology) {
+	since := map[string]uint64{}
+	next.listing.Do(next.list)
+	for node, tags := range next.follows {
+		if s.topology != nil && slices.Equal(tags, s.topology.tagsOf(node)) {
+			since[node] = s.tagsSince(node)
+		}
+	}
+	next.Revision = s.revision
+	s.topology, s.sameTagsSince = next, since
+}
+
+// tagsSince returns a revision from which a node has followed the tags that it does now.
+func (s *contents) tagsSince(node string) uint64 {
+	return cmp.Or(s.sameTagsSince[node], s.topology.Revision)
+}
+
 func (t *Topology) tagsOf(node string) []string {
 	t.listing.Do(t.list)
 	return t.follows[node]

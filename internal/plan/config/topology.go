@@ -11,9 +11,11 @@ import (
 // Topology is a cluster without its channels: settings, sites, regions and nodes. Channels are read and checked against it
 // a few at a time, by the rules of a whole file, at a cost that does not grow with the cluster. It is never changed once made.
 type Topology struct {
-	cluster        *Cluster
-	storeChanges   map[string][]storeChange
-	givesRetention bool
+	// GivesRetention says that the retention is not the default, which grows to suit any channel.
+	GivesRetention bool
+
+	cluster      *Cluster
+	storeChanges map[string][]storeChange
 }
 
 // ParseTopology reads a cluster file that has no ladders or channels.
@@ -26,7 +28,7 @@ func ParseTopology(root *yaml.Node) (*Topology, error) {
 	}
 	c.Place()
 	given := slices.ContainsFunc(file.entries(), func(v value) bool { return v.key == "retention" && v.present() })
-	return &Topology{c, r.storeChanges, given}, nil
+	return &Topology{given, c, r.storeChanges}, nil
 }
 
 // Nodes returns the topology as a cluster with no channels. It must not be changed.
@@ -51,7 +53,7 @@ func (t *Topology) ReadChannels(channels, ladders *yaml.Node) ([]*Channel, error
 			}
 		}
 	}
-	if least := c.twoWindows(); t.givesRetention && c.Retention < least {
+	if least := c.twoWindows(); t.GivesRetention && c.Retention < least {
 		value{r: r, key: "segment"}.failf("the cluster's retention must cover two live windows, which would be %s", least)
 	}
 	return c.Channels, r.err()
