@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/control/client"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
 
@@ -99,7 +100,7 @@ func (c *controlPlaceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	dir := filepath.Dir(c.path())
-	proposal, text, err := c.propose(exported.File.Join(nil), dir)
+	proposal, text, err := c.propose(config.ParseForLog, exported.File.Join(nil), dir)
 	if err != nil {
 		return client.Mistake(err)
 	}

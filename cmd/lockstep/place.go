@@ -34,7 +34,7 @@ func (c *placeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	proposal, text, err := c.propose(text, filepath.Dir(c.path()))
+	proposal, text, err := c.propose(config.Parse, text, filepath.Dir(c.path()))
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.path(), err)
 	}
@@ -46,8 +46,8 @@ func (c *placeCmd) Run() error {
 }
 
 // propose returns the moves for a cluster file, and the file with them.
-func (c *placeFlags) propose(text []byte, dir string) (*balance.Proposal, []byte, error) {
-	cluster, err := config.Parse(text, dir)
+func (c *placeFlags) propose(parse func([]byte, string) (*config.Cluster, error), text []byte, dir string) (*balance.Proposal, []byte, error) {
+	cluster, err := parse(text, dir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -67,7 +67,7 @@ func (c *placeFlags) propose(text []byte, dir string) (*balance.Proposal, []byte
 	if text, err = proposal.Write(cluster, text, time.Now()); err != nil {
 		return nil, nil, err
 	}
-	next, err := config.Parse(text, dir)
+	next, err := parse(text, dir)
 	if err == nil {
 		err = config.CheckChange(cluster, next, time.Now())
 	}

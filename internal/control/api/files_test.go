@@ -75,6 +75,16 @@ func TestTwoFilesFromOneCopyConflictOnlyOnOneKey(t *testing.T) {
 	c.operator().refused(409, "another file has changed it", "POST /v1/apply", c.application(unknown, unknown))
 }
 
+func TestTwoFilesWithNoBaseAreAppliedOneAfterTheOther(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.beforeCommit = func() {
+		c.operator().elsewhere().expect(200, "POST /v1/apply", c.application(planText(1, booking("theirs", "")), ""))
+	}
+	c.operator().expect(200, "POST /v1/apply", c.application(planText(1, booking("ours", "")), ""))
+	c.reader().expect(200, "GET /v1/channels/ours", "")
+	c.reader().expect(404, "GET /v1/channels/theirs", "")
+}
+
 // Under editions, a file that apply said it had taken back went on to end a channel.
 func TestAFileIsRefusedForGoodOrElseItsFateIsUnknown(t *testing.T) {
 	base := planText(1, "")

@@ -139,3 +139,11 @@ func TestAChangeOfNodesSendsAChannelToNoNodeThatHasIt(t *testing.T) {
 		t.Errorf("a store is sent %d items", len(got.Items))
 	}
 }
+
+func TestAChangeOfEncodersIsHeldToTheChannelsThatTheyCut(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	c.operator().expect(201, "PUT /v1/channels/first", `{"ladder": "hd", "group": "default", "feed": {"input": "udp://:5000"}}`)
+	c.operator().expect(201, "PUT /v1/channels/second", `{"ladder": "hd", "group": "g1", "feed": {"input": "udp://:5000"}}`)
+	c.admin().refused(409, "has the input", "PATCH /v1/nodes/a-encoder-1", `{"address": "a0:3"}`)
+	c.admin().refused(409, "has the input", "DELETE /v1/nodes/a-encoder-1", "")
+}

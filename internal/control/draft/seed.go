@@ -2,6 +2,7 @@ package draft
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/control/catalog"
@@ -27,7 +28,7 @@ type Inheritance struct {
 
 // Import is Seed for a cluster that is already running. Archives then delete nothing until an admin has confirmed it.
 func Import(in Inheritance, who string, now time.Time) (*state.Change, error) {
-	in.Catalog = append([]catalog.Command{{Suspend: &catalog.Suspend{On: true}}}, in.Catalog...)
+	in.Catalog = append(slices.Clip(in.Catalog), catalog.Command{Suspend: &catalog.Suspend{On: true}})
 	return first(in, who, now)
 }
 

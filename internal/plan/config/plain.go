@@ -9,16 +9,30 @@ import (
 
 var jsonNumber = regexp.MustCompile(`^-?(0|[1-9][0-9]*)(\.[0-9]+)?$`)
 
-// PlainFile is Plain for a cluster file that is meant for the control log, which it checks. Relative paths start from dir.
-func PlainFile(text []byte, dir string) (any, error) {
+// ParseForLog is Parse for a file that is meant for the control log, in which a feed needs no offset.
+func ParseForLog(text []byte, dir string) (*Cluster, error) {
+	_, c, err := parseForLog(text, dir)
+	return c, err
+}
+
+func parseForLog(text []byte, dir string) (*yaml.Node, *Cluster, error) {
 	root, err := onlyDocument(text)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	r := newReader(dir)
-	readCluster(r.value("cluster", root))
+	c := readCluster(r.value("cluster", root))
 	if r.failed() {
-		return nil, r.err()
+		return nil, nil, r.err()
+	}
+	return root, c, nil
+}
+
+// PlainFile is Plain for a cluster file, which it checks as ParseForLog does.
+func PlainFile(text []byte, dir string) (any, error) {
+	root, _, err := parseForLog(text, dir)
+	if err != nil {
+		return nil, err
 	}
 	return plainTree(root)
 }

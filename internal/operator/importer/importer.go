@@ -29,13 +29,11 @@ type Survey struct {
 	Dir   string
 	// Client returns the client for a node. Its credential must be let in to the archives, as a packager's or an operator's is.
 	Client func(node string) *http.Client
-	// Without names the regions that are gone for good. Any notices that run in their archives are lost.
-	Without []string
 }
 
 // Run returns what is in force: the plan, its removed channels, voters and takedowns, and what each archive keeps beyond the plan.
 // The cluster must take no changes meanwhile. Run fails if it sees one.
-func (s Survey) Run(ctx context.Context) (draft.Inheritance, error) {
+func (s Survey) Run(ctx context.Context, now time.Time) (draft.Inheritance, error) {
 	file, err := s.fileInForce(ctx)
 	if err != nil {
 		return draft.Inheritance{}, err
@@ -50,7 +48,7 @@ func (s Survey) Run(ctx context.Context) (draft.Inheritance, error) {
 		return in, err
 	}
 	in.Voters = s.voters(ctx, file.cluster)
-	err = s.addArchives(ctx, file.cluster, &in)
+	err = s.addArchives(ctx, file.cluster, now, &in)
 	if err != nil {
 		return in, err
 	}

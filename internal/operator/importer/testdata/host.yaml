@@ -34,7 +34,7 @@ ladders:
     - {name: 360p, kind: video, rate: 25, bitrate: 60k, width: 640, height: 360}
     - {name: audio, kind: audio, bitrate: 32k}
 channels:
-  - {name: held, ladder: small, start: 2027-01-08T12:15:00Z, archive_retention: 72h, holds: [{from: 2027-01-08T12:15:00Z, until: 2027-01-08T12:15:10Z}, {from: 2027-01-08T12:15:30Z, until: 2027-01-08T12:15:40Z}]}
-  - {name: erased, ladder: small, start: 2027-01-08T12:15:00Z, end: 2027-01-08T12:15:30Z}
-  - {name: moved, ladder: small, start: 2027-01-08T12:15:00Z, moves: [{to: two, from: 2027-01-08T12:15:20Z}]}
-  - {name: removed, ladder: small, start: 2027-01-08T12:15:00Z, end: 2027-01-08T12:15:12Z, holds: [{from: 2027-01-08T12:15:02Z}]}
+  - {name: held, ladder: small, start: 2027-01-08T12:25:36Z, archive_retention: 72h, holds: [{from: 2027-01-08T12:25:36Z, until: 2027-01-08T12:25:46Z}, {from: 2027-01-08T12:26:06Z, until: 2027-01-08T12:26:16Z}]}
+  - {name: erased, ladder: small, start: 2027-01-08T12:25:36Z, end: 2027-01-08T12:26:06Z}
+  - {name: moved, ladder: small, start: 2027-01-08T12:25:36Z, moves: [{to: two, from: 2027-01-08T12:25:56Z}]}
+  - {name: removed, ladder: small, start: 2027-01-08T12:25:36Z, end: 2027-01-08T12:25:48Z, holds: [{from: 2027-01-08T12:25:38Z}]}
