@@ -3,6 +3,7 @@ package transcoder
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -22,7 +23,7 @@ const (
 // fragmented MP4. An output of sound is for another ffmpeg: see SoundArguments.
 func (r *Run) Arguments() []string {
 	// It must end at a frame that does not decode, and not guess. Nor may it rebuild the pictures' filters when
-	// they change form, which would start their count of frames anew. It decodes on one thread, since with two
+	// they state another colour, which would start their count of frames anew. It decodes on one thread, since with two
 	// it sometimes fails to report damage.
 	checks := "crccheck+explode"
 	if r.listed.IsH264() {
@@ -32,24 +33,15 @@ func (r *Run) Arguments() []string {
 	}
 	args := strings.Fields(`-nostdin -loglevel error -xerror -copyts -err_detect:a crccheck+explode -err_detect:v ` + checks + `
 		-reinit_filter:v 0 -filter_threads 1 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)
-	var graph, outputs []string
-	var ends string
-	for j, c := range r.cutters {
-		var output string
-		if c.track.Kind == config.Audio {
-			output = fmt.Sprintf("-map 0:0 %s -c:a pcm_f32le -f nut -flush_packets 1", c.mix())
-		} else {
-			filters, options := c.picture()
-			ends, graph = ends+fmt.Sprintf("[in%d]", j), append(graph, fmt.Sprintf("[in%d]%s[out%[1]d]", j, filters))
-			output = fmt.Sprintf("-map [out%d] %s %s", j, options, fragments)
-		}
-		outputs = append(outputs, strings.Fields(fmt.Sprintf("%s pipe:%d", output, FirstOutput+j))...)
+	if r.lane != picturesLane {
+		return append(args, strings.Fields(fmt.Sprintf("-map 0:0 %s -c:a pcm_f32le -f nut -flush_packets 1 pipe:%d", r.outputs[0].cutter.mix(), FirstOutput))...)
 	}
-	if r.lane == picturesLane {
-		split := fmt.Sprintf("[0:0]%s,settb=1/90000,split=%d%s;", r.frames(), len(graph), ends)
-		args = append(args, "-filter_complex_threads", "1", "-filter_complex", split+strings.Join(graph, ";"))
+	graph, threads := r.pictureGraph()
+	args = append(args, "-filter_complex_threads", fmt.Sprint(threads), "-filter_complex", graph)
+	for j, o := range r.outputs {
+		args = append(args, strings.Fields(fmt.Sprintf("-map [out%d] %s %s pipe:%d", j, o.pictureOptions(), fragments, FirstOutput+j))...)
 	}
-	return append(args, outputs...)
+	return args
 }
 
 // SoundArguments returns those of the ffmpeg that turns an output of sound into fragmented MP4, from its standard input to
@@ -58,74 +50,66 @@ func (r *Run) Arguments() []string {
 // At a change of the sound's layout or rate ffmpeg must rebuild its filters, and drops what they hold. Those before an AAC encoder hold
 // part of a frame. So the run's first ffmpeg only mixes the sound to one form, and this one never sees a change.
 func (r *Run) SoundArguments(output int) []string {
-	c := r.cutters[output]
+	o := r.outputs[output]
+	c := o.cutter
 	if c.track.Kind != config.Audio {
 		return nil
 	}
+	zero, container := o.zero(), fragments
+	if c.isDolby() {
+		// Its encoder delays the sound by one block, and its init segment is made from its first frame.
+		const block = 256
+		zero, container = zero+block*timeline.PTSRate/c.sampleRate(), fragments+"+delay_moov"
+	}
 	return strings.Fields(fmt.Sprintf(`-nostdin -loglevel error -xerror -copyts -probesize 32 -f nut -i pipe:0 -filter_complex_threads 1
-		-filter_complex [0:0]asettb=1/90000[in];[in]asetpts=PTS-%d,aresample=%s:first_pts=0 -c:a aac -b:a %d -frag_duration 85000 %s pipe:1`,
-		c.zero(), onTime, c.bitrate(), fragments))
+		-filter_complex [0:0]asettb=1/90000[in];[in]asetpts=PTS-%d,aresample=%s:first_pts=0 -c:a %s -b:a %d -frag_duration 85000 %s pipe:1`,
+		zero, onTime, c.format().Codec, c.bitrate(), container))
 }
 
 func (c *cutter) bitrate() int64 { return c.run.cfg.BitrateAt(c.index, c.run.from) }
 
-// frames returns the filters that make progressive frames, in the size, sampling and matrix of the run's first.
-// Of ffmpeg's filters only scale follows a change in those. The others read new pictures as if they were old.
-func (r *Run) frames() string {
-	filters := "scale=iw:ih"
-	if r.videoFormat.Halved {
-		filters = "setfield=prog," + filters
-	} else if scalesByFields(r.videoFormat) {
-		filters += ":interl=-1"
+func (c *cutter) isDolby() bool {
+	return c.format().Codec == config.AC3 || c.format().Codec == config.EAC3
+}
+
+func (c *cutter) sampleRate() int64 {
+	if c.isDolby() {
+		return config.DolbyRate
 	}
-	if matrix, ok := matrices[r.videoFormat.Matrix]; ok {
-		filters += ":out_color_matrix=" + matrix
-	}
-	filters += ":out_range=" + ranges[r.videoFormat.FullRange]
-	if r.toldColour {
-		filters += ":in_range=" + ranges[r.videoFormat.FullRange]
-		if matrix, ok := matrices[r.videoFormat.Matrix]; ok {
-			filters += ":in_color_matrix=" + matrix
-		}
-		filters += fmt.Sprintf(",setparams=color_primaries=%d:color_trc=%d:colorspace=%d:range=%s", r.videoFormat.Primaries, r.videoFormat.Transfer, r.videoFormat.Matrix, ranges[r.videoFormat.FullRange])
-	}
-	if r.toldPixel {
-		filters += fmt.Sprintf(",setsar=%.9f:max=65535", r.videoFormat.Pixel)
-	}
-	if r.videoFormat.Halved && r.videoFormat.Pixel > 0 {
-		filters += ",setsar=sar/2:max=65535"
-	}
-	if r.videoFormat.Transfer == hlg { // the run's first keyframe may lack the SEI message that says so
-		filters += ",setparams=color_trc=arib-std-b67"
-	}
-	return filters + ",yadif=mode=send_field:deint=interlaced"
+	return c.track.AACRate()
 }
 
 // zero returns the timestamp that ffmpeg sees at the anchor.
-func (c *cutter) zero() int64 {
-	return keyTicks + (c.track.Grid.FrameTime(c.anchor)-c.run.keyAt).Microseconds()*timeline.PTSRate/1e6
+func (o *output) zero() int64 {
+	return keyTicks + (o.cutter.track.Grid.FrameTime(o.anchor)-o.run.keyAt).Microseconds()*timeline.PTSRate/1e6
 }
 
-func (c *cutter) picture() (filters, options string) {
-	g := &c.track.Grid
-	// The fps filter shows the last picture that rounds to each frame. Three tenths of a frame keep that
-	// from being a tie, which sites might break differently, when the feed has two, three or four times the rate.
-	bias := 3 * timeline.PTSRate * g.Rate.Den / (10 * g.Rate.Num)
-	filters = fmt.Sprintf("setpts=PTS-%d,fps=%s:start_time=0,scale=%d:%d,format=yuv420p", c.zero()-bias, g.Rate, c.track.Width, c.track.Height)
+// bias is added to the pictures' times for the fps filter, which shows the last picture that rounds to each frame. Three tenths of
+// a frame keep that from being a tie, which sites might break differently, when the feed has two, three or four times the rate.
+func (c *cutter) bias() time.Duration { return frameOf(c.track.Grid.Rate) * 3 / 10 }
 
+// pictureOptions returns those of a video track's encoder.
+func (o *output) pictureOptions() string {
+	c := o.cutter
+	g, threads := &c.track.Grid, 1+c.track.Height/200
+	repeatHeaders := 0
+	if c.run.cfg.HasParts() {
+		repeatHeaders = 1 // another site's part may come before this one's
+	}
+	encoder := fmt.Sprintf("libx264 -preset veryfast -threads %d -sc_threshold 0 -x264-params repeat-headers=%d", threads, repeatHeaders)
+	if c.format().Codec == config.HEVC {
+		encoder = fmt.Sprintf("libx265 -preset superfast -tag:v %s -x265-params pools=%d:scenecut=0:open-gop=0:info=0:log-level=error:repeat-headers=%d",
+			[]string{"hvc1", "hev1"}[repeatHeaders], threads, repeatHeaders)
+	}
 	// A frame starts a slot if it lies less than one frame into it.
 	frame, slot := g.Rate.Den*g.Segment.Den, g.Segment.Num*g.Rate.Num
-	into := (c.anchor%slot*frame + g.Phase.Num*g.Segment.Den*g.Rate.Num/g.Phase.Den) % slot
-	options = fmt.Sprintf(`-fps_mode passthrough -c:v libx264 -preset veryfast -tune zerolatency -threads %d -b:v %d -maxrate %[2]d -bufsize %[2]d
-		-g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d) -video_track_timescale %[6]d -frag_duration 1`,
-		1+c.track.Height/200, c.bitrate(), frame, into, slot, g.Timescale)
-	if c.run.cfg.HasParts() {
-		options += " -x264-params repeat-headers=1" // another site's part may come before this one's
-	}
-	return filters, options
+	into := (o.anchor%slot*frame + g.Phase.Num*g.Segment.Den*g.Rate.Num/g.Phase.Den) % slot
+	return fmt.Sprintf(`-fps_mode passthrough -c:v %s -tune zerolatency -b:v %d -maxrate %[2]d -bufsize %[2]d -chroma_sample_location left
+		-g 9999 -forced-idr 1 -force_key_frames expr:lt(mod(n*%d+%d,%d),%[3]d) -video_track_timescale %[6]d -frag_duration 1`,
+		encoder, c.bitrate(), frame, into, slot, g.Timescale)
 }
 
-// mix returns the options that make stereo at the track's rate, with timestamps that never step back.
+// mix returns the options that make the track's layout and rate, with timestamps that never step back.
 //
 // ffmpeg 5.1 takes the first frame of MPEG audio at a new rate for one of the old, and scales its timestamp by their ratio. Such a
 // frame is known by following the one before once that is undone. If the change came while ffmpeg probed, it is the very first, and is dropped.
@@ -135,6 +119,6 @@ func (c *cutter) mix() string {
 	for _, rate := range strings.Fields("16000 22050 24000 32000 44100 48000 SR") {
 		repaired = fmt.Sprintf("if(lt(abs(PTS*SR/%s-PREV_INPTS-S/SR/TB),%d),PTS*SR/%[1]s,%[3]s)", rate, near, repaired)
 	}
-	return fmt.Sprintf(`-af asettb=1/90000,asetpts='%s',aresample=%d:%s,aformat=channel_layouts=stereo -bsf:a noise=amount=0:drop='not(n)*gt(pts*tb\,%d)'`,
-		repaired, c.track.AACRate(), onTime, keyTicks/timeline.PTSRate+4)
+	return fmt.Sprintf(`-af asettb=1/90000,asetpts='%s',aresample=%d:%s,aformat=channel_layouts=%s -bsf:a noise=amount=0:drop='not(n)*gt(pts*tb\,%d)'`,
+		repaired, c.sampleRate(), onTime, c.format().Layout, keyTicks/timeline.PTSRate+4)
 }

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/nal"
+	"lockstep/internal/plan/config"
 )
 
 // captions carries a feed's A/53 captions round ffmpeg to one track. Through it, those of every picture that a
@@ -30,8 +31,8 @@ func (c *captions) add(shown time.Duration, constructs []byte) {
 	c.waiting, c.seen = slices.Insert(c.waiting, at, caption{shown, constructs}), true
 }
 
-// into returns an H.264 sample with the captions that are shown in [from, to), and forgets all before to.
-func (c *captions) into(sample []byte, from, to time.Duration) []byte {
+// into returns a sample with the captions that are shown in [from, to), and forgets all before to.
+func (c *captions) into(sample []byte, codec config.Codec, from, to time.Duration) []byte {
 	if !c.seen {
 		return sample
 	}
@@ -41,18 +42,22 @@ func (c *captions) into(sample []byte, from, to time.Duration) []byte {
 			constructs = append(constructs, c.waiting[0].constructs...)
 		}
 	}
-	return withCaptions(sample, constructs)
+	return withCaptions(sample, codec, constructs)
 }
 
 // withCaptions replaces a sample's captions, which are SEI units before its first slice.
-func withCaptions(sample, constructs []byte) (out []byte) {
-	const slice, idr, sei, registeredUserData, mostConstructs = 1, 5, 6, 4, 31
+func withCaptions(sample []byte, codec config.Codec, constructs []byte) (out []byte) {
+	const registeredUserData, mostConstructs = 4, 31
+	sei, isSlice := []byte{6}, func(first byte) bool { return first&31 == 1 || first&31 == 5 }
+	if codec == config.HEVC {
+		sei, isSlice = []byte{39 << 1, 1}, func(first byte) bool { return first>>1 < 32 }
+	}
 	for len(sample) > nal.LengthSize {
-		kind, size := sample[nal.LengthSize]&31, min(nal.LengthSize+int(binary.BigEndian.Uint32(sample)), len(sample))
-		if kind == slice || kind == idr {
+		kind, size := sample[nal.LengthSize], min(nal.LengthSize+int(binary.BigEndian.Uint32(sample)), len(sample))
+		if isSlice(kind) {
 			break
 		}
-		if kind != sei || !bytes.Contains(sample[:size], []byte(mpegts.CaptionsMark)) {
+		if kind != sei[0] || !bytes.Contains(sample[:size], []byte(mpegts.CaptionsMark)) {
 			out = append(out, sample[:size]...)
 		}
 		sample = sample[size:]
@@ -60,7 +65,8 @@ func withCaptions(sample, constructs []byte) (out []byte) {
 	for some := range slices.Chunk(constructs, 3*mostConstructs) {
 		// ATSC's codes of country and provider come first, and a byte of marker bits last.
 		payload := slices.Concat([]byte("\xb5\x00\x31"+mpegts.CaptionsMark), []byte{0xc0 | byte(len(some)/3), 0xff}, some, []byte{0xff})
-		unit := nal.Begin(out, sei)
+		unit := nal.Begin(out, sei[0])
+		unit.Bytes(sei[1:])
 		unit.Bytes(append([]byte{registeredUserData, byte(len(payload))}, payload...))
 		out = unit.End()
 	}

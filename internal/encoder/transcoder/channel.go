@@ -57,9 +57,7 @@ type Channel struct {
 	heardOf    map[*mpegts.Stream]*sound
 	played     map[*mpegts.Stream]bool // it has brought something
 	form       mpegts.Form
-	stated     mpegts.VideoFormat // by the newest keyframe alone
-	preferred  preference
-	recall     recall
+	preferred  int // the transfer function that SEI gives for the present sequence, or 0
 	pace       pace
 	reorder    reorder
 	thinning   thinning
@@ -184,17 +182,20 @@ func (ch *Channel) picture(u mpegts.Unit) {
 		if form.Fields && ch.form.Width == 0 {
 			ch.pace.steps = nil // a field may have been counted as a frame
 		}
-		ch.stated = ch.preferred.apply(u, form.VideoFormat)
-		form.VideoFormat = ch.recall.apply(u.PTS, ch.stated)
 		ch.form = form
 		ch.pace.state(form.Frame)
-		for _, r := range ch.runs {
-			r.reform(u.Stream, form.VideoFormat)
+	}
+	if u.Key {
+		transfer, startsSequence := u.PreferredTransfer()
+		if transfer != 0 || startsSequence {
+			ch.preferred = transfer
 		}
+		ch.form.Transfer = cmp.Or(ch.preferred, ch.form.Transfer)
 	}
 	ch.pace.fields = ch.form.CountFields(u)
 	ch.follow(u)
 	if u.Key {
+		ch.followFormat(u)
 		ch.cover(u)
 	}
 }

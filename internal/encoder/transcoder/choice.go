@@ -58,7 +58,7 @@ func (ch *Channel) choosePictures() {
 		for _, r := range ch.runs {
 			r.stop(ch.video)
 		}
-		ch.video, ch.form, ch.pace = ch.pictures.stream, mpegts.Form{}, pace{}
+		ch.video, ch.form, ch.preferred, ch.pace = ch.pictures.stream, mpegts.UnknownForm, 0, pace{}
 	}
 }
 

@@ -13,17 +13,17 @@ import (
 // rounding covers a timestamp that its source rounded to a millisecond.
 const rounding = time.Millisecond
 
-// cutter sorts one output's frames into slots. ffmpeg is made to give every frame of the grid from the
+// cutter sorts one track's frames into slots. ffmpeg is made to give every frame of the grid from the
 // anchor on, so they are placed by counting, and nothing depends on how a version writes times.
 type cutter struct {
-	run    *Run
-	input  *input
-	index  int
-	track  *config.Track
-	out    *uploader.Track
-	anchor int64 // the frame that ffmpeg's filters count as 0
-	init   []byte
-	scale  timeline.Ratio // the init segment's ticks in one of the grid's
+	run     *Run
+	input   *input
+	index   int
+	track   *config.Track
+	out     *uploader.Track
+	outputs []*output // in turn; the last is its run's
+	init    []byte
+	scale   timeline.Ratio // of that
 
 	// ffmpeg reports a damaged picture only when it is to be shown, which is after the B-frames that are
 	// predicted from it. So a slot's last frames are held until ffmpeg has got to the time that it rests on.
@@ -39,22 +39,25 @@ type cutter struct {
 	size    int
 }
 
-func newCutter(r *Run, index int, in *input) *cutter {
+// newCutter also returns the first frame that ffmpeg is to make.
+func newCutter(r *Run, index int) (c *cutter, anchor int64) {
 	t := &r.cfg.Tracks[index]
-	c := &cutter{run: r, input: in, index: index, track: t, out: r.channel.out.Track(index), anchor: t.Grid.NearestFrame(r.keyAt)}
-	c.restsOn = map[timeline.Slot]time.Duration{}
+	c = &cutter{run: r, input: r.input, index: index, track: t, out: r.channel.out.Track(index), restsOn: map[timeline.Slot]time.Duration{}}
+	anchor = t.Grid.NearestFrame(r.keyAt)
 	if t.Kind == config.Audio {
-		c.anchor = t.Grid.NearestFrame(r.keyAt - soundEarly)
+		anchor = t.Grid.NearestFrame(r.keyAt - soundEarly)
 	}
-	if c.next, c.unowed = c.anchor, max(r.from, t.Grid.SlotOf(c.anchor-1)+1); t.Kind == config.Audio {
-		c.next-- // AAC starts with a frame of priming
-	} else {
+	c.next, c.unowed = anchor, max(r.from, t.Grid.SlotOf(anchor-1)+1)
+	switch {
+	case t.Kind == config.Video:
 		// Pictures before the first whole slot are only decoded. That spares a run the most work just when it
 		// has to catch up, and two runs that overlap cost little more than one.
-		c.anchor = t.Grid.FirstFrame(c.unowed)
-		c.next = c.anchor
+		anchor = t.Grid.FirstFrame(c.unowed)
+		c.next = anchor
+	case !c.isDolby():
+		c.next-- // AAC starts with a frame of priming
 	}
-	return c
+	return c, anchor
 }
 
 // whole reports whether slot n may still lie within the run's unbroken input.
@@ -85,7 +88,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 		// A frame takes the captions of its own picture, and of the next if the feed has twice the rate.
 		k := c.next + int64(len(c.held))
 		past := (g.FrameTime(k+1) - g.FrameTime(k)) * 3 / 5
-		s.Data = c.captions.into(s.Data, g.FrameTime(k-1)+past, g.FrameTime(k)+past)
+		s.Data = c.captions.into(s.Data, c.format().Codec, g.FrameTime(k-1)+past, g.FrameTime(k)+past)
 		c.held = append(c.held, s)
 	}
 	reached := g.FrameTime(c.next+int64(len(c.held))-1) + rounding

@@ -81,10 +81,8 @@ func (ch *Channel) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.D
 		if r.lane != l || r.ending || n < r.from || n >= r.until {
 			continue
 		}
-		// Such changes come at every site at once, so the run goes on until the next can make a whole slot.
-		if r.outdated {
-			r.handOver(ch.cfg.Segment.Into(at-rounding) + 1)
-		} else if r.input.stream != source {
+		// A track gets another sound at every site at once, so the run goes on until the next can make a whole slot.
+		if r.input.stream != source {
 			r.handOver(ch.cfg.Segment.Into(at+soundAhead) + 1)
 		}
 		if !r.ending && n < r.until {

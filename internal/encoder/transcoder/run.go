@@ -43,50 +43,57 @@ type Run struct {
 	offset      config.FeedOffset // that places them
 	key         timeline.PTS      // of its first picture
 	keyAt       time.Duration
-	videoFormat mpegts.VideoFormat // of that picture
-	toldColour  bool               // its filters are told that, and so cannot follow a change of it
-	toldPixel   bool
-	outdated    bool // some since have had another
+	videoFormat mpegts.VideoFormat // of that picture, and all that it converts
 	lane        lane
 	input       *input
 	listed      mpegts.Stream // as ffmpeg was told of its input, which may move to another PID
-	cutters     []*cutter     // one for each output
+	cutters     []*cutter     // one for each track, until another run takes them over
+	outputs     []*output     // likewise, and for life
 	muxer       mpegts.Muxer
 	vetter      *vetter // if its pictures are HEVC
 	unsent      []byte
-	ending      bool // it gets no more input
-	over        bool
+	leading     bool // the newest picture is shown before the run's keyframe
+
+	tookOver bool          // from another, in mid-slot
+	before   *Run          // that one, while it may need more input
+	keyframe []mpegts.Unit // which it has not had
+
+	ending bool // it gets no more input
+	exited bool // its ffmpeg has
+	over   bool // it makes no more slots
 }
 
 // input is one stream as a run has read it. Frames in [from, to) have come whole, but for the holes; to counts once the run is ending.
 type input struct {
-	stream    *mpegts.Stream
-	begun     bool
-	from, to  time.Duration
-	shown     time.Duration // when the newest picture is
-	furthest  time.Duration // the latest that any picture so far is shown
-	holes     []hole
-	misshown  bool // pictures whose video format the run cannot convert
-	fullRange bool // of the newest keyframe
+	stream   *mpegts.Stream
+	begun    bool
+	from, to time.Duration
+	shown    time.Duration // when the newest picture is
+	furthest time.Duration // the latest that any picture so far is shown
+	holes    []hole
 }
 
-// hole is a time in which sound is missing, which ffmpeg fills with silence, or in which it shows pictures wrongly. It costs only that stream's tracks.
+// hole is a time in which sound is missing, which ffmpeg fills with silence, or of which no ffmpeg has made pictures.
 type hole struct{ from, to time.Duration }
 
 func newRun(ch *Channel, source *mpegts.Stream, tracks []int, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
-	r := &Run{channel: ch, cfg: ch.cfg, lane: ch.laneOf(tracks[0]), listed: *source, from: from, until: until, key: key.PTS, keyAt: at, videoFormat: ch.form.VideoFormat}
+	r := &Run{channel: ch, cfg: ch.cfg, lane: ch.laneOf(tracks[0]), input: &input{stream: source}, from: from, until: until}
 	for _, offset := range ch.cfg.Feed.Offsets {
 		if offset.From <= from {
 			r.offset = offset
 		}
 	}
-	r.toldColour, r.toldPixel = ch.mustTellColour(), ch.stated.Pixel != r.videoFormat.Pixel
-	r.input = &input{stream: source, fullRange: r.videoFormat.FullRange}
+	r.startAt(key, at)
 	for _, i := range tracks {
-		r.cutters = append(r.cutters, newCutter(r, i, r.input))
+		c, anchor := newCutter(r, i)
+		r.cutters, r.outputs = append(r.cutters, c), append(r.outputs, newOutput(r, c, anchor))
 	}
-	r.unsent = r.muxer.AppendTables(nil, []*mpegts.Stream{&r.listed})
 	return r
+}
+
+func (r *Run) startAt(key mpegts.Unit, at time.Duration) {
+	r.key, r.keyAt, r.videoFormat, r.listed = key.PTS, at, r.channel.form.VideoFormat, *r.input.stream
+	r.unsent = r.muxer.AppendTables(nil, []*mpegts.Stream{&r.listed})
 }
 
 func (r *Run) inputOf(s *mpegts.Stream) *input {
@@ -106,26 +113,53 @@ func soundFrom(key, first time.Duration) time.Duration {
 }
 
 func (r *Run) feed(u mpegts.Unit) {
-	in, isSound := r.inputOf(u.Stream), u.Stream.Kind == mpegts.Sound
+	in := r.inputOf(u.Stream)
 	switch {
 	case in == nil, !in.begun && !u.Timed:
-		return
-	case !u.Timed:
-	case !isSound && r.timeOf(u.PTS) < r.keyAt:
+	case u.Stream.Kind == mpegts.Sound:
+		r.feedSound(in, u)
+	default:
+		r.feedPicture(in, u)
+	}
+}
+
+func (r *Run) feedSound(in *input, u mpegts.Unit) {
+	if !in.begun {
+		u, in.begun, in.from = u.FromFrameStart(), true, soundFrom(r.keyAt, r.timeOf(u.PTS))
+	} else if u.Timed {
+		in.to = r.timeOf(u.DTS)
+	}
+	r.write(u)
+}
+
+func (r *Run) feedPicture(in *input, u mpegts.Unit) {
+	if u.Timed {
+		r.leading = r.timeOf(u.PTS) < r.keyAt
+	} else if r.leading && r.channel.form.CountFields(u) >= 2 {
+		r.leading = false // another picture, whose time is not known
+	}
+	if r.before != nil {
+		r.feedBefore(u)
+	}
+	if r.leading && r.before == nil {
 		return // it opens an open group, and needs pictures from before the keyframe
-	case in.begun:
+	}
+	if !in.begun {
+		in.begun, in.from = true, r.keyAt
+	} else if u.Timed {
 		// A unit may be two halves joined by a loss that only the next will show, so the newest is never counted.
 		in.to = r.timeOf(u.DTS)
-	case isSound:
-		u, in.begun, in.from = u.FromFrameStart(), true, soundFrom(r.keyAt, r.timeOf(u.PTS))
-	default:
-		in.begun, in.from = true, r.keyAt
 	}
-	if !isSound {
-		r.notePicture(in, u)
-		r.markIncompleteMisshown(in)
-		r.vet(u)
+	r.notePicture(in, u)
+	if !r.leading {
+		r.write(u)
 	}
+}
+
+// write gives ffmpeg a unit.
+func (r *Run) write(u mpegts.Unit) {
+	r.vet(u)
+	u = u.WithoutShape()
 	u.Stream = &r.listed
 	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))
 	r.unsent = nil
@@ -151,7 +185,7 @@ func (r *Run) notePicture(in *input, u mpegts.Unit) {
 // missSound says that sound is missing before a unit that the run is about to be fed.
 func (r *Run) missSound(u mpegts.Unit) {
 	if in := r.inputOf(u.Stream); in != nil && in.begun {
-		r.markIncomplete(in, hole{in.to, r.timeOf(u.PTS) + soundSettles})
+		r.markIncomplete(hole{in.to, r.timeOf(u.PTS) + soundSettles})
 	}
 }
 
@@ -162,7 +196,8 @@ func (r *Run) stop(s *mpegts.Stream) {
 	}
 }
 
-func (r *Run) markIncomplete(in *input, h hole) {
+func (r *Run) markIncomplete(h hole) {
+	in := r.input
 	// No slot is pending for longer than MaxBehind, so older holes no longer matter.
 	in.holes = append(slices.DeleteFunc(in.holes, func(old hole) bool { return old.to < h.from-2*MaxBehind-r.cfg.Duration() }), h)
 	for _, c := range r.cutters {
@@ -189,6 +224,7 @@ func (r *Run) handOver(n timeline.Slot) {
 func (r *Run) cut() {
 	if !r.ending {
 		r.ending = true
+		r.finishBefore()
 		r.process.Finish()
 		for _, c := range r.cutters {
 			c.giveUpBroken()
@@ -199,8 +235,12 @@ func (r *Run) cut() {
 // abort ends the run at once.
 func (r *Run) abort() {
 	r.ending, r.over = true, true
-	r.process.Kill()
+	r.finishBefore()
 	for _, c := range r.cutters {
+		for _, o := range c.outputs {
+			o.run.over = true
+			o.run.process.Kill()
+		}
 		c.giveUp(func(timeline.Slot) bool { return true })
 	}
 }
@@ -231,28 +271,42 @@ func (r *Run) tick() {
 }
 
 // Outputs returns how many ffmpeg has.
-func (r *Run) Outputs() int { return len(r.cutters) }
+func (r *Run) Outputs() int { return len(r.outputs) }
 
 // Init takes an output's init segment.
 func (r *Run) Init(output int, segment []byte, parsed cmaf.Init) {
-	if c := r.cutters[output]; !r.over {
-		c.init, c.scale = segment, timeline.NewRatio(parsed.Timescale, c.track.Grid.Timescale)
-	}
+	o := r.outputs[output]
+	o.init, o.scale = segment, timeline.NewRatio(parsed.Timescale, o.cutter.track.Grid.Timescale)
 }
 
 // Samples takes an output's next frames.
 func (r *Run) Samples(output int, samples []cmaf.Sample, now timeline.Instant) {
-	if !r.over {
+	o := r.outputs[output]
+	if !r.over && slices.Contains(o.cutter.outputs, o) {
 		r.channel.now = now
-		r.cutters[output].take(samples)
+		o.waiting = append(o.waiting, samples...)
+		o.cutter.drain()
 	}
 }
 
 // Ended says that ffmpeg has, and why. The next keyframe starts another.
 func (r *Run) Ended(cause error, now timeline.Instant) {
-	if r.channel.now = now; !r.ending {
+	r.channel.now, r.exited = now, true
+	if !r.ending {
 		r.channel.say("ffmpeg ended, as it does at a damaged frame, and starts again at the next keyframe", "cause", cause)
 		r.channel.failures[r.lane] = fmt.Sprint(cause)
+		r.cut()
 	}
-	r.abort()
+	// The slots are over once every ffmpeg that makes them has ended.
+	newest, running := r.outputs[0].cutter.run, false
+	if newest.over {
+		return
+	}
+	for _, c := range newest.cutters {
+		c.drain()
+		running = running || !c.outputs[0].run.exited
+	}
+	if !running {
+		newest.abort()
+	}
 }

@@ -4,7 +4,9 @@ package transcoder_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"os/exec"
 	"slices"
@@ -14,6 +16,7 @@ import (
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 
@@ -192,4 +195,65 @@ func recut(frames []mpegts.Unit, size int) []mpegts.Unit {
 		}
 	}
 	return units
+}
+
+// Each loudspeaker of the feed has a tone of its own, which starts 2 s into the feed's sound.
+func TestSoundIsMadeInItsDeclaredFormatAndStaysInStep(t *testing.T) {
+	const tones = "aevalsrc='0.2*gte(t,2)*cos(2*PI*400*t)|0.2*gte(t,2)*cos(2*PI*600*t)|0.2*gte(t,2)*cos(2*PI*800*t)|0.2*gte(t,2)*cos(2*PI*60*t)|" +
+		"0.2*gte(t,2)*cos(2*PI*1000*t)|0.2*gte(t,2)*cos(2*PI*1200*t)':c=5.1:s=48000"
+	surround := []int{400, 600, 800, 60, 1000, 1200}
+	for name, c := range map[string]struct {
+		feed     string
+		declared config.Format
+		hertz    []int // of each channel; 0 for silence
+	}{
+		"5.1 AC-3 to AAC":   {"-c:a ac3", config.Format{Layout: config.Surround51}, surround},
+		"5.1 AAC to AC-3":   {"-c:a aac", config.Format{Layout: config.Surround51, Codec: config.AC3}, surround},
+		"5.1 stays E-AC-3":  {"-c:a eac3", config.Format{Layout: config.Surround51, Codec: config.EAC3}, surround},
+		"stereo within 5.1": {"-af pan=stereo|c0=c0|c1=c1 -c:a mp2", config.Format{Layout: config.Surround51}, []int{400, 600, 0, 0, 0, 0}},
+		"5.1 within 7.1":    {"-c:a aac", config.Format{Layout: config.Surround71}, append(surround, 0, 0)},
+		"mono":              {"-af pan=stereo|c0=c0|c1=c0 -c:a mp2", config.Format{Layout: config.Mono}, []int{400}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := pipe(t, nil, "ffmpeg", "-f lavfi -i color=s=160x90:r=25 -f lavfi -i %s -t 5 -threads 1 %s %s -pes_payload_size 0 -muxdelay 0.1 -f mpegts -", tones, avc, c.feed)
+			withEachFFmpeg(t, func(t *testing.T) {
+				s := play(t, stream, func(ch *config.Channel) {
+					track := &ch.Tracks[1]
+					track.Format, track.Bitrate = c.declared, 384_000
+					if c.declared.Codec != "" {
+						track.Grid, _ = timeline.NewGrid(ch.Segment, timeline.NewRatio(125, 4), timeline.Ratio{}, 48000)
+					}
+				})
+				s.await(t, "a slot of sound", func() bool { return s.copies[1][first] != nil })
+				s.Lock()
+				file := bytes.Join(s.copies[1][first], nil)
+				s.Unlock()
+				stated := strings.TrimSpace(string(pipe(t, file, "ffprobe", "-show_entries stream=codec_name,channels -of default=nw=1:nk=1 -")))
+				if want := fmt.Sprintf("%s\n%d", cmp.Or(c.declared.Codec, config.AAC), len(c.hertz)); stated != want {
+					t.Fatalf("the track states %q, want %q", stated, want)
+				}
+				raw := pipe(t, file, "ffmpeg", "-i - -f s16le -")
+				sample := func(i, channel int) int16 { return int16(binary.LittleEndian.Uint16(raw[2*(i*len(c.hertz)+channel):])) }
+				for channel, want := range c.hertz {
+					turns := 0
+					for i, high := 44000, false; i < 92000; i++ {
+						if v := sample(i, channel); v > 1000 && !high || v < -1000 && high {
+							turns, high = turns+1, !high
+						}
+					}
+					if got := turns / 2; got < want-2 || got > want+2 {
+						t.Errorf("channel %d has %d Hz, want %d", channel, got, want)
+					}
+				}
+				const onset, tolerance = 48000 * 8 / 10, 48 // the slot starts 1.2 s into the feed
+				began := 0
+				for began < 2*onset && sample(began, 0) < 3000 {
+					began++
+				}
+				if began < onset-tolerance || began > onset+tolerance {
+					t.Errorf("the tones start at sample %d, want %d", began, onset)
+				}
+			})
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"os/exec"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/transcodernode"
-	"lockstep/test/openbug"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 
@@ -28,6 +29,7 @@ const (
 	bt601  = ",scale=out_color_matrix=bt601 -colorspace bt470bg -color_primaries bt470bg -color_trc bt709"
 	bt709  = ",scale=out_color_matrix=bt709 -colorspace bt709 -color_primaries bt709 -color_trc bt709"
 	hlg    = ",scale=out_color_matrix=bt2020 -colorspace bt2020nc -color_primaries bt2020 -color_trc arib-std-b67"
+	pq     = ",scale=out_color_matrix=bt2020 -colorspace bt2020nc -color_primaries bt2020 -color_trc smpte2084"
 	// wide is SDR, unless an SEI message says otherwise.
 	wide = ",scale=out_color_matrix=bt2020 -colorspace bt2020nc -color_primaries bt2020 -color_trc bt2020-10"
 	// avcHLG and h265HLG add that message.
@@ -55,7 +57,8 @@ func green(t *testing.T, seconds []float64, options ...string) []byte {
 }
 
 // play gives a site the feed in its own time, from the second keyframe on, which lies 0.6 s before slot first.
-func play(t *testing.T, stream []byte) *site {
+// declare, if given, may change the channel first.
+func play(t *testing.T, stream []byte, declare ...func(*config.Channel)) *site {
 	var units []mpegts.Unit
 	var keys []timeline.PTS
 	var tables []byte
@@ -78,6 +81,9 @@ func play(t *testing.T, stream []byte) *site {
 		func(s *site, r *transcoder.Run) transcoder.Process { return transcodernode.Launch(t.Context(), s, r) })
 	s.Lock()
 	defer s.Unlock()
+	for _, change := range declare {
+		change(s.cfg)
+	}
 	s.Receive(tables, at(units[0]))
 	for _, u := range units {
 		s.Tick(at(u))
@@ -86,71 +92,188 @@ func play(t *testing.T, stream []byte) *site {
 	return s
 }
 
-// seen demands that a slot is green all over, and returns what its init segment states.
-func (s *site) seen(t testing.TB, n timeline.Slot) string {
-	s.Lock()
-	segment := bytes.Join(s.copies[0][first+n], nil)
-	s.Unlock()
-	for p := range slices.Chunk(pipe(t, segment, "ffmpeg", "-i - -vf scale=8:6:flags=area+accurate_rnd -pix_fmt rgb24 -f rawvideo -"), 3) {
-		if off := func(i, want int) int { return max(int(p[i])-want, want-int(p[i])) }; max(off(0, 0x20), off(1, 0xc0), off(2, 0x40)) > 8 {
-			t.Errorf("slot %d has the colour %x, want 20c040", n, p)
-			break
-		}
-	}
-	return strings.TrimSpace(string(pipe(t, segment, "ffprobe", "-show_entries stream=display_aspect_ratio,color_space,color_transfer,color_range -of csv=p=0 -")))
+// picture is what a frame shows: the values in its middle, and whether it has bars at its sides.
+type picture struct {
+	rgb  [3]float64
+	bars bool
 }
 
-// The change comes within slot 1, or at the start of slot 2. From slot 2 on, a site must make what it would have if it had started with the new video format.
+// The feed's values are 20c040, and these are what they mean in BT.709 by each way of stating them. They were worked out
+// from BT.2087, BT.2100 and BT.2408 with highlights bent in as docs/feeds.md says, and not with ffmpeg.
+var (
+	asIs     = [3]float64{0x20, 0xc0, 0x40}
+	fromWide = [3]float64{0, 202, 0}
+	fromHLG  = [3]float64{0, 243, 22}
+)
+
+func (p picture) near(o picture) bool {
+	const tolerance = 10
+	return p.bars == o.bars && max(math.Abs(p.rgb[0]-o.rgb[0]), math.Abs(p.rgb[1]-o.rgb[1]), math.Abs(p.rgb[2]-o.rgb[2])) <= tolerance
+}
+
+// seen waits for some slots of both tracks, and returns their frames and what the init segment states, which must be the same in all.
+func (s *site) seen(t *testing.T, slots ...timeline.Slot) (frames []picture, stated string) {
+	t.Helper()
+	s.await(t, fmt.Sprint("the slots ", slots), func() bool {
+		return !slices.ContainsFunc(slots, func(n timeline.Slot) bool { return s.copies[0][first+n] == nil || s.copies[1][first+n] == nil })
+	})
+	s.Lock()
+	init := s.copies[0][first+slots[0]][0]
+	file := slices.Clone(init)
+	for _, n := range slots {
+		if file = append(file, bytes.Join(s.copies[0][first+n][1:], nil)...); !bytes.Equal(s.copies[0][first+n][0], init) {
+			t.Errorf("slot %d has another init segment", n)
+		}
+	}
+	s.Unlock()
+	const columns = 20
+	for row := range slices.Chunk(pipe(t, file, "ffmpeg", "-xerror -i - -fps_mode passthrough -vf format=gbrp,scale=%d:1:flags=area+accurate_rnd -pix_fmt rgb24 -f rawvideo -", columns), 3*columns) {
+		middle := row[3*columns/2:]
+		frames = append(frames, picture{[3]float64{float64(middle[0]), float64(middle[1]), float64(middle[2])}, slices.Max(row[:3]) < 8})
+	}
+	if want := int(s.cfg.Tracks[0].Grid.Frames(first)) * len(slots); len(frames) != want {
+		t.Fatalf("the slots %v decode to %d frames, want %d", slots, len(frames), want)
+	}
+	const entries = "codec_name,display_aspect_ratio,color_range,color_space,color_transfer"
+	return frames, strings.TrimSpace(string(pipe(t, file, "ffprobe", "-show_entries stream=%s -of csv=p=0 -", entries)))
+}
+
+const undeclared = "h264,16:9,tv,bt709,bt709"
+
+func expectFrames(t *testing.T, frames []picture, want func(frame int) picture) {
+	t.Helper()
+	for i, got := range frames {
+		if !got.near(want(i)) {
+			t.Errorf("frame %d shows %v, want %v", i, got, want(i))
+			return
+		}
+	}
+}
+
+// The change comes 1 s into slot 1, or at the start of slot 2. No slot is lost, and every frame is converted by its own format.
 func TestAChangeOfVideoFormatIsFollowed(t *testing.T) {
-	for _, c := range []struct {
+	const full = "setdar=16/9"
+	plain, narrow := picture{rgb: asIs}, picture{asIs, true}
+	for i, c := range []struct {
 		name, before, after string
-		keeps               [2]bool // slot 1, by when the change comes
+		shown               [2]picture
 	}{
-		{"8 to 10 bits", "null" + avc, "null" + avc + "-pix_fmt yuv420p10le", [2]bool{true, true}},
-		{"interlaced 4:2:0 to 4:2:2", "null" + avc + fields, "null" + avc + fields + "-pix_fmt yuv422p", [2]bool{true, true}},
-		{"HEVC in 10 to 8 bits", "null" + h265 + " -pix_fmt yuv420p10le", "null" + h265, [2]bool{true, true}},
-		{"SD to HD", "setdar=16/9" + bt601 + avc + fields, "scale=384:216,setsar=1" + bt709 + avc + fields, [2]bool{true, true}},
-		{"another matrix", "null" + bt709 + mpeg2, "null" + bt601 + mpeg2, [2]bool{true, true}},
-		{"16:9 to 4:3", "setdar=16/9" + avc, "setdar=4/3" + avc, [2]bool{false, true}},
-		{"SDR to HLG", "null" + bt709 + avc, "null" + hlg + avc, [2]bool{false, true}},
-		{"to HLG by SEI", "null" + wide + avc, "null" + wide + avcHLG, [2]bool{false, true}},
-		{"from HLG by SEI", "null" + wide + avcHLG, "null" + wide + avc, [2]bool{false, true}},
-		{"HEVC to HLG by SEI", "null" + wide + h265, "null" + wide + h265HLG, [2]bool{false, true}},
-		{"HEVC from HLG by SEI", "null" + wide + h265HLG, "null" + wide + h265, [2]bool{false, true}},
-		{"to full range", "null" + avc, "null" + avc + "-pix_fmt yuvj420p", [2]bool{true, true}},
-		{"from full range", "null" + bt709 + avc + "-pix_fmt yuvj420p", "null" + bt709 + avc, [2]bool{false, true}},
-		{"HEVC to full range", "null" + h265, "null" + h265 + " -pix_fmt yuvj420p", [2]bool{true, true}},
-		{"HEVC from full range", "null" + h265 + " -pix_fmt yuvj420p", "null" + h265, [2]bool{true, true}},
-		{"10 bits to full range", "null" + avc + "-pix_fmt yuv420p10le", "scale=out_range=pc -color_range pc" + avc + "-pix_fmt yuv420p10le", [2]bool{true, true}},
-		{"MPEG-2 in 4:2:2 to 4:2:0", "null" + mpeg2 + "-pix_fmt yuv422p", "null" + mpeg2, [2]bool{}},
-		{"MPEG-2 in 4:3 to 16:9", "setdar=4/3" + mpeg2 + fields, "setdar=16/9" + mpeg2 + fields, [2]bool{}},
+		{"8 to 10 bits", full + avc, full + avc + "-pix_fmt yuv420p10le", [2]picture{plain, plain}},
+		{"interlaced 4:2:0 to 4:2:2", full + avc + fields, full + avc + fields + "-pix_fmt yuv422p", [2]picture{plain, plain}},
+		{"HEVC in 10 to 8 bits", full + h265 + " -pix_fmt yuv420p10le", full + h265, [2]picture{plain, plain}},
+		{"SD to HD", full + bt601 + avc + fields, "scale=384:216,setsar=1" + bt709 + avc + fields, [2]picture{plain, plain}},
+		{"another matrix", full + bt709 + mpeg2, full + bt601 + mpeg2, [2]picture{plain, plain}},
+		{"16:9 to 4:3", full + avc, "setdar=4/3" + avc, [2]picture{plain, narrow}},
+		{"4:3 to no stated shape", "setdar=4/3" + avc, "setsar=0" + avc, [2]picture{narrow, plain}},
+		{"SDR to HLG", full + bt709 + avc, full + hlg + avc, [2]picture{plain, {rgb: fromHLG}}},
+		{"no stated colour to HLG", full + avc, full + hlg + avc, [2]picture{plain, {rgb: fromHLG}}},
+		{"HLG to no stated colour", full + hlg + avc, full + avc, [2]picture{{rgb: fromHLG}, plain}},
+		{"to HLG by SEI", full + wide + avc, full + wide + avcHLG, [2]picture{{rgb: fromWide}, {rgb: fromHLG}}},
+		{"HEVC from HLG by SEI", full + wide + h265HLG, full + wide + h265 + ":open-gop=0", [2]picture{{rgb: fromHLG}, {rgb: fromWide}}},
+		{"to full range", full + avc, full + avc + "-pix_fmt yuvj420p", [2]picture{plain, plain}},
+		{"from full range", full + bt709 + avc + "-pix_fmt yuvj420p", full + bt709 + avc, [2]picture{plain, plain}},
+		{"HEVC from full range", full + h265 + " -pix_fmt yuvj420p", full + h265, [2]picture{plain, plain}},
+		{"10 bits to full range", full + avc + "-pix_fmt yuv420p10le", full + ",scale=out_range=pc -color_range pc" + avc + "-pix_fmt yuv420p10le", [2]picture{plain, plain}},
+		{"MPEG-2 in 4:2:2 to 4:2:0", full + mpeg2 + "-pix_fmt yuv422p", full + mpeg2, [2]picture{plain, plain}},
+		{"MPEG-2 in 4:3 to 16:9", "setdar=4/3" + mpeg2 + fields, full + mpeg2 + fields, [2]picture{narrow, plain}},
+		{"MPEG-2 to 486 rows", full + mpeg2 + fields, "scale=720:486,setdar=4/3" + bt601 + mpeg2 + fields, [2]picture{plain, narrow}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			fresh := green(t, []float64{5}, c.after)
-			feeds := [2][]byte{green(t, []float64{4.2, 4.8}, c.before, c.after), green(t, []float64{5.2, 3.8}, c.before, c.after)}
-			withEachFFmpeg(t, func(t *testing.T) {
-				s := play(t, fresh)
-				s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
-				want := s.seen(t, 0)
-				for when, stream := range feeds {
-					s, slots := play(t, stream), []int64{0, 2}
-					if c.keeps[when] {
-						slots = []int64{0, 1, 2}
+			for _, at := range []int{75, 100}[:1+(i+1)%2] {
+				seconds := 1.2 + float64(at)/25
+				stream := green(t, []float64{seconds, 9 - seconds}, c.before, c.after)
+				withEachFFmpeg(t, func(t *testing.T) {
+					frames, stated := play(t, stream).seen(t, 0, 1, 2)
+					expectFrames(t, frames, func(i int) picture { return c.shown[min(i/at, 1)] })
+					if stated != undeclared {
+						t.Errorf("the track states %s, want %s", stated, undeclared)
 					}
-					s.await(t, fmt.Sprint("three slots of sound, and pictures in just ", slots), func() bool {
-						return slices.Equal(s.complete(0, first), slots) && slices.Equal(s.complete(1, first), []int64{0, 1, 2})
-					})
-					for _, n := range slots {
-						if got := s.seen(t, n); n == 2 && got != want {
-							t.Errorf("after the change a slot states %s, want %s", got, want)
+				})
+			}
+		})
+	}
+}
+
+// Each picture's brightness is its number. From a keyframe in slot 1 on the headers state 4:3, and nothing else changes,
+// so in open groups the pictures around that keyframe are predicted across the change.
+func TestNoPictureIsLostOrRepeatedAtAChangeOfShape(t *testing.T) {
+	const numbered = "-f lavfi -i color=s=192x144:r=25:d=9,geq=30+8*mod(N\\,20):128:128,setdar=16/9 -f lavfi -i sine=r=48000:d=9 -threads 1 -c:a mp2 -pes_payload_size 0 -muxdelay 0.1"
+	for name, c := range map[string]struct{ codec, narrowed string }{
+		"MPEG-2 in open groups":  {mpeg2 + fields + "-bf 2 -sc_threshold 1000000000", "mpeg2_metadata=display_aspect_ratio=4/3"},
+		"H.264 in open groups":   {avc + "-x264-params open-gop=1:bframes=3:b-adapt=0", "h264_metadata=sample_aspect_ratio=1/1"},
+		"H.264 in closed groups": {avc + "-x264-params bframes=3:b-adapt=0", "h264_metadata=sample_aspect_ratio=1/1"},
+		"HEVC in open groups":    {h265 + ":bframes=3:b-adapt=0", "hevc_metadata=sample_aspect_ratio=1/1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := pipe(t, nil, "ffmpeg", "%s %s -f mpegts -", numbered, c.codec)
+			stream = withHeadersOf(stream, pipe(t, stream, "ffmpeg", "-i - -an -c copy -bsf:v %s -f mpegts -", c.narrowed), 7)
+			withEachFFmpeg(t, func(t *testing.T) {
+				for _, doubled := range []int{1, 2} {
+					frames, _ := play(t, stream, func(ch *config.Channel) {
+						ch.Tracks[0].Grid, _ = timeline.NewGrid(ch.Segment, timeline.NewRatio(25*int64(doubled), 1), timeline.Ratio{}, 0)
+					}).seen(t, 0, 1, 2)
+					for i, got := range frames {
+						number := int(math.Round((got.rgb[1]*219/255 + 16 - 30) / 8))
+						if want := (30 + i/doubled) % 20; number != want || got.bars != (i/doubled >= 75) {
+							t.Fatalf("at %d a second, frame %d shows picture %d, want %d; bars: %v", 25*doubled, i, number, want, got.bars)
 						}
 					}
-					s.Lock()
-					lost := s.copies[0][first+1] == nil
-					s.Unlock()
-					if lost {
-						openbug.Expect(t, "feed-change-of-look-costs-a-slot", "has no pictures").Errorf("slot 1 has no pictures")
-					}
+				}
+			})
+		})
+	}
+}
+
+// withHeadersOf replaces a feed's pictures from so many keyframes on with those of a copy.
+func withHeadersOf(stream, other []byte, keys int) (mixed []byte) {
+	var replacements []mpegts.Unit
+	demuxer := mpegts.Demuxer{OnUnit: func(u mpegts.Unit) { replacements = append(replacements, u) }}
+	_, _ = demuxer.Write(other)
+	var muxer mpegts.Muxer
+	demuxer = mpegts.Demuxer{OnProgramme: func(all []*mpegts.Stream) { mixed = muxer.AppendTables(nil, all) }, OnUnit: func(u mpegts.Unit) {
+		if u.Key {
+			keys--
+		}
+		if u.Stream.Kind == mpegts.Pictures && len(replacements) > 0 {
+			if keys < 0 {
+				u.Data = replacements[0].Data
+			}
+			replacements = replacements[1:]
+		}
+		mixed = muxer.AppendUnit(mixed, u, 0)
+	}}
+	_, _ = demuxer.Write(stream)
+	return mixed
+}
+
+func declare(f config.Format) func(*config.Channel) {
+	return func(ch *config.Channel) { ch.Tracks[0].Format = f }
+}
+
+func TestATrackIsMadeInItsDeclaredFormat(t *testing.T) {
+	const full, in2020 = "setdar=16/9", ",tv,bt2020nc,"
+	for name, c := range map[string]struct {
+		feed     string
+		declared config.Format
+		stated   string
+		shown    picture
+	}{
+		"HLG stays HLG":        {full + hlg + avc, config.Format{Colour: config.HLG}, "h264,16:9" + in2020 + "arib-std-b67", picture{rgb: asIs}},
+		"PQ stays PQ, in HEVC": {full + pq + avc, config.Format{Colour: config.PQ, Codec: config.HEVC}, "hevc,16:9" + in2020 + "smpte2084", picture{rgb: asIs}},
+		"SDR to HLG":           {full + bt709 + avc, config.Format{Colour: config.HLG}, "h264,16:9" + in2020 + "arib-std-b67", picture{rgb: [3]float64{102, 157, 74}}},
+		"SDR to PQ":            {full + bt709 + avc, config.Format{Colour: config.PQ}, "h264,16:9" + in2020 + "smpte2084", picture{rgb: [3]float64{104, 128, 86}}},
+		"HLG to PQ":            {full + hlg + avc, config.Format{Colour: config.PQ}, "h264,16:9" + in2020 + "smpte2084", picture{rgb: [3]float64{47, 149, 76}}},
+		"PQ to HLG":            {full + pq + avc, config.Format{Colour: config.HLG}, "h264,16:9" + in2020 + "arib-std-b67", picture{rgb: [3]float64{20, 255, 49}}},
+		"PQ to SDR":            {full + pq + avc, config.Format{}, undeclared, picture{rgb: [3]float64{0, 255, 0}}},
+		"4:3 in BT.601":        {"setdar=4/3" + bt709 + avc, config.Format{Colour: config.BT601PAL, Aspect: config.Aspect{Width: 4, Height: 3}}, "h264,4:3,tv,bt470bg,smpte170m", picture{rgb: asIs}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := green(t, []float64{5}, c.feed)
+			withEachFFmpeg(t, func(t *testing.T) {
+				frames, stated := play(t, stream, declare(c.declared)).seen(t, 0)
+				expectFrames(t, frames, func(int) picture { return c.shown })
+				if stated != c.stated {
+					t.Errorf("the track states %s, want %s", stated, c.stated)
 				}
 			})
 		})
@@ -160,216 +283,33 @@ func TestAChangeOfVideoFormatIsFollowed(t *testing.T) {
 func TestHEVCFieldsKeepTheShapeOfTheirFrames(t *testing.T) {
 	for name, filters := range map[string]string{"fields": "scale=192:72,setsar=1", "fields with tall pixels": "scale=192:72", "frames that are flagged as fields": "null"} {
 		t.Run(name, func(t *testing.T) {
-			stream := green(t, []float64{5}, filters+h265+":interlace=tff")
+			stream := green(t, []float64{5}, filters+bt709+h265+":interlace=tff")
 			withEachFFmpeg(t, func(t *testing.T) {
-				s := play(t, stream)
-				s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
-				if got := s.seen(t, 0); !strings.HasPrefix(got, "4:3,") {
-					t.Errorf("the slot states %s, want 4:3", got)
-				}
+				frames, _ := play(t, stream).seen(t, 0)
+				expectFrames(t, frames, func(int) picture { return picture{asIs, true} })
 			})
 		})
 	}
 }
 
-func TestInterlacedPicturesOf486RowsAreEncoded(t *testing.T) {
-	stream := green(t, []float64{5}, "scale=720:486"+bt601+mpeg2+fields)
-	withEachFFmpeg(t, func(t *testing.T) {
-		s := play(t, stream)
-		s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
-		s.seen(t, 0)
-	})
-}
-
-// One keyframe in four states the video format, and the run after the loss in slot 1 starts at one that does not.
-func TestAVideoFormatThatFewKeyframesStateOutlastsItsRun(t *testing.T) {
-	const wideHLG = "scale=out_color_matrix=bt2020"
-	for name, c := range map[string]struct{ stating, silent string }{
-		"H.264":      {"setdar=16/9" + hlg + avc, wideHLG + ",setsar=0" + avc},
-		"HEVC":       {"setdar=16/9" + hlg + h265, wideHLG + ",setsar=0" + h265},
-		"full range": {"null" + avc + "-pix_fmt yuvj420p", "scale=out_range=pc,setparams=range=tv" + avc},
+// The site joins on keyframes that state nothing, and after a loss in slot 2 starts again at another such. One keyframe in four states the format.
+func TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne(t *testing.T) {
+	const silent = "scale=out_color_matrix=bt2020,setsar=0"
+	for name, c := range map[string]struct{ stating, silent, codec string }{
+		"H.264":          {"setdar=16/9" + hlg + avc, silent + avc, ""},
+		"HEVC, to HEVC":  {"setdar=16/9" + hlg + h265, silent + h265, "hevc"},
+		"HLG in its SEI": {"setdar=16/9" + wide + avcHLG, "setdar=16/9" + wide + avc, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			stating, silent := c.stating, c.silent
-			fresh := green(t, []float64{5}, stating)
-			whole := green(t, []float64{1.2, 1.8, 0.6, 1.8, 0.6, 1.8, 1.2}, stating, silent, stating, silent, stating, silent, stating)
+			stream := withoutPicture(green(t, []float64{3.6, 0.6, 1.8, 0.6, 3, 1.8}, c.silent, c.stating, c.silent, c.stating, c.silent, c.stating), 168)
 			withEachFFmpeg(t, func(t *testing.T) {
-				s := play(t, fresh)
-				s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
-				want := s.seen(t, 0)
-				for lost, stream := range [][]byte{whole, withoutPicture(whole, 95)} {
-					s := play(t, stream)
-					for _, n := range []int64{1, 2}[lost:] {
-						s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
-						if got := s.seen(t, n); got != want {
-							t.Errorf("slot %d states %s, want %s", n, got, want)
-						}
-					}
+				frames, stated := play(t, stream, declare(config.Format{Colour: config.HLG, Codec: config.Codec(c.codec)})).seen(t, 0, 1, 3)
+				expectFrames(t, frames, func(int) picture { return picture{rgb: asIs} })
+				if want := cmp.Or(c.codec, "h264") + ",16:9,tv,bt2020nc,arib-std-b67"; stated != want {
+					t.Errorf("the track states %s, want %s", stated, want)
 				}
 			})
 		})
-	}
-}
-
-// The feed states no colour for a while in slots 0 and 1. It changes its matrix in slot 4, ten keyframes later.
-func TestAShortSpellWithNoStatedColourIsForgotten(t *testing.T) {
-	stream := green(t, []float64{3, 1.2, 6, 4.2}, "null"+bt709+h265, "null"+h265, "null"+bt709+h265, "null"+bt601+h265)
-	withEachFFmpeg(t, func(t *testing.T) {
-		s := play(t, stream)
-		for _, n := range []int64{3, 4, 5} {
-			s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
-			s.seen(t, n)
-		}
-	})
-}
-
-// The feed stops stating its colour in slot 0, before it has a habit, and the last progress report lapses in slot 5.
-func TestHEVCThatSeldomStatesItsColourKeepsItsSlots(t *testing.T) {
-	stream := green(t, []float64{1.8, 12.6}, "null"+bt709+h265, "scale=out_color_matrix=bt709"+h265)
-	withEachFFmpeg(t, func(t *testing.T) {
-		s := play(t, stream)
-		for _, n := range []int64{1, 2, 3, 4, 5} {
-			s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
-			s.seen(t, n)
-		}
-		s.await(t, "slot 0", func() bool { return s.copies[0][first] != nil })
-	})
-}
-
-// The feed states no more from within slot 1, or from the start of slot 2. No slot is lost.
-func TestAFeedThatStopsStatingItsVideoFormatIsFollowedAtNoCost(t *testing.T) {
-	for name, c := range map[string]struct {
-		stating  string
-		followed [2]timeline.Slot // by when the change comes
-	}{
-		"HLG":        {"null" + hlg + avc, [2]timeline.Slot{2, 3}},
-		"full range": {"null" + avc + "-pix_fmt yuvj420p", [2]timeline.Slot{2, 2}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			fresh := green(t, []float64{5}, "null"+avc)
-			feeds := [2][]byte{green(t, []float64{4.2, 6.8}, c.stating, "null"+avc), green(t, []float64{5.2, 5.8}, c.stating, "null"+avc)}
-			withEachFFmpeg(t, func(t *testing.T) {
-				s := play(t, fresh)
-				s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
-				want := s.seen(t, 0)
-				for when, stream := range feeds {
-					s, slots := play(t, stream), []int64{0, 1, 2, 3}
-					s.await(t, "four slots", func() bool {
-						return slices.Equal(s.complete(0, first), slots) && slices.Equal(s.complete(1, first), slots)
-					})
-					for _, n := range slots {
-						var judge testing.TB = t
-						if n > int64(when) && n < c.followed[when] {
-							judge = openbug.Expect(t, "feed-unstated-look-followed-late", fmt.Sprint("slot ", n, " "))
-						}
-						if got := s.seen(judge, n); n >= 2 && got != want {
-							judge.Errorf("slot %d states %s, want %s", n, got, want)
-						}
-					}
-				}
-			})
-		})
-	}
-}
-
-// The first keyframe that leaves the video format out opens slot 1, or comes 0.6 s into it. The second opens slot 5.
-func TestAVideoFormatThatIsLeftOutOfSingleKeyframesCostsNoSlot(t *testing.T) {
-	for name, c := range map[string]struct {
-		stating, silent string
-		at              float64
-	}{
-		"HLG":   {"null" + hlg + avc, "scale=out_color_matrix=bt2020" + avc, 3.2},
-		"shape": {"setdar=4/3" + avc, "setsar=0" + avc, 3.8},
-	} {
-		t.Run(name, func(t *testing.T) {
-			stream := green(t, []float64{c.at, 0.6, 10.6 - c.at, 0.6, 3}, c.stating, c.silent, c.stating, c.silent, c.stating)
-			withEachFFmpeg(t, func(t *testing.T) {
-				s := play(t, stream)
-				var want string
-				for n := range timeline.Slot(6) {
-					s.await(t, fmt.Sprint("slot ", n), func() bool { return s.copies[0][first+n] != nil })
-					got := s.seen(t, n)
-					if want = cmp.Or(want, got); got != want {
-						t.Errorf("slot %d states %s, want %s", n, got, want)
-					}
-				}
-			})
-		})
-	}
-}
-
-// The change comes within slot 1, to a run that began with no colour, or with one that it had to be told.
-func TestAColourThatIsSeldomStatedChangesWithinASlotAtNoCost(t *testing.T) {
-	const silent = "scale=out_color_matrix=bt709" + h265
-	for name, c := range map[string]struct {
-		seconds []float64
-		options []string
-		toHDR   bool
-	}{
-		"first stated":        {[]float64{4.2, 4.8}, []string{"null" + avc, "null" + hlg + avc}, true},
-		"first stated as SDR": {[]float64{4.2, 4.8}, []string{"null" + avc, "null" + wide + avc}, false},
-		"another matrix":      {[]float64{1.2, 3, 4.8}, []string{"null" + bt709 + h265, silent, "null" + bt601 + h265}, false},
-		"another range":       {[]float64{1.2, 3, 4.8}, []string{"null" + bt709 + h265, silent, "null" + bt709 + h265 + " -pix_fmt yuvj420p"}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			stream := green(t, c.seconds, c.options...)
-			withEachFFmpeg(t, func(t *testing.T) {
-				s := play(t, stream)
-				var judge testing.TB = t
-				slots, made := []int64{0, 1, 2}, []int64{0, 1, 2}
-				if c.toHDR {
-					judge, made = openbug.Expect(t, "feed-change-of-look-costs-a-slot", "has pictures in"), []int64{0, 2}
-				}
-				var got []int64
-				s.await(t, fmt.Sprint("three slots of sound, and pictures in ", made), func() bool {
-					got = s.complete(0, first)
-					return slices.Equal(s.complete(1, first), slots) && (slices.Equal(got, made) || slices.Equal(got, slots))
-				})
-				if !slices.Equal(got, slots) {
-					judge.Errorf("the site has pictures in slots %v, want %v", got, slots)
-				}
-				s.seen(t, 0)
-				s.seen(t, 2)
-			})
-		})
-	}
-}
-
-// The site starts on keyframes that state no colour, and the feed states HLG from 0.6 s into slot 0.
-func TestAnHDRFeedThatIsJoinedAtAnUnstatedKeyframeMakesNoSDR(t *testing.T) {
-	for name, codec := range map[string]string{"H.264": avc, "HEVC": h265} {
-		t.Run(name, func(t *testing.T) {
-			stream := green(t, []float64{1.8, 4.8}, "scale=out_color_matrix=bt2020"+codec, "null"+hlg+codec)
-			withEachFFmpeg(t, func(t *testing.T) {
-				s := play(t, stream)
-				var made []int64
-				s.await(t, "two slots of sound, and pictures in slot 1", func() bool {
-					made = s.complete(0, first)
-					return slices.Contains(made, 1) && slices.Equal(s.complete(1, first), []int64{0, 1})
-				})
-				for _, n := range made {
-					if got := s.seen(t, n); !strings.Contains(got, "arib-std-b67") {
-						t.Errorf("slot %d states %s, want HLG", n, got)
-					}
-				}
-			})
-		})
-	}
-}
-
-// The feed states HLG only from slot 1 on.
-func TestAnHDRFeedThatStatesNothingForAWholeSlotMakesNoSDR(t *testing.T) {
-	s := play(t, green(t, []float64{3.2, 4.8}, "scale=out_color_matrix=bt2020"+avc, "null"+hlg+avc))
-	s.await(t, "slot 1", func() bool { return s.copies[0][first+1] != nil })
-	for _, n := range []int64{0, 1} {
-		var judge testing.TB = t
-		if n == 0 {
-			judge = openbug.Expect(t, "feed-unstated-look-followed-late", "slot 0 ")
-			s.await(t, "slot 0", func() bool { return s.copies[0][first] != nil })
-		}
-		if got := s.seen(judge, n); !strings.Contains(got, "arib-std-b67") {
-			judge.Errorf("slot %d states %s, want HLG", n, got)
-		}
 	}
 }
 

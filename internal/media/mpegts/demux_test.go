@@ -98,7 +98,7 @@ func FuzzInsideUnits(f *testing.F) {
 		}
 		u.Key = true
 		form, _ := u.Form()
-		form.CountFields(u)
+		form.CountFields(u.WithoutShape().AsContinuation())
 		form.Order(Unit{Stream: u.Stream, Data: data})
 		if len(u.Captions())%3 != 0 {
 			t.Error("a construct is cut off")

@@ -19,6 +19,9 @@ type Form struct {
 	reordered      int // the most frames that are decoded before one and shown after it, or 0 if that is not stated
 }
 
+// UnknownForm is that of pictures whose headers have not been read. It states nothing.
+var UnknownForm = Form{VideoFormat: videoFormatOf(0, 0, 0, 0)}
+
 var mpeg2Rates = [16]float64{1: 24 / 1.001, 24, 25, 30 / 1.001, 30, 50, 60 / 1.001, 60}
 
 // Form reads a keyframe's sequence header or parameter set, if it has one that can be read.

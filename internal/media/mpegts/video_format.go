@@ -3,12 +3,13 @@ package mpegts
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
 
-// Look is the part of a Form that says how decoded samples make a picture.
+// VideoFormat is the part of a Form that says how decoded samples make a picture.
 type VideoFormat struct {
 	Width, Height int
 	Chroma, Depth int     // the chroma format's number, and the bits of a sample
@@ -22,22 +23,34 @@ type VideoFormat struct {
 // unstated is the code of a colour property that the headers leave open.
 const unstated = 2
 
-// StatesColour reports whether the headers have a description of the colour.
-func (l VideoFormat) StatesColour() bool {
-	return l.Primaries != unstated || l.Transfer != unstated || l.Matrix != unstated
+// WithoutShape returns a unit whose MPEG-2 sequence header, if it has one, says that pixels are square. At a new
+// aspect ratio ffmpeg's decoder starts afresh, and drops the picture that it holds.
+func (u Unit) WithoutShape() Unit {
+	const shapeAt, square = 7, 0x10
+	if !u.Key || u.Stream.IsH264() || u.Stream.IsHEVC() {
+		return u
+	}
+	at := bytes.Index(u.Data, []byte{0, 0, 1, 0xb3})
+	if at >= 0 && at+shapeAt < len(u.Data) {
+		u.Data = bytes.Clone(u.Data)
+		u.Data[at+shapeAt] = u.Data[at+shapeAt]&15 | square
+	}
+	return u
 }
 
-// After returns l with the shape and colour of earlier pictures of its size, where it states none. Some encoders
-// state those in only some keyframes.
-func (l VideoFormat) After(was VideoFormat) VideoFormat {
-	if l.Width != was.Width || l.Height != was.Height {
-		return l
+// AsContinuation returns a keyframe that starts no new sequence without its sequence parameter sets. The standards want those
+// unchanged there, but a feed may restate its shape or colour in them, at which ffmpeg's decoders forget their older pictures.
+func (u Unit) AsContinuation() Unit {
+	const h264SPS, hevcVPS, hevcSPS = 7, 32, 33
+	if _, starts := u.PreferredTransfer(); starts || !u.Key {
+		return u
 	}
-	if !l.StatesColour() {
-		l.Primaries, l.Transfer, l.Matrix, l.FullRange = was.Primaries, was.Transfer, was.Matrix, l.FullRange || was.FullRange
-	}
-	l.Pixel = cmp.Or(l.Pixel, was.Pixel)
-	return l
+	pieces := bytes.Split(u.Data, startCode)
+	kept := slices.DeleteFunc(pieces[1:], func(nal []byte) bool {
+		return len(nal) > 0 && (u.Stream.IsH264() && nal[0]&31 == h264SPS || u.Stream.IsHEVC() && (nal[0]>>1 == hevcVPS || nal[0]>>1 == hevcSPS))
+	})
+	u.Data = bytes.Join(pieces[:1+len(kept)], startCode)
+	return u
 }
 
 var pixels = [256]float64{1: 1, 12. / 11, 10. / 11, 16. / 11, 40. / 33, 24. / 11, 20. / 11, 32. / 11, 80. / 33, 18. / 11, 15. / 11, 64. / 33, 160. / 99, 4. / 3, 1.5, 2}
@@ -83,7 +96,7 @@ func hevcVideoFormat(s h265.SPS) VideoFormat {
 	return l
 }
 
-// mpeg2Look reads a sequence header, and the picture's extensions to it.
+// mpeg2VideoFormat reads a sequence header, and the picture's extensions to it.
 func mpeg2VideoFormat(header, picture []byte) VideoFormat {
 	const extension, sequence, display = 0xb5, 1, 2
 	l := videoFormatOf(int(header[1])<<4|int(header[2]>>4), int(header[2]&15)<<8|int(header[3]), 1, 0)

@@ -199,6 +199,11 @@ func parseAspect(s string) (Aspect, bool) {
 	return Aspect{lowest.Num, lowest.Den}, true
 }
 
+// DolbyRate is the samples a second of AC-3 and E-AC-3 that are made from a feed, and dolbyFrames their frames a second.
+const DolbyRate = 48000
+
+var dolbyFrames = timeline.NewRatio(DolbyRate, 1536)
+
 // checkFormats refuses what a channel's slots or its encoders rule out. It takes the channel once it is cut into parts.
 func checkFormats(ch *Channel, where value) {
 	if where.r.failed() {
@@ -208,6 +213,10 @@ func checkFormats(ch *Channel, where value) {
 		switch {
 		case f.Delay > t.MaxDelay():
 			where.failf("track %s has a delay of %d, and at most %d fits in the first quarter of a segment or part", t.Name, f.Delay, t.MaxDelay())
+		case ch.Feed != nil && (f.Codec == HEAAC || f.Codec == HEAACv2 || f.Delay != 0):
+			where.failf("track %s is made from a feed, so it can be neither HE-AAC nor presented with a delay", t.Name)
+		case ch.Feed != nil && (f.Codec == AC3 || f.Codec == EAC3) && t.Grid.Rate != dolbyFrames:
+			where.failf("track %s is made from a feed as %s at 48 kHz, so its rate must be %s", t.Name, f.Codec, dolbyFrames)
 		case !ch.External && !f.fitsSynthetic():
 			where.failf("track %s declares a format, and the synthetic encoder makes only h264 and stereo aac with no delay", t.Name)
 		}

@@ -1,0 +1,127 @@
+package transcoder
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// sameShape is how far two shapes may differ and pass for one, as 720 columns do where 704 make 16:9.
+const sameShape = 0.04
+
+// conversion is what ffmpeg is told, to make a video track's declared format of a feed's pictures. It is never left to read
+// their shape or colour itself: versions differ in what they notice, and in how long they remember it.
+type conversion struct {
+	from, to      colour
+	width, height int // of the picture within the frame; the rest is black
+}
+
+// format returns what a track is made as. What its ladder does not declare is H.264 in BT.709 with square pixels, or stereo AAC.
+// It never depends on the feed, so every site makes the same, whenever it started.
+func (c *cutter) format() config.Format {
+	f := c.run.cfg.FormatAt(c.index, c.run.from)
+	if c.track.Kind == config.Audio {
+		f.Codec, f.Layout = cmp.Or(f.Codec, config.AAC), cmp.Or(f.Layout, config.Stereo)
+		return f
+	}
+	f.Codec, f.Colour = cmp.Or(f.Codec, config.H264), cmp.Or(f.Colour, config.BT709)
+	f.Aspect = cmp.Or(f.Aspect, config.Aspect{Width: int64(c.track.Width), Height: int64(c.track.Height)})
+	return f
+}
+
+// conversion returns the one from pictures of some format. Those of another shape get bars, and those that state none fill the frame.
+func (c *cutter) conversion(feed mpegts.VideoFormat) conversion {
+	f := c.format()
+	v := conversion{to: declaredColour(f.Colour.CodePoints()), width: c.track.Width, height: c.track.Height}
+	v.from = statedColour(feed, v.to)
+	rows := float64(max(feed.Height, 1))
+	if feed.Halved {
+		rows *= 2
+	}
+	wider := feed.Pixel * float64(feed.Width) / rows * float64(f.Aspect.Height) / float64(f.Aspect.Width)
+	even := func(size float64) int { return max(2*int(math.Round(size/2)), 2) }
+	switch {
+	case wider == 0 || math.Abs(wider-1) < sameShape:
+	case wider > 1:
+		v.height = even(float64(v.height) / wider)
+	default:
+		v.width = even(float64(v.width) * wider)
+	}
+	return v
+}
+
+// converts reports whether the run's ffmpeg makes every track rightly of pictures in that format.
+func (r *Run) converts(feed mpegts.VideoFormat) bool {
+	return sameSamples(feed, r.videoFormat) &&
+		!slices.ContainsFunc(r.cutters, func(c *cutter) bool { return c.conversion(feed) != c.conversion(r.videoFormat) })
+}
+
+// sameSamples reports whether pictures of two formats lie alike in memory, as ffmpeg's filters take for granted.
+func sameSamples(a, b mpegts.VideoFormat) bool {
+	return a.Width == b.Width && a.Height == b.Height && a.Chroma == b.Chroma && a.Depth == b.Depth && a.Halved == b.Halved
+}
+
+// pictureGraph returns ffmpeg's filters for a run of pictures, with the outputs out0, out1 and so on, and how many threads they need.
+func (r *Run) pictureGraph() (graph string, threads int) {
+	// Side data of HDR would go into the init segment, and only in some versions and runs.
+	graph = "[0:0]sidedata=delete:MASTERING_DISPLAY_METADATA,sidedata=delete:CONTENT_LIGHT_LEVEL,"
+	if r.videoFormat.Halved {
+		graph += "setfield=prog,"
+	}
+	graph += "yadif=mode=send_field:deint=interlaced,settb=1/90000,"
+
+	// Light is dear to convert, so that is done once for all tracks of one colour, at the size of the largest.
+	var colours []colour
+	var branches, ends string
+	for _, o := range r.outputs {
+		if to := o.cutter.conversion(r.videoFormat).to; !slices.Contains(colours, to) {
+			colours = append(colours, to)
+		}
+	}
+	threads = 1
+	for i, to := range colours {
+		var largest conversion
+		var tracks, inputs string
+		count := 0
+		for j, o := range r.outputs {
+			v := o.cutter.conversion(r.videoFormat)
+			if v.to != to {
+				continue
+			}
+			largest = conversion{v.from, to, max(largest.width, v.width), max(largest.height, v.height)}
+			if !v.from.sameLight(to) {
+				v.from = to
+			}
+			count++
+			inputs += fmt.Sprintf("[in%d]", j)
+			tracks += fmt.Sprintf(";[in%d]%s[out%[1]d]", j, o.pictureFilters(v))
+		}
+		light := ""
+		if !largest.from.sameLight(to) {
+			threads = max(threads, 1+largest.height/200)
+			light = fmt.Sprintf("scale=%d:%d:%s:out_range=pc,format=gbrp16le,%s,scale=in_range=pc:%s,format=yuv420p10le,",
+				largest.width, largest.height, largest.from.from(), convertLight(largest.from, to), to.to())
+		}
+		ends += fmt.Sprintf("[colour%d]", i)
+		branches += fmt.Sprintf(";[colour%d]%ssplit=%d%s%s", i, light, count, inputs, tracks)
+	}
+	return fmt.Sprintf("%ssplit=%d%s%s", graph, len(colours), ends, branches), threads
+}
+
+// pictureFilters returns those that put pictures on a track's grid, and into its frame.
+func (o *output) pictureFilters(v conversion) string {
+	t, f := o.cutter.track, o.cutter.format()
+	samples, codes := "yuv420p", f.Colour.CodePoints()
+	if f.Codec == config.HEVC && v.to.wide {
+		samples = "yuv420p10le"
+	}
+	return fmt.Sprintf("setpts=PTS-%d,fps=%s:start_time=0,scale=%d:%d:%s:%s,format=%s,",
+		o.zero()-int64(timeline.PTSOf(o.cutter.bias())), t.Grid.Rate, v.width, v.height, v.from.from(), v.to.to(), samples) +
+		fmt.Sprintf("pad=%d:%d:-1:-1,setsar=%d/%d:max=65535,setparams=field_mode=prog:range=tv:color_primaries=%d:color_trc=%d:colorspace=%d",
+			t.Width, t.Height, f.Aspect.Width*int64(t.Height), f.Aspect.Height*int64(t.Width), codes.Primaries, codes.Transfer, codes.Matrix)
+}

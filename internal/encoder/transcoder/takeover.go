@@ -1,0 +1,130 @@
+package transcoder
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"lockstep/internal/media/cmaf"
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+)
+
+// An ffmpeg converts one format of pictures. At a keyframe of another, a second ffmpeg takes over in mid-slot. Both make
+// the track's declared format, so their init segments are equal, and the second's frames, which start with an IDR
+// picture, simply follow the first's. The new run takes the cutters with it, and the old one only finishes its frames:
+//
+//	frames of the slot   0 1 2 3 4 | 5 6 7 8 9
+//	made by              old run   | new run, from the keyframe on
+
+// output is what one ffmpeg gives of one track: the frames from anchor on, and before end.
+type output struct {
+	run     *Run
+	cutter  *cutter
+	anchor  int64 // the frame that ffmpeg's filters count as 0
+	end     int64
+	init    []byte
+	scale   timeline.Ratio // the init segment's ticks in one of the grid's
+	waiting []cmaf.Sample  // for the output before to reach this one's anchor
+}
+
+func newOutput(r *Run, c *cutter, anchor int64) *output {
+	o := &output{run: r, cutter: c, anchor: anchor, end: math.MaxInt64}
+	c.outputs = append(c.outputs, o)
+	return o
+}
+
+// followFormat replaces each run that cannot convert the pictures from a keyframe on.
+func (ch *Channel) followFormat(key mpegts.Unit) {
+	for i, r := range ch.runs {
+		switch {
+		case !r.reads(key.Stream) || r.converts(ch.form.VideoFormat):
+		case r.tookOver && r.timeOf(key.PTS)-r.keyAt < launchEvery:
+			ch.say("the feed's pictures change their format too often to be followed, so their slots are short")
+			r.cut()
+		default:
+			ch.runs[i] = r.successor(key)
+		}
+	}
+}
+
+// successor starts the run that goes on with this one's slots from a keyframe.
+func (r *Run) successor(key mpegts.Unit) *Run {
+	r.finishBefore()
+	next := &Run{
+		channel: r.channel, cfg: r.cfg, from: r.from, until: r.until, offset: r.offset, lane: r.lane, input: r.input, cutters: r.cutters,
+		before: r, tookOver: true,
+	}
+	next.startAt(key, r.timeOf(key.PTS))
+	r.cutters, r.ending = nil, true
+	for _, o := range r.outputs {
+		c := o.cutter
+		o.end, c.run = max(c.track.Grid.NearestFrame(next.keyAt+c.bias()), o.anchor, c.given()), next
+		next.outputs = append(next.outputs, newOutput(next, c, o.end))
+	}
+	next.process = r.channel.launch(next)
+	return next
+}
+
+// feedBefore takes each unit from the run's keyframe on, until it is clear that the run before needs no more.
+//
+// In an open group, the pictures that follow the keyframe are shown before it, and are predicted from older ones too.
+// Only the old ffmpeg can decode those. It gets the keyframe only if they come, since it may not bear the new format.
+func (r *Run) feedBefore(u mpegts.Unit) {
+	switch {
+	case r.leading && sameSamples(r.videoFormat, r.before.videoFormat):
+		for _, held := range append(r.keyframe, u) {
+			r.before.write(held.AsContinuation())
+		}
+		r.keyframe = nil
+	case u.PTS == r.key || !u.Timed && r.channel.form.CountFields(u) < 2 && len(r.keyframe) < mostKeyframeUnits:
+		r.keyframe = append(r.keyframe, u)
+	default:
+		r.finishBefore()
+	}
+}
+
+// mostKeyframeUnits bounds the memory of a stream that has stopped giving timestamps.
+const mostKeyframeUnits = 256
+
+// finishBefore ends the input of the run before, if that is still open.
+func (r *Run) finishBefore() {
+	if old := r.before; old != nil {
+		old.vet(mpegts.Unit{Stream: &old.listed, Timed: true})
+		old.process.Write(nil) // its last picture is vetted before this passes
+		old.process.Finish()
+		r.before, r.keyframe = nil, nil
+	}
+}
+
+// drain takes the frames that have come, from each output in turn.
+func (c *cutter) drain() {
+	for {
+		o := c.outputs[0]
+		if len(o.waiting) > 0 && !bytes.Equal(o.init, c.init) {
+			if c.body != nil || len(c.held) > 0 {
+				c.skipTo(c.given()) // a segment has one init segment
+			}
+			c.init, c.scale = o.init, o.scale
+		}
+		c.take(o.waiting[:min(int64(len(o.waiting)), o.end-c.given())])
+		o.waiting = nil
+		if len(c.outputs) == 1 || c.given() < o.end && !o.run.exited {
+			return
+		}
+		if c.given() < o.end {
+			c.skipTo(o.end)
+		}
+		c.outputs = slices.Delete(c.outputs, 0, 1)
+	}
+}
+
+// given returns the frame that ffmpeg gives next.
+func (c *cutter) given() int64 { return c.next + int64(len(c.held)) }
+
+// skipTo goes on at a frame, and gives up the slots of those before it that are not yet in one.
+func (c *cutter) skipTo(frame int64) {
+	g := &c.track.Grid
+	c.run.markIncomplete(hole{g.FrameTime(c.next), g.FrameTime(frame) + rounding})
+	c.next, c.held = frame, nil
+}
