@@ -21,7 +21,7 @@ import (
 // peak memory, from a new process, since the script's would include the test's.
 const toFiles = `#!/usr/bin/env bash
 while (($#)); do
-  case $1 in -loglevel | -tls_verify | -ca_file | -cert_file | -key_file) shift ;; *) kept+=("$1") ;; esac
+  case $1 in -loglevel | -headers | -tls_verify | -ca_file | -cert_file | -key_file) shift ;; *) kept+=("$1") ;; esac
   shift
 done
 "$REAL" -benchmark "${kept[@]}"
