@@ -69,7 +69,9 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [chunk-streaming](chunk-streaming.md) | Segments are uploaded while they are made. At real size median lag fell from 647 to 139 ms. | |
 | [ingest-adapter](ingest-adapter.md) | Every upload is rewritten into the channel's own form, so that real encoders' habits need no second path. | |
 | [ffmpeg-recipe](ffmpeg-recipe.md) | The recipe leaves a loss as a hole. ffmpeg's defaults hide one in four places. | |
-| [contribution-feed](contribution-feed.md) | Our encoder never shows ffmpeg a loss. Each unbroken piece of a feed gets its own, and a slot is complete only within one. | |
+| [contribution-feed](contribution-feed.md) | Our encoder never shows ffmpeg a loss. Each unbroken piece of a feed gets its own, and a slot is complete only within one. | One ffmpeg for all streams, by choosing-streams; following a feed's look, by converting-feeds |
+| [choosing-streams](choosing-streams.md) | A channel takes the programme and sounds that its file names or that alone fit, and otherwise none. Each stream has its own ffmpeg. | |
+| [converting-feeds](converting-feeds.md) | The encoder converts to the declared format, and a second ffmpeg takes over in mid-slot at a change. | |
 
 ## Manifests and viewers
 

@@ -14,9 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [early-backup-excuses-loss](early-backup-excuses-loss.md) | After a restore from a backup that is older than a channel, what is lost passes for expired |
 | [end-note-not-verified](end-note-not-verified.md) | `archive verify` and `repair` pass a missing or damaged `end.txt` |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
-| [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
-| [feed-unstated-look-followed-late](feed-unstated-look-followed-late.md) | A feed that starts or stops stating its look has a slot or two in the old one |
 | [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lose their disks, nodes can end up on an old cluster file |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -27,7 +25,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [new-archive-waits-for-a-down-store](new-archive-waits-for-a-down-store.md) | A new archive records the past slowly while a store with some of it is down |
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
-| [recipe-keeps-first-look](recipe-keeps-first-look.md) | The ffmpeg recipe keeps a feed's first colours and aspect ratio |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -111,6 +108,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [far-playlists-crowd-out-archive](far-playlists-crowd-out-archive.md) | While a region was paused, playlists that only it could serve made those of the own archive answer 503 |
 | [far-rewinds-crowd-out-archive](far-rewinds-crowd-out-archive.md) | Rewinds that only another region could serve made those of the region's own archive answer 503 |
 | [feed-captions-halved](feed-captions-halved.md) | A track at half a feed's rate lost half of its closed captions |
+| [feed-change-of-look-costs-a-slot](feed-change-of-look-costs-a-slot.md) | A feed's change of aspect ratio, gamut or transfer function cost a slot of pictures |
 | [feed-descriptor-makes-gaps](feed-descriptor-makes-gaps.md) | A new descriptor, or a signalled jump of the counters, made gaps in a whole feed |
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
 | [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
@@ -131,6 +129,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [feed-unknown-language-taken-for-english](feed-unknown-language-taken-for-english.md) | A feed's sound of no stated language was published as the English track |
 | [feed-unstated-keyframe-puts-sdr-on-air](feed-unstated-keyframe-puts-sdr-on-air.md) | An HLG feed's unstated keyframe put a slot of SDR on air |
 | [feed-unstated-look-costs-slots](feed-unstated-look-costs-slots.md) | A keyframe that stated no colour or shape cost a slot of pictures |
+| [feed-unstated-look-followed-late](feed-unstated-look-followed-late.md) | A feed that started or stopped stating its look had a slot or two in the old one |
 | [feed-unstated-look-kept-for-hours](feed-unstated-look-kept-for-hours.md) | After a feed went from HLG to no stated colour, its SDR pictures were published as HLG |
 | [feed-unstated-look-makes-gaps](feed-unstated-look-makes-gaps.md) | A feed that stated its shape or colour in only some keyframes was all gaps |
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
@@ -266,6 +265,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md) | A store that was rebuilt with a stale cluster file kept that in place of the one in force |
 | [rebuilt-stores-restart-editions](rebuilt-stores-restart-editions.md) | After a rebuild from archives, packagers and encoders never took another cluster file |
 | [recipe-hides-a-loss](recipe-hides-a-loss.md) | The ffmpeg recipe hid a loss with frozen frames, which were published in place of two good copies |
+| [recipe-keeps-first-look](recipe-keeps-first-look.md) | The ffmpeg recipe kept a feed's first colours and aspect ratio |
 | [recipe-layout-change-costs-a-slot](recipe-layout-change-costs-a-slot.md) | A change of the sound's layout or rate cost a slot, through the ffmpeg recipe and in the feed encoder |
 | [recipe-new-size-costs-a-slot](recipe-new-size-costs-a-slot.md) | Through the ffmpeg recipe, a change of the pictures' size cost a slot |
 | [recipe-pads-sound-from-its-start](recipe-pads-sound-from-its-start.md) | A change between stereo and 5.1 made the ffmpeg recipe pad silence from its start |

@@ -1,4 +1,4 @@
-# A feed's change of aspect ratio, gamut or transfer function costs a slot of pictures (open)
+# A feed's change of aspect ratio, gamut or transfer function cost a slot of pictures
 
 It is the cost of [following such a change](feed-shape-and-colour-frozen.md). The change reaches all three sites at once, so the slot is a gap in the video tracks. Its sound is kept.
 
@@ -17,7 +17,6 @@ Nor does [a look that is left unstated](feed-unstated-look-costs-slots.md) befor
 | The same | `colorspace` | Both versions end at HLG and at pictures that state no colour, and gave no picture after a change to BT.2020. |
 | Shape | Bars, by each frame's pixel shape | It works on 5.1. The newest gives every frame the stream's first shape. |
 
-**Left to try.** A second ffmpeg that converts the rest of the slot to the old look, joined to the first's part at a keyframe. For shape, bars from a given time on worked in a trial on both versions.
-What is missing is a way to give a running ffmpeg that time and the new shape before the picture comes, perhaps in the low bits of the timestamps.
+**Fix.** The encoder [converts to the declared format](../converting-feeds.md). A second ffmpeg takes over at the keyframe of the change, under the same init segment, so the slot has one format.
 
-**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAColourThatIsSeldomStatedChangesWithinASlotAtNoCost` are marked for each case that loses its slot.
+**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestNoPictureIsLostOrRepeatedAtAChangeOfShape`

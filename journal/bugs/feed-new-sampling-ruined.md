@@ -14,4 +14,6 @@ Scaling field by field crashed 5.1 on a steady feed of 486 rows, so it is used o
 
 **Cost.** One video slot in MPEG-2. The output for steady feeds kept its bytes in the forms compared, but for rounding in 10 bits of full range on 5.1.
 
-**Test.** `TestAChangeOfVideoFormatIsFollowed`. `TestInterlacedPicturesOf486RowsAreEncoded` guards against the crash.
+**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix.
+
+**Test.** `TestAChangeOfVideoFormatIsFollowed`

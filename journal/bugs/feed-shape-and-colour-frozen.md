@@ -14,4 +14,6 @@ video of a slot that has two is given up. Its sound is kept. A run can now hand 
 
 **See also** [that slot](feed-change-of-look-costs-a-slot.md), [HLG that only SEI states](feed-hlg-in-sei-not-followed.md) and [the recipe](recipe-keeps-first-look.md).
 
+**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix.
+
 **Test.** `TestAChangeOfVideoFormatIsFollowed`

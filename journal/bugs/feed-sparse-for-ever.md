@@ -11,5 +11,6 @@ Such a run also finishes the slot in which a remembered matrix lapses, since the
 
 **Cost.** One more handover. A feed that left its look out only after eight or more statements was taken at its word each time, which for shape or HDR [cost slots](feed-unstated-look-costs-slots.md). Four would be too few: a feed that leaves out every fifth would never be recalled.
 
-**Tests.** `TestAShortSpellWithNoStatedColourIsForgotten` and `TestHEVCThatSeldomStatesItsColourKeepsItsSlots` run ffmpeg. `TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit` and
-`TestAPreferredTransferHoldsForItsSequenceOrOverSparseProgressReports` cover the rule. All four failed before the fix. The tester's script passes on real processes.
+**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix.
+
+**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne`

@@ -23,4 +23,6 @@ The feeds in the earlier fix's table lose no more slots than it says.
 **Cost.** The slot in which HDR is first stated is [a gap](feed-change-of-look-costs-a-slot.md), as in `57fe28e`.
 With keyframes over 2.5 s apart, the first that a steady HDR feed leaves unstated ends HDR until the next, also as in `57fe28e`.
 
-**Tests.** `TestAnHDRFeedThatIsJoinedAtAnUnstatedKeyframeMakesNoSDR` runs both versions of ffmpeg, and `TestHDRDoesNotOutlastAKeyframeWhereTheyAreFarApart` covers the rule. Both failed before the fix.
+**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix.
+
+**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne`

@@ -28,5 +28,6 @@ Slots lost of 18, on real processes with one encoder and a keyframe a second:
 so if it does that at a slot's start, that slot is SDR marked as HDR, where it used to be right. The same holds for any look in a feed whose last omission was a single keyframe.
 HDR that is stated less often than every 10 s still ends and starts again each time. A store takes that from two sites, and refuses it from one: those are the table's last three gaps.
 
-**Tests.** `TestAVideoFormatThatIsLeftOutOfSingleKeyframesCostsNoSlot`, `TestAFeedThatStopsStatingItsVideoFormatIsFollowedAtNoCost`, `TestAColourThatIsSeldomStatedChangesWithinASlotAtNoCost` and `TestHEVCThatSeldomStatesItsColourKeepsItsSlots` run both versions of ffmpeg.
-`TestHDREndsOnlyAtTheSecondKeyframeThatStatesNoColour`, `TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit` and `TestAPreferredTransferHoldsForItsSequenceOrOverSparseProgressReports` cover the rule. All failed before the fix.
+**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix.
+
+**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne`

@@ -1,4 +1,4 @@
-# A feed that starts or stops stating its look has a slot or two in the old one (open)
+# A feed that started or stopped stating its look had a slot or two in the old one
 
 **Found by** a model, as the cost of [keeping such slots](feed-unstated-look-costs-slots.md).
 
@@ -13,4 +13,7 @@ then lost 11 slots of 11, in three runs of three, since the store refused HLG un
 
 **Tried.** Taking it for a change, which lost a slot at every omission, or turned an HDR track to SDR and back. That is worse, and comes more often.
 
-**Test.** `TestAFeedThatStopsStatingItsVideoFormatIsFollowedAtNoCost` and `TestAnHDRFeedThatStatesNothingForAWholeSlotMakesNoSDR` are marked for those slots.
+**Fix.** The missing fact was what the channel is meant to be. The encoder [converts to the declared format](../converting-feeds.md), and takes what a keyframe leaves unstated to be that. It remembers nothing, so it is never late.
+Pictures that differ from their track and do not say so are shown as if they did not differ. The manual says that.
+
+**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne`

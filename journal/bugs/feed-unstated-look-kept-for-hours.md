@@ -14,5 +14,6 @@ If it has come back within 10 s of its last statement, or fewer have stated it, 
 takes it at its word, since waiting would break the promise to rejoin within a segment. If an encoder first meets such a keyframe after four that state the look, it takes that for a change, once.
 In HEVC, that first keyframe [cost the site the video of its slot](feed-unstated-look-costs-slots.md), unless it opened it.
 
-**Tests.** `TestWhatAKeyframeLeavesOutIsRecalledOnlyIfTheFeedHasThatHabit` covers the rule. `TestAVideoFormatThatFewKeyframesStateOutlastsItsRun` and `TestAFeedThatStopsStatingItsVideoFormatIsFollowedAtNoCost` run ffmpeg.
-The tester's two scripts pass on real processes.
+**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix.
+
+**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne`

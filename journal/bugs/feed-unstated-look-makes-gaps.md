@@ -8,4 +8,6 @@
 
 **Cost.** At first that had no limit, which was [a bug of its own](feed-unstated-look-kept-for-hours.md).
 
-**Test.** `TestAKeyframeThatStatesNoShapeOrColourChangesNoVideoFormat` covers the rule, and `TestAVideoFormatThatFewKeyframesStateOutlastsItsRun` the encoder. The tester's script failed on real processes before, and passes now.
+**Since then,** [converting to the declared format](../converting-feeds.md) has replaced that fix.
+
+**Test.** `TestAChangeOfVideoFormatIsFollowed` and `TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne`

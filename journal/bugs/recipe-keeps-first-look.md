@@ -1,4 +1,4 @@
-# The ffmpeg recipe keeps a feed's first colours and aspect ratio (open)
+# The ffmpeg recipe kept a feed's first colours and aspect ratio
 
 **Found by** a model-run test of feeds. After a change from SDR to HLG, or from 4:3 to 16:9, the pictures are stated as before until the script restarts.
 `lockstep encoder` [follows both](feed-shape-and-colour-frozen.md).
@@ -11,6 +11,9 @@ which now fills the frame under a pixel shape of its own. `TestSitesAreLostInTur
 Bars cannot work on every version either. ffmpeg 9.0 gives every frame the pixel shape that it found when it probed the feed. Bars then miss the change, and would wrongly be added when SD turns into HD.
 With `-nofind_stream_info` it sees each frame's own, but then finds no sound in AAC LATM. For colour nothing was built: a new transfer function needs a new init segment, and so a new ffmpeg.
 
-**Left to try.** Bars that are measured against the feed's first shape, on the versions that allow it.
+**Fix.** ffmpeg also copies the pictures to `ffprobe`, and the script starts it again when they state another shape or colour.
 
-**Tests.** `TestTheScriptFollowsAChangeOfShapeOrSize` is marked for a new shape, and `TestTheScriptDoesNotPassHLGOffAsSDR` is marked.
+**Cost.** A gap of a slot or two at every site for each such change, and a second decoding of the reference pictures. The few frames that ffmpeg encodes before `ffprobe` has spoken
+can end a slot in the old format.
+
+**Tests.** `TestTheScriptStartsAgainAtANewShapeOrColour` and `TestTheScriptFollowsAChangeOfSize`

@@ -6,4 +6,4 @@
 
 **Fix.** `-reinit_filter:v 0`. The scaler follows a new size or bit depth by itself.
 
-**Test.** `TestTheScriptFollowsAChangeOfShapeOrSize`
+**Test.** `TestTheScriptFollowsAChangeOfSize`
