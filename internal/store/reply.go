@@ -22,7 +22,7 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 		return reply, false
 	}
 	ch := t.ch
-	reply = wire.Reply{Channel: ch.id, Voters: ch.statedVoters()}
+	reply = wire.Reply{Channel: ch.id, Voters: ch.statedVoters(), Published: ch.publishedFormats()}
 	var sends sending
 	var resume resumption
 	lateBelow := ch.slotAt(ch.now() - ch.segment)

@@ -63,13 +63,13 @@ func (r *Run) SoundArguments(output int) []string {
 	}
 	return strings.Fields(fmt.Sprintf(`-nostdin -loglevel error -xerror -copyts -probesize 32 -f nut -i pipe:0 -filter_complex_threads 1
 		-filter_complex [0:0]asettb=1/90000[in];[in]asetpts=PTS-%d,aresample=%s:first_pts=0 -c:a %s -b:a %d -frag_duration 85000 %s pipe:1`,
-		zero, onTime, c.format().Codec, c.bitrate(), container))
+		zero, onTime, c.declared().Codec, c.bitrate(), container))
 }
 
 func (c *cutter) bitrate() int64 { return c.run.cfg.BitrateAt(c.index, c.run.from) }
 
 func (c *cutter) isDolby() bool {
-	return c.format().Codec == config.AC3 || c.format().Codec == config.EAC3
+	return c.declared().Codec == config.AC3 || c.declared().Codec == config.EAC3
 }
 
 func (c *cutter) sampleRate() int64 {
@@ -97,7 +97,7 @@ func (o *output) pictureOptions() string {
 		repeatHeaders = 1 // another site's part may come before this one's
 	}
 	encoder := fmt.Sprintf("libx264 -preset veryfast -threads %d -sc_threshold 0 -x264-params repeat-headers=%d", threads, repeatHeaders)
-	if c.format().Codec == config.HEVC {
+	if c.declared().Codec == config.HEVC {
 		encoder = fmt.Sprintf("libx265 -preset superfast -tag:v %s -x265-params pools=%d:scenecut=0:open-gop=0:info=0:log-level=error:repeat-headers=%d",
 			[]string{"hvc1", "hev1"}[repeatHeaders], threads, repeatHeaders)
 	}
@@ -120,5 +120,5 @@ func (c *cutter) mix() string {
 		repaired = fmt.Sprintf("if(lt(abs(PTS*SR/%s-PREV_INPTS-S/SR/TB),%d),PTS*SR/%[1]s,%[3]s)", rate, near, repaired)
 	}
 	return fmt.Sprintf(`-af asettb=1/90000,asetpts='%s',aresample=%d:%s,aformat=channel_layouts=%s -bsf:a noise=amount=0:drop='not(n)*gt(pts*tb\,%d)'`,
-		repaired, c.sampleRate(), onTime, c.format().Layout, keyTicks/timeline.PTSRate+4)
+		repaired, c.sampleRate(), onTime, c.declared().Layout, keyTicks/timeline.PTSRate+4)
 }

@@ -57,6 +57,7 @@ type Channel struct {
 	heardOf    map[*mpegts.Stream]*sound
 	played     map[*mpegts.Stream]bool // it has brought something
 	form       mpegts.Form
+	opening    opening
 	preferred  int // the transfer function that SEI gives for the present sequence, or 0
 	pace       pace
 	reorder    reorder
@@ -195,6 +196,7 @@ func (ch *Channel) picture(u mpegts.Unit) {
 	ch.pace.fields = ch.form.CountFields(u)
 	ch.follow(u)
 	if u.Key {
+		ch.opening.note(ch.form.VideoFormat, ch.current() >= ch.cfg.First)
 		ch.followFormat(u)
 		ch.cover(u)
 	}

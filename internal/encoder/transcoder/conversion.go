@@ -1,7 +1,6 @@
 package transcoder
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -11,9 +10,6 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// sameShape is how far two shapes may differ and pass for one, as 720 columns do where 704 make 16:9.
-const sameShape = 0.04
-
 // conversion is what ffmpeg is told, to make a video track's declared format of a feed's pictures. It is never left to read
 // their shape or colour itself: versions differ in what they notice, and in how long they remember it.
 type conversion struct {
@@ -21,32 +17,15 @@ type conversion struct {
 	width, height int // of the picture within the frame; the rest is black
 }
 
-// format returns what a track is made as. What its ladder does not declare is H.264 in BT.709 with square pixels, or stereo AAC.
-// It never depends on the feed, so every site makes the same, whenever it started.
-func (c *cutter) format() config.Format {
-	f := c.run.cfg.FormatAt(c.index, c.run.from)
-	if c.track.Kind == config.Audio {
-		f.Codec, f.Layout = cmp.Or(f.Codec, config.AAC), cmp.Or(f.Layout, config.Stereo)
-		return f
-	}
-	f.Codec, f.Colour = cmp.Or(f.Codec, config.H264), cmp.Or(f.Colour, config.BT709)
-	f.Aspect = cmp.Or(f.Aspect, config.Aspect{Width: int64(c.track.Width), Height: int64(c.track.Height)})
-	return f
-}
-
 // conversion returns the one from pictures of some format. Those of another shape get bars, and those that state none fill the frame.
-func (c *cutter) conversion(feed mpegts.VideoFormat) conversion {
-	f := c.format()
+func (o *output) conversion(feed mpegts.VideoFormat) conversion {
+	c, f := o.cutter, o.format
 	v := conversion{to: declaredColour(f.Colour.CodePoints()), width: c.track.Width, height: c.track.Height}
 	v.from = statedColour(feed, v.to)
-	rows := float64(max(feed.Height, 1))
-	if feed.Halved {
-		rows *= 2
-	}
-	wider := feed.Pixel * float64(feed.Width) / rows * float64(f.Aspect.Height) / float64(f.Aspect.Width)
+	wider := feed.Shape() / f.Aspect.Ratio()
 	even := func(size float64) int { return max(2*int(math.Round(size/2)), 2) }
 	switch {
-	case wider == 0 || math.Abs(wider-1) < sameShape:
+	case wider == 0 || config.SameShape(wider, 1):
 	case wider > 1:
 		v.height = even(float64(v.height) / wider)
 	default:
@@ -57,8 +36,9 @@ func (c *cutter) conversion(feed mpegts.VideoFormat) conversion {
 
 // converts reports whether the run's ffmpeg makes every track rightly of pictures in that format.
 func (r *Run) converts(feed mpegts.VideoFormat) bool {
-	return sameSamples(feed, r.videoFormat) &&
-		!slices.ContainsFunc(r.cutters, func(c *cutter) bool { return c.conversion(feed) != c.conversion(r.videoFormat) })
+	return sameSamples(feed, r.videoFormat) && !slices.ContainsFunc(r.outputs, func(o *output) bool {
+		return o.format != r.formatOf(o.cutter.index) || o.conversion(feed) != o.conversion(r.videoFormat)
+	})
 }
 
 // sameSamples reports whether pictures of two formats lie alike in memory, as ffmpeg's filters take for granted.
@@ -79,7 +59,7 @@ func (r *Run) pictureGraph() (graph string, threads int) {
 	var colours []colour
 	var branches, ends string
 	for _, o := range r.outputs {
-		if to := o.cutter.conversion(r.videoFormat).to; !slices.Contains(colours, to) {
+		if to := o.conversion(r.videoFormat).to; !slices.Contains(colours, to) {
 			colours = append(colours, to)
 		}
 	}
@@ -89,7 +69,7 @@ func (r *Run) pictureGraph() (graph string, threads int) {
 		var tracks, inputs string
 		count := 0
 		for j, o := range r.outputs {
-			v := o.cutter.conversion(r.videoFormat)
+			v := o.conversion(r.videoFormat)
 			if v.to != to {
 				continue
 			}
@@ -115,7 +95,7 @@ func (r *Run) pictureGraph() (graph string, threads int) {
 
 // pictureFilters returns those that put pictures on a track's grid, and into its frame.
 func (o *output) pictureFilters(v conversion) string {
-	t, f := o.cutter.track, o.cutter.format()
+	t, f := o.cutter.track, o.format
 	samples, codes := "yuv420p", f.Colour.CodePoints()
 	if f.Codec == config.HEVC && v.to.wide {
 		samples = "yuv420p10le"

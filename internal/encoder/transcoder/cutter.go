@@ -88,7 +88,7 @@ func (c *cutter) take(samples []cmaf.Sample) {
 		// A frame takes the captions of its own picture, and of the next if the feed has twice the rate.
 		k := c.next + int64(len(c.held))
 		past := (g.FrameTime(k+1) - g.FrameTime(k)) * 3 / 5
-		s.Data = c.captions.into(s.Data, c.format().Codec, g.FrameTime(k-1)+past, g.FrameTime(k)+past)
+		s.Data = c.captions.into(s.Data, c.declared().Codec, g.FrameTime(k-1)+past, g.FrameTime(k)+past)
 		c.held = append(c.held, s)
 	}
 	reached := g.FrameTime(c.next+int64(len(c.held))-1) + rounding

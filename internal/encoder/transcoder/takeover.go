@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
 
 // An ffmpeg converts one format of pictures. At a keyframe of another, a second ffmpeg takes over in mid-slot. Both make
@@ -21,7 +22,8 @@ import (
 type output struct {
 	run     *Run
 	cutter  *cutter
-	anchor  int64 // the frame that ffmpeg's filters count as 0
+	format  config.Format // with nothing left undeclared
+	anchor  int64         // the frame that ffmpeg's filters count as 0
 	end     int64
 	init    []byte
 	scale   timeline.Ratio // the init segment's ticks in one of the grid's
@@ -29,7 +31,7 @@ type output struct {
 }
 
 func newOutput(r *Run, c *cutter, anchor int64) *output {
-	o := &output{run: r, cutter: c, anchor: anchor, end: math.MaxInt64}
+	o := &output{run: r, cutter: c, format: r.formatOf(c.index), anchor: anchor, end: math.MaxInt64}
 	c.outputs = append(c.outputs, o)
 	return o
 }

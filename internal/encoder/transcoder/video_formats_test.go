@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/transcodernode"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/test/rig"
 )
 
@@ -59,6 +60,14 @@ func green(t *testing.T, seconds []float64, options ...string) []byte {
 // play gives a site the feed in its own time, from the second keyframe on, which lies 0.6 s before slot first.
 // declare, if given, may change the channel first.
 func play(t *testing.T, stream []byte, declare ...func(*config.Channel)) *site {
+	return playWith(t, stream, func(s *site) {
+		for _, change := range declare {
+			change(s.cfg)
+		}
+	})
+}
+
+func playWith(t *testing.T, stream []byte, prepare func(*site)) *site {
 	var units []mpegts.Unit
 	var keys []timeline.PTS
 	var tables []byte
@@ -81,9 +90,7 @@ func play(t *testing.T, stream []byte, declare ...func(*config.Channel)) *site {
 		func(s *site, r *transcoder.Run) transcoder.Process { return transcodernode.Launch(t.Context(), s, r) })
 	s.Lock()
 	defer s.Unlock()
-	for _, change := range declare {
-		change(s.cfg)
-	}
+	prepare(s)
 	s.Receive(tables, at(units[0]))
 	for _, u := range units {
 		s.Tick(at(u))
@@ -103,6 +110,7 @@ type picture struct {
 var (
 	asIs     = [3]float64{0x20, 0xc0, 0x40}
 	fromWide = [3]float64{0, 202, 0}
+	sdrInHLG = [3]float64{102, 157, 74} // and these are its SDR in HLG
 	fromHLG  = [3]float64{0, 243, 22}
 )
 
@@ -138,7 +146,7 @@ func (s *site) seen(t *testing.T, slots ...timeline.Slot) (frames []picture, sta
 	return frames, strings.TrimSpace(string(pipe(t, file, "ffprobe", "-show_entries stream=%s -of csv=p=0 -", entries)))
 }
 
-const undeclared = "h264,16:9,tv,bt709,bt709"
+const inBT709 = "h264,16:9,tv,bt709,bt709"
 
 func expectFrames(t *testing.T, frames []picture, want func(frame int) picture) {
 	t.Helper()
@@ -183,10 +191,10 @@ func TestAChangeOfVideoFormatIsFollowed(t *testing.T) {
 				seconds := 1.2 + float64(at)/25
 				stream := green(t, []float64{seconds, 9 - seconds}, c.before, c.after)
 				withEachFFmpeg(t, func(t *testing.T) {
-					frames, stated := play(t, stream).seen(t, 0, 1, 2)
+					frames, stated := play(t, stream, declare(config.Format{Colour: config.BT709})).seen(t, 0, 1, 2)
 					expectFrames(t, frames, func(i int) picture { return c.shown[min(i/at, 1)] })
-					if stated != undeclared {
-						t.Errorf("the track states %s, want %s", stated, undeclared)
+					if stated != inBT709 {
+						t.Errorf("the track states %s, want %s", stated, inBT709)
 					}
 				})
 			}
@@ -260,11 +268,11 @@ func TestATrackIsMadeInItsDeclaredFormat(t *testing.T) {
 	}{
 		"HLG stays HLG":        {full + hlg + avc, config.Format{Colour: config.HLG}, "h264,16:9" + in2020 + "arib-std-b67", picture{rgb: asIs}},
 		"PQ stays PQ, in HEVC": {full + pq + avc, config.Format{Colour: config.PQ, Codec: config.HEVC}, "hevc,16:9" + in2020 + "smpte2084", picture{rgb: asIs}},
-		"SDR to HLG":           {full + bt709 + avc, config.Format{Colour: config.HLG}, "h264,16:9" + in2020 + "arib-std-b67", picture{rgb: [3]float64{102, 157, 74}}},
+		"SDR to HLG":           {full + bt709 + avc, config.Format{Colour: config.HLG}, "h264,16:9" + in2020 + "arib-std-b67", picture{rgb: sdrInHLG}},
 		"SDR to PQ":            {full + bt709 + avc, config.Format{Colour: config.PQ}, "h264,16:9" + in2020 + "smpte2084", picture{rgb: [3]float64{104, 128, 86}}},
 		"HLG to PQ":            {full + hlg + avc, config.Format{Colour: config.PQ}, "h264,16:9" + in2020 + "smpte2084", picture{rgb: [3]float64{47, 149, 76}}},
 		"PQ to HLG":            {full + pq + avc, config.Format{Colour: config.HLG}, "h264,16:9" + in2020 + "arib-std-b67", picture{rgb: [3]float64{20, 255, 49}}},
-		"PQ to SDR":            {full + pq + avc, config.Format{}, undeclared, picture{rgb: [3]float64{0, 255, 0}}},
+		"PQ to SDR":            {full + pq + avc, config.Format{Colour: config.BT709}, inBT709, picture{rgb: [3]float64{0, 255, 0}}},
 		"4:3 in BT.601":        {"setdar=4/3" + bt709 + avc, config.Format{Colour: config.BT601PAL, Aspect: config.Aspect{Width: 4, Height: 3}}, "h264,4:3,tv,bt470bg,smpte170m", picture{rgb: asIs}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -276,6 +284,34 @@ func TestATrackIsMadeInItsDeclaredFormat(t *testing.T) {
 					t.Errorf("the track states %s, want %s", stated, c.stated)
 				}
 			})
+		})
+	}
+}
+
+// The feed changes in slot 1. A site that restarts knows only what its store says.
+func TestATrackThatDeclaresNothingKeepsWhatItOpenedWith(t *testing.T) {
+	const full, inHLG = "setdar=16/9", "h264,16:9,tv,bt2020nc,arib-std-b67"
+	for name, c := range map[string]struct {
+		before, after string
+		published     config.Format
+		stated        string
+		shown         [2][3]float64
+	}{
+		"HLG, and then SDR":                      {full + hlg, full + bt709, config.Format{}, inHLG, [2][3]float64{asIs, sdrInHLG}},
+		"SDR, and then HLG":                      {full + bt601, full + hlg, config.Format{}, inBT709, [2][3]float64{asIs, fromHLG}},
+		"a restart while it is SDR":              {full + bt709, full + hlg, config.Format{Colour: config.HLG, Aspect: config.Aspect{Width: 16, Height: 9}}, inHLG, [2][3]float64{sdrInHLG, asIs}},
+		"pictures that are wider than the frame": {"setdar=2", "setsar=0", config.Format{}, "h264,2:1,tv,bt709,bt709", [2][3]float64{asIs, asIs}},
+		"a restart while they state no shape":    {"setsar=0", "setdar=2", config.Format{Colour: config.BT709, Aspect: config.Aspect{Width: 2, Height: 1}}, "h264,2:1,tv,bt709,bt709", [2][3]float64{asIs, asIs}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := playWith(t, green(t, []float64{4.2, 4.8}, c.before+avc, c.after+avc), func(s *site) {
+				s.uploader.Replied("store", []wire.Reply{{Channel: s.cfg.ID(), Published: []config.Format{c.published}}})
+			})
+			frames, stated := s.seen(t, 0, 1, 2)
+			expectFrames(t, frames, func(i int) picture { return picture{rgb: c.shown[i/75]} })
+			if stated != c.stated {
+				t.Errorf("the track states %s, want %s", stated, c.stated)
+			}
 		})
 	}
 }

@@ -1,10 +1,12 @@
 package uploader
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 )
 
@@ -58,6 +60,9 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 		reply := byID[ch.topic.ID]
 		ch.hearVoters(from, reply.Voters)
 		ch.followVoters()
+		for i, f := range reply.Published {
+			ch.published[i] = cmp.Or(f, ch.published[i])
+		}
 		for i, t := range ch.tracks {
 			for _, r := range t.routes {
 				if r.store.name == store {
@@ -71,6 +76,9 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 		}
 	}
 }
+
+// Published returns the colour and shape of a video track's newest media, or nothing if no store has stated them.
+func (ch *Channel) Published(track int) config.Format { return ch.published[track] }
 
 func ofTrack(lists [][]wire.Pending, i int) []wire.Pending {
 	if i >= len(lists) {

@@ -57,11 +57,12 @@ type Uploader struct {
 
 // Channel is one channel's part of an Uploader.
 type Channel struct {
-	uploader *Uploader
-	cfg      *config.Channel
-	topic    wire.Topic
-	tracks   []*Track
-	voters   voters
+	uploader  *Uploader
+	cfg       *config.Channel
+	topic     wire.Topic
+	tracks    []*Track
+	voters    voters
+	published [config.MaxTracks]config.Format // as stores have stated
 
 	sourceNow time.Duration
 	timed     bool

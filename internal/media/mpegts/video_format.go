@@ -23,6 +23,15 @@ type VideoFormat struct {
 // unstated is the code of a colour property that the headers leave open.
 const unstated = 2
 
+// Shape returns the width over the height in which a whole frame is shown, or 0 if that is not stated.
+func (l VideoFormat) Shape() float64 {
+	rows := float64(max(l.Height, 1))
+	if l.Halved {
+		rows *= 2
+	}
+	return l.Pixel * float64(l.Width) / rows
+}
+
 // WithoutShape returns a unit whose MPEG-2 sequence header, if it has one, says that pixels are square. At a new
 // aspect ratio ffmpeg's decoder starts afresh, and drops the picture that it holds.
 func (u Unit) WithoutShape() Unit {

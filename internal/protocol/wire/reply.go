@@ -1,6 +1,9 @@
 package wire
 
-import "lockstep/internal/base/codec"
+import (
+	"lockstep/internal/base/codec"
+	"lockstep/internal/plan/config"
+)
 
 // Reply is what a store answers to a progress report, so that the encoder sends only what is of use, and to the store
 // that votes. An encoder may ignore it. The lists are by track, like ProgressReport.Pending, and empty unless that shows a backlog.
@@ -11,6 +14,8 @@ type Reply struct {
 	Urgent  [][]Pending // no other site has them, so they go with the live ones
 	Voters  Voters
 	Gaps    [][]Pending // those of Done that are gaps. A complete copy is no longer pending, and is sent last, as a late copy
+	// Published has, for a channel with a feed, the Colour and Aspect of each video track that has had media.
+	Published []config.Format
 }
 
 // AppendReplies appends the body of the answer to a post of progress reports.
@@ -36,8 +41,15 @@ func codeReply(c *codec.Coder, r *Reply) {
 	if c.Later() {
 		r.Voters.code(c)
 	}
-	if r.Gaps != nil || c.Reading() && c.More() {
+	if r.Gaps != nil || r.Published != nil || c.Reading() && c.More() {
 		codePending(c, &r.Gaps)
+	}
+	if r.Published != nil || c.Reading() && c.More() {
+		codec.Slice(c, &r.Published, config.MaxTracks, func(c *codec.Coder, f *config.Format) {
+			codec.Bytes(c, &f.Colour)
+			codec.Int(c, &f.Aspect.Width)
+			codec.Int(c, &f.Aspect.Height)
+		})
 	}
 	c.EndFrame(frame)
 }
