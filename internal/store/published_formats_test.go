@@ -37,7 +37,7 @@ func TestAStoreTellsAFeedsEncoderWhatIsPublished(t *testing.T) {
 		r.check(h.Complete(Ref{r.ch, 0, 100}, Copy{outcome.Of([]byte("media")), Location{First: 1, File: 2}}, init, r.now))
 	}
 	r.run(time.Second)
-	for n := range int64(2 * r.cluster.Window) {
+	for n := range 2 * r.cluster.Window {
 		r.deliver(101+n, "", "", "")
 	}
 	if got, want := told(), (config.Format{Colour: config.HLG, Aspect: config.Aspect{Width: 16, Height: 9}}); got != want {

@@ -26,7 +26,7 @@ type colour struct {
 }
 
 func declaredColour(c cmaf.Colour) colour {
-	return colour{matrix: int(c.Matrix), wide: c.Primaries == bt2020, hdr: hdrOf(int(c.Transfer))}
+	return colour{matrix: c.Matrix, wide: c.Primaries == bt2020, hdr: hdrOf(c.Transfer)}
 }
 
 func hdrOf(transfer int) int {
