@@ -55,10 +55,10 @@ func (ch *channel) ejections() outcome.SiteSet {
 	return ejections
 }
 
-// unreached returns the sites whose voters are not live here. A site that hears both ends of a cut link could not tell otherwise.
+// unreached returns the sites whose voters have not been live here for longer than a quick restart. A site that hears both ends of a cut link could not tell otherwise.
 func (ch *channel) unreached() (sites outcome.SiteSet) {
 	for _, p := range ch.membershipAt(ch.slot()).peers {
-		if p != nil && !ch.s.live(p) {
+		if p != nil && !ch.s.live(p) && ch.s.ranSince(p.promptAt) >= policy.RejoinSpread {
 			sites = sites.With(p.site)
 		}
 	}

@@ -31,6 +31,7 @@ type peerStatus struct {
 	earlier []progress
 
 	told, acknowledged uint64        // serials of this store's own
+	toldBoot           uint64        // the run of the peer that was told
 	toldAt, askedAt    time.Duration // running time
 }
 
@@ -54,6 +55,11 @@ func (ch *channel) exchangeWith(p *peer) *peerStatus {
 // current reports whether the peer's present run has stated a whole status.
 func (ps *peerStatus) current() bool {
 	return ps != nil && ps.stated.Serial != 0 && ps.boot == ps.p.stamp.Boot
+}
+
+// mayLack reports whether the peer's present run has yet to acknowledge this store's status of that serial.
+func (ps *peerStatus) mayLack(serial uint64) bool {
+	return ps.acknowledged != serial || ps.toldBoot != ps.p.stamp.Boot
 }
 
 // statedBy returns p's status, or a zero one if that is unknown. One with no serial lapses unless it is repeated.
@@ -100,32 +106,34 @@ func (ch *channel) tendStatuses() {
 	ch.tellStatus()
 	for i := range ch.statuses.peers {
 		ps := &ch.statuses.peers[i]
-		if ch.keepUp(ps); !s.live(ps.p) {
+		if !s.live(ps.p) {
 			continue
 		}
-		if ps.acknowledged != ch.statuses.own.Serial && s.mayRepeatStatus(ps.p, ps.toldAt) {
+		ch.keepUp(ps)
+		if ps.mayLack(ch.statuses.own.Serial) && (ps.toldAt < ps.p.liveSince || s.mayRepeatStatus(ps.p, ps.toldAt)) {
 			ch.sendStatus(ps)
 		}
-		if !ps.current() && s.mayRepeatStatus(ps.p, ps.askedAt) {
+		// A peer that has just come within reach sends its own unasked.
+		if !ps.current() && s.mayRepeatStatus(ps.p, max(ps.askedAt, ps.p.liveSince)) {
 			ps.askedAt = s.running()
 			ch.tell(ps.p, &wire.StatusHeard{})
 		}
 	}
 }
 
-// mayRepeatStatus reports whether p has had time to answer what it was sent then, or was out of reach.
+// mayRepeatStatus reports whether p has had time to answer what it was sent then.
 func (s *Store) mayRepeatStatus(p *peer, sentAt time.Duration) bool {
 	wait := policy.StatusRepeat
 	if s.backlogTime()+p.backlogTime > 0 {
 		wait = policy.RepeatWhenOverloaded
 	}
-	return sentAt < p.liveSince || s.ranSince(sentAt) >= wait
+	return s.ranSince(sentAt) >= wait
 }
 
-// tellStatus sends this store's status to the peers that it is news to.
+// tellStatus sends this store's status to the peers in reach that it is news to.
 func (ch *channel) tellStatus() {
 	for i := range ch.statuses.peers {
-		if ps := &ch.statuses.peers[i]; ps.told != ch.statuses.own.Serial {
+		if ps := &ch.statuses.peers[i]; ps.told != ch.statuses.own.Serial && ch.s.live(ps.p) {
 			ch.sendStatus(ps)
 		}
 	}
@@ -137,7 +145,7 @@ func (ch *channel) tellStatusFirst(p *peer) {
 	ch.restateEncoder()
 	ps := ch.exchangeWith(p)
 	serial := ch.statuses.own.Serial
-	if ps.acknowledged != serial && (ps.told != serial || ps.toldAt != ch.s.running()) {
+	if ps.mayLack(serial) && (ps.told != serial || ps.toldAt != ch.s.running()) {
 		ch.sendStatus(ps)
 	}
 }
@@ -145,7 +153,10 @@ func (ch *channel) tellStatusFirst(p *peer) {
 func (ch *channel) sendStatus(ps *peerStatus) {
 	status := ch.statuses.own
 	status.Incomplete = ch.ownIncompletes()
-	ps.told, ps.toldAt = status.Serial, ch.s.running()
+	if ps.toldBoot != ps.p.stamp.Boot {
+		ps.acknowledged = 0
+	}
+	ps.told, ps.toldBoot, ps.toldAt = status.Serial, ps.p.stamp.Boot, ch.s.running()
 	ch.tell(ps.p, &status)
 }
 

@@ -78,12 +78,21 @@ func TestAStatusThatIsLostIsSentAgain(t *testing.T) {
 	}
 }
 
-func TestAStoreThatRestartsAsksForStatusesAndItsOwnEarlierOneIsVoid(t *testing.T) {
+func TestAStoreThatRestartsIsSentStatusesAndItsOwnEarlierOneIsVoid(t *testing.T) {
 	r := newTextTrio(t)
 	a, b := r.hosts[0], r.hosts[1]
 	b.mustOpen()
 	if r.run(400 * time.Millisecond); b.encoderOf(a) != wire.EncoderOnTime || a.encoderOf(b) != wire.EncoderUnknown {
 		t.Errorf("b has a's encoder in state %d, and a has b's in state %d", b.encoderOf(a), a.encoderOf(b))
+	}
+}
+
+func TestAStoreThatHasLostAStatusAsksForIt(t *testing.T) {
+	r := newTextTrio(t)
+	a, b := r.hosts[0], r.hosts[1]
+	a.news().statuses.peers = nil
+	if r.speakUntil(102, 300*time.Millisecond, nil); a.encoderOf(b) != wire.EncoderOnTime {
+		t.Errorf("b's encoder is in state %d", a.encoderOf(b))
 	}
 }
 
