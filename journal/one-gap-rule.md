@@ -40,6 +40,8 @@ All else about it is unknown: its encoder does not count as punctual, and it may
 Old stores hear nothing of a new one's subtitles, cues, incomplete copies or time. Until they are upgraded, subtitles or a cue that only a slower, upgraded site has can be missed, and a route can cost a ballot.
 Speaking the four old messages for those minutes would have kept all the code that this deletes.
 
+Three drills ran on real processes, with one or two stores of `01d3ce3` among nodes of this build, and had no bad slot. They had no subtitles or cues.
+
 ## Comparison
 
 The simulator ran with the new rule deciding, and the old one judging the same state at every step, before the messages were changed.
