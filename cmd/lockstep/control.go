@@ -24,6 +24,8 @@ type controlCmd struct {
 	Place    controlPlaceCmd    `cmd:"" help:"Even out the channels over the groups."`
 	Takedown controlTakedownCmd `cmd:"" help:"Withdraw a range of a channel for good, and erase it everywhere."`
 	Cue      controlCueCmd      `cmd:"" help:"Signal an ad break on any channel."`
+	Status   controlStatusCmd   `cmd:"" help:"Show the control log's members and alarms."`
+	Recover  controlRecoverCmd  `cmd:"" help:"Rebuild the control log after two members have lost their disks."`
 }
 
 type controlApplyCmd struct {

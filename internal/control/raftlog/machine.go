@@ -16,7 +16,7 @@ const MaxProposal = 64 << 20
 
 // Entry is one committed change.
 type Entry struct {
-	// Revision counts entries from 1, without holes. It goes on counting across a recovery.
+	// Revision counts entries from 1. It goes on counting across a recovery. The machine may not see every one.
 	Revision uint64
 	// Generation is 1 in a new cluster, and rises with each recovery.
 	Generation uint64

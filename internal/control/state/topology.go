@@ -39,7 +39,11 @@ func (t *Topology) Parsed() (*config.Topology, error) {
 
 // Members returns each site's member, in the sites' order, or nothing until the plan is seeded.
 func (s *State) Members() []Member {
-	t := s.Topology()
+	return s.Topology().Members()
+}
+
+// Members returns each site's member, in the sites' order. A nil Topology has none.
+func (t *Topology) Members() []Member {
 	if t == nil {
 		return nil
 	}

@@ -1,0 +1,223 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/raftlog/chain"
+)
+
+const (
+	shareFile = "share"
+	// answerTimeout is how long a member may stay silent. It is short, since a paused member holds changes up for as long.
+	answerTimeout = raftlog.Hold + time.Second
+	// wholeTimeout is for an answer that has begun to arrive, and for handing in a fork.
+	wholeTimeout = time.Minute
+	// retryEvery is the pause after no member had a quorum.
+	retryEvery = 250 * time.Millisecond
+	// currentFor is how long a member's answer shows that the share is up to date.
+	currentFor = 2 * answerTimeout
+)
+
+// Copy is a whole share.
+type Copy struct {
+	Position chain.Position `json:"position"` // zero if it has not come from a member
+	Items    []Item         `json:"items"`
+}
+
+// Options is what a Follower or a Witness needs of its node.
+type Options struct {
+	Dir     string // where it keeps its files; empty for a node with no disk
+	Cluster string // the cluster's identity, so that another's files are not obeyed
+	Log     *slog.Logger
+	Client  *http.Client // from raftlog.NewClient
+	// Members returns the stores to ask, nearest first.
+	Members func() []string
+}
+
+func (o Options) file(name string) file {
+	if o.Dir == "" {
+		return file{}
+	}
+	return file{path: filepath.Join(o.Dir, name), cluster: o.Cluster}
+}
+
+// Follower keeps one node's share. It is safe for concurrent use.
+type Follower struct {
+	Options
+	deliver func(Changes)
+	file    file
+
+	mu       sync.Mutex
+	position chain.Position
+	items    map[string]Item
+	heard    time.Time // from a member with a quorum
+	silence  error     // why not since
+	unsaved  error
+}
+
+// Open delivers the share that the node kept, if there is one, without asking anybody. Run then delivers each change,
+// once it is on disk.
+func Open(o Options, deliver func(Changes)) *Follower {
+	f := &Follower{Options: o, deliver: deliver, file: o.file(shareFile), items: map[string]Item{}}
+	records, err := f.file.read()
+	if err != nil {
+		o.Log.Warn("not all of the plan that this node kept can be read; the members have the rest", "path", f.file.path, "cause", err)
+	}
+	for _, r := range records {
+		f.merge(r.Position, r.Changes)
+	}
+	if len(f.items) > 0 {
+		deliver(f.Copy().whole())
+	}
+	return f
+}
+
+func (c Copy) whole() Changes {
+	return Changes{Revision: c.Position.Revision, Whole: true, Items: c.Items}
+}
+
+// Copy returns the share as it is now.
+func (f *Follower) Copy() Copy {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return Copy{f.position, slices.SortedFunc(maps.Values(f.items), func(a, b Item) int { return strings.Compare(a.Key, b.Key) })}
+}
+
+// Status is how a share stands with the log.
+type Status struct {
+	Position chain.Position `json:"position"`
+	// Current says that a member with a quorum has lately had nothing newer. Otherwise the node may have missed a change.
+	Current bool   `json:"current"`
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// Status describes the share.
+func (f *Follower) Status() Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := Status{Position: f.position, Current: time.Since(f.heard) < currentFor}
+	if !s.Current && f.silence != nil {
+		s.Trouble = f.silence.Error()
+	} else if f.unsaved != nil {
+		s.Trouble = "the plan cannot be kept for the next start: " + f.unsaved.Error()
+	}
+	return s
+}
+
+// Run follows the log until ctx ends. It stays with one member for as long as that has a quorum.
+//
+// If the node has no share and no member gives it one, it starts on the items that borrow returns, if any. Those have no
+// position, so the first member with a quorum replaces them all.
+func (f *Follower) Run(ctx context.Context, borrow func(context.Context) []Item) {
+	for ctx.Err() == nil {
+		var failures []error
+		for _, member := range f.Members() {
+			failures = append(failures, f.stayWith(ctx, member))
+		}
+		f.mu.Lock()
+		f.silence = errors.Join(failures...)
+		empty := len(f.items) == 0
+		f.mu.Unlock()
+		if empty && borrow != nil {
+			f.take(chain.Position{}, Changes{Whole: true, Items: borrow(ctx)})
+		}
+		raftlog.Pause(ctx, retryEvery)
+	}
+}
+
+// stayWith returns why it has left a member.
+func (f *Follower) stayWith(ctx context.Context, member string) error {
+	for wait := false; ; wait = true {
+		a, err := f.ask(ctx, member, request{At: f.Status().Position, Wait: wait})
+		if err == nil && a.Forked {
+			f.Log.Error("this node has followed changes that the control log has lost; only their takedowns and holds will stay")
+			share := f.Copy()
+			a, err = f.ask(ctx, member, request{At: share.Position, Fork: &share.Items})
+		}
+		if err != nil {
+			return errors.New(member + ": " + err.Error())
+		}
+		f.take(a.Position, a.Changes)
+		if !a.Current {
+			return errors.New(member + ": it has no quorum")
+		}
+		f.mu.Lock()
+		f.heard = time.Now()
+		f.mu.Unlock()
+		if len(a.Changes.Items) > 0 {
+			raftlog.Pause(ctx, pace)
+		}
+	}
+}
+
+// ask gives up on a member that says nothing, but is patient with a long answer.
+func (f *Follower) ask(ctx context.Context, member string, q request) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, wholeTimeout)
+	defer cancel()
+	if q.Fork == nil {
+		silent := time.AfterFunc(answerTimeout, cancel)
+		defer silent.Stop()
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { silent.Stop() }})
+	}
+	var a answer
+	err := raftlog.CallJSON(ctx, f.Client, member, Path, q, &a)
+	return a, err
+}
+
+// take saves and delivers changes. A node that cannot write still follows, and tries again with each answer.
+func (f *Follower) take(position chain.Position, changes Changes) {
+	changed := len(changes.Items) > 0
+	if !changed && changes.Whole {
+		return // every share has something, and to obey would take every channel off the air
+	}
+	f.merge(position, changes)
+	if changed || f.unsaved != nil {
+		f.save(position, changes)
+	}
+	if changed {
+		f.deliver(changes)
+	}
+}
+
+func (f *Follower) save(position chain.Position, changes Changes) {
+	if f.file.path == "" {
+		return
+	}
+	if !f.file.appendable() {
+		changes = f.Copy().whole()
+	}
+	err := f.file.write(position, changes)
+	if err != nil && f.unsaved == nil {
+		f.Log.Error("the plan cannot be kept for the next start", "cause", err)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.unsaved = err
+}
+
+func (f *Follower) merge(position chain.Position, changes Changes) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.position = position
+	if changes.Whole {
+		clear(f.items)
+	}
+	for _, item := range changes.Items {
+		if len(item.Value) == 0 {
+			delete(f.items, item.Key)
+		} else {
+			f.items[item.Key] = item
+		}
+	}
+}

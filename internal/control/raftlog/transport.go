@@ -1,0 +1,110 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hashicorp/raft"
+
+	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/control/raftlog/membership"
+)
+
+var (
+	errBelowFloor = errors.New("the candidate may lack a change that was confirmed")
+	errStalled    = errors.New("this leader's disk has stalled")
+)
+
+// transport is Raft's own, with the member's floor applied to every vote.
+type transport struct {
+	*raft.NetworkTransport
+	ctx     context.Context
+	inbox   chan raft.RPC
+	floor   func() membership.Floor
+	stalled func() bool
+	// leading reports whether the member still leads in a term, and has that follower.
+	leading func(term uint64, follower raft.ServerID) bool
+}
+
+func (t *transport) Consumer() <-chan raft.RPC { return t.inbox }
+
+// screen passes on all that arrives, but for requests for votes that the floor forbids.
+func (t *transport) screen() {
+	for {
+		var rpc raft.RPC
+		select {
+		case rpc = <-t.NetworkTransport.Consumer():
+		case <-t.ctx.Done():
+			return
+		}
+		if !t.allows(rpc.Command) {
+			rpc.Respond(nil, errBelowFloor)
+			continue
+		}
+		select {
+		case t.inbox <- rpc:
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *transport) allows(request any) bool {
+	switch r := request.(type) {
+	case *raft.RequestVoteRequest:
+		return t.floor().Allows(r.Term, chain.LogID{Term: r.LastLogTerm, Index: r.LastLogIndex})
+	case *raft.RequestPreVoteRequest:
+		// A pre-vote promises nothing, and Raft's refusal of a low term is how the candidate learns the right one.
+		floor := t.floor()
+		return r.Term < floor.Term || floor.Allows(r.Term+1, chain.LogID{Term: r.LastLogTerm, Index: r.LastLogIndex})
+	}
+	return true
+}
+
+// RequestVote keeps to the floor too, since a candidate counts its own vote.
+func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, answer *raft.RequestVoteResponse) error {
+	if !t.allows(r) {
+		return errBelowFloor
+	}
+	return t.NetworkTransport.RequestVote(id, to, r, answer)
+}
+
+func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestPreVoteRequest, answer *raft.RequestPreVoteResponse) error {
+	if !t.allows(r) {
+		return errBelowFloor
+	}
+	return t.NetworkTransport.RequestPreVote(id, to, r, answer)
+}
+
+// AppendEntries tries again by itself until the follower answers. After failures that Raft sees, it waits up to 10 s
+// between tries, and a member that has come back would be of no use to the quorum for that long.
+func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, answer *raft.AppendEntriesResponse) error {
+	heartbeat := r.PrevLogEntry == 0 && len(r.Entries) == 0
+	for {
+		if t.stalled() {
+			return errStalled
+		}
+		err := t.NetworkTransport.AppendEntries(id, to, r, answer)
+		if err == nil || heartbeat || !Pause(t.ctx, askEvery) || !t.leading(r.Term, id) {
+			return err
+		}
+	}
+}
+
+// AppendEntriesPipeline is silent while the disk is stalled, as heartbeats are, so that the followers elect another.
+func (t *transport) AppendEntriesPipeline(id raft.ServerID, to raft.ServerAddress) (raft.AppendPipeline, error) {
+	opened, err := t.NetworkTransport.AppendEntriesPipeline(id, to)
+	return pipeline{opened, t.stalled}, err
+}
+
+type pipeline struct {
+	raft.AppendPipeline
+	stalled func() bool
+}
+
+func (p pipeline) AppendEntries(r *raft.AppendEntriesRequest, answer *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
+	if p.stalled() {
+		return nil, errStalled
+	}
+	return p.AppendPipeline.AppendEntries(r, answer)
+}

@@ -1,0 +1,176 @@
+package controlnode
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/base/disk"
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/follower"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// seedFile has a new log's first entry, from the order until the log has a plan.
+const seedFile = "seed"
+
+// member is what a store adds. It is idle unless the store is its site's member.
+type member struct {
+	*raftlog.Member
+	node      *Node
+	state     *state.State
+	api       *api.Server
+	followers follower.Server
+
+	mu    sync.Mutex
+	tally catalog.Tally
+
+	// Only chores uses these.
+	archived   time.Time
+	unreadable map[string]bool // forks' images, by path
+	reported   string          // the last failure, so that it is logged once
+}
+
+func newMember(n *Node) (m *member, err error) {
+	m = &member{node: n, state: state.New(), unreadable: map[string]bool{}}
+	m.Member, err = raftlog.New(raftlog.Options{
+		Store: n.Name, Dir: filepath.Join(n.self.Data, Folder), Machine: m.state, Log: n.Log,
+		Dial: n.dial, Members: m.wanted, Witnesses: n.witnesses, SnapshotAfter: n.SnapshotAfter,
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.api = api.New(m.state, m.Member, time.Now)
+	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork}
+	return m, nil
+}
+
+func (m *member) wanted() []string {
+	var names []string
+	for _, member := range m.state.Members() {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+// Format orders a store to begin a new cluster's log, with the plan of the cluster file at path, when it starts. It does
+// nothing for a store that is no member. If the other members turn out to have a plan, that one stands.
+func Format(path, store string) error {
+	text, err := config.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	cluster, err := config.Parse(text, filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	node, err := cluster.Node("store", store)
+	if err != nil || !slices.Contains(MembersOf(cluster), store) {
+		return err
+	}
+	file, _, err := document.Split(text, filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	seed, err := draft.Seed(file, "format", time.Now())
+	if err != nil {
+		return err
+	}
+	dir := filepath.Join(node.Data, Folder)
+	err = keepSeed(dir, seed.Encode())
+	if err != nil {
+		return err
+	}
+	return raftlog.Format(dir, store, MembersOf(cluster))
+}
+
+func keepSeed(dir string, change []byte) error {
+	return errors.Join(disk.MakeDir(dir), disk.WriteFile(filepath.Join(dir, seedFile), change, 0o600))
+}
+
+// run takes part in the log. A store that was formatted to join a cluster which already has a plan must not begin a log
+// of its own, as it could with other new stores, so it first asks the nodes.
+func (m *member) run(ctx context.Context) {
+	_, err := os.Stat(filepath.Join(m.Dir, seedFile))
+	if err == nil && m.node.gatherShares(ctx).newest.Revision > 0 {
+		err = errors.Join(raftlog.Unformat(m.Dir), os.Remove(filepath.Join(m.Dir, seedFile)))
+		m.Log.Info("the cluster already has a plan, so this store's file is not taken for one", "trouble", err)
+	}
+	m.Run(ctx)
+}
+
+func (m *member) chores(ctx context.Context) {
+	if !m.Current() {
+		return
+	}
+	err := errors.Join(m.seed(ctx), m.mergeForkImages(ctx), m.lead(ctx))
+	if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && err.Error() != m.reported {
+		m.reported = err.Error()
+		m.Log.Error("a chore of the control member has failed, and will be tried again", "cause", err)
+	}
+}
+
+func (m *member) seed(ctx context.Context) error {
+	path := filepath.Join(m.Dir, seedFile)
+	change, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if m.state.Topology() == nil {
+		result, err := m.Propose(ctx, raftlog.Proposal{Data: change})
+		if err == nil && m.state.Topology() == nil {
+			m.Log.Error("the first plan was not taken; format the members again", "outcome", string(result.Data))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return os.Remove(path)
+}
+
+// lead makes the changes that the cluster makes by itself.
+func (m *member) lead(ctx context.Context) error {
+	leads := m.Status().Leads()
+	packagers := map[string][]string{}
+	for _, p := range m.node.known().Packagers() {
+		packagers[p.Region] = append(packagers[p.Region], p.Name)
+	}
+	var due []catalog.Command
+	m.mu.Lock()
+	if leads {
+		m.state.ReadCatalog(func(c *catalog.State) { due = m.tally.Due(c, packagers, time.Now()) })
+	} else {
+		m.tally = catalog.Tally{}
+	}
+	m.mu.Unlock()
+
+	var problems []error
+	for _, command := range due { // one by one, so that a refusal holds up no other
+		_, err := m.Propose(ctx, raftlog.Proposal{Data: (&state.Change{Who: api.Cluster, Catalog: []catalog.Command{command}}).Encode()})
+		problems = append(problems, err)
+	}
+	if leads && time.Since(m.archived) > api.ArchiveEvery {
+		m.archived = time.Now()
+		problems = append(problems, m.api.ArchiveEnded(ctx))
+	}
+	return errors.Join(problems...)
+}
+
+func (m *member) hear(p catalog.Progress) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tally.Hear(p)
+}

@@ -1,0 +1,93 @@
+package controlnode
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+
+	"lockstep/internal/plan/config"
+)
+
+// witnessesPerRegion keeps the witnesses few, since each hears of every revision from every member.
+const witnessesPerRegion = 2
+
+// known returns the nodes as the plan has them, or as the host's file does until there is a plan.
+func (n *Node) known() *config.Cluster {
+	p := n.plan.Load()
+	if p == nil {
+		return n.Host
+	}
+	return p.cluster
+}
+
+func (n *Node) address(name string) string {
+	p := n.plan.Load()
+	if p != nil && p.nodes[name].Address != "" {
+		return p.nodes[name].Address
+	}
+	for _, node := range n.Host.Nodes() {
+		if node.Name == name {
+			return node.Address
+		}
+	}
+	return ""
+}
+
+func (n *Node) dial(ctx context.Context, name string) (net.Conn, error) {
+	address := n.address(name)
+	if address == "" {
+		return nil, fmt.Errorf("neither the plan nor this host's file has a node named %q", name)
+	}
+	return (&tls.Dialer{Config: n.creds.ClientTLS(name)}).DialContext(ctx, "tcp", address)
+}
+
+// MembersOf returns the store that is each site's member.
+func MembersOf(c *config.Cluster) []string {
+	var members []string
+	for _, site := range c.Sites {
+		members = append(members, site.Member().Name)
+	}
+	return members
+}
+
+// membersToAsk begins with the node's own site's member, or with any for a packager, so that they share the work. The
+// members may all have changed while the node was away, so the file's come next, and then some other store.
+func (n *Node) membersToAsk() []string {
+	known := n.known()
+	members := MembersOf(known)
+	site, atSite := known.SiteNamed(n.self.Place)
+	first := rand.IntN(len(members))
+	if atSite && n.Role != "packager" {
+		first = int(site)
+	}
+	members = slices.Concat(members[first:], members[:first])
+	stores := known.Stores()
+	for _, other := range append(MembersOf(n.Host), stores[rand.IntN(len(stores))].Name) {
+		if !slices.Contains(members, other) {
+			members = append(members, other)
+		}
+	}
+	return members
+}
+
+// witnesses returns the first packagers of each region.
+func (n *Node) witnesses() []string {
+	var names []string
+	for _, region := range n.known().Regions {
+		for _, p := range region.Packagers[:min(witnessesPerRegion, len(region.Packagers))] {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+// witnessed returns the members, while this node is a witness.
+func (n *Node) witnessed() []string {
+	if !slices.Contains(n.witnesses(), n.Name) {
+		return nil
+	}
+	return MembersOf(n.known())
+}

@@ -1,0 +1,56 @@
+package controlnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/control/state"
+)
+
+// Recovery is an admin's order to rebuild the control log at one member's store.
+type Recovery struct {
+	Members []string          `json:"members"`
+	Images  map[string][]byte `json:"images,omitempty"` // by where each came from
+	DryRun  bool              `json:"dry_run,omitempty"`
+}
+
+// Recovered answers a Recovery.
+type Recovered struct {
+	raftlog.Recovered
+	Newest chain.Position `json:"newest"` // of any node's share
+	Silent []string       `json:"silent"` // stores and packagers that did not answer
+}
+
+func (m *member) recover(ctx context.Context, order Recovery, who string) (Recovered, error) {
+	shares := m.node.gatherShares(ctx)
+	adopt := func(base chain.Position) ([]byte, map[string]chain.Position, error) {
+		since := base.Revision
+		switch {
+		case base.Generation.Supersedes(shares.newest.Generation):
+			shares.items, shares.positions = nil, nil // each of those is behind, or will turn up as a fork
+		case m.state.Topology() == nil:
+			since = 0
+		}
+		change, err := draft.Adopt(m.state, shares.items, since, false, who, time.Now())
+		if errors.Is(err, draft.ErrNotSeeded) {
+			return nil, nil, errors.New("no member, node or archive has a plan to recover")
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("what the nodes have: %w", err)
+		}
+		if change == nil {
+			change = &state.Change{Who: who}
+		}
+		return change.Encode(), shares.positions, nil
+	}
+	done, err := m.Recover(ctx, raftlog.Recovery{Members: order.Members, Images: order.Images, DryRun: order.DryRun, Adopt: adopt})
+	if err == nil && !order.DryRun && state.Outcome(done.Adopted) != state.Done {
+		err = fmt.Errorf("the log runs again, but what the nodes had beyond it was %s", done.Adopted)
+	}
+	return Recovered{done, shares.newest, shares.silent}, err
+}

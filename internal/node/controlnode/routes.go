@@ -1,0 +1,174 @@
+package controlnode
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/follower"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/state"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+// Prefix begins the paths of a Node's service, apart from the API's.
+const Prefix = "/control/"
+
+// The paths for admins and readers.
+const (
+	StatusPath    = Prefix + "status"
+	BootstrapPath = Prefix + "bootstrap"
+	RecoverPath   = Prefix + "recover"
+	ForksPath     = Prefix + "forks"
+	ImagePath     = Prefix + "image"
+)
+
+const (
+	sharePath    = Prefix + "share"
+	lookupPath   = Prefix + "lookup"
+	progressPath = Prefix + "progress"
+
+	maxProgress = 4 << 10
+	maxOrder    = 256 << 20
+)
+
+var anyNode = []pki.Role{pki.Source, pki.Encoder, pki.Store, pki.Packager}
+
+// Status is a node's account of Control.
+type Status struct {
+	Share  follower.Status `json:"share"`
+	Member *raftlog.Status `json:"member,omitempty"` // of a store
+}
+
+// Status describes the node's share, and its member if it is a store.
+func (n *Node) Status() Status {
+	s := Status{Share: n.follower.Status()}
+	if n.member != nil {
+		s.Member = new(n.member.Status())
+	}
+	return s
+}
+
+// Bootstrap is an admin's order to a running store to begin the log, as in an upgrade. Each member must get the same.
+type Bootstrap struct {
+	Members []string `json:"members"`
+	Seed    []byte   `json:"seed"` // an encoded state.Change
+}
+
+func (n *Node) routes() http.Handler {
+	mux := http.NewServeMux()
+	allow := func(pattern string, handler http.HandlerFunc, roles ...pki.Role) {
+		mux.Handle(pattern, pki.Allow(n.unlessRevoked(handler), roles...))
+	}
+	allow("GET "+StatusPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.Status()) }, pki.Reader)
+	allow("GET "+sharePath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.follower.Copy()) }, anyNode...)
+	m := n.member
+	if m == nil {
+		return mux
+	}
+	mux.Handle(api.Path, m.onlyAtMember(m.api))
+	allow(raftlog.Prefix, m.Handler().ServeHTTP, pki.Store)
+	allow("POST "+follower.Path, func(w http.ResponseWriter, r *http.Request) { m.followers.Serve(w, r, pki.Peer(r).Name) }, anyNode...)
+	allow("POST "+raftlog.WitnessPath, func(w http.ResponseWriter, r *http.Request) { m.ServeWitness(w, r, pki.Peer(r).Name) }, pki.Packager)
+	allow("POST "+progressPath, m.serveProgress, pki.Packager)
+	allow("GET "+lookupPath, m.serveLookup, pki.Packager)
+	allow("GET "+ImagePath, m.serveImage, pki.Packager, pki.Admin)
+	allow("POST "+BootstrapPath, m.serveBootstrap, pki.Admin)
+	allow("POST "+RecoverPath, m.serveRecover, pki.Admin)
+	allow("DELETE "+ForksPath, func(w http.ResponseWriter, r *http.Request) { reply(w, struct{}{}, m.ClearForks(r.Context())) }, pki.Admin)
+	return mux
+}
+
+func (n *Node) unlessRevoked(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		peer := pki.Peer(r)
+		if !slices.Contains(anyNode, peer.Role) && slices.Contains(n.known().Revoked, peer.Name) {
+			http.Error(w, fmt.Sprintf("user %s has been revoked", peer.Name), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// onlyAtMember has a store with no member's folder say so at once, where the API would wait for a quorum.
+func (m *member) onlyAtMember(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		members := MembersOf(m.node.known())
+		if slices.Contains(members, m.Store) || m.Current() {
+			handler.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		mtls.Reply(w, api.Failure{Error: fmt.Sprintf("%s is no control member; the members are %v", m.Store, members)})
+	})
+}
+
+func reply(w http.ResponseWriter, value any, err error) {
+	switch {
+	case errors.Is(err, raftlog.ErrNoQuorum):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusConflict)
+	default:
+		mtls.Reply(w, value)
+	}
+}
+
+func (m *member) serveProgress(w http.ResponseWriter, r *http.Request) {
+	var p catalog.Progress
+	if !raftlog.Decode(w, r, maxProgress, &p) {
+		return
+	}
+	p.Packager, p.Region = pki.Peer(r).Name, pki.Peer(r).Place
+	m.hear(p)
+	mtls.Reply(w, struct{}{})
+}
+
+// serveLookup needs no barrier, since viewers' requests lead to it: a name that is a moment old may be missed.
+func (m *member) serveLookup(w http.ResponseWriter, r *http.Request) {
+	if !m.Current() {
+		reply(w, nil, raftlog.ErrNoQuorum)
+		return
+	}
+	mtls.Reply(w, m.state.Lookup(r.URL.Query().Get("channel")))
+}
+
+// serveImage gives only a state that is up to date, since it replaces the last copy.
+func (m *member) serveImage(w http.ResponseWriter, r *http.Request) {
+	err := m.Barrier(r.Context())
+	if err != nil {
+		reply(w, nil, err)
+		return
+	}
+	m.ServeImage(w, r)
+}
+
+func (m *member) serveBootstrap(w http.ResponseWriter, r *http.Request) {
+	var order Bootstrap
+	if !raftlog.Decode(w, r, maxOrder, &order) {
+		return
+	}
+	seed, err := state.DecodeChange(order.Seed)
+	if err != nil || seed.Topology == nil {
+		http.Error(w, fmt.Sprint("the seed is no plan: ", err), http.StatusBadRequest)
+		return
+	}
+	err = m.Bootstrap(r.Context(), order.Members)
+	if err == nil || errors.Is(err, raftlog.ErrFormatted) && m.state.Topology() == nil { // an order that is repeated
+		err = keepSeed(m.Dir, order.Seed)
+	}
+	reply(w, struct{}{}, err)
+}
+
+func (m *member) serveRecover(w http.ResponseWriter, r *http.Request) {
+	var order Recovery
+	if raftlog.Decode(w, r, maxOrder, &order) {
+		done, err := m.recover(r.Context(), order, pki.Peer(r).Name)
+		reply(w, done, err)
+	}
+}

@@ -1,0 +1,121 @@
+package controlnode
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/follower"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/control/state"
+	"lockstep/internal/plan/document"
+)
+
+const (
+	askedAtOnce = 64
+	// shareTimeout is for one node's share, of up to some megabytes.
+	shareTimeout = 3 * time.Second
+)
+
+// gathered is what stores and packagers have of the plan, in the latest generation that any of them knows.
+type gathered struct {
+	// items is the newest share of each group. An older one could bring back a channel that has been deleted.
+	items     []follower.Item
+	positions map[string]chain.Position // by node
+	newest    chain.Position
+	silent    []string
+}
+
+// gatherShares asks each store and packager that either the plan or the host's file names.
+func (n *Node) gatherShares(ctx context.Context) gathered {
+	groups := map[string]string{} // by node
+	for _, s := range slices.Concat(n.Host.Stores(), n.known().Stores()) {
+		groups[s.Name] = s.Group
+	}
+	for _, p := range slices.Concat(n.Host.Packagers(), n.known().Packagers()) {
+		groups[p.Name] = p.Group
+	}
+	g := gathered{positions: map[string]chain.Position{}}
+	newest := map[string]follower.Copy{} // by group
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(askedAtOnce)
+	for node, group := range groups {
+		asking.Go(func() error {
+			share, err := n.shareOf(ctx, node)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				g.silent = append(g.silent, node)
+			}
+			g.positions[node] = share.Position
+			if share.Position.After(newest[group].Position) {
+				newest[group] = share
+			}
+			if share.Position.After(g.newest) {
+				g.newest = share.Position
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none returns an error
+	slices.Sort(g.silent)
+	maps.DeleteFunc(g.positions, func(_ string, p chain.Position) bool { return p.Revision == 0 || p.Generation != g.newest.Generation })
+	for _, share := range newest {
+		if share.Position.Generation == g.newest.Generation {
+			g.items = append(g.items, share.Items...)
+		}
+	}
+	return g
+}
+
+func (n *Node) shareOf(ctx context.Context, node string) (follower.Copy, error) {
+	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
+	defer cancel()
+	var share follower.Copy
+	body, err := raftlog.Call(ctx, n.client, http.MethodGet, node, sharePath, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &share)
+	}
+	return share, err
+}
+
+// borrow makes this node's share out of the others', for a node with no disk, or an empty one, while no member has a
+// quorum. It leaves the catalog out, so that nothing is deleted on such a share's word.
+func (n *Node) borrow(ctx context.Context) []follower.Item {
+	lent := n.gatherShares(ctx).items
+	plan := state.New()
+	change, err := draft.Adopt(plan, lent, 0, false, api.Cluster, time.Now())
+	if err != nil || change == nil {
+		return nil // as when the log has no plan yet
+	}
+	plan.Apply(raftlog.Entry{Revision: 1, Generation: 1, Time: time.Now(), Data: change.Encode()})
+	newest := map[string]follower.Item{}
+	for _, item := range lent {
+		if item.Revision >= newest[item.Key].Revision {
+			newest[item.Key] = item
+		}
+	}
+	var own []follower.Item
+	for _, item := range plan.Changes(n.Name, 0).Items {
+		kind, _ := document.SplitKey(item.Key)
+		original, wasLent := newest[item.Key]
+		if wasLent && !strings.HasPrefix(string(kind), state.CatalogKey) {
+			own = append(own, original)
+		}
+	}
+	if len(own) > 0 {
+		n.Log.Warn("no control member has a quorum; starting on what other nodes have of the plan")
+	}
+	return own
+}

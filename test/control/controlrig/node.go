@@ -1,0 +1,103 @@
+package controlrig
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/controlnode"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+const (
+	nodeCommand = "control-node"
+	planPath    = "/plan"
+)
+
+// Plan is what a node's config.Live says.
+type Plan struct {
+	Channels  []string
+	Holds     int
+	Takedowns int
+	Confirmed bool
+}
+
+// RunIfNode must be the first call of a program that starts a Cluster, since the nodes are that program again. In a
+// node it never returns.
+func RunIfNode() {
+	if len(os.Args) != 6 || os.Args[1] != nodeCommand {
+		return
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	err := runNode(ctx, os.Args[2], os.Args[3], os.Args[4], os.Args[5])
+	if err != nil && ctx.Err() == nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// runNode is a node with nothing but Control in it.
+func runNode(ctx context.Context, path, role, name, snapshotAfter string) error {
+	host, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	options := controlnode.Options{Host: host, Role: role, Name: name, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	options.SnapshotAfter, _ = strconv.ParseUint(snapshotAfter, 10, 64) // the rig wrote it
+	n, err := controlnode.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer n.Wait()
+	if role == "packager" {
+		go keepImages(ctx, n, host)
+	}
+	self, _ := host.Node(role, name) // Start has found it
+	listener, err := net.Listen("tcp", self.Address)
+	if err != nil {
+		return err
+	}
+	creds, err := pki.Load(host.Credentials, name)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", n.Live().Service)
+	mux.HandleFunc(planPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, planOf(n.Live())) })
+	return mtls.Server{Credentials: creds, Handler: mux, Log: options.Log}.Serve(ctx, listener)
+}
+
+func planOf(live *config.Live) Plan {
+	p := Plan{Takedowns: len(live.Takedowns()), Confirmed: live.Confirmed()}
+	for _, ch := range live.Current().Channels {
+		p.Channels, p.Holds = append(p.Channels, ch.Name), p.Holds+len(ch.Holds)
+	}
+	return p
+}
+
+// keepImages copies the state to the region's archive, if a test has made that folder.
+func keepImages(ctx context.Context, n *controlnode.Node, host *config.Cluster) {
+	var last chain.Position
+	timeline.Every(ctx, 200*time.Millisecond, func() {
+		for _, region := range host.Regions {
+			_, err := os.Stat(region.Archive.Dir)
+			if err == nil && region.Packagers[0].Name == n.Name {
+				last, _ = n.KeepImage(ctx, blob.NewFolder(region.Archive.Dir), last) // the next try may work
+			}
+		}
+	})
+}
