@@ -100,8 +100,12 @@ func (h *headEnd) expect(slots ...int64) {
 
 func (h *headEnd) wrongPicture() error {
 	for n, chunks := range h.copies[0] {
-		for i, chunk := range chunks[1:] {
-			if got, want := binary.BigEndian.Uint32(chunk[len(chunk)-4:]), (n-first)*perSlot+int64(i); int64(got) != want {
+		samples, err := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
+		if err != nil {
+			return err
+		}
+		for i, sample := range samples {
+			if got, want := binary.BigEndian.Uint32(sample.Data), (n-first)*perSlot+int64(i); int64(got) != want {
 				return fmt.Errorf("frame %d shows picture %d", want, got)
 			}
 		}
@@ -117,6 +121,7 @@ type concealer struct {
 	shown    *mpegts.Unit
 	sounded  timeline.PTS // frames of sound
 	finished bool
+	paused   bool
 }
 
 func (c *concealer) Write(p []byte)   { c.input.Write(p) }
@@ -132,6 +137,9 @@ func (c *concealer) zero(filter string) (zero timeline.PTS) {
 }
 
 func (c *concealer) work(now timeline.Instant) {
+	if c.paused {
+		return
+	}
 	isSound := c.run.SoundArguments(0) != nil
 	if !isSound {
 		c.run.Init(0, []byte("init"), cmaf.Init{Timescale: 25000})

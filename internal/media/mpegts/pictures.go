@@ -24,6 +24,7 @@ const (
 // timestamps starts a picture, holds that picture's headers, and says when it is decoded.
 type pictures struct {
 	headers *Unit // that came with no picture
+	sets    parameterSets
 	form    Form
 	shown   timeline.PTS // by the newest unit that had timestamps
 	begun   bool
@@ -47,13 +48,15 @@ func (p *pictures) take(u Unit) (Unit, bool) {
 	if u.Timed && p.begun && u.PTS == p.shown && p.form.CountFields(u) < 2 {
 		u.Timed, u.PTS, u.DTS = false, 0, 0
 	}
+	u.Key = key && u.Timed
+	u.Data = p.sets.complete(u)
 	if !u.Timed {
 		if p.form.CountFields(u) >= 2 {
 			p.order = decodeOrder{sparse: true}
 		}
 		return u, true
 	}
-	u.Key, p.shown, p.begun = key, u.PTS, true
+	p.shown, p.begun = u.PTS, true
 	if form, ok := u.Form(); ok {
 		p.form = form
 	}

@@ -92,3 +92,32 @@ func TestDecodeTimesAreSuppliedWhereOnlyPresentationTimesAre(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyframeWithNoParameterSetsGainsThoseInForce(t *testing.T) {
+	const profile, rest = "\x00\x00\x01\x67\x42\xc0", "\xd9\x1e\xc0\x44\x00\x00\x03\x00\x04\x00\x00\x03\x00\xc8\x3c\x48\x99\x20"
+	const sps, newSPS = profile + "\x0a" + rest, profile + "\x0b" + rest // their levels differ
+	const delimiter, pps = "\x00\x00\x01\x09\x10", "\x00\x00\x01\x68\xee"
+	const idr, slice = "\x00\x00\x01\x65\x88\x80\x01", "\x00\x00\x01\x41\x9a\x80\x01"
+	sent := []string{delimiter + sps + pps + idr, slice, delimiter + idr, slice + newSPS + pps, idr}
+	want := []string{sent[0], slice, sent[0], sent[3], newSPS + pps + idr}
+	var units []Unit
+	for i, data := range sent {
+		units = append(units, stamped(i, data))
+	}
+	for i, u := range demux(t, typeH264, units) {
+		if string(u.Data) != want[i] {
+			t.Errorf("unit %d is %x, want %x", i, u.Data, want[i])
+		}
+	}
+}
+
+func FuzzPictures(f *testing.F) {
+	f.Add(true, []byte("\x00\x00\x01\x67\x64\x00\x00\x01\x65\x88\x80\x01"), []byte("\x00\x00\x01\x65\x88\x80\x01"), uint16(1))
+	f.Fuzz(func(t *testing.T, h264 bool, one, other []byte, frame uint16) {
+		streamType := byte(typeHEVC)
+		if h264 {
+			streamType = typeH264
+		}
+		demux(t, streamType, []Unit{stamped(3, string(one)), stamped(int(frame), string(other)), {Data: one}, stamped(2, string(other))})
+	})
+}
