@@ -15,6 +15,7 @@ import (
 
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/test/rig"
 )
 
@@ -60,6 +61,25 @@ func TestCaptionsInTheFormOfSCTE20AreKept(t *testing.T) {
 		})
 		s.await(t, "a slot", func() bool { return s.copies[0][slot] != nil })
 		if got := bytes.Count(captionsIn(t, s.copies[0][slot]), []byte{0xc1, 0xc2}); got != perSlot {
+			t.Errorf("the slot has %d pairs, want %d", got, perSlot)
+		}
+	})
+}
+
+func TestCaptionsReachATrackInHEVC(t *testing.T) {
+	const caption = "\x00\x00\x01\xb2GA94\x03\x41\xff\xfc\xc1\xc2\xff"
+	stream := makeFeed(t, "25", "-an -c:v mpeg2video -g 15")
+	var captioned []byte
+	var muxer mpegts.Muxer
+	demuxer := mpegts.Demuxer{OnProgramme: func(all []*mpegts.Stream) { captioned = muxer.AppendTables(nil, all) }, OnUnit: func(u mpegts.Unit) {
+		u.Data = slices.Insert(u.Data, bytes.Index(u.Data, []byte{0, 0, 1, 1}), []byte(caption)...)
+		captioned = muxer.AppendUnit(captioned, u, 0)
+	}}
+	_, _ = demuxer.Write(stream)
+	withEachFFmpeg(t, func(t *testing.T) {
+		s := play(t, captioned, declare(config.Format{Codec: config.HEVC}))
+		s.await(t, "a slot", func() bool { return s.copies[0][first] != nil })
+		if got := bytes.Count(captionsIn(t, s.copies[0][first]), []byte{0xc1, 0xc2}); got != perSlot {
 			t.Errorf("the slot has %d pairs, want %d", got, perSlot)
 		}
 	})

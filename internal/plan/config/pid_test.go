@@ -39,3 +39,15 @@ func TestAMistakeInAProgrammeOrPIDIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormatThatTheFeedsEncoderCannotMakeIsRefused(t *testing.T) {
+	for keys, want := range map[[2]string]string{
+		{"", "codec: he-aac"}: "neither HE-AAC",
+		{"delay: 1", ""}:      "with a delay",
+		{"", "codec: ac3"}:    "must be 125/4",
+	} {
+		if _, err := parseFedLadder(t, "", keys[0], keys[1]); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want a word of %q", keys, err, want)
+		}
+	}
+}
