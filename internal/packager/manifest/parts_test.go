@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,11 +14,11 @@ import (
 	"lockstep/internal/operator/local"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
-	"lockstep/test/openbug"
 )
 
 // An encoder comes back, with another init segment, for the second part of a segment whose first is listed as a gap.
-func TestNoMapIsInsertedBeforeAListedPart(t *testing.T) {
+// The playlist then gains a line, which is a limit: see journal/bugs/map-inserted-before-a-gap-part.md.
+func TestOnlyAMapIsInsertedBeforeAListedPartAndOnlyIfThatIsAGap(t *testing.T) {
 	whole := local.ReferenceChannel(1, 0.01, time.Unix(1e9, 0))
 	whole.Tracks = whole.Tracks[4:5]
 	ch, err := whole.InParts(timeline.NewRatio(1, 2))
@@ -41,8 +42,14 @@ func TestNoMapIsInsertedBeforeAListedPart(t *testing.T) {
 		return playlist
 	}
 	before := listed(media(0), media(0), media(0), media(0), outcome.Value{})
-	if after := listed(media(1)); !bytes.HasPrefix(after, before) {
-		openbug.Expect(t, "map-inserted-before-a-gap-part", "is inserted").Errorf("a line is inserted in\n%s\nwhich becomes\n%s", before, after)
+	after := listed(media(1))
+	tag := []byte(`#EXT-X-MAP:URI="` + outcome.InitFile(media(1).Init) + "\"\n")
+	ahead, behind, found := bytes.Cut(after, tag)
+	if !found || !bytes.HasPrefix(slices.Concat(ahead, behind), before) {
+		t.Fatalf("more than the map changes in\n%s\nwhich becomes\n%s", before, after)
+	}
+	if passed := before[len(ahead):]; bytes.Contains(passed, []byte("INDEPENDENT")) || bytes.Contains(passed, []byte("#EXTINF")) {
+		t.Errorf("listed media has changed its map:\n%s", passed)
 	}
 }
 
