@@ -36,7 +36,8 @@ type inits struct {
 	sites  [outcome.Sites]announcedInit // not kept on disk
 	delays announcedDelays
 
-	lastNames outcome.Names // of the last outcome whose Names were sent ahead to the packagers
+	lastNames  outcome.Names // of the last outcome whose Names were sent ahead to the packagers
+	askedNames [outcome.Sites]askedNames
 }
 
 // announcedInit is what another site has said that its encoder sends.
@@ -306,7 +307,8 @@ func (t *track) pruneInits() {
 	newest := map[bool]int{} // by whether they are presentation records
 	for _, known := range slices.Backward(in.known) {
 		isRecord := presentation.Is(known.bytes)
-		if newest[isRecord]++; newest[isRecord] <= spareInits {
+		newest[isRecord]++
+		if newest[isRecord] <= spareInits {
 			named[known.digest] = true
 		}
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
@@ -58,7 +60,8 @@ func (ch *channel) recallRecord() {
 		ch.mergeRecord(known.bytes)
 	}
 	for _, t := range ch.tracks {
-		if t.recallFormats(); len(t.ledger) > 0 {
+		t.recallFormats()
+		if len(t.ledger) > 0 {
 			t.inits.lastNames = t.ledger[len(t.ledger)-1].Val.Names
 		}
 	}
@@ -92,27 +95,41 @@ func (t *track) present(sp *openSpan, scene *policy.Scene) {
 	}
 }
 
+// askedNames is what a site was last asked for, and when in running time.
+type askedNames struct {
+	names outcome.Names
+	at    time.Duration
+}
+
 // holdNamed reports whether the track has what a decree names. It takes a gap's init segment from the record if need be.
-// Otherwise it asks p, if that is not nil.
+// Otherwise it asks p, if that is not nil. A backlog names the same things many times over, and is one question.
 func (t *track) holdNamed(p *peer, names outcome.Names) bool {
-	held := true
+	var lacked []outcome.Digest
 	for d := range names.Each {
 		if t.inits.find(d) != nil {
 			continue
 		}
 		if init := t.ch.presenting.record.Init(d); init != nil {
 			t.keepNamed(d, init)
-			continue
+		} else {
+			lacked = append(lacked, d)
 		}
-		held = false
-		t.ch.tell(p, &wire.WantInit{Track: t.index, Digest: d})
 	}
-	return held
+	if p == nil || len(lacked) == 0 {
+		return len(lacked) == 0
+	}
+	if last := &t.inits.askedNames[p.site]; last.names != names || t.ch.s.ranSince(last.at) >= policy.Repeat {
+		*last = askedNames{names, t.ch.s.running()}
+		for _, d := range lacked {
+			t.ch.tell(p, &wire.WantInit{Track: t.index, Digest: d})
+		}
+	}
+	return false
 }
 
 // admitsPart reports whether the store has all that a peer's part names. If not, the part counts as lost, and the peer repeats it.
 func (t *track) admitsPart(p *peer, m *wire.Part) bool {
-	if t.ledger.At(m.From) != nil && t.ledger.At(m.From).To >= m.To {
+	if e := t.ledger.At(m.From); e != nil && e.To >= m.To {
 		return true // it is only answered
 	}
 	hasRecord := t.ch.lead().holdNamed(p, outcome.NamesOf(outcome.Digest{}, m.Presentation))

@@ -405,3 +405,24 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 		r.expectSlate(109, hevc+twoFramesLate)
 	}
 }
+
+func TestAStoreThatWasAwayAsksOnceForTheRecordOfItsBacklog(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(avc, 100, 102)
+	all := r.hosts
+	r.hosts = []*host{all[0], all[2]}
+	r.feedIn(hevc, 102, 122)
+	r.run(time.Second)
+	r.hosts, r.sent = all, nil
+	record := all[0].Slots(r.ch, 121, 122)[0].Tracks[0].Record
+	r.run(5 * time.Second)
+	asked := 0
+	for _, item := range r.messagesSent() {
+		if want, ok := item.Message.(*wire.WantInit); ok && want.Digest == record {
+			asked++
+		}
+	}
+	if has := all[1].Init(r.ch, 0, record) != nil; !has || asked > 1 {
+		t.Errorf("it asked one peer %d times; it has the record: %v", asked, has)
+	}
+}
