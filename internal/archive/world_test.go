@@ -46,6 +46,7 @@ type world struct {
 	cluster *config.Cluster
 	ch      *config.Channel
 	gap     func(track int, n timeline.Slot) bool
+	named   [2][]byte // if set, the init segment and the record that gaps name
 
 	mu             sync.Mutex
 	packagers      map[string]*packager
@@ -168,6 +169,8 @@ func (w *world) rows(from, to timeline.Slot, holders outcome.SiteSet) []outcome.
 				choice.Marks = outcome.Absent
 			} else if !w.gap(track, n) {
 				choice.Value, choice.Holders = w.value(track, n), holders
+			} else if w.named[0] != nil {
+				choice.Names = outcome.NamesOf(outcome.DigestOf(w.named[0]), outcome.DigestOf(w.named[1]))
 			}
 		}
 		rows = append(rows, row)
@@ -276,6 +279,11 @@ func (s stores) Init(_ *config.Channel, name outcome.InitName) []byte {
 }
 
 func (w *world) initNamed(name outcome.InitName) []byte {
+	for _, named := range w.named {
+		if named != nil && outcome.DigestOf(named) == name.Digest {
+			return named
+		}
+	}
 	for _, n := range []timeline.Slot{w.ch.First, w.ch.First + 13} {
 		if init := w.initBytes(name.Track, n); name.Digest.IsZero() || outcome.DigestOf(init) == name.Digest {
 			return init

@@ -110,3 +110,18 @@ func TestAGateThatIsOpenedAtOneStoreOpensAtItsPeers(t *testing.T) {
 	r.run(time.Second)
 	r.expectGate(outcome.Newest, "after it was opened at one store")
 }
+
+func TestARecoveryOpensTheGateThatItsOutcomesWereDecidedBehind(t *testing.T) {
+	r := newTrio(t)
+	for _, h := range r.hosts {
+		h.saved = Saved{}
+	}
+	r.restartAllAfter(time.Minute)
+	gap := outcome.Choice{Names: outcome.NamesOf(outcome.DigestOf(initSegment), outcome.Digest{})}
+	row := wire.Append(nil, wire.Topic{ID: r.ch.ID(), Fingerprint: r.ch.Fingerprint()}, &wire.Row{Row: outcome.Row{From: 100, To: 101, Tracks: []outcome.Choice{gap}}})
+	for _, h := range r.hosts {
+		h.Recover(r.now)
+		r.check(h.Receive("p", wire.Seal(wire.Header{Versions: upToDate}, row), r.now))
+	}
+	r.expectGate(outcome.Newest, "with an outcome of that version")
+}

@@ -158,6 +158,7 @@ func (t *track) learnNames(n timeline.Slot, names outcome.Names) {
 	if names.IsZero() || names == t.inits.lastNames {
 		return
 	}
+	t.ch.s.OpenGate(outcome.Presented) // it was open when that was decided, though every store may have lost its disk since
 	if !t.holdNamed(nil, names) {
 		for _, p := range t.ch.membershipAt(n).peers {
 			t.holdNamed(p, names)

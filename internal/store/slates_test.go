@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
 )
@@ -424,5 +425,24 @@ func TestAStoreThatWasAwayAsksOnceForTheRecordOfItsBacklog(t *testing.T) {
 	}
 	if has := all[1].Init(r.ch, 0, record) != nil; !has || asked > 1 {
 		t.Errorf("it asked one peer %d times; it has the record: %v", asked, has)
+	}
+}
+
+// The record that was sent ahead of the vote has been lost.
+func TestAStoreJoinsAVoteOnlyOnceItHasTheRecordThatTheVoteNames(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(avc, 100, 101)
+	r.deliver(101)
+	b := r.hosts[1]
+	r.hosts = []*host{b}
+	coded := new(presentation.Record).Encode()
+	ballot, gap := paxos.NewBallot(1, 0), outcome.Decree{Names: outcome.NamesOf(outcome.Digest{}, outcome.DigestOf(coded))}
+	vote := &wire.Part{From: 101, To: 102, Record: paxos.Record{Stage: paxos.GivenUp, Promised: ballot, Voted: true, VotedIn: ballot, Vote: gap}}
+	for _, want := range []string{"open", "gap"} {
+		b.news().hearStore(b.peers["a"], vote)
+		if got := b.Slots(r.ch, 101, 102)[0].Tracks[0].State; got != want {
+			t.Fatalf("the slot is %s; want %s", got, want)
+		}
+		b.news().hearStore(b.peers["a"], &wire.Init{Digest: outcome.DigestOf(coded), Bytes: coded})
 	}
 }

@@ -1,0 +1,42 @@
+package archive
+
+import (
+	"os"
+	"testing"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+)
+
+// Only spans with no media name them, and such a span has no track objects.
+func TestWhatGapsNameIsRecordedCopiedAndRepaired(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.named = [2][]byte{[]byte("a format"), []byte("a record")}
+		w.gap = func(_ int, n timeline.Slot) bool { return w.spanAt(2) <= n && n < w.spanAt(4) }
+		expect := func(region, when string) {
+			w.t.Helper()
+			for _, named := range w.named {
+				if key := object.InitKey(w.ch, 1, outcome.DigestOf(named)); w.files(region)[key] != string(named) {
+					w.t.Fatalf("%s, %s lacks %s", when, region, named)
+				}
+			}
+		}
+		w.endAfter(6)
+		w.start("a1", "b1")
+		w.run(9 * spanTime)
+		expect("a", "after recording")
+		w.stop("a1")
+		w.start("c1")
+		w.run(9 * spanTime)
+		expect("c", "as a new region")
+
+		w.must(os.Remove(w.path("a", object.InitKey(w.ch, 1, outcome.DigestOf(w.named[1])))))
+		if report := w.verify("a", false); len(report.Findings) != 1 {
+			w.t.Errorf("a missing record gives the findings %+v", report.Findings)
+		}
+		w.verify("a", true)
+		expect("a", "after a repair")
+		w.expectWhole("a", "b", "c")
+	})
+}
