@@ -39,3 +39,11 @@ Upgrading packagers first avoids that.
 - The first merge dropped a format that repeated the one before it. With a bound on their number, three records could then chase each other for ever: 4 of 300 seeds of a property test. Merging is now a plain union, and only a store's own additions skip repeats.
 - Two formats of sound were first alike only if their configurations were equal. Sites' encoders differ in bytes that mean nothing, so the record changed with each change of sender.
   After a long pause, live came back in 5.3 s in one of the simulator's six reference runs, against a limit of 5 s. Formats are now alike if their slates are, and the six take 3.7 to 4.2 s. They took 3.4 to 4.6 s before there were records.
+
+## How it was checked
+
+Two clusters of `01d3ce3` were upgraded node by node on one machine, with one packager last, and a gap or a slate at each store's turn. One had the synthetic encoder, and one had ffmpeg and a slate.
+In all four regions the `start=` playlists of two tracks only grew, and every listed URL kept its bytes. The gate opened only after the last packager. An old store then refused its disk, and an old packager the stores' envelopes.
+
+Removing the rule that a part waits for its record passed the simulator's sample, so `TestAStoreJoinsAVoteOnlyOnceItHasTheRecordThatTheVoteNames` guards it.
+The simulator has no outside encoders, so declarations and changes of format are covered only by unit and system tests.
