@@ -38,6 +38,12 @@ It changes its copy only in the same step in which it votes for the new one, so 
 - A packager's question walked every slot, which with 65,536 held the store's lock for 5 ms. Each channel now remembers which archives are up to date.
 - Only 131 of 8,000 ordinary seeds chose a late copy. So a test of its own begins each run with a closed cut.
 
+## Measured
+
+Real processes on three cores of a busy machine, with 12 channels of six tracks at a tenth of the reference bitrate and encoders that differ. Every encoder was cut off for 30 s by closed connections, which left 13 gaps on each track.
+As the encoders came back, one store and one region's packager were killed for 3 s. All 936 late copies were in all four archives 19 s after the cut, and the stores had freed them. That is one run.
+How long hundreds of channels take, against the encoders' `keep` of 3 minutes, has not been measured.
+
 ## Cost
 
 With 65,536 slots, a checkpoint of the votes log grows by 6.7 MB, which took 29 ms to encode on a busy machine (`BenchmarkFullBook`).

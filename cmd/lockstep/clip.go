@@ -62,6 +62,9 @@ func (c *clipCmd) Run(ctx context.Context) error {
 	result, err := clip.Export(ctx, clip.Request{
 		Origin: origin, Channel: c.Channel, Start: c.Start.at, End: c.End.at, Video: c.Video, Audio: c.Audio, Archives: archives, Progress: clipProgress(),
 	}, file)
+	if errors.Is(err, clip.ErrOnlyGaps) && archives == nil {
+		return fmt.Errorf("%w; give --config to look for late copies", err)
+	}
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,9 @@ import (
 // fetchAhead is how many slots are downloaded at once.
 const fetchAhead = 8
 
+// ErrOnlyGaps refuses a range with no media.
+var ErrOnlyGaps = errors.New("the whole range is a gap")
+
 // Request is the range to export. The clip holds the whole slots that overlap [Start, End).
 type Request struct {
 	Origin       *url.URL // a packager, or a cache before one
@@ -64,7 +67,7 @@ func Export(ctx context.Context, req Request, w io.WriterAt) (Result, error) {
 	}
 	result := describe(tracks)
 	if tracks = trim(tracks); len(tracks) == 0 {
-		return Result{}, errors.Join(errors.New("the whole range is a gap"), result.LateUnknown)
+		return Result{}, errors.Join(ErrOnlyGaps, result.LateUnknown)
 	}
 	movie := newMovie(w, tracks)
 	align(movie.tracks)
