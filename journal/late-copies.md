@@ -44,6 +44,8 @@ Real processes on three cores of a busy machine, with 12 channels of six tracks 
 As the encoders came back, one store and one region's packager were killed for 3 s. All 936 late copies were in all four archives 19 s after the cut, and the stores had freed them. That is one run.
 How long hundreds of channels take, against the encoders' `keep` of 3 minutes, has not been measured.
 
+In the simulator, 1,600 fresh seeds of a closed cut with faults, 600 without and 600 with a takedown had no violation. Of 5,000 fresh ordinary seeds one was late, 9201668, and it has no late copy.
+
 ## Cost
 
 With 65,536 slots, a checkpoint of the votes log grows by 6.7 MB, which took 29 ms to encode on a busy machine (`BenchmarkFullBook`).
