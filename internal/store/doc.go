@@ -19,11 +19,12 @@
 //
 //	What does the encoder send?       progress_source, stated, reply, rewind, inits, reserve
 //	When is a slot looked at?         agenda, deadline, clock_offsets, running, resume, text
+//	When is it given up?              gaps, statuses, own_status, cutoff, fullness
 //	Who is in reach, and who is well? peers, unsent, suspicions, routes, slowest_input, incomplete, failing_fetches
 //	How do bytes cross between sites? streams, fetch, catchup, flow, headroom, repair
 //	What may a packager rely on?      freshness, subscribers
 //	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy, holdings
-//	What else is decided with slots?  cues
+//	What else is decided with slots?  cues, cues_trailing, cues_late
 //	Which store votes for a site?     memberships, voter_sets, reconfiguration, founding, hindsight, outgoing
 //	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup, removed
 //	What becomes of a gap's media?    late_copies
@@ -38,6 +39,7 @@
 //	voter set     the rules by which three voters decide the next three; no clock
 //	policy    when to use them; every duration and amount
 //	late      which late copy of a gap is kept, and until when
+//	gaprule   when a site stops waiting for a slot, and why; no clock
 //	space     what each media file is needed for
 //	medialog  copies on disk
 //	statelog  records on disk

@@ -9,6 +9,7 @@
 But the pair had 5 s from its return, and used 1.4 s. The longer wait after a pause was only for a site that was in reach and had asked about that very slot, and this one was between two starts.
 
 **Fix.** In [the one gap rule](../one-gap-rule.md), any site that has been heard since the pair met has that wait of 3.5 s, whether it is slow, starting or away again.
+With the rule alone put on the code that failed, the seed takes the same course up to that moment, and the slot is decided as media.
 
 **What stays.** If that site stays away, the slot is still a gap, or the channel's last playlist would break promise 5. The simulator's check of gaps counts a slot's age from the clock and its check of lag from the channel's end,
 so such a seed would fail one of them whatever the stores did. Neither check was changed.
