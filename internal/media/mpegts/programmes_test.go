@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 // spell is two seconds of a multiplex. Programme n has its pictures on the identifier 0x100+n, unless samePID is set.
@@ -82,6 +83,14 @@ func TestOnlyTheChannelsOwnProgrammeIsRead(t *testing.T) {
 				t.Errorf("%s: the programmes read are %v, want %v", name, got, c.want)
 			}
 		}
+	}
+}
+
+func TestAReaderThatRestartsTakesNoOtherProgramme(t *testing.T) {
+	running := programmesRead(0, false, carrying(5), carrying(2))[1]
+	restarted := programmesRead(0, false, carrying(2))[0]
+	if !slices.Equal(restarted, running) {
+		openbug.Expect(t, "restarted-encoder-takes-a-lookalike", "after a restart").Errorf("after a restart it reads %v, and otherwise %v", restarted, running)
 	}
 }
 

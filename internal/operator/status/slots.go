@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,8 +55,10 @@ type Slot struct {
 	Start  time.Time     `json:"start"`
 	Tracks []Track       `json:"tracks"`
 	Why    []string      `json:"why"` // one sentence for each group of tracks that fared alike
-	Timing Timing        `json:"timing"`
-	When   []string      `json:"when,omitempty"` // the timing in words
+	// Reasons is what the sites wait for, or why they gave the slot up, in the gap rule's words.
+	Reasons []string `json:"reasons,omitempty"`
+	Timing  Timing   `json:"timing"`
+	When    []string `json:"when,omitempty"` // the timing in words
 }
 
 // Track is one track's slot.
@@ -131,6 +134,9 @@ func merge(c *config.Cluster, ch *config.Channel, from, to timeline.Slot, report
 			for i, said := range r.Tracks {
 				h.Slots[r.Slot-from].Tracks[i].add(site, said)
 			}
+			if reasons := &h.Slots[r.Slot-from].Reasons; r.Why != "" && !slices.Contains(*reasons, r.Why) {
+				*reasons = append(*reasons, r.Why)
+			}
 			timing := &h.Slots[r.Slot-from].Timing
 			if !slices.ContainsFunc(r.Tracks, func(t store.TrackReport) bool { return t.State == "open" }) {
 				timing.Decided = noted(timing.Decided, h.Sites[site], r.Decided)
@@ -164,6 +170,9 @@ func (h *History) noteRefusals(ch *config.Channel, site int, refusals []storenod
 func (h *History) explainAll() {
 	for i := range h.Slots {
 		h.Slots[i].Why, h.Slots[i].When = h.explain(h.Slots[i]), h.Slots[i].Timing.explain()
+		if reasons := h.Slots[i].Reasons; len(reasons) > 0 {
+			h.Slots[i].Why = append(h.Slots[i].Why, "The stores say: "+strings.Join(reasons, "; ")+".")
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -241,6 +242,17 @@ func TestASlotIsNoGapOnATrackThatHadNothingDue(t *testing.T) {
 	history := merge(c, c.Channels[0], 0, 1, [3][]store.TimedSlot{said, said, said})
 	history.explainAll()
 	if text := history.Text(); strings.Contains(text, "gap") || strings.Contains(text, Absent) || !strings.Contains(text, "180p: not in the channel's ladder") {
+		t.Error(text)
+	}
+}
+
+func TestASlotHasTheGapRulesReasonOnce(t *testing.T) {
+	c := cluster()
+	gap := store.SlotReport{Tracks: slices.Repeat([]store.TrackReport{{Own: Absent, State: "gap"}}, 3)}
+	said := []store.TimedSlot{{SlotReport: gap, Timing: store.Timing{Why: "the third site was presumed down"}}}
+	history := merge(c, c.Channels[0], 0, 1, [3][]store.TimedSlot{said, said})
+	history.explainAll()
+	if text := history.Text(); !strings.Contains(text, "The stores say: the third site was presumed down.\n") {
 		t.Error(text)
 	}
 }
