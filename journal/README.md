@@ -118,6 +118,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | Entry | Decision and result | Replaced |
 |---|---|---|
 | [configuration](configuration.md) | One file, in which every change names a future time. | That each node believes its own, by changes-of-plan |
+| [control-log](control-log.md) | Members on hashicorp/raft, with a floor on votes and packagers as witnesses, so that an old disk loses no change. No node uses it yet. | |
 | [changes-of-plan](changes-of-plan.md) | Outcomes decide ends and ladders, every voter applies a distrust, editions spread the file, and a living store hands its channels over. | When a file is in force, by groups; ends, moves and ladders, by benches |
 | [links-and-credentials](links-and-credentials.md) | Links are frames on mutual TLS that never block a sender. Certificates are checked again while a connection lasts. | |
 | [monitoring](monitoring.md) | Whoever asks gathers the status from every node, and one pure function judges it. | |

@@ -62,7 +62,11 @@ func largeSeed(c *controlrig.Cluster) (*state.Change, error) {
 	}
 	text = append(text, "  - {name: over, ladder: hd, group: g0, start: 2020-01-01T00:00:00Z, end: 2020-01-01T02:00:00Z}\n"...)
 	for i := range *active {
-		text = fmt.Appendf(text, "  - {name: %s, ladder: hd, group: g%d, start: 2020-01-01T00:00:00Z}\n", channelName(i), i%*groups)
+		group := 0
+		if i >= *share {
+			group = 1 + i%(*groups-1)
+		}
+		text = fmt.Appendf(text, "  - {name: %s, ladder: hd, group: g%d, start: 2020-01-01T00:00:00Z}\n", channelName(i), group)
 	}
 	file, _, err := document.Split(text, c.Dir)
 	if err != nil {

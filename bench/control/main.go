@@ -24,6 +24,7 @@ var (
 	active  = flag.Int("channels", 10_000, "channels in the plan")
 	ended   = flag.Int("ended", 100_000, "channels that have ended, and are archived")
 	groups  = flag.Int("groups", 10, "groups that share the channels; only the first one's nodes run")
+	share   = flag.Int("share", 400, "how many of the channels the first group has")
 	rate    = flag.Int("rate", 500, "changes a second that are offered, to the three members in turn")
 	length  = flag.Duration("for", 30*time.Second, "how long they are offered")
 	losses  = flag.Int("losses", 5, "how often the leader's site is cut off")

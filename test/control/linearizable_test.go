@@ -184,12 +184,19 @@ func (r *record) faults() []func(x, y, z string) {
 			heal()
 			time.Sleep(4 * time.Second) // for them to go on, if they would
 		},
-		func(x, y, z string) { r.Kill(x, y, z) },
+		func(x, y, z string) {
+			r.Kill(x, y, z)
+			r.start(y, z) // on the witnesses' word
+			r.progress()
+		},
 	}
 }
 
 func TestTheAPIIsLinearizableWhileMembersFail(t *testing.T) {
 	r := &record{cluster: start(t), began: time.Now()}
+	r.start("north-1", "south-1") // for a majority of the witnesses
+	r.expectPlan("north-1")
+	r.expectPlan("south-1")
 	for channel := range channels {
 		r.expect(http.StatusCreated, members[0], "PUT "+pathOf(channel), `{"ladder": "hd", "group": "g0", `+endAt(0)+`}`)
 	}

@@ -24,7 +24,7 @@ const (
 func TestNodesFollowTheirOwnSharesAndStartWithEveryMemberDead(t *testing.T) {
 	c := start(t)
 	others := []string{"a-1", "b-1", "north-1", controlrig.Encoder}
-	c.start(others...)
+	c.start(append(others, "south-1")...)
 	c.create("a-0", "one", "g0")
 	c.create("b-0", "two", "g1")
 	c.expect(http.StatusCreated, "c-0", "POST /v1/channels/news/takedowns", takedown)
@@ -79,11 +79,11 @@ func (c cluster) lockstep(args ...string) string {
 	return output
 }
 
-// expectRunning waits until stores that have been started answer.
+// expectRunning waits until stores that have been started have some plan, and so have stopped opening their ports.
 func (c cluster) expectRunning(stores ...string) {
 	for _, store := range stores {
 		rig.Eventually(c.t, patience, func() error {
-			_, err := c.Status(store)
+			_, err := c.Plan(store)
 			return err
 		})
 	}
@@ -125,7 +125,13 @@ func TestRecoveryTakesTheArchivesCopyAndWhatNodesHaveBeyondIt(t *testing.T) {
 	for _, node := range witnesses {
 		c.expectPlan(node, "after", "newer", "news")
 	}
-	c.lockstep("control", "status") // it fails if there is an alarm
+	rig.Eventually(t, patience, func() error {
+		output, err := rig.Lockstep(t, "control", "status", "--config", c.File)
+		if err != nil {
+			return fmt.Errorf("%w\n%s", err, output)
+		}
+		return nil
+	})
 }
 
 func TestAForkIsAnAlarmAndOnlyItsTakedownsAndHoldsAreKept(t *testing.T) {

@@ -49,7 +49,7 @@ func start(t *testing.T) cluster {
 	})
 	c.start(slices.Concat(members, witnesses)...)
 	c.settle(members...)
-	for _, node := range witnesses {
+	for _, node := range slices.Concat(members, witnesses) {
 		c.expectPlan(node, "news")
 	}
 	return c
@@ -92,7 +92,8 @@ func (c cluster) expect(status int, store, call, body string) string {
 	c.t.Helper()
 	method, path, _ := strings.Cut(call, " ")
 	answer, err := c.insist([]string{store}, method, path, body)
-	if err != nil || answer.Status != status {
+	repeated := status == http.StatusCreated && answer.Status == http.StatusOK
+	if err != nil || answer.Status != status && !repeated {
 		c.t.Fatalf("%s gave %d %s, %v; want %d", call, answer.Status, answer.Body, err, status)
 	}
 	return answer.Body

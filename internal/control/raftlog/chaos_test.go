@@ -39,6 +39,7 @@ func TestRealMembersLoseNoConfirmedChange(t *testing.T) {
 				}
 				stop()
 				clients.Wait()
+				time.Sleep(10 * time.Second) // for changes whose clients have stopped waiting
 
 				c.Change("a", "k+.")
 				last := c.Node("a").Table.Get("k")

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/follower"
 	"lockstep/internal/control/raftlog"
@@ -137,7 +138,13 @@ func (n *Node) awaitPlan(ctx context.Context) error {
 		var server sync.WaitGroup
 		defer server.Wait()
 		defer stop()
-		server.Go(func() { _ = mtls.Server{Credentials: n.creds, Handler: n.handler, Log: n.Log}.Serve(serving, listener) }) // if it fails, the node says that it waits
+		mux := http.NewServeMux()
+		mux.Handle(Prefix, n.handler)
+		mux.Handle(api.Path, n.handler)
+		mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { // an encoder takes a 404 for a refusal
+			http.Error(w, "this store is waiting for the plan", http.StatusServiceUnavailable)
+		})
+		server.Go(func() { _ = mtls.Server{Credentials: n.creds, Handler: mux, Log: n.Log}.Serve(serving, listener) }) // if it fails, the node says that it waits
 	}
 	for {
 		select {

@@ -25,12 +25,15 @@ import (
 var (
 	// Members are each site's first store. Its second is "a-1", and so on.
 	Members = []string{"a-0", "b-0", "c-0"}
-	// Witnesses are each region's first packager.
+	// Witnesses are the first group's packagers. They are half of the witnesses, and the second group's are the rest.
 	Witnesses = []string{"north-0", "south-0", "east-0", "west-0"}
 )
 
 // Encoder keeps nothing on disk. It answers on its address as other nodes do.
 const Encoder = "a-encoder-0"
+
+// maxGroups keeps every node within the ports that local.ReservePorts gives.
+const maxGroups = 19
 
 // Options shapes a Cluster.
 type Options struct {
@@ -57,6 +60,9 @@ type Cluster struct {
 
 // New writes the files and credentials, and formats the members.
 func New(o Options) (c *Cluster, err error) {
+	if o.Groups < 2 || o.Groups > maxGroups {
+		return nil, fmt.Errorf("a cluster has from 2 to %d groups", maxGroups)
+	}
 	c = &Cluster{Options: o, File: filepath.Join(o.Dir, "cluster.yaml"), Processes: map[string]*local.Process{}, paths: map[[2]string]*relay.Path{}}
 	c.ctx, c.stopRelays = context.WithCancel(context.Background())
 	err = os.WriteFile(c.File, []byte(o.text()), 0o600)
@@ -274,7 +280,7 @@ func (c *Cluster) Leader(members ...string) (leader string, err error) {
 			return "", err
 		}
 		m := s.Member
-		if !m.Votes() || len(m.Servers) != len(members) || m.Trouble != "" || m.Last.Term != m.Term || leader != "" && m.Leader.Store() != leader {
+		if !m.Votes() || m.Leader == "" || len(m.Servers) != len(members) || m.Trouble != "" || m.Last.Term != m.Term || leader != "" && m.Leader.Store() != leader {
 			return "", fmt.Errorf("%s has not settled: %+v", name, *m)
 		}
 		leader = m.Leader.Store()
