@@ -78,8 +78,8 @@ The steps for the plan and the catalog are in their own entries. Steps 1 to 3 we
 2. In `cmd/lockstep/format.go`, call `controlnode.Format` **after** `storenode.Format`, which wants an empty folder. `up` runs that command, so it needs nothing else.
 3. In `storenode/server.go`, pass `controlnode.Prefix` and `api.Path` to `Live.Service`. In `packagernode/private.go`, pass the first. `up` and `console` cannot use `edition.Follow` any more.
 4. `Start` runs before the store locks its folder and checks the cluster's id. Take that lock first, so that a second process on the same folder touches nothing. Check that every test for an empty data folder passes over `control`.
-5. **Upgrading.** `Start` waits until there is a plan. A node with no share and an old `cluster-file.json` must run on that file meanwhile, and serve `Service`, since the import's order is `POST /control/bootstrap` at each member.
-   Give `Options` a first `*config.Cluster` for that, and have `deliver` keep the `Live` that was made from it.
+5. **Upgrading.** `Start` waits until there is a plan. So read an old `cluster-file.json`, if there is one, and give its cluster as `Options.Before`; add the old takedowns with `Live.TakeDown`.
+   The node runs on those until the import, whose order is `POST /control/bootstrap` at each member. Delete the old files once the node has a share.
 6. Give the nodes what is not in `Live`. Stores need `Channel` for first voters and cues. Packagers need `Catalog`, `Lookup`, and `Tell` every few seconds. One packager of each region calls `KeepImage` every `ImageEvery`, once it owns the archive.
    Until then no archive has a copy. Have the archive's listings and audit pass over `_control/`.
 7. Put `Node.Status` in each node's status and metrics, with alerts for no leader, a member in trouble and a fork. Fold `control status` into `status`, and `control recover` into `recover`, ahead of the stores' recovery.

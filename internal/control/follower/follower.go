@@ -25,6 +25,8 @@ const (
 	wholeTimeout = time.Minute
 	// retryEvery is the pause after no member had a quorum.
 	retryEvery = 250 * time.Millisecond
+	// borrowEvery is the pause between tries to borrow a share, each of which may ask every node.
+	borrowEvery = 3 * time.Second
 	// currentFor is how long a member's answer shows that the share is up to date.
 	currentFor = 2 * answerTimeout
 )
@@ -120,6 +122,7 @@ func (f *Follower) Status() Status {
 // If the node has no share and no member gives it one, it starts on the items that borrow returns, if any. Those have no
 // position, so the first member with a quorum replaces them all.
 func (f *Follower) Run(ctx context.Context, borrow func(context.Context) []Item) {
+	var borrowed time.Time
 	for ctx.Err() == nil {
 		var failures []error
 		for _, member := range f.Members() {
@@ -129,8 +132,9 @@ func (f *Follower) Run(ctx context.Context, borrow func(context.Context) []Item)
 		f.silence = errors.Join(failures...)
 		empty := len(f.items) == 0
 		f.mu.Unlock()
-		if empty && borrow != nil {
+		if empty && borrow != nil && time.Since(borrowed) > borrowEvery {
 			f.take(chain.Position{}, Changes{Whole: true, Items: borrow(ctx)})
+			borrowed = time.Now()
 		}
 		raftlog.Pause(ctx, retryEvery)
 	}

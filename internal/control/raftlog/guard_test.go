@@ -117,6 +117,9 @@ func TestADamagedFolderIsSetAsideAndNothingOfItIsApplied(t *testing.T) {
 				c.Expect("b", "n", strings.Repeat("x", 70))
 				_, err := os.Stat(filepath.Join(c.Dir("b"), "set-aside"))
 				c.Must(err)
+				if len(c.Node("b").ForkImages()) > 0 {
+					t.Error("the damage was applied, and found only by its hash")
+				}
 			})
 		})
 	}

@@ -331,3 +331,23 @@ func TestAFloorThatNobodyCanReachIsTakenAnew(t *testing.T) {
 		c.Expect(third, "k", "1")
 	})
 }
+
+// The restored folder is no voter any more, so nobody asks it for a vote, and learns of its jump that way.
+func TestAFolderThatWasReplacedComesBackWithAHighTerm(t *testing.T) {
+	logtest.Run(t, witnesses, func(c *logtest.Cluster) {
+		c.Change("a", "k=1")
+		c.Stop("b")
+		restore := c.Backup("b")
+		c.Empty("b")
+		c.Start("b")
+		c.Settle(all...)
+		time.Sleep(5 * time.Second)
+		c.Cut("a", true)
+		restore()
+		c.Start("b")
+		c.Await("it is admitted", func() bool { return c.Node("b").Status().Admitted })
+		c.Cut("a", false)
+		c.Settle(all...)
+		c.Expect("b", "k", "1")
+	})
+}

@@ -42,6 +42,10 @@ type Options struct {
 	Role, Name string
 	Log        *slog.Logger
 
+	// Before is the cluster file that was in force before an upgrade, or nil. A node with no share runs on it until the
+	// import has begun the log.
+	Before *config.Cluster
+
 	// For tests.
 	SnapshotAfter uint64
 }
@@ -82,7 +86,11 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.running.Go(func() { n.follower.Run(ctx, n.borrow) })
+	borrow := n.borrow
+	if o.Before != nil {
+		borrow = nil // other nodes may be of a release that has no shares
+	}
+	n.running.Go(func() { n.follower.Run(ctx, borrow) })
 	if n.member != nil {
 		n.running.Go(func() { n.member.run(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.chores(ctx) }) })
@@ -117,6 +125,9 @@ func open(o Options) (n *Node, err error) {
 	}
 	n.handler = n.routes()
 	n.follower = follower.Open(n.followerOptions(n.membersToAsk), n.deliver)
+	if n.plan.Load() == nil && o.Before != nil {
+		n.follow(&plan{cluster: o.Before, catalog: new(catalog.State)})
+	}
 	return n, nil
 }
 
@@ -171,18 +182,22 @@ func (n *Node) deliver(changes follower.Changes) {
 		return
 	}
 	next.cluster = n.share.Cluster(n.Host)
-	if next.cluster == nil {
-		return
+	if next.cluster != nil {
+		n.follow(next)
 	}
+}
+
+// follow puts a plan in force. Its takedowns come first, so that no listener serves a new channel without them.
+func (n *Node) follow(next *plan) {
 	next.nodes = map[string]config.Node{}
 	for _, node := range next.cluster.Nodes() {
 		next.nodes[node.Name] = node
 	}
-	n.plan.Store(next)
+	before := n.plan.Swap(next)
 	if before == nil {
 		n.live = config.Fixed(next.cluster)
 		n.live.Service = n.handler
-		n.live.SetStanding(config.Standing{Number: changes.Revision}, nil)
+		n.live.SetStanding(config.Standing{}, nil)
 	}
 	n.live.TakeDown(n.share.Takedowns()...)
 	n.live.Set(next.cluster)
@@ -195,7 +210,7 @@ func changesCluster(item follower.Item) bool { return item.Key != state.CatalogK
 
 func (n *Node) noteStanding() {
 	s := n.follower.Status()
-	n.live.SetStanding(config.Standing{Number: s.Position.Revision, Digest: fmt.Sprintf("%016x", s.Position.Hash), Confirmed: s.Current}, n.plan.Load().trouble)
+	n.live.SetStanding(config.Standing{Number: n.known().Edition, Digest: fmt.Sprintf("%016x", s.Position.Hash), Confirmed: s.Current}, n.plan.Load().trouble)
 }
 
 // Live returns the plan as the node follows it.
