@@ -2,7 +2,7 @@
 
 ## Problem
 
-The plan moves into one replicated log ([plan-in-the-log](plan-in-the-log.md)). hashicorp/raft gives consensus, and assumes that disks keep what they are
+The plan moves into one replicated log. hashicorp/raft gives consensus, and assumes that disks keep what they are
 given. Two members confirm a change; one stops; the other comes back empty or old, and forms a majority with the third. The change is gone, and the first member later
 diverges in silence. The library also answers several disk errors with a panic, which would end the store that it runs in.
 
