@@ -19,6 +19,7 @@ func Seed(file *document.File, who string, now time.Time) (*state.Change, error)
 // Inheritance is what is in force in a cluster that ran before it had a log.
 type Inheritance struct {
 	File      *document.File
+	Edition   uint64                     // the number of File
 	Voters    map[string]config.VoterSet // by channel
 	Takedowns config.Takedowns
 	Removals  []config.Removal
@@ -39,7 +40,7 @@ func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	if err != nil {
 		return nil, mistake("", err)
 	}
-	d.change.Topology = &state.Topology{Document: in.File.Topology}
+	d.change.Topology = &state.Topology{Document: in.File.Topology, LastEdition: in.Edition}
 	d.change.Catalog = in.Catalog
 	d.change.Applied = &state.Applied{Parts: partsOfFile(in.File), Digests: []string{Digest(document.Of(in.File))}}
 	for _, p := range document.Parts(in.File.Topology) {

@@ -55,7 +55,7 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 		return nil, mistake("", err)
 	}
 	before, after := partsByKey(d.topology.Document), partsByKey(d.nextTopology)
-	d.change.Topology = &state.Topology{Document: d.nextTopology, Former: formerAddresses(d.topology.Former, before, after)}
+	d.change.Topology = &state.Topology{Document: d.nextTopology, Former: formerAddresses(d.topology.Former, before, after), LastEdition: d.topology.LastEdition}
 	noted := len(d.change.Events)
 	for _, key := range keysOfAny(before, after) {
 		kind, name := document.SplitKey(key)

@@ -130,7 +130,7 @@ func (s *Share) Cluster(host *config.Cluster) *config.Cluster {
 	}
 	c := s.nodes.Unplaced(channels)
 	document.SetHostSettings(c, host, s.Topology.Former)
-	c.Edition, c.Revoked = s.revision, s.Revoked
+	c.Edition, c.Revoked = s.Topology.LastEdition+s.revision, s.Revoked
 	c.Place()
 	return c
 }

@@ -14,8 +14,11 @@ import (
 type Topology struct {
 	Document document.Document `json:"document"`
 	// Former has, by node, the addresses that the plan has replaced. See document.SetHostSettings.
-	Former   map[string][]string `json:"former,omitempty"`
-	Revision uint64              `json:"revision,omitempty"`
+	Former map[string][]string `json:"former,omitempty"`
+	// LastEdition is the number of the cluster file that the log took over, or 0. Stores rank plans by such numbers, and
+	// have earlier ones on disk, so a share counts on from it.
+	LastEdition uint64 `json:"last_edition,omitempty"`
+	Revision    uint64 `json:"revision,omitempty"`
 
 	parsing sync.Once
 	parsed  *config.Topology

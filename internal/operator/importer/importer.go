@@ -38,7 +38,7 @@ func (s Survey) Run(ctx context.Context, now time.Time) (draft.Inheritance, erro
 	if err != nil {
 		return draft.Inheritance{}, err
 	}
-	in := draft.Inheritance{Removals: file.removed}
+	in := draft.Inheritance{Edition: file.edition.Number, Removals: file.removed}
 	in.File, _, err = document.Split(file.text, s.Dir)
 	if err != nil {
 		return in, fmt.Errorf("the cluster file in force: %w", err)

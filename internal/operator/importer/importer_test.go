@@ -126,6 +126,19 @@ func TestARunningClusterOfTheLastReleaseIsImported(t *testing.T) {
 	if stage := s.Channel("removed").Stage; stage != state.Archived {
 		t.Errorf("it has come back as %s", stage)
 	}
+
+	// Stores rank plans by their editions, and the file in force was the third.
+	d = draft.New(s, "maria", imported)
+	parts := d.Parts()
+	parts[0].Keys["standby"] = true
+	must(t, d.SetParts(parts))
+	change, err = d.Finish()
+	commit(t, s, change, err)
+	var share state.Share
+	must(t, share.Apply(s.Changes("a-1", 0)))
+	if got := share.Cluster(new(config.Cluster)).Edition; got != 3+s.Revision() {
+		t.Errorf("at revision %d a store has the edition %d", s.Revision(), got)
+	}
 }
 
 func TestAnImportInDoubtFails(t *testing.T) {
