@@ -261,3 +261,12 @@ func TestSeveralChannelsChangeWholeOrNotAtAll(t *testing.T) {
 	c.expectKeys("news", later)
 	c.expectKeys("sport", later)
 }
+
+func TestAChannelIsPlacedWhereItsFeedIsSent(t *testing.T) {
+	c := newCluster(t, planText(3, ""))
+	for i := range 2 {
+		name := fmt.Sprint("match-", i)
+		c.operator().expect(201, "PUT /v1/channels/"+name, fmt.Sprintf(`{"ladder": "hd", "feed": {"input": {"a": "udp://a2:%d", "b": "udp://b2:%[1]d", "c": "udp://:%[1]d"}}}`, 5000+i))
+		c.expectKeys(name, `{"group": "g2"}`)
+	}
+}

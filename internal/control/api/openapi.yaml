@@ -360,7 +360,7 @@ components:
         ladder: {type: string}
         start: {<<: *time, description: Without it a new channel starts with the first segment that is 1 s or more ahead.}
         end: {<<: *time, description: Without it the end is open.}
-        group: {type: string, description: Without it a new channel goes to the group with the least bitrate for each store.}
+        group: {type: string, description: Without it a new channel goes to the group with the least bitrate for each store that can receive its feed.}
         segment: &exact {type: [number, string], examples: [2, 1/2]}
         part: *exact
         external: {type: boolean}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lockstep/internal/control/state"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -114,13 +113,8 @@ func (d *Draft) CreateChannel(name string, keys document.Keys) (created bool, er
 	if err != nil {
 		return false, err
 	}
-	if keys["group"] == nil {
-		keys["group"] = d.idlestGroup(nodes)
-	}
 	soon := keys["start"] == nil
-	if soon {
-		keys["start"] = d.firstSegmentAfter(nodes, keys, d.now.Add(StartNotice))
-	}
+	d.fillIn(nodes, keys)
 	err = d.SetChannel(name, keys)
 	if err != nil {
 		return false, err
@@ -133,40 +127,7 @@ func (d *Draft) CreateChannel(name string, keys document.Keys) (created bool, er
 	return true, nil
 }
 
-// firstSegmentAfter returns when a channel with these keys would start, if its `start` were t.
-func (d *Draft) firstSegmentAfter(nodes *config.Topology, keys document.Keys, t time.Time) string {
-	keys["start"] = timeText(t)
-	ch, err := document.ReadChannel(nodes, keys, d.laddersOf(keys, nil))
-	if err == nil { // Finish reports any mistake
-		t = ch.Start(ch.First)
-	}
-	return timeText(t)
-}
-
 func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
-
-// idlestGroup returns the label of the group with the least bitrate for each store. The change does not depend on the loads,
-// or every creation would conflict with every other.
-func (d *Draft) idlestGroup(nodes *config.Topology) (label string) {
-	var least float64
-	for _, g := range nodes.Nodes().Groups() {
-		if g.OnlyForControl() {
-			continue
-		}
-		var stores [outcome.Sites]int
-		for _, s := range g.AllStores() {
-			if s.Until.IsZero() {
-				stores[s.Site]++
-			}
-		}
-		name := config.GroupLabel(g.Name)
-		load := float64(d.state.Load(name)) / float64(max(1, slices.Min(stores[:])))
-		if label == "" || load < least {
-			label, least = name, load
-		}
-	}
-	return label
-}
 
 // PatchChannel changes a channel by a JSON merge patch.
 func (d *Draft) PatchChannel(name string, patch document.Keys) error {

@@ -1,6 +1,10 @@
 package config
 
-import "lockstep/internal/outcome"
+import (
+	"slices"
+
+	"lockstep/internal/outcome"
+)
 
 // index finds things in a cluster at a cost that does not grow with it.
 type index struct {
@@ -17,12 +21,16 @@ type index struct {
 func (c *Cluster) Place() {
 	// Tracks are most of what a channel takes in memory, and most channels have the same ones.
 	ladders := map[[MaxTracks]Track][]Track{}
+	var previous []Track // hashing a ladder costs far more than comparing it
 	for _, ch := range c.Channels {
-		var key [MaxTracks]Track
-		if copy(key[:], ch.Tracks); ladders[key] == nil {
-			ladders[key] = ch.Tracks
+		if !slices.Equal(ch.Tracks, previous) {
+			var key [MaxTracks]Track
+			if copy(key[:], ch.Tracks); ladders[key] == nil {
+				ladders[key] = ch.Tracks
+			}
+			previous = ladders[key]
 		}
-		ch.Tracks = ladders[key]
+		ch.Tracks = previous
 	}
 	c.index = c.newIndex(c.Channels)
 }
