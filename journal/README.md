@@ -121,6 +121,8 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [control-log](control-log.md) | Members on hashicorp/raft, with a floor on votes and packagers as witnesses, so that an old disk loses no change. No node uses it yet. | |
 | [changes-of-plan](changes-of-plan.md) | Outcomes decide ends and ladders, every voter applies a distrust, editions spread the file, and a living store hands its channels over. | When a file is in force, by groups; ends, moves and ladders, by benches |
 | [links-and-credentials](links-and-credentials.md) | Links are frames on mutual TLS that never block a sender. Certificates are checked again while a connection lasts. | |
+| [users](users.md) | A certificate has one of three roles, and the plan revokes a name for good. | |
+| [plan-in-the-log](plan-in-the-log.md) | A change is validated once, on the channels that it touches, and commits if all that it read still holds. The entry lists the steps that replace the editions. | |
 | [monitoring](monitoring.md) | Whoever asks gathers the status from every node, and one pure function judges it. | |
 | [running-locally](running-locally.md) | Local clusters are real processes, and `up` formats only when everything is empty. | |
 | [naming-channels](naming-channels.md) | A series names a channel only while it is in trouble, ten at most. The entry also has `check`'s unfed channels and the access log. | |

@@ -1,0 +1,101 @@
+# The plan in the control log, and its API
+
+## Problem
+
+The plan was one YAML file that nodes passed round. Every change replaced all of it, so changes to different channels conflicted: two operators
+needed 86 s and 29 retries to create 50 events. Every node parsed every channel that had ever been recorded, since removing one made its recording
+answer 404. Nothing recorded who had changed what.
+
+This entry is about what the log holds, and how it is changed. All of it is built beside the editions. No node that a user starts runs it yet, and
+[the steps that remain](#what-the-switch-has-left-to-do) are at the end.
+
+## Design
+
+| Package | Job |
+|---|---|
+| `plan/document` | A cluster file's parts as canonical JSON, and which keys are a host's own |
+| `control/draft` | Validates a change, and lists the revision of all that it read |
+| `control/state` | Applies an entry if those revisions still hold; snapshots; each node's share |
+| `control/api`, `control/client` | HTTP, roles, limits and retries. `api/openapi.yaml` describes every call. |
+| `operator/importer` | Reads what is in force in a running cluster of `01d3ce3` |
+
+**An entry has values and conditions, and no request.** Apply compares revisions and copies records, so it needs neither a parser nor a clock. Had entries
+been requests, members of two releases could have judged one differently, and a replay could have refused what was once accepted.
+
+**Records keep the file's keys as JSON.** With Go structs in the log, each new key would need an encoding, a patch rule and an export. The keys `program`, `pid`, `events`
+and the declared formats were added while this was being written, and needed no code here.
+
+**The rules are package config's,** run on a cluster that has the real nodes and only the channels that the change touches. A rule between channels needs a tag, by
+which the others are found. The only one so far is that of feeds' ports.
+
+**A change is validated at the member that gets it,** on a state that may be behind, and is validated again if it turns out stale. It then costs one commit.
+Only an answer that commits nothing (a read, a refusal, no change) needs a barrier. Forwarding requests to the leader was passed over: it would need users' names to be
+taken on a member's word, and would put all validation on one member.
+
+**A change of nodes can starve,** since it depends on all the channels of its groups. After one stale attempt it commits a pause of at most 3 s, which other members'
+calls wait for. Safety does not rest on it.
+
+**An ended channel becomes *archived*** once retention has passed and every region's archive has reached its end. It is then in no share. Its record has its own copy of
+its ladders, and is read without the rules on nodes, so its ladder and its group can go.
+
+**`apply` is a merge, key by key,** of the last applied file, the plan, the new file and the operator's copy. Comparing only with the last applied file lets one operator's
+file undo another's. Trusting any copy as a base was wrong too: a copy that was edited in place would hide its edits, and nothing would be applied. So a base counts only
+if it was once applied, or is an unedited export, which its first line shows.
+
+**Repeats are known by receipts in the state.** The log drops repeated proposals, but a repeated request would be validated first, and get 412 for its own change.
+
+**A host's address for a node stands,** unless the plan once had that address. Otherwise either tunnels or moved nodes would break.
+
+## Figures
+
+`go test ./internal/control/api -run - -bench Plan`, on three cores of a busy AMD EPYC, one run. It leaves out the log and the network. A group has 400 channels.
+
+@@TABLE@@
+
+Two first versions were slower. Any change of a setting checked every channel, so draining a site took 1.7 s with 10,000 and 9 s with 40,000, and then sent every node
+its whole share. And a node spent 3 ms on each change, most of it hashing ladders.
+
+@@REAL@@
+
+## How it was checked
+
+- `TestAppliesBuildWhatTheParserReads` gives one series of random files to the editions' checks and to the API. Both must take the same files, and each node's share, taken as changes from members
+  that restore snapshots, must be its part of the last. It passed with `-seeds 100`.
+- `TestAppliesInARowAllStand` and `TestAFileIsRefusedForGoodOrElseItsFateIsUnknown` are the editions' two faults of `apply` under this design.
+- Eight conditions and branches were taken out in turn. Tests missed two, and gained a case for each.
+- The import was run against a real cluster of `01d3ce3`, whose answers are its test's data. That showed that a removed channel's digest had come to cover tracks' new fields, so it could not be put back.
+
+## What differs from the editions
+
+- The log goes by a member's clock, and does not know the source's time. A channel whose source is ahead can be changed for that long after it has started, and a takedown can reach
+  into the live window of a channel whose publishing has paused. Stores refused both.
+- A member whose clock is wrong judges notices wrongly. Holding it to the entry's time was passed over, since that never goes back, and one leader's jump would stop all changes.
+- A channel that has started can be deleted only once it is archived, and has no hold. While a region is down, none is archived.
+- A store can go only when the catalog shows two archives past its slots, which is recorded every ten minutes. Nothing checks that it is no outgoing voter, as `apply` does.
+- An ended channel stays in its group's load until it is archived, and placement goes by bitrates and not by measured load.
+- Members of two releases would apply an entry with new fields differently. A new field of `state.Change` must wait for a version gate.
+
+## What the switch has left to do
+
+These are the steps for the plan. The log's and the catalog's entries have their own.
+
+1. **Nodes.** In `cmd/lockstep/node.go`, start `controlnode` in place of `edition.Keep`. A store must pass `api.Path` to `Live.Service`, with no overall timeout.
+   Have `format`, and `Prepare` in `operator/local`, call `controlnode.Format`. Add the members' URLs to `cluster.json` as `api`.
+2. **First voters.** A store takes a new channel's first voter set from its record's `FirstVoters`, unless `Imported` is set: it then has the voter sets on disk, or gets them from its peers.
+   `store/founding.go`, `store/hindsight.go` and `voterset/founding.go` can then go. A named store may have left the plan, and the other two then replace it.
+3. **A channel that leaves a share** has been archived, deleted, or moved and folded. `Live.Removed` is not set, since the log refuses a name that has been used. Check that a store then frees all of it, with its memory, and that `store/removed.go` can go.
+4. **Editions.** `Cluster.Edition` is the imported file's number plus the revision, so it skips. `store/plans.go` and `voterset/ladder.go` only compare it. `store/terms.go` takes a skip for a missed file, and must go with the catalog's switch.
+5. **Packagers** know only their group's active channels. For any other name they must ask a member (`State.Lookup`; read the items with `state.Items` and `Channel.Read`), cache the answer, and ask again for
+   one that is active. An archived channel is served from the archive alone. Without a member they cannot learn of it, so write its record into the archive before it is archived. Answer 503, and not 404, while no member answers.
+   Owners must also expire, repair and erase archived channels, which are in no share: page through `State.Channels`.
+6. **Cues.** A store hears `Cue.Signals` for each of a record's `Cues` when the record changes, as it would an encoder's.
+7. **A feed with no offset** has `Feed.FindOffset`, which no encoder obeys yet: it would take 0. Until encoders find offsets, set `needsOffsets` in config's `newReader`, so that the API refuses it. Afterwards delete that field and `ParseForLog`.
+8. **Commands.** In `cmd/lockstep/main.go`, unhide `channel`, `history` and `export`, and put the commands of `control.go` in the places of `apply`, `takedown` and `cue`. `control place` makes its moves itself, where `place FILE`
+   writes a file; keep both or say so in the changelog. `clusterFlags.operator` and the console take the cluster from `client.Export`, parsed with the host's settings, and fall back on the file. `archive confirm` and `abandon` post to `/v1/catalog`.
+   `status` names a node whose own file's plan has been edited.
+9. **Upgrading.** Until the import, an upgraded store must still answer `GET /edition/report`, `/edition/file` and `/edition/takedowns` from its old files, run on that file, and refuse changes. Then an admin runs `lockstep control import --yes`,
+   checks `export`, and resumes deleting with `{"suspend": {"on": false}}`. The import has not been tried with `87e0ef2`.
+10. **Delete** `control/edition`, `control/takedown/keeper.go` and its book (`draft` uses `Over`, `Check` and `Max`), `operator/apply`, `operator/rights`, config's `watch.go` and `agreed.go`, `Concerned` and the `KeepsAlike` family, and the store's `POST /takedowns`.
+    Keep `config.AdminOnly`, `CheckChange`, `CheckHoldings` and `Removals`.
+11. **The manual** needs a page on the API, with the limits in `api/limits.go`, the exit codes, a match's walkthrough and the key `member`. Its waits go in `timeouts.md`, and the entry and snapshot in `formats.md`.
+    The changelog must say that copying a file to a running node no longer changes the plan.
