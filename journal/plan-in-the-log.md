@@ -50,12 +50,23 @@ if it was once applied, or is an unedited export, which its first line shows.
 
 `go test ./internal/control/api -run - -bench Plan`, on three cores of a busy AMD EPYC, one run. It leaves out the log and the network. A group has 400 channels.
 
-@@TABLE@@
+| Active and archived channels | 400 and none | 10,000 and 100,000 | 40,000 and 100,000 |
+|---|---|---|---|
+| Extending a channel, at a member | 0.44 ms | 0.36 ms | 0.33 ms |
+| Creating one | 0.22 ms | 0.25 ms | 0.33 ms |
+| Adding a store | 102 ms | 84 ms | 118 ms |
+| A snapshot: capture; writing | 0.1 ms; 17 ms | 6 ms; 1.0 s | 43 ms; 1.0 s |
+| A member's state | 1.3 MiB | 138 MiB | 223 MiB |
+| A store taking one change into its `config.Cluster` | 0.53 ms | 0.42 ms | 0.77 ms |
+| A store's share | 1.0 MiB | 1.1 MiB | 1.4 MiB |
 
 Two first versions were slower. Any change of a setting checked every channel, so draining a site took 1.7 s with 10,000 and 9 s with 40,000, and then sent every node
 its whole share. And a node spent 3 ms on each change, most of it hashing ladders.
 
-@@REAL@@
+Three real members then ran with the reference delays and 10,000 channels, none archived. They, five other nodes and the client shared three cores of a machine with a load of 140.
+At 500 changes a second for 12 s, spread over the members, none failed or conflicted. Two runs had medians of 127 and 134 ms, and a p99 of 238 and 249 ms. Under that load, adding a store took 1.2 s and draining a site 0.2 s.
+A change that had to check all 10,000 channels took 6.3 s, and may have got through only when the load ended. That is now only a first archive on S3, or a retention of under ten minutes.
+Applying a file that adds 10,000 channels took 2.2 s, and one edit to it 1.7 s. With two members down, curl got 503 after 4.5 s.
 
 ## How it was checked
 
@@ -64,6 +75,8 @@ its whole share. And a node spent 3 ms on each change, most of it hashing ladder
 - `TestAppliesInARowAllStand` and `TestAFileIsRefusedForGoodOrElseItsFateIsUnknown` are the editions' two faults of `apply` under this design.
 - Eight conditions and branches were taken out in turn. Tests missed two, and gained a case for each.
 - The import was run against a real cluster of `01d3ce3`, whose answers are its test's data. That showed that a removed channel's digest had come to cover tracks' new fields, so it could not be put back.
+  `lockstep control import --yes` then began a real log from that cluster, on members that ran beside it. No cluster has been upgraded in place.
+- `openapi.yaml` is tested against the routes, and has not been through an outside validator.
 
 ## What differs from the editions
 
@@ -91,7 +104,7 @@ These are the steps for the plan. The log's and the catalog's entries have their
 6. **Cues.** A store hears `Cue.Signals` for each of a record's `Cues` when the record changes, as it would an encoder's.
 7. **A feed with no offset** has `Feed.FindOffset`, which no encoder obeys yet: it would take 0. Until encoders find offsets, set `needsOffsets` in config's `newReader`, so that the API refuses it. Afterwards delete that field and `ParseForLog`.
 8. **Commands.** In `cmd/lockstep/main.go`, unhide `channel`, `history` and `export`, and put the commands of `control.go` in the places of `apply`, `takedown` and `cue`. `control place` makes its moves itself, where `place FILE`
-   writes a file; keep both or say so in the changelog. `clusterFlags.operator` and the console take the cluster from `client.Export`, parsed with the host's settings, and fall back on the file. `archive confirm` and `abandon` post to `/v1/catalog`.
+   writes a file; keep both or say so in the changelog. `apply` and `takedown` no longer say which nodes have heard. `clusterFlags.operator` and the console take the cluster from `client.Export`, parsed with the host's settings, and fall back on the file. `archive confirm` and `abandon` post to `/v1/catalog`.
    `status` names a node whose own file's plan has been edited.
 9. **Upgrading.** Until the import, an upgraded store must still answer `GET /edition/report`, `/edition/file` and `/edition/takedowns` from its old files, run on that file, and refuse changes. Then an admin runs `lockstep control import --yes`,
    checks `export`, and resumes deleting with `{"suspend": {"on": false}}`. The import has not been tried with `87e0ef2`.

@@ -26,6 +26,7 @@ type controlCmd struct {
 	Cue      controlCueCmd      `cmd:"" help:"Signal an ad break on any channel."`
 	Status   controlStatusCmd   `cmd:"" help:"Show the control log's members and alarms."`
 	Recover  controlRecoverCmd  `cmd:"" help:"Rebuild the control log after two members have lost their disks."`
+	Import   controlImportCmd   `cmd:"" help:"Begin the control log of a running cluster, with what is in force there."`
 }
 
 type controlApplyCmd struct {

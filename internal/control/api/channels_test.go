@@ -140,6 +140,7 @@ func TestMistakesAreNamedAndChangeNothing(t *testing.T) {
 		{422, "kind: is required", "PUT /v1/ladders/sd", `[{"name": "v"}]`},
 		{422, "it has started", "PUT /v1/ladders/hd", `[{"name": "audio", "kind": "audio", "bitrate": "96k"}]`},
 		{409, "channel news uses ladder hd", "DELETE /v1/ladders/hd", ``},
+		{422, "must cover two live windows", "PATCH /v1/settings", `{"retention": "30s"}`},
 		{422, "window cannot change", "PATCH /v1/settings", `{"window": 20}`},
 		{422, "no key of the settings", "PATCH /v1/settings", `{"channels": []}`},
 		{422, "a host's own setting", "PATCH /v1/nodes/a-store-0", `{"data": "/elsewhere"}`},

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -58,10 +59,10 @@ func (c *call) propose(change *state.Change) (raftlog.Result, error) {
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
 	result, err := c.log.Propose(ctx, raftlog.Proposal{Data: entry})
-	if err != nil {
+	if err != nil && !errors.Is(err, raftlog.ErrFailed) {
 		return result, failure{http.StatusServiceUnavailable, fmt.Sprintf("%v; the change may or may not be made, and is safe to repeat", err)}
 	}
-	return result, nil
+	return result, err
 }
 
 // step is what a call does to a draft. answer is called once that is finished and valid. Both may be called many times.

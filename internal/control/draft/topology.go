@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"lockstep/internal/control/state"
 	"lockstep/internal/outcome"
@@ -79,7 +80,9 @@ func (d *Draft) finishTopology(old *config.Topology) (*config.Topology, error) {
 // affectedTags returns the tags of the channels that a change of nodes may concern. A setting that it does not know concerns all.
 func affectedTags(before, after *config.Topology) (tags []string) {
 	old, next := before.Nodes(), after.Nodes()
-	if !bytes.Equal(settingsOfChannels(old), settingsOfChannels(next)) || before.GivesRetention != after.GivesRetention {
+	// A retention must cover two windows of every channel.
+	covers := !after.GivesRetention || before.GivesRetention && next.Retention >= old.Retention || next.Retention >= config.MaxSegment*time.Duration(2*next.Window)
+	if !covers || !bytes.Equal(settingsOfChannels(old), settingsOfChannels(next)) {
 		return []string{state.ActiveTag}
 	}
 	if old.Source != nil && next.Source == nil {
@@ -105,7 +108,7 @@ func affectedTags(before, after *config.Topology) (tags []string) {
 func settingsOfChannels(c *config.Cluster) []byte {
 	rest := *c
 	rest.Source, rest.Regions = nil, nil
-	rest.MaxSourceSkew, rest.WaitForSite, rest.RepairAfter, rest.Standby = 0, 0, 0, false
+	rest.Retention, rest.MaxSourceSkew, rest.WaitForSite, rest.RepairAfter, rest.Standby = 0, 0, 0, 0, false
 	for i, site := range c.Sites {
 		rest.Sites[i] = config.Site{Name: site.Name}
 	}
