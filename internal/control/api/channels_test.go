@@ -81,6 +81,10 @@ func TestAMatchsLife(t *testing.T) {
 	maria.refused(422, "choose a new name", "PUT /v1/channels/final", match)
 	maria.refused(422, "differs only in letter case", "PUT /v1/channels/Final", match)
 
+	asItWas := `{"ladder": "hd", "external": true, "start": "2030-06-01T18:00:02Z", "end": "2030-06-01T18:01:06Z"}`
+	maria.refused(403, "only an admin may put back", "PUT /v1/channels/final", asItWas)
+	admin.expect(201, "PUT /v1/channels/final?dry_run", asItWas)
+
 	var told []string
 	for _, change := range c.reader().expect(200, "GET /v1/history?channel=final", "").keys["changes"].([]any) {
 		told = append(told, fmt.Sprint(change.(document.Keys)["who"], " ", change.(document.Keys)["action"]))

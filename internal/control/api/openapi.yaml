@@ -12,7 +12,7 @@ info:
 
 
     Each call names the least role that may make it, in x-role. A change that shortens a retention or a hold, removes a channel
-    that has started, or changes settings, regions or nodes needs an admin, whichever call makes it. Readers are not shown
+    that has started or puts one back, or changes settings, regions or nodes needs an admin, whichever call makes it. Readers are not shown
     feeds' passphrases.
 
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/outcome"
@@ -161,9 +163,7 @@ func TestOneUsersFloodShutsOutNoOther(t *testing.T) {
 		own.calls <- struct{}{}
 	}
 	c.operator().refused(429, "under way", "GET /v1/channels", "")
-	own.rate.ReserveN(time.Now(), MaxRate-10)
-	own.rate.ReserveN(time.Now(), MaxRate)
-	own.rate.SetLimit(0)
+	own.rate = rate.NewLimiter(0, 0)
 	c.operator().refused(429, "calls a second", "GET /v1/channels", "")
 	c.admin().expect(200, "GET /v1/channels", "")
 }

@@ -121,6 +121,9 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 		if err != nil {
 			return mistake("", err)
 		}
+		if e.was == nil && e.next.Stage == state.Archived {
+			d.needAdmin(config.PutBack(e.next.Name))
+		}
 	}
 	if old != next {
 		before, after := old.Unplaced(were), next.Unplaced(are)

@@ -87,7 +87,12 @@ func AdminOnly(old, next *Cluster, now time.Time) string {
 	case !bytes.Equal(nodes(*old), nodes(*next)), old.Retention != next.Retention && (!byDefault(old) || !byDefault(next)):
 		return "change the cluster's settings, regions or nodes"
 	}
-	next = next.placedCopy()
+	old, next = old.placedCopy(), next.placedCopy()
+	for _, is := range next.Channels {
+		if old.Channel(is.Name) == nil && is.End <= is.SlotFrom(now) {
+			return PutBack(is.Name)
+		}
+	}
 	for _, was := range old.Channels {
 		if step := old.AdminOnlyFor(was, next.Channel(was.Name), now); step != "" {
 			return step
@@ -95,6 +100,9 @@ func AdminOnly(old, next *Cluster, now time.Time) string {
 	}
 	return ""
 }
+
+// PutBack names the step of adding a channel that has ended. It is an admin's, since the channel could come back without its holds.
+func PutBack(channel string) string { return "put back channel " + channel + ", which has ended" }
 
 // AdminOnlyFor is AdminOnly for one of the cluster's channels. A nil is means that it is removed.
 func (c *Cluster) AdminOnlyFor(was, is *Channel, now time.Time) string {

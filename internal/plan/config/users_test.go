@@ -30,6 +30,7 @@ func TestWhatOnlyAnAdminMayDo(t *testing.T) {
 		"shorten a region's":        {func(c *Cluster) { c.Regions[0].Archive.Retention = time.Minute }, "regions"},
 		"shorten the stores'":       {func(c *Cluster) { c.Retention = time.Minute }, "settings"},
 		"send an archive elsewhere": {func(c *Cluster) { c.Regions[0].Archive.Dir = "/dev/shm" }, "regions"},
+		"put a channel back":        {func(c *Cluster) { c.Channels[0].Name, c.Channels[0].End = "old", c.Channels[0].SlotFrom(now) }, "put back"},
 		"revoke a user":             {func(c *Cluster) { c.Revoked = []string{"operator"} }, "revoke"},
 	} {
 		next := running()
