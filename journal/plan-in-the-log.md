@@ -90,10 +90,9 @@ Applying a file that adds 10,000 channels took 2.2 s, and one edit to it 1.7 s. 
 
 ## What the switch has left to do
 
-These are the steps for the plan. The log's and the catalog's entries have their own.
+These are the steps for the plan. [The log's](control-log.md#what-the-switch-has-left-to-do) come first: they start `controlnode` in each node, and have `format` seed the plan. The catalog's entry has its own.
 
-1. **Nodes.** In `cmd/lockstep/node.go`, start `controlnode` in place of `edition.Keep`. A store must pass `api.Path` to `Live.Service`, with no overall timeout.
-   Have `format`, and `Prepare` in `operator/local`, call `controlnode.Format`. Add the members' URLs to `cluster.json` as `api`.
+1. **The API's port.** A store must serve `api.Path` with no overall timeout, since the API sets its own. Add the members' URLs to `cluster.json` as `api`, in `operator/local/describe.go`.
 2. **First voters.** A store takes a new channel's first voter set from its record's `FirstVoters`, unless `Imported` is set: it then has the voter sets on disk, or gets them from its peers.
    `store/founding.go`, `store/hindsight.go` and `voterset/founding.go` can then go. A named store may have left the plan, and the other two then replace it.
 3. **A channel that leaves a share** has been archived, deleted, or moved and folded. `Live.Removed` is not set, since the log refuses a name that has been used. Check that a store then frees all of it, with its memory, and that `store/removed.go` can go.
