@@ -62,6 +62,11 @@ With the status in place of the five messages, 19,000 seeds broke no promise. Th
 
 The first form gave up earlier than the old rule in 37 cases of 10,000 seeds. In most, the partner had just gone or restarted, and the slot was taken for one from before a pause. That was fixed.
 
+After the switch, 58,200 fresh seeds ran on four successive builds: 36,000 plain, 8,700 with parts and 13,500 with subtitles. None lost media or had an avoidable gap. Five were late, beside those that `recover` held,
+and so was one more in a batch that was cut short. That is about one in 10,000, against four in 100,000 on `6be89d1`, so the longer waits may have made lateness a little likelier.
+Of four that were traced, two were overloaded stores and two had a crashing third site and little time left. Seeds 6400002967 and 6400013810 are late on `8d301af`, and their cause was not found.
+In 800 seeds of stores that come back with little to spare, four were late both just before the switch and after it. An earlier 250 had one before and five after.
+
 ## Cost
 
 A true gap that a slow site in reach has not spoken of is decided 4.75 s after the slot's end and not 4 s, with segments of 2 s. With segments of 1 s nothing changes.
