@@ -30,6 +30,7 @@ import (
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/repair"
+	"lockstep/internal/archive/spread"
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -109,7 +110,7 @@ type Archive struct {
 
 // New returns a packager's archive. It does not touch the archive, so a packager starts while that is down.
 func New(cfg *config.Live, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
-	return newOn(blob.Open, cfg, packager, live, creds, log)
+	return newOn(spread.Open, cfg, packager, live, creds, log)
 }
 
 func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {

@@ -64,7 +64,8 @@ func (a *Archive) newSession(region config.Region, store blob.Store, c ownership
 
 // isAt reports whether a region's archive is in the session's place.
 func (t *session) isAt(region config.Region) bool {
-	return t.region.Archive.Dir == region.Archive.Dir && reflect.DeepEqual(t.region.Archive.S3, region.Archive.S3)
+	here, there := t.region.Archive, region.Archive
+	return here.Dir == there.Dir && here.Spread == there.Spread && reflect.DeepEqual(here.S3, there.S3)
 }
 
 // hasMoved reports whether a cluster file puts the archive elsewhere, or names its region otherwise.

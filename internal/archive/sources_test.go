@@ -11,7 +11,6 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/playback"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func TestAReadIsServedFromElsewhereWithinTwoSeconds(t *testing.T) {
@@ -88,7 +87,7 @@ func TestANewArchiveCatchesUpThoughAStoreWithSomeOfThePastIsDown(t *testing.T) {
 		})
 		w.start("a1")
 		if w.run(4 * spanTime); w.below("a") < past {
-			openbug.Expect(w.t, "new-archive-waits-for-a-down-store", "is behind").Errorf("it is behind by %d slots", past-w.below("a"))
+			w.t.Errorf("it is behind by %d slots", past-w.below("a"))
 		}
 		w.inject(nil)
 		if w.run(10 * spanTime); w.below("a") < past {

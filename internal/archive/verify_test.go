@@ -6,9 +6,9 @@ import (
 	"os"
 	"testing"
 
+	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func rewrite(w *world, region, key string, change func([]byte) []byte) {
@@ -76,8 +76,33 @@ func TestVerifyFindsADamagedNoteOfAChannelsEnd(t *testing.T) {
 		if r := w.verify("a", false); r.Broken() != 0 {
 			w.t.Fatalf("before the damage: %+v", r)
 		}
-		if damage(w, "a", object.EndKey(w.ch)); w.verify("a", false).Broken() == 0 {
-			openbug.Expect(w.t, "end-note-not-verified", "passes").Error("the archive passes")
+		key, whole := object.EndKey(w.ch), w.files("a")
+		earlier := func(w *world, key string) {
+			rewrite(w, "a", key, func([]byte) []byte { return object.EndNote(w.ch.End - 1) })
+		}
+		all := maps.Clone(harms)
+		all["another slot"] = earlier
+		for name, harm := range all {
+			harm(w, key)
+			if w.verify("a", false).Broken() != 1 {
+				w.t.Errorf("%s: the archive passes", name)
+			}
+			if w.verify("a", true).Broken() != 0 || !maps.Equal(whole, w.files("a")) {
+				w.t.Errorf("%s: it is not repaired", name)
+			}
+		}
+
+		w.start("a1")
+		w.run(spanTime)
+		earlier(w, key)
+		unplanned := w.ch.EndingAt(config.Forever)
+		if found, _, _ := audit.Recorded(w.t.Context(), w.cluster, w, unplanned); found.End != w.ch.End {
+			w.t.Errorf("a recovery would end the channel at %d, and not %d", found.End, w.ch.End)
+		}
+		w.stop("a1")
+		w.start("a1")
+		if w.run(spanTime); !maps.Equal(whole, w.files("a")) {
+			w.t.Error("a packager that starts does not mend it")
 		}
 	})
 }

@@ -25,6 +25,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/spread"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
@@ -220,7 +221,8 @@ func (w *world) start(names ...string) (last *packager) {
 		open := func(at config.Archive) (blob.Store, error) {
 			return blob.Abandoning(faulty{blob.NewFolder(at.Dir), p}), nil
 		}
-		p.Archive, err = newOn(open, config.Fixed(w.cluster), name, stores{p}, w, slog.New(slog.DiscardHandler))
+		openAll := func(at config.Archive) (blob.Store, error) { return spread.OpenWith(open, at) }
+		p.Archive, err = newOn(openAll, config.Fixed(w.cluster), name, stores{p}, w, slog.New(slog.DiscardHandler))
 		w.must(err)
 		p.config.SetStanding(config.Standing{Number: w.file, Confirmed: true}, nil)
 		p.confirmed = func() bool { return !w.stale.Load() }
@@ -335,7 +337,7 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 	if s.reportsOn.Store(id); id == 0 {
 		return
 	}
-	own := &reader.Reader{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
+	own := w.reader(s.region)
 	held := object.HeldBy(ch, testSpan, ch.Holds)
 	var before report
 	if w.locked(func() { before = w.archived[s.region] }); before.id != id || before.keeps != keeps || before.holds != ch.HoldsID() {
@@ -370,7 +372,7 @@ func (s stores) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
 	if ch.Name != w.ch.Name {
 		return
 	}
-	own := &reader.Reader{Reader: blob.NewFolder(w.region(s.region).Archive.Dir)}
+	own := w.reader(s.region)
 	for n := max(from, s.alsoTo.Load()); n < to; n++ {
 		err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n))
 		if err != nil && !errors.Is(err, reader.ErrExpired) && !errors.Is(err, object.ErrTakenDown) {
@@ -498,6 +500,12 @@ func (w *world) RoundTrip(req *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
+// reader reads a region's archive as it is, with no faults.
+func (w *world) reader(region string) *reader.Reader {
+	store, _ := spread.OpenWith(func(at config.Archive) (blob.Store, error) { return blob.NewFolder(at.Dir), nil }, w.region(region).Archive)
+	return &reader.Reader{Reader: store}
+}
+
 // files returns a region's objects by key, less its notes on itself.
 func (w *world) files(region string) map[string]string {
 	files, dir := map[string]string{}, os.DirFS(w.region(region).Archive.Dir)
@@ -535,7 +543,7 @@ func (w *world) expectWhole(regions ...string) {
 		if r := w.verify(region, false); r.From != w.ch.First || r.To != w.ch.End || len(r.Findings) > 0 {
 			w.t.Fatalf("%s should hold slots %d to %d: %+v", region, w.ch.First, w.ch.End, r)
 		}
-		own := &reader.Reader{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
+		own := w.reader(region)
 		for n := w.ch.First; n < w.ch.End; n++ {
 			w.must(errors.Join(w.holds(own, 0, n), w.holds(own, 1, n)))
 		}

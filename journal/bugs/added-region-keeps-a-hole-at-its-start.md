@@ -17,4 +17,6 @@ But a backup from before a channel's first span looks the same, so after a resto
 
 **What to do.** Make the other regions' retention longer until the new one has copied the past.
 
+**Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
+
 **Test.** `TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt` is marked.

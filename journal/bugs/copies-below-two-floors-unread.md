@@ -13,4 +13,6 @@ By reading, one store's floor is enough in two cases. A peer that asks it about 
 
 **What to do.** When `status` says that an archive does not count, bring it back or replace it before anything else.
 
+**Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
+
 **Test.** `TestWhatOneStoreAloneKeepsIsRead` is marked.

@@ -9,4 +9,6 @@ What only that region kept answers 410, `verify` passes and `status` is content.
 
 **Not fixed.** No fix has been tried. The missing fact is how far this archive once reached, which the other regions do not note.
 
+**Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
+
 **Test.** `TestWhatABackupFromBeforeAChannelsFirstSpanLacksIsMissed` is marked for the younger channel, and `TestARegionMissesAFirstSpanThatItOnceHad` for both removals.

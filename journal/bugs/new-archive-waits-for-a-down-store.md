@@ -1,4 +1,4 @@
-# A new archive records the past slowly while a store with some of it is down (open)
+# A new archive records the past slowly while a store with some of it is down
 
 **Found by** a model-run test of the archive, in four runs of six. It is the cost of going by the second highest floor, without which copies were freed unarchived. `57fe28e` does not do it.
 
@@ -6,6 +6,7 @@
 
 **Cause.** By reading: the recorder asks the stores first, and for a segment that only the absent one holds that takes about 6 s to fail, in each span again.
 
-**Not fixed.** No fix has been tried. Carrying "ask the regions first" from one span to the next should do.
+**Fix.** Once the stores have failed to give a segment that another region had, the spans that were over by then are asked of the regions first. The stores are still asked
+for whatever the regions lack, and their first answer ends the preference. So a backlog costs one wait, and live spans come from the stores as before.
 
-**Test.** `TestANewArchiveCatchesUpThoughAStoreWithSomeOfThePastIsDown` is marked.
+**Test.** `TestANewArchiveCatchesUpThoughAStoreWithSomeOfThePastIsDown`.

@@ -27,5 +27,7 @@ Starting a full notice on finding a recording from before the claim would also s
 **Cost.** One more field in a claim. After a blind claim, a backup or a backlog takes its room for up to a day longer, and the archive's notes are read at each check meanwhile. `status` does not show that.
 A packager that remembers nothing asks the other regions before it claims a place, so viewers may wait 2 s more for what lies there. A store with no channel left keeps an absent region's backlog until another channel tells, or the region leaves the file.
 
+**Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
+
 **Test.** `TestANoticeOutlastsASnapshotWithOlderNotesThoughNobodyRemembersIt` shows what is left. `TestANoticeOutlastsItsArchive`, `TestABlindClaimSparesABackupForADayAndNotUnderTheFirstFile` and
 `TestAStoresLastChannelKeepsItsRegionsNoticeWhenItLeavesTheFile` show what is fixed.

@@ -18,4 +18,6 @@ One peer's word would do for more cases, but that peer may be the one that is be
 
 **Cost.** During a notice or such an outage, a question to each peer every 10 s for each channel. The store frees up to 10 s after them.
 
+**Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
+
 **Test.** `TestAStoreThatHasMissedAFileFreesWhatItsPeersDoWhileARegionIsDown` shows what is left, and `TestAnUnsureStoreFreesOnlyWhatBothPeersHaveAndItsOwnReportsAllow` what is fixed.

@@ -25,6 +25,7 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/spread"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/outcome"
@@ -100,7 +101,7 @@ func (r *recording) packagers(region int) local.Processes {
 }
 
 func (r *recording) backend(t *testing.T, region int) blob.Store {
-	backend, err := blob.Open(r.Config.Regions[region].Archive)
+	backend, err := spread.Open(r.Config.Regions[region].Archive)
 	rig.Must(t, err)
 	return backend
 }

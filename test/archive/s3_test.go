@@ -42,6 +42,7 @@ func TestMain(m *testing.M) {
 type seaweed struct {
 	config.S3
 	process *os.Process
+	admin   *minio.Client
 	trouble atomic.Pointer[func(w http.ResponseWriter, r *http.Request, server http.Handler)]
 }
 
@@ -95,6 +96,7 @@ func startSeaweed(t *testing.T) *seaweed {
 
 	admin, err := minio.New(direct.Host, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	rig.Must(t, err)
+	s.admin = admin
 	rig.Eventually(t, time.Minute, func() error { return admin.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}) })
 	// A new SeaweedFS may take one write at once. It then holds the next for up to 20 s while it warms up, and fails some.
 	ready := s.open(t, "ready")

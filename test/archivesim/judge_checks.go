@@ -115,7 +115,11 @@ func (j *judge) checkCatchUp(name string) {
 		}
 		lacking := after &^ before & elsewhere &^ damaged &^ r.mounted.channels[c.n].whole()
 		for _, p := range r.packagers {
-			lacking &= between(0, spanOf(p.knewDecided))
+			for n := range lacking.all {
+				if slotOf(n+1) > p.knewDecided || j.writtenAt[c.n][n] >= p.knewDecided { // it may have been on its way
+					lacking &^= one(n)
+				}
+			}
 		}
 		j.require(lacking == 0, "%s has caught up without spans %v of channel %d", r.name, lacking, c.n)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/catalog"
+	"lockstep/internal/media/timeline"
 )
 
 // rule is a retention or a hold. It binds until a day after it has left the plan, or until that is confirmed.
@@ -24,7 +25,8 @@ type judge struct {
 	harmed bool // something has happened that can lose a recording, or keep one from being made
 
 	retentions [maxRegions][]*rule
-	membership [maxRegions]*rule // binds while the region is in the plan, and for a notice
+	membership [maxRegions]*rule     // binds while the region is in the plan, and for a notice
+	joined     [maxRegions]time.Time // by the leader's clock, if that is ahead
 	own, holds [maxChannels][]*rule
 
 	kept      [maxRegions][maxChannels]spans // by the rules that bind now
@@ -33,6 +35,7 @@ type judge struct {
 
 	destroyed [maxRegions][maxChannels]spans         // at any time, by a fault
 	unseen    [maxRegions][maxChannels]spans         // by a fault that only a listing shows
+	writtenAt [maxChannels][maxSpans]timeline.Slot   // last, in any region
 	deletedAt [maxRegions][maxChannels][maxSpans]int // the log's revision then
 }
 
@@ -102,7 +105,7 @@ func (j *judge) refresh() {
 func (j *judge) addChannel(c *channel) {
 	j.own[c.n] = []*rule{{}}
 	for _, r := range j.present() {
-		j.promised[r.n][c.n] = c.life
+		j.promised[r.n][c.n] = j.sinceJoining(r, c)
 	}
 	j.refresh()
 }
@@ -115,12 +118,16 @@ func (j *judge) join(r *region) {
 		if was != nil && j.binds(was, r, c) {
 			continue
 		}
-		since := slices.MaxFunc([]time.Time{j.log.clock(), j.log.state().Latest.UTC(), j.now()}, time.Time.Compare)
-		j.promised[r.n][c.n] = c.spans(c.Over(min(c.Channel.SlotAt(since), c.Channel.End), c.Channel.End)) &^ j.abandoned[r.n][c.n]
+		j.joined[r.n] = slices.MaxFunc([]time.Time{j.log.clock(), j.log.state().Latest.UTC(), j.now()}, time.Time.Compare)
+		j.promised[r.n][c.n] = j.sinceJoining(r, c) &^ j.abandoned[r.n][c.n]
 		for _, old := range slices.Concat(j.own[c.n], j.holds[c.n]) {
 			old.confirmed[r.n][c.n] = !old.lapses.IsZero()
 		}
 	}
+}
+
+func (j *judge) sinceJoining(r *region, c *channel) spans {
+	return c.spans(c.Over(c.Channel.SlotAt(j.joined[r.n]), c.Channel.End))
 }
 
 func (j *judge) leave(r *region) { j.end(j.membership[r.n]) }

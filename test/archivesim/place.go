@@ -149,6 +149,7 @@ func (s shelf) write(n int) error {
 			o.banned |= one(n)
 		}
 	}
+	s.judge.writtenAt[s.c.n][n] = s.slot
 	s.note("archived", s.name, s.c.n, n)
 	return nil
 }

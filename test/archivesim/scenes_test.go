@@ -144,6 +144,8 @@ var scenes = map[string]scene{
 			}
 			s.heal()
 			s.run(2)
+			s.a.packagers[0].revision = s.log.newest() // it follows at random, and a slot here is an hour
+			s.step(func() {})
 			s.require(!s.a.packagers[0].workers[0].Status().ExpiryWaits, "expiry is still said to wait")
 		}},
 	"a new store waits for a region that is away under notice": {

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/spread"
 	"lockstep/internal/control/edition"
 	"lockstep/internal/plan/config"
 )
@@ -16,10 +17,14 @@ var errUnclaimed = errors.New("no packager has claimed the archive; see lockstep
 
 // open returns a region's archive. What is written to a folder belongs to the user that its packagers run as.
 func open(region config.Region) (blob.Store, error) {
-	if region.Archive.S3 != nil {
-		return blob.Open(region.Archive)
+	return spread.OpenWith(openPlace, region.Archive)
+}
+
+func openPlace(place config.Archive) (blob.Store, error) {
+	if place.S3 != nil {
+		return blob.Open(place)
 	}
-	folder, err := blob.NewFolderLike(region.Archive.Dir, ownership.Dir)
+	folder, err := blob.NewFolderLike(place.Dir, ownership.Dir)
 	if err != nil { // or else an unmounted disk, or the wrong machine, would pass as an empty archive
 		return nil, fmt.Errorf("the archive is not on this machine, or nothing is recorded yet: %w", err)
 	}

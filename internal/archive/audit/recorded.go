@@ -2,11 +2,7 @@ package audit
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
-	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -29,10 +25,10 @@ func Recorded(ctx context.Context, cluster *config.Cluster, creds reader.Credent
 			return none, err
 		}
 		r := Recording{Below: x.To, End: config.Forever}
-		text, err := blob.Read(ctx, s, object.EndKey(ch), 0, 32)
+		end, err := readEnd(ctx, s, ch)
 		if err == nil {
-			_, err = fmt.Sscanln(string(text), &r.End)
-		} else if errors.Is(err, blob.ErrNotFound) {
+			r.End = end
+		} else if reader.NeedsRewrite(err) {
 			err = nil
 		}
 		return r, err
@@ -40,9 +36,14 @@ func Recorded(ctx context.Context, cluster *config.Cluster, creds reader.Credent
 	all = none
 	for _, region := range cluster.Regions {
 		if r, answered := regions[region.Name]; answered {
-			all = Recording{max(all.Below, r.Below), min(all.End, r.End)}
+			all.Below = max(all.Below, r.Below)
 		} else if len(region.Packagers) > 0 {
 			silent = append(silent, region.Name)
+		}
+	}
+	for _, r := range regions { // a note counts only if the furthest index or the plan bears it out
+		if r.End == all.Below || r.End == ch.End && r.End > all.Below {
+			all.End = min(all.End, r.End)
 		}
 	}
 	return all, silent, err

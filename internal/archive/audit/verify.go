@@ -157,6 +157,9 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 	if err == nil {
 		err = errors.Join(a.verifyHeld(ctx, a.From), a.verifyEarlier(ctx, a.From), a.verifyLate(ctx))
 	}
+	if err == nil {
+		err = a.verifyEnd(ctx)
+	}
 	if err == nil && a.To < due {
 		a.Findings = append(a.Findings, Finding{
 			Key: object.Indexes(ch).Key(a.To), Problem: fmt.Sprintf("slots %d to %d are in another region or freed by the stores, and not here", a.To, due),

@@ -59,7 +59,7 @@ type Store interface {
 	Sweep(ctx context.Context) error
 }
 
-// Open returns a region's store. It does no I/O, so it works while the store is down.
+// Open returns the store in one folder or bucket. It does no I/O, so it works while the store is down.
 func Open(archive config.Archive) (Store, error) {
 	if archive.S3 == nil {
 		return Abandoning(NewFolder(archive.Dir)), nil

@@ -33,7 +33,7 @@ type canaryNote struct {
 }
 
 func (c *Canary) key(turn int) string {
-	return fmt.Sprintf("%s/canaries/%s.%d.json", Dir, c.Packager, turn)
+	return fmt.Sprintf("%s/%s.%d.json", CanaryDir, c.Packager, turn)
 }
 
 // Restart forgets the last word. Writes that were given up may still land, so their words stay known.

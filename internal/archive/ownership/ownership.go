@@ -27,7 +27,10 @@ const (
 	// ClusterFileKey is a copy of the cluster file, which has what is needed to serve each channel.
 	ClusterFileKey = Dir + "/cluster.yaml"
 
-	claimKey = Dir + "/claim.json"
+	// ClaimKey is the ownership record.
+	ClaimKey = Dir + "/claim.json"
+	// CanaryDir holds each packager's Canary.
+	CanaryDir = Dir + "/canaries"
 
 	maxNoteBytes = 4 * config.MaxFileBytes // terms may list every hold of the cluster file
 )
@@ -79,8 +82,8 @@ func New(owner Owner) Claim {
 
 // Read returns an archive's ownership record, or blob.ErrNotFound if nobody has claimed it.
 func Read(ctx context.Context, r blob.Reader) (c Claim, err error) {
-	if err = readNote(ctx, r, claimKey, &c); err == nil && c.ID == 0 {
-		err = fmt.Errorf("%s: %w: it has no id", claimKey, object.ErrDamaged)
+	if err = readNote(ctx, r, ClaimKey, &c); err == nil && c.ID == 0 {
+		err = fmt.Errorf("%s: %w: it has no id", ClaimKey, object.ErrDamaged)
 	}
 	if errors.Is(err, object.ErrDamaged) {
 		err = fmt.Errorf("%w: %w; if the archive is this region's, run lockstep archive confirm --owner", ErrRefused, err)
@@ -90,7 +93,7 @@ func Read(ctx context.Context, r blob.Reader) (c Claim, err error) {
 
 // Stake claims an archive unless another has been quicker. Read tells who won.
 func (c Claim) Stake(ctx context.Context, store blob.Store) error {
-	if err := writeNote(ctx, store.Put, claimKey, c); !errors.Is(err, blob.ErrExists) {
+	if err := writeNote(ctx, store.Put, ClaimKey, c); !errors.Is(err, blob.ErrExists) {
 		return err
 	}
 	return nil
@@ -98,7 +101,7 @@ func (c Claim) Stake(ctx context.Context, store blob.Store) error {
 
 // Impose replaces whatever claim the archive has.
 func (c Claim) Impose(ctx context.Context, store blob.Store) error {
-	return writeNote(ctx, store.Replace, claimKey, c)
+	return writeNote(ctx, store.Replace, ClaimKey, c)
 }
 
 // Check returns why the archive is not the owner's. An ownership record by a region that has left the cluster

@@ -95,12 +95,18 @@ func (r *Recorder) step(ctx context.Context, ch *config.Channel) (more bool, err
 	return true, r.write(ctx, ch, x, leftBehind)
 }
 
-// noteEnd archives where the channel ended, which its last index does not show.
-func (r *Recorder) noteEnd(ctx context.Context, ch *config.Channel) (err error) {
-	if !r.ended {
-		_, err = r.writer.ensureSmall(ctx, object.EndKey(ch), fmt.Appendln(nil, ch.End))
-		r.ended = err == nil
+// noteEnd archives that the channel has ended, which its last index does not show. A note that differs from
+// both that index and the stores is damaged.
+func (r *Recorder) noteEnd(ctx context.Context, ch *config.Channel) error {
+	if r.ended {
+		return nil
 	}
+	key, note := object.EndKey(ch), object.EndNote(ch.End)
+	_, err := r.writer.ensureSmall(ctx, key, note)
+	if errors.Is(err, ErrDiffers) && r.head != nil && r.head.To == ch.End {
+		err = blob.Write(ctx, r.writer.Store.Replace, key, note)
+	}
+	r.ended = err == nil
 	return err
 }
 

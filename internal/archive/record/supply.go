@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
@@ -25,7 +27,8 @@ type supply struct {
 func (w *Writer) newSupply(ch *config.Channel, x *object.Index) *supply {
 	rows, told := w.Live.Rows(ch, x.From, x.To)
 	s := &supply{Writer: w, ch: ch, index: x, stored: w.newStoreCopy(ch, x, rows)}
-	s.regionsFirst.Store(!told)
+	silentAt, wereSilent := w.storesSilent.Load(ch.Name)
+	s.regionsFirst.Store(!told || wereSilent && x.To <= silentAt.(timeline.Slot))
 	return s
 }
 
@@ -68,6 +71,9 @@ func (s *supply) fetch(ctx context.Context, stored *storeCopy, copied *regionCop
 		}
 		b, storeErr = stored.next(ctx, copied.track, seg)
 		s.regionsFirst.Store(storeErr != nil)
+		if storeErr == nil {
+			s.storesSilent.Delete(s.ch.Name)
+		}
 		return storeErr == nil
 	}
 	if !s.regionsFirst.Load() && fromStores() {
@@ -79,6 +85,9 @@ func (s *supply) fetch(ctx context.Context, stored *storeCopy, copied *regionCop
 	switch b, err = copied.next(ctx, seg); {
 	case err == nil:
 		s.Stats.CopiedBytes.Add(uint64(len(b)))
+		if storeErr != nil {
+			s.storesSilent.Store(s.ch.Name, s.ch.SlotAt(time.Now()))
+		}
 		return b, nil
 	case errors.Is(err, object.ErrTakenDown):
 		return nil, err

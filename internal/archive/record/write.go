@@ -62,6 +62,9 @@ type Writer struct {
 	Takedowns func() config.Takedowns
 
 	inits sync.Map // keys of the init segments that are known to be archived
+	// storesSilent has, by channel, the slot that was on air when the stores last failed to give what another region had.
+	// The spans before it are asked of the regions first, so that a backlog costs one wait and not one a span.
+	storesSilent sync.Map
 
 	once  sync.Once
 	fresh *lru.Cache[string, struct{}] // see whole

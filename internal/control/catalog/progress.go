@@ -33,7 +33,9 @@ func (c Claim) check(s *State, _ Time) error {
 
 func (c Claim) apply(s *State, now Time) {
 	r := s.Regions[c.Region]
-	if indexOf(r.Archives, c.Archive) >= 0 {
+	if i := indexOf(r.Archives, c.Archive); i >= 0 {
+		r.Archives = slices.Concat(r.Archives[:i], r.Archives[i+1:], r.Archives[i:i+1])
+		s.Regions[c.Region] = r
 		return
 	}
 	// What a later archive has is the region's own, perhaps from a backup, and the catalog has the rules for that.

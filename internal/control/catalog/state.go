@@ -96,7 +96,7 @@ type Standing struct {
 type Region struct {
 	Retention Retention `json:"retention"`
 	Standing
-	// Archives is those that it has had, in the order of their claims. Its duties are the same for all: a wipe excuses nothing.
+	// Archives is those that it has had, with the one in use last. Its duties are the same for all: a wipe excuses nothing.
 	Archives []Archive `json:"archives,omitempty"`
 	// Start is when it was added. It owes nothing earlier until it has caught up, and then Start is 0.
 	Start Time `json:"start,omitzero"`

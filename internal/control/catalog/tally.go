@@ -106,6 +106,9 @@ func dueIn(s *State, region string, words []Progress) (commands []Command) {
 	if i < 0 {
 		return commands
 	}
+	if i != len(r.Archives)-1 { // only on every packager's word, or two that differ would take turns
+		commands = append(commands, Command{Claim: &Claim{Region: region, Archive: all.Archive}})
+	}
 	if all.Reached >= r.Archives[i].Reached.Add(ReachEvery) {
 		commands = append(commands, Command{Reach: &Reach{region, all.Archive, all.Reached}})
 	}

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/spread"
 	"lockstep/internal/base/disk"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -75,7 +75,7 @@ func (c *Cluster) Prepare() error {
 func hasRecordings(archive config.Archive, channels []*config.Channel) (bool, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	store, err := blob.Open(archive)
+	store, err := spread.Open(archive)
 	if err != nil {
 		return false, err
 	}

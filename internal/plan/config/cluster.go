@@ -109,6 +109,7 @@ type Archive struct {
 	Dir       string
 	S3        *S3
 	Retention time.Duration // 0 keeps everything
+	Spread    int           // over so many folders or prefixes; 0 is one. See Places
 }
 
 // S3 names a bucket. Keys come from the usual AWS environment variables.

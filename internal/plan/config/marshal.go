@@ -65,7 +65,7 @@ func marshalSite(c *Cluster, i int) mapping {
 }
 
 func marshalRegion(region Region) mapping {
-	archive := line().set("dir", region.Archive.Dir).set("retention", region.Archive.Retention)
+	archive := line().set("dir", region.Archive.Dir).set("retention", region.Archive.Retention).set("spread", region.Archive.Spread)
 	if s3 := region.Archive.S3; s3 != nil {
 		archive.set("s3", line().set("endpoint", s3.Endpoint).set("region", s3.Region).set("bucket", s3.Bucket).set("prefix", s3.Prefix).set("role", s3.Role))
 	}

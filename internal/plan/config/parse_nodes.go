@@ -219,7 +219,7 @@ func readPackager(v value, region string) Packager {
 }
 
 func readArchive(v value) Archive {
-	field := v.fields("dir", "s3", "retention")
+	field := v.fields("dir", "s3", "retention", "spread")
 	archive := Archive{Dir: field("dir").path(), Retention: field("retention").duration(0, 0, longest)}
 	if field("s3").present() {
 		s3 := field("s3").fields("endpoint", "region", "bucket", "prefix", "role")
@@ -234,5 +234,6 @@ func readArchive(v value) Archive {
 	if field("dir").present() == field("s3").present() {
 		v.failf("needs either dir or s3")
 	}
+	readSpread(&archive, field("spread"))
 	return archive
 }
