@@ -54,8 +54,6 @@ Each of these was in the first version.
 
 Two more were found by reading while the judge was written: an owner, or a store's old report, counted a span that had been deleted and was then wanted again.
 
-RESULTS
-
 On real folders, `TestTheCatalogDecidesAsThePackagersDo` runs a dry worker beside the old code through six changes of retention and holds. The old code deleted nothing that the catalog says is owed,
 and left nothing that it would delete but the newest four spans. A worker alone writes the same files as the old recorder, but for `end.txt`.
 

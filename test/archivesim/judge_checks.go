@@ -104,8 +104,8 @@ func (j *judge) checkFreeing(s *store, c *channel, n int) {
 }
 
 // checkCatchUp is called after a region has come to owe more. It must have had whatever of that another region could give.
-func (j *judge) checkCatchUp(name string) {
-	r := j.regions[slices.IndexFunc(j.regions, func(r *region) bool { return r.name == name })]
+func (j *judge) checkCatchUp(command catalog.CatchUp) {
+	r := j.regions[slices.IndexFunc(j.regions, func(r *region) bool { return r.name == command.Region })]
 	for _, c := range j.channels {
 		_, before, _ := j.wanted(j.log.newest()-1, r, c)
 		_, after, _ := j.wanted(j.log.newest(), r, c)
@@ -115,8 +115,9 @@ func (j *judge) checkCatchUp(name string) {
 		}
 		lacking := after &^ before & elsewhere &^ damaged &^ r.mounted.channels[c.n].whole()
 		for _, p := range r.packagers {
+			knew := p.knewDecided(c, command.Serial)
 			for n := range lacking.all {
-				if slotOf(n+1) > p.knewDecided || j.writtenAt[c.n][n] >= p.knewDecided { // it may have been on its way
+				if slotOf(n+1) > knew || j.writtenAt[c.n][n] >= knew { // it may have been on its way
 					lacking &^= one(n)
 				}
 			}

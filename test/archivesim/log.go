@@ -64,7 +64,7 @@ func (l *replicatedLog) tally() {
 			l.judge.beforeCommit(c)
 			l.commit(c)
 			if c.CatchUp != nil {
-				l.judge.checkCatchUp(c.CatchUp.Region)
+				l.judge.checkCatchUp(*c.CatchUp)
 			}
 		}
 	}

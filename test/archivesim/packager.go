@@ -27,10 +27,9 @@ type packager struct {
 	cutOff       int // from the stores
 	deaf         int // to the log
 
-	revision        int           // of its copy of the catalog, which is on its disk
-	synced          int           // the revision at its last Sync
-	knewDecided     timeline.Slot // when it first said that it had caught up with caughtUp
-	caughtUp        uint64
+	revision        int                      // of its copy of the catalog, which is on its disk
+	synced          int                      // the revision at its last Sync
+	caughtUp        [maxChannels][]milestone // the judge's
 	decided         timeline.Slot
 	stored          [maxChannels]timeline.Slot
 	keptSinceSync   [maxChannels]spans // the judge's
@@ -141,13 +140,15 @@ func (p *packager) work() {
 			Region: p.region.name, ArchiveID: p.archive, Archive: shelf{p, c}, Log: p, Logger: discard, DryRun: p.dryRun,
 		})
 	}
-	workers, began := p.workers, p.decided
+	workers, serial := p.workers, p.log.revisions[p.revision].state.Serial
 	for i, channelWorker := range workers {
 		if p.chance(50) {
 			channelWorker.Rescan()
 		}
 		for turns, more := 0, true; more && turns < maxTurns && !p.stopped; turns++ {
-			more, _ = channelWorker.Turn(context.Background(), p.hear(p.channels[i])) // a fault's errors are expected
+			live := p.hear(p.channels[i])
+			more, _ = channelWorker.Turn(context.Background(), live) // a fault's errors are expected
+			p.noteMilestone(i, milestone{channelWorker.Status().CaughtUp, live.Decided})
 		}
 		if !p.stopped {
 			p.judge.checkAlarm(p, p.channels[i], channelWorker.Status())
@@ -161,11 +162,7 @@ func (p *packager) work() {
 	}
 	if p.hearsLog() {
 		progress := catalog.Progress{Region: p.region.name, Packager: p.name, Archive: p.archive, Newest: catalog.At(p.timeOf(p.decided))}
-		progress = worker.Sum(progress, p.log.revisions[p.revision].state.Serial, workers)
-		if progress.CaughtUp != p.caughtUp {
-			p.caughtUp, p.knewDecided = progress.CaughtUp, began
-		}
-		p.log.heard.Hear(progress)
+		p.log.heard.Hear(worker.Sum(progress, serial, workers))
 	}
 }
 
@@ -179,4 +176,27 @@ func (p *packager) hear(c *channel) worker.Live {
 		p.decided, p.stored[c.n] = p.slot, slotOf(min(copies.first(), p.span()))
 	}
 	return worker.Live{Grid: c.Grid, Decided: p.decided, Stored: p.stored[c.n], Takedowns: p.takedowns}
+}
+
+// milestone is how far a channel was known to be decided when its worker first caught up under a Serial.
+type milestone struct {
+	serial  uint64
+	decided timeline.Slot
+}
+
+func (p *packager) noteMilestone(channel int, m milestone) {
+	past := p.caughtUp[channel]
+	if len(past) == 0 || past[len(past)-1].serial < m.serial {
+		p.caughtUp[channel] = append(past, m)
+	}
+}
+
+// knewDecided returns the slot below which the packager spoke for a channel when it caught up under a Serial.
+func (p *packager) knewDecided(c *channel, serial uint64) timeline.Slot {
+	for _, m := range p.caughtUp[c.n] {
+		if m.serial >= serial {
+			return m.decided
+		}
+	}
+	return 0
 }

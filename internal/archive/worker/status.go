@@ -52,7 +52,8 @@ func (t *turn) publish(mayHaveExpired bool) {
 	t.status.Store(&s)
 }
 
-// Sum fills in a packager's progress from the workers of all the channels that it owns. serial is that of its copy of the catalog.
+// Sum fills in a packager's progress from the workers of all the channels that it owns. serial is that of its copy of the catalog
+// when it chose those channels, since it cannot speak for one that has been added since.
 func Sum(p catalog.Progress, serial uint64, workers []*Worker) catalog.Progress {
 	p.Reached, p.CaughtUp = catalog.Never, serial
 	for _, w := range workers {
