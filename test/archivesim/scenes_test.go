@@ -255,17 +255,31 @@ var scenes = map[string]scene{
 		}},
 	"a region's last report is older than its longer retention": {
 		"longer-retention-frees-expired-slots, new-hold-lost",
-		[]time.Duration{medium, medium, forEver}, func(s stage) {
-			s.regionOutage(s.c, forGood)
-			s.run(4)
-			s.during(forGood, "a store does not hear a region", &s.stores[0].deaf[s.a.n])
-			kept := s.stores[0].copies[s.news.n]
+		[]time.Duration{medium, medium}, func(s stage) {
+			keeper := &s.stores[0]
+			s.during(9*spanSlots, "a store does not hear a region", &keeper.deaf[s.b.n])
+			s.run(3)
+			s.impair(6*spanSlots, "a store is down", &keeper.down)
+			kept := keeper.copies[s.news.n]
 			s.run(5)
 			s.regionOutage(s.a, forGood)
 			s.setRetention(s.a, forEver)
 			s.setRetention(s.b, forEver)
 			s.run(3)
-			s.require(kept&^s.stores[0].copies[s.news.n] == 0, "the store has freed what one archive has")
+			s.require(kept&^keeper.copies[s.news.n] == 0, "the store has freed what one archive has")
+		}},
+	"an owner is paused while it deletes, and the retention grows": {
+		"deleting-outlasts-longer-retention",
+		[]time.Duration{forEver, forEver}, func(s stage) {
+			s.run(12)
+			s.impair(2, "an archive is slow", &s.a.slow)
+			s.setRetention(s.a, short)
+			s.confirm(s.a, nil)
+			s.step(func() {})
+			s.impair(4*spanSlots, "a packager is paused", &s.a.packagers[0].paused)
+			s.setRetention(s.a, forEver)
+			s.run(6)
+			s.expectHas(s.a, between(0, 16))
 		}},
 	"a full archive deletes, and records again": {
 		"full-archive-cannot-delete, full-archive-deletes-by-stale-file, media-outlives-its-retention",
