@@ -54,6 +54,9 @@ Each of these was in the first version.
 
 Two more were found by reading while the judge was written: an owner, or a store's old report, counted a span that had been deleted and was then wanted again.
 
+The judge was wrong several times too, each time about what a wrong clock or a span on its way excuses, and was corrected. Then seeds 3,000,001 to 3,100,000 passed, none of which had been played before.
+At first four planted bugs went unseen. One did not compile, and the others led to `checkCatchUp` and two scenes.
+
 On real folders, `TestTheCatalogDecidesAsThePackagersDo` runs a dry worker beside the old code through six changes of retention and holds. The old code deleted nothing that the catalog says is owed,
 and left nothing that it would delete but the newest four spans. A worker alone writes the same files as the old recorder, but for `end.txt`.
 
@@ -73,7 +76,7 @@ Do steps 1 and 2 first. They change no behaviour, and let a real cluster log wha
 2. **Worker.** In `startChannelWorker`, start a goroutine with a `worker.Worker` on `&spans.Archive{Repairer: d.repairer}`. It calls `Turn` inside `d.turn`, again at once while that returns true, and `Rescan` once a span.
    `Decided` is the recorder's `Extent().End`, so that `record.Recorder` goes on writing the head and `end.txt`. `Stored` is the low watermark until step 7.
    To only look, set `DryRun`, and wrap the archive as `onlooker` in `catalog_test.go` does: the real `Ensure` would copy back what the old code deletes.
-3. **Import.** An upgrade commits `upgrade.Import`'s commands, with each packager's `terms.json` as `Remembered`. It leaves deleting suspended until an admin confirms.
+3. **Import.** `operator/importer` already calls `upgrade.Import`. Give it each packager's `terms.json` as `Remembered`, which no packager serves yet. It leaves deleting suspended until an admin confirms.
    Open the version gate first, and have old packagers gone: they go by the `expired/` marks, which nothing writes any more.
 4. **Delete by the worker.** Clear `DryRun`. Delete `channelWorker.expire`, `expireLate`, `fill`, `follow`, `vouchesFor`, package `expire`, and of `repair` the files `fill`, `follow`, `check`, `void`, `glean`, `held`, `lapses` and `regain`.
    Keep `Scrub`, `Heal` and `session.erase`, which notes when a takedown is done. Drop `Chain`'s holes and `Claim.Filled`: the recorder then simply leaps. `Scrub` and `late.Recorder` take what is wanted from `Duty.Wanted`.
