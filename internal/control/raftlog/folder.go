@@ -206,6 +206,10 @@ func (f *folder) openSnapshots(path string, into *replica) (err error) {
 	if err != nil {
 		return err
 	}
+	unfinished, _ := fs.Glob(os.DirFS(path), "snapshots/*.tmp") // the pattern is sound
+	for _, name := range unfinished {
+		_ = os.RemoveAll(filepath.Join(path, name)) // a crash left it, and it only takes room
+	}
 	all, err := f.snapshots.List()
 	if err != nil || len(all) == 0 {
 		return err

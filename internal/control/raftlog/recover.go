@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/base/flight"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/raftlog/membership"
 )
@@ -65,7 +66,7 @@ func (m *Member) Recover(ctx context.Context, r Recovery) (Recovered, error) {
 		return done, nil
 	}
 	err = m.whileClosed(ctx, func() error {
-		err := m.found(r, newest, voters, &done)
+		err := flight.Contain(func() error { return m.found(r, newest, voters, &done) })
 		if err != nil {
 			m.replica.reset()
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/base/flight"
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/draft"
@@ -113,7 +114,7 @@ func (m *member) chores(ctx context.Context) {
 	if !m.Current() {
 		return
 	}
-	err := errors.Join(m.seed(ctx), m.mergeForkImages(ctx), m.lead(ctx))
+	err := flight.Contain(func() error { return errors.Join(m.seed(ctx), m.mergeForkImages(ctx), m.lead(ctx)) })
 	if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && err.Error() != m.reported {
 		m.reported = err.Error()
 		m.Log.Error("a chore of the control member has failed, and will be tried again", "cause", err)
@@ -144,21 +145,8 @@ func (m *member) seed(ctx context.Context) error {
 // lead makes the changes that the cluster makes by itself.
 func (m *member) lead(ctx context.Context) error {
 	leads := m.Status().Leads()
-	packagers := map[string][]string{}
-	for _, p := range m.node.known().Packagers() {
-		packagers[p.Region] = append(packagers[p.Region], p.Name)
-	}
-	var due []catalog.Command
-	m.mu.Lock()
-	if leads {
-		m.state.ReadCatalog(func(c *catalog.State) { due = m.tally.Due(c, packagers, time.Now()) })
-	} else {
-		m.tally = catalog.Tally{}
-	}
-	m.mu.Unlock()
-
 	var problems []error
-	for _, command := range due { // one by one, so that a refusal holds up no other
+	for _, command := range m.due(leads) { // one by one, so that a refusal holds up no other
 		_, err := m.Propose(ctx, raftlog.Proposal{Data: (&state.Change{Who: api.Cluster, Catalog: []catalog.Command{command}}).Encode()})
 		problems = append(problems, err)
 	}
@@ -167,6 +155,22 @@ func (m *member) lead(ctx context.Context) error {
 		problems = append(problems, m.api.ArchiveEnded(ctx))
 	}
 	return errors.Join(problems...)
+}
+
+// due returns the catalog's commands that packagers' progress calls for. Only a leader keeps their tally.
+func (m *member) due(leads bool) (commands []catalog.Command) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !leads {
+		m.tally = catalog.Tally{}
+		return nil
+	}
+	packagers := map[string][]string{}
+	for _, p := range m.node.known().Packagers() {
+		packagers[p.Region] = append(packagers[p.Region], p.Name)
+	}
+	m.state.ReadCatalog(func(c *catalog.State) { commands = m.tally.Due(c, packagers, time.Now()) })
+	return commands
 }
 
 func (m *member) hear(p catalog.Progress) {
