@@ -2,7 +2,7 @@
 
 ## Problem
 
-The plan moves into one replicated log. hashicorp/raft gives consensus, and assumes that disks keep what they are
+The plan moves into one replicated log ([plan-in-the-log](plan-in-the-log.md)). hashicorp/raft gives consensus, and assumes that disks keep what they are
 given. Two members confirm a change; one stops; the other comes back empty or old, and forms a majority with the third. The change is gone, and the first member later
 diverges in silence. The library also answers several disk errors with a panic, which would end the store that it runs in.
 
@@ -51,6 +51,7 @@ A running member or a node that has the change then raises the alarm for a fork.
 
 `membership` has a seeded model of Raft around the real decisions, which must also fail when a rule of admission is taken out. `raftlog` runs real members on a fake clock.
 `test/control` runs processes, and checks a record of API calls with porcupine; `-rounds` makes it longer.
+The long forms passed 4,000 seeds of the model, 250 schedules with real members, and a record of 4,274 calls through 72 faults. With the floor taken out, porcupine rejects the short record.
 
 | Found by | Fault | Fix |
 |---|---|---|
@@ -67,12 +68,16 @@ A running member or a node that has the change then raises the alarm for a fork.
 
 | Measure | Result |
 |---|---|
-| 500 changes a second through the API, with 10,000 channels and 100,000 ended | None failed; median 88 ms, p99 226 ms |
-| A change that is sent as the leader's site falls silent | 0.8 to 1.6 s, in five tries |
+| 500 changes a second through the API for 30 s, with 10,000 channels and 100,000 ended; three runs | None failed. Medians of 88, 62 and 96 ms; p99 of 226, 154 and 236 ms. A member used up to 0.6 cores and 201 MiB. |
+| A change that is sent as the leader's site falls silent; 18 tries | 0.8 to 1.7 s |
+| An idle packager with 400 channels of its own, at 400 and at 40,000 in the cluster (`-channels`, `-ended 0`) | 20 and 19 MiB; 0.38% and 0.40% of a core |
+
+These nodes carry no media, so the last row is Control's cost alone. The ended channels are copies of one record and have no history, so real ones take more memory. The runs are too short to include a snapshot.
 
 ## What the switch has left to do
 
 The steps for the plan and the catalog are in their own entries. Steps 1 to 3 were tried on a copy: `up` ran, and two channels that were created through the API were each listed 4.0 s later, with 2 s segments.
+That cluster then started and published with two members' folders and a packager's share deleted, and `control recover` brought the log back.
 
 1. In `cmd/lockstep/node.go`, load the file with `config.Load`, call `controlnode.Start`, and run the node on its `Live()`. Call `Wait` after the node has ended. `--restored` needs nothing from Control.
 2. In `cmd/lockstep/format.go`, call `controlnode.Format` **after** `storenode.Format`, which wants an empty folder. `up` runs that command, so it needs nothing else.
