@@ -36,7 +36,7 @@ func CheckChange(old, next *Cluster, now time.Time, removed ...Removal) error {
 }
 
 func newChange(old, next *Cluster, now time.Time, notice time.Duration, removed []Removal) change {
-	c := change{old.placedCopy(), next.placedCopy(), now.Add(-old.Retention), now.Add(notice), map[string][]Removal{}}
+	c := change{old.placedCopy(), next.placedCopy(), now.Add(-old.Retention), now, now.Add(notice), map[string][]Removal{}}
 	for _, r := range removed {
 		c.removed[r.Name] = append(c.removed[r.Name], r)
 	}
@@ -63,9 +63,9 @@ func (c change) checkChannels() error {
 // change compares two files over the slots that start in [kept, horizon). Stores have freed the
 // slots before those, so what the file said of them may be tidied away.
 type change struct {
-	old, next     *Cluster
-	kept, horizon time.Time
-	removed       map[string][]Removal
+	old, next          *Cluster
+	kept, now, horizon time.Time
+	removed            map[string][]Removal
 }
 
 func (c change) tooSoon(what string) error {
@@ -140,6 +140,8 @@ func (c change) checkChannel(was, is *Channel) error {
 		return fmt.Errorf("its ladder or slate would differ in slots that have begun; with `changes`, %w", c.tooSoon("ladder or slate"))
 	case !sameOffsets(was.Feed, is.Feed, max(kept, was.First), horizon):
 		return fmt.Errorf("its feed's offset would differ in slots that have begun; with `new_offsets`, %w", c.tooSoon("offset"))
+	case is.End != was.End && was.End < horizon && was.Start(was.End).After(c.now):
+		return fmt.Errorf("its end is less than %s away, and so can no longer change; add a channel with a new name to follow it", MinNotice)
 	case min(is.End, horizon) != min(was.End, horizon) && was.End < horizon:
 		return errors.New("it has ended, and cannot start again; add a channel with a new name")
 	case min(is.End, horizon) != min(was.End, horizon):

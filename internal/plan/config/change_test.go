@@ -63,6 +63,7 @@ func TestLiveChanges(t *testing.T) {
 		"end a channel":            {change: end(later)},
 		"end a channel too soon":   {change: end(past), refusal: "a change of end"},
 		"put off an end":           {before: end(later), change: end(later.Add(time.Hour))},
+		"put off an end too late":  {before: end(soon), change: end(later), refusal: "is less than 5s away"},
 		"revive a channel":         {before: end(past), change: end(later), refusal: "it has ended"},
 		"remove a running channel": {change: removeChannel, refusal: "give it an `end`"},
 		"remove a held channel":    {before: end(past), change: removeChannel, refusal: "stores still hold it"},
