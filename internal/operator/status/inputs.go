@@ -75,8 +75,10 @@ func (c *Channel) explainInputs() {
 
 // encodersOf lists a site's encoders as its stores hear them. A site's state goes by its stores, which tell of any lack of copies.
 func encodersOf(c *config.Cluster, site outcome.Site, got answers, channels []Channel) (nodes []Node) {
-	heard, unheard := map[string][]storenode.EncoderStatus{}, map[string]int{}
+	heard, unheard, toMake := map[string][]storenode.EncoderStatus{}, map[string]int{}, map[string]int{}
+	allTell := true // a store that states no version is of a release that lists no encoders
 	for _, s := range c.Sites[site].Stores {
+		allTell = allTell && got.stores[s.Name].err == nil && got.stores[s.Name].said.Version != ""
 		for _, e := range got.stores[s.Name].said.Encoders {
 			heard[e.Name] = append(heard[e.Name], e)
 		}
@@ -85,6 +87,9 @@ func encodersOf(c *config.Cluster, site outcome.Site, got answers, channels []Ch
 		isOurs := ch.Feed != nil || !ch.External
 		if isOurs && slices.Contains(channels[i].Unfed, c.Sites[site].Name) {
 			unheard[c.EncoderOf(site, ch)]++
+		}
+		if ch.Feed != nil && channels[i].Live < ch.End {
+			toMake[c.EncoderOf(site, ch)]++
 		}
 	}
 	for _, e := range c.Sites[site].Encoders {
@@ -95,6 +100,8 @@ func encodersOf(c *config.Cluster, site outcome.Site, got answers, channels []Ch
 			node.Version, node.Channels = heard[e.Name][0].Version, len(feeds)
 		case unheard[e.Name] > 0:
 			node.worsen(Down, "its stores do not hear it, and lack copies of %s", count(unheard[e.Name], "channel"))
+		case allTell && toMake[e.Name] > 0:
+			node.worsen(Down, "its stores do not hear it, and it has %s to make", count(toMake[e.Name], "channel"))
 		default:
 			node.Reason = "no store that answers has heard from it lately"
 		}

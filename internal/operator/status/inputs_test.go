@@ -1,0 +1,40 @@
+package status
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/plan/config"
+)
+
+func TestAnUnheardEncoderIsDownBeforeItsChannelStarts(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*config.Channel, *answer[storenode.Status])
+		state  State
+	}{
+		"unheard": {func(*config.Channel, *answer[storenode.Status]) {}, Down},
+		"heard": {func(_ *config.Channel, a *answer[storenode.Status]) {
+			a.said.Encoders = []storenode.EncoderStatus{{Name: "a-encoder"}}
+		}, OK},
+		"its store does not answer":   {func(_ *config.Channel, a *answer[storenode.Status]) { a.err = errors.New("refused") }, OK},
+		"its store is too old to say": {func(_ *config.Channel, a *answer[storenode.Status]) { a.said.Version = "" }, OK},
+		"its channel has ended": {func(ch *config.Channel, _ *answer[storenode.Status]) {
+			ch.First, ch.End = ch.SlotAt(now.Add(-time.Hour)), ch.SlotAt(now.Add(-time.Minute))
+		}, OK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := cluster()
+			c.Sites[0].Encoders = []config.Encoder{{Name: "a-encoder"}}
+			match := c.Channels[0]
+			match.Feed, match.First = &config.Feed{}, match.SlotAt(now.Add(time.Minute))
+			got := healthy(c)
+			got.stores["a-1"].said.Version = "v2"
+			test.change(match, got.stores["a-1"])
+			if encoder := sumUp(c, got, now).Sites[0].Encoders[0]; encoder.State != test.state {
+				t.Errorf("it is %s (%s), want %s", encoder.State, encoder.Reason, test.state)
+			}
+		})
+	}
+}
