@@ -69,10 +69,11 @@ The long forms passed 4,000 seeds of the model, 250 schedules with real members,
 | Measure | Result |
 |---|---|
 | 500 changes a second through the API for 30 s, with 10,000 channels and 100,000 ended; three runs | None failed. Medians of 88, 62 and 96 ms; p99 of 226, 154 and 236 ms. A member used up to 0.6 cores and 201 MiB. |
+| The same for 100 s, which includes a snapshot; one run | None failed. Median 78 ms; p99 259 ms, which misses the target of 250. A member used 272 MiB. |
 | A change that is sent as the leader's site falls silent; 18 tries | 0.8 to 1.7 s |
 | An idle packager with 400 channels of its own, at 400 and at 40,000 in the cluster (`-channels`, `-ended 0`) | 20 and 19 MiB; 0.38% and 0.40% of a core |
 
-These nodes carry no media, so the last row is Control's cost alone. The ended channels are copies of one record and have no history, so real ones take more memory. The runs are too short to include a snapshot.
+These nodes carry no media, so the last row is Control's cost alone. The ended channels are copies of one record and have no history, so real ones take more memory.
 
 ## What the switch has left to do
 
