@@ -100,8 +100,10 @@ func (s *storeNode) checkAbsent(ch *channel, from, to timeline.Slot, lead outcom
 }
 
 // checkLadder demands that a slot has the tracks and slate of the file, unless two sites may have missed it.
-func (s *storeNode) checkLadder(ch *channel, from, to timeline.Slot, decided outcome.Marks) {
-	if decided &^= outcome.LiveOnly | outcome.Unfed; decided != 0 {
+// Only a gap may be Unfed. It may follow media, if it was proposed before that was decided.
+func (s *storeNode) checkLadder(ch *channel, from, to timeline.Slot, lead outcome.Decree) {
+	decided := lead.Marks &^ (outcome.LiveOnly | outcome.Unfed.If(lead.IsGap()))
+	if decided != 0 {
 		s.mark("slot of a changed plan")
 	}
 	for n := from; n < to && !several(ch.stale); n = ch.NextChange(n) {

@@ -148,7 +148,7 @@ func (s *storeNode) checkOutcome(ch *channel, track int, from, to timeline.Slot,
 			return
 		}
 		if f.announced, f.chosen, f.value = true, true, v; track == ch.Lead() {
-			s.checkLadder(ch, from, to, v.Marks)
+			s.checkLadder(ch, from, to, v)
 		}
 		s.checkSkipped(ch, to-1, v)
 		switch {
