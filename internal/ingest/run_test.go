@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
+	"lockstep/test/openbug"
 )
 
 // as has the next requests come from a run, which has sent the track's usual init segment.
@@ -303,6 +304,24 @@ func TestARunsFillerGoesOnAtItsNewStore(t *testing.T) {
 	owner.run, owner.meanwhile = "A", func() { old.handOverSome(len(old.handovers)) }
 	owner.put(video, frames(1079, 1139), join(styp, frames(1139, 1199)))
 	owner.expect("short 18, complete 19")
+}
+
+// A segment has the slots 17 and 18. The run sends the first, with its styp, to the new store, and the second to the old one.
+func TestARunsFillerIsKnownAtTheStoreThatItTurnsBackTo(t *testing.T) {
+	for _, isFiller := range []bool{true, false} {
+		before, opening := slat, styp
+		if isFiller {
+			before, opening = styp, slat
+		}
+		old, owner := newSite(t)
+		old.as("A", video).put(video, join(styp, frames(900, 960)), join(before, frames(960, 1019)))
+		old.handOverSome(len(old.handovers))
+		owner.as("A", video).put(video, join(opening, frames(1019, 1079)))
+		old.put(video, frames(1079, 1139))
+		if kept := slices.ContainsFunc(old.saved, func(c saved) bool { return c.Slot == 18 }); kept == isFiller {
+			openbug.Expect(t, "filler-unknown-at-the-other-store", "slot 18").Errorf("slot 18 is filler: %v; it is passed on: %v", isFiller, kept)
+		}
+	}
 }
 
 func TestARunsSubtitlesJoinAcrossStores(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
+	"lockstep/test/openbug"
 )
 
 // The tests give formats by their numbers, which are short.
@@ -210,6 +211,25 @@ func TestAGapNamesItsFormatAfterAllStoresAreReplaced(t *testing.T) {
 	r.feedIn(hevc, 102, 104)
 	r.replaceAllStores("a2", "b2", "c2")
 	r.expectSlate(r.ch.SlotAt(r.now.Wall)-4, hevc)
+}
+
+// No packager remembers an outcome either, so only the archives have the record.
+func TestAGapNamesItsFormatAfterEveryStoreHasLostItsDisk(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(avc, 100, 102)
+	r.feedIn(hevc, 102, 104)
+	r.run(time.Second)
+	for _, h := range r.hosts {
+		h.saved = Saved{}
+		h.mustOpen()
+		h.Recover(r.now)
+		h.Recall([]Recorded{{Channel: r.ch.Name, Below: 104, End: config.Forever}})
+	}
+	r.run(time.Minute)
+	gap := r.gap(r.ch.SlotAt(r.now.Wall) - 4)
+	if gap.GapInit != outcome.DigestOf(r.initIn(hevc)) {
+		openbug.Expect(t, "recovery-forgets-formats", "last format").Errorf("the gap does not name the last format: %+v", gap)
+	}
 }
 
 // declaring returns an edit that declares a format from a slot on.

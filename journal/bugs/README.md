@@ -14,6 +14,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [early-backup-excuses-loss](early-backup-excuses-loss.md) | After a restore from a backup that is older than a channel, what is lost passes for expired |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
+| [filler-unknown-at-the-other-store](filler-unknown-at-the-other-store.md) | A run that turns to a store which only passes its slots on can have filler published, or programme dropped |
 | [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lose their disks, nodes can end up on an old cluster file |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
@@ -23,6 +24,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [restarted-encoder-takes-a-lookalike](restarted-encoder-takes-a-lookalike.md) | Without `program` or `pid`, an encoder that restarts while its own stream is away can take another |
+| [recovery-forgets-formats](recovery-forgets-formats.md) | After every store's disk is lost, slates go back to a track's first format |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |

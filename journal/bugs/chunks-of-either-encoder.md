@@ -30,4 +30,8 @@ A rule that refuses the chunk in one loses a whole, confirmed slot in the other.
 **The limit that stays.** Uploads that name no run, or give two runs one name, still have the twins above. Every mixed copy in the table now has a flaw, so it is published only if no other site has a better,
 and the answer says so. A mix has no flaw if it all comes over one connection and no frame comes in two versions: that is byte for byte what one encoder may send.
 
+**A second reading,** made by a model that did not write the proof. The limit holds: each row has its twin, and a name that two runs share adds no fact.
+The last sentence above is too narrow. Under a shared name, a mix in which no frame comes twice has no flaw over any connections, since that too is what one run may send.
+On real processes, with a shared name and a dead encoder's late chunk, no mixed segment was published. Those slots were gaps with one site fed, and another site's with two.
+
 **Tests.** `TestChunksThatMayBeEitherEncodersAreToldApart` and `TestACopyRanksLastIfItWasJoinedOnTrust`.

@@ -13,9 +13,13 @@ Holding back a segment's opening gap parts until one is saved would be valid. Bu
 **Why it is a limit.** Take two runs that are alike until a segment's first part is decided as a gap. In one, the next part comes from the encoder that was on air. In the other it comes from an encoder whose
 init segment does not decode the first one's pictures. The gap part must be listed before either is known, since a later part may be a gap too, and every track is listed at the same part.
 HLS puts a segment's `EXT-X-MAP` before its first part. Whichever map is in force there, it is wrong for the saved parts of one run, unless a line is inserted. A declared format does not help:
-two encoders in one format still have other parameter sets. Neither does the init segment that the gap names, which is only that of its format. The proof has not yet been checked by anyone else.
+two encoders in one format still have other parameter sets. Neither does the init segment that the gap names, which is only that of its format.
 
 **What it costs.** No entry changes its URL, length or init segment, and only gap parts lie behind the new line. Chromium played a scripted origin that lost a segment's first part of 0.5 s, with two settings each of hls.js and Shaka, and with and without the change of encoder.
 In those eight runs, players stalled for 0.6 to 1.9 s and skipped 0.5 to 1.3 s. Each went on with pictures and sound, and lost less than the segment that is a gap anyway. Safari and ExoPlayer were not tried.
+
+**A second reading,** made by a model that did not write the proof. It holds, given two rules: a gap part is listed as soon as it is decided, and every saved part is listed as playable.
+The proof leaves out a playlist that gives up the second rule. It could keep the earlier map, and list the other encoder's parts of that segment as gaps too. That only grows and is valid, but hides saved media.
+So some cost cannot be avoided, and the inserted line is the only one of the three that neither delays nor hides a part. The manual states it.
 
 **Tests.** `TestOnlyAMapIsInsertedBeforeAListedPartAndOnlyIfThatIsAGap`, `TestPlayersCrossAMapThatIsInsertedBeforeALostPart`

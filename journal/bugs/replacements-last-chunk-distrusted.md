@@ -18,4 +18,7 @@ Any rule that takes this request also takes another encoder's that comes in its 
 **The limit that stays.** It is as above for uploads that name no run. `D0-50 R0-50 R50-59` and `D0-50 R0-50 D50-59`, with a connection for each request, differ only in the last samples' bytes.
 Taking the last request makes the second a mixed segment, which is published if no other site has a copy. The store keeps it on disk, and answers that the slot is "short so far".
 
+**A second reading,** made by a model that did not write the proof. The limit holds. With no name, the two orders have the same requests, times, connections and sequence numbers, and a store does not decode samples.
+One needs the last request taken and the other needs it refused. The answer says that the slot is short. A name that is used for two runs has the same limit.
+
 **Tests.** `TestAReplacementWithAConnectionForEachRequestCompletesItsSlot` and `TestAReplacementThatSendsAllOfItsSlotCompletesIt`.
