@@ -34,7 +34,7 @@ A single store already takes that risk: with both halves sent to it, the last ro
 A handover is tried for four segments and is not repeated after the sender's restart, so a store that is down for longer just then still costs the site that slot.
 
 **A second reading,** made by a model that did not write the proof. The limit holds for uploads that name no run: the table's first and last rows are twins, and each store answers that the slot is short.
-The handover that is given up is no such limit. The frames are on the sender's disk under their run's name, so more tries would save the slot. It is a bound that was chosen, and it matters only if the slot is still open when the store returns.
+The handover that is given up is no such limit. The frames are on the sender's disk under their run's name, so a sender that restarts could repeat it. That is a narrower case of the bug, which stays.
 On real processes, a run that changed stores at every request, two to a part, lost nothing. Other orders [can lose programme](filler-unknown-at-the-other-store.md).
 
 **Tests.** `TestAnEncoderMayTurnToItsNewStoreWithinASlot`, `TestTwoStoresNeverJoinTwoEncodersHalves`, `TestASlotIsWholeIfOneRunSentAllOfItAndIsNeverMixed`, and on real sockets `TestARunTurnsToItsNewStoreWithinASlot`.
