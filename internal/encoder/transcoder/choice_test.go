@@ -182,6 +182,10 @@ func TestTheStatusSaysWhyNothingIsMade(t *testing.T) {
 			h.withTracks("fr")
 			return nil
 		}},
+		{transcoder.NoStream, `in en for track audio-0; the programme has pid 257 ("eng", main) taken by audio-1`, func(h *headEnd) func(int, []byte) []byte {
+			h.withTracks("en", "en commentary 257")
+			return nil
+		}},
 		{transcoder.WrongOffset, fmt.Sprint(fittingOffset(timeline.PTSOf(time.Hour))), func(h *headEnd) func(int, []byte) []byte {
 			h.jump = timeline.PTSOf(time.Hour)
 			return nil

@@ -114,8 +114,17 @@ func (ch *Channel) whyNoStream(sought string, c choice, kind mpegts.Kind) string
 	var listed []string
 	for _, s := range ch.streams {
 		if s.Kind == kind {
-			listed = append(listed, s.String())
+			listed = append(listed, s.String()+ch.takenBy(s))
 		}
 	}
 	return fmt.Sprintf("no %s; the programme has %s", sought, cmp.Or(strings.Join(listed, ", "), "none"))
+}
+
+// takenBy names the audio track that has a stream, since that keeps tracks of another role or language from taking it.
+func (ch *Channel) takenBy(s *mpegts.Stream) string {
+	takers := ch.tracksWhere(func(i int) bool { return i < len(ch.sounds) && ch.sounds[i].stream == s })
+	if len(takers) == 0 {
+		return ""
+	}
+	return " taken by " + ch.cfg.Tracks[takers[0]].Name
 }
