@@ -11,6 +11,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' floors are not read, and can be freed unarchived |
+| [cue-out-of-the-inner-break](cue-out-of-the-inner-break.md) | `CUE-OUT` can state the length of a break's first advertisement |
 | [early-backup-excuses-loss](early-backup-excuses-loss.md) | After a restore from a backup that is older than a channel, what is lost passes for expired |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |

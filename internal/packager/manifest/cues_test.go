@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/test/openbug"
 )
 
 // cued lists some of eight slots, of which 3 and 4 are gaps. A break starts in slot 1, and returns early in slot 5.
@@ -74,6 +75,20 @@ func TestBreaksInPlaylists(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestCueOutStatesTheLongestOfBreaksThatStartTogether(t *testing.T) {
+	l, whole := cued(Live, 0, 3)
+	whole.End, whole.Closes, whole.In = 0, 0, ""
+	firstAd := whole
+	firstAd.Event, firstAd.Type, firstAd.Planned = 8, 0x30, 4*time.Second
+	for _, row := range l.Rows[1:] {
+		row.Tracks[l.Channel.Lead()].Cues = cue.Pack([]cue.Break{firstAd, whole})
+	}
+	tags := tagsOf(Media(l, 0, false))
+	if !strings.Contains(tags, "CUE-OUT:10.000") {
+		openbug.Expect(t, "cue-out-of-the-inner-break", "CUE-OUT:4.000").Errorf("a break of 10 s has the tags %s", tags)
 	}
 }
 
