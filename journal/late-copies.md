@@ -50,4 +50,4 @@ In the simulator, 1,600 fresh seeds of a closed cut with faults, 600 without and
 
 With 65,536 slots, a checkpoint of the votes log grows by 6.7 MB, which took 29 ms to encode on a busy machine (`BenchmarkFullBook`).
 
-An upload of a gap that is older than `max_source_skew` was refused, which told an operator of an encoder with a wrong clock. Inside the `retention` it is now kept.
+An upload of a gap that is older than `max_source_skew` was refused, which told an operator of an encoder with a wrong clock. Inside the `retention` it is now kept, so [a clip can show the wrong pictures](bugs/slow-clock-fills-gaps-in-clips.md).

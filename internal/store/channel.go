@@ -26,6 +26,7 @@ type channel struct {
 	halted          string
 	tracks          []*track
 	mismatched      wire.Mismatches
+	oldUploadAt     time.Duration // when its encoder last began a gap that is older than max_source_skew; 0 if never
 
 	subscribers []subscriber
 

@@ -45,11 +45,15 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	if !ch.cfg.Trusts(s.site, n) || !ch.cfg.Carries(ref.Track, n) {
 		return false, nil
 	}
+	isOld := n < min(earliest, ch.liveFrom())
 	if p := (place{t, n}); p.takesLate() {
+		if isOld {
+			ch.oldUploadAt = s.running()
+		}
 		return p.beginLate()
 	}
 	if e := t.ledger.At(n); e != nil {
-		if e.Val.IsGap() && !t.isText() && n < min(earliest, ch.liveFrom()) {
+		if e.Val.IsGap() && !t.isText() && isOld {
 			return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps may be at most %v behind the host's clock",
 				ErrTooLate, n, ch.slot(), s.cluster.MaxSourceSkew)
 		}

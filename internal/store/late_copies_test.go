@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/test/openbug"
 )
 
 // withGaps returns a trio with two regions, in which the slots from 101 to 110 at least are gaps.
@@ -316,4 +317,47 @@ func TestNoLateCopyIsChosenWhileAnOlderReleaseRuns(t *testing.T) {
 	r.hosts[2].outdated = false
 	r.feed(10 * time.Second)
 	r.expectLate(105, "late")
+}
+
+// sendBehind is an encoder whose timestamps are behind by a steady lag. It returns the last slot that it sent.
+func (h *host) sendBehind(lag time.Duration, content string) (n timeline.Slot) {
+	for range 5 {
+		h.feed(h.ch.Duration())
+		n = h.ch.SlotAt(h.trio.now.Wall.Add(-lag))
+		h.sendLate(n, content)
+	}
+	return n
+}
+
+func TestAStoreReportsAnEncoderThatIsOverTheSkewBehind(t *testing.T) {
+	r := withGaps(t)
+	a, lag := r.hosts[0], r.cluster.MaxSourceSkew+time.Minute
+	expectBehind := func(want bool, when string) {
+		t.Helper()
+		if got := a.Status(r.now).Channels[0].Behind; got != want {
+			t.Errorf("%s, Behind is %t", when, got)
+		}
+	}
+	r.feed(lag)
+	a.sendBehind(time.Minute, "resent")
+	expectBehind(false, "within the skew")
+	a.sendBehind(lag, "old")
+	expectBehind(true, "beyond the skew")
+	r.feed(unfedSegments * r.ch.Duration())
+	expectBehind(false, "once it has stopped")
+
+	a.sendBehind(lag, "resent")
+	a.complete(r.ch, r.ch.SlotAt(r.now.Wall)-1, 1)
+	expectBehind(false, "with live slots beside the old ones")
+}
+
+func TestAnEncoderWithASlowClockLeavesNoLateCopy(t *testing.T) {
+	r := withGaps(t)
+	lag := r.cluster.MaxSourceSkew + time.Minute
+	r.feed(lag)
+	n := r.hosts[0].sendBehind(lag, "pictures of now")
+	r.feed(5 * time.Second)
+	if r.hosts[1].holdsLate(n, "pictures of now") {
+		openbug.Expect(t, "slow-clock-fills-gaps-in-clips", "is kept").Errorf("what was made %v after slot %d is kept as its late copy", lag, n)
+	}
 }

@@ -46,6 +46,7 @@ type ChannelStatus struct {
 	Unrepaired   int           `json:"unrepaired"`
 	SourceOffset time.Duration `json:"source_offset_ns"`    // source time less this host's
 	Unfed        bool          `json:"unfed,omitempty"`     // on some track, this site has had no complete copy of late
+	Behind       bool          `json:"behind,omitempty"`    // it is Unfed, though its encoder sends gaps that are older than max_source_skew
 	Delivered    timeline.Slot `json:"delivered"`           // one past the newest slot that its encoder has completed on every track since the start
 	Ended        bool          `json:"ended,omitempty"`     // its end is decided, and so is its last slot
 	Outgoing     bool          `json:"stands_in,omitempty"` // inside the retention, it has voted on slots that the cluster file gives to another store

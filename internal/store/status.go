@@ -83,6 +83,7 @@ func (ch *channel) status() ChannelStatus {
 		}
 		status.Unfed = status.Unfed || madeHere && t.unfed(status.Now)
 	}
+	status.Behind = status.Unfed && ch.oldUploadAt != 0 && ch.s.since(ch.oldUploadAt) < unfedSegments*ch.segment
 	status.Mismatched = ch.mismatched.Recent(ch.s.now.Mono)
 	return status
 }

@@ -28,4 +28,11 @@ The gap for viewers is a [limit](../../docs/promises.md#limits).
 2. In the first run, promises 4 and 5 require each slot to be listed as a gap within three segments of its end.
 3. So it is in the second run too, if the cut lasts longer than that, and promise 3 makes that final.
 
+**A second reading,** by a model that did not write the proof, finds that it holds, with two conditions.
+
+- The cut must close every path to and from the encoders, their own `address` included. If only uploads are cut, a node that asked there could tell the runs apart. None asks, so that narrower case is a choice of design, and is not proved.
+- Step 2 needs a site with a dead encoder to count as healthy, as [the promises](../../docs/promises.md#what-healthy-means) say that it does.
+
+A cut that begins while the store is down follows by the same steps. The media is saved only if an encoder resends it within its `keep`.
+
 **Tests.** `TestEncodersThatAreCutOffWithoutTheirConnectionsLeaveLateCopies`; `TestACutByClosedConnectionsIsKeptAsLateCopies` in the simulator; `TestGapsThatTimeWonAreWholeInClips` on real processes.

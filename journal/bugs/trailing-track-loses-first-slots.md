@@ -17,6 +17,9 @@ A model-run test sent pictures 14 s after their sound, and the first four slots 
 
 Between 2.5 and three segments lies only the time that a gap needs to be listed. The missing fact can come only from the encoder. One that [states what it owes](../../docs/formats.md) is waited for from its first slot.
 
+**A second reading,** by a model that did not write the proof, finds that it holds. A run's name, a declared format and the other sites' statuses are the same in both runs, since none says when a picture will come.
+It needs the track to trail at every site, and covers only the slots that fall due before its first picture.
+
 **Cost.** None.
 
 **Tests.** `TestATrackThatTrailsFromTheStartLeavesLateCopies`, and on real processes `TestGapsThatTimeWonAreWholeInClips`.

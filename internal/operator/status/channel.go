@@ -64,7 +64,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 	for i, ch := range c.Channels {
 		all[i] = judgeChannel(ch, votes[ch.Name], listings[ch.Name], at)
 		all[i].weighSites(c, ch, got, links, votes[ch.Name], listings[ch.Name])
-		all[i].checkInput(ch, listings[ch.Name])
+		all[i].checkInput(ch, votes[ch.Name], listings[ch.Name])
 		all[i].Inputs = inputs[ch.Name]
 		all[i].explainInputs()
 	}
@@ -72,11 +72,20 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 }
 
 // checkInput tells a channel that has no input now from one that had a drop-out.
-func (c *Channel) checkInput(ch *config.Channel, listings []listing) {
+func (c *Channel) checkInput(ch *config.Channel, votes []vote, listings []listing) {
 	isBlank := func(l listing) bool { return !l.Ended && l.Blank >= ch.Slots(offAirAfter) }
 	if c.State == Gap && !c.sites.anyFed() && slices.ContainsFunc(listings, isBlank) {
-		c.worsen(OffAir, "no site's encoder delivers it")
+		c.worsen(OffAir, "%s", whyOffAir(votes))
 	}
+}
+
+// whyOffAir names an encoder whose clock seems wrong. Its uploads are taken as late copies, so no refusal shows it.
+func whyOffAir(votes []vote) string {
+	i := slices.IndexFunc(votes, func(v vote) bool { return v.Behind })
+	if i < 0 {
+		return "no site's encoder delivers it"
+	}
+	return "the encoder at " + votes[i].site + " is over max_source_skew behind; check its clock, since clips will use what it sends"
 }
 
 func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.Time) Channel {

@@ -153,6 +153,7 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) {
 			g.stores["a-1"].said.Version, g.stores["b-1"].said.Version, g.packagers["north-1"].said.Version = "v2", "v3", "v3"
 		}, OK, "Version v3: 2 nodes\nVersion v2: a-1\n"},
+		{func(g answers) { blank(g); unfed(g); g.stores["b-1"].said.Channels[0].Behind = true }, OffAir, "the encoder at b is over max_source_skew behind"},
 		{blank, Gap, "3 gaps"}, // its input is back
 		{func(g answers) { unfed(g); g.packagers["south-1"].said.Channels[0].Gaps = 3 }, Gap, "3 gaps"}, // only one track is missing
 		{func(g answers) { g.packagers["south-1"].said.Channels[0].Edge -= 3 }, OK, "on time"},
