@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
+	"lockstep/test/openbug"
 )
 
 // fill sets what the disk takes, and the spans that its last room goes by. One that is not roomy refuses the live slot's upload.
@@ -192,5 +193,20 @@ func TestAFullSiteThatIsStartingAgainIsStillWaitedFor(t *testing.T) {
 	all[2].mustOpen()
 	if r.keepAtThirdEncoder(3*time.Second, wire.Roomy, wire.Roomy, wire.Roomy); r.stateOf(101) != "open" {
 		t.Errorf("the slot is %s", r.stateOf(101))
+	}
+}
+
+// The holder is in reach and says that its encoder has the slot. The tests above pin today's answer, and a fix changes theirs too.
+func TestASlotThatOnlyAFullStoresEncoderHasIsNotGivenUp(t *testing.T) {
+	for name, lose := range map[string]func(*trio){
+		"the other two have room":  func(r *trio) { r.keepAtThirdEncoder(7*time.Second, wire.Roomy, wire.Roomy, wire.Shut) },
+		"its span lacks no others": func(r *trio) { r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{110, 200}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := afterOneSlot(t)
+			if lose(r); r.stateOf(101) == "gap" {
+				openbug.Expect(t, "full-stores-agree-on-gaps", "is a gap").Error("the slot is a gap")
+			}
+		})
 	}
 }

@@ -1,4 +1,4 @@
-# Stores on the last of their room can agree on a gap that the third site's encoder keeps whole
+# Stores on the last of their room can agree on a gap that the third site's encoder keeps whole (open)
 
 **Found by** a model-run record of clients' requests. All three disks were full for about 30 s, and two sites lost the same 300 ms of input. 13 of 26 such slots were final gaps, though publishing was paused and no viewer gained any time.
 
@@ -16,13 +16,24 @@ While no pair in reach can, a third site that is in reach, or last said that it 
 two disks have just filled, and one of them fetches into its last file; all three are nearly full; or room returns to one store seconds before the others. In the first two, live was within three segments when the gap was listed.
 By the code, so do a holder that falls silent before it can say that it is full, and a slot that is all that the first undecided span lacks.
 
-**Closed** by [one gap rule](../one-gap-rule.md), which has each site's room and encoder before it.
+**Narrowed** by [one gap rule](../one-gap-rule.md), which has each site's room and encoder before it.
 - A site that falls silent is waited for while the pair has no room, whatever it last said, unless it was presumed down before the shortage began.
 - A slot that has left the window gives way only if waiting would cost later slots. It does not while one of the pair takes every copy and its encoder is on time, since that store keeps whatever comes.
   Live then stays paused until the holder has room, its encoder drops the slot, or that store fills too.
 
 Both were tested on a fake clock, and not with real disks. Two kinds of gap stay, and are in the promises' limits. A pair that still saves slots is publishing, so time wins as promise 5 says;
 waiting there [stalled live](nearly-full-pair-stalls-at-a-gap.md). And a slot that is all that the first undecided span lacks is given up, since [nothing else frees any room](wait-for-room-stalls-live.md).
+
+**A second reading,** made by a model that had no part in the rule, found that neither kind is shown to be a limit. That takes two runs which no node can tell apart, and which need different answers.
+Both arguments show only that waiting is costly, and waiting is not the only other answer. The holder is in reach, and knows that its encoder has the slot.
+
+| Kind | An answer that keeps promises 4 and 5 | What stands in its way today |
+|---|---|---|
+| The pair still saves slots | The full store passes its encoder's copy on from memory, or the encoder sends it to another site. The pair has room to save it. | A site offers only what is on its own disk. |
+| The first undecided span lacks nothing else | The span's decided slots are archived and freed, and the room goes to this slot. Or the last of the room is kept for it. | Archives take only whole spans. |
+
+Those are choices of this design, and not missing facts. Neither answer was built, and the first may be the easier. It is a limit only where the holder is out of reach.
+A [late copy](../late-copies.md) saves the media for clips if the holder has room again while its encoder keeps the slot, but viewers still get a gap.
 
 **What failed.** Five earlier forms went by refused uploads, and were undone. The reasons here are from the code.
 
@@ -44,3 +55,4 @@ A true gap in the window can put off the return from full disks by up to 3.5 s.
 
 **Tests.** `TestTimeWinsOnlyIfTwoStoresTakeWrites`, `TestFullStoresDoNotPresumeAnAbsentOneEmpty`, `TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne` and
 `TestAGapNeedsOneDiskThatTakesUploadsAndAnotherThatFetches` fail without the fix. `TestASlotThatAnEncoderKeptOutlastsRoomAtOneStore` and `TestFullStoresWaitForOneThatFellSilentAtOnce` fail without the rule.
+`TestASlotThatOnlyAFullStoresEncoderHasIsNotGivenUp` is marked, and shows the two kinds that stay.
