@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/media/scte35"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/cue"
-	"lockstep/internal/store/policy"
 )
 
 // adaptUntil runs to the end of slot n, while the ingest adapters of some hosts state the time and owe that.
@@ -148,7 +147,8 @@ func TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes(t *testing.T) {
 			slow[0].losing, r.hosts, slow = true, r.hosts[:2], nil
 		}
 		ch := r.hosts[1].news()
-		for end := r.ch.Start(107).Add(10*TickEvery - policy.GapTime); r.now.Wall.Before(end); {
+		lastDeadline := map[bool]time.Duration{false: 4750 * time.Millisecond, true: 4 * time.Second}[dies]
+		for end := r.ch.Start(104).Add(lastDeadline + 10*TickEvery); r.now.Wall.Before(end); {
 			r.run(TickEvery)
 			for _, h := range slow {
 				h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: pending}, r.now)

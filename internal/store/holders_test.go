@@ -50,7 +50,6 @@ func TestOnlyAStoreThatLostStateFetchesWhatBothPeersHoldAndOnlyOnce(t *testing.T
 	r := newTrio(t)
 	c := r.hosts[2]
 	r.supply(100, 105, 1, r.hosts[:2]...)
-	r.run(TickEvery * 3) // as below
 	restart := func(want int) {
 		t.Helper()
 		c.fetched = nil

@@ -138,7 +138,7 @@ func (r *trio) expectUnfed(n timeline.Slot, want bool) {
 }
 
 func TestAGapNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
-	eachSideOfTheGate(t, func(_ *testing.T, newTrio func(...func(*config.Channel)) *trio) {
+	eachSideOfTheGate(t, func(t *testing.T, newTrio func(...func(*config.Channel)) *trio) {
 		r := newTrio()
 		slots := []struct{ media, slate slate.Format }{{0, avc}, {avc, 0}, {0, avc}, {hevc, 0}, {0, hevc}, {0, hevc}, {avc, 0}, {0, avc}}
 		for i, slot := range slots {
@@ -149,8 +149,12 @@ func TestAGapNamesTheFormatOfTheMediaBeforeIt(t *testing.T) {
 		r.restartAllAfter(time.Minute)
 		r.run(config.DefaultWaitForSite)
 		for i, slot := range append(slots, slots[len(slots)-1]) {
+			n := r.ch.First + timeline.Slot(i)
+			got := r.hosts[0].Slots(r.ch, n, n+1)[0].Tracks[0]
 			if slot.media == 0 {
-				r.expectSlate(r.ch.First+timeline.Slot(i), slot.slate)
+				r.expectSlate(n, slot.slate)
+			} else if got.State == "gap" || got.Marks.Slate() != 0 {
+				t.Errorf("slot %d is %s with the format %d; want media", n, got.State, got.Marks.Slate())
 			}
 		}
 	})
@@ -296,6 +300,9 @@ func TestAGapBeforeATracksFirstMediaNamesAFormat(t *testing.T) {
 					r.expectUnfed(n, true)
 				}
 				r.expectUnfed(105, false)
+				if hasSlate {
+					r.expectSlate(105, hevc)
+				}
 			}
 		}
 	})

@@ -86,6 +86,8 @@ func TestATrackTakesItsOwnSoundOrNone(t *testing.T) {
 		"one sound with no language":      {sounds{{pid: 257}}, []string{"en", "fr"}, []uint16{257, 0}},
 		"the same, for a lone dub":        {sounds{{pid: 257, language: "und"}}, []string{"es dub"}, []uint16{257}},
 		"a stated language goes first":    {sounds{{pid: 257, language: "und"}, second}, []string{"en"}, []uint16{258}},
+		"a blank language is not English": {sounds{{pid: 257, language: "   "}, second}, []string{"en"}, []uint16{258}},
+		"nor is the original language":    {sounds{{pid: 257, language: "qaa"}, second}, []string{"en"}, []uint16{258}},
 		"one sound in another language":   {sounds{eng}, []string{"de"}, []uint16{0}},
 		"a description is listed first":   {sounds{{257, "eng", described, false}, second}, []string{"en", "", "en description"}, []uint16{258, 258, 257}},
 		"there is no description":         {sounds{eng, second}, []string{"en", "en description"}, []uint16{257, 0}},

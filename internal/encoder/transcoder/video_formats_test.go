@@ -185,6 +185,9 @@ func TestAChangeOfVideoFormatIsFollowed(t *testing.T) {
 		{"MPEG-2 in 4:2:2 to 4:2:0", full + mpeg2 + "-pix_fmt yuv422p", full + mpeg2, [2]picture{plain, plain}},
 		{"MPEG-2 in 4:3 to 16:9", "setdar=4/3" + mpeg2 + fields, full + mpeg2 + fields, [2]picture{narrow, plain}},
 		{"MPEG-2 to 486 rows", full + mpeg2 + fields, "scale=720:486,setdar=4/3" + bt601 + mpeg2 + fields, [2]picture{plain, narrow}},
+		{"from HLG by SEI", full + wide + avcHLG, full + wide + avc, [2]picture{{rgb: fromHLG}, {rgb: fromWide}}},
+		{"HEVC to HLG by SEI", full + wide + h265, full + wide + h265HLG, [2]picture{{rgb: fromWide}, {rgb: fromHLG}}},
+		{"HEVC to full range", full + h265, full + h265 + " -pix_fmt yuvj420p", [2]picture{plain, plain}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			for _, at := range []int{75, 100}[:1+(i+1)%2] {
@@ -343,6 +346,28 @@ func TestAFeedThatSeldomStatesItsFormatKeepsTheDeclaredOne(t *testing.T) {
 				expectFrames(t, frames, func(int) picture { return picture{rgb: asIs} })
 				if want := cmp.Or(c.codec, "h264") + ",16:9,tv,bt2020nc,arib-std-b67"; stated != want {
 					t.Errorf("the track states %s, want %s", stated, want)
+				}
+			})
+		})
+	}
+}
+
+// The track declares nothing. The site starts on keyframes that state no colour, and the feed states HLG from 0.6 s into slot 0.
+func TestAnHDRFeedThatIsJoinedAtAnUnstatedKeyframeMakesNoSDR(t *testing.T) {
+	for name, codec := range map[string]string{"H.264": avc, "HEVC": h265} {
+		t.Run(name, func(t *testing.T) {
+			stream := green(t, []float64{1.8, 4.8}, "setdar=16/9,scale=out_color_matrix=bt2020"+codec, "setdar=16/9"+hlg+codec)
+			withEachFFmpeg(t, func(t *testing.T) {
+				s := play(t, stream)
+				var slots []timeline.Slot
+				s.await(t, "two slots of sound, and pictures in slot 1", func() bool {
+					slots = s.complete(0, first)
+					return slices.Contains(slots, 1) && slices.Equal(s.complete(1, first), []int64{0, 1})
+				})
+				frames, stated := s.seen(t, slots...)
+				expectFrames(t, frames, func(int) picture { return picture{rgb: asIs} })
+				if !strings.Contains(stated, "arib-std-b67") {
+					t.Errorf("the track states %s, want HLG", stated)
 				}
 			})
 		})

@@ -130,8 +130,9 @@ func TestAPeerThatHasJustComeBackGetsTimeToSpeak(t *testing.T) {
 	for c.Step(&sc); c.Mine().Stage != paxos.GivenUp && sc.Now < healed+3*segment; c.Step(&sc) {
 		sc.Now += step
 	}
-	if waited := sc.Now - healed; waited != Comeback {
-		t.Errorf("gave up on a peer %v after it came back, not %v", waited, Comeback)
+	const want = 3500 * time.Millisecond // its gap must still be listed within 5 s
+	if waited := sc.Now - healed; waited != want {
+		t.Errorf("gave up on a peer %v after it came back, not %v", waited, want)
 	}
 }
 

@@ -140,7 +140,7 @@ func TestALeaderThatHasVotedStartsNoNewBallot(t *testing.T) {
 
 func TestASiteThatWasHeardAfterTheSlotHasAllTheTimeThatAGapLeaves(t *testing.T) {
 	deadline, patience := Deadline(segment), Patience(segment, false)
-	left := outcome.PauseSlots*segment - GapTime - deadline
+	left := 4750*time.Millisecond - deadline // its gap should still be listed within 5 s
 	for name, c := range map[string]struct {
 		third Peer
 		want  time.Duration
