@@ -1,6 +1,6 @@
 # A simulated run now and then passes three segments, for a reason that is not known (open)
 
-**Found by** the simulator, in about one of 20,000 fresh seeds. Each run ends at its first late slot, so how late it would have been is not known.
+**Found by** the simulator, in about one of 10,000 fresh seeds. Each run ends at its first late slot, so how late it would have been is not known.
 
 **Traced.** Of the first four seeds, one was [a question that was not relayed](question-not-relayed-to-deaf-store.md). Three had stores with little to spare, [after a pause](busy-stores-come-back-late.md) or [with a site down](busy-stores-late-after-site-loss.md).
 
@@ -27,6 +27,8 @@
 | 8844643 | The source jumps back by 10 s and then 19 s, and eight slots are decided as skipped. The edge stands still while the source passes through them again. Nothing is undecided. |
 | 4100045430 | All stores return, and the third goes into a crash loop. Its peers decide the newer gaps, but still wait for it on the window's oldest slots, so there is no first edge after 5 s. |
 | 5100003327, 5100005579, 2005100001618, 2005100005778 | Not traced. Each fails at the same moment on `57fe28e`. |
+| 7100011253, 7100017332, 7100017760 | Not traced. They were found after [one gap rule](../one-gap-rule.md) gave every seed a new course, so the seeds above them may no longer show what their rows say. |
+| 7100021876 | A channel ends just after a day's outage. One store then says "no copy" of one old slot in each segment's time, as if its source were 84 s behind, so older slots are still open 83 s after the last fault. Why is not known. |
 
 Of the seeds from 4100024894 to 4100045430, all but the last fail at the same moment on `794e05a`. There 4100045430 rolls other faults. It still fails with the newer waits for encoders and for room switched off.
 
