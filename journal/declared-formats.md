@@ -21,7 +21,7 @@ The operator may declare a format. Each store keeps a record of formats, each wi
 | Where is a gap's init segment? | In a field of its own, beside the record's digest, as one interned value of 8 bytes | In `Value.Init`. Two gaps would then compare as different outcomes after a `recover`, and halt the channel. A joined segment that has lost a part uses that field too. |
 | Where is it in an archive? | In the table of an index of version 3, at each change | A version 4. Readers that were written from the manual would stop at every lead track. |
 | Does one site's announcement count? | No | It gave [the right slate for a lone encoder](bugs/early-slate-ignores-other-sites.md) and the wrong one for a stray. A declaration now tells them apart. |
-| Does an undecided copy count? | No | It gave the right slate when a lone site changed format [during a pause](bugs/slate-format-lost-at-a-move.md). That now takes a declared change. |
+| Does an undecided copy count? | For the slates after it, if its slot's known copies are alike. It never enters the record, since it may yet be lost. | Ignoring it. When a lone site changed format [during a pause](bugs/slate-format-lost-at-a-move.md), H.264 slates followed HEVC media. |
 
 ## The gate
 

@@ -10,11 +10,13 @@ import (
 )
 
 // A track's format enters the channel's presentation record in three ways: the operator declares it, two sites' encoders
-// announce it, or media is decided in it. A gap names the init segment that the record has for its slot.
+// announce it, or media is decided in it. A gap names the init segment that the record has for its slot, unless a backlog
+// changes the format first; see afterBacklog.
 
 // trackFormats spares a track from working the same thing out for every slot.
 type trackFormats struct {
-	noted    presentation.Format // of the last media that was decided
+	noted    presentation.Format                    // of the last media that was decided
+	copies   map[outcome.Digest]presentation.Format // of the last few init segments that undecided copies named
 	numbered struct {
 		of     outcome.Digest
 		format slate.Format
@@ -134,6 +136,9 @@ func (t *track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
 	marks := outcome.Unfed.If(unfed)
 	marks |= outcome.Dated.If(!unfed && ch.cfg.External && ch.cfg.HasParts())
 	f, known := ch.presenting.record.At(int(t.index), n)
+	if known {
+		f = t.afterBacklog(n, f)
+	}
 	switch {
 	case !known || f.Source == presentation.Assumed && !unfed: // it is like the track's first media
 	case gated:

@@ -250,23 +250,97 @@ func declaring(from timeline.Slot, f config.Format) func(*config.Channel) {
 	}
 }
 
+// leaveAlone feeds one site while the others are down. They come back, but none of the backlog's copies reaches them.
+func (r *trio) leaveAlone(lone int, feed func()) {
+	r.run(time.Second)
+	all := r.hosts
+	r.hosts = all[lone : lone+1]
+	feed()
+	r.hosts = all
+	for site, h := range all {
+		if site != lone {
+			h.stalled = true
+			h.mustOpen()
+		}
+	}
+}
+
 // The format changes while one site is alone, and its copies have not crossed when live comes back.
 func TestAGapAfterAPauseNamesTheFormatThatIsDeclaredForTheBacklog(t *testing.T) {
 	r := newSlateTrio(t, declaring(102, config.Format{Codec: config.HEVC}))
 	r.feedIn(avc, 100, 102)
-	r.run(time.Second)
-	all := r.hosts
-	r.hosts = all[:1]
-	r.feedIn(hevc, 102, 120)
-	r.feedIn(0, 120, 130)
-	r.hosts = all
-	for _, h := range all[1:] {
-		h.stalled = true
-		h.mustOpen()
-	}
+	r.leaveAlone(0, func() {
+		r.feedIn(hevc, 102, 120)
+		r.feedIn(0, 120, 130)
+	})
 	r.feedIn(0, 130, 134)
 	r.expectSlate(125, hevc)
 	r.expectSlate(131, hevc)
+}
+
+// The same with nothing declared. Any site may be the lone one.
+func TestAGapAfterAPauseNamesTheFormatOfTheBacklog(t *testing.T) {
+	eachSideOfTheGate(t, func(_ *testing.T, newTrio func(...func(*config.Channel)) *trio) {
+		for lone := range 3 {
+			r := newTrio()
+			r.feedIn(avc, 100, 102)
+			r.leaveAlone(lone, func() {
+				r.feedIn(hevc, 102, 120)
+				r.feedIn(0, 120, 130)
+			})
+			r.feedIn(0, 130, 134)
+			r.expectSlate(125, hevc)
+			r.expectSlate(131, hevc)
+		}
+	})
+}
+
+func TestAGapAfterAPauseNamesAFormatThatChangedLateInTheBacklog(t *testing.T) {
+	r := newSlateTrio(t)
+	r.feedIn(avc, 100, 102)
+	r.leaveAlone(0, func() {
+		r.feedIn(avc, 102, 118)
+		r.feedIn(hevc, 118, 120)
+		r.feedIn(0, 120, 130)
+	})
+	r.feedIn(0, 130, 134)
+	if gap := r.gap(131); gap.GapInit != outcome.DigestOf(r.initIn(hevc)) {
+		openbug.Expect(t, "slate-misses-change-late-in-backlog", "last format").Errorf("the gap does not name the last format: %+v", gap)
+	}
+}
+
+func TestAnUndecidedCopyDoesNotSetASlateAgainstBetterEvidence(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit        func(*config.Channel)
+		rival, next slate.Format // of a second site's copies of the backlog, and of every site's first slot after the pause
+	}{
+		"another site's copy": {edit: func(*config.Channel) {}, rival: avc},
+		"later media":         {edit: func(*config.Channel) {}, next: avc},
+		"a later declaration": {edit: declaring(112, config.Format{Codec: config.H264})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSlateTrio(t, c.edit)
+			r.feedIn(avc, 100, 102)
+			r.leaveAlone(0, func() {
+				r.feedIn(hevc, 102, 103)
+				r.feedIn(0, 103, 114)
+			})
+			r.hosts[0].stalled = true
+			if init := r.initIn(c.rival); init != nil {
+				v := outcome.Of([]byte("rival"))
+				v.Init = outcome.DigestOf(init)
+				r.check(r.hosts[1].Complete(Ref{r.ch, 0, 102}, Copy{v, Location{First: 1, File: 2}}, init, r.now))
+			}
+			r.feedIn(c.next, 114, 115)
+			r.feedIn(0, 115, 122)
+			if state := r.hosts[1].Slots(r.ch, 102, 103)[0].Tracks[0].State; state != "open" {
+				t.Fatalf("the backlog's state is %s", state)
+			}
+			for n := timeline.Slot(117); n < 120; n++ {
+				r.expectSlate(n, avc)
+			}
+		})
+	}
 }
 
 func TestSlatesFollowADeclarationFromItsFirstSlot(t *testing.T) {

@@ -30,6 +30,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
+| [slate-misses-change-late-in-backlog](slate-misses-change-late-in-backlog.md) | After a pause, slates can miss a change of format late in the backlog |
 | [slow-clock-fills-gaps-in-clips](slow-clock-fills-gaps-in-clips.md) | An outside encoder whose clock is behind fills gaps in clips with later pictures |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
