@@ -94,6 +94,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 				fmt.Printf("%s: it has not taken the list of removed channels: %v\n", s.Name, err)
 			}
 		}
+		err = s.RecallRecords(ctx, survey.Records)
+		if err != nil {
+			fmt.Printf("%s: it has not taken the tracks' formats, so slates may be in an earlier one until there is media: %v\n", s.Name, err)
+		}
 		if err := s.Recover(ctx, c.Without, survey.Recorded...); err != nil {
 			return fmt.Errorf("%s: %w", s.Name, err)
 		}

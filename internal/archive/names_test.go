@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -38,5 +39,23 @@ func TestWhatGapsNameIsRecordedCopiedAndRepaired(t *testing.T) {
 		w.verify("a", true)
 		expect("a", "after a repair")
 		w.expectWhole("a", "b", "c")
+	})
+}
+
+func TestARecoveryFindsTheLastRecordInAnyRegionThatHasIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.named = [2][]byte{[]byte("a format"), []byte("a record")}
+		w.gap = func(_ int, n timeline.Slot) bool { return n >= w.spanAt(2) }
+		w.endAfter(4)
+		w.start("a1", "b1", "c1")
+		w.run(7 * spanTime)
+		key := object.InitKey(w.ch, w.ch.Lead(), outcome.DigestOf(w.named[1]))
+		for _, step := range []struct{ loses, want string }{{"a", "a record"}, {"c", "a record"}, {"b", ""}} {
+			w.must(os.Remove(w.path(step.loses, key)))
+			recorded, silent, err := audit.Recorded(w.t.Context(), w.cluster, w, w.ch)
+			if recorded.Presentation != step.want || recorded.Below != w.ch.End || len(silent) > 0 || err != nil {
+				w.t.Errorf("once %s has lost it, the archives say %+v, and %v are silent: %v", step.loses, recorded, silent, err)
+			}
+		}
 	})
 }

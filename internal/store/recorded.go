@@ -4,6 +4,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/presentation"
 )
 
 // Recorded is how far the archives hold a channel, as an operator has found out for a recovery.
@@ -31,6 +32,28 @@ func (s *Store) Recall(all []Recorded) {
 		}
 		if r.End > ch.cfg.First && r.End != config.Forever {
 			ch.learnEnd(r.End)
+		}
+	}
+}
+
+// ArchivedRecord is the presentation record that a channel's last archived slot names.
+type ArchivedRecord struct {
+	Channel string `json:"channel"`
+	Record  []byte `json:"record"`
+}
+
+// RecallRecords merges the archives' records into the store's, so that gaps keep their tracks' formats even if no store
+// or packager remembers an outcome. A record never goes out of date, so it is safe to take one at any time.
+func (s *Store) RecallRecords(all []ArchivedRecord, now timeline.Instant) {
+	s.advance(now)
+	for _, r := range all {
+		ch := s.channels[config.NameID(r.Channel)]
+		if ch == nil || !ch.active() || !presentation.Is(r.Record) {
+			continue
+		}
+		ch.lead().keepInit(r.Record)
+		if ch.isMember() {
+			s.OpenGate(outcome.Presented) // it was open when an outcome named the record
 		}
 	}
 }

@@ -222,17 +222,24 @@ func TestAGapNamesItsFormatAfterEveryStoreHasLostItsDisk(t *testing.T) {
 	r := newSlateTrio(t)
 	r.feedIn(avc, 100, 102)
 	r.feedIn(hevc, 102, 104)
+	r.feedIn(hevc, 104, 105) // the record that a slot names is from before its own outcome
 	r.run(time.Second)
+	last := r.hosts[0].Slots(r.ch, 104, 105)[0].Tracks[0].Record
+	archived := []ArchivedRecord{{"another", nil}, {r.ch.Name, []byte("no record")}, {r.ch.Name, r.hosts[0].Init(r.ch, 0, last)}}
 	for _, h := range r.hosts {
 		h.saved = Saved{}
 		h.mustOpen()
+		h.RecallRecords(archived, r.now)
 		h.Recover(r.now)
-		h.Recall([]Recorded{{Channel: r.ch.Name, Below: 104, End: config.Forever}})
+		h.Recall([]Recorded{{Channel: r.ch.Name, Below: 105, End: config.Forever}})
 	}
-	r.run(time.Minute)
-	gap := r.gap(r.ch.SlotAt(r.now.Wall) - 4)
-	if gap.GapInit != outcome.DigestOf(r.initIn(hevc)) {
-		openbug.Expect(t, "recovery-forgets-formats", "last format").Errorf("the gap does not name the last format: %+v", gap)
+	for range 2 {
+		r.run(time.Minute)
+		gap := r.gap(r.ch.SlotAt(r.now.Wall) - 4)
+		if gap.GapInit != outcome.DigestOf(r.initIn(hevc)) {
+			t.Errorf("the gap does not name the last format: %+v", gap)
+		}
+		r.restartAllAfter(0)
 	}
 }
 

@@ -26,7 +26,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [restarted-encoder-takes-a-lookalike](restarted-encoder-takes-a-lookalike.md) | Without `program` or `pid`, an encoder that restarts while its own stream is away can take another |
-| [recovery-forgets-formats](recovery-forgets-formats.md) | After every store's disk is lost, slates go back to a track's first format |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -294,6 +293,7 @@ Each entry argues that no design avoids it.
 | [recover-trusts-remounted-archive](recover-trusts-remounted-archive.md) | `recover` trusted a region that had gone back to its older archive |
 | [recover-trusts-stale-reach](recover-trusts-stale-reach.md) | `recover` trusted an empty mount point on the word of a packager's stale note |
 | [recovered-stores-go-back-to-undone-file](recovered-stores-go-back-to-undone-file.md) | Stores that had lost their disks went back to an undone file, and recordings were deleted by it |
+| [recovery-forgets-formats](recovery-forgets-formats.md) | After every store's disk was lost, slates went back to a track's first format |
 | [refill-leaves-holds-behind](refill-leaves-holds-behind.md) | A refilled archive reported that it was whole before it had its holds |
 | [refill-skips-what-stores-hold](refill-skips-what-stores-hold.md) | A refilling archive skipped slots that only the stores had, and they then freed them |
 | [refill-takes-live-off-air](refill-takes-live-off-air.md) | With two regions, refilling one archive filled the stores and stopped live, though both regions recorded |

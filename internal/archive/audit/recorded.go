@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 
+	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -13,6 +14,8 @@ import (
 type Recording struct {
 	Below timeline.Slot // the furthest that any region has come; the channel's first slot if none has anything
 	End   timeline.Slot // where it was decided to end; config.Forever if no archive says so
+	// Presentation is the presentation record of the furthest region that can read its last; empty if none can.
+	Presentation string
 }
 
 // Recorded asks every region's archive, through its packagers. With an error, and the regions
@@ -31,6 +34,7 @@ func Recorded(ctx context.Context, cluster *config.Cluster, creds reader.Credent
 		} else if reader.NeedsRewrite(err) {
 			err = nil
 		}
+		r.Presentation = lastPresentation(ctx, s, ch, x)
 		return r, err
 	})
 	all = none
@@ -41,10 +45,34 @@ func Recorded(ctx context.Context, cluster *config.Cluster, creds reader.Credent
 			silent = append(silent, region.Name)
 		}
 	}
+	presentedBelow := ch.First
+	for _, r := range regions {
+		if r.Presentation != "" && r.Below > presentedBelow {
+			all.Presentation, presentedBelow = r.Presentation, r.Below
+		}
+	}
 	for _, r := range regions { // a note counts only if the furthest index or the plan bears it out
 		if r.End == all.Below || r.End == ch.End && r.End > all.Below {
 			all.End = min(all.End, r.End)
 		}
 	}
 	return all, silent, err
+}
+
+// lastPresentation reads the presentation record that an index's last slot names. A recovery is safe without one, so
+// a record that is missing or damaged is empty, and is left for `archive verify` to report.
+func lastPresentation(ctx context.Context, s *reader.Reader, ch *config.Channel, x *object.Index) string {
+	lead := ch.Lead()
+	if len(x.Rows) == 0 || x.Tracks() <= lead {
+		return ""
+	}
+	digest := x.Rows[len(x.Rows)-1].Tracks[lead].Names.Record()
+	if digest.IsZero() {
+		return ""
+	}
+	record, err := s.Init(ctx, ch, lead, digest)
+	if err != nil {
+		return ""
+	}
+	return string(record)
 }

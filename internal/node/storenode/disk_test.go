@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/store"
 	"lockstep/test/sample"
 )
 
@@ -80,6 +82,11 @@ func TestRestoredStoreWaitsForBothPeersOrAnOperator(t *testing.T) {
 		t.Fatalf("%+v", status)
 	}
 	s.expect(http.StatusServiceUnavailable, "not voting", s.get("/healthz"))
+	records := make([]store.ArchivedRecord, recordsPerCall+1) // so that the last has a call of its own
+	last := new(presentation.Record).Encode()
+	records[recordsPerCall] = store.ArchivedRecord{Channel: c.ch.Name, Record: last}
+	must(0, Client{s.Store, s.operator}.RecallRecords(t.Context(), records))
+	s.expect(http.StatusOK, string(last), s.get("/copies/"+c.ch.Name+"/"+c.track().Name+"/"+outcome.InitFile(outcome.DigestOf(last))))
 	must(0, Client{s.Store, s.operator}.Recover(t.Context(), nil))
 	s.awaitVoting()
 }

@@ -106,6 +106,7 @@ func TestCertificatesLimitWhatMayBeDone(t *testing.T) {
 	s.expect(http.StatusForbidden, "only to its own site", s.send(elsewhere, http.MethodPut, s.ingestPath(), bytes.NewReader(c.segment().Bytes())))
 	s.expect(http.StatusForbidden, "", s.send(packager, http.MethodPut, s.ingestPath(), nil))
 	s.expect(http.StatusForbidden, "", s.send(packager, http.MethodPost, "/recover", nil))
+	s.expect(http.StatusForbidden, "", s.send(packager, http.MethodPost, recordsPath, nil))
 	for _, path := range []string{s.copyPath(c.ch.First), "/status", "/metrics", "/slots/ch001", "/link"} {
 		s.expect(http.StatusForbidden, "", s.send(s.encoder, http.MethodGet, path, nil))
 	}

@@ -42,6 +42,7 @@ func (n *node) routes() http.Handler {
 	allow("GET /status", n.serveStatus, pki.Reader, pki.Packager)
 	allow("GET /slots/{channel}", n.serveSlots, pki.Reader, pki.Packager)
 	allow("POST /recover", n.serveRecover, pki.Admin)
+	allow("POST "+recordsPath, n.serveRecords, pki.Admin)
 	allow("POST "+takedown.SealPath, n.serveSeal, pki.Admin)
 	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Reader)
 	allow("GET "+wire.LatePath, n.serveLateChannels, pki.Packager)

@@ -36,6 +36,8 @@ func (s Store) Needs() bool { return s.Err == nil && (s.Said.LostState || s.Said
 type Survey struct {
 	Stores   []Store
 	Recorded []store.Recorded
+	// Records are the archives' last presentation records, for the channels of outside encoders and feeds, whose formats can change.
+	Records []store.ArchivedRecord
 	// Removed are the channels that the archives know to have left the cluster file.
 	Removed []config.Removal
 	// ArchiveErr says why some region's archive gave no answer.
@@ -95,6 +97,9 @@ func (s *Survey) askArchives(ctx context.Context, cluster *config.Cluster, creds
 				}
 			}
 			s.Recorded[i], silent[ch.Name] = store.Recorded{Channel: ch.Name, Below: r.Below, End: r.End}, regions
+			if ch.External && r.Presentation != "" {
+				s.Records = append(s.Records, store.ArchivedRecord{Channel: ch.Name, Record: []byte(r.Presentation)})
+			}
 			return err
 		})
 	}
