@@ -33,6 +33,9 @@ var breakTypes = []uint8{0x22, 0x30, 0x32, 0x34, 0x36, 0x38, 0x3a, 0x44, 0x46}
 // IsOverlay reports whether an Action's Type is a chance to show an advertisement over the programme, which goes on.
 func IsOverlay(kind uint8) bool { return kind == 0x38 || kind == 0x3a }
 
+// IsAdvertisement reports whether an Action's Type is one advertisement, a provider's or a distributor's.
+func IsAdvertisement(kind uint8) bool { return kind == 0x30 || kind == 0x32 }
+
 // Verb is what an Action does to a break.
 type Verb uint8
 

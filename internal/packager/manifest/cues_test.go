@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
-	"lockstep/test/openbug"
 )
 
 // cued lists some of eight slots, of which 3 and 4 are gaps. A break starts in slot 1, and returns early in slot 5.
@@ -83,12 +82,16 @@ func TestCueOutStatesTheLongestOfBreaksThatStartTogether(t *testing.T) {
 	whole.End, whole.Closes, whole.In = 0, 0, ""
 	firstAd := whole
 	firstAd.Event, firstAd.Type, firstAd.Planned = 8, 0x30, 4*time.Second
+	whole.Type = 0x34
+	var board cue.Board
+	board.Learn(cue.Pack([]cue.Break{firstAd, whole}))
+	at := l.Channel.Segment.Times
 	for _, row := range l.Rows[1:] {
-		row.Tracks[l.Channel.Lead()].Cues = cue.Pack([]cue.Break{firstAd, whole})
+		row.Tracks[l.Channel.Lead()].Cues = board.Propose(at(row.From), at(row.To), outcome.Cues{}, at(row.From))
 	}
-	tags := tagsOf(Media(l, 0, false))
-	if !strings.Contains(tags, "CUE-OUT:10.000") {
-		openbug.Expect(t, "cue-out-of-the-inner-break", "CUE-OUT:4.000").Errorf("a break of 10 s has the tags %s", tags)
+	playlist := string(Media(l, 0, false))
+	if !strings.Contains(playlist, "CUE-OUT:10.000") || !strings.Contains(playlist, ",Duration=10.000") {
+		t.Errorf("a break of 10 s has the tags %s", tagsOf([]byte(playlist)))
 	}
 }
 

@@ -160,7 +160,7 @@ func (b *Board) Propose(from, to time.Duration, before outcome.Cues, settled tim
 			all = append(all, one)
 		}
 	}
-	return Pack(all)
+	return Pack(longestFirst(all))
 }
 
 // step is one action of a signal.
