@@ -15,7 +15,7 @@ An encoder names its run in each request. A run owns its init segment, timing, f
 |---|---|---|
 | Where a run's init segment is kept | In the votes log, which already syncs in batches and knows when its disk may be old | A file for each run, which is a sync for every track at each start of an encoder |
 | How two runs join | The other run's chunks are parked, and are added only if they complete the copy at once | Adding them as they come. A standby that then dies would have taken the slot from an encoder that was only slow |
-| How a site's stores join a run | The store that got a partial upload sends it to the slot's planned store, with the run's state, and does not wait | Fetching when a request starts within a slot. That was built earlier, and missed halves that came out of order, subtitles and filler |
+| How a site's stores join a run | The store that got a partial upload sends it to the slot's planned store, from a file, and does not wait. The run's state goes to every store that the site has for the channel | Fetching when a request starts within a slot. That was built earlier, and missed halves that came out of order, subtitles and filler |
 | An encoder that uses one name for all its runs | The rules for unnamed uploads apply within each name. They act only once a frame has come in two versions | Trusting the name, which mixes frames when a fixed URL has `?run=main` |
 | A copy that was joined on trust, or lacks a `styp` | It carries a flaw, and ranks last | Refusing it, which loses the twin's slot when no other site has one |
 

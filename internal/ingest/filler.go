@@ -165,7 +165,7 @@ func (u *Upload) awaitStyp(at int64) {
 
 // opensSlot reports whether the current fragment has a slot's first frame.
 func (u *Upload) opensSlot() bool {
-	return slices.ContainsFunc(u.chunks, func(c chunk) bool { return c.opens })
+	return u.opensText || slices.ContainsFunc(u.chunks, func(c chunk) bool { return c.opens })
 }
 
 // stypFlaws follows isFiller. It returns the flaw of a fragment that counts as programme only because no styp said

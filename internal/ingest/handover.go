@@ -8,12 +8,12 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/store"
 )
 
 // When a channel moves, an encoder may turn from one store of its site to the other at any request. So a store hands
-// over what a named run has left with it: each partial upload to the store that the plan gives its slot, and with it the
-// run's init segment, timing and filler. A store that is about to get the channel has those three ahead of time.
+// over what a named run has left with it. Its init segment, timing and filler go to every store that the site has for the
+// channel, since even one that only passes slots on must judge them. Each partial upload goes, with those three, to the
+// store that the plan gives its slot.
 //
 // The receiver takes a partial upload as if the run had sent it there, so the halves of a slot may reach it in either order.
 // Uploads that name no run are never handed over, since nothing would show that two stores had heard the same encoder.
@@ -59,24 +59,33 @@ func (h *handover) code(c *codec.Coder) {
 	c.Check(len(h.init) <= MaxHeld && h.slot >= 0, "a handover's init segment or slot")
 }
 
-// handOver follows a request that has ended well.
-func (u *Upload) handOver() {
-	if u.Run == "" || !u.mayResume() || u.handed || u.doubted || !u.hadMedia {
+// handsOver reports whether the request has something to tell the site's other stores.
+func (u *Upload) handsOver() bool {
+	return u.Run != "" && u.mayResume() && !u.handed && !u.doubted && u.hadMedia
+}
+
+// shareRun follows each styp, since a stream may never end well, and the end of each request.
+func (u *Upload) shareRun() {
+	if !u.handsOver() {
 		return
 	}
-	var told []string
-	tell := func(ref store.Ref, partialUpload []byte) {
-		to := u.Host.PlannedStore(ref)
-		if to != "" && (partialUpload != nil || !slices.Contains(told, to)) {
-			told = append(told, to)
-			u.Host.HandOver(to, ref, u.Run, u.handoverOf(ref.Slot, partialUpload))
+	for _, to := range u.Host.OtherStores(u.Channel) {
+		u.Host.ShareRun(to, u.ref(u.lastSlot), u.Run, u.handoverOf(u.lastSlot, nil))
+	}
+}
+
+// handOver follows a request that has ended well.
+func (u *Upload) handOver() {
+	for _, p := range u.partialUploads {
+		to := u.Host.PlannedStore(p.Ref)
+		if to == "" || !u.handsOver() {
+			continue
+		}
+		err := u.Host.HandOver(to, p.Ref, u.Run, u.handoverOf(p.Slot, p.bytes))
+		if err != nil {
+			u.withhold(err)
 		}
 	}
-	for _, p := range u.partialUploads {
-		tell(p.Ref, p.bytes)
-	}
-	tell(u.ref(u.lastSlot), nil)
-	tell(u.ref(u.lastSlot+u.Channel.Slots(longestSegment)), nil)
 }
 
 func (u *Upload) handoverOf(slot timeline.Slot, partialUpload []byte) []byte {
@@ -109,7 +118,7 @@ func (u *Upload) adopt(h *handover) (err error) {
 	defer u.Track.mu.Unlock()
 	u.recallTyping()
 	u.turnToRun()
-	if err := u.adoptInit(h.init); err != nil {
+	if err := u.adoptInit(h.init, len(h.partialUpload) > 0); err != nil {
 		return err
 	}
 	// What the encoder has sent here itself is newer.
@@ -130,7 +139,8 @@ func (u *Upload) adopt(h *handover) (err error) {
 }
 
 // adoptInit makes an init segment the request's, and its run's unless the encoder has given this store another.
-func (u *Upload) adoptInit(segment []byte) (err error) {
+// One that comes with a partial upload may have waited long for this store, and so replaces none.
+func (u *Upload) adoptInit(segment []byte, mayBeOld bool) (err error) {
 	ref := u.ref(0)
 	u.turnToIncarnation()
 	var stored []byte
@@ -140,7 +150,7 @@ func (u *Upload) adoptInit(segment []byte) (err error) {
 	case err != nil:
 	case same && sure:
 		u.encoding, err = u.run.read(ref, segment)
-	case !same && stored != nil && u.run.direct:
+	case !same && stored != nil && (u.run.direct || mayBeOld):
 		u.encoding, err = newEncoding(u.Channel, u.config, segment)
 	default:
 		u.encoding, err = u.Track.putInit(u.incarnation, ref, u.run, u.From, segment)
@@ -168,7 +178,7 @@ func (u *Upload) adoptChunk(p *parked, slot timeline.Slot) error {
 func (u *Upload) adoptText(partialUpload []byte) error {
 	var samples []cmaf.Sample
 	c := unseal(partialUpload)
-	codeTextPartialUpload(c, &samples)
+	codeTextPartialUpload(c, &samples, &u.textFlaws)
 	if c.Err() != nil || len(samples) == 0 {
 		return nil //nolint:nilerr // the handover has none
 	}

@@ -61,8 +61,13 @@ type Host interface {
 	PassOn(ref store.Ref) Draft
 	// PlannedStore returns the store of this site that the plan gives a slot, or "" if it is this one.
 	PlannedStore(ref store.Ref) string
-	// HandOver brings that store a run's handover, for Upload.Adopt. It must not block.
-	HandOver(to string, ref store.Ref, run string, handover []byte)
+	// HandOver brings that store a handover with a partial upload, for Upload.Adopt, even after a restart of either.
+	// It waits only for this store's disk.
+	HandOver(to string, ref store.Ref, run string, handover []byte) error
+	// OtherStores returns the other stores of this site that the plan gives any of a channel's slots.
+	OtherStores(ch *config.Channel) []string
+	// ShareRun brings one of those a handover with no partial upload, unless the run's next overtakes it. It must not block.
+	ShareRun(to string, ref store.Ref, run string, handover []byte)
 	// Kept says that this store has taken a copy from an encoder that does not follow moves. It must not block.
 	Kept(ref store.Ref, c Copy)
 	// KeepPartialUpload makes what a request brought of an unfinished slot durable, for as long as the slot may need it. It may block.
@@ -111,4 +116,12 @@ type Copy struct {
 
 func (c Copy) String() string {
 	return fmt.Sprintf("slot %d: %s, %d of %d frames", c.Slot, c.Verdict, c.Frames, c.Wanted)
+}
+
+// rankNote is what an answer says of a complete copy: nothing, unless it has flaws.
+func (c Copy) rankNote() string {
+	if c.Flaws == 0 {
+		return ""
+	}
+	return fmt.Sprintf("slot %d: ranks last: %v", c.Slot, c.Flaws)
 }

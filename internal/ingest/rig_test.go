@@ -130,7 +130,7 @@ type rig struct {
 	run                    string
 	runInits               map[trackRun][]byte
 	flaws                  map[timeline.Slot]outcome.Flaws
-	sibling                *rig     // the store that takes the slots from movesAt
+	sibling                *rig     // the site's other store, which takes the slots from movesAt
 	handovers              []func() // on their way there
 	full                   bool     // no draft can be opened
 	*testing.T
@@ -232,12 +232,22 @@ func (r *rig) RunInit(ref store.Ref, run string) ([]byte, bool) {
 }
 func (r *rig) NoteFlaws(ref store.Ref, flaws outcome.Flaws) { r.flaws[ref.Slot] = flaws }
 func (r *rig) PlannedStore(ref store.Ref) string {
-	if r.sibling != nil && ref.Slot >= r.movesAt {
+	if r.sibling != nil && r.movesAt != 0 && ref.Slot >= r.movesAt {
 		return "sibling"
 	}
 	return ""
 }
-func (r *rig) HandOver(_ string, ref store.Ref, run string, handover []byte) {
+func (r *rig) OtherStores(*config.Channel) []string {
+	if r.sibling != nil {
+		return []string{"sibling"}
+	}
+	return nil
+}
+func (r *rig) HandOver(to string, ref store.Ref, run string, handover []byte) error {
+	r.ShareRun(to, ref, run, handover)
+	return nil
+}
+func (r *rig) ShareRun(_ string, ref store.Ref, run string, handover []byte) {
 	r.handovers = append(r.handovers, func() {
 		if err := r.sibling.adopt(ref.Track, run, handover); err != nil {
 			r.Fatal(err)

@@ -233,7 +233,7 @@ func TestARequestsFramesAreOnDiskThoughAnotherFinishesTheirSlot(t *testing.T) {
 // newSite returns a site's two stores. The second takes the slots from 16 on.
 func newSite(t *testing.T) (old, owner *rig) {
 	old, owner = newRig(t, true), newRig(t, true)
-	old.movesAt, old.sibling = 16, owner
+	old.movesAt, old.sibling, owner.sibling = 16, owner, old
 	return old, owner
 }
 
@@ -269,6 +269,7 @@ func TestASlotIsWholeIfOneRunSentAllOfItAndIsNeverMixed(t *testing.T) {
 				to.restart()
 			}
 			old.handOverSome(rapid.IntRange(0, len(old.handovers)).Draw(rt, "handovers"))
+			owner.handOverSome(rapid.IntRange(0, len(owner.handovers)).Draw(rt, "handovers back"))
 		}
 		old.handOverSome(len(old.handovers))
 		copies := slices.Concat(old.saved, owner.saved)
@@ -317,10 +318,78 @@ func TestARunsFillerIsKnownAtTheStoreThatItTurnsBackTo(t *testing.T) {
 		old.as("A", video).put(video, join(styp, frames(900, 960)), join(before, frames(960, 1019)))
 		old.handOverSome(len(old.handovers))
 		owner.as("A", video).put(video, join(opening, frames(1019, 1079)))
+		old.meanwhile = func() { owner.handOverSome(len(owner.handovers)) }
 		old.put(video, frames(1079, 1139))
 		if kept := slices.ContainsFunc(old.saved, func(c saved) bool { return c.Slot == 18 }); kept == isFiller {
-			openbug.Expect(t, "filler-unknown-at-the-other-store", "slot 18").Errorf("slot 18 is filler: %v; it is passed on: %v", isFiller, kept)
+			t.Errorf("slot 18 is filler: %v; it is passed on: %v", isFiller, kept)
 		}
+	}
+}
+
+// Each slot goes to either store, long before the move or after it. A segment has two, and the second of three segments is filler.
+func TestARunMayChooseEitherStoreForEachSlot(t *testing.T) {
+	for _, movesAt := range []int64{16, 1000} {
+		for choices := range 1 << 6 {
+			old, owner := newSite(t)
+			old.movesAt = movesAt
+			arrive := func() { old.handOverSome(len(old.handovers)); owner.handOverSome(len(owner.handovers)) }
+			old.run, owner.run, old.meanwhile, owner.meanwhile = "A", "A", arrive, arrive
+			old.put(video, join(goodInit, styp, frames(900, 960)))
+			arrive()
+			var kept []int64
+			for i, opening := range [][]byte{styp, nil, slat, nil, styp, nil} {
+				to, n := []*rig{old, owner}[choices>>i&1], int64(16+i)
+				g, before := &to.ch.Tracks[video].Grid, len(to.saved)
+				note, err := to.upload(video, 100, join(opening, frames(g.FirstFrame(n), g.FirstFrame(n+1))))
+				if err != nil || strings.Contains(note, "ranks last") {
+					t.Fatalf("with the stores %06b, slot %d is answered %q, %v", choices, n, note, err)
+				}
+				if len(to.saved) > before {
+					kept = append(kept, n)
+				}
+			}
+			if waited := old.now + owner.now - 68*time.Second; !slices.Equal(kept, []int64{16, 17, 20, 21}) || waited > 3*RecheckEvery {
+				t.Fatalf("with the stores %06b and a move at %d, the slots %v are kept, after waits of %v", choices, movesAt, kept, waited)
+			}
+		}
+	}
+}
+
+func TestTheFillerOfAStreamThatBreaksOffIsKnownAtTheOtherStore(t *testing.T) {
+	old, owner := newSite(t)
+	old.run, owner.run = "A", "A"
+	stream := owner.begin(video)
+	if err := stream.Write(join(goodInit, styp, frames(960, 1019), slat, frames(1019, 1079))); err != nil {
+		t.Fatal(err)
+	}
+	stream.Abort()
+	owner.handOverSome(len(owner.handovers))
+	note, err := old.upload(video, 100, join(goodInit, frames(1079, 1139)))
+	if err != nil || len(old.saved) > 0 {
+		t.Errorf("%d copies are passed on, and the answer is %q, %v", len(old.saved), note, err)
+	}
+}
+
+func TestAHandoverThatHasWaitedDoesNotBringBackAnOldInitSegment(t *testing.T) {
+	old, owner := newSite(t)
+	old.as("A", video).put(video, frames(960, 990))
+	owner.as("A", video).put(video, frames(990, 1019), videoInit(90000, 640))
+	owner.restart()
+	old.handovers[len(old.handovers)-1]()
+	if owner.expect("complete 16"); bytes.Equal(owner.runInits[trackRun{video, "A"}], goodInit) {
+		t.Error("the run has its first init segment again")
+	}
+}
+
+func TestARunsNewInitSegmentIsKnownAtTheStoreThatItTurnsBackTo(t *testing.T) {
+	old, owner := newSite(t)
+	old.as("A", audio).put(audio, fragment(sound(1500, 1594)))
+	owner.run = "A"
+	owner.put(audio, join(audioInit(0x11, 0x90, 0), fragment(sound(1594, 1688))))
+	owner.handOverSome(len(owner.handovers))
+	old.put(audio, fragment(sound(1688, 1782)))
+	if !bytes.Equal(old.saved[1].init, owner.saved[0].init) {
+		openbug.Expect(t, "run-unknown-at-another-store", "old init segment").Errorf("slot 18 is passed on under the old init segment")
 	}
 }
 

@@ -40,7 +40,14 @@ func (u *Upload) textFragment(f cmaf.Fragment) error {
 	start := u.textTicks(f.DecodeTime)
 	u.lastSlot, u.hadMedia = max(start/u.config.Grid.Name(1), 0), true
 	u.signalEvents(start/u.config.Grid.Name(1), start)
-	u.filler = u.isFiller(start, u.textTicks(f.DecodeTime+f.Duration), u.config.Grid.Name(1)-u.textSlack())
+	end, length := u.textTicks(f.DecodeTime+f.Duration), u.config.Grid.Name(1)-u.textSlack()
+	opening := u.textOpening(u.lastSlot)
+	if opening < start {
+		opening = u.textOpening(u.lastSlot + 1)
+	}
+	u.opensText = opening < end
+	u.filler = u.isFiller(start, end, length)
+	u.textFlaws = u.Flaws | u.stypFlaws(start, length)
 	u.events, u.text, u.left = u.events[:0], u.text[:0], f.DataBytes
 	return nil
 }
@@ -90,6 +97,20 @@ func (u *Upload) textSlack() int64 {
 	return int64(textSlack) * u.config.Grid.Timescale / int64(time.Second)
 }
 
+// textOpening returns the tick that stands for a slot's first frame. It is far enough in that the segment before does not reach it.
+func (u *Upload) textOpening(n timeline.Slot) int64 { return u.config.Grid.Name(n) + 2*u.textSlack() }
+
+// addText is textSlot.add. A slot has the flaws of the samples that opened it.
+func (u *Upload) addText(t *textSlot, samples []cmaf.Sample, flaws outcome.Flaws, from, to int64) error {
+	opening := u.textOpening(t.slot)
+	wasOpened := t.has(opening)
+	err := t.add(samples, from, to)
+	if !wasOpened && t.has(opening) {
+		t.flaws = flaws
+	}
+	return err
+}
+
 // cutText divides the fragment, which ends at that tick, among its slots.
 func (u *Upload) cutText(end int64) error {
 	g, open := &u.config.Grid, &u.Track.text
@@ -105,10 +126,10 @@ func (u *Upload) cutText(end int64) error {
 			continue // of a slot that has been dealt with
 		}
 		t := open.turnTo(n)
-		if err := t.add(u.samples, from, to); err != nil {
+		if err := u.addText(t, u.samples, u.textFlaws, from, to); err != nil {
 			return err
 		}
-		if err := u.brought.turnTo(n).add(u.samples, from, to); err != nil {
+		if err := u.addText(u.brought.turnTo(n), u.samples, u.textFlaws, from, to); err != nil {
 			return err
 		}
 		// A copy with a hole would compete with other sites' whole ones.
@@ -148,8 +169,8 @@ func (u *Upload) keepText(t *textSlot) error {
 		segment := u.subtitles().Segment(n, t.samples)
 		if err = a.draft.Write(segment); err == nil {
 			steps := u.config.Grid.Frames(n)
-			c := Copy{Slot: n, Verdict: Complete, Frames: steps, Wanted: steps, Value: outcome.Of(segment), Init: u.encoding.canonical}
-			c.Value.Init = u.encoding.digest
+			c := Copy{Slot: n, Verdict: Complete, Frames: steps, Wanted: steps, Value: outcome.Of(segment), Init: u.encoding.canonical, Flaws: t.flaws}
+			c.Value.Init, u.note = u.encoding.digest, c.rankNote()
 			u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, progressSource: u.ProgressSource})
 			return nil
 		}

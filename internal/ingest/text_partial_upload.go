@@ -6,18 +6,22 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // A partial upload of subtitles is the samples that one request brought of a slot whose copy it did not make.
-// They are in the channel's own form, so they hold under any init segment.
+// They are in the channel's own form, so they hold under any init segment. Their flaws follow, if they have any.
 
-func codeTextPartialUpload(c *codec.Coder, samples *[]cmaf.Sample) {
+func codeTextPartialUpload(c *codec.Coder, samples *[]cmaf.Sample, flaws *outcome.Flaws) {
 	codeVersion(c, textPartialUpload)
 	codec.Slice(c, samples, cmaf.MaxSamples, func(c *codec.Coder, s *cmaf.Sample) {
 		codec.Int(c, &s.DecodeTime)
 		codec.Int(c, &s.Duration)
 		codec.Bytes(c, &s.Data)
 	})
+	if *flaws != 0 || c.Reading() && c.More() {
+		codec.Uint(c, flaws)
+	}
 }
 
 // setTextAside makes a partial upload of each slot that the request leaves unfinished.
@@ -27,7 +31,7 @@ func (u *Upload) setTextAside() {
 	}
 	for _, t := range u.brought {
 		var c codec.Coder
-		codeTextPartialUpload(&c, &t.samples)
+		codeTextPartialUpload(&c, &t.samples, &t.flaws)
 		u.partialUploads = append(u.partialUploads, partialUpload{u.ref(t.slot), seal(c.Buf)})
 	}
 }
@@ -40,9 +44,10 @@ func (u *Upload) recallText(n timeline.Slot) {
 	}
 	for _, b := range u.Host.PartialUploads(u.ref(n)) {
 		var samples []cmaf.Sample
+		var flaws outcome.Flaws
 		c := unseal(b)
-		if codeTextPartialUpload(c, &samples); c.Err() == nil {
-			_ = open.turnTo(n).add(samples, g.Name(n), g.Name(n+1)) // a slot that is full refuses the present fragment too
+		if codeTextPartialUpload(c, &samples, &flaws); c.Err() == nil {
+			_ = u.addText(open.turnTo(n), samples, flaws, g.Name(n), g.Name(n+1)) // a slot that is full refuses the present fragment too
 		}
 	}
 }

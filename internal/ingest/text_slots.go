@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 )
 
 // maxOpenText is how many slots of a text track may be gathered at once, as when a backlog comes beside live ones.
@@ -21,6 +22,7 @@ type textSlot struct {
 	samples []cmaf.Sample
 	size    int
 	made    bool
+	flaws   outcome.Flaws
 }
 
 // awaits reports whether slot n has samples, and no copy yet.
@@ -61,6 +63,10 @@ func (t *textSlot) add(samples []cmaf.Sample, from, to int64) error {
 		}
 	}
 	return nil
+}
+
+func (t *textSlot) has(tick int64) bool {
+	return slices.ContainsFunc(t.samples, func(s cmaf.Sample) bool { return s.DecodeTime <= tick && tick < endOf(s) })
 }
 
 func (t *textSlot) covered() (ticks int64) {

@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/subtitle"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -228,5 +229,51 @@ func TestFillerSubtitlesMakeNoCopy(t *testing.T) {
 				t.Errorf("in the filler's place came %q; want %q", r.saved[len(r.saved)-1].segment, want)
 			}
 		})
+	}
+}
+
+// The styp of slot 17, which is sent in two halves, was missed in a restart.
+func TestSubtitlesThatMayBeFillerRankLast(t *testing.T) {
+	for _, restartsWithin := range []bool{false, true} {
+		r, track := textRig(t, config.WebVTT)
+		r.run = "A"
+		r.put(text, cmaf.TextInit(track.Codec(), 1000), join(styp, textFragment(said(30000, 32000, "One"))))
+		r.restart()
+		r.put(text, textFragment(said(34000, 35000, "")))
+		if restartsWithin {
+			r.restart()
+		}
+		note, err := r.upload(text, 100, textFragment(said(35000, 36030, "")))
+		if err != nil || !strings.Contains(note, "slot 17: ranks last: it may be filler") {
+			t.Errorf("the answer is %q, %v", note, err)
+		}
+		note, err = r.upload(text, 100, join(styp, textFragment(said(36030, 38000, "Two"))))
+		r.expect("complete 15, complete 17, complete 18")
+		if note != "" || err != nil || len(r.flaws) != 1 || r.flaws[17] != outcome.MissingStyp {
+			t.Errorf("the flaws are %v, and the next segment's answer is %q, %v", r.flaws, note, err)
+		}
+	}
+}
+
+func TestSubtitlesThatArePassedOnKeepTheirFlaw(t *testing.T) {
+	r, track := textRig(t, config.WebVTT)
+	u := r.begin(text)
+	defer u.Abort()
+	u.Reset(Request{Host: r, Channel: r.ch, Index: text, Track: u.Track, ProgressSource: u.ProgressSource, Passed: true, Flaws: outcome.MissingStyp})
+	err := u.Write(join(cmaf.TextInit(track.Codec(), 1000), textFragment(said(32000, 34000, ""))))
+	if err != nil || r.flaws[16] != outcome.MissingStyp {
+		t.Errorf("the flaws are %v: %v", r.flaws, err)
+	}
+}
+
+func TestSubtitlesThatAreHandedOverKeepTheirFlaw(t *testing.T) {
+	old, track := textRig(t, config.WebVTT)
+	owner, _ := textRig(t, config.WebVTT)
+	old.movesAt, old.sibling, old.run, owner.run = 16, owner, "A", "A"
+	old.put(text, cmaf.TextInit(track.Codec(), 1000), join(slat, textFragment(said(30000, 32000, ""))), textFragment(said(32000, 33000, "")))
+	old.handOverSome(len(old.handovers))
+	owner.put(text, textFragment(said(33000, 34000, "")))
+	if owner.flaws[16] != outcome.MissingStyp {
+		t.Errorf("the new store heard %v, with the flaws %v", owner.events, owner.flaws)
 	}
 }

@@ -62,7 +62,11 @@ type Upload struct {
 	filler  bool
 	marks   marks
 	scratch scratch
-	text    []byte // its samples so far, if they are subtitles
+
+	// The same, if it is subtitles.
+	text      []byte // its samples so far
+	textFlaws outcome.Flaws
+	opensText bool // it has a slot's textOpening
 
 	visit          visit
 	recorded       codec.Coder     // the visit's chunks
@@ -100,6 +104,7 @@ func (u *Upload) Write(p []byte) error { return u.save(u.take(p)) }
 // save writes what the request's last bytes have finished, and then returns the error that came of them.
 func (u *Upload) save(err error) error {
 	if u.retyped {
+		u.shareRun()
 		u.keepTyping()
 	}
 	for _, d := range u.unsaved { // unlocked, since it waits for the disk
@@ -137,6 +142,7 @@ func (u *Upload) Close() error {
 	if err := u.end(); err != nil {
 		return err
 	}
+	u.shareRun()
 	u.keepTyping()
 	for _, r := range u.partialUploads { // unlocked, since it waits for the disk
 		if err := u.Host.KeepPartialUpload(r.Ref, r.bytes); err != nil {

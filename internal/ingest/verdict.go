@@ -101,10 +101,7 @@ func (u *Upload) advance(a *assembly) error {
 	}
 	u.Track.end(a)
 	u.Track.forget(v.Slot)
-	u.placer.proven, u.completed, u.note, v.over = true, true, "", true
-	if c.Flaws != 0 {
-		u.note = fmt.Sprintf("slot %d: ranks last: %v", c.Slot, c.Flaws)
-	}
+	u.placer.proven, u.completed, u.note, v.over = true, true, c.rankNote(), true
 	if a.draft != nil {
 		u.unsaved = append(u.unsaved, &delivery{assembly: a, copy: c, progressSource: u.ProgressSource})
 		u.ProgressSource.saving(a.ref)

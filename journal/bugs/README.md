@@ -14,7 +14,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [early-backup-excuses-loss](early-backup-excuses-loss.md) | After a restore from a backup that is older than a channel, what is lost passes for expired |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
-| [filler-unknown-at-the-other-store](filler-unknown-at-the-other-store.md) | A run that turns to a store which only passes its slots on can have filler published, or programme dropped |
 | [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lose their disks, nodes can end up on an old cluster file |
 | [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores on the last of their room can agree on a gap that the third site's encoder keeps whole |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
@@ -25,6 +24,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [restarted-encoder-takes-a-lookalike](restarted-encoder-takes-a-lookalike.md) | Without `program` or `pid`, an encoder that restarts while its own stream is away can take another |
+| [run-unknown-at-another-store](run-unknown-at-another-store.md) | A run that turns to another store can be read under its old init segment, or have filler published |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -151,6 +151,7 @@ Each entry argues that no design avoids it.
 | [filler-outlives-its-encoder](filler-outlives-its-encoder.md) | After an encoder was replaced, one filler segment turned all later programme into gaps |
 | [filler-published-in-parts](filler-published-in-parts.md) | Most of a filler segment was published as programme on a channel with parts |
 | [filler-subtitles-published](filler-subtitles-published.md) | Blank filler subtitles were published in place of two sites' words |
+| [filler-unknown-at-the-other-store](filler-unknown-at-the-other-store.md) | A run that turns to a store which only passes its slots on could have filler published, or programme dropped |
 | [filler-without-its-styp](filler-without-its-styp.md) | Filler can be published if its `styp` is lost or very late |
 | [first-subtitles-after-restart-lost](first-subtitles-after-restart-lost.md) | The first subtitles after a slow site's restart were lost |
 | [fold-changes-every-encoder](fold-changes-every-encoder.md) | Folding a move, or adding encoders, made gaps at all three sites at once |

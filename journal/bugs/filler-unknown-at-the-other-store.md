@@ -1,4 +1,4 @@
-# A run that turns to a store which only passes its slots on can have filler published, or programme dropped (open)
+# A run that turns to a store which only passes its slots on can have filler published, or programme dropped
 
 **Found by** a model-run test on real processes, with one site fed and parts of half a second.
 
@@ -18,6 +18,15 @@ An encoder that sends one request at a time falls behind by that wait. One that 
 **Cause.** A handover goes only to the store that the plan gives the slot, or one of the next eight segments. That store tells the other nothing, though the other judges filler before it passes a slot on.
 This is no part of [the limit of a lost `styp`](filler-without-its-styp.md), since the site has had the `styp`.
 
-**Not fixed.** No fix has been tried. The store that takes the slots could hand over its `styp` boxes too, or the other could pass chunks on unjudged.
+**Fix.** Each store tells every other that the plan gives any of the channel's slots at its site, however near or far the move is. It does so at each `styp`, so a stream that breaks off has told too, and at the end of each request.
+A chunk that is ahead of that word waits for it as for any `styp`, which takes an encoder that gives every segment one.
 
-**Test.** `TestARunsFillerIsKnownAtTheStoreThatItTurnsBackTo` is marked.
+Passing chunks on unjudged was not chosen. It makes every chunk's answer wait for the other store, which may be down, and a store that is out of touch keeps a copy that it must judge itself.
+
+On real processes, the run that chose a store at random then lost none of its 13 segments.
+
+**Cost.** While both stores are in the cluster file, each upload of a named run makes a small request to the other. Only the newest waits for a store that is down, and is tried eight times a segment.
+
+**What stays.** [A third store is told nothing, and a store keeps the init segment that it was sent](run-unknown-at-another-store.md).
+
+**Tests.** `TestARunsFillerIsKnownAtTheStoreThatItTurnsBackTo`, `TestARunMayChooseEitherStoreForEachSlot`, `TestTheFillerOfAStreamThatBreaksOffIsKnownAtTheOtherStore`, `TestBothStoresOfADistantMoveTellEachOther` and `TestOneSenderTakesARunsNewestHandover`.

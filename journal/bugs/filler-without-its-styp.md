@@ -22,10 +22,10 @@ Its filler goes with it to the store that takes its slots.
 
 **The limit that stays.** A `styp` that never comes, or comes over half a segment late, leaves the twins of the first and fourth cases: the missing chunk may begin filler or programme, and no later byte says which.
 A slot that is taken for programme then has a flaw, so it is published only if no other site has a better copy, and the answer says so. The same holds for all four cases if no run is named.
-A slot that is taken for filler is short at this site, and the answer says "filler". Subtitles get no such flaw.
+A slot that is taken for filler is short at this site, and the answer says "filler".
 
 **A second reading,** made by a model that did not write the proof. The limit holds for a `styp` that reaches neither store of the site in time: the twins differ only in the missing chunk, and the answer names the flaw or says "filler".
-It does not cover a `styp` that went to the site's other store. That is handed over in one direction only, and the other is [an open bug](filler-unknown-at-the-other-store.md).
-Subtitles that may be filler are published with no flaw and no word in the answer, so for them the product does not say what happened.
+It does not cover a `styp` that went to the site's other store. That was [a bug of its own](filler-unknown-at-the-other-store.md).
+Subtitles that may be filler were published with no flaw and no word in the answer. They now have both, by the rule for pictures: a slot has the flaw of the fragment that opened it.
 
-**Tests.** `TestFillerIsKnownWhateverComesBefore`, `TestOnlyFramesWhoseStypIsMissingRankLast`, `TestProgrammeAfterFillerWaitsForItsStyp`, `TestFillerLastsIfTheStypThatEndsItNeverComes` and `TestARunsFillerGoesOnAtItsNewStore`.
+**Tests.** `TestFillerIsKnownWhateverComesBefore`, `TestOnlyFramesWhoseStypIsMissingRankLast`, `TestProgrammeAfterFillerWaitsForItsStyp`, `TestSubtitlesThatMayBeFillerRankLast`, `TestFillerLastsIfTheStypThatEndsItNeverComes` and `TestARunsFillerGoesOnAtItsNewStore`.

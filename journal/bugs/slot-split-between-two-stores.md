@@ -31,10 +31,13 @@ A single store already takes that risk: with both halves sent to it, the last ro
 **Closed by** [runs](../runs.md). A store hands a named run's partial uploads, init segment, timing and filler to the store that the plan gives the slot.
 
 **The limit that stays.** Uploads that name no run never join across stores, for the reason above. Each store answers that the slot is "short so far".
-A handover is tried for four segments and is not repeated after the sender's restart, so a store that is down for longer just then still costs the site that slot.
 
 **A second reading,** made by a model that did not write the proof. The limit holds for uploads that name no run: the table's first and last rows are twins, and each store answers that the slot is short.
-The handover that is given up is no such limit. The frames are on the sender's disk under their run's name, so a sender that restarts could repeat it. That is a narrower case of the bug, which stays.
-On real processes, a run that changed stores at every request, two to a part, lost nothing. Other orders [can lose programme](filler-unknown-at-the-other-store.md).
+A handover was given up after four segments, or at its sender's restart, which was no such limit. The frames are on the sender's disk under their run's name, so a sender that restarts could repeat it.
+On real processes, a run that changed stores at every request, two to a part, lost nothing. Other orders [could lose programme](filler-unknown-at-the-other-store.md).
 
-**Tests.** `TestAnEncoderMayTurnToItsNewStoreWithinASlot`, `TestTwoStoresNeverJoinTwoEncodersHalves`, `TestASlotIsWholeIfOneRunSentAllOfItAndIsNeverMixed`, and on real sockets `TestARunTurnsToItsNewStoreWithinASlot`.
+**The outbox** closed that case. A handover with a partial upload is synced to a file before the encoder is answered, and repeated until it is taken, is refused for good, or is older than `retention`.
+That costs a second sync for each request that ends within another store's slot. Rebuilding handovers from partial uploads would save it, but those hold neither the init segment nor, for subtitles, the run.
+A handover that has waited may be older than the receiver's init segment, so one with a partial upload replaces none.
+
+**Tests.** `TestAnEncoderMayTurnToItsNewStoreWithinASlot`, `TestTwoStoresNeverJoinTwoEncodersHalves`, `TestASlotIsWholeIfOneRunSentAllOfItAndIsNeverMixed`, `TestAHandoverIsRepeatedAfterItsSendersRestart`, `TestAHandoverWaitsUntilItIsTakenRefusedOrExpired`, `TestAHandoverThatHasWaitedDoesNotBringBackAnOldInitSegment`, and on real sockets `TestARunTurnsToItsNewStoreWithinASlot`.

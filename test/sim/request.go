@@ -150,13 +150,15 @@ func (s *storeNode) tickAdapter() {
 // storeHost is the adapter's ingest.Host, outside any request.
 type storeHost struct{ *storeNode }
 
-func (h storeHost) Now() timeline.Instant                    { return h.instant() }
-func (h storeHost) Incarnation() ingest.Incarnation          { return h }
-func (storeHost) Open(store.Ref) (ingest.Draft, error)       { return nil, errNoRoom }
-func (storeHost) Kept(store.Ref, ingest.Copy)                {}
-func (storeHost) PlannedStore(store.Ref) string              { return "" }
-func (storeHost) HandOver(string, store.Ref, string, []byte) {}
-func (storeHost) PassOn(store.Ref) ingest.Draft              { return nil }
+func (h storeHost) Now() timeline.Instant                          { return h.instant() }
+func (h storeHost) Incarnation() ingest.Incarnation                { return h }
+func (storeHost) Open(store.Ref) (ingest.Draft, error)             { return nil, errNoRoom }
+func (storeHost) Kept(store.Ref, ingest.Copy)                      {}
+func (storeHost) PlannedStore(store.Ref) string                    { return "" }
+func (storeHost) HandOver(string, store.Ref, string, []byte) error { return nil }
+func (storeHost) OtherStores(*config.Channel) []string             { return nil }
+func (storeHost) ShareRun(string, store.Ref, string, []byte)       {}
+func (storeHost) PassOn(store.Ref) ingest.Draft                    { return nil }
 
 // Sleep is only for an encoder that sends a segment's chunks side by side.
 func (storeHost) Sleep(time.Duration) {}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"lockstep/internal/ingest"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
@@ -17,9 +19,9 @@ import (
 const (
 	// handoverPrefix is followed by a channel's name and a track's.
 	handoverPrefix = "/handover/"
-	// maxHandovers is how many a track may have under way. More would only wait for a store that is down.
+	// maxHandovers is how many a track may have under way. More wait in the outbox.
 	maxHandovers = 64
-	// handoverSegments is for how long one is tried, which is as long as the rest of a slot is awaited.
+	// handoverSegments is for how long one is tried at short intervals, which is as long as the rest of a slot is awaited in memory.
 	handoverSegments = 4
 )
 
@@ -31,27 +33,58 @@ func (h ingestHost) PlannedStore(ref store.Ref) string {
 	return ""
 }
 
-// HandOver sends in the background. The encoder's answer does not wait: its frames are on this store's disk,
-// and a store that is down must not slow the uploads to the one that still votes.
-func (h ingestHost) HandOver(to string, ref store.Ref, run string, handover []byte) {
-	lineup := h.lineup.Load()
-	intake, address := lineup.intakeOf(ref), lineup.stores[to].Address
+// HandOver sends in the background, from the outbox. The encoder's answer does not wait for that:
+// a store that is down must not slow the uploads to the one that still votes.
+func (h ingestHost) HandOver(to string, ref store.Ref, run string, body []byte) error {
+	intake, handover := h.lineup.Load().intakeOf(ref), handoverFor(to, ref, run, body)
 	if intake == nil {
-		return
+		return nil
+	}
+	number, err := h.outbox.add(handover)
+	if err != nil {
+		return err
 	}
 	if intake.handovers.Add(1) > maxHandovers {
 		intake.handovers.Add(-1)
-		return
+		h.outbox.settle(number, handover.label, false)
+		return nil
 	}
 	go func() {
 		defer intake.handovers.Add(-1)
-		ctx, cancel := context.WithTimeout(context.Background(), handoverSegments*ref.Channel.SegmentDuration())
-		defer cancel()
-		url := "https://" + address + handoverPrefix + ref.Channel.Name + "/" + ref.Channel.Tracks[ref.Track].Name
-		_ = persist(ctx, ref.Channel.SegmentDuration()/8, func() error {
-			return h.put(ctx, to, url, http.Header{wire.RunHeader: {run}}, bytes.NewReader(handover))
-		})
+		err := persistHandover(ref.Channel, func(ctx context.Context) error { return h.sendHandover(ctx, handover) })
+		h.outbox.settle(number, handover.label, !mayRetry(err))
 	}()
+	return nil
+}
+
+func handoverFor(to string, ref store.Ref, run string, body []byte) handover {
+	path := ref.Channel.Name + "/" + ref.Channel.Tracks[ref.Track].Name
+	return handover{label{destination{to, path}, time.Now().Unix()}, run, body}
+}
+
+func persistHandover(ch *config.Channel, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), handoverSegments*ch.SegmentDuration())
+	defer cancel()
+	return persist(ctx, ch.SegmentDuration()/8, func() error { return try(ctx) })
+}
+
+func (n *node) sendHandover(ctx context.Context, h handover) error {
+	to, known := n.lineup.Load().stores[h.to]
+	if !known {
+		return refuse(http.StatusNotFound, "the cluster file has no store %s", h.to)
+	}
+	return n.put(ctx, h.to, "https://"+to.Address+handoverPrefix+h.path, http.Header{wire.RunHeader: {h.run}}, bytes.NewReader(h.body))
+}
+
+// keepHandingOver repeats the handovers whose first tries have failed, or were before the store's start.
+func (n *node) keepHandingOver(ctx context.Context) {
+	timeline.Every(ctx, policy.ReleaseEvery, func() {
+		n.outbox.repeat(time.Now().Add(-n.lineup.Load().cluster.Retention), func(h handover) error {
+			ctx, cancel := context.WithTimeout(ctx, policy.ReplyTimeout)
+			defer cancel()
+			return n.sendHandover(ctx, h)
+		})
+	})
 }
 
 // serveHandover takes what another store of this site has heard from a run.

@@ -39,6 +39,7 @@ type channel struct {
 type intake struct {
 	uploads   atomic.Int32
 	handovers atomic.Int32 // on their way to another store
+	shared    sharedRuns
 	track     ingest.Track
 	drafts    drafts
 }

@@ -56,6 +56,7 @@ type node struct {
 	reads          *reads
 	reserves       reserves
 	partialUploads partialUploads
+	outbox         outbox
 	trunks         *trunk.Pool
 
 	fetches    sync.WaitGroup
@@ -133,6 +134,7 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 		return err
 	}
 	n.partialUploads.open(self.Data)
+	n.outbox.open(self.Data)
 	n.voter = newVoter(n, o.state, o.Restored)
 	if err := n.voter.open(); err != nil {
 		return err
@@ -176,6 +178,7 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.keepForsaking(ctx) })
 	workers.Go(func() { n.keepReserves(ctx) })
 	workers.Go(func() { n.keepPartialUploads(ctx) })
+	workers.Go(func() { n.keepHandingOver(ctx) })
 
 	server := mtls.Server{Credentials: n.creds, Handler: n.routes(), Log: n.log, Anonymous: http.HandlerFunc(n.serveAnonymous), Refused: n.refusedConnection}
 	failed := make(chan error, 1)

@@ -102,11 +102,16 @@ func flawsOf(r *http.Request, passed bool) outcome.Flaws {
 // persist calls try, with a pause between tries, until it succeeds or is refused for good, or ctx's deadline is near.
 func persist(ctx context.Context, pause time.Duration, try func() error) error {
 	err := try()
-	for deadline, _ := ctx.Deadline(); err != nil && causeOf(err).Status >= http.StatusInternalServerError && time.Until(deadline) > 2*pause; {
+	for deadline, _ := ctx.Deadline(); mayRetry(err) && time.Until(deadline) > 2*pause; {
 		time.Sleep(pause)
 		err = try()
 	}
 	return err
+}
+
+// mayRetry reports whether a request to another store has failed, and was not refused for good.
+func mayRetry(err error) bool {
+	return err != nil && causeOf(err).Status >= http.StatusInternalServerError
 }
 
 // put sends a body to another store, and returns its refusal if there is one.

@@ -1,0 +1,85 @@
+package storenode
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/store"
+)
+
+// OtherStores includes a store whose slots are long past or far ahead: an encoder may send to it while it is in the cluster file.
+func (h ingestHost) OtherStores(ch *config.Channel) (others []string) {
+	lineup := h.lineup.Load()
+	for _, t := range lineup.cluster.Tenures(lineup.self.Site, ch) {
+		_, known := lineup.stores[t.Store]
+		if known && t.Store != h.name && !slices.Contains(others, t.Store) {
+			others = append(others, t.Store)
+		}
+	}
+	return others
+}
+
+// ShareRun sends in the background.
+func (h ingestHost) ShareRun(to string, ref store.Ref, run string, body []byte) {
+	intake, key := h.lineup.Load().intakeOf(ref), sharedRun{to, run}
+	if intake == nil || !intake.shared.offer(key, body) {
+		return
+	}
+	go func() {
+		for intake.shared.goesOn(key) {
+			_ = persistHandover(ref.Channel, func(ctx context.Context) error {
+				return h.sendHandover(ctx, handoverFor(to, ref, run, intake.shared.take(key)))
+			})
+		}
+	}()
+}
+
+// sharedRuns is what a track has yet to tell other stores of its runs. Each handover outdates the one before, so
+// one sender for each store and run takes the newest. A store that was shut down after a move thus costs little.
+type sharedRuns struct {
+	mu     sync.Mutex
+	newest map[sharedRun]newestHandover // of those that have a sender
+}
+
+type sharedRun struct{ to, run string }
+
+type newestHandover struct {
+	body  []byte
+	taken bool
+}
+
+// offer reports whether the caller must start a sender.
+func (s *sharedRuns) offer(key sharedRun, body []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, hasSender := s.newest[key]
+	if !hasSender && len(s.newest) >= maxHandovers {
+		return false
+	}
+	if s.newest == nil {
+		s.newest = map[sharedRun]newestHandover{}
+	}
+	s.newest[key] = newestHandover{body: body}
+	return !hasSender
+}
+
+func (s *sharedRuns) take(key sharedRun) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	body := s.newest[key].body
+	s.newest[key] = newestHandover{body: body, taken: true}
+	return body
+}
+
+// goesOn reports whether a handover has come since the last was taken. If not, the sender must end.
+func (s *sharedRuns) goesOn(key sharedRun) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.newest[key].taken {
+		delete(s.newest, key)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,63 @@
+package storenode
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/operator/local"
+	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
+)
+
+func TestOneSenderTakesARunsNewestHandover(t *testing.T) {
+	var s sharedRuns
+	a, b := sharedRun{"heir", "A"}, sharedRun{"heir", "B"}
+	if !s.offer(a, []byte("1")) || s.offer(a, []byte("2")) || !s.offer(b, []byte("other")) {
+		t.Fatal("a run has not exactly one sender")
+	}
+	if !s.goesOn(a) || string(s.take(a)) != "2" || string(s.take(a)) != "2" {
+		t.Fatal("the newest is not tried, and tried again")
+	}
+	if s.offer(a, []byte("3")) || !s.goesOn(a) || string(s.take(a)) != "3" {
+		t.Fatal("one that came during a try is missed")
+	}
+	if s.goesOn(a) || !s.offer(a, []byte("4")) {
+		t.Fatal("the sender does not end, or has no successor")
+	}
+}
+
+// twoStores returns a cluster file whose first site has a second store. If movesAt is not 0, that replaces the first so many slots in.
+func twoStores(t *testing.T, movesAt int64) *config.Cluster {
+	dir := t.TempDir()
+	cfg := must(local.Generate(local.Plan{Layout: local.Loopback(local.Size{}.For(1)), Dir: dir, Port: 3600, Channels: 1, BitrateScale: 1, Start: time.Now()}))
+	site, ch := &cfg.Sites[0], cfg.Channels[0]
+	second := site.Stores[0]
+	second.Name, second.Data, second.Address, second.Listen = "second", second.Data+"-second", "127.0.0.1:1", ""
+	if movesAt != 0 {
+		second.From = ch.Start(ch.First + movesAt)
+		site.Stores[0].Until = second.From
+	}
+	site.Stores = append(site.Stores, second)
+	return must(local.Save(filepath.Join(dir, "cluster.yaml"), cfg))
+}
+
+func expectToTellEachOther(t testing.TB, cfg *config.Cluster) {
+	stores := cfg.Sites[0].Stores
+	for i, self := range stores {
+		h := ingestHost{&node{name: self.Name}}
+		h.lineup.Store(newLineup(cfg, self.Name, &lineup{}))
+		if got := h.OtherStores(cfg.Channels[0]); !slices.Equal(got, []string{stores[1-i].Name}) {
+			t.Errorf("%s tells %v", self.Name, got)
+		}
+	}
+}
+
+func TestBothStoresOfADistantMoveTellEachOther(t *testing.T) {
+	expectToTellEachOther(t, twoStores(t, 1000))
+}
+
+func TestAStoreWithNoneOfAChannelsSlotsIsToldOfItsRuns(t *testing.T) {
+	expectToTellEachOther(openbug.Expect(t, "run-unknown-at-another-store", "tells []"), twoStores(t, 0))
+}
