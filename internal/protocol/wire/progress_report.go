@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 )
 
@@ -35,6 +36,8 @@ type ProgressReport struct {
 	// OnlyHereFrom is the slot from which the encoder has sent nothing to another store of the site. It is 0 if that is not stated.
 	OnlyHereFrom timeline.Slot
 	Input        InputState
+	// Feeds is what the encoder observes of the channel's inputs. It is nil if the channel has no feed.
+	Feeds *anchor.Report
 }
 
 // Pending is the slots [From, To).
@@ -71,6 +74,7 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	if c.Later() {
 		s.Input.code(c)
 	}
+	codeOptional(c, &s.Feeds, (*anchor.Report).Code)
 	c.EndFrame(frame)
 }
 
@@ -82,4 +86,18 @@ func codePending(c *codec.Coder, tracks *[][]Pending) {
 			c.Check(0 <= o.From && o.From < o.To, "a range of owed slots")
 		})
 	})
+}
+
+// codeOptional codes a field that may be nil, and that an older writer leaves out.
+func codeOptional[T any](c *codec.Coder, field **T, code func(*T, *codec.Coder)) {
+	present := *field != nil
+	if c.Later() {
+		codec.Bool(c, &present)
+	}
+	if present && c.Reading() {
+		*field = new(T)
+	}
+	if present {
+		code(*field, c)
+	}
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 )
 
 // Reply is what a store answers to a progress report, so that the encoder sends only what is of use, and to the store
@@ -16,6 +17,8 @@ type Reply struct {
 	Gaps    [][]Pending // those of Done that are gaps. A complete copy is no longer pending, and is sent last, as a late copy
 	// Published has, for a channel with a feed, the Colour and Aspect of each video track that has had media.
 	Published []config.Format
+	// Anchors answers ProgressReport.Feeds. It is nil from a store that is not the site's voter, or is of an older release.
+	Anchors *anchor.Answer
 }
 
 // AppendReplies appends the body of the answer to a post of progress reports.
@@ -41,15 +44,16 @@ func codeReply(c *codec.Coder, r *Reply) {
 	if c.Later() {
 		r.Voters.code(c)
 	}
-	if r.Gaps != nil || r.Published != nil || c.Reading() && c.More() {
+	if r.Gaps != nil || r.Published != nil || r.Anchors != nil || c.Reading() && c.More() {
 		codePending(c, &r.Gaps)
 	}
-	if r.Published != nil || c.Reading() && c.More() {
+	if r.Published != nil || r.Anchors != nil || c.Reading() && c.More() {
 		codec.Slice(c, &r.Published, config.MaxTracks, func(c *codec.Coder, f *config.Format) {
 			codec.Bytes(c, &f.Colour)
 			codec.Int(c, &f.Aspect.Width)
 			codec.Int(c, &f.Aspect.Height)
 		})
+		codeOptional(c, &r.Anchors, (*anchor.Answer).Code)
 	}
 	c.EndFrame(frame)
 }

@@ -1,0 +1,136 @@
+package anchor
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// Limits of what is recorded and sent. Of anchors and switches, the newest are kept.
+const (
+	MaxAnchors  = 16 // of one input
+	MaxSwitches = 16
+	MaxListed   = 64
+	MaxLabel    = 32
+)
+
+// Report is what an encoder observes of a channel's inputs. It goes in each progress report.
+type Report [Inputs]Observation
+
+// Observation describes an input's present time base at one site. No host's wall clock has a part in it.
+type Observation struct {
+	// TimeBase is the encoder's own name for it. It is 0 until a picture has come, and then so is all the rest.
+	TimeBase uint64
+	Series   uint64 // of the anchors that the encoder has been given for it, or 0; so a store that restarts need not judge again
+
+	First  timeline.PTS  // the decode time of its first picture
+	Now    timeline.PTS  // the decode time that is due as the report is made, going by the least delayed of the last pictures
+	Shown  timeline.PTS  // the presentation time of a recent picture; a new anchor puts that on a frame of the channel's grid
+	Silent time.Duration // since the last picture came
+
+	// Selection is what the encoder takes, once that has made a slot. It includes streams that are away just now.
+	Selection Selection
+}
+
+// Answer is what a voter tells its site's encoder in reply to a Report.
+type Answer struct {
+	Number uint64 // of the voters' newest decision that the store knows
+	// Now is the channel's time since its epoch, as the voters have it. The encoder uses it wherever it would use its host's clock.
+	Now      time.Duration
+	Inputs   [Inputs]Placement
+	Switches Switches
+}
+
+// Placement is the part of an Answer about one input.
+type Placement struct {
+	TimeBase uint64 // from the report
+	// Anchors place that time base, and no other. They are in order. While there are none, the encoder keeps its frames.
+	// A correction of drift is a further anchor, and is announced at least ten seconds before its first slot.
+	Anchors   []Anchor
+	Selection Selection // as the voters have recorded it; it is given even before a picture has come
+}
+
+// Code writes or reads the report.
+func (r *Report) Code(c *codec.Coder) {
+	for i := range r {
+		r[i].code(c)
+	}
+}
+
+func (o *Observation) code(c *codec.Coder) {
+	defer c.EndFrame(c.BeginFrame())
+	codec.Uint(c, &o.TimeBase)
+	codec.Uint(c, &o.Series)
+	codeTimestamp(c, &o.First)
+	codeTimestamp(c, &o.Now)
+	codeTimestamp(c, &o.Shown)
+	codec.Int(c, &o.Silent)
+	c.Check(o.Silent >= 0, "an input's silence is negative")
+	o.Selection.code(c)
+}
+
+// Code writes or reads the answer.
+func (a *Answer) Code(c *codec.Coder) {
+	defer c.EndFrame(c.BeginFrame())
+	codec.Uint(c, &a.Number)
+	codec.Int(c, &a.Now)
+	for i := range a.Inputs {
+		p := &a.Inputs[i]
+		codec.Uint(c, &p.TimeBase)
+		codeAnchors(c, &p.Anchors)
+		p.Selection.code(c)
+	}
+	a.Switches.code(c)
+}
+
+func codeAnchors(c *codec.Coder, all *[]Anchor) {
+	codeList(c, all, MaxAnchors, func(c *codec.Coder, a *Anchor) {
+		codec.Int(c, &a.From)
+		codec.Int(c, &a.Until)
+		codeTimestamp(c, &a.Offset)
+		codec.Uint(c, &a.Series)
+		c.Check(0 <= a.From && a.From <= a.Until && a.Series != 0, "an anchor has no slots or no series")
+	})
+}
+
+func (all *Switches) code(c *codec.Coder) {
+	codeList(c, all, MaxSwitches, func(c *codec.Coder, s *Switch) {
+		codec.Int(c, &s.From)
+		codec.Uint(c, &s.Input)
+		c.Check(s.Input < Inputs, "a switch names no input")
+	})
+}
+
+func (s *Selection) code(c *codec.Coder) {
+	codeUint16(c, &s.Program)
+	codeList(c, &s.PIDs, config.MaxTracks, codeUint16)
+	codeList(c, &s.Listed, MaxListed, func(c *codec.Coder, listed *Stream) {
+		codeUint16(c, &listed.PID)
+		codec.Bytes(c, &listed.Label)
+		c.Check(len(listed.Label) <= MaxLabel, "a stream's label is too long")
+	})
+}
+
+// codeList reads an empty list as nil, so that what is read equals what was written.
+func codeList[S ~[]T, T any](c *codec.Coder, list *S, limit int, each func(*codec.Coder, *T)) {
+	codec.Slice(c, list, limit, each)
+	if c.Reading() && len(*list) == 0 {
+		*list = nil
+	}
+}
+
+func codeTimestamp(c *codec.Coder, t *timeline.PTS) {
+	codec.Int(c, t)
+	c.Check(*t == wrapped(*t), "a timestamp has more than 33 bits")
+}
+
+func codeUint16(c *codec.Coder, v *uint16) {
+	wide := uint32(*v)
+	codec.Uint(c, &wide)
+	c.Check(wide == uint32(uint16(wide)), "a number has more than 16 bits")
+	if c.Reading() {
+		*v = uint16(wide)
+	}
+}

@@ -1,0 +1,112 @@
+package anchor
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// answerLasts is how long an answer outranks those with a lower number. After `lockstep recover`, numbers may go back.
+const answerLasts = 2 * time.Second
+
+// Follower is an encoder's side of the exchange, for one channel. All its times are monotonic.
+type Follower struct {
+	lastID     uint64
+	inputs     [Inputs]followed
+	answer     *Answer
+	answeredAt time.Duration
+}
+
+type followed struct {
+	base    timeBase
+	anchors []Anchor
+	taken   Selection
+}
+
+// NewFollower returns a Follower that numbers its time bases from a seed, which must be drawn anew at each start.
+func NewFollower(seed uint32) *Follower { return &Follower{lastID: uint64(seed)} }
+
+// Picture takes the timestamps of each picture of an input as it arrives. It reports whether a new time base begins. Frames
+// from there on have no anchors until a store gives some. Earlier frames keep those that they had.
+func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration) (begins bool) {
+	in := &f.inputs[input]
+	dts, pts = wrapped(dts), wrapped(pts)
+	old := in.base
+	jumps := old.id == 0 || old.jumps(dts, now)
+	begins = jumps || old.slipped(now)
+	if begins {
+		f.lastID++
+		in.base, in.anchors = newTimeBase(f.lastID, dts, now), nil
+	}
+	in.base.take(dts, pts, now)
+	return begins
+}
+
+// Select notes what the encoder takes from an input. What is over the limits is left out.
+func (f *Follower) Select(input Input, taken Selection) {
+	listed := taken.Listed[:min(len(taken.Listed), MaxListed)]
+	taken.Listed = nil
+	for _, s := range listed {
+		taken.Listed = append(taken.Listed, Stream{s.PID, s.Label[:min(len(s.Label), MaxLabel)]})
+	}
+	f.inputs[input].taken = taken
+}
+
+// Report returns what to tell the stores. It must be sent at once, since it says what is due now.
+func (f *Follower) Report(now time.Duration) *Report {
+	var r Report
+	for i, in := range f.inputs {
+		b := &in.base
+		if b.id == 0 {
+			continue
+		}
+		r[i] = Observation{TimeBase: b.id, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken}
+		if len(in.anchors) > 0 {
+			r[i].Series = in.anchors[len(in.anchors)-1].Series
+		}
+	}
+	return &r
+}
+
+// Hear takes a store's answer, which may be nil. While a channel moves two stores answer, and the better informed counts.
+func (f *Follower) Hear(a *Answer, now time.Duration) {
+	if a == nil || f.answer != nil && a.Number < f.answer.Number && now-f.answeredAt < answerLasts {
+		return
+	}
+	f.answer, f.answeredAt = a, now
+	for i, p := range a.Inputs {
+		if p.TimeBase == f.inputs[i].base.id {
+			f.inputs[i].anchors = p.Anchors
+		}
+	}
+}
+
+// Answered reports whether any store has answered. Until then Now, Switches and Recorded know nothing.
+func (f *Follower) Answered() bool { return f.answer != nil }
+
+// Anchors returns those of an input's present time base. What was made of it in a slot by any other offset is to be discarded.
+func (f *Follower) Anchors(input Input) []Anchor { return f.inputs[input].anchors }
+
+// Now returns the channel's time as the voters have it.
+func (f *Follower) Now(now time.Duration) time.Duration {
+	if f.answer == nil {
+		return 0
+	}
+	return f.answer.Now + now - f.answeredAt
+}
+
+// Switches says which input is active in each slot.
+func (f *Follower) Switches() Switches {
+	if f.answer == nil {
+		return nil
+	}
+	return f.answer.Switches
+}
+
+// Recorded returns what the channel takes from an input, as the voters have it.
+func (f *Follower) Recorded(input Input) Selection {
+	if f.answer == nil {
+		return Selection{}
+	}
+	return f.answer.Inputs[input].Selection
+}

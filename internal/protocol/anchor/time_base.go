@@ -1,0 +1,71 @@
+package anchor
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+const (
+	// leastJump is the least change in a feed's timing that is called a jump, and not jitter.
+	leastJump = time.Second
+	// leastSlip is the same for a feed whose timestamps run on unbroken, as when a source stalls and does not catch up.
+	leastSlip = 2 * time.Second
+	// window is the time over which the least delayed picture is picked.
+	window = 500 * time.Millisecond
+	// slewRate is the fastest drift that is followed, as one part in so many.
+	slewRate = 50
+)
+
+// timeBase is a stretch of an input in which timestamps keep step with real time.
+//
+// A picture's lead is how much sooner it came than the first picture's arrival and their timestamps would have it.
+type timeBase struct {
+	id                 uint64
+	first, last, shown timeline.PTS
+	lastAt             time.Duration
+	lead               time.Duration // of the last picture
+
+	windowAt time.Duration
+	best     [2]time.Duration // the greatest lead in this window, and in the one before
+	usual    time.Duration    // follows those, no faster than a clock drifts
+}
+
+func newTimeBase(id uint64, dts timeline.PTS, now time.Duration) timeBase {
+	return timeBase{id: id, first: dts, last: dts, lastAt: now, windowAt: now}
+}
+
+// jumps reports whether a picture's timestamp is neither the next, nor where a silence would have brought it.
+func (b *timeBase) jumps(dts timeline.PTS, now time.Duration) bool {
+	step := between(b.last, dts)
+	return step.Abs() > leastJump && (step-(now-b.lastAt)).Abs() > leastJump
+}
+
+// slipped reports whether the feed has settled at another delay. One that is catching up after a stall has not settled.
+func (b *timeBase) slipped(now time.Duration) bool {
+	settled := now-b.windowAt >= window && (b.best[0]-b.best[1]).Abs() < window/4
+	return settled && (b.best[0]-b.usual).Abs() > leastSlip
+}
+
+func (b *timeBase) take(dts, pts timeline.PTS, now time.Duration) {
+	b.lead += between(b.last, dts) - (now - b.lastAt)
+	b.last, b.shown, b.lastAt = dts, pts, now
+	if now-b.windowAt >= window {
+		b.usual = slewed(b.usual, b.best[0], window)
+		b.windowAt = now
+		b.best = [2]time.Duration{b.lead, b.best[0]}
+	}
+	b.best[0] = max(b.best[0], b.lead)
+}
+
+// due returns the decode time that would arrive now with the least delay.
+func (b *timeBase) due(now time.Duration) timeline.PTS {
+	return advanced(b.last, now-b.lastAt+max(b.best[0], b.best[1])-b.lead)
+}
+
+// slewed moves a value towards a target, by no more than drift could in the time elapsed.
+func slewed(value, target, elapsed time.Duration) time.Duration {
+	return value + clamped(target-value, elapsed/slewRate)
+}
+
+func clamped(d, limit time.Duration) time.Duration { return max(-limit, min(d, limit)) }
