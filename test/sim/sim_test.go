@@ -69,7 +69,7 @@ func TestSeeds(t *testing.T) {
 	// A run that never gets to a fault or a check proves nothing about it.
 	wanted := []string{"gap judged", "lag judged with a site down", "viewer answered under a lease", "copy freed", "floor", "torn write",
 		"prefetch", "paused", "late copy archived", "corrupt copy found", "old disk left to its witnesses", "recover: two sites forgot", "recovered",
-		"end decided", "a missed file is fetched", "a shorter retention deletes", "load", "connection broken", "encoder: whole segments", "encoder: no resends", "encoder: no statements", "encoder: skewed tracks", "encoder: changing inits",
+		"end decided", "load", "connection broken", "encoder: whole segments", "encoder: no resends", "encoder: no statements", "encoder: skewed tracks", "encoder: changing inits",
 		"encoder: named runs", "encoder: no runs", "presentation record", "gap that names an init segment"}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)

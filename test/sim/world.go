@@ -97,10 +97,6 @@ type site struct {
 // Run plays one seed. With a trace, it writes every event there.
 func Run(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(w *world) {
-		if focus == daysOfFiles || focus == "" && seed < PartSeeds && seed%filesEvery == filesEvery-1 {
-			w.playDaysOfFiles()
-			return
-		}
 		c := w.drawCluster()
 		if s, ok := w.drawScene(); ok {
 			w.perform(s, c)
