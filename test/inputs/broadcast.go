@@ -1,0 +1,151 @@
+// Package inputs tests what becomes of faults in contribution feeds, with real ffmpeg at three sites. Its rig is
+// a cluster whose channels each have a Sender. What they publish is decoded, down to each picture's number.
+package inputs
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/test/rig"
+)
+
+// Channel describes one of a Broadcast.
+type Channel struct {
+	Name    string
+	Primary Programme
+	Others  []Programme           // that the test will send, so that they are encoded beforehand
+	Unfed   bool                  // its primary starts stopped
+	Edit    func(*config.Channel) // may be nil
+}
+
+// Broadcast is a running cluster whose channels have feeds. Its methods count slots from the first that began after Start.
+type Broadcast struct {
+	*rig.Cluster
+	Feeds map[string]*Feed
+
+	first timeline.Slot
+}
+
+// Feed is a running Channel.
+type Feed struct {
+	*Broadcast
+	Channel *config.Channel
+	Primary *Sender
+}
+
+// Start returns once every channel that is fed is on air.
+func Start(t *testing.T, channels ...Channel) *Broadcast {
+	t.Helper()
+	rig.Must(t, encodeAll(channels))
+	b, port := &Broadcast{Feeds: map[string]*Feed{}}, rig.Ports(t)+1
+	b.Cluster = rig.New(t, rig.Options{Channels: len(channels), Edit: func(c *config.Cluster) {
+		c.Source = nil
+		for i, described := range channels {
+			b.Feeds[described.Name] = b.newFeed(t, described, c.Channels[i], port+2*outcome.Sites*i)
+		}
+	}})
+	rig.Must(t, b.Processes.Start())
+	b.AwaitLive()
+	for _, described := range channels {
+		f := b.Feeds[described.Name]
+		f.Channel = b.Config.Channel(described.Name)
+		if !described.Unfed {
+			rig.Eventually(t, 30*time.Second, f.isOnAir(t))
+		}
+	}
+	b.first = b.Config.Channels[0].SlotAt(time.Now()) + 1
+	return b
+}
+
+func encodeAll(channels []Channel) error {
+	var group errgroup.Group
+	for _, ch := range channels {
+		for _, p := range append([]Programme{ch.Primary}, ch.Others...) {
+			group.Go(func() error {
+				_, err := p.encoded()
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// newFeed makes a generated channel the one described, and starts to send to it.
+func (b *Broadcast) newFeed(t *testing.T, described Channel, ch *config.Channel, port int) *Feed {
+	const (
+		zeroPTS = timeline.PTSWrap - 25*timeline.PTSRate // so that the timestamps wrap on air
+		lead    = 10 * time.Second
+	)
+	grid, err := timeline.NewGrid(ch.Segment, timeline.NewRatio(Rate, 1), timeline.Ratio{}, 0)
+	rig.Must(t, err)
+	ch.Name, ch.External, ch.Offset = described.Name, true, timeline.Ratio{}
+	ch.Tracks = []config.Track{
+		{Name: "video", Kind: config.Video, Grid: grid, Width: 192, Height: 108, Bitrate: 200_000},
+		{Name: "audio", Kind: config.Audio, Grid: ch.Tracks[ch.Track("audio")].Grid, Bitrate: 96_000},
+	}
+	zero := ch.Start(ch.First).Add(-lead)
+	f := &Feed{Broadcast: b, Primary: newSender(t, described.Primary, zero, zeroPTS, port)}
+	offset := (timeline.PTSOf(zero.Sub(ch.Epoch)) - zeroPTS) & (timeline.PTSWrap - 1)
+	ch.Feed = &config.Feed{Inputs: f.Primary.Inputs(), Offsets: []config.FeedOffset{{Ticks: offset}}}
+	if described.Unfed {
+		f.Primary.Stop()
+	}
+	f.Primary.play()
+	if described.Edit != nil {
+		described.Edit(ch)
+	}
+	return f
+}
+
+// Slot returns a slot's number on the channels' timeline.
+func (b *Broadcast) Slot(slot int) timeline.Slot { return b.first + timeline.Slot(slot) }
+
+// At returns the time that lies so far into a slot.
+func (b *Broadcast) At(slot int, into time.Duration) time.Time {
+	return time.Unix(0, 0).Add(time.Duration(b.Slot(slot))*PerSlot*frame + into)
+}
+
+// SleepUntil returns at that time.
+func (b *Broadcast) SleepUntil(slot int, into time.Duration) {
+	time.Sleep(time.Until(b.At(slot, into)))
+}
+
+// isOnAir returns a check that every track's newest slot has media.
+func (f *Feed) isOnAir(t testing.TB) func() error {
+	return func() error {
+		for _, track := range f.Channel.Tracks {
+			playlist := get(t, http.DefaultClient, f.trackURL(track)+"media.m3u8")
+			entries := bytes.Split(playlist, []byte(".m4s"))
+			if len(entries) < 2 || bytes.Contains(entries[len(entries)-2], []byte("#EXT-X-GAP")) {
+				return fmt.Errorf("%s is not on air:\n%s", f.Channel.Name, playlist)
+			}
+		}
+		return nil
+	}
+}
+
+func (f *Feed) trackURL(track config.Track) string {
+	return fmt.Sprintf("%s/live/%s/%s/", f.Viewers(0), f.Channel.Name, track.Name)
+}
+
+// get waits for a URL to answer 200.
+func get(t testing.TB, client *http.Client, url string) (body []byte) {
+	t.Helper()
+	rig.Eventually(t, 20*time.Second, func() (err error) {
+		var status int
+		status, body, err = rig.Get(t, client, url)
+		if err == nil && status != http.StatusOK {
+			err = fmt.Errorf("%s: status %d: %s", url, status, body)
+		}
+		return err
+	})
+	return body
+}

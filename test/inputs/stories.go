@@ -1,0 +1,28 @@
+package inputs
+
+import (
+	"sync"
+	"testing"
+)
+
+// Story is what happens to one channel, with its checks.
+type Story struct {
+	Channel
+	Tell func(*testing.T, *Feed)
+}
+
+// Tell starts one cluster, and tells all the stories in it at once, each as a subtest. They do not
+// count against -parallel, since they mostly sleep.
+func Tell(t *testing.T, stories ...Story) {
+	t.Helper()
+	var channels []Channel
+	for _, story := range stories {
+		channels = append(channels, story.Channel)
+	}
+	b := Start(t, channels...)
+	var telling sync.WaitGroup
+	for _, story := range stories {
+		telling.Go(func() { t.Run(story.Name, func(t *testing.T) { story.Tell(t, b.Feeds[story.Name]) }) })
+	}
+	telling.Wait()
+}
