@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/wire"
 )
 
 // After a pause, live slots are decided before the backlog, so the media before a slate may be a copy that is still undecided.
@@ -15,51 +16,85 @@ import (
 // afterBacklog returns the format of a slate in slot n, given the one that the record has for it. They differ if the last
 // media before n is undecided, is later than any declaration, and has all its known copies in one other format.
 func (t *track) afterBacklog(n timeline.Slot, recorded presentation.Format) presentation.Format {
-	if !t.ch.cfg.External || !t.ch.cfg.EverSlate() {
+	if !t.slateFollowsMedia() {
 		return recorded
 	}
-	ranges := t.open.Within(max(recorded.From, t.ch.cfg.FormatSince(int(t.index), n)), n)
-	for i := len(ranges) - 1; i >= 0; i-- {
-		f, hasCopy, agreed := t.formatOfCopies(&ranges[i])
-		if !hasCopy {
-			continue
-		}
-		if !agreed || f.Alike(recorded) || t.hasDecidedMedia(ranges[i].From, n) {
+	last, inits := t.lastUndecidedMedia(max(recorded.From, t.ch.cfg.FormatSince(int(t.index), n)), n)
+	if len(inits) == 0 || t.hasDecidedMedia(last, n) {
+		return recorded
+	}
+	first, _ := t.formatOfCopy(inits[0])
+	for _, init := range inits {
+		f, known := t.formatOfCopy(init)
+		if !known || !f.Alike(first) || f.Alike(recorded) {
 			return recorded
 		}
-		return f
 	}
-	return recorded
+	return first
 }
 
-// formatOfCopies returns the format of a slot's own and offered copies. agreed is false if they differ, or one cannot be told.
-func (t *track) formatOfCopies(sp *openSpan) (first presentation.Format, hasCopy, agreed bool) {
-	copies := [outcome.Sites + 1]outcome.Value{outcome.Sites: sp.Val.ownValue}
-	for site := range sp.Val.Records {
-		copies[site] = sp.Val.Records[site].Offer.Value
-	}
-	for _, v := range copies {
-		if v.IsGap() {
-			continue
+func (t *track) slateFollowsMedia() bool { return t.ch.cfg.External && t.ch.cfg.EverSlate() }
+
+// lastUndecidedMedia returns the last undecided slot of [from, to) that is known to have copies, and their init segments.
+func (t *track) lastUndecidedMedia(from, to timeline.Slot) (last timeline.Slot, inits []outcome.Digest) {
+	note := func(n timeline.Slot, init outcome.Digest) {
+		if len(inits) == 0 || n > last {
+			last, inits = n, inits[:0]
 		}
-		f, known := t.formatOfCopy(v)
-		if !known || hasCopy && !f.Alike(first) {
-			return first, true, false
-		}
-		if !hasCopy {
-			first, hasCopy = f, true
+		if n == last {
+			inits = append(inits, init)
 		}
 	}
-	return first, hasCopy, true
+	ranges := t.open.Within(from, to)
+	for i := len(ranges) - 1; i >= 0 && len(inits) == 0; i-- {
+		sp := &ranges[i]
+		for site := range sp.Val.Records {
+			if offer := sp.Val.Records[site].Offer.Value; !offer.IsGap() {
+				note(sp.From, offer.Init)
+			}
+			if named := t.formats.peers[site]; !named.Init.IsZero() && max(from, sp.From) <= named.Slot && named.Slot < min(to, sp.To) {
+				note(named.Slot, named.Init)
+			}
+		}
+		if !sp.Val.ownValue.IsGap() {
+			note(sp.From, sp.Val.ownValue.Init)
+		}
+	}
+	return last, inits
+}
+
+// lastCopyBefore returns what this store tells its peers of its own copies when slot n may become a slate.
+func (t *track) lastCopyBefore(n timeline.Slot) wire.LastCopy {
+	if !t.slateFollowsMedia() {
+		return wire.LastCopy{}
+	}
+	ranges := t.open.Within(beforeAll, n)
+	for i := len(ranges) - 1; i >= 0; i-- {
+		if own := &ranges[i].Val.ownValue; !own.IsGap() {
+			return wire.LastCopy{Slot: ranges[i].From, Init: own.Init}
+		}
+	}
+	return wire.LastCopy{}
+}
+
+// hearLastCopy notes a peer's, and reports whether this store has its init segment.
+func (t *track) hearLastCopy(p *peer, named wire.LastCopy) bool {
+	if named.Init.IsZero() {
+		return true
+	}
+	if known := &t.formats.peers[p.site]; named.Slot >= known.Slot {
+		*known = named
+	}
+	return t.holdNamed(p, outcome.NamesOf(named.Init, outcome.Digest{}))
 }
 
 // formatOfCopy returns a copy's format, if a gap can name it: this store must have that very init segment to give its peers.
-func (t *track) formatOfCopy(v outcome.Value) (presentation.Format, bool) {
-	init := t.inits.find(v.Init)
+func (t *track) formatOfCopy(d outcome.Digest) (presentation.Format, bool) {
+	init := t.inits.find(d)
 	if init == nil {
 		return presentation.Format{}, false
 	}
-	f, cached := t.formats.copies[v.Init]
+	f, cached := t.formats.copies[d]
 	if !cached {
 		var err error
 		f, err = presentation.NewFormat(t.ch.cfg, int(t.index), 0, presentation.Published, init)
@@ -69,9 +104,9 @@ func (t *track) formatOfCopy(v outcome.Value) (presentation.Format, bool) {
 		if t.formats.copies == nil || len(t.formats.copies) >= spareInits {
 			t.formats.copies = map[outcome.Digest]presentation.Format{}
 		}
-		t.formats.copies[v.Init] = f
+		t.formats.copies[d] = f
 	}
-	return f, f.Digest == v.Init
+	return f, f.Digest == d
 }
 
 func (t *track) hasDecidedMedia(from, to timeline.Slot) bool {

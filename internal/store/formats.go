@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/wire"
 )
 
 // A track's format enters the channel's presentation record in three ways: the operator declares it, two sites' encoders
@@ -17,6 +18,7 @@ import (
 type trackFormats struct {
 	noted    presentation.Format                    // of the last media that was decided
 	copies   map[outcome.Digest]presentation.Format // of the last few init segments that undecided copies named
+	peers    [outcome.Sites]wire.LastCopy           // the newest that each has named
 	numbered struct {
 		of     outcome.Digest
 		format slate.Format

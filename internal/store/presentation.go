@@ -134,7 +134,8 @@ func (t *track) admitsPart(p *peer, m *wire.Part) bool {
 	}
 	hasRecord := t.ch.lead().holdNamed(p, outcome.NamesOf(outcome.Digest{}, m.Presentation))
 	hasOffer, hasVote := t.holdNamed(p, m.Record.Offer.Names), t.holdNamed(p, m.Record.Vote.Names)
-	return hasRecord && hasOffer && hasVote
+	hasLastCopy := t.hearLastCopy(p, m.LastCopy)
+	return hasRecord && hasOffer && hasVote && hasLastCopy
 }
 
 // tellRecord adds this store's record to a part that may lead to a gap. It sends ahead any record that the part names, once.
@@ -142,7 +143,7 @@ func (t *track) tellRecord(p *peer, part *wire.Part) {
 	ch := t.ch
 	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.isText() && ch.s.readBy(p) >= outcome.Presented {
 		ch.noteDeclared(part.From)
-		part.Presentation = ch.saveRecord()
+		part.Presentation, part.LastCopy = ch.saveRecord(), t.lastCopyBefore(part.From)
 	}
 	for _, d := range [...]outcome.Digest{part.Record.Offer.Names.Record(), part.Record.Vote.Names.Record(), part.Presentation} {
 		given := givenRecord{d, part.VoterSet}

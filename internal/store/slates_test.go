@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 // The tests give formats by their numbers, which are short.
@@ -303,16 +302,20 @@ func TestAGapAfterAPauseNamesTheFormatOfTheBacklog(t *testing.T) {
 }
 
 func TestAGapAfterAPauseNamesAFormatThatChangedLateInTheBacklog(t *testing.T) {
-	r := newSlateTrio(t)
-	r.feedIn(avc, 100, 102)
-	r.leaveAlone(0, func() {
-		r.feedIn(avc, 102, 118)
-		r.feedIn(hevc, 118, 120)
-		r.feedIn(0, 120, 130)
-	})
-	r.feedIn(0, 130, 134)
-	if gap := r.gap(131); gap.GapInit != outcome.DigestOf(r.initIn(hevc)) {
-		openbug.Expect(t, "slate-misses-change-late-in-backlog", "last format").Errorf("the gap does not name the last format: %+v", gap)
+	for lone := range 3 {
+		for early, late := range map[slate.Format]slate.Format{avc: hevc, hevc: avc} {
+			r := newSlateTrio(t)
+			r.feedIn(avc, 100, 102)
+			r.leaveAlone(lone, func() {
+				r.feedIn(early, 102, 118)
+				r.feedIn(late, 118, 120)
+				r.feedIn(0, 120, 130)
+			})
+			r.feedIn(0, 130, 134)
+			if gap := r.gap(131); gap.GapInit != outcome.DigestOf(r.initIn(late)) {
+				t.Errorf("with site %d alone, the gap does not name the last format, %v: %+v", lone, late, gap)
+			}
+		}
 	}
 }
 

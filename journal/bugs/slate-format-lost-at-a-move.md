@@ -9,7 +9,7 @@ and the slate was like the track's first media. After a pause, live slots are de
 still undecided, the gap names the format of its copies, own and offered, provided that they are alike. An init segment that no copy names does not count.
 
 **Left.** Live does not wait for a backlog. So if the only site that saw a change is away, the gaps that are decided meanwhile have the format before it.
-A change that comes late in a long backlog [can be missed too](slate-misses-change-late-in-backlog.md).
+A change that comes late in a long backlog [was missed too](slate-misses-change-late-in-backlog.md).
 If the copies are lost before they cross, the slates that were decided meanwhile keep their format, and later ones follow the published media again.
 
 **Tests.** `TestAGapAfterAMoveNamesTheFormatOfTheMediaBeforeIt`, `TestAGapNamesItsFormatAfterAllStoresAreReplaced`, `TestAGapAfterAPauseNamesTheFormatThatIsDeclaredForTheBacklog`,

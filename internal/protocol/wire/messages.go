@@ -72,6 +72,14 @@ type Part struct {
 	Lost                bool // the bytes of its offer are gone, and it no longer waits for them
 
 	Presentation outcome.Digest // the sender's presentation record, if the slots may become gaps
+	LastCopy     LastCopy       // likewise, if a slate would fill them
+}
+
+// LastCopy is a store's newest undecided copy before some slots. Its peers may not have heard of it, since a backlog
+// crosses from its old end. It is zero if there is none.
+type LastCopy struct {
+	Slot timeline.Slot
+	Init outcome.Digest
 }
 
 // Plan is the slate's mark that a store's cluster file gives some slots, and the number of that file.
@@ -95,6 +103,10 @@ func (m *Part) code(c *codec.Coder) {
 	codec.Bool(c, &m.Lost)
 	if c.Later() {
 		fields.Digest(c, &m.Presentation)
+	}
+	if !m.Presentation.IsZero() {
+		codec.Int(c, &m.LastCopy.Slot)
+		fields.Digest(c, &m.LastCopy.Init)
 	}
 	c.Check(m.To == m.From+1 || !m.Record.Offered() && m.Record.Vote.IsGap() && m.Lent.IsGap(), "one segment is named for many slots")
 }
