@@ -58,10 +58,12 @@ func (d *Draft) groupsByLoad(nodes *config.Topology) (names []string) {
 // receivesItsFeed is false if a channel's feed is sent to the host of one encoder, and another would cut it.
 func receivesItsFeed(c *config.Cluster, ch *config.Channel) bool {
 	for _, port := range c.FeedPorts(ch) {
-		sentTo := ch.Feed.Address(port.Site).Host
-		isThere := func(e config.Encoder) bool { return config.Node{Address: e.Address}.Host() == sentTo }
-		if sentTo != "" && sentTo != port.Host && slices.ContainsFunc(c.Sites[port.Site].Encoders, isThere) {
-			return false
+		for _, source := range ch.Feed.On(port) {
+			sentTo := source.Address.Host
+			isThere := func(e config.Encoder) bool { return config.Node{Address: e.Address}.Host() == sentTo }
+			if sentTo != "" && sentTo != port.Host && slices.ContainsFunc(c.Sites[port.Site].Encoders, isThere) {
+				return false
+			}
 		}
 	}
 	return true

@@ -65,7 +65,7 @@ func (rs *Relays) Reconfigure(ctx context.Context, c *config.Cluster) {
 func (rs *Relays) run(ctx context.Context, r *relay, ch *config.Channel, log *slog.Logger) error {
 	var sites [outcome.Sites]net.Conn
 	for site := range outcome.Site(outcome.Sites) {
-		conn, err := new(net.Dialer).DialContext(ctx, "udp", ch.Feed.Address(site).HostPort())
+		conn, err := new(net.Dialer).DialContext(ctx, "udp", ch.Feed.Sources(site)[0].Address.HostPort())
 		if err != nil {
 			return err
 		}

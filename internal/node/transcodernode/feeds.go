@@ -73,7 +73,7 @@ func (f *Feeds) start(ctx context.Context, cfg *config.Channel) *feed {
 	log, now := f.Log.With("channel", cfg.Name), timeline.Now()
 	out := f.Uploader.Open(cfg)
 	ch := transcoder.New(out, func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) }, log, now)
-	return &feed{Channel: ch, booking: booking{address: cfg.Feed.Address(f.Site), began: now.Wall}, out: out, log: log, stop: stop}
+	return &feed{Channel: ch, booking: booking{address: cfg.Feed.Sources(f.Site)[0].Address, began: now.Wall}, out: out, log: log, stop: stop}
 }
 
 // Tick is called before each of the uploader's.

@@ -18,10 +18,14 @@ const MaxOffsets = 256
 // Feed is an MPEG-TS contribution feed, which each site's encoder turns into the channel's tracks.
 type Feed struct {
 	Inputs [outcome.Sites]string // where each site gets it: see ParseFeedAddress
+	// Backups is where each site gets a second feed of the same programme, whose timestamps may be any. All are empty if there is none.
+	Backups [outcome.Sites]string
 	// Relay, unless empty, is a URL or a video file that the source sends on to the Inputs.
 	Relay   string
 	Offsets []FeedOffset // in order; the first holds from the start
 	Program uint16       // the number of the programme to take, or 0 for a feed that has only one
+	// BackupProgram is Program for the backup. With 0 it is the same.
+	BackupProgram uint16
 	// FindOffset says that the plan gives no first offset, and leaves it to the sites. Only the control log's plan may.
 	FindOffset bool
 }
@@ -53,20 +57,17 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	if !v.present() {
 		return
 	}
-	field := v.fields("input", "offset", "new_offsets", "relay", "program")
+	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program")
 	f := &Feed{Offsets: []FeedOffset{{}}, FindOffset: !field("offset").present() && !v.r.needsOffsets}
 	if !f.FindOffset {
 		f.Offsets[0].Ticks = field("offset").ticks()
 	}
 	f.Program = uint16(field("program").integer(0, 1, math.MaxUint16))
 	ch.Feed, ch.External = f, true
-	input := field("input").required()
-	bySite := func(string) value { return input }
-	if input.present() && input.node.Kind == yaml.MappingNode {
-		bySite = input.fields(c.Sites[0].Name, c.Sites[1].Name, c.Sites[2].Name)
-	}
-	for i, site := range c.Sites {
-		if f.Inputs[i] = bySite(site.Name).feedURL(); len(site.Encoders) == 0 {
+	f.Inputs = readAddresses(c, field("input").required())
+	readBackup(c, f, field("backup"), field("backup_program"))
+	for _, site := range c.Sites {
+		if len(site.Encoders) == 0 {
 			v.failf("needs an encoder at every site, and %s has none", site.Name)
 		}
 	}
@@ -83,6 +84,35 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 		v.failf("has its own offset, so the channel can have none")
 	}
 	checkEncodable(ch, v)
+}
+
+// readAddresses reads one address for all sites, or one for each.
+func readAddresses(c *Cluster, v value) (addresses [outcome.Sites]string) {
+	bySite := func(string) value { return v }
+	if v.present() && v.node.Kind == yaml.MappingNode {
+		bySite = v.fields(c.Sites[0].Name, c.Sites[1].Name, c.Sites[2].Name)
+	}
+	for i, site := range c.Sites {
+		addresses[i] = bySite(site.Name).feedURL()
+	}
+	return addresses
+}
+
+func readBackup(c *Cluster, f *Feed, backup, program value) {
+	f.BackupProgram = uint16(program.integer(0, 1, math.MaxUint16))
+	if !backup.present() {
+		if program.present() {
+			program.failf("needs a backup")
+		}
+		return
+	}
+	f.Backups = readAddresses(c, backup)
+	for site := outcome.Site(0); site < outcome.Sites && !backup.r.failed(); site++ {
+		both := f.Sources(site)
+		if both[0].Address.Excludes(both[1].Address) || !both[0].toldApart(both[1]) {
+			backup.failf("cannot be told from the input at %s; give it its own port, group or streamid", c.Sites[site].Name)
+		}
+	}
 }
 
 func readRelay(c *Cluster, f *Feed, v value) {
@@ -122,22 +152,23 @@ func checkEncodable(ch *Channel, v value) {
 func (t *Track) AACRate() int64 { return audioClock(t.Grid.Rate) }
 
 func marshalFeed(c *Cluster, ch *Channel) mapping {
-	f, inputs := ch.Feed, line()
+	f, inputs, backups := ch.Feed, line(), line()
 	if f == nil {
 		return line()
 	}
 	for i, site := range c.Sites {
 		inputs.set(site.Name, f.Inputs[i])
+		backups.set(site.Name, f.Backups[i])
 	}
 	var later []mapping
 	for _, o := range f.Offsets[1:] {
 		later = append(later, line().set("from", ch.Start(o.From)).set("offset", strconv.FormatInt(int64(o.Ticks), 10)))
 	}
-	m := line().set("input", inputs).set("relay", f.Relay)
+	m := line().set("input", inputs).set("backup", backups).set("relay", f.Relay)
 	if !f.FindOffset {
 		m.set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10))
 	}
-	return m.set("new_offsets", later).set("program", f.Program)
+	return m.set("new_offsets", later).set("program", f.Program).set("backup_program", f.BackupProgram)
 }
 
 // renumbered returns a copy for slots of another length. A nil Feed stays nil.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -13,10 +14,35 @@ import (
 // last frames come, and the second one's sender connects and reaches a keyframe.
 const PortHandover = 10 * time.Second
 
-// Address returns where a site gets the feed.
-func (f *Feed) Address(site outcome.Site) FeedAddress {
-	address, _ := ParseFeedAddress(f.Inputs[site]) // it was checked when it was read
-	return address
+// FeedSource is a programme at an address.
+type FeedSource struct {
+	Address FeedAddress
+	Program uint16 // 0 for the only one there is
+}
+
+// HasBackup reports whether the feed has a second input.
+func (f *Feed) HasBackup() bool { return f.Backups[0] != "" }
+
+// Sources returns what a site takes as its primary input, and then as its backup if there is one.
+func (f *Feed) Sources(site outcome.Site) []FeedSource {
+	address, _ := ParseFeedAddress(f.Inputs[site]) // addresses were checked when they were read
+	sources := []FeedSource{{address, f.Program}}
+	if f.HasBackup() {
+		address, _ = ParseFeedAddress(f.Backups[site])
+		sources = append(sources, FeedSource{address, cmp.Or(f.BackupProgram, f.Program)})
+	}
+	return sources
+}
+
+// toldApart reports whether one host can take both, and get different programmes.
+func (s FeedSource) toldApart(o FeedSource) bool {
+	ownProgrammes := s.Address == o.Address && s.Program != o.Program && min(s.Program, o.Program) != 0
+	return s.Address.Socket() != o.Address.Socket() || s.Address.toldApart(o.Address) || ownProgrammes
+}
+
+// On returns the sources that are received on a port.
+func (f *Feed) On(port FeedPort) []FeedSource {
+	return slices.DeleteFunc(f.Sources(port.Site), func(s FeedSource) bool { return s.Address.Mode == SRTCaller || s.Address.Port != port.Port })
 }
 
 // FeedPort is a port on which an encoder's host receives a channel's feed.
@@ -28,17 +54,20 @@ type FeedPort struct {
 
 // FeedPorts returns the ports that a channel takes while it is on air. Only channels that have one in common can clash.
 func (c *Cluster) FeedPorts(ch *Channel) (ports []FeedPort) {
+	if ch.Feed == nil {
+		return nil
+	}
 	for site := range outcome.Site(outcome.Sites) {
-		if ch.Feed == nil || ch.Feed.Address(site).Mode == SRTCaller {
-			continue
-		}
 		name, encoders := c.EncoderOf(site, ch), c.Sites[site].Encoders
-		if i := slices.IndexFunc(encoders, func(e Encoder) bool { return e.Name == name }); i >= 0 {
-			host, _, _ := net.SplitHostPort(encoders[i].Address)
-			ports = append(ports, FeedPort{site, host, ch.Feed.Address(site).Port})
+		i := slices.IndexFunc(encoders, func(e Encoder) bool { return e.Name == name })
+		for _, source := range ch.Feed.Sources(site) {
+			if i >= 0 && source.Address.Mode != SRTCaller {
+				host, _, _ := net.SplitHostPort(encoders[i].Address)
+				ports = append(ports, FeedPort{site, host, source.Address.Port})
+			}
 		}
 	}
-	return ports
+	return slices.Compact(ports)
 }
 
 // CheckSharedPort says why two channels cannot both have a port of theirs, if they cannot.
@@ -47,19 +76,28 @@ func (c *Cluster) CheckSharedPort(port FeedPort, ch, other *Channel) error {
 	if !onAirWithin(PortHandover, ch, other) {
 		return nil
 	}
-	ours, theirs, site := ch.Feed.Address(port.Site), other.Feed.Address(port.Site), c.Sites[port.Site].Name
-	switch {
-	case ours.Excludes(theirs):
-		return fmt.Errorf("at %s, channel %s listens on port %d in another way; give them different ports, or leave %s between them",
-			site, other.Name, port.Port, PortHandover)
-	case !onAirWithin(0, ch, other) || ours.Socket() != theirs.Socket() || ours.isMulticast() || ours.toldApart(theirs):
-		return nil
-	case ours == theirs && ch.Feed.Program != other.Feed.Program && min(ch.Feed.Program, other.Feed.Program) != 0:
-		return nil // each takes its own programme of one multiplex
-	case ours.Mode == SRTListener:
-		return fmt.Errorf("at %s, channel %s listens on port %d at the same time; give each its own streamid, or its own port", site, other.Name, port.Port)
+	for _, ours := range ch.Feed.On(port) {
+		for _, theirs := range other.Feed.On(port) {
+			if err := checkSharing(c.Sites[port.Site].Name, ch, other, ours, theirs); err != nil {
+				return err
+			}
+		}
 	}
-	return fmt.Errorf("at %s, channel %s has the input %s at the same time; end it first, or use another port", site, other.Name, theirs)
+	return nil
+}
+
+func checkSharing(site string, ch, other *Channel, ours, theirs FeedSource) error {
+	port := ours.Address.Port
+	switch {
+	case ours.Address.Excludes(theirs.Address):
+		return fmt.Errorf("at %s, channel %s listens on port %d in another way; give them different ports, or leave %s between them",
+			site, other.Name, port, PortHandover)
+	case !onAirWithin(0, ch, other) || ours.Address.isMulticast() || ours.toldApart(theirs):
+		return nil
+	case ours.Address.Mode == SRTListener:
+		return fmt.Errorf("at %s, channel %s listens on port %d at the same time; give each its own streamid, or its own port", site, other.Name, port)
+	}
+	return fmt.Errorf("at %s, channel %s has the input %s at the same time; end it first, or use another port", site, other.Name, theirs.Address)
 }
 
 // onAirWithin reports whether each of two channels starts before the other has been over for a margin.

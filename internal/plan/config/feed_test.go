@@ -17,7 +17,7 @@ func parseFeed(t *testing.T, feed string) (*Cluster, error) {
 }
 
 func TestAFeedIsReadBackAsItWasWritten(t *testing.T) {
-	c, err := parseFeed(t, "{input: 'udp://127.0.0.1:5000', relay: a.mp4, offset: 0, new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 8589934591}]}")
+	c, err := parseFeed(t, "{input: 'udp://127.0.0.1:5000', backup: 'udp://:5001', backup_program: 3, relay: a.mp4, offset: 0, new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 8589934591}]}")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,6 +33,10 @@ func TestAFeedIsReadBackAsItWasWritten(t *testing.T) {
 
 func TestAMistakeInAFeedIsNamed(t *testing.T) {
 	for feed, want := range map[string]string{
+		"{input: 'udp://:5000', offset: 0, backup: 'udp://:5000'}":               "cannot be told from the input",
+		"{input: 'udp://:5000', offset: 0, backup: 'srt://:5000?mode=listener'}": "cannot be told from the input",
+		"{input: 'udp://:5000', offset: 0, backup: {ashford: 'udp://:5001'}}":    "brennan-point",
+		"{input: 'udp://:5000', offset: 0, backup_program: 2}":                   "needs a backup",
 		"{offset: 0}":            "input",
 		"{input: 'udp://:5000'}": "offset",
 		"{input: 'rtmp://127.0.0.1:5000', offset: 0}":                  FeedURLForm,
@@ -57,5 +61,20 @@ func TestANewOffsetNeedsNotice(t *testing.T) {
 		if err := CheckChange(old, next, time.Date(2030, 6, 1, 18, 0, 0, 0, time.UTC)); (err == nil) != allowed {
 			t.Errorf("%s: %v", feed, err)
 		}
+	}
+}
+
+func TestABackupTakesItsPortAndHidesItsPassphrase(t *testing.T) {
+	c, err := parseFeed(t, "{input: 'udp://:5000', offset: 0, backup: 'srt://:5001?mode=listener&passphrase=open-sesame'}")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if shown := string(Marshal(c.WithoutSecrets())); strings.Contains(shown, "open-sesame") {
+		t.Errorf("a reader is shown:\n%s", shown)
+	}
+	other, _ := parseFeed(t, "{input: 'udp://:5001', offset: 0}")
+	ports := c.FeedPorts(c.Channel("fed"))
+	if len(ports) != 6 || c.CheckSharedPort(ports[1], c.Channel("fed"), other.Channel("fed")) == nil {
+		t.Errorf("it takes the ports %v, and another channel may have the backup's", ports)
 	}
 }

@@ -61,7 +61,7 @@ func (c *Cluster) WithoutSecrets() *Cluster {
 		}
 		channel, feed := *ch, *ch.Feed
 		for site, input := range feed.Inputs {
-			feed.Inputs[site] = WithoutSecrets(input)
+			feed.Inputs[site], feed.Backups[site] = WithoutSecrets(input), WithoutSecrets(feed.Backups[site])
 		}
 		feed.Relay = WithoutSecrets(feed.Relay)
 		shown.Channels[i], channel.Feed = &channel, &feed
