@@ -13,7 +13,7 @@ import (
 // When a channel moves, an encoder may turn from one store of its site to the other at any request. So a store hands
 // over what a named run has left with it. Its init segment, timing and filler go to every store that the site has for the
 // channel, since even one that only passes slots on must judge them. Each partial upload goes, with those three, to the
-// store that the plan gives its slot.
+// store that the plan gives its slot. A store that has none of the channel's slots is told nothing, and asks before each request.
 //
 // The receiver takes a partial upload as if the run had sent it there, so the halves of a slot may reach it in either order.
 // Uploads that name no run are never handed over, since nothing would show that two stores had heard the same encoder.
@@ -28,6 +28,7 @@ const (
 
 type handover struct {
 	init    []byte
+	initUse initUse
 	placing placing
 	typing  typing
 
@@ -38,6 +39,7 @@ type handover struct {
 func (h *handover) code(c *codec.Coder) {
 	codeVersion(c, handoverVersion)
 	codec.Bytes(c, &h.init)
+	h.initUse.code(c)
 	codePlacing(c, &h.placing)
 	codec.Bool(c, &h.typing.sure)
 	codec.Bool(c, &h.typing.all)
@@ -74,6 +76,51 @@ func (u *Upload) shareRun() {
 	}
 }
 
+// shareInit follows a request that has ended with a new init segment. The run's next request may go to another store
+// at once, so this one's answer waits for those that are in reach.
+func (u *Upload) shareInit() {
+	u.Track.mu.Lock()
+	isNew := u.stream && !u.hadMedia && u.run.initUse.unused
+	u.Track.mu.Unlock()
+	if !isNew || u.Run == "" || !u.mayResume() {
+		return
+	}
+	for _, to := range u.Host.OtherStores(u.Channel) {
+		u.Host.ShareRunNow(to, u.ref(0), u.Run, u.handoverOf(0, nil))
+	}
+}
+
+// askForRun comes before a request's first bytes. What it cannot take is missed later, with an error that the encoder can act on.
+func (u *Upload) askForRun() {
+	if u.Run == "" || !u.mayResume() {
+		return
+	}
+	body := u.Host.AskForRun(u.ref(0), u.Run)
+	if len(body) == 0 {
+		return
+	}
+	var answer Upload
+	answer.Reset(u.Request)
+	defer answer.Abort()
+	if answer.Adopt(body) == nil {
+		_ = answer.Close()
+	}
+}
+
+// DescribeRun takes the place of Write, for another store's question. It returns a handover, or nil if the run is not known.
+func (u *Upload) DescribeRun() []byte {
+	u.Track.mu.Lock()
+	u.recallTyping()
+	u.turnToRun()
+	u.handed = true
+	u.encoding, u.doubted, _ = u.run.ownInit(u.Host.Incarnation(), u.ref(0))
+	u.Track.mu.Unlock()
+	if u.encoding == nil || u.doubted {
+		return nil
+	}
+	return u.handoverOf(0, nil)
+}
+
 // handOver follows a request that has ended well.
 func (u *Upload) handOver() {
 	for _, p := range u.partialUploads {
@@ -92,6 +139,9 @@ func (u *Upload) handoverOf(slot timeline.Slot, partialUpload []byte) []byte {
 	u.Track.mu.Lock()
 	defer u.Track.mu.Unlock()
 	h := handover{init: u.encoding.sent, placing: placing{u.run.placer, u.encoding.Edit}, typing: u.run.typing, slot: slot, partialUpload: partialUpload}
+	if u.encoding == u.run.encoding { // otherwise a later request has brought another
+		h.initUse = u.run.initUse
+	}
 	h.typing.segments = h.typing.segments[max(0, len(h.typing.segments)-handedSegments):]
 	var c codec.Coder
 	h.code(&c)
@@ -118,7 +168,7 @@ func (u *Upload) adopt(h *handover) (err error) {
 	defer u.Track.mu.Unlock()
 	u.recallTyping()
 	u.turnToRun()
-	if err := u.adoptInit(h.init, len(h.partialUpload) > 0); err != nil {
+	if err := u.adoptInit(h); err != nil {
 		return err
 	}
 	// What the encoder has sent here itself is newer.
@@ -138,10 +188,11 @@ func (u *Upload) adopt(h *handover) (err error) {
 	return nil
 }
 
-// adoptInit makes an init segment the request's, and its run's unless the encoder has given this store another.
+// adoptInit makes an init segment the request's, and its run's unless the encoder has given this store a later one.
 // One that comes with a partial upload may have waited long for this store, and so replaces none.
-func (u *Upload) adoptInit(segment []byte, mayBeOld bool) (err error) {
-	ref := u.ref(0)
+func (u *Upload) adoptInit(h *handover) (err error) {
+	ref, segment := u.ref(0), h.init
+	mayBeOld := len(h.partialUpload) > 0 || (u.run.direct || u.run.initUse.last != 0) && !h.initUse.follows(u.run.initUse)
 	u.turnToIncarnation()
 	var stored []byte
 	var sure bool
@@ -150,10 +201,12 @@ func (u *Upload) adoptInit(segment []byte, mayBeOld bool) (err error) {
 	case err != nil:
 	case same && sure:
 		u.encoding, err = u.run.read(ref, segment)
-	case !same && stored != nil && (u.run.direct || mayBeOld):
+		u.run.initUse.add(h.initUse)
+	case !same && stored != nil && mayBeOld:
 		u.encoding, err = newEncoding(u.Channel, u.config, segment)
 	default:
 		u.encoding, err = u.Track.putInit(u.incarnation, ref, u.run, u.From, segment)
+		u.run.initUse = h.initUse
 	}
 	return err
 }

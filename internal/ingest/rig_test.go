@@ -124,15 +124,16 @@ func changed(samples []cmaf.Sample, change func(i int, s *cmaf.Sample)) []cmaf.S
 type rig struct {
 	signals []cue.Signal
 
-	incomplete, discounted []timeline.Slot
-	announced              [][]byte
-	from                   Sender
-	run                    string
-	runInits               map[trackRun][]byte
-	flaws                  map[timeline.Slot]outcome.Flaws
-	sibling                *rig     // the site's other store, which takes the slots from movesAt
-	handovers              []func() // on their way there
-	full                   bool     // no draft can be opened
+	incomplete, discounted     []timeline.Slot
+	announced                  [][]byte
+	from                       Sender
+	run                        string
+	runInits                   map[trackRun][]byte
+	flaws                      map[timeline.Slot]outcome.Flaws
+	siblingInReach, hasNoSlots bool
+	sibling                    *rig     // the site's other store, which takes the slots from movesAt
+	handovers                  []func() // on their way there
+	full                       bool     // no draft can be opened
 	*testing.T
 	ch             *config.Channel
 	tracks         [2]Track
@@ -253,6 +254,27 @@ func (r *rig) ShareRun(_ string, ref store.Ref, run string, handover []byte) {
 			r.Fatal(err)
 		}
 	})
+}
+func (r *rig) ShareRunNow(to string, ref store.Ref, run string, handover []byte) {
+	r.ShareRun(to, ref, run, handover)
+	if r.siblingInReach {
+		last := len(r.handovers) - 1
+		r.handovers[last]()
+		r.handovers = r.handovers[:last]
+	}
+}
+func (r *rig) AskForRun(ref store.Ref, run string) []byte {
+	if !r.hasNoSlots {
+		return nil
+	}
+	r.sibling.run = run
+	u := r.sibling.begin(ref.Track)
+	defer u.Abort()
+	handover := u.DescribeRun()
+	if err := u.Close(); err != nil {
+		r.Fatal(err)
+	}
+	return handover
 }
 func (r *rig) AnnounceInit(_ *config.Channel, _ int, segment []byte, _ timeline.Instant) {
 	r.announced = append(r.announced, segment)

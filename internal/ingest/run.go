@@ -43,6 +43,7 @@ type run struct {
 	name     string
 	direct   bool      // it has sent this store a request since the store started
 	encoding *encoding // the last that was read
+	initUse  initUse   // of that
 	placed   *encoding // of the last media
 	placer   placer
 	typing   typing

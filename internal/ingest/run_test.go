@@ -16,7 +16,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
-	"lockstep/test/openbug"
 )
 
 // as has the next requests come from a run, which has sent the track's usual init segment.
@@ -389,7 +388,49 @@ func TestARunsNewInitSegmentIsKnownAtTheStoreThatItTurnsBackTo(t *testing.T) {
 	owner.handOverSome(len(owner.handovers))
 	old.put(audio, fragment(sound(1688, 1782)))
 	if !bytes.Equal(old.saved[1].init, owner.saved[0].init) {
-		openbug.Expect(t, "run-unknown-at-another-store", "old init segment").Errorf("slot 18 is passed on under the old init segment")
+		t.Errorf("slot 18 is passed on under the old init segment")
+	}
+}
+
+// Each init segment and each slot goes to either store. Handovers of media come as late as after the next init segment.
+func TestARunIsReadUnderItsLastInitSegmentWhereverThatWent(t *testing.T) {
+	inits := [][]byte{stereo, audioInit(0x11, 0x90, 0), audioInit(0x11, 0x90, 0, 0)}
+	rapid.Check(t, func(rt *rapid.T) {
+		old, owner := newSite(t)
+		old.movesAt = 1000
+		site := []*rig{old, owner}
+		for _, r := range site {
+			r.run, r.siblingInReach = "A", true
+		}
+		var sent []byte
+		for n := int64(16); n < 24; n++ {
+			if sent == nil || rapid.Bool().Draw(rt, "sends an init segment") {
+				sent = rapid.SampledFrom(inits).Draw(rt, "which")
+				site[rapid.IntRange(0, 1).Draw(rt, "to")].put(audio, sent)
+			}
+			for _, r := range site {
+				r.handOverSome(len(r.handovers))
+			}
+			to := site[rapid.IntRange(0, 1).Draw(rt, "media to")]
+			g := &to.ch.Tracks[audio].Grid
+			to.put(audio, fragment(sound(g.FirstFrame(n), g.FirstFrame(n+1))))
+			want, _ := cmaf.Canonical(sent, g.Timescale, 0)
+			if got := to.saved[len(to.saved)-1]; got.Slot != n || !bytes.Equal(got.init, want) {
+				rt.Fatalf("slot %d is not read under the last init segment", n)
+			}
+		}
+	})
+}
+
+func TestAStoreWithNoneOfAChannelsSlotsKnowsItsRuns(t *testing.T) {
+	for _, opening := range [][]byte{styp, slat} {
+		third, owner := newSite(t)
+		third.run, third.hasNoSlots, owner.sibling = "A", true, nil
+		owner.as("A", video).put(video, join(styp, frames(900, 1019)), join(opening, frames(1019, 1079)))
+		note, err := third.upload(video, 100, frames(1079, 1139))
+		if isFiller := bytes.Equal(opening, slat); err != nil || isFiller != (len(third.saved) == 0) || strings.Contains(note, "ranks last") {
+			t.Errorf("slot 18 is filler: %v; %d copies are passed on, and the answer is %q, %v", isFiller, len(third.saved), note, err)
+		}
 	}
 }
 

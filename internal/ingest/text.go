@@ -38,7 +38,7 @@ func (u *Upload) textFragment(f cmaf.Fragment) error {
 		return refuse(ErrMisaligned, "tfdt %d is centuries away; expected ticks since the channel's epoch", f.DecodeTime)
 	}
 	start := u.textTicks(f.DecodeTime)
-	u.lastSlot, u.hadMedia = max(start/u.config.Grid.Name(1), 0), true
+	u.noteMedia(start / u.config.Grid.Name(1))
 	u.signalEvents(start/u.config.Grid.Name(1), start)
 	end, length := u.textTicks(f.DecodeTime+f.Duration), u.config.Grid.Name(1)-u.textSlack()
 	opening := u.textOpening(u.lastSlot)

@@ -70,6 +70,7 @@ func (t *Track) putInit(incarnation Incarnation, ref store.Ref, r *run, from Sen
 	if cmaf.KindOf(segment) != string(ref.Channel.Tracks[ref.Track].Kind) {
 		return nil, err // it was meant for another track
 	}
+	r.initUse.unused = r.initUse.unused || e != earlier
 	if sameEncoder := r.name != "" && (earlier == nil || e == earlier); !sameEncoder {
 		r.typing.hearInit(e == earlier)
 	}

@@ -99,7 +99,12 @@ func (u *Upload) Reset(r Request) {
 func (u *Upload) mayResume() bool { return u.Channel.External && u.Channel.Feed == nil && !u.Passed }
 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
-func (u *Upload) Write(p []byte) error { return u.save(u.take(p)) }
+func (u *Upload) Write(p []byte) error {
+	if u.run == nil {
+		u.askForRun()
+	}
+	return u.save(u.take(p))
+}
 
 // save writes what the request's last bytes have finished, and then returns the error that came of them.
 func (u *Upload) save(err error) error {
@@ -142,6 +147,7 @@ func (u *Upload) Close() error {
 	if err := u.end(); err != nil {
 		return err
 	}
+	u.shareInit()
 	u.shareRun()
 	u.keepTyping()
 	for _, r := range u.partialUploads { // unlocked, since it waits for the disk
@@ -313,7 +319,7 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 		for i := range u.chunks {
 			u.chunks[i].number, u.chunks[i].flaws = f.Sequence, flaws
 		}
-		u.lastSlot, u.hadMedia = max(first.slot, 0), true
+		u.noteMedia(first.slot)
 	}
 	return f, err
 }

@@ -24,7 +24,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [notice-lost-with-every-record](notice-lost-with-every-record.md) | A notice is lost with the last record of it, and a restored backup is then deleted early |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [restarted-encoder-takes-a-lookalike](restarted-encoder-takes-a-lookalike.md) | Without `program` or `pid`, an encoder that restarts while its own stream is away can take another |
-| [run-unknown-at-another-store](run-unknown-at-another-store.md) | A run that turns to another store can be read under its old init segment, or have filler published |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
@@ -326,6 +325,7 @@ Each entry argues that no design avoids it.
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog had crossed, some of its listed segments answered 503, "too many requests" |
 | [rewinds-wait-for-dead-stores](rewinds-wait-for-dead-stores.md) | With a site or every store down, rewinds took 7.5 s or got 503, though the archive had them |
 | [room-in-wrong-block-size](room-in-wrong-block-size.md) | Free room was counted in the wrong block size, and dials piled up on a paused store |
+| [run-unknown-at-another-store](run-unknown-at-another-store.md) | A run that turned to another store could be read under its old init segment, or have filler published |
 | [runaway-encoder-owns-future](runaway-encoder-owns-future.md) | One encoder that ran faster than real time had its pictures published for minutes in place of two live ones |
 | [salvage-gives-up-healthy-segments](salvage-gives-up-healthy-segments.md) | `archive salvage --yes` gave up segments that stores held |
 | [saturated-stores-give-up-slow-site](saturated-stores-give-up-slow-site.md) | Stores that were all short of processors gave up a live slot that only a slow or restarting site had |

@@ -1,4 +1,4 @@
-# A run that turns to another store can be read under its old init segment, or have filler published (open)
+# A run that turns to another store can be read under its old init segment, or have filler published
 
 **Found by** a model, in reading what [the fix for filler at the other store](filler-unknown-at-the-other-store.md) leaves. Neither case was run on real processes.
 
@@ -10,6 +10,11 @@
 **Cause.** A handover does not say whether its init segment is newer than one that the encoder sent to the store itself, so the store keeps its own.
 And handovers go only to the stores that have some of the channel's slots. Telling every store of the group would cost a request to each for every upload, move or no move.
 
-**Not fixed.** The first needs a handover to state from which slot its init segment holds. For the second, such a store could ask the slot's store when it first hears a run.
+**Fix.** A handover states which slots have come under its init segment, so a store can tell which of two came last. An init segment that comes alone is handed over too,
+before it is answered. A store that has none of the channel's slots asks the site's store about the run before each request, which costs nothing where encoders send to the right store.
 
-**Tests.** `TestARunsNewInitSegmentIsKnownAtTheStoreThatItTurnsBackTo` and `TestAStoreWithNoneOfAChannelsSlotsIsToldOfItsRuns` are marked.
+Comparing the times at which the two init segments arrived was passed over, since a handover that has been repeated looks newer than it is.
+
+**Left.** Two stores that cannot reach each other know only what each was sent. Refusing a new init segment until the other has it would take a site off air whenever a move's other store is down.
+
+**Tests.** `TestARunsNewInitSegmentIsKnownAtTheStoreThatItTurnsBackTo`, `TestARunIsReadUnderItsLastInitSegmentWhereverThatWent`, `TestAStoreWithNoneOfAChannelsSlotsKnowsItsRuns` and `TestOnlyAStoreWithNoneOfAChannelsSlotsAsksForItsRuns`.

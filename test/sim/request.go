@@ -157,6 +157,8 @@ func (storeHost) Kept(store.Ref, ingest.Copy)                      {}
 func (storeHost) PlannedStore(store.Ref) string                    { return "" }
 func (storeHost) HandOver(string, store.Ref, string, []byte) error { return nil }
 func (storeHost) OtherStores(*config.Channel) []string             { return nil }
+func (storeHost) AskForRun(store.Ref, string) []byte               { return nil }
+func (storeHost) ShareRunNow(string, store.Ref, string, []byte)    {}
 func (storeHost) ShareRun(string, store.Ref, string, []byte)       {}
 func (storeHost) PassOn(store.Ref) ingest.Draft                    { return nil }
 

@@ -57,9 +57,12 @@ func (h ingestHost) HandOver(to string, ref store.Ref, run string, body []byte) 
 	return nil
 }
 
+func trackPath(ref store.Ref) string {
+	return ref.Channel.Name + "/" + ref.Channel.Tracks[ref.Track].Name
+}
+
 func handoverFor(to string, ref store.Ref, run string, body []byte) handover {
-	path := ref.Channel.Name + "/" + ref.Channel.Tracks[ref.Track].Name
-	return handover{label{destination{to, path}, time.Now().Unix()}, run, body}
+	return handover{label{destination{to, trackPath(ref)}, time.Now().Unix()}, run, body}
 }
 
 func persistHandover(ch *config.Channel, try func(context.Context) error) error {
@@ -95,6 +98,18 @@ func (n *node) serveHandover(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *node) takeHandover(w http.ResponseWriter, r *http.Request) error {
+	return n.withRun(r, func(u *reader) error {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(policy.ReplyTimeout))
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, ingest.MaxHandover))
+		if err != nil {
+			return refuse(http.StatusRequestTimeout, "the handover broke off: %w", err)
+		}
+		return u.Adopt(body)
+	})
+}
+
+// withRun does another store's request about a run.
+func (n *node) withRun(r *http.Request, do func(*reader) error) error {
 	lineup := n.lineup.Load()
 	if from := pki.Peer(r).Place; from != lineup.site() {
 		return refuse(http.StatusForbidden, "this certificate is for a store at %s; expected one at %s", from, lineup.site())
@@ -103,13 +118,8 @@ func (n *node) takeHandover(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(policy.ReplyTimeout))
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, ingest.MaxHandover))
-	if err != nil {
-		return refuse(http.StatusRequestTimeout, "the handover broke off: %w", err)
-	}
 	_, err = n.ingest(r, address{channel: ch, track: track}, false, func(u *reader) error {
-		if err := u.Adopt(body); err != nil {
+		if err := do(u); err != nil {
 			return err
 		}
 		return u.Close()

@@ -35,6 +35,7 @@ func (n *node) routes() http.Handler {
 	allow("POST "+wire.ProgressReportsPath, n.serveProgressReports, pki.Encoder)
 	allow("GET /copies/{channel}/{track}/part/{name}", n.serveCopy, pki.Operator)
 	allow("GET /copies/{channel}/{track}/{name}", n.serveSegment, pki.Store, pki.Packager, pki.Operator)
+	allow("GET "+handoverPrefix+"{channel}/{track}", n.describeRun, pki.Store)
 	allow("PUT "+handoverPrefix+"{channel}/{track}", n.serveHandover, pki.Store)
 	allow("GET /runs", n.serveRun, pki.Store, pki.Packager, pki.Operator)
 	allow("GET /relay/{store}/copies/{channel}/{track}/{name}", n.serveRelay, pki.Packager)

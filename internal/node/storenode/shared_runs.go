@@ -2,11 +2,17 @@ package storenode
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
+	"lockstep/internal/transport/mtls"
 )
 
 // OtherStores includes a store whose slots are long past or far ahead: an encoder may send to it while it is in the cluster file.
@@ -34,6 +40,62 @@ func (h ingestHost) ShareRun(to string, ref store.Ref, run string, body []byte) 
 			})
 		}
 	}()
+}
+
+// ShareRunNow leaves further tries to the background.
+func (h ingestHost) ShareRunNow(to string, ref store.Ref, run string, body []byte) {
+	ctx, cancel := context.WithTimeout(context.Background(), briefly(ref.Channel))
+	defer cancel()
+	err := h.sendHandover(ctx, handoverFor(to, ref, run, body))
+	if mayRetry(err) {
+		h.ShareRun(to, ref, run, body)
+	}
+}
+
+// briefly is how long an encoder's request may wait for another store of the site.
+func briefly(ch *config.Channel) time.Duration { return ch.SegmentDuration() / 8 }
+
+// storeToAsk returns the site's store of a channel, unless this store is told of the channel's runs anyway.
+func (l *lineup) storeToAsk(ch *config.Channel, now time.Time) (config.Store, bool) {
+	tenures := l.cluster.Tenures(l.self.Site, ch)
+	for _, t := range tenures {
+		if t.Store == l.self.Name {
+			return config.Store{}, false
+		}
+	}
+	owner, known := l.stores[tenures.At(ch.SlotAt(now)).Store]
+	return owner, known
+}
+
+// AskForRun returns nil if there is no answer. The run's filler is then judged as after a lost styp.
+func (h ingestHost) AskForRun(ref store.Ref, run string) []byte {
+	owner, asks := h.lineup.Load().storeToAsk(ref.Channel, time.Now())
+	if !asks {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), briefly(ref.Channel))
+	defer cancel()
+	address := "https://" + owner.Address + handoverPrefix + trackPath(ref) + "?" + url.Values{wire.RunParameter: {run}}.Encode()
+	var body []byte
+	err := mtls.Call(ctx, h.creds.Client(owner.Name), http.MethodGet, address, nil, &body)
+	if err != nil {
+		return nil
+	}
+	return body
+}
+
+// describeRun answers AskForRun.
+func (n *node) describeRun(w http.ResponseWriter, r *http.Request) {
+	var body []byte
+	err := n.withRun(r, func(u *reader) error {
+		body = u.DescribeRun()
+		return nil
+	})
+	if err != nil {
+		reply(w, r, causeOf(err).Status, err.Error())
+		return
+	}
+	_ = json.NewEncoder(w).Encode(body)
 }
 
 // sharedRuns is what a track has yet to tell other stores of its runs. Each handover outdates the one before, so

@@ -8,7 +8,6 @@ import (
 
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 func TestOneSenderTakesARunsNewestHandover(t *testing.T) {
@@ -58,6 +57,14 @@ func TestBothStoresOfADistantMoveTellEachOther(t *testing.T) {
 	expectToTellEachOther(t, twoStores(t, 1000))
 }
 
-func TestAStoreWithNoneOfAChannelsSlotsIsToldOfItsRuns(t *testing.T) {
-	expectToTellEachOther(openbug.Expect(t, "run-unknown-at-another-store", "tells []"), twoStores(t, 0))
+func TestOnlyAStoreWithNoneOfAChannelsSlotsAsksForItsRuns(t *testing.T) {
+	for _, movesAt := range []int64{0, 1000} {
+		cfg := twoStores(t, movesAt)
+		for i, self := range cfg.Sites[0].Stores {
+			asked, asks := newLineup(cfg, self.Name, &lineup{}).storeToAsk(cfg.Channels[0], time.Now())
+			if asks != (movesAt == 0 && i == 1) || asks && asked.Name != cfg.Sites[0].Stores[0].Name {
+				t.Errorf("with a move at %d, %s asks %q", movesAt, self.Name, asked.Name)
+			}
+		}
+	}
 }
