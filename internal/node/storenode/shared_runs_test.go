@@ -60,9 +60,10 @@ func TestBothStoresOfADistantMoveTellEachOther(t *testing.T) {
 func TestOnlyAStoreWithNoneOfAChannelsSlotsAsksForItsRuns(t *testing.T) {
 	for _, movesAt := range []int64{0, 1000} {
 		cfg := twoStores(t, movesAt)
-		for i, self := range cfg.Sites[0].Stores {
+		owner := cfg.Tenures(0, cfg.Channels[0])[0].Store
+		for _, self := range cfg.Sites[0].Stores {
 			asked, asks := newLineup(cfg, self.Name, &lineup{}).storeToAsk(cfg.Channels[0], time.Now())
-			if asks != (movesAt == 0 && i == 1) || asks && asked.Name != cfg.Sites[0].Stores[0].Name {
+			if asks != (movesAt == 0 && self.Name != owner) || asks && asked.Name != owner {
 				t.Errorf("with a move at %d, %s asks %q", movesAt, self.Name, asked.Name)
 			}
 		}
