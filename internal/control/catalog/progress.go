@@ -33,6 +33,9 @@ func (c Claim) check(s *State, _ Time) error {
 
 func (c Claim) apply(s *State, now Time) {
 	r := s.Regions[c.Region]
+	if len(r.Archives) > 0 && r.Archives[len(r.Archives)-1].ID != c.Archive {
+		r.Replaced = now
+	}
 	if i := indexOf(r.Archives, c.Archive); i >= 0 {
 		r.Archives = slices.Concat(r.Archives[:i], r.Archives[i+1:], r.Archives[i:i+1])
 		s.Regions[c.Region] = r

@@ -98,6 +98,8 @@ type Region struct {
 	Standing
 	// Archives is those that it has had, with the one in use last. Its duties are the same for all: a wipe excuses nothing.
 	Archives []Archive `json:"archives,omitempty"`
+	// Replaced is when the last of them took another's place, so the others hold nothing that was recorded later.
+	Replaced Time `json:"replaced,omitzero"`
 	// Start is when it was added. It owes nothing earlier until it has caught up, and then Start is 0.
 	Start Time `json:"start,omitzero"`
 	// Left is set once it has left the plan. What it owed stays owed during that notice.

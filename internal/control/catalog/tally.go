@@ -68,9 +68,8 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 		words := make([]Progress, len(packagers[region]))
 		for i, name := range packagers[region] {
 			words[i] = t.heard[name]
-			words[i].Reached = min(words[i].Reached, newest) // its channels may all have ended, or be yet to start
 		}
-		commands = append(commands, dueIn(s, region, words)...)
+		commands = append(commands, dueIn(s, region, words, newest)...)
 	}
 	if t.every == 0 || t.everySerial != s.Serial {
 		t.every, t.everySerial = s.AdvanceEvery(), s.Serial
@@ -88,7 +87,7 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 }
 
 // dueIn returns one region's commands. A packager that has not been heard has an empty word, and holds back all but claims.
-func dueIn(s *State, region string, words []Progress) (commands []Command) {
+func dueIn(s *State, region string, words []Progress, newest Time) (commands []Command) {
 	if len(words) == 0 {
 		return nil
 	}
@@ -109,7 +108,10 @@ func dueIn(s *State, region string, words []Progress) (commands []Command) {
 	if i != len(r.Archives)-1 { // only on every packager's word, or two that differ would take turns
 		commands = append(commands, Command{Claim: &Claim{Region: region, Archive: all.Archive}})
 	}
-	if all.Reached >= r.Archives[i].Reached.Add(ReachEvery) {
+	// With nothing on air it comes no further, and the channels that have ended wait for this to be archived.
+	isAtRest := all.Reached > newest && newest > r.Archives[i].Reached
+	all.Reached = min(all.Reached, newest)
+	if isAtRest || all.Reached >= r.Archives[i].Reached.Add(ReachEvery) {
 		commands = append(commands, Command{Reach: &Reach{region, all.Archive, all.Reached}})
 	}
 	if r.CaughtUp < r.Behind && r.CaughtUp < all.CaughtUp {

@@ -179,3 +179,16 @@ func (p pair) due() (due Time) {
 	}
 	return due
 }
+
+// Known reports whether there is a catalog. There is none between an upgrade and its import, or in a share that was borrowed.
+func (s *State) Known() bool { return len(s.Regions) > 0 }
+
+// Widened returns the Serial at which any region last came to want more of a channel. What was read of it under
+// another may have been deleted since, and yet be offered again.
+func (s *State) Widened(channel string) uint64 {
+	widened := s.Channels[channel].Widened
+	for _, r := range s.Regions {
+		widened = max(widened, r.Widened)
+	}
+	return widened
+}

@@ -44,9 +44,13 @@ func (s *contents) applyToCatalog(commands []catalog.Command, entry raftlog.Entr
 	for _, command := range commands {
 		s.archives.Catalog, s.archives.Revision = next, s.revision
 		name, all := recordsChangedBy(command)
-		if all {
+		switch ch := s.channel(name); {
+		case all:
 			s.archives.Rewritten = s.revision
-		} else if ch := s.channel(name); ch != nil {
+		case ch == nil:
+		case ch.Stage == Archived: // its owners find it by its revision
+			s.putChannel(new(*ch))
+		default:
 			s.retag(ChannelKey(name), ch.Tags, ch.Tags)
 		}
 	}
@@ -80,4 +84,11 @@ func (s *contents) catalogRecord(channel string) Revised[any] {
 		return Revised[any]{Revision: s.archives.Revision}
 	}
 	return Revised[any]{record, s.archives.Revision}
+}
+
+// CatalogRevision returns that of the catalog's last change.
+func (s *State) CatalogRevision() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.archives.Revision
 }

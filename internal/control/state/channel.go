@@ -82,6 +82,9 @@ func (s *contents) indexChannel(ch *Channel) {
 	if !replaced {
 		was = new(Channel)
 	}
+	if ch.Stage != Active {
+		s.inactiveRevision = max(s.inactiveRevision, ch.Revision)
+	}
 	s.loads[was.Group] -= was.Bitrate
 	s.loads[ch.Group] += ch.Bitrate
 	s.retag(ChannelKey(ch.Name), was.Tags, ch.Tags)

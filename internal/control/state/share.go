@@ -27,6 +27,8 @@ type Items struct {
 	Channels  map[string]*Channel         // by ChannelKey
 	TakenDown map[string]config.Takedowns // by TakedownsKey
 	Revoked   []string
+	// CatalogRevision is that of the catalog's last change.
+	CatalogRevision uint64
 
 	catalogHead    catalog.State
 	catalogRecords map[string]catalog.Channel // by name
@@ -44,7 +46,7 @@ func (s *Items) Put(item follower.Item) error {
 	case len(item.Value) == 0:
 		delete(s.Channels, item.Key) // nothing else leaves a share
 	case item.Key == CatalogKey:
-		return decodeItem(item, func(head *catalog.State) { s.catalogHead = *head })
+		return decodeItem(item, func(head *catalog.State) { s.catalogHead, s.CatalogRevision = *head, item.Revision })
 	case kind == catalogRecordKind:
 		return decodeItem(item, func(record *catalog.Channel) { s.catalogRecords[name] = *record })
 	case item.Key == TopologyKey:

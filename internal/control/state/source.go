@@ -93,7 +93,7 @@ func (s *State) Lookup(name string) []follower.Item {
 	s.mu.RLock()
 	if ch := s.channel(name); ch.Exists() && ch.Name == name {
 		values[ChannelKey(name)] = Revised[any]{ch, ch.Revision}
-		s.addCatalog(values, false)
+		s.addCatalog(values, true)
 	}
 	s.mu.RUnlock()
 	return encodeItems(values)

@@ -46,6 +46,8 @@ type contents struct {
 	tags          map[string]*tag
 	loads         map[string]int64 // bits a second, by group
 	takedownCount int
+	// inactiveRevision is the newest of any channel that is archived or deleted.
+	inactiveRevision uint64
 	// sameTagsSince has, for some nodes, a revision before the topology's from which each has followed the same tags.
 	sameTagsSince map[string]uint64
 }

@@ -32,6 +32,7 @@ type member struct {
 	state     *state.State
 	api       *api.Server
 	followers follower.Server
+	barriers  flight.Rounds[uint64]
 
 	mu    sync.Mutex
 	tally catalog.Tally

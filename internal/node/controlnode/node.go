@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/base/flight"
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/follower"
@@ -60,6 +61,7 @@ type Node struct {
 	member   *member // nil unless it is a store
 	handler  http.Handler
 	running  sync.WaitGroup
+	syncs    flight.Rounds[struct{}]
 
 	share   state.Share // only deliver uses it
 	plan    atomic.Pointer[plan]
@@ -69,11 +71,13 @@ type Node struct {
 
 // plan is what the share last gave.
 type plan struct {
-	cluster  *config.Cluster
-	channels map[string]*state.Channel
-	catalog  *catalog.State
-	nodes    map[string]config.Node
-	trouble  error // with what this release cannot read
+	cluster         *config.Cluster
+	channels        map[string]*state.Channel
+	catalog         *catalog.State
+	catalogRevision uint64
+	topology        *state.Topology
+	nodes           map[string]config.Node
+	trouble         error // with what this release cannot read
 }
 
 // Start runs a node's part in Control until ctx ends, and returns once the node has a plan to start on. That is at once
@@ -172,6 +176,7 @@ func (n *Node) awaitPlan(ctx context.Context) error {
 // deliver takes changes of the share, one set at a time.
 func (n *Node) deliver(changes follower.Changes) {
 	next := &plan{trouble: n.share.Apply(changes), catalog: n.share.Catalog(), channels: maps.Clone(n.share.Channels)}
+	next.catalogRevision, next.topology = n.share.CatalogRevision, n.share.Topology
 	if next.trouble != nil {
 		n.Log.Error("this release cannot read all of the plan, and follows the rest", "cause", next.trouble)
 	}

@@ -76,6 +76,8 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+raftlog.WitnessPath, func(w http.ResponseWriter, r *http.Request) { m.ServeWitness(w, r, pki.Peer(r).Name) }, pki.Packager)
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
 	allow("GET "+lookupPath, m.serveLookup, pki.Packager)
+	allow("GET "+barrierPath, m.serveBarrier, pki.Packager)
+	allow("GET "+archivedPath, m.serveArchived, pki.Packager)
 	allow("GET "+ImagePath, m.serveImage, pki.Packager, pki.Admin)
 	allow("POST "+BootstrapPath, m.serveBootstrap, pki.Admin)
 	allow("POST "+RecoverPath, m.serveRecover, pki.Admin)

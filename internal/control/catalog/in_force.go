@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"cmp"
+	"time"
+)
+
+// InForce is a retention as operators are shown it, and as releases up to 01d3ce3 noted it in their archives.
+type InForce struct {
+	InForce time.Duration `json:"in_force_ns"`         // 0 is for ever
+	Pending time.Duration `json:"pending_ns,omitzero"` // a shorter one that the plan asks for
+	Due     time.Time     `json:"due,omitzero"`        // when that takes effect
+}
+
+// InForce returns a channel's retention in a region, or with no channel the region's own.
+func (s *State) InForce(region, channel string) (r InForce) {
+	p := s.pair(region, s.channel(channel))
+	if p.keeps() != Forever {
+		r.InForce = p.keeps()
+	}
+	planned := cmp.Or(p.channel.Retention.Planned, p.region.Retention.Planned)
+	if planned < p.keeps() {
+		p.channel.Holds, p.region.Spared = nil, Wait{}
+		r.Pending, r.Due = planned, p.due().UTC()
+	}
+	return r
+}
+
+// Holds returns a channel's holds that stand in a region, with those that are waiting to lapse.
+func (s *State) Holds(region, channel string) (standing []Hold) {
+	p := s.pair(region, s.channel(channel))
+	for _, h := range p.channel.Holds {
+		if p.stands(h) {
+			standing = append(standing, h)
+		}
+	}
+	return standing
+}
+
+// Releasing reports whether a channel's own retention has been shortened, or a hold dropped, and that is yet to take effect in a region.
+func (s *State) Releasing(region, channel string) bool {
+	p := s.pair(region, s.Channels[channel])
+	p.region.Retention.Wait, p.region.Spared = Wait{}, Wait{}
+	return p.due() != 0
+}
+
+// SparedUntil returns when a region will begin to delete from an archive that it found with recordings. It is 0 unless it is waiting for that.
+func (s *State) SparedUntil(region string) Time {
+	r := s.Regions[region]
+	if !r.ordinary(s.Mark).runs(r.Spared) {
+		return 0
+	}
+	return r.Spared.Due
+}
