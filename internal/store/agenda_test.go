@@ -8,7 +8,9 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // crowd returns b, which has missed a minute of so many more channels. Its peers lack those, so it can decide nothing.
@@ -23,18 +25,18 @@ func crowd(r *trio, channels int) *host {
 
 // stepsIn runs for d, and counts the open ranges and those that get a step.
 func (h *host) stepsIn(d time.Duration) (stepped, open int) {
-	const unstepped = role(99) // a step replaces it
-	each := func(do func(*openRange)) {
+	const unstepped = slots.Role(99) // a step replaces it
+	each := func(do func(*slots.Range)) {
 		for _, ch := range h.channelList[1:] {
-			for i := range ch.tracks[0].open {
-				do(&ch.tracks[0].open[i].Val)
+			for i := range ch.tracks[0].Open() {
+				do(&ch.tracks[0].Open()[i].Val)
 			}
 		}
 	}
-	each(func(r *openRange) { r.role = unstepped })
+	each(func(r *slots.Range) { r.Role = unstepped })
 	h.run(d)
-	each(func(r *openRange) {
-		if open++; r.role != unstepped {
+	each(func(r *slots.Range) {
+		if open++; r.Role != unstepped {
 			stepped++
 		}
 	})
@@ -46,9 +48,9 @@ func TestATickTakesOnlySoManyStepsAndEveryRangeGetsItsTurn(t *testing.T) {
 	b := crowd(r, 5000)
 	r.run(5 * time.Second)
 	for _, ch := range b.channelList {
-		ch.reconsider()
+		ch.Reconsider()
 	}
-	most := tickSteps[liveSlots] + tickSteps[oldSlots] + 50 // a tick finishes the channel that it is in
+	most := agenda.TickSteps[agenda.Live] + agenda.TickSteps[agenda.Old] + 50 // a tick finishes the channel that it is in
 	if stepped, open := b.stepsIn(TickEvery); stepped < most/2 || stepped > most || open < 2*most {
 		t.Fatalf("one tick stepped %d of %d ranges", stepped, open)
 	}
@@ -65,11 +67,11 @@ func TestAChannelOfAnotherStoreCostsOneVisitASecond(t *testing.T) {
 	a.Reconfigure(r.cluster, r.now)
 	r.run(TickEvery)
 	for _, ch := range a.channelList {
-		if ch.isMember() {
+		if ch.IsMember() {
 			continue
 		}
-		if others++; ch.dueAt[liveSlots]-a.running() != policy.IdleChores || ch.dueAt[oldSlots] != notDue {
-			t.Errorf("%s is due at %v", ch.cfg.Name, ch.dueAt)
+		if others++; ch.Due.DueAt[agenda.Live]-a.clock.Running() != policy.IdleChores || ch.Due.DueAt[agenda.Old] != agenda.NotDue {
+			t.Errorf("%s is due at %v", ch.Cfg.Name, ch.Due.DueAt)
 		}
 	}
 	if others == 0 {
@@ -103,8 +105,8 @@ func alone(t *testing.T) (r *trio, all []*host) {
 func (h *host) expectMedia(from, to timeline.Slot) {
 	h.eachTrack(func(t *track) {
 		for n := from; n < to; n++ {
-			if e := t.ledger.At(n); e == nil || e.Val.IsGap() {
-				h.tb.Fatalf("slot %d of %s has %+v", n, t.ch.cfg.Name, e)
+			if e := t.Ledger().At(n); e == nil || e.Val.IsGap() {
+				h.tb.Fatalf("slot %d of %s has %+v", n, t.ch.Cfg.Name, e)
 			}
 		}
 	})
@@ -137,8 +139,8 @@ func TestAnOfferIsRepeatedAtOnceToAPeerThatHeadsForAGap(t *testing.T) {
 	r.supply(101, 102, 1, b)
 	r.run(TickEvery)
 	tr := b.channels[r.ch.ID()].tracks[0]
-	tr.open.At(101).Val.toldAt[0], r.sent = b.running()-policy.Repeat, nil
-	tr.hearPart(b.peers["a"], &wire.Part{From: 101, To: 102, Record: paxos.Record{Stage: paxos.NoCopy}})
+	tr.Open().At(101).Val.ToldAt[0], r.sent = b.clock.Running()-policy.Repeat, nil
+	tr.hearPart(b.peers.Named("a"), &wire.Part{From: 101, To: 102, Record: paxos.Record{Stage: paxos.NoCopy}})
 	if b.Flush(r.now); r.partsSent() != 1 {
 		t.Fatalf("it sent %d records", r.partsSent())
 	}
@@ -149,7 +151,7 @@ func TestEveryWaitingRangeIsSteppedSoonAfterAPeerComesBack(t *testing.T) {
 	all, b := r.hosts, crowd(r, 2500)
 	r.hosts = []*host{b}
 	r.run(5 * time.Second)
-	for r.hosts = all; !b.live(b.peers["a"]); {
+	for r.hosts = all; !b.peers.Named("a").Live(); {
 		r.run(TickEvery)
 	}
 	if stepped, open := b.stepsIn(6 * TickEvery); stepped < open || open < 5000 {
@@ -166,7 +168,7 @@ func TestRepeatsAreBoundedHoweverManyRangesWait(t *testing.T) {
 	parts := r.partsSent()
 	_, open := b.stepsIn(0)
 	const opened = 3000 // a slot of each channel, which is news
-	most := (helping[liveSlots]+helping[oldSlots]+10)*int(2*time.Second/policy.Chores) + 2*opened
+	most := (agenda.Helping[agenda.Live]+agenda.Helping[agenda.Old]+10)*int(2*time.Second/policy.Chores) + 2*opened
 	if parts < open/2 || parts > most {
 		t.Fatalf("in 2 s it sent a peer %d records of %d ranges; expected %d at most", parts, open, most)
 	}

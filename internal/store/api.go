@@ -5,11 +5,11 @@ import (
 	"log/slog"
 	"time"
 
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 	"lockstep/internal/store/statelog"
 )
 
@@ -65,17 +65,10 @@ type (
 )
 
 // Ref names one track's slot.
-type Ref struct {
-	Channel *config.Channel
-	Track   int
-	Slot    timeline.Slot
-}
+type Ref = slots.Ref
 
 // Copy is a complete segment on this store's disk.
-type Copy struct {
-	outcome.Value
-	At Location
-}
+type Copy = slots.Copy
 
 // Fetch asks the host to get a segment from a peer, check it against Value, and make it durable.
 type Fetch struct {
@@ -88,7 +81,7 @@ type Fetch struct {
 	Closes     bool   // the disk is nearly full, and nothing more can be archived without it
 
 	site     outcome.Site
-	class    fetchClass
+	class    policy.FetchClass
 	began    time.Duration // running time
 	failures int           // of a repair, before this attempt
 	late     bool          // the slot is a gap
@@ -101,14 +94,3 @@ type Stream struct {
 	Standby bool // the Fetch is unlikely, so the bytes go after others, and stay in memory until it comes
 	Cancel  bool // no Fetch will follow after all, so the slot's stream from that peer ends
 }
-
-// fetchClass is a kind of fetch. Each has its own limit, so that catching up never delays the live edge.
-type fetchClass uint8
-
-const (
-	liveFetch    fetchClass = iota
-	catchUpFetch            // slots of the live window that a pause has left undecided
-	backlogFetch
-	repairFetch
-	fetchClasses
-)

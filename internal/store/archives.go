@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -37,11 +38,10 @@ type archives struct {
 	once, twice timeline.Slot // one archive, and two different ones, hold every slot below these
 	relayed     timeline.Slot // a peer's recordedBelow, for a store that has no membership and so gets no reports
 
-	awaitsTerms bool                    // the terms hold back what the cluster file would let go
-	peersWords  map[*peer]timeline.Slot // each one's recordedBelow, for a store that has a membership; see letGoByPeers
+	awaitsTerms bool                           // the terms hold back what the cluster file would let go
+	peersWords  map[*health.Peer]timeline.Slot // each one's recordedBelow, for a store that has a membership; see letGoByPeers
 
 	unproven timeline.Slot // so many slots below the low watermark are still in the ledger; see expire
-	emptied  timeline.Slot // an ended channel has no copy below this
 }
 
 // report is a region's word that the archive with that id holds every slot below the given one, until it is older than keeps.
@@ -68,13 +68,13 @@ type speaker struct {
 
 // hearPackagerArchived takes a packager's report for its region. A channel's two owners differ by a little, so a
 // report counts for less only when a packager's word is new or goes back: the archive may be a restored backup.
-func (ch *channel) hearPackagerArchived(p *peer, m *wire.Archived) {
-	ch.hearArchived(p.place, m)
-	r := ch.archives.reportOf(p.place)
+func (ch *channel) hearPackagerArchived(p *health.Peer, m *wire.Archived) {
+	ch.hearArchived(p.Place, m)
+	r := ch.archives.reportOf(p.Place)
 	if r == nil {
 		return
 	}
-	if last, said := r.lastWords[p.name]; m.Below < r.below && (!said || m.Below < last) {
+	if last, said := r.lastWords[p.Name]; m.Below < r.below && (!said || m.Below < last) {
 		r.below = m.Below
 		ch.saveArchives()
 		ch.countArchives()
@@ -82,26 +82,26 @@ func (ch *channel) hearPackagerArchived(p *peer, m *wire.Archived) {
 	if r.lastWords == nil {
 		r.lastWords = map[string]timeline.Slot{}
 	}
-	r.lastWords[p.name] = m.Below
+	r.lastWords[p.Name] = m.Below
 	ch.dropSpeaker(r, p)
-	r.speakers = append(r.speakers, speaker{p.name, ch.s.now.Mono})
+	r.speakers = append(r.speakers, speaker{p.Name, ch.Clock.Now.Mono})
 }
 
 // dropSpeaker takes a packager from a report's speakers, with all that have fallen silent.
-func (ch *channel) dropSpeaker(r *report, p *peer) {
-	r.speakers = slices.DeleteFunc(r.speakers, func(s speaker) bool { return s.name == p.name || !ch.s.stillSpeaks(s) })
+func (ch *channel) dropSpeaker(r *report, p *health.Peer) {
+	r.speakers = slices.DeleteFunc(r.speakers, func(s speaker) bool { return s.name == p.Name || !ch.s.stillSpeaks(s) })
 }
 
 // hearClaimed stops counting a region's report, until the next, if an owner does not find that archive and no other
 // speaks for it. One that does shows the fault to be the sender's own. Silence alone puts nothing in doubt.
-func (ch *channel) hearClaimed(p *peer, m *wire.Claimed) {
-	r := ch.archives.reportOf(p.place)
+func (ch *channel) hearClaimed(p *health.Peer, m *wire.Claimed) {
+	r := ch.archives.reportOf(p.Place)
 	if r == nil {
 		return
 	}
 	if ch.dropSpeaker(r, p); r.id != m.Archive && len(r.speakers) == 0 {
 		r.heard, r.lastWords = false, nil
-		ch.s.disk.doubted[p.place] = ch.s.disk.doubted[p.place] || !ch.s.isSpokenFor(p.place)
+		ch.s.disk.doubted[p.Place] = ch.s.disk.doubted[p.Place] || !ch.s.isSpokenFor(p.Place)
 		ch.countArchives()
 	}
 }
@@ -110,11 +110,11 @@ func (ch *channel) hearClaimed(p *peer, m *wire.Claimed) {
 func (s *Store) isSpokenFor(region string) bool {
 	return slices.ContainsFunc(s.channelList, func(ch *channel) bool {
 		r := ch.archives.reportOf(region)
-		return r != nil && ch.cfg != nil && slices.ContainsFunc(r.speakers, s.stillSpeaks)
+		return r != nil && ch.Cfg != nil && slices.ContainsFunc(r.speakers, s.stillSpeaks)
 	})
 }
 
-func (s *Store) stillSpeaks(who speaker) bool { return s.since(who.at) <= policy.ReportStands }
+func (s *Store) stillSpeaks(who speaker) bool { return s.clock.Since(who.at) <= policy.ReportStands }
 
 // reportOf returns nil if the region has made none.
 func (a *archives) reportOf(region string) *report {
@@ -148,7 +148,7 @@ func (ch *channel) hearArchived(region string, m *wire.Archived) {
 		ch.saveArchives()
 	}
 	at, known := slices.BinarySearchFunc(a.marks, m.Below, func(b outcome.Bookmark, n timeline.Slot) int { return cmp.Compare(b.Below, n) })
-	if !known && m.Below > ch.lowWatermark.Below {
+	if !known && m.Below > ch.LowWatermark.Below {
 		a.marks = slices.Insert(a.marks, at, m.Bookmark)
 		ch.save()
 	}
@@ -180,12 +180,12 @@ func (s *Store) meetArchive(region string, id uint64) {
 // countArchives works out once and twice. Two regions that share an archive count as one.
 func (ch *channel) countArchives() {
 	a := &ch.archives
-	if ch.isMember() {
+	if ch.IsMember() {
 		a.relayed = 0
 	}
 	for i, r := range a.reports {
 		a.reports[i].keeps = min(r.keeps, ch.weigh(byFile, r)) // what a shorter retention deletes, a longer one does not bring back
-		if ch.cfg != nil && r.holds != ch.cfg.HoldsID() {
+		if ch.Cfg != nil && r.holds != ch.Cfg.HoldsID() {
 			a.reports[i].keeps = 0 // it may have deleted what is held, and so counts for nothing until it reports again
 		}
 	}
@@ -245,9 +245,9 @@ func (ch *channel) counts(by measure, r report, retention time.Duration) bool {
 // own retention with it, and nobody will report on it again, so the region's stands.
 func (ch *channel) weigh(by measure, r report) time.Duration {
 	switch {
-	case ch.cfg == nil && by == inForce:
+	case ch.Cfg == nil && by == inForce:
 		return ch.inForceIn(r.region)
-	case ch.cfg == nil:
+	case ch.Cfg == nil:
 		return ch.keepsIn(r.region)
 	case by == inForce:
 		return r.said
@@ -275,8 +275,8 @@ func (ch *channel) keepsIn(name string) time.Duration {
 	}
 	region := ch.s.cluster.Regions[i]
 	keeps := region.Archive.Retention
-	if ch.cfg != nil {
-		keeps = ch.cfg.RetentionIn(region)
+	if ch.Cfg != nil {
+		keeps = ch.Cfg.RetentionIn(region)
 	}
 	return upToLasting(keeps)
 }
@@ -289,7 +289,7 @@ func upToLasting(retention time.Duration) time.Duration {
 // believes reports whether a report counts. One from before the start does only for a channel that has
 // left the cluster file, since nobody will repeat it. Nor will anybody withdraw it, so it goes by the region's other channels.
 func (ch *channel) believes(r report) bool {
-	if ch.cfg == nil && !ch.misfit {
+	if ch.Cfg == nil && !ch.misfit {
 		return ch.keepsIn(r.region) > 0 && !ch.s.disk.doubted[r.region]
 	}
 	return ch.keepsIn(r.region) > 0 && r.heard
@@ -310,13 +310,13 @@ func (ch *channel) enough(once, twice timeline.Slot) timeline.Slot {
 
 // archivedBelow returns the slot below which no recording depends on this store.
 func (ch *channel) archivedBelow() timeline.Slot {
-	return max(ch.recordedBelow(), ch.lowWatermark.Below)
+	return max(ch.recordedBelow(), ch.LowWatermark.Below)
 }
 
 // lateRegions returns the regions for want of whose archives the channel's older slots cannot go. A region is
 // late once it lacks a span that another has followed.
 func (ch *channel) lateRegions() (names []string, late bool) {
-	due := ch.top() - 2*ch.cfg.Slots(ch.s.cluster.ArchiveSpan)
+	due := ch.Top() - 2*ch.Cfg.Slots(ch.s.cluster.ArchiveSpan)
 	if ch.archivedBelow() >= due {
 		return nil, false
 	}

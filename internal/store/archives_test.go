@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/health"
 )
 
 // region is the truth about one archive. It keeps its side of wire.Archived, and no more.
@@ -130,7 +131,7 @@ func (h *history) report(g *region) {
 		m.AlsoTo++
 	}
 	for _, store := range h.hosts {
-		store.news().hearPackagerArchived(&peer{name: g.name, place: g.name}, m)
+		store.news().hearPackagerArchived(&health.Peer{Name: g.name, Place: g.name}, m)
 	}
 }
 

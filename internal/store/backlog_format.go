@@ -7,6 +7,8 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
 )
 
 // After a pause, live slots are decided before the backlog, so the media before a slate may be a copy that is still undecided.
@@ -19,7 +21,7 @@ func (t *track) afterBacklog(n timeline.Slot, recorded presentation.Format) pres
 	if !t.slateFollowsMedia() {
 		return recorded
 	}
-	last, inits := t.lastUndecidedMedia(max(recorded.From, t.ch.cfg.FormatSince(int(t.index), n)), n)
+	last, inits := t.lastUndecidedMedia(max(recorded.From, t.ch.Cfg.FormatSince(int(t.Index), n)), n)
 	if len(inits) == 0 || t.hasDecidedMedia(last, n) {
 		return recorded
 	}
@@ -33,7 +35,7 @@ func (t *track) afterBacklog(n timeline.Slot, recorded presentation.Format) pres
 	return first
 }
 
-func (t *track) slateFollowsMedia() bool { return t.ch.cfg.External && t.ch.cfg.EverSlate() }
+func (t *track) slateFollowsMedia() bool { return t.ch.Cfg.External && t.ch.Cfg.EverSlate() }
 
 // lastUndecidedMedia returns the last undecided slot of [from, to) that is known to have copies, and their init segments.
 func (t *track) lastUndecidedMedia(from, to timeline.Slot) (last timeline.Slot, inits []outcome.Digest) {
@@ -45,7 +47,7 @@ func (t *track) lastUndecidedMedia(from, to timeline.Slot) (last timeline.Slot, 
 			inits = append(inits, init)
 		}
 	}
-	ranges := t.open.Within(from, to)
+	ranges := t.Open().Within(from, to)
 	for i := len(ranges) - 1; i >= 0 && len(inits) == 0; i-- {
 		sp := &ranges[i]
 		for site := range sp.Val.Records {
@@ -56,8 +58,8 @@ func (t *track) lastUndecidedMedia(from, to timeline.Slot) (last timeline.Slot, 
 				note(named.Slot, named.Init)
 			}
 		}
-		if !sp.Val.ownValue.IsGap() {
-			note(sp.From, sp.Val.ownValue.Init)
+		if !sp.Val.OwnValue().IsGap() {
+			note(sp.From, sp.Val.OwnValue().Init)
 		}
 	}
 	return last, inits
@@ -68,9 +70,9 @@ func (t *track) lastCopyBefore(n timeline.Slot) wire.LastCopy {
 	if !t.slateFollowsMedia() {
 		return wire.LastCopy{}
 	}
-	ranges := t.open.Within(beforeAll, n)
+	ranges := t.Open().Within(slots.BeforeAll, n)
 	for i := len(ranges) - 1; i >= 0; i-- {
-		if own := &ranges[i].Val.ownValue; !own.IsGap() {
+		if own := ranges[i].Val.OwnValue(); !own.IsGap() {
 			return wire.LastCopy{Slot: ranges[i].From, Init: own.Init}
 		}
 	}
@@ -78,11 +80,11 @@ func (t *track) lastCopyBefore(n timeline.Slot) wire.LastCopy {
 }
 
 // hearLastCopy notes a peer's, and reports whether this store has its init segment.
-func (t *track) hearLastCopy(p *peer, named wire.LastCopy) bool {
+func (t *track) hearLastCopy(p *health.Peer, named wire.LastCopy) bool {
 	if named.Init.IsZero() {
 		return true
 	}
-	if known := &t.formats.peers[p.site]; named.Slot >= known.Slot {
+	if known := &t.formats.peers[p.Site]; named.Slot >= known.Slot {
 		*known = named
 	}
 	return t.holdNamed(p, outcome.NamesOf(named.Init, outcome.Digest{}))
@@ -90,18 +92,18 @@ func (t *track) hearLastCopy(p *peer, named wire.LastCopy) bool {
 
 // formatOfCopy returns a copy's format, if a gap can name it: this store must have that very init segment to give its peers.
 func (t *track) formatOfCopy(d outcome.Digest) (presentation.Format, bool) {
-	init := t.inits.find(d)
+	init := t.Init(d)
 	if init == nil {
 		return presentation.Format{}, false
 	}
 	f, cached := t.formats.copies[d]
 	if !cached {
 		var err error
-		f, err = presentation.NewFormat(t.ch.cfg, int(t.index), 0, presentation.Published, init)
+		f, err = presentation.NewFormat(t.ch.Cfg, int(t.Index), 0, presentation.Published, init)
 		if err != nil {
 			return f, false
 		}
-		if t.formats.copies == nil || len(t.formats.copies) >= spareInits {
+		if t.formats.copies == nil || len(t.formats.copies) >= slots.SpareInits {
 			t.formats.copies = map[outcome.Digest]presentation.Format{}
 		}
 		t.formats.copies[d] = f
@@ -110,7 +112,7 @@ func (t *track) formatOfCopy(d outcome.Digest) (presentation.Format, bool) {
 }
 
 func (t *track) hasDecidedMedia(from, to timeline.Slot) bool {
-	for _, decided := range slices.Backward(t.ledger.Within(from, to)) {
+	for _, decided := range slices.Backward(t.Ledger().Within(from, to)) {
 		if !decided.Val.IsGap() {
 			return true
 		}

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 const day timeline.Slot = 43200
@@ -32,7 +33,7 @@ func TestABacklogInPiecesIsDecidedAsARange(t *testing.T) {
 		}
 		r.run(5 * time.Second)
 		for _, h := range r.hosts {
-			if from, to := h.channels[r.ch.ID()].tracks[0].ledger.Hole(100, day); from < to {
+			if from, to := h.channels[r.ch.ID()].tracks[0].Ledger().Hole(100, day); from < to {
 				t.Fatalf("in pieces at %v: %s has not decided slot %d", split, h.name, from)
 			}
 		}
@@ -47,31 +48,31 @@ func TestTheSlotsBelowAVoteFarBeyondTheHorizonStayOneRun(t *testing.T) {
 	r.supply(100, 101, 1, r.hosts...)
 	r.hosts = r.hosts[1:2]
 	tr := r.hosts[0].channels[r.ch.ID()].tracks[0]
-	tr.open.Set(101, day, tr.newRange())
+	tr.RangeFrom(101, day, false)
 	tr.rangeAt(day, day+1).Val.Vote(paxos.NewBallot(1, 1), outcome.Decree{})
 	r.sent = nil
-	if r.run(time.Second); len(tr.open) > 10 || len(r.messagesSent()) > 100 {
-		t.Fatalf("it has %d runs, and sent %d messages", len(tr.open), len(r.messagesSent()))
+	if r.run(time.Second); len(tr.Open()) > 10 || len(r.messagesSent()) > 100 {
+		t.Fatalf("it has %d runs, and sent %d messages", len(tr.Open()), len(r.messagesSent()))
 	}
 }
 
 func TestRunsThatDifferAreNotJoined(t *testing.T) {
-	for name, change := range map[string]func(*openRange){
-		"promise":     func(r *openRange) { r.Records[0].Promised = paxos.NewBallot(1, 0) },
-		"incarnation": func(r *openRange) { r.heardIn[1]++ },
-		"copy":        func(r *openRange) { r.copies[0].Value = outcome.Of([]byte("x")) },
-		"turn":        func(r *openRange) { r.queued[backlogFetch] = 1 },
-		"fetch":       func(r *openRange) { r.FetchBegan(1, 1) },
-		"loan":        func(r *openRange) { r.Lent[1] = outcome.Of([]byte("x")) },
+	for name, change := range map[string]func(*slots.Range){
+		"promise":     func(r *slots.Range) { r.Records[0].Promised = paxos.NewBallot(1, 0) },
+		"incarnation": func(r *slots.Range) { r.HeardIn[1]++ },
+		"copy":        func(r *slots.Range) { r.Copies()[0].Value = outcome.Of([]byte("x")) },
+		"turn":        func(r *slots.Range) { r.Queued[policy.BacklogFetch] = 1 },
+		"fetch":       func(r *slots.Range) { r.FetchBegan(1, 1) },
+		"loan":        func(r *slots.Range) { r.Lent[1] = outcome.Of([]byte("x")) },
 	} {
 		r := afterADay(t)
 		a := r.hosts[0]
-		a.advance(r.now)
+		a.clock.Advance(r.now)
 		tr := a.channels[r.ch.ID()].tracks[0]
 		for n := timeline.Slot(200); n < 210; n++ {
 			tr.rangeAt(n, n+1)
 		}
-		change(&tr.open.At(205).Val)
+		change(&tr.Open().At(205).Val)
 		if below, at := tr.rangeAt(200, 210).To, tr.rangeAt(205, 210).To; below != 205 || at != 206 {
 			t.Errorf("with another %s at slot 205, runs end at %d and %d", name, below, at)
 		}
@@ -107,11 +108,11 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 			all[0].mustOpen()
 		} else if c.missed > 0 {
 			all[0].complete(r.ch, 109, 1)
-			all[0].Short(Ref{r.ch, 0, 110}, r.now)
+			all[0].Short(Ref{Channel: r.ch, Track: 0, Slot: 110}, r.now)
 			all[0].complete(r.ch, 110+c.missed, 1)
 		}
 		for n := timeline.Slot(102); c.filler && n < 131; n++ {
-			all[0].Short(Ref{r.ch, 0, n}, r.now)
+			all[0].Short(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now)
 		}
 		r.feed(c.headStart)
 		r.hosts = all[:2]
@@ -121,7 +122,7 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 		all[2].mustOpen()
 		r.run(5 * time.Second)
 		for n := timeline.Slot(101); n < 120; n++ {
-			if e := all[0].channels[r.ch.ID()].tracks[0].ledger.At(n); e == nil || e.Val.IsGap() != (c.gap && 110 <= n && n < 110+c.missed) {
+			if e := all[0].channels[r.ch.ID()].tracks[0].Ledger().At(n); e == nil || e.Val.IsGap() != (c.gap && 110 <= n && n < 110+c.missed) {
 				t.Errorf("%s: slot %d has %+v", name, n, e)
 			}
 		}
@@ -131,11 +132,13 @@ func TestTheBacklogWaitsForALateSiteUnlessOnlyADropOutIsAtStake(t *testing.T) {
 func TestAJoinedRunIsShortOnlyIfEachSlotIs(t *testing.T) {
 	r := afterADay(t)
 	a := r.hosts[0]
-	a.advance(r.now)
+	a.clock.Advance(r.now)
 	tr := a.channels[r.ch.ID()].tracks[0]
-	tr.rangeAt(200, 201).Val.own = ownShort
+	if tr.NoteShort(200) == nil {
+		t.Fatal("slot 200 is not open")
+	}
 	tr.rangeAt(201, 202)
-	if joined := tr.rangeAt(200, 202); joined.To == 202 && joined.Val.own == ownShort {
+	if joined := tr.rangeAt(200, 202); joined.To == 202 && joined.Val.Own() == slots.OwnShort {
 		t.Fatal("slot 201 counts as closed short")
 	}
 }
@@ -144,11 +147,11 @@ func TestTheSlotsThatAnEndedChannelsLastPeriodMayDependOnStayLive(t *testing.T) 
 	r := newTrio(t)
 	r.ch.End = 120
 	for _, h := range r.hosts {
-		h.Reconfigure(r.cluster, h.Store.now)
+		h.Reconfigure(r.cluster, h.now)
 	}
 	r.deliver(130)
 	oldest := r.ch.End - r.cluster.Window - (outcome.PauseSlots - 1)
-	if live := r.hosts[0].channels[r.ch.ID()].liveFrom(); live > oldest {
+	if live := r.hosts[0].channels[r.ch.ID()].LiveFrom(); live > oldest {
 		t.Fatalf("slot %d is backlog, and would wait long for an absent site", oldest)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -63,9 +64,9 @@ func TestAFlowSettlesAtWhatItsLinkDeliversPromptly(t *testing.T) {
 	for _, rate := range []int64{40 << 20, 200 << 20} { // bytes a second
 		var s Store
 		var began []time.Duration
-		from, flow := &peer{}, &s.fetches.flows[catchUpFetch][0]
+		from, flow := &health.Peer{}, &s.fetches.flows[policy.CatchUpFetch][0]
 		for now := time.Duration(0); now < 20*time.Second; began = began[1:] {
-			for ; s.hasRoom(catchUpFetch, from); began = append(began, now) {
+			for ; s.hasRoom(policy.CatchUpFetch, from); began = append(began, now) {
 				flow.begin(size)
 			}
 			now += time.Second * size / time.Duration(rate)
@@ -111,7 +112,7 @@ func TestTheGapsOfAPauseAreDecidedAsRanges(t *testing.T) {
 func TestNoRangeBecomesGapsWhileOneOfItsSlotsIsBeingUploaded(t *testing.T) {
 	r := afterOneSlot(t)
 	r.restartAllAfter(14 * time.Second)
-	a, ref := r.hosts[0], Ref{r.ch, 0, 103}
+	a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 103}
 	for _, h := range r.hosts[:2] {
 		_, err := h.Begin(ref, r.now)
 		r.check(err)

@@ -7,17 +7,18 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 )
 
 func TestAnArchiveCountsUntilAnOwnerMissesItAndNoOtherSpeaksForIt(t *testing.T) {
 	r := filled(t, 3)
 	ch := r.hosts[0].news()
-	first, second := &peer{name: "first", place: "north"}, &peer{name: "second", place: "north"}
+	first, second := &health.Peer{Name: "first", Place: "north"}, &health.Peer{Name: "second", Place: "north"}
 	r.archive("south", 140, 2)
 	for _, step := range []struct {
 		what    string
 		after   time.Duration
-		from    *peer
+		from    *health.Peer
 		message wire.Message
 		want    timeline.Slot
 	}{
@@ -40,7 +41,7 @@ func TestAnArchiveCountsUntilAnOwnerMissesItAndNoOtherSpeaksForIt(t *testing.T) 
 
 func TestALostArchiveDoesNotCountForARemovedChannel(t *testing.T) {
 	r := filled(t, 3)
-	a, owner := r.hosts[0], &peer{name: "first", place: "north"}
+	a, owner := r.hosts[0], &health.Peer{Name: "first", Place: "north"}
 	removed := a.channel(99)
 	removed.hearArchived("north", archivedTo(120, 1))
 	removed.hearArchived("south", archivedTo(120, 2))
@@ -56,7 +57,7 @@ func TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt(t *testing.T) {
 	for _, archived := range []timeline.Slot{105, 106} {
 		r := afterOneSlot(t)
 		r.addChannels(1)
-		other, ended, owner := r.cluster.Channels[1], *r.ch, &peer{name: "first", place: "north"}
+		other, ended, owner := r.cluster.Channels[1], *r.ch, &health.Peer{Name: "first", Place: "north"}
 		with := func(channels ...*config.Channel) {
 			next := *r.cluster
 			next.Channels, next.Edition = channels, next.Edition+1
@@ -88,7 +89,7 @@ func TestARemovedChannelIsHandedOnWhileAnArchiveIsInDoubt(t *testing.T) {
 func TestADoubtOnOneChannelLeavesTheOthersCounted(t *testing.T) {
 	r := afterOneSlot(t)
 	r.addChannels(1)
-	a, owner := r.hosts[0], &peer{name: "first", place: "north"}
+	a, owner := r.hosts[0], &health.Peer{Name: "first", Place: "north"}
 	a.Reconfigure(r.cluster, r.now)
 	sick, well, removed := a.news(), a.channels[r.cluster.Channels[1].ID()], a.channel(99)
 	for _, ch := range []*channel{sick, well} {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -27,41 +28,41 @@ type peerClockOffset struct {
 
 // hasInput reports whether this site's encoder has lately begun an upload.
 func (ch *channel) hasInput() bool {
-	return ch.s.ranSince(ch.progressSource.begunAt) < ch.segment+ch.deadline()
+	return ch.Clock.RanSince(ch.progressSource.begunAt) < ch.Segment+ch.Deadline()
 }
 
 // noteInput has the site go by its own encoder's time again.
 func (ch *channel) noteInput() {
-	ch.progressSource.begunAt, ch.peerClockOffsets.followed = ch.s.running(), false
+	ch.progressSource.begunAt, ch.peerClockOffsets.followed = ch.Clock.Running(), false
 }
 
 // takePeerClockOffset hears that the source's time is now sourceNow at a peer. A store that is behind may be reading an old message.
-func (ch *channel) takePeerClockOffset(p *peer, sourceNow time.Duration) {
+func (ch *channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) {
 	s, b := ch.s, &ch.peerClockOffsets
-	if ch.hasInput() || !s.live(p) || s.overloaded() {
+	if ch.hasInput() || !p.Live() || s.clock.Overloaded() {
 		return
 	}
-	mono := s.now.Mono
+	mono := s.clock.Now.Mono
 	if !b.followed {
-		b.own = ch.now() - mono
+		b.own = ch.Now() - mono
 	}
-	said, third := &b.peers[p.site], b.peers[0+1+2-s.site-p.site]
-	said.shift, said.until = sourceNow-mono, mono+3*max(ch.segment, policy.CompareEvery)
-	shift := middle(b.own, said.shift, ch.hostNow()-mono)
+	said, third := &b.peers[p.Site], b.peers[0+1+2-s.site-p.Site]
+	said.shift, said.until = sourceNow-mono, mono+3*max(ch.Segment, policy.CompareEvery)
+	shift := middle(b.own, said.shift, ch.HostNow()-mono)
 	switch ahead := said.shift - b.own; {
 	case mono < third.until:
 		b.own = middle(b.own, said.shift, third.shift)
 		shift = b.own
-	case said.agreedAt != 0 && mono-said.agreedAt < ahead+ch.deadline():
+	case said.agreedAt != 0 && mono-said.agreedAt < ahead+ch.Deadline():
 		shift = min(shift, b.own) // it has jumped ahead, and may yet come back for the slots that it skipped
 	}
-	if (said.shift - b.own).Abs() <= ch.segment/2 {
+	if (said.shift - b.own).Abs() <= ch.Segment/2 {
 		said.agreedAt = mono
 	}
-	if (mono + shift - ch.now()).Abs() > ch.segment/2 {
-		ch.clock.Anchor(s.now, mono+shift)
+	if (mono + shift - ch.Now()).Abs() > ch.Segment/2 {
+		ch.Source.Anchor(s.clock.Now, mono+shift)
 		b.followed = true
-		ch.reconsider()
+		ch.Reconsider()
 	}
 }
 

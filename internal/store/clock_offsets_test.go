@@ -37,15 +37,15 @@ func (r *trio) feedLive(d time.Duration, encoders map[*host]feeding) {
 }
 
 func (h *host) upload(n timeline.Slot, content string) {
-	ref := Ref{h.ch, 0, n}
-	keep, err := h.Begin(ref, h.trio.now)
+	ref := Ref{Channel: h.ch, Track: 0, Slot: n}
+	keep, err := h.Begin(ref, h.now)
 	if h.check(err); keep {
-		c := Copy{outcome.Of([]byte(contentOf(n, content))), Location{First: 1, File: 2, Offset: uint32(n)}}
-		h.check(h.Complete(ref, c, initSegment, h.trio.now))
+		c := Copy{Value: outcome.Of([]byte(contentOf(n, content))), At: Location{First: 1, File: 2, Offset: uint32(n)}}
+		h.check(h.Complete(ref, c, initSegment, h.now))
 	}
 }
 
-func (h *host) sourceOffset() time.Duration { return h.Status(h.trio.now).Channels[0].SourceOffset }
+func (h *host) sourceOffset() time.Duration { return h.Status(h.now).Channels[0].SourceOffset }
 
 func TestASiteWithNoInputTakesTheTimeFromThoseThatHaveSome(t *testing.T) {
 	const wrong = 40 * time.Second
@@ -146,7 +146,7 @@ func TestCopiesFromTheFutureDisplaceNoLiveOnes(t *testing.T) {
 				encoders[bad] = feeding{off: lead, content: "test pattern"}
 			}
 			r.feedLive(2*lead, encoders)
-			for n, ledger := from, good.channels[r.ch.ID()].tracks[0].ledger; n < r.ch.SlotAt(r.now.Wall)-2; n++ {
+			for n, ledger := from, good.channels[r.ch.ID()].tracks[0].Ledger(); n < r.ch.SlotAt(r.now.Wall)-2; n++ {
 				if e := ledger.At(n); e == nil || e.Val.Value != valueOf(contentOf(n, "live")) && e.Val.Value != valueOf(contentOf(n, "also live")) {
 					t.Errorf("site %d runs away, and %s: slot %d is not a live copy", runaway, name, n)
 					break

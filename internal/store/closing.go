@@ -15,7 +15,7 @@ func (s *Store) Closes(ref Ref) bool {
 		return false
 	}
 	ch := t.ch
-	return ch.spanOf(ref.Slot) == ch.spanOf(ch.firstUndecided(ref.Slot)) && ref.Slot < ch.overdueBelow()
+	return ch.SpanOf(ref.Slot) == ch.SpanOf(ch.firstUndecided(ref.Slot)) && ref.Slot < ch.OverdueBelow()
 }
 
 // CanWait reports whether a slot is overdue, and behind a span that has been undecided since the disk refused uploads.
@@ -27,17 +27,15 @@ func (s *Store) CanWait(ref Ref) bool {
 	}
 	ch := t.ch
 	first := ch.firstUndecided(ref.Slot)
-	return first <= ch.slotAt(ch.now()-s.since(s.disk.refusedAt)) && ch.spanOf(ref.Slot) > ch.spanOf(first) && ref.Slot < ch.overdueBelow()
+	return first <= ch.SlotAt(ch.Now()-s.clock.Since(s.disk.refusedAt)) && ch.SpanOf(ref.Slot) > ch.SpanOf(first) && ref.Slot < ch.OverdueBelow()
 }
 
 // firstUndecided returns the first slot that some track has yet to decide, in the membership of slot n.
 func (ch *channel) firstUndecided(n timeline.Slot) timeline.Slot {
 	first := config.Forever
 	for _, t := range ch.tracks {
-		hole, _ := t.ledger.Hole(max(ch.archivedBelow(), ch.membershipAt(n).from), config.Forever)
+		hole, _ := t.Ledger().Hole(max(ch.archivedBelow(), ch.MembershipAt(n).From), config.Forever)
 		first = min(first, hole)
 	}
 	return first
 }
-
-func (ch *channel) spanOf(n timeline.Slot) int64 { return n / ch.cfg.Slots(ch.s.cluster.ArchiveSpan) }

@@ -12,8 +12,8 @@ func TestAfterRefusingOverdueSlotsWaitBehindTheFirstUndecidedSpan(t *testing.T) 
 	r.cluster.ArchiveSpan = 5
 	expect := func(when string, from, to timeline.Slot) {
 		t.Helper()
-		for n := timeline.Slot(100); n <= a.news().slot(); n++ {
-			if got := a.CanWait(Ref{r.ch, 0, n}); got != (from <= n && n < to) {
+		for n := timeline.Slot(100); n <= a.news().Slot(); n++ {
+			if got := a.CanWait(Ref{Channel: r.ch, Track: 0, Slot: n}); got != (from <= n && n < to) {
 				t.Errorf("%s, slot %d can wait: %v", when, n, got)
 			}
 		}
@@ -21,7 +21,7 @@ func TestAfterRefusingOverdueSlotsWaitBehindTheFirstUndecidedSpan(t *testing.T) 
 	expect("before any refusal", 0, 0)
 	a.SetRoom(Room{Refusing: true})
 	a.SetRoom(Room{})
-	expect("after one", 105, a.news().overdueBelow())
+	expect("after one", 105, a.news().OverdueBelow())
 
 	r.hosts = append(r.hosts, b)
 	r.supply(120, 130, copySize, a, b)
@@ -54,8 +54,8 @@ func TestTheVotesLogDoesNotGrowIntoTheLastRoom(t *testing.T) {
 	a := r.hosts[0]
 	a.SetRoom(Room{Urgent: true, FileSize: fileSize})
 	for n := timeline.Slot(101); n < 201; n++ {
-		if r.supply(n, n+1, copySize, r.hosts...); a.commits.logged > fileSize*3/4 {
-			t.Fatalf("at slot %d the log has %d bytes", n, a.commits.logged)
+		if r.supply(n, n+1, copySize, r.hosts...); a.commits.Logged > fileSize*3/4 {
+			t.Fatalf("at slot %d the log has %d bytes", n, a.commits.Logged)
 		}
 	}
 }

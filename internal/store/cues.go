@@ -9,6 +9,8 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
 )
 
 // Ad breaks are decided with the lead track, as the slate is. A store passes on each signal as it hears it, and
@@ -23,21 +25,21 @@ const signalsRecord uint8 = 30
 
 // Signal takes SCTE-35 that this site's encoder has heard. One that does not say when it was sent was sent now.
 func (s *Store) Signal(cfg *config.Channel, signal cue.Signal, now timeline.Instant) error {
-	s.advance(now)
+	s.clock.Advance(now)
 	t, err := s.trackOf(cfg, 0)
 	if err != nil {
 		return err
 	}
 	if !t.ch.inReach(signal) {
-		return fmt.Errorf("%w: a cue is due in %v; the limit is %v either way", ErrOutOfTime, signal.At-t.ch.now(), cue.Reach)
+		return fmt.Errorf("%w: a cue is due in %v; the limit is %v either way", ErrOutOfTime, signal.At-t.ch.Now(), cue.Reach)
 	}
-	signal.Sent = cmp.Or(signal.Sent, t.ch.now())
+	signal.Sent = cmp.Or(signal.Sent, t.ch.Now())
 	t.ch.hearSignals([]cue.Signal{signal})
 	return nil
 }
 
 func (ch *channel) inReach(s cue.Signal) bool {
-	return s.At > 0 && (s.At-ch.now()).Abs() <= cue.Reach
+	return s.At > 0 && (s.At-ch.Now()).Abs() <= cue.Reach
 }
 
 func (ch *channel) hearSignals(all []cue.Signal) {
@@ -51,19 +53,19 @@ func (ch *channel) hearSignals(all []cue.Signal) {
 	if len(news) == 0 {
 		return
 	}
-	ch.s.commits.next.records = ch.appendSignals(ch.s.commits.next.records)
-	for _, p := range ch.membershipAt(ch.slot()).peers {
-		ch.tell(p, &wire.Signals{All: news})
+	ch.s.commits.Records = ch.appendSignals(ch.s.commits.Records)
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		ch.Tell(p, &wire.Signals{All: news})
 	}
 }
 
 // answerSignals takes a peer's signals, and tells it of later ones that it may have missed.
-func (ch *channel) answerSignals(p *peer, theirs []cue.Signal) {
+func (ch *channel) answerSignals(p *health.Peer, theirs []cue.Signal) {
 	if ch.hearSignals(theirs); ch.cues == nil {
 		return
 	}
 	if sequel := ch.cues.Sequel(theirs); len(sequel) > 0 {
-		ch.tell(p, &wire.Signals{All: sequel})
+		ch.Tell(p, &wire.Signals{All: sequel})
 	}
 }
 
@@ -71,7 +73,7 @@ func (ch *channel) appendSignals(b []byte) []byte {
 	if ch.cues == nil {
 		return b
 	}
-	return ch.appendRecord(b, signalsRecord, ch.cues.Code)
+	return ch.AppendRecord(b, signalsRecord, ch.cues.Code)
 }
 
 func (ch *channel) board() *cue.Board {
@@ -89,33 +91,33 @@ func (ch *channel) learnCues(cues outcome.Cues) {
 }
 
 // tellSignals goes ahead of a part from slot n on: one of the lead track, or one that may end its wait for cues.
-func (t *track) tellSignals(p *peer, n timeline.Slot) {
+func (t *track) tellSignals(p *health.Peer, n timeline.Slot) {
 	ch := t.ch
 	if ch.cues == nil {
 		return
 	}
-	bears := t == ch.lead() || ch.progressSource.From == "" && !t.isText() && ch.lead().awaits(n)
-	if bears && ch.cfg.Segment.Times(n-ch.cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
-		ch.tell(p, &wire.Signals{All: ch.cues.Signals()})
+	bears := t.IsLead() || ch.progressSource.From == "" && !t.IsText() && ch.lead().Awaits(n)
+	if bears && ch.Cfg.Segment.Times(n-ch.Cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
+		ch.Tell(p, &wire.Signals{All: ch.cues.Signals()})
 	}
 }
 
 // cuesOf returns the breaks that this store proposes with a range.
-func (t *track) cuesOf(sp *openSpan) outcome.Cues {
+func (t *track) cuesOf(sp *slots.Span) outcome.Cues {
 	ch := t.ch
-	if t != ch.lead() {
+	if !t.IsLead() {
 		return outcome.Cues{}
 	}
 	ch.settleLateCues()
 	var before outcome.Cues
 	var settled timeline.Slot
-	if i := t.ledger.Search(sp.From); i > 0 {
-		before, settled = t.ledger[i-1].Val.Cues, t.ledger[i-1].To
+	if i := t.Ledger().Search(sp.From); i > 0 {
+		before, settled = t.Ledger()[i-1].Val.Cues, t.Ledger()[i-1].To
 	}
 	if ch.learnCues(before); ch.cues == nil { // after a start, the ledger is all that it knows
 		return outcome.Cues{}
 	}
-	at := ch.cfg.Segment.Times
+	at := ch.Cfg.Segment.Times
 	return ch.cues.Propose(at(sp.From), at(sp.To), before, at(settled))
 }
 
@@ -123,9 +125,9 @@ func (t *track) cuesOf(sp *openSpan) outcome.Cues {
 func (ch *channel) tendCues() {
 	switch {
 	case ch.cues == nil:
-	case ch.now() > ch.cues.Quiet()+cue.Reach:
+	case ch.Now() > ch.cues.Quiet()+cue.Reach:
 		ch.cues = nil
 	default:
-		ch.cues.Renew(ch.now())
+		ch.cues.Renew(ch.Now())
 	}
 }

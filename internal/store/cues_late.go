@@ -13,9 +13,9 @@ import (
 
 // noteLateCue remembers a signal that is due in a slot whose lead track is decided, and whose pictures or sound are not.
 func (ch *channel) noteLateCue(s cue.Signal) {
-	n := ch.slotAt(s.At)
-	isAwaited := func(t *track) bool { return !t.isText() && t.awaits(n) }
-	if ch.lead().ledger.At(n) == nil || !slices.ContainsFunc(ch.tracks, isAwaited) || len(ch.lateCues) == cue.MaxSignals {
+	n := ch.SlotAt(s.At)
+	isAwaited := func(t *track) bool { return !t.IsText() && t.Awaits(n) }
+	if ch.lead().Ledger().At(n) == nil || !slices.ContainsFunc(ch.tracks, isAwaited) || len(ch.lateCues) == cue.MaxSignals {
 		return
 	}
 	ch.lateCues = append(ch.lateCues, s.At)
@@ -24,17 +24,17 @@ func (ch *channel) noteLateCue(s cue.Signal) {
 // settleLateCues hands the board those whose slots have been decided since. If one has a gap, a cancel may be lost with it.
 func (ch *channel) settleLateCues() {
 	ch.lateCues = slices.DeleteFunc(ch.lateCues, func(at time.Duration) bool {
-		n := ch.slotAt(at)
+		n := ch.SlotAt(at)
 		for _, t := range ch.tracks {
-			switch e := t.ledger.At(n); {
-			case t.isText() || t == ch.lead():
+			switch e := t.Ledger().At(n); {
+			case t.IsText() || t.IsLead():
 			case e == nil:
-				return !t.awaits(n)
+				return !t.Awaits(n)
 			case e.Val.IsGap() && !e.Val.IsAbsent():
 				return true
 			}
 		}
-		for _, e := range ch.lead().ledger.Within(n, ch.horizon()) {
+		for _, e := range ch.lead().Ledger().Within(n, ch.Horizon()) {
 			ch.learnCues(e.Val.Cues) // it may have been listed before a restart
 		}
 		ch.board().Missed(at)

@@ -19,7 +19,7 @@ func (h *host) signalFor(lasts time.Duration, verb scte35.Verb, sent time.Durati
 	section := scte35.Insert(scte35.Action{Verb: verb, Event: 1, Duration: cue.Ticks(lasts)}, timeline.PTSOf(start+time.Second/2))
 	s, err := cue.FromSection(section, 0, start+sent)
 	h.check(err)
-	h.check(h.Signal(h.ch, s, h.trio.now))
+	h.check(h.Signal(h.ch, s, h.now))
 }
 
 // slotsWithBreaks runs to just before slot to, and returns the slots that have any break.
@@ -27,7 +27,7 @@ func (r *trio) slotsWithBreaks(from, to timeline.Slot) (slots []timeline.Slot) {
 	r.supply(from, to, 1, r.hosts...)
 	r.run(time.Second)
 	r.hosts[1].expectMedia(100, to)
-	for _, e := range r.hosts[1].channels[r.ch.ID()].lead().ledger {
+	for _, e := range r.hosts[1].channels[r.ch.ID()].lead().Ledger() {
 		if !e.Val.Cues.IsZero() {
 			slots = append(slots, e.From)
 		}
@@ -100,7 +100,7 @@ func TestACancelOutlivesARestartOfEveryStore(t *testing.T) {
 		r.hosts[1].signalFor(time.Minute, scte35.Out, -4*time.Second)
 		r.hosts[1].signal(scte35.Cancel, -2*time.Second)
 		for _, h := range r.hosts {
-			h.commits.checkpointDue = checkpoint
+			h.commits.CheckpointDue = checkpoint
 		}
 		r.slotsWithBreaks(104, 112)
 		r.restartAllAfter(0)
@@ -162,7 +162,7 @@ func TestASavedCueThatWasDueLongAgoStartsNoBreakUntilItIsHeardAgain(t *testing.T
 	r.restartAllAfter(cue.Reach)
 	r.run(time.Second)
 	proposes := func() bool {
-		now := a.news().now()
+		now := a.news().Now()
 		return !a.news().cues.Propose(now, now+time.Second, outcome.Cues{}, now).IsZero()
 	}
 	if proposes() {

@@ -9,7 +9,7 @@ import (
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/gaprule"
-	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // An encoder that makes no progress reports may put a cue, or its cancel, in any track's upload, and a decided break never
@@ -19,15 +19,15 @@ import (
 // cuesToState says whether uploads of the track may yet bring cues here. It is steady while they are pending about now, or keep coming.
 func (t *track) cuesToState() wire.TrackStatus {
 	ch, f := t.ch, &t.ch.progressSource
-	if t == ch.lead() || f.From != "" || !f.heard || ch.progressSourceGone(false) {
+	if t.IsLead() || f.From != "" || !f.heard || ch.progressSourceGone(false) {
 		return wire.TrackStatus{}
 	}
 	var last timeline.Slot
-	if int(t.index) < len(f.Pending) && len(f.Pending[t.index]) > 0 {
-		pending := f.Pending[t.index]
+	if int(t.Index) < len(f.Pending) && len(f.Pending[t.Index]) > 0 {
+		pending := f.Pending[t.Index]
 		last = pending[len(pending)-1].To - 1
 	}
-	recent := ch.slot() - ch.cfg.Slots(1) - 1
+	recent := ch.Slot() - ch.Cfg.Slots(1) - 1
 	return wire.TrackStatus{Steady: max(last, t.begun) >= max(recent, 1), Last: last}
 }
 
@@ -39,17 +39,17 @@ func (t *track) cuesProgress(stated wire.TrackStatus, there, here time.Duration)
 	if !stated.Steady {
 		return progress{Until: stated.Last + 1}
 	}
-	until, now := ch.slotAt(there)+ch.cfg.Slots(2), ch.slotAt(here)
-	if until >= now-ch.cfg.Slots(1) {
-		until = max(until, now+ch.cfg.Slots(2))
+	until, now := ch.SlotAt(there)+ch.Cfg.Slots(2), ch.SlotAt(here)
+	if until >= now-ch.Cfg.Slots(1) {
+		until = max(until, now+ch.Cfg.Slots(2))
 	}
 	return progress{Until: until}
 }
 
 // awaitsCues reports whether more cues for a range of the lead track may be on their way.
-func (t *track) awaitsCues(sp *openSpan) bool {
+func (t *track) awaitsCues(sp *slots.Span) bool {
 	ch := t.ch
-	if t != ch.lead() || sp.Val.Mine().Binding() {
+	if !t.IsLead() || sp.Val.Mine().Binding() {
 		return false
 	}
 	if !slices.ContainsFunc(ch.tracks, func(other *track) bool { return other != t && other.mayBringCues(sp.From) }) {
@@ -63,28 +63,28 @@ func (t *track) awaitsCues(sp *openSpan) bool {
 // and no two have given it up.
 func (t *track) mayBringCues(n timeline.Slot) bool {
 	ch := t.ch
-	if t.isText() || !t.awaits(n) || !ch.cfg.Carries(int(t.index), n) {
+	if t.IsText() || !t.Awaits(n) || !ch.Cfg.Carries(int(t.Index), n) {
 		return false
 	}
 	var records [outcome.Sites]paxos.Record
-	own, givenUp := ownAbsent, 0
-	if r := t.open.At(n); r != nil {
-		records, own = r.Val.Records, r.Val.own
+	own, givenUp := slots.OwnAbsent, 0
+	if r := t.Open().At(n); r != nil {
+		records, own = r.Val.Records, r.Val.Own()
 	}
 	for _, record := range records {
 		if record.Stage == paxos.GivenUp {
 			givenUp++
 		}
 	}
-	if own >= ownComplete || givenUp >= 2 || slices.ContainsFunc(records[:], paxos.Record.Offered) {
+	if own >= slots.OwnComplete || givenUp >= 2 || slices.ContainsFunc(records[:], paxos.Record.Offered) {
 		return false
 	}
-	pendingHere := t.uploading(n, n+1) || ch.progressSource.owes(t.index, n, n+1) && !ch.progressSourceGone(n < ch.liveFrom())
-	if own == ownAbsent && ch.progressSource.From == "" && pendingHere {
+	pendingHere := t.uploading(n, n+1) || ch.progressSource.owes(t.Index, n, n+1) && !ch.progressSourceGone(n < ch.LiveFrom())
+	if own == slots.OwnAbsent && ch.progressSource.From == "" && pendingHere {
 		return true
 	}
 	c := gaprule.Case{Me: ch.s.site, Slot: gaprule.Slot{Number: n}}
-	for site, p := range ch.membershipAt(n).peers {
+	for site, p := range ch.MembershipAt(n).Peers {
 		if p != nil {
 			c.Sites[site].Stage, c.Sites[site].Track = records[site].Stage, t.progressOf(p)
 		}
@@ -92,17 +92,9 @@ func (t *track) mayBringCues(n timeline.Slot) bool {
 	return c.MayBring()
 }
 
-// keptBack reports whether this site has a copy that it does not offer, since it waits for cues.
-func (r *openRange) keptBack() bool { return r.cuesDue && !r.copies[0].IsGap() }
-
-// atRisk reports whether peers may take this site's silence for the lack of a copy. One that is kept back is then lent.
-func (r *openRange) atRisk(scene *policy.Scene) bool {
-	return scene.Overdue || slices.ContainsFunc(r.Records[:], func(record paxos.Record) bool { return record.Stage >= paxos.NoCopy })
-}
-
 // stepAwaitingCues steps the lead's slot n if that waits for cues, since another track's has had news.
 func (ch *channel) stepAwaitingCues(n timeline.Slot) {
-	if sp := ch.lead().open.At(n); sp != nil && sp.Val.cuesDue && ch.active() {
+	if sp := ch.lead().Open().At(n); sp != nil && sp.Val.CuesDue && ch.Active() {
 		ch.lead().step(sp)
 	}
 }

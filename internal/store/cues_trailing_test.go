@@ -57,7 +57,7 @@ func (r *trio) trail(f trailing) {
 // breaksOf returns those of a slot, whose sound must be saved.
 func (r *trio) breaksOf(n timeline.Slot) []cue.Break {
 	r.tb.Helper()
-	e := r.hosts[1].channels[r.ch.ID()].lead().ledger.At(n)
+	e := r.hosts[1].channels[r.ch.ID()].lead().Ledger().At(n)
 	if e == nil || e.Val.IsGap() {
 		r.tb.Fatalf("the sound of slot %d is %v", n, e)
 	}
@@ -118,7 +118,7 @@ func TestAShortBreakInTrailingPicturesIsListedThoughItsSoundIsAGap(t *testing.T)
 	r := newTextTrio(t)
 	verbs := map[timeline.Slot]scte35.Verb{105: scte35.Out}
 	r.trail(trailing{lag: 4, verbs: verbs, sound: r.hosts, pictures: r.hosts, hearing: r.hosts, silent: []timeline.Slot{105, 106}})
-	if e := r.hosts[1].news().lead().ledger.At(105); e == nil || !e.Val.IsGap() {
+	if e := r.hosts[1].news().lead().Ledger().At(105); e == nil || !e.Val.IsGap() {
 		t.Fatalf("the sound is %v", e)
 	} else if e.Val.Cues.IsZero() {
 		t.Error("its slot has no break")
@@ -153,8 +153,8 @@ func TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes(t *testing.T) {
 			for _, h := range slow {
 				h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: pending}, r.now)
 			}
-			sound, pictures := ch.lead().awaits(103), ch.tracks[picturesTrack].awaits(103)
-			if late := ch.late(103); sound && !pictures || !sound && late <= ch.segment {
+			sound, pictures := ch.lead().Awaits(103), ch.tracks[picturesTrack].Awaits(103)
+			if late := ch.Late(103); sound && !pictures || !sound && late <= ch.Segment {
 				t.Fatalf("the site that owes the pictures dies: %v; %v late, the sound waits: %v, and the pictures: %v", dies, late, sound, pictures)
 			}
 		}
@@ -195,7 +195,7 @@ func pendingOnlyAtC(t *testing.T, cutOff bool) (r *trio, c *host) {
 func (r *trio) listsBreakWithPictures() bool {
 	r.send(105, r.hosts[2:], textTrack, picturesTrack)
 	r.run(3 * time.Second)
-	if e := r.hosts[1].news().tracks[picturesTrack].ledger.At(105); e == nil || e.Val.IsGap() {
+	if e := r.hosts[1].news().tracks[picturesTrack].Ledger().At(105); e == nil || e.Val.IsGap() {
 		r.tb.Fatalf("the pictures are %v", e)
 	}
 	return len(r.breaksOf(105)) == 1
@@ -278,13 +278,13 @@ func TestSoundDoesNotWaitForASiteWhosePicturesCannotComeInTime(t *testing.T) {
 			c.State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{picturesTrack: {{90, r.ch.Segment.Into(now) + 2}}}}, r.now)
 			r.run(TickEvery)
 		}
-		if stated := fed[1].news().statedBy(fed[1].peers[c.name]); !stated.Tracks[picturesTrack].Steady {
+		if stated := fed[1].news().statedBy(fed[1].peers.Named(c.name)); !stated.Tracks[picturesTrack].Steady {
 			t.Fatalf("the site that is %s has stated %+v", name, stated)
 		}
 		r.hosts = fed
 		r.adaptUntil(106, fed, nil)
 		r.send(106, fed, soundTrack)
-		if r.run(5 * TickEvery); fed[1].news().lead().awaits(106) {
+		if r.run(5 * TickEvery); fed[1].news().lead().Awaits(106) {
 			t.Errorf("the sound waits for a site that is %s", name)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // An encoder that has gone without hanging up may only be cut off, however long that lasts. It then still makes segments,
@@ -18,10 +19,10 @@ import (
 // restarted, or the channel is new. The adapter's word does not count at first, since uploads may be back before progress reports.
 func (ch *channel) unheardEncoder() string {
 	s, f := ch.s, &ch.progressSource
-	if len(s.lines.silent) == 0 || !ch.cfg.IsCutByCluster() || f.From != "" || f.heard && s.ranSince(f.firstAt) >= FirstProgressReport {
+	if len(s.lines.silent) == 0 || !ch.Cfg.IsCutByCluster() || f.From != "" || f.heard && s.clock.RanSince(f.firstAt) >= FirstProgressReport {
 		return ""
 	}
-	if encoder := s.cluster.EncoderOf(s.site, ch.cfg); s.isCutOff(encoder) {
+	if encoder := s.cluster.EncoderOf(s.site, ch.Cfg); s.isCutOff(encoder) {
 		return encoder
 	}
 	return ""
@@ -42,14 +43,14 @@ func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
 			keep = cmp.Or(e.Keep, keep)
 		}
 	}
-	return ch.slotAt(ch.now()-keep) - ch.cfg.Slots(2), true // it rounds its keep up, and its clock is not the store's
+	return ch.SlotAt(ch.Now()-keep) - ch.Cfg.Slots(2), true // it rounds its keep up, and its clock is not the store's
 }
 
 // mayBeKept reports whether such an encoder is still waited for. It is not once another site has media for
 // the range, so one that has gone for good costs nothing while the others deliver.
-func (t *track) mayBeKept(sp *openSpan) bool {
+func (t *track) mayBeKept(sp *slots.Span) bool {
 	from, cutOff := t.ch.resentFrom()
-	if !cutOff || sp.To <= from || sp.Val.disownedElsewhere || t.isText() && t.ch.lead().ledger.At(sp.To-1) != nil || t.relieved(sp) {
+	if !cutOff || sp.To <= from || sp.Val.DisownedElsewhere || t.IsText() && t.ch.lead().Ledger().At(sp.To-1) != nil || t.relieved(sp) {
 		return false
 	}
 	others := sp.Val.Others()
@@ -59,18 +60,18 @@ func (t *track) mayBeKept(sp *openSpan) bool {
 // watchRelief keeps count of how long the channel has had an encoder on time at another site, without a break.
 func (ch *channel) watchRelief() {
 	f := &ch.progressSource
-	relief, c := time.Duration(0), ch.encodersCase(ch.slot(), nil)
+	relief, c := time.Duration(0), ch.encodersCase(ch.Slot(), nil)
 	if _, onTime := c.OnTimeSites(); onTime != 0 {
-		relief = f.reliefFor + min(ch.s.ranSince(f.reliefAt), policy.IdleChores) // a store with no membership has not been looking
+		relief = f.reliefFor + min(ch.Clock.RanSince(f.reliefAt), policy.IdleChores) // a store with no membership has not been looking
 	}
-	f.reliefFor, f.reliefAt = relief, ch.s.running()
+	f.reliefFor, f.reliefAt = relief, ch.Clock.Running()
 }
 
 // relieved reports whether that has lasted for wait_for_site, and every such site lacks the range. One that is
 // still working off a backlog would be written off as soon as this site said "no copy".
-func (t *track) relieved(sp *openSpan) bool {
+func (t *track) relieved(sp *slots.Span) bool {
 	ch := t.ch
-	c := ch.encodersCase(ch.slot(), &sp.Val)
+	c := ch.encodersCase(ch.Slot(), &sp.Val)
 	_, pending := c.OnTimeSites()
 	return ch.progressSource.reliefFor >= ch.s.cluster.WaitForSite && pending == 0
 }

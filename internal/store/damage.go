@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
 )
 
@@ -12,12 +13,12 @@ import (
 // therefore keeps every media file that it had, until it has all that it should from those or from its peers.
 
 // Damaged reports whether the store still keeps those media files, and any damaged files of its votes log.
-func (s *Store) Damaged() bool { return s.files.media.KeptThrough > 0 }
+func (s *Store) Damaged() bool { return s.book.Media.KeptThrough > 0 }
 
 // boundDamage limits what is kept to the files that there are now. That includes the one being written: a store
 // whose votes log fails opens that again without stopping, and its newest copies are there.
 func (s *Store) boundDamage() {
-	media, room := &s.files.media, s.disk.room
+	media, room := &s.book.Media, s.book.Room
 	if media.KeptThrough != space.Unlisted || room.Files == nil {
 		return
 	}
@@ -30,7 +31,7 @@ func (s *Store) boundDamage() {
 
 func (s *Store) endDamage() {
 	if s.Damaged() && s.started() && !s.lostState && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
-		s.files.media.KeptThrough = 0
+		s.book.Media.KeptThrough = 0
 		s.saveDamage()
 		s.log.Info("all that its lost records may have named is repaired")
 	}
@@ -38,60 +39,52 @@ func (s *Store) endDamage() {
 
 // incomplete reports whether the store lacks an outcome or a copy from before its start.
 func (ch *channel) incomplete() bool {
-	if !ch.active() {
+	if !ch.Active() {
 		return false
 	}
-	end := min(ch.slotAt(ch.now()-ch.s.since(ch.s.startedAt))+1, ch.cfg.End)
-	for _, membership := range ch.memberships {
-		from, to := max(membership.from, ch.lowWatermark.Below), min(membership.to, end)
-		if membership.mine && from < to && slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.lacksOutcome(from, to) }) {
+	end := min(ch.SlotAt(ch.Now()-ch.Clock.Since(ch.Clock.StartedAt))+1, ch.Cfg.End)
+	for _, membership := range ch.Memberships {
+		from, to := max(membership.From, ch.LowWatermark.Below), min(membership.To, end)
+		if membership.Mine && from < to && slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.LacksOutcome(from, to) }) {
 			return true
 		}
 	}
 	return ch.unrepaired > 0
 }
 
-func (t *track) lacksOutcome(from, to timeline.Slot) bool {
-	start, end := t.ledger.Hole(from, to)
-	return start < end
-}
-
 // Salvage takes one batch of records from a damaged file. Nothing in it is believed but where copies
 // may lie: each becomes a suspect, which the scrub checks against its digest.
 func (s *Store) Salvage(records []byte, now timeline.Instant) {
-	s.advance(now)
-	old := &Store{name: s.name, site: s.site, peers: map[string]*peer{}, channels: map[uint64]*channel{}, files: newFiles(), disk: newKeeping()}
+	s.clock.Advance(now)
+	old := newStore(s.name, s.site, timeline.Instant{})
 	if old.replay(records, 0) != nil {
 		return
 	}
 	for _, was := range old.channelList {
-		if was.fingerprint != 0 {
-			s.disk.salvaged[was.id] = was.fingerprint
+		if was.Fingerprint != 0 {
+			s.disk.salvaged[was.ID] = was.Fingerprint
 		}
 	}
 	old.eachTrack(func(was *track) {
-		if t := s.sameTrack(was); t != nil {
-			for _, init := range was.inits.known {
-				t.inits.add(init.digest, was.inits.find(init.digest))
-				t.saveInit(init.digest)
-			}
+		if t := s.sameTrack(was.Track); t != nil {
+			t.SalvageInits(was.Track)
 		}
 	})
-	old.eachCopy(func(was place, c Copy) {
-		found := suspect{place{s.sameTrack(was.t), was.slot}, c}
-		kept := s.disk.room.Has(c.At.File) && c.At.File <= s.files.media.KeptThrough
-		if kept && found.t != nil && !found.needless() {
-			s.suspect(found)
+	old.book.EachCopy(func(was slots.Place, c Copy) {
+		found := slots.Suspect{Place: slots.Place{Track: s.sameTrack(was.Track), Slot: was.Slot}, Copy: c}
+		kept := s.book.Room.Has(c.At.File) && c.At.File <= s.book.Media.KeptThrough
+		if kept && found.Track != nil && !s.needless(found) {
+			found.Track.Suspect(found.Slot, c)
 		}
 	})
-	s.scrub.alarm(s.now.Mono)
+	s.scrub.alarm(s.clock.Now.Mono)
 }
 
 // sameTrack returns the track that one of a damaged file is now. There is none if that had another timeline.
-func (s *Store) sameTrack(t *track) *track {
-	was := s.disk.salvaged[t.ch.id]
-	if ch := s.channels[t.ch.id]; ch != nil && (was == 0 || was == ch.fingerprint) {
-		return ch.track(t.index)
+func (s *Store) sameTrack(t *slots.Track) *slots.Track {
+	was, ch := s.disk.salvaged[t.Channel.ID], s.channels[t.Channel.ID]
+	if ch == nil || was != 0 && was != ch.Fingerprint || int(t.Index) >= len(ch.tracks) {
+		return nil
 	}
-	return nil
+	return ch.Tracks[t.Index]
 }

@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 )
 
 // An init segment does not say how late its encoder presents the media. So where that matters and is not declared, sites
@@ -20,27 +21,27 @@ type announcedDelays [outcome.Sites]struct {
 
 // AnnounceDelay tells the other sites by how many ticks this site's encoder presents a part late.
 func (s *Store) AnnounceDelay(ref Ref, ticks int64, now timeline.Instant) {
-	s.advance(now)
+	s.clock.Advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	if err != nil {
 		return
 	}
-	for _, p := range t.ch.membershipAt(t.ch.slot()).peers {
-		t.ch.tell(p, &wire.Delay{Track: t.index, Ticks: ticks})
+	for _, p := range t.ch.MembershipAt(t.ch.Slot()).Peers {
+		t.ch.Tell(p, &wire.Delay{Track: t.Index, Ticks: ticks})
 	}
 }
 
-func (ch *channel) hearDelay(p *peer, m *wire.Delay) {
+func (ch *channel) hearDelay(p *health.Peer, m *wire.Delay) {
 	if t := ch.track(m.Track); t != nil {
-		said := &t.inits.delays[p.site]
-		said.heard, said.ticks, said.heardAt = true, m.Ticks, ch.s.now.Mono
+		said := &t.inits.delays[p.Site]
+		said.heard, said.ticks, said.heardAt = true, m.Ticks, ch.Clock.Now.Mono
 	}
 }
 
 // rivalDelays returns those that other sites have announced within the live window.
 func (t *track) rivalDelays() (delays []int64) {
 	for _, said := range t.inits.delays {
-		if said.heard && t.ch.s.since(said.heardAt) < time.Duration(t.ch.s.cluster.Window)*t.ch.segment {
+		if said.heard && t.ch.Clock.Since(said.heardAt) < time.Duration(t.ch.s.cluster.Window)*t.ch.Segment {
 			delays = append(delays, said.ticks)
 		}
 	}

@@ -7,7 +7,9 @@ import (
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // departure is a copy that this store will give up once enough peers have said that they keep theirs.
@@ -39,16 +41,16 @@ func (sh *shedding) departureOf(p place) int {
 }
 
 // depart starts a departure, if enough peers can be asked.
-func (p place) depart(e *entry, kind step) bool {
+func (p place) depart(e *slots.Entry, kind step) bool {
 	ch, s := p.t.ch, p.t.ch.s
 	sh := &s.disk.shedding
-	if !ch.active() {
+	if !ch.Active() {
 		return false
 	}
-	h := departure{place: p, kind: kind, size: int64(e.Size), beganAt: s.running()}
-	for _, peer := range ch.membershipAt(p.slot).peers {
-		if s.live(peer) && !sh.passedOver[peer] {
-			h.asked = h.asked.With(peer.site)
+	h := departure{place: p, kind: kind, size: int64(e.Size), beganAt: s.clock.Running()}
+	for _, peer := range ch.MembershipAt(p.slot).Peers {
+		if peer.Live() && !sh.passedOver[peer] {
+			h.asked = h.asked.With(peer.Site)
 		}
 	}
 	if countSites(h.asked) < h.keepersNeeded() || sh.departureOf(p) >= 0 {
@@ -63,15 +65,15 @@ func (p place) depart(e *entry, kind step) bool {
 
 func (h *departure) ask() {
 	ch := h.t.ch
-	h.askedAt = ch.s.now.Mono
+	h.askedAt = ch.Clock.Now.Mono
 	for _, peer := range h.awaited() {
-		ch.tell(peer, &wire.Leaving{Track: h.t.index, Slot: h.slot, Nonce: h.nonce, Take: h.kind == handedOver})
+		ch.Tell(peer, &wire.Leaving{Track: h.t.Index, Slot: h.slot, Nonce: h.nonce, Take: h.kind == handedOver})
 	}
 }
 
-func (h *departure) awaited() (peers []*peer) {
-	for _, peer := range h.t.ch.membershipAt(h.slot).peers {
-		if peer != nil && (h.asked &^ h.keepers).Has(peer.site) {
+func (h *departure) awaited() (peers []*health.Peer) {
+	for _, peer := range h.t.ch.MembershipAt(h.slot).Peers {
+		if peer != nil && (h.asked &^ h.keepers).Has(peer.Site) {
 			peers = append(peers, peer)
 		}
 	}
@@ -83,14 +85,14 @@ func (s *Store) tendDepartures() {
 	sh := &s.disk.shedding
 	sh.departures = slices.DeleteFunc(sh.departures, func(h *departure) bool {
 		switch {
-		case !h.t.ch.active():
+		case !h.t.ch.Active():
 			return true
-		case s.ranSince(h.beganAt) > policy.HandOver:
+		case s.clock.RanSince(h.beganAt) > policy.HandOver:
 			for _, peer := range h.awaited() {
 				sh.passedOver[peer] = true
 			}
 			return true
-		case s.since(h.askedAt) >= policy.Repeat:
+		case s.clock.Since(h.askedAt) >= policy.Repeat:
 			h.ask()
 		}
 		return false
@@ -98,16 +100,16 @@ func (s *Store) tendDepartures() {
 }
 
 // hearLeaving tells a peer whether it can rely on this store's copy.
-func (t *track) hearLeaving(p *peer, m *wire.Leaving) {
+func (t *track) hearLeaving(p *health.Peer, m *wire.Leaving) {
 	s, answer := t.ch.s, &wire.Staying{Leaving: *m}
-	defer t.ch.tell(p, answer)
-	sp := t.ledger.At(m.Slot)
+	defer t.ch.Tell(p, answer)
+	sp := t.Ledger().At(m.Slot)
 	if sp == nil || sp.Val.IsGap() {
 		return
 	}
 	sh, e := &s.disk.shedding, &sp.Val
 	if i := sh.departureOf(place{t, m.Slot}); i >= 0 {
-		if p.site > s.site {
+		if p.Site > s.site {
 			return
 		}
 		sh.departures = slices.Delete(sh.departures, i, i+1) // of two that would leave, the earlier site may
@@ -115,11 +117,11 @@ func (t *track) hearLeaving(p *peer, m *wire.Leaving) {
 	switch {
 	case !s.started() || s.lostState: // its records may name copies that are gone
 		answer.Full = true
-	case e.held:
+	case e.Held():
 		answer.Keeps = true
 	case m.Take && s.roomy():
 		if answer.Taking = true; !t.needs(m.Slot, e) {
-			e.Holders = e.Holders.With(s.site)
+			t.Volunteer(m.Slot)
 			t.queueRepair(m.Slot)
 		}
 	default:
@@ -128,13 +130,13 @@ func (t *track) hearLeaving(p *peer, m *wire.Leaving) {
 }
 
 // hearStaying takes a peer's answer.
-func (t *track) hearStaying(p *peer, m *wire.Staying) {
+func (t *track) hearStaying(p *health.Peer, m *wire.Staying) {
 	sh := &t.ch.s.disk.shedding
 	i := sh.departureOf(place{t, m.Slot})
 	if i < 0 || sh.departures[i].nonce != m.Nonce || m.Taking {
 		return
 	}
-	h, site := sh.departures[i], outcome.SiteSet(0).With(p.site)
+	h, site := sh.departures[i], outcome.SiteSet(0).With(p.Site)
 	if m.Keeps {
 		h.keepers |= site
 	} else {

@@ -11,7 +11,7 @@ import (
 func TestASegmentThatIsRetriedInVainIsAGapInTime(t *testing.T) {
 	for _, siteDown := range []bool{false, true} {
 		r := afterOneSlot(t)
-		retrying, ref := r.hosts, Ref{r.ch, 0, 101}
+		retrying, ref := r.hosts, Ref{Channel: r.ch, Track: 0, Slot: 101}
 		if siteDown {
 			r.hosts, retrying = r.hosts[:2], r.hosts[:1]
 		}

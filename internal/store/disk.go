@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/policy"
 	"lockstep/internal/store/space"
 )
 
@@ -23,12 +25,11 @@ type Room = space.Room
 
 // keeping is the state of all this.
 type keeping struct {
-	suspicion  penalty
-	room       Room
+	releasedAt time.Duration // when the host was last told which media files are needed
+	suspicion  health.Penalty
 	refusedAt  time.Duration     // when the disk last refused uploads; 0 if it has not
 	archiveIDs map[string]uint64 // by region
 	doubted    map[string]bool   // regions that have reported on no channel since their last standing report was put in doubt
-	suspects   suspects
 	shedding   shedding
 	refillDue  bool // some copies that it should hold are neither held nor queued for repair
 
@@ -38,7 +39,6 @@ type keeping struct {
 func newKeeping() keeping {
 	return keeping{
 		salvaged: map[uint64]uint64{}, archiveIDs: map[string]uint64{}, doubted: map[string]bool{},
-		suspects: suspects{known: map[suspect]bool{}, since: map[place]time.Duration{}, garbled: map[place]bool{}},
 	}
 }
 
@@ -62,21 +62,21 @@ type DiskStatus struct {
 
 // SetRoom says how full the disk is. The host calls it before each Tick.
 func (s *Store) SetRoom(room Room) {
-	if s.disk.room = room; room.Refusing {
-		s.disk.refusedAt = s.now.Mono
+	if s.book.Room = room; room.Refusing {
+		s.disk.refusedAt = s.clock.Now.Mono
 	}
 	s.boundDamage()
 }
 
-func (s *Store) roomy() bool { return s.disk.room.Ample(0) }
+func (s *Store) roomy() bool { return s.book.Room.Ample(0) }
 
 // roomIsSpokenFor reports whether the repairs under way may use up the room that makes the disk roomy.
 func (s *Store) roomIsSpokenFor() bool {
 	var coming int64
-	for _, flow := range s.fetches.flows[repairFetch] {
+	for _, flow := range s.fetches.flows[policy.RepairFetch] {
 		coming += flow.bytes
 	}
-	return !s.disk.room.Ample(coming)
+	return !s.book.Room.Ample(coming)
 }
 
 func (s *Store) tickDisk() {
@@ -96,10 +96,10 @@ func (s *Store) DiskStatus() DiskStatus {
 	d := &s.disk
 	status := DiskStatus{
 		Missing: s.missingPartners(), Damaged: s.Damaged(), GivingUp: d.shedding.step.String(),
-		Moved: d.shedding.moved, GivenUp: map[string]int64{}, Late: s.late.Counts(),
+		Moved: d.shedding.moved, GivenUp: map[string]int64{}, Late: s.book.LateCopies.Counts(),
 	}
-	for _, c := range d.suspects.queue {
-		if !c.stray() {
+	for _, c := range s.book.Suspects.All() {
+		if !c.Stray() {
 			status.Suspects++
 		}
 	}
@@ -107,11 +107,11 @@ func (s *Store) DiskStatus() DiskStatus {
 		status.GivenUp[step.String()] = d.shedding.givenUp[step]
 	}
 	for _, ch := range s.channelList {
-		if ch.cfg == nil || d.room.Spare >= 0 || !ch.isMember() {
+		if ch.Cfg == nil || s.book.Room.Spare >= 0 || !ch.IsMember() {
 			continue
 		}
 		if regions, late := ch.lateRegions(); late {
-			status.Unarchived, status.LateRegions = append(status.Unarchived, ch.cfg.Name), append(status.LateRegions, regions...)
+			status.Unarchived, status.LateRegions = append(status.Unarchived, ch.Cfg.Name), append(status.LateRegions, regions...)
 		}
 	}
 	slices.Sort(status.LateRegions)
@@ -131,7 +131,7 @@ func (d DiskStatus) Shortage() string {
 	return fmt.Sprintf("it keeps older media of %d channels, such as %s, that too few archives hold; %s", len(d.Unarchived), d.Unarchived[0], cause)
 }
 
-func (ch *channel) hearOfDisk(p *peer, message wire.Message) {
+func (ch *channel) hearOfDisk(p *health.Peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Leaving:
 		if t := ch.track(m.Track); t != nil {
@@ -142,7 +142,7 @@ func (ch *channel) hearOfDisk(p *peer, message wire.Message) {
 			t.hearStaying(p, m)
 		}
 	case *wire.Archived:
-		if !ch.isMember() {
+		if !ch.IsMember() {
 			ch.archives.relayed = m.Below
 		} else {
 			ch.hearLetGo(p, m.Below)

@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 )
 
 const (
@@ -31,7 +32,7 @@ func filled(t *testing.T, sites int) *trio {
 		v, file := outcome.Of([]byte{byte(n)}), uint32(n/slotsPerFile)
 		v.Size = copySize
 		for _, h := range r.hosts[:sites] {
-			r.check(h.Complete(Ref{r.ch, 0, n}, Copy{v, Location{First: file, File: file, Offset: uint32(n)}}, initSegment, r.now))
+			r.check(h.Complete(Ref{Channel: r.ch, Track: 0, Slot: n}, Copy{Value: v, At: Location{First: file, File: file, Offset: uint32(n)}}, initSegment, r.now))
 		}
 	}
 	r.run(time.Second)
@@ -56,7 +57,7 @@ func (h *host) press(files int64) {
 }
 
 func (h *host) holds(n timeline.Slot) bool {
-	_, held := h.Lookup(Ref{h.ch, 0, n}, outcome.Digest{})
+	_, held := h.Lookup(Ref{Channel: h.ch, Track: 0, Slot: n}, outcome.Digest{})
 	return held
 }
 
@@ -153,8 +154,8 @@ func TestWhatIsInsideRetentionReturnsToTwoSites(t *testing.T) {
 	a.press(100)
 	c.press(100)
 	r.run(10 * time.Second)
-	if r.expectCopies(100, 130, 1); len(a.fetched) > 0 || a.news().lowWatermark.Below != 100 {
-		t.Fatalf("without room it fetched %d, and its floor is %d", len(a.fetched), a.news().lowWatermark.Below)
+	if r.expectCopies(100, 130, 1); len(a.fetched) > 0 || a.news().LowWatermark.Below != 100 {
+		t.Fatalf("without room it fetched %d, and its floor is %d", len(a.fetched), a.news().LowWatermark.Below)
 	}
 	a.SetRoom(Room{})
 	r.run(3 * time.Second)
@@ -182,7 +183,7 @@ func TestFullStoresGoOnWithOneArchiveOnlyOnceTheOtherRegionLeavesTheFile(t *test
 func (r *trio) expectLowWatermark(want timeline.Slot) {
 	r.tb.Helper()
 	for _, h := range r.hosts {
-		if lowWatermark := h.news().lowWatermark.Below; lowWatermark != want {
+		if lowWatermark := h.news().LowWatermark.Below; lowWatermark != want {
 			r.tb.Fatalf("%s has floor %d; want %d", h.name, lowWatermark, want)
 		}
 	}
@@ -211,8 +212,8 @@ func TestArchivesAreCountedByID(t *testing.T) {
 		for _, w := range c.words {
 			r.archive(w.region, w.below, w.id)
 		}
-		if r.run(time.Second); r.hosts[0].news().lowWatermark.Below != c.lowWatermark {
-			t.Errorf("%s: the floor is %d; want %d", name, r.hosts[0].news().lowWatermark.Below, c.lowWatermark)
+		if r.run(time.Second); r.hosts[0].news().LowWatermark.Below != c.lowWatermark {
+			t.Errorf("%s: the floor is %d; want %d", name, r.hosts[0].news().LowWatermark.Below, c.lowWatermark)
 		}
 	}
 }
@@ -236,7 +237,7 @@ func TestAnArchiveIsVoidOnEveryChannelAndAfterARestart(t *testing.T) {
 func TestAnUnreadableCopyStaysUntilItIsReadOrReplaced(t *testing.T) {
 	for _, ending := range []string{"read", "replaced"} {
 		r := filled(t, 2)
-		a, ref := r.hosts[0], Ref{r.ch, 0, 100}
+		a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 100}
 		a.stalled = true
 		for ref.Slot = 100; ref.Slot < 100+slotsPerFile; ref.Slot++ {
 			c, _ := a.Lookup(ref, outcome.Digest{})
@@ -279,8 +280,8 @@ func TestAFewCopiesAreMovedOutOfAFileThatIsOtherwiseUnused(t *testing.T) {
 	}
 	r.run(time.Second)
 	a.mustOpen()
-	if r.expectCopies(100, filledTo, 3); a.uses(first) || len(a.files.media.Slots(99)) != slotsPerFile {
-		t.Fatalf("the old file is in use: %v; the new one has %d copies", a.uses(first), len(a.files.media.Slots(99)))
+	if r.expectCopies(100, filledTo, 3); a.uses(first) || len(a.book.Media.Slots(99)) != slotsPerFile {
+		t.Fatalf("the old file is in use: %v; the new one has %d copies", a.uses(first), len(a.book.Media.Slots(99)))
 	}
 }
 
@@ -302,14 +303,14 @@ func TestADepartureDoesNotRelyOnAnArchiveThatWasWipedMeanwhile(t *testing.T) {
 	r.expectCopies(100, filledTo, 2)
 }
 
-func (h *host) uses(file uint32) bool { return len(h.files.media.Slots(file)) > 0 }
+func (h *host) uses(file uint32) bool { return len(h.book.Media.Slots(file)) > 0 }
 
 func TestAnArchiveThatIsRestoredCountsOnlyForWhatItHas(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		r := filled(t, 3)
 		a := r.hosts[0]
 		say := func(packager string, below timeline.Slot) {
-			a.news().hearPackagerArchived(&peer{name: packager, place: "north"}, archivedTo(below, 1))
+			a.news().hearPackagerArchived(&health.Peer{Name: packager, Place: "north"}, archivedTo(below, 1))
 		}
 		expect := func(when string, want timeline.Slot) {
 			if r.archive("south", 140, 2); a.news().recordedBelow() != want {

@@ -13,48 +13,44 @@ import (
 // ToMove returns copies that the host should read and append to the media log again. It reports each
 // with Moved or Unreadable, or drops it, before it asks again.
 func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
-	s.advance(now)
+	s.clock.Advance(now)
 	if !s.started() {
 		return nil
 	}
-	number, found := s.files.media.ToEmpty(s.disk.room, s.now.Mono-policy.Outstay(s.cluster.Retention))
+	number, found := s.book.Media.ToEmpty(s.book.Room, s.clock.Now.Mono-policy.Outstay(s.cluster.Retention))
 	if !found {
 		return nil
 	}
 	bytes := 0
-	for _, p := range s.files.media.Slots(number) {
-		for _, c := range p.copies() {
+	for _, p := range s.book.Media.Slots(number) {
+		for _, c := range p.Track.CopiesOf(p.Slot) {
 			isHere := !c.IsGap() && c.At.First <= number && number <= c.At.File
-			if isHere && bytes < policy.MoveBytes && len(batch) < policy.MoveCopies && !slices.Contains(batch, p.held(c)) {
-				batch, bytes = append(batch, p.held(c)), bytes+int(c.Size)
+			if isHere && bytes < policy.MoveBytes && len(batch) < policy.MoveCopies && !slices.Contains(batch, held(p.Track, p.Slot, c)) {
+				batch, bytes = append(batch, held(p.Track, p.Slot, c)), bytes+int(c.Size)
 			}
 		}
 	}
 	if len(batch) == 0 {
-		s.files.media.Fix(number) // all that is left is suspect
+		s.book.Media.Fix(number) // all that is left is suspect
 	}
 	return batch
 }
 
 // Moved says that the bytes of a copy from ToMove are durable at another place too.
 func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
-	s.advance(now)
-	p := h.place
-	if !p.holds(h.Copy) {
+	s.clock.Advance(now)
+	t, n := h.track, h.Slot
+	if !t.HasCopy(n, h.Copy) {
 		return
 	}
-	if _, isLate := p.lateCopy(); isLate {
-		p.carryOut(s.late.Moved(p.lateKey(), to))
-	} else if r := p.t.open.At(p.slot); r != nil {
-		r.Val.copies[slices.Index(r.Val.copies[:], h.Copy)].At = to
-		p.t.saveRange(r)
+	_, isLate := t.LateCopy(n)
+	if isLate {
+		place{s.trackFor(t), n}.carryOut(s.book.LateCopies.Moved(t.LateKey(n), to))
 	} else {
-		moved := p.t.ledger.At(p.slot).Val
-		moved.at = to
-		p.t.put(p.slot, p.slot+1, moved)
+		t.Relocate(n, h.Copy, to)
 	}
-	p.t.retain(p.slot, Copy{h.Value, to})
-	s.files.media.Pack(to, h.Size)
-	s.free(h.Copy)
+	t.Retain(n, Copy{Value: h.Value, At: to})
+	s.book.Media.Pack(to, h.Size)
+	s.book.Free(h.Copy)
 	s.disk.shedding.moved++
 }

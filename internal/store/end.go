@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -34,15 +34,15 @@ func (ch *channel) aim() {
 	case e.joining != 0:
 		end = e.joining
 	case e.planned != config.Forever:
-		end = ch.cfg.Slots(ch.cfg.SegmentFrom(max(e.planned, e.seconded, ch.votedBelow(), ch.voterSets.Last().From)))
+		end = ch.Cfg.Slots(ch.Cfg.SegmentFrom(max(e.planned, e.seconded, ch.VotedBelow(), ch.voterSets.Last().From)))
 	}
 	if e.decided == 0 && ch.votedToEnd() {
 		end = min(end, ch.reconfiguration.Vote.From)
 	}
-	if end < ch.cfg.End {
-		e.voteFrom = ch.s.now.Mono + policy.MaxLease
+	if end < ch.Cfg.End {
+		e.voteFrom = ch.Clock.Now.Mono + policy.MaxLease
 	}
-	ch.cfg = ch.cfg.EndingAt(end)
+	ch.Cfg = ch.Cfg.EndingAt(end)
 }
 
 func (ch *channel) votedToEnd() bool {
@@ -53,52 +53,33 @@ func (ch *channel) votedToEnd() bool {
 func (ch *channel) mayEndAt(end timeline.Slot) bool {
 	ch.ending.joining = end
 	ch.aim()
-	return ch.s.now.Mono >= ch.ending.voteFrom
-}
-
-// votedBelow returns the slot from which this store has neither voted nor learned an outcome.
-func (ch *channel) votedBelow() timeline.Slot {
-	return ch.reach(func(r *openRange) bool { return r.Mine().Voted })
-}
-
-// reach is track.reach for all the tracks, and at least the low watermark.
-func (ch *channel) reach(counts func(*openRange) bool) timeline.Slot {
-	reach := ch.lowWatermark.Below
-	for _, t := range ch.tracks {
-		reach = max(reach, t.reach(counts))
-	}
-	return reach
-}
-
-// decidedBelow returns the slot from which this store knows no outcome.
-func (ch *channel) decidedBelow() timeline.Slot {
-	return ch.reach(func(*openRange) bool { return false })
+	return ch.Clock.Now.Mono >= ch.ending.voteFrom
 }
 
 // dueEnd returns the end that the store would vote for, or 0. The cluster file must have the channel
 // over by now, or within policy.EndLead.
 func (ch *channel) dueEnd() timeline.Slot {
 	e := &ch.ending
-	due := e.decided != 0 || e.planned != config.Forever && ch.late(e.planned-1) >= -policy.EndLead
-	if !due || ch.s.now.Mono < e.voteFrom {
+	due := e.decided != 0 || e.planned != config.Forever && ch.Late(e.planned-1) >= -policy.EndLead
+	if !due || ch.Clock.Now.Mono < e.voteFrom {
 		return 0
 	}
-	return ch.cfg.End
+	return ch.Cfg.End
 }
 
 // hearDueEnd takes a peer's wish to end the channel. If that cannot be, the peer has missed a file.
-func (ch *channel) hearDueEnd(p *peer, end timeline.Slot) {
-	if passed := max(ch.decidedBelow(), ch.voterSets.Last().From); passed > end {
-		ch.tell(p, &wire.End{Slot: passed - 1, Stage: wire.EndPassed})
+func (ch *channel) hearDueEnd(p *health.Peer, end timeline.Slot) {
+	if passed := max(ch.DecidedBelow(), ch.voterSets.Last().From); passed > end {
+		ch.Tell(p, &wire.End{Slot: passed - 1, Stage: wire.EndPassed})
 	}
 	ch.ending.seconded = max(ch.ending.seconded, end)
 	ch.aim()
 }
 
 // remindOfEnd tells a node that still asks about the channel where it has ended, if it has.
-func (ch *channel) remindOfEnd(p *peer) {
+func (ch *channel) remindOfEnd(p *health.Peer) {
 	if end := ch.ending.decided; end != 0 {
-		ch.tell(p, &wire.End{Slot: end, Stage: wire.EndDecided})
+		ch.Tell(p, &wire.End{Slot: end, Stage: wire.EndDecided})
 	}
 }
 
@@ -116,18 +97,18 @@ func (ch *channel) learnEnd(end timeline.Slot) {
 	switch {
 	case e.decided == end:
 		return
-	case e.decided != 0 || ch.decidedBelow() > end:
+	case e.decided != 0 || ch.DecidedBelow() > end:
 		ch.halt(fmt.Sprintf("it has ended at slot %d, and has another end or later outcomes", end))
 		return
 	}
 	e.decided = end
 	ch.aim()
 	for _, t := range ch.tracks {
-		t.closeRanges(end, config.Forever, outcome.Value{})
+		t.Close(end, config.Forever)
 	}
 	ch.save()
 	ch.tellPackagers(&wire.End{Slot: end, Stage: wire.EndDecided})
 	if end < e.planned {
-		ch.s.log.Warn("a channel has ended before the cluster file says, and stays ended: the file came too late", "channel", ch.cfg.Name)
+		ch.s.log.Warn("a channel has ended before the cluster file says, and stays ended: the file came too late", "channel", ch.Cfg.Name)
 	}
 }

@@ -48,7 +48,7 @@ func TestAChannelGoesOnIfTheOnlyStoreThatWouldEndItGoesAway(t *testing.T) {
 		r := afterOneSlot(t)
 		a, b, c := r.hosts[0], r.hosts[1], r.hosts[2]
 		for _, h := range []*host{a, c} {
-			h.channels[r.ch.ID()].hearProposal(h.peers["b"], &wire.Proposal{Record: voterset.Record{Promised: 4, Seal: 102, Clear: 102}, Wish: voterset.Wish{End: 102}})
+			h.channels[r.ch.ID()].hearProposal(h.peers.Named("b"), &wire.Proposal{Record: voterset.Record{Promised: 4, Seal: 102, Clear: 102}, Wish: voterset.Wish{End: 102}})
 		}
 		if r.hosts = []*host{a, c}; forgets {
 			b.saved = Saved{}
@@ -56,7 +56,7 @@ func TestAChannelGoesOnIfTheOnlyStoreThatWouldEndItGoesAway(t *testing.T) {
 		}
 		r.supply(101, 104, 1, a, c)
 		r.run(time.Second)
-		if e := a.channels[r.ch.ID()].tracks[0].ledger.At(103); e == nil || e.Val.IsGap() {
+		if e := a.channels[r.ch.ID()].tracks[0].Ledger().At(103); e == nil || e.Val.IsGap() {
 			t.Errorf("b forgets: %v; slot 103 has %+v", forgets, e)
 		}
 	}

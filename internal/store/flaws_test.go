@@ -13,7 +13,7 @@ import (
 // contest has the named sites complete slot n in turn, with copies that differ. Those in capitals have a flaw.
 // It returns the site whose copy was chosen, and how long after the last copy.
 func (r *trio) contest(n timeline.Slot, sites string, apart time.Duration) (chosen byte, took time.Duration) {
-	ref := Ref{r.ch, 0, n}
+	ref := Ref{Channel: r.ch, Track: 0, Slot: n}
 	r.feed(r.ch.Start(n + 1).Add(-StateEvery).Sub(r.now.Wall))
 	r.deliver(n)
 	makers := map[outcome.Digest]byte{}
@@ -28,7 +28,7 @@ func (r *trio) contest(n timeline.Slot, sites string, apart time.Duration) (chos
 		if site < 'a' {
 			h.NoteFlaws(ref, outcome.UnprovenJoin)
 		}
-		r.check(h.Complete(ref, Copy{v, Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
+		r.check(h.Complete(ref, Copy{Value: v, At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
 	}
 	for ; r.stateOf(n) == "open" && took < 4*time.Second; took += TickEvery {
 		r.run(TickEvery)
@@ -73,11 +73,11 @@ func TestAFlawOutlastsARestart(t *testing.T) {
 	a := r.hosts[0]
 	r.deliver(101)
 	a.losing = true
-	a.NoteFlaws(Ref{r.ch, 0, 101}, outcome.MissingStyp)
+	a.NoteFlaws(Ref{Channel: r.ch, Track: 0, Slot: 101}, outcome.MissingStyp)
 	a.complete(r.ch, 101, 1)
 	r.run(10 * TickEvery)
 	a.mustOpen()
-	if got := a.channels[r.ch.ID()].tracks[0].open.At(101).Val.Flaws[0]; got != outcome.MissingStyp {
+	if got := a.channels[r.ch.ID()].tracks[0].Open().At(101).Val.Flaws[0]; got != outcome.MissingStyp {
 		t.Errorf("its flaws are %b", got)
 	}
 }

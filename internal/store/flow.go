@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
-var maxFetches = [fetchClasses]int{
-	liveFetch: policy.LiveFetches, catchUpFetch: policy.CatchUpFetches,
-	backlogFetch: policy.BackgroundFetches, repairFetch: policy.BackgroundFetches,
+var maxFetches = [policy.FetchClasses]int{
+	policy.LiveFetch: policy.LiveFetches, policy.CatchUpFetch: policy.CatchUpFetches,
+	policy.BacklogFetch: policy.BackgroundFetches, policy.RepairFetch: policy.BackgroundFetches,
 }
 
 // flow is one class's fetches from one site.
@@ -46,16 +47,16 @@ func (f *flow) end(size int64, took time.Duration) {
 }
 
 // hasRoom reports whether a class may start another fetch from a peer.
-func (s *Store) hasRoom(l fetchClass, from *peer) bool {
+func (s *Store) hasRoom(l policy.FetchClass, from *health.Peer) bool {
 	f := &s.fetches
-	flow := &f.flows[l][from.site]
+	flow := &f.flows[l][from.Site]
 	switch {
-	case l == liveFetch:
+	case l == policy.LiveFetch:
 		return flow.running < maxFetches[l]
-	case l == catchUpFetch:
+	case l == policy.CatchUpFetch:
 	case f.pace > 0 && flow.running >= f.pace:
 		return false
-	case f.catchingUp(from.site) && (flow.running >= policy.Trickle || f.pending[from.site] > 0):
+	case f.catchingUp(from.Site) && (flow.running >= policy.Trickle || f.pending[from.Site] > 0):
 		return false
 	case flow.onLink >= s.ceiling(l, from):
 		return false
@@ -65,18 +66,18 @@ func (s *Store) hasRoom(l fetchClass, from *peer) bool {
 
 // catchingUp reports whether the live window waits for a site's bytes.
 func (f *fetches) catchingUp(site outcome.Site) bool {
-	return len(f.waiting[catchUpFetch][site])+f.flows[catchUpFetch][site].running > 0
+	return len(f.waiting[policy.CatchUpFetch][site])+f.flows[policy.CatchUpFetch][site].running > 0
 }
 
 // share counts a fetch that begins. A full link is shared by connection, so even one background fetch at a time
 // would take a third of it from the live window. Each must be earned by policy.TrickleShare times its bytes.
-func (f *fetches) share(l fetchClass, site outcome.Site, size int64) {
+func (f *fetches) share(l policy.FetchClass, site outcome.Site, size int64) {
 	switch pending := &f.pending[site]; {
-	case l == catchUpFetch:
+	case l == policy.CatchUpFetch:
 		*pending = max(0, *pending-size)
-	case l > catchUpFetch && f.catchingUp(site):
+	case l > policy.CatchUpFetch && f.catchingUp(site):
 		*pending += size * policy.TrickleShare
-	case l > catchUpFetch:
+	case l > policy.CatchUpFetch:
 		*pending = 0
 	}
 }

@@ -27,7 +27,7 @@ type trackFormats struct {
 
 // noteDeclared records what the cluster file declares for slot n, where the record does not meet it.
 func (ch *channel) noteDeclared(n timeline.Slot) {
-	cfg, done := ch.cfg, &ch.presenting.declared
+	cfg, done := ch.Cfg, &ch.presenting.declared
 	if done.from <= n && n < done.to {
 		return
 	}
@@ -53,24 +53,24 @@ func (ch *channel) noteDeclared(n timeline.Slot) {
 // noteAgreement records a format that two sites' encoders announce, for a track that is yet to have media. One site's word
 // is not enough, since its encoder may be a stray one.
 func (t *track) noteAgreement() {
-	ch, index := t.ch, int(t.index)
-	if !ch.cfg.External || t.isText() || t.isFedBy(config.Forever) {
+	ch, index := t.ch, int(t.Index)
+	if !ch.Cfg.External || t.IsText() || t.isFedBy(config.Forever) {
 		return
 	}
-	first, _ := ch.cfg.Span(index)
-	from := max(first, t.clear)
-	declared := ch.cfg.FormatAt(index, from)
+	first, _ := ch.Cfg.Span(index)
+	from := max(first, t.Clear())
+	declared := ch.Cfg.FormatAt(index, from)
 	var heard []presentation.Format
 	for site, announced := range t.inits.sites {
 		if outcome.Site(site) == ch.s.site {
-			announced.bytes = t.inits.find(t.inits.told)
+			announced.bytes = t.Init(t.inits.told)
 		}
-		f, err := presentation.NewFormat(ch.cfg, index, from, presentation.Agreed, announced.bytes)
+		f, err := presentation.NewFormat(ch.Cfg, index, from, presentation.Agreed, announced.bytes)
 		if err != nil || presentation.Misfit(&f.Parsed, declared) != "" {
 			continue
 		}
 		for _, other := range heard {
-			agreed, err := other.Under(&ch.cfg.Tracks[index], declared) // an announcement does not say how late it will be
+			agreed, err := other.Under(&ch.Cfg.Tracks[index], declared) // an announcement does not say how late it will be
 			if err == nil && f.Alike(other) {
 				ch.addFormat(agreed)
 			}
@@ -81,12 +81,12 @@ func (t *track) noteAgreement() {
 
 // noteMedia records the format of slot n's media. If its init segment is not here yet, a peer's record has it.
 func (t *track) noteMedia(n timeline.Slot, v outcome.Value) {
-	if v.IsGap() || t.isText() {
+	if v.IsGap() || t.IsText() {
 		return
 	}
 	f := &t.formats.noted
 	if f.Init == nil || f.Digest != v.Init {
-		fresh, err := presentation.NewFormat(t.ch.cfg, int(t.index), n, presentation.Published, t.inits.find(v.Init))
+		fresh, err := presentation.NewFormat(t.ch.Cfg, int(t.Index), n, presentation.Published, t.Init(v.Init))
 		if err != nil {
 			return
 		}
@@ -98,13 +98,13 @@ func (t *track) noteMedia(n timeline.Slot, v outcome.Value) {
 
 // recallFormats notes the formats that the ledger shows. It may be from a release that kept no record.
 func (t *track) recallFormats() {
-	for i := range t.ledger {
-		t.noteMedia(t.ledger[i].From, t.ledger[i].Val.Value)
+	for i := range t.Ledger() {
+		t.noteMedia(t.Ledger()[i].From, t.Ledger()[i].Val.Value)
 	}
-	if len(t.ledger) == 0 || t.isText() || t.ch.presenting.record.FedBy(int(t.index), config.Forever) {
+	if len(t.Ledger()) == 0 || t.IsText() || t.ch.presenting.record.FedBy(int(t.Index), config.Forever) {
 		return
 	}
-	last, track := &t.ledger[len(t.ledger)-1], &t.ch.cfg.Tracks[t.index]
+	last, track := &t.Ledger()[len(t.Ledger())-1], &t.ch.Cfg.Tracks[t.Index]
 	numbered, ok := slate.Track{Grid: track.Grid, Width: track.Width, Height: track.Height}.In(slate.Format(last.Val.Marks.Slate()))
 	if !ok {
 		return
@@ -114,7 +114,7 @@ func (t *track) recallFormats() {
 		source = presentation.Agreed
 	}
 	init, _ := cmaf.Canonical(numbered.Init(), track.Grid.Timescale, numbered.Delay()) // NewFormat refuses a failure
-	f, err := presentation.NewFormat(t.ch.cfg, int(t.index), last.From, source, init)
+	f, err := presentation.NewFormat(t.ch.Cfg, int(t.Index), last.From, source, init)
 	if err == nil {
 		t.ch.addFormat(f)
 	}
@@ -122,22 +122,22 @@ func (t *track) recallFormats() {
 
 // isFedBy reports whether the track is known to have had media in slot n or before.
 func (t *track) isFedBy(n timeline.Slot) bool {
-	return !t.ch.lowWatermark.Unfed.Has(int(t.index)) || t.ch.presenting.record.FedBy(int(t.index), n)
+	return !t.ch.LowWatermark.Unfed.Has(int(t.Index)) || t.ch.presenting.record.FedBy(int(t.Index), n)
 }
 
 // gapIn returns the marks and the init segment that this store proposes with a gap in slot n.
 // Until the version gate opens, a gap has only the marks, which give most formats a number.
 func (t *track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
 	ch := t.ch
-	if t.isText() {
+	if t.IsText() {
 		return 0, outcome.Digest{}
 	}
 	gated := ch.s.Writes(outcome.Presented)
 	// Peers of an older release have given a new store no record, so it cannot tell what came before its membership.
-	unfed := !t.isFedBy(n) && (gated || ch.membershipAt(n).voterSet == 0)
+	unfed := !t.isFedBy(n) && (gated || ch.MembershipAt(n).VoterSet == 0)
 	marks := outcome.Unfed.If(unfed)
-	marks |= outcome.Dated.If(!unfed && ch.cfg.External && ch.cfg.HasParts())
-	f, known := ch.presenting.record.At(int(t.index), n)
+	marks |= outcome.Dated.If(!unfed && ch.Cfg.External && ch.Cfg.HasParts())
+	f, known := ch.presenting.record.At(int(t.Index), n)
 	if known {
 		f = t.afterBacklog(n, f)
 	}
@@ -145,7 +145,7 @@ func (t *track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
 	case !known || f.Source == presentation.Assumed && !unfed: // it is like the track's first media
 	case gated:
 		return marks, f.Digest
-	case ch.cfg.External && (unfed || ch.cfg.EverSlate()):
+	case ch.Cfg.External && (unfed || ch.Cfg.EverSlate()):
 		marks |= outcome.SlateIn(uint8(t.numberOf(f)))
 	}
 	return marks, outcome.Digest{}
@@ -154,7 +154,7 @@ func (t *track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
 func (t *track) numberOf(f presentation.Format) slate.Format {
 	last := &t.formats.numbered
 	if last.of != f.Digest {
-		last.of, last.format = f.Digest, presentation.Slate(&t.ch.cfg.Tracks[t.index], f.Parsed).Format()
+		last.of, last.format = f.Digest, presentation.Slate(&t.ch.Cfg.Tracks[t.Index], f.Parsed).Format()
 	}
 	return last.format
 }

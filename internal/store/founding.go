@@ -10,7 +10,9 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // A channel's first voter set is whoever takes each site's first membership; package voter set says why that is one store
@@ -49,8 +51,8 @@ func (f *founding) disown(s *Store) {
 func (ch *channel) drawLines() {
 	for site := range outcome.Site(outcome.Sites) {
 		var line voterset.Line
-		for _, t := range ch.s.cluster.Lineage(site, ch.cfg) {
-			if t.From <= ch.cfg.First && t.Store != "" {
+		for _, t := range ch.s.cluster.Lineage(site, ch.Cfg) {
+			if t.From <= ch.Cfg.First && t.Store != "" {
 				line = append(line, voterset.Turn{Store: config.NameID(t.Store), From: t.From})
 			}
 		}
@@ -59,14 +61,14 @@ func (ch *channel) drawLines() {
 }
 
 // inLine reports whether a peer may be on the channel's last voter set by having founded it.
-func (ch *channel) inLine(p *peer) bool {
-	return ch.voterSets.Last().Number == 0 && slices.ContainsFunc(ch.founding.lines[p.site], func(t voterset.Turn) bool { return t.Store == p.id })
+func (ch *channel) inLine(p *health.Peer) bool {
+	return ch.voterSets.Last().Number == 0 && slices.ContainsFunc(ch.founding.lines[p.Site], func(t voterset.Turn) bool { return t.Store == p.ID })
 }
 
 // found gives a channel its first voter set. The store may sit on it only if it can never have voted there.
 func (ch *channel) found(neverVoted bool) {
 	s := ch.s
-	ch.voterSets = voterset.Chain{ch.plannedVoterSet(voterset.Set{}, beforeAll)}
+	ch.voterSets = voterset.Chain{ch.plannedVoterSet(voterset.Set{}, slots.BeforeAll)}
 	if old := ch.admissions; old != nil {
 		if ch.foundAsUpgraded(old) {
 			return
@@ -80,7 +82,7 @@ func (ch *channel) found(neverVoted bool) {
 	if ch.namedOn(ch.voterSets[0]) {
 		ch.voterSets[0].Members[s.site].Store = unknownFounder
 	}
-	if ch.founding.lines[s.site].Starts(s.id, s.hindsight.slots(ch.cfg)) {
+	if ch.founding.lines[s.site].Starts(s.id, s.hindsight.slots(ch.Cfg)) {
 		ch.inherit()
 	}
 }
@@ -108,20 +110,20 @@ func (ch *channel) pursueFounding() {
 	s, f := ch.s, &ch.founding
 	handsOn := f.heir != 0 && f.founders[s.site] == 0
 	settled := ch.voterSets.Last().Number > 0 || !slices.Contains(f.founders[:], 0)
-	if settled || !handsOn && !ch.isMember() || !s.started() || s.since(f.toldAt) < policy.Repeat {
+	if settled || !handsOn && !ch.IsMember() || !s.started() || s.clock.Since(f.toldAt) < policy.Repeat {
 		return
 	}
-	f.toldAt = s.now.Mono
+	f.toldAt = s.clock.Now.Mono
 	for _, p := range ch.concerned() {
 		if handsOn {
-			ch.tell(p, &wire.Founding{Founders: f.founders, Site: s.site, Heir: f.heir})
-		} else if f.founders[p.site] == 0 {
-			ch.tell(p, &wire.Founding{Founders: f.founders})
+			ch.Tell(p, &wire.Founding{Founders: f.founders, Site: s.site, Heir: f.heir})
+		} else if f.founders[p.Site] == 0 {
+			ch.Tell(p, &wire.Founding{Founders: f.founders})
 		}
 	}
 }
 
-func (ch *channel) hearFounding(p *peer, m *wire.Founding) {
+func (ch *channel) hearFounding(p *health.Peer, m *wire.Founding) {
 	s, f := ch.s, &ch.founding
 	if ch.voterSets.Last().Number > 0 && (m.Heir != 0 || ch.voterSets[0].Number > 0) {
 		ch.remindOfVoterSets(p)
@@ -139,11 +141,11 @@ func (ch *channel) hearFounding(p *peer, m *wire.Founding) {
 		ch.save()
 	}
 	if f.founders.Adds(m.Founders) {
-		ch.tell(p, &wire.Founding{Founders: f.founders})
+		ch.Tell(p, &wire.Founding{Founders: f.founders})
 	}
 	// Stores of one site have no link.
-	if m.Heir != 0 && m.Site == p.site {
-		ch.tell(s.storeByID(m.Heir), &wire.Founding{Founders: f.founders, Site: m.Site, Heir: m.Heir})
+	if m.Heir != 0 && m.Site == p.Site {
+		ch.Tell(s.peers.StoreByID(m.Heir), &wire.Founding{Founders: f.founders, Site: m.Site, Heir: m.Heir})
 	}
 }
 
@@ -160,14 +162,14 @@ func (ch *channel) learnFounders(heard voterset.Founders) {
 		ch.founding.founders[site] = founder
 		if wouldSit := founder == ch.s.id && ch.seized == 0; founder != first.Members[site].Store && !wouldSit {
 			first.Members[site] = voterset.Member{Store: founder}
-			ch.unhear(beforeAll, to, outcome.SiteSet(0).With(outcome.Site(site)))
+			ch.Unhear(slots.BeforeAll, to, outcome.SiteSet(0).With(outcome.Site(site)))
 		}
 	}
 }
 
 // plannedVoterSet returns the stores that the cluster file names for slot n. Those that are on b keep their tokens.
 func (ch *channel) plannedVoterSet(b voterset.Set, n timeline.Slot) voterset.Set {
-	for site, tenures := range ch.tenures {
+	for site, tenures := range ch.Tenures {
 		if id := config.NameID(tenures.At(n).Store); id != b.Members[site].Store {
 			b.Members[site] = voterset.Member{Store: id}
 		}
@@ -178,10 +180,10 @@ func (ch *channel) plannedVoterSet(b voterset.Set, n timeline.Slot) voterset.Set
 
 // followFile adds the voter sets that the cluster file plans up to a slot, with nobody's vote.
 func (ch *channel) followFile(upTo timeline.Slot) {
-	for n := ch.voterSets.Last().From; n <= upTo; n = min(ch.tenures[0].At(n).To, ch.tenures[1].At(n).To, ch.tenures[2].At(n).To, ch.cfg.NextChange(n)) {
+	for n := ch.voterSets.Last().From; n <= upTo; n = min(ch.Tenures[0].At(n).To, ch.Tenures[1].At(n).To, ch.Tenures[2].At(n).To, ch.Cfg.NextChange(n)) {
 		last := ch.voterSets.Last()
 		next := ch.plannedVoterSet(last, n)
-		if next.Ladder = last.Ladder.With(ladderAt(ch.cfg, n)); next.Members != last.Members || next.Ladder != last.Ladder {
+		if next.Ladder = last.Ladder.With(ladderAt(ch.Cfg, n)); next.Members != last.Members || next.Ladder != last.Ladder {
 			next.Number++
 			ch.addVoterSet(next)
 		}

@@ -7,7 +7,9 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // lease is a promise to cast no vote at or above a slot until a time.
@@ -19,36 +21,36 @@ type lease struct {
 // longestLease bounds the channel's leases in every incarnation of a store, since its slots never change their
 // length. An answer leases two slots, each until its end at most.
 func (ch *channel) longestLease() time.Duration {
-	return min(policy.MaxLease, ch.segment, time.Duration(len(wire.Answer{}.Leases))*ch.cfg.Duration())
+	return min(policy.MaxLease, ch.Segment, time.Duration(len(wire.Answer{}.Leases))*ch.Cfg.Duration())
 }
 
 // leasedFor returns how long the store must still refrain from voting on slot n. It does not know what
 // leases an earlier incarnation gave, so it assumes the longest.
 func (ch *channel) leasedFor(n timeline.Slot) time.Duration {
-	until := ch.s.startedAt + ch.longestLease()
+	until := ch.Clock.StartedAt + ch.longestLease()
 	for _, l := range ch.leases {
 		if l.from <= n {
 			until = max(until, l.until)
 		}
 	}
-	return until - ch.s.now.Mono
+	return until - ch.Clock.Now.Mono
 }
 
-func (ch *channel) hearQuestion(p *peer, q wire.Question) {
+func (ch *channel) hearQuestion(p *health.Peer, q wire.Question) {
 	q.For = ""
 	ch.answer(p, q)
 	// A store that is behind seems out of reach to packagers, and so do its peers. Relaying would triple their work.
-	if q.Relay == 0 || ch.s.overloaded() {
+	if q.Relay == 0 || ch.Clock.Overloaded() {
 		return
 	}
-	q.For = p.name
-	var asked []*peer
-	for _, membership := range ch.memberships {
-		for _, other := range membership.peers {
-			wanted := ch.s.live(other) && q.Relay.Has(other.site)
-			if wanted && membership.to > ch.lowWatermark.Below && !slices.Contains(asked, other) {
+	q.For = p.Name
+	var asked []*health.Peer
+	for _, membership := range ch.Memberships {
+		for _, other := range membership.Peers {
+			wanted := other.Live() && q.Relay.Has(other.Site)
+			if wanted && membership.To > ch.LowWatermark.Below && !slices.Contains(asked, other) {
 				asked = append(asked, other)
-				ch.tell(other, &q)
+				ch.Tell(other, &q)
 			}
 		}
 	}
@@ -56,7 +58,7 @@ func (ch *channel) hearQuestion(p *peer, q wire.Question) {
 
 // answer says how far this store has voted, once for each voter set of its own that the question concerns.
 // Of the last it says nothing once it has voted for a successor, which may be deciding slots by now.
-func (ch *channel) answer(p *peer, q wire.Question) {
+func (ch *channel) answer(p *health.Peer, q wire.Question) {
 	ch.remindOfEnd(p)
 	if !ch.s.started() {
 		return
@@ -68,19 +70,19 @@ func (ch *channel) answer(p *peer, q wire.Question) {
 		}
 		mayBeSucceeded := i+1 == len(ch.voterSets) && ch.reconfiguration.VotedIn != 0 && !ch.votedToEnd()
 		if ch.sitsOn(b) && max(q.Next, b.From) < until && !mayBeSucceeded {
-			ch.tell(p, ch.testify(wire.Answer{Question: q, Store: ch.s.name, End: ch.cfg.End, VoterSet: b.Number, From: b.From, Until: until}))
+			ch.Tell(p, ch.testify(wire.Answer{Question: q, Store: ch.s.name, End: ch.Cfg.End, VoterSet: b.Number, From: b.From, Until: until}))
 		}
 	}
 }
 
 // testify fills in an answer. Slots below the low watermark, and those that it holds back from, count as voted on.
 func (ch *channel) testify(a wire.Answer) *wire.Answer {
-	q, unknown := a.Question, max(ch.lowWatermark.Below, ch.heldUntil())
+	q, unknown := a.Question, max(ch.LowWatermark.Below, ch.heldUntil())
 	mayBeShort := ch.mayResumeFrom(q.Next) // holes a whole window apart would not break such a one
 	a.Clear = make([]timeline.Slot, len(ch.tracks))
 	for i, t := range ch.tracks {
-		absentBelow := t.votedAbsentBelow()
-		a.Clear[i] = max(unknown, t.clear, absentBelow)
+		absentBelow := t.VotedAbsentBelow()
+		a.Clear[i] = max(unknown, t.Clear(), absentBelow)
 		if q.Next < max(unknown, absentBelow) || !t.leftOut(q.Next) || mayBeShort {
 			continue
 		}
@@ -89,11 +91,11 @@ func (ch *channel) testify(a wire.Answer) *wire.Answer {
 			a.Holes |= 1 << i
 		}
 	}
-	margin := min(policy.LeaseMargin, ch.segment/4)
-	a.Slot = ch.slotAt(ch.now() + margin)
+	margin := min(policy.LeaseMargin, ch.Segment/4)
+	a.Slot = ch.SlotAt(ch.Now() + margin)
 	for i := range a.Leases {
 		if n := a.Slot + int64(i); q.Lease {
-			a.Leases[i] = ch.lease(n, min(-ch.late(n)-margin, ch.longestLease()))
+			a.Leases[i] = ch.lease(n, min(-ch.Late(n)-margin, ch.longestLease()))
 		}
 	}
 	return &a
@@ -101,15 +103,15 @@ func (ch *channel) testify(a wire.Answer) *wire.Answer {
 
 // leftOut reports whether the store has neither voted on slot n nor learned its outcome.
 func (t *track) leftOut(n timeline.Slot) bool {
-	r := t.open.At(n)
-	return t.ledger.At(n) == nil && (r == nil || !r.Val.Mine().Voted)
+	r := t.Open().At(n)
+	return t.Ledger().At(n) == nil && (r == nil || !r.Val.Mine().Voted)
 }
 
 // breaksEveryWindow looks for slots a window apart, above next, that the store has all left out. A source
 // that jumped forward and back leaves a few decided slots far ahead, which must not pass for a newer edge.
 func (t *track) breaksEveryWindow(next, clearFrom timeline.Slot) (shift timeline.Slot, ok bool) {
 	const mostLookups = 256
-	window, lookups := t.ch.window(), 0
+	window, lookups := t.ch.Window(), 0
 	for shift = range window {
 		n := next + window - shift
 		for ; n < clearFrom && lookups < mostLookups && t.leftOut(n); n += window {
@@ -126,11 +128,11 @@ func (t *track) breaksEveryWindow(next, clearFrom timeline.Slot) (shift timeline
 // holds a slot up by one lease at most.
 func (ch *channel) lease(n timeline.Slot, d time.Duration) time.Duration {
 	for _, t := range ch.tracks {
-		if d <= 0 || t.reach(func(*openRange) bool { return true }) > n {
+		if d <= 0 || t.Reach(func(*slots.Range) bool { return true }) > n {
 			return 0
 		}
 	}
-	now, until := ch.s.now.Mono, ch.s.now.Mono+d
+	now, until := ch.Clock.Now.Mono, ch.Clock.Now.Mono+d
 	ch.leases = slices.DeleteFunc(ch.leases, func(l lease) bool {
 		if l.from == n {
 			until = max(until, l.until)

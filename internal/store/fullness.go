@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // A gap wins time only for a pair that can save the slots after it. That takes one store with room for its encoder's
@@ -25,11 +26,11 @@ type pairRoom struct {
 // watchRoom keeps pairRoom current. An encoder backs off for about as long as it has been refused, so the wait
 // outlasts a shortage by no more than its length.
 func (ch *channel) watchRoom() {
-	s, room, now := ch.s, &ch.pairRoom, ch.s.running()
-	disks := append(make([]wire.Fullness, 0, outcome.Sites), s.disk.room.Fullness)
-	for _, p := range ch.membershipAt(ch.slot()).peers {
-		if s.live(p) {
-			disks = append(disks, p.fullness)
+	s, room, now := ch.s, &ch.pairRoom, ch.Clock.Running()
+	disks := append(make([]wire.Fullness, 0, outcome.Sites), s.book.Room.Fullness)
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		if p.Live() {
+			disks = append(disks, p.Fullness)
 		}
 	}
 	out := gaprule.OutOfRoom(disks)
@@ -43,13 +44,13 @@ func (ch *channel) watchRoom() {
 }
 
 // noteRoom tells a range's scene of it. Under pressure, the slots of later spans wait for the first that is undecided.
-func (t *track) noteRoom(sp *openSpan, scene *policy.Scene) {
+func (t *track) noteRoom(sp *slots.Span, scene *policy.Scene) {
 	ch, room := t.ch, &t.ch.pairRoom
 	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0)}
 	if sp.Val.Spared == 0 {
 		return
 	}
-	scene.Room.SpanOver = ch.spanOf(sp.From) < ch.spanOf(ch.slot())
+	scene.Room.SpanOver = ch.SpanOf(sp.From) < ch.SpanOf(ch.Slot())
 	if room.out && ch.lacksOnlySpared(sp.From) {
 		scene.Room.Wait = 0 // the room may come only from archiving this span
 	}
@@ -57,11 +58,11 @@ func (t *track) noteRoom(sp *openSpan, scene *policy.Scene) {
 
 // lacksOnlySpared reports whether slot n's span is over and the first undecided, and all that it lacks waits only for room.
 func (ch *channel) lacksOnlySpared(n timeline.Slot) bool {
-	first, end := ch.firstUndecided(n), (ch.spanOf(n)+1)*ch.cfg.Slots(ch.s.cluster.ArchiveSpan)
-	if ch.spanOf(first) != ch.spanOf(n) || end > ch.opened {
+	first, end := ch.firstUndecided(n), (ch.SpanOf(n)+1)*ch.Cfg.Slots(ch.s.cluster.ArchiveSpan)
+	if ch.SpanOf(first) != ch.SpanOf(n) || end > ch.opened {
 		return false
 	}
 	return !slices.ContainsFunc(ch.tracks, func(t *track) bool {
-		return slices.ContainsFunc(t.open.Within(first, end), func(sp openSpan) bool { return sp.Val.Spared == 0 })
+		return slices.ContainsFunc(t.Open().Within(first, end), func(sp slots.Span) bool { return sp.Val.Spared == 0 })
 	})
 }

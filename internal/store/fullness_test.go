@@ -13,7 +13,7 @@ import (
 func (h *host) fill(f wire.Fullness) {
 	h.trio.cluster.ArchiveSpan = 10
 	if h.SetRoom(Room{Fullness: f}); f != wire.Roomy {
-		h.Refused(Ref{h.ch, 0, h.ch.SlotAt(h.trio.now.Wall)}, h.trio.now)
+		h.Refused(Ref{Channel: h.ch, Track: 0, Slot: h.ch.SlotAt(h.now.Wall)}, h.now)
 	}
 }
 
@@ -122,7 +122,7 @@ func TestASlotThatWaitedForRoomIsNoOutageAfterARestart(t *testing.T) {
 			r := afterOneSlot(t)
 			r.keepAtThirdEncoder(30*time.Second, wire.Shut, wire.Shut, wire.Shut)
 			for _, h := range r.hosts {
-				h.commits.checkpointDue = c.checkpoint
+				h.commits.CheckpointDue = c.checkpoint
 			}
 			if r.keepAtThirdEncoder(time.Second, wire.Shut, wire.Shut, wire.Shut); r.stateOf(101) != "open" {
 				t.Fatalf("before the restart, the slot is %s", r.stateOf(101))

@@ -5,6 +5,8 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/gaprule"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
 )
 
 // This file turns the three sites' statuses into what package gaprule is given. It reads none of their hints.
@@ -14,21 +16,21 @@ type progress = gaprule.Progress
 // statuses returns what the three voters of slot n have stated, as it bears on that slot of the track.
 func (t *track) statuses(n timeline.Slot) (all [outcome.Sites]gaprule.Status) {
 	ch, s := t.ch, t.ch.s
-	for site, p := range ch.membershipAt(n).peers {
+	for site, p := range ch.MembershipAt(n).Peers {
 		if p != nil {
-			all[site] = gaprule.Status{Encoder: ch.statedBy(p).Encoder, Disk: p.fullness, Track: t.progressOf(p)}
-			all[site].Track.Incomplete = t.incompletes.has(p.site, n)
+			all[site] = gaprule.Status{Encoder: ch.statedBy(p).Encoder, Disk: p.Fullness, Track: t.progressOf(p)}
+			all[site].Track.Incomplete = t.incompletes.has(p.Site, n)
 		}
 	}
-	all[s.site] = gaprule.Status{Encoder: ch.encoderState(), Disk: s.disk.room.Fullness}
-	if t.isText() {
-		all[s.site].Track = t.subtitlesProgress(t.subtitlesToState(), ch.now(), ch.now())
+	all[s.site] = gaprule.Status{Encoder: ch.encoderState(), Disk: s.book.Room.Fullness}
+	if t.IsText() {
+		all[s.site].Track = t.subtitlesProgress(t.subtitlesToState(), ch.Now(), ch.Now())
 	}
 	return all
 }
 
 // progressOf returns how far p's encoder has got with the track. A site that has not said may be bringing it.
-func (t *track) progressOf(p *peer) progress {
+func (t *track) progressOf(p *health.Peer) progress {
 	ch := t.ch
 	ps := ch.statusOf(p)
 	var known progress
@@ -36,12 +38,12 @@ func (t *track) progressOf(p *peer) progress {
 		ch.keepUp(ps)
 		known = t.progressAt(ps)
 	}
-	heardAt, steady := ch.now()-ch.s.ranSince(p.promptAt), wire.TrackStatus{Steady: true}
+	heardAt, steady := ch.Now()-ch.Clock.RanSince(p.PromptAt), wire.TrackStatus{Steady: true}
 	switch {
 	case ps.current():
-	case t.isText() && ch.s.live(p):
+	case t.IsText() && p.Live():
 		return furthest(known, t.subtitlesProgress(steady, heardAt, heardAt))
-	case !t.isText() && !ch.cfg.IsCutByCluster():
+	case !t.IsText() && !ch.Cfg.IsCutByCluster():
 		return furthest(known, t.cuesProgress(steady, heardAt, heardAt))
 	}
 	return known
@@ -49,10 +51,10 @@ func (t *track) progressOf(p *peer) progress {
 
 // progressAt returns the track's progress by all that a peer has stated.
 func (t *track) progressAt(ps *peerStatus) (known progress) {
-	i := int(t.index)
+	i := int(t.Index)
 	switch {
 	case i >= len(ps.stated.Tracks):
-	case t.isText():
+	case t.IsText():
 		known = t.subtitlesProgress(ps.stated.Tracks[i], ps.there, ps.here)
 	default:
 		known = t.cuesProgress(ps.stated.Tracks[i], ps.there, ps.here)
@@ -68,11 +70,11 @@ func furthest(a, b progress) progress {
 }
 
 // encodersCase is enough of a case to tell which peers of slot n are on time, and which of those lack a range. r may be nil.
-func (ch *channel) encodersCase(n timeline.Slot, r *openRange) gaprule.Case {
+func (ch *channel) encodersCase(n timeline.Slot, r *slots.Range) gaprule.Case {
 	c := gaprule.Case{Me: ch.s.site, Slot: gaprule.Slot{Number: n}}
-	for i, p := range ch.membershipAt(n).peers {
+	for i, p := range ch.MembershipAt(n).Peers {
 		site := &c.Sites[i]
-		site.Live, site.Encoder = ch.s.live(p), ch.statedBy(p).Encoder
+		site.Live, site.Encoder = p.Live(), ch.statedBy(p).Encoder
 		if r != nil {
 			site.Stage = r.Records[i].Stage
 		}
@@ -83,18 +85,18 @@ func (ch *channel) encodersCase(n timeline.Slot, r *openRange) gaprule.Case {
 // liveIsLate reports whether live has broken promise 5 on a slot that this site has, on its disk or at an encoder
 // that says so. The pair is then not healthy, whatever slows it. Slots from before it met do not count: those are its backlog.
 func (ch *channel) liveIsLate() bool {
-	together, _ := ch.together()
-	from := max(ch.windowFrom(), ch.slotAt(ch.now()-together)+ch.cfg.Slots(1)+1)
-	to := ch.slotAt(ch.now() - outcome.PauseSlots*ch.segment)
+	together, _ := ch.Together()
+	from := max(ch.WindowFrom(), ch.SlotAt(ch.Now()-together)+ch.Cfg.Slots(1)+1)
+	to := ch.SlotAt(ch.Now() - outcome.PauseSlots*ch.Segment)
 	speaks := ch.progressSource.From != "" && !ch.progressSourceSilent(false)
 	for _, t := range ch.tracks {
-		if t.isText() || from >= to {
+		if t.IsText() || from >= to {
 			continue
 		}
-		late := t.open.Within(from, to)
+		late := t.Open().Within(from, to)
 		for i := range late {
 			sp := &late[i]
-			if sp.Val.own >= ownComplete || speaks && ch.progressSource.owes(t.index, max(sp.From, from), min(sp.To, to)) {
+			if sp.Val.Own() >= slots.OwnComplete || speaks && ch.progressSource.owes(t.Index, max(sp.From, from), min(sp.To, to)) {
 				return true
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 )
 
 // The version gate holds back new fields of outcomes during a rolling upgrade.
@@ -44,28 +45,27 @@ func (s *Store) versions() wire.Versions {
 	return wire.Versions{Reads: outcome.Newest, Ready: s.readyFor(), Writes: s.gate.version()}
 }
 
-func (s *Store) hearVersions(p *peer, said wire.Versions) {
-	p.versions = said.Stated()
-	if p.isStore {
-		s.OpenGate(p.versions.Writes)
+func (s *Store) hearVersions(p *health.Peer) {
+	if p.IsStore {
+		s.OpenGate(p.Versions.Writes)
 	}
-	if p.versions.Reads < s.gate.presumed {
-		s.gate.presumed = p.versions.Reads
+	if p.Versions.Reads < s.gate.presumed {
+		s.gate.presumed = p.Versions.Reads
 		s.saveSelf()
 	}
 }
 
 // versionsOf returns what a peer has said since the store started, or else what is presumed of it.
-func (s *Store) versionsOf(p *peer) wire.Versions {
-	if p.versions == (wire.Versions{}) {
+func (s *Store) versionsOf(p *health.Peer) wire.Versions {
+	if p.Versions == (wire.Versions{}) {
 		return wire.Versions{Reads: s.gate.presumed, Ready: s.gate.presumed}.Stated()
 	}
-	return p.versions
+	return p.Versions
 }
 
 // readBy returns the newest version that a peer reads. A packager answers for its proxies too.
-func (s *Store) readBy(p *peer) outcome.Version {
-	if p.isStore {
+func (s *Store) readBy(p *health.Peer) outcome.Version {
+	if p.IsStore {
 		return s.versionsOf(p).Reads
 	}
 	return s.versionsOf(p).Ready
@@ -78,8 +78,8 @@ func (s *Store) readyFor() outcome.Version {
 		return s.gate.version()
 	}
 	ready := outcome.Newest
-	for _, p := range s.peerList {
-		if p.present {
+	for _, p := range s.peers.All() {
+		if p.Present {
 			ready = min(ready, s.readBy(p))
 		}
 	}
@@ -92,8 +92,8 @@ func (s *Store) tickGate() {
 	if s.Writes(ready) {
 		return
 	}
-	for _, p := range s.peerList {
-		if p.present && p.isStore {
+	for _, p := range s.peers.All() {
+		if p.Present && p.IsStore {
 			ready = min(ready, s.versionsOf(p).Ready)
 		}
 	}
@@ -103,10 +103,10 @@ func (s *Store) tickGate() {
 // outdatedPeers names the nodes that are not known to read the newest version, while the gate waits for them, and
 // those that it has shut out.
 func (s *Store) outdatedPeers() (names []string) {
-	for _, p := range s.peerList {
-		unheard := p.versions == wire.Versions{}
-		if p.present && s.readBy(p) < outcome.Newest && (!unheard || !s.Writes(outcome.Newest)) {
-			names = append(names, p.name)
+	for _, p := range s.peers.All() {
+		unheard := p.Versions == wire.Versions{}
+		if p.Present && s.readBy(p) < outcome.Newest && (!unheard || !s.Writes(outcome.Newest)) {
+			names = append(names, p.Name)
 		}
 	}
 	return names

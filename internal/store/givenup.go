@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -15,17 +16,6 @@ import (
 //
 // So whoever gave it up says so in every envelope to it. It then has its peers repeat every outcome that it has, and
 // tells packagers of none until they have. One that differs halts the channel there, and there alone.
-
-// givingUp names each recovery by its time. It is durable.
-type givingUp struct {
-	ours   uint64 // the last in which this store gave the peer up, or 0
-	theirs uint64 // the last in which the peer has said that it gave this store up
-}
-
-func (g *givingUp) code(c *codec.Coder) {
-	codec.Uint(c, &g.ours)
-	codec.Uint(c, &g.theirs)
-}
 
 // uncompared is the slots whose outcomes here a recovery may have decided differently. It is durable.
 type uncompared struct{ from, to timeline.Slot }
@@ -38,30 +28,30 @@ func (u *uncompared) code(c *codec.Coder) {
 // giveUp notes the stores that a recovery goes on without. That is on disk before any vote that follows from it.
 func (s *Store) giveUp(names []string) {
 	for _, name := range names {
-		if p := s.peers[name]; p != nil && p.isStore {
-			p.givingUp.ours = max(uint64(s.now.Wall.UnixNano()), p.givingUp.ours+1)
-			s.commits.next.records = p.appendStamp(s.commits.next.records)
+		if p := s.peers.Named(name); p != nil && p.IsStore {
+			p.GivingUp.Ours = max(uint64(s.clock.Now.Wall.UnixNano()), p.GivingUp.Ours+1)
+			s.commits.Records = p.AppendStamp(s.commits.Records)
 		}
 	}
 }
 
 // hearGivenUp takes a peer's word on the last recovery in which it gave this store up.
-func (s *Store) hearGivenUp(p *peer, recovery uint64) {
-	if recovery == 0 || recovery == p.givingUp.theirs {
+func (s *Store) hearGivenUp(p *health.Peer, recovery uint64) {
+	if recovery == 0 || recovery == p.GivingUp.Theirs {
 		return
 	}
-	s.log.Warn("a recovery gave this store up, so it compares its outcomes with its peers'", "by", p.name)
+	s.log.Warn("a recovery gave this store up, so it compares its outcomes with its peers'", "by", p.Name)
 	for _, ch := range s.channelList {
-		ch.uncompared = uncompared{ch.lowWatermark.Below, ch.lowWatermark.Below}
+		ch.uncompared = uncompared{ch.LowWatermark.Below, ch.LowWatermark.Below}
 		for _, t := range ch.tracks {
-			if len(t.ledger) > 0 {
-				ch.uncompared.to = max(ch.uncompared.to, t.ledger[len(t.ledger)-1].To)
+			if len(t.Ledger()) > 0 {
+				ch.uncompared.to = max(ch.uncompared.to, t.Ledger()[len(t.Ledger())-1].To)
 			}
 		}
 		ch.save()
 	}
-	p.givingUp.theirs = recovery
-	s.commits.next.records = p.appendStamp(s.commits.next.records)
+	p.GivingUp.Theirs = recovery
+	s.commits.Records = p.AppendStamp(s.commits.Records)
 }
 
 // compareOutcomes asks for the next rows that are still to be compared. It passes those that are not here, or no longer count.
@@ -72,9 +62,9 @@ func (ch *channel) compareOutcomes() {
 	}
 	next := u.to
 	for _, t := range ch.tracks {
-		from := max(u.from, ch.lowWatermark.Below)
-		if i := t.ledger.Search(from); i < len(t.ledger) {
-			next = min(next, max(from, t.ledger[i].From))
+		from := max(u.from, ch.LowWatermark.Below)
+		if i := t.Ledger().Search(from); i < len(t.Ledger()) {
+			next = min(next, max(from, t.Ledger()[i].From))
 		}
 	}
 	if u.from = next; u.from >= u.to {
@@ -82,16 +72,16 @@ func (ch *channel) compareOutcomes() {
 		ch.save()
 		return
 	}
-	for _, p := range ch.s.peerList {
-		if p.isStore && ch.s.live(p) {
-			ch.tell(p, &wire.Want{From: u.from, To: u.to})
+	for _, p := range ch.s.peers.All() {
+		if p.IsStore && p.Live() {
+			ch.Tell(p, &wire.Want{From: u.from, To: u.to})
 		}
 	}
 }
 
 // noteCompared takes a row that a peer has sent, and that has been learned with no halt.
 func (ch *channel) noteCompared(row outcome.Row) {
-	if u := &ch.uncompared; ch.active() && row.From <= u.from && u.from < min(row.To, u.to) {
+	if u := &ch.uncompared; ch.Active() && row.From <= u.from && u.from < min(row.To, u.to) {
 		u.from = min(row.To, u.to)
 	}
 }
@@ -99,8 +89,8 @@ func (ch *channel) noteCompared(row outcome.Row) {
 // mayTellPackagers reports whether a row is not in doubt. A store that has just started cannot know until it has heard its peers.
 func (ch *channel) mayTellPackagers(row outcome.Row) bool {
 	s, u := ch.s, ch.uncompared
-	unheard := func(p *peer) bool { return p != nil && p.present && p.heardAt == never }
-	if s.since(s.startedAt) < policy.WitnessWait && slices.ContainsFunc(ch.membershipAt(row.From).peers[:], unheard) {
+	unheard := func(p *health.Peer) bool { return p != nil && p.Present && p.HeardAt == health.Never }
+	if s.clock.Since(s.clock.StartedAt) < policy.WitnessWait && slices.ContainsFunc(ch.MembershipAt(row.From).Peers[:], unheard) {
 		return false
 	}
 	return max(row.From, u.from) >= min(row.To, u.to)

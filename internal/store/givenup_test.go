@@ -47,7 +47,7 @@ func TestAStoreThatWasGivenUpTellsPackagersOnlyWhatItsPeersRepeat(t *testing.T) 
 		r, a := afterGivingUpA(t, agree)
 		r.join(a)
 		told := r.tellsPackager(a, 101, 2*policy.WitnessWait)
-		if halted := a.channels[r.ch.ID()].halted; told != agree || (halted == "") != agree {
+		if halted := a.channels[r.ch.ID()].Halted; told != agree || (halted == "") != agree {
 			t.Errorf("its peers agree: %t; it has told the packager: %t; halted: %q", agree, told, halted)
 		}
 	}
@@ -64,7 +64,7 @@ func TestAStoreThatWasGivenUpGoesOnDoubtingAfterARestartAlone(t *testing.T) {
 		t.Error("it has told the packager its old outcome")
 	}
 	r.join(peers...)
-	if r.run(time.Minute); a.channels[r.ch.ID()].halted == "" {
+	if r.run(time.Minute); a.channels[r.ch.ID()].Halted == "" {
 		t.Error("it has not halted")
 	}
 }

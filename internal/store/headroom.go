@@ -3,24 +3,12 @@ package store
 import (
 	"time"
 
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
 // Background bytes take what a link has to spare. Nobody tells a store how much that is, so it watches how long
 // a peer's envelopes queue on the way here, which is the way that fetched bytes come. journal/backlog.md says why.
-
-// inbound is how long a peer's envelopes take to come. The two clocks are unrelated, so only differences mean anything.
-type inbound struct {
-	least time.Duration // this store's clock less the peer's, for an envelope that met no queue
-	queue time.Duration // what the last one took more
-}
-
-// note takes an envelope's arrival less its sending. It cannot have queued for longer than its round trip was over
-// the best: the rest is a clock that stood still or began again.
-func (in *inbound) note(transit, roundTripExcess time.Duration) {
-	in.queue = max(0, min(transit-in.least, roundTripExcess))
-	in.least = transit - in.queue
-}
 
 // headroom is the bytes that a background flow may have under way beyond its least.
 type headroom struct {
@@ -47,41 +35,41 @@ func (h *headroom) left(now time.Duration) int64 {
 }
 
 // ceiling returns how many bytes a background class may have under way from a peer.
-func (s *Store) ceiling(l fetchClass, from *peer) int64 {
+func (s *Store) ceiling(l policy.FetchClass, from *health.Peer) int64 {
 	// Rewinds and archives wait for the backlog, so it may always go half as fast again as live. Repairs are of slots that are served already.
 	least := policy.HushTime
-	if l == backlogFetch {
-		least += from.pace.best * 3 / 2
+	if l == policy.BacklogFetch {
+		least += from.BestRoundTrip() * 3 / 2
 	}
 	ceiling := max(policy.HushFlow, int64(float64(s.fetches.liveRate)*least.Seconds()))
 	if s.hushed() {
 		return ceiling
 	}
-	return ceiling + s.fetches.flows[l][from.site].headroom.left(s.running())
+	return ceiling + s.fetches.flows[l][from.Site].headroom.left(s.clock.Running())
 }
 
 // hush keeps the links clear for the end of a slot whose last bytes must cross, in so much time. Its offers, bytes
 // and votes cross one after another, so they would each wait in any queue.
 func (s *Store) hush(in time.Duration) {
 	if in < policy.FlowTime {
-		s.fetches.hushedUntil = max(s.fetches.hushedUntil, s.now.Mono+in+policy.Suspect)
+		s.fetches.hushedUntil = max(s.fetches.hushedUntil, s.clock.Now.Mono+in+policy.Suspect)
 	}
 }
 
-func (s *Store) hushed() bool { return s.now.Mono < s.fetches.hushedUntil }
+func (s *Store) hushed() bool { return s.clock.Now.Mono < s.fetches.hushedUntil }
 
 // liveRate returns how many bytes a second the store's channels put on a link: as configured, or as last decided if that is more.
 func (s *Store) liveRate() (rate int64) {
 	for _, ch := range s.channelList {
-		if !ch.active() {
+		if !ch.Active() {
 			continue
 		}
 		for i, t := range ch.tracks {
 			var decided int64
-			if last := len(t.ledger) - 1; last >= 0 {
-				decided = int64(t.ledger[last].Val.Size)
+			if last := len(t.Ledger()) - 1; last >= 0 {
+				decided = int64(t.Ledger()[last].Val.Size)
 			}
-			rate += max(ch.cfg.Tracks[i].Bitrate/8, int64(float64(onLink(decided))/ch.cfg.Duration().Seconds()))
+			rate += max(ch.Cfg.Tracks[i].Bitrate/8, int64(float64(onLink(decided))/ch.Cfg.Duration().Seconds()))
 		}
 	}
 	return rate

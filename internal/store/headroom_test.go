@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -12,7 +13,7 @@ func TestBackgroundBytesFillALinkAndKeepItsQueueShort(t *testing.T) {
 	const size, roundTrip, span = 256 << 10, 60 * time.Millisecond, 10 * time.Second
 	for _, rate := range []int64{40 << 20, 400 << 20} { // bytes a second
 		var h headroom
-		var in inbound
+		var in health.Inbound
 		var arrivals []time.Duration
 		var now, free, worst time.Duration
 		var moved int64
@@ -26,8 +27,8 @@ func TestBackgroundBytesFillALinkAndKeepItsQueueShort(t *testing.T) {
 				offset = time.Hour + time.Second
 			}
 			queue := max(0, free-now)
-			in.note(offset+queue, queue+time.Duration(moved/size%4)*policy.Heartbeat/3)
-			h.judge(size, true, in.queue, now)
+			in.Note(offset+queue, queue+time.Duration(moved/size%4)*policy.Heartbeat/3)
+			h.judge(size, true, in.Queue, now)
 			moved += size
 		}
 		if share := float64(moved) / float64(rate) / span.Seconds(); share < 0.85 || worst > 5*policy.HushTime {

@@ -12,9 +12,9 @@ func TestARepairAlsoTriesTheStoreThatTheClusterFileNames(t *testing.T) {
 	r := afterOneSlot(t)
 	a := r.hosts[0]
 	tr := a.channels[r.ch.ID()].tracks[0]
-	tr.ch.membershipAt(100).peers[1] = a.peer("one that b took over from")
+	tr.ch.MembershipAt(100).Peers[1] = a.peers.Add("one that b took over from")
 	for failures := range 2 {
-		if (repair{t: tr, slot: 100, failures: failures}).supplier(&tr.ledger.At(100).Val) == a.peers["b"] {
+		if (repair{t: tr, slot: 100, failures: failures}).supplier(&tr.Ledger().At(100).Val) == a.peers.Named("b") {
 			return
 		}
 	}
@@ -36,8 +36,8 @@ func TestSuspectsHurryTheScrubAfterARestartToo(t *testing.T) {
 
 func TestARepairMovesOnFromAHolderThatFails(t *testing.T) {
 	r := afterOneSlot(t)
-	a, ref := r.hosts[0], Ref{r.ch, 0, 100}
-	a.channelList[0].tracks[0].ledger.At(100).Val.Holders = 1<<outcome.Sites - 1
+	a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 100}
+	a.channelList[0].tracks[0].Ledger().At(100).Val.Holders = 1<<outcome.Sites - 1
 	c, _ := a.Lookup(ref, outcome.Digest{})
 	a.stalled = true
 	a.Corrupt(ref, c, r.now)

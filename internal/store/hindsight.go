@@ -98,7 +98,7 @@ func (s *Store) SetPending(pending bool) { s.hindsight.pending = pending }
 // testimony is the store's word on its group's changes.
 func (s *Store) testimony() wire.Testimony {
 	h := &s.hindsight
-	passed := h.upTo(s.now.Wall.UnixNano())
+	passed := h.upTo(s.clock.Now.Wall.UnixNano())
 	if len(passed) == 0 || h.outdated || h.pending || !s.started() {
 		return wire.Testimony{}
 	}
@@ -110,7 +110,7 @@ func (s *Store) lookBack() {
 	h := &s.hindsight
 	through, outdated := h.through, h.outdated
 	if h.outdated && s.hasNewestFile() {
-		h.catchUp(s.now.Wall)
+		h.catchUp(s.clock.Now.Wall)
 	}
 	if unsettled := h.changes[len(h.upTo(h.through)):]; len(unsettled) > 0 && s.isSettled(unsettled[0]) {
 		h.through = unsettled[0]
@@ -122,7 +122,7 @@ func (s *Store) lookBack() {
 
 // isSettled reports whether no channel that the file lacks was added before a change. The one before it must be settled.
 func (s *Store) isSettled(change int64) bool {
-	if change > s.now.Wall.UnixNano() {
+	if change > s.clock.Now.Wall.UnixNano() {
 		return false
 	}
 	var silent outcome.SiteSet
@@ -130,8 +130,8 @@ func (s *Store) isSettled(change int64) bool {
 		var word wire.Testimony
 		if store.Name == s.name {
 			word = s.testimony()
-		} else if p := s.peers[store.Name]; p != nil && p.testimony.Group == s.hindsight.digest {
-			word = p.testimony
+		} else if p := s.peers.Named(store.Name); p != nil && p.Testimony.Group == s.hindsight.digest {
+			word = p.Testimony
 		}
 		if word.Settled >= change {
 			return true
@@ -151,11 +151,11 @@ func servesUpTo(store config.Store, at time.Time) bool {
 // earlier incarnation voted on a channel only together with a peer that had it.
 func (s *Store) hasNewestFile() bool {
 	heard := outcome.SiteSet(0).With(s.site)
-	for _, p := range s.peerList {
-		if p.isStore && p.present && p.edition > s.cluster.Edition {
+	for _, p := range s.peers.All() {
+		if p.IsStore && p.Present && p.Edition > s.cluster.Edition {
 			return false
-		} else if p.isStore && s.live(p) {
-			heard = heard.With(p.site)
+		} else if p.IsStore && p.Live() {
+			heard = heard.With(p.Site)
 		}
 	}
 	return countSites(heard) == outcome.Sites

@@ -7,6 +7,8 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
 )
 
 // A recovery admits a store that may have voted before, and only the other nodes can say what came of those votes.
@@ -29,7 +31,7 @@ func (ch *channel) codeGuessedGain(c *codec.Coder) {
 		ch.guessedGain = nil
 		return
 	}
-	ch.guessedGain = cmp.Or(ch.guessedGain, &gain{votedTill: ch.s.startedAt})
+	ch.guessedGain = cmp.Or(ch.guessedGain, &gain{votedTill: ch.Clock.StartedAt})
 	membershipsEnd := min(ch.guessedGain.membershipsEnd, ch.heldBelow) // so that it never widens
 	if codec.Int(c, &membershipsEnd); c.Reading() {
 		ch.guessedGain.membershipsEnd = membershipsEnd
@@ -38,14 +40,14 @@ func (ch *channel) codeGuessedGain(c *codec.Coder) {
 }
 
 // holdBack extends the held slots over the memberships that the store has gained, up to the first slot that those cannot have voted on.
-func (ch *channel) holdBack(before []membership, votedTill time.Duration) {
+func (ch *channel) holdBack(before []slots.Membership, votedTill time.Duration) {
 	g := &gain{votedTill: votedTill, heldBelow: ch.heldBelow}
-	for _, now := range ch.memberships {
-		had := func(b membership) bool {
-			return b.member && b.from <= max(now.from, ch.lowWatermark.Below) && now.to <= b.to
+	for _, now := range ch.Memberships {
+		had := func(b slots.Membership) bool {
+			return b.Member && b.From <= max(now.From, ch.LowWatermark.Below) && now.To <= b.To
 		}
-		if now.member && !slices.ContainsFunc(before, had) {
-			g.membershipsEnd = max(g.membershipsEnd, now.to)
+		if now.Member && !slices.ContainsFunc(before, had) {
+			g.membershipsEnd = max(g.membershipsEnd, now.To)
 		}
 	}
 	if g.membershipsEnd > 0 {
@@ -56,7 +58,7 @@ func (ch *channel) holdBack(before []membership, votedTill time.Duration) {
 // hold places the end of the held slots. It keeps the gain for as long as that rests on a guess at the source's time.
 func (ch *channel) hold(g *gain) {
 	latest, known := ch.latestNow()
-	unvoted := ch.slotAt(latest-ch.s.since(g.votedTill)) + ch.cfg.Slots(2)
+	unvoted := ch.SlotAt(latest-ch.Clock.Since(g.votedTill)) + ch.Cfg.Slots(2)
 	ch.heldBelow, ch.guessedGain = max(g.heldBelow, min(g.membershipsEnd, unvoted)), nil
 	if !known {
 		ch.guessedGain = g
@@ -69,8 +71,8 @@ type settling struct{ shift, since time.Duration }
 
 // noteStated takes a stated time before the clock does.
 func (ch *channel) noteStated(now time.Duration) {
-	mono := ch.s.now.Mono
-	if shift := now - mono; !ch.clock.Anchored() || shift > ch.settling.shift+ch.segment/2 {
+	mono := ch.Clock.Now.Mono
+	if shift := now - mono; !ch.Source.Anchored() || shift > ch.settling.shift+ch.Segment/2 {
 		ch.settling = settling{shift, mono}
 	} else {
 		ch.settling.shift = min(ch.settling.shift, shift)
@@ -81,20 +83,20 @@ func (ch *channel) noteStated(now time.Duration) {
 // it follows no single peer. With no word from anybody, or one that has not settled, only the cluster file's limit is known.
 func (ch *channel) latestNow() (latest time.Duration, known bool) {
 	// An encoder that states no time shows it by its live copies.
-	n := ch.slot()
-	borneOut := ch.lead().completed(n-1) || ch.lead().completed(n-ch.cfg.Slots(2))
-	if latest, known = ch.now(), borneOut; ch.clock.Anchored() {
-		known = ch.s.since(ch.settling.since) >= 2*ch.segment
+	n := ch.Slot()
+	borneOut := ch.lead().Completed(n-1) || ch.lead().Completed(n-ch.Cfg.Slots(2))
+	if latest, known = ch.Now(), borneOut; ch.Source.Anchored() {
+		known = ch.Clock.Since(ch.settling.since) >= 2*ch.Segment
 	}
 	for _, b := range ch.peerClockOffsets.peers {
 		if b.until != 0 {
-			latest, known, borneOut = max(latest, ch.s.now.Mono+b.shift), true, true
+			latest, known, borneOut = max(latest, ch.Clock.Now.Mono+b.shift), true, true
 		}
 	}
 	if !known {
-		latest = max(latest, ch.hostNow()+ch.s.cluster.MaxSourceSkew)
+		latest = max(latest, ch.HostNow()+ch.s.cluster.MaxSourceSkew)
 	} else if !borneOut {
-		latest = max(latest, ch.hostNow()) // a backlog that has stalled looks settled
+		latest = max(latest, ch.HostNow()) // a backlog that has stalled looks settled
 	}
 	return latest, known
 }
@@ -108,7 +110,7 @@ func (ch *channel) reviewHold() {
 	if _, known := ch.latestNow(); known && ch.guessedGain != nil {
 		ch.hold(ch.guessedGain)
 		ch.save()
-		ch.stopAbstaining()
+		ch.StopAbstaining()
 	}
 	if len(ch.heldMemberships()) == 0 {
 		ch.heldBelow = 0
@@ -118,18 +120,18 @@ func (ch *channel) reviewHold() {
 
 // heldUntil returns one past the last held slot that the channel has.
 func (ch *channel) heldUntil() timeline.Slot {
-	return min(ch.heldBelow, ch.cfg.End, cmp.Or(ch.ending.decided, ch.cfg.End))
+	return min(ch.heldBelow, ch.Cfg.End, cmp.Or(ch.ending.decided, ch.Cfg.End))
 }
 
 // heldMemberships returns the memberships that have a held slot which is undecided here.
-func (ch *channel) heldMemberships() (held []membership) {
-	for _, membership := range ch.memberships {
-		from, to := max(membership.from, ch.lowWatermark.Below), min(membership.to, ch.heldUntil())
+func (ch *channel) heldMemberships() (held []slots.Membership) {
+	for _, membership := range ch.Memberships {
+		from, to := max(membership.From, ch.LowWatermark.Below), min(membership.To, ch.heldUntil())
 		undecided := func(t *track) bool {
-			start, end := t.ledger.Hole(from, to)
+			start, end := t.Ledger().Hole(from, to)
 			return start < end
 		}
-		if membership.member && from < to && slices.ContainsFunc(ch.tracks, undecided) {
+		if membership.Member && from < to && slices.ContainsFunc(ch.tracks, undecided) {
 			held = append(held, membership)
 		}
 	}
@@ -139,10 +141,10 @@ func (ch *channel) heldMemberships() (held []membership) {
 // lacksWitness reports whether a node that may know the outcome of a held slot has had no say in the recovery.
 func (ch *channel) lacksWitness() bool {
 	r := &ch.s.recovery
-	silent := func(p *peer) bool {
-		return p != nil && p.present && !r.hasHeard(ch.s, p) && !slices.Contains(r.without, p.name)
+	silent := func(p *health.Peer) bool {
+		return p != nil && p.Present && !r.hasHeard(ch.s, p) && !slices.Contains(r.without, p.Name)
 	}
-	return slices.ContainsFunc(ch.heldMemberships(), func(s membership) bool {
-		return r.partial[ch.id] || slices.ContainsFunc(s.peers[:], silent)
+	return slices.ContainsFunc(ch.heldMemberships(), func(s slots.Membership) bool {
+		return r.partial[ch.ID] || slices.ContainsFunc(s.Peers[:], silent)
 	})
 }

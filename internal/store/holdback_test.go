@@ -33,7 +33,7 @@ func (r *trio) expectHeld(held bool, n timeline.Slot) {
 	r.tb.Helper()
 	r.run(config.DefaultWaitForSite + time.Minute)
 	for _, h := range r.hosts[:2] {
-		if open := h.channels[r.ch.ID()].tracks[0].ledger.At(n) == nil; open != held || h.Status(r.now).HoldsBack != held {
+		if open := h.channels[r.ch.ID()].tracks[0].Ledger().At(n) == nil; open != held || h.Status(r.now).HoldsBack != held {
 			r.tb.Fatalf("at %s, slot %d is open: %t; it says that it holds back: %t", h.name, n, open, h.Status(r.now).HoldsBack)
 		}
 	}
@@ -54,14 +54,14 @@ func TestLiveGoesOnWhileOlderSlotsAreHeldThroughARestart(t *testing.T) {
 func TestHeldSlotsKeepTheOutcomesOfAStoreThatReturns(t *testing.T) {
 	r, c := afterRecoveryWithoutC(t)
 	r.expectHeld(true, 101)
-	was := c.channels[r.ch.ID()].tracks[0].ledger.At(101).Val.Value
+	was := c.channels[r.ch.ID()].tracks[0].Ledger().At(101).Val.Value
 	r.join(c)
 	r.run(5 * time.Second)
 	r.recoverAll()
 	r.expectHeld(false, 102)
 	for _, h := range r.hosts {
-		if ch := h.channels[r.ch.ID()]; ch.halted != "" || ch.tracks[0].ledger.At(101).Val.Value != was {
-			t.Errorf("%s has another outcome, or has halted: %s", h.name, ch.halted)
+		if ch := h.channels[r.ch.ID()]; ch.Halted != "" || ch.tracks[0].Ledger().At(101).Val.Value != was {
+			t.Errorf("%s has another outcome, or has halted: %s", h.name, ch.Halted)
 		}
 	}
 }
@@ -87,7 +87,7 @@ func TestARecoveryHoldsBackForAPackagerOrArchiveThatCouldNotBeAsked(t *testing.T
 	}
 	r.run(time.Minute)
 	b := r.hosts[1].channels[r.ch.ID()]
-	if b.tracks[0].ledger.At(101) != nil {
+	if b.tracks[0].Ledger().At(101) != nil {
 		t.Fatal("slot 101 is decided")
 	}
 	r.recoverAll()
@@ -132,7 +132,7 @@ func TestAHoldCoversASourceThatIsAheadOfTheHosts(t *testing.T) {
 		}
 		r.feedLive(10*time.Second, map[*host]feeding{a: fed, c: fed})
 		live := r.ch.SlotAt(r.now.Wall.Add(ahead)) - 2
-		if e := ch.tracks[0].ledger.At(live); ch.heldBelow != lostAt+2 || e == nil || e.Val.IsGap() {
+		if e := ch.tracks[0].Ledger().At(live); ch.heldBelow != lostAt+2 || e == nil || e.Val.IsGap() {
 			t.Errorf("%s: with input it holds back below %d, not %d, and live slot %d is %v", name, ch.heldBelow, lostAt+2, live, e)
 		}
 	}
@@ -145,19 +145,19 @@ func TestAStoreThatWasGivenUpHaltsIfItReturnsWithAnotherOutcome(t *testing.T) {
 	r.join(c)
 	r.run(time.Minute)
 	theirs, its := r.hosts[0].channels[r.ch.ID()], c.channels[r.ch.ID()]
-	if theirs.tracks[0].ledger.At(101).Val.Value == its.tracks[0].ledger.At(101).Val.Value {
+	if theirs.tracks[0].Ledger().At(101).Val.Value == its.tracks[0].Ledger().At(101).Val.Value {
 		t.Fatal("the outcomes do not differ")
 	}
-	if its.halted == "" && theirs.halted == "" {
+	if its.Halted == "" && theirs.Halted == "" {
 		t.Error("slot 101 has two outcomes, and nobody halts")
 	}
-	if theirs.halted != "" || r.hosts[1].channels[r.ch.ID()].halted != "" {
+	if theirs.Halted != "" || r.hosts[1].channels[r.ch.ID()].Halted != "" {
 		t.Error("a store that was not given up has halted")
 	}
 	n := r.ch.SlotAt(r.now.Wall) + 1
 	r.supply(n, n+1, 1, r.hosts[:2]...)
 	r.run(4 * r.ch.Duration())
-	if media, gap := theirs.tracks[0].ledger.At(n), theirs.tracks[0].ledger.At(n+1); media == nil || media.Val.IsGap() || gap == nil {
+	if media, gap := theirs.tracks[0].Ledger().At(n), theirs.tracks[0].Ledger().At(n+1); media == nil || media.Val.IsGap() || gap == nil {
 		t.Errorf("the other two have decided %v and %v", media, gap)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // Sites a and b hold slot 100. Site a's entry names c in place of b, as it does once c has held the
@@ -16,7 +17,7 @@ func TestAStoreThatLostStateTakesNoPeersWordForTheOtherHolder(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			r := newTrio(t)
 			a, b := r.hosts[0], r.hosts[1]
-			entryAt := func(h *host) *entry { return &h.channels[r.ch.ID()].tracks[0].ledger.At(100).Val }
+			entryAt := func(h *host) *slots.Entry { return &h.channels[r.ch.ID()].tracks[0].Ledger().At(100).Val }
 			r.supply(100, 101, 1, a, b)
 			r.run(5 * TickEvery)
 			r.supply(101, 103, 1, r.hosts...)
@@ -24,7 +25,7 @@ func TestAStoreThatLostStateTakesNoPeersWordForTheOtherHolder(t *testing.T) {
 			entryAt(a).Holders = 0b101
 
 			if how == "old disk" {
-				*entryAt(b) = entry{Choice: entryAt(a).Choice, file: entryAt(b).file}
+				*entryAt(b) = slots.Entry{Choice: entryAt(a).Choice, File: entryAt(b).File}
 				b.forget(b.history.Now, "a test")
 			} else {
 				b.saved = Saved{}
@@ -39,7 +40,7 @@ func TestAStoreThatLostStateTakesNoPeersWordForTheOtherHolder(t *testing.T) {
 			case "archived":
 				b.channels[r.ch.ID()].hearArchived("north", archivedTo(102, 1))
 			}
-			if r.run(policy.MaxLease + time.Second); !entryAt(b).held {
+			if r.run(policy.MaxLease + time.Second); !entryAt(b).Held() {
 				t.Fatalf("only site a holds the segment; b has %+v", entryAt(b))
 			}
 		})
@@ -72,7 +73,7 @@ func TestWhichOutcomesAStoreCountsItselfAHolderOf(t *testing.T) {
 	c := r.hosts[2]
 	c.stalled = true
 	track := func() *track { return c.channels[r.ch.ID()].tracks[0] }
-	named := func(n timeline.Slot) bool { return track().ledger.At(n).Val.Holders.Has(c.site) }
+	named := func(n timeline.Slot) bool { return track().Ledger().At(n).Val.Holders.Has(c.site) }
 	elsewhere := outcome.Choice{Value: outcome.Of([]byte("x")), Holders: 0b011}
 	r.supply(100, 101, 1, r.hosts[:2]...)
 	r.run(time.Second)
@@ -106,7 +107,7 @@ func TestAStoreThatForgetsRestoresArchivedSegmentsWhileTheirHolderIsAway(t *test
 	r.hosts = r.hosts[1:]
 	r.run(policy.PresumedDown + time.Second)
 	c.forget(c.history.Now, "a test")
-	if r.run(time.Second); !ch.tracks[0].ledger.At(100).Val.held {
+	if r.run(time.Second); !ch.tracks[0].Ledger().At(100).Val.Held() {
 		t.Fatal("it counts itself a holder, and has not fetched the segment")
 	}
 }
@@ -118,8 +119,8 @@ func TestOnlyOtherBytesHaltAChannel(t *testing.T) {
 		bytes         string
 		paused, halts bool
 	}{{"x", false, false}, {"x", true, false}, {"y", false, true}} {
-		if tr.learn(100, 101, outcome.Choice{Value: outcome.Of([]byte(c.bytes)), Marks: outcome.Paused.If(c.paused)}); tr.ch.active() == c.halts {
-			t.Fatalf("after %+v, the channel is halted for %q", c, tr.ch.halted)
+		if tr.learn(100, 101, outcome.Choice{Value: outcome.Of([]byte(c.bytes)), Marks: outcome.Paused.If(c.paused)}); tr.ch.Active() == c.halts {
+			t.Fatalf("after %+v, the channel is halted for %q", c, tr.ch.Halted)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func TestAVoteBeyondTheHorizonIsSeenThrough(t *testing.T) {
 	r.hosts = r.hosts[:2]
 	a := r.hosts[0]
 	a.channels[r.ch.ID()].tracks[0].rangeAt(ahead, ahead+1).Val.Vote(paxos.NewBallot(1, 0), outcome.Decree{})
-	if r.run(time.Second); a.channels[r.ch.ID()].tracks[0].ledger.At(ahead) == nil {
+	if r.run(time.Second); a.channels[r.ch.ID()].tracks[0].Ledger().At(ahead) == nil {
 		t.Fatal("the slot is still open")
 	}
 }
@@ -30,7 +30,7 @@ func TestAPeerThatIsAheadIsToldThatThisSiteStillWaits(t *testing.T) {
 	r.supply(100, 101, 1, r.hosts...)
 	b := r.hosts[1]
 	r.sent = nil
-	b.channels[r.ch.ID()].tracks[0].hearPart(b.peers["a"], &wire.Part{From: ahead, To: ahead + 1, Record: paxos.Record{Stage: paxos.GivenUp}})
+	b.channels[r.ch.ID()].tracks[0].hearPart(b.peers.Named("a"), &wire.Part{From: ahead, To: ahead + 1, Record: paxos.Record{Stage: paxos.GivenUp}})
 	r.run(5 * TickEvery)
 	for _, envelope := range r.sent {
 		_, items, err := wire.Open(envelope)

@@ -19,31 +19,31 @@ func (s *incompletes) has(site outcome.Site, n timeline.Slot) bool { return s[si
 // noteIncomplete reports whether it is news, of a slot whose route can still gain by it.
 func (t *track) noteIncomplete(site outcome.Site, n timeline.Slot) bool {
 	ch := t.ch
-	if n < max(ch.slot()-1, 0) || n > ch.slot()+1 || t.incompletes.has(site, n) || !t.awaits(n) {
+	if n < max(ch.Slot()-1, 0) || n > ch.Slot()+1 || t.incompletes.has(site, n) || !t.Awaits(n) {
 		return false
 	}
 	t.incompletes[site][n&3] = n + 1
-	ch.reconsider()
+	ch.Reconsider()
 	return true
 }
 
 // MarkIncomplete says that an upload has skipped frames. Short follows when it is over.
 func (s *Store) MarkIncomplete(ref Ref, now timeline.Instant) {
-	s.advance(now)
+	s.clock.Advance(now)
 	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
 		t.markIncomplete(ref.Slot)
 	}
 }
 
 func (t *track) markIncomplete(n timeline.Slot) {
-	t.ch.markIncomplete([]wire.Incomplete{{Track: t.index, Slot: n}})
+	t.ch.markIncomplete([]wire.Incomplete{{Track: t.Index, Slot: n}})
 }
 
 // markIncomplete takes this site's own copies for incomplete. A store that is behind does not: it has no time for a second stream.
 func (ch *channel) markIncomplete(all []wire.Incomplete) {
 	news := false
 	for _, m := range all {
-		if t := ch.track(m.Track); t != nil && !ch.s.overloaded() {
+		if t := ch.track(m.Track); t != nil && !ch.Clock.Overloaded() {
 			news = t.noteIncomplete(ch.s.site, m.Slot) || news
 		}
 	}
@@ -57,8 +57,8 @@ func (ch *channel) markIncomplete(all []wire.Incomplete) {
 func (ch *channel) ownIncompletes() (all []wire.Incomplete) {
 	for _, t := range ch.tracks {
 		for _, next := range t.incompletes[ch.s.site] {
-			if next > 0 && next >= ch.slot()-1 {
-				all = append(all, wire.Incomplete{Track: t.index, Slot: next - 1})
+			if next > 0 && next >= ch.Slot()-1 {
+				all = append(all, wire.Incomplete{Track: t.Index, Slot: next - 1})
 			}
 		}
 	}

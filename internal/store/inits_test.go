@@ -3,11 +3,13 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/slots"
 )
 
 // valueOf returns the Value of a copy that was made with the rig's init segment.
@@ -20,9 +22,9 @@ func valueOf(segment string) outcome.Value {
 func TestTheOnlyCopyIsSavedWithItsOwnInitSegment(t *testing.T) {
 	r := afterOneSlot(t)
 	a, other := r.hosts[0], []byte("another moov")
-	ref := Ref{r.ch, 0, 101}
+	ref := Ref{Channel: r.ch, Track: 0, Slot: 101}
 	r.deliver(101)
-	r.check(a.Complete(ref, Copy{outcome.Of([]byte("x")), Location{First: 1, File: 2, Offset: 101}}, other, r.now))
+	r.check(a.Complete(ref, Copy{Value: outcome.Of([]byte("x")), At: Location{First: 1, File: 2, Offset: 101}}, other, r.now))
 	r.run(2 * time.Second)
 	holders := 0
 	for _, h := range r.hosts {
@@ -42,7 +44,7 @@ func TestInitSegmentsThatNoSlotNamesAreDropped(t *testing.T) {
 	for i := range 1000 {
 		r.check(a.PutInit(r.ch, 0, fmt.Append(nil, i), r.now))
 	}
-	if known := len(a.channels[r.ch.ID()].tracks[0].inits.known); known > 4*spareInits || a.Init(r.ch, 0, valueOf("").Init) == nil {
+	if known := len(slices.Collect(a.channels[r.ch.ID()].tracks[0].AllInits)); known > 4*slots.SpareInits || a.Init(r.ch, 0, valueOf("").Init) == nil {
 		t.Errorf("%d are kept; want a few, and slot 100's among them", known)
 	}
 }
@@ -66,7 +68,7 @@ func TestASegmentsInitsAreThoseOfItsDecidedPartsOrElseOfItsCopies(t *testing.T) 
 	r.restartAllAfter(0)
 	expect := func(n timeline.Slot, count int, decided bool) {
 		t.Helper()
-		if inits, got := r.hosts[0].SegmentInits(Ref{r.ch, 0, n}); len(inits) != count || got != decided {
+		if inits, got := r.hosts[0].SegmentInits(Ref{Channel: r.ch, Track: 0, Slot: n}); len(inits) != count || got != decided {
 			t.Errorf("part %d: %d init segments, decided %v; want %d, %v", n, len(inits), got, count, decided)
 		}
 	}

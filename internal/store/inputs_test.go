@@ -21,9 +21,9 @@ func (r *trio) lagged(from, to timeline.Slot, delays map[string]time.Duration) (
 			now := r.now.Wall.Sub(r.ch.Epoch) - delays[h.name]
 			h.State(r.ch, ProgressReport{Now: now}, r.now)
 			if n := r.ch.Segment.Into(now - TickEvery); n >= from && n < r.ch.Segment.Into(now) {
-				_, err := h.Begin(Ref{r.ch, 0, n}, r.now)
+				_, err := h.Begin(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now)
 				r.check(err)
-				r.check(h.Complete(Ref{r.ch, 0, n}, Copy{copyOf(h, n), Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
+				r.check(h.Complete(Ref{Channel: r.ch, Track: 0, Slot: n}, Copy{Value: copyOf(h, n), At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
 			}
 		}
 	}

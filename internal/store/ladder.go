@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // A slot has the tracks of the voter set that decides it. The cluster file only proposes a change, which the last
@@ -23,8 +24,8 @@ type ladderTurns struct{ planned, heard voterset.LadderTurn }
 // plannedTurn returns the first change of tracks in this store's file that the last voter set lacks.
 func (ch *channel) plannedTurn() voterset.LadderTurn {
 	turn, has := voterset.LadderTurn{Edition: ch.s.cluster.Edition}, ch.voterSets.Last().Ladder
-	for _, change := range ch.cfg.Changes {
-		if ladder := ladderAt(ch.cfg, change.From); has.With(ladder) != has {
+	for _, change := range ch.Cfg.Changes {
+		if ladder := ladderAt(ch.Cfg, change.From); has.With(ladder) != has {
 			turn.From, turn.Ladder = change.From, ladder
 			break
 		}
@@ -51,7 +52,7 @@ func (ch *channel) nextTurn() voterset.LadderTurn {
 
 // turnFrom returns the slot from which the store waits for a change of tracks, or config.Forever.
 func (ch *channel) turnFrom() timeline.Slot {
-	if from := ch.nextTurn().From; from != 0 && from < ch.cfg.End && ch.ending.decided == 0 {
+	if from := ch.nextTurn().From; from != 0 && from < ch.Cfg.End && ch.ending.decided == 0 {
 		return max(from, ch.voterSets.Last().From)
 	}
 	return config.Forever
@@ -60,7 +61,7 @@ func (ch *channel) turnFrom() timeline.Slot {
 // turnDue reports whether no file can put the change off any more, or media has got there.
 func (ch *channel) turnDue() bool {
 	from := ch.turnFrom()
-	return from != config.Forever && from <= max(ch.slotAt(ch.now()+policy.MoveLead), ch.lead().horizon(), ch.voterSets.Last().From)
+	return from != config.Forever && from <= max(ch.SlotAt(ch.Now()+policy.MoveLead), ch.lead().Horizon(), ch.voterSets.Last().From)
 }
 
 // hearTurn takes a peer's word on the next change, and reports whether that peer has missed a file.
@@ -68,7 +69,7 @@ func (ch *channel) hearTurn(theirs voterset.LadderTurn) (outdated bool) {
 	mine := ch.nextTurn()
 	if theirs.Outranks(mine) {
 		if ch.ladder.heard = theirs; theirs.From != mine.From {
-			ch.reconsider()
+			ch.Reconsider()
 		}
 	}
 	return mine.Outranks(theirs) && mine.From != theirs.From
@@ -76,10 +77,10 @@ func (ch *channel) hearTurn(theirs voterset.LadderTurn) (outdated bool) {
 
 // lostTurns reports whether an outcome has other tracks than its voter set, as when every disk has been lost.
 func (ch *channel) lostTurns() bool {
-	return slices.ContainsFunc(ch.lead().ledger, func(e span.Span[entry]) bool {
+	return slices.ContainsFunc(ch.lead().Ledger(), func(e span.Span[slots.Entry]) bool {
 		return e.Val.Marks&outcome.TracksTurned != ch.turnedAt(e.From)
 	})
 }
 
 // turnedAt returns the marks that say which tracks slot n has.
-func (ch *channel) turnedAt(n timeline.Slot) outcome.Marks { return ch.membershipAt(n).turned }
+func (ch *channel) turnedAt(n timeline.Slot) outcome.Marks { return ch.MembershipAt(n).Turned }

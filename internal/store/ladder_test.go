@@ -28,7 +28,7 @@ func (r *trio) expectTrackFrom(from, to timeline.Slot) {
 	r.tb.Helper()
 	for _, h := range r.hosts {
 		for n := r.ch.First; n < to; n++ {
-			if e := h.channels[r.ch.ID()].lead().ledger.At(n); e == nil || r.ch.Has(1, e.Val.Marks) != (n >= from) {
+			if e := h.channels[r.ch.ID()].lead().Ledger().At(n); e == nil || r.ch.Has(1, e.Val.Marks) != (n >= from) {
 				r.tb.Fatalf("%s has %+v for slot %d; the track should start at %d", h.name, e, n, from)
 			}
 		}

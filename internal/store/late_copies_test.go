@@ -31,24 +31,24 @@ func lateValue(content string) outcome.Value {
 
 // sendLate uploads a copy into media file 9, if the store wants it, and reports whether it did.
 func (h *host) sendLate(n timeline.Slot, content string) bool {
-	ref := Ref{h.ch, 0, n}
-	keep, err := h.Begin(ref, h.trio.now)
+	ref := Ref{Channel: h.ch, Track: 0, Slot: n}
+	keep, err := h.Begin(ref, h.now)
 	h.check(err)
 	if keep {
-		h.check(h.Complete(ref, Copy{lateValue(content), Location{First: 9, File: 9, Offset: uint32(n)}}, initSegment, h.trio.now))
+		h.check(h.Complete(ref, Copy{Value: lateValue(content), At: Location{First: 9, File: 9, Offset: uint32(n)}}, initSegment, h.now))
 	}
 	return keep
 }
 
 func (h *host) holdsLate(n timeline.Slot, content string) bool {
-	_, held := h.Lookup(Ref{h.ch, 0, n}, lateValue(content).Digest)
+	_, held := h.Lookup(Ref{Channel: h.ch, Track: 0, Slot: n}, lateValue(content).Digest)
 	return held
 }
 
 // reportLate returns the late copies that a store has for a region's archive, after it has reported some.
 func (h *host) reportLate(region string, archive uint64, has ...wire.LateCopy) []wire.LateCopy {
 	h.LateChannels(region, archive)
-	return h.LateCopies(h.ch, region, wire.LateReport{Archive: archive, Fingerprint: h.ch.Fingerprint(), Has: has}, h.trio.now)
+	return h.LateCopies(h.ch, region, wire.LateReport{Archive: archive, Fingerprint: h.ch.Fingerprint(), Has: has}, h.now)
 }
 
 // expectLate checks that the slot is still a gap, and that each store holds that copy of it and offers it to the archives.
@@ -147,7 +147,7 @@ func TestACopyThatAStoreHeldWhenTimeWonIsKept(t *testing.T) {
 
 func TestAFlawedLateCopyRanksLast(t *testing.T) {
 	r := withGaps(t)
-	r.hosts[0].NoteFlaws(Ref{r.ch, 0, 105}, outcome.UnprovenJoin)
+	r.hosts[0].NoteFlaws(Ref{Channel: r.ch, Track: 0, Slot: 105}, outcome.UnprovenJoin)
 	r.hosts[0].sendLate(105, "flawed")
 	r.feed(2 * time.Second)
 	r.hosts[2].sendLate(105, "good")
@@ -218,7 +218,7 @@ func TestASlotThatIsForgottenIsNotDecidedAgain(t *testing.T) {
 
 func TestAPressedDiskTakesNoLateCopy(t *testing.T) {
 	r := withGaps(t)
-	a, ref := r.hosts[0], Ref{r.ch, 0, 105}
+	a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 105}
 	a.press(1)
 	if keep, err := a.Begin(ref, r.now); keep || !errors.Is(err, ErrNoRoomForLate) {
 		t.Errorf("Lockstep's encoder is told %t, %v", keep, err)
@@ -236,7 +236,7 @@ func TestAPressedDiskTakesNoLateCopy(t *testing.T) {
 
 func TestALateCopyIsMovedAndFetchedAgainLikeAnyOther(t *testing.T) {
 	r := withGaps(t)
-	a, ref := r.hosts[0], Ref{r.ch, 0, 105}
+	a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 105}
 	a.sendLate(105, "late")
 	r.feed(r.cluster.Retention + 2*time.Minute)
 	a.SetRoom(Room{FileSize: 1 << 20, Files: map[uint32]int64{9: 1 << 20}})
@@ -263,7 +263,7 @@ func TestALateCopyIsMovedAndFetchedAgainLikeAnyOther(t *testing.T) {
 
 func TestAnOnlyLateCopyOutlastsAFailedRead(t *testing.T) {
 	r := withGaps(t)
-	a, ref := r.hosts[0], Ref{r.ch, 0, 105}
+	a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 105}
 	a.sendLate(105, "late")
 	held, _ := a.Lookup(ref, lateValue("late").Digest)
 	a.Corrupt(ref, held, r.now)
@@ -323,7 +323,7 @@ func TestNoLateCopyIsChosenWhileAnOlderReleaseRuns(t *testing.T) {
 func (h *host) sendBehind(lag time.Duration, content string) (n timeline.Slot) {
 	for range 5 {
 		h.feed(h.ch.Duration())
-		n = h.ch.SlotAt(h.trio.now.Wall.Add(-lag))
+		n = h.ch.SlotAt(h.now.Wall.Add(-lag))
 		h.sendLate(n, content)
 	}
 	return n

@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/slots"
 )
 
 var lateSeeds = flag.Uint64("late-seeds", 24, "how many seeds move a group late")
@@ -117,8 +118,8 @@ func (r *trio) expectOneSetOfVoters(n timeline.Slot) {
 	counts := func(x, y *host) bool {
 		ch := x.channels[r.ch.ID()]
 		role, _ := ch.roleAt(n)
-		membership, p := ch.membershipAt(n), x.peers[y.name]
-		return role == voter && p != nil && membership.peers[p.site] == p && membership.voterSet == y.channels[r.ch.ID()].membershipAt(n).voterSet
+		membership, p := ch.MembershipAt(n), x.peers.Named(y.name)
+		return role == slots.Voter && p != nil && membership.Peers[p.Site] == p && membership.VoterSet == y.channels[r.ch.ID()].MembershipAt(n).VoterSet
 	}
 	var pairs [][2]*host
 	for i, x := range r.hosts {

@@ -36,7 +36,7 @@ func TestAnEndedChannelOutlastsTheStoresThatDecidedIt(t *testing.T) {
 	r.replan(func(*config.Cluster) { r.ch.End = 106 })
 	r.play(101, 106)
 	r.run(5 * time.Second)
-	last, _ := r.hosts[0].channels[r.ch.ID()].rowFrom(105, 106)
+	last, _ := r.hosts[0].channels[r.ch.ID()].RowFrom(105, 106)
 	expect := func(when string) {
 		t.Helper()
 		for _, h := range r.hosts {
@@ -44,7 +44,7 @@ func TestAnEndedChannelOutlastsTheStoresThatDecidedIt(t *testing.T) {
 			if !status.Voting || status.LostState || !status.Channels[0].Ended {
 				t.Fatalf("%s, %s says %+v", when, h.name, status)
 			}
-			row, ok := h.channels[r.ch.ID()].rowFrom(105, 106)
+			row, ok := h.channels[r.ch.ID()].RowFrom(105, 106)
 			if !ok || row.Tracks[0].Value != last.Tracks[0].Value || !bytes.Equal(h.Init(r.ch, 0, row.Tracks[0].Init), initSegment) {
 				t.Fatalf("%s, %s has the last row %+v", when, h.name, row)
 			}

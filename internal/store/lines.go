@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/store/commit"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -29,7 +31,7 @@ type line struct {
 func (s *Store) noteLine(encoder string, ch *channel) {
 	if encoder != "" {
 		s.dropLine(encoder)
-		s.lines.open = append(s.lines.open, line{encoder, s.running() + policy.Patience(ch.segment, false)})
+		s.lines.open = append(s.lines.open, line{encoder, s.clock.Running() + policy.Patience(ch.Segment, false)})
 	}
 }
 
@@ -44,22 +46,22 @@ func (s *Store) isCutOff(encoder string) bool { return slices.Contains(s.lines.s
 func (s *Store) watchLines() {
 	var silent []string
 	for _, l := range s.lines.open {
-		if s.running() >= l.silentAt {
+		if s.clock.Running() >= l.silentAt {
 			silent = append(silent, l.encoder)
 		}
 	}
 	if slices.Sort(silent); !slices.Equal(silent, s.lines.silent) {
 		s.lines.silent = silent
-		s.commits.next.records = appendRecord(s.commits.next.records, linesRecord, s.lines.code)
+		s.commits.Records = commit.Append(s.commits.Records, linesRecord, s.lines.code)
 	}
 }
 
-func (l *lines) code(c *codec.Coder) { codec.Slice(c, &l.silent, maxRanges, codec.Bytes) }
+func (l *lines) code(c *codec.Coder) { codec.Slice(c, &l.silent, commit.MaxList, codec.Bytes) }
 
 func (l *lines) replay(c *codec.Coder) {
 	*l = lines{}
 	l.code(c)
 	for _, encoder := range l.silent {
-		l.open = append(l.open, line{encoder, never})
+		l.open = append(l.open, line{encoder, health.Never})
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/commit"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
 )
 
 // load replays a disk in the order that it was written: the ledgers are older than the snapshot,
@@ -20,30 +22,27 @@ func (s *Store) load(saved Saved) error {
 		later = later[1:]
 	}
 	for _, ledger := range saved.Ledgers {
-		c.ledgerNumber = max(c.ledgerNumber, ledger.Number+1)
+		c.LedgerNumber = max(c.LedgerNumber, ledger.Number+1)
 		if err := s.replay(ledger.Records, ledger.Number); err != nil {
 			return fmt.Errorf("ledger %d: %w", ledger.Number, err)
 		}
 	}
-	c.ledgerNumber = max(c.ledgerNumber, 1)
-	number, position := c.ledgerNumber, s.history.Now.Position
+	c.LedgerNumber = max(c.LedgerNumber, 1)
+	number, position := c.LedgerNumber, s.history.Now.Position
 	for i, records := range later {
 		if err := s.replay(records, number); err != nil {
 			return fmt.Errorf("write %d of the votes log: %w", i+1, err)
 		}
-		c.ledgerNumber = number
+		c.LedgerNumber = number
 	}
 	s.history.Now.Position = position + uint64(len(later))
 	for _, ch := range s.channelList {
-		for _, t := range ch.tracks {
-			t.open.Delete(beforeAll, ch.lowWatermark.Below) // version 1 decided the init segment as slot -1
-			t.ledger.Delete(0, ch.ledgerFrom())
-			for _, e := range t.ledger {
-				count(s.files.ledgers, e.Val.file, e.To-e.From)
-			}
-		}
+		ch.EndReplay(ch.ledgerFrom())
 	}
-	s.eachCopy(func(p place, c Copy) { p.t.retain(p.slot, c) })
+	s.book.EachCopy(func(p slots.Place, c Copy) { p.Track.Retain(p.Slot, c) })
+	if len(s.book.Suspects.All()) > 0 {
+		s.scrub.alarm(s.clock.Now.Mono) // at the usual pace, hundreds would take minutes to try
+	}
 	return nil
 }
 
@@ -55,10 +54,10 @@ func (s *Store) replay(records []byte, file uint32) error {
 		var kind uint8
 		var frame codec.Frame
 		codec.Uint(c, &kind)
-		if c.Version = 1; kind >= framed {
+		if c.Version = 1; kind >= commit.Framed {
 			c.Version, frame = 0, c.BeginFrame()
 		}
-		switch kind % framed {
+		switch kind % commit.Framed {
 		case selfRecord:
 			var version outcome.Version
 			var name string
@@ -68,32 +67,17 @@ func (s *Store) replay(records []byte, file uint32) error {
 			if s.codeSelf(c, &name); name != "" && name != s.name {
 				return fmt.Errorf("this disk is store %s's", name)
 			}
-		case stampRecord:
-			var name string
-			codec.Bytes(c, &name)
-			s.peer(name).code(c)
+		case health.StampRecord:
+			s.peers.Replay(c)
 		case channelRecord:
 			s.readChannel(c).code(c)
-		case fingerprintRecord:
-			codec.Fixed(c, &s.readChannel(c).fingerprint)
-		case onlyInitRecord:
-			s.readTrack(c).inits.readOnlyInit(c)
-		case initRecord:
-			s.readTrack(c).inits.code(c, outcome.Digest{})
-		case runInitsRecord:
-			s.readTrack(c).inits.runs.code(c)
-		case rangeRecord:
+		case slots.FingerprintRecord:
+			s.readChannel(c).CodeFingerprint(c)
+		case slots.OnlyInitRecord, slots.InitRecord, slots.RunInitsRecord, slots.RangeRecord, slots.EntryRecord, slots.SuspectRecord:
 			t := s.readTrack(c)
-			r := openSpan{Val: t.newRange()}
-			codeRange(c, &r)
-			c.Check(len(t.ledger.Within(r.From, r.To)) == 0, "a slot is open after it was decided")
-			t.open.Set(r.From, r.To, r.Val)
-		case entryRecord:
-			s.readTrack(c).replayEntry(c, file)
+			t.Replay(kind%commit.Framed, c, file, t.ch.ledgerFrom())
 		case archivesRecord:
 			s.readChannel(c).archives.code(c)
-		case suspectRecord:
-			s.readTrack(c).replaySuspect(c)
 		case signalsRecord:
 			s.readChannel(c).board().Code(c)
 		case lateRecord:
@@ -103,13 +87,13 @@ func (s *Store) replay(records []byte, file uint32) error {
 		case linesRecord:
 			s.lines.replay(c)
 		default: // a later release's, which has a length
-			c.Check(kind >= framed, "a record's kind is unknown")
+			c.Check(kind >= commit.Framed, "a record's kind is unknown")
 		}
-		if kind >= framed {
+		if kind >= commit.Framed {
 			c.EndFrame(frame)
 		}
-		if kind%framed == entryRecord && file == s.commits.ledgerNumber {
-			s.commits.ledger = append(s.commits.ledger, record[:len(record)-len(c.Buf)]...)
+		if kind%commit.Framed == slots.EntryRecord && file == s.commits.LedgerNumber {
+			s.commits.KeepInLedger(record[:len(record)-len(c.Buf)])
 		}
 	}
 	return c.Err()
@@ -129,41 +113,4 @@ func (s *Store) readTrack(c *codec.Coder) *track {
 	index %= config.MaxTracks
 	ch.grow(int(index) + 1)
 	return ch.tracks[index]
-}
-
-func (t *track) replayEntry(c *codec.Coder, file uint32) {
-	var from, to timeline.Slot
-	e := entry{file: file}
-	codeEntry(c, &from, &to, &e)
-	t.ch.s.files.recorded[file]++
-	if from = max(from, t.ch.ledgerFrom()); from < to && c.Err() == nil {
-		if len(t.open) > 0 {
-			t.open.Delete(from, to)
-		}
-		t.set(from, to, e)
-	}
-}
-
-// eachCopy visits every copy that the records name.
-func (s *Store) eachCopy(visit func(place, Copy)) {
-	s.eachTrack(func(t *track) {
-		for _, e := range t.ledger {
-			if e.Val.held {
-				visit(place{t, e.From}, Copy{e.Val.Value, e.Val.at})
-			}
-		}
-		for _, r := range t.open[t.open.Search(0):] {
-			for _, c := range r.Val.copies {
-				if !c.IsGap() {
-					visit(place{t, r.From}, c)
-				}
-			}
-		}
-	})
-	for _, ch := range s.channelList {
-		ch.eachLateCopy(visit)
-	}
-	for _, u := range s.disk.suspects.queue {
-		visit(u.place, u.Copy)
-	}
 }

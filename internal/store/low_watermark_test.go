@@ -21,8 +21,8 @@ func TestAPeersLowWatermarkFreesNothingWithoutTheStoresOwnProof(t *testing.T) {
 		r.run(time.Second)
 		a.mustOpen()
 	}
-	if r.expectCopies(100, filledTo, 3); a.news().lowWatermark.Below != 130 || !a.uses(100/slotsPerFile) {
-		t.Fatalf("its floor is %d, and the first file is in use: %v", a.news().lowWatermark.Below, a.uses(100/slotsPerFile))
+	if r.expectCopies(100, filledTo, 3); a.news().LowWatermark.Below != 130 || !a.uses(100/slotsPerFile) {
+		t.Fatalf("its floor is %d, and the first file is in use: %v", a.news().LowWatermark.Below, a.uses(100/slotsPerFile))
 	}
 
 	r.archive("north", 130, 1)
@@ -35,7 +35,7 @@ func TestAPeersLowWatermarkFreesNothingWithoutTheStoresOwnProof(t *testing.T) {
 
 func TestAnUndecidedCopyBelowAPeersLowWatermarkStaysUntilItIsArchived(t *testing.T) {
 	r, a, _ := afterOnlyASupplied(t, 102, copySize)
-	ref := Ref{r.ch, 0, 101}
+	ref := Ref{Channel: r.ch, Track: 0, Slot: 101}
 	held, _ := a.Lookup(ref, outcome.Digest{})
 	a.news().hearFact(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: 102, PeriodStart: 100}})
 	r.run(time.Second)
@@ -88,7 +88,7 @@ func TestAnEndedChannelKeepsNoCopyPastTheRetention(t *testing.T) {
 	r.expectCopies(100, r.ch.End, 0)
 	for _, h := range r.hosts {
 		h.mustOpen()
-		if _, ok := h.news().rowFrom(r.ch.End-1, r.ch.End); !ok || h.uses((filledTo-1)/slotsPerFile) {
+		if _, ok := h.news().RowFrom(r.ch.End-1, r.ch.End); !ok || h.uses((filledTo-1)/slotsPerFile) {
 			t.Fatalf("%s has the last row: %v", h.name, ok)
 		}
 	}
@@ -100,7 +100,7 @@ func TestAFewOutcomesDoNotKeepAWholeLedger(t *testing.T) {
 	r := filled(t, 3)
 	a := r.hosts[0]
 	checkpoint := func() {
-		a.commits.checkpointDue = true
+		a.commits.CheckpointDue = true
 		r.run(100 * time.Millisecond)
 	}
 	checkpoint()
@@ -167,17 +167,17 @@ func TestUndecidedCopiesAreMovedToo(t *testing.T) {
 	}
 	r.run(time.Second)
 	a.mustOpen()
-	if c, _ := a.Lookup(Ref{r.ch, 0, 103}, outcome.Digest{}); c.At.File != 99 || a.uses(2) {
+	if c, _ := a.Lookup(Ref{Channel: r.ch, Track: 0, Slot: 103}, outcome.Digest{}); c.At.File != 99 || a.uses(2) {
 		t.Fatalf("the copy is at %v, and its old file is in use: %v", c.At, a.uses(2))
 	}
 }
 
 func TestOnlyTheFirstUndecidedSpanMayUseTheLastRoom(t *testing.T) {
 	r, a, _ := afterOnlyASupplied(t, 120, copySize)
-	for span, want := range map[int64][]timeline.Slot{5: {100, 104}, 1000: {100, a.news().overdueBelow() - 1}} {
+	for span, want := range map[int64][]timeline.Slot{5: {100, 104}, 1000: {100, a.news().OverdueBelow() - 1}} {
 		r.cluster.ArchiveSpan = span
 		for n := timeline.Slot(100); n <= 120; n++ {
-			if got := a.Closes(Ref{r.ch, 0, n}); got != (want[0] <= n && n <= want[1]) {
+			if got := a.Closes(Ref{Channel: r.ch, Track: 0, Slot: n}); got != (want[0] <= n && n <= want[1]) {
 				t.Errorf("with spans of %d, slot %d may: %v", span, n, got)
 			}
 		}
@@ -191,7 +191,7 @@ func TestAStoreAboutToRefuseGivesUpArchivedCopiesOfTheLastWindows(t *testing.T) 
 	r.archive("north", 148, 1)
 	r.archive("south", 146, 2)
 	a.press(100)
-	a.disk.room.Urgent = true
+	a.book.Room.Urgent = true
 	if r.run(5 * time.Second); a.holds(147) || !a.holds(148) {
 		t.Fatalf("it holds 147: %v, and 148: %v", a.holds(147), a.holds(148))
 	}

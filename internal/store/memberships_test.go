@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // Stores a and b take over from old ones before the channel starts. An old store with the file from before
@@ -69,7 +70,7 @@ func TestANewStoreFoundsAChannelOnlyIfItsOldStoreCannotHave(t *testing.T) {
 		}
 		votes := func() bool {
 			role, _ := a.channels[r.ch.ID()].roleAt(r.ch.First)
-			return role == voter
+			return role == slots.Voter
 		}
 		if r.run(2 * policy.MaxLease); votes() != c.founds {
 			t.Errorf("%s: with one peer, it votes: %t", name, votes())

@@ -17,7 +17,7 @@ func TestStoresThatAreBehindRouteALateSlotRoundADeadSender(t *testing.T) {
 	r.hosts = r.hosts[1:]
 	limp(r.ch.Start(103).Add(1500 * time.Millisecond))
 	for _, h := range r.hosts {
-		r.check(h.Complete(Ref{r.ch, 0, 102}, Copy{outcome.Of([]byte(h.name)), Location{First: 1, File: 2}}, initSegment, r.now))
+		r.check(h.Complete(Ref{Channel: r.ch, Track: 0, Slot: 102}, Copy{Value: outcome.Of([]byte(h.name)), At: Location{First: 1, File: 2}}, initSegment, r.now))
 	}
 	limp(r.ch.Start(106))
 	r.hosts[0].expectMedia(102, 103)

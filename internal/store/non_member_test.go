@@ -40,7 +40,7 @@ func missHandover(t *testing.T) (r *trio, a *host) {
 
 func TestACopyConfirmedInAMembershipThatWasLostIsPublished(t *testing.T) {
 	hear := func(r *trio, a *host) {
-		r.hosts[0].channels[r.ch.ID()].remindOfVoterSets(r.hosts[0].peers[a.name])
+		r.hosts[0].channels[r.ch.ID()].remindOfVoterSets(r.hosts[0].peers.Named(a.name))
 		r.run(3 * TickEvery)
 	}
 	for name, c := range map[string]struct{ during, after func(*trio, *host) }{
@@ -61,11 +61,11 @@ func TestACopyConfirmedInAMembershipThatWasLostIsPublished(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, a := missHandover(t)
-			if keep, err := a.Begin(Ref{r.ch, 0, 106}, r.now); !keep {
+			if keep, err := a.Begin(Ref{Channel: r.ch, Track: 0, Slot: 106}, r.now); !keep {
 				t.Fatal("it has heard of the move already:", err)
 			}
 			if r.run(3 * TickEvery); c.during != nil {
-				if c.during(r, a); a.channels[r.ch.ID()].membershipAt(106).mine {
+				if c.during(r, a); a.channels[r.ch.ID()].MembershipAt(106).Mine {
 					t.Fatal("it has not heard of the move")
 				}
 			}
@@ -101,7 +101,7 @@ func TestACopyConfirmedForAMoveThatIsThenPutOffIsPublished(t *testing.T) {
 func (r *trio) expectPublished(n timeline.Slot) {
 	r.tb.Helper()
 	for _, h := range r.hosts {
-		if e := h.channels[r.ch.ID()].tracks[0].ledger.At(n); e == nil || e.Val.IsGap() {
+		if e := h.channels[r.ch.ID()].tracks[0].Ledger().At(n); e == nil || e.Val.IsGap() {
 			r.tb.Errorf("%s has no media for slot %d; it is decided there: %t", h.name, n, e != nil)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/slots"
 )
 
 // replan gives the running stores an edited file, and returns a formatted host for each store that it adds.
@@ -40,14 +41,14 @@ func (r *trio) play(from, to timeline.Slot) {
 	for n := from; n < to; n++ {
 		r.run(r.ch.Start(n + 1).Sub(r.now.Wall))
 		for _, h := range r.hosts {
-			if h.channels[r.ch.ID()].membershipAt(n).mine {
+			if h.channels[r.ch.ID()].MembershipAt(n).Mine {
 				h.complete(r.ch, n, 1)
 			}
 		}
 		r.run(time.Second)
 		var sites outcome.SiteSet
 		for _, h := range r.hosts {
-			if e := h.channels[r.ch.ID()].tracks[0].ledger.At(n); e != nil && !e.Val.IsGap() {
+			if e := h.channels[r.ch.ID()].tracks[0].Ledger().At(n); e != nil && !e.Val.IsGap() {
 				sites = sites.With(h.site)
 			}
 		}
@@ -61,7 +62,7 @@ func (r *trio) expectVoters(n timeline.Slot, want ...string) {
 	r.tb.Helper()
 	var got []string
 	for _, h := range r.hosts {
-		if role, _ := h.channels[r.ch.ID()].roleAt(n); role == voter {
+		if role, _ := h.channels[r.ch.ID()].roleAt(n); role == slots.Voter {
 			got = append(got, h.name)
 		}
 	}
@@ -124,7 +125,7 @@ func TestAWrongEpochNeverDropsAnOffer(t *testing.T) {
 		r.check(a.PutInit(cfg, 0, initSegment, r.now))
 		a.complete(cfg, 100, 1)
 		r.run(time.Second)
-		open := a.channels[cfg.ID()].tracks[0].open.At(100)
+		open := a.channels[cfg.ID()].tracks[0].Open().At(100)
 		return open != nil && open.Val.Mine().Offered()
 	}
 	for _, h := range r.hosts {
@@ -141,7 +142,7 @@ func TestAWrongEpochNeverDropsAnOffer(t *testing.T) {
 	}
 	a.Reconfigure(&wrong, r.now)
 	a.Reconfigure(right, r.now)
-	if open := a.channels[mistaken.ID()].tracks[0].open.At(100); open == nil || !open.Val.Mine().Offered() {
+	if open := a.channels[mistaken.ID()].tracks[0].Open().At(100); open == nil || !open.Val.Mine().Offered() {
 		t.Fatal("it has dropped its offer, so it could make another")
 	}
 }
@@ -172,7 +173,7 @@ func TestALateStoreLendsItsCopyOfASlotThatItNeverVotesOn(t *testing.T) {
 	r.run(10 * time.Second)
 	r.expectVoters(106, "a", "b", "c")
 	for _, h := range old {
-		if e := h.channels[r.ch.ID()].tracks[0].ledger.At(106); e == nil || e.Val.IsGap() {
+		if e := h.channels[r.ch.ID()].tracks[0].Ledger().At(106); e == nil || e.Val.IsGap() {
 			t.Errorf("%s has %+v", h.name, e)
 		}
 	}
@@ -190,7 +191,7 @@ func TestStandInsGoByTheWordOfALateGroup(t *testing.T) {
 		h.complete(r.ch, 145, 1)
 	}
 	r.run(8 * time.Second)
-	ledger := a.channels[r.ch.ID()].tracks[0].ledger
+	ledger := a.channels[r.ch.ID()].tracks[0].Ledger()
 	if kept, lost := ledger.At(145), ledger.At(146); kept == nil || kept.Val.IsGap() || lost == nil || !lost.Val.IsGap() {
 		t.Errorf("the slot that was kept is %+v, and the one that was not is %+v", kept, lost)
 	}
@@ -205,13 +206,13 @@ func TestAStandInDoesNotHoldUpLiveForItsLateStore(t *testing.T) {
 	r.play(101, 104)
 	r.supply(104, 115, 1, b)
 	r.deliver(115)
-	b.Short(Ref{r.ch, 0, 115}, r.now)
+	b.Short(Ref{Channel: r.ch, Track: 0, Slot: 115}, r.now)
 	for n := timeline.Slot(116); n < 118; n++ {
 		a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{104, n + 1}}}, From: "encoder"}, r.now)
 		r.supply(n, n+1, 1, b)
 	}
 	r.run(time.Second)
-	if e := a.channels[r.ch.ID()].tracks[0].ledger.At(115); e == nil {
+	if e := a.channels[r.ch.ID()].tracks[0].Ledger().At(115); e == nil {
 		t.Fatal("the slot is still open 5 s after its end")
 	}
 }

@@ -15,7 +15,7 @@ func (ch *channel) restate() {
 		t.restate()
 	}
 	hints := wire.Hints{Ejects: ch.ejectionsToState(), Unreached: ch.unreached(), Differ: own.Differ, SlowestInput: ch.lagging.SlowestInput}
-	if !ch.s.overloaded() {
+	if !ch.Clock.Overloaded() {
 		hints.Differ = ch.differing()
 	}
 	hasInput := ch.hasInput() && ch.fed()
@@ -26,19 +26,19 @@ func (ch *channel) restate() {
 }
 
 // shift returns the source's time less this store's uptime. It stays the same while the source is steady.
-func (ch *channel) shift() time.Duration { return ch.now() - ch.s.uptime() }
+func (ch *channel) shift() time.Duration { return ch.Now() - ch.Clock.Uptime() }
 
 // timeHasMoved reports whether the source has jumped since the last status, or has drifted by enough to bear on which
 // site's input is the slowest.
 func (ch *channel) timeHasMoved() bool {
 	stated := ch.statuses.own.Shift
 	drifted := ch.differing() != 0 && (ch.lagging.usualShift-stated).Abs() >= policy.Lagging/4
-	return drifted || (ch.shift()-stated).Abs() > ch.segment/4
+	return drifted || (ch.shift()-stated).Abs() > ch.Segment/4
 }
 
 func (ch *channel) restateTime() {
 	l := &ch.lagging
-	if shift := ch.shift(); (shift - l.usualShift).Abs() > ch.segment/4 {
+	if shift := ch.shift(); (shift - l.usualShift).Abs() > ch.Segment/4 {
 		l.usualShift = shift
 	}
 	ch.statuses.own.Shift = l.usualShift
@@ -71,12 +71,12 @@ func (ch *channel) encoderState() wire.EncoderState {
 // restate brings a track's part of the status up to date.
 func (t *track) restate() {
 	var next wire.TrackStatus
-	if t.isText() {
+	if t.IsText() {
 		next = t.subtitlesToState()
 	} else {
 		next = t.cuesToState()
 	}
-	own, i := &t.ch.statuses.own, int(t.index)
+	own, i := &t.ch.statuses.own, int(t.Index)
 	if i >= len(own.Tracks) {
 		if next == (wire.TrackStatus{}) {
 			return

@@ -24,7 +24,7 @@ func TestARunningStoreForgetsOnlyOnAPackagersWordAboutItsOwnDisk(t *testing.T) {
 		if a.lostState != c.forgets {
 			t.Errorf("%s: it forgot: %t", name, a.lostState)
 		}
-		if r.run(time.Second); !record.Follow(a.history.Now, a.peers["p"].checked) {
+		if r.run(time.Second); !record.Follow(a.history.Now, a.peers.Named("p").Checked) {
 			t.Errorf("%s: the packager never believes it again", name)
 		}
 	}

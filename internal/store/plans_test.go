@@ -73,7 +73,7 @@ func TestADrainedSitesCopyWaitsForAnySitesThatIsOnItsWay(t *testing.T) {
 		r.run(600 * time.Millisecond)
 		late.complete(r.ch, n, 7)
 		r.run(time.Second)
-		if e := late.channels[r.ch.ID()].tracks[0].ledger.At(n); e == nil || e.Val.IsGap() || e.Val.Digest == outcome.Of([]byte("drained")).Digest {
+		if e := late.channels[r.ch.ID()].tracks[0].Ledger().At(n); e == nil || e.Val.IsGap() || e.Val.Digest == outcome.Of([]byte("drained")).Digest {
 			t.Fatalf("slot %d has %+v", n, e)
 		}
 	}

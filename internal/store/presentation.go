@@ -8,7 +8,9 @@ import (
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // A store keeps one presentation record for each channel, and merges every record that it hears into it. Records lie
@@ -20,7 +22,6 @@ import (
 // presenting is a store's record of a channel.
 type presenting struct {
 	record   presentation.Record
-	digest   outcome.Digest                   // of the record; zero from a change until it is next needed
 	declared struct{ from, to timeline.Slot } // the slots whose declarations have been noted
 	recalled bool                             // from the disk
 	given    [outcome.Sites]givenRecord
@@ -34,7 +35,7 @@ type givenRecord struct {
 
 func (ch *channel) addFormat(f presentation.Format) {
 	if ch.presenting.record.Add(f) {
-		ch.presenting.digest = outcome.Digest{}
+		ch.RecordDigest = outcome.Digest{}
 	}
 }
 
@@ -45,24 +46,24 @@ func (ch *channel) mergeRecord(coded []byte) {
 	}
 	heard, err := presentation.Decode(coded)
 	if err == nil && ch.presenting.record.Merge(heard) {
-		ch.presenting.digest = outcome.Digest{}
+		ch.RecordDigest = outcome.Digest{}
 	}
 }
 
 // recallRecord rebuilds the record from the disk at the start, and has a new cluster file's declarations noted.
 func (ch *channel) recallRecord() {
-	ch.presenting.declared.from, ch.presenting.declared.to = beforeAll, beforeAll
+	ch.presenting.declared.from, ch.presenting.declared.to = slots.BeforeAll, slots.BeforeAll
 	if ch.presenting.recalled {
 		return
 	}
 	ch.presenting.recalled = true
-	for _, known := range ch.lead().inits.known {
-		ch.mergeRecord(known.bytes)
+	for known := range ch.lead().AllInits {
+		ch.mergeRecord(known)
 	}
 	for _, t := range ch.tracks {
 		t.recallFormats()
-		if len(t.ledger) > 0 {
-			t.inits.lastNames = t.ledger[len(t.ledger)-1].Val.Names
+		if len(t.Ledger()) > 0 {
+			t.inits.lastNames = t.Ledger()[len(t.Ledger())-1].Val.Names
 		}
 	}
 	// Other nodes have the last record already. Sending every channel's again would take the links just when they are needed.
@@ -75,22 +76,21 @@ func (ch *channel) recallRecord() {
 
 // saveRecord makes sure that the record is among the init segments, and returns its digest.
 func (ch *channel) saveRecord() outcome.Digest {
-	p := &ch.presenting
-	if p.digest.IsZero() {
-		coded := p.record.Encode()
-		p.digest = outcome.DigestOf(coded)
-		ch.lead().keepNamed(p.digest, coded)
+	if ch.RecordDigest.IsZero() {
+		coded := ch.presenting.record.Encode()
+		ch.RecordDigest = outcome.DigestOf(coded)
+		ch.lead().KeepNamed(ch.RecordDigest, coded)
 	}
-	return p.digest
+	return ch.RecordDigest
 }
 
 // present adds to a scene what a decree that starts here says of its presentation.
-func (t *track) present(sp *openSpan, scene *policy.Scene) {
+func (t *track) present(sp *slots.Span, scene *policy.Scene) {
 	ch := t.ch
 	ch.noteDeclared(sp.From)
 	marks, gapInit := t.gapIn(sp.From)
 	scene.Marks, scene.GapInit = scene.Marks|marks, gapInit
-	if t == ch.lead() && ch.s.Writes(outcome.Presented) {
+	if t.IsLead() && ch.s.Writes(outcome.Presented) {
 		scene.Record = ch.saveRecord()
 	}
 }
@@ -103,14 +103,14 @@ type askedNames struct {
 
 // holdNamed reports whether the track has what a decree names. It takes a gap's init segment from the record if need be.
 // Otherwise it asks p, if that is not nil. A backlog names the same things many times over, and is one question.
-func (t *track) holdNamed(p *peer, names outcome.Names) bool {
+func (t *track) holdNamed(p *health.Peer, names outcome.Names) bool {
 	var lacked []outcome.Digest
 	for d := range names.Each {
-		if t.inits.find(d) != nil {
+		if t.Init(d) != nil {
 			continue
 		}
 		if init := t.ch.presenting.record.Init(d); init != nil {
-			t.keepNamed(d, init)
+			t.KeepNamed(d, init)
 		} else {
 			lacked = append(lacked, d)
 		}
@@ -118,18 +118,18 @@ func (t *track) holdNamed(p *peer, names outcome.Names) bool {
 	if p == nil || len(lacked) == 0 {
 		return len(lacked) == 0
 	}
-	if last := &t.inits.askedNames[p.site]; last.names != names || t.ch.s.ranSince(last.at) >= policy.Repeat {
-		*last = askedNames{names, t.ch.s.running()}
+	if last := &t.inits.askedNames[p.Site]; last.names != names || t.ch.Clock.RanSince(last.at) >= policy.Repeat {
+		*last = askedNames{names, t.ch.Clock.Running()}
 		for _, d := range lacked {
-			t.ch.tell(p, &wire.WantInit{Track: t.index, Digest: d})
+			t.ch.Tell(p, &wire.WantInit{Track: t.Index, Digest: d})
 		}
 	}
 	return false
 }
 
 // admitsPart reports whether the store has all that a peer's part names. If not, the part counts as lost, and the peer repeats it.
-func (t *track) admitsPart(p *peer, m *wire.Part) bool {
-	if e := t.ledger.At(m.From); e != nil && e.To >= m.To {
+func (t *track) admitsPart(p *health.Peer, m *wire.Part) bool {
+	if e := t.Ledger().At(m.From); e != nil && e.To >= m.To {
 		return true // it is only answered
 	}
 	hasRecord := t.ch.lead().holdNamed(p, outcome.NamesOf(outcome.Digest{}, m.Presentation))
@@ -139,17 +139,17 @@ func (t *track) admitsPart(p *peer, m *wire.Part) bool {
 }
 
 // tellRecord adds this store's record to a part that may lead to a gap. It sends ahead any record that the part names, once.
-func (t *track) tellRecord(p *peer, part *wire.Part) {
+func (t *track) tellRecord(p *health.Peer, part *wire.Part) {
 	ch := t.ch
-	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.isText() && ch.s.readBy(p) >= outcome.Presented {
+	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.IsText() && ch.s.readBy(p) >= outcome.Presented {
 		ch.noteDeclared(part.From)
 		part.Presentation, part.LastCopy = ch.saveRecord(), t.lastCopyBefore(part.From)
 	}
 	for _, d := range [...]outcome.Digest{part.Record.Offer.Names.Record(), part.Record.Vote.Names.Record(), part.Presentation} {
 		given := givenRecord{d, part.VoterSet}
-		if !d.IsZero() && ch.presenting.given[p.site] != given {
-			ch.presenting.given[p.site] = given
-			ch.hearWantInit(p, &wire.WantInit{Track: ch.lead().index, Digest: d})
+		if !d.IsZero() && ch.presenting.given[p.Site] != given {
+			ch.presenting.given[p.Site] = given
+			ch.hearWantInit(p, &wire.WantInit{Track: ch.lead().Index, Digest: d})
 		}
 	}
 }
@@ -161,14 +161,14 @@ func (t *track) learnNames(n timeline.Slot, names outcome.Names) {
 	}
 	t.ch.s.OpenGate(outcome.Presented) // it was open when that was decided, though every store may have lost its disk since
 	if !t.holdNamed(nil, names) {
-		for _, p := range t.ch.membershipAt(n).peers {
+		for _, p := range t.ch.MembershipAt(n).Peers {
 			t.holdNamed(p, names)
 		}
 		return
 	}
 	for d := range names.Each {
 		if last := t.inits.lastNames; d != last.GapInit() && d != last.Record() {
-			t.ch.tellPackagers(&wire.Init{Track: t.index, Digest: d, Bytes: t.inits.find(d)})
+			t.ch.tellPackagers(&wire.Init{Track: t.Index, Digest: d, Bytes: t.Init(d)})
 		}
 	}
 	t.inits.lastNames = names

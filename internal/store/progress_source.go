@@ -9,9 +9,10 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
-	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // StateEvery is the longest that a progress source may leave between two progress reports on a channel.
@@ -63,28 +64,28 @@ type progressSource struct {
 
 // State takes a progress source's progress report. The store keeps st.Owed, so the caller must not change it.
 func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Instant) {
-	s.advance(now)
+	s.clock.Advance(now)
 	t, err := s.trackOf(cfg, 0)
 	if err != nil {
 		return
 	}
 	ch := t.ch
 	if s.noteLine(st.From, ch); !ch.progressSource.heard {
-		ch.progressSource.firstAt = s.running()
+		ch.progressSource.firstAt = s.clock.Running()
 	}
 	if ch.peerClockOffsets.followed && st.Now != 0 {
-		st.Now = ch.now() // with no input, the progress source only counts on from a time that the peers have corrected
+		st.Now = ch.Now() // with no input, the progress source only counts on from a time that the peers have corrected
 	}
 	// One that is read at the end of a pause may be as old as the pause, and no other need follow.
-	resumedAt := s.stopwatch.resumedAt
-	stale := resumedAt > 0 && s.ranSince(resumedAt) < StateEvery && st.Now < ch.now()
+	resumedAt := s.clock.ResumedAt()
+	stale := resumedAt > 0 && s.clock.RanSince(resumedAt) < StateEvery && st.Now < ch.Now()
 	if !stale {
-		ch.progressSource.madeAt = s.now.Mono
+		ch.progressSource.madeAt = s.clock.Now.Mono
 	}
-	if ch.progressSource.ProgressReport, ch.progressSource.heard, ch.progressSource.heardAt = st, true, s.running(); st.Now != 0 && !stale {
+	if ch.progressSource.ProgressReport, ch.progressSource.heard, ch.progressSource.heardAt = st, true, s.clock.Running(); st.Now != 0 && !stale {
 		ch.noteStated(st.Now)
-		ch.clock.Anchor(s.now, st.Now)
-		ch.expectAgain()
+		ch.Source.Anchor(s.clock.Now, st.Now)
+		ch.ExpectAgain(ch.SlotAt(st.Now) + 1)
 		ch.markIncomplete(st.Incomplete)
 	}
 	ch.hearSignals(st.Signals)
@@ -113,51 +114,51 @@ func (ch *channel) spokeAfter(t time.Duration) bool {
 	if !f.heard || ch.unheardEncoder() != "" {
 		return false
 	}
-	return cmp.Or(f.Now, ch.now()-ch.s.since(f.madeAt)) >= t
+	return cmp.Or(f.Now, ch.Now()-ch.Clock.Since(f.madeAt)) >= t
 }
 
 // spokeOf reports whether the last progress report covers a range. It speaks only of slots that were well over
 // when it was made, however long ago that was.
-func (ch *channel) spokeOf(sp *openSpan) bool {
-	return ch.spokeAfter(ch.cfg.Segment.Times(sp.To + ch.cfg.Slots(1)))
+func (ch *channel) spokeOf(sp *slots.Span) bool {
+	return ch.spokeAfter(ch.Cfg.Segment.Times(sp.To + ch.Cfg.Slots(1)))
 }
 
 func (s *Store) newProgressSource() progressSource {
-	return progressSource{heardAt: s.running() + policy.RejoinSpread, begunAt: never, refusedAt: never, madeAt: never}
+	return progressSource{heardAt: s.clock.Running() + policy.RejoinSpread, begunAt: health.Never, refusedAt: health.Never, madeAt: health.Never}
 }
 
 func (ch *channel) progressSourceSilent(old bool) bool {
-	return ch.s.ranSince(ch.progressSource.heardAt) >= policy.Patience(ch.segment, old)
+	return ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.Patience(ch.Segment, old)
 }
 
 // progressSourceGone reports whether nothing more can be expected of the progress source. One that is silent with its
 // connection open has not died. It is short of processors, and still has all that it had. Nor has one that
 // has yet to reach a store which has just started.
 func (ch *channel) progressSourceGone(old bool) bool {
-	if !ch.progressSource.heard && ch.s.running() < policy.Comeback {
+	if !ch.progressSource.heard && ch.Clock.Running() < policy.Comeback {
 		return false
 	}
 	if ch.progressSource.From != "" {
-		return ch.s.ranSince(ch.progressSource.heardAt) >= policy.StalledProgressSource
+		return ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.StalledProgressSource
 	}
 	return ch.progressSourceSilent(old)
 }
 
 // refusing reports whether the store could not keep the channel's last copies.
 func (ch *channel) refusing() bool {
-	return ch.s.since(ch.progressSource.refusedAt) < policy.Deadline(ch.segment)
+	return ch.Clock.Since(ch.progressSource.refusedAt) < policy.Deadline(ch.Segment)
 }
 
 // shortFrom is how late a slot must be for a short copy to count. A copy may be ruled out long before
 // its slot ends, but no gap is published early.
-func (ch *channel) shortFrom() time.Duration { return -ch.cfg.Duration() / 4 }
+func (ch *channel) shortFrom() time.Duration { return -ch.Cfg.Duration() / 4 }
 
 // passedOver reports whether time wins over a silent progress source, which may only be slow. That needs a site whose encoder is
 // on time and lacks the slot, and a gap that would still keep promise 5. Otherwise every encoder may be short of processors.
 // A store that is just back does not speak for its progress source: if two others are healthy, they do without its word.
-func (t *track) passedOver(sp *openSpan) bool {
+func (t *track) passedOver(sp *slots.Span) bool {
 	ch := t.ch
-	if !ch.progressSourceSilent(false) || ch.s.justBack() || ch.late(sp.From) >= outcome.PauseSlots*ch.segment || ch.allOverloaded(sp.From) {
+	if !ch.progressSourceSilent(false) || ch.Clock.JustBack() || ch.Late(sp.From) >= outcome.PauseSlots*ch.Segment || ch.AllOverloaded(sp.From) {
 		return false
 	}
 	c := ch.encodersCase(sp.From, &sp.Val)
@@ -165,34 +166,28 @@ func (t *track) passedOver(sp *openSpan) bool {
 	return lacking != 0
 }
 
-// hasNoCopy reports whether a site has said so.
-func (r *openRange) hasNoCopy(site outcome.Site) bool {
-	stage := r.Records[site].Stage
-	return stage == paxos.NoCopy || stage == paxos.GivenUp
-}
-
 // supply says where this site's own copies of an open range stand.
-func (t *track) supply(sp *openSpan) policy.Supply {
+func (t *track) supply(sp *slots.Span) policy.Supply {
 	ch, last := t.ch, sp.To-1
-	late, gone := ch.late(last), ch.progressSourceGone(last < ch.liveFrom()) && !t.mayBeKept(sp)
-	ruledOut := sp.Val.own == ownShort || sp.From == last && t.distrusted(&sp.Val, last)
-	pending := !gone && ch.progressSource.owes(t.index, sp.From, sp.To)
-	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.cfg.Segment.Times(last)+ch.cfg.Duration()/2)) && !t.mayRecover(sp.From) {
+	late, gone := ch.Late(last), ch.progressSourceGone(last < ch.LiveFrom()) && !t.mayBeKept(sp)
+	ruledOut := sp.Val.Own() == slots.OwnShort || sp.From == last && t.Distrusted(&sp.Val, last)
+	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To)
+	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) {
 		return policy.Missing
 	}
-	pending = pending || t.isText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
+	pending = pending || t.IsText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
 	switch elsewhere := t.sentElsewhere(sp); {
-	case t.mayRecover(sp.From), elsewhere && !t.holdsUpLive(sp):
+	case t.MayRecover(sp.From), elsewhere && !t.holdsUpLive(sp):
 		return policy.Withheld
 	case elsewhere:
 		return policy.Missing
-	case ruledOut && late >= ch.shortFrom(), late >= ch.deadline() && t.passedOver(sp):
+	case ruledOut && late >= ch.shortFrom(), late >= ch.Deadline() && t.passedOver(sp):
 		return policy.Missing
-	case pending && (ch.refusing() || ch.progressSourceSilent(last < ch.liveFrom())):
+	case pending && (ch.refusing() || ch.progressSourceSilent(last < ch.LiveFrom())):
 		return policy.Withheld
 	case pending || t.uploading(sp.From, sp.To):
 		return policy.Arriving
-	case late >= ch.deadline() && (ch.spokeOf(sp) || gone):
+	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone):
 		return policy.Missing
 	}
 	return policy.Expected

@@ -87,7 +87,7 @@ func TestRefusedCopiesThatAreStillPendingAreNoGap(t *testing.T) {
 	r := afterOneSlot(t)
 	for range 10 {
 		for _, h := range r.hosts {
-			h.Refused(Ref{r.ch, 0, 101}, r.now)
+			h.Refused(Ref{Channel: r.ch, Track: 0, Slot: 101}, r.now)
 		}
 		r.feed(time.Second, Slots{101, 102})
 	}
@@ -102,16 +102,16 @@ func TestTheClockFollowsProgressReportsAndNotUploads(t *testing.T) {
 	a := r.hosts[0]
 	ch := a.channels[r.ch.ID()]
 	for n := timeline.Slot(112); n < 116; n++ {
-		a.Progress(Ref{r.ch, 0, n}, r.now)
-		a.Refused(Ref{r.ch, 0, n}, r.now)
+		a.Progress(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now)
+		a.Refused(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now)
 		r.run(r.ch.Duration())
 	}
-	if want := r.ch.SlotAt(r.now.Wall); ch.slot() != want {
-		t.Fatalf("resends moved the store to slot %d from %d", ch.slot(), want)
+	if want := r.ch.SlotAt(r.now.Wall); ch.Slot() != want {
+		t.Fatalf("resends moved the store to slot %d from %d", ch.Slot(), want)
 	}
 	for _, n := range []timeline.Slot{112, 140} {
-		if a.State(r.ch, ProgressReport{Now: r.ch.Segment.Times(n)}, r.now); ch.slot() != n {
-			t.Errorf("told of slot %d, the store is at %d", n, ch.slot())
+		if a.State(r.ch, ProgressReport{Now: r.ch.Segment.Times(n)}, r.now); ch.Slot() != n {
+			t.Errorf("told of slot %d, the store is at %d", n, ch.Slot())
 		}
 	}
 }
@@ -135,7 +135,7 @@ func TestAStoreThatKeepsRestartingLendsItsCopy(t *testing.T) {
 	a.mustOpen()
 	a.complete(r.ch, 101, 1)
 	for _, h := range r.hosts[1:] {
-		h.Short(Ref{r.ch, 0, 101}, r.now)
+		h.Short(Ref{Channel: r.ch, Track: 0, Slot: 101}, r.now)
 	}
 	for range 4 {
 		r.run(policy.MaxLease * 3 / 4)
@@ -151,11 +151,11 @@ func TestAHungEncoderHoldsUpNoSlotThatAPunctualOneLacks(t *testing.T) {
 		r.hosts[0].losing, r.hosts = true, r.hosts[1:]
 		hung.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{101, 102}}}}, r.now)
 		r.deliver(101)
-		other.Short(Ref{r.ch, 0, 101}, r.now)
+		other.Short(Ref{Channel: r.ch, Track: 0, Slot: 101}, r.now)
 		for range 5 * time.Second / StateEvery {
 			if r.run(StateEvery); punctual {
 				other.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
-				_, err := other.Begin(Ref{r.ch, 0, r.ch.Segment.Into(r.now.Wall.Sub(r.ch.Epoch))}, r.now)
+				_, err := other.Begin(Ref{Channel: r.ch, Track: 0, Slot: r.ch.Segment.Into(r.now.Wall.Sub(r.ch.Epoch))}, r.now)
 				r.check(err)
 			}
 		}
@@ -175,7 +175,7 @@ func TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack(t *testing.T) {
 	for range 5 * time.Second / StateEvery {
 		r.run(StateEvery)
 		other.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
-		_, err := other.Begin(Ref{r.ch, 0, r.ch.Segment.Into(r.now.Wall.Sub(r.ch.Epoch))}, r.now)
+		_, err := other.Begin(Ref{Channel: r.ch, Track: 0, Slot: r.ch.Segment.Into(r.now.Wall.Sub(r.ch.Epoch))}, r.now)
 		r.check(err)
 	}
 	if got := r.stateOf(101); got != "gap" {
@@ -213,7 +213,7 @@ func TestAHolderThatIsDownAtTheDeadlineIsWaitedFor(t *testing.T) {
 	a.mustOpen()
 	a.complete(r.ch, 101, 1)
 	for _, h := range all[1:] {
-		h.Short(Ref{r.ch, 0, 101}, r.now)
+		h.Short(Ref{Channel: r.ch, Track: 0, Slot: 101}, r.now)
 	}
 	r.run(1800 * time.Millisecond)
 	r.hosts = all[1:]

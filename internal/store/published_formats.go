@@ -10,27 +10,27 @@ import (
 // publishedFormats tells a feed's encoder the colour and shape of each video track's newest media, which it keeps where the ladder declares none.
 // The encoder saves nothing, and may start while the feed has others: during an SDR advertisement in an HLG channel, say.
 func (ch *channel) publishedFormats() []config.Format {
-	if ch.cfg.Feed == nil {
+	if ch.Cfg.Feed == nil {
 		return nil
 	}
 	formats := make([]config.Format, len(ch.tracks))
 	for i, t := range ch.tracks {
-		if ch.cfg.Tracks[i].Kind != config.Video {
+		if ch.Cfg.Tracks[i].Kind != config.Video {
 			continue
 		}
 		segment := t.newestPublishedInit()
 		init, err := cmaf.ParseInit(segment)
 		if err == nil {
-			formats[i] = ch.cfg.Tracks[i].Undeclared(init.Colour, cmaf.Shape(segment))
+			formats[i] = ch.Cfg.Tracks[i].Undeclared(init.Colour, cmaf.Shape(segment))
 		}
 	}
 	return formats
 }
 
 func (t *track) newestPublishedInit() []byte {
-	for _, decided := range slices.Backward(t.ledger) {
+	for _, decided := range slices.Backward(t.Ledger()) {
 		if !decided.Val.IsGap() {
-			return t.inits.find(decided.Val.Init)
+			return t.Init(decided.Val.Init)
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ func TestAStoreTellsAFeedsEncoderWhatIsPublished(t *testing.T) {
 
 	r.run(r.ch.Start(101).Sub(r.now.Wall))
 	for _, h := range r.hosts {
-		r.check(h.Complete(Ref{r.ch, 0, 100}, Copy{outcome.Of([]byte("media")), Location{First: 1, File: 2}}, init, r.now))
+		r.check(h.Complete(Ref{Channel: r.ch, Track: 0, Slot: 100}, Copy{Value: outcome.Of([]byte("media")), At: Location{First: 1, File: 2}}, init, r.now))
 	}
 	r.run(time.Second)
 	for n := range 2 * r.cluster.Window {

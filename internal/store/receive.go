@@ -5,13 +5,14 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
 // Receive takes an envelope from a store of another site, or from a packager.
 func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) error {
-	s.advance(now)
-	p := s.caller(from)
+	s.clock.Advance(now)
+	p := s.peers.Caller(s.cluster, from)
 	if p == nil {
 		return fmt.Errorf("%s is neither a packager nor a store that shares a group with this one from another site", from)
 	}
@@ -22,18 +23,18 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 	if !s.hearHeader(p, header) {
 		return nil
 	}
-	if !p.isStore {
+	if !p.IsStore {
 		s.beat(p, policy.Heartbeat/2)
 	}
 	for _, item := range items {
 		end, _ := item.Message.(*wire.End)
 		switch ch := s.channels[item.ID]; {
-		case p.isStore && end != nil && end.Stage == wire.EndArchived:
+		case p.IsStore && end != nil && end.Stage == wire.EndArchived:
 			s.hearRemoved(item.Topic, end.Slot)
-		case ch == nil || !ch.active():
-		case item.Fingerprint != ch.fingerprint:
+		case ch == nil || !ch.Active():
+		case item.Fingerprint != ch.Fingerprint:
 			ch.refuse(p)
-		case p.isStore:
+		case p.IsStore:
 			ch.hearStore(p, item.Message)
 		default:
 			ch.hearPackager(p, item.Message)
@@ -42,17 +43,17 @@ func (s *Store) Receive(from string, envelope []byte, now timeline.Instant) erro
 	return nil
 }
 
-func (ch *channel) hearStore(p *peer, message wire.Message) {
+func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	if !ch.agreed {
 		ch.agreed = true
-		ch.reconsider()
+		ch.Reconsider()
 	}
 	switch m := message.(type) {
 	case *wire.Part:
 		if t := ch.track(m.Track); t != nil && t.admitsPart(p, m) {
 			t.hearPart(p, m)
 		}
-		if m.To > ch.cfg.End {
+		if m.To > ch.Cfg.End {
 			ch.remindOfEnd(p)
 		}
 	case *wire.Outcome:
@@ -90,8 +91,8 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 	case *wire.Question:
 		ch.answer(p, *m)
 	case *wire.Answer:
-		if asker := ch.s.peers[m.For]; asker != nil && !asker.isStore && m.Store == p.name {
-			ch.tell(asker, m)
+		if asker := ch.s.peers.Named(m.For); asker != nil && !asker.IsStore && m.Store == p.Name {
+			ch.Tell(asker, m)
 		}
 	case *wire.Want:
 		ch.hearWant(p, m)
@@ -107,7 +108,7 @@ func (ch *channel) hearStore(p *peer, message wire.Message) {
 	}
 }
 
-func (ch *channel) hearPackager(p *peer, message wire.Message) {
+func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
 	ch.subscriber(p)
 	switch m := message.(type) {
 	case *wire.Subscribe:
@@ -119,7 +120,7 @@ func (ch *channel) hearPackager(p *peer, message wire.Message) {
 		ch.hearWantInit(p, m)
 	case *wire.Archived:
 		ch.hearPackagerArchived(p, m)
-		ch.tell(p, &wire.LowWatermark{Bookmark: ch.lowWatermark})
+		ch.Tell(p, &wire.LowWatermark{Bookmark: ch.LowWatermark})
 	case *wire.Claimed:
 		ch.hearClaimed(p, m)
 	default:
@@ -148,10 +149,10 @@ func (ch *channel) hearFact(message wire.Message) {
 	}
 }
 
-func (ch *channel) refuse(p *peer) {
-	ch.mismatched.Note(p.name, ch.s.now.Mono)
-	if ch.s.since(p.warnedAt) >= wire.MismatchLasts {
-		p.warnedAt = ch.s.now.Mono
-		ch.s.log.Warn("refusing a node that has another timeline or ladder for a channel", "peer", p.name, "channel", ch.cfg.Name)
+func (ch *channel) refuse(p *health.Peer) {
+	ch.mismatched.Note(p.Name, ch.Clock.Now.Mono)
+	if ch.Clock.Since(p.WarnedAt) >= wire.MismatchLasts {
+		p.WarnedAt = ch.Clock.Now.Mono
+		ch.s.log.Warn("refusing a node that has another timeline or ladder for a channel", "peer", p.Name, "channel", ch.Cfg.Name)
 	}
 }

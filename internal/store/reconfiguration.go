@@ -8,7 +8,9 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // A store that wants a membership asks for it, and any two members of the last voter set can give it. So a living
@@ -25,14 +27,14 @@ type joiner struct {
 
 // dueSlot returns the slot whose stores, by the cluster file, should be on the last voter set by now.
 func (ch *channel) dueSlot() timeline.Slot {
-	return min(max(ch.slotAt(ch.now()+policy.MoveLead), ch.voterSets.Last().From), ch.cfg.End-1)
+	return min(max(ch.SlotAt(ch.Now()+policy.MoveLead), ch.voterSets.Last().From), ch.Cfg.End-1)
 }
 
 // awaitsMembership reports whether the store is not on the last voter set, though that names it, or the cluster
 // file does for slot n, and there may be something left to vote on.
 func (ch *channel) awaitsMembership(n timeline.Slot) bool {
 	last := ch.voterSets.Last()
-	called := ch.namedOn(last) || ch.tenures[ch.s.site].At(min(n, ch.cfg.End-1)).Store == ch.s.name
+	called := ch.namedOn(last) || ch.Tenures[ch.s.site].At(min(n, ch.Cfg.End-1)).Store == ch.s.name
 	return called && !last.IsEnd() && !ch.sitsOn(last) && !ch.isOver()
 }
 
@@ -46,12 +48,12 @@ func (ch *channel) pursueReconfiguration() {
 	// A founder that one peer does not count keeps its membership, since the other may. The next voter set settles it.
 	if ch.awaitsMembership(ch.dueSlot()) || ch.disputed && last.Number == 0 {
 		for _, p := range ch.concerned() {
-			ch.tell(p, &wire.Join{VoterSet: last.Number, Token: ch.token})
+			ch.Tell(p, &wire.Join{VoterSet: last.Number, Token: ch.token})
 		}
 	}
 	if ch.sitsOn(last) {
-		peers, reachable := ch.peersOn(last), func(p *peer) bool { return ch.wayTo(p) != nil }
-		if mine.Sealed() && s.ranSince(ch.promisedAt) >= ch.ballotTime() && slices.ContainsFunc(peers[:], reachable) {
+		peers, reachable := ch.peersOn(last), func(p *health.Peer) bool { return ch.wayTo(p) != nil }
+		if mine.Sealed() && s.clock.RanSince(ch.promisedAt) >= ch.ballotTime() && slices.ContainsFunc(peers[:], reachable) {
 			ch.prepare(mine.Seal)
 		}
 		ch.tellProposal()
@@ -63,8 +65,8 @@ func (ch *channel) pursueReconfiguration() {
 // believe that it has the membership: by founding the channel on another file, or by `recover`.
 func (ch *channel) invite() {
 	last, due := ch.voterSets.Last(), ch.dueSlot()
-	for site, tenures := range ch.tenures {
-		if p := ch.s.peers[tenures.At(due).Store]; ch.s.live(p) && p.id != last.Members[site].Store {
+	for site, tenures := range ch.Tenures {
+		if p := ch.s.peers.Named(tenures.At(due).Store); p.Live() && p.ID != last.Members[site].Store {
 			ch.remindOfVoterSets(p)
 		}
 	}
@@ -77,20 +79,20 @@ func (ch *channel) ballotTime() time.Duration {
 
 func (ch *channel) prepare(from timeline.Slot) {
 	ch.reconfiguration.Prepare(ch.s.site, from, ch.ownReach())
-	ch.promisedAt = ch.s.running()
+	ch.promisedAt = ch.Clock.Running()
 	ch.save()
 }
 
 func (ch *channel) ownReach() voterset.Reach {
-	return voterset.Reach{Voted: ch.votedBelow(), Bound: ch.reach(func(r *openRange) bool { return r.Mine().Binding() })}
+	return voterset.Reach{Voted: ch.VotedBelow(), Bound: ch.Reach(func(r *slots.Range) bool { return r.Mine().Binding() })}
 }
 
 func (ch *channel) wish() (w voterset.Wish) {
 	w.End, w.Turn, w.TurnDue = ch.dueEnd(), ch.nextTurn(), ch.turnDue()
 	// A late store leaves the slots under way to the old one, and has time to wait out its leases.
-	ahead := min(max(ch.slot()+1, ch.slotAt(ch.now()+policy.MaxLease+policy.Repeat)), ch.cfg.End)
+	ahead := min(max(ch.Slot()+1, ch.SlotAt(ch.Now()+policy.MaxLease+policy.Repeat)), ch.Cfg.End)
 	for site, j := range ch.joiners {
-		tenure := ch.tenures[site].At(ch.dueSlot())
+		tenure := ch.Tenures[site].At(ch.dueSlot())
 		w.Sites[site] = voterset.SiteWish{Store: config.NameID(tenure.Store), From: max(tenure.From, ahead)}
 		if ch.asks(j) {
 			w.Sites[site].Joiner = j.Member
@@ -100,7 +102,7 @@ func (ch *channel) wish() (w voterset.Wish) {
 }
 
 func (ch *channel) asks(j joiner) bool {
-	return j.Store != 0 && ch.s.since(j.heardAt) < policy.EchoWithin
+	return j.Store != 0 && ch.Clock.Since(j.heardAt) < policy.EchoWithin
 }
 
 func (ch *channel) tellProposal() {
@@ -113,54 +115,54 @@ func (ch *channel) tellProposal() {
 		if way := ch.wayTo(p); way != nil && (ch.reconfiguration.Sealed() || wish.Urges()) {
 			m := &wire.Proposal{VoterSet: last.Number, Record: ch.reconfiguration, Wish: wish}
 			if way != p {
-				m.For = p.id
+				m.For = p.ID
 			}
-			ch.tell(way, m)
+			ch.Tell(way, m)
 		}
 	}
 }
 
 // wayTo returns the store through which a member can be reached: itself, or one that asks for the third membership.
-func (ch *channel) wayTo(member *peer) *peer {
-	if member == nil || ch.s.live(member) {
+func (ch *channel) wayTo(member *health.Peer) *health.Peer {
+	if member == nil || member.Live() {
 		return member
 	}
-	if j := ch.joiners[0+1+2-ch.s.site-member.site]; ch.asks(j) {
-		return ch.s.storeByID(j.Store)
+	if j := ch.joiners[0+1+2-ch.s.site-member.Site]; ch.asks(j) {
+		return ch.s.peers.StoreByID(j.Store)
 	}
 	return nil
 }
 
-func (ch *channel) hearJoin(p *peer, m *wire.Join) {
+func (ch *channel) hearJoin(p *health.Peer, m *wire.Join) {
 	last := ch.voterSets.Last()
 	if m.VoterSet != last.Number {
 		ch.remindOfVoterSets(p)
 		return
 	}
 	ch.noteStandoff()
-	j, asker := &ch.joiners[p.site], voterset.Member{Store: p.id, Token: m.Token}
+	j, asker := &ch.joiners[p.Site], voterset.Member{Store: p.ID, Token: m.Token}
 	// The store that the file names comes before one that is only returning.
-	planned := ch.tenures[p.site].At(ch.dueSlot()).Store == p.name
-	returns := p.id == last.Members[p.site].Store && (!ch.asks(*j) || j.Store == p.id)
+	planned := ch.Tenures[p.Site].At(ch.dueSlot()).Store == p.Name
+	returns := p.ID == last.Members[p.Site].Store && (!ch.asks(*j) || j.Store == p.ID)
 	if !planned && !returns {
 		return
 	}
 	news := j.Member != asker
-	if *j = (joiner{asker, ch.s.now.Mono}); news && ch.s.started() && ch.sitsOn(last) {
+	if *j = (joiner{asker, ch.Clock.Now.Mono}); news && ch.s.started() && ch.sitsOn(last) {
 		ch.tellProposal()
 	}
 }
 
-func (ch *channel) hearProposal(sender *peer, m *wire.Proposal) {
+func (ch *channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 	last, mine, p := ch.voterSets.Last(), &ch.reconfiguration, sender
 	if m.For != 0 && m.VoterSet >= last.Number {
-		ch.tell(ch.s.storeByID(m.For), &wire.Proposal{VoterSet: m.VoterSet, Record: m.Record, Wish: m.Wish, Author: sender.id})
+		ch.Tell(ch.s.peers.StoreByID(m.For), &wire.Proposal{VoterSet: m.VoterSet, Record: m.Record, Wish: m.Wish, Author: sender.ID})
 		return
 	}
 	if m.Author != 0 {
-		p = ch.s.storeByID(m.Author)
+		p = ch.s.peers.StoreByID(m.Author)
 	}
-	if p == nil || m.VoterSet != last.Number || last.Members[p.site].Store != p.id {
+	if p == nil || m.VoterSet != last.Number || last.Members[p.Site].Store != p.ID {
 		ch.remindOfVoterSets(sender)
 		return
 	}
@@ -173,11 +175,11 @@ func (ch *channel) hearProposal(sender *peer, m *wire.Proposal) {
 	outdated := ch.hearTurn(m.Wish.Turn)
 	before, wish := *mine, ch.wish()
 	if outdated && sender == p {
-		ch.tell(p, &wire.Proposal{VoterSet: last.Number, Record: *mine, Wish: wish})
+		ch.Tell(p, &wire.Proposal{VoterSet: last.Number, Record: *mine, Wish: wish})
 	}
 	wished, changes := last.Agree(&wish, &m.Wish)
 	if mine.Follow(m.Record, ch.ownReach()); mine.Promised != before.Promised {
-		ch.promisedAt = ch.s.running()
+		ch.promisedAt = ch.Clock.Running()
 	} else if changes && !mine.Sealed() {
 		ch.prepare(wished.From)
 	}
@@ -217,8 +219,8 @@ func (s *Store) noteReturn() {
 	if !s.lostState || !s.started() {
 		return
 	}
-	seated := func(ch *channel) bool { return ch.active() && ch.sitsOn(ch.voterSets.Last()) }
-	waits := func(ch *channel) bool { return ch.active() && ch.awaitsMembership(ch.dueSlot()) }
+	seated := func(ch *channel) bool { return ch.Active() && ch.sitsOn(ch.voterSets.Last()) }
+	waits := func(ch *channel) bool { return ch.Active() && ch.awaitsMembership(ch.dueSlot()) }
 	if slices.ContainsFunc(s.channelList, seated) || !slices.ContainsFunc(s.channelList, waits) {
 		s.lostState = false
 		s.saveSelf()

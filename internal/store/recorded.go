@@ -21,16 +21,16 @@ type Recorded struct {
 func (s *Store) Recall(all []Recorded) {
 	for _, r := range all {
 		ch := s.channels[config.NameID(r.Channel)]
-		if ch == nil || !ch.active() {
+		if ch == nil || !ch.Active() {
 			continue
 		}
 		if s.recovery.running {
-			s.recovery.partial[ch.id] = r.Partial
+			s.recovery.partial[ch.ID] = r.Partial
 		}
-		if r.Below > max(ch.recalled.Below, ch.cfg.First) {
+		if r.Below > max(ch.recalled.Below, ch.Cfg.First) {
 			ch.recalled = outcome.Bookmark{Below: r.Below, PeriodStart: r.Below, Unfed: ch.startingFrom(r.Below)}
 		}
-		if r.End > ch.cfg.First && r.End != config.Forever {
+		if r.End > ch.Cfg.First && r.End != config.Forever {
 			ch.learnEnd(r.End)
 		}
 	}
@@ -45,14 +45,14 @@ type ArchivedRecord struct {
 // RecallRecords merges the archives' records into the store's, so that gaps keep their tracks' formats even if no store
 // or packager remembers an outcome. A record never goes out of date, so it is safe to take one at any time.
 func (s *Store) RecallRecords(all []ArchivedRecord, now timeline.Instant) {
-	s.advance(now)
+	s.clock.Advance(now)
 	for _, r := range all {
 		ch := s.channels[config.NameID(r.Channel)]
-		if ch == nil || !ch.active() || !presentation.Is(r.Record) {
+		if ch == nil || !ch.Active() || !presentation.Is(r.Record) {
 			continue
 		}
 		ch.lead().keepInit(r.Record)
-		if ch.isMember() {
+		if ch.IsMember() {
 			s.OpenGate(outcome.Presented) // it was open when an outcome named the record
 		}
 	}
@@ -62,8 +62,8 @@ func (s *Store) RecallRecords(all []ArchivedRecord, now timeline.Instant) {
 // any other is for the archives to say.
 func (ch *channel) startingFrom(n timeline.Slot) outcome.TrackSet {
 	tracks := outcome.Outset(n).Unfed
-	for i := range ch.cfg.Tracks {
-		if from, _ := ch.cfg.Span(i); from < n {
+	for i := range ch.Cfg.Tracks {
+		if from, _ := ch.Cfg.Span(i); from < n {
 			tracks &^= 1 << i
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/commit"
 	"lockstep/internal/store/policy"
 )
 
@@ -76,13 +77,13 @@ func TestADiskOfVersionOneIsRead(t *testing.T) {
 		if want := []string{"complete media", "short media", "short gap", "complete open"}; !slices.Equal(got, want) {
 			t.Errorf("%s: slots are %q, want %q", name, got, want)
 		}
-		for n, want := range map[int64]Copy{100: {x, Location{First: 1, File: 2, Offset: 100}}, 101: {y, Location{First: 3, File: 3, Offset: 101}}, 103: {z, Location{First: 1, File: 2, Offset: 103}}} {
-			if got, _ := a.Lookup(Ref{r.ch, 0, n}, outcome.Digest{}); got != want {
+		for n, want := range map[int64]Copy{100: {Value: x, At: Location{First: 1, File: 2, Offset: 100}}, 101: {Value: y, At: Location{First: 3, File: 3, Offset: 101}}, 103: {Value: z, At: Location{First: 1, File: 2, Offset: 103}}} {
+			if got, _ := a.Lookup(Ref{Channel: r.ch, Track: 0, Slot: n}, outcome.Digest{}); got != want {
 				t.Errorf("%s: the copy of slot %d is %+v, want %+v", name, n, got, want)
 			}
 		}
 		ch := a.channels[r.ch.ID()]
-		if ch.tracks[0].open.At(103).Val.Mine().Offer.Value != z || !bytes.Equal(a.Init(r.ch, 0, z.Init), initSegment) || !ch.membershipAt(100).member || a.peers["b"].stamp.Position == 0 {
+		if ch.tracks[0].Open().At(103).Val.Mine().Offer.Value != z || !bytes.Equal(a.Init(r.ch, 0, z.Init), initSegment) || !ch.MembershipAt(100).Member || a.peers.Named("b").Stamp.Position == 0 {
 			t.Errorf("%s: the offer, the init segment, the seat or a peer's stamp is lost", name)
 		}
 	}
@@ -91,7 +92,7 @@ func TestADiskOfVersionOneIsRead(t *testing.T) {
 func TestRecordsOfALaterReleaseAreSkipped(t *testing.T) {
 	r, a := busyTrio(t)
 	want := a.Slots(r.ch, 100, 104)
-	unknown := appendRecord(nil, 63, func(c *codec.Coder) { codec.Fixed(c, new(uint64)) })
+	unknown := commit.Append(nil, 63, func(c *codec.Coder) { codec.Fixed(c, new(uint64)) })
 	for i, batch := range a.saved.Batches {
 		a.saved.Batches[i] = slices.Concat(unknown, batch, unknown)
 	}
@@ -104,8 +105,8 @@ func TestADiskThatIsNotThisStoresIsRefused(t *testing.T) {
 	r, a := busyTrio(t)
 	for cause, saved := range map[string]Saved{
 		"store b's":       r.hosts[1].saved,
-		"version 4":       {Batches: [][]byte{{framed + selfRecord, 1, 4}}},
-		"kind is unknown": {Batches: [][]byte{Format().Records, {framed - 1}}},
+		"version 4":       {Batches: [][]byte{{commit.Framed + selfRecord, 1, 4}}},
+		"kind is unknown": {Batches: [][]byte{Format().Records, {commit.Framed - 1}}},
 	} {
 		a.saved = saved
 		if err := a.open(); err == nil || !strings.Contains(err.Error(), cause) {

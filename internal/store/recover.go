@@ -6,8 +6,8 @@ import (
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -16,23 +16,23 @@ type recovery struct {
 	running                     bool
 	beganAt, learnedAt, askedAt time.Duration
 
-	without []string        // stores that the operator has given up
-	partial map[uint64]bool // channels of which some packager or archive could not be asked
-	asked   map[*peer]int   // how often each store was live when it was asked
+	without []string             // stores that the operator has given up
+	partial map[uint64]bool      // channels of which some packager or archive could not be asked
+	asked   map[*health.Peer]int // how often each store was live when it was asked
 }
 
 // hasHeard reports whether a store has had time to answer, and has not fallen silent since.
-func (r *recovery) hasHeard(s *Store, p *peer) bool {
-	return r.asked[p] >= 2 && s.ranSince(p.promptAt) < policy.EchoWithin
+func (r *recovery) hasHeard(s *Store, p *health.Peer) bool {
+	return r.asked[p] >= 2 && s.clock.RanSince(p.PromptAt) < policy.EchoWithin
 }
 
 // Recover adopts every outcome that a peer or packager in reach knows, and then votes on the rest, but
 // for those that a node out of reach may know. An outcome that only the stores in without know may be decided differently.
 func (s *Store) Recover(now timeline.Instant, without ...string) {
-	s.advance(now)
+	s.clock.Advance(now)
 	s.recovery = recovery{
-		running: true, beganAt: s.now.Mono, learnedAt: s.running(), askedAt: never,
-		without: without, partial: map[uint64]bool{}, asked: map[*peer]int{},
+		running: true, beganAt: s.clock.Now.Mono, learnedAt: s.clock.Running(), askedAt: health.Never,
+		without: without, partial: map[uint64]bool{}, asked: map[*health.Peer]int{},
 	}
 	s.giveUp(without)
 	s.log.Warn("recovering: adopting what the nodes in reach know")
@@ -43,25 +43,25 @@ func (s *Store) tickRecovery() {
 	if !r.running {
 		return
 	}
-	done, ask := s.ranSince(r.learnedAt) >= policy.RecoverAfter, s.since(r.askedAt) >= policy.Repeat
+	done, ask := s.clock.RanSince(r.learnedAt) >= policy.RecoverAfter, s.clock.Since(r.askedAt) >= policy.Repeat
 	for _, ch := range s.channelList {
 		switch {
-		case !ch.active() || !ch.isMember():
+		case !ch.Active() || !ch.IsMember():
 		case done:
 			ch.voteAgain()
 		case ask:
 			ch.recall()
-			r.askedAt = s.now.Mono
+			r.askedAt = s.clock.Now.Mono
 		}
 	}
-	for _, p := range s.peerList {
-		if ask && !done && s.live(p) {
+	for _, p := range s.peers.All() {
+		if ask && !done && p.Live() {
 			r.asked[p]++
 		}
 	}
 	if done {
 		r.running, s.lostState, s.vouched = false, false, true
-		s.hindsight.catchUp(s.now.Wall)
+		s.hindsight.catchUp(s.clock.Now.Wall)
 		s.saveSelf()
 		s.log.Warn("recovered: this store votes again")
 	}
@@ -71,22 +71,22 @@ func (s *Store) tickRecovery() {
 // decided ones name. Only a packager may still have those, and no encoder sends an ended channel's again.
 func (ch *channel) recall() {
 	askAll := func(m wire.Message) {
-		for _, p := range ch.s.peerList {
-			if ch.s.since(p.heardAt) < policy.EchoWithin {
-				ch.tell(p, m)
+		for _, p := range ch.s.peers.All() {
+			if ch.Clock.Since(p.HeardAt) < policy.EchoWithin {
+				ch.Tell(p, m)
 			}
 		}
 	}
 	for _, t := range ch.tracks {
-		for _, d := range t.lackedInits() {
-			askAll(&wire.WantInit{Track: t.index, Digest: d})
+		for _, d := range t.LackedInits() {
+			askAll(&wire.WantInit{Track: t.Index, Digest: d})
 		}
 	}
 	ask := func(from, to timeline.Slot) { askAll(&wire.Want{From: from, To: to}) }
 	var unknown span.Map[bool]
-	unknown.Set(ch.top(), ch.top()+wire.MaxRows, true)
+	unknown.Set(ch.Top(), ch.Top()+wire.MaxRows, true)
 	for _, t := range ch.tracks {
-		for _, r := range t.open[:min(len(t.open), wire.MaxRows)] {
+		for _, r := range t.Open()[:min(len(t.Open()), wire.MaxRows)] {
 			unknown.Set(r.From, r.To, true)
 		}
 	}
@@ -113,41 +113,29 @@ func (ch *channel) hearRecalled(message wire.Message) {
 }
 
 func (ch *channel) voteAgain() {
-	if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.open.Within(0, ch.recalled.Below)) > 0 }) {
+	if slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.Open().Within(0, ch.recalled.Below)) > 0 }) {
 		ch.raiseLowWatermark(ch.recalled)
 	}
 	ch.agreed = true
 	ch.seize()
 	ch.abstainFromLate()
 	if ch.lacksWitness() {
-		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.cfg.Name, "below", ch.heldBelow)
+		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.Cfg.Name, "below", ch.heldBelow)
 	} else {
 		ch.heldBelow, ch.guessedGain = 0, nil
 	}
 	ch.save()
-	ch.stopAbstaining()
-}
-
-// stopAbstaining takes back the store's word that it abstains. Its next step gives that again where it still holds.
-func (ch *channel) stopAbstaining() {
-	ch.reconsider()
-	for _, t := range ch.tracks {
-		for i := range t.open {
-			if r := &t.open[i].Val; r.Mine().Stage == paxos.Abstains {
-				r.Records[r.Me].Stage = paxos.Waiting
-			}
-		}
-	}
+	ch.StopAbstaining()
 }
 
 // seize takes the memberships of this store's earlier incarnations. If the cluster file gives it a membership that the last
 // voter set does not, or the voter sets have lost a change of tracks, it first adds the voter sets that the file plans. Any store that recovers adds the same.
 func (ch *channel) seize() {
 	// Its own earlier lives were over when it lost state. Another store that had the membership may have voted until now.
-	before, votedTill := ch.memberships, ch.s.lostStateAt
+	before, votedTill := ch.Memberships, ch.s.lostStateAt
 	if last, due := ch.voterSets.Last(), ch.dueSlot(); ch.awaitsMembership(due) && !ch.namedOn(last) || ch.lostTurns() {
 		ch.followFile(due)
-		votedTill = ch.s.now.Mono
+		votedTill = ch.Clock.Now.Mono
 	}
 	for i, b := range ch.voterSets {
 		if me := &ch.voterSets[i].Members[ch.s.site]; ch.namedOn(b) && !ch.sitsOn(b) {

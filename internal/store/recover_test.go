@@ -42,7 +42,7 @@ func TestARecoveryAsksOnceForSlotsInARow(t *testing.T) {
 // No encoder sends an ended channel's init segment again, and a packager that restarts asks only the stores for it.
 func TestStoresThatRecallASlotFromAPackagerGetItsInitSegmentToo(t *testing.T) {
 	r := afterOneSlot(t)
-	known := r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(100).Val
+	known := r.hosts[0].channels[r.ch.ID()].tracks[0].Ledger().At(100).Val
 	digest := outcome.DigestOf(initSegment)
 	row := wire.Append(nil, wire.Topic{ID: r.ch.ID(), Fingerprint: r.ch.Fingerprint()},
 		&wire.Row{Row: outcome.Row{From: 100, To: 101, Tracks: []outcome.Choice{{Value: known.Value}}}})
@@ -57,7 +57,7 @@ func TestStoresThatRecallASlotFromAPackagerGetItsInitSegmentToo(t *testing.T) {
 		}
 		r.run(TickEvery)
 	}
-	if r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(100) == nil {
+	if r.hosts[0].channels[r.ch.ID()].tracks[0].Ledger().At(100) == nil {
 		t.Fatal("the slot was not recalled")
 	}
 	if !slices.Contains(r.initsAsked, digest) {
@@ -71,7 +71,7 @@ func TestARecoveringStoreKeepsTheOffersThatItHears(t *testing.T) {
 	b := r.hosts[1]
 	b.Recover(r.now)
 	r.run(policy.RecoverAfter / 2)
-	if open := b.channels[r.ch.ID()].tracks[0].open.At(109); open == nil || !open.Val.Records[0].Offered() {
+	if open := b.channels[r.ch.ID()].tracks[0].Open().At(109); open == nil || !open.Val.Records[0].Offered() {
 		t.Errorf("its range is %+v", open)
 	}
 }
@@ -185,7 +185,7 @@ func TestARecoveryDecidesNothingAgainThatAStoreOutOfReachKnows(t *testing.T) {
 		h.Recover(r.now)
 	}
 	r.run(config.DefaultWaitForSite + time.Minute)
-	was, is := c.channels[r.ch.ID()].tracks[0].ledger.At(101), r.hosts[0].channels[r.ch.ID()].tracks[0].ledger.At(101)
+	was, is := c.channels[r.ch.ID()].tracks[0].Ledger().At(101), r.hosts[0].channels[r.ch.ID()].tracks[0].Ledger().At(101)
 	if is != nil && is.Val.Value != was.Val.Value {
 		t.Error("slot 101 has two outcomes")
 	}
@@ -210,7 +210,7 @@ func TestARetiredStoreWhoseLastSlotsLackAVoterAsksForRecovery(t *testing.T) {
 	for _, without := range [][]string{nil, {"b"}} {
 		a.Recover(r.now, without...)
 		r.run(config.DefaultWaitForSite + time.Minute)
-		open, status := c.channels[r.ch.ID()].tracks[0].ledger.At(109) == nil, a.Status(r.now)
+		open, status := c.channels[r.ch.ID()].tracks[0].Ledger().At(109) == nil, a.Status(r.now)
 		if held := without == nil; open != held || status.HoldsBack != held || status.LostState {
 			t.Fatalf("after `recover` without %v, slot 109 is open: %t, and it says %+v", without, open, status)
 		}

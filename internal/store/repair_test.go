@@ -132,7 +132,7 @@ func TestAnOfferThatItsSiteLostStateOpensNoBallot(t *testing.T) {
 	r.hosts, c.stalled = []*host{a, c}, true
 	r.supply(101, 102, 1, a)
 	r.run(time.Second)
-	records := func() [3]paxos.Record { return c.channels[r.ch.ID()].tracks[0].open.At(101).Val.Records }
+	records := func() [3]paxos.Record { return c.channels[r.ch.ID()].tracks[0].Open().At(101).Val.Records }
 	if !records()[0].Offered() {
 		t.Fatal("the offer was not heard")
 	}

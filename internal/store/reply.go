@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // Reply answers the progress report that State has just taken. It states the site's voters, and sorts any backlog.
@@ -22,10 +23,10 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 		return reply, false
 	}
 	ch := t.ch
-	reply = wire.Reply{Channel: ch.id, Voters: ch.statedVoters(), Published: ch.publishedFormats()}
+	reply = wire.Reply{Channel: ch.ID, Voters: ch.statedVoters(), Published: ch.publishedFormats()}
 	var sends sending
 	var resume resumption
-	lateBelow := ch.slotAt(ch.now() - ch.segment)
+	lateBelow := ch.SlotAt(ch.Now() - ch.Segment)
 	for i, pending := range ch.progressSource.Pending[:min(len(ch.progressSource.Pending), len(ch.tracks))] {
 		if len(pending) == 0 || pending[0].From >= lateBelow {
 			continue
@@ -45,30 +46,30 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 // It looks only at those that the encoder could send next, the oldest and the live, so a long backlog costs no more.
 func (t *track) sortPending(pending []Slots, sends *sending, resume resumption) (done, later, urgent []wire.Pending) {
 	ch, oldLeft := t.ch, policy.OldRanges
-	current, live, horizon := ch.slot(), ch.liveFrom(), ch.horizon()
-	for i, slots := range pending {
+	current, live, horizon := ch.Slot(), ch.LiveFrom(), ch.Horizon()
+	for i, run := range pending {
 		if i == len(pending)-1 {
-			slots.To++ // which it may begin before the next reply
+			run.To++ // which it may begin before the next reply
 		}
-		for n := max(slots.From, ch.lowWatermark.Below); n < min(slots.To, horizon); n++ {
+		for n := max(run.From, ch.LowWatermark.Below); n < min(run.To, horizon); n++ {
 			if oldLeft--; oldLeft < 0 && n < live {
 				n = live - 1
 				continue
 			}
-			if e := t.ledger.At(n); e != nil {
-				if n < current && (e.Val.IsGap() || e.Val.held || t.differs) {
+			if e := t.Ledger().At(n); e != nil {
+				if n < current && (e.Val.IsGap() || e.Val.Held() || t.Differs) {
 					done = appendSlot(done, n)
 				}
 				continue
 			}
-			if pause := ch.cfg.Slots(outcome.PauseSlots); live+pause <= n && n < current-pause {
-				ch.s.offAirAt = ch.s.now.Mono
+			if pause := ch.Cfg.Slots(outcome.PauseSlots); live+pause <= n && n < current-pause {
+				ch.s.offAirAt = ch.Clock.Now.Mono
 			}
-			if r := t.open.At(n); r != nil && n >= live && r.Val.PeersEmpty() {
+			if r := t.Open().At(n); r != nil && n >= live && r.Val.PeersEmpty() {
 				urgent = appendSlot(urgent, n) // they will give it up if it is long in coming
-			} else if t.differs && t.comesFromPeer(r, sends) || t != ch.lead() && resume.leavesOut(n) {
+			} else if t.Differs && t.comesFromPeer(r, sends) || !t.IsLead() && resume.leavesOut(n) {
 				later, t.begun = appendSlot(later, n), max(t.begun, min(n, current))
-			} else if t == ch.lead() && resume.skips(n) {
+			} else if t.IsLead() && resume.skips(n) {
 				urgent = appendSlot(urgent, n)
 			}
 		}
@@ -84,11 +85,11 @@ type resumption struct{ whole, short, edge timeline.Slot }
 func (ch *channel) resumption() resumption {
 	edge, ok := ch.resuming()
 	switch s := ch.s; {
-	case !s.overloaded():
+	case !s.clock.Overloaded():
 	case ok:
-		return resumption{s.cluster.WindowFrom(ch.cfg, edge), ch.cfg.ShortWindowFrom(edge), edge}
-	case s.since(s.offAirAt) < policy.Recheck:
-		return resumption{short: ch.resumedFrom()} // it has its window, and another channel has none yet
+		return resumption{s.cluster.WindowFrom(ch.Cfg, edge), ch.Cfg.ShortWindowFrom(edge), edge}
+	case s.clock.Since(s.offAirAt) < policy.Recheck:
+		return resumption{short: ch.ResumedFrom()} // it has its window, and another channel has none yet
 	}
 	return resumption{}
 }
@@ -101,8 +102,8 @@ type sending [1 << outcome.Sites]bool
 
 // sending goes by two routes. Sites may disagree about whom to eject, but the first in the plain order always sends, so one does.
 func (ch *channel) sending() (sends sending) {
-	ejecting := policy.Scene{Sites: ch.sites(ch.slot())}
-	ch.markFetchFailing(&ejecting.Sites, ch.slot())
+	ejecting := policy.Scene{Sites: ch.sites(ch.Slot())}
+	ch.markFetchFailing(&ejecting.Sites, ch.Slot())
 	plain := ejecting
 	plain.OverloadedAfter()
 	for empty := range outcome.SiteSet(len(sends)) {
@@ -114,14 +115,14 @@ func (ch *channel) sending() (sends sending) {
 }
 
 // comesFromPeer reports whether another site is to send an undecided slot, and has not kept it waiting. r may be nil.
-func (t *track) comesFromPeer(r *openSpan, sends *sending) bool {
+func (t *track) comesFromPeer(r *slots.Span, sends *sending) bool {
 	var empty outcome.SiteSet
 	var offeredFor time.Duration
 	if r != nil {
-		empty, offeredFor = r.Val.Empty(), r.Val.OfferedFor(t.ch.s.running())
+		empty, offeredFor = r.Val.Empty(), r.Val.OfferedFor(t.ch.Clock.Running())
 	}
 	// A store with time to spare does not wait for an offer from one that may have none.
-	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || t.ch.s.overloaded())
+	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || t.ch.Clock.Overloaded())
 }
 
 func appendSlot(ranges []wire.Pending, n timeline.Slot) []wire.Pending {

@@ -23,24 +23,24 @@ const (
 
 // MayReserve reports whether an upload that has just begun may be kept as a reserve.
 func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
-	s.advance(now)
+	s.clock.Advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil || !t.differs {
+	if err != nil || !t.Differs {
 		return false
 	}
 	sites := t.sites(ref.Slot)
 	route, ok := sites.Route(0)
-	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.late(ref.Slot) < t.ch.segment/2
+	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
 }
 
 // NeedOf says what to do with a reserve that is complete.
 func (s *Store) NeedOf(ref Ref, own outcome.Digest, now timeline.Instant) Need {
-	s.advance(now)
+	s.clock.Advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
 	if err != nil {
 		return Needed
 	}
-	if e := t.ledger.At(ref.Slot); e != nil && e.Val.Digest != own && !e.Val.IsLost() {
+	if e := t.Ledger().At(ref.Slot); e != nil && e.Val.Digest != own && !e.Val.IsLost() {
 		return Superseded
 	} else if e == nil && t.goesOnWithout(ref.Slot) {
 		return NotYet
@@ -52,7 +52,7 @@ func (s *Store) NeedOf(ref Ref, own outcome.Digest, now timeline.Instant) Need {
 func (t *track) goesOnWithout(n timeline.Slot) bool {
 	ch, patience := t.ch, 2*t.ch.s.cluster.RepairAfter
 	var empty outcome.SiteSet
-	if r := t.open.At(n); r != nil {
+	if r := t.Open().At(n); r != nil {
 		records := r.Val.Records[:]
 		if slices.ContainsFunc(records, func(r paxos.Record) bool { return r.Promised > 0 }) {
 			return false
@@ -66,5 +66,5 @@ func (t *track) goesOnWithout(n timeline.Slot) bool {
 	}
 	sites := t.sites(n)
 	route, ok := sites.Route(empty)
-	return ok && route.Sender != ch.s.site && -ch.segment/2 < ch.late(n) && ch.late(n) < patience
+	return ok && route.Sender != ch.s.site && -ch.Segment/2 < ch.Late(n) && ch.Late(n) < patience
 }

@@ -9,7 +9,7 @@ func TestASlotThatAJumpBackCutShortWaitsForItsSecondCopy(t *testing.T) {
 	r := afterOneSlot(t)
 	r.feed(r.ch.Start(102).Add(300 * time.Millisecond).Sub(r.now.Wall))
 	for _, h := range r.hosts {
-		h.Short(Ref{r.ch, 0, 102}, r.now)
+		h.Short(Ref{Channel: r.ch, Track: 0, Slot: 102}, r.now)
 	}
 	r.now.Wall = r.now.Wall.Add(-time.Second)
 	r.feed(r.ch.Start(103).Sub(r.now.Wall))

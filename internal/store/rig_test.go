@@ -84,7 +84,7 @@ func (r *trio) addChannels(count int) {
 
 func (h *host) putInits() {
 	for _, ch := range h.trio.cluster.Channels {
-		h.check(h.PutInit(ch, 0, initSegment, h.trio.now))
+		h.check(h.PutInit(ch, 0, initSegment, h.now))
 	}
 }
 
@@ -114,8 +114,8 @@ func (r *trio) check(err error) {
 
 func (h *host) open() (err error) {
 	h.Store, err = Open(Options{
-		Cluster: h.trio.cluster, Name: h.name, Env: h, Saved: h.saved, Boot: uint64(h.trio.now.Wall.Unix()), Log: slog.New(slog.DiscardHandler),
-	}, h.trio.now)
+		Cluster: h.trio.cluster, Name: h.name, Env: h, Saved: h.saved, Boot: uint64(h.now.Wall.Unix()), Log: slog.New(slog.DiscardHandler),
+	}, h.now)
 	return err
 }
 
@@ -165,10 +165,10 @@ func (r *trio) partsSent() (parts int) {
 func (r *trio) deliver(n timeline.Slot, copies ...string) {
 	r.run(r.ch.Start(n + 1).Sub(r.now.Wall))
 	for i, bytes := range copies {
-		if h, ref := r.hosts[i], (Ref{r.ch, 0, n}); bytes == "" {
+		if h, ref := r.hosts[i], (Ref{Channel: r.ch, Track: 0, Slot: n}); bytes == "" {
 			h.Short(ref, r.now)
 		} else {
-			r.check(h.Complete(ref, Copy{outcome.Of([]byte(bytes)), Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
+			r.check(h.Complete(ref, Copy{Value: outcome.Of([]byte(bytes)), At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
 		}
 	}
 }
@@ -194,7 +194,7 @@ func (h *host) Send(to string, envelope []byte) {
 	for _, peer := range h.hosts {
 		if peer.name == to {
 			envelope := h.asReadBy(peer, envelope)
-			h.queue = append(h.queue, func() { h.check(peer.Receive(h.name, envelope, h.trio.now)) })
+			h.queue = append(h.queue, func() { h.check(peer.Receive(h.name, envelope, h.now)) })
 		}
 	}
 }
@@ -206,7 +206,7 @@ func (h *host) Write(w Write) {
 	}
 	h.saved.Batches = append(h.saved.Batches, w.Records)
 	if !h.hung {
-		h.queue = append(h.queue, func() { h.Synced(h.trio.now) })
+		h.queue = append(h.queue, func() { h.Synced(h.now) })
 	}
 }
 
@@ -219,7 +219,7 @@ func (h *host) Fetch(f Fetch) {
 func (h *host) Stream(s Stream) { h.streamed = append(h.streamed, s) }
 
 func (h *host) finishFetch(f Fetch) {
-	h.queue = append(h.queue, func() { h.Fetched(f, Location{First: 3, File: 3, Offset: uint32(f.Slot)}, h.trio.now) })
+	h.queue = append(h.queue, func() { h.Fetched(f, Location{First: 3, File: 3, Offset: uint32(f.Slot)}, h.now) })
 }
 
 // fetchedSlots returns the slots that the host has begun to fetch, in order.
@@ -234,7 +234,7 @@ func (h *host) fetchedSlots() (slots []timeline.Slot) {
 func (h *host) complete(ch *config.Channel, n timeline.Slot, size uint32) {
 	v := outcome.Of([]byte{byte(n)})
 	v.Size = size
-	h.check(h.Complete(Ref{ch, 0, n}, Copy{v, Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, h.trio.now))
+	h.check(h.Complete(Ref{Channel: ch, Track: 0, Slot: n}, Copy{Value: v, At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, h.now))
 }
 
 // supply runs to the end of each slot of [from, to), and gives only the named hosts a copy.

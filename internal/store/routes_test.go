@@ -24,9 +24,9 @@ func (r *trio) encode(from, to timeline.Slot, differ bool) (chosen string, took 
 		r.feed(r.ch.Start(n + 1).Add(-StateEvery).Sub(r.now.Wall))
 		r.deliver(n)
 		for _, h := range slices.Backward(r.hosts) { // the preferred site is the slowest
-			_, err := h.Begin(Ref{r.ch, 0, n}, r.now)
+			_, err := h.Begin(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now)
 			r.check(err)
-			r.check(h.Complete(Ref{r.ch, 0, n}, Copy{copyOf(h, n), Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
+			r.check(h.Complete(Ref{Channel: r.ch, Track: 0, Slot: n}, Copy{Value: copyOf(h, n), At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
 			r.run(TickEvery)
 		}
 		for r.stateOf(n) == "open" && r.now.Wall.Before(r.ch.Start(n+2)) {
@@ -115,10 +115,10 @@ func TestASenderWhoseUploadsQueueGivesWayThoughOnlyTwoSitesAreLeft(t *testing.T)
 	r.hosts = r.hosts[:2]
 	a, b := r.hosts[0], r.hosts[1]
 	upload := func(h *host, n timeline.Slot) {
-		ref := Ref{r.ch, 0, n}
+		ref := Ref{Channel: r.ch, Track: 0, Slot: n}
 		_, err := h.Begin(ref, r.now)
 		r.check(err)
-		r.check(h.Complete(ref, Copy{outcome.Of(fmt.Append(nil, n, h.name)), Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
+		r.check(h.Complete(ref, Copy{Value: outcome.Of(fmt.Append(nil, n, h.name)), At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
 	}
 	for n := timeline.Slot(103); n < 108; n++ {
 		r.feed(r.ch.Start(n+1).Add(-StateEvery).Sub(r.now.Wall), Slots{n, n + 1})
@@ -138,12 +138,12 @@ func TestAStreamEndsWhenItsSenderLosesItsMembership(t *testing.T) {
 	r := newTrio(t)
 	receiver, sender := r.hosts[0], r.hosts[1]
 	ch := receiver.channels[r.ch.ID()]
-	n := ch.slot() + 1
+	n := ch.Slot() + 1
 	ch.tracks[0].stream(n, outcome.SiteSet(0).With(1), false)
-	ch.membershipAt(n).peers[1] = nil
+	ch.MembershipAt(n).Peers[1] = nil
 	ch.tracks[0].stream(n, 0, false)
 
-	ref := Ref{ch.cfg, 0, n}
+	ref := Ref{Channel: ch.Cfg, Track: 0, Slot: n}
 	want := []Stream{{Ref: ref, From: sender.name}, {Ref: ref, From: sender.name, Cancel: true}}
 	if got := receiver.streamed[max(len(receiver.streamed)-2, 0):]; !slices.Equal(got, want) {
 		t.Errorf("the last streams are %v; want %v", got, want)

@@ -5,52 +5,21 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
-
-// rowFrom returns the first row within [from, to) that is decided on every track.
-func (ch *channel) rowFrom(from, to timeline.Slot) (outcome.Row, bool) {
-	var choices [config.MaxTracks]outcome.Choice
-	end := to
-	for i := 0; i < len(ch.tracks); i++ {
-		ledger := ch.tracks[i].ledger
-		k := ledger.Search(from)
-		if k == len(ledger) || max(from, ledger[k].From) >= to {
-			return outcome.Row{}, false
-		}
-		if e := &ledger[k]; e.From > from {
-			from, end, i = e.From, to, -1
-		} else {
-			choices[i], end = e.Val.Choice, min(end, e.To)
-		}
-	}
-	row := outcome.Row{From: from, To: end, Tracks: append([]outcome.Choice(nil), choices[:len(ch.tracks)]...)}
-	return row, ch.knowsTracksOf(choices[ch.cfg.Lead()].Marks)
-}
-
-// top returns one past the newest slot that every track has reached.
-func (ch *channel) top() timeline.Slot {
-	top := config.Forever
-	for _, t := range ch.tracks {
-		if len(t.ledger) == 0 {
-			return ch.lowWatermark.Below
-		}
-		top = min(top, t.ledger[len(t.ledger)-1].To)
-	}
-	return max(top, ch.lowWatermark.Below)
-}
 
 // announce tells packagers of the live rows that a new outcome completes, and of some older ones if
 // this store has voted on them. They ask for the rest.
 func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 	ch.noteDecided(from, to)
-	for told, live := 0, ch.top()-2*ch.window(); ; told++ {
+	for told, live := 0, ch.Top()-2*ch.Window(); ; told++ {
 		if !voted || told >= wire.MaxRows {
 			from = max(from, live)
 		}
-		row, ok := ch.rowFrom(from, to)
+		row, ok := ch.RowFrom(from, to)
 		if !ok {
 			return
 		}
@@ -61,46 +30,46 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 	}
 }
 
-func (ch *channel) hearWant(p *peer, m *wire.Want) {
+func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 	// Packagers ask often while a channel is paused, which must not keep a store that is behind from ending the pause.
-	if !p.isStore && ch.s.overloaded() && ch.s.ranSince(ch.wantedAt) < policy.RepeatWhenOverloaded {
+	if !p.IsStore && ch.Clock.Overloaded() && ch.Clock.RanSince(ch.wantedAt) < policy.RepeatWhenOverloaded {
 		return
 	}
-	ch.wantedAt = ch.s.running()
+	ch.wantedAt = ch.Clock.Running()
 	from, to := m.From, m.To
 	if m.Newest {
-		to = ch.top()
-		from = to - min(ch.window(), wire.MaxRows)
-	} else if to < ch.liveFrom() && p.next.Crowded() {
+		to = ch.Top()
+		from = to - min(ch.Window(), wire.MaxRows)
+	} else if to < ch.LiveFrom() && p.Next.Crowded() {
 		return
 	}
-	if p.isStore && from == beforeAll && ch.isMember() {
-		ch.tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.recordedBelow())}) // see askForLowWatermark
+	if p.IsStore && from == slots.BeforeAll && ch.IsMember() {
+		ch.Tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.recordedBelow())}) // see askForLowWatermark
 	}
-	ch.tell(p, &wire.LowWatermark{Bookmark: ch.lowWatermark})
+	ch.Tell(p, &wire.LowWatermark{Bookmark: ch.LowWatermark})
 	ch.remindOfEnd(p)
 	ch.tellWaypoint(p)
 	for range wire.MaxRows {
-		row, ok := ch.rowFrom(from, to)
+		row, ok := ch.RowFrom(from, to)
 		if !ok {
 			return
 		}
-		if p.isStore || ch.mayTellPackagers(row) {
-			ch.tell(p, &wire.Row{Row: row})
+		if p.IsStore || ch.mayTellPackagers(row) {
+			ch.Tell(p, &wire.Row{Row: row})
 		}
 		from = row.To
 	}
 }
 
 // tellWaypoint gives a packager the newest point that an archive has reported, behind any live window.
-func (ch *channel) tellWaypoint(p *peer) {
-	if p.isStore {
+func (ch *channel) tellWaypoint(p *health.Peer) {
+	if p.IsStore {
 		return
 	}
-	overloaded := ch.top() - 2*ch.window()
+	overloaded := ch.Top() - 2*ch.Window()
 	for _, mark := range slices.Backward(ch.archives.marks) {
 		if mark.Below <= overloaded {
-			ch.tell(p, &wire.Waypoint{Bookmark: mark})
+			ch.Tell(p, &wire.Waypoint{Bookmark: mark})
 			return
 		}
 	}

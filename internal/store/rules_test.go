@@ -41,7 +41,7 @@ func TestAStoreThatRestartsWithNoProgressSourceRemembersTheSourcesTime(t *testin
 func TestShortCopiesEverywhereMakeAGapAtTheDeadline(t *testing.T) {
 	r := afterOneSlot(t) // half way through the next
 	for _, h := range r.hosts {
-		h.Short(Ref{r.ch, 0, 101}, r.now)
+		h.Short(Ref{Channel: r.ch, Track: 0, Slot: 101}, r.now)
 	}
 	if r.run(r.ch.Duration()/2 + policy.Deadline(r.ch.Duration()) - TickEvery); r.stateOf(101) != "open" {
 		t.Fatal("it is decided early")
@@ -67,7 +67,7 @@ func TestAnUploadIsRefusedIfItsSlotHasLongBeenAGap(t *testing.T) {
 	r.cluster.Retention = r.cluster.MaxSourceSkew // inside the retention it would be a late copy
 	r.run(r.cluster.MaxSourceSkew + time.Minute)
 	for n, want := range map[timeline.Slot]error{100: nil, 105: ErrTooLate, 150: nil} {
-		if _, err := r.hosts[0].Begin(Ref{r.ch, 0, n}, r.now); !errors.Is(err, want) {
+		if _, err := r.hosts[0].Begin(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now); !errors.Is(err, want) {
 			t.Errorf("slot %d: %v; want %v", n, err, want)
 		}
 	}
@@ -80,7 +80,7 @@ func TestAnUploadPastTheEndIsConfirmedOnlyOnceTheEndIsDecided(t *testing.T) {
 	r.hosts = all[:1]
 	r.deliver(105)
 	for _, want := range []error{ErrMayGoOn, nil} {
-		if keep, err := all[0].Begin(Ref{r.ch, 0, 105}, r.now); keep || !errors.Is(err, want) {
+		if keep, err := all[0].Begin(Ref{Channel: r.ch, Track: 0, Slot: 105}, r.now); keep || !errors.Is(err, want) {
 			t.Errorf("keep is %v, with %v; want %v", keep, err, want)
 		}
 		r.hosts = all

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"lockstep/internal/outcome"
 )
 
 func TestEachRunKeepsItsInitSegmentThroughOthersAndARestart(t *testing.T) {
@@ -18,7 +16,7 @@ func TestEachRunKeepsItsInitSegmentThroughOthersAndARestart(t *testing.T) {
 			r.check(a.PutRunInit(ref, fmt.Sprint(i), fmt.Append(nil, "standby ", i), r.now))
 			a.RunInit(ref, "running")
 		}
-		a.commits.checkpointDue = checkpoint
+		a.commits.CheckpointDue = checkpoint
 		r.run(time.Second)
 		a.mustOpen()
 		for run, want := range map[string]string{"running": "its own", fmt.Sprint(standbys - 1): fmt.Sprint("standby ", standbys-1), fmt.Sprint(standbys - MaxRuns): ""} {
@@ -41,7 +39,7 @@ func TestARunsInitSegmentIsNotTakenFromAnOldDisk(t *testing.T) {
 	if _, sure := a.RunInit(ref, "run"); sure {
 		t.Error("it is sure before any witness has spoken")
 	}
-	a.channels[r.ch.ID()].tracks[0].doubtOwnInit()
+	a.channels[r.ch.ID()].tracks[0].DoubtOwnInit()
 	if got, _ := a.RunInit(ref, "run"); got != nil {
 		t.Errorf("it still has %q", got)
 	}
@@ -50,7 +48,8 @@ func TestARunsInitSegmentIsNotTakenFromAnOldDisk(t *testing.T) {
 func TestUploadsThatNameNoRunUseTheNewestRunsInitSegmentUntilTheySendOne(t *testing.T) {
 	r := afterOneSlot(t)
 	a := r.hosts[0]
-	a.channels[r.ch.ID()].tracks[0].inits.own = outcome.Digest{}
+	a.mustOpen()
+	a.channels[r.ch.ID()].tracks[0].DoubtOwnInit()
 	for _, run := range []string{"first", "second"} {
 		r.check(a.PutRunInit(Ref{Channel: r.ch}, run, []byte(run), r.now))
 		if got, sure := a.OwnInit(r.ch, 0); string(got) != run || !sure {

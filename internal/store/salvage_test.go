@@ -40,7 +40,7 @@ func TestCopiesAreSalvagedOnlyForTheirOwnTimeline(t *testing.T) {
 		if !c.wrongLater {
 			a.Reconfigure(right, r.now)
 		}
-		if got := len(a.disk.suspects.queue); got != c.suspects {
+		if got := len(a.book.Suspects.All()); got != c.suspects {
 			t.Errorf("%s: %d suspects; want %d", name, got, c.suspects)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // Held is a copy on this store's disk. Its Channel is nil if that has left the cluster file.
@@ -12,11 +13,15 @@ type Held struct {
 	Ref
 	Copy
 	Suspect bool
-	place   place
+	track   *slots.Track
 }
 
-func (p place) held(c Copy) Held {
-	return Held{Ref: Ref{p.t.ch.cfg, int(p.t.index), p.slot}, Copy: c, place: p}
+func held(t *slots.Track, n timeline.Slot, c Copy) Held {
+	return Held{Ref: t.Ref(n), Copy: c, track: t}
+}
+
+func (h Held) suspect() slots.Suspect {
+	return slots.Suspect{Place: slots.Place{Track: h.track, Slot: h.Slot}, Copy: h.Copy}
 }
 
 // scrub is the search for bad copies among those that two archives do not have yet.
@@ -45,12 +50,12 @@ type pass struct {
 // and other copies that are bad with Unreadable.
 // Suspects come first, and then those that are not known to be at all three sites, since one more loss would be the last.
 func (s *Store) ToScrub(now timeline.Instant) (batch []Held) {
-	if s.advance(now); !s.started() {
+	if s.clock.Advance(now); !s.started() {
 		return nil
 	}
 	c := &s.scrub
 	speed := 1
-	if s.now.Mono < c.hurryUntil {
+	if s.clock.Now.Mono < c.hurryUntil {
 		speed = policy.Hurry
 	}
 	c.credit = min(c.credit, 0) + int64(speed)*policy.ScrubBytes
@@ -70,14 +75,14 @@ func (s *Store) walk(p *pass, every time.Duration, speed int, credit *int64, bat
 	c := &s.scrub
 	for effort := 0; effort < speed*policy.ScrubEffort && len(batch) < speed*policy.ScrubCopies && *credit > 0; effort++ {
 		if p.nextAt == 0 || p.channel >= len(s.channelList) {
-			if s.now.Mono < p.nextAt {
+			if s.clock.Now.Mono < p.nextAt {
 				break
 			}
-			*p = pass{nextAt: s.now.Mono + every}
+			*p = pass{nextAt: s.clock.Now.Mono + every}
 			continue
 		}
 		ch := s.channelList[p.channel]
-		if !ch.active() || p.track >= len(ch.tracks) {
+		if !ch.Active() || p.track >= len(ch.tracks) {
 			p.channel, p.track, p.slot = p.channel+1, 0, 0
 			continue
 		}
@@ -86,15 +91,15 @@ func (s *Store) walk(p *pass, every time.Duration, speed int, credit *int64, bat
 		if p == &c.scarce || speed == 1 {
 			from = max(from, ch.archivedBelow()) // only a suspect disk is worth reading all through
 		}
-		i := t.ledger.Search(from)
-		if i == len(t.ledger) {
+		i := t.Ledger().Search(from)
+		if i == len(t.Ledger()) {
 			p.track, p.slot = p.track+1, 0
 			continue
 		}
-		e := &t.ledger[i]
+		e := &t.Ledger()[i]
 		ample := e.From < ch.archivedBelow() || t.safeElsewhere(e.From, &e.Val)
-		if p.slot = e.To; e.Val.held && ample == (p == &c.ample) {
-			batch = append(batch, place{t, e.From}.held(Copy{e.Val.Value, e.Val.at}))
+		if p.slot = e.To; e.Val.Held() && ample == (p == &c.ample) {
+			batch = append(batch, held(t.Track, e.From, e.Val.Copy()))
 			*credit -= int64(e.Val.Size)
 		}
 	}

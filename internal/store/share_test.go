@@ -38,21 +38,21 @@ func TestAnotherGroupsPackagerIsAPeerOnlyWhileItTalks(t *testing.T) {
 	r := afterOneSlot(t)
 	r.addGroups(20)
 	a := r.hosts[0]
-	if len(a.peerList) != 3 || len(a.channelList) != 1 {
-		t.Fatalf("it has %d peers and %d channels", len(a.peerList), len(a.channelList))
+	if len(a.peers.All()) != 3 || len(a.channelList) != 1 {
+		t.Fatalf("it has %d peers and %d channels", len(a.peers.All()), len(a.channelList))
 	}
 	ch := a.channelList[0]
-	subscribe := wire.Append(nil, wire.Topic{ID: ch.id, Fingerprint: ch.fingerprint}, &wire.Subscribe{})
+	subscribe := wire.Append(nil, wire.Topic{ID: ch.ID, Fingerprint: ch.Fingerprint}, &wire.Subscribe{})
 	r.check(a.Receive("pg7", wire.Seal(wire.Header{}, subscribe), r.now))
 	if err := a.Receive("bg7", wire.Seal(wire.Header{}, nil), r.now); err == nil {
 		t.Error("it hears another group's store")
 	}
-	if ch.dropExpired(); len(a.peerList) != 4 || len(ch.subscribers) != 2 {
-		t.Errorf("with a visitor it has %d peers and %d subscribers", len(a.peerList), len(ch.subscribers))
+	if ch.dropExpired(); len(a.peers.All()) != 4 || len(ch.subscribers) != 2 {
+		t.Errorf("with a visitor it has %d peers and %d subscribers", len(a.peers.All()), len(ch.subscribers))
 	}
 	r.run(wire.SubscriptionLasts + time.Second)
-	if ch.dropExpired(); len(a.peerList) != 3 || len(ch.subscribers) != 1 {
-		t.Errorf("after the visit it has %d peers and %d subscribers", len(a.peerList), len(ch.subscribers))
+	if ch.dropExpired(); len(a.peers.All()) != 3 || len(ch.subscribers) != 1 {
+		t.Errorf("after the visit it has %d peers and %d subscribers", len(a.peers.All()), len(ch.subscribers))
 	}
 }
 
@@ -78,7 +78,7 @@ func BenchmarkReconfigure(b *testing.B) {
 			r.addGroups(channels/50 - 1)
 			for a := r.hosts[0]; b.Loop(); {
 				a.Reconfigure(r.cluster, r.now)
-				a.commits.next.records = a.commits.next.records[:0]
+				a.commits.Records = a.commits.Records[:0]
 			}
 		})
 	}

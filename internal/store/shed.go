@@ -7,7 +7,9 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // step is a kind of copy that a disk under pressure gives up. A step begins only when the one before
@@ -37,7 +39,7 @@ type shedding struct {
 
 	departures []*departure
 	serial     uint64
-	passedOver map[*peer]bool // they did not deliver in this step
+	passedOver map[*health.Peer]bool // they did not deliver in this step
 
 	givenUp [steps]int64
 	moved   int64
@@ -45,13 +47,13 @@ type shedding struct {
 
 // shed gives up copies until what is free, or about to be, is a file more than the disk must keep.
 func (s *Store) shed() {
-	sh, room := &s.disk.shedding, s.disk.room
+	sh, room := &s.disk.shedding, s.book.Room
 	s.tendDepartures()
 	if room.Spare >= 0 {
 		sh.step = notShedding
 		return
 	}
-	unused, movable := s.files.media.Garbage(room)
+	unused, movable := s.book.Media.Garbage(room)
 	short := -room.Spare - unused - movable
 	if sh.step != notShedding {
 		short += room.FileSize
@@ -60,15 +62,15 @@ func (s *Store) shed() {
 		sh.step = notShedding
 		return
 	}
-	if sh.step == handedOver && room.Urgent && s.ranSince(sh.beganAt) > policy.HandOver {
+	if sh.step == handedOver && room.Urgent && s.clock.RanSince(sh.beganAt) > policy.HandOver {
 		sh.files, sh.departures = nil, nil // live media cannot wait for the wide area
 	}
 	if sh.step == notShedding || len(sh.files) == 0 && len(sh.departures) == 0 {
-		if sh.step == inArchiveAndStore && s.ranSince(sh.beganAt) < policy.Repeat {
+		if sh.step == inArchiveAndStore && s.clock.RanSince(sh.beganAt) < policy.Repeat {
 			return // there was too little to give up, and the next round would ask the same questions
 		}
 		sh.step = sh.step%inArchiveAndStore + 1
-		sh.beganAt, sh.files, sh.next, sh.passedOver = s.running(), slices.Sorted(maps.Keys(room.Files)), 0, map[*peer]bool{}
+		sh.beganAt, sh.files, sh.next, sh.passedOver = s.clock.Running(), slices.Sorted(maps.Keys(room.Files)), 0, map[*health.Peer]bool{}
 	}
 	for _, h := range sh.departures {
 		short -= h.size
@@ -80,22 +82,25 @@ func (s *Store) shed() {
 func (s *Store) shedFiles(bytes int64) {
 	sh, liveFrom := &s.disk.shedding, map[*channel]timeline.Slot{}
 	for effort := 0; effort < policy.ShedEffort && bytes > 0 && len(sh.files) > 0 && len(sh.departures) < policy.MaxDepartures; effort++ {
-		places := s.files.media.Slots(sh.files[0])
+		places := s.book.Media.Slots(sh.files[0])
 		if sh.next >= len(places) {
 			sh.files, sh.next = sh.files[1:], 0
 			continue
 		}
-		p := places[sh.next]
+		p := place{s.trackFor(places[sh.next].Track), places[sh.next].Slot}
 		sh.next++
+		if p.t == nil {
+			continue
+		}
 		ch, e := p.t.ch, p.in(sh.files[0])
-		if e == nil || ch.cfg == nil {
+		if e == nil || ch.Cfg == nil {
 			continue
 		}
 		if _, known := liveFrom[ch]; !known {
 			liveFrom[ch] = ch.keptFrom()
 		}
 		// A spare copy of what is archived is worth less than the live media that is about to be refused.
-		mayGo := p.slot < liveFrom[ch] || sh.step >= inTwoArchives && s.disk.room.Urgent
+		mayGo := p.slot < liveFrom[ch] || sh.step >= inTwoArchives && s.book.Room.Urgent
 		if size := int64(e.Size); mayGo && p.shed(e, sh.step) {
 			bytes -= size
 		}
@@ -104,8 +109,8 @@ func (s *Store) shedFiles(bytes int64) {
 
 // shed gives up a copy, or starts to, if it is of the step's kind. Who else holds it is only a hint
 // here, and a departure asks for their word.
-func (p place) shed(e *entry, kind step) bool {
-	others := e.sites() &^ outcome.SiteSet(0).With(p.t.ch.s.site)
+func (p place) shed(e *slots.Entry, kind step) bool {
+	others := e.Sites() &^ outcome.SiteSet(0).With(p.t.ch.s.site)
 	switch kind {
 	case atTwoSites:
 		return p.t.safeElsewhere(p.slot, e) && p.depart(e, kind)
@@ -122,20 +127,14 @@ func (p place) shed(e *entry, kind step) bool {
 // sites that have promised to keep theirs.
 func (p place) giveUp(kind step, keepers outcome.SiteSet) bool {
 	ch, s := p.t.ch, p.t.ch.s
-	sp := p.t.ledger.At(p.slot)
-	if sp == nil || !sp.Val.held {
+	sp := p.t.Ledger().At(p.slot)
+	if sp == nil || !sp.Val.Held() {
 		return false
 	}
-	e := sp.Val
-	s.free(Copy{e.Value, e.at})
-	e.held, e.at, e.Holders = false, Location{}, e.Holders|keepers
 	// A site that stays among the holders fetches the copy again when it has room.
-	if kind <= handedOver || kind == inTwoArchives && p.slot < ch.expiredBelow() {
-		e.Holders &^= outcome.SiteSet(0).With(s.site)
-	} else {
-		s.disk.refillDue = true
-	}
-	p.t.put(p.slot, p.slot+1, e)
+	forGood := kind <= handedOver || kind == inTwoArchives && p.slot < ch.ExpiredBelow()
+	p.t.DropBytes(p.slot, keepers, forGood)
+	s.disk.refillDue = s.disk.refillDue || !forGood
 	s.disk.shedding.givenUp[kind]++
 	return true
 }

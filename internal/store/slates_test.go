@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,13 +71,13 @@ func (r *trio) feedUnder(init []byte, from, to timeline.Slot) {
 		for _, h := range r.hosts {
 			v := outcome.Of([]byte{byte(n)})
 			v.Init = outcome.DigestOf(init)
-			if !h.channels[r.ch.ID()].membershipAt(n).mine {
+			if !h.channels[r.ch.ID()].MembershipAt(n).Mine {
 				continue
 			}
 			if init != nil {
-				r.check(h.Complete(Ref{r.ch, 0, n}, Copy{v, Location{First: 1, File: 2, Offset: uint32(n)}}, init, r.now))
+				r.check(h.Complete(Ref{Channel: r.ch, Track: 0, Slot: n}, Copy{Value: v, At: Location{First: 1, File: 2, Offset: uint32(n)}}, init, r.now))
 			} else {
-				h.Short(Ref{r.ch, 0, n}, r.now)
+				h.Short(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now)
 			}
 		}
 	}
@@ -339,7 +340,7 @@ func TestAnUndecidedCopyDoesNotSetASlateAgainstBetterEvidence(t *testing.T) {
 			if init := r.initIn(c.rival); init != nil {
 				v := outcome.Of([]byte("rival"))
 				v.Init = outcome.DigestOf(init)
-				r.check(r.hosts[1].Complete(Ref{r.ch, 0, 102}, Copy{v, Location{First: 1, File: 2}}, init, r.now))
+				r.check(r.hosts[1].Complete(Ref{Channel: r.ch, Track: 0, Slot: 102}, Copy{Value: v, At: Location{First: 1, File: 2}}, init, r.now))
 			}
 			r.feedIn(c.next, 114, 115)
 			r.feedIn(0, 115, 122)
@@ -421,7 +422,7 @@ func TestGapsBeforeTheFirstMediaKeepTheirFormatWhenAllStoresAreReplaced(t *testi
 		r.announce(hevc, 0, 1)
 		r.replaceAllStores("a2", "b2", "c2")
 		r.run(10 * time.Second)
-		for _, e := range r.hosts[1].news().tracks[0].ledger {
+		for _, e := range r.hosts[1].news().tracks[0].Ledger() {
 			r.expectSlate(e.From, hevc)
 			r.expectUnfed(e.From, true)
 		}
@@ -503,11 +504,13 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 		r.run(5 * time.Second)
 		for _, h := range r.hosts {
 			ch := h.news()
-			if ch.lead().ledger.Delete(0, forgotten); len(ch.lead().ledger) == 0 {
+			if ch.lead().Expire(forgotten); len(ch.lead().Ledger()) == 0 {
 				t.Fatal("no gap is decided")
 			}
 			ch.presenting, ch.lead().formats, h.outdated = presenting{}, trackFormats{}, false
-			ch.lead().inits.known = []namedInit{{outcome.DigestOf(r.initIn(hevc + twoFramesLate)), r.initIn(hevc + twoFramesLate)}}
+			if slices.ContainsFunc(slices.Collect(ch.lead().AllInits), presentation.Is) {
+				t.Fatal("the disk has a record already")
+			}
 			ch.recallRecord()
 		}
 		r.packagerSays(upToDate)
@@ -550,10 +553,10 @@ func TestAStoreJoinsAVoteOnlyOnceItHasTheRecordThatTheVoteNames(t *testing.T) {
 	ballot, gap := paxos.NewBallot(1, 0), outcome.Decree{Names: outcome.NamesOf(outcome.Digest{}, outcome.DigestOf(coded))}
 	vote := &wire.Part{From: 101, To: 102, Record: paxos.Record{Stage: paxos.GivenUp, Promised: ballot, Voted: true, VotedIn: ballot, Vote: gap}}
 	for _, want := range []string{"open", "gap"} {
-		b.news().hearStore(b.peers["a"], vote)
+		b.news().hearStore(b.peers.Named("a"), vote)
 		if got := b.Slots(r.ch, 101, 102)[0].Tracks[0].State; got != want {
 			t.Fatalf("the slot is %s; want %s", got, want)
 		}
-		b.news().hearStore(b.peers["a"], &wire.Init{Digest: outcome.DigestOf(coded), Bytes: coded})
+		b.news().hearStore(b.peers.Named("a"), &wire.Init{Digest: outcome.DigestOf(coded), Bytes: coded})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/policy"
 )
 
@@ -42,22 +43,22 @@ func (l *lagging) adopt(next wire.SlowestInput) {
 // A heartbeat that queued makes its sender look later, which never makes this site the slowest.
 func (ch *channel) compareInputs() {
 	s, l := ch.s, &ch.lagging
-	if s.since(l.comparedAt) < policy.CompareEvery || !ch.mayPardon() || s.overloaded() {
+	if s.clock.Since(l.comparedAt) < policy.CompareEvery || !ch.mayPardon() || s.clock.Overloaded() {
 		return
 	}
-	l.comparedAt = s.now.Mono
+	l.comparedAt = s.clock.Now.Mono
 	l.smooth(ch.shift())
 	var peers int
 	var differ uint32
-	behind := notDue
-	for _, p := range ch.membershipAt(ch.slot()).peers {
+	behind := agenda.NotDue
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
 		ps := ch.statusOf(p)
-		if !s.live(p) || !ps.current() || !ps.stated.HasInput {
+		if !p.Live() || !ps.current() || !ps.stated.HasInput {
 			continue
 		}
 		there := ps.sourceNow(s)
 		ch.takePeerClockOffset(p, there)
-		peers, differ, behind = peers+1, differ|ps.stated.Differ, min(behind, there+p.pace.best/2-ch.now())
+		peers, differ, behind = peers+1, differ|ps.stated.Differ, min(behind, there+p.BestRoundTrip()/2-ch.Now())
 	}
 	ch.learnDiffering(differ)
 	if peers == outcome.Sites-1 && ch.differing() != 0 && ch.fed() { // nothing changes while a site is away
@@ -80,10 +81,10 @@ func (ch *channel) learnDiffering(tracks uint32) {
 	if tracks&^ch.differing() == 0 {
 		return
 	}
-	sites := ch.sites(ch.slot())
+	sites := ch.sites(ch.Slot())
 	if route, ok := sites.Route(0); ok && route.Sender == ch.s.site {
 		for i, t := range ch.tracks {
-			t.differs = t.differs || tracks&(1<<i) != 0
+			t.Differs = t.Differs || tracks&(1<<i) != 0
 		}
 	}
 }
@@ -99,7 +100,7 @@ func (ch *channel) judgeInput(behind time.Duration) {
 	if l.streak < policy.Comparisons {
 		return
 	}
-	next := wire.SlowestInput{Version: l.Version + 1, From: ch.slot() + ch.cfg.Slots(1) + 1}
+	next := wire.SlowestInput{Version: l.Version + 1, From: ch.Slot() + ch.Cfg.Slots(1) + 1}
 	if fallen {
 		next.Site = next.Site.With(me)
 	}
@@ -108,9 +109,9 @@ func (ch *channel) judgeInput(behind time.Duration) {
 
 // order returns the order of sites for slot n, with the slowest-input site no earlier than at that place, unless a drained site would pass it.
 func (ch *channel) order(n timeline.Slot, place int) [outcome.Sites]outcome.Site {
-	order, slowestInput := ch.s.cluster.Preference(ch.cfg, n), ch.lagging.at(n)
+	order, slowestInput := ch.s.cluster.Preference(ch.Cfg, n), ch.lagging.at(n)
 	for i := range place {
-		if ch.cfg.Spread() && slowestInput.Has(order[i]) && !ch.s.cluster.Drained(order[i+1], ch.cfg, n) {
+		if ch.Cfg.Spread() && slowestInput.Has(order[i]) && !ch.s.cluster.Drained(order[i+1], ch.Cfg, n) {
 			order[i], order[i+1] = order[i+1], order[i]
 		}
 	}
@@ -120,7 +121,7 @@ func (ch *channel) order(n timeline.Slot, place int) [outcome.Sites]outcome.Site
 // differing has a bit for each track whose copies differ.
 func (ch *channel) differing() (tracks uint32) {
 	for i, t := range ch.tracks {
-		if t.differs {
+		if t.Differs {
 			tracks |= 1 << i
 		}
 	}

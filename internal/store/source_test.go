@@ -15,13 +15,19 @@ func TestTheLowWatermarkLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
 	r := newTrio(t)
 	r.supply(100, 140, 1, r.hosts...)
 	a, ch := r.hosts[0], r.hosts[0].channels[r.ch.ID()]
-	ch.tracks[0].ledger.Delete(115, 116) // as after a jump forward and back
+	decided := slices.Clone(ch.lead().Ledger())
+	ch.lead().Expire(140)
+	for _, e := range decided {
+		if e.From != 115 { // as after a jump forward and back
+			ch.lead().Enter(e.From, e.To, e.Val.Choice, false)
+		}
+	}
 	a.Store.cluster.Retention = 0
 	for n := timeline.Slot(101); n <= 115; n++ {
 		ch.hearArchived("north", archivedTo(n, 1))
 	}
-	if ch.moveLowWatermark(); ch.lowWatermark.Below != 115-r.cluster.Window {
-		t.Fatalf("the floor is %d", ch.lowWatermark.Below)
+	if ch.moveLowWatermark(); ch.LowWatermark.Below != 115-r.cluster.Window {
+		t.Fatalf("the floor is %d", ch.LowWatermark.Below)
 	}
 }
 
@@ -30,7 +36,7 @@ func TestASiteWhoseClockIsBehindFetchesASlotOnceALaterOneHasMedia(t *testing.T) 
 	for later, want := range map[outcome.Value][]timeline.Slot{offer: {119}, {}: nil} {
 		r := afterOneSlot(t)
 		b := r.hosts[1]
-		tr, a := b.channels[r.ch.ID()].tracks[0], b.peers["a"]
+		tr, a := b.channels[r.ch.ID()].tracks[0], b.peers.Named("a")
 		tr.hearOutcome(a, &wire.Outcome{From: 120, To: 121, Choice: outcome.Choice{Value: later, Holders: outcome.SiteSet(0).With(0).With(2)}})
 		tr.hearPart(a, &wire.Part{From: 119, To: 120, Record: paxos.Record{Offer: outcome.Decree{Value: offer}}})
 		r.run(3 * time.Second)
@@ -47,7 +53,7 @@ func TestAShortUploadAheadOfItsTimeLeavesNoMarkThoughALaterSlotHasMedia(t *testi
 	}
 	r.supply(101, 104, 1, r.hosts...)
 	for _, h := range r.hosts {
-		h.Short(Ref{r.ch, 0, 110}, r.now)
+		h.Short(Ref{Channel: r.ch, Track: 0, Slot: 110}, r.now)
 	}
 	r.supply(104, 112, 1, r.hosts...)
 	r.run(time.Second)

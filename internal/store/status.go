@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 const misfitReason = "the cluster file gives it another timeline or ladder than this disk has"
@@ -19,27 +20,27 @@ const MaxSlotReports = 1000
 
 // Status describes the store and each channel that it has a share in.
 func (s *Store) Status(now timeline.Instant) Status {
-	s.advance(now)
+	s.clock.Advance(now)
 	status := Status{
 		Name: s.name, Site: s.cluster.Sites[s.site].Name,
 		LostState:   s.lostState || slices.ContainsFunc(s.channelList, (*channel).needsRecovery),
-		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.active() && ch.heldBelow > 0 }),
+		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.heldBelow > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters,
 		Writes: s.gate.version(), Outdated: s.outdatedPeers(),
 	}
-	for _, p := range s.peerList {
+	for _, p := range s.peers.All() {
 		role := "packager"
-		if p.isStore {
+		if p.IsStore {
 			role = "store"
 		}
-		if p.present {
-			status.Peers = append(status.Peers, PeerStatus{p.name, role, p.place, s.live(p) || !p.isStore && s.since(p.heardAt) < policy.EchoWithin, p.starting})
+		if p.Present {
+			status.Peers = append(status.Peers, PeerStatus{p.Name, role, p.Place, p.Live() || !p.IsStore && s.clock.Since(p.HeardAt) < policy.EchoWithin, p.Starting})
 		}
 	}
 	for _, cfg := range s.cluster.ShareOf(s.name).Channels {
 		if ch := s.channels[cfg.ID()]; ch.misfit {
 			status.Channels = append(status.Channels, ChannelStatus{Name: cfg.Name, Halted: misfitReason})
-		} else if ch.isMember() {
+		} else if ch.IsMember() {
 			status.Channels = append(status.Channels, ch.status())
 		}
 	}
@@ -62,29 +63,29 @@ func (s *Store) Status(now timeline.Instant) Status {
 
 func (ch *channel) status() ChannelStatus {
 	status := ChannelStatus{
-		Name: ch.cfg.Name, Now: ch.slot(), Top: ch.top(), LowWatermark: ch.lowWatermark.Below, Archived: ch.lastArchived(),
-		Unrepaired: ch.unrepaired, SourceOffset: ch.clock.Offset, Halted: ch.halted,
+		Name: ch.Cfg.Name, Now: ch.Slot(), Top: ch.Top(), LowWatermark: ch.LowWatermark.Below, Archived: ch.lastArchived(),
+		Unrepaired: ch.unrepaired, SourceOffset: ch.Source.Offset, Halted: ch.Halted,
 	}
 	status.ArchiveLead = max(0, status.Archived-ch.archivedBelow())
 	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
-	status.Voting = ch.active() && !ch.s.starting() && !ch.awaitsMembership(status.Now)
-	status.Outgoing = slices.ContainsFunc(ch.memberships, func(s membership) bool {
-		kept := max(s.from, ch.expiredBelow()) < min(s.to, status.Now+1, ch.cfg.End)
-		return kept && s.named && ch.tenures[ch.s.site].At(s.from).Store != ch.s.name
+	status.Voting = ch.Active() && !ch.s.starting() && !ch.awaitsMembership(status.Now)
+	status.Outgoing = slices.ContainsFunc(ch.Memberships, func(s slots.Membership) bool {
+		kept := max(s.From, ch.ExpiredBelow()) < min(s.To, status.Now+1, ch.Cfg.End)
+		return kept && s.Named && ch.Tenures[ch.s.site].At(s.From).Store != ch.s.name
 	})
 	status.Delivered = config.Forever
 	for _, t := range ch.tracks {
-		madeHere := ch.cfg.Feed == nil || ch.cfg.Tracks[t.index].Kind != config.Text // Lockstep's encoder makes no subtitles
-		if madeHere && ch.cfg.Carries(int(t.index), status.Now-1) {
+		madeHere := ch.Cfg.Feed == nil || ch.Cfg.Tracks[t.Index].Kind != config.Text // Lockstep's encoder makes no subtitles
+		if madeHere && ch.Cfg.Carries(int(t.Index), status.Now-1) {
 			status.Delivered = min(status.Delivered, t.delivered)
 		}
-		for i := range t.open {
-			status.Open += t.open[i].To - t.open[i].From
+		for i := range t.Open() {
+			status.Open += t.Open()[i].To - t.Open()[i].From
 		}
 		status.Unfed = status.Unfed || madeHere && t.unfed(status.Now)
 	}
-	status.Behind = status.Unfed && ch.oldUploadAt != 0 && ch.s.since(ch.oldUploadAt) < unfedSegments*ch.segment
-	status.Mismatched = ch.mismatched.Recent(ch.s.now.Mono)
+	status.Behind = status.Unfed && ch.oldUploadAt != 0 && ch.Clock.Since(ch.oldUploadAt) < unfedSegments*ch.Segment
+	status.Mismatched = ch.mismatched.Recent(ch.Clock.Now.Mono)
 	return status
 }
 
@@ -92,12 +93,12 @@ func (ch *channel) status() ChannelStatus {
 // and it has delivered none. It is Delivered, with the reasons for silence left out.
 func (t *track) unfed(now timeline.Slot) bool {
 	ch := t.ch
-	from := now - ch.cfg.Slots(unfedSegments)
-	if justStarted := ch.s.since(ch.s.startedAt) < unfedSegments*ch.segment; justStarted || t.delivered > from {
+	from := now - ch.Cfg.Slots(unfedSegments)
+	if justStarted := ch.Clock.Since(ch.Clock.StartedAt) < unfedSegments*ch.Segment; justStarted || t.delivered > from {
 		return false
 	}
 	for n := from; n < now; n++ {
-		if due := ch.cfg.Carries(int(t.index), n) && n < ch.cfg.End && ch.membershipAt(n).mine; !due || !ch.cfg.Trusts(ch.s.site, n) {
+		if due := ch.Cfg.Carries(int(t.Index), n) && n < ch.Cfg.End && ch.MembershipAt(n).Mine; !due || !ch.Cfg.Trusts(ch.s.site, n) {
 			return false
 		}
 	}
@@ -107,13 +108,13 @@ func (t *track) unfed(now timeline.Slot) bool {
 // Slots describes those of the slots [from, to) that are this store's.
 func (s *Store) Slots(cfg *config.Channel, from, to timeline.Slot) []SlotReport {
 	ch := s.channels[cfg.ID()]
-	if ch == nil || ch.cfg == nil {
+	if ch == nil || ch.Cfg == nil {
 		return nil
 	}
 	var reports []SlotReport
-	from = max(from, ch.cfg.First)
-	for n := from; n < min(to, ch.cfg.End) && n-from < MaxSlotReports; n++ {
-		if !ch.membershipAt(n).mine {
+	from = max(from, ch.Cfg.First)
+	for n := from; n < min(to, ch.Cfg.End) && n-from < MaxSlotReports; n++ {
+		if !ch.MembershipAt(n).Mine {
 			continue
 		}
 		report := SlotReport{Slot: n}
@@ -126,29 +127,29 @@ func (s *Store) Slots(cfg *config.Channel, from, to timeline.Slot) []SlotReport 
 }
 
 func (t *track) report(n timeline.Slot) TrackReport {
-	s, report, delivered := t.ch.s, TrackReport{State: "open"}, ownAbsent
-	if r := t.open.At(n); r != nil {
-		delivered = r.Val.own
-	} else if sp := t.ledger.At(n); sp != nil && sp.Val.IsGap() {
-		delivered, report.State = sp.Val.own, "gap"
+	s, report, delivered := t.ch.s, TrackReport{State: "open"}, slots.OwnAbsent
+	if r := t.Open().At(n); r != nil {
+		delivered = r.Val.Own()
+	} else if sp := t.Ledger().At(n); sp != nil && sp.Val.IsGap() {
+		delivered, report.State = sp.Val.Own(), "gap"
 	} else if sp != nil {
 		e := sp.Val
-		delivered, report = e.own, TrackReport{State: "media", Value: e.Value, Held: e.held}
+		delivered, report = e.Own(), TrackReport{State: "media", Value: e.Value, Held: e.Held()}
 		for site := range outcome.Site(outcome.Sites) {
 			if e.Holders.Has(site) {
 				report.Holders = append(report.Holders, s.cluster.Sites[site].Name)
 			}
 		}
-	} else if n < t.ch.lowWatermark.Below {
+	} else if n < t.ch.LowWatermark.Below {
 		report.State = "archived"
 	}
-	if sp := t.ledger.At(n); sp != nil {
+	if sp := t.Ledger().At(n); sp != nil {
 		report.Cues = append(report.Cues, sp.Val.Cues.Coded()...)
-		report.Marks, report.Doubted = sp.Val.Marks, t.mayRecover(n)
+		report.Marks, report.Doubted = sp.Val.Marks, t.MayRecover(n)
 		report.GapInit, report.Record = sp.Val.Names.GapInit(), sp.Val.Names.Record()
 	}
-	report.Own, report.Chosen = [...]string{"absent", "short", "complete", "complete"}[delivered], delivered == ownChosen
-	if !t.ch.cfg.Trusts(s.site, n) {
+	report.Own, report.Chosen = [...]string{"absent", "short", "complete", "complete"}[delivered], delivered == slots.OwnChosen
+	if !t.ch.Cfg.Trusts(s.site, n) {
 		report.Own = "distrusted"
 	}
 	return report

@@ -11,7 +11,7 @@ func TestASiteIsUnfedAfterFourSegmentsWhateverItsParts(t *testing.T) {
 		a := r.hosts[0]
 		cut := *r.ch
 		cut.Parts = parts
-		a.channelList[0].cfg = &cut
+		a.channelList[0].Cfg = &cut
 		unfedAt := func(n int64) bool {
 			now := r.now
 			now.Mono, now.Wall = now.Mono+r.ch.Start(n).Sub(now.Wall)+time.Second, r.ch.Start(n).Add(time.Second)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -20,7 +21,7 @@ type statuses struct {
 
 // peerStatus is the exchange with one peer.
 type peerStatus struct {
-	p *peer
+	p *health.Peer
 
 	stated  wire.Status // its last
 	boot    uint64      // the run of the peer that stated it
@@ -36,7 +37,7 @@ type peerStatus struct {
 }
 
 // statusOf returns the exchange with p, or nil if there is none.
-func (ch *channel) statusOf(p *peer) *peerStatus {
+func (ch *channel) statusOf(p *health.Peer) *peerStatus {
 	i := slices.IndexFunc(ch.statuses.peers, func(ps peerStatus) bool { return ps.p == p })
 	if i < 0 {
 		return nil
@@ -45,27 +46,27 @@ func (ch *channel) statusOf(p *peer) *peerStatus {
 }
 
 // exchangeWith is statusOf, but begins an exchange if there is none.
-func (ch *channel) exchangeWith(p *peer) *peerStatus {
+func (ch *channel) exchangeWith(p *health.Peer) *peerStatus {
 	if ch.statusOf(p) == nil {
-		ch.statuses.peers = append(ch.statuses.peers, peerStatus{p: p, heardAt: never, toldAt: never, askedAt: never})
+		ch.statuses.peers = append(ch.statuses.peers, peerStatus{p: p, heardAt: health.Never, toldAt: health.Never, askedAt: health.Never})
 	}
 	return ch.statusOf(p)
 }
 
 // current reports whether the peer's present run has stated a whole status.
 func (ps *peerStatus) current() bool {
-	return ps != nil && ps.stated.Serial != 0 && ps.boot == ps.p.stamp.Boot
+	return ps != nil && ps.stated.Serial != 0 && ps.boot == ps.p.Stamp.Boot
 }
 
 // mayLack reports whether the peer's present run has yet to acknowledge this store's status of that serial.
 func (ps *peerStatus) mayLack(serial uint64) bool {
-	return ps.acknowledged != serial || ps.toldBoot != ps.p.stamp.Boot
+	return ps.acknowledged != serial || ps.toldBoot != ps.p.Stamp.Boot
 }
 
 // statedBy returns p's status, or a zero one if that is unknown. One with no serial lapses unless it is repeated.
-func (ch *channel) statedBy(p *peer) *wire.Status {
+func (ch *channel) statedBy(p *health.Peer) *wire.Status {
 	ps := ch.statusOf(p)
-	if ps.current() || ps != nil && ps.stated.Serial == 0 && ch.s.since(ps.heardAt) < 3*policy.StatusRepeat {
+	if ps.current() || ps != nil && ps.stated.Serial == 0 && ch.Clock.Since(ps.heardAt) < 3*policy.StatusRepeat {
 		return &ps.stated
 	}
 	return &unknownStatus
@@ -75,14 +76,14 @@ var unknownStatus wire.Status
 
 // sourceNow returns the source's time at the peer, less the time that its envelopes take. Its status must be current.
 func (ps *peerStatus) sourceNow(s *Store) time.Duration {
-	return ps.stated.Shift + ps.p.uptime + s.since(ps.p.heardAt)
+	return ps.stated.Shift + ps.p.Uptime + s.clock.Since(ps.p.HeardAt)
 }
 
 // keepUp moves a steady status on to when its peer was last heard.
 func (ch *channel) keepUp(ps *peerStatus) {
-	if ps.current() && ch.s.live(ps.p) {
-		silence := ch.s.since(ps.p.heardAt)
-		ps.there, ps.here = ps.sourceNow(ch.s)-silence, ch.now()-silence
+	if ps.current() && ps.p.Live() {
+		silence := ch.Clock.Since(ps.p.HeardAt)
+		ps.there, ps.here = ps.sourceNow(ch.s)-silence, ch.Now()-silence
 	}
 }
 
@@ -90,14 +91,14 @@ func (ch *channel) keepUp(ps *peerStatus) {
 // acknowledgement of an earlier run's is not taken for one of this run's.
 func (ch *channel) statusChanged() {
 	s := ch.s
-	s.statusSerial = max(s.statusSerial+1, uint64(max(s.now.Wall.UnixMilli(), 0)))
+	s.statusSerial = max(s.statusSerial+1, uint64(max(s.clock.Now.Wall.UnixMilli(), 0)))
 	ch.statuses.own.Serial = s.statusSerial
 }
 
 // tendStatuses is the chore that brings this store's status up to date, and sends and asks for what is missing.
 func (ch *channel) tendStatuses() {
 	s := ch.s
-	for _, p := range ch.membershipAt(ch.slot()).peers {
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
 		if p != nil {
 			ch.exchangeWith(p)
 		}
@@ -106,34 +107,34 @@ func (ch *channel) tendStatuses() {
 	ch.tellStatus()
 	for i := range ch.statuses.peers {
 		ps := &ch.statuses.peers[i]
-		if !s.live(ps.p) {
+		if !ps.p.Live() {
 			continue
 		}
 		ch.keepUp(ps)
-		if ps.mayLack(ch.statuses.own.Serial) && (ps.toldAt < ps.p.liveSince || s.mayRepeatStatus(ps.p, ps.toldAt)) {
+		if ps.mayLack(ch.statuses.own.Serial) && (ps.toldAt < ps.p.LiveSince || s.mayRepeatStatus(ps.p, ps.toldAt)) {
 			ch.sendStatus(ps)
 		}
 		// A peer that has just come within reach sends its own unasked.
-		if !ps.current() && s.mayRepeatStatus(ps.p, max(ps.askedAt, ps.p.liveSince)) {
-			ps.askedAt = s.running()
-			ch.tell(ps.p, &wire.StatusHeard{})
+		if !ps.current() && s.mayRepeatStatus(ps.p, max(ps.askedAt, ps.p.LiveSince)) {
+			ps.askedAt = s.clock.Running()
+			ch.Tell(ps.p, &wire.StatusHeard{})
 		}
 	}
 }
 
 // mayRepeatStatus reports whether p has had time to answer what it was sent then.
-func (s *Store) mayRepeatStatus(p *peer, sentAt time.Duration) bool {
+func (s *Store) mayRepeatStatus(p *health.Peer, sentAt time.Duration) bool {
 	wait := policy.StatusRepeat
-	if s.backlogTime()+p.backlogTime > 0 {
+	if s.clock.BacklogTime()+p.BacklogTime > 0 {
 		wait = policy.RepeatWhenOverloaded
 	}
-	return s.ranSince(sentAt) >= wait
+	return s.clock.RanSince(sentAt) >= wait
 }
 
 // tellStatus sends this store's status to the peers in reach that it is news to.
 func (ch *channel) tellStatus() {
 	for i := range ch.statuses.peers {
-		if ps := &ch.statuses.peers[i]; ps.told != ch.statuses.own.Serial && ch.s.live(ps.p) {
+		if ps := &ch.statuses.peers[i]; ps.told != ch.statuses.own.Serial && ps.p.Live() {
 			ch.sendStatus(ps)
 		}
 	}
@@ -141,11 +142,11 @@ func (ch *channel) tellStatus() {
 
 // tellStatusFirst goes ahead of a "no copy", whose weight depends on the state of the encoder. That may have changed
 // while p was out of reach.
-func (ch *channel) tellStatusFirst(p *peer) {
+func (ch *channel) tellStatusFirst(p *health.Peer) {
 	ch.restateEncoder()
 	ps := ch.exchangeWith(p)
 	serial := ch.statuses.own.Serial
-	if ps.mayLack(serial) && (ps.told != serial || ps.toldAt != ch.s.running()) {
+	if ps.mayLack(serial) && (ps.told != serial || ps.toldAt != ch.Clock.Running()) {
 		ch.sendStatus(ps)
 	}
 }
@@ -153,14 +154,14 @@ func (ch *channel) tellStatusFirst(p *peer) {
 func (ch *channel) sendStatus(ps *peerStatus) {
 	status := ch.statuses.own
 	status.Incomplete = ch.ownIncompletes()
-	if ps.toldBoot != ps.p.stamp.Boot {
+	if ps.toldBoot != ps.p.Stamp.Boot {
 		ps.acknowledged = 0
 	}
-	ps.told, ps.toldBoot, ps.toldAt = status.Serial, ps.p.stamp.Boot, ch.s.running()
-	ch.tell(ps.p, &status)
+	ps.told, ps.toldBoot, ps.toldAt = status.Serial, ps.p.Stamp.Boot, ch.Clock.Running()
+	ch.Tell(ps.p, &status)
 }
 
-func (ch *channel) hearStatusHeard(p *peer, m *wire.StatusHeard) {
+func (ch *channel) hearStatusHeard(p *health.Peer, m *wire.StatusHeard) {
 	ps := ch.exchangeWith(p)
 	if m.Serial != 0 {
 		ps.acknowledged = max(ps.acknowledged, m.Serial)
@@ -172,7 +173,7 @@ func (ch *channel) hearStatusHeard(p *peer, m *wire.StatusHeard) {
 	}
 }
 
-func (ch *channel) hearStatus(p *peer, m *wire.Status) {
+func (ch *channel) hearStatus(p *health.Peer, m *wire.Status) {
 	ps := ch.exchangeWith(p)
 	if ps.current() && m.Serial < ps.stated.Serial {
 		return
@@ -186,18 +187,18 @@ func (ch *channel) hearStatus(p *peer, m *wire.Status) {
 	}
 	before := ch.statedBy(p)
 	if before.Ejects != m.Ejects || before.Unreached != m.Unreached || before.Encoder != m.Encoder || !slices.EqualFunc(before.Tracks, m.Tracks, saysTheSame) {
-		ch.reconsider()
+		ch.Reconsider()
 	}
-	ps.stated, ps.boot, ps.heardAt = *m, p.stamp.Boot, ch.s.now.Mono
+	ps.stated, ps.boot, ps.heardAt = *m, p.Stamp.Boot, ch.Clock.Now.Mono
 	if m.Serial == 0 {
 		return
 	}
-	ps.there, ps.here = ps.sourceNow(ch.s), ch.now()
-	ch.tell(p, &wire.StatusHeard{Serial: m.Serial})
+	ps.there, ps.here = ps.sourceNow(ch.s), ch.Now()
+	ch.Tell(p, &wire.StatusHeard{Serial: m.Serial})
 	ch.lagging.adopt(m.SlowestInput)
 	for _, incomplete := range m.Incomplete {
 		if t := ch.track(incomplete.Track); t != nil {
-			t.noteIncomplete(p.site, incomplete.Slot)
+			t.noteIncomplete(p.Site, incomplete.Slot)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/gaprule"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -25,7 +26,7 @@ func (r *trio) statusesSent() (count int) {
 
 // encoderOf returns what a host knows of another's encoder.
 func (h *host) encoderOf(other *host) wire.EncoderState {
-	return h.news().statedBy(h.peers[other.name]).Encoder
+	return h.news().statedBy(h.peers.Named(other.name)).Encoder
 }
 
 // The sites' copies differ, their inputs jitter by 20 ms, and they have subtitles.
@@ -49,10 +50,10 @@ func TestASteadyChannelSendsNoStatus(t *testing.T) {
 			}
 			for i, h := range r.hosts[:f.fed] {
 				for track := range r.ch.Tracks {
-					_, err := h.Begin(Ref{r.ch, track, n}, r.now)
+					_, err := h.Begin(Ref{Channel: r.ch, Track: track, Slot: n}, r.now)
 					r.check(err)
-					own := Copy{outcome.Of([]byte{byte(n), byte(track), byte(i)}), Location{First: 1, File: 2, Offset: uint32(n)}}
-					r.check(h.Complete(Ref{r.ch, track, n}, own, initSegment, r.now))
+					own := Copy{Value: outcome.Of([]byte{byte(n), byte(track), byte(i)}), At: Location{First: 1, File: 2, Offset: uint32(n)}}
+					r.check(h.Complete(Ref{Channel: r.ch, Track: track, Slot: n}, own, initSegment, r.now))
 				}
 			}
 		}
@@ -67,7 +68,7 @@ func TestAStatusThatIsLostIsSentAgain(t *testing.T) {
 	r := newTextTrio(t)
 	a, b := r.hosts[0], r.hosts[1]
 	b.losing = true
-	b.Refused(Ref{r.ch, 0, 103}, r.now)
+	b.Refused(Ref{Channel: r.ch, Track: 0, Slot: 103}, r.now)
 	r.speakUntil(102, 160*time.Millisecond, nil)
 	b.losing = false
 	if got := a.encoderOf(b); got != wire.EncoderOnTime {
@@ -99,7 +100,7 @@ func TestAStoreThatHasLostAStatusAsksForIt(t *testing.T) {
 func TestAStatusThatWasOvertakenIsIgnored(t *testing.T) {
 	r := newTextTrio(t)
 	a, b := r.hosts[0], r.hosts[1]
-	a.news().hearStatus(a.peers[b.name], &wire.Status{Serial: b.news().statuses.own.Serial - 1, Encoder: wire.EncoderSilent})
+	a.news().hearStatus(a.peers.Named(b.name), &wire.Status{Serial: b.news().statuses.own.Serial - 1, Encoder: wire.EncoderSilent})
 	if got := a.encoderOf(b); got != wire.EncoderOnTime {
 		t.Errorf("b's encoder is in state %d", got)
 	}
@@ -109,8 +110,8 @@ func TestAStatusThatWasOvertakenIsIgnored(t *testing.T) {
 func TestAPeerOfTheLastReleaseIsUnknownButForWhatItRepeats(t *testing.T) {
 	r := newTextTrio(t)
 	a, b := r.hosts[0], r.hosts[1]
-	ch, p := a.news(), a.peers[b.name]
-	*ch.statusOf(p) = peerStatus{p: p, heardAt: never}
+	ch, p := a.news(), a.peers.Named(b.name)
+	*ch.statusOf(p) = peerStatus{p: p, heardAt: health.Never}
 	stated := func() gaprule.Status { return ch.tracks[textTrack].statuses(103)[b.site] }
 	if got := stated(); got.Encoder != wire.EncoderUnknown || got.Track.Until <= 103 {
 		t.Errorf("with no word from it, its status is %+v", got)

@@ -10,8 +10,10 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/witness"
-	"lockstep/internal/store/late"
+	"lockstep/internal/store/commit"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
 )
 
@@ -27,10 +29,7 @@ type Store struct {
 	site    outcome.Site
 	cluster *config.Cluster
 
-	now         timeline.Instant
-	startedAt   time.Duration
 	lostStateAt time.Duration // or when it started, if that is later
-	stopwatch   stopwatch
 	offAirAt    time.Duration // when an encoder last pending a slot for want of which its channel has no live window
 
 	gate      gate
@@ -43,24 +42,34 @@ type Store struct {
 
 	statusSerial uint64 // the last that any channel's status was given
 
-	// Each map has a list beside it, so that every walk is in a repeatable order.
-	peers       map[string]*peer
-	peerList    []*peer
+	clock   health.Clock
+	peers   health.Roster
+	commits commit.Group
+	book    slots.Book
+
+	// The map has a list beside it, so that every walk is in a repeatable order.
 	channels    map[uint64]*channel
 	channelList []*channel
 
-	agendas    [ages]agenda
 	wasStarted [2]bool // started and starting, at the last tick
 
 	lines    lines
-	commits  commits
-	files    files
 	fetches  fetches
 	scrub    scrub
 	recovery recovery
 	disk     keeping
-	late     late.Book
 	counters Counters
+}
+
+// newStore returns a store that has nothing, with its parts joined up.
+func newStore(name string, site outcome.Site, now timeline.Instant) *Store {
+	s := &Store{
+		name: name, id: config.NameID(name), site: site, clock: health.NewClock(now), lostStateAt: now.Mono, offAirAt: health.Never,
+		channels: map[uint64]*channel{}, disk: newKeeping(),
+	}
+	s.peers = health.NewRoster(&s.clock)
+	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Peers: &s.peers, Commits: &s.commits}
+	return s
 }
 
 // Open starts a store from what its disk holds.
@@ -70,13 +79,9 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	if i < 0 {
 		return nil, fmt.Errorf("the cluster has no store named %q", o.Name)
 	}
-	s := &Store{
-		env: o.Env, log: o.Log, name: o.Name, id: config.NameID(o.Name), site: stores[i].Site,
-		now: now, startedAt: now.Mono, lostStateAt: now.Mono, stopwatch: stopwatch{tickedAt: now.Mono, lateAt: never}, offAirAt: never, nonce: o.Boot,
-		peers: map[string]*peer{}, channels: map[uint64]*channel{},
-		files: newFiles(), disk: newKeeping(),
-	}
-	s.cluster = o.Cluster
+	s := newStore(o.Name, stores[i].Site, now)
+	s.env, s.log, s.nonce = o.Env, o.Log, o.Boot
+	s.cluster, s.book.Cluster = o.Cluster, o.Cluster
 	if err := s.load(o.Saved); err != nil {
 		return nil, err
 	}
@@ -91,21 +96,21 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		s.forget(witness.Stamp{}, "its disk was restored")
 	}
 	s.Reconfigure(o.Cluster, now)
-	s.eachTrack(func(t *track) { t.clear = t.reach(func(r *openRange) bool { return r.Mine().Voted }) })
+	s.eachTrack((*track).RecallVoted)
 	s.eachTrack((*track).recallSubtitles)
-	s.commits.checkpointDue = true
+	s.commits.CheckpointDue = true
 	return s, nil
 }
 
 // Reconfigure adopts a new cluster file. A channel that it leaves out keeps its state.
 func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
-	s.advance(now)
-	s.cluster = cluster
+	s.clock.Advance(now)
+	s.cluster, s.book.Cluster = cluster, cluster
 	share := cluster.ShareOf(s.name)
-	s.meetPeers(share)
+	s.peers.Meet(cluster, share, s.site)
 	s.hindsight.read(cluster, s.name)
 	for _, ch := range s.channelList {
-		ch.cfg, ch.memberships, ch.misfit = nil, nil, false
+		ch.Cfg, ch.Memberships, ch.misfit = nil, nil, false
 	}
 	for _, cfg := range share.Channels {
 		s.channel(cfg.ID()).configure(cfg)
@@ -114,14 +119,14 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 
 // Tick runs the timers.
 func (s *Store) Tick(now timeline.Instant) {
-	s.advance(now)
-	s.stopwatch.tick(s.now.Mono)
-	s.dropVisitors()
+	s.clock.Advance(now)
+	s.clock.Tick()
+	s.peers.DropVisitors()
 	s.tickGate()
 	s.watchStandings()
 	s.watchLines()
-	s.keepAppointments()
-	for _, p := range s.peerList {
+	s.book.Agenda.VisitDue(s.clock.Running(), s.visit)
+	for _, p := range s.peers.All() {
 		s.serveUnsent(p)
 	}
 	s.tickRecovery()
@@ -132,21 +137,14 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.tickRepairs()
 	s.tickLate()
 	s.tickDisk()
-	s.planCheckpoint()
+	s.commits.PlanCheckpoint(&s.book.Room, s.clock.Now.Mono)
 	s.Flush(now)
-	for _, p := range s.peerList {
-		if p.isStore {
+	for _, p := range s.peers.All() {
+		if p.IsStore {
 			s.beat(p, policy.Heartbeat)
 		} else {
 			s.beat(p, policy.PackagerHeartbeat)
 		}
-	}
-}
-
-func (s *Store) advance(now timeline.Instant) {
-	if now.Mono >= s.now.Mono {
-		s.stopwatch.call(s.now.Mono, now.Mono)
-		s.now = now
 	}
 }
 
@@ -161,31 +159,40 @@ func (s *Store) eachTrack(do func(*track)) {
 // started reports whether the store may trust its disk and act on it.
 // That takes one peer's word, and time for every other witness in reach to speak against it.
 func (s *Store) started() bool {
-	return s.vouched && (s.heardAll || s.since(s.startedAt) >= policy.WitnessWait)
+	return s.vouched && (s.heardAll || s.clock.Since(s.clock.StartedAt) >= policy.WitnessWait)
 }
 
 // starting reports whether the store may not vote yet, if only for the leases of an earlier incarnation.
-func (s *Store) starting() bool { return !s.started() || s.since(s.startedAt) < policy.MaxLease }
+func (s *Store) starting() bool {
+	return !s.started() || s.clock.Since(s.clock.StartedAt) < policy.MaxLease
+}
 
 // forget disowns every offer, promise and vote. Outcomes and copies stay, since they are still true.
 func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
-	s.lostStateAt = s.now.Mono
+	s.lostStateAt = s.clock.Now.Mono
 	s.lostState, s.vouched, s.hindsight.outdated = true, false, true
-	s.files.media.KeptThrough = space.Unlisted // see damage.go
-	s.scrub.alarm(s.now.Mono)                  // what is left of its records may name copies that are gone
-	for _, p := range s.peerList {
-		p.next.Take()
-		p.writing = nil
+	s.book.Media.KeptThrough = space.Unlisted // see damage.go
+	s.scrub.alarm(s.clock.Now.Mono)           // what is left of its records may name copies that are gone
+	for _, p := range s.peers.All() {
+		p.Next.Take()
+		p.Writing = nil
 	}
 	for _, ch := range s.channelList {
-		if ch.renounce(); ch.cfg != nil {
+		if ch.renounce(); ch.Cfg != nil {
 			ch.drawMemberships()
 		}
 	}
-	s.eachTrack((*track).disown)
-	s.eachTrack((*track).doubtOwnInit)
+	s.eachTrack((*track).Disown)
+	s.eachTrack((*track).DoubtOwnInit)
 	s.eachTrack((*track).answerForAll)
-	s.commits.checkpointDue = true
+	s.commits.CheckpointDue = true
+}
+
+// Overworked reports whether work is queueing for the store just now. Its host says so to the encoder,
+// which then holds back all that is not live.
+func (s *Store) Overworked(now timeline.Instant) bool {
+	s.clock.Advance(now)
+	return s.clock.Overworked()
 }

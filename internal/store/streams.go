@@ -4,6 +4,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // subscriptions is a track's Streams of one slot.
@@ -16,16 +17,16 @@ type subscriptions struct {
 // stands by to be. So too the one before, whose route may turn to a sender that is still making it.
 // A store that is behind has no use for a head start.
 func (ch *channel) subscribe() {
-	s, next := ch.s, ch.slotAt(ch.now()+policy.Chores)
+	s, next := ch.s, ch.SlotAt(ch.Now()+policy.Chores)
 	for n := max(next-1, 0); n <= next; n++ {
-		if ch.late(n) > s.cluster.RepairAfter || n >= ch.cfg.End || s.overloaded() {
+		if ch.Late(n) > s.cluster.RepairAfter || n >= ch.Cfg.End || s.clock.Overloaded() {
 			continue
 		}
-		if role, _ := ch.roleAt(n); role != voter {
+		if role, _ := ch.roleAt(n); role != slots.Voter {
 			continue
 		}
 		for _, t := range ch.tracks {
-			if t.awaits(n) && (n == next || t.subscribed[n&1].slot == n) {
+			if t.Awaits(n) && (n == next || t.subscribed[n&1].slot == n) {
 				t.subscribe(n)
 			}
 		}
@@ -37,11 +38,11 @@ func (t *track) subscribe(n timeline.Slot) {
 	if !t.unmatched(&sites) {
 		return
 	}
-	if left := -t.ch.late(n); left > policy.Chores {
+	if left := -t.ch.Late(n); left > policy.Chores {
 		s.hush(left)
 	}
 	var contest policy.Contest
-	if r := t.open.At(n); r != nil {
+	if r := t.Open().At(n); r != nil {
 		contest.Records = r.Val.Records
 	}
 	empty := contest.Empty()
@@ -63,11 +64,11 @@ func (t *track) stream(n timeline.Slot, from outcome.SiteSet, standby bool) {
 	if had.slot != n {
 		*had = subscriptions{slot: n}
 	}
-	ref := Ref{t.ch.cfg, int(t.index), n}
-	for site, p := range t.ch.membershipAt(n).peers {
+	ref := t.Ref(n)
+	for site, p := range t.ch.MembershipAt(n).Peers {
 		var wanted string
 		if p != nil && from.Has(outcome.Site(site)) {
-			wanted = p.name
+			wanted = p.Name
 		}
 		if old := had.from[site]; old != wanted && old != "" {
 			t.ch.s.env.Stream(Stream{Ref: ref, From: old, Standby: standby, Cancel: true})

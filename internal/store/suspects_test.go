@@ -12,7 +12,7 @@ import (
 
 func TestTheOnlyCopyIsWaitedForWhileItCannotBeReadAmongSlotsThatAreLost(t *testing.T) {
 	r := afterOneSlot(t)
-	all, a, ref := r.hosts, r.hosts[0], Ref{r.ch, 0, 104}
+	all, a, ref := r.hosts, r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: 104}
 	r.hosts = all[:1]
 	a.mustOpen() // with no peer, it may not offer the copy
 	r.run(6 * time.Second)
@@ -39,7 +39,7 @@ func TestTheOnlyCopyIsWaitedForWhileItCannotBeReadAmongSlotsThatAreLost(t *testi
 func TestAnOfferedCopyThatHasGoneBadBecomesAGapAmongMedia(t *testing.T) {
 	for _, garbled := range []bool{true, false} {
 		r, a, b := afterOnlyASupplied(t, 116, 1)
-		ref := Ref{r.ch, 0, 103}
+		ref := Ref{Channel: r.ch, Track: 0, Slot: 103}
 		c, _ := a.Lookup(ref, outcome.Digest{})
 		a.Corrupt(ref, c, r.now)
 		r.hosts, b.stalled, b.fetched = []*host{a, b}, true, nil
@@ -78,7 +78,7 @@ func TestAnOfferedCopyThatHasGoneBadBecomesAGapAmongMedia(t *testing.T) {
 // An offer cannot be taken back, so the site cannot offer its second copy itself.
 func TestASiteWhoseOfferedCopyHasGoneBadLendsItsOther(t *testing.T) {
 	r, a, b := afterOnlyASupplied(t, 116, 1)
-	ref := Ref{r.ch, 0, 103}
+	ref := Ref{Channel: r.ch, Track: 0, Slot: 103}
 	bad, _ := a.Lookup(ref, outcome.Digest{})
 	a.Corrupt(ref, bad, r.now)
 	a.upload(ref.Slot, "other bytes")
@@ -103,7 +103,7 @@ func TestAnUnreadableCopyOfAnEndedChannelExpiresToo(t *testing.T) {
 	r := filled(t, 3)
 	r.replan(func(c *config.Cluster) { r.ch.End, c.Retention = filledTo+5, time.Minute })
 	r.play(filledTo, r.ch.End)
-	a, ref := r.hosts[0], Ref{r.ch, 0, r.ch.End - 1}
+	a, ref := r.hosts[0], Ref{Channel: r.ch, Track: 0, Slot: r.ch.End - 1}
 	a.stalled = true
 	c, _ := a.Lookup(ref, outcome.Digest{})
 	a.Corrupt(ref, c, r.now)

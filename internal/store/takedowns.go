@@ -10,32 +10,32 @@ import (
 // publishing pauses the window stands still. That of an ended channel goes on with the clock, until it has passed the end.
 func (s *Store) LiveFrom(cfg *config.Channel) (timeline.Slot, bool) {
 	ch := s.channels[cfg.ID()]
-	if ch == nil || !ch.active() || !s.started() {
+	if ch == nil || !ch.Active() || !s.started() {
 		return 0, false
 	}
-	edge := ch.slot()
-	if top := ch.top(); top < ch.cfg.End {
+	edge := ch.Slot()
+	if top := ch.Top(); top < ch.Cfg.End {
 		edge = min(edge, top)
 	}
-	return edge - ch.window() - ch.cfg.Slots(outcome.PauseSlots), true
+	return edge - ch.Window() - ch.Cfg.Slots(outcome.PauseSlots), true
 }
 
 // Forsake gives up the copies of a takedown that have expired, and returns how many it still has. Most go with the
 // low watermark, but that never passes the last windows of a channel, however long it is paused. Outcomes stay, and no rule on
 // voting or repair changes: a copy that is archived and past the retention is one that nobody asks for again.
 func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left int, known bool) {
-	s.advance(now)
+	s.clock.Advance(now)
 	ch := s.channels[config.NameID(takedown.Channel)]
-	if ch == nil || !ch.active() || !s.started() {
+	if ch == nil || !ch.Active() || !s.started() {
 		return 0, false
 	}
-	from, to := takedown.Slots(ch.cfg)
+	from, to := takedown.Slots(ch.Cfg)
 	ch.takeDownLate(from, to)
-	expired := min(ch.expiredBelow(), ch.recordedBelow())
+	expired := min(ch.ExpiredBelow(), ch.recordedBelow())
 	for _, t := range ch.tracks {
-		t.letExpire(from, max(from, min(to, expired)))
-		for _, e := range t.ledger.Within(from, to) {
-			if e.Val.held {
+		t.LetExpire(from, max(from, min(to, expired)))
+		for _, e := range t.Ledger().Within(from, to) {
+			if e.Val.Held() {
 				left++
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/health"
 )
 
 // regionTerm is the longest retention that a region's archive may have in force for a channel, up to lasting. A shorter one in
@@ -46,7 +47,7 @@ func (ch *channel) setTerm(region string, keeps time.Duration) {
 
 // raiseTerms follows the cluster file upwards. A store with no membership hears no region, and so keeps no terms.
 func (ch *channel) raiseTerms() {
-	if ch.cfg == nil || !ch.isMember() {
+	if ch.Cfg == nil || !ch.IsMember() {
 		return
 	}
 	ch.beginTerms()
@@ -69,7 +70,7 @@ func (ch *channel) raiseTerms() {
 // whether any file came before its own, and whenever it has missed a file.
 func (ch *channel) beginTerms() {
 	a := &ch.archives
-	if ch.cfg == nil || len(a.terms) > 0 && !ch.termsAreUnfounded() {
+	if ch.Cfg == nil || len(a.terms) > 0 && !ch.termsAreUnfounded() {
 		return
 	}
 	for _, region := range ch.s.cluster.Regions {
@@ -87,7 +88,7 @@ func (ch *channel) termsAreUnfounded() bool {
 // firstTerm returns what files that this store has not followed for the channel may have left in force in a region.
 func (ch *channel) firstTerm(region string) time.Duration {
 	s := ch.s
-	if shared := s.sharedTerm(region); shared != 0 && ch.tenures[s.site].At(ch.cfg.First).Store == s.name {
+	if shared := s.sharedTerm(region); shared != 0 && ch.Tenures[s.site].At(ch.Cfg.First).Store == s.name {
 		return shared // it has had no retention of its own at another store
 	}
 	if s.cluster.Edition > 1 {
@@ -101,7 +102,7 @@ func (ch *channel) firstTerm(region string) time.Duration {
 func (s *Store) sharedTerm(region string) (lowest time.Duration) {
 	for _, ch := range s.channelList {
 		term := ch.archives.termOf(region)
-		if term == 0 || ch.cfg == nil || ch.cfg.ArchiveRetention != 0 || !ch.isMember() || ch.termsAreUnfounded() {
+		if term == 0 || ch.Cfg == nil || ch.Cfg.ArchiveRetention != 0 || !ch.IsMember() || ch.termsAreUnfounded() {
 			continue
 		}
 		if lowest = min(cmp.Or(lowest, term), term); term <= ch.keepsIn(region) {
@@ -115,7 +116,7 @@ func (s *Store) sharedTerm(region string) (lowest time.Duration) {
 // so its term falls with the region's word on the others, and stands while there are none.
 func (ch *channel) inForceIn(region string) time.Duration {
 	keeps, term := ch.keepsIn(region), ch.archives.termOf(region)
-	if ch.cfg == nil && term > keeps {
+	if ch.Cfg == nil && term > keeps {
 		term = min(term, cmp.Or(ch.s.sharedTerm(region), term))
 	}
 	return max(keeps, term)
@@ -125,11 +126,11 @@ func (ch *channel) inForceIn(region string) time.Duration {
 // It takes the word of both peers, one of which has accepted each file that came into force. And it counts only below the low watermark,
 // from where no region records: so a store never moves its low watermark on their word, and one that is stale frees nothing new.
 func (ch *channel) letGoByPeers() timeline.Slot {
-	if len(ch.archives.peersWords) == 0 || !ch.active() {
+	if len(ch.archives.peersWords) == 0 || !ch.Active() {
 		return 0
 	}
-	below, said := ch.lowWatermark.Below, 0
-	for _, p := range ch.membershipAt(ch.slot()).peers {
+	below, said := ch.LowWatermark.Below, 0
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
 		if word, ok := ch.archives.peersWords[p]; ok {
 			below, said = min(below, word), said+1
 		}
@@ -140,9 +141,9 @@ func (ch *channel) letGoByPeers() timeline.Slot {
 	return below
 }
 
-func (ch *channel) hearLetGo(p *peer, below timeline.Slot) {
+func (ch *channel) hearLetGo(p *health.Peer, below timeline.Slot) {
 	if ch.archives.peersWords == nil {
-		ch.archives.peersWords = map[*peer]timeline.Slot{}
+		ch.archives.peersWords = map[*health.Peer]timeline.Slot{}
 	}
 	ch.archives.peersWords[p] = below
 }

@@ -6,25 +6,23 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
-	"lockstep/internal/plan/config"
+	"lockstep/internal/store/agenda"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // A row is listed once it is decided on every track, so subtitles that do not come would hold the pictures
 // until the deadline. A text track is therefore decided as any other, but gives up far sooner. These
 // rules only say when a site has "no copy", which binds nothing, so they cannot bring about two outcomes.
 
-func (t *track) isText() bool {
-	return int(t.index) < len(t.ch.cfg.Tracks) && t.ch.cfg.Tracks[t.index].Kind == config.Text
-}
-
 // openText starts a range for each text slot that is nearly over, since no copy or offer may come to start one.
 func (ch *channel) openText() {
-	due := min(ch.slotAt(ch.now()-ch.shortFrom()), ch.cfg.End)
+	due := min(ch.SlotAt(ch.Now()-ch.shortFrom()), ch.Cfg.End)
 	for _, t := range ch.tracks {
-		for n := max(ch.overdueBelow(), ch.cfg.First); t.isText() && n < due; n++ {
-			if ch.cfg.Carries(int(t.index), n) {
-				t.undecided(n, due)
+		for n := max(ch.OverdueBelow(), ch.Cfg.First); t.IsText() && n < due; n++ {
+			if ch.Cfg.Carries(int(t.Index), n) {
+				t.Undecided(n, due)
 			}
 		}
 	}
@@ -32,27 +30,27 @@ func (ch *channel) openText() {
 
 // picturesDecidedAt returns the running time at which the pictures and sound of [from, to) were decided, or notDue.
 func (ch *channel) picturesDecidedAt(from, to timeline.Slot) time.Duration {
-	at := never
+	at := health.Never
 	for _, t := range ch.tracks {
-		if t.isText() {
+		if t.IsText() {
 			continue
 		}
-		if start, end := t.ledger.Hole(from, to); start < end {
-			return notDue
+		if start, end := t.Ledger().Hole(from, to); start < end {
+			return agenda.NotDue
 		}
-		at = max(at, t.ledger.At(to-1).Val.learnedAt)
+		at = max(at, t.Ledger().At(to-1).Val.LearnedAt())
 	}
 	return at
 }
 
 // outwaited reports whether the pictures and sound of [from, to) have been decided for policy.TextGrace.
 func (t *track) outwaited(from, to timeline.Slot) bool {
-	return t.isText() && t.ch.picturesDecidedAt(from, to) <= t.ch.s.running()-policy.TextGrace
+	return t.IsText() && t.ch.picturesDecidedAt(from, to) <= t.ch.Clock.Running()-policy.TextGrace
 }
 
 // owesPictures reports whether this site's progress source owes any pictures or sound of [from, to).
 func (ch *channel) owesPictures(from, to timeline.Slot) bool {
-	return slices.ContainsFunc(ch.tracks, func(t *track) bool { return !t.isText() && ch.progressSource.owes(t.index, from, to) })
+	return slices.ContainsFunc(ch.tracks, func(t *track) bool { return !t.IsText() && ch.progressSource.owes(t.Index, from, to) })
 }
 
 // textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last slot's sound,
@@ -60,38 +58,38 @@ func (ch *channel) owesPictures(from, to timeline.Slot) bool {
 // Subtitles that the store could not take are not late: they come with the encoder's backlog, in any order.
 // After a refusal that holds even if nothing is pending, since an encoder may resend and make no progress reports.
 // Nor are subtitles late if their encoder has stalled, and has said nothing since the pictures were decided.
-func (t *track) textMissing(sp *openSpan, late time.Duration, pending bool) bool {
+func (t *track) textMissing(sp *slots.Span, late time.Duration, pending bool) bool {
 	ch, last := t.ch, sp.To-1
-	if !t.isText() || t.textOnItsWay(last) {
+	if !t.IsText() || t.textOnItsWay(last) {
 		return false
 	}
-	storeIsToBlame := late >= ch.deadline() || ch.s.overloaded() || ch.s.starting()
+	storeIsToBlame := late >= ch.Deadline() || ch.Clock.Overloaded() || ch.s.starting()
 	if ch.refusing() || pending && (storeIsToBlame || ch.progressSource.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
 		return false
 	}
-	isEnding := ch.shortFrom() <= late && late < ch.segment/2
-	stopped := !pending && t.begun < last-1 && ch.lead().completed(last-1) && t.outwaited(last-1, last)
+	isEnding := ch.shortFrom() <= late && late < ch.Segment/2
+	stopped := !pending && t.begun < last-1 && ch.lead().Completed(last-1) && t.outwaited(last-1, last)
 	return isEnding && stopped || t.outwaited(sp.From, sp.To)
 }
 
 // witnessed reports whether this store ran through [from, to), and its encoder brought the lead track. Subtitles
 // that did not come then were late or absent. Otherwise they may have been lost with an outage, and another site may have them.
 func (ch *channel) witnessed(from, to timeline.Slot) bool {
-	if !ch.ranThrough(from) {
+	if !ch.RanThrough(from) {
 		return false
 	}
-	for from < to && ch.lead().completed(from) {
+	for from < to && ch.lead().Completed(from) {
 		from++
 	}
 	return from == to
 }
 
 // hurryText adds to the scene of a text track what lets it do without the sites that pictures would wait for.
-func (t *track) hurryText(sp *openSpan, scene *policy.Scene) {
-	if !t.isText() {
+func (t *track) hurryText(sp *slots.Span, scene *policy.Scene) {
+	if !t.IsText() {
 		return
 	}
-	scene.Subtitles, scene.PicturesDecided, scene.MediaKnown = true, t.outwaited(sp.From, sp.To), sp.Val.hasMedia()
+	scene.Subtitles, scene.PicturesDecided, scene.MediaKnown = true, t.outwaited(sp.From, sp.To), sp.Val.HasMedia()
 	scene.SawPictures = scene.Aged && t.ch.witnessed(sp.From, sp.To)
 	if scene.Late >= 0 && scene.Late < outcome.PauseSlots*scene.Segment && t.inStep(sp.To-1) {
 		scene.Due = min(scene.Due, scene.Now+policy.Tick) // nothing else says when the pictures are decided

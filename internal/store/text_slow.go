@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // Two sites decide the pictures, so those say nothing of when a slower third can have the subtitles. A site therefore
@@ -18,15 +19,15 @@ const subtitlerLead = 2
 
 // lags reports whether this site's own pictures and sound of slot n have yet to come, or came within policy.TextGrace.
 func (ch *channel) lags(n timeline.Slot) bool {
-	late := ch.late(n)
-	return late < policy.TextGrace || late < ch.deadline() && slices.ContainsFunc(ch.tracks, func(t *track) bool {
+	late := ch.Late(n)
+	return late < policy.TextGrace || late < ch.Deadline() && slices.ContainsFunc(ch.tracks, func(t *track) bool {
 		switch {
-		case t.isText():
+		case t.IsText():
 			return false
 		case t.delivered > n:
-			return t.delivered == n+1 && ch.s.ranSince(t.deliveredAt) < policy.TextGrace
+			return t.delivered == n+1 && ch.Clock.RanSince(t.deliveredAt) < policy.TextGrace
 		}
-		mayOwe := !ch.progressSource.heard || ch.progressSource.owes(t.index, n, n+1) // after a start, subtitles may come before any progress report
+		mayOwe := !ch.progressSource.heard || ch.progressSource.owes(t.Index, n, n+1) // after a start, subtitles may come before any progress report
 		return mayOwe && !ch.progressSourceGone(false)
 	})
 }
@@ -44,12 +45,12 @@ func (t *track) textOnItsWay(n timeline.Slot) bool {
 
 // recallSubtitles has a store that starts go on from the last subtitles that its own encoder brought.
 func (t *track) recallSubtitles() {
-	if t.ch.cfg == nil || !t.isText() {
+	if t.ch.Cfg == nil || !t.IsText() {
 		return
 	}
-	end := t.reach(func(r *openRange) bool { return r.own >= ownComplete })
+	end := t.Reach(func(r *slots.Range) bool { return r.Own() >= slots.OwnComplete })
 	for n := end - 1; n >= max(end-1-subtitlerLead, 0); n-- {
-		if t.completed(n) {
+		if t.Completed(n) {
 			t.begun = n
 			return
 		}
@@ -66,12 +67,12 @@ type subtitled struct {
 // at the other sites, and save none. One that comes far ahead of its time says nothing of the slots between.
 func (t *track) noteSubtitles(n timeline.Slot) {
 	ch, last := t.ch, &t.subtitled
-	if !t.isText() || !ch.cfg.Trusts(ch.s.site, n) || ch.late(n) >= ch.deadline() || n >= ch.horizon() {
+	if !t.IsText() || !ch.Cfg.Trusts(ch.s.site, n) || ch.Late(n) >= ch.Deadline() || n >= ch.Horizon() {
 		return
 	}
 	// The lead has some slack, and only rises while they keep coming, so that jitter is no change of status.
-	if lead := -ch.late(n); lead > last.lead || !t.subtitlesToState().Steady {
-		last.lead = lead + ch.cfg.Duration()/8
+	if lead := -ch.Late(n); lead > last.lead || !t.subtitlesToState().Steady {
+		last.lead = lead + ch.Cfg.Duration()/8
 	}
 	last.slot = n
 	if t.restate(); t.incompletes.has(ch.s.site, n) {
@@ -84,18 +85,18 @@ func (t *track) noteSubtitles(n timeline.Slot) {
 func (t *track) subtitlesToState() wire.TrackStatus {
 	ch, last := t.ch, t.subtitled
 	next := last.slot + 1
-	return wire.TrackStatus{Steady: last.slot > 0 && ch.late(next) < ch.deadline() && t.inStep(next), Last: last.slot, Lead: last.lead}
+	return wire.TrackStatus{Steady: last.slot > 0 && ch.Late(next) < ch.Deadline() && t.inStep(next), Last: last.slot, Lead: last.lead}
 }
 
 // subtitlesProgress reads a site's status, given the source's time there and here when it was last heard. It ignores
 // a site whose input is so far behind that its subtitles cannot make the deadline here.
 func (t *track) subtitlesProgress(stated wire.TrackStatus, there, here time.Duration) progress {
-	if here-there-stated.Lead >= t.ch.deadline() {
+	if here-there-stated.Lead >= t.ch.Deadline() {
 		return progress{}
 	}
 	newest := stated.Last
 	if stated.Steady {
-		newest = max(newest, t.ch.slotAt(there+stated.Lead)-1)
+		newest = max(newest, t.ch.SlotAt(there+stated.Lead)-1)
 	}
 	return progress{Brought: stated.Last, Newest: newest, Until: newest + subtitlerLead + 1}
 }

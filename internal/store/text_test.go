@@ -41,10 +41,10 @@ func (r *trio) speakUntil(n timeline.Slot, after time.Duration, pending [][]Slot
 func (r *trio) send(n timeline.Slot, to []*host, tracks ...int) {
 	for _, h := range to {
 		for _, track := range tracks {
-			ref := Ref{r.ch, track, n}
+			ref := Ref{Channel: r.ch, Track: track, Slot: n}
 			_, err := h.Begin(ref, r.now)
 			r.check(err)
-			r.check(h.Complete(ref, Copy{outcome.Of([]byte{byte(n), byte(track)}), Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
+			r.check(h.Complete(ref, Copy{Value: outcome.Of([]byte{byte(n), byte(track)}), At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
 		}
 	}
 }
@@ -136,7 +136,7 @@ func (r *trio) withSlowSite(lag time.Duration, ownClock bool, textTo, to timelin
 			if late == lag+2*TickEvery && n < textTo {
 				r.send(n, slow, textTrack)
 			}
-			if _, known := decided[n]; !known && r.hosts[1].channels[r.ch.ID()].tracks[textTrack].ledger.At(n) != nil {
+			if _, known := decided[n]; !known && r.hosts[1].channels[r.ch.ID()].tracks[textTrack].Ledger().At(n) != nil {
 				decided[n] = late
 			}
 		}
@@ -180,7 +180,7 @@ func TestSubtitlesThatStoresRefusedWaitForTheResend(t *testing.T) {
 	r.speakUntil(103, 0, nil)
 	r.send(103, r.hosts, soundTrack, picturesTrack)
 	for _, h := range r.hosts {
-		h.Refused(Ref{r.ch, textTrack, 103}, r.now)
+		h.Refused(Ref{Channel: r.ch, Track: textTrack, Slot: 103}, r.now)
 	}
 	r.speakUntil(103, time.Second, nil)
 	r.send(103, r.hosts, textTrack)
@@ -200,7 +200,7 @@ func (r *trio) subtitleUntil(n timeline.Slot, after time.Duration, subtitlers []
 
 func TestSubtitlesThatWereForecastShortAreWaitedForOnceTheyCome(t *testing.T) {
 	r := newTextTrio(t)
-	a, ref := r.hosts[:1], Ref{r.ch, textTrack, 103}
+	a, ref := r.hosts[:1], Ref{Channel: r.ch, Track: textTrack, Slot: 103}
 	r.subtitleUntil(103, -time.Second, nil)
 	a[0].MarkIncomplete(ref, r.now)
 	r.speakUntil(103, 0, nil)
@@ -242,7 +242,7 @@ func TestASubtitlerThatStaysDownHoldsTwoSlotsWithinThePromise(t *testing.T) {
 		r.send(n, r.hosts, soundTrack, picturesTrack)
 		r.speakUntil(n, 600*time.Millisecond, nil)
 		for past := timeline.Slot(106); past <= n; past++ {
-			if mayWait := past < 108 && n < past+2; !mayWait && r.hosts[0].news().tracks[textTrack].awaits(past) {
+			if mayWait := past < 108 && n < past+2; !mayWait && r.hosts[0].news().tracks[textTrack].Awaits(past) {
 				t.Errorf("600 ms after slot %d, the subtitles of slot %d are open", n, past)
 			}
 		}

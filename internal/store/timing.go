@@ -31,7 +31,7 @@ func (s *Store) TimedSlots(cfg *config.Channel, from, to timeline.Slot) (slots [
 			slot.Timing = known.Val
 		}
 		for _, t := range s.channels[cfg.ID()].tracks {
-			if r := t.open.At(report.Slot); r != nil && slot.Why == "" {
+			if r := t.Open().At(report.Slot); r != nil && slot.Why == "" {
 				slot.Why = r.Val.Why.String()
 			}
 		}
@@ -42,7 +42,7 @@ func (s *Store) TimedSlots(cfg *config.Channel, from, to timeline.Slot) (slots [
 
 func (ch *channel) noteCopied(n timeline.Slot) {
 	if timing := ch.timingToSet(n); timing != nil {
-		timing.Copied = ch.s.now.Wall.Sub(ch.cfg.Start(n + 1))
+		timing.Copied = ch.Clock.Now.Wall.Sub(ch.Cfg.Start(n + 1))
 	}
 }
 
@@ -52,7 +52,7 @@ func (ch *channel) noteDecided(from, to timeline.Slot) {
 		return
 	}
 	if timing := ch.timingToSet(from); timing != nil {
-		timing.Decided = ch.s.now.Wall.Sub(ch.cfg.Start(to))
+		timing.Decided = ch.Clock.Now.Wall.Sub(ch.Cfg.Start(to))
 	}
 }
 
@@ -72,7 +72,7 @@ func (ch *channel) timingToSet(n timeline.Slot) *Timing {
 	if known := timings.At(n); known != nil {
 		return &known.Val
 	}
-	oldest := ch.expiredBelow()
+	oldest := ch.ExpiredBelow()
 	if *timings = (*timings)[timings.Search(oldest):]; n < oldest {
 		return nil
 	}

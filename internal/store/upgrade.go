@@ -37,7 +37,7 @@ func (ch *channel) foundAsUpgraded(old *admissions) bool {
 	s, first := ch.s, ch.voterSets[0]
 	keepsMemberships := ch.upgrade(old) && !s.lostState && len(old.grants) > 0
 	ch.token, ch.seized, ch.admissions = 0, 0, nil
-	decided := ch.lowWatermark.Below > ch.cfg.First || slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.ledger) > 0 })
+	decided := ch.LowWatermark.Below > ch.Cfg.First || slices.ContainsFunc(ch.tracks, func(t *track) bool { return len(t.Ledger()) > 0 })
 	if !keepsMemberships && !s.lostState && s.history.Now.Incarnation == 0 && !decided && !ch.isBound() {
 		ch.voterSets = voterset.Chain{first}
 		return false
@@ -56,7 +56,7 @@ func (ch *channel) foundAsUpgraded(old *admissions) bool {
 
 // upgrade adds the voter sets of version 1, and reports whether the store keeps its memberships on them.
 func (ch *channel) upgrade(old *admissions) bool {
-	for site, tenures := range ch.tenures {
+	for site, tenures := range ch.Tenures {
 		for _, tenure := range tenures[1:] {
 			if ch.admitted(old, outcome.Site(site), tenure) {
 				ch.followFile(tenure.From)
@@ -84,14 +84,14 @@ func (ch *channel) admitted(old *admissions, site outcome.Site, tenure config.Te
 // store is new as well, and this one never admitted it, it could not.
 func (ch *channel) hadSeconder(old *admissions, site outcome.Site, n timeline.Slot) bool {
 	third := 0 + 1 + 2 - ch.s.site - site
-	tenure := ch.tenures[third].At(n)
+	tenure := ch.Tenures[third].At(n)
 	id := config.NameID(tenure.Store)
 	return tenure.From == config.Always || tenure.From == n ||
 		slices.ContainsFunc(old.fences[third].Within(tenure.From, tenure.To), func(s span.Span[uint64]) bool { return s.Val == id })
 }
 
 func (ch *channel) sitesMovingAt(n timeline.Slot) (count int) {
-	for _, tenures := range ch.tenures {
+	for _, tenures := range ch.Tenures {
 		if tenures.At(n).From == n {
 			count++
 		}
@@ -111,13 +111,13 @@ func beginsWithin[T any](m span.Map[T], tenure config.Tenure, matches func(T) bo
 // grantedAll reports whether the grants let the store vote on all the undecided slots of its voter sets.
 // They may stop after the channel's end, since version 1 went on moving a channel that had ended.
 func (ch *channel) grantedAll(grants span.Map[timeline.Slot]) bool {
-	for _, tenure := range ch.tenures[ch.s.site] {
+	for _, tenure := range ch.Tenures[ch.s.site] {
 		benched := tenure.Store == ch.s.name && tenure.From <= ch.voterSets.Last().From
-		if from, to := grants.Hole(max(tenure.From, ch.lowWatermark.Below), min(tenure.To, ch.cfg.End)); benched && from < to {
+		if from, to := grants.Hole(max(tenure.From, ch.LowWatermark.Below), min(tenure.To, ch.Cfg.End)); benched && from < to {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(grants, func(g span.Span[timeline.Slot]) bool {
-		return slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.lacksOutcome(max(g.From, ch.lowWatermark.Below), g.Val) })
+		return slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.LacksOutcome(max(g.From, ch.LowWatermark.Below), g.Val) })
 	})
 }

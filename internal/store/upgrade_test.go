@@ -10,6 +10,8 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/fields"
+	"lockstep/internal/store/commit"
+	"lockstep/internal/store/slots"
 )
 
 // term is a store's time as its site's voter, as version 1 admitted it.
@@ -18,10 +20,10 @@ type term struct {
 	from, to timeline.Slot
 }
 
-func always(store string) []term { return []term{{store, beforeAll, config.Forever}} }
+func always(store string) []term { return []term{{store, slots.BeforeAll, config.Forever}} }
 
 func replaced(store string, at timeline.Slot) []term {
-	return []term{{store, beforeAll, at}, {store + "2", at, config.Forever}}
+	return []term{{store, slots.BeforeAll, at}, {store + "2", at, config.Forever}}
 }
 
 // upgrade opens the host on the record that version 1 kept of the channel under those terms.
@@ -50,7 +52,7 @@ func (h *host) upgrade(sites ...[]term) {
 	codec.Bytes(c, new(string))
 	codec.Int(c, new(time.Duration))
 	fields.Bookmark(c, &lowWatermark)
-	codec.Slice(c, new([]outcome.Bookmark), maxRanges, fields.Bookmark)
+	codec.Slice(c, new([]outcome.Bookmark), commit.MaxList, fields.Bookmark)
 	codeSpans(c, &grants, codec.Int)
 	for site := range fences {
 		codeSpans(c, &fences[site], codec.Fixed)
@@ -150,7 +152,7 @@ func TestAStoreThatForgetsLosesTheGrantsOfAChannelThatItsFileLacks(t *testing.T)
 	a.forget(a.history.Now, "its disk is old")
 	r.run(5 * time.Second)
 	a.Reconfigure(full, r.now)
-	if a.channels[r.ch.ID()].membershipAt(100).member {
+	if a.channels[r.ch.ID()].MembershipAt(100).Member {
 		t.Error("it has the seat of the life whose votes it lost")
 	}
 }

@@ -1,99 +1,101 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/gaprule"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // hearPart answers for the slots that are decided, and takes the peer's record for the rest.
-func (t *track) hearPart(p *peer, m *wire.Part) {
+func (t *track) hearPart(p *health.Peer, m *wire.Part) {
 	ch := t.ch
-	from, to := max(m.From, ch.lowWatermark.Below), min(m.To, t.horizon())
+	from, to := max(m.From, ch.LowWatermark.Below), min(m.To, t.Horizon())
 	if m.Record.Voted {
-		to = min(m.To, ch.cfg.End)
+		to = min(m.To, ch.Cfg.End)
 	} else if stage := m.Record.Stage; to < m.To && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
 		// The peer's clock is ahead, and it may remember a stage from when this one's was too.
-		ch.tell(p, &wire.Part{Track: t.index, From: max(m.From, to), To: m.To, VoterSet: m.VoterSet})
+		ch.Tell(p, &wire.Part{Track: t.Index, From: max(m.From, to), To: m.To, VoterSet: m.VoterSet})
 	}
-	if m.From < ch.lowWatermark.Below {
-		ch.tell(p, &wire.LowWatermark{Bookmark: ch.lowWatermark})
+	if m.From < ch.LowWatermark.Below {
+		ch.Tell(p, &wire.LowWatermark{Bookmark: ch.LowWatermark})
 	}
 	// Outcomes alone would never tell a store that it has been replaced.
-	if m.To > ch.lowWatermark.Below && ch.membershipAt(m.To-1).voterSet != m.VoterSet {
+	if m.To > ch.LowWatermark.Below && ch.MembershipAt(m.To-1).VoterSet != m.VoterSet {
 		ch.remindOfVoterSets(p)
 	}
-	live := ch.liveFrom()
+	live := ch.LiveFrom()
 	old := from < live
-	for budget := wire.MaxRows; from < to && budget > 0 && ch.active(); {
-		if e := t.ledger.At(from); e == nil {
+	for budget := wire.MaxRows; from < to && budget > 0 && ch.Active(); {
+		if e := t.Ledger().At(from); e == nil {
 			if from = t.hearRecord(p, from, to, m); from <= live {
-				budget -= wire.MaxRows / oldRanges
+				budget -= wire.MaxRows / policy.OldRanges
 			}
-		} else if crossed := e.Val.learnedAt > max(p.heardUs, p.liveSince); crossed {
+		} else if crossed := e.Val.LearnedAt() > max(p.HeardUs, p.LiveSince); crossed {
 			from = e.To // the outcome is on its way there
-		} else if old && p.next.Crowded() {
+		} else if old && p.Next.Crowded() {
 			return
 		} else {
 			end := min(e.To, to)
-			ch.tell(p, &wire.Outcome{Track: t.index, From: from, To: end, Choice: e.Val.Choice})
+			ch.Tell(p, &wire.Outcome{Track: t.Index, From: from, To: end, Choice: e.Val.Choice})
 			from, budget = end, budget-1
 		}
 	}
 }
 
 // hearRecord takes a peer's record for some undecided slots from n on, and returns where it stopped.
-func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeline.Slot {
+func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part) timeline.Slot {
 	ch, record := t.ch, m.Record
-	membership := ch.membershipAt(n)
-	seated := membership.peers[p.site] == p && membership.voterSet == m.VoterSet
-	blank, open := record == paxos.Record{}, t.open.At(n)
-	if membership.voterSet != m.VoterSet || !seated && !blank {
+	membership := ch.MembershipAt(n)
+	seated := membership.Peers[p.Site] == p && membership.VoterSet == m.VoterSet
+	blank, open := record == paxos.Record{}, t.Open().At(n)
+	if membership.VoterSet != m.VoterSet || !seated && !blank {
 		ch.remindOfVoterSets(p)
 	}
-	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.site].Stage == paxos.Waiting)
-	if !membership.mine || saysNothing && m.Lent.IsGap() {
-		_, end := t.ledger.Hole(n, min(limit, membership.to))
+	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.Site].Stage == paxos.Waiting)
+	if !membership.Mine || saysNothing && m.Lent.IsGap() {
+		_, end := t.Ledger().Hole(n, min(limit, membership.To))
 		return end
 	}
 	r := t.rangeAt(n, limit)
-	end, before, lentBefore, wasDistrusted := r.To, r.Val.Records[p.site], r.Val.Lent[p.site], t.distrusted(&r.Val, n)
-	r.Val.dropForgotten(membership)
-	heard := t.screen(&r.Val, p.site, *m)
-	if r.Val.hearLoan(p, heard.Lent); !seated {
+	end, before, lentBefore, wasDistrusted := r.To, r.Val.Records[p.Site], r.Val.Lent[p.Site], t.Distrusted(&r.Val, n)
+	r.Val.DropForgotten(membership)
+	heard := t.Screen(&r.Val, p.Site, *m)
+	if r.Val.HearLoan(p, heard.Lent); !seated {
 		t.step(r)
 		return end
 	}
 	if record = heard.Record; !blank { // a mere question may say nothing of the sender's file
-		r.Val.regard.hear(p.site, m.Distrusts)
-		r.Val.plan = newer(r.Val.plan, m.Plan)
+		r.Val.HearTrust(p.Site, m.Distrusts)
+		r.Val.Plan = newer(r.Val.Plan, m.Plan)
 	}
 	if record.Offered() {
-		t.compare(r.Val.ownValue, record.Offer.Value, r.Val.Mine().Offered())
+		t.Compare(r.Val.OwnValue(), record.Offer.Value, r.Val.Mine().Offered())
 	}
 	if record.Offered() && !before.Offered() {
 		t.wantInit(n, record.Offer.Value) // so that it is here before the bytes are
 	}
-	r.Val.Hear(p.site, record)
-	t.noteOfferedFlaws(p.site, r)
+	r.Val.Hear(p.Site, record)
+	t.noteOfferedFlaws(p.Site, r)
 	// A stage can go back, with the peer's clock or after a recovery. It binds no vote.
-	r.Val.Records[p.site].Stage, r.Val.Lost[p.site] = record.Stage, m.Lost
+	r.Val.Records[p.Site].Stage, r.Val.Lost[p.Site] = record.Stage, m.Lost
 	// Repeats may be seconds apart, which is too slow for a peer that is heading for a gap. An answer
 	// may be lost, so while both peers are, and could agree on one, each is answered every time.
 	atRisk := record.Stage > before.Stage && !record.Offered() || r.Val.PeersEmpty()
-	if atRisk && r.Val.Mine().Offered() && ch.s.ranSince(r.Val.toldAt[p.site]) >= policy.Repeat {
+	if atRisk && r.Val.Mine().Offered() && ch.Clock.RanSince(r.Val.ToldAt[p.Site]) >= policy.Repeat {
 		t.tellPart(p, r)
 	}
 	// After an outage most messages are repeats. An old range may be out of play here, and in play there.
-	news := r.Val.Records[p.site] != before || heard.Lent != lentBefore || t.distrusted(&r.Val, n) != wasDistrusted
-	if news || n < ch.liveFrom() {
-		if n < ch.liveFrom() && r.Val.Mine() != (paxos.Record{}) && ch.s.mayLack(p, &r.Val) && !p.next.Crowded() {
+	news := r.Val.Records[p.Site] != before || heard.Lent != lentBefore || t.Distrusted(&r.Val, n) != wasDistrusted
+	if news || n < ch.LiveFrom() {
+		if n < ch.LiveFrom() && r.Val.Mine() != (paxos.Record{}) && ch.s.mayLack(p, &r.Val) && !p.Next.Crowded() {
 			t.tellPart(p, r)
 		}
 		t.step(r)
@@ -101,62 +103,39 @@ func (t *track) hearRecord(p *peer, n, limit timeline.Slot, m *wire.Part) timeli
 	return end
 }
 
-// hearLoan notes a copy that a store lends, or no longer does. It need not be its site's voter.
-func (r *openRange) hearLoan(p *peer, lent outcome.Value) {
-	if !lent.IsGap() || r.lenders[p.site] == p {
-		r.Lent[p.site], r.lenders[p.site] = lent, p
-	}
-}
-
-// lacksOffered reports whether the copy that this site offered has gone bad. It cannot offer any other that it has, so it lends that.
-func (r *openRange) lacksOffered() bool {
-	mine := r.Mine()
-	return mine.Offered() && !slices.ContainsFunc(r.copies[:], func(c Copy) bool { return c.Value == mine.Offer.Value })
-}
-
-// dropForgotten clears what a peer said before it lost state. After a recovery it offers and votes
-// afresh, so its old word and its new could open one ballot for two values.
-func (r *openRange) dropForgotten(membership *membership) {
-	for site, p := range membership.peers {
-		if p != nil && r.heardIn[site] != p.stamp.Incarnation {
-			r.heardIn[site], r.Records[site] = p.stamp.Incarnation, paxos.Record{}
-		}
-	}
-}
-
 // step makes the site's moves in a range, and then records and tells them. The range may be gone after.
-func (t *track) step(sp *openSpan) {
+func (t *track) step(sp *slots.Span) {
 	ch, s, r := t.ch, t.ch.s, &sp.Val
-	if t != ch.lead() {
+	if !t.IsLead() {
 		defer ch.stepAwaitingCues(sp.From)
 	}
-	membership := ch.membershipAt(sp.From)
-	r.dropForgotten(membership)
+	membership := ch.MembershipAt(sp.From)
+	r.DropForgotten(membership)
 	before, spared, scene := r.Mine(), r.Spared, t.scene(sp)
 	role, _ := ch.roleAt(sp.From)
 	var wanted policy.Fetch
 	var fetches bool
-	r.cuesDue = role == voter && t.awaitsCues(sp)
+	r.CuesDue = role == slots.Voter && t.awaitsCues(sp)
 	switch role {
-	case voter:
+	case slots.Voter:
 		if t.awaitsSkips(sp) {
 			scene.Due = scene.Now + policy.Tick
 			break
 		}
-		if scene.CuesDue = r.cuesDue; r.cuesDue {
+		if scene.CuesDue = r.CuesDue; r.CuesDue {
 			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer pending
 		}
-		if r.keptBack() {
+		if r.KeptBack() {
 			break
 		}
 		wanted, fetches = r.Step(&scene)
-		if !t.isText() { // late subtitles say nothing of a site's pictures
+		if !t.IsText() { // late subtitles say nothing of a site's pictures
 			ch.eject(r.Tardy, &scene.Sites)
 		}
-	case abstainer:
+	case slots.Abstainer:
 		r.Hear(r.Me, paxos.Record{Stage: paxos.Abstains})
-	case learner:
-		if s.vouched && membership.member && sp.From < ch.closedFrom() {
+	case slots.Learner:
+		if s.vouched && membership.Member && sp.From < ch.closedFrom() {
 			wanted, fetches = r.StepAhead(&scene)
 		}
 	}
@@ -168,7 +147,7 @@ func (t *track) step(sp *openSpan) {
 		s.counters.Ballots += sp.To - sp.From
 	}
 	if mine.Voted {
-		t.clear = max(t.clear, sp.To)
+		t.NoteVoted(sp.To)
 		t.holdNamed(nil, mine.Vote.Names) // if it is this store's own proposal, from the record
 	}
 	if choice, ok := r.Decided(); ok {
@@ -176,66 +155,66 @@ func (t *track) step(sp *openSpan) {
 		return
 	}
 	if mine != before && mine.Binding() || r.Spared != spared {
-		t.saveRange(sp)
+		t.SaveRange(sp)
 	}
-	lends := (role != voter || r.keptBack() && r.atRisk(&scene) || r.lacksOffered()) && !r.copies[0].IsGap()
-	news := mine != before || lends != r.lent || role != r.role && mine != paxos.Record{}
-	news = news || membership.lacksForOutgoing(r, scene.Own) && r.supply != scene.Own
-	if lost := r.lacksOffered() && (lends || scene.Own == policy.Missing); lost != r.Lost[r.Me] {
+	lends := (role != slots.Voter || r.KeptBack() && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy()
+	news := mine != before || lends != r.Lending || role != r.Role && mine != paxos.Record{}
+	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
+	if lost := r.LacksOffered() && (lends || scene.Own == policy.Missing); lost != r.Lost[r.Me] {
 		r.Lost[r.Me], news = lost, true
 	}
-	r.role, r.lent, r.supply, r.dueAt = role, lends, scene.Own, scene.Due
-	for _, p := range membership.peers {
+	r.Role, r.Lending, r.Supply, r.DueAt = role, lends, scene.Own, scene.Due
+	for _, p := range membership.Peers {
 		switch {
 		case p == nil:
-		case r.toldAt[p.site] == never && !news && (!scene.Overdue || scene.Own == policy.Arriving):
-			r.toldAt[p.site] = scene.Now // there is nothing to tell yet, and no need to ask
-		case news || s.live(p) && r.toldAt[p.site] < p.liveSince:
+		case r.ToldAt[p.Site] == health.Never && !news && (!scene.Overdue || scene.Own == policy.Arriving):
+			r.ToldAt[p.Site] = scene.Now // there is nothing to tell yet, and no need to ask
+		case news || p.Live() && r.ToldAt[p.Site] < p.LiveSince:
 			t.tellPart(p, sp)
 		}
 	}
 	if scene.Old {
-		ch.wake(oldSlots, r.dueAt)
+		ch.Due.Wake(agenda.Old, r.DueAt)
 	} else {
-		ch.wake(liveSlots, r.dueAt)
+		ch.Due.Wake(agenda.Live, r.DueAt)
 	}
 }
 
 // scene gathers what the policy needs to know of a range.
-func (t *track) scene(sp *openSpan) policy.Scene {
+func (t *track) scene(sp *slots.Span) policy.Scene {
 	ch, s, last := t.ch, t.ch.s, sp.To-1
-	now, late := s.running(), ch.late(last)
+	now, late := s.clock.Running(), ch.Late(last)
 	scene := policy.Scene{
 		Now: now, Due: now + policy.Recheck,
-		Segment: ch.segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
+		Segment: ch.Segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
 		Sites: t.sites(sp.From), Own: t.supply(sp), Marks: t.marksAt(&sp.Val, last) | t.resumeMarks(sp), Cues: t.cuesOf(sp),
-		Slot: gaprule.Slot{Number: sp.From, Late: ch.late(sp.From), Overdue: late >= ch.deadline()}, Old: last < ch.liveFrom(),
-		Paused: t.awaits(last - ch.cfg.Slots(outcome.PauseSlots)),
+		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
+		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
 	}
-	if late >= ch.segment/2 && ch.allOverloaded(sp.From) {
+	if late >= ch.Segment/2 && ch.AllOverloaded(sp.From) {
 		scene.OverloadedAfter()
 	}
-	if late >= ch.segment {
+	if late >= ch.Segment {
 		ch.markFetchFailing(&scene.Sites, sp.From)
 	}
 	t.present(sp, &scene)
 	scene.Rank()
 	ch.noteFlows(&scene, sp.From)
 	t.noteRoom(sp, &scene)
-	for site, p := range sp.Val.lenders {
-		scene.Peers[site].Lends = s.live(p)
+	for site, p := range sp.Val.Lenders {
+		scene.Peers[site].Lends = p.Live()
 	}
-	scene.Held, scene.InLine = t.usable(sp), sp.Val.queued[catchUpFetch]
+	scene.Held, scene.InLine = t.Usable(sp), sp.Val.Queued[policy.CatchUpFetch]
 	scene.Unmatched = t.unmatched(&scene.Sites)
 	scene.OnStandby = s.cluster.Standby
-	scene.Aged = last < ch.windowFrom() && !t.holdsUpPeriod(sp)
-	scene.Witnessed = scene.Aged && t.inDropOut(sp.From, sp.To)
-	scene.Passed = scene.Late <= -ch.cfg.Duration() && t.mediaEnd(sp.To) > sp.To
-	ahead := min(-scene.Late, ch.cfg.Segment.Times(sp.From+1)-ch.hostNow())
-	scene.Early = ahead > ch.segment && !scene.Passed && !t.isText() // subtitles may be made in advance
+	scene.Aged = last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
+	scene.Witnessed = scene.Aged && t.InDropOut(sp.From, sp.To)
+	scene.Passed = scene.Late <= -ch.Cfg.Duration() && t.MediaEnd(sp.To) > sp.To
+	ahead := min(-scene.Late, ch.Cfg.Segment.Times(sp.From+1)-ch.HostNow())
+	scene.Early = ahead > ch.Segment && !scene.Passed && !t.IsText() // subtitles may be made in advance
 	leasedFor := ch.leasedFor(last)
 	scene.Leased = leasedFor > 0
-	for _, in := range [...]time.Duration{leasedFor, ch.shortFrom() - late, ch.deadline() - late} {
+	for _, in := range [...]time.Duration{leasedFor, ch.shortFrom() - late, ch.Deadline() - late} {
 		if in > 0 {
 			scene.Due = min(scene.Due, now+in)
 		}

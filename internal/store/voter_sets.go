@@ -4,12 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -18,41 +17,33 @@ import (
 
 // reminder is the last time that the chain was sent, and to whom.
 type reminder struct {
-	to *peer
+	to *health.Peer
 	at time.Duration
 }
 
 // remindOfVoterSets sends a peer the chain, once for a burst of its messages.
-func (ch *channel) remindOfVoterSets(p *peer) {
-	if ch.reminded.to != p || ch.s.since(ch.reminded.at) >= policy.Repeat {
-		ch.reminded = reminder{p, ch.s.now.Mono}
-		ch.tell(p, &wire.VoterSets{LowWatermark: ch.lowWatermark, Chain: ch.voterSets})
+func (ch *channel) remindOfVoterSets(p *health.Peer) {
+	if ch.reminded.to != p || ch.Clock.Since(ch.reminded.at) >= policy.Repeat {
+		ch.reminded = reminder{p, ch.Clock.Now.Mono}
+		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets})
 	}
-}
-
-// storeByID returns the store of another site with that id, or nil.
-func (s *Store) storeByID(id uint64) *peer {
-	if i := slices.IndexFunc(s.peerList, func(p *peer) bool { return p.isStore && p.id == id }); i >= 0 {
-		return s.peerList[i]
-	}
-	return nil
 }
 
 // concerned returns the stores in reach that the voter sets or the cluster file name for the channel.
-func (ch *channel) concerned() (peers []*peer) {
-	for _, p := range ch.s.peerList {
-		if !p.isStore || !ch.s.live(p) {
+func (ch *channel) concerned() (peers []*health.Peer) {
+	for _, p := range ch.s.peers.All() {
+		if !p.IsStore || !p.Live() {
 			continue
 		}
-		planned := slices.ContainsFunc(ch.tenures[p.site], func(t config.Tenure) bool { return t.Store == p.name })
-		if planned || ch.inLine(p) || slices.ContainsFunc(ch.voterSets, func(b voterset.Set) bool { return b.Members[p.site].Store == p.id }) {
+		planned := slices.ContainsFunc(ch.Tenures[p.Site], func(t config.Tenure) bool { return t.Store == p.Name })
+		if planned || ch.inLine(p) || slices.ContainsFunc(ch.voterSets, func(b voterset.Set) bool { return b.Members[p.Site].Store == p.ID }) {
 			peers = append(peers, p)
 		}
 	}
 	return peers
 }
 
-func (ch *channel) hearVoterSets(p *peer, m *wire.VoterSets) {
+func (ch *channel) hearVoterSets(p *health.Peer, m *wire.VoterSets) {
 	last, theirs := ch.voterSets.Last(), m.Chain[0]
 	if theirs.Number == 0 && ch.namedOn(ch.voterSets[0]) && !ch.namedOn(theirs) {
 		ch.disputed = true
@@ -81,7 +72,7 @@ func (ch *channel) learnVoterSets(news ...voterset.Set) {
 
 func (ch *channel) tellVoterSets() {
 	for _, p := range ch.concerned() {
-		ch.tell(p, &wire.VoterSets{LowWatermark: ch.lowWatermark, Chain: ch.voterSets})
+		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets})
 	}
 }
 
@@ -89,29 +80,13 @@ func (ch *channel) addVoterSet(b voterset.Set) {
 	last := ch.voterSets.Last()
 	// The leases of a site bind the store that takes its membership, which does not know them.
 	if stays := ch.sitsOn(last) && b.Number == last.Number+1; ch.sitsOn(b) && !stays {
-		ch.ending.voteFrom = ch.s.now.Mono + policy.MaxLease
+		ch.ending.voteFrom = ch.Clock.Now.Mono + policy.MaxLease
 		ch.leases = append(ch.leases, lease{b.From, ch.ending.voteFrom})
 	}
 	ch.voterSets = append(ch.voterSets, b)
 	ch.reconfiguration, ch.joiners, ch.ending.joining = voterset.Record{}, [outcome.Sites]joiner{}, 0
 	ch.ladder.heard = voterset.LadderTurn{}
-	ch.unhear(b.From, config.Forever, 1<<outcome.Sites-1) // what peers said there, they said on another voter set
-}
-
-// unhear drops what some sites' peers have said of the slots [from, to), and tells them of those again.
-func (ch *channel) unhear(from, to timeline.Slot, sites outcome.SiteSet) {
-	for _, t := range ch.tracks {
-		t.open.Split(from)
-		for i := t.open.Search(from); i < len(t.open) && t.open[i].From < to; i++ {
-			r := &t.open[i].Val
-			for _, site := range r.Others() {
-				if sites.Has(site) {
-					r.Records[site] = paxos.Record{}
-				}
-			}
-			r.toldAt = untold
-		}
-	}
+	ch.Unhear(b.From, config.Forever, 1<<outcome.Sites-1) // what peers said there, they said on another voter set
 }
 
 // renounce gives up every membership that the store holds on the channel, for good.

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 )
 
 func TestAPackagerIsToldTheNewestMarkBehindTheLiveWindow(t *testing.T) {
@@ -12,10 +13,10 @@ func TestAPackagerIsToldTheNewestMarkBehindTheLiveWindow(t *testing.T) {
 	for _, below := range []timeline.Slot{110, 130, filledTo - 2} {
 		r.archive("north", below, 1)
 	}
-	p := &peer{present: true}
+	p := &health.Peer{Present: true}
 	r.hosts[0].news().hearWant(p, &wire.Want{Newest: true})
 	var told []timeline.Slot
-	for _, body := range p.next.Take() {
+	for _, body := range p.Next.Take() {
 		_, items, err := wire.Open(wire.Seal(wire.Header{}, body))
 		r.check(err)
 		for _, item := range items {

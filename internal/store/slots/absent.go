@@ -1,4 +1,4 @@
-package store
+package slots
 
 import (
 	"lockstep/internal/media/timeline"
@@ -9,27 +9,25 @@ import (
 // outcome. So a store that missed a cluster file cannot see a slot differently. A track
 // that the slot lacks gets an Absent entry in its ledger, which needs no vote and overrides any.
 
-var absent = entry{Choice: outcome.Choice{Marks: outcome.Absent}}
+var absent = Entry{Choice: outcome.Choice{Marks: outcome.Absent}}
 
-func (ch *channel) lead() *track { return ch.tracks[ch.cfg.Lead()] }
-
-// markAbsent enters what the lead track's outcomes in [from, to) imply for the other tracks.
-func (ch *channel) markAbsent(from, to timeline.Slot) {
-	mayLackAny := len(ch.tracks) > ch.cfg.OpeningTracks()
-	for _, e := range ch.lead().ledger.Within(from, to) {
+// MarkAbsent enters what the lead track's outcomes in [from, to) imply for the other tracks.
+func (ch *Channel) MarkAbsent(from, to timeline.Slot) {
+	mayLackAny := len(ch.Tracks) > ch.Cfg.OpeningTracks()
+	for _, e := range ch.Lead().ledger.Within(from, to) {
 		if !mayLackAny && !e.Val.Marks.Has(outcome.TracksTurned) {
 			continue
 		}
-		for i, t := range ch.tracks {
-			if t != ch.lead() && !ch.cfg.Has(i, e.Val.Marks) {
+		for i, t := range ch.Tracks {
+			if !t.IsLead() && !ch.Cfg.Has(i, e.Val.Marks) {
 				t.enterAbsent(max(from, e.From), min(to, e.To))
 			}
 		}
 	}
 }
 
-func (t *track) enterAbsent(from, to timeline.Slot) {
-	t.closeRanges(from, to, outcome.Value{})
+func (t *Track) enterAbsent(from, to timeline.Slot) {
+	t.Close(from, to)
 	t.clear = max(t.clear, to)
 	for from < to {
 		_, end := t.ledger.Hole(from, to)
@@ -38,7 +36,7 @@ func (t *track) enterAbsent(from, to timeline.Slot) {
 			end = min(old.To, to)
 		}
 		if old != nil && old.Val.held {
-			t.ch.s.free(Copy{old.Val.Value, old.Val.at})
+			t.Channel.Free(Copy{old.Val.Value, old.Val.at})
 		}
 		if old == nil || !old.Val.IsAbsent() {
 			t.put(from, end, absent)
@@ -49,19 +47,19 @@ func (t *track) enterAbsent(from, to timeline.Slot) {
 
 // knowsTracksOf reports whether this store's cluster file has every track that a slot has, given the
 // marks decided for its lead. Without them it cannot tell when the slot is complete.
-func (ch *channel) knowsTracksOf(lead outcome.Marks) bool {
-	unknown := outcome.TracksTurned &^ (outcome.TrackTurned(len(ch.tracks)) - 1)
+func (ch *Channel) knowsTracksOf(lead outcome.Marks) bool {
+	unknown := outcome.TracksTurned &^ (outcome.TrackTurned(len(ch.Tracks)) - 1)
 	return !lead.Has(unknown)
 }
 
-// votedAbsentBelow returns one past the highest slot in which this store has voted that the track is
+// VotedAbsentBelow returns one past the highest slot in which this store has voted that the track is
 // absent. To a packager that asks how far it has voted, that is a vote on the track.
-func (t *track) votedAbsentBelow() timeline.Slot {
-	open := t.ch.lead().open
+func (t *Track) VotedAbsentBelow() timeline.Slot {
+	open := t.Channel.Lead().open
 	for i := len(open) - 1; i >= 0; i-- {
-		if open[i].Val.Mine().Voted && !t.ch.cfg.Has(int(t.index), t.ch.turnedAt(open[i].From)) {
+		if open[i].Val.Mine().Voted && !t.Channel.Cfg.Has(int(t.Index), t.Channel.MembershipAt(open[i].From).Turned) {
 			return open[i].To
 		}
 	}
-	return beforeAll
+	return BeforeAll
 }

@@ -1,17 +1,12 @@
-package store
+package slots
 
 import (
 	"slices"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/fields"
-	"lockstep/internal/protocol/wire"
 )
-
-// runInitsRecord is the kind of record that has a track's runInits. The number is a released format.
-const runInitsRecord uint8 = 40
 
 // MaxRuns is how many named runs of encoders a track remembers. The one that has been quiet for longest makes way.
 const MaxRuns = 8
@@ -44,20 +39,16 @@ func (all *runInits) code(c *codec.Coder) {
 	})
 }
 
-func (t *track) appendRunInits(b []byte) []byte {
+func (t *Track) appendRunInits(b []byte) []byte {
 	if len(t.inits.runs) == 0 {
 		return b
 	}
-	return t.appendRecord(b, runInitsRecord, t.inits.runs.code)
+	return t.AppendRecord(b, RunInitsRecord, t.inits.runs.code)
 }
 
-// PutRunInit is PutInit for a run that has a name. It leaves every other run's init segment as it was.
-func (s *Store) PutRunInit(ref Ref, run string, segment []byte, now timeline.Instant) error {
-	s.advance(now)
-	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil {
-		return err
-	}
+// PutRunInit is PutOwnInit for a run that has a name. It leaves every other run's init segment as it was,
+// and reports whether the bytes are new to the track.
+func (t *Track) PutRunInit(run string, segment []byte) (isNew bool) {
 	in, sent := &t.inits, runInit{run: run, digest: outcome.DigestOf(segment), fresh: true}
 	known := in.runs.hear(run)
 	unchanged := known != nil && known.digest == sent.digest
@@ -66,22 +57,19 @@ func (s *Store) PutRunInit(ref Ref, run string, segment []byte, now timeline.Ins
 	} else {
 		in.runs = append(in.runs[max(0, len(in.runs)+1-MaxRuns):], sent)
 	}
-	if !unchanged {
-		t.hearInit(&wire.Init{Digest: sent.digest, Bytes: segment})
-		s.commits.next.records = t.appendRunInits(s.commits.next.records)
+	if unchanged {
+		return false
 	}
-	return nil
+	isNew = t.KeepNamed(sent.digest, segment)
+	t.Channel.Commits.Records = t.appendRunInits(t.Channel.Commits.Records)
+	return isNew
 }
 
-// RunInit is OwnInit for a run that has a name.
-func (s *Store) RunInit(ref Ref, run string) (segment []byte, sure bool) {
-	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil {
-		return nil, false
+// RunInit is OwnInit for a run that has a name. Asking makes that run the newest.
+func (t *Track) RunInit(run string) (segment []byte, fresh, known bool) {
+	heard := t.inits.runs.hear(run)
+	if heard == nil {
+		return nil, false, false
 	}
-	known := t.inits.runs.hear(run)
-	if known == nil {
-		return nil, false
-	}
-	return t.inits.find(known.digest), known.fresh || s.witnessesHeard()
+	return t.inits.find(heard.digest), heard.fresh, true
 }

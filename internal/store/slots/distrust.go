@@ -1,4 +1,4 @@
-package store
+package slots
 
 import (
 	"slices"
@@ -22,6 +22,9 @@ import (
 // regard is what the peers' cluster files say of this site's pictures in a range.
 type regard struct{ trusting, distrusting outcome.SiteSet }
 
+// HearTrust takes a peer's word on this site's pictures.
+func (r *Range) HearTrust(peer outcome.Site, distrusts bool) { r.regard.hear(peer, distrusts) }
+
 func (r *regard) hear(peer outcome.Site, distrusts bool) {
 	bit := outcome.SiteSet(0).With(peer)
 	r.trusting, r.distrusting = r.trusting|bit, r.distrusting&^bit
@@ -30,14 +33,14 @@ func (r *regard) hear(peer outcome.Site, distrusts bool) {
 	}
 }
 
-// distrusted reports whether this site's own pictures are ruled out in slot n of an open range. If the
+// Distrusted reports whether this site's own pictures are ruled out in slot n of an open range. If the
 // peers disagree, the one that trusts them makes two sites with this one.
-func (t *track) distrusted(r *openRange, n timeline.Slot) bool {
-	return !t.ch.cfg.Trusts(r.Me, n) || r.regard.distrusting != 0 && r.regard.trusting == 0
+func (t *Track) Distrusted(r *Range, n timeline.Slot) bool {
+	return !t.Channel.Cfg.Trusts(r.Me, n) || r.regard.distrusting != 0 && r.regard.trusting == 0
 }
 
 // backed reports whether v, which a site's encoder made, has a vote or is at another site too.
-func (r *openRange) backed(v outcome.Value, maker outcome.Site) bool {
+func (r *Range) backed(v outcome.Value, maker outcome.Site) bool {
 	for site, record := range r.Records {
 		elsewhere := outcome.Site(site) != maker && (record.Holds(v) || r.Lent[site] == v)
 		if elsewhere || record.Voted && record.Vote.Value == v {
@@ -47,21 +50,21 @@ func (r *openRange) backed(v outcome.Value, maker outcome.Site) bool {
 	return false
 }
 
-// usable returns the copies that this site may offer and vote for, oldest first.
-func (t *track) usable(sp *openSpan) (held [outcome.Sites]outcome.Value) {
+// Usable returns the copies that this site may offer and vote for, oldest first.
+func (t *Track) Usable(sp *Span) (held [outcome.Sites]outcome.Value) {
 	r := &sp.Val
 	for i := range r.copies {
 		held[i] = r.copies[i].Value
 	}
-	if own := r.ownValue; !own.IsGap() && t.distrusted(r, sp.From) && !r.backed(own, r.Me) {
+	if own := r.ownValue; !own.IsGap() && t.Distrusted(r, sp.From) && !r.backed(own, r.Me) {
 		_ = slices.DeleteFunc(held[:], func(v outcome.Value) bool { return v == own }) // which zeroes the rest
 	}
 	return held
 }
 
-// screen returns a peer's part without a copy that this store's file rules out.
-func (t *track) screen(r *openRange, from outcome.Site, part wire.Part) wire.Part {
-	if t.ch.cfg.Trusts(from, part.From) {
+// Screen returns a peer's part without a copy that this store's file rules out.
+func (t *Track) Screen(r *Range, from outcome.Site, part wire.Part) wire.Part {
+	if t.Channel.Cfg.Trusts(from, part.From) {
 		return part
 	}
 	ruledOut := func(v outcome.Value) bool { return v != r.ownValue && !r.backed(v, from) }
@@ -74,11 +77,11 @@ func (t *track) screen(r *openRange, from outcome.Site, part wire.Part) wire.Par
 	return part
 }
 
-// tellTrust adds to a part for a peer what distrust needs, and ends it where trust in that peer changes.
-func (t *track) tellTrust(r *openRange, to outcome.Site, part *wire.Part) {
+// TellTrust adds to a part for a peer what distrust needs, and ends it where trust in that peer changes.
+func (t *Track) TellTrust(r *Range, to outcome.Site, part *wire.Part) {
 	if own := r.ownValue; !own.IsGap() {
 		part.OffersOwn, part.LendsOwn = part.Record.Offer.Value == own, part.Lent == own
 	}
-	part.To = min(part.To, t.ch.cfg.NextTrustChange(to, part.From))
-	part.Distrusts = !t.ch.cfg.Trusts(to, part.From)
+	part.To = min(part.To, t.Channel.Cfg.NextTrustChange(to, part.From))
+	part.Distrusts = !t.Channel.Cfg.Trusts(to, part.From)
 }

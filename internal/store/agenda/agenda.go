@@ -1,0 +1,115 @@
+// Package agenda says which channel a store attends to next, so that a backlog never delays live slots.
+//
+// A [Queue] holds the times at which channels are due. A slot that must be looked at again in 200 ms wakes its channel's
+// [Entry] for then, and costs nothing meanwhile. [Unsent] holds, for one peer, the channels whose records may have to be sent again.
+//
+// Channels are named by their ids, and all times are the store's running time.
+package agenda
+
+import (
+	"math"
+	"time"
+
+	"lockstep/internal/base/minheap"
+	"lockstep/internal/store/policy"
+)
+
+// Age divides a channel's open slots. Each age has its own share of every tick and every link, so
+// old slots neither delay live ones nor starve.
+type Age uint8
+
+// The ages of slots, and how many there are.
+const (
+	Live Age = iota // those that a live manifest may be waiting for
+	Old
+	Ages
+)
+
+// NotDue is later than any running time.
+const NotDue = time.Duration(math.MaxInt64)
+
+var TickSteps = [Ages]int{Live: policy.LiveSteps, Old: policy.OldSteps}
+
+// rest is the least time between two visits by a store with a backlog. A visit walks every range in play,
+// and would otherwise take the more of its time the later it is. News still gets its step at once.
+var rest = [Ages]time.Duration{Live: 2 * policy.Chores, Old: policy.Recheck}
+
+// Queue is the times at which a store's channels are due. Its zero value is empty.
+//
+// Invariant: an Entry's dueAt is in the queue, and is no later than the due time of any of its channel's
+// ranges in play, or the end of its rest. So a tick costs what is due in it, however many slots are waiting.
+type Queue struct {
+	due [Ages]minheap.Heap[appointment]
+}
+
+type appointment struct {
+	at    time.Duration // out of date unless it is the entry's dueAt
+	entry *Entry
+}
+
+func (a appointment) Before(b appointment) bool { return a.at < b.at }
+
+// Entry is one channel's place in a Queue. It must not be copied once it has been woken.
+type Entry struct {
+	queue      *Queue
+	channel    uint64
+	DueAt      [Ages]time.Duration
+	restsUntil [Ages]time.Duration
+	stale      [Ages]bool // every range in play needs a step
+}
+
+// NewEntry returns the place of a channel that is not due.
+func (q *Queue) NewEntry(channel uint64) Entry {
+	return Entry{queue: q, channel: channel, DueAt: [Ages]time.Duration{NotDue, NotDue}}
+}
+
+// VisitDue visits the channels that are due, longest overdue first, until each age has had its share of the tick.
+// visit returns how many steps it took.
+func (q *Queue) VisitDue(now time.Duration, visit func(channel uint64, a Age) int) {
+	for a := range Ages {
+		due := &q.due[a]
+		for steps := 0; steps < TickSteps[a] && len(*due) > 0 && (*due)[0].at <= now; {
+			next := due.Pop()
+			if next.at == next.entry.DueAt[a] {
+				next.entry.DueAt[a] = NotDue
+				steps += visit(next.entry.channel, a)
+			}
+		}
+	}
+}
+
+// Wake has the channel's ranges of one age looked at by the given time.
+func (e *Entry) Wake(a Age, at time.Duration) {
+	at = max(at, e.restsUntil[a])
+	if at < e.DueAt[a] {
+		e.DueAt[a] = at
+		e.queue.due[a].Push(appointment{at, e})
+	}
+}
+
+// WakeAll makes both ages due and stale.
+func (e *Entry) WakeAll(now time.Duration) {
+	for a := range Ages {
+		e.stale[a] = true
+		e.Wake(a, now)
+	}
+}
+
+// Asleep reports whether no visit is planned.
+func (e *Entry) Asleep(a Age) bool { return e.DueAt[a] == NotDue }
+
+// Rest keeps the next visit away for a while.
+func (e *Entry) Rest(a Age, now time.Duration) { e.restsUntil[a] = now + rest[a] }
+
+// Stale reports whether every range in play needs a step, due or not.
+func (e *Entry) Stale(a Age) bool { return e.stale[a] }
+
+// TakeStale is Stale for a caller that is about to give those steps.
+func (e *Entry) TakeStale(a Age) bool {
+	stale := e.stale[a]
+	e.stale[a] = false
+	return stale
+}
+
+// Reset forgets all but the visits that are planned, for a channel that begins afresh.
+func (e *Entry) Reset() { *e = Entry{queue: e.queue, channel: e.channel, DueAt: e.DueAt} }

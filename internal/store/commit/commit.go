@@ -1,0 +1,130 @@
+// Package commit is a store's group commit: one batch of records is being written while the next gathers.
+//
+// Every part of the store saves its records in the same batch. Messages wait with the batch that they were made in, so no
+// rule elsewhere has to think about syncing. For example, a vote is saved and told in one step, and the peer hears of it
+// only after [Group.End].
+//
+// The package does no I/O. It returns each write, and package statelog puts that on the disk.
+package commit
+
+import (
+	"time"
+
+	"lockstep/internal/base/codec"
+	"lockstep/internal/protocol/witness"
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/space"
+	"lockstep/internal/store/statelog"
+)
+
+// blockSize is the least that a write adds to the log.
+const blockSize = 4096
+
+// Batch is what must wait until some records are durable.
+type Batch struct {
+	Waiters []func()
+	Freed   []medialog.Location // copies whose files may go then
+}
+
+// Group is the batch that is gathering, and the one that is being written. Its zero value is ready to use.
+type Group struct {
+	Records       []byte // of the batch that is gathering; add to them with Save or Append
+	LedgerNumber  uint32 // of the file to which the next checkpoint moves the outcomes in the log
+	CheckpointDue bool
+
+	next    Batch
+	writing *write
+	beganAt time.Duration // monotonic; the last write
+	synced  witness.Stamp
+
+	ledger           []byte // the outcomes in the log
+	Logged, snapshot int    // bytes since the last checkpoint, and in it
+}
+
+type write struct {
+	Batch
+	stamp witness.Stamp
+}
+
+// Save adds a record to the batch that is gathering.
+func (g *Group) Save(kind uint8, code func(*codec.Coder)) { g.Records = Append(g.Records, kind, code) }
+
+// KeepInLedger has the next checkpoint move a record of the log to its ledger file. Snapshots leave outcomes out.
+func (g *Group) KeepInLedger(record []byte) { g.ledger = append(g.ledger, record...) }
+
+// AfterSync has f returned among the Waiters once all that has been saved so far is durable.
+func (g *Group) AfterSync(f func()) { g.next.Waiters = append(g.next.Waiters, f) }
+
+// FreeAfterSync does the same for a copy that a record has dropped.
+func (g *Group) FreeAfterSync(at medialog.Location) { g.next.Freed = append(g.next.Freed, at) }
+
+// Busy reports whether a write is under way. No other may begin until it has ended.
+func (g *Group) Busy() bool { return g.writing != nil }
+
+// BusyFor returns how long the write under way has taken, or 0.
+func (g *Group) BusyFor(now time.Duration) time.Duration {
+	if g.writing == nil {
+		return 0
+	}
+	return now - g.beganAt
+}
+
+// Durable returns the stamp of the last write that has ended.
+func (g *Group) Durable() witness.Stamp { return g.synced }
+
+// NeedsWrite reports whether the batch that is gathering has anything for the disk.
+func (g *Group) NeedsWrite() bool { return len(g.Records) > 0 || g.CheckpointDue }
+
+// Skip ends a batch that needs no write.
+func (g *Group) Skip() Batch {
+	done := g.next
+	g.next = Batch{}
+	return done
+}
+
+// Begin closes the batch that is gathering, and returns the write that appends it to the log.
+func (g *Group) Begin(stamp witness.Stamp, now time.Duration) statelog.Write {
+	w := statelog.Write{Records: g.Records}
+	g.Logged += 2 * (len(g.Records) + blockSize) // the log writes it twice
+	g.begin(stamp, now)
+	return w
+}
+
+// CloseLedger returns the ledger file of a checkpoint, and starts the next. keep names the earlier ones that are still needed.
+func (g *Group) CloseLedger(keep []uint32) *statelog.Checkpoint {
+	checkpoint := &statelog.Checkpoint{Number: g.LedgerNumber, Ledger: g.ledger, Keep: keep}
+	g.ledger, g.LedgerNumber = nil, g.LedgerNumber+1
+	return checkpoint
+}
+
+// BeginCheckpoint is Begin for a write that replaces the log. The snapshot, taken after CloseLedger, stands for the batch's records.
+func (g *Group) BeginCheckpoint(checkpoint *statelog.Checkpoint, snapshot []byte, stamp witness.Stamp, now time.Duration) statelog.Write {
+	g.CheckpointDue, g.Logged, g.snapshot = false, 0, len(snapshot)
+	g.begin(stamp, now)
+	return statelog.Write{Records: snapshot, Checkpoint: checkpoint}
+}
+
+func (g *Group) begin(stamp witness.Stamp, now time.Duration) {
+	g.writing, g.beganAt = &write{g.next, stamp}, now
+	g.next, g.Records = Batch{}, make([]byte, 0, len(g.Records))
+}
+
+// End says that the write under way is durable, and returns what waited for it.
+func (g *Group) End() Batch {
+	done := g.writing
+	g.writing, g.synced = nil, done.stamp
+	return done.Batch
+}
+
+// PlanCheckpoint makes one due if the log has grown enough. It waits for a lull if it can, because votes queue behind a checkpoint.
+func (g *Group) PlanCheckpoint(room *space.Room, now time.Duration) {
+	slack := policy.CheckpointAfter
+	if room.Urgent { // the last room is counted in media files, and the log must not grow into it
+		slack = min(slack, int(room.FileSize/4))
+	}
+	limit := slack + 2*g.snapshot
+	if g.Logged > limit && (now-g.beganAt >= policy.Lull || g.Logged > 2*limit) {
+		g.CheckpointDue = true
+	}
+}

@@ -1,0 +1,135 @@
+package health
+
+import (
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/protocol/witness"
+	"lockstep/internal/store/agenda"
+	"lockstep/internal/store/policy"
+)
+
+// Peer is a store of another site, or a packager. Its fields are for reading, but for those of the last two groups.
+type Peer struct {
+	Name    string
+	ID      uint64 // by config.NameID
+	Present bool   // in the store's share, or a visitor; any other peer is kept only for its stamp
+	IsStore bool
+	Site    outcome.Site
+	Place   string // the name of its site or region
+	visitor bool   // a packager that is owner to none of the store's channels
+
+	// By its last envelope.
+	Starting   bool
+	Overloaded bool
+	Fullness   wire.Fullness
+	Edition    uint64 // of its cluster file
+	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
+	BacklogTime time.Duration
+	Versions    wire.Versions // zero until it is heard
+	Testimony   wire.Testimony
+	HeardAt     time.Duration // monotonic
+	Echo        time.Duration // its wire.Header.Sent
+	Uptime      time.Duration
+	stalled     bool
+
+	// In running time.
+	HeardUs   time.Duration // when the newest envelope that it has read was sent
+	RoundTrip time.Duration // how old that was when it said so
+	LiveSince time.Duration
+	PromptAt  time.Duration // when it was last heard while live
+	ReadyAt   time.Duration // the same, while it was also able to vote
+
+	MetAt time.Duration // LiveSince, in monotonic time
+
+	clock      *Clock
+	standing   Standing // at the last Review
+	pace       pace
+	inbound    Inbound
+	yield      yield
+	suspicion  Penalty
+	graveUntil time.Duration // the end of its penalty for being stalled or out of reach
+	savedStamp witness.Stamp
+
+	// What each is a witness to.
+	Stamp    witness.Stamp // of the peer
+	Checked  witness.Stamp // its record of this store, last found in this store's history
+	GivingUp GivingUp
+
+	// What is on its way there.
+	Next             wire.Outbox // waits for the next write
+	Writing          [][]byte    // waits for the write under way
+	Unsent           agenda.Unsent
+	SentAt, WarnedAt time.Duration // monotonic
+	ToldRemoved      Meeting
+}
+
+// Standing is what open slots may be waiting for a store to become.
+type Standing uint8
+
+// The standings, from worst to best.
+const (
+	Unreachable Standing = iota
+	Suspected
+	Starting
+	Ready
+)
+
+// Live reports whether p talks and hears this store. It goes by running time, so two stores that are
+// both starved stay live to each other. What a peer said before a pause may be out of date. p may be nil.
+func (p *Peer) Live() bool {
+	return p != nil && p.HeardUs >= p.clock.resumedAt && p.clock.RanSince(p.PromptAt) <= policy.HeardWithin+p.BacklogTime
+}
+
+// Standing returns how p stands now. It may be nil.
+func (p *Peer) Standing() Standing {
+	switch {
+	case !p.Live():
+		return Unreachable
+	case p.clock.RanSince(p.PromptAt) > policy.Suspect:
+		return Suspected
+	case p.Starting:
+		return Starting
+	}
+	return Ready
+}
+
+// Hear takes the header of an envelope that may be believed. knowsUs says that the peer has heard this very run of the store.
+func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
+	c, wasLive := p.clock, p.Live()
+	p.HeardAt, p.Echo, p.Uptime = c.Now.Mono, h.Sent, h.Uptime()
+	p.Starting, p.stalled, p.Overloaded, p.BacklogTime = h.Starting, h.Stalled, h.Behind, min(h.BacklogTime, policy.MaxBacklogTime)
+	p.Edition, p.Testimony, p.Fullness, p.Versions = h.Edition, h.Testimony, h.Fullness, h.Versions.Stated()
+	if !knowsUs || h.Echo < c.resumedAt || c.RanSince(h.Echo) > policy.EchoWithin+p.BacklogTime {
+		return
+	}
+	now := c.Running()
+	if !wasLive {
+		p.LiveSince, p.MetAt, p.standing = now, c.Now.Mono, Unreachable
+	}
+	p.HeardUs, p.PromptAt = max(p.HeardUs, h.Echo), now
+	p.RoundTrip = now - p.HeardUs
+	if !p.Starting {
+		p.ReadyAt = now
+	}
+	p.pace.note(p.RoundTrip, now)
+	p.inbound.Note(now-h.Sent, p.RoundTrip-p.pace.best)
+}
+
+// Review is called at each tick. It reports whether a store has changed its standing or come under suspicion since the last.
+func (p *Peer) Review() bool {
+	suspected, standing := p.judge(), p.Standing()
+	changed := suspected || p.IsStore && standing != p.standing
+	if changed {
+		p.standing = standing
+	}
+	return changed
+}
+
+// Meeting is the state in which a peer was last told of the removed channels.
+type Meeting struct {
+	LiveSince    time.Duration
+	Incarnation  uint32
+	Mine, Theirs uint64 // editions
+}

@@ -1,0 +1,70 @@
+package slots
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/agenda"
+	"lockstep/internal/store/health"
+)
+
+// Channel is one channel's slots, whether or not the store has a share in it.
+//
+// Invariant: once it has an outcome, or the store has said anything that binds it, its fingerprint never changes and its low watermark only rises.
+type Channel struct {
+	*Book
+	ID, Fingerprint uint64
+	Cfg             *config.Channel // nil while the cluster file lacks it, or has it differently
+	Halted          string          // why, if it is
+	Tracks          []*Track
+	LowWatermark    outcome.Bookmark // nobody votes below it
+
+	Tenures     [outcome.Sites]config.Tenures // whose the slots are by the cluster file
+	Memberships []Membership                  // and who votes on them; none while Cfg is nil
+
+	Segment time.Duration  // how long a whole segment lasts
+	Source  timeline.Clock // the source's time, as this site sees it
+	Due     agenda.Entry
+
+	// RecordDigest names the presentation record in use, which is never pruned. It is zero from a change until the record is next needed.
+	RecordDigest outcome.Digest
+
+	resumed shortWindow
+	emptied timeline.Slot // an ended channel has no copy below this
+}
+
+// Active reports whether the channel steps slots and hears messages.
+func (ch *Channel) Active() bool { return ch.Cfg != nil && ch.Halted == "" }
+
+// AddTrack gives the channel one more.
+func (ch *Channel) AddTrack() *Track {
+	t := &Track{Channel: ch, Index: uint8(len(ch.Tracks))}
+	ch.Tracks = append(ch.Tracks, t)
+	return t
+}
+
+// Lead returns the track whose outcomes carry what is decided of a slot as a whole.
+func (ch *Channel) Lead() *Track { return ch.Tracks[ch.Cfg.Lead()] }
+
+// Tell queues a message, which leaves once everything before it is durable. p may be nil.
+func (ch *Channel) Tell(p *health.Peer, m wire.Message) {
+	if p != nil && p.Present {
+		p.Next.Add(wire.Topic{ID: ch.ID, Fingerprint: ch.Fingerprint}, m)
+	}
+}
+
+// Reconsider has every range in play stepped, because something that they all depend on has changed.
+func (ch *Channel) Reconsider() { ch.Due.WakeAll(ch.Clock.Running()) }
+
+// Wipe frees every copy and leaves the channel as it was when it was added. It must have no outcome.
+func (ch *Channel) Wipe() {
+	for _, t := range ch.Tracks {
+		t.Close(BeforeAll, config.Forever)
+	}
+	ch.dropSuspects()
+	*ch = Channel{Book: ch.Book, ID: ch.ID, Due: ch.Due}
+	ch.Due.Reset()
+}

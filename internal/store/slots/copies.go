@@ -1,0 +1,213 @@
+package slots
+
+import (
+	"slices"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/store/late"
+	"lockstep/internal/store/medialog"
+)
+
+// Copy is a complete segment on this store's disk.
+type Copy struct {
+	outcome.Value
+	At medialog.Location
+}
+
+// CopiesOf returns slot n's late or decided copy, or else all its undecided ones. The rest are zero.
+func (t *Track) CopiesOf(n timeline.Slot) (all [outcome.Sites]Copy) {
+	if c, held := t.LateCopy(n); held {
+		all[0] = c
+	} else if e := t.ledger.At(n); e != nil && e.Val.held {
+		all[0] = e.Val.Copy()
+	} else if r := t.open.At(n); r != nil {
+		all = r.Val.copies
+	}
+	return all
+}
+
+// HasCopy reports whether c is among CopiesOf(n).
+func (t *Track) HasCopy(n timeline.Slot, c Copy) bool {
+	all := t.CopiesOf(n)
+	return slices.Contains(all[:], c)
+}
+
+// LateKey names slot n to package late.
+func (t *Track) LateKey(n timeline.Slot) late.Key {
+	return late.Key{Channel: t.Channel.ID, Track: t.Index, Slot: n}
+}
+
+// IsGap reports whether slot n is known to be a gap in pictures or sound. Its late copy may outlast its outcome.
+func (t *Track) IsGap(n timeline.Slot) bool {
+	e := t.ledger.At(n)
+	return e != nil && e.Val.IsLost() || t.Channel.LateCopies.Knows(t.LateKey(n))
+}
+
+// LateCopy returns that of the gap in slot n, if it has one.
+func (t *Track) LateCopy(n timeline.Slot) (Copy, bool) {
+	c, held := t.Channel.LateCopies.Held(t.LateKey(n))
+	return Copy(c), held
+}
+
+// KeepOpen takes a durable copy of a range's one slot. isOwn says that this site's encoder made it.
+func (t *Track) KeepOpen(sp *Span, c Copy, isOwn bool) {
+	r := &sp.Val
+	if isOwn {
+		r.own, r.ownValue = OwnComplete, c.Value
+		for _, peer := range r.Others() {
+			t.Compare(c.Value, r.Records[peer].Offer.Value, r.Mine().Offered())
+		}
+	}
+	if r.Holds(c.Value) {
+		return
+	}
+	t.Retain(sp.From, c)
+	displaced := r.add(c)
+	if !displaced.IsGap() {
+		t.Channel.Free(displaced)
+	}
+	t.SaveRange(sp)
+}
+
+// add takes a copy. With no room, it displaces one that the site has neither offered nor voted for.
+func (r *Range) add(c Copy) (displaced Copy) {
+	i := slices.IndexFunc(r.copies[:], Copy.IsGap)
+	if i < 0 {
+		i = slices.IndexFunc(r.copies[:], func(held Copy) bool { return !r.Mine().Holds(held.Value) })
+	}
+	displaced, r.copies[i] = r.copies[i], c
+	return displaced
+}
+
+// KeepDecided is KeepOpen for the decided slot n. It keeps only the chosen bytes, and only if they are not here yet.
+func (t *Track) KeepDecided(n timeline.Slot, c Copy, isOwn bool) {
+	sp := t.ledger.At(n)
+	if isOwn && sp.To == sp.From+1 {
+		t.Compare(c.Value, sp.Val.Value, sp.Val.own == OwnChosen)
+		sp.Val.own = max(sp.Val.own, OwnComplete)
+		if sp.Val.Value == c.Value {
+			sp.Val.own = OwnChosen
+		}
+	}
+	e := sp.Val
+	if e.Value == c.Value && !e.held {
+		t.hold(n, &e, c.At)
+		t.Retain(n, c)
+		t.put(n, n+1, e)
+	}
+}
+
+// NoteShort says that this site's encoder finished slot n with no usable copy. It returns the slot's range, if it has one.
+func (t *Track) NoteShort(n timeline.Slot) *Span {
+	e := t.ledger.At(n)
+	if e != nil && e.To == e.From+1 && e.Val.own == OwnAbsent {
+		e.Val.own = OwnShort
+	}
+	sp := t.Undecided(n, t.Channel.Horizon())
+	if sp != nil {
+		sp.Val.own = max(sp.Val.own, OwnShort)
+		t.SaveRange(sp) // the encoder will not say it again after a restart
+	}
+	return sp
+}
+
+// ExpectAgain forgets the short copies from a slot that has not begun. The source has jumped back and will pass
+// those slots again, so their copies rule nothing out.
+func (ch *Channel) ExpectAgain(from timeline.Slot) {
+	for _, t := range ch.Tracks {
+		ahead := t.open.Within(from, config.Forever)
+		for i := range ahead {
+			sp := &ahead[i]
+			if sp.Val.own == OwnShort {
+				sp.Val.own = OwnAbsent
+				t.SaveRange(sp)
+			}
+		}
+	}
+}
+
+// Relocate records that an undecided or decided copy of slot n is at another place. The caller retains that and frees the old one.
+func (t *Track) Relocate(n timeline.Slot, c Copy, to medialog.Location) {
+	r := t.open.At(n)
+	if r != nil {
+		r.Val.copies[slices.Index(r.Val.copies[:], c)].At = to
+		t.SaveRange(r)
+		return
+	}
+	moved := t.ledger.At(n).Val
+	moved.at = to
+	t.put(n, n+1, moved)
+}
+
+// Lose records that an undecided or decided copy of slot n cannot be read, and reports whether it was decided. The caller frees it.
+func (t *Track) Lose(n timeline.Slot, c Copy) (decided bool) {
+	r := t.open.At(n)
+	if r != nil {
+		_ = slices.DeleteFunc(r.Val.copies[:], func(held Copy) bool { return held == c }) // shifts and clears in place
+		r.Val.own = OwnShort
+		t.SaveRange(r)
+		return false
+	}
+	e := t.ledger.At(n).Val
+	e.held, e.at = false, medialog.Location{}
+	t.put(n, n+1, e)
+	return true
+}
+
+// DropBytes frees the held copy of the decided slot n, and keeps its outcome. keepers are the sites that have promised to
+// keep theirs. Unless it is for good, this site stays among the holders.
+func (t *Track) DropBytes(n timeline.Slot, keepers outcome.SiteSet, forGood bool) {
+	e := t.ledger.At(n).Val
+	t.Channel.Free(e.Copy())
+	e.held, e.at, e.Holders = false, medialog.Location{}, e.Holders|keepers
+	if forGood {
+		e.Holders &^= outcome.SiteSet(0).With(t.Channel.Site)
+	}
+	t.put(n, n+1, e)
+}
+
+// LetExpire frees the copies of [from, to), which are archived and past the retention, and keeps their outcomes.
+func (t *Track) LetExpire(from, to timeline.Slot) {
+	for _, e := range slices.Clone(t.ledger.Within(from, to)) {
+		if e.Val.held {
+			t.DropBytes(e.From, 0, true)
+		}
+	}
+}
+
+// EmptyBelow is LetExpire for all that lies below a slot on every track. It does not look twice at what it has emptied.
+func (ch *Channel) EmptyBelow(below timeline.Slot) {
+	if below <= ch.emptied {
+		return
+	}
+	for _, t := range ch.Tracks {
+		t.LetExpire(ch.emptied, below)
+	}
+	ch.emptied = below
+}
+
+// EachCopy visits every copy that the records name.
+func (b *Book) EachCopy(visit func(Place, Copy)) {
+	for t := range b.AllTracks {
+		for _, e := range t.ledger {
+			if e.Val.held {
+				visit(Place{t, e.From}, e.Val.Copy())
+			}
+		}
+		for _, r := range t.open[t.open.Search(0):] {
+			for _, c := range r.Val.copies {
+				if !c.IsGap() {
+					visit(Place{t, r.From}, c)
+				}
+			}
+		}
+	}
+	for _, ch := range b.channels {
+		b.LateCopies.EachHeld(ch.ID, func(key late.Key, c late.Copy) { visit(Place{ch.Tracks[key.Track], key.Slot}, Copy(c)) })
+	}
+	for _, u := range b.Suspects.queue {
+		visit(u.Place, u.Copy)
+	}
+}

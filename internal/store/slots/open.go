@@ -1,0 +1,153 @@
+package slots
+
+import (
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/store/agenda"
+	"lockstep/internal/store/policy"
+)
+
+func (t *Track) newRange() Range {
+	return Range{Contest: policy.Contest{Slot: paxos.Slot{Me: t.Channel.Site}}, ToldAt: Untold}
+}
+
+// Undecided returns the range of slot n alone, or nil from horizon on or if the store takes no part in deciding it.
+func (t *Track) Undecided(n, horizon timeline.Slot) *Span {
+	if n >= horizon || !t.Awaits(n) {
+		return nil
+	}
+	return t.RangeOf(n)
+}
+
+// RangeOf returns the range of the undecided slot n alone.
+func (t *Track) RangeOf(n timeline.Slot) *Span { return t.RangeFrom(n, n+1, false) }
+
+// RangeFrom returns a range that starts at the undecided slot n and ends by limit, making or splitting ranges as needed.
+// If joins is set, it takes in those after it that stand alike.
+func (t *Track) RangeFrom(n, limit timeline.Slot, joins bool) *Span {
+	if t.open.At(n) == nil {
+		_, limit = t.open.Hole(n, limit)
+		_, limit = t.ledger.Hole(n, limit)
+		t.open.Set(n, limit, t.newRange())
+	}
+	t.open.Split(n)
+	if joins {
+		t.join(t.open.Search(n), limit)
+	}
+	if t.open.At(n).To > limit {
+		t.open.Split(limit)
+	}
+	return t.open.At(n)
+}
+
+// Isolate returns the ranges that there are in [from, to), split so that none reaches beyond it.
+func (t *Track) Isolate(from, to timeline.Slot) span.Map[Range] {
+	t.open.Split(from)
+	t.open.Split(to)
+	return t.open.Within(from, to)
+}
+
+// join extends the i-th range over those after it that stand alike and end by limit.
+func (t *Track) join(i int, limit timeline.Slot) {
+	first := &t.open[i]
+	if first.To >= limit || t.standsAlone(first) {
+		return
+	}
+	end, own := first.To, first.Val.own
+	for j := i + 1; j < len(t.open) && t.open[j].From == end && t.open[j].To <= limit; j++ {
+		next := &t.open[j].Val
+		if !next.heardAlike(&first.Val) || t.standsAlone(&t.open[j]) {
+			break
+		}
+		end, own = t.open[j].To, min(own, next.own)
+	}
+	first.Val.own = own
+	t.open.Set(first.From, end, first.Val)
+}
+
+func (r *Range) heardAlike(other *Range) bool {
+	sameFiles := r.regard == other.regard && r.Plan == other.Plan
+	sameLack := r.LackedElsewhere == other.LackedElsewhere && r.DisownedElsewhere == other.DisownedElsewhere
+	return r.Records == other.Records && r.HeardIn == other.HeardIn && r.Spared == other.Spared && sameLack && sameFiles
+}
+
+// standsAlone reports whether a range is one slot with media, if only a copy that cannot be read just now.
+// One that waits for cues stands alone too, since only its first slot's are waited for.
+func (t *Track) standsAlone(sp *Span) bool {
+	return sp.Val.HasMedia() || sp.Val.CuesDue || t.MayRecover(sp.From)
+}
+
+// Close drops the ranges of [from, to), whose outcomes the store will never learn, and frees their copies.
+func (t *Track) Close(from, to timeline.Slot) { t.closeRanges(from, to, outcome.Value{}) }
+
+// closeRanges drops the ranges of [from, to) and frees their copies, but for one of the value kept.
+// It returns that copy, and what the site's encoder delivered.
+func (t *Track) closeRanges(from, to timeline.Slot, keep outcome.Value) (kept Copy, delivered Own) {
+	runs := t.open.Within(from, to)
+	for i := range runs {
+		r := &runs[i].Val
+		if to == from+1 {
+			t.Compare(r.ownValue, keep, r.Mine().Offered())
+			delivered = r.own
+			if delivered == OwnComplete && r.ownValue == keep {
+				delivered = OwnChosen
+			}
+		}
+		for _, c := range r.copies {
+			switch {
+			case c.IsGap():
+			case c.Value == keep:
+				kept = c
+			default:
+				t.Channel.Free(c)
+			}
+		}
+	}
+	t.open.Delete(from, to)
+	if i := t.open.Search(to); i < len(t.open) && t.Channel.Cfg != nil && t.open[i].From < t.Channel.LiveFrom() {
+		t.Channel.Due.Wake(agenda.Old, t.Channel.Clock.Running()) // another range comes into play
+	}
+	// The outcomes of a long range come in helpings, so ask for the next one without waiting.
+	if rest := t.open.At(to); rest != nil && rest.To > to+1 {
+		rest.Val.ToldAt, rest.Val.DueAt = Untold, 0
+	}
+	return kept, delivered
+}
+
+// Disown clears the site's own record in every range.
+func (t *Track) Disown() {
+	for i := range t.open {
+		r := &t.open[i].Val
+		r.Records[r.Me] = paxos.Record{}
+	}
+}
+
+// Unhear drops what some sites' peers have said of the slots [from, to), and tells them of those again.
+func (ch *Channel) Unhear(from, to timeline.Slot, sites outcome.SiteSet) {
+	for _, t := range ch.Tracks {
+		t.open.Split(from)
+		for i := t.open.Search(from); i < len(t.open) && t.open[i].From < to; i++ {
+			r := &t.open[i].Val
+			for _, site := range r.Others() {
+				if sites.Has(site) {
+					r.Records[site] = paxos.Record{}
+				}
+			}
+			r.ToldAt = Untold
+		}
+	}
+}
+
+// StopAbstaining takes back the store's word that it abstains. Its next step gives that again where it still holds.
+func (ch *Channel) StopAbstaining() {
+	ch.Reconsider()
+	for _, t := range ch.Tracks {
+		for i := range t.open {
+			if r := &t.open[i].Val; r.Mine().Stage == paxos.Abstains {
+				r.Records[r.Me].Stage = paxos.Waiting
+			}
+		}
+	}
+}

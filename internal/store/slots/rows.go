@@ -1,0 +1,59 @@
+package slots
+
+import (
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+// RowFrom returns the first row within [from, to) that is decided on every track.
+func (ch *Channel) RowFrom(from, to timeline.Slot) (outcome.Row, bool) {
+	var choices [config.MaxTracks]outcome.Choice
+	end := to
+	for i := 0; i < len(ch.Tracks); i++ {
+		ledger := ch.Tracks[i].ledger
+		k := ledger.Search(from)
+		if k == len(ledger) || max(from, ledger[k].From) >= to {
+			return outcome.Row{}, false
+		}
+		if e := &ledger[k]; e.From > from {
+			from, end, i = e.From, to, -1
+		} else {
+			choices[i], end = e.Val.Choice, min(end, e.To)
+		}
+	}
+	row := outcome.Row{From: from, To: end, Tracks: append([]outcome.Choice(nil), choices[:len(ch.Tracks)]...)}
+	return row, ch.knowsTracksOf(choices[ch.Cfg.Lead()].Marks)
+}
+
+// Top returns one past the newest slot that every track has reached.
+func (ch *Channel) Top() timeline.Slot {
+	top := config.Forever
+	for _, t := range ch.Tracks {
+		if len(t.ledger) == 0 {
+			return ch.LowWatermark.Below
+		}
+		top = min(top, t.ledger[len(t.ledger)-1].To)
+	}
+	return max(top, ch.LowWatermark.Below)
+}
+
+// FirstUnknown returns the first slot above the low watermark that some track has no outcome for.
+func (ch *Channel) FirstUnknown() timeline.Slot {
+	first := config.Forever
+	for _, t := range ch.Tracks {
+		hole, _ := t.ledger.Hole(ch.LowWatermark.Below, config.Forever)
+		first = min(first, hole)
+	}
+	return first
+}
+
+// VotedBelow returns the slot from which this store has neither voted nor learned an outcome.
+func (ch *Channel) VotedBelow() timeline.Slot {
+	return ch.Reach(func(r *Range) bool { return r.Mine().Voted })
+}
+
+// DecidedBelow returns the slot from which this store knows no outcome.
+func (ch *Channel) DecidedBelow() timeline.Slot {
+	return ch.Reach(func(*Range) bool { return false })
+}

@@ -1,0 +1,138 @@
+package slots
+
+import (
+	"slices"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/paxos"
+	"lockstep/internal/store/policy"
+)
+
+// Track is one rendition's slots.
+//
+// Invariant: a slot is open or in the ledger, never both, and is not open below the channel's low watermark.
+type Track struct {
+	Channel *Channel
+	Index   uint8
+	Differs bool // the site's last copy was unlike another site's; see Compare
+
+	open   span.Map[Range]
+	ledger span.Map[Entry]
+	inits  inits
+	clear  timeline.Slot
+}
+
+// Open returns the undecided slots that have a range. Callers may change a range's exported fields, and nothing else.
+func (t *Track) Open() span.Map[Range] { return t.open }
+
+// Ledger returns the decided slots, for reading.
+func (t *Track) Ledger() span.Map[Entry] { return t.ledger }
+
+// Clear returns the slot from which the store has neither voted nor learned an outcome.
+func (t *Track) Clear() timeline.Slot { return t.clear }
+
+// NoteVoted says that the store has voted on a slot just before to.
+func (t *Track) NoteVoted(to timeline.Slot) { t.clear = max(t.clear, to) }
+
+// RecallVoted works Clear out from what the disk had.
+func (t *Track) RecallVoted() { t.clear = t.Reach(func(r *Range) bool { return r.Mine().Voted }) }
+
+// IsLead reports whether this is the channel's Lead.
+func (t *Track) IsLead() bool { return t == t.Channel.Lead() }
+
+func (t *Track) IsText() bool {
+	return int(t.Index) < len(t.Channel.Cfg.Tracks) && t.Channel.Cfg.Tracks[t.Index].Kind == config.Text
+}
+
+// Awaits reports whether slot n is this store's, and it has still to learn the outcome.
+func (t *Track) Awaits(n timeline.Slot) bool {
+	return n >= t.Channel.LowWatermark.Below && t.Channel.MembershipAt(n).Mine && t.ledger.At(n) == nil
+}
+
+func (t *Track) LacksOutcome(from, to timeline.Slot) bool {
+	start, end := t.ledger.Hole(from, to)
+	return start < end
+}
+
+// Completed reports whether this site's encoder delivered a complete copy of slot n.
+func (t *Track) Completed(n timeline.Slot) bool {
+	e, r := t.ledger.At(n), t.open.At(n)
+	return e != nil && e.Val.own >= OwnComplete || r != nil && r.Val.own >= OwnComplete
+}
+
+// InDropOut reports whether [from, to) lies between two complete copies of this site's encoder that
+// are at most policy.MaxDropOut slots apart, and the store has run since it began. Otherwise the whole site
+// may have been down, which is an outage however short.
+func (t *Track) InDropOut(from, to timeline.Slot) bool {
+	if !t.Channel.RanThrough(from) {
+		return false
+	}
+	for to-from <= policy.MaxDropOut {
+		switch {
+		case !t.Completed(from - 1):
+			from--
+		case !t.Completed(to):
+			to++
+		default:
+			return true
+		}
+	}
+	return false
+}
+
+// Reach returns one past the highest slot that is decided, or is in a range that counts.
+func (t *Track) Reach(counts func(*Range) bool) timeline.Slot {
+	reach := BeforeAll
+	if len(t.ledger) > 0 {
+		reach = t.ledger[len(t.ledger)-1].To
+	}
+	for i := len(t.open) - 1; i >= 0 && t.open[i].To > reach; i-- {
+		if counts(&t.open[i].Val) {
+			return t.open[i].To
+		}
+	}
+	return reach
+}
+
+// Reach is track.reach for all the tracks, and at least the low watermark.
+func (ch *Channel) Reach(counts func(*Range) bool) timeline.Slot {
+	reach := ch.LowWatermark.Below
+	for _, t := range ch.Tracks {
+		reach = max(reach, t.Reach(counts))
+	}
+	return reach
+}
+
+// MediaEnd returns one past the highest slot that is decided for media, or n if that is higher.
+func (t *Track) MediaEnd(n timeline.Slot) timeline.Slot {
+	for i := len(t.ledger) - 1; i >= 0 && t.ledger[i].To > n; i-- {
+		if !t.ledger[i].Val.IsGap() {
+			return t.ledger[i].To
+		}
+	}
+	return n
+}
+
+// Horizon is the channel's, or the end of the media if this site's clock is behind that. A slot that
+// has a vote also stays in play when the source jumps back: until it is decided, no packager may be
+// able to prove that it is current.
+func (t *Track) Horizon() timeline.Slot {
+	horizon := t.MediaEnd(t.Channel.Horizon())
+	for i := len(t.open) - 1; i >= 0 && t.open[i].To > horizon; i-- {
+		if slices.ContainsFunc(t.open[i].Val.Records[:], func(r paxos.Record) bool { return r.Voted }) {
+			return t.open[i].To
+		}
+	}
+	return horizon
+}
+
+// Compare notes whether the site's own copy of a slot is like the one that another site offered or that was chosen.
+// Once this site has offered its copy, a like one says nothing: it may have come from here.
+func (t *Track) Compare(own, other outcome.Value, offered bool) {
+	if !own.IsGap() && !other.IsGap() && (own != other || !offered) {
+		t.Differs = own != other
+	}
+}
