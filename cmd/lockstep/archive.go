@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/audit"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 )
@@ -43,7 +44,11 @@ type archiveScope struct {
 
 // pick returns the running cluster, and those of its regions and channels that the flags name.
 func (c *archiveCmd) pick() (archiveScope, error) {
-	cluster, creds, err := c.operator()
+	archived := c.Channels
+	if len(archived) == 0 {
+		archived = []string{controlnode.AllArchived}
+	}
+	cluster, creds, err := c.operator(archived...)
 	if err == nil {
 		err = creds.Identity().Needs(pki.Operator)
 	}

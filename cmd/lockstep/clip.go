@@ -83,7 +83,7 @@ func (c *clipCmd) archives() func() (clip.Archives, error) {
 		return nil
 	}
 	return sync.OnceValues(func() (clip.Archives, error) {
-		cluster, creds, err := c.operator()
+		cluster, creds, err := c.operator(c.Channel)
 		if err != nil {
 			return clip.Archives{}, err
 		}

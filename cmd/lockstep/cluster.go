@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 
-	"lockstep/internal/control/edition"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -37,26 +35,14 @@ func (f *clusterFlags) load() (*config.Cluster, error) {
 	return cluster, err
 }
 
-// operator returns the operator's credential, and the cluster as it runs: by the file in force if a
-// store has one with another plan or a later one, and otherwise by the operator's own.
-func (f *clusterFlags) operator() (*config.Cluster, *pki.Credentials, error) {
+// operator returns the operator's credential, and the cluster as it runs: its nodes, its active channels, and the named
+// archived ones. It needs no quorum.
+func (f *clusterFlags) operator(archived ...string) (*config.Cluster, *pki.Credentials, error) {
 	known, creds, err := f.offline()
 	if err != nil {
 		return nil, nil, err
 	}
-	text, err := config.ReadFile(f.path())
-	if err != nil {
-		return nil, nil, err
-	}
-	info, err := os.Stat(f.path())
-	if err != nil {
-		return nil, nil, err
-	}
-	cluster := edition.InForce(context.Background(), creds, known, text, info.ModTime(), filepath.Dir(f.path()))
-	if cluster != known {
-		fmt.Fprintf(os.Stderr, "%s is not the cluster file in force; using the stores'.\n", f.path())
-	}
-	return cluster, creds, nil
+	return controlnode.NewObserver(known, creds).Plan(context.Background(), archived...), creds, nil
 }
 
 // need refuses a command that the user's role does not allow, before it has asked any node or touched any archive.

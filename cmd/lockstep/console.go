@@ -3,11 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
 	"strconv"
 
-	"lockstep/internal/control/edition"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/console"
 )
 
@@ -17,15 +16,12 @@ type consoleCmd struct {
 	Port uint16 `help:"The loopback port to listen on (default: a free one). From another machine, forward it with ssh -L."`
 }
 
-func (c *consoleCmd) Run(ctx context.Context, log *slog.Logger) error {
-	_, creds, err := c.offline()
+func (c *consoleCmd) Run(ctx context.Context) error {
+	known, creds, err := c.offline()
 	if err != nil {
 		return err
 	}
-	live, err := edition.Follow(ctx, c.path(), c.User, log)
-	if err != nil {
-		return err
-	}
+	live := controlnode.NewObserver(known, creds).Follow(ctx)
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(c.Port))))
 	if err != nil {
 		return err

@@ -4,11 +4,14 @@ import (
 	"context"
 	"log/slog"
 
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/encodernode"
 )
 
 type encoderCmd struct{ nodeFlags }
 
 func (c *encoderCmd) Run(ctx context.Context, log *slog.Logger) error {
-	return c.run(ctx, log, "encoder", encodernode.Run)
+	return c.run(ctx, log, "encoder", func(ctx context.Context, n *controlnode.Node) error {
+		return encodernode.Run(ctx, n.Live(), n.Name, n.Log)
+	})
 }

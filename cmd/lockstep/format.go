@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/plan/config"
 )
@@ -14,7 +15,8 @@ type formatCmd struct {
 
 func (formatCmd) Help() string {
 	return "Format a store once, when its name is first used. Never format the replacement for a lost disk: " +
-		"a store that starts on an empty folder knows that it forgot its votes, and a formatted one does not."
+		"a store that starts on an empty folder knows that it forgot its votes, and a formatted one does not. " +
+		"A new cluster takes its first plan from the file."
 }
 
 func (c *formatCmd) Run() error {
@@ -27,6 +29,10 @@ func (c *formatCmd) Run() error {
 		return err
 	}
 	if err := storenode.Format(store.Data); err != nil {
+		return err
+	}
+	err = controlnode.Format(c.Config, c.Name)
+	if err != nil {
 		return err
 	}
 	fmt.Printf("Formatted %s for %s.\n", store.Data, store.Name)

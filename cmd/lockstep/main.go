@@ -37,20 +37,19 @@ type commands struct {
 	Packager packagerCmd `cmd:"" group:"Nodes" help:"Run a packager: the origin for a region's viewers."`
 
 	Drop    dropCmd    `cmd:"" group:"Operate" help:"Make the running source withhold frames from some sites."`
-	Cue     cueCmd     `cmd:"" group:"Operate" help:"Make the running source signal an ad break."`
-	Apply   applyCmd   `cmd:"" group:"Operate" help:"Hand a changed cluster file to every node, and report who took it."`
-	Place   placeCmd   `cmd:"" group:"Operate" help:"Propose moves that even out the channels over the groups."`
+	Cue     cueCmd     `cmd:"" group:"Operate" help:"Signal an ad break on a channel."`
+	Apply   applyCmd   `cmd:"" group:"Operate" help:"Change what differs between a cluster file and the one that was last applied."`
+	Place   placeCmd   `cmd:"" group:"Operate" help:"Even out the channels over the groups."`
 	Where   whereCmd   `cmd:"" group:"Operate" help:"Say which store takes a channel at each site, now and after planned moves."`
 	Status  statusCmd  `cmd:"" group:"Operate" help:"Show the state of nodes and channels, or why a slot was a gap."`
 	Console consoleCmd `cmd:"" group:"Operate" help:"Serve the web console, read-only, on this machine."`
 	Targets targetsCmd `cmd:"" group:"Operate" help:"Print the stores and packagers as Prometheus targets."`
-	Recover recoverCmd `cmd:"" group:"Operate" help:"Let stores that lost their disks vote without the word of both other sites."`
+	Recover recoverCmd `cmd:"" group:"Operate" help:"Bring back the control log and the stores after two sites have lost their disks."`
 
-	// These call the control API, which nodes do not serve yet.
-	Channel channelCmd `cmd:"" hidden:"" group:"Operate" help:"List, create, change, end and delete channels."`
-	History historyCmd `cmd:"" hidden:"" group:"Operate" help:"Show who changed the plan, and when."`
-	Export  exportCmd  `cmd:"" hidden:"" group:"Operate" help:"Print the plan as a cluster file."`
-	Control controlCmd `cmd:"" hidden:""`
+	Channel channelCmd `cmd:"" group:"Operate" help:"List, create, change, end and delete channels."`
+	History historyCmd `cmd:"" group:"Operate" help:"Show who changed the plan, and when."`
+	Export  exportCmd  `cmd:"" group:"Operate" help:"Print the plan as a cluster file."`
+	Control controlCmd `cmd:"" group:"Operate" help:"Show and look after the control log, which holds the plan."`
 
 	Check checkCmd `cmd:"" group:"Test" help:"Watch a running cluster as viewers would, and judge the five promises."`
 	Drill drillCmd `cmd:"" group:"Test" help:"Run a cluster under a scenario of load and faults, and judge every promise."`

@@ -6,32 +6,72 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
+	"time"
 
-	"lockstep/internal/control/edition"
+	"lockstep/internal/base/disk"
+	"lockstep/internal/node/controlnode"
+	"lockstep/internal/node/storenode"
+	"lockstep/internal/operator/importer"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // nodeFlags are the flags of the commands that run one node.
 type nodeFlags struct {
-	Config string `required:"" type:"path" placeholder:"FILE" help:"The cluster file. Changes to it apply without a restart."`
+	Config string `required:"" type:"path" placeholder:"FILE" help:"The cluster file. It gives this host's settings and the way to the other nodes; 'lockstep apply' changes the plan."`
 	Name   string `required:"" help:"This node's name in the cluster file."`
-
-	restored bool
 }
 
-type runNode func(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error
+// controlStopsWithin bounds the wait for Control at a node's end, since a disk may hang. All that it acknowledged is synced.
+const controlStopsWithin = time.Second
 
-func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run runNode) error {
+// run joins the control log, and runs the node once there is a plan.
+func (f *nodeFlags) run(ctx context.Context, log *slog.Logger, role string, run func(context.Context, *controlnode.Node) error) error {
 	log = log.With("node", f.Name)
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
-	live, err := edition.Keep(ctx, edition.Node{Path: f.Config, Role: role, Name: f.Name, Restored: f.restored}, reload, log)
-	if err != nil {
-		return err
+	var lock *os.File
+	defer func() { _ = lock.Close() }() // there may be none
+	open := func(host *config.Cluster, creds *pki.Credentials) (controlnode.Predecessor, error) {
+		self, err := host.Node(role, f.Name)
+		if err == nil && role == "store" {
+			lock, err = disk.Lock(self.Data)
+		}
+		if err != nil {
+			return nil, err
+		}
+		kept, err := importer.Open(ctx, importer.Survey{Known: host, File: f.Config, Client: creds.Client}, self, creds.ClusterID(), log)
+		if err == nil && role == "store" {
+			err = storenode.ClaimFolder(self.Data, creds.ClusterID())
+		}
+		return kept, err
 	}
-	if err := run(ctx, live, f.Name, log); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
-		return err
+
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	control, err := controlnode.Start(running, controlnode.Options{File: f.Config, Role: role, Name: f.Name, Log: log, Reload: reload, Open: open})
+	if err == nil {
+		debug.FreeOSMemory() // reading a cluster file takes about fifty times its size
+		err = run(running, control)
+		stop()
+		awaitControl(control)
 	}
-	return nil
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func awaitControl(control *controlnode.Node) {
+	stopped := make(chan struct{})
+	go func() {
+		control.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(controlStopsWithin):
+	}
 }

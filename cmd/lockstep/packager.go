@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/packagernode"
 )
 
@@ -21,5 +22,7 @@ type packagerCmd struct {
 func (c *packagerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	relaxTimers()
 	debug.SetGCPercent(packagerGarbage)
-	return c.run(ctx, log, "packager", packagernode.Options{AccessLog: c.AccessLog}.Run)
+	return c.run(ctx, log, "packager", func(ctx context.Context, n *controlnode.Node) error {
+		return packagernode.Options{Control: n, AccessLog: c.AccessLog}.Run(ctx, n.Live(), n.Name, n.Log)
+	})
 }

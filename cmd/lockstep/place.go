@@ -1,22 +1,29 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"text/tabwriter"
 	"time"
 
 	"lockstep/internal/base/disk"
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/client"
 	"lockstep/internal/operator/balance"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 )
 
 type placeCmd struct {
-	clusterFlags
+	apiFlags
 	placeFlags
 
-	File string `arg:"" type:"path" help:"Where to write the cluster file with the moves."`
+	File string `arg:"" optional:"" type:"path" help:"Write the cluster file with the moves here, and change nothing."`
+	Yes  bool   `help:"Make the moves. Without this it only says what they would be."`
 }
 
 type placeFlags struct {
@@ -25,11 +32,17 @@ type placeFlags struct {
 }
 
 func (placeCmd) Help() string {
-	return "It reads the file that --config or --dir names, which may have new groups, and changes nothing in the cluster. " +
-		"Hand the result to `lockstep apply`."
+	return "It goes by the running cluster's plan. With FILE it goes by the file that --config or --dir names, which may have new groups; " +
+		"hand the result to `lockstep apply`. " + exitCodesHelp
 }
 
-func (c *placeCmd) Run() error {
+func (c *placeCmd) Run(ctx context.Context) error {
+	switch {
+	case c.File == "":
+		return c.move(ctx)
+	case c.Yes || c.JSON:
+		return client.Mistake(errors.New("--yes and --json do not go with FILE"))
+	}
 	text, err := config.ReadFile(c.path())
 	if err != nil {
 		return err
@@ -43,6 +56,51 @@ func (c *placeCmd) Run() error {
 	}
 	fmt.Printf("Wrote %s. ", c.File)
 	return printProposal(proposal)
+}
+
+// move makes the moves through the API.
+func (c *placeCmd) move(ctx context.Context) error {
+	control, err := c.client()
+	if err != nil {
+		return err
+	}
+	exported, err := control.Export(ctx, false)
+	if err != nil {
+		return err
+	}
+	dir := filepath.Dir(c.path())
+	proposal, text, err := c.propose(config.ParseForLog, exported.File.Join(nil), dir)
+	if err != nil {
+		return client.Mistake(err)
+	}
+	moved, _, err := document.Split(text, dir)
+	if err != nil {
+		return err
+	}
+	patches := map[string]document.Document{}
+	for name, keys := range moved.Channels {
+		was, is := exported.File.Channels[name].Keys(), keys.Keys()
+		patch := document.Keys{}
+		for _, key := range []string{"group", "encoders", "moves"} {
+			if document.Of(was[key]) != document.Of(is[key]) {
+				patch[key] = is[key]
+			}
+		}
+		if len(patch) > 0 {
+			patches[name] = document.Of(patch)
+		}
+	}
+	var applied api.Applied
+	_, err = control.Do(ctx, client.Request{Method: http.MethodPatch, Path: "channels", Body: patches, DryRun: !c.Yes, Whole: true}, &applied)
+	if err != nil {
+		return err
+	}
+	return c.print(patches, func() error {
+		if !c.Yes {
+			fmt.Print("Nothing was changed; run this again with --yes. ")
+		}
+		return printProposal(proposal)
+	})
 }
 
 // propose returns the moves for a cluster file, and the file with them.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"lockstep/internal/control/edition"
 	"lockstep/internal/operator/recovery"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -18,8 +17,10 @@ import (
 type recoverCmd struct {
 	clusterFlags
 
-	Yes     bool     `help:"Accept the risk and go ahead. Without it, nothing is changed."`
-	Without []string `placeholder:"NAME" help:"Stores, packagers or regions that are gone for good. A slot that only they know may be decided again, differently."`
+	Yes         bool     `help:"Accept the risk and go ahead. Without it, nothing is changed."`
+	Without     []string `placeholder:"NAME" help:"Stores, packagers or regions that are gone for good. A slot that only they know may be decided again, differently."`
+	OnlyControl bool     `help:"Rebuild only the control log, and leave the stores as they are."`
+	Image       []string `type:"existingfile" placeholder:"FILE" help:"A copy of the control log's state to consider too, from an archive's _control folder or a store's control/forks."`
 }
 
 const recoveryRisk = `a store that forgot normally waits for both other sites. Recovery lets it vote on the word of
@@ -33,9 +34,6 @@ has passed them: up to %d segments after the store that forgot was started, or a
 A channel with no input waits up to %v more, which is max_source_skew.
 Run this again once they are back. If they are gone for good, add --without %s
 `
-
-const otherFileAdvice = `Nothing was recovered. Stop all of these stores, give them the newest cluster file, delete %s from their
-data folders, and start them. If they follow the newest already, copy that over %s. Then run this again`
 
 func (c *recoverCmd) Run(ctx context.Context) error {
 	if err := c.need(pki.Admin); err != nil {
@@ -51,6 +49,24 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("--without: the cluster has no store, packager or region named %q", name)
 		}
 	}
+	rebuilt, err := c.recoverControl(ctx, cluster, creds)
+	if err == nil && rebuilt && c.Yes && !c.OnlyControl {
+		recovery.AwaitNodes(ctx, cluster, creds)
+		cluster, _, err = c.operator()
+	}
+	if err != nil {
+		return err
+	}
+	if !c.OnlyControl {
+		err = c.recoverStores(ctx, cluster, creds)
+	}
+	if rebuilt && !c.Yes {
+		return errors.Join(errors.New(controlRecoveryRisk), err)
+	}
+	return err
+}
+
+func (c *recoverCmd) recoverStores(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) (err error) {
 	survey := recovery.Take(ctx, cluster, creds, c.Without)
 	for _, s := range survey.Stores {
 		fmt.Printf("%s: %s\n", s.Name, recoveryState(s))
@@ -61,9 +77,6 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		}
 		fmt.Println("No store within reach needs recovery.")
 		return nil
-	}
-	if err := c.checkFiles(ctx, cluster, survey); err != nil {
-		return err
 	}
 	if survey.ArchiveErr != nil {
 		fmt.Printf("archives: not every region answered: %v\n", survey.ArchiveErr)
@@ -84,16 +97,6 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		if !s.Needs() {
 			continue
 		}
-		files := edition.NewClient(creds, s.Name, s.Address)
-		if err := files.Vouch(ctx); err != nil {
-			fmt.Printf("%s: it has not noted that its cluster file stands, so `lockstep apply` that afterwards: %v\n", s.Name, err)
-		}
-		if len(survey.Removed) > 0 {
-			// The stores hand the list on, so one that does not take it holds nothing up.
-			if err := files.RecallRemovals(ctx, survey.Removed); err != nil {
-				fmt.Printf("%s: it has not taken the list of removed channels: %v\n", s.Name, err)
-			}
-		}
 		err = s.RecallRecords(ctx, survey.Records)
 		if err != nil {
 			fmt.Printf("%s: it has not taken the tracks' formats, so slates may be in an earlier one until there is media: %v\n", s.Name, err)
@@ -102,24 +105,6 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", s.Name, err)
 		}
 		fmt.Printf("%s: recovering; `lockstep status` shows when it votes\n", s.Name)
-	}
-	return nil
-}
-
-// checkFiles refuses a recovery after which a store would vote by an old cluster file.
-func (c *recoverCmd) checkFiles(ctx context.Context, cluster *config.Cluster, survey recovery.Survey) error {
-	known, creds, err := c.offline()
-	if err != nil {
-		return err
-	}
-	var stores []string
-	for _, s := range survey.Stores {
-		if s.Needs() {
-			stores = append(stores, s.Name)
-		}
-	}
-	if err := edition.CheckRecovery(ctx, creds, known, cluster, stores); err != nil {
-		return fmt.Errorf("%w\n"+otherFileAdvice, err, edition.KeptFile, c.path())
 	}
 	return nil
 }

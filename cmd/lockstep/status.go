@@ -41,7 +41,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if c.Wait != 0 && c.CanStop == "" {
 		return errors.New("--wait needs --can-stop")
 	}
-	cluster, creds, err := c.operator()
+	cluster, creds, err := c.operator(c.Channel)
 	if err != nil {
 		return err
 	}

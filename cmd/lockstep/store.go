@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 )
 
@@ -17,10 +18,12 @@ type storeCmd struct {
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	relaxTimers()
-	c.restored = c.Restored
-	options := storenode.Options{Restored: c.Restored}
+	options := storenode.Options{Restored: c.Restored, Locked: true}
 	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
 		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(min(wanted, cores)) }
 	}
-	return c.run(ctx, log, "store", options.Run)
+	return c.run(ctx, log, "store", func(ctx context.Context, n *controlnode.Node) error {
+		options.Control = n
+		return options.Run(ctx, n.Live(), n.Name, n.Log)
+	})
 }

@@ -3,15 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
-	"strings"
+	"net/http"
 
-	"lockstep/internal/control/takedown"
-	"lockstep/internal/operator/rights"
-	"lockstep/internal/transport/pki"
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/client"
+	"lockstep/internal/control/draft"
 )
 
 type takedownCmd struct {
-	clusterFlags
+	apiFlags
 	Channel string  `required:"" help:"The channel."`
 	Start   instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. It takes the whole segments that overlap the range."`
 	End     instant `required:"" placeholder:"TIME" help:"RFC 3339 or POSIX seconds. It must be older than the live window."`
@@ -19,38 +19,23 @@ type takedownCmd struct {
 }
 
 func (c *takedownCmd) Run(ctx context.Context) error {
-	if err := c.need(pki.Admin); err != nil {
-		return err
-	}
-	cluster, creds, err := c.operator()
+	control, err := c.client()
 	if err != nil {
 		return err
 	}
-	ch := cluster.Channel(c.Channel)
-	if ch == nil {
-		return fmt.Errorf("the cluster file has no channel named %q", c.Channel)
-	}
-	order := rights.Order{Cluster: cluster, Creds: creds}
-	if order.Takedown, err = takedown.Over(ch, c.Start.at, c.End.at); err != nil {
+	var gone draft.Withdrawn
+	request := client.Request{Method: http.MethodPost, Path: client.ChannelPath(c.Channel) + "/takedowns", Body: api.Range{Start: c.Start.at, End: c.End.at}, DryRun: !c.Yes}
+	_, err = control.Do(ctx, request, &gone)
+	if err != nil {
 		return err
 	}
-	from, to := order.Slots(ch)
-	what := fmt.Sprintf("%s from %s to %s (%d segments of each track)", ch.Name, ch.Start(from).UTC().Format(clipTime), ch.Start(to).UTC().Format(clipTime), order.To-order.From)
-	if !c.Yes {
-		if err := order.Check(ctx); err != nil {
-			return err
+	return c.print(gone, func() error {
+		what := fmt.Sprintf("%s from %s to %s (%d segments of each track)", gone.Channel, gone.Start.Format(clipTime), gone.End.Format(clipTime), gone.Segments)
+		if !c.Yes {
+			fmt.Printf("This would erase %s, in every region. It cannot be undone.\nNothing was changed. To take it down, run this again with --yes.\n", what)
+			return nil
 		}
-		fmt.Printf("This would erase %s, in every region. It cannot be undone.\nNothing was changed. To take it down, run this again with --yes.\n", what)
+		fmt.Printf("Taken down: %s.\nNow purge it from your caches. `lockstep archive list` shows when each archive has erased it.\n", what)
 		return nil
-	}
-	behind, err := order.Make(ctx)
-	if err != nil {
-		return err
-	}
-	fmt.Printf("Taken down: %s.\n", what)
-	if len(behind) > 0 {
-		fmt.Printf("These have not heard, and may serve it until they reach a store: %s.\n", strings.Join(behind, ", "))
-	}
-	fmt.Println("Now purge it from your caches. `lockstep archive list` shows when each archive has erased it.")
-	return nil
+	})
 }

@@ -18,9 +18,12 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/control/edition"
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/client"
+	"lockstep/internal/control/draft"
 	"lockstep/internal/encoder/survey"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/console"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
@@ -33,6 +36,9 @@ const (
 	upBitrateScale = 0.02
 	upPort         = 8000
 )
+
+// upQuorumWithin is how long `up` waits for the control log before it goes on without.
+const upQuorumWithin = 15 * time.Second
 
 // upCmd's flags are pointers where a resumed cluster must tell "not given" from the default.
 type upCmd struct {
@@ -75,12 +81,43 @@ func (u *upCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	fmt.Printf("Started %d processes in %s. Waiting for the first segments.\n", len(cluster.Processes), folder.Dir)
+	operator, err := pki.Load(cfg.Credentials, pki.OperatorName)
+	if err != nil {
+		return err
+	}
+	observer := controlnode.NewObserver(cfg, operator)
+	err = applyEdits(ctx, cluster, observer, client.Of(cfg, operator), local.FileIn(folder.Dir))
+	if err != nil && ctx.Err() == nil && cluster.Processes.Failure() == nil {
+		fmt.Printf("Any edits to %s are not in force: %v\n", local.FileIn(folder.Dir), err)
+	}
+	live := observer.Follow(ctx)
+	cluster.Config = live.Current()
 	if err := cluster.AwaitLive(ctx); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return present(ctx, folder, cluster, listener, log)
+	return present(ctx, folder, cluster, console.Options{Config: live, Credentials: operator, Sites: local.Places{Processes: cluster.Processes}}, listener, log)
+}
+
+// applyEdits applies the folder's file if it was edited while the cluster was stopped.
+func applyEdits(ctx context.Context, cluster *local.Cluster, observer controlnode.Observer, control *client.Client, path string) error {
+	text, file, _, err := (&clusterFlags{Config: path}).splitFile(path)
+	if err != nil {
+		return err
+	}
+	applied, err := observer.WasApplied(ctx, file)
+	for deadline := time.Now().Add(upQuorumWithin); err != nil; applied, err = observer.WasApplied(ctx, file) {
+		if ctx.Err() != nil || cluster.Processes.Failure() != nil || time.Now().After(deadline) {
+			return errors.New("the control log has no quorum; see `lockstep control status`")
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	if applied || api.IsExport(text, file) {
+		return nil
+	}
+	_, err = control.Apply(ctx, draft.Application{File: file}, false)
+	return err
 }
 
 // consolePort returns 0, for any free port, where the user's own file chose the nodes' ports.
@@ -92,16 +129,8 @@ func (u *upCmd) consolePort(folder *local.Folder, cfg *config.Cluster) int {
 }
 
 // present serves the console and keeps cluster.json true, until ctx ends.
-func present(ctx context.Context, folder *local.Folder, cluster *local.Cluster, listener net.Listener, log *slog.Logger) error {
-	operator, err := pki.Load(cluster.Config.Credentials, pki.OperatorName)
-	if err != nil {
-		return err
-	}
-	live, err := edition.Follow(ctx, local.FileIn(folder.Dir), pki.OperatorName, log)
-	if err != nil {
-		return err
-	}
-	page := console.New(console.Options{Config: live, Credentials: operator, Sites: local.Places{Processes: cluster.Processes}})
+func present(ctx context.Context, folder *local.Folder, cluster *local.Cluster, options console.Options, listener net.Listener, log *slog.Logger) error {
+	page := console.New(options)
 	describe := func() error {
 		description := cluster.Describe()
 		description.Console = page.URL(listener)

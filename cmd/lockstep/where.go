@@ -17,7 +17,7 @@ type whereCmd struct {
 }
 
 func (c *whereCmd) Run() error {
-	cluster, _, err := c.operator()
+	cluster, _, err := c.operator(c.Channels...)
 	if err != nil {
 		return err
 	}

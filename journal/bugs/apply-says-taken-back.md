@@ -8,4 +8,4 @@
 
 **Cost.** Up to 1 s more, when it fails.
 
-**Test.** `TestApplySaysTakenBackOnlyOfAFileThatWas`, in fake time, fails with the old logic put back. Both forms of the tester's script pass on real processes.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAFileIsRefusedForGoodOrElseItsFateIsUnknown`.

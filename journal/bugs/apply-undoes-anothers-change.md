@@ -10,4 +10,4 @@ A model-run test of the operator's tools found it. A planned match never started
 
 **Cost.** It cannot tell if the copy is edited in place. For addresses and folders, see [stale-copy-puts-address-back](stale-copy-puts-address-back.md).
 
-**Test.** `TestAChangeFromAStaleCopyIsKnownByWhatItWouldUndo`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestTwoFilesFromOneCopyConflictOnlyOnOneKey`.

@@ -14,5 +14,4 @@ any other change in it late.
 
 **Cost.** A round trip to the stores for each deleted span, shared by the channels that ask together. When the stores fall silent, a channel's recording may wait 3 s for them, until their last word lapses.
 
-**Test.** `TestDeletingStopsAtTheNextSpanOnceTheStoresNoLongerConfirmTheFile`, `TestAFileIsReconfirmedOnlyByStoresThatAreAskedAgain`,
-`TestApplyWaitsOutAPackagerThatMayDeleteByThePreviousFile`.
+**Test.** `TestDeletingStopsAtTheNextSpanOnceTheStoresNoLongerConfirmTheFile`, `TestAFileIsReconfirmedOnlyByStoresThatAreAskedAgain`.

@@ -8,4 +8,4 @@ The model that wrote the check for stale copies reasoned it out, and a later mod
 
 **Cost.** A list in the kept file, and a count in a report. A stale copy that has itself been edited still passes for a host's own.
 
-**Test.** `TestAChangeFromAStaleCopyDoesNotPutAnAddressBack`, `TestAStoreRemembersTheFilesThatWereReplaced`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestTwoFilesFromOneCopyConflictOnlyOnOneKey` and `TestAHostKeepsItsOwnWayToANodeUntilThatIsMerelyOld`.

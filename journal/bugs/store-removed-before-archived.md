@@ -10,4 +10,4 @@ so the refusal of a group that the channel has left does not stop it.
 
 **Cost.** While every archive is down, a running store cannot be removed.
 
-**Test.** `TestAStoreIsNotRemovedBeforeAnArchiveHasItsSlots`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAStoreStaysUntilItsSlotsAreArchived`.

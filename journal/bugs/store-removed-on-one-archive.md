@@ -11,4 +11,4 @@ stores that remained. After a folded move that one archive was their only place.
 
 **Cost.** While fewer than two regions archive, a running store cannot be removed.
 
-**Test.** `TestAStoreIsNotRemovedWhileTooFewArchivesHaveItsSlots`, `TestAStoreHoldsOnToAChannelUntilTwoRegionsHaveIt`.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAStoreStaysUntilItsSlotsAreArchived`.

@@ -12,4 +12,4 @@ and `apply` said that the newest file was in force while both refused it.
 
 **Cost.** If their files name no packager that still runs either, the operator must give them the newest. `recover` says so.
 
-**Test.** `TestApplyFailsWhileTwoSitesFollowAFileOfTheirOwn`, and those of the other bug. The tester's script passes on real processes, with a replaced store and with a new address.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestRecoveryStartsFromTheSurvivorWhereverItIsOrdered`.

@@ -4,6 +4,7 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -13,7 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/control/takedown"
+	"lockstep/internal/control/api"
+	control "lockstep/internal/control/client"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -67,9 +69,10 @@ func TestHoldsKeepAndTakedownsErase(t *testing.T) {
 	r.await(0, gone[2], http.StatusOK)
 	r.refused("hold", r.takedown(held, held.First, held.First+1, "--yes")...)
 	store := r.Config.Sites[0].Stores[0]
-	asPackager := takedown.Client{Name: store.Name, Address: store.Address, HTTP: r.Credentials(away[0].Name).Client(store.Name)}
-	if err := asPackager.Ask(t.Context(), takedown.Request{Takedown: config.Takedown{Channel: ended.Name, From: ended.First, To: ended.End}, Confirmed: true}); err == nil {
-		t.Fatal("a packager's credential sealed a takedown")
+	asPackager := control.Request{Method: http.MethodPost, Path: control.ChannelPath(ended.Name) + "/takedowns", Body: api.Range{Start: ended.Start(ended.First), End: ended.Start(ended.End)}}
+	_, err := control.Of(r.Config, r.Credentials(away[0].Name)).Do(t.Context(), asPackager, new(any))
+	if refusal, ok := errors.AsType[*control.Error](err); !ok || refusal.Status != http.StatusForbidden {
+		t.Fatalf("a takedown with a packager's credential gave %v", err)
 	}
 
 	made := make(chan string, 2)
@@ -80,8 +83,8 @@ func TestHoldsKeepAndTakedownsErase(t *testing.T) {
 		}()
 	}
 	for range cap(made) {
-		if output := <-made; !strings.Contains(output, "Taken down") || !strings.Contains(output, away[0].Name) {
-			t.Fatalf("it should name those that have not heard:\n%s", output)
+		if output := <-made; !strings.Contains(output, "Taken down") {
+			t.Fatalf("two members should be enough:\n%s", output)
 		}
 	}
 	rig.Must(t, absent.Start())

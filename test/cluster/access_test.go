@@ -156,9 +156,15 @@ func TestRoleAndSiteLimitWhatACertificateMayDo(t *testing.T) {
 		{"north-packager-1", "GET /archive/v1/keys/ch001?limit=1", nil, []string{admin, scheduler, operator, packager}},
 		{source, "GET /record", nil, []string{admin, scheduler, operator}},
 		{source, "POST /faults", []byte("{}"), []string{admin, scheduler, operator}},
-		{"ashford-store-1", "POST /takedowns", nil, []string{admin, operator}},
-		{"ashford-store-1", "POST /edition/removed", nil, []string{admin, operator}},
-		{"ashford-store-1", "PUT /edition/file", nil, []string{admin, scheduler, operator}},
+		{"ashford-store-1", "POST /v1/channels/ch001/takedowns", nil, []string{admin, operator}},
+		{"ashford-store-1", "POST /v1/catalog", nil, []string{admin, operator}},
+		{"ashford-store-1", "POST /v1/apply", nil, []string{admin, scheduler, operator}},
+		{"ashford-store-1", "GET /v1/export", nil, []string{admin, scheduler, reader, operator}},
+		{"ashford-store-1", "GET /control/plan", nil, []string{admin, scheduler, reader, operator}},
+		{"ashford-store-1", "GET /control/image", nil, []string{admin, operator, packager}},
+		{"ashford-store-1", "POST /control/recover", nil, []string{admin, operator}},
+		{"ashford-store-1", "POST /control/bootstrap", nil, []string{admin, operator}},
+		{"ashford-store-1", "DELETE /control/forks", nil, []string{admin, operator}},
 		{"north-packager-1", "GET /incidents", nil, []string{admin, scheduler, reader, operator}},
 	} {
 		method, path, _ := strings.Cut(admission.request, " ")

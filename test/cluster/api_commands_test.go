@@ -55,6 +55,7 @@ func TestTheAPIsCommandsTellAConflictFromAMistake(t *testing.T) {
 		for _, ch := range next.Channels {
 			ch.First, ch.Group = ch.SlotFrom(time.Now().Add(-time.Hour)), next.Channels[0].Group
 		}
+		next.Channels[2].External = true
 	}})
 	stop := serveAPI(t, c)
 	c.Run("certs", "user", "maria", "--role", "operator")
@@ -88,21 +89,21 @@ func TestTheAPIsCommandsTellAConflictFromAMistake(t *testing.T) {
 	run(0, "channel list", "final", "open")
 	run(0, "history --channel final", "maria", "create channel final", "operator")
 
-	run(0, "control cue --channel ch001 --duration 20s --return 5s --json", `"return"`)
-	erase := "control takedown --channel ch001 --start " + at(-30*time.Minute) + " --end " + at(-29*time.Minute)
+	run(0, "cue --channel ch003 --duration 20s --return 5s --json", `"return"`)
+	erase := "takedown --channel ch001 --start " + at(-30*time.Minute) + " --end " + at(-29*time.Minute)
 	run(client.ExitForbidden, erase+" --yes --user maria")
 	run(0, erase, "Nothing was changed")
 	if output := run(0, "history --channel ch001"); strings.Contains(output, "takedown") {
 		t.Errorf("a takedown without --yes was made:\n%s", output)
 	}
 	run(0, erase+" --yes", "Taken down: ch001")
-	run(0, "control place --yes", "It moves")
+	run(0, "place --yes", "It moves")
 
 	exported, edited := filepath.Join(c.Dir, "exported.yaml"), filepath.Join(c.Dir, "edited.yaml")
 	text := run(0, "export", "name: final", "moves:", c.Config.Sites[0].Stores[0].Data)
 	rig.Must(t, os.WriteFile(exported, []byte(text), 0o600))
 	rig.Must(t, os.WriteFile(edited, []byte(text+"  - {name: late, ladder: ladder-1, group: "+config.GroupLabel(c.Config.Channels[0].Group)+", start: "+at(time.Hour)+"}\n"), 0o600))
-	run(0, "control apply "+edited+" --config "+exported+" --json", `{"count":1,"steps":[{"action":"create","kind":"channel","name":"late"}]}`)
+	run(0, "apply "+edited+" --config "+exported+" --json", `{"count":1,"steps":[{"action":"create","kind":"channel","name":"late"}]}`)
 	run(0, "channel delete late", "Deleted late")
 
 	stop()

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"lockstep/internal/archive/object"
-	"lockstep/internal/control/edition"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -64,12 +63,12 @@ func TestASiteThatMissedALaterEndFetchesIt(t *testing.T) {
 	endAt := func(end int64) *config.Cluster {
 		return preview(t, c.Cluster, func(next *config.Cluster) { next.Channels[0].End = end })
 	}
-	c.mustApply(endAt(first), fmt.Sprintf("%d of %[1]d nodes", len(c.Processes)))
+	c.mustApply(endAt(first), "committed")
 
 	end := first + 9
 	verdict, down := c.Watch(endAt(end)), time.Now()
 	c.Processes.At("coralline").Kill()
-	c.mustApply(endAt(end), "coralline-store-1: has not taken it", "north-packager-1: took it")
+	c.mustApply(endAt(end), "committed")
 	time.Sleep(time.Until(ch.Start(first + 1)))
 	rig.Must(t, c.Processes.At("coralline").Start())
 	back := time.Now()
@@ -91,18 +90,19 @@ func TestASiteThatMissedALaterEndFetchesIt(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOperatorChangesTheFile(t *testing.T) {
+func TestOnlyAnOperatorChangesThePlan(t *testing.T) {
 	t.Parallel()
-	c := operate(t, rig.Start(t, rig.Options{}))
-	next, err := edition.Read(config.Marshal(preview(t, c.Cluster, func(next *config.Cluster) { next.Retention *= 2 })), c.Dir, 9)
-	rig.Must(t, err)
-	store := c.Config.Sites[0].Stores[0]
-	for _, name := range []string{"north-packager-1", "coralline-store-1", config.IngestName("ashford")} {
-		if err := edition.NewClient(c.Credentials(name), store.Name, store.Address).Offer(t.Context(), next); err == nil || !strings.Contains(err.Error(), "403") {
-			t.Errorf("%s offered a file, and got %v", name, err)
+	c := rig.Start(t, rig.Options{})
+	store := c.Config.Sites[0].Member()
+	for name, want := range map[string]int{
+		"north-packager-1": http.StatusForbidden, "coralline-store-1": http.StatusForbidden, config.IngestName("ashford"): http.StatusForbidden,
+		pki.OperatorName: http.StatusOK,
+	} {
+		status, text := send(t, c.Credentials(name).Client(store.Name), http.MethodPatch, "https://"+store.Address+"/v1/settings", []byte(`{"retention": "2h"}`))
+		if status != want {
+			t.Errorf("%s got %d %s, want %d", name, status, text, want)
 		}
 	}
-	rig.Must(t, edition.NewClient(c.Credentials(pki.OperatorName), store.Name, store.Address).Offer(t.Context(), next))
 }
 
 func TestTracksBitratesAndTheSlateChangeOnAir(t *testing.T) {
@@ -174,17 +174,27 @@ func TestAStoreWithNoFromDoesNotStartAndARestartDoesNotAcceptIt(t *testing.T) {
 	t.Parallel()
 	c := operate(t, rig.Start(t, rig.Options{Channels: 4}))
 	verdict := c.Watch(c.Config)
-	c.Change(c.withSecondStore(time.Time{}))
-	rig.Must(t, c.newcomer().Format())
-	if output, err := rig.Lockstep(t, "store", "--config", c.File, "--name", "ashford-store-2"); err == nil || !strings.Contains(output, "the running cluster refuses it") {
-		t.Fatalf("the store gave %v:\n%s", err, output)
+	err := c.TryChange(c.withSecondStore(time.Time{}))
+	if err == nil || !strings.Contains(err.Error(), "would change its share") {
+		t.Fatalf("apply gave %v", err)
 	}
+	_, err = local.Save(c.File, preview(t, c.Cluster, c.withSecondStore(time.Time{})))
+	rig.Must(t, err)
+	_, err = rig.Lockstep(t, "format", "--config", c.File, "--name", "ashford-store-2")
+	rig.Must(t, err)
+	newcomer := rig.Background(t, rig.Binary(t), "store", "--config", c.File, "--name", "ashford-store-2")
 	down, restarted := time.Now(), c.Processes.At("brennan-point").Of("store")
 	restarted.Kill()
 	rig.Must(t, restarted.Start())
 	back := time.Now()
-	time.Sleep(4 * time.Second)
-	c.awaitRefusal("would change its share")
+	rig.Eventually(t, 30*time.Second, func() error {
+		log, _ := os.ReadFile(newcomer.Log)
+		if !bytes.Contains(log, []byte("waiting until the plan has this node")) {
+			return fmt.Errorf("the new store logs:\n%s", log)
+		}
+		return nil
+	})
+	c.awaitRefusal("use `lockstep apply`")
 	expectNoGap(t, verdict(outage("brennan-point", down, back)))
 }
 

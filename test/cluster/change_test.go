@@ -34,8 +34,8 @@ func preview(t *testing.T, c *rig.Cluster, edit func(*config.Cluster)) *config.C
 // shortMemory lets a test outlast the stores' retention.
 func shortMemory(c *config.Cluster) { c.Window, c.ArchiveSpan, c.Retention = 6, 2, 24*time.Second }
 
-// awaitRefusal waits until every running store and packager has refused the file for that cause, or
-// with no cause has taken it.
+// awaitRefusal waits until every running store and packager complains of its own file with those words, or
+// with none is content with it.
 func (o operator) awaitRefusal(cause string) {
 	o.t.Helper()
 	time.Sleep(time.Second) // a node looks at the file four times a second
@@ -295,7 +295,11 @@ func TestChangeOfATimelineIsRefused(t *testing.T) {
 		if output, err := rig.Lockstep(t, "validate", c.File, "--running", running); err == nil || !strings.Contains(output, change.cause) {
 			t.Errorf("validate gave %v: %s", err, output)
 		}
-		c.awaitRefusal(change.cause)
+		output, err := rig.Lockstep(t, "apply", c.File, "--config", running)
+		if err == nil || !strings.Contains(output, change.cause) {
+			t.Errorf("apply gave %v: %s", err, output)
+		}
+		c.awaitRefusal(c.File)
 		time.Sleep(time.Second)
 	}
 	rig.Must(t, os.WriteFile(c.File, good, 0o644))

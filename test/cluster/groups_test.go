@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -74,8 +73,8 @@ func TestChannelsMoveIntoANewGroup(t *testing.T) {
 	}
 }
 
-// One group's two lost sites hold up neither another group's channels nor changes to them.
-func TestAGroupThatIsDownStopsOnlyItsOwnChannelsAndChanges(t *testing.T) {
+// One group's two lost sites hold up neither another group's channels nor any change.
+func TestAGroupThatIsDownStopsOnlyItsOwnChannels(t *testing.T) {
 	t.Parallel()
 	c := startApart(t, rig.Options{Channels: 2, Size: local.Size{Groups: 2}})
 	well, down := c.Config.Channels[0], c.Config.Channels[1]
@@ -85,10 +84,8 @@ func TestAGroupThatIsDownStopsOnlyItsOwnChannelsAndChanges(t *testing.T) {
 	ending := func(i int) *config.Cluster {
 		return preview(t, c.Cluster, func(next *config.Cluster) { next.Channels[i].End = well.SlotFrom(time.Now().Add(time.Hour)) })
 	}
-	if output, err := c.apply(ending(1)); err == nil || !strings.Contains(output, "taken back") {
-		t.Errorf("a change came into force without two of the channel's voters: %v\n%s", err, output)
-	}
-	c.mustApply(ending(0), "north-packager-2: took it")
+	c.mustApply(ending(1), "committed")
+	c.mustApply(ending(0), "committed")
 	now := well.SlotAt(time.Now())
 	for _, p := range c.Config.Regions[0].Packagers {
 		if listed(t, p.ViewerURL(), well, "audio", now, now+1)[now].gap {

@@ -43,13 +43,13 @@ func TestOnlyAnAdminKeepsLessAndARevokedUserIsShutOut(t *testing.T) {
 	if err != nil {
 		t.Fatalf("an operator could not add a hold: %s", output)
 	}
-	if output = c.Run("where", "ch001", "--user", "watcher"); !strings.Contains(output, "using the stores'") {
-		t.Errorf("a reader did not get the file in force: %s", output)
+	if output = c.Run("export", "--user", "watcher"); !strings.Contains(output, "holds") {
+		t.Errorf("a reader did not get the plan in force: %s", output)
 	}
 
 	// The store refuses by itself, and not only the command.
 	store := c.Config.Sites[0].Stores[0]
-	status, text := send(t, c.Credentials("maria").Client(store.Name), http.MethodPut, "https://"+store.Address+"/edition/file?number=99", edited(func(*config.Cluster) {}))
+	status, text := send(t, c.Credentials("maria").Client(store.Name), http.MethodPatch, "https://"+store.Address+"/v1/channels/ch001", []byte(`{"holds": null}`))
 	if status != http.StatusForbidden || !strings.Contains(text, "only an admin may shorten") {
 		t.Errorf("an operator's file without the hold got %d %s", status, text)
 	}
@@ -73,7 +73,7 @@ func TestOnlyAnAdminKeepsLessAndARevokedUserIsShutOut(t *testing.T) {
 		rig.Must(t, err)
 	}
 	output, err = apply("operator", edited(hold))
-	if err == nil || !strings.Contains(output, "must stay in `revoked`") {
-		t.Errorf("a file that lets the user back in gave %v: %s", err, output)
+	if err != nil || !strings.Contains(c.Run("export"), "maria") {
+		t.Errorf("a file without `revoked` should leave the user out, and gave %v: %s", err, output)
 	}
 }

@@ -108,11 +108,11 @@ func TestRecoveryTakesTheArchivesCopyAndWhatNodesHaveBeyondIt(t *testing.T) {
 	rig.Must(t, c.Empty(members...))
 	c.start(members...)
 	c.expectRunning(members...)
-	output, err := rig.Lockstep(t, "control", "recover", "--config", c.File)
+	output, err := rig.Lockstep(t, "recover", "--only-control", "--config", c.File)
 	if err == nil || !strings.Contains(output, "the archive of north") || !strings.Contains(output, "--yes") {
 		t.Fatalf("without --yes: %v\n%s", err, output)
 	}
-	c.lockstep("control", "recover", "--yes")
+	c.lockstep("recover", "--only-control", "--yes")
 	c.settle(members...)
 	c.expect(http.StatusOK, "b-0", "GET /v1/channels/unfollowed", "")
 	c.expect(http.StatusOK, "c-0", "GET /v1/channels/newer", "")
@@ -151,7 +151,7 @@ func TestAForkIsAnAlarmAndOnlyItsTakedownsAndHoldsAreKept(t *testing.T) {
 
 			c.start("b-0", "c-0", "south-0")
 			c.expectRunning("b-0", "c-0")
-			c.lockstep("control", "recover", "--yes")
+			c.lockstep("recover", "--only-control", "--yes")
 			c.create("b-0", "after", "g0")
 			c.start(returns)
 			for _, node := range []string{returns, "south-0"} {

@@ -3,6 +3,7 @@ package rig
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
@@ -75,6 +76,10 @@ func (c *Cluster) save(cluster *config.Cluster) *local.Cluster {
 	c.t.Helper()
 	saved, err := local.Save(c.File, cluster)
 	Must(c.t, err)
+	return c.processesOf(saved)
+}
+
+func (c *Cluster) processesOf(saved *config.Cluster) *local.Cluster {
 	return local.New(saved, local.Options{Binary: Binary(c.t), Logs: filepath.Join(c.Dir, "logs"), File: local.OneFile(c.File)})
 }
 
@@ -98,16 +103,29 @@ func (c *Cluster) AwaitLive() {
 	Must(c.t, c.Cluster.AwaitLive(ctx))
 }
 
-// Change edits the running cluster's file. New nodes get a certificate and a Process, not started.
+// Change applies an edit of the running cluster's file. New nodes get a certificate and a Process, not started.
 func (c *Cluster) Change(edit func(*config.Cluster)) {
+	c.t.Helper()
+	Must(c.t, c.TryChange(edit))
+}
+
+// TryChange is Change for an edit that the cluster may refuse.
+func (c *Cluster) TryChange(edit func(*config.Cluster)) error {
 	c.t.Helper()
 	edited, err := config.Load(c.File)
 	Must(c.t, err)
 	edit(edited)
 	Must(c.t, pki.Issue(edited.Credentials, edited))
-	next := c.save(edited)
+	saved, err := local.Save(c.File+".new", edited)
+	Must(c.t, err)
+	output, err := Lockstep(c.t, "apply", c.File+".new", "--dir", c.Dir)
+	if err != nil {
+		return fmt.Errorf("apply: %w\n%s", err, output)
+	}
+	next := c.processesOf(saved)
 	c.Config = next.Config
 	c.Processes = append(c.Processes, next.Processes.Where(func(n config.Node) bool { return c.Processes.Named(n.Name) == nil })...)
+	return nil
 }
 
 // Viewers returns the base URL of the first packager of a region, counted from 0.

@@ -62,9 +62,24 @@ func (d *Draft) Apply(a Application) error {
 		}
 	}
 	if digest := Digest(document.Of(file)); len(recorded) > 0 || !slices.Contains(applied.Digests, digest) {
-		d.change.Applied = &state.Applied{Parts: recorded, Digests: []string{digest}}
+		d.change.Applied = &state.Applied{Parts: recorded, Digests: []string{digest, PlanDigest(file)}}
 	}
 	return d.SetParts(inOrder(topology, file.Topology, d.topology.Document))
+}
+
+// PlanDigest stands for a file without its nodes' addresses, so that hosts' own versions of one file have the same.
+func PlanDigest(file *document.File) string {
+	parts := partsOfFile(file)
+	for key, part := range parts {
+		kind, _ := document.SplitKey(key)
+		if kind == document.Node {
+			keys := part.Keys()
+			delete(keys, "address")
+			delete(keys, "viewers")
+			parts[key] = document.Of(keys)
+		}
+	}
+	return Digest(document.Of([]any{parts, file.Revoked}))
 }
 
 func partsOfFile(file *document.File) map[string]document.Document {

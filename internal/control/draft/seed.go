@@ -33,6 +33,19 @@ func Import(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	return first(in, who, now)
 }
 
+// Restart is Import for a cluster that has lost every copy of its plan, and has only an operator's file.
+// Its channels may have begun long ago, so none gets first voters that would begin it again.
+func Restart(file *document.File, who string, now time.Time) (*state.Change, error) {
+	change, err := Import(Inheritance{File: file}, who, now)
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range change.Channels {
+		record.Imported = record.Start.Before(now)
+	}
+	return change, nil
+}
+
 // first returns a log's first entry. With no plan before it, there is no change to check.
 func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	d := New(state.New(), who, now)
@@ -42,7 +55,7 @@ func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	}
 	d.change.Topology = &state.Topology{Document: in.File.Topology, LastEdition: in.Edition}
 	d.change.Catalog = in.Catalog
-	d.change.Applied = &state.Applied{Parts: partsOfFile(in.File), Digests: []string{Digest(document.Of(in.File))}}
+	d.change.Applied = &state.Applied{Parts: partsOfFile(in.File), Digests: []string{Digest(document.Of(in.File)), PlanDigest(in.File)}}
 	for _, p := range document.Parts(in.File.Topology) {
 		d.noteChange(p.Kind, p.Name, "", document.Of(p.Keys))
 	}

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	shareFile = "share"
+	// ShareFile is the name of a node's share in its folder.
+	ShareFile = "share"
 	// answerTimeout is how long a member may stay silent. It is short, since a paused member holds changes up for as long.
 	answerTimeout = raftlog.Hold + time.Second
 	// wholeTimeout is for an answer that has begun to arrive, and for handing in a fork.
@@ -71,7 +72,7 @@ type Follower struct {
 // Open delivers the share that the node kept, if there is one, without asking anybody. Run then delivers each change,
 // once it is on disk.
 func Open(o Options, deliver func(Changes)) *Follower {
-	f := &Follower{Options: o, deliver: deliver, file: o.file(shareFile), items: map[string]Item{}}
+	f := &Follower{Options: o, deliver: deliver, file: o.file(ShareFile), items: map[string]Item{}}
 	records, err := f.file.read()
 	if err != nil {
 		o.Log.Warn("not all of the plan that this node kept can be read; the members have the rest", "path", f.file.path, "cause", err)

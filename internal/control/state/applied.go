@@ -7,8 +7,8 @@ import (
 	"lockstep/internal/plan/document"
 )
 
-// maxDigests is how many applied files are known again.
-const maxDigests = 1000
+// maxDigests lets a thousand applied files be known again. Each has two digests.
+const maxDigests = 2000
 
 // Applied is the cluster file that was last applied. The next is compared with it, so that it leaves alone what the API made.
 type Applied struct {
@@ -40,4 +40,11 @@ func (s *State) Applied() Applied {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.applied.clone()
+}
+
+// WasApplied reports whether a digest is that of one of the latest files.
+func (s *State) WasApplied(digest string) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Contains(s.applied.Digests, digest)
 }

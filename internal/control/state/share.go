@@ -122,13 +122,20 @@ func (s *Share) Apply(changes follower.Changes) error {
 
 // Cluster returns the share as a node follows it: every node, and only the share's channels, in the order of their names.
 // Of host, which is the node's own file, only the host's settings count. It returns nil until the share has a topology.
-func (s *Share) Cluster(host *config.Cluster) *config.Cluster {
-	if s.nodes == nil {
-		return nil
-	}
-	var channels []*config.Channel
+func (s *Share) Cluster(host *config.Cluster) *config.Cluster { return s.ClusterWith(host, s.Parsed()) }
+
+// Parsed returns the share's channels, in the order of their names.
+func (s *Share) Parsed() (channels []*config.Channel) {
 	for _, key := range slices.Sorted(maps.Keys(s.parsed)) {
 		channels = append(channels, s.parsed[key])
+	}
+	return channels
+}
+
+// ClusterWith is Cluster with other channels.
+func (s *Share) ClusterWith(host *config.Cluster, channels []*config.Channel) *config.Cluster {
+	if s.nodes == nil {
+		return nil
 	}
 	c := s.nodes.Unplaced(channels)
 	document.SetHostSettings(c, host, s.Topology.Former)

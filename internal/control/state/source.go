@@ -99,6 +99,25 @@ func (s *State) Lookup(name string) []follower.Item {
 	return encodeItems(values)
 }
 
+// Overview returns the items that an operator's command goes by: the topology, the revoked users, the active channels, and
+// those archived ones that it wants.
+func (s *State) Overview(wants func(archived string) bool) []follower.Item {
+	view := s.View()
+	if view.Topology == nil {
+		return nil
+	}
+	values := map[string]Revised[any]{TopologyKey: {view.Topology, view.Topology.Revision}}
+	if len(view.Revoked) > 0 {
+		values[RevokedKey] = Revised[any]{view.Revoked, view.Revision}
+	}
+	for ch := range view.Channels {
+		if ch.Stage == Active || ch.Stage == Archived && wants(ch.Name) {
+			values[ChannelKey(ch.Name)] = Revised[any]{ch, ch.Revision}
+		}
+	}
+	return encodeItems(values)
+}
+
 func encodeItems(values map[string]Revised[any]) (items []follower.Item) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		v := values[key]

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// imagesDir is where an archive keeps a copy of the whole state, one for each generation. No channel has such a name.
-	imagesDir = "_control"
+	// ImagesDir is where an archive keeps a copy of the whole state, one for each generation. No channel has such a name.
+	ImagesDir = "_control"
 	// ImageEvery is how often a region's archive should get a new copy. Nodes' shares have what is newer, but for the
 	// history and the channels that have ended.
 	ImageEvery = 10 * time.Minute
@@ -36,7 +36,7 @@ func (n *Node) KeepImage(ctx context.Context, archive blob.Store, last chain.Pos
 		return last, err
 	}
 	generation := share.Position.Generation
-	err = blob.Write(ctx, archive.Replace, fmt.Sprintf("%s/%06d-%s.image", imagesDir, generation.Number, generation.ID), image)
+	err = blob.Write(ctx, archive.Replace, fmt.Sprintf("%s/%06d-%s.image", ImagesDir, generation.Number, generation.ID), image)
 	if err != nil {
 		return last, err
 	}
@@ -52,7 +52,7 @@ func ArchivedImages(ctx context.Context, regions []config.Region, open func(conf
 		archive, err := open(region)
 		var keys []string
 		if err == nil {
-			keys, err = archive.List(ctx, imagesDir, "", blob.MaxList)
+			keys, err = archive.List(ctx, ImagesDir, "", blob.MaxList)
 		}
 		var image []byte
 		if err == nil && len(keys) > 0 {

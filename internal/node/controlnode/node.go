@@ -3,12 +3,14 @@
 package controlnode
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,7 +21,6 @@ import (
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/follower"
-	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -34,18 +35,21 @@ const (
 	choresEvery = 250 * time.Millisecond
 	// complainEvery is how often a node that cannot start says what it waits for.
 	complainEvery = 10 * time.Second
+	// catchUpWithin is how long a starting packager waits for a member, so as not to serve what was taken down while it was away.
+	catchUpWithin = 500 * time.Millisecond
 )
 
 // Options says which node this is.
 type Options struct {
-	// Host is the node's own cluster file. Only the host's settings and the way to the members are taken from it.
-	Host       *config.Cluster
+	// File is the path of the node's own cluster file. Only the host's settings and the way to the members are taken from it.
+	File       string
 	Role, Name string
 	Log        *slog.Logger
 
-	// Before is the cluster file that was in force before an upgrade, or nil. A node with no share runs on it until the
-	// import has begun the log.
-	Before *config.Cluster
+	// Reload, which may be nil, has the node read File again at once.
+	Reload <-chan os.Signal
+	// Open, which may be nil, is called once File has been read, and before anything is written.
+	Open func(host *config.Cluster, creds *pki.Credentials) (Predecessor, error)
 
 	// For tests.
 	SnapshotAfter uint64
@@ -54,19 +58,21 @@ type Options struct {
 // Node is one node's part in Control. It is safe for concurrent use.
 type Node struct {
 	Options
-	self     config.Node
-	creds    *pki.Credentials
-	client   *http.Client
-	follower *follower.Follower
-	member   *member // nil unless it is a store
-	handler  http.Handler
-	running  sync.WaitGroup
-	syncs    flight.Rounds[struct{}]
+	*peers
+	self        config.Node
+	before      Predecessor // may be nil
+	importWaits atomic.Pointer[error]
+	follower    *follower.Follower
+	member      *member // nil unless it is a store
+	handler     http.Handler
+	running     sync.WaitGroup
+	syncs       flight.Rounds[struct{}]
 
-	share   state.Share // only deliver uses it
-	plan    atomic.Pointer[plan]
-	live    *config.Live // set before planned is closed
-	planned chan struct{}
+	changing sync.Mutex  // held while a plan is put in force
+	share    state.Share // under changing
+	ownFile  ownFile
+	live     *config.Live // set before planned is closed
+	planned  chan struct{}
 }
 
 // plan is what the share last gave.
@@ -74,10 +80,12 @@ type plan struct {
 	cluster         *config.Cluster
 	channels        map[string]*state.Channel
 	catalog         *catalog.State
+	nodes           map[string]config.Node
+	revision        uint64 // of the share; 0 for a Predecessor's plan, or one that is borrowed
+	inherited       bool   // it is a Predecessor's
+	trouble         error  // with what this release cannot read
 	catalogRevision uint64
 	topology        *state.Topology
-	nodes           map[string]config.Node
-	trouble         error // with what this release cannot read
 }
 
 // Start runs a node's part in Control until ctx ends, and returns once the node has a plan to start on. That is at once
@@ -90,11 +98,11 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	borrow := n.borrow
-	if o.Before != nil {
-		borrow = nil // other nodes may be of a release that has no shares
+	n.running.Go(func() { n.follower.Run(ctx, n.borrow) })
+	n.running.Go(func() { n.keepReadingFile(ctx) })
+	if n.before != nil {
+		n.running.Go(func() { n.awaitImport(ctx) })
 	}
-	n.running.Go(func() { n.follower.Run(ctx, borrow) })
 	if n.member != nil {
 		n.running.Go(func() { n.member.run(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.chores(ctx) }) })
@@ -106,21 +114,35 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	for deadline := time.Now().Add(catchUpWithin); o.Role == "packager" && !n.follower.Status().Current && time.Now().Before(deadline); {
+		time.Sleep(catchUpWithin / 50)
+	}
+	n.noteStanding()
 	n.running.Go(func() { timeline.Every(ctx, choresEvery, n.noteStanding) })
 	return n, nil
 }
 
 func open(o Options) (n *Node, err error) {
 	n = &Node{Options: o, planned: make(chan struct{})}
-	n.self, err = o.Host.Node(o.Role, o.Name)
+	host, err := n.readFile()
 	if err != nil {
 		return nil, err
 	}
-	n.creds, err = pki.Load(o.Host.Credentials, o.Name)
+	n.self, err = host.Node(o.Role, o.Name)
 	if err != nil {
 		return nil, err
 	}
-	n.client = raftlog.NewClient(n.dial)
+	creds, err := pki.Load(host.Credentials, o.Name)
+	if err != nil {
+		return nil, err
+	}
+	n.peers = newPeers(host, creds)
+	if o.Open != nil {
+		n.before, err = o.Open(host, creds)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if o.Role == "store" {
 		n.member, err = newMember(n)
 		if err != nil {
@@ -129,8 +151,8 @@ func open(o Options) (n *Node, err error) {
 	}
 	n.handler = n.routes()
 	n.follower = follower.Open(n.followerOptions(n.membersToAsk), n.deliver)
-	if n.plan.Load() == nil && o.Before != nil {
-		n.follow(&plan{cluster: o.Before, catalog: new(catalog.State)})
+	if n.before != nil {
+		n.inherit()
 	}
 	return n, nil
 }
@@ -144,8 +166,8 @@ func (n *Node) followerOptions(members func() []string) follower.Options {
 }
 
 func (n *Node) awaitPlan(ctx context.Context) error {
-	if n.member != nil && n.plan.Load() == nil {
-		listener, err := net.Listen("tcp", n.Host.Store(n.Name).Listen)
+	if n.member != nil && !n.started() {
+		listener, err := net.Listen("tcp", n.host.Load().Store(n.Name).Listen)
 		if err != nil {
 			return err
 		}
@@ -168,14 +190,30 @@ func (n *Node) awaitPlan(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(complainEvery):
-			n.Log.Warn("waiting for the plan, from a control member or another node", "cause", n.follower.Status().Trouble)
+			if n.plan.Load() != nil {
+				n.Log.Warn("waiting until the plan has this node; `lockstep apply` adds it")
+			} else {
+				n.Log.Warn("waiting for the plan, from a control member or another node; if every disk is lost, run `lockstep recover`", "cause", n.follower.Status().Trouble)
+			}
 		}
+	}
+}
+
+func (n *Node) started() bool {
+	select {
+	case <-n.planned:
+		return true
+	default:
+		return false
 	}
 }
 
 // deliver takes changes of the share, one set at a time.
 func (n *Node) deliver(changes follower.Changes) {
-	next := &plan{trouble: n.share.Apply(changes), catalog: n.share.Catalog(), channels: maps.Clone(n.share.Channels)}
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	trouble := n.share.Apply(changes)
+	next := &plan{trouble: trouble, catalog: n.share.Catalog(), channels: maps.Clone(n.share.Channels), revision: changes.Revision}
 	next.catalogRevision, next.topology = n.share.CatalogRevision, n.share.Topology
 	if next.trouble != nil {
 		n.Log.Error("this release cannot read all of the plan, and follows the rest", "cause", next.trouble)
@@ -186,27 +224,26 @@ func (n *Node) deliver(changes follower.Changes) {
 		n.plan.Store(next)
 		return
 	}
-	next.cluster = n.share.Cluster(n.Host)
+	next.cluster = n.share.Cluster(n.host.Load())
 	if next.cluster != nil {
-		n.follow(next)
+		n.follow(next, n.share.Takedowns())
 	}
 }
 
 // follow puts a plan in force. Its takedowns come first, so that no listener serves a new channel without them.
-func (n *Node) follow(next *plan) {
-	next.nodes = map[string]config.Node{}
-	for _, node := range next.cluster.Nodes() {
-		next.nodes[node.Name] = node
-	}
-	before := n.plan.Swap(next)
-	if before == nil {
+// The node starts on the first plan that has it.
+func (n *Node) follow(next *plan, takedowns config.Takedowns) {
+	next.nodes = nodesByName(next.cluster)
+	next.cluster.ShareOf(n.Name) // worked out here, so that no listener does it under its lock
+	n.plan.Store(next)
+	switch {
+	case n.started():
+		n.live.TakeDown(takedowns...)
+		n.live.Set(next.cluster)
+	case next.nodes[n.Name].Role == n.Role:
 		n.live = config.Fixed(next.cluster)
-		n.live.Service = n.handler
-		n.live.SetStanding(config.Standing{}, nil)
-	}
-	n.live.TakeDown(n.share.Takedowns()...)
-	n.live.Set(next.cluster)
-	if before == nil {
+		n.live.Service, n.live.Reconfirm = n.handler, n.stillInForce
+		n.live.TakeDown(takedowns...)
 		close(n.planned)
 	}
 }
@@ -215,7 +252,7 @@ func changesCluster(item follower.Item) bool { return item.Key != state.CatalogK
 
 func (n *Node) noteStanding() {
 	s := n.follower.Status()
-	n.live.SetStanding(config.Standing{Number: n.known().Edition, Digest: fmt.Sprintf("%016x", s.Position.Hash), Confirmed: s.Current}, n.plan.Load().trouble)
+	n.live.SetStanding(config.Standing{Number: n.known().Edition, Digest: fmt.Sprintf("%016x", s.Position.Hash), Confirmed: s.Current}, cmp.Or(n.plan.Load().trouble, n.ownFile.complaint()))
 }
 
 // Live returns the plan as the node follows it.

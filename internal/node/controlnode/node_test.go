@@ -3,10 +3,13 @@ package controlnode_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +54,19 @@ func await(t *testing.T, what string, met func() bool) {
 	}
 }
 
+// before is a Predecessor that leaves the import to the test.
+type before struct {
+	http.Handler
+	cluster *config.Cluster
+}
+
+func (b before) Plan() (*config.Cluster, config.Takedowns) { return b.cluster, nil }
+func (before) Refresh(context.Context)                     {}
+func (before) Discard() error                              { return nil }
+func (before) Survey(context.Context) (draft.Inheritance, error) {
+	return draft.Inheritance{}, errors.ErrUnsupported
+}
+
 // upgraded runs every node on the file that was in force before the log, and returns the file's text too.
 func upgraded(t *testing.T) (*config.Cluster, string, map[string]*controlnode.Node) {
 	var listeners []net.Listener
@@ -61,7 +77,9 @@ func upgraded(t *testing.T) (*config.Cluster, string, map[string]*controlnode.No
 		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr())
 	}
 	text := fmt.Sprintf(file, addresses...)
-	cluster, err := config.Parse([]byte(text), t.TempDir())
+	path := filepath.Join(t.TempDir(), "cluster.yaml")
+	must(t, os.WriteFile(path, []byte(text), 0o600))
+	cluster, err := config.Load(path)
 	must(t, err)
 	must(t, pki.Issue(cluster.Credentials, cluster))
 	nodes, log := map[string]*controlnode.Node{}, slog.New(slog.DiscardHandler)
@@ -70,7 +88,10 @@ func upgraded(t *testing.T) (*config.Cluster, string, map[string]*controlnode.No
 		if cluster.Store(name) == nil {
 			role = "packager"
 		}
-		n, err := controlnode.Start(t.Context(), controlnode.Options{Host: cluster, Before: cluster, Role: role, Name: name, Log: log})
+		open := func(*config.Cluster, *pki.Credentials) (controlnode.Predecessor, error) {
+			return before{cluster: cluster}, nil
+		}
+		n, err := controlnode.Start(t.Context(), controlnode.Options{File: path, Open: open, Role: role, Name: name, Log: log})
 		must(t, err)
 		t.Cleanup(n.Wait)
 		creds, err := pki.Load(cluster.Credentials, name)

@@ -45,8 +45,13 @@ func (n *Node) Lookup(ctx context.Context, channel string) (*state.Items, error)
 }
 
 func (n *Node) getFromAny(ctx context.Context, path string, each time.Duration) ([]byte, error) {
+	return n.getFrom(ctx, n.membersToAsk(), path, each)
+}
+
+// getFrom returns the first answer that one of the members gives.
+func (n *peers) getFrom(ctx context.Context, members []string, path string, each time.Duration) ([]byte, error) {
 	var failures []error
-	for _, member := range n.membersToAsk() {
+	for _, member := range members {
 		asking, cancel := context.WithTimeout(ctx, each)
 		body, err := raftlog.Call(asking, n.client, http.MethodGet, member, path, nil)
 		cancel()

@@ -6,29 +6,56 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"slices"
+	"sync/atomic"
 
+	"lockstep/internal/control/raftlog"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
 )
 
 // witnessesPerRegion keeps the witnesses few, since each hears of every revision from every member.
 const witnessesPerRegion = 2
 
+// peers is the way to the other nodes, for a node or for an operator's command.
+type peers struct {
+	host   atomic.Pointer[config.Cluster] // the host's own file
+	plan   atomic.Pointer[plan]
+	creds  *pki.Credentials
+	client *http.Client
+}
+
+func newPeers(host *config.Cluster, creds *pki.Credentials) *peers {
+	n := &peers{creds: creds}
+	n.host.Store(host)
+	n.client = raftlog.NewClient(n.dial)
+	return n
+}
+
+func nodesByName(c *config.Cluster) map[string]config.Node {
+	nodes := map[string]config.Node{}
+	for _, node := range c.Nodes() {
+		nodes[node.Name] = node
+	}
+	return nodes
+}
+
 // known returns the nodes as the plan has them, or as the host's file does until there is a plan.
-func (n *Node) known() *config.Cluster {
+func (n *peers) known() *config.Cluster {
 	p := n.plan.Load()
 	if p == nil {
-		return n.Host
+		return n.host.Load()
 	}
 	return p.cluster
 }
 
-func (n *Node) address(name string) string {
+func (n *peers) address(name string) string {
 	p := n.plan.Load()
 	if p != nil && p.nodes[name].Address != "" {
 		return p.nodes[name].Address
 	}
-	for _, node := range n.Host.Nodes() {
+	for _, node := range n.host.Load().Nodes() {
 		if node.Name == name {
 			return node.Address
 		}
@@ -36,7 +63,7 @@ func (n *Node) address(name string) string {
 	return ""
 }
 
-func (n *Node) dial(ctx context.Context, name string) (net.Conn, error) {
+func (n *peers) dial(ctx context.Context, name string) (net.Conn, error) {
 	address := n.address(name)
 	if address == "" {
 		return nil, fmt.Errorf("neither the plan nor this host's file has a node named %q", name)
@@ -65,7 +92,7 @@ func (n *Node) membersToAsk() []string {
 	}
 	members = slices.Concat(members[first:], members[:first])
 	stores := known.Stores()
-	for _, other := range append(MembersOf(n.Host), stores[rand.IntN(len(stores))].Name) {
+	for _, other := range append(MembersOf(n.host.Load()), stores[rand.IntN(len(stores))].Name) {
 		if !slices.Contains(members, other) {
 			members = append(members, other)
 		}

@@ -10,13 +10,16 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/document"
 )
 
 // Recovery is an admin's order to rebuild the control log at one member's store.
 type Recovery struct {
 	Members []string          `json:"members"`
 	Images  map[string][]byte `json:"images,omitempty"` // by where each came from
-	DryRun  bool              `json:"dry_run,omitempty"`
+	// File is the operator's cluster file. Its plan is taken only if no member, node or archive has one.
+	File   *document.File `json:"file,omitempty"`
+	DryRun bool           `json:"dry_run,omitempty"`
 }
 
 // Recovered answers a Recovery.
@@ -37,6 +40,9 @@ func (m *member) recover(ctx context.Context, order Recovery, who string) (Recov
 			since = 0
 		}
 		change, err := draft.Adopt(m.state, shares.items, since, false, who, time.Now())
+		if errors.Is(err, draft.ErrNotSeeded) && order.File != nil {
+			change, err = draft.Restart(order.File, who, time.Now())
+		}
 		if errors.Is(err, draft.ErrNotSeeded) {
 			return nil, nil, errors.New("no member, node or archive has a plan to recover")
 		}

@@ -28,9 +28,12 @@ const (
 )
 
 const (
-	sharePath    = Prefix + "share"
-	lookupPath   = Prefix + "lookup"
-	progressPath = Prefix + "progress"
+	sharePath     = Prefix + "share"
+	lookupPath    = Prefix + "lookup"
+	progressPath  = Prefix + "progress"
+	planPath      = Prefix + "plan"
+	appliedPath   = Prefix + "applied"
+	unchangedPath = Prefix + "unchanged"
 
 	maxProgress = 4 << 10
 	maxOrder    = 256 << 20
@@ -40,15 +43,22 @@ var anyNode = []pki.Role{pki.Source, pki.Encoder, pki.Store, pki.Packager}
 
 // Status is a node's account of Control.
 type Status struct {
-	Share  follower.Status `json:"share"`
-	Member *raftlog.Status `json:"member,omitempty"` // of a store
+	Share        follower.Status `json:"share"`
+	Member       *raftlog.Status `json:"member,omitempty"` // of a store
+	AwaitsImport bool            `json:"awaits_import,omitempty"`
+	ImportWaits  string          `json:"import_waits,omitempty"` // why, at the member that is to make it
+	Quorum       bool            `json:"quorum,omitempty"`       // its member is in touch with one
 }
 
 // Status describes the node's share, and its member if it is a store.
 func (n *Node) Status() Status {
-	s := Status{Share: n.follower.Status()}
+	s := Status{Share: n.follower.Status(), AwaitsImport: n.AwaitsImport()}
+	waits := n.importWaits.Load()
+	if s.AwaitsImport && waits != nil && *waits != nil {
+		s.ImportWaits = (*waits).Error()
+	}
 	if n.member != nil {
-		s.Member = new(n.member.Status())
+		s.Member, s.Quorum = new(n.member.Status()), n.member.Current()
 	}
 	return s
 }
@@ -65,7 +75,8 @@ func (n *Node) routes() http.Handler {
 		mux.Handle(pattern, pki.Allow(n.unlessRevoked(handler), roles...))
 	}
 	allow("GET "+StatusPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.Status()) }, pki.Reader)
-	allow("GET "+sharePath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.follower.Copy()) }, anyNode...)
+	allow("GET "+sharePath, func(w http.ResponseWriter, r *http.Request) { replyWithPlan(w, r, n.follower.Copy()) }, append(anyNode, pki.Reader)...)
+	allow("GET "+PredecessorPrefix, n.servePredecessor, append(anyNode, pki.Operator)...)
 	m := n.member
 	if m == nil {
 		return mux
@@ -79,7 +90,10 @@ func (n *Node) routes() http.Handler {
 	allow("GET "+barrierPath, m.serveBarrier, pki.Packager)
 	allow("GET "+archivedPath, m.serveArchived, pki.Packager)
 	allow("GET "+ImagePath, m.serveImage, pki.Packager, pki.Admin)
-	allow("POST "+BootstrapPath, m.serveBootstrap, pki.Admin)
+	allow("POST "+BootstrapPath, m.serveBootstrap, pki.Admin, pki.Store)
+	allow("GET "+planPath, m.servePlan, pki.Reader)
+	allow("GET "+appliedPath, m.serveApplied, append(anyNode, pki.Reader)...)
+	allow("POST "+unchangedPath, m.serveUnchanged, pki.Packager)
 	allow("POST "+RecoverPath, m.serveRecover, pki.Admin)
 	allow("DELETE "+ForksPath, func(w http.ResponseWriter, r *http.Request) { reply(w, struct{}{}, m.ClearForks(r.Context())) }, pki.Admin)
 	return mux
@@ -151,6 +165,10 @@ func (m *member) serveImage(w http.ResponseWriter, r *http.Request) {
 }
 
 func (m *member) serveBootstrap(w http.ResponseWriter, r *http.Request) {
+	if pki.Peer(r).Role == pki.Store && !m.node.AwaitsImport() {
+		http.Error(w, "this store awaits no import", http.StatusForbidden)
+		return
+	}
 	var order Bootstrap
 	if !raftlog.Decode(w, r, maxOrder, &order) {
 		return

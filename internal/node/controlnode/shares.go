@@ -37,12 +37,12 @@ type gathered struct {
 }
 
 // gatherShares asks each store and packager that either the plan or the host's file names.
-func (n *Node) gatherShares(ctx context.Context) gathered {
+func (n *peers) gatherShares(ctx context.Context) gathered {
 	groups := map[string]string{} // by node
-	for _, s := range slices.Concat(n.Host.Stores(), n.known().Stores()) {
+	for _, s := range slices.Concat(n.host.Load().Stores(), n.known().Stores()) {
 		groups[s.Name] = s.Group
 	}
-	for _, p := range slices.Concat(n.Host.Packagers(), n.known().Packagers()) {
+	for _, p := range slices.Concat(n.host.Load().Packagers(), n.known().Packagers()) {
 		groups[p.Name] = p.Group
 	}
 	g := gathered{positions: map[string]chain.Position{}}
@@ -79,7 +79,7 @@ func (n *Node) gatherShares(ctx context.Context) gathered {
 	return g
 }
 
-func (n *Node) shareOf(ctx context.Context, node string) (follower.Copy, error) {
+func (n *peers) shareOf(ctx context.Context, node string) (follower.Copy, error) {
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	var share follower.Copy
@@ -93,6 +93,9 @@ func (n *Node) shareOf(ctx context.Context, node string) (follower.Copy, error) 
 // borrow makes this node's share out of the others', for a node with no disk, or an empty one, while no member has a
 // quorum. It leaves the catalog out, so that nothing is deleted on such a share's word.
 func (n *Node) borrow(ctx context.Context) []follower.Item {
+	if n.AwaitsImport() {
+		return nil // other nodes may be of a release that has no shares
+	}
 	lent := n.gatherShares(ctx).items
 	plan := state.New()
 	change, err := draft.Adopt(plan, lent, 0, false, api.Cluster, time.Now())

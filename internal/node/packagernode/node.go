@@ -16,6 +16,7 @@ import (
 
 	"lockstep/internal/archive"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
@@ -34,6 +35,8 @@ func sweepEvery(channels int) time.Duration {
 
 // Options is what experiments vary, and the access log. The zero value is the product's default.
 type Options struct {
+	// Control is the packager's part in the control log, whose Live is given to Run. It is nil if the plan is fixed.
+	Control *controlnode.Node
 	// AccessLog is the file that gets a line for each reply to a viewer. It is off because it takes
 	// processor time and disk. Turn it on when no cache in front keeps one; see journal/naming-channels.md.
 	AccessLog string

@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/archive"
 	"lockstep/internal/base/monitor"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
@@ -60,11 +61,11 @@ func (n *node) status() Status {
 // servePrivate answers operators, proxies and other regions, over mutual TLS, until ctx ends.
 func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
-	mux.Handle("GET /archive/", pki.Allow(n.archive.Handler(), pki.Packager, pki.Operator))
+	mux.Handle("GET /archive/", n.forArchiveReaders(n.archive.Handler()))
 	mux.Handle(link.Path, pki.Allow(n.proxies, pki.Packager))
 	channel := func(name string) *config.Channel { return n.config.Current().Channel(name) }
 	mux.Handle(segments.ProxyPattern, pki.Allow(n.unlessTakenDown(n.reader.Proxies(channel)), pki.Packager))
-	mux.Handle(config.ServicePath, n.config.Service)
+	mux.Handle(controlnode.Prefix, n.config.Service)
 	mux.Handle("GET /metrics", pki.Allow(n.metrics.handler(), pki.Reader))
 	mux.Handle("GET /status", pki.Allow(mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.status()) }), pki.Reader))
 	mux.Handle("GET /incidents", pki.Allow(mtls.Compressed(n.serveIncidents), pki.Reader))
@@ -77,6 +78,18 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 	})
 	server := mtls.Server{Credentials: n.creds, Handler: mux, Log: n.log, Timeout: privateTimeout}
 	return server.Serve(ctx, netutil.LimitListener(listener, privateConnections))
+}
+
+// forArchiveReaders admits packagers and operators. Until an upgrade's import it admits stores too, since one of them makes that.
+func (n *node) forArchiveReaders(archive http.Handler) http.Handler {
+	usual := pki.Allow(archive, pki.Packager, pki.Operator)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if pki.Peer(r).Role == pki.Store && n.options.Control != nil && n.options.Control.AwaitsImport() {
+			archive.ServeHTTP(w, r)
+			return
+		}
+		usual.ServeHTTP(w, r)
+	})
 }
 
 // unlessTakenDown keeps an owner's cache from a proxy that has yet to hear of a takedown.

@@ -12,7 +12,7 @@ import (
 
 // readVotes opens the votes log if it is this cluster's, and outlasts reads that fail for a while.
 func (v *voter) readVotes() (*statelog.Log, store.Saved, error) {
-	if err := claimFolder(v.node.lineup.Load().self.Data, v.node.creds.ClusterID()); err != nil {
+	if err := ClaimFolder(v.node.lineup.Load().self.Data, v.node.creds.ClusterID()); err != nil {
 		return nil, store.Saved{}, err
 	}
 	for deadline := time.Now().Add(policy.RereadFor); ; time.Sleep(policy.RereadEvery) {

@@ -46,9 +46,9 @@ func Format(dataDir string) error {
 // clusterIDFile names the cluster whose votes a data folder holds.
 const clusterIDFile = "cluster-id"
 
-// claimFolder refuses another cluster's data folder. One that names none, being new or from before
+// ClaimFolder refuses another cluster's data folder. One that names none, being new or from before
 // clusters had ids, is taken for this one.
-func claimFolder(dataDir, clusterID string) error {
+func ClaimFolder(dataDir, clusterID string) error {
 	path := filepath.Join(dataDir, clusterIDFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

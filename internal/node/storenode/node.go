@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/base/socket"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
@@ -31,6 +32,10 @@ import (
 
 // Options change how a store starts. The zero Options are an ordinary start.
 type Options struct {
+	// Control is the store's part in the control log, whose Live is given to Run. It is nil if the plan is fixed.
+	Control *controlnode.Node
+	// Locked says that the caller holds the lock on the data folder.
+	Locked   bool
 	Restored bool // the operator says that the disk may be old
 	// UseCores, if set, is told how many cores the store's channels can use, at the start and at each change.
 	UseCores func(wanted int)
@@ -42,6 +47,7 @@ type Options struct {
 type node struct {
 	name    string
 	config  *config.Live
+	control *controlnode.Node // may be nil
 	lineup  atomic.Pointer[lineup]
 	creds   *pki.Credentials
 	secrets pki.Secrets
@@ -93,7 +99,7 @@ func untilStopped(ctx context.Context, run func() error) error {
 }
 
 func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *slog.Logger) error {
-	n := &node{name: name, config: cfg, log: log, reads: newReads(), lines: lines{open: map[string]int{}}, complaints: monitor.NewComplaints(log)}
+	n := &node{name: name, config: cfg, control: o.Control, log: log, reads: newReads(), lines: lines{open: map[string]int{}}, complaints: monitor.NewComplaints(log)}
 	changed := make(chan struct{}, 1)
 	cfg.OnChange(func(*config.Cluster) { wake(changed) })
 	if err := n.identify(cfg.Current()); err != nil {
@@ -103,11 +109,14 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 	n.useCores = o.UseCores
 	n.fitCores()
 
-	lock, err := disk.Lock(self.Data)
-	if err != nil {
-		return err
+	if !o.Locked {
+		lock, err := disk.Lock(self.Data)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 	}
-	defer lock.Close()
+	var err error
 	if n.listener, err = listen(self.Listen); err != nil {
 		return err
 	}

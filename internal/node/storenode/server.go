@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lockstep/internal/base/socket"
-	"lockstep/internal/control/takedown"
+	"lockstep/internal/control/api"
 	"lockstep/internal/ingest"
-	"lockstep/internal/plan/config"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/transport/link"
@@ -44,12 +44,13 @@ func (n *node) routes() http.Handler {
 	allow("GET /slots/{channel}", n.serveSlots, pki.Reader, pki.Packager)
 	allow("POST /recover", n.serveRecover, pki.Admin)
 	allow("POST "+recordsPath, n.serveRecords, pki.Admin)
-	allow("POST "+takedown.SealPath, n.serveSeal, pki.Admin)
 	allow("GET /metrics", n.metrics.handler.ServeHTTP, pki.Reader)
 	allow("GET "+wire.LatePath, n.serveLateChannels, pki.Packager)
 	allow("POST "+wire.LatePath+"/{channel}", n.serveLateCopies, pki.Packager)
 	mux.HandleFunc("GET /healthz", n.serveHealth)
-	mux.Handle(config.ServicePath, n.config.Service)
+	for _, prefix := range []string{controlnode.Prefix, controlnode.PredecessorPrefix, api.Path} {
+		mux.Handle(prefix, n.config.Service)
+	}
 	mux.Handle(link.Path, n.mesh)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, ingestPrefix) {

@@ -2,58 +2,14 @@ package storenode
 
 import (
 	"context"
-	"encoding/json"
-	"io"
 	"net/http"
 
-	"lockstep/internal/control/takedown"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
-	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
-
-const maxSealBytes = 4 << 10
-
-// serveSeal takes an operator's request for a takedown.
-func (n *node) serveSeal(w http.ResponseWriter, r *http.Request) {
-	var asked takedown.Request
-	if err := json.NewDecoder(io.LimitReader(r.Body, maxSealBytes)).Decode(&asked); err != nil {
-		fail(w, r, refuse(http.StatusBadRequest, "expected {channel, from, to, confirmed} in JSON: %v", err))
-	} else if err := n.seal(asked); err != nil {
-		fail(w, r, err)
-	} else {
-		mtls.Reply(w, asked)
-	}
-}
-
-func (n *node) seal(asked takedown.Request) error {
-	ch, ok := n.lineup.Load().channels[asked.Channel]
-	switch {
-	case !ok:
-		return refuse(http.StatusNotFound, "this store has no channel %.80q", asked.Channel)
-	case !n.config.Confirmed():
-		return refuse(http.StatusServiceUnavailable, "two sites do not confirm this store's cluster file, so it may have missed a hold")
-	}
-	var liveFrom timeline.Slot
-	n.voter.current().read(func(core *store.Store, _ timeline.Instant) { liveFrom, ok = core.LiveFrom(ch.Channel) })
-	if !ok {
-		return refuse(http.StatusServiceUnavailable, "this store does not yet know where the channel's live window is")
-	}
-	if err := takedown.Check(ch.Channel, asked.Takedown, liveFrom); err != nil {
-		return refusal{http.StatusConflict, err}
-	}
-	if !asked.Confirmed {
-		return nil
-	}
-	if err := n.config.Seal(asked.Takedown); err != nil {
-		return err
-	}
-	n.log.Warn("sealed an operator's takedown", "channel", ch.Name, "from", ch.Start(ch.Slots(asked.From)).UTC(), "to", ch.Start(ch.Slots(asked.To)).UTC())
-	return nil
-}
 
 // withheld refuses a copy that has been taken down. Other stores still get it, so that voting and repair
 // know nothing of takedowns: they withhold it too, and free it when this store does.

@@ -23,6 +23,19 @@ type report struct {
 	Shared   bool    `json:"shared"`  // stores at two sites have had it byte for byte, so it is no host's own version
 	Seen     uint64  `json:"seen"`    // the highest number that a node has said that it follows
 	Hearsay  bool    `json:"hearsay"` // stores that lost their disks have it only from a packager
+
+	// Only nodes of 01d3ce3 read these.
+	Edited    bool   `json:"edited,omitempty"`
+	Era       uint64 `json:"era,omitempty"`
+	Takedowns string `json:"takedowns,omitempty"`
+}
+
+// packedFile is an edition with its content.
+type packedFile struct {
+	edition
+	Packed  []byte           `json:"packed"` // one S2 block
+	Removed []config.Removal `json:"removed,omitempty"`
+	Hearsay bool             `json:"hearsay,omitempty"`
 }
 
 // inForce is the cluster file that the stores follow.
@@ -34,19 +47,11 @@ type inForce struct {
 }
 
 func (s Survey) reports(ctx context.Context, c *config.Cluster) map[string]report {
-	return askAll[report](ctx, s, c, "/edition/report")
+	return askAll[report](ctx, s, c.Stores(), reportPath)
 }
 
 func (s Survey) fileInForce(ctx context.Context) (*inForce, error) {
-	reports := s.reports(ctx, s.Known)
-	var newest config.Store
-	for _, store := range s.Known.Stores() {
-		r, answered := reports[store.Name]
-		best := reports[newest.Name]
-		if answered && (newest.Name == "" || r.Shared && !best.Shared || r.Shared == best.Shared && r.InUse.Number > best.InUse.Number) {
-			newest = store
-		}
-	}
+	newest := newestOf(s.Known.Stores(), s.reports(ctx, s.Known))
 	if newest.Name == "" {
 		return nil, errors.New("no store of this host's file answers")
 	}
@@ -57,29 +62,46 @@ func (s Survey) fileInForce(ctx context.Context) (*inForce, error) {
 	return file, checkAgreed(file.cluster, file.edition, s.reports(ctx, file.cluster))
 }
 
+// newestOf returns the store whose file in use ranks highest, or the zero Store if none has reported.
+func newestOf(stores []config.Store, reports map[string]report) (newest config.Store) {
+	for _, store := range stores {
+		r, answered := reports[store.Name]
+		best := reports[newest.Name]
+		if answered && (newest.Name == "" || r.Shared && !best.Shared || r.Shared == best.Shared && r.InUse.Number > best.InUse.Number) {
+			newest = store
+		}
+	}
+	return newest
+}
+
 func (s Survey) fetch(ctx context.Context, store config.Store) (*inForce, error) {
-	answer, err := ask[struct {
-		edition
-		Packed   []byte           `json:"packed"`
-		Removed  []config.Removal `json:"removed"`
-		Redacted bool             `json:"redacted"`
-	}](ctx, s, store, "/edition/file")
+	answer, err := ask[packedFile](ctx, s, store, filePath)
 	if err != nil {
 		return nil, err
 	}
-	size, err := s2.DecodedLen(answer.Packed)
-	if err != nil || size > config.MaxFileBytes || answer.Redacted {
-		return nil, errors.New("it is damaged, or is only what a reader is shown")
-	}
-	file := &inForce{edition: answer.edition, removed: answer.Removed}
-	file.text, err = s2.Decode(nil, answer.Packed)
-	if err == nil {
-		file.cluster, err = config.Parse(file.text, s.Dir)
-	}
+	file, err := answer.parse(s.dir())
 	if err != nil {
 		return nil, err
 	}
 	file.cluster.Place()
+	return file, nil
+}
+
+// parse returns the file with a cluster that has yet to be placed.
+func (p *packedFile) parse(dir string) (*inForce, error) {
+	size, err := s2.DecodedLen(p.Packed)
+	if err != nil || size > config.MaxFileBytes {
+		return nil, errors.New("it is damaged")
+	}
+	file := &inForce{edition: p.edition, removed: p.Removed}
+	file.text, err = s2.Decode(nil, p.Packed)
+	if err == nil {
+		file.cluster, err = config.Parse(file.text, dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	file.cluster.Edition = p.Number
 	return file, nil
 }
 

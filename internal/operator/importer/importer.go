@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"math/bits"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
@@ -22,14 +24,24 @@ import (
 // askWithin bounds each question to a node.
 const askWithin = 10 * time.Second
 
+// What stores of 01d3ce3 answer.
+const (
+	reportPath    = controlnode.PredecessorPrefix + "report"
+	filePath      = controlnode.PredecessorPrefix + "file"
+	takedownsPath = controlnode.PredecessorPrefix + "takedowns"
+)
+
 // Survey is the way to a cluster.
 type Survey struct {
-	// Known is a host's own file, and Dir the folder from which its relative paths start.
+	// Known is a host's own file, and File its path.
 	Known *config.Cluster
-	Dir   string
+	File  string
 	// Client returns the client for a node. Its credential must be let in to the archives, as a packager's or an operator's is.
 	Client func(node string) *http.Client
 }
+
+// dir is where relative paths start.
+func (s Survey) dir() string { return filepath.Dir(s.File) }
 
 // Run returns what is in force: the plan, its removed channels, voters and takedowns, and what each archive keeps beyond the plan.
 // The cluster must take no changes meanwhile. Run fails if it sees one.
@@ -39,7 +51,7 @@ func (s Survey) Run(ctx context.Context, now time.Time) (draft.Inheritance, erro
 		return draft.Inheritance{}, err
 	}
 	in := draft.Inheritance{Edition: file.edition.Number, Removals: file.removed}
-	in.File, _, err = document.Split(file.text, s.Dir)
+	in.File, _, err = document.Split(file.text, s.dir())
 	if err != nil {
 		return in, fmt.Errorf("the cluster file in force: %w", err)
 	}
@@ -77,12 +89,12 @@ func (s Survey) addresses(node, planned string) []string {
 	return []string{planned}
 }
 
-// askAll returns the answers of those of a cluster's stores that give one, by name.
-func askAll[T any](ctx context.Context, s Survey, c *config.Cluster, path string) map[string]T {
+// askAll returns the answers of those of some stores that give one, by name.
+func askAll[T any](ctx context.Context, s Survey, stores []config.Store, path string) map[string]T {
 	answers := map[string]T{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, store := range c.Stores() {
+	for _, store := range stores {
 		asking.Go(func() {
 			answer, err := ask[T](ctx, s, store, path)
 			mu.Lock()

@@ -60,7 +60,7 @@ func survey(t *testing.T, edit func(answers)) Survey {
 	edit(all)
 	known, err := config.Load("testdata/host.yaml")
 	must(t, err)
-	return Survey{Known: known, Dir: "/srv", Client: func(node string) *http.Client { return &http.Client{Transport: replay{all[node]}} }}
+	return Survey{Known: known, File: "/srv/cluster.yaml", Client: func(node string) *http.Client { return &http.Client{Transport: replay{all[node]}} }}
 }
 
 // patch changes some stores' answers at a path by a JSON merge patch.

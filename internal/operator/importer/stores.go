@@ -11,13 +11,24 @@ import (
 	"lockstep/internal/plan/config"
 )
 
+// book is the takedowns that a node knows of. It is a released format.
+type book struct {
+	Cluster string           `json:"cluster,omitempty"` // its id, on disk
+	Sealed  config.Takedowns `json:"sealed,omitempty"`  // by this store, and not yet known to be decided
+	Decided config.Takedowns `json:"decided,omitempty"`
+}
+
+// digest is as 01d3ce3 works it out, which fetches a book when that changes.
+func (b book) digest() string {
+	if len(b.Sealed)+len(b.Decided) == 0 {
+		return ""
+	}
+	return digest(fmt.Appendf(nil, "{%v %v}", b.Sealed, b.Decided))
+}
+
 // takedowns returns those that are decided. That is so once stores at two sites have sealed one, whether or not they know it.
 func (s Survey) takedowns(ctx context.Context, c *config.Cluster) (decided config.Takedowns, err error) {
-	type book struct {
-		Sealed  config.Takedowns `json:"sealed"`
-		Decided config.Takedowns `json:"decided"`
-	}
-	books := askAll[*book](ctx, s, c, "/edition/takedowns")
+	books := askAll[*book](ctx, s, c.Stores(), takedownsPath)
 	var sealed config.Takedowns
 	for _, b := range books {
 		if b != nil {
@@ -56,7 +67,7 @@ func (s Survey) voters(ctx context.Context, c *config.Cluster) map[string]config
 		} `json:"channels"`
 	}
 	members, now := map[string][]config.Store{}, map[string]timeline.Slot{}
-	statuses := askAll[status](ctx, s, c, "/status")
+	statuses := askAll[status](ctx, s, c.Stores(), "/status")
 	for _, store := range c.Stores() {
 		for _, ch := range statuses[store.Name].Channels {
 			members[ch.Name], now[ch.Name] = append(members[ch.Name], store), max(now[ch.Name], ch.Now)

@@ -14,6 +14,7 @@ import (
 type Description struct {
 	TLS       DescribedTLS       `json:"tls"`
 	Console   string             `json:"console,omitempty"`
+	API       []string           `json:"api"` // the control members
 	Processes []DescribedProcess `json:"processes"`
 	Channels  []DescribedChannel `json:"channels"`
 }
@@ -60,6 +61,9 @@ type DescribedTrack struct {
 func (c *Cluster) Describe() Description {
 	operator := pki.NodeFile(c.Config.Credentials, pki.OperatorName)
 	d := Description{TLS: DescribedTLS{pki.TrustFile(c.Config.Credentials), operator, operator}, Channels: []DescribedChannel{}}
+	for _, site := range c.Config.Sites {
+		d.API = append(d.API, "https://"+site.Member().Address)
+	}
 	for _, p := range c.Processes {
 		d.Processes = append(d.Processes, DescribedProcess{p.Name, p.Role, p.Place, p.Pid(), p.Argv, p.Data, p.URL, p.Log})
 	}

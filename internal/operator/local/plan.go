@@ -20,8 +20,8 @@ import (
 const loopback = "127.0.0.1"
 
 // StartLead is how far ahead a new cluster on one machine should start its channels, so that its
-// nodes are up for the first frame and it does not begin with a gap.
-const StartLead = 3 * time.Second
+// nodes are up for the first frame and it does not begin with a gap. A second of it is for the control log's first election.
+const StartLead = 4 * time.Second
 
 // StartOf returns when so many new channels should start. Many take longer: each node reads them
 // all, and every track's init segment is decided before its first slot.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -44,6 +45,21 @@ func Parse(text []byte, dir string) (*Cluster, error) {
 	root, err := onlyDocument(text)
 	if err != nil {
 		return nil, err
+	}
+	return ParseTree(root, dir)
+}
+
+// ParseNodes is Parse without the file's channels and ladders, which it does not check.
+func ParseNodes(text []byte, dir string) (*Cluster, error) {
+	root, err := onlyDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	for i := len(root.Content) - 2; root.Kind == yaml.MappingNode && i >= 0; i -= 2 {
+		key := root.Content[i].Value
+		if key == "channels" || key == "ladders" {
+			root.Content = slices.Delete(root.Content, i, i+2)
+		}
 	}
 	return ParseTree(root, dir)
 }

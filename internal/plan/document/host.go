@@ -118,6 +118,9 @@ func SetHostSettings(c, host *config.Cluster, former map[string][]string) {
 			p.Listen, p.Data = listen(p.Address, own.Listen, own.Address), own.Data
 			if known {
 				reach(p.Name, &p.Viewers, own.Viewers)
+				if region.Archive.S3 == nil && c.Regions[i].Archive.Dir == "" { // the region has been renamed
+					c.Regions[i].Archive.Dir = regions[own.Region].Archive.Dir
+				}
 				p.Cache, p.ViewerCert, p.ViewerKey = own.Cache, own.ViewerCert, own.ViewerKey
 			}
 		}

@@ -56,7 +56,7 @@ func runNode(ctx context.Context, path, role, name, snapshotAfter string) error 
 	if err != nil {
 		return err
 	}
-	options := controlnode.Options{Host: host, Role: role, Name: name, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	options := controlnode.Options{File: path, Role: role, Name: name, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 	options.SnapshotAfter, _ = strconv.ParseUint(snapshotAfter, 10, 64) // the rig wrote it
 	n, err := controlnode.Start(ctx, options)
 	if err != nil {

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"lockstep/internal/node/controlnode"
+	"lockstep/internal/operator/recovery"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/pki"
+)
+
+const controlRecoveryRisk = `a change that only an absent member or node has will be lost, but for its takedowns and holds.
+Start every node that can be started, and then run this again with --yes`
+
+// recoverControl rebuilds the control log if it has no quorum, or without --yes says from what. It reports whether that is needed.
+func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) (needed bool, err error) {
+	control := recovery.AskControl(ctx, cluster, creds)
+	switch {
+	case control.HasQuorum:
+		return false, nil
+	case !control.CanRebuild():
+		fmt.Println("control log: fewer than two of its members answer; start their stores, on empty folders if their disks are lost")
+		return false, nil
+	}
+	fmt.Println("control log: it has no quorum, and is to be rebuilt")
+	order := controlnode.Recovery{DryRun: !c.Yes}
+	_, order.File, _, err = c.splitFile(c.path())
+	if err != nil {
+		return true, err
+	}
+	order.Images, err = control.Images(ctx)
+	if err != nil {
+		fmt.Printf("control log: not every archive could be read; --image takes a copy from a file: %v\n", err)
+	}
+	for _, path := range c.Image {
+		order.Images[path], err = os.ReadFile(path)
+		if err != nil {
+			return true, err
+		}
+	}
+	done, err := control.Rebuild(ctx, order)
+	if err != nil {
+		return true, err
+	}
+	c.printRebuilt(done)
+	return true, nil
+}
+
+func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
+	switch {
+	case done.From != "":
+		fmt.Printf("control log: the newest whole state is at %s: revision %d or later, of generation %d\n", done.From, done.Base.Revision, done.Base.Generation.Number)
+	case done.Newest.Revision > 0:
+		fmt.Println("control log: no member or archive has the whole state, so its history and its list of archived channels are lost")
+	default:
+		fmt.Printf("control log: no node or archive has a plan, so it is taken from %s, which must be the newest\n", c.path())
+	}
+	if done.Newest.Revision > 0 {
+		fmt.Printf("control log: nodes have followed to revision %d of generation %d\n", done.Newest.Revision, done.Newest.Generation.Number)
+	}
+	if len(done.Silent) > 0 {
+		fmt.Printf("control log: these have not told their shares: %s\n", strings.Join(done.Silent, ", "))
+	}
+	if c.Yes {
+		fmt.Printf("control log: generation %d has begun at revision %d. %s\n", done.Now.Generation.Number, done.Now.Revision, confirmAdvice)
+	}
+}

@@ -1,0 +1,174 @@
+package controlnode
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/follower"
+	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/control/state"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+const (
+	// observeEvery is how often a program that follows the whole plan, such as the console, asks whether it has changed.
+	observeEvery = time.Second
+	// planTimeout is for fetching the whole plan from a member that has just answered.
+	planTimeout = time.Minute
+	// AllArchived stands for the names of all archived channels.
+	AllArchived = "*"
+)
+
+// Observer reads the plan for an operator's command. It needs no quorum, since commands matter most in an outage.
+type Observer struct{ *peers }
+
+// NewObserver returns an Observer. Of host, which is the operator's own file, it takes the host's settings and the way to the nodes.
+func NewObserver(host *config.Cluster, creds *pki.Credentials) Observer {
+	return Observer{newPeers(host, creds)}
+}
+
+// Plan returns the nodes, the active channels and the named archived ones. It has them from a member with a quorum, or else
+// from the shares of the nodes that answer. If none does, it returns the operator's own file.
+func (o Observer) Plan(ctx context.Context, archived ...string) *config.Cluster {
+	member, _ := o.newestMember(ctx)
+	cluster := o.fromMember(ctx, member, archived)
+	if cluster == nil {
+		cluster = o.fromShares(ctx, archived)
+	}
+	if cluster == nil {
+		return o.host.Load()
+	}
+	o.plan.Store(&plan{cluster: cluster, nodes: nodesByName(cluster)})
+	return cluster
+}
+
+// Follow returns the Plan, and keeps it up to date until ctx ends.
+func (o Observer) Follow(ctx context.Context) *config.Live {
+	live := config.Fixed(o.Plan(ctx))
+	var last chain.Position
+	go timeline.Every(ctx, observeEvery, func() {
+		member, at := o.newestMember(ctx)
+		if !at.After(last) {
+			return
+		}
+		cluster := o.fromMember(ctx, member, nil)
+		if cluster != nil {
+			last = at
+			o.plan.Store(&plan{cluster: cluster, nodes: nodesByName(cluster)})
+			live.Set(cluster)
+		}
+	})
+	return live
+}
+
+// WasApplied reports whether a file, or one that differs from it only in what hosts may, has ever been applied.
+func (o Observer) WasApplied(ctx context.Context, file *document.File) (bool, error) {
+	return o.wasApplied(ctx, MembersOf(o.known()), draft.PlanDigest(file))
+}
+
+// newestMember returns the member with a quorum that has applied most, or "". The leader's answer ends the wait for the others.
+func (o Observer) newestMember(ctx context.Context) (newest string, at chain.Position) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, name := range MembersOf(o.known()) {
+		asking.Go(func() {
+			var status Status
+			err := mtls.Call(ctx, o.client, http.MethodGet, "http://"+name+StatusPath, nil, &status)
+			m := status.Member
+			if err != nil || m == nil || !status.Quorum {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if m.Applied.After(at) {
+				newest, at = name, m.Applied
+			}
+			if m.Leads() {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return newest, at
+}
+
+func (o Observer) fromMember(ctx context.Context, member string, archived []string) *config.Cluster {
+	if member == "" {
+		return nil
+	}
+	var whole follower.Copy
+	body, err := o.getFrom(ctx, []string{member}, planPath+"?"+url.Values{"archived": archived}.Encode(), planTimeout)
+	if err != nil || json.Unmarshal(body, &whole) != nil {
+		return nil
+	}
+	return o.clusterOf(whole.Items, whole.Position, func(*config.Channel) bool { return false })
+}
+
+// fromShares has the operator's file stand in for what no share can show: archived channels, and those of groups that are silent.
+func (o Observer) fromShares(ctx context.Context, archived []string) *config.Cluster {
+	shares, host := o.gatherShares(ctx), o.host.Load()
+	heard := map[string]bool{} // by group
+	for _, s := range host.Stores() {
+		heard[s.Group] = heard[s.Group] || shares.positions[s.Name].Revision > 0
+	}
+	return o.clusterOf(shares.items, shares.newest, func(ch *config.Channel) bool { return !heard[ch.LastGroup()] || isAmong(archived, ch.Name) })
+}
+
+func isAmong(archived []string, name string) bool {
+	return slices.Contains(archived, name) || slices.Contains(archived, AllArchived)
+}
+
+// clusterOf lists the channels that the operator's file has first, in its order. standsIn says which of those to add if the items lack them.
+func (o Observer) clusterOf(items []follower.Item, at chain.Position, standsIn func(*config.Channel) bool) *config.Cluster {
+	slices.SortStableFunc(items, func(a, b follower.Item) int { return cmp.Compare(a.Revision, b.Revision) })
+	var share state.Share
+	err := share.Apply(follower.Changes{Revision: at.Revision, Whole: true, Items: items})
+	if err != nil {
+		slog.Warn("this release cannot read all of the plan", "cause", err)
+	}
+	host, rest := o.host.Load(), map[string]*config.Channel{}
+	for _, ch := range share.Parsed() {
+		rest[ch.Name] = ch
+	}
+	var channels []*config.Channel
+	for _, own := range host.Channels {
+		if rest[own.Name] != nil || standsIn(own) {
+			channels = append(channels, cmp.Or(rest[own.Name], own))
+			delete(rest, own.Name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(rest)) {
+		channels = append(channels, rest[name])
+	}
+	return share.ClusterWith(host, channels)
+}
+
+// servePlan answers an Observer, which has chosen this member by its status.
+func (m *member) servePlan(w http.ResponseWriter, r *http.Request) {
+	archived, at := r.URL.Query()["archived"], m.Status().Applied
+	replyWithPlan(w, r, follower.Copy{Position: at, Items: m.state.Overview(func(name string) bool { return isAmong(archived, name) })})
+}
+
+// replyWithPlan keeps the secrets in feeds' addresses from a reader.
+func replyWithPlan(w http.ResponseWriter, r *http.Request, items follower.Copy) {
+	if pki.Peer(r).Role == pki.Reader {
+		mtls.Reply(w, document.WithText(document.Of(items).Value(), config.WithoutSecrets))
+		return
+	}
+	mtls.Reply(w, items)
+}

@@ -1,0 +1,141 @@
+package controlnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/draft"
+	"lockstep/internal/control/raftlog"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// PredecessorPrefix begins the paths at which nodes with no control log ask each other for the cluster file.
+	PredecessorPrefix = "/edition/"
+	// importEvery is how often a node that awaits the import looks for news.
+	importEvery = time.Second
+	// bootstrapWithin is how long a member gets to take the first entry, which has the whole plan.
+	bootstrapWithin = time.Minute
+)
+
+// Predecessor is what is in force in a cluster that is being upgraded from a release with no control log.
+type Predecessor interface {
+	// Handler answers under PredecessorPrefix.
+	http.Handler
+	// Plan returns what the node has. The cluster is nil if it has nothing.
+	Plan() (*config.Cluster, config.Takedowns)
+	// Refresh asks the stores for what the node has missed.
+	Refresh(context.Context)
+	// Survey finds what is in force in the whole cluster.
+	Survey(context.Context) (draft.Inheritance, error)
+	// Discard deletes what the node kept, once it has a share.
+	Discard() error
+}
+
+// AwaitsImport reports whether the node runs on a Predecessor's plan. It then has no channels' records, and an empty catalog.
+func (n *Node) AwaitsImport() bool {
+	p := n.plan.Load()
+	return p != nil && p.inherited
+}
+
+// inherit follows the Predecessor's plan, unless the node has a share.
+func (n *Node) inherit() {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	cluster, takedowns := n.before.Plan()
+	switch p := n.plan.Load(); {
+	case cluster == nil || p != nil && !p.inherited:
+	case p == nil || p.cluster != cluster:
+		n.follow(&plan{cluster: cluster, catalog: new(catalog.State), inherited: true}, takedowns)
+	case n.started():
+		n.live.TakeDown(takedowns...)
+	}
+}
+
+// servePredecessor falls silent with the import, so that a node of the release before takes its file for unconfirmed, and deletes nothing.
+func (n *Node) servePredecessor(w http.ResponseWriter, r *http.Request) {
+	if !n.AwaitsImport() {
+		http.Error(w, "this cluster's plan is in its control log; use a newer lockstep", http.StatusGone)
+		return
+	}
+	n.before.ServeHTTP(w, r)
+}
+
+// awaitImport returns once the node has a share on its disk. The first site's member makes the import.
+func (n *Node) awaitImport(ctx context.Context) {
+	var reported string
+	for ; ctx.Err() == nil; raftlog.Pause(ctx, importEvery) {
+		p := n.plan.Load()
+		if p != nil && !p.inherited {
+			share := n.follower.Status()
+			if share.Current && share.Trouble == "" && n.before.Discard() == nil {
+				return
+			}
+			continue
+		}
+		n.before.Refresh(ctx)
+		n.inherit()
+		if !n.AwaitsImport() || n.Name != MembersOf(n.known())[0] {
+			continue
+		}
+		err := n.importIfUpgraded(ctx)
+		n.importWaits.Store(&err)
+		if err != nil && err.Error() != reported {
+			reported = err.Error()
+			n.Log.Warn("the control log has yet to begin, so the plan cannot be changed", "cause", err)
+		}
+	}
+}
+
+// importIfUpgraded waits for every store and packager, since one of the release before would miss all later changes.
+func (n *Node) importIfUpgraded(ctx context.Context) error {
+	shares := n.gatherShares(ctx)
+	planned := n.plan.Load().nodes
+	silent := slices.DeleteFunc(shares.silent, func(name string) bool { return planned[name].Name == "" })
+	switch {
+	case shares.newest.Revision > 0:
+		return nil
+	case len(silent) > 0:
+		return fmt.Errorf("not upgraded, or out of reach: %.300s; if those are gone for good, run `lockstep control import`", strings.Join(silent, ", "))
+	}
+	in, err := n.before.Survey(ctx)
+	if err != nil {
+		return err
+	}
+	return n.Import(ctx, in, api.Cluster)
+}
+
+// Import orders every member to begin the log with what is in force. Of the orders of several runs, the first to commit stands.
+func (n *peers) Import(ctx context.Context, in draft.Inheritance, who string) error {
+	seed, err := draft.Import(in, who, time.Now())
+	if err != nil {
+		return err
+	}
+	nodes, err := seed.Topology.Parsed()
+	if err != nil {
+		return err
+	}
+	order := Bootstrap{Members: MembersOf(nodes.Nodes()), Seed: seed.Encode()}
+	ctx, cancel := context.WithTimeout(ctx, bootstrapWithin)
+	defer cancel()
+	failures := make([]error, len(order.Members))
+	var ordering sync.WaitGroup
+	for i, member := range order.Members {
+		ordering.Go(func() {
+			err := raftlog.CallJSON(ctx, n.client, member, BootstrapPath, order, &struct{}{})
+			if err != nil {
+				failures[i] = fmt.Errorf("%s has not begun the control log: %w", member, err)
+			}
+		})
+	}
+	ordering.Wait()
+	return errors.Join(failures...)
+}

@@ -1,0 +1,77 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/node/controlnode"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
+)
+
+// adoptFirstRelease keeps the host's file for a store that last ran 87e0ef2, as 01d3ce3 would. Nodes of that release
+// obeyed their own files, so that is what was in force, and the import goes ahead only if the stores' files agree.
+//
+// It refuses while a store of that release still runs, since the two releases are not made to vote together.
+func (k *Kept) adoptFirstRelease(ctx context.Context) error {
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(k.self.Data, name))
+		return err == nil
+	}
+	hasRun := has("media") || has("witnesses")
+	if !hasRun || has("cluster-id") || has(controlnode.Folder) {
+		return nil
+	}
+	err := k.survey.refuseFirstRelease(ctx)
+	if err != nil || k.self.Role != "store" {
+		return err
+	}
+	text, err := config.ReadFile(k.survey.File)
+	if err != nil {
+		return err
+	}
+	packed := &packedFile{edition: edition{Number: 1, Text: digest(text)}, Packed: s2.Encode(nil, text)}
+	file, err := packed.parse(k.survey.dir())
+	if err != nil {
+		return fmt.Errorf("%s: %w", k.survey.File, err)
+	}
+	packed.Plan = digest(file.cluster.Plan())
+	return k.use(keptState{Cluster: k.state.Cluster, InUse: packed, OnDisk: packed.Text}, k.survey.Known)
+}
+
+func digest(text []byte) string { return draft.Digest(document.Document(text)) }
+
+// refuseFirstRelease knows a store of that release by its 404. All later ones answer the question somehow.
+func (s Survey) refuseFirstRelease(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
+	var asking errgroup.Group
+	for _, store := range s.Known.Groups()[0].AllStores() {
+		asking.Go(func() error {
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+store.Address+reportPath, nil)
+			if err != nil {
+				return err
+			}
+			answer, err := s.Client(store.Name).Do(request)
+			if err != nil {
+				return nil //nolint:nilerr // a store that is down is of no release
+			}
+			defer answer.Body.Close()
+			if answer.StatusCode == http.StatusNotFound {
+				return fmt.Errorf("%s runs the release 87e0ef2; upgrade every node to 01d3ce3 first, or stop them all before you start this release; nothing was changed", store.Name)
+			}
+			if answer.StatusCode != http.StatusOK {
+				cancel() // the cluster has a control log, so no silent store need hold up the start
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}

@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/node/controlnode"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+	"lockstep/internal/transport/pki"
+)
+
+const (
+	// electionWithin is how long members that have just been started get to choose a leader.
+	electionWithin = 6 * time.Second
+	statusWithin   = 2 * time.Second
+	imageWithin    = time.Minute
+	rebuildWithin  = 5 * time.Minute
+)
+
+// Control is what the control log's members have said.
+type Control struct {
+	HasQuorum bool
+	InReach   []config.Store // the members that answered
+
+	cluster *config.Cluster
+	creds   *pki.Credentials
+}
+
+// AskControl finds out whether the control log has a quorum and a plan.
+func AskControl(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) Control {
+	for began := time.Now(); ; time.Sleep(electionWithin / 20) {
+		c := Control{cluster: cluster, creds: creds}
+		withLog := 0
+		for _, site := range cluster.Sites {
+			var status controlnode.Status
+			err := c.call(ctx, site.Member(), statusWithin, http.MethodGet, controlnode.StatusPath, nil, &status)
+			if err != nil || status.Member == nil {
+				continue
+			}
+			// A cluster that is being upgraded has had no log to lose.
+			c.HasQuorum = c.HasQuorum || status.Quorum || status.AwaitsImport
+			c.InReach = append(c.InReach, site.Member())
+			if status.Member.ID != "" {
+				withLog++
+			}
+		}
+		if c.HasQuorum || withLog < 2 || ctx.Err() != nil || time.Since(began) > electionWithin {
+			return c
+		}
+	}
+}
+
+// CanRebuild reports whether enough members' stores run, though their disks may be empty.
+func (c Control) CanRebuild() bool { return len(c.InReach) >= 2 }
+
+// Images returns the archives' copies of the log's state. Each archive is read through its packagers, or else from this host.
+func (c Control) Images(ctx context.Context) (map[string][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, imageWithin)
+	defer cancel()
+	return controlnode.ArchivedImages(ctx, c.cluster.Regions, func(region config.Region) (blob.Reader, error) {
+		for _, p := range region.Packagers {
+			archive := blob.Remote{Client: c.creds.Client(p.Name), URL: "https://" + p.Address}
+			asking, cancel := context.WithTimeout(ctx, statusWithin)
+			_, err := archive.List(asking, controlnode.ImagesDir, "", 1)
+			cancel()
+			if err == nil {
+				return archive, nil
+			}
+		}
+		return blob.Open(region.Archive)
+	})
+}
+
+// Rebuild gives the order to one member only, since two would each begin a generation.
+func (c Control) Rebuild(ctx context.Context, order controlnode.Recovery) (done controlnode.Recovered, err error) {
+	order.Members = controlnode.MembersOf(c.cluster)
+	body, err := json.Marshal(order)
+	if err != nil {
+		return done, err
+	}
+	err = c.call(ctx, c.InReach[0], rebuildWithin, http.MethodPost, controlnode.RecoverPath, body, &done)
+	if err != nil {
+		return done, fmt.Errorf("%s: %w", c.InReach[0].Name, err)
+	}
+	return done, nil
+}
+
+func (c Control) call(ctx context.Context, node config.Store, within time.Duration, method, path string, body []byte, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	return mtls.Call(ctx, c.creds.Client(node.Name), method, "https://"+node.Address+path, body, answer)
+}
+
+// AwaitNodes gives the stores and packagers that were waiting for a plan some time to start on the rebuilt one.
+func AwaitNodes(ctx context.Context, cluster *config.Cluster, creds *pki.Credentials) {
+	ctx, cancel := context.WithTimeout(ctx, linkWithin)
+	defer cancel()
+	var waiting sync.WaitGroup
+	for _, node := range cluster.Nodes() {
+		if node.Role != "store" && node.Role != "packager" {
+			continue
+		}
+		runs := func() bool {
+			return mtls.Call(ctx, creds.Client(node.Name), http.MethodGet, "https://"+node.Address+"/status", nil, &struct{}{}) == nil
+		}
+		waiting.Go(func() {
+			for !runs() && ctx.Err() == nil {
+				time.Sleep(linkWithin / 50)
+			}
+		})
+	}
+	waiting.Wait()
+}
