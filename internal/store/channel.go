@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
@@ -52,6 +53,7 @@ type channel struct {
 	legacy          legacy
 	ladder          ladderTurns
 	presenting      presenting
+	anchors         anchor.Voter
 	cues            *cue.Board      // nil while it knows of no ad break
 	lateCues        []time.Duration // when they are due; see cues_late.go
 
@@ -180,6 +182,7 @@ func (ch *channel) chores() {
 		return
 	}
 	ch.tendCues()
+	ch.tendAnchors(nil)
 	ch.reviewHold()
 	ch.pursueFounding()
 	ch.askForLegacy()

@@ -80,6 +80,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).archives.code(c)
 		case signalsRecord:
 			s.readChannel(c).board().Code(c)
+		case anchorsRecord:
+			s.readChannel(c).anchors.Code(c)
 		case lateRecord:
 			s.replayLate(c)
 		case damageRecord:

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
@@ -41,6 +42,8 @@ type ProgressReport struct {
 	OnlyHereFrom timeline.Slot
 	// From names the encoder, if it keeps a connection whose end the host reports with Dismiss.
 	From string
+	// Feeds is what the encoder observes of the channel's feeds, if it has any.
+	Feeds *anchor.Report
 }
 
 // Slots is the range [From, To).
@@ -89,6 +92,7 @@ func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Insta
 		ch.markIncomplete(st.Incomplete)
 	}
 	ch.hearSignals(st.Signals)
+	ch.observeFeeds(st.Feeds)
 }
 
 // Dismiss says that an encoder no longer stands behind its progress reports: it has closed its last connection,

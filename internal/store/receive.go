@@ -76,6 +76,8 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 		if t := ch.track(m.Track); t != nil {
 			t.hearLack(p, m)
 		}
+	case *wire.Anchors:
+		ch.hearAnchors(p, m)
 	case *wire.Late:
 		ch.hearLate(p, m)
 	case *wire.Founding:

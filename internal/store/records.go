@@ -38,6 +38,9 @@ func (s *Store) snapshot() []byte {
 	}
 	for _, ch := range s.channelList {
 		b = ch.appendState(b)
+		if !ch.anchors.IsBlank() {
+			b = ch.appendAnchors(b)
+		}
 		for _, t := range ch.tracks {
 			b = t.AppendSnapshot(b)
 		}

@@ -23,7 +23,7 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 		return reply, false
 	}
 	ch := t.ch
-	reply = wire.Reply{Channel: ch.ID, Voters: ch.statedVoters(), Published: ch.publishedFormats()}
+	reply = wire.Reply{Channel: ch.ID, Voters: ch.statedVoters(), Published: ch.publishedFormats(), Anchors: ch.answerFeeds()}
 	var sends sending
 	var resume resumption
 	lateBelow := ch.SlotAt(ch.Now() - ch.Segment)

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
 )
 
 // Status is a store's account of itself.
@@ -52,6 +53,8 @@ type ChannelStatus struct {
 	Outgoing     bool          `json:"stands_in,omitempty"` // inside the retention, it has voted on slots that the cluster file gives to another store
 	Halted       string        `json:"halted,omitempty"`
 	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
+
+	Feeds *anchor.Status `json:"feeds,omitempty"`
 }
 
 // Counters are totals since the store started. Those of slots count each track.

@@ -85,6 +85,7 @@ func (ch *channel) status() ChannelStatus {
 		status.Unfed = status.Unfed || madeHere && t.unfed(status.Now)
 	}
 	status.Behind = status.Unfed && ch.oldUploadAt != 0 && ch.Clock.Since(ch.oldUploadAt) < unfedSegments*ch.Segment
+	status.Feeds = ch.feedsStatus()
 	status.Mismatched = ch.mismatched.Recent(ch.Clock.Now.Mono)
 	return status
 }

@@ -40,3 +40,17 @@ func (c *Coder) EndFrame(f Frame) {
 
 // Later reports whether to code the fields that follow, which an older writer may have left out.
 func (c *Coder) Later() bool { return !c.reading || c.More() }
+
+// Optional codes a field that may be nil, and that an older writer may have left out.
+func Optional[T any](c *Coder, field **T, code func(*T, *Coder)) {
+	present := *field != nil
+	if c.Later() {
+		Bool(c, &present)
+	}
+	if present && c.reading {
+		*field = new(T)
+	}
+	if present {
+		code(*field, c)
+	}
+}

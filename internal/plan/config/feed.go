@@ -26,6 +26,7 @@ type Feed struct {
 	Program uint16       // the number of the programme to take, or 0 for a feed that has only one
 	// BackupProgram is Program for the backup. With 0 it is the same.
 	BackupProgram uint16
+	Use           FeedUse
 	// FindOffset says that the plan gives no first offset, and leaves it to the sites. Only the control log's plan may.
 	FindOffset bool
 }
@@ -57,7 +58,7 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	if !v.present() {
 		return
 	}
-	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program")
+	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program", "use")
 	f := &Feed{Offsets: []FeedOffset{{}}, FindOffset: !field("offset").present() && !v.r.needsOffsets}
 	if !f.FindOffset {
 		f.Offsets[0].Ticks = field("offset").ticks()
@@ -66,6 +67,7 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 	ch.Feed, ch.External = f, true
 	f.Inputs = readAddresses(c, field("input").required())
 	readBackup(c, f, field("backup"), field("backup_program"))
+	f.Use = readUse(f, field("use"))
 	for _, site := range c.Sites {
 		if len(site.Encoders) == 0 {
 			v.failf("needs an encoder at every site, and %s has none", site.Name)
@@ -168,7 +170,7 @@ func marshalFeed(c *Cluster, ch *Channel) mapping {
 	if !f.FindOffset {
 		m.set("offset", strconv.FormatInt(int64(f.Offsets[0].Ticks), 10))
 	}
-	return m.set("new_offsets", later).set("program", f.Program).set("backup_program", f.BackupProgram)
+	return m.set("new_offsets", later).set("program", f.Program).set("backup_program", f.BackupProgram).set("use", string(f.Use))
 }
 
 // renumbered returns a copy for slots of another length. A nil Feed stays nil.

@@ -45,11 +45,12 @@ func (i Input) Other() Input { return Backup - i }
 
 // Anchor places an input's frames in the slots [From, Until).
 type Anchor struct {
-	From, Until timeline.Slot // Until is config.Forever until another anchor follows
+	From  timeline.Slot `json:"from"`
+	Until timeline.Slot `json:"-"` // config.Forever until another anchor follows
 	// Offset is added to a timestamp to give the time since the channel's epoch, modulo 2^33.
-	Offset timeline.PTS
+	Offset timeline.PTS `json:"offset"`
 	// Series is shared by the anchors of one time base of the source, which differ only by corrections. It is never 0.
-	Series uint64
+	Series uint64 `json:"series"`
 }
 
 // Place returns a timestamp's time since the epoch. The channel's present time only picks the turn of the 33-bit counter.

@@ -23,7 +23,8 @@ type Report [Inputs]Observation
 type Observation struct {
 	// TimeBase is the encoder's own name for it. It is 0 until a picture has come, and then so is all the rest.
 	TimeBase uint64
-	Series   uint64 // of the anchors that the encoder has been given for it, or 0; so a store that restarts need not judge again
+	Series   uint64       // of the anchors that the encoder has been given for it, or 0; so a store that restarts need not judge again
+	Offset   timeline.PTS // of the newest of those; so the channel's time outlasts the loss of every store's disk
 
 	First  timeline.PTS  // the decode time of its first picture
 	Now    timeline.PTS  // the decode time that is due as the report is made, going by the least delayed of the last pictures
@@ -63,6 +64,7 @@ func (o *Observation) code(c *codec.Coder) {
 	defer c.EndFrame(c.BeginFrame())
 	codec.Uint(c, &o.TimeBase)
 	codec.Uint(c, &o.Series)
+	codeTimestamp(c, &o.Offset)
 	codeTimestamp(c, &o.First)
 	codeTimestamp(c, &o.Now)
 	codeTimestamp(c, &o.Shown)

@@ -4,10 +4,8 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 )
-
-// answerLasts is how long an answer outranks those with a lower number. After `lockstep recover`, numbers may go back.
-const answerLasts = 2 * time.Second
 
 // Follower is an encoder's side of the exchange, for one channel. All its times are monotonic.
 type Follower struct {
@@ -62,7 +60,8 @@ func (f *Follower) Report(now time.Duration) *Report {
 		}
 		r[i] = Observation{TimeBase: b.id, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken}
 		if len(in.anchors) > 0 {
-			r[i].Series = in.anchors[len(in.anchors)-1].Series
+			last := in.anchors[len(in.anchors)-1]
+			r[i].Series, r[i].Offset = last.Series, last.Offset
 		}
 	}
 	return &r
@@ -79,6 +78,19 @@ func (f *Follower) Hear(a *Answer, now time.Duration) {
 			f.inputs[i].anchors = p.Anchors
 		}
 	}
+}
+
+// Assume stands in for the answer of a store whose release has no anchors. The plan's offsets then place the primary, by the host's clock.
+func (f *Follower) Assume(ch *config.Channel, maxSkew time.Duration, now timeline.Instant) {
+	if f.answer != nil && f.answer.Number > 0 {
+		return
+	}
+	host, base := now.Wall.Sub(ch.Epoch), &f.inputs[Primary].base
+	a := &Answer{Now: host}
+	if base.id != 0 {
+		a.Inputs[Primary] = Placement{TimeBase: base.id, Anchors: planned(ch, base.due(now.Mono), host, maxSkew)}
+	}
+	f.Hear(a, now.Mono)
 }
 
 // Answered reports whether any store has answered. Until then Now, Switches and Recorded know nothing.

@@ -6,33 +6,22 @@ import (
 	"lockstep/internal/media/timeline"
 )
 
-const (
-	// leastJump is the least change in a feed's timing that is called a jump, and not jitter.
-	leastJump = time.Second
-	// leastSlip is the same for a feed whose timestamps run on unbroken, as when a source stalls and does not catch up.
-	leastSlip = 2 * time.Second
-	// window is the time over which the least delayed picture is picked.
-	window = 500 * time.Millisecond
-	// slewRate is the fastest drift that is followed, as one part in so many.
-	slewRate = 50
-)
-
 // timeBase is a stretch of an input in which timestamps keep step with real time.
 //
 // A picture's lead is how much sooner it came than the first picture's arrival and their timestamps would have it.
 type timeBase struct {
 	id                 uint64
 	first, last, shown timeline.PTS
-	lastAt             time.Duration
+	beganAt, lastAt    time.Duration
 	lead               time.Duration // of the last picture
 
 	windowAt time.Duration
 	best     [2]time.Duration // the greatest lead in this window, and in the one before
-	usual    time.Duration    // follows those, no faster than a clock drifts
+	usual    time.Duration    // follows those; after the first two windows, no faster than a clock drifts
 }
 
 func newTimeBase(id uint64, dts timeline.PTS, now time.Duration) timeBase {
-	return timeBase{id: id, first: dts, last: dts, lastAt: now, windowAt: now}
+	return timeBase{id: id, first: dts, last: dts, beganAt: now, lastAt: now, windowAt: now}
 }
 
 // jumps reports whether a picture's timestamp is neither the next, nor where a silence would have brought it.
@@ -56,11 +45,14 @@ func (b *timeBase) take(dts, pts timeline.PTS, now time.Duration) {
 		b.best = [2]time.Duration{b.lead, b.best[0]}
 	}
 	b.best[0] = max(b.best[0], b.lead)
+	if now-b.beganAt < 2*window {
+		b.usual = max(b.usual, b.lead)
+	}
 }
 
-// due returns the decode time that would arrive now with the least delay.
+// due returns the decode time that would arrive now with the usual delay.
 func (b *timeBase) due(now time.Duration) timeline.PTS {
-	return advanced(b.last, now-b.lastAt+max(b.best[0], b.best[1])-b.lead)
+	return advanced(b.last, now-b.lastAt+b.usual-b.lead)
 }
 
 // slewed moves a value towards a target, by no more than drift could in the time elapsed.

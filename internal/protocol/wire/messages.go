@@ -49,6 +49,8 @@ var blanks = [...]func() Message{
 	60: func() Message { return new(Flawed) },
 	65: func() Message { return new(StatusHeard) },
 	80: func() Message { return new(Late) },
+
+	100: func() Message { return new(Anchors) },
 }
 
 func (k kind) blank() Message {

@@ -74,7 +74,7 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	if c.Later() {
 		s.Input.code(c)
 	}
-	codeOptional(c, &s.Feeds, (*anchor.Report).Code)
+	codec.Optional(c, &s.Feeds, (*anchor.Report).Code)
 	c.EndFrame(frame)
 }
 
@@ -86,18 +86,4 @@ func codePending(c *codec.Coder, tracks *[][]Pending) {
 			c.Check(0 <= o.From && o.From < o.To, "a range of owed slots")
 		})
 	})
-}
-
-// codeOptional codes a field that may be nil, and that an older writer leaves out.
-func codeOptional[T any](c *codec.Coder, field **T, code func(*T, *codec.Coder)) {
-	present := *field != nil
-	if c.Later() {
-		codec.Bool(c, &present)
-	}
-	if present && c.Reading() {
-		*field = new(T)
-	}
-	if present {
-		code(*field, c)
-	}
 }

@@ -53,7 +53,7 @@ func codeReply(c *codec.Coder, r *Reply) {
 			codec.Int(c, &f.Aspect.Width)
 			codec.Int(c, &f.Aspect.Height)
 		})
-		codeOptional(c, &r.Anchors, (*anchor.Answer).Code)
+		codec.Optional(c, &r.Anchors, (*anchor.Answer).Code)
 	}
 	c.EndFrame(frame)
 }

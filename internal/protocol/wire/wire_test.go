@@ -14,6 +14,7 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/voterset"
@@ -72,6 +73,16 @@ var samples = []Message{
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.SlateTurned, Cues: outcome.CuesOf("breaks")}},
 	&Waypoint{outcome.Bookmark{Below: 900, PeriodStart: 30}},
 	&Late{Track: 1, Slot: 7, VoterSet: 2, Record: paxos.Record{Promised: ballot}, Held: media, Evidence: LateEvidence{Maker: 4, Flawed: true}, Chosen: media, Done: true, Asks: true},
+	&Anchors{
+		Version: anchor.Version{VoterSet: 1, Number: 2, Digest: 3}, VoterSet: 1, Clock: anchor.Clock{Host: 4, Channel: 5, Basis: anchor.ByFeed},
+		Decision: &anchor.Decision{Number: 2, Anchors: [anchor.Inputs][]anchor.Anchor{{{From: 7, Until: 9, Offset: 1<<33 - 1, Series: 6}}}, Lead: -8},
+		Record:   paxos.Record{Promised: ballot, Voted: true, VotedIn: ballot, Vote: outcome.Decree{Value: media}},
+		Vote:     anchor.Decision{Number: 3, Switches: anchor.Switches{{From: 8, Input: anchor.Backup}}},
+		Inputs: [anchor.Inputs]anchor.Sighting{{
+			Standing: anchor.Stray, Reached: 1, Delay: 2, Steady: 3, Fit: 4, First: 5, Shown: 6,
+			Selection: anchor.Selection{Program: 5, PIDs: []uint16{256}, Listed: []anchor.Stream{{PID: 257, Label: "en"}}},
+		}},
+	},
 	&Delay{Track: 1, Ticks: 2002},
 	&Outcome{From: 7, To: 9, Choice: outcome.Choice{Marks: outcome.Unfed, Names: outcome.NamesOf(media.Init, media.Digest)}},
 	&Part{From: 7, To: 9, Record: paxos.Record{Stage: paxos.NoCopy}, Presentation: media.Digest},

@@ -1,0 +1,72 @@
+package anchor
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/plan/config"
+)
+
+// proposeSwitch changes the active input: at once if it has died, and otherwise with two segments' notice.
+func (v *Voter) proposeSwitch(next *Decision, words [Inputs]sightings, s *Scene) bool {
+	now, before := v.channelTime(s), next.Switches
+	present, coming := before.At(s.slotAt(now)), before.At(config.Forever)
+	soon := s.segmentFrom(now + 2*s.Channel.SegmentDuration())
+	pinned, isPinned := pin(s.Channel)
+	failOver := func(dead Input) {
+		diedAt := max(words[dead].reached(), now-s.Channel.SegmentDuration()-silence)
+		next.addSwitch(Switch{s.segmentFrom(diedAt), dead.Other()})
+	}
+	switch {
+	case isPinned && coming != pinned:
+		next.addSwitch(Switch{soon, pinned})
+	case isPinned:
+	case hasFailed(coming, words):
+		failOver(coming)
+	case hasFailed(present, words) && before.At(s.segmentFrom(now)) == present:
+		failOver(present)
+	case coming == Backup && hasRecovered(words, hold(before, now, s)):
+		next.addSwitch(Switch{soon, Primary})
+	}
+	return !slices.Equal(before, next.Switches)
+}
+
+// pin returns the input that the operator has chosen, if any.
+func pin(ch *config.Channel) (input Input, pinned bool) {
+	if ch.Feed.Use == config.UseBackup {
+		return Backup, true
+	}
+	return Primary, ch.Feed.Use == config.UsePrimary
+}
+
+// hasFailed reports whether no site has an input, while some site has had the other throughout the silence.
+func hasFailed(i Input, words [Inputs]sightings) bool {
+	return len(words[i].that(Arriving, Unplaced, Placed)) == 0 && words[i.Other()].steadyFor(silence) > 0
+}
+
+// hasRecovered reports whether the primary has worked for a time at two sites, or at as many as have the backup.
+func hasRecovered(words [Inputs]sightings, hold time.Duration) bool {
+	withBackup := len(words[Backup].that(Arriving, Unplaced, Placed))
+	return words[Primary].steadyFor(hold) >= min(max(withBackup, 1), 2)
+}
+
+// steadyFor counts the sites that have been placed for so long.
+func (all sightings) steadyFor(d time.Duration) (sites int) {
+	for _, word := range all {
+		if word.Standing == Placed && word.Steady >= d {
+			sites++
+		}
+	}
+	return sites
+}
+
+// hold returns how long the primary must work before it returns.
+func hold(switches Switches, now time.Duration, s *Scene) time.Duration {
+	failures := 0
+	for _, past := range switches {
+		if past.Input == Backup && past.From >= s.slotAt(now-flapsCount) {
+			failures++
+		}
+	}
+	return min(firstHold<<max(failures-1, 0), longestHold)
+}

@@ -1,0 +1,178 @@
+package anchor
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// ownInput is what a voter knows of an input at its own site.
+type ownInput struct {
+	Observation               // the encoder's last
+	reading     reading       // its Now, less any time that reports spent on their way
+	beganAt     time.Duration // when the time base was first reported
+
+	series   uint64 // that places the time base, or 0
+	standing Standing
+	steady   stopwatch
+
+	contradicted   bool
+	contradictedAt time.Duration
+
+	// What follows is of the last time that the input was placed. It tells where the feed would be by now.
+	placed       reading
+	placedSeries uint64
+	reached      time.Duration
+}
+
+// reading is a feed's timestamp at a monotonic time.
+type reading struct {
+	timestamp timeline.PTS
+	at        time.Duration
+}
+
+func (r reading) by(now time.Duration) timeline.PTS { return advanced(r.timestamp, now-r.at) }
+
+// Observe takes the report of the site's encoder. Call Step next.
+func (v *Voter) Observe(r *Report, s *Scene) {
+	for i, o := range r {
+		in, timestamp := &v.inputs[i], o.Now
+		if o.TimeBase != in.TimeBase {
+			in.beganAt, in.series, in.steady, in.contradicted = s.Now, o.Series, stopwatch{}, false
+		} else {
+			// No report comes early, so one that is behind was held up, unless drift can account for it.
+			expected := in.reading.by(s.Now)
+			timestamp = advanced(expected, max(between(expected, o.Now), -(s.Now-in.reading.at)/slewRate))
+		}
+		in.Observation, in.reading = o, reading{timestamp, s.Now}
+		if o.Series != 0 && !v.clock.remembered { // every store may have lost its disk
+			v.clock = ownClock{Anchor{Offset: o.Offset}.Place(o.Now, s.Host) - s.Now, true}
+		}
+	}
+}
+
+// judge settles which series places the site's present time base, and how the input stands.
+func (v *Voter) judge(i Input, s *Scene) {
+	in := &v.inputs[i]
+	fed := in.TimeBase != 0 && in.Silent < silence && s.Now-in.reading.at < silence
+	if fed && !v.isPlaced(i, s) {
+		v.seekSeries(i, s)
+	}
+	switch {
+	case !fed:
+		in.standing = Unfed
+	case v.isPlaced(i, s):
+		in.standing, in.contradicted = Placed, false
+		v.notePlaced(i, s)
+	case in.contradicted:
+		in.standing = Stray
+	case in.reading.at-in.beganAt < settleAfter:
+		in.standing = Arriving
+	default:
+		in.standing = Unplaced
+	}
+	in.steady.note(in.standing == Placed, s.Now)
+}
+
+func (v *Voter) isPlaced(i Input, s *Scene) bool {
+	in := &v.inputs[i]
+	_, ok := inForce(v.anchorsOf(i, in.series, s), in.lastPicture(), s)
+	return ok
+}
+
+func (in *ownInput) lastPicture() timeline.PTS { return advanced(in.reading.timestamp, -in.Silent) }
+
+// anchorsOf returns a series of an input's anchors. The plan's offsets stand in until the voters have decided some.
+func (v *Voter) anchorsOf(i Input, series uint64, s *Scene) []Anchor {
+	if i == Primary && series == plannedSeries && len(v.decision.Anchors[i]) == 0 {
+		return planned(s.Channel, v.inputs[i].reading.by(s.Now), s.Host, s.MaxSkew)
+	}
+	return v.decision.series(i, series)
+}
+
+// hasUnknownSeries reports whether the encoder goes by a decision of which nothing is known here.
+func (v *Voter) hasUnknownSeries(i Input) bool {
+	return v.inputs[i].Series > max(v.decision.lastAnchor(i).Series, plannedSeries)
+}
+
+// seekSeries gives the time base the input's newest series, if it is the source's time base that the series was decided for.
+func (v *Voter) seekSeries(i Input, s *Scene) {
+	in, last := &v.inputs[i], v.decision.lastAnchor(i)
+	if last.Series == 0 {
+		in.series = max(in.Series, plannedSeries)
+		return
+	}
+	series := v.decision.series(i, last.Series)
+	anchor, _ := inForce(series, in.reading.by(s.Now), s)
+	miss := between(anchor.Offset, v.fit(i, s)).Abs()
+	resumes := in.placedSeries == last.Series && between(in.placed.by(s.Now), in.reading.by(s.Now)).Abs() <= leastJump
+	// While a series is new, a site that is slower than it knows may still be getting the time base before.
+	established := v.channelTime(s)-s.Channel.Segment.Times(series[0].From) > maxDelay || len(series) == len(v.decision.Anchors[i])
+	switch {
+	case miss <= leastJump || resumes:
+		in.series = last.Series
+	case !v.isContradicted(i, s):
+	case miss <= leastSlip || miss <= maxDelay && established:
+		in.series = last.Series // the source has not jumped, so it is this site's delay that has changed
+	default:
+		in.contradicted, in.contradictedAt = true, s.Now
+	}
+}
+
+// isContradicted reports whether a peer is still placed, though it has had time to see any jump that this site has seen.
+func (v *Voter) isContradicted(i Input, s *Scene) bool {
+	for _, p := range v.current(s) {
+		theirs := &p.Inputs[i]
+		needs := max(theirs.Delay-v.delays[i], 0) + contradictedAfter
+		if p.Version == v.version && theirs.Standing == Placed && p.heardAt-v.inputs[i].beganAt > needs {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *Voter) notePlaced(i Input, s *Scene) {
+	in := &v.inputs[i]
+	in.placed, in.placedSeries = in.reading, in.series
+	now, _ := v.feedTime(i, s)
+	in.reached = now - (s.Now - in.reading.at) - in.Silent
+	delay := clamped(v.channelTime(s)-now, maxDelay)
+	if v.clock.remembered && (delay-v.delays[i]).Abs() > leastJump/8 {
+		v.delays[i], v.dirty = delay, true
+	}
+}
+
+// feedTime returns the channel's time that an input would be bringing to this site, had it gone on since it was last placed.
+func (v *Voter) feedTime(i Input, s *Scene) (now time.Duration, known bool) {
+	in := &v.inputs[i]
+	series, timestamp := v.anchorsOf(i, in.placedSeries, s), in.placed.by(s.Now)
+	anchor, _ := inForce(series, timestamp, s)
+	return anchor.Place(timestamp, s.Host), len(series) > 0
+}
+
+// fit returns the offset by which the present time base would go on where the channel's time is at this site.
+func (v *Voter) fit(i Input, s *Scene) timeline.PTS {
+	in := &v.inputs[i]
+	due, known := v.feedTime(i, s)
+	if !known || s.Now-in.placed.at > maxDelay {
+		due = v.channelTime(s) - v.delays[i]
+	}
+	return wrapped(timeline.PTSOf(due) - in.reading.by(s.Now))
+}
+
+func (v *Voter) sighting(i Input, s *Scene) Sighting {
+	in := &v.inputs[i]
+	word := Sighting{Standing: in.standing, Reached: in.reached, Delay: v.delays[i], Steady: in.steady.elapsed(s.Now)}
+	if in.standing == Unfed {
+		return word
+	}
+	word.Fit, word.First, word.Shown = v.fit(i, s), in.First, in.Shown
+	age := between(in.First, in.reading.timestamp)
+	if age.Abs() > maxDelay || s.Now-in.beganAt > maxDelay {
+		word.First = advanced(in.reading.timestamp, -maxDelay)
+	}
+	if !in.Selection.Equal(v.decision.Selections[i]) {
+		word.Selection = in.Selection
+	}
+	return word
+}

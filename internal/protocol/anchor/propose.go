@@ -1,0 +1,137 @@
+package anchor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+)
+
+// sightings are the words on one input of this site, which is first, and of the peers in touch.
+type sightings []Sighting
+
+func (v *Voter) sightings(i Input, s *Scene) sightings {
+	all := sightings{v.sighting(i, s)}
+	for _, p := range v.current(s) {
+		word := p.Inputs[i]
+		if p.Version != v.version && word.Standing != Unfed {
+			word.Standing = Arriving // it is fed, but has judged that by other anchors
+		}
+		all = append(all, word)
+	}
+	return all
+}
+
+// that returns those with any of the standings.
+func (all sightings) that(are ...Standing) (some sightings) {
+	for _, word := range all {
+		if slices.Contains(are, word.Standing) {
+			some = append(some, word)
+		}
+	}
+	return some
+}
+
+// suffice reports whether so many sites' word is enough: that of two, or of the only one that is fed.
+func (all sightings) suffice(sites int) bool {
+	return sites >= 2 || sites == 1 && len(all.that(Unfed)) == len(all)-1
+}
+
+// reached returns the channel's time of the last picture that any site placed.
+func (all sightings) reached() (latest time.Duration) {
+	for _, word := range all {
+		latest = max(latest, word.Reached)
+	}
+	return latest
+}
+
+// propose returns the decision that should follow, or nil if the present one will do.
+func (v *Voter) propose(s *Scene) *Decision {
+	next, changed := v.decision, false
+	words := [Inputs]sightings{v.sightings(Primary, s), v.sightings(Backup, s)}
+	for i := range Inputs {
+		anchored := v.proposeSeries(&next, i, words[i], s) ||
+			i == Primary && v.proposePlanned(&next, words[i], s) ||
+			v.proposeCorrection(&next, i, words[i], s)
+		selected := proposeSelection(&next, i, words[i])
+		changed = changed || anchored || selected
+	}
+	switched := v.proposeSwitch(&next, words, s)
+	if !changed && !switched {
+		return nil
+	}
+	proposal := next
+	proposal.Number, proposal.VoterSet = next.Number+1, max(next.VoterSet, s.VoterSet)
+	return &proposal
+}
+
+// proposeSeries anchors a time base that enough sites ask for, so that it goes on with the channel's time.
+func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene) bool {
+	asking := alike(words.that(Unplaced, Stray))
+	if !words.suffice(len(asking)) || len(asking) == 1 && !v.inputs[i].mayLeadAlone(s) {
+		return false
+	}
+	// A site that does not know how late its feed is asks for too great an offset.
+	chosen := asking[(len(asking)-1)/2]
+	now := v.channelTime(s)
+	anchor := Anchor{Offset: onGrid(chosen.Fit, chosen.Shown, s)}
+	// Series rise with time, so that none is used twice though every disk is lost.
+	anchor.Series = max(uint64(max(now.Milliseconds(), 0)), next.lastAnchor(i).Series+1, plannedSeries+1)
+	began := anchor.Place(chosen.First, now)
+	for _, word := range asking {
+		began = min(began, anchor.Place(word.First, now))
+	}
+	anchor.From = max(s.slotFrom(began), s.slotAt(words.reached()))
+	if i == Primary && len(next.Anchors[i]) == 0 {
+		next.Planned = plannedAt(s.Channel, anchor.From) // none of those has fitted
+	}
+	next.addAnchor(i, anchor)
+	return true
+}
+
+// alike returns the most sightings that may be of one time base, in the order of their Fit.
+func alike(all sightings) (most sightings) {
+	for _, one := range all {
+		apart := func(word Sighting) time.Duration { return between(one.Fit, word.Fit) }
+		near := slices.DeleteFunc(slices.Clone(all), func(word Sighting) bool { return apart(word).Abs() > maxDelay })
+		slices.SortStableFunc(near, func(a, b Sighting) int { return cmp.Compare(apart(a), apart(b)) })
+		if len(near) > len(most) {
+			most = near
+		}
+	}
+	return most
+}
+
+// mayLeadAlone reports whether this site, being the only one that is fed, has waited long enough for the others.
+func (in *ownInput) mayLeadAlone(s *Scene) bool {
+	if in.standing == Stray {
+		return s.Now-in.contradictedAt >= strayAfter
+	}
+	return in.standing == Unplaced && s.Now-in.beganAt >= aloneAfter
+}
+
+// onGrid returns the nearest offset by which a picture is shown on a frame of the channel's grid.
+func onGrid(offset, shown timeline.PTS, s *Scene) timeline.PTS {
+	grid := s.Channel.FinestGrid()
+	frame := grid.NearestFrame(Anchor{Offset: offset}.Place(shown, s.Host))
+	return wrapped(timeline.PTSOf(grid.FrameTime(frame)) - shown)
+}
+
+// proposeSelection records what enough sites take from an input.
+func proposeSelection(next *Decision, i Input, words sightings) bool {
+	placed := words.that(Placed)
+	for _, one := range placed {
+		sites := 0
+		for _, other := range placed {
+			if other.Selection.Equal(one.Selection) {
+				sites++
+			}
+		}
+		if one.Selection.Program != 0 && words.suffice(sites) {
+			next.Selections[i] = one.Selection
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,83 @@
+package anchor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// Status is how a channel's feeds stand at one voter. It is for operators.
+type Status struct {
+	Decisions uint64        `json:"decisions"` // how many there have been
+	Active    string        `json:"active"`    // the input that is on air
+	Since     timeline.Slot `json:"active_since,omitempty"`
+	Pinned    bool          `json:"pinned,omitempty"`
+	Inputs    []InputStatus `json:"inputs"` // the primary, and the backup once it has been seen
+
+	// ClockOff is how far this host's clock is ahead of the other two, if it differs from both and they agree.
+	ClockOff time.Duration `json:"clock_off_ns,omitempty"`
+}
+
+// InputStatus is how one input stands at the voter's own site.
+type InputStatus struct {
+	Input    string        `json:"input"`
+	Standing string        `json:"standing"`           // see Standing
+	Differs  bool          `json:"differs,omitempty"`  // its timestamps are not those that another site gets
+	Delay    time.Duration `json:"delay_ns,omitempty"` // behind the channel's time
+	Program  uint16        `json:"program,omitempty"`  // as recorded
+	Anchors  []Anchor      `json:"anchors,omitempty"`
+}
+
+// Status returns how things stood at the last Step.
+func (v *Voter) Status(s *Scene) *Status {
+	d, n := &v.decision, s.slotAt(v.channelTime(s))
+	status := &Status{Decisions: d.Number, Active: d.Switches.At(n).String(), ClockOff: v.clockOff(s)}
+	_, status.Pinned = pin(s.Channel)
+	for _, past := range d.Switches {
+		if past.From <= n {
+			status.Since = past.From
+		}
+	}
+	for i := range Inputs {
+		in := &v.inputs[i]
+		if i == Primary || in.TimeBase != 0 || len(d.Anchors[i]) > 0 {
+			status.Inputs = append(status.Inputs, InputStatus{
+				Input: i.String(), Standing: in.standing.String(), Differs: in.standing == Stray,
+				Delay: v.delays[i], Program: d.Selections[i].Program, Anchors: d.Anchors[i],
+			})
+		}
+	}
+	return status
+}
+
+// clockOff compares the host's clock with two others. With a site out of touch, the channel's time stands in for its clock.
+func (v *Voter) clockOff(s *Scene) time.Duration {
+	leads := v.leads(s)
+	if v.clock.remembered {
+		leads = append(leads, v.decision.Lead)
+	}
+	if len(leads) < 3 || (leads[1]-leads[2]).Abs() > clockDiffers {
+		return 0
+	}
+	off := borneOut([]time.Duration{leads[1], leads[2]}, leads[0])
+	if off.Abs() <= clockDiffers {
+		return 0
+	}
+	return off
+}
+
+// changesSince words what a decision changes, for the log.
+func (d *Decision) changesSince(before *Decision) (changes []string) {
+	for i := range Inputs {
+		if a := d.lastAnchor(i); a != before.lastAnchor(i) {
+			changes = append(changes, fmt.Sprintf("the %s has the offset %d from slot %d", i, a.Offset, a.From))
+		}
+	}
+	if !slices.Equal(d.Switches, before.Switches) && len(d.Switches) > 0 {
+		changes = append(changes, fmt.Sprintf("the %s is active from slot %d", d.Switches.At(config.Forever), d.Switches[len(d.Switches)-1].From))
+	}
+	return changes
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/slots"
+)
+
+// Package anchor decides where a channel's feeds lie on its timeline, and which is on air.
+// This file shows it the Scene, and carries out its Actions.
+
+// anchorsRecord holds a channel's anchor.Voter. The number is a released format.
+const anchorsRecord uint8 = 35
+
+// anchorScene returns nil unless the channel's feed may be open, and this store is its site's newest voter.
+func (ch *channel) anchorScene() *anchor.Scene {
+	s, cfg := ch.s, ch.Cfg
+	if cfg.Feed == nil || len(ch.Memberships) == 0 {
+		return nil
+	}
+	newest, margin := ch.newestMembership(), 2*s.cluster.MaxSourceSkew+ch.Segment*outcome.PauseSlots
+	if !newest.Named || ch.SlotAt(ch.HostNow()+margin) < cfg.First || ch.SlotAt(ch.HostNow()-margin) > cfg.End {
+		return nil
+	}
+	scene := &anchor.Scene{
+		Now: ch.Clock.Now.Mono, Host: ch.HostNow(), Channel: cfg, MaxSkew: s.cluster.MaxSourceSkew,
+		Me: s.site, VoterSet: newest.VoterSet, Member: newest.Member, Token: ch.token, MayVote: s.started() && s.Writes(outcome.Presented),
+	}
+	for _, p := range newest.Peers {
+		if p.Live() {
+			scene.Live = scene.Live.With(p.Site)
+		}
+	}
+	return scene
+}
+
+func (ch *channel) newestMembership() *slots.Membership {
+	return &ch.Memberships[len(ch.Memberships)-1]
+}
+
+// tendAnchors has the anchors' voter do what is due, after giving it any news.
+func (ch *channel) tendAnchors(news func(*anchor.Scene)) {
+	scene := ch.anchorScene()
+	if scene == nil {
+		ch.carryOutForAnchors(ch.anchors.Leave())
+		return
+	}
+	if news != nil {
+		news(scene)
+	}
+	ch.carryOutForAnchors(ch.anchors.Step(scene))
+}
+
+func (ch *channel) carryOutForAnchors(do anchor.Actions) {
+	if do.Save {
+		ch.s.commits.Records = ch.appendAnchors(ch.s.commits.Records)
+	}
+	for site, m := range do.Tell {
+		if m != nil {
+			ch.Tell(ch.newestMembership().Peers[site], (*wire.Anchors)(m))
+		}
+	}
+	for _, change := range do.Changes {
+		ch.s.log.Info("the voters have decided on a feed", "channel", ch.Cfg.Name, "that", change)
+	}
+}
+
+func (ch *channel) observeFeeds(r *anchor.Report) {
+	if r != nil {
+		ch.tendAnchors(func(scene *anchor.Scene) { ch.anchors.Observe(r, scene) })
+	}
+}
+
+func (ch *channel) hearAnchors(p *health.Peer, m *wire.Anchors) {
+	ch.tendAnchors(func(scene *anchor.Scene) {
+		if p == ch.newestMembership().Peers[p.Site] {
+			ch.anchors.Hear(p.Site, (*anchor.Message)(m), scene)
+		}
+	})
+}
+
+// answerFeeds returns what to tell the site's encoder, or nil.
+func (ch *channel) answerFeeds() *anchor.Answer {
+	scene := ch.anchorScene()
+	if scene == nil || ch.progressSource.Feeds == nil {
+		return nil
+	}
+	return ch.anchors.Answer(scene)
+}
+
+// feedsStatus returns nil if the store has no part in deciding the channel's anchors.
+func (ch *channel) feedsStatus() *anchor.Status {
+	scene := ch.anchorScene()
+	if scene == nil {
+		return nil
+	}
+	return ch.anchors.Status(scene)
+}
+
+func (ch *channel) appendAnchors(b []byte) []byte {
+	return ch.AppendRecord(b, anchorsRecord, ch.anchors.Code)
+}
