@@ -55,6 +55,10 @@ func (p *Packager) newChannel(cfg *config.Channel) *channel {
 }
 
 func (ch *channel) configure(cfg *config.Channel) {
+	if cfg.Archived {
+		ch.configureArchived(cfg)
+		return
+	}
 	ch.adopt(cfg)
 	for site := range ch.tenures {
 		ch.tenures[site] = ch.p.cluster.Lineage(outcome.Site(site), cfg)

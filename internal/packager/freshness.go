@@ -80,7 +80,7 @@ func (ch *channel) renewLeases() {
 func (ch *channel) askedOfThisEdge() bool { return ch.listedAt.Mono <= ch.freshness.askedAt }
 
 func (ch *channel) ask() {
-	if f := &ch.freshness; !f.asking {
+	if f := &ch.freshness; !f.asking && !ch.cfg.Archived {
 		f.asking, ch.p.asking = true, append(ch.p.asking, ch)
 	}
 }

@@ -11,6 +11,7 @@ package packager
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -101,15 +102,20 @@ func (p *Packager) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	p.channels, p.channelList, p.relink = map[uint64]*channel{}, nil, true
 	for _, cfg := range cluster.ShareOf(p.name).Channels {
 		ch := before[cfg.ID()]
-		if ch == nil || ch.topic.Fingerprint != cfg.Fingerprint() {
+		if ch == nil || !ch.continuesAs(cfg) {
 			ch = p.newChannel(cfg)
 		}
 		p.follow(ch, cfg)
 	}
 	for _, ch := range followed {
 		cfg := cluster.Channel(ch.cfg.Name)
-		if p.channels[ch.topic.ID] == nil && cfg != nil && cfg.Fingerprint() == ch.topic.Fingerprint {
+		switch {
+		case p.channels[ch.topic.ID] != nil || cfg == nil:
+		case ch.continuesAs(cfg):
 			p.follow(ch, cfg)
+		case cfg.Archived:
+			p.changed = slices.DeleteFunc(p.changed, func(other *channel) bool { return other == ch })
+			p.env.Publish(NoView(cfg))
 		}
 	}
 }
@@ -133,6 +139,9 @@ func (p *Packager) Tick(now timeline.Instant) {
 		p.leaveIdle()
 		p.noteUnheard()
 		for _, ch := range p.channelList {
+			if ch.cfg.Archived {
+				continue
+			}
 			ch.keepVisiting()
 			ch.dropAbsentProxies()
 			ch.checkLoneLowWatermark()
@@ -194,6 +203,9 @@ func (p *Packager) Receive(from string, envelope []byte, now timeline.Instant) e
 }
 
 func (ch *channel) hear(s *peer, message wire.Message) {
+	if ch.cfg.Archived {
+		return
+	}
 	switch m := message.(type) {
 	case *wire.Row:
 		ch.hearRow(m.Row)

@@ -114,7 +114,7 @@ func (ch *channel) chooseOwner(turn *int) []*peer {
 // keepVisiting repeats what may have been lost, and passes over owners that do not deliver.
 func (ch *channel) keepVisiting() {
 	p, v := ch.p, ch.visit
-	if v == nil {
+	if v == nil || ch.cfg.Archived {
 		return
 	}
 	isEmpty := len(ch.rows) == 0 && v.vouched == never

@@ -56,5 +56,14 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 	}
 	period, _ := past.markAt(past.lowWatermark, window[0].To)
 	v.Edge, v.Rows, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, period.PeriodStart, true
+	if ch.cfg.Archived {
+		v.FreshUntil = math.MaxInt64
+		for track, last := range window[len(window)-1].Tracks {
+			if last.Marks.Has(outcome.Unfed) {
+				ch.lowWatermark.Unfed |= 1 << track
+			}
+		}
+		ch.unfed = ch.lowWatermark
+	}
 	ch.touch()
 }

@@ -225,7 +225,7 @@ func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
 	c.mu.Lock()
 	if c.removed {
 		c.mu.Unlock()
-		return noChannel
+		return o.gone()
 	}
 	o.Stats.Held.Add(1)
 	c.waiters = append(c.waiters, waiter{*q, later, s.Channel.Tracks[q.track].Name})
@@ -368,6 +368,6 @@ func (c *channel) remove() {
 	c.mu.Unlock()
 	c.origin.Stats.Held.Add(-int64(len(waiters)))
 	for _, w := range waiters {
-		w.later.Reply(noChannel)
+		w.later.Reply(c.origin.gone())
 	}
 }

@@ -53,6 +53,8 @@ type Options struct {
 	Metrics func() []byte // the page at /metrics, or nil if it is not public; it may block
 	// Confirmed reports whether the cluster file is known to be the one in force. Nil stands for always.
 	Confirmed func() bool
+	// Seek looks up a channel that Cluster lacks, as lookup.Cache does. Nil stands for a Cluster that has them all.
+	Seek func(name string, done func(error))
 	// Takedowns returns those that are decided, and Held whether holds keep some slots past the retention. Nil stands for none.
 	Takedowns func() config.Takedowns
 	Held      func(ch *config.Channel, from, to timeline.Slot) bool
@@ -137,7 +139,7 @@ func (o *Origin) serve(r *web.Request, later web.Replier) web.Response {
 	}
 	c := o.channel(name)
 	if c == nil {
-		return o.unknown(noChannel)
+		return o.seek(string(name), r, later)
 	}
 	s := c.state.Load()
 	q := request{arrived: r.Arrived, gzip: r.Gzip, busy: r.Busy, impatient: r.Patience > 0}

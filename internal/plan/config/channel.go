@@ -49,6 +49,7 @@ type Channel struct {
 	Order    [outcome.Sites]outcome.Site // whose pictures to prefer, best first; zero leaves it to Preference
 	Distrust []Distrust
 
+	Archived         bool          // it has ended and left the stores, and End is the slot that was decided
 	ArchiveRetention time.Duration // in place of every region's; 0 leaves it to them
 	Holds            []Hold
 }

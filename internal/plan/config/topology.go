@@ -72,7 +72,7 @@ func (t *Topology) ReadRecorded(keys, ladders *yaml.Node) (*Channel, error) {
 		return nil, r.err()
 	}
 	ch := c.Channels[0]
-	ch.Group, ch.Moves, ch.Encoders = ch.LastGroup(), nil, ""
+	ch.Group, ch.Moves, ch.Encoders, ch.Archived = ch.LastGroup(), nil, "", true
 	if !t.HasGroup(ch.Group) {
 		var names []string
 		for _, g := range t.cluster.Groups() {
