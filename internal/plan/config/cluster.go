@@ -31,7 +31,8 @@ type Cluster struct {
 	// Edition is the number under which this node knows the file's plan, which orders plans. It is no part of the file.
 	Edition uint64
 
-	index *index // see Place
+	index  *index                     // see Place
+	others func(name string) *Channel // see Also
 }
 
 // Source is the simulator of contribution feeds.

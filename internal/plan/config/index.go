@@ -123,7 +123,22 @@ func (c *Cluster) Channel(name string) *Channel {
 	} else if ch := c.index.channels[NameID(name)]; ch != nil && ch.Name == name {
 		return ch
 	}
-	return nil
+	if c.others == nil {
+		return nil
+	}
+	ch := c.others(name)
+	lacksGroup := func(group string) bool { return len(c.nodesOf(group).Packagers) == 0 }
+	if ch == nil || !ch.Archived && slices.ContainsFunc(ch.Groups(), lacksGroup) {
+		return nil
+	}
+	return ch
+}
+
+// Also returns a cluster whose Channel finds further channels, if it has their nodes. No list has those.
+func (c *Cluster) Also(others func(name string) *Channel) *Cluster {
+	wider := *c
+	wider.others = others
+	return &wider
 }
 
 // Store returns the store with that name, or nil.

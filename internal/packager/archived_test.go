@@ -1,0 +1,36 @@
+package packager
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+)
+
+func TestAnArchivedChannelIsListedWithNoStoreAndCostsNothingWhenIdle(t *testing.T) {
+	r := newRig(nil)
+	archived, share := *r.cfg, *r.cluster
+	archived.Archived, archived.End, share.Channels = true, 120, nil
+	r.Reconfigure(share.Also(func(string) *config.Channel { return &archived }), start)
+	r.Flush(start)
+	if r.Follows("news") || r.view.Role != Unfollowed {
+		t.Fatalf("its last owner still follows it: %+v", r.view)
+	}
+
+	r.Ask("news", start)
+	for _, cfg := range r.Unlisted() {
+		r.Restore(cfg, []outcome.Row{{From: 100, To: 120, Tracks: make([]outcome.Choice, 1)}}, nil)
+	}
+	now := start
+	now.Mono += 10 * time.Second
+	r.Tick(now)
+	if v := r.view; v.Edge != 119 || v.Channel.End != 120 || len(v.Rows) != 6 || v.FreshUntil < now.Mono || len(r.linked) > 0 || !r.IsArchived(&archived, 119) {
+		t.Fatalf("with %d links, the view is %+v", len(r.linked), v)
+	}
+	now.Mono += idleAfter
+	r.Tick(now)
+	if r.Follows("news") {
+		t.Error("it is followed with no viewer")
+	}
+}
