@@ -86,6 +86,7 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+follower.Path, func(w http.ResponseWriter, r *http.Request) { m.followers.Serve(w, r, pki.Peer(r).Name) }, anyNode...)
 	allow("POST "+raftlog.WitnessPath, func(w http.ResponseWriter, r *http.Request) { m.ServeWitness(w, r, pki.Peer(r).Name) }, pki.Packager)
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
+	allow("POST "+lookupPath, m.serveQuestion, pki.Packager)
 	allow("GET "+lookupPath, m.serveLookup, pki.Packager)
 	allow("GET "+barrierPath, m.serveBarrier, pki.Packager)
 	allow("GET "+archivedPath, m.serveArchived, pki.Packager)
