@@ -1,7 +1,6 @@
 package playback
 
 import (
-	"cmp"
 	"context"
 
 	"lockstep/internal/archive/blob"
@@ -21,5 +20,8 @@ func (r *Reader) DecidedEnd(ctx context.Context, ch *config.Channel) timeline.Sl
 		return end
 	}
 	theirs, _ := reader.Each(ctx, r.others(), func(ctx context.Context, s *reader.Reader) (timeline.Slot, error) { return s.End(ctx, ch) })
-	return cmp.Or(cmp.Or(theirs...), ch.End)
+	for _, end := range theirs {
+		return end
+	}
+	return ch.End
 }

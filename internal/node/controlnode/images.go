@@ -50,13 +50,9 @@ func ArchivedImages(ctx context.Context, regions []config.Region, open func(conf
 	var problems []error
 	for _, region := range regions {
 		archive, err := open(region)
-		var keys []string
-		if err == nil {
-			keys, err = archive.List(ctx, ImagesDir, "", blob.MaxList)
-		}
 		var image []byte
-		if err == nil && len(keys) > 0 {
-			image, err = readAll(ctx, archive, slices.Max(keys))
+		if err == nil {
+			image, err = newestImage(ctx, archive)
 		}
 		if err != nil {
 			problems = append(problems, fmt.Errorf("the archive of %s: %w", region.Name, err))
@@ -67,8 +63,13 @@ func ArchivedImages(ctx context.Context, regions []config.Region, open func(conf
 	return images, errors.Join(problems...)
 }
 
-func readAll(ctx context.Context, archive blob.Reader, key string) ([]byte, error) {
-	body, err := archive.Get(ctx, key, 0, raftlog.MaxImage)
+// newestImage returns nil if the archive has none.
+func newestImage(ctx context.Context, archive blob.Reader) ([]byte, error) {
+	keys, err := archive.List(ctx, ImagesDir, "", blob.MaxList)
+	if err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	body, err := archive.Get(ctx, slices.Max(keys), 0, raftlog.MaxImage)
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,9 @@ func (n forCore) Send(to string, envelope []byte) {
 
 func (n forCore) Publish(view packager.View) {
 	n.origin.Publish(view)
+	if view.Channel.Archived && view.Arriving() {
+		n.restoreSoon()
+	}
 	for _, row := range n.newRows(view) {
 		n.metrics.published(view.Channel, row)
 		if row.From == view.Edge {

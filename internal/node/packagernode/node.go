@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive"
+	"lockstep/internal/control/lookup"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/packager"
@@ -66,11 +67,15 @@ type node struct {
 	spool    *spool.Spool
 	reader   *segments.Cache
 	archive  *archive.Archive
+	lookups  *lookup.Cache // nil if the plan is fixed
 	origin   *origin.Origin
 	viewers  *web.Server
 	metrics  *metrics
 
+	restoreNow chan struct{}
+
 	// These are guarded by the core's lock.
+	shared  []*config.Channel // the last share's
 	dialled map[string]string
 	edges   map[string]timeline.Slot
 }
@@ -121,6 +126,9 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 	background(n.keepRestoring)
 	background(n.keepFirstInits)
 	background(n.keepHalts)
+	if n.lookups != nil {
+		background(n.lookups.Run)
+	}
 	background(n.archive.Run)
 	background(func(ctx context.Context) {
 		n.spool.Run(ctx, func(err error) {
@@ -170,6 +178,11 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Reader: n.reader, Confirmed: n.config.Confirmed, Now: timeline.Now}
 	options.Takedowns, options.Held, options.Deleted = n.config.Takedowns, n.archive.Held, n.archive.Deleted
 	options.ArchiveEra = n.archive.Era
+	n.restoreNow = make(chan struct{}, 1)
+	if n.options.Control != nil {
+		n.lookups = n.newLookups()
+		options.Seek = n.lookups.Seek
+	}
 	if publicMetrics {
 		options.Metrics = n.metrics.page
 	}
@@ -185,7 +198,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 // reconfigure adopts the newest configuration. The core's lock orders it with Publish and itself.
 func (n *node) reconfigure() {
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
-		cluster := n.config.Current()
+		cluster := n.withLookups(core, n.config.Current())
 		n.origin.Reconfigure(cluster) // first, so that it takes a new channel's first View
 		core.Reconfigure(cluster, now)
 		core.Flush(now)

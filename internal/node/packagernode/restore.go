@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -14,23 +17,52 @@ import (
 )
 
 const (
-	restoreEvery  = time.Second
-	restoreWithin = time.Minute
+	restoreEvery   = time.Second
+	restoreWithin  = time.Minute
+	restoredAtOnce = 16
 	// restoreSlots is how far back the start of an ended channel's last DASH Period is looked for.
 	restoreSlots = 10_000
 )
 
 // keepRestoring lists ended channels from the archives when the stores no longer can.
 func (n *node) keepRestoring(ctx context.Context) {
-	timeline.Every(ctx, restoreEvery, func() {
+	var underWay sync.Map // by name
+	var restoring errgroup.Group
+	restoring.SetLimit(restoredAtOnce)
+	ticker := time.NewTicker(restoreEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
 		var unlisted []*config.Channel
 		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { unlisted = core.Unlisted() })
 		for _, ch := range unlisted {
-			if err := n.restore(ctx, ch); err != nil {
-				n.follower.complaints.Add("an ended channel cannot be listed from the archives", "channel", ch.Name, "error", err)
+			_, begun := underWay.LoadOrStore(ch.Name, nil)
+			if begun {
+				continue
 			}
+			restoring.Go(func() error {
+				defer underWay.Delete(ch.Name)
+				err := n.restore(ctx, ch)
+				if err != nil {
+					n.follower.complaints.Add("an ended channel cannot be listed from the archives", "channel", ch.Name, "error", err)
+				}
+				return nil
+			})
 		}
-	})
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-n.restoreNow:
+		}
+	}
+	_ = restoring.Wait() // none returns an error
+}
+
+// restoreSoon is for a channel that a viewer is waiting for.
+func (n *node) restoreSoon() {
+	select {
+	case n.restoreNow <- struct{}{}:
+	default:
+	}
 }
 
 func (n *node) restore(ctx context.Context, ch *config.Channel) error {
@@ -57,7 +89,15 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 		}
 		inits = inits.With(name, segment)
 	}
-	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Restore(ch, rows, inits) })
+	for track := range ch.Tracks {
+		if ch.Archived && ch.External && ch.Tracks[track].Kind != config.Text && len(rows) > 0 && !rows[len(rows)-1].Tracks[track].Marks.Has(outcome.Unfed) {
+			_ = n.restoreFirstInit(ctx, ch, outcome.InitName{Track: track}) // keepFirstInits tries again
+		}
+	}
+	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
+		core.Restore(ch, rows, inits)
+		core.Flush(now)
+	})
 	return nil
 }
 
