@@ -31,7 +31,7 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 	ch.inPlay(a, func(t *track, sp *slots.Span) {
 		r := &sp.Val
 		t.noteUnsent(a, sp)
-		if stale || r.DueAt <= now || !r.HasCopy() && t.supply(sp) != r.Supply {
+		if stale || r.DueAt <= now || !r.HasCopy() && t.supply.Supply(sp) != r.Supply {
 			steps++
 			t.step(sp)
 		} else {

@@ -26,7 +26,7 @@ func (ch *channel) anchorScene() *anchor.Scene {
 	}
 	scene := &anchor.Scene{
 		Now: ch.Clock.Now.Mono, Host: ch.HostNow(), Channel: cfg, MaxSkew: s.cluster.MaxSourceSkew,
-		Me: s.site, VoterSet: newest.VoterSet, Member: newest.Member, Token: ch.token, MayVote: s.started() && s.Writes(outcome.Presented),
+		Me: s.site, VoterSet: newest.VoterSet, Member: newest.Member, Token: ch.token, MayVote: s.self.Started() && s.Writes(outcome.Presented),
 	}
 	for _, p := range newest.Peers {
 		if p.Live() {
@@ -84,7 +84,7 @@ func (ch *channel) hearAnchors(p *health.Peer, m *wire.Anchors) {
 // answerFeeds returns what to tell the site's encoder, or nil.
 func (ch *channel) answerFeeds() *anchor.Answer {
 	scene := ch.anchorScene()
-	if scene == nil || ch.progressSource.Feeds == nil {
+	if scene == nil || ch.supply.Report().Feeds == nil {
 		return nil
 	}
 	return ch.anchors.Answer(scene)

@@ -83,7 +83,7 @@ func TestAReturningSiteFetchesWhileItsOwnNewUploadsQueue(t *testing.T) {
 
 	r.hosts = []*host{a, b}
 	b.mustOpen()
-	r.feed(policy.MaxLease/2, Slots{114, 116})
+	r.feed(policy.MaxLease/2, Slots{From: 114, To: 116})
 	if got := b.fetchedSlots(); !slices.Contains(got, 106) || !slices.Contains(got, 112) || slices.Contains(got, 114) {
 		t.Fatalf("expected the overdue slots, and not the one that its encoder may have; it fetched %v", got)
 	}

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
+	"lockstep/internal/store/supply"
 )
 
 // channel is a store's state for one channel, whether or not it has a share in it.
@@ -21,7 +22,10 @@ import (
 // Invariant: it steps slots and hears messages only while it is active.
 type channel struct {
 	*slots.Channel
-	s           *Store
+	s *Store
+
+	supply *supply.Channel
+
 	misfit      bool // the cluster file has it differently from the disk
 	agreed      bool // a peer has it with the same fingerprint; see wipe
 	tracks      []*track
@@ -41,7 +45,6 @@ type channel struct {
 
 	heldBelow   timeline.Slot // it abstains from lower slots, or 0; see holdback.go
 	guessedGain *gain         // set while heldBelow allows for any time that the source may have
-	settling    settling
 	uncompared  uncompared
 
 	reconfiguration voterset.Record // on the last voter set
@@ -57,16 +60,13 @@ type channel struct {
 	cues            *cue.Board      // nil while it knows of no ad break
 	lateCues        []time.Duration // when they are due; see cues_late.go
 
-	progressSource   progressSource
-	ejecting         ejecting
-	pairRoom         pairRoom
-	statuses         statuses
-	lagging          lagging
-	peerClockOffsets peerClockOffsets
-	savedOffset      time.Duration
-	opened           timeline.Slot // every slot of its memberships below this is open or decided
-	leases           []lease
-	met              timeline.Slot // the first edge of a short window that it last aimed for
+	ejecting    ejecting
+	pairRoom    pairRoom
+	lagging     lagging
+	savedOffset time.Duration
+	opened      timeline.Slot // every slot of its memberships below this is open or decided
+	leases      []lease
+	met         timeline.Slot // the first edge of a short window that it last aimed for
 
 	archives archives
 	namedAt  time.Duration    // when the cluster file last had the channel
@@ -83,7 +83,8 @@ type channel struct {
 func (s *Store) channel(id uint64) *channel {
 	ch := s.channels[id]
 	if ch == nil {
-		ch = &channel{Channel: s.book.Add(id), s: s, progressSource: s.newProgressSource(), askedAt: health.Never, lowWatermarkAskedAt: health.Never, namedAt: s.clock.Now.Mono}
+		ch = &channel{Channel: s.book.Add(id), s: s, askedAt: health.Never, lowWatermarkAskedAt: health.Never, namedAt: s.clock.Now.Mono}
+		ch.supply = supply.New(ch.Channel, &s.supply)
 		s.channels[id], s.channelList = ch, append(s.channelList, ch)
 	}
 	return ch
@@ -98,7 +99,8 @@ func (ch *channel) track(i uint8) *track {
 
 func (ch *channel) grow(tracks int) {
 	for len(ch.tracks) < tracks {
-		ch.tracks = append(ch.tracks, &track{Track: ch.AddTrack(), ch: ch})
+		t := ch.AddTrack()
+		ch.tracks = append(ch.tracks, &track{Track: t, ch: ch, supply: ch.supply.Follow(t)})
 	}
 }
 
@@ -169,7 +171,8 @@ func (ch *channel) wipe() bool {
 		ch.renounced = ch.Fingerprint
 	}
 	ch.Wipe()
-	*ch = channel{Channel: ch.Channel, s: ch.s, renounced: ch.renounced, progressSource: ch.progressSource, askedAt: health.Never, lowWatermarkAskedAt: health.Never}
+	ch.supply.Reset()
+	*ch = channel{Channel: ch.Channel, s: ch.s, renounced: ch.renounced, supply: ch.supply, askedAt: health.Never, lowWatermarkAskedAt: health.Never}
 	ch.s.commits.CheckpointDue = true
 	return true
 }
@@ -198,8 +201,8 @@ func (ch *channel) chores() {
 	ch.openExpired()
 	ch.judgeOwnUploads()
 	ch.compareInputs()
-	ch.tendStatuses()
-	ch.watchRelief()
+	ch.supply.TendStatuses(ch.hints())
+	ch.supply.WatchRelief()
 	ch.subscribe()
 	for _, t := range ch.tracks {
 		t.noteOldest()

@@ -175,7 +175,7 @@ func TestASiteWhoseInputGoesBackToExpiredSlotsStillHasInput(t *testing.T) {
 		r.feedLive(r.ch.Duration(), map[*host]feeding{a: {idle: true}, b: {idle: true}, c: {idle: true}})
 	}
 	for _, h := range r.hosts {
-		if !h.channelList[0].hasInput() {
+		if !h.channelList[0].supply.HasInput() {
 			t.Errorf("%s would take its peers' time, and not its encoder's", h.name)
 		}
 	}

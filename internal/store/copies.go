@@ -33,15 +33,12 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, fmt.Errorf("%w: send slot %d to %s", ErrNotMine, n, s.cluster.Tenures(s.site, ch.Cfg).At(n).Store)
 	}
 	if !t.IsText() {
-		ch.noteInput()
+		ch.supply.NoteInput()
 	}
 	if n < ch.LowWatermark.Below {
 		return false, nil // it is input all the same: the source may have jumped back so far
 	}
-	if n >= ch.Slot()-2 && t.inStep(n) {
-		t.begun = n // even a copy that is ruled out shows that the encoder will deliver the next
-		t.noteSubtitles(n)
-	}
+	t.supply.NoteBegun(n)
 	if !ch.Cfg.Trusts(s.site, n) || !ch.Cfg.Carries(ref.Track, n) {
 		return false, nil
 	}
@@ -59,13 +56,13 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		}
 		// The bytes are of use only to a store that lacks the chosen ones and may have made the same, or
 		// while they are on time, to tell what its own encoder makes.
-		mayMatch, tells := !e.Val.Held() && (!t.Differs || t.begun == n), e.Val.Own() == slots.OwnAbsent && t.begun == n
+		mayMatch, tells := !e.Val.Held() && (!t.Differs || t.supply.Begun() == n), e.Val.Own() == slots.OwnAbsent && t.supply.Begun() == n
 		return !e.Val.IsGap() && (mayMatch || tells), nil
 	}
 	if r := t.Open().At(n); r != nil && r.Val.Own() == slots.OwnComplete {
 		return false, nil
 	}
-	*t.upload(n) = upload{n, s.clock.Running()}
+	t.supply.WatchUpload(n)
 	return true, nil
 }
 
@@ -77,15 +74,15 @@ func (ch *channel) latestUpload() timeline.Slot {
 // Progress says that an upload is still coming.
 func (s *Store) Progress(ref Ref, now timeline.Instant) {
 	s.clock.Advance(now)
-	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil && t.upload(ref.Slot).slot == ref.Slot {
-		t.upload(ref.Slot).at = s.clock.Running()
+	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil && t.supply.Watches(ref.Slot) {
+		t.supply.WatchUpload(ref.Slot)
 	}
 }
 
 // Discount says that an upload which has begun is unlikely to give a copy, and is not to be waited for.
 func (s *Store) Discount(ref Ref) {
-	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil && t.upload(ref.Slot).slot == ref.Slot {
-		*t.upload(ref.Slot) = upload{}
+	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil && t.supply.Watches(ref.Slot) {
+		t.supply.EndUpload(ref.Slot)
 	}
 }
 
@@ -116,15 +113,13 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until its feeder says otherwise", ErrOutOfTime, ref.Slot, t.ch.Slot())
 	}
 	c.Init = t.keepInit(init)
-	if t.IsGap(ref.Slot) && t.upload(ref.Slot).slot != ref.Slot { // nothing has waited for it
+	if t.IsGap(ref.Slot) && !t.supply.Watches(ref.Slot) { // nothing has waited for it
 		place{t, ref.Slot}.keepLate(c, true)
 		return nil
 	}
 	s.counters.Complete++
 	t.ch.noteCopied(ref.Slot)
-	if *t.upload(ref.Slot) = (upload{}); ref.Slot >= t.delivered {
-		t.delivered, t.deliveredAt = ref.Slot+1, s.clock.Running()
-	}
+	t.supply.NoteDelivered(ref.Slot)
 	t.keep(ref.Slot, c, true)
 	return nil
 }
@@ -137,8 +132,8 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 		return
 	}
 	s.counters.Short++
-	t.markIncomplete(ref.Slot)
-	*t.upload(ref.Slot) = upload{}
+	t.supply.MarkIncomplete(ref.Slot)
+	t.supply.EndUpload(ref.Slot)
 	r := t.NoteShort(ref.Slot)
 	if r != nil {
 		t.step(r)
@@ -149,9 +144,9 @@ func (s *Store) Short(ref Ref, now timeline.Instant) {
 func (s *Store) Refused(ref Ref, now timeline.Instant) {
 	s.clock.Advance(now)
 	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
-		*t.upload(ref.Slot) = upload{}
+		t.supply.EndUpload(ref.Slot)
 		if ref.Slot >= t.ch.Slot()-t.ch.Window() && !s.IsGap(ref) {
-			t.ch.progressSource.refusedAt = s.clock.Now.Mono
+			t.ch.supply.NoteRefused()
 		}
 	}
 }
@@ -234,4 +229,12 @@ func (t *track) keep(n timeline.Slot, c Copy, isOwn bool) {
 	sp := t.RangeOf(n) // in any membership, since the store may have lost its own while the copy came
 	t.KeepOpen(sp, c, isOwn)
 	t.step(sp)
+}
+
+// MarkIncomplete says that an upload has skipped frames. Short follows when it is over.
+func (s *Store) MarkIncomplete(ref Ref, now timeline.Instant) {
+	s.clock.Advance(now)
+	if t, err := s.trackOf(ref.Channel, ref.Track); err == nil {
+		t.supply.MarkIncomplete(ref.Slot)
+	}
 }

@@ -96,7 +96,7 @@ func (t *track) tellSignals(p *health.Peer, n timeline.Slot) {
 	if ch.cues == nil {
 		return
 	}
-	bears := t.IsLead() || ch.progressSource.From == "" && !t.IsText() && ch.lead().Awaits(n)
+	bears := t.IsLead() || !ch.supply.EncoderReports() && !t.IsText() && ch.lead().Awaits(n)
 	if bears && ch.Cfg.Segment.Times(n-ch.Cfg.Slots(outcome.PauseSlots)) <= ch.cues.Quiet() {
 		ch.Tell(p, &wire.Signals{All: ch.cues.Signals()})
 	}

@@ -25,7 +25,7 @@ func TestAShortBreakThatComesTooLateWithPublishedPicturesIsListedOnceInTheNextSl
 		c.losing = true
 		sound := func(from, to timeline.Slot) {
 			for n := from; n < to; n++ {
-				r.adaptUntil(n, r.hosts[2:], [][]Slots{picturesTrack: {{105, 106}}})
+				r.adaptUntil(n, r.hosts[2:], [][]Slots{picturesTrack: {{From: 105, To: 106}}})
 				r.send(n, pair, soundTrack)
 				r.run(5 * TickEvery)
 			}

@@ -34,7 +34,7 @@ type trailing struct {
 func (r *trio) trail(f trailing) {
 	const from, to = 103, 110
 	for n := timeline.Slot(from); n < to+f.lag; n++ {
-		r.adaptUntil(n, f.pictures, [][]Slots{picturesTrack: {{max(n-f.lag, from), n + 2}}})
+		r.adaptUntil(n, f.pictures, [][]Slots{picturesTrack: {{From: max(n-f.lag, from), To: n + 2}}})
 		if !slices.Contains(f.silent, n) {
 			r.send(n, f.sound, soundTrack)
 		}
@@ -141,7 +141,7 @@ func TestSoundWaitsForAPeersPicturesNoLongerThanTheirRowDoes(t *testing.T) {
 	for _, dies := range []bool{false, true} {
 		r := newTextTrio(t)
 		slow := r.hosts[2:]
-		pending := [][]Slots{picturesTrack: {{103, 120}}}
+		pending := [][]Slots{picturesTrack: {{From: 103, To: 120}}}
 		r.adaptUntil(103, slow, pending)
 		if r.send(103, r.hosts, soundTrack); dies {
 			slow[0].losing, r.hosts, slow = true, r.hosts[:2], nil
@@ -167,7 +167,7 @@ func TestSoundThatWaitsForPicturesIsNeverGivenUp(t *testing.T) {
 		r := newTextTrio(t)
 		fed := r.hosts[3-sites:]
 		for n := timeline.Slot(103); n < 112; n++ {
-			r.adaptUntil(n, fed, [][]Slots{picturesTrack: {{103, n + 2}}})
+			r.adaptUntil(n, fed, [][]Slots{picturesTrack: {{From: 103, To: n + 2}}})
 			r.send(n, fed, soundTrack)
 		}
 		r.adaptUntil(112, fed, nil)
@@ -186,7 +186,7 @@ func pendingOnlyAtC(t *testing.T, cutOff bool) (r *trio, c *host) {
 	}
 	c = r.hosts[2]
 	c.losing = cutOff
-	r.adaptUntil(105, r.hosts[2:], [][]Slots{picturesTrack: {{105, 107}}})
+	r.adaptUntil(105, r.hosts[2:], [][]Slots{picturesTrack: {{From: 105, To: 107}}})
 	r.send(105, r.hosts[:2], soundTrack)
 	return r, c
 }
@@ -250,7 +250,7 @@ func TestABreakOutlivesARestartOfASiteThatHasOnlyTrailingPictures(t *testing.T) 
 	for end := r.now.Wall.Add(600 * time.Millisecond); r.now.Wall.Before(end); r.run(TickEvery) {
 		overloaded := r.now.Wall.Sub(r.ch.Epoch) - 2700*time.Millisecond
 		current := r.ch.Segment.Into(overloaded)
-		c.State(r.ch, ProgressReport{Now: overloaded, Pending: [][]Slots{picturesTrack: {{current, current + 2}}}}, r.now)
+		c.State(r.ch, ProgressReport{Now: overloaded, Pending: [][]Slots{picturesTrack: {{From: current, To: current + 2}}}}, r.now)
 	}
 	r.hosts = all[:2]
 	r.run(300 * time.Millisecond)
@@ -275,10 +275,10 @@ func TestSoundDoesNotWaitForASiteWhosePicturesCannotComeInTime(t *testing.T) {
 		r.adaptUntil(f.lastWord-1, r.hosts, nil)
 		for range 10 {
 			now := r.now.Wall.Sub(r.ch.Epoch) - f.behind
-			c.State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{picturesTrack: {{90, r.ch.Segment.Into(now) + 2}}}}, r.now)
+			c.State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{picturesTrack: {{From: 90, To: r.ch.Segment.Into(now) + 2}}}}, r.now)
 			r.run(TickEvery)
 		}
-		if stated := fed[1].news().statedBy(fed[1].peers.Named(c.name)); !stated.Tracks[picturesTrack].Steady {
+		if stated := fed[1].news().supply.StatedBy(fed[1].peers.Named(c.name)); !stated.Tracks[picturesTrack].Steady {
 			t.Fatalf("the site that is %s has stated %+v", name, stated)
 		}
 		r.hosts = fed

@@ -13,7 +13,7 @@ import (
 func cutOff(t *testing.T) *trio {
 	r := afterOneSlot(t)
 	for _, h := range r.hosts {
-		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{101, 103}}}, From: "encoder"}, r.now)
+		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 101, To: 103}}}, From: "encoder"}, r.now)
 	}
 	return r
 }
@@ -34,11 +34,11 @@ func TestALongCutLosesOnlyWhatTheEncodersHaveDropped(t *testing.T) {
 				t.Fatalf("the encoders keep slots from %d, and slot %d is %s", oldest, n, r.stateOf(n))
 			}
 		}
-		r.feed(StateEvery, Slots{oldest, now})
+		r.feed(StateEvery, Slots{From: oldest, To: now})
 		for _, h := range r.hosts {
 			h.complete(r.ch, oldest, 1)
 		}
-		r.feed(time.Second, Slots{oldest + 1, now})
+		r.feed(time.Second, Slots{From: oldest + 1, To: now})
 		r.hosts[0].expectMedia(oldest, oldest+1)
 		if r.feed(10 * time.Second); r.stateOf(now) != "gap" {
 			t.Errorf("a slot that the encoders no longer owe is %s", r.stateOf(now))
@@ -276,7 +276,7 @@ func TestVanishedEncodersAreWaitedForAsASiteIsOnceAnotherIsOnTime(t *testing.T) 
 }
 
 func TestAVanishedEncoderIsWaitedForWhileAnotherStillOwesTheSlot(t *testing.T) {
-	backlog := []Slots{{101, 104}}
+	backlog := []Slots{{From: 101, To: 104}}
 	for _, pending := range [][][]Slots{{backlog}, {nil, backlog}} {
 		r := afterLongCut(t)
 		if r.runOnTime(r.cluster.WaitForSite+time.Minute, pending...); r.stateOf(102) == "gap" {

@@ -30,7 +30,7 @@ func (s *Store) boundDamage() {
 }
 
 func (s *Store) endDamage() {
-	if s.Damaged() && s.started() && !s.lostState && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
+	if s.Damaged() && s.self.Started() && !s.lostState && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
 		s.book.Media.KeptThrough = 0
 		s.saveDamage()
 		s.log.Info("all that its lost records may have named is repaired")

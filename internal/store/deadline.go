@@ -3,7 +3,7 @@ package store
 // openExpired starts a range for every overdue slot that has none. The range finds out what the peers
 // decided, or leads to a gap.
 func (ch *channel) openExpired() {
-	ch.openText()
+	ch.supply.OpenText()
 	due := ch.OverdueBelow()
 	from := max(ch.opened, ch.LowWatermark.Below)
 	if due <= from {

@@ -115,7 +115,7 @@ func (t *track) hearLeaving(p *health.Peer, m *wire.Leaving) {
 		sh.departures = slices.Delete(sh.departures, i, i+1) // of two that would leave, the earlier site may
 	}
 	switch {
-	case !s.started() || s.lostState: // its records may name copies that are gone
+	case !s.self.Started() || s.lostState: // its records may name copies that are gone
 		answer.Full = true
 	case e.Held():
 		answer.Keeps = true

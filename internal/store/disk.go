@@ -25,8 +25,7 @@ type Room = space.Room
 
 // keeping is the state of all this.
 type keeping struct {
-	releasedAt time.Duration // when the host was last told which media files are needed
-	suspicion  health.Penalty
+	releasedAt time.Duration     // when the host was last told which media files are needed
 	refusedAt  time.Duration     // when the disk last refused uploads; 0 if it has not
 	archiveIDs map[string]uint64 // by region
 	doubted    map[string]bool   // regions that have reported on no channel since their last standing report was put in doubt
@@ -80,7 +79,7 @@ func (s *Store) roomIsSpokenFor() bool {
 }
 
 func (s *Store) tickDisk() {
-	if s.started() {
+	if s.self.Started() {
 		s.shed()
 	}
 	if s.disk.refillDue && s.roomy() {

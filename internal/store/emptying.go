@@ -14,7 +14,7 @@ import (
 // with Moved or Unreadable, or drops it, before it asks again.
 func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
 	s.clock.Advance(now)
-	if !s.started() {
+	if !s.self.Started() {
 		return nil
 	}
 	number, found := s.book.Media.ToEmpty(s.book.Room, s.clock.Now.Mono-policy.Outstay(s.cluster.Retention))

@@ -59,7 +59,7 @@ func (s *Store) FetchFailed(f Fetch, peersFault bool, now timeline.Instant) {
 	s.counters.FailedFetches++
 	t := s.endFetch(f, peersFault, now)
 	if t != nil && !peersFault && f.class == policy.LiveFetch {
-		t.ch.progressSource.refusedAt = s.clock.Now.Mono
+		t.ch.supply.NoteRefused()
 	}
 	if t != nil && f.class == policy.RepairFetch && !f.late {
 		t.ch.unrepaired++

@@ -34,7 +34,7 @@ func (s *Store) releaseFiles() {
 	if s.book.Room.Spare < 0 {
 		every /= 10
 	}
-	if s.clock.Since(s.disk.releasedAt) < every || s.commits.Durable().Boot == 0 || !s.started() {
+	if s.clock.Since(s.disk.releasedAt) < every || s.commits.Durable().Boot == 0 || !s.self.Started() {
 		return // until it has started, its records may be older than its files
 	}
 	if inUse, known := s.book.Media.InUse(s.book.Room); known {

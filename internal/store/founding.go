@@ -110,7 +110,7 @@ func (ch *channel) pursueFounding() {
 	s, f := ch.s, &ch.founding
 	handsOn := f.heir != 0 && f.founders[s.site] == 0
 	settled := ch.voterSets.Last().Number > 0 || !slices.Contains(f.founders[:], 0)
-	if settled || !handsOn && !ch.IsMember() || !s.started() || s.clock.Since(f.toldAt) < policy.Repeat {
+	if settled || !handsOn && !ch.IsMember() || !s.self.Started() || s.clock.Since(f.toldAt) < policy.Repeat {
 		return
 	}
 	f.toldAt = s.clock.Now.Mono
@@ -128,7 +128,7 @@ func (ch *channel) hearFounding(p *health.Peer, m *wire.Founding) {
 	if ch.voterSets.Last().Number > 0 && (m.Heir != 0 || ch.voterSets[0].Number > 0) {
 		ch.remindOfVoterSets(p)
 	}
-	if ch.voterSets[0].Number > 0 || !s.started() {
+	if ch.voterSets[0].Number > 0 || !s.self.Started() {
 		return
 	}
 	inherits := m.Heir == s.id && f.awaited

@@ -60,7 +60,7 @@ func (ch *channel) hearQuestion(p *health.Peer, q wire.Question) {
 // Of the last it says nothing once it has voted for a successor, which may be deciding slots by now.
 func (ch *channel) answer(p *health.Peer, q wire.Question) {
 	ch.remindOfEnd(p)
-	if !ch.s.started() {
+	if !ch.Self.Started() {
 		return
 	}
 	for i, b := range ch.voterSets {

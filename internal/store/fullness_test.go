@@ -21,7 +21,7 @@ func (h *host) fill(f wire.Fullness) {
 func (r *trio) keepAtThirdEncoder(d time.Duration, disks ...wire.Fullness) {
 	for range d / StateEvery {
 		for i, h := range r.hosts {
-			st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{102, 200}}}}
+			st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 102, To: 200}}}}
 			if i == 2 {
 				st.Pending[0][0].From = 101
 			}
@@ -98,7 +98,7 @@ func TestFullStoresWaitForOneThatFellSilentAtOnce(t *testing.T) {
 }
 
 func TestASiteThatWentWithRoomIsNotWaitedFor(t *testing.T) {
-	r, pending := afterOneSlot(t), []Slots{{101, 109}, {110, 200}}
+	r, pending := afterOneSlot(t), []Slots{{From: 101, To: 109}, {From: 110, To: 200}}
 	r.hosts = r.hosts[:2]
 	r.loseAtThePair(12*time.Second, wire.Roomy, pending...)
 	if r.loseAtThePair(12*time.Second, wire.Shut, pending...); r.stateOf(109) != "gap" {
@@ -152,7 +152,7 @@ func (r *trio) loseAtThePair(d time.Duration, pair wire.Fullness, pending ...Slo
 		for i, h := range r.hosts {
 			st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{pending}}
 			if h.fill(pair); i == 2 {
-				st.Pending[0] = []Slots{{101, 200}}
+				st.Pending[0] = []Slots{{From: 101, To: 200}}
 				h.fill(wire.Shut)
 			}
 			h.State(r.ch, st, r.now)
@@ -163,7 +163,7 @@ func (r *trio) loseAtThePair(d time.Duration, pair wire.Fullness, pending ...Slo
 
 // The slots before and after the restart stand alike in all else.
 func TestSlotsThatWaitedForRoomAreNotJoinedWithAnOutages(t *testing.T) {
-	r, pending := afterOneSlot(t), []Slots{{102, 103}, {200, 201}}
+	r, pending := afterOneSlot(t), []Slots{{From: 102, To: 103}, {From: 200, To: 201}}
 	r.loseAtThePair(20*time.Second, wire.Shut, pending...)
 	r.restartAllAfter(60 * time.Second)
 	r.loseAtThePair(10*time.Second, wire.Shut, pending...)
@@ -176,7 +176,7 @@ func TestSlotsThatWaitedForRoomAreNotJoinedWithAnOutages(t *testing.T) {
 func TestGapsDoNotWaitForRoomThatOnlyTheyWouldFree(t *testing.T) {
 	for pendingFrom, want := range map[timeline.Slot]string{109: "open", 110: "gap"} {
 		r := afterOneSlot(t)
-		if r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{pendingFrom, 200}); r.stateOf(101) != want || r.stateOf(103) != want {
+		if r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{From: pendingFrom, To: 200}); r.stateOf(101) != want || r.stateOf(103) != want {
 			t.Errorf("with slots owed from %d, the lost ones are %s and %s", pendingFrom, r.stateOf(101), r.stateOf(103))
 		}
 	}
@@ -200,7 +200,7 @@ func TestAFullSiteThatIsStartingAgainIsStillWaitedFor(t *testing.T) {
 func TestASlotThatOnlyAFullStoresEncoderHasIsNotGivenUp(t *testing.T) {
 	for name, lose := range map[string]func(*trio){
 		"the other two have room":  func(r *trio) { r.keepAtThirdEncoder(7*time.Second, wire.Roomy, wire.Roomy, wire.Shut) },
-		"its span lacks no others": func(r *trio) { r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{110, 200}) },
+		"its span lacks no others": func(r *trio) { r.loseAtThePair(26*time.Second, wire.FetchesOnly, Slots{From: 110, To: 200}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := afterOneSlot(t)

@@ -15,7 +15,7 @@ func TestAPairThatIsLateItselfGivesUpNoSiteUntilItHasCaughtUp(t *testing.T) {
 			for i, h := range r.hosts {
 				pending := pair
 				if i == 2 {
-					pending = []Slots{{101, 200}}
+					pending = []Slots{{From: 101, To: 200}}
 				}
 				h.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{pending}}, r.now)
 				h.fill(wire.Roomy)
@@ -23,7 +23,7 @@ func TestAPairThatIsLateItselfGivesUpNoSiteUntilItHasCaughtUp(t *testing.T) {
 			r.run(StateEvery)
 		}
 	}
-	if run(18*time.Second, Slots{101, 106}, Slots{107, 200}); r.stateOf(106) != "open" {
+	if run(18*time.Second, Slots{From: 101, To: 106}, Slots{From: 107, To: 200}); r.stateOf(106) != "open" {
 		t.Fatalf("while live is late, the slot is %s", r.stateOf(106))
 	}
 	for n := range int64(9) {
@@ -32,7 +32,7 @@ func TestAPairThatIsLateItselfGivesUpNoSiteUntilItHasCaughtUp(t *testing.T) {
 			r.hosts[1].complete(r.ch, 101+n, 1)
 		}
 	}
-	if run(2*StateEvery, Slots{110, 200}); r.stateOf(106) != "gap" {
+	if run(2*StateEvery, Slots{From: 110, To: 200}); r.stateOf(106) != "gap" {
 		t.Errorf("once nothing else holds live up, the slot is %s", r.stateOf(106))
 	}
 }

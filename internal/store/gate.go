@@ -74,7 +74,7 @@ func (s *Store) readBy(p *health.Peer) outcome.Version {
 // readyFor returns the newest version that all the nodes which this store deals with read. Until it has started,
 // a node that is up may be yet to speak.
 func (s *Store) readyFor() outcome.Version {
-	if s.Writes(outcome.Newest) || !s.started() {
+	if s.Writes(outcome.Newest) || !s.self.Started() {
 		return s.gate.version()
 	}
 	ready := outcome.Newest

@@ -99,7 +99,7 @@ func (s *Store) SetPending(pending bool) { s.hindsight.pending = pending }
 func (s *Store) testimony() wire.Testimony {
 	h := &s.hindsight
 	passed := h.upTo(s.clock.Now.Wall.UnixNano())
-	if len(passed) == 0 || h.outdated || h.pending || !s.started() {
+	if len(passed) == 0 || h.outdated || h.pending || !s.self.Started() {
 		return wire.Testimony{}
 	}
 	return wire.Testimony{Passed: passed[len(passed)-1], Settled: h.through, Group: h.digest}

@@ -57,48 +57,12 @@ func (ch *channel) holdBack(before []slots.Membership, votedTill time.Duration) 
 
 // hold places the end of the held slots. It keeps the gain for as long as that rests on a guess at the source's time.
 func (ch *channel) hold(g *gain) {
-	latest, known := ch.latestNow()
+	latest, known := ch.supply.LatestNow()
 	unvoted := ch.SlotAt(latest-ch.Clock.Since(g.votedTill)) + ch.Cfg.Slots(2)
 	ch.heldBelow, ch.guessedGain = max(g.heldBelow, min(g.membershipsEnd, unvoted)), nil
 	if !known {
 		ch.guessedGain = g
 	}
-}
-
-// settling is when the time that the progress source states last ran ahead of real time. Ingest goes by the newest frame that it has had, so
-// while an encoder resends a backlog, that time is too early and gains on the true one.
-type settling struct{ shift, since time.Duration }
-
-// noteStated takes a stated time before the clock does.
-func (ch *channel) noteStated(now time.Duration) {
-	mono := ch.Clock.Now.Mono
-	if shift := now - mono; !ch.Source.Anchored() || shift > ch.settling.shift+ch.Segment/2 {
-		ch.settling = settling{shift, mono}
-	} else {
-		ch.settling.shift = min(ch.settling.shift, shift)
-	}
-}
-
-// latestNow returns the latest that the source's time can be. The clock of a store with no input may trail it, since
-// it follows no single peer. With no word from anybody, or one that has not settled, only the cluster file's limit is known.
-func (ch *channel) latestNow() (latest time.Duration, known bool) {
-	// An encoder that states no time shows it by its live copies.
-	n := ch.Slot()
-	borneOut := ch.lead().Completed(n-1) || ch.lead().Completed(n-ch.Cfg.Slots(2))
-	if latest, known = ch.Now(), borneOut; ch.Source.Anchored() {
-		known = ch.Clock.Since(ch.settling.since) >= 2*ch.Segment
-	}
-	for _, b := range ch.peerClockOffsets.peers {
-		if b.until != 0 {
-			latest, known, borneOut = max(latest, ch.Clock.Now.Mono+b.shift), true, true
-		}
-	}
-	if !known {
-		latest = max(latest, ch.HostNow()+ch.s.cluster.MaxSourceSkew)
-	} else if !borneOut {
-		latest = max(latest, ch.HostNow()) // a backlog that has stalled looks settled
-	}
-	return latest, known
 }
 
 // reviewHold narrows the hold once the source's time is known, and ends it once every held slot is decided.
@@ -107,7 +71,7 @@ func (ch *channel) reviewHold() {
 		ch.guessedGain = nil
 		return
 	}
-	if _, known := ch.latestNow(); known && ch.guessedGain != nil {
+	if _, known := ch.supply.LatestNow(); known && ch.guessedGain != nil {
 		ch.hold(ch.guessedGain)
 		ch.save()
 		ch.StopAbstaining()

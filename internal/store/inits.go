@@ -171,11 +171,7 @@ func (s *Store) OwnInit(cfg *config.Channel, track int) (segment []byte, sure bo
 		return nil, false
 	}
 	segment, fresh := t.OwnInit()
-	return segment, fresh || s.witnessesHeard()
-}
-
-func (s *Store) witnessesHeard() bool {
-	return s.started() || s.clock.Since(s.clock.StartedAt) >= policy.WitnessWait
+	return segment, fresh || s.self.WitnessesHeard()
 }
 
 // Init returns the init segment that an outcome names, or nil if this store does not have it.
@@ -251,5 +247,5 @@ func (s *Store) RunInit(ref Ref, run string) (segment []byte, sure bool) {
 		return nil, false
 	}
 	segment, fresh, known := t.RunInit(run)
-	return segment, known && (fresh || s.witnessesHeard())
+	return segment, known && (fresh || s.self.WitnessesHeard())
 }

@@ -113,7 +113,7 @@ func TestASenderStillKnowsThatEncodersDifferAfterItsCopyWasChosenAgainstTheRoute
 	a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Incomplete: []wire.Incomplete{{Slot: 103}}}, r.now)
 	b := r.hosts[1]
 	b.finishFetch(b.fetched[len(b.fetched)-1])
-	if r.run(4 * TickEvery); r.stateOf(103) != "media" || a.channels[r.ch.ID()].differing() == 0 {
+	if r.run(4 * TickEvery); r.stateOf(103) != "media" || a.channels[r.ch.ID()].Differing() == 0 {
 		t.Fatalf("the slot is %s, and the sender would take no stream", r.stateOf(103))
 	}
 }

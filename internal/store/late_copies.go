@@ -170,7 +170,7 @@ func (ch *channel) hearLate(from *health.Peer, m *wire.Late) {
 
 // tickLate gives late copies the time that is left over.
 func (s *Store) tickLate() {
-	if !s.started() || s.clock.Overworked() {
+	if !s.self.Started() || s.clock.Overworked() {
 		return
 	}
 	for range lateEffort {

@@ -292,7 +292,7 @@ func TestAnEncoderIsToldWhichOfItsBacklogAreGaps(t *testing.T) {
 	r := withGaps(t)
 	a := r.hosts[0]
 	a.sendLate(103, "late")
-	a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{100, 105}}}}, r.now)
+	a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 100, To: 105}}}}, r.now)
 	reply, _ := a.Reply(r.ch)
 	if done, gaps := reply.Done[0], reply.Gaps[0]; len(done) != 1 || len(gaps) != 2 || gaps[0] != (wire.Pending{From: 101, To: 103}) || gaps[1].From != 104 {
 		t.Errorf("it is done with %v, and is to send %v late", done, gaps)

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/slots"
+	"lockstep/internal/store/supply"
 )
 
 // load replays a disk in the order that it was written: the ledgers are older than the snapshot,
@@ -86,8 +87,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.replayLate(c)
 		case damageRecord:
 			s.codeDamage(c)
-		case linesRecord:
-			s.lines.replay(c)
+		case supply.LinesRecord:
+			s.supply.Replay(c)
 		default: // a later release's, which has a length
 			c.Check(kind >= commit.Framed, "a record's kind is unknown")
 		}

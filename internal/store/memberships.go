@@ -55,7 +55,7 @@ func (ch *channel) roleAt(n timeline.Slot) (slots.Role, timeline.Slot) {
 	membership := ch.MembershipAt(n)
 	end := min(membership.To, closed, ch.Cfg.NextChange(n))
 	switch {
-	case !ch.s.started() || !ch.agreed || ch.s.starting() && ch.HasReadyPair(n):
+	case !ch.Self.Started() || !ch.agreed || ch.Self.Starting() && ch.HasReadyPair(n):
 	case membership.Member && n < ch.heldBelow:
 		return slots.Abstainer, min(end, ch.heldBelow)
 	case membership.Member:

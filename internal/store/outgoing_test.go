@@ -208,7 +208,7 @@ func TestAStandInDoesNotHoldUpLiveForItsLateStore(t *testing.T) {
 	r.deliver(115)
 	b.Short(Ref{Channel: r.ch, Track: 0, Slot: 115}, r.now)
 	for n := timeline.Slot(116); n < 118; n++ {
-		a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{104, n + 1}}}, From: "encoder"}, r.now)
+		a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 104, To: n + 1}}}, From: "encoder"}, r.now)
 		r.supply(n, n+1, 1, b)
 	}
 	r.run(time.Second)
@@ -241,7 +241,7 @@ func TestStandInsWaitForCutOffEncodersOnlyUntilTheyTellALateGroup(t *testing.T) 
 			state(late, pending...)
 		}
 	}
-	if speak(Slots{140, 150}); r.stateOf(146) == "gap" {
+	if speak(Slots{From: 140, To: 150}); r.stateOf(146) == "gap" {
 		t.Fatal("a slot that the encoders owe the late group is a gap")
 	}
 	if speak(); r.stateOf(146) != "gap" {

@@ -20,8 +20,8 @@ func (s *Store) watchStandings() {
 			changed = append(changed, p)
 		}
 	}
-	self := [...]bool{s.started(), s.starting()}
-	ownSuspicion := s.stalled() && s.disk.suspicion.Impose(s.clock.Now.Mono, policy.FirstSuspicion)
+	self := [...]bool{s.self.Started(), s.self.Starting()}
+	ownSuspicion := s.stalled() && s.self.Disk.Impose(s.clock.Now.Mono, policy.FirstSuspicion)
 	selfChanged := self != s.wasStarted || ownSuspicion
 	if len(changed) == 0 && !selfChanged {
 		return
@@ -41,7 +41,7 @@ func (s *Store) watchStandings() {
 func (s *Store) hearHeader(p *health.Peer, h wire.Header) bool {
 	// A packager's folder may be left from a cluster that had these names and credentials. Its word on another disk
 	// counts only at a start, when this may be a replacement that was wrongly formatted. Later, peers have vouched for it.
-	leftOver := !p.IsStore && s.started() && !h.Yours.SameDisk(s.history.Now)
+	leftOver := !p.IsStore && s.self.Started() && !h.Yours.SameDisk(s.history.Now)
 	if !s.history.Contains(h.Yours) && !leftOver {
 		s.forget(h.Yours, fmt.Sprintf("%s has heard more from it than its disk holds", p.Name))
 	}
@@ -55,9 +55,9 @@ func (s *Store) hearHeader(p *health.Peer, h wire.Header) bool {
 	if p.IsStore {
 		s.hearGivenUp(p, h.GivenUp)
 	}
-	s.heardAll = s.heardAll || s.peers.HeardAll()
+	s.self.HeardAll = s.self.HeardAll || s.peers.HeardAll()
 	if knowsUs && p.IsStore && !h.LostState {
-		s.vouched = true
+		s.self.Vouched = true
 	}
 	return true
 }
@@ -79,7 +79,7 @@ func (s *Store) send(p *health.Peer, body []byte) {
 	s.env.Send(p.Name, wire.Seal(wire.Header{
 		Mine: synced, Yours: p.Stamp, Checked: p.Checked,
 		Sent: s.clock.Running(), Echo: p.Echo, Edition: s.cluster.Edition, Testimony: s.testimony(), GivenUp: p.GivingUp.Ours,
-		Starting: s.starting() || s.lostState, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
+		Starting: s.self.Starting() || s.lostState, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
 		Fullness: s.book.Room.Fullness, Versions: s.versions(), Paused: s.clock.Uptime() - s.clock.Running(),
 	}, body))
 }

@@ -16,7 +16,7 @@ func TestAnOldSlotWaitsForASiteThatOnePeerHears(t *testing.T) {
 			for _, h := range r.hosts {
 				st := ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch)}
 				if h == b {
-					st.Pending = [][]Slots{{{101, 102}}}
+					st.Pending = [][]Slots{{{From: 101, To: 102}}}
 				}
 				h.State(r.ch, st, r.now)
 			}

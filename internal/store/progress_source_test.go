@@ -34,7 +34,7 @@ func (r *trio) starve(d, every time.Duration) {
 
 func TestAPendingSlotWaitsAndHoldsUpNoOther(t *testing.T) {
 	r := afterOneSlot(t)
-	r.feed(time.Minute, Slots{101, 102})
+	r.feed(time.Minute, Slots{From: 101, To: 102})
 	if pending, lost := r.stateOf(101), r.stateOf(127); pending != "open" || lost != "gap" {
 		t.Fatalf("the owed slot is %s, and a lost one is %s", pending, lost)
 	}
@@ -73,7 +73,7 @@ func TestAProgressSourcesSilenceCountsOnlyInRunningTime(t *testing.T) {
 func TestEncodersThatAreAllCutOffAreWaitedForWhileTheyKeepTheirSegments(t *testing.T) {
 	r := afterOneSlot(t)
 	for _, h := range r.hosts {
-		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{101, 103}}}, From: "encoder"}, r.now)
+		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 101, To: 103}}}, From: "encoder"}, r.now)
 	}
 	if r.run(uploader.DefaultKeep - time.Second); r.stateOf(102) == "gap" || r.stateOf(110) == "gap" {
 		t.Error("slots were given up that the encoders still have")
@@ -89,7 +89,7 @@ func TestRefusedCopiesThatAreStillPendingAreNoGap(t *testing.T) {
 		for _, h := range r.hosts {
 			h.Refused(Ref{Channel: r.ch, Track: 0, Slot: 101}, r.now)
 		}
-		r.feed(time.Second, Slots{101, 102})
+		r.feed(time.Second, Slots{From: 101, To: 102})
 	}
 	if got := r.stateOf(101); got != "open" {
 		t.Fatalf("the slot is %s", got)
@@ -149,7 +149,7 @@ func TestAHungEncoderHoldsUpNoSlotThatAPunctualOneLacks(t *testing.T) {
 		r := afterOneSlot(t)
 		hung, other := r.hosts[1], r.hosts[2]
 		r.hosts[0].losing, r.hosts = true, r.hosts[1:]
-		hung.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{101, 102}}}}, r.now)
+		hung.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
 		r.deliver(101)
 		other.Short(Ref{Channel: r.ch, Track: 0, Slot: 101}, r.now)
 		for range 5 * time.Second / StateEvery {
@@ -170,7 +170,7 @@ func TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack(t *testing.T) {
 	r := afterOneSlot(t)
 	hung, other := r.hosts[1], r.hosts[2]
 	r.hosts[0].losing, r.hosts = true, r.hosts[1:]
-	hung.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{101, 102}}}}, r.now)
+	hung.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
 	r.run(9 * time.Second)
 	for range 5 * time.Second / StateEvery {
 		r.run(StateEvery)
@@ -192,7 +192,7 @@ func TestASilentEncoderKeepsLateSlotsWhileItMayFollowOrTheyHoldUpNoWindow(t *tes
 		r := afterOneSlot(t)
 		silent, other := r.hosts[1], r.hosts[2]
 		r.hosts[0].losing, r.hosts = true, r.hosts[1:]
-		silent.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{101, 102}}}}, r.now)
+		silent.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), From: "encoder", Pending: [][]Slots{{{From: 101, To: 102}}}}, r.now)
 		r.run(c.away)
 		for range c.back / StateEvery {
 			other.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
@@ -268,7 +268,7 @@ func TestTimeWinsOnlyIfTwoStoresTakeWrites(t *testing.T) {
 		run := func(d time.Duration, full int) {
 			for range d / StateEvery {
 				for i, h := range r.hosts {
-					st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{102, 200}}}}
+					st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 102, To: 200}}}}
 					if h == holder {
 						st.Pending[0][0].From = 101
 					}
@@ -294,13 +294,13 @@ func TestTimeWinsOnlyIfTwoStoresTakeWrites(t *testing.T) {
 func TestFullStoresDoNotPresumeAnAbsentOneEmpty(t *testing.T) {
 	r := afterOneSlot(t)
 	r.hosts[2].fill(wire.FetchesOnly)
-	r.feed(2*StateEvery, Slots{101, 200})
+	r.feed(2*StateEvery, Slots{From: 101, To: 200})
 	r.hosts = r.hosts[:2]
 	for range 25 * time.Second / StateEvery {
 		for _, h := range r.hosts {
 			h.fill(wire.FetchesOnly)
 		}
-		r.feed(StateEvery, Slots{101, 110}, Slots{111, 200})
+		r.feed(StateEvery, Slots{From: 101, To: 110}, Slots{From: 111, To: 200})
 	}
 	if got := r.stateOf(110); got != "open" {
 		t.Errorf("the slot is %s", got)
@@ -308,7 +308,7 @@ func TestFullStoresDoNotPresumeAnAbsentOneEmpty(t *testing.T) {
 	for _, h := range r.hosts {
 		h.fill(wire.Roomy)
 	}
-	if r.feed(5*time.Second, Slots{111, 200}); r.stateOf(110) != "gap" {
+	if r.feed(5*time.Second, Slots{From: 111, To: 200}); r.stateOf(110) != "gap" {
 		t.Errorf("once they have room, the slot is %s", r.stateOf(110))
 	}
 }
@@ -320,7 +320,7 @@ func TestAPairThatStillSavesSlotsIsNotOutOfRoom(t *testing.T) {
 		r.hosts = r.hosts[:2]
 		for range 20 * time.Second / StateEvery {
 			r.hosts[0].fill(wire.FetchesOnly)
-			r.feed(StateEvery, Slots{200, 201})
+			r.feed(StateEvery, Slots{From: 200, To: 201})
 		}
 		if got := r.stateOf(r.ch.SlotAt(r.now.Wall) - 4); got != "gap" {
 			t.Errorf("a slot that ended three segments ago is %s", got)
@@ -331,7 +331,7 @@ func TestAPairThatStillSavesSlotsIsNotOutOfRoom(t *testing.T) {
 	for n := timeline.Slot(102); n < 107; n++ {
 		for r.ch.SlotAt(r.now.Wall) <= n {
 			r.hosts[0].fill(wire.FetchesOnly)
-			r.feed(StateEvery, Slots{n, 200})
+			r.feed(StateEvery, Slots{From: n, To: 200})
 		}
 		r.supply(n, n+1, 1, r.hosts[1])
 	}
@@ -346,7 +346,7 @@ func TestASlotThatAnEncoderKeptThroughFullDisksOutlastsTheNextOne(t *testing.T) 
 	run := func(d time.Duration, full bool) {
 		for range d / StateEvery {
 			for i, h := range r.hosts {
-				st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{102, 200}}}}
+				st := ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 102, To: 200}}}}
 				if i == 2 {
 					st.Pending[0][0].From = 101
 				}

@@ -65,16 +65,19 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	case *wire.Signals:
 		ch.answerSignals(p, m.All)
 	case *wire.Status:
-		ch.hearStatus(p, m)
+		whole := ch.supply.HearStatus(p, m)
+		if whole {
+			ch.lagging.adopt(m.SlowestInput)
+		}
 	case *wire.StatusHeard:
-		ch.hearStatusHeard(p, m)
+		ch.supply.HearStatusHeard(p, m)
 	case *wire.Flawed:
 		ch.hearFlawed(p, m)
 	case *wire.Delay:
 		ch.hearDelay(p, m)
 	case *wire.Lack:
 		if t := ch.track(m.Track); t != nil {
-			t.hearLack(p, m)
+			t.supply.HearLack(p, m)
 		}
 	case *wire.Anchors:
 		ch.hearAnchors(p, m)

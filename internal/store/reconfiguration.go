@@ -41,7 +41,7 @@ func (ch *channel) awaitsMembership(n timeline.Slot) bool {
 // pursueReconfiguration repeats what this store has to say of the next voter set.
 func (ch *channel) pursueReconfiguration() {
 	s, last, mine := ch.s, ch.voterSets.Last(), &ch.reconfiguration
-	if !s.started() {
+	if !s.self.Started() {
 		return
 	}
 	ch.noteRefusal()
@@ -148,7 +148,7 @@ func (ch *channel) hearJoin(p *health.Peer, m *wire.Join) {
 		return
 	}
 	news := j.Member != asker
-	if *j = (joiner{asker, ch.Clock.Now.Mono}); news && ch.s.started() && ch.sitsOn(last) {
+	if *j = (joiner{asker, ch.Clock.Now.Mono}); news && ch.Self.Started() && ch.sitsOn(last) {
 		ch.tellProposal()
 	}
 }
@@ -166,7 +166,7 @@ func (ch *channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 		ch.remindOfVoterSets(sender)
 		return
 	}
-	if !ch.s.started() || !ch.sitsOn(last) {
+	if !ch.Self.Started() || !ch.sitsOn(last) {
 		return
 	}
 	if m.Wish.End != 0 {
@@ -216,7 +216,7 @@ func (ch *channel) choose(peer voterset.Record, wished voterset.Set, changes boo
 
 // noteReturn ends the store's time as one that lost state, once it has a membership again or needs none.
 func (s *Store) noteReturn() {
-	if !s.lostState || !s.started() {
+	if !s.lostState || !s.self.Started() {
 		return
 	}
 	seated := func(ch *channel) bool { return ch.Active() && ch.sitsOn(ch.voterSets.Last()) }

@@ -45,9 +45,7 @@ func (s *Store) snapshot() []byte {
 			b = t.AppendSnapshot(b)
 		}
 	}
-	if len(s.lines.silent) > 0 {
-		b = commit.Append(b, linesRecord, s.lines.code)
-	}
+	b = s.supply.AppendSnapshot(b)
 	return s.appendKeeping(b)
 }
 

@@ -60,7 +60,7 @@ func (s *Store) tickRecovery() {
 		}
 	}
 	if done {
-		r.running, s.lostState, s.vouched = false, false, true
+		r.running, s.lostState, s.self.Vouched = false, false, true
 		s.hindsight.catchUp(s.clock.Now.Wall)
 		s.saveSelf()
 		s.log.Warn("recovered: this store votes again")

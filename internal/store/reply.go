@@ -27,7 +27,7 @@ func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 	var sends sending
 	var resume resumption
 	lateBelow := ch.SlotAt(ch.Now() - ch.Segment)
-	for i, pending := range ch.progressSource.Pending[:min(len(ch.progressSource.Pending), len(ch.tracks))] {
+	for i, pending := range ch.supply.Report().Pending[:min(len(ch.supply.Report().Pending), len(ch.tracks))] {
 		if len(pending) == 0 || pending[0].From >= lateBelow {
 			continue
 		}
@@ -68,7 +68,8 @@ func (t *track) sortPending(pending []Slots, sends *sending, resume resumption) 
 			if r := t.Open().At(n); r != nil && n >= live && r.Val.PeersEmpty() {
 				urgent = appendSlot(urgent, n) // they will give it up if it is long in coming
 			} else if t.Differs && t.comesFromPeer(r, sends) || !t.IsLead() && resume.leavesOut(n) {
-				later, t.begun = appendSlot(later, n), max(t.begun, min(n, current))
+				later = appendSlot(later, n)
+				t.supply.NotePutOff(min(n, current))
 			} else if t.IsLead() && resume.skips(n) {
 				urgent = appendSlot(urgent, n)
 			}

@@ -18,7 +18,7 @@ func TestAReplyNamesWhatIsDecidedAndWhatOnlyThisSiteHas(t *testing.T) {
 		for _, h := range r.hosts {
 			st := ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch)}
 			if h == a {
-				st.Pending = [][]Slots{{{100, 104}}}
+				st.Pending = [][]Slots{{{From: 100, To: 104}}}
 			}
 			h.State(r.ch, st, r.now)
 		}
@@ -62,7 +62,7 @@ func TestAStarvedStoreAsksFirstForWhatAShortWindowNeeds(t *testing.T) {
 	starved := r.ch.Start(edge + 1).Add(200 * time.Millisecond).Sub(r.now.Wall)
 	r.now = timeline.Instant{Mono: r.now.Mono + starved, Wall: r.now.Wall.Add(starved)}
 	for _, h := range r.hosts {
-		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{110, edge}}, {{110, edge + 1}}}}, r.now)
+		h.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 110, To: edge}}, {{From: 110, To: edge + 1}}}}, r.now)
 	}
 	a.complete(r.ch, edge, 1)
 	r.run(300 * time.Millisecond)

@@ -60,7 +60,7 @@ func (ch *channel) comesInTime(first timeline.Slot) bool {
 // mayBeGap reports whether slot n is undecided, and no copy of it is known or on its way in.
 func (t *track) mayBeGap(n timeline.Slot) bool {
 	r := t.Open().At(n)
-	return t.Awaits(n) && (r == nil || !r.Val.HasMedia()) && !t.uploading(n, n+1)
+	return t.Awaits(n) && (r == nil || !r.Val.HasMedia()) && !t.supply.Uploading(n, n+1)
 }
 
 // resumeMarks returns what this store proposes with a range, as to the short window.

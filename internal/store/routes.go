@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
@@ -15,8 +16,7 @@ import (
 type ejecting struct {
 	late [outcome.Sites]health.Penalty
 
-	lateSlot   timeline.Slot // the last whose own upload began later than a route waits
-	queuedSlot timeline.Slot // the last that did so after the one before it
+	lateSlot timeline.Slot // the last whose own upload began later than a route waits
 }
 
 // eject passes over sites that were late. One that has just died is passed over anyway, until it is back.
@@ -36,7 +36,7 @@ func (ch *channel) eject(tardy outcome.SiteSet, sites *policy.Sites) {
 
 // ejectionsToState returns whom this store says that it ejects.
 func (ch *channel) ejectionsToState() outcome.SiteSet {
-	ejections, stated := ch.ejections(), ch.statuses.own.Ejects
+	ejections, stated := ch.ejections(), ch.supply.OwnHints().Ejects
 	// An ejection that is lifted as another is imposed is lifted at once, since the route is moving anyway.
 	if graver := ejections&^stated != 0; !graver && !ch.mayPardon() {
 		ejections |= stated
@@ -47,10 +47,10 @@ func (ch *channel) ejectionsToState() outcome.SiteSet {
 // ejects returns the sites that this store has reason to eject.
 func (ch *channel) ejections() outcome.SiteSet {
 	s, ejections := ch.s, ch.suspected()
-	if ch.refusing() {
+	if ch.supply.Refusing() {
 		return 1<<outcome.Sites - 1
 	}
-	if !ch.fed() || ch.ejecting.late[s.site].Holds(s.clock.Now.Mono) {
+	if !ch.supply.Fed() || ch.ejecting.late[s.site].Holds(s.clock.Now.Mono) {
 		ejections = ejections.With(s.site)
 	}
 	return ejections
@@ -71,20 +71,15 @@ func (ch *channel) unreached() (sites outcome.SiteSet) {
 // One late slot may be a drop-out, so it takes two in a row.
 func (ch *channel) judgeOwnUploads() {
 	s, sh, n := ch.s, &ch.ejecting, ch.Slot()-1
-	awaited := func(t *track) bool { return t.Differs && t.begun < n && ch.Cfg.Carries(int(t.Index), n) }
+	awaited := func(t *track) bool { return t.Differs && t.supply.Begun() < n && ch.Cfg.Carries(int(t.Index), n) }
 	if n == sh.lateSlot || ch.Late(n) < 2*s.cluster.RepairAfter || !slices.ContainsFunc(ch.tracks, awaited) {
 		return
 	}
 	if n == sh.lateSlot+1 {
 		sh.late[s.site].Impose(s.clock.Now.Mono, max(policy.FirstSuspicion, 2*ch.Segment))
-		sh.queuedSlot = n
+		ch.supply.NoteQueued(n)
 	}
 	sh.lateSlot = n
-}
-
-// uploadsQueue reports whether that has happened within the last two segments.
-func (ch *channel) uploadsQueue() bool {
-	return ch.ejecting.queuedSlot != 0 && ch.Slot() <= ch.ejecting.queuedSlot+1+ch.Cfg.Slots(2)
 }
 
 // mayPardon reports whether a route could move back now at no cost in lag: the last slot has had time
@@ -94,25 +89,15 @@ func (ch *channel) mayPardon() bool {
 	return slot <= 4*policy.Chores || slot/2 <= left && left <= slot*3/4
 }
 
-// fed reports whether this site's encoder can be expected to deliver the slot that is being made.
-func (ch *channel) fed() bool {
-	n := ch.Slot()
-	due := n - 2 // the slot after it may have only just ended
-	missed := func(t *track) bool { return t.begun < due && ch.Cfg.Carries(int(t.Index), due) }
-	// An ejection is not for one slot, and the slot that has just ended may still be undecided.
-	trusted := ch.Cfg.Trusts(ch.s.site, n) || ch.Cfg.Trusts(ch.s.site, n-1)
-	return trusted && !ch.progressSourceSilent(false) && (due < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, missed))
-}
-
 // sites returns how the three voters of slot n look.
 func (ch *channel) sites(n timeline.Slot) policy.Sites {
 	s := ch.s
 	sites := policy.Sites{Order: ch.order(n, 1), Peers: ch.Looks(n)}
-	sites.Peers[s.site] = policy.Peer{Live: true, Prompt: true, Starting: s.starting()}
-	sites.Peers[s.site].Ejects = ch.statuses.own.Ejects
+	sites.Peers[s.site] = policy.Peer{Live: true, Prompt: true, Starting: s.self.Starting()}
+	sites.Peers[s.site].Ejects = ch.supply.OwnHints().Ejects
 	for site, p := range ch.MembershipAt(n).Peers {
 		if p != nil {
-			hints := &ch.statedBy(p).Hints
+			hints := &ch.supply.StatedBy(p).Hints
 			sites.Peers[site].Ejects, sites.Peers[site].Unreached = hints.Ejects, hints.Unreached
 		}
 		if site := outcome.Site(site); !ch.Cfg.Trusts(site, n) { // it has nothing to send, whether or not it knows
@@ -132,4 +117,29 @@ func (t *track) unmatched(sites *policy.Sites) bool {
 		}
 	}
 	return t.Differs || fed < 2
+}
+
+// hints returns what this store's status should say of routes.
+func (ch *channel) hints() wire.Hints {
+	hints := wire.Hints{Ejects: ch.ejectionsToState(), Unreached: ch.unreached(), Differ: ch.supply.OwnHints().Differ, SlowestInput: ch.lagging.SlowestInput}
+	if !ch.Clock.Overloaded() {
+		hints.Differ = ch.Differing()
+	}
+	return hints
+}
+
+// sites is the channel's, but that a site whose copy of the slot is incomplete ejects itself as a sender.
+func (t *track) sites(n timeline.Slot) policy.Sites {
+	ch := t.ch
+	sites := ch.sites(n)
+	for site := range outcome.Site(outcome.Sites) {
+		if t.supply.IsIncomplete(site, n) {
+			sites.Peers[site].Ejects = sites.Peers[site].Ejects.With(site)
+		}
+	}
+	// One slot loads no link, so the slowest-input site need not take its share.
+	if t.supply.IsIncomplete(sites.Order[0], n) {
+		sites.Order = ch.order(n, 2)
+	}
+	return sites
 }

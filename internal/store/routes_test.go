@@ -121,13 +121,13 @@ func TestASenderWhoseUploadsQueueGivesWayThoughOnlyTwoSitesAreLeft(t *testing.T)
 		r.check(h.Complete(ref, Copy{Value: outcome.Of(fmt.Append(nil, n, h.name)), At: Location{First: 1, File: 2, Offset: uint32(n)}}, initSegment, r.now))
 	}
 	for n := timeline.Slot(103); n < 108; n++ {
-		r.feed(r.ch.Start(n+1).Add(-StateEvery).Sub(r.now.Wall), Slots{n, n + 1})
+		r.feed(r.ch.Start(n+1).Add(-StateEvery).Sub(r.now.Wall), Slots{From: n, To: n + 1})
 		r.deliver(n)
 		upload(b, n)
 		if r.run(4 * TickEvery); n >= 105 && r.stateOf(n) != "media" {
 			t.Fatalf("slot %d waits for the site whose uploads are late", n)
 		}
-		r.feed(4*StateEvery, Slots{n, n + 1})
+		r.feed(4*StateEvery, Slots{From: n, To: n + 1})
 		upload(a, n)
 	}
 	r.expectRoute(108, 118, "a", "b")

@@ -50,7 +50,7 @@ type pass struct {
 // and other copies that are bad with Unreadable.
 // Suspects come first, and then those that are not known to be at all three sites, since one more loss would be the last.
 func (s *Store) ToScrub(now timeline.Instant) (batch []Held) {
-	if s.clock.Advance(now); !s.started() {
+	if s.clock.Advance(now); !s.self.Started() {
 		return nil
 	}
 	c := &s.scrub

@@ -115,7 +115,7 @@ func TestAnOnlyCopyThatIsResentSoonAfterAnOutageOfAllStoresIsPublished(t *testin
 	resend := func(d time.Duration) {
 		for end := r.now.Mono + d; r.now.Mono < end; r.run(StateEvery) {
 			now := r.now.Wall.Sub(r.ch.Epoch)
-			a.State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{{{101, 110}}}}, r.now)
+			a.State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{{{From: 101, To: 110}}}}, r.now)
 			for _, h := range r.hosts[1:] {
 				h.State(r.ch, ProgressReport{Now: now}, r.now)
 			}

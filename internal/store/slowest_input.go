@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
-	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/policy"
 )
 
@@ -21,7 +20,6 @@ type lagging struct {
 	wire.SlowestInput
 	before outcome.SiteSet // the slowest-input site of earlier slots
 
-	usualShift time.Duration // this site's shift, with its input's jitter smoothed away
 	comparedAt time.Duration
 	streak     int // comparisons in a row that spoke against the present slowest-input site
 }
@@ -47,38 +45,17 @@ func (ch *channel) compareInputs() {
 		return
 	}
 	l.comparedAt = s.clock.Now.Mono
-	l.smooth(ch.shift())
-	var peers int
-	var differ uint32
-	behind := agenda.NotDue
-	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
-		ps := ch.statusOf(p)
-		if !p.Live() || !ps.current() || !ps.stated.HasInput {
-			continue
-		}
-		there := ps.sourceNow(s)
-		ch.takePeerClockOffset(p, there)
-		peers, differ, behind = peers+1, differ|ps.stated.Differ, min(behind, there+p.BestRoundTrip()/2-ch.Now())
+	inputs := ch.supply.CompareInputs()
+	ch.learnDiffering(inputs.Differ)
+	if inputs.Peers == outcome.Sites-1 && ch.Differing() != 0 && ch.supply.Fed() { // nothing changes while a site is away
+		ch.judgeInput(inputs.Behind)
 	}
-	ch.learnDiffering(differ)
-	if peers == outcome.Sites-1 && ch.differing() != 0 && ch.fed() { // nothing changes while a site is away
-		ch.judgeInput(behind)
-	}
-}
-
-// smooth moves usualShift a little way to a new reading, or all the way if that is too far off to be jitter.
-func (l *lagging) smooth(shift time.Duration) {
-	step := shift - l.usualShift
-	if step.Abs() < policy.Lagging {
-		step /= 4
-	}
-	l.usualShift += step
 }
 
 // learnDiffering takes the tracks whose copies a peer has found to differ. A sender is offered nothing but its own bytes,
 // so it has to be told, or it would take no stream when the route turns.
 func (ch *channel) learnDiffering(tracks uint32) {
-	if tracks&^ch.differing() == 0 {
+	if tracks&^ch.Differing() == 0 {
 		return
 	}
 	sites := ch.sites(ch.Slot())
@@ -116,14 +93,4 @@ func (ch *channel) order(n timeline.Slot, place int) [outcome.Sites]outcome.Site
 		}
 	}
 	return order
-}
-
-// differing has a bit for each track whose copies differ.
-func (ch *channel) differing() (tracks uint32) {
-	for i, t := range ch.tracks {
-		if t.Differs {
-			tracks |= 1 << i
-		}
-	}
-	return tracks
 }

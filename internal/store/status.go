@@ -47,9 +47,9 @@ func (s *Store) Status(now timeline.Instant) Status {
 	switch {
 	case s.recovery.running:
 		status.Reason = "it is recovering"
-	case !s.vouched:
+	case !s.self.Vouched:
 		status.Reason = "no store of another site has confirmed yet that its disk is current"
-	case s.starting():
+	case s.self.Starting():
 		status.Reason = "it is waiting for the leases of its last run to end"
 	case slices.ContainsFunc(status.Channels, func(ch ChannelStatus) bool { return ch.Halted != "" }):
 		status.Reason = "a channel is halted"
@@ -68,7 +68,7 @@ func (ch *channel) status() ChannelStatus {
 	}
 	status.ArchiveLead = max(0, status.Archived-ch.archivedBelow())
 	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
-	status.Voting = ch.Active() && !ch.s.starting() && !ch.awaitsMembership(status.Now)
+	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.awaitsMembership(status.Now)
 	status.Outgoing = slices.ContainsFunc(ch.Memberships, func(s slots.Membership) bool {
 		kept := max(s.From, ch.ExpiredBelow()) < min(s.To, status.Now+1, ch.Cfg.End)
 		return kept && s.Named && ch.Tenures[ch.s.site].At(s.From).Store != ch.s.name
@@ -77,7 +77,7 @@ func (ch *channel) status() ChannelStatus {
 	for _, t := range ch.tracks {
 		madeHere := ch.Cfg.Feed == nil || ch.Cfg.Tracks[t.Index].Kind != config.Text // Lockstep's encoder makes no subtitles
 		if madeHere && ch.Cfg.Carries(int(t.Index), status.Now-1) {
-			status.Delivered = min(status.Delivered, t.delivered)
+			status.Delivered = min(status.Delivered, t.supply.Delivered())
 		}
 		for i := range t.Open() {
 			status.Open += t.Open()[i].To - t.Open()[i].From
@@ -95,7 +95,7 @@ func (ch *channel) status() ChannelStatus {
 func (t *track) unfed(now timeline.Slot) bool {
 	ch := t.ch
 	from := now - ch.Cfg.Slots(unfedSegments)
-	if justStarted := ch.Clock.Since(ch.Clock.StartedAt) < unfedSegments*ch.Segment; justStarted || t.delivered > from {
+	if justStarted := ch.Clock.Since(ch.Clock.StartedAt) < unfedSegments*ch.Segment; justStarted || t.supply.Delivered() > from {
 		return false
 	}
 	for n := from; n < now; n++ {

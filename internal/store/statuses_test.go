@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/gaprule"
-	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -24,9 +23,16 @@ func (r *trio) statusesSent() (count int) {
 	return count
 }
 
+func (ch *channel) forgetStatuses() {
+	ch.supply.Reset()
+	for _, t := range ch.tracks {
+		t.supply = ch.supply.Follow(t.Track)
+	}
+}
+
 // encoderOf returns what a host knows of another's encoder.
 func (h *host) encoderOf(other *host) wire.EncoderState {
-	return h.news().statedBy(h.peers.Named(other.name)).Encoder
+	return h.news().supply.StatedBy(h.peers.Named(other.name)).Encoder
 }
 
 // The sites' copies differ, their inputs jitter by 20 ms, and they have subtitles.
@@ -44,7 +50,7 @@ func TestASteadyChannelSendsNoStatus(t *testing.T) {
 				r.run(StateEvery)
 				jitter := (r.now.Mono / StateEvery * 7 % 21) * time.Millisecond
 				for _, h := range r.hosts {
-					pending := []Slots{{n, n + 2}}
+					pending := []Slots{{From: n, To: n + 2}}
 					h.State(r.ch, ProgressReport{From: f.from, Now: r.now.Wall.Sub(r.ch.Epoch) - jitter, Pending: [][]Slots{pending, pending, pending}}, r.now)
 				}
 			}
@@ -91,7 +97,7 @@ func TestAStoreThatRestartsIsSentStatusesAndItsOwnEarlierOneIsVoid(t *testing.T)
 func TestAStoreThatHasLostAStatusAsksForIt(t *testing.T) {
 	r := newTextTrio(t)
 	a, b := r.hosts[0], r.hosts[1]
-	a.news().statuses.peers = nil
+	a.news().forgetStatuses()
 	if r.speakUntil(102, 300*time.Millisecond, nil); a.encoderOf(b) != wire.EncoderOnTime {
 		t.Errorf("b's encoder is in state %d", a.encoderOf(b))
 	}
@@ -100,7 +106,7 @@ func TestAStoreThatHasLostAStatusAsksForIt(t *testing.T) {
 func TestAStatusThatWasOvertakenIsIgnored(t *testing.T) {
 	r := newTextTrio(t)
 	a, b := r.hosts[0], r.hosts[1]
-	a.news().hearStatus(a.peers.Named(b.name), &wire.Status{Serial: b.news().statuses.own.Serial - 1, Encoder: wire.EncoderSilent})
+	a.news().supply.HearStatus(a.peers.Named(b.name), &wire.Status{Serial: a.news().supply.StatedBy(a.peers.Named(b.name)).Serial - 1, Encoder: wire.EncoderSilent})
 	if got := a.encoderOf(b); got != wire.EncoderOnTime {
 		t.Errorf("b's encoder is in state %d", got)
 	}
@@ -111,12 +117,12 @@ func TestAPeerOfTheLastReleaseIsUnknownButForWhatItRepeats(t *testing.T) {
 	r := newTextTrio(t)
 	a, b := r.hosts[0], r.hosts[1]
 	ch, p := a.news(), a.peers.Named(b.name)
-	*ch.statusOf(p) = peerStatus{p: p, heardAt: health.Never}
-	stated := func() gaprule.Status { return ch.tracks[textTrack].statuses(103)[b.site] }
+	ch.forgetStatuses()
+	stated := func() gaprule.Status { return ch.tracks[textTrack].supply.Statuses(103)[b.site] }
 	if got := stated(); got.Encoder != wire.EncoderUnknown || got.Track.Until <= 103 {
 		t.Errorf("with no word from it, its status is %+v", got)
 	}
-	ch.hearStatus(p, &wire.Status{Encoder: wire.EncoderOnTime, Hints: wire.Hints{Ejects: 2}})
+	ch.supply.HearStatus(p, &wire.Status{Encoder: wire.EncoderOnTime, Hints: wire.Hints{Ejects: 2}})
 	if got := stated(); got.Encoder != wire.EncoderOnTime || ch.sites(103).Peers[b.site].Ejects != 2 {
 		t.Errorf("after its word, its status is %+v", got)
 	}

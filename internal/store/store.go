@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
+	"lockstep/internal/store/supply"
 )
 
 // Store is one site's voter for its share of the channels.
@@ -36,16 +37,14 @@ type Store struct {
 	history   witness.History
 	hindsight hindsight
 	lostState bool // no peers have admitted this incarnation yet
-	vouched   bool // a peer has found nothing missing from this disk
-	heardAll  bool // every witness has been heard since the start
 	nonce     uint64
 
-	statusSerial uint64 // the last that any channel's status was given
-
 	clock   health.Clock
+	self    health.Self
 	peers   health.Roster
 	commits commit.Group
 	book    slots.Book
+	supply  supply.Shared
 
 	// The map has a list beside it, so that every walk is in a repeatable order.
 	channels    map[uint64]*channel
@@ -53,7 +52,6 @@ type Store struct {
 
 	wasStarted [2]bool // started and starting, at the last tick
 
-	lines    lines
 	fetches  fetches
 	scrub    scrub
 	recovery recovery
@@ -67,8 +65,8 @@ func newStore(name string, site outcome.Site, now timeline.Instant) *Store {
 		name: name, id: config.NameID(name), site: site, clock: health.NewClock(now), lostStateAt: now.Mono, offAirAt: health.Never,
 		channels: map[uint64]*channel{}, disk: newKeeping(),
 	}
-	s.peers = health.NewRoster(&s.clock)
-	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Peers: &s.peers, Commits: &s.commits}
+	s.self, s.peers = health.NewSelf(&s.clock), health.NewRoster(&s.clock)
+	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
 	return s
 }
 
@@ -97,7 +95,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 	}
 	s.Reconfigure(o.Cluster, now)
 	s.eachTrack((*track).RecallVoted)
-	s.eachTrack((*track).recallSubtitles)
+	s.eachTrack(func(t *track) { t.supply.RecallSubtitles() })
 	s.commits.CheckpointDue = true
 	return s, nil
 }
@@ -124,7 +122,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.peers.DropVisitors()
 	s.tickGate()
 	s.watchStandings()
-	s.watchLines()
+	s.supply.WatchLines(&s.commits, s.clock.Running())
 	s.book.Agenda.VisitDue(s.clock.Running(), s.visit)
 	for _, p := range s.peers.All() {
 		s.serveUnsent(p)
@@ -156,23 +154,12 @@ func (s *Store) eachTrack(do func(*track)) {
 	}
 }
 
-// started reports whether the store may trust its disk and act on it.
-// That takes one peer's word, and time for every other witness in reach to speak against it.
-func (s *Store) started() bool {
-	return s.vouched && (s.heardAll || s.clock.Since(s.clock.StartedAt) >= policy.WitnessWait)
-}
-
-// starting reports whether the store may not vote yet, if only for the leases of an earlier incarnation.
-func (s *Store) starting() bool {
-	return !s.started() || s.clock.Since(s.clock.StartedAt) < policy.MaxLease
-}
-
 // forget disowns every offer, promise and vote. Outcomes and copies stay, since they are still true.
 func (s *Store) forget(known witness.Stamp, why string) {
 	s.log.Warn("this store votes again only once both other sites admit it", "because", why)
 	s.history.Forget(known)
 	s.lostStateAt = s.clock.Now.Mono
-	s.lostState, s.vouched, s.hindsight.outdated = true, false, true
+	s.lostState, s.self.Vouched, s.hindsight.outdated = true, false, true
 	s.book.Media.KeptThrough = space.Unlisted // see damage.go
 	s.scrub.alarm(s.clock.Now.Mono)           // what is left of its records may name copies that are gone
 	for _, p := range s.peers.All() {

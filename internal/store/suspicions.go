@@ -22,7 +22,7 @@ func (ch *channel) suspected() outcome.SiteSet {
 	for i, p := range ch.MembershipAt(ch.Slot()).Peers {
 		switch site := outcome.Site(i); {
 		case p == nil:
-		case p.UnderGraveSuspicion() || ch.s.disk.suspicion.Holds(now):
+		case p.UnderGraveSuspicion() || ch.Self.Disk.Holds(now):
 			grave = grave.With(site)
 		case p.UnderSuspicion() || ch.ejecting.late[site].Holds(now):
 			slight = slight.With(site)

@@ -10,7 +10,7 @@ import (
 // publishing pauses the window stands still. That of an ended channel goes on with the clock, until it has passed the end.
 func (s *Store) LiveFrom(cfg *config.Channel) (timeline.Slot, bool) {
 	ch := s.channels[cfg.ID()]
-	if ch == nil || !ch.Active() || !s.started() {
+	if ch == nil || !ch.Active() || !s.self.Started() {
 		return 0, false
 	}
 	edge := ch.Slot()
@@ -26,7 +26,7 @@ func (s *Store) LiveFrom(cfg *config.Channel) (timeline.Slot, bool) {
 func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left int, known bool) {
 	s.clock.Advance(now)
 	ch := s.channels[config.NameID(takedown.Channel)]
-	if ch == nil || !ch.Active() || !s.started() {
+	if ch == nil || !ch.Active() || !s.self.Started() {
 		return 0, false
 	}
 	from, to := takedown.Slots(ch.Cfg)

@@ -34,7 +34,7 @@ func (r *trio) restartSlowSite(lag, after time.Duration, mute bool) {
 			h.State(r.ch, ProgressReport{Now: now}, r.now)
 		}
 		if n := r.ch.Segment.Into(now - lag); speaks {
-			slow[0].State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{picturesTrack: {{n, n + 4}}}}, r.now)
+			slow[0].State(r.ch, ProgressReport{Now: now, Pending: [][]Slots{picturesTrack: {{From: n, To: n + 4}}}}, r.now)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func TestSubtitlesWaitForPicturesThatTrailTheSound(t *testing.T) {
 		r := newTextTrio(t)
 		const from, to = 103, 115
 		for n := timeline.Slot(from); n < to+lag; n++ {
-			r.speakUntil(n, 0, [][]Slots{picturesTrack: {{max(n-lag, from), n + 2}}})
+			r.speakUntil(n, 0, [][]Slots{picturesTrack: {{From: max(n-lag, from), To: n + 2}}})
 			if r.send(n, r.hosts, soundTrack); n-lag >= from {
 				r.send(n-lag, r.hosts, textTrack, picturesTrack)
 			}
@@ -75,7 +75,7 @@ func TestSubtitlesWaitForPicturesThatTrailTheSound(t *testing.T) {
 
 func TestSubtitlesThatAnEncoderOwesWaitWhileItIsStalled(t *testing.T) {
 	r := newTextTrio(t)
-	r.speakUntil(103, 0, [][]Slots{textTrack: {{103, 104}}})
+	r.speakUntil(103, 0, [][]Slots{textTrack: {{From: 103, To: 104}}})
 	r.send(103, r.hosts, soundTrack, picturesTrack)
 	r.run(2 * time.Second)
 	r.send(103, r.hosts, textTrack)
@@ -98,7 +98,7 @@ func TestSubtitlesAtAStoreThatRestartsAreWaitedFor(t *testing.T) {
 		}
 		r.send(103, all[1:], soundTrack, picturesTrack)
 		for range time.Second / TickEvery {
-			all[0].State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{textTrack: {{103, 104}}}}, r.now)
+			all[0].State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{textTrack: {{From: 103, To: 104}}}}, r.now)
 			r.run(TickEvery)
 		}
 		if state := all[1].Slots(r.ch, 103, 104)[0].Tracks[textTrack].State; state != "open" {
@@ -122,7 +122,7 @@ func (r *trio) withSlowSite(lag time.Duration, ownClock bool, textTo, to timelin
 		if n := r.ch.Segment.Into(now - lag); ownClock {
 			st.Now -= lag
 		} else {
-			st.Pending = [][]Slots{picturesTrack: {{n, n + 4}}}
+			st.Pending = [][]Slots{picturesTrack: {{From: n, To: n + 4}}}
 		}
 		slow[0].State(r.ch, st, r.now)
 		for n := timeline.Slot(103); n < to; n++ {

@@ -54,10 +54,10 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 	role, _ := t.ch.roleAt(sp.From)
 	membership := t.ch.MembershipAt(sp.From)
 	if membership.LacksForOutgoing(r, r.Supply) {
-		t.ch.Tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.Index, From: sp.From, To: sp.To, Disowned: t.disowned(sp)})
+		t.ch.Tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.Index, From: sp.From, To: sp.To, Disowned: t.supply.Disowned(sp)})
 	}
 	if r.HasNoCopy(r.Me) {
-		t.ch.tellStatusFirst(p)
+		t.ch.supply.TellStatusFirst(p)
 	}
 	t.tellSignals(p, sp.From)
 	for from := sp.From; from < sp.To; {

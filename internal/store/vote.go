@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -135,7 +136,7 @@ func (t *track) step(sp *slots.Span) {
 	case slots.Abstainer:
 		r.Hear(r.Me, paxos.Record{Stage: paxos.Abstains})
 	case slots.Learner:
-		if s.vouched && membership.Member && sp.From < ch.closedFrom() {
+		if s.self.Vouched && membership.Member && sp.From < ch.closedFrom() {
 			wanted, fetches = r.StepAhead(&scene)
 		}
 	}
@@ -187,7 +188,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	scene := policy.Scene{
 		Now: now, Due: now + policy.Recheck,
 		Segment: ch.Segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
-		Sites: t.sites(sp.From), Own: t.supply(sp), Marks: t.marksAt(&sp.Val, last) | t.resumeMarks(sp), Cues: t.cuesOf(sp),
+		Sites: t.sites(sp.From), Own: t.supply.Supply(sp), Marks: t.marksAt(&sp.Val, last) | t.resumeMarks(sp), Cues: t.cuesOf(sp),
 		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
 		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
 	}
@@ -214,15 +215,35 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	scene.Early = ahead > ch.Segment && !scene.Passed && !t.IsText() // subtitles may be made in advance
 	leasedFor := ch.leasedFor(last)
 	scene.Leased = leasedFor > 0
-	for _, in := range [...]time.Duration{leasedFor, ch.shortFrom() - late, ch.Deadline() - late} {
+	for _, in := range [...]time.Duration{leasedFor, ch.supply.ShortFrom() - late, ch.Deadline() - late} {
 		if in > 0 {
 			scene.Due = min(scene.Due, now+in)
 		}
 	}
-	t.hurryText(sp, &scene)
+	t.supply.HurryText(sp, &scene)
 	if scene.Own == policy.Missing || scene.Subtitles || sp.Val.Mine().Stage >= paxos.NoCopy {
-		scene.Statuses = t.statuses(sp.From)
-		scene.LiveIsLate = scene.Overdue && !scene.Aged && !scene.Unpaired && ch.liveIsLate()
+		scene.Statuses = t.supply.Statuses(sp.From)
+		scene.LiveIsLate = scene.Overdue && !scene.Aged && !scene.Unpaired && ch.supply.LiveIsLate()
 	}
 	return scene
+}
+
+// awaitsCues reports whether more cues for a range of the lead track may be on their way.
+func (t *track) awaitsCues(sp *slots.Span) bool {
+	ch := t.ch
+	if !t.IsLead() || sp.Val.Mine().Binding() {
+		return false
+	}
+	if !slices.ContainsFunc(ch.tracks, func(other *track) bool { return other != t && other.supply.MayBringCues(sp.From) }) {
+		return false
+	}
+	first, _ := ch.resuming() // a short window needs the lead's marks, and spares viewers the wait for the rest
+	return sp.From > first
+}
+
+// stepAwaitingCues steps the lead's slot n if that waits for cues, since another track's has had news.
+func (ch *channel) stepAwaitingCues(n timeline.Slot) {
+	if sp := ch.lead().Open().At(n); sp != nil && sp.Val.CuesDue && ch.Active() {
+		ch.lead().step(sp)
+	}
 }

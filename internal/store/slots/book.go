@@ -19,6 +19,7 @@ type Book struct {
 	Room    space.Room // how full the disk is
 
 	Clock   *health.Clock
+	Self    *health.Self
 	Peers   *health.Roster
 	Commits *commit.Group
 	Agenda  agenda.Queue

@@ -136,3 +136,13 @@ func (t *Track) Compare(own, other outcome.Value, offered bool) {
 		t.Differs = own != other
 	}
 }
+
+// Differing has a bit for each track whose copies differ.
+func (ch *Channel) Differing() (tracks uint32) {
+	for i, t := range ch.Tracks {
+		if t.Differs {
+			tracks |= 1 << i
+		}
+	}
+	return tracks
+}

@@ -1,4 +1,4 @@
-package store
+package supply
 
 import (
 	"slices"
@@ -37,7 +37,7 @@ type peerStatus struct {
 }
 
 // statusOf returns the exchange with p, or nil if there is none.
-func (ch *channel) statusOf(p *health.Peer) *peerStatus {
+func (ch *Channel) statusOf(p *health.Peer) *peerStatus {
 	i := slices.IndexFunc(ch.statuses.peers, func(ps peerStatus) bool { return ps.p == p })
 	if i < 0 {
 		return nil
@@ -46,7 +46,7 @@ func (ch *channel) statusOf(p *health.Peer) *peerStatus {
 }
 
 // exchangeWith is statusOf, but begins an exchange if there is none.
-func (ch *channel) exchangeWith(p *health.Peer) *peerStatus {
+func (ch *Channel) exchangeWith(p *health.Peer) *peerStatus {
 	if ch.statusOf(p) == nil {
 		ch.statuses.peers = append(ch.statuses.peers, peerStatus{p: p, heardAt: health.Never, toldAt: health.Never, askedAt: health.Never})
 	}
@@ -63,8 +63,8 @@ func (ps *peerStatus) mayLack(serial uint64) bool {
 	return ps.acknowledged != serial || ps.toldBoot != ps.p.Stamp.Boot
 }
 
-// statedBy returns p's status, or a zero one if that is unknown. One with no serial lapses unless it is repeated.
-func (ch *channel) statedBy(p *health.Peer) *wire.Status {
+// StatedBy returns p's status, or a zero one if that is unknown. One with no serial lapses unless it is repeated.
+func (ch *Channel) StatedBy(p *health.Peer) *wire.Status {
 	ps := ch.statusOf(p)
 	if ps.current() || ps != nil && ps.stated.Serial == 0 && ch.Clock.Since(ps.heardAt) < 3*policy.StatusRepeat {
 		return &ps.stated
@@ -74,36 +74,37 @@ func (ch *channel) statedBy(p *health.Peer) *wire.Status {
 
 var unknownStatus wire.Status
 
+// OwnHints returns what this store's status says of them.
+func (ch *Channel) OwnHints() wire.Hints { return ch.statuses.own.Hints }
+
 // sourceNow returns the source's time at the peer, less the time that its envelopes take. Its status must be current.
-func (ps *peerStatus) sourceNow(s *Store) time.Duration {
-	return ps.stated.Shift + ps.p.Uptime + s.clock.Since(ps.p.HeardAt)
+func (ps *peerStatus) sourceNow(clock *health.Clock) time.Duration {
+	return ps.stated.Shift + ps.p.Uptime + clock.Since(ps.p.HeardAt)
 }
 
 // keepUp moves a steady status on to when its peer was last heard.
-func (ch *channel) keepUp(ps *peerStatus) {
+func (ch *Channel) keepUp(ps *peerStatus) {
 	if ps.current() && ps.p.Live() {
 		silence := ch.Clock.Since(ps.p.HeardAt)
-		ps.there, ps.here = ps.sourceNow(ch.s)-silence, ch.Now()-silence
+		ps.there, ps.here = ps.sourceNow(ch.Clock)-silence, ch.Now()-silence
 	}
 }
 
 // statusChanged gives this store's status a new serial. Those count on from the time of its start, so that an
 // acknowledgement of an earlier run's is not taken for one of this run's.
-func (ch *channel) statusChanged() {
-	s := ch.s
-	s.statusSerial = max(s.statusSerial+1, uint64(max(s.clock.Now.Wall.UnixMilli(), 0)))
-	ch.statuses.own.Serial = s.statusSerial
+func (ch *Channel) statusChanged() {
+	ch.shared.serial = max(ch.shared.serial+1, uint64(max(ch.Clock.Now.Wall.UnixMilli(), 0)))
+	ch.statuses.own.Serial = ch.shared.serial
 }
 
-// tendStatuses is the chore that brings this store's status up to date, and sends and asks for what is missing.
-func (ch *channel) tendStatuses() {
-	s := ch.s
+// TendStatuses is the chore that brings this store's status up to date, and sends and asks for what is missing.
+func (ch *Channel) TendStatuses(hints wire.Hints) {
 	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
 		if p != nil {
 			ch.exchangeWith(p)
 		}
 	}
-	ch.restate()
+	ch.restate(hints)
 	ch.tellStatus()
 	for i := range ch.statuses.peers {
 		ps := &ch.statuses.peers[i]
@@ -111,28 +112,28 @@ func (ch *channel) tendStatuses() {
 			continue
 		}
 		ch.keepUp(ps)
-		if ps.mayLack(ch.statuses.own.Serial) && (ps.toldAt < ps.p.LiveSince || s.mayRepeatStatus(ps.p, ps.toldAt)) {
+		if ps.mayLack(ch.statuses.own.Serial) && (ps.toldAt < ps.p.LiveSince || ch.mayRepeatStatus(ps.p, ps.toldAt)) {
 			ch.sendStatus(ps)
 		}
 		// A peer that has just come within reach sends its own unasked.
-		if !ps.current() && s.mayRepeatStatus(ps.p, max(ps.askedAt, ps.p.LiveSince)) {
-			ps.askedAt = s.clock.Running()
+		if !ps.current() && ch.mayRepeatStatus(ps.p, max(ps.askedAt, ps.p.LiveSince)) {
+			ps.askedAt = ch.Clock.Running()
 			ch.Tell(ps.p, &wire.StatusHeard{})
 		}
 	}
 }
 
 // mayRepeatStatus reports whether p has had time to answer what it was sent then.
-func (s *Store) mayRepeatStatus(p *health.Peer, sentAt time.Duration) bool {
+func (ch *Channel) mayRepeatStatus(p *health.Peer, sentAt time.Duration) bool {
 	wait := policy.StatusRepeat
-	if s.clock.BacklogTime()+p.BacklogTime > 0 {
+	if ch.Clock.BacklogTime()+p.BacklogTime > 0 {
 		wait = policy.RepeatWhenOverloaded
 	}
-	return s.clock.RanSince(sentAt) >= wait
+	return ch.Clock.RanSince(sentAt) >= wait
 }
 
 // tellStatus sends this store's status to the peers in reach that it is news to.
-func (ch *channel) tellStatus() {
+func (ch *Channel) tellStatus() {
 	for i := range ch.statuses.peers {
 		if ps := &ch.statuses.peers[i]; ps.told != ch.statuses.own.Serial && ps.p.Live() {
 			ch.sendStatus(ps)
@@ -140,9 +141,9 @@ func (ch *channel) tellStatus() {
 	}
 }
 
-// tellStatusFirst goes ahead of a "no copy", whose weight depends on the state of the encoder. That may have changed
+// TellStatusFirst goes ahead of a "no copy", whose weight depends on the state of the encoder. That may have changed
 // while p was out of reach.
-func (ch *channel) tellStatusFirst(p *health.Peer) {
+func (ch *Channel) TellStatusFirst(p *health.Peer) {
 	ch.restateEncoder()
 	ps := ch.exchangeWith(p)
 	serial := ch.statuses.own.Serial
@@ -151,7 +152,7 @@ func (ch *channel) tellStatusFirst(p *health.Peer) {
 	}
 }
 
-func (ch *channel) sendStatus(ps *peerStatus) {
+func (ch *Channel) sendStatus(ps *peerStatus) {
 	status := ch.statuses.own
 	status.Incomplete = ch.ownIncompletes()
 	if ps.toldBoot != ps.p.Stamp.Boot {
@@ -161,7 +162,8 @@ func (ch *channel) sendStatus(ps *peerStatus) {
 	ch.Tell(ps.p, &status)
 }
 
-func (ch *channel) hearStatusHeard(p *health.Peer, m *wire.StatusHeard) {
+// HearStatusHeard takes a peer's acknowledgement of a status, or with no serial its request for one.
+func (ch *Channel) HearStatusHeard(p *health.Peer, m *wire.StatusHeard) {
 	ps := ch.exchangeWith(p)
 	if m.Serial != 0 {
 		ps.acknowledged = max(ps.acknowledged, m.Serial)
@@ -173,10 +175,11 @@ func (ch *channel) hearStatusHeard(p *health.Peer, m *wire.StatusHeard) {
 	}
 }
 
-func (ch *channel) hearStatus(p *health.Peer, m *wire.Status) {
+// HearStatus takes a peer's status, and reports whether it is a whole one that is not out of date.
+func (ch *Channel) HearStatus(p *health.Peer, m *wire.Status) bool {
 	ps := ch.exchangeWith(p)
 	if ps.current() && m.Serial < ps.stated.Serial {
-		return
+		return false
 	}
 	if ps.stated.Serial != 0 && !ps.current() {
 		earlier := make([]progress, len(ch.tracks))
@@ -185,20 +188,20 @@ func (ch *channel) hearStatus(p *health.Peer, m *wire.Status) {
 		}
 		ps.earlier = earlier
 	}
-	before := ch.statedBy(p)
+	before := ch.StatedBy(p)
 	if before.Ejects != m.Ejects || before.Unreached != m.Unreached || before.Encoder != m.Encoder || !slices.EqualFunc(before.Tracks, m.Tracks, saysTheSame) {
 		ch.Reconsider()
 	}
 	ps.stated, ps.boot, ps.heardAt = *m, p.Stamp.Boot, ch.Clock.Now.Mono
 	if m.Serial == 0 {
-		return
+		return false
 	}
-	ps.there, ps.here = ps.sourceNow(ch.s), ch.Now()
+	ps.there, ps.here = ps.sourceNow(ch.Clock), ch.Now()
 	ch.Tell(p, &wire.StatusHeard{Serial: m.Serial})
-	ch.lagging.adopt(m.SlowestInput)
 	for _, incomplete := range m.Incomplete {
 		if t := ch.track(incomplete.Track); t != nil {
 			t.noteIncomplete(p.Site, incomplete.Slot)
 		}
 	}
+	return true
 }

@@ -1,4 +1,4 @@
-package store
+package supply
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ import (
 // site, or will not. No row is listed before then anyway. Subtitles are not waited for, since they wait for the lead.
 
 // cuesToState says whether uploads of the track may yet bring cues here. It is steady while they are pending about now, or keep coming.
-func (t *track) cuesToState() wire.TrackStatus {
+func (t *Track) cuesToState() wire.TrackStatus {
 	ch, f := t.ch, &t.ch.progressSource
 	if t.IsLead() || f.From != "" || !f.heard || ch.progressSourceGone(false) {
 		return wire.TrackStatus{}
@@ -34,7 +34,7 @@ func (t *track) cuesToState() wire.TrackStatus {
 // cuesProgress reads a site's status, given the source's time there and here when it was last heard. An adapter has up to two
 // segments past its own clock pending, and that clock trails with its pictures if it has no sound. So what ends about now is
 // counted by this site's clock. What ends earlier is a backlog, or trails by too much to be listed.
-func (t *track) cuesProgress(stated wire.TrackStatus, there, here time.Duration) progress {
+func (t *Track) cuesProgress(stated wire.TrackStatus, there, here time.Duration) progress {
 	ch := t.ch
 	if !stated.Steady {
 		return progress{Until: stated.Last + 1}
@@ -46,22 +46,9 @@ func (t *track) cuesProgress(stated wire.TrackStatus, there, here time.Duration)
 	return progress{Until: until}
 }
 
-// awaitsCues reports whether more cues for a range of the lead track may be on their way.
-func (t *track) awaitsCues(sp *slots.Span) bool {
-	ch := t.ch
-	if !t.IsLead() || sp.Val.Mine().Binding() {
-		return false
-	}
-	if !slices.ContainsFunc(ch.tracks, func(other *track) bool { return other != t && other.mayBringCues(sp.From) }) {
-		return false
-	}
-	first, _ := ch.resuming() // a short window needs the lead's marks, and spares viewers the wait for the rest
-	return sp.From > first
-}
-
-// mayBringCues reports whether slot n is still to come from some site's encoder, no site is known to have had it,
+// MayBringCues reports whether slot n is still to come from some site's encoder, no site is known to have had it,
 // and no two have given it up.
-func (t *track) mayBringCues(n timeline.Slot) bool {
+func (t *Track) MayBringCues(n timeline.Slot) bool {
 	ch := t.ch
 	if t.IsText() || !t.Awaits(n) || !ch.Cfg.Carries(int(t.Index), n) {
 		return false
@@ -79,22 +66,15 @@ func (t *track) mayBringCues(n timeline.Slot) bool {
 	if own >= slots.OwnComplete || givenUp >= 2 || slices.ContainsFunc(records[:], paxos.Record.Offered) {
 		return false
 	}
-	pendingHere := t.uploading(n, n+1) || ch.progressSource.owes(t.Index, n, n+1) && !ch.progressSourceGone(n < ch.LiveFrom())
+	pendingHere := t.Uploading(n, n+1) || ch.progressSource.owes(t.Index, n, n+1) && !ch.progressSourceGone(n < ch.LiveFrom())
 	if own == slots.OwnAbsent && ch.progressSource.From == "" && pendingHere {
 		return true
 	}
-	c := gaprule.Case{Me: ch.s.site, Slot: gaprule.Slot{Number: n}}
+	c := gaprule.Case{Me: ch.Site, Slot: gaprule.Slot{Number: n}}
 	for site, p := range ch.MembershipAt(n).Peers {
 		if p != nil {
 			c.Sites[site].Stage, c.Sites[site].Track = records[site].Stage, t.progressOf(p)
 		}
 	}
 	return c.MayBring()
-}
-
-// stepAwaitingCues steps the lead's slot n if that waits for cues, since another track's has had news.
-func (ch *channel) stepAwaitingCues(n timeline.Slot) {
-	if sp := ch.lead().Open().At(n); sp != nil && sp.Val.CuesDue && ch.Active() {
-		ch.lead().step(sp)
-	}
 }

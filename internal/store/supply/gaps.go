@@ -1,4 +1,4 @@
-package store
+package supply
 
 import (
 	"lockstep/internal/media/timeline"
@@ -13,24 +13,24 @@ import (
 
 type progress = gaprule.Progress
 
-// statuses returns what the three voters of slot n have stated, as it bears on that slot of the track.
-func (t *track) statuses(n timeline.Slot) (all [outcome.Sites]gaprule.Status) {
-	ch, s := t.ch, t.ch.s
+// Statuses returns what the three voters of slot n have stated, as it bears on that slot of the track.
+func (t *Track) Statuses(n timeline.Slot) (all [outcome.Sites]gaprule.Status) {
+	ch := t.ch
 	for site, p := range ch.MembershipAt(n).Peers {
 		if p != nil {
-			all[site] = gaprule.Status{Encoder: ch.statedBy(p).Encoder, Disk: p.Fullness, Track: t.progressOf(p)}
+			all[site] = gaprule.Status{Encoder: ch.StatedBy(p).Encoder, Disk: p.Fullness, Track: t.progressOf(p)}
 			all[site].Track.Incomplete = t.incompletes.has(p.Site, n)
 		}
 	}
-	all[s.site] = gaprule.Status{Encoder: ch.encoderState(), Disk: s.book.Room.Fullness}
+	all[ch.Site] = gaprule.Status{Encoder: ch.encoderState(), Disk: ch.Room.Fullness}
 	if t.IsText() {
-		all[s.site].Track = t.subtitlesProgress(t.subtitlesToState(), ch.Now(), ch.Now())
+		all[ch.Site].Track = t.subtitlesProgress(t.subtitlesToState(), ch.Now(), ch.Now())
 	}
 	return all
 }
 
 // progressOf returns how far p's encoder has got with the track. A site that has not said may be bringing it.
-func (t *track) progressOf(p *health.Peer) progress {
+func (t *Track) progressOf(p *health.Peer) progress {
 	ch := t.ch
 	ps := ch.statusOf(p)
 	var known progress
@@ -50,7 +50,7 @@ func (t *track) progressOf(p *health.Peer) progress {
 }
 
 // progressAt returns the track's progress by all that a peer has stated.
-func (t *track) progressAt(ps *peerStatus) (known progress) {
+func (t *Track) progressAt(ps *peerStatus) (known progress) {
 	i := int(t.Index)
 	switch {
 	case i >= len(ps.stated.Tracks):
@@ -70,11 +70,11 @@ func furthest(a, b progress) progress {
 }
 
 // encodersCase is enough of a case to tell which peers of slot n are on time, and which of those lack a range. r may be nil.
-func (ch *channel) encodersCase(n timeline.Slot, r *slots.Range) gaprule.Case {
-	c := gaprule.Case{Me: ch.s.site, Slot: gaprule.Slot{Number: n}}
+func (ch *Channel) encodersCase(n timeline.Slot, r *slots.Range) gaprule.Case {
+	c := gaprule.Case{Me: ch.Site, Slot: gaprule.Slot{Number: n}}
 	for i, p := range ch.MembershipAt(n).Peers {
 		site := &c.Sites[i]
-		site.Live, site.Encoder = p.Live(), ch.statedBy(p).Encoder
+		site.Live, site.Encoder = p.Live(), ch.StatedBy(p).Encoder
 		if r != nil {
 			site.Stage = r.Records[i].Stage
 		}
@@ -82,9 +82,9 @@ func (ch *channel) encodersCase(n timeline.Slot, r *slots.Range) gaprule.Case {
 	return c
 }
 
-// liveIsLate reports whether live has broken promise 5 on a slot that this site has, on its disk or at an encoder
+// LiveIsLate reports whether live has broken promise 5 on a slot that this site has, on its disk or at an encoder
 // that says so. The pair is then not healthy, whatever slows it. Slots from before it met do not count: those are its backlog.
-func (ch *channel) liveIsLate() bool {
+func (ch *Channel) LiveIsLate() bool {
 	together, _ := ch.Together()
 	from := max(ch.WindowFrom(), ch.SlotAt(ch.Now()-together)+ch.Cfg.Slots(1)+1)
 	to := ch.SlotAt(ch.Now() - outcome.PauseSlots*ch.Segment)

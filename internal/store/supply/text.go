@@ -1,4 +1,4 @@
-package store
+package supply
 
 import (
 	"slices"
@@ -16,9 +16,9 @@ import (
 // until the deadline. A text track is therefore decided as any other, but gives up far sooner. These
 // rules only say when a site has "no copy", which binds nothing, so they cannot bring about two outcomes.
 
-// openText starts a range for each text slot that is nearly over, since no copy or offer may come to start one.
-func (ch *channel) openText() {
-	due := min(ch.SlotAt(ch.Now()-ch.shortFrom()), ch.Cfg.End)
+// OpenText starts a range for each text slot that is nearly over, since no copy or offer may come to start one.
+func (ch *Channel) OpenText() {
+	due := min(ch.SlotAt(ch.Now()-ch.ShortFrom()), ch.Cfg.End)
 	for _, t := range ch.tracks {
 		for n := max(ch.OverdueBelow(), ch.Cfg.First); t.IsText() && n < due; n++ {
 			if ch.Cfg.Carries(int(t.Index), n) {
@@ -29,7 +29,7 @@ func (ch *channel) openText() {
 }
 
 // picturesDecidedAt returns the running time at which the pictures and sound of [from, to) were decided, or notDue.
-func (ch *channel) picturesDecidedAt(from, to timeline.Slot) time.Duration {
+func (ch *Channel) picturesDecidedAt(from, to timeline.Slot) time.Duration {
 	at := health.Never
 	for _, t := range ch.tracks {
 		if t.IsText() {
@@ -44,13 +44,13 @@ func (ch *channel) picturesDecidedAt(from, to timeline.Slot) time.Duration {
 }
 
 // outwaited reports whether the pictures and sound of [from, to) have been decided for policy.TextGrace.
-func (t *track) outwaited(from, to timeline.Slot) bool {
+func (t *Track) outwaited(from, to timeline.Slot) bool {
 	return t.IsText() && t.ch.picturesDecidedAt(from, to) <= t.ch.Clock.Running()-policy.TextGrace
 }
 
 // owesPictures reports whether this site's progress source owes any pictures or sound of [from, to).
-func (ch *channel) owesPictures(from, to timeline.Slot) bool {
-	return slices.ContainsFunc(ch.tracks, func(t *track) bool { return !t.IsText() && ch.progressSource.owes(t.Index, from, to) })
+func (ch *Channel) owesPictures(from, to timeline.Slot) bool {
+	return slices.ContainsFunc(ch.tracks, func(t *Track) bool { return !t.IsText() && ch.progressSource.owes(t.Index, from, to) })
 }
 
 // textMissing reports whether this site will wait no longer for subtitles. If its encoder sent the last slot's sound,
@@ -58,34 +58,34 @@ func (ch *channel) owesPictures(from, to timeline.Slot) bool {
 // Subtitles that the store could not take are not late: they come with the encoder's backlog, in any order.
 // After a refusal that holds even if nothing is pending, since an encoder may resend and make no progress reports.
 // Nor are subtitles late if their encoder has stalled, and has said nothing since the pictures were decided.
-func (t *track) textMissing(sp *slots.Span, late time.Duration, pending bool) bool {
+func (t *Track) textMissing(sp *slots.Span, late time.Duration, pending bool) bool {
 	ch, last := t.ch, sp.To-1
 	if !t.IsText() || t.textOnItsWay(last) {
 		return false
 	}
-	storeIsToBlame := late >= ch.Deadline() || ch.Clock.Overloaded() || ch.s.starting()
-	if ch.refusing() || pending && (storeIsToBlame || ch.progressSource.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
+	storeIsToBlame := late >= ch.Deadline() || ch.Clock.Overloaded() || ch.Self.Starting()
+	if ch.Refusing() || pending && (storeIsToBlame || ch.progressSource.heardAt <= ch.picturesDecidedAt(sp.From, sp.To)) {
 		return false
 	}
-	isEnding := ch.shortFrom() <= late && late < ch.Segment/2
-	stopped := !pending && t.begun < last-1 && ch.lead().Completed(last-1) && t.outwaited(last-1, last)
+	isEnding := ch.ShortFrom() <= late && late < ch.Segment/2
+	stopped := !pending && t.begun < last-1 && ch.Lead().Completed(last-1) && t.outwaited(last-1, last)
 	return isEnding && stopped || t.outwaited(sp.From, sp.To)
 }
 
 // witnessed reports whether this store ran through [from, to), and its encoder brought the lead track. Subtitles
 // that did not come then were late or absent. Otherwise they may have been lost with an outage, and another site may have them.
-func (ch *channel) witnessed(from, to timeline.Slot) bool {
+func (ch *Channel) witnessed(from, to timeline.Slot) bool {
 	if !ch.RanThrough(from) {
 		return false
 	}
-	for from < to && ch.lead().Completed(from) {
+	for from < to && ch.Lead().Completed(from) {
 		from++
 	}
 	return from == to
 }
 
-// hurryText adds to the scene of a text track what lets it do without the sites that pictures would wait for.
-func (t *track) hurryText(sp *slots.Span, scene *policy.Scene) {
+// HurryText adds to the scene of a text track what lets it do without the sites that pictures would wait for.
+func (t *Track) HurryText(sp *slots.Span, scene *policy.Scene) {
 	if !t.IsText() {
 		return
 	}

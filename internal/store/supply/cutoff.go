@@ -1,4 +1,4 @@
-package store
+package supply
 
 import (
 	"cmp"
@@ -17,19 +17,19 @@ import (
 
 // unheardEncoder returns the channel's encoder, if that is cut off and has yet to speak of the channel: the store has
 // restarted, or the channel is new. The adapter's word does not count at first, since uploads may be back before progress reports.
-func (ch *channel) unheardEncoder() string {
-	s, f := ch.s, &ch.progressSource
-	if len(s.lines.silent) == 0 || !ch.Cfg.IsCutByCluster() || f.From != "" || f.heard && s.clock.RanSince(f.firstAt) >= FirstProgressReport {
+func (ch *Channel) unheardEncoder() string {
+	f := &ch.progressSource
+	if len(ch.shared.lines.silent) == 0 || !ch.Cfg.IsCutByCluster() || f.From != "" || f.heard && ch.Clock.RanSince(f.firstAt) >= policy.FirstProgressReport {
 		return ""
 	}
-	if encoder := s.cluster.EncoderOf(s.site, ch.Cfg); s.isCutOff(encoder) {
+	if encoder := ch.Cluster.EncoderOf(ch.Site, ch.Cfg); ch.shared.isCutOff(encoder) {
 		return encoder
 	}
 	return ""
 }
 
-// resentFrom returns the first slot that an encoder which is gone but has not hung up may still have, if there is such an encoder.
-func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
+// ResentFrom returns the first slot that an encoder which is gone but has not hung up may still have, if there is such an encoder.
+func (ch *Channel) ResentFrom() (from timeline.Slot, cutOff bool) {
 	encoder := ch.unheardEncoder()
 	if ch.progressSource.From != "" && ch.progressSourceGone(true) {
 		encoder = ch.progressSource.From
@@ -38,7 +38,7 @@ func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
 		return 0, false
 	}
 	keep := policy.StalledProgressSource
-	for _, e := range ch.s.cluster.Sites[ch.s.site].Encoders {
+	for _, e := range ch.Cluster.Sites[ch.Site].Encoders {
 		if e.Name == encoder {
 			keep = cmp.Or(e.Keep, keep)
 		}
@@ -48,17 +48,17 @@ func (ch *channel) resentFrom() (from timeline.Slot, cutOff bool) {
 
 // mayBeKept reports whether such an encoder is still waited for. It is not once another site has media for
 // the range, so one that has gone for good costs nothing while the others deliver.
-func (t *track) mayBeKept(sp *slots.Span) bool {
-	from, cutOff := t.ch.resentFrom()
-	if !cutOff || sp.To <= from || sp.Val.DisownedElsewhere || t.IsText() && t.ch.lead().Ledger().At(sp.To-1) != nil || t.relieved(sp) {
+func (t *Track) mayBeKept(sp *slots.Span) bool {
+	from, cutOff := t.ch.ResentFrom()
+	if !cutOff || sp.To <= from || sp.Val.DisownedElsewhere || t.IsText() && t.ch.Lead().Ledger().At(sp.To-1) != nil || t.relieved(sp) {
 		return false
 	}
 	others := sp.Val.Others()
 	return !slices.ContainsFunc(others[:], func(site outcome.Site) bool { return sp.Val.Records[site].Offered() })
 }
 
-// watchRelief keeps count of how long the channel has had an encoder on time at another site, without a break.
-func (ch *channel) watchRelief() {
+// WatchRelief keeps count of how long the channel has had an encoder on time at another site, without a break.
+func (ch *Channel) WatchRelief() {
 	f := &ch.progressSource
 	relief, c := time.Duration(0), ch.encodersCase(ch.Slot(), nil)
 	if _, onTime := c.OnTimeSites(); onTime != 0 {
@@ -69,9 +69,9 @@ func (ch *channel) watchRelief() {
 
 // relieved reports whether that has lasted for wait_for_site, and every such site lacks the range. One that is
 // still working off a backlog would be written off as soon as this site said "no copy".
-func (t *track) relieved(sp *slots.Span) bool {
+func (t *Track) relieved(sp *slots.Span) bool {
 	ch := t.ch
 	c := ch.encodersCase(ch.Slot(), &sp.Val)
 	_, pending := c.OnTimeSites()
-	return ch.progressSource.reliefFor >= ch.s.cluster.WaitForSite && pending == 0
+	return ch.progressSource.reliefFor >= ch.Cluster.WaitForSite && pending == 0
 }

@@ -1,4 +1,4 @@
-package store
+package supply
 
 import (
 	"time"
@@ -8,17 +8,13 @@ import (
 )
 
 // restate brings this store's status of the channel up to date. It is a change only if a peer could not work it out from the last.
-func (ch *channel) restate() {
+func (ch *Channel) restate(hints wire.Hints) {
 	own := &ch.statuses.own
 	ch.restateEncoder()
 	for _, t := range ch.tracks {
 		t.restate()
 	}
-	hints := wire.Hints{Ejects: ch.ejectionsToState(), Unreached: ch.unreached(), Differ: own.Differ, SlowestInput: ch.lagging.SlowestInput}
-	if !ch.Clock.Overloaded() {
-		hints.Differ = ch.differing()
-	}
-	hasInput := ch.hasInput() && ch.fed()
+	hasInput := ch.HasInput() && ch.Fed()
 	if own.Serial == 0 || hints != own.Hints || hasInput != own.HasInput || ch.timeHasMoved() {
 		own.Hints, own.HasInput = hints, hasInput
 		ch.restateTime()
@@ -26,26 +22,25 @@ func (ch *channel) restate() {
 }
 
 // shift returns the source's time less this store's uptime. It stays the same while the source is steady.
-func (ch *channel) shift() time.Duration { return ch.Now() - ch.Clock.Uptime() }
+func (ch *Channel) shift() time.Duration { return ch.Now() - ch.Clock.Uptime() }
 
 // timeHasMoved reports whether the source has jumped since the last status, or has drifted by enough to bear on which
 // site's input is the slowest.
-func (ch *channel) timeHasMoved() bool {
+func (ch *Channel) timeHasMoved() bool {
 	stated := ch.statuses.own.Shift
-	drifted := ch.differing() != 0 && (ch.lagging.usualShift-stated).Abs() >= policy.Lagging/4
+	drifted := ch.Differing() != 0 && (ch.usualShift-stated).Abs() >= policy.Lagging/4
 	return drifted || (ch.shift()-stated).Abs() > ch.Segment/4
 }
 
-func (ch *channel) restateTime() {
-	l := &ch.lagging
-	if shift := ch.shift(); (shift - l.usualShift).Abs() > ch.Segment/4 {
-		l.usualShift = shift
+func (ch *Channel) restateTime() {
+	if shift := ch.shift(); (shift - ch.usualShift).Abs() > ch.Segment/4 {
+		ch.usualShift = shift
 	}
-	ch.statuses.own.Shift = l.usualShift
+	ch.statuses.own.Shift = ch.usualShift
 	ch.statusChanged()
 }
 
-func (ch *channel) restateEncoder() {
+func (ch *Channel) restateEncoder() {
 	own, state := &ch.statuses.own, ch.encoderState()
 	if state != own.Encoder || own.Serial == 0 {
 		own.Encoder = state
@@ -54,22 +49,22 @@ func (ch *channel) restateEncoder() {
 }
 
 // encoderState goes by the encoder's own word if it gives any, and otherwise by its uploads.
-func (ch *channel) encoderState() wire.EncoderState {
+func (ch *Channel) encoderState() wire.EncoderState {
 	switch {
-	case ch.refusing():
+	case ch.Refusing():
 		return wire.EncoderRefused
 	case ch.progressSourceSilent(false):
 		return wire.EncoderSilent
 	case !ch.progressSource.heard:
 		return wire.EncoderUnknown
-	case ch.progressSource.From == "" && (!ch.fed() || ch.uploadsQueue()):
+	case ch.progressSource.From == "" && (!ch.Fed() || ch.uploadsQueue()):
 		return wire.EncoderBehind
 	}
 	return wire.EncoderOnTime
 }
 
 // restate brings a track's part of the status up to date.
-func (t *track) restate() {
+func (t *Track) restate() {
 	var next wire.TrackStatus
 	if t.IsText() {
 		next = t.subtitlesToState()

@@ -1,4 +1,4 @@
-package store
+package supply
 
 import (
 	"slices"
@@ -18,9 +18,9 @@ import (
 const subtitlerLead = 2
 
 // lags reports whether this site's own pictures and sound of slot n have yet to come, or came within policy.TextGrace.
-func (ch *channel) lags(n timeline.Slot) bool {
+func (ch *Channel) lags(n timeline.Slot) bool {
 	late := ch.Late(n)
-	return late < policy.TextGrace || late < ch.Deadline() && slices.ContainsFunc(ch.tracks, func(t *track) bool {
+	return late < policy.TextGrace || late < ch.Deadline() && slices.ContainsFunc(ch.tracks, func(t *Track) bool {
 		switch {
 		case t.IsText():
 			return false
@@ -33,18 +33,18 @@ func (ch *channel) lags(n timeline.Slot) bool {
 }
 
 // inStep reports whether an upload of slot n that came now would be no later than the site's pictures allow.
-func (t *track) inStep(n timeline.Slot) bool { return !t.outwaited(n, n+1) || t.ch.lags(n) }
+func (t *Track) inStep(n timeline.Slot) bool { return !t.outwaited(n, n+1) || t.ch.lags(n) }
 
 // textOnItsWay reports whether this site's subtitles of slot n are being saved, or have kept step so far and are not yet due.
-func (t *track) textOnItsWay(n timeline.Slot) bool {
+func (t *Track) textOnItsWay(n timeline.Slot) bool {
 	if n <= t.begun {
-		return t.uploading(n, n+1)
+		return t.Uploading(n, n+1)
 	}
-	return n <= t.begun+subtitlerLead && !t.incompletes.has(t.ch.s.site, n) && t.ch.lags(t.begun+1)
+	return n <= t.begun+subtitlerLead && !t.incompletes.has(t.ch.Site, n) && t.ch.lags(t.begun+1)
 }
 
-// recallSubtitles has a store that starts go on from the last subtitles that its own encoder brought.
-func (t *track) recallSubtitles() {
+// RecallSubtitles has a store that starts go on from the last subtitles that its own encoder brought.
+func (t *Track) RecallSubtitles() {
 	if t.ch.Cfg == nil || !t.IsText() {
 		return
 	}
@@ -65,9 +65,9 @@ type subtitled struct {
 
 // noteSubtitles takes an upload that is in step with its pictures. One that has missed the deadline would hold every slot
 // at the other sites, and save none. One that comes far ahead of its time says nothing of the slots between.
-func (t *track) noteSubtitles(n timeline.Slot) {
+func (t *Track) noteSubtitles(n timeline.Slot) {
 	ch, last := t.ch, &t.subtitled
-	if !t.IsText() || !ch.Cfg.Trusts(ch.s.site, n) || ch.Late(n) >= ch.Deadline() || n >= ch.Horizon() {
+	if !t.IsText() || !ch.Cfg.Trusts(ch.Site, n) || ch.Late(n) >= ch.Deadline() || n >= ch.Horizon() {
 		return
 	}
 	// The lead has some slack, and only rises while they keep coming, so that jitter is no change of status.
@@ -75,14 +75,14 @@ func (t *track) noteSubtitles(n timeline.Slot) {
 		last.lead = lead + ch.Cfg.Duration()/8
 	}
 	last.slot = n
-	if t.restate(); t.incompletes.has(ch.s.site, n) {
+	if t.restate(); t.incompletes.has(ch.Site, n) {
 		ch.restateTime() // they have come after all
 	}
 	ch.tellStatus()
 }
 
 // subtitlesToState is steady until the next slot's subtitles are out of step.
-func (t *track) subtitlesToState() wire.TrackStatus {
+func (t *Track) subtitlesToState() wire.TrackStatus {
 	ch, last := t.ch, t.subtitled
 	next := last.slot + 1
 	return wire.TrackStatus{Steady: last.slot > 0 && ch.Late(next) < ch.Deadline() && t.inStep(next), Last: last.slot, Lead: last.lead}
@@ -90,7 +90,7 @@ func (t *track) subtitlesToState() wire.TrackStatus {
 
 // subtitlesProgress reads a site's status, given the source's time there and here when it was last heard. It ignores
 // a site whose input is so far behind that its subtitles cannot make the deadline here.
-func (t *track) subtitlesProgress(stated wire.TrackStatus, there, here time.Duration) progress {
+func (t *Track) subtitlesProgress(stated wire.TrackStatus, there, here time.Duration) progress {
 	if here-there-stated.Lead >= t.ch.Deadline() {
 		return progress{}
 	}

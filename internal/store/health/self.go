@@ -1,0 +1,27 @@
+package health
+
+import "lockstep/internal/store/policy"
+
+// Self is how far a store may trust itself.
+type Self struct {
+	Vouched  bool    // a peer has found nothing missing from this disk
+	HeardAll bool    // every witness has been heard since the start
+	Disk     Penalty // for having stalled
+
+	clock *Clock
+}
+
+// NewSelf returns that of a store which nobody has vouched for.
+func NewSelf(clock *Clock) Self { return Self{clock: clock} }
+
+// Started reports whether the store may trust its disk and act on it.
+// That takes one peer's word, and time for every other witness in reach to speak against it.
+func (s *Self) Started() bool {
+	return s.Vouched && (s.HeardAll || s.clock.Uptime() >= policy.WitnessWait)
+}
+
+// Starting reports whether the store may not vote yet, if only for the leases of an earlier incarnation.
+func (s *Self) Starting() bool { return !s.Started() || s.clock.Uptime() < policy.MaxLease }
+
+// WitnessesHeard reports whether they have had their say on the disk, or time for it.
+func (s *Self) WitnessesHeard() bool { return s.Started() || s.clock.Uptime() >= policy.WitnessWait }

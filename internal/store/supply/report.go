@@ -1,0 +1,143 @@
+package supply
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
+)
+
+// ProgressReport is what a site's progress source says of one channel. The progress source is the encoder, or the ingest
+// adapter on its behalf. Each progress report replaces the last.
+type ProgressReport struct {
+	// Now is the source's time since the channel's epoch, as the progress report is made. The store believes
+	// it, forwards or back. It is 0 while the progress source has seen no frame.
+	Now time.Duration
+	// Pending has, for each track, the slots of which the progress source has, or still expects, a complete copy
+	// that the store has not acknowledged. The store does not say "no copy" of those.
+	Pending [][]Slots
+	// Incomplete has the tracks' slots that frames are missing from so far, and that will probably be short.
+	Incomplete []wire.Incomplete
+	// Signals has the SCTE-35 that the progress source has heard lately.
+	Signals []cue.Signal
+	// OnlyHereFrom is the slot from which the encoder has sent nothing to another store, or 0 if it does not say.
+	OnlyHereFrom timeline.Slot
+	// From names the encoder, if it keeps a connection whose end the host reports with Dismiss.
+	From string
+	// Feeds is what the encoder observes of the channel's feeds, if it has any.
+	Feeds *anchor.Report
+}
+
+// Slots is the range [From, To).
+type Slots struct{ From, To timeline.Slot }
+
+// Stated returns the progress report that the named encoder sent.
+func Stated(from string, sent wire.ProgressReport) ProgressReport {
+	st := ProgressReport{From: from, Feeds: sent.Feeds, Incomplete: sent.Incomplete, OnlyHereFrom: sent.OnlyHereFrom, Signals: sent.Signals, Pending: make([][]Slots, len(sent.Pending))}
+	if sent.Timed {
+		st.Now = sent.Now
+	}
+	for track, ranges := range sent.Pending {
+		for _, r := range ranges {
+			st.Pending[track] = append(st.Pending[track], Slots(r))
+		}
+	}
+	return st
+}
+
+// progressSource is what a store has been told of one channel.
+//
+// Invariant: a site says "no copy" of a slot only on its progress source's word, once the progress source is gone, or
+// when it is passed over. The passing of the deadline is never enough.
+type progressSource struct {
+	ProgressReport
+	heard     bool
+	heardAt   time.Duration // running time; after a start, when a progress source has had time to connect
+	begunAt   time.Duration // the same, of its last upload of pictures or sound
+	refusedAt time.Duration // when the store last could not keep a copy
+	firstAt   time.Duration // running time of its first progress report
+	madeAt    time.Duration // monotonic; of its last progress report that cannot have waited through a pause
+	reliefFor time.Duration // running time for which some other site's encoder has been on time
+	reliefAt  time.Duration // when that was last looked at
+}
+
+// Hear takes a progress report, but for its signals.
+func (ch *Channel) Hear(st ProgressReport) {
+	ch.shared.noteLine(st.From, ch.Clock.Running()+policy.Patience(ch.Segment, false))
+	if !ch.progressSource.heard {
+		ch.progressSource.firstAt = ch.Clock.Running()
+	}
+	if ch.peerClockOffsets.followed && st.Now != 0 {
+		st.Now = ch.Now() // with no input, the progress source only counts on from a time that the peers have corrected
+	}
+	// One that is read at the end of a pause may be as old as the pause, and no other need follow.
+	resumedAt := ch.Clock.ResumedAt()
+	stale := resumedAt > 0 && ch.Clock.RanSince(resumedAt) < policy.StateEvery && st.Now < ch.Now()
+	if !stale {
+		ch.progressSource.madeAt = ch.Clock.Now.Mono
+	}
+	ch.progressSource.ProgressReport, ch.progressSource.heard, ch.progressSource.heardAt = st, true, ch.Clock.Running()
+	if st.Now != 0 && !stale {
+		ch.noteStated(st.Now)
+		ch.Source.Anchor(ch.Clock.Now, st.Now)
+		ch.ExpectAgain(ch.SlotAt(st.Now) + 1)
+		ch.markIncomplete(st.Incomplete)
+	}
+}
+
+// Dismiss says that an encoder no longer stands behind its progress reports.
+func (ch *Channel) Dismiss(encoder string) {
+	if ch.progressSource.From == encoder {
+		ch.progressSource.From = ""
+	}
+}
+
+// Report returns the last progress report, for reading.
+func (ch *Channel) Report() *ProgressReport { return &ch.progressSource.ProgressReport }
+
+// EncoderReports reports whether the encoder itself makes the progress reports, and not the ingest adapter for it.
+func (ch *Channel) EncoderReports() bool { return ch.progressSource.From != "" }
+
+// owes reports whether the last progress report has any of a track's slots [from, to).
+func (f *progressSource) owes(track uint8, from, to timeline.Slot) bool {
+	return int(track) < len(f.Pending) && slices.ContainsFunc(f.Pending[track], func(pending Slots) bool { return pending.From < to && from < pending.To })
+}
+
+// spokeAfter reports whether the last progress report was made after that time of the source. One from a progress source
+// that has seen no frame is timed by the store's clock: frames may have come since.
+func (ch *Channel) spokeAfter(t time.Duration) bool {
+	f := &ch.progressSource
+	if !f.heard || ch.unheardEncoder() != "" {
+		return false
+	}
+	return cmp.Or(f.Now, ch.Now()-ch.Clock.Since(f.madeAt)) >= t
+}
+
+// spokeOf reports whether the last progress report covers a range. It speaks only of slots that were well over
+// when it was made, however long ago that was.
+func (ch *Channel) spokeOf(sp *slots.Span) bool {
+	return ch.spokeAfter(ch.Cfg.Segment.Times(sp.To + ch.Cfg.Slots(1)))
+}
+
+func (ch *Channel) progressSourceSilent(old bool) bool {
+	return ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.Patience(ch.Segment, old)
+}
+
+// progressSourceGone reports whether nothing more can be expected of the progress source. One that is silent with its
+// connection open has not died. It is short of processors, and still has all that it had. Nor has one that
+// has yet to reach a store which has just started.
+func (ch *Channel) progressSourceGone(old bool) bool {
+	if !ch.progressSource.heard && ch.Clock.Running() < policy.Comeback {
+		return false
+	}
+	if ch.progressSource.From != "" {
+		return ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.StalledProgressSource
+	}
+	return ch.progressSourceSilent(old)
+}

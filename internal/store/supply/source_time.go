@@ -1,0 +1,140 @@
+package supply
+
+import (
+	"time"
+
+	"lockstep/internal/outcome"
+	"lockstep/internal/store/agenda"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/policy"
+)
+
+// A site with no input has only its encoder's last word on the source's time, which may have been wrong, or
+// the source may have jumped since. Every status has its site's time, so from the sites that have input it takes the middle of
+// three: its own and both peers', or its own, one peer's and the host's. No single wrong site can then move it far.
+// What one peer alone has said never becomes its own time, so it comes back when that peer does.
+
+// peerClockOffsets is what the peers have said of the source's time.
+type peerClockOffsets struct {
+	peers    [outcome.Sites]peerClockOffset
+	followed bool          // the clock has been set by them since this site last had input
+	own      time.Duration // if so, the shift that its own input or both peers last gave it
+}
+
+type peerClockOffset struct {
+	shift    time.Duration // source time less monotonic time
+	until    time.Duration // monotonic; when it is out of date
+	agreedAt time.Duration // monotonic; when it last matched this site's own time, or 0
+}
+
+// HasInput reports whether this site's encoder has lately begun an upload.
+func (ch *Channel) HasInput() bool {
+	return ch.Clock.RanSince(ch.progressSource.begunAt) < ch.Segment+ch.Deadline()
+}
+
+// NoteInput has the site go by its own encoder's time again.
+func (ch *Channel) NoteInput() {
+	ch.progressSource.begunAt, ch.peerClockOffsets.followed = ch.Clock.Running(), false
+}
+
+// takePeerClockOffset hears that the source's time is now sourceNow at a peer. A store that is behind may be reading an old message.
+func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) {
+	b := &ch.peerClockOffsets
+	if ch.HasInput() || !p.Live() || ch.Clock.Overloaded() {
+		return
+	}
+	mono := ch.Clock.Now.Mono
+	if !b.followed {
+		b.own = ch.Now() - mono
+	}
+	said, third := &b.peers[p.Site], b.peers[0+1+2-ch.Site-p.Site]
+	said.shift, said.until = sourceNow-mono, mono+3*max(ch.Segment, policy.CompareEvery)
+	shift := middle(b.own, said.shift, ch.HostNow()-mono)
+	switch ahead := said.shift - b.own; {
+	case mono < third.until:
+		b.own = middle(b.own, said.shift, third.shift)
+		shift = b.own
+	case said.agreedAt != 0 && mono-said.agreedAt < ahead+ch.Deadline():
+		shift = min(shift, b.own) // it has jumped ahead, and may yet come back for the slots that it skipped
+	}
+	if (said.shift - b.own).Abs() <= ch.Segment/2 {
+		said.agreedAt = mono
+	}
+	if (mono + shift - ch.Now()).Abs() > ch.Segment/2 {
+		ch.Source.Anchor(ch.Clock.Now, mono+shift)
+		b.followed = true
+		ch.Reconsider()
+	}
+}
+
+func middle(a, b, c time.Duration) time.Duration { return max(min(a, b), min(max(a, b), c)) }
+
+// Inputs is how this site's input compares with those of the peers that have any.
+type Inputs struct {
+	Peers  int           // how many do
+	Differ uint32        // a bit for each track whose copies one of them has found to differ
+	Behind time.Duration // how far this site is behind the later of them
+}
+
+// CompareInputs reads the source's time from the peers' statuses. A site with no input sets its own by them.
+func (ch *Channel) CompareInputs() Inputs {
+	ch.smoothShift()
+	inputs := Inputs{Behind: agenda.NotDue}
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		ps := ch.statusOf(p)
+		if !p.Live() || !ps.current() || !ps.stated.HasInput {
+			continue
+		}
+		there := ps.sourceNow(ch.Clock)
+		ch.takePeerClockOffset(p, there)
+		inputs.Peers++
+		inputs.Differ |= ps.stated.Differ
+		inputs.Behind = min(inputs.Behind, there+p.BestRoundTrip()/2-ch.Now())
+	}
+	return inputs
+}
+
+// smoothShift moves usualShift a little way to a new reading, or all the way if that is too far off to be jitter.
+func (ch *Channel) smoothShift() {
+	step := ch.shift() - ch.usualShift
+	if step.Abs() < policy.Lagging {
+		step /= 4
+	}
+	ch.usualShift += step
+}
+
+// settling is when the time that the progress source states last ran ahead of real time. Ingest goes by the newest frame that it has had, so
+// while an encoder resends a backlog, that time is too early and gains on the true one.
+type settling struct{ shift, since time.Duration }
+
+// noteStated takes a stated time before the clock does.
+func (ch *Channel) noteStated(now time.Duration) {
+	mono := ch.Clock.Now.Mono
+	if shift := now - mono; !ch.Source.Anchored() || shift > ch.settling.shift+ch.Segment/2 {
+		ch.settling = settling{shift, mono}
+	} else {
+		ch.settling.shift = min(ch.settling.shift, shift)
+	}
+}
+
+// LatestNow returns the latest that the source's time can be. The clock of a store with no input may trail it, since
+// it follows no single peer. With no word from anybody, or one that has not settled, only the cluster file's limit is known.
+func (ch *Channel) LatestNow() (latest time.Duration, known bool) {
+	// An encoder that states no time shows it by its live copies.
+	n := ch.Slot()
+	borneOut := ch.Lead().Completed(n-1) || ch.Lead().Completed(n-ch.Cfg.Slots(2))
+	if latest, known = ch.Now(), borneOut; ch.Source.Anchored() {
+		known = ch.Clock.Since(ch.settling.since) >= 2*ch.Segment
+	}
+	for _, b := range ch.peerClockOffsets.peers {
+		if b.until != 0 {
+			latest, known, borneOut = max(latest, ch.Clock.Now.Mono+b.shift), true, true
+		}
+	}
+	if !known {
+		latest = max(latest, ch.HostNow()+ch.Cluster.MaxSourceSkew)
+	} else if !borneOut {
+		latest = max(latest, ch.HostNow()) // a backlog that has stalled looks settled
+	}
+	return latest, known
+}

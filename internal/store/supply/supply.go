@@ -1,0 +1,128 @@
+// Package supply says what the three sites' encoders can still be expected to deliver.
+//
+// A gap is final, so a site must not say "no copy" of a slot that its encoder may yet send. [Track.Supply] gives the
+// answer for one range: the copy is expected, arriving, withheld or missing. It goes by the encoder's progress reports
+// (report.go), by the uploads under way (uploads.go), and by whether a silent encoder has died or is only cut off (cutoff.go).
+// For example, a slot that is ten seconds overdue is still arriving if the last report lists it as pending.
+//
+// Each site tells the others how its encoder is doing in a status (statuses.go). [Track.Statuses] puts all three in the
+// form that package gaprule takes. Reports and statuses also set the channel's source time (source_time.go).
+//
+// The package reads the ledger of package slots, and neither votes nor chooses a route.
+package supply
+
+import (
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
+)
+
+// Shared is what the channels of one store have in common. Its zero value is ready to use.
+type Shared struct {
+	lines  lines
+	serial uint64 // the last that any channel's status was given
+}
+
+// Channel is what is known of one channel's encoders.
+type Channel struct {
+	*slots.Channel
+	shared *Shared
+	tracks []*Track
+
+	progressSource   progressSource
+	statuses         statuses
+	peerClockOffsets peerClockOffsets
+	settling         settling
+	queuedSlot       timeline.Slot // see NoteQueued
+	usualShift       time.Duration // this site's shift, with its input's jitter smoothed away
+}
+
+// Track is what is known of one track's uploads.
+type Track struct {
+	*slots.Track
+	ch *Channel
+
+	uploads     [4]upload     // by slot number, modulo their count
+	begun       timeline.Slot // the last slot whose upload began on time
+	delivered   timeline.Slot
+	deliveredAt time.Duration // running time; when delivered last rose
+	incompletes incompletes
+	subtitled   subtitled
+}
+
+// New returns a channel of which no encoder has spoken yet.
+func New(ch *slots.Channel, shared *Shared) *Channel {
+	source := progressSource{heardAt: ch.Clock.Running() + policy.RejoinSpread, begunAt: health.Never, refusedAt: health.Never, madeAt: health.Never}
+	return &Channel{Channel: ch, shared: shared, progressSource: source}
+}
+
+// Follow adds the channel's next track.
+func (ch *Channel) Follow(of *slots.Track) *Track {
+	t := &Track{Track: of, ch: ch}
+	ch.tracks = append(ch.tracks, t)
+	return t
+}
+
+// Of returns what Follow returned for a track.
+func (ch *Channel) Of(t *slots.Track) *Track { return ch.tracks[t.Index] }
+
+// track returns the one that a message names, or nil.
+func (ch *Channel) track(i uint8) *Track {
+	if int(i) >= len(ch.tracks) {
+		return nil
+	}
+	return ch.tracks[i]
+}
+
+// Reset forgets the tracks, and all but the encoder's last report, for a channel that has been wiped.
+func (ch *Channel) Reset() {
+	*ch = Channel{Channel: ch.Channel, shared: ch.shared, progressSource: ch.progressSource}
+}
+
+// Supply says where this site's own copies of an open range stand.
+func (t *Track) Supply(sp *slots.Span) policy.Supply {
+	ch, last := t.ch, sp.To-1
+	late, gone := ch.Late(last), ch.progressSourceGone(last < ch.LiveFrom()) && !t.mayBeKept(sp)
+	ruledOut := sp.Val.Own() == slots.OwnShort || sp.From == last && t.Distrusted(&sp.Val, last)
+	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To)
+	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) {
+		return policy.Missing
+	}
+	pending = pending || t.IsText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
+	switch elsewhere := t.sentElsewhere(sp); {
+	case t.MayRecover(sp.From), elsewhere && !t.holdsUpLive(sp):
+		return policy.Withheld
+	case elsewhere:
+		return policy.Missing
+	case ruledOut && late >= ch.ShortFrom(), late >= ch.Deadline() && t.passedOver(sp):
+		return policy.Missing
+	case pending && (ch.Refusing() || ch.progressSourceSilent(last < ch.LiveFrom())):
+		return policy.Withheld
+	case pending || t.Uploading(sp.From, sp.To):
+		return policy.Arriving
+	case late >= ch.Deadline() && (ch.spokeOf(sp) || gone):
+		return policy.Missing
+	}
+	return policy.Expected
+}
+
+// ShortFrom is how late a slot must be for a short copy to count. A copy may be ruled out long before
+// its slot ends, but no gap is published early.
+func (ch *Channel) ShortFrom() time.Duration { return -ch.Cfg.Duration() / 4 }
+
+// passedOver reports whether time wins over a silent progress source, which may only be slow. That needs a site whose encoder is
+// on time and lacks the slot, and a gap that would still keep promise 5. Otherwise every encoder may be short of processors.
+// A store that is just back does not speak for its progress source: if two others are healthy, they do without its word.
+func (t *Track) passedOver(sp *slots.Span) bool {
+	ch := t.ch
+	if !ch.progressSourceSilent(false) || ch.Clock.JustBack() || ch.Late(sp.From) >= outcome.PauseSlots*ch.Segment || ch.AllOverloaded(sp.From) {
+		return false
+	}
+	c := ch.encodersCase(sp.From, &sp.Val)
+	lacking, _ := c.OnTimeSites()
+	return lacking != 0
+}

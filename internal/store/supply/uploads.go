@@ -1,0 +1,84 @@
+package supply
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
+)
+
+// upload is the last sign of life from a copy on its way in.
+type upload struct {
+	slot timeline.Slot
+	at   time.Duration
+}
+
+func (t *Track) upload(n timeline.Slot) *upload { return &t.uploads[n&3] }
+
+// Uploading reports whether a copy of any slot of [from, to) is on its way in.
+func (t *Track) Uploading(from, to timeline.Slot) bool {
+	return slices.ContainsFunc(t.uploads[:], func(u upload) bool {
+		return from <= u.slot && u.slot < to && t.ch.Clock.RanSince(u.at) < policy.Patience(t.ch.Segment, false)
+	})
+}
+
+// NoteBegun says that an upload of slot n has begun. Even a copy that is ruled out shows that the encoder will deliver the next.
+func (t *Track) NoteBegun(n timeline.Slot) {
+	if n >= t.ch.Slot()-2 && t.inStep(n) {
+		t.begun = n
+		t.noteSubtitles(n)
+	}
+}
+
+// NotePutOff says that the store has told the encoder not to send slot n yet, so the encoder is not late with it.
+func (t *Track) NotePutOff(n timeline.Slot) { t.begun = max(t.begun, n) }
+
+// Begun returns the last slot whose upload began on time.
+func (t *Track) Begun() timeline.Slot { return t.begun }
+
+// WatchUpload has slot n wait for an upload that has begun, for as long as that shows signs of life.
+func (t *Track) WatchUpload(n timeline.Slot) { *t.upload(n) = upload{n, t.ch.Clock.Running()} }
+
+// Watches reports whether that has been called for slot n, and the upload has not ended.
+func (t *Track) Watches(n timeline.Slot) bool { return t.upload(n).slot == n }
+
+// EndUpload says that slot n has no upload to wait for.
+func (t *Track) EndUpload(n timeline.Slot) { *t.upload(n) = upload{} }
+
+// NoteDelivered ends an upload that has given a complete copy.
+func (t *Track) NoteDelivered(n timeline.Slot) {
+	t.EndUpload(n)
+	if n >= t.delivered {
+		t.delivered, t.deliveredAt = n+1, t.ch.Clock.Running()
+	}
+}
+
+// Delivered returns one past the newest slot that the encoder has completed since the store started.
+func (t *Track) Delivered() timeline.Slot { return t.delivered }
+
+// NoteRefused says that the store could not keep a copy of a live slot.
+func (ch *Channel) NoteRefused() { ch.progressSource.refusedAt = ch.Clock.Now.Mono }
+
+// Refusing reports whether the store could not keep the channel's last copies.
+func (ch *Channel) Refusing() bool {
+	return ch.Clock.Since(ch.progressSource.refusedAt) < policy.Deadline(ch.Segment)
+}
+
+// Fed reports whether this site's encoder can be expected to deliver the slot that is being made.
+func (ch *Channel) Fed() bool {
+	n := ch.Slot()
+	due := n - 2 // the slot after it may have only just ended
+	missed := func(t *Track) bool { return t.begun < due && ch.Cfg.Carries(int(t.Index), due) }
+	// An ejection is not for one slot, and the slot that has just ended may still be undecided.
+	trusted := ch.Cfg.Trusts(ch.Site, n) || ch.Cfg.Trusts(ch.Site, n-1)
+	return trusted && !ch.progressSourceSilent(false) && (due < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, missed))
+}
+
+// NoteQueued says that the uploads of slot n, and of the one before it, began late.
+func (ch *Channel) NoteQueued(n timeline.Slot) { ch.queuedSlot = n }
+
+// uploadsQueue reports whether that has happened within the last two segments.
+func (ch *Channel) uploadsQueue() bool {
+	return ch.queuedSlot != 0 && ch.Slot() <= ch.queuedSlot+1+ch.Cfg.Slots(2)
+}
