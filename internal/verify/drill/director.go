@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/control/client"
 	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/verify/drill/relay"
 	"lockstep/internal/verify/drill/scenario"
@@ -25,6 +26,7 @@ const (
 type director struct {
 	stage *stage // nil if the nodes are on other machines
 	harm
+	control  *client.Client
 	start    time.Time
 	progress io.Writer
 	fail     func(error)
@@ -82,6 +84,8 @@ func (d *director) perform(ctx context.Context, step scenario.Step) {
 		d.hitPaths(ctx, step)
 	case step.Do.Subject() == scenario.Input:
 		d.hitInput(ctx, step)
+	case step.Do.Subject() == scenario.Plan:
+		d.create(ctx, step)
 	}
 }
 

@@ -122,6 +122,7 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 		return nil, err
 	}
 	direction := &director{stage: st, harm: harm{c, target}, start: d.Start, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
+	direction.control = client.Of(c, creds)
 	if d.Start.IsZero() {
 		direction.start = time.Now().Truncate(beat).Add(beat)
 	} else if late := time.Since(d.Start); late > beat {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -35,6 +36,9 @@ func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Clus
 	if err := s.setEncoders(generated); err != nil {
 		return nil, err
 	}
+	if s.MembersApart {
+		addMembers(generated, dir, port)
+	}
 	var file yaml.Node
 	if err := yaml.Unmarshal(config.Marshal(generated), &file); err != nil {
 		return nil, err
@@ -61,6 +65,18 @@ func (s *Scenario) Generate(dir string, port int, start time.Time) (*config.Clus
 		put(lookUp(root, "sites").Content[site], "input", &input)
 	}
 	return config.ParseTree(root, dir)
+}
+
+// addMembers gives each site a store that is only its control member. They have the cluster's last ports.
+func addMembers(c *config.Cluster, dir string, port int) {
+	for i := range c.Sites {
+		site := &c.Sites[i]
+		name := site.Name + "-member"
+		site.Stores = append(site.Stores, config.Store{
+			Name: name, Site: site.Stores[0].Site, Group: "control", Member: true,
+			Address: fmt.Sprint("127.0.0.1:", port+local.Ports-1-i), Data: filepath.Join(dir, "data", name),
+		})
+	}
 }
 
 // Encoders gives the synthetic encoders of some sites their habits.

@@ -51,6 +51,8 @@ const (
 	Shift  Action = "shift"
 	Jump   Action = "jump"
 	Drift  Action = "drift"
+
+	Create Action = "create"
 )
 
 // Subject is what an Action is done to.
@@ -61,6 +63,7 @@ const (
 	Nodes Subject = iota
 	Paths
 	Input
+	Plan
 )
 
 // usage is the keys that an Action needs and those that it may have, besides the timing.
@@ -102,6 +105,7 @@ var (
 		Shift:          {Input, "for by", "to channels kind", nil},
 		Jump:           {Input, "by", "channels", nil},
 		Drift:          {Input, "ppm", "for channels", nil},
+		Create:         {Plan, "count for", "by", nil},
 	}
 )
 
@@ -131,6 +135,7 @@ type Fault struct {
 	Cores    float64       `yaml:"cores"`
 	Enough   bool          `yaml:"enough"` // so many cores suffice, and so excuse nothing
 	Blocks   int           `yaml:"blocks"`
+	Count    int           `yaml:"count"`
 
 	line int
 }
@@ -150,7 +155,7 @@ func (f *Fault) check(duration time.Duration) error {
 	given := map[string]bool{
 		"to": f.To != nil, "for": f.For != 0, "role": f.Role != "", "from": f.From != nil, "one_way": f.OneWay, "channels": f.Channels != nil,
 		"kind": f.Kind != "", "by": f.By != 0, "ppm": f.PPM != 0, "loss": f.Loss != 0, "mbit": f.Mbit != 0, "blocks": f.Blocks != 0,
-		"capacity": f.Capacity != 0, "cores": f.Cores != 0, "enough": f.Enough,
+		"capacity": f.Capacity != 0, "cores": f.Cores != 0, "enough": f.Enough, "count": f.Count != 0,
 	}
 	needs, takes := strings.Fields(usage.needs), strings.Fields(usage.takes)
 	for _, key := range slices.Sorted(maps.Keys(given)) {
@@ -175,6 +180,8 @@ func (f *Fault) check(duration time.Duration) error {
 		return errors.New("by goes back to before the drill starts")
 	case f.Do == Throttle && (f.Mbit > 0) == (f.Capacity > 0):
 		return errors.New("throttle needs either mbit or capacity, above 0")
+	case f.Count < 0 || f.Count > maxTimes:
+		return fmt.Errorf("count is from 1 to %d", maxTimes)
 	case !(f.Cores >= 0):
 		return errors.New("cores is above 0")
 	case (f.Do == Slow || f.Do == SlowDisk) && f.By > maxDelay:

@@ -34,7 +34,8 @@ type Scenario struct {
 	BitrateScale     float64       `yaml:"bitrate_scale"`
 	Mix              local.Mix     `yaml:"mix"`
 	Nodes            local.Size    `yaml:"nodes"`
-	Part             string        `yaml:"part"` // seconds in a low-latency part of the generated channels
+	MembersApart     bool          `yaml:"members_apart"` // the control members are stores with no channels
+	Part             string        `yaml:"part"`          // seconds in a low-latency part of the generated channels
 	Differ           bool          `yaml:"differ"`
 	Dropouts         bool          `yaml:"dropouts"`
 	ArchiveRetention time.Duration `yaml:"archive_retention"`

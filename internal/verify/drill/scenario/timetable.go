@@ -68,6 +68,7 @@ func (c cast) step(f Fault, at time.Duration) (step Step, err error) {
 				}
 			}
 		}
+	case Plan:
 	case Input:
 		step.Sites, err = c.places(f.To, nil)
 		if slices.ContainsFunc(step.Sites, func(p string) bool { return !slices.Contains(c.sites(), p) }) {
@@ -91,6 +92,9 @@ func (s Step) String() string {
 	}
 	if hit = append(hit, s.Sites...); len(s.Channels) > 0 {
 		hit = append(hit, fmt.Sprintf("on %d channels", len(s.Channels)))
+	}
+	if s.Count != 0 {
+		hit = append(hit, fmt.Sprintf("%d channels", s.Count))
 	}
 	if s.By != 0 {
 		hit = append(hit, "by", s.By.String())
