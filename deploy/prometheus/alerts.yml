@@ -204,6 +204,23 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} and another node configure {{ $value }} channels differently.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,instance=%q})" "mismatched" $labels.instance | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepControlNoQuorum
+        expr: max(lockstep_control_quorum) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: 'The control log has no quorum, so no channel can be created, extended or ended.'
+      - alert: LockstepControlMember
+        expr: lockstep_control_member_troubled == 1
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: 'The control member in {{ $labels.instance }} takes no part.'
+      - alert: LockstepControlFork
+        expr: max(lockstep_control_forks) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'A node had changes to the plan that the control log has lost.'
       - alert: LockstepClockSkew
         expr: lockstep_store_source_offset_max_seconds > 30
         for: 5m

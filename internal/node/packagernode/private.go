@@ -29,14 +29,15 @@ const (
 // Status is the answer to GET /status.
 type Status struct {
 	packager.Status
-	Version            string          `json:"version"`
-	Started            time.Time       `json:"started"`
-	Stalled            []string        `json:"stalled,omitempty"` // the channels whose live edge has stopped
-	Viewers            ViewerStatus    `json:"viewers"`
-	Archive            archive.Status  `json:"archive"`
-	CertificateExpires time.Time       `json:"certificate_expires"`
-	File               config.Standing `json:"file"`
-	ConfigRefused      string          `json:"config_refused,omitempty"` // why the file on disk is not in use
+	Version            string              `json:"version"`
+	Started            time.Time           `json:"started"`
+	Stalled            []string            `json:"stalled,omitempty"` // the channels whose live edge has stopped
+	Viewers            ViewerStatus        `json:"viewers"`
+	Archive            archive.Status      `json:"archive"`
+	CertificateExpires time.Time           `json:"certificate_expires"`
+	Control            *controlnode.Status `json:"control,omitempty"`
+	File               config.Standing     `json:"file"`
+	ConfigRefused      string              `json:"config_refused,omitempty"` // why the file on disk is not in use
 }
 
 // ViewerStatus is the load from viewers.
@@ -54,6 +55,9 @@ func (n *node) status() Status {
 	}
 	if err := n.config.Refusal(); err != nil {
 		status.ConfigRefused = err.Error()
+	}
+	if n.options.Control != nil {
+		status.Control = new(n.options.Control.Status())
 	}
 	return status
 }

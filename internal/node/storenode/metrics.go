@@ -85,6 +85,9 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	s, m := c.status(), monitor.SamplesOf("store", out)
+	if s.Control != nil {
+		s.Control.Collect(monitor.SamplesOf("control", out))
+	}
 	troubles := monitor.Troubles{}
 	var open, unrepaired float64
 	var offset time.Duration

@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
@@ -22,15 +23,16 @@ import (
 // Status is the answer to GET /status.
 type Status struct {
 	store.Status
-	Version            string          `json:"version"`
-	Encoders           []EncoderStatus `json:"encoders,omitempty"`
-	Problems           []string        `json:"problems"` // /healthz fails if there are any
-	Stalled            []string        `json:"stalled,omitempty"`
-	Disk               DiskStatus      `json:"disk"`
-	File               config.Standing `json:"file"`
-	Refusals           []Refusal       `json:"refusals,omitempty"`       // of uploads, in the last minute
-	ConfigRefusal      string          `json:"config_refusal,omitempty"` // why the file on disk is not in use
-	CertificateExpires time.Time       `json:"certificate_expires"`
+	Version            string              `json:"version"`
+	Encoders           []EncoderStatus     `json:"encoders,omitempty"`
+	Problems           []string            `json:"problems"` // /healthz fails if there are any
+	Stalled            []string            `json:"stalled,omitempty"`
+	Disk               DiskStatus          `json:"disk"`
+	File               config.Standing     `json:"file"`
+	Control            *controlnode.Status `json:"control,omitempty"`
+	Refusals           []Refusal           `json:"refusals,omitempty"`       // of uploads, in the last minute
+	ConfigRefusal      string              `json:"config_refusal,omitempty"` // why the file on disk is not in use
+	CertificateExpires time.Time           `json:"certificate_expires"`
 }
 
 // DiskStatus has its sizes in bytes.
@@ -69,6 +71,9 @@ func (n *node) status() Status {
 	n.voter.current().read(func(core *store.Store, now timeline.Instant) {
 		s.Status, s.Disk.DiskStatus = core.Status(now), core.DiskStatus()
 	})
+	if n.control != nil {
+		s.Control = new(n.control.Status())
+	}
 	s.Counters.FetchedBytes = n.fetched.Load()
 	if s.Disk.VotesFailure != "" {
 		s.Voting, s.Reason = false, s.Disk.VotesFailure

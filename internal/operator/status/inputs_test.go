@@ -32,7 +32,11 @@ func TestAnUnheardEncoderIsDownBeforeItsChannelStarts(t *testing.T) {
 			got := healthy(c)
 			got.stores["a-1"].said.Version = "v2"
 			test.change(match, got.stores["a-1"])
-			if encoder := sumUp(c, got, now).Sites[0].Encoders[0]; encoder.State != test.state {
+			report := sumUp(c, got, now)
+			if isDown := test.state == Down; isDown != (report.State == Degraded) || isDown != (report.Sites[1].Needed != "") || report.Sites[0].Needed != "" {
+				t.Errorf("the report is:\n%s", report.Text(false))
+			}
+			if encoder := report.Sites[0].Encoders[0]; encoder.State != test.state {
 				t.Errorf("it is %s (%s), want %s", encoder.State, encoder.Reason, test.state)
 			}
 		})

@@ -27,7 +27,7 @@ type Node struct {
 	Viewers  string `json:"viewers,omitempty"` // a packager's base URL
 }
 
-func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) Place {
+func sitePlace(site config.Site, got answers, channels []Channel, control Control, at time.Time) Place {
 	offAir := map[string]bool{} // no one site is to blame for these
 	for _, ch := range channels {
 		if ch.State == OffAir {
@@ -68,6 +68,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 				node.worsen(Degraded, "does not hear %s", peer.Name)
 			}
 		}
+		node.checkControl(a.said.Control, control)
 		unfed := 0
 		for _, ch := range a.said.Channels {
 			if ch.Voting {
@@ -88,7 +89,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, at time.Time) 
 	return newPlace(site.Name, nodes)
 }
 
-func regionPlace(region config.Region, got answers, channels []Channel, at time.Time) Place {
+func regionPlace(region config.Region, got answers, channels []Channel, control Control, at time.Time) Place {
 	states := map[string]State{}
 	for _, ch := range channels {
 		states[ch.Name] = ch.State
@@ -107,6 +108,7 @@ func regionPlace(region config.Region, got answers, channels []Channel, at time.
 			}
 		}
 		node.checkArchive(region.Name, a.said.Archive)
+		node.checkControl(a.said.Control, control)
 		var paused, late int
 		for _, ch := range a.said.Channels {
 			switch state := states[ch.Name]; {

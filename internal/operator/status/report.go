@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,6 +49,7 @@ func (h *Health) worsen(to State, format string, args ...any) {
 type Report struct {
 	At time.Time `json:"at"`
 	Health
+	Control  Control   `json:"control,omitzero"`
 	Sites    []Place   `json:"sites"`
 	Regions  []Place   `json:"regions"`
 	Channels []Channel `json:"channels"`
@@ -59,15 +61,17 @@ type Report struct {
 func (r Report) Serving() bool { return r.State.rank() < Late.rank() }
 
 func sumUp(c *config.Cluster, got answers, at time.Time) Report {
-	r := Report{At: at.UTC(), Channels: channels(c, got, at)}
+	r := Report{At: at.UTC(), Channels: channels(c, got, at), Control: controlOf(c, got)}
 	for i, site := range c.Sites {
-		place := sitePlace(site, got, r.Channels, at)
-		place.Needed = needed(outcome.Site(i), r.Channels)
+		place := sitePlace(site, got, r.Channels, r.Control, at)
 		place.Encoders = encodersOf(c, outcome.Site(i), got, r.Channels)
 		r.Sites = append(r.Sites, place)
 	}
+	for i, site := range c.Sites {
+		r.Sites[i].Needed = cmp.Or(needed(outcome.Site(i), r.Channels), neededToEncode(i, r.Sites), r.Control.needs(site))
+	}
 	for _, region := range c.Regions {
-		r.Regions = append(r.Regions, regionPlace(region, got, r.Channels, at))
+		r.Regions = append(r.Regions, regionPlace(region, got, r.Channels, r.Control, at))
 	}
 	r.Health, r.Repair = r.overall(), repair(r.Channels)
 	return r
@@ -84,7 +88,14 @@ func (r Report) overall() Health {
 		if p.State != OK {
 			h.worsen(Degraded, "")
 			findings = append(findings, fmt.Sprintf("%s is %s", p.Name, p.State))
+		} else if dead, found := p.deadEncoder(); found {
+			h.worsen(Degraded, "")
+			findings = append(findings, dead.Name+" is down")
 		}
+	}
+	if r.Control.State == Degraded {
+		h.worsen(Degraded, "")
+		findings = append(findings, "the control log is degraded")
 	}
 	counts := r.counts()
 	for _, state := range slices.Backward(states[Degraded.rank():]) {

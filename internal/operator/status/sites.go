@@ -165,3 +165,23 @@ func awaited(s config.Store, channels []Channel) (n int) {
 	}
 	return n
 }
+
+func (p Place) deadEncoder() (Node, bool) {
+	for _, e := range p.Encoders {
+		if e.State == Down {
+			return e, true
+		}
+	}
+	return Node{}, false
+}
+
+// neededToEncode covers the channels that are yet to start, of which no store lacks a copy so far.
+func neededToEncode(site int, sites []Place) string {
+	for i, other := range sites {
+		dead, found := other.deadEncoder()
+		if found && i != site {
+			return fmt.Sprintf("a channel would lack an encoder: %s is down", dead.Name)
+		}
+	}
+	return ""
+}

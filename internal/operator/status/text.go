@@ -24,7 +24,11 @@ func (r Report) Text(all bool) string {
 			nodes = append(nodes, []any{place.Name, n.Name, n.State, n.Channels, cmp.Or(n.Reason, n.Viewers)})
 		}
 	}
-	text += table(nodes) + r.versions() + "\n"
+	text += table(nodes) + r.versions()
+	if r.Control.State != "" {
+		text += table([][]any{{"Control log: " + r.Control.Reason}})
+	}
+	text += "\n"
 
 	listed := slices.Clone(r.Channels)
 	slices.SortStableFunc(listed, func(a, b Channel) int { return b.State.rank() - a.State.rank() })

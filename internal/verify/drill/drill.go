@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/control/client"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"

@@ -1,0 +1,77 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"lockstep/internal/node/controlnode"
+	"lockstep/internal/plan/config"
+)
+
+// Control is the state of the control log. Its state is empty if no node tells of one, as before an upgrade.
+type Control struct {
+	Health
+	Leader   string   `json:"leader,omitempty"`
+	Revision uint64   `json:"revision"`
+	Voting   []string `json:"voting"` // the members that vote, and are in touch with a quorum
+}
+
+func controlOf(c *config.Cluster, got answers) (control Control) {
+	var told, awaitsImport bool
+	var importWaits, forkedAt string
+	for _, s := range c.Stores() {
+		said := got.stores[s.Name].said.Control
+		if said == nil {
+			continue
+		}
+		told, awaitsImport, importWaits = true, awaitsImport || said.AwaitsImport, cmp.Or(importWaits, said.ImportWaits)
+		if !said.IsMember() || !said.Quorum {
+			continue
+		}
+		control.Leader, control.Revision = cmp.Or(said.Member.Leader.Store(), control.Leader), max(control.Revision, said.Member.Applied.Revision)
+		if said.Member.Votes() {
+			control.Voting = append(control.Voting, s.Name)
+		}
+		for _, fork := range said.Member.Forks {
+			forkedAt = fork.Node
+		}
+	}
+	switch {
+	case !told:
+	case control.Voting == nil && awaitsImport:
+		control.Health = Health{OK, "it begins once every store and packager is upgraded: " + cmp.Or(importWaits, "some are not")}
+	case control.Voting == nil:
+		control.Health = Health{Degraded, "it has no quorum, so changes and the deletion of recordings wait"}
+	case forkedAt != "":
+		control.Health = Health{Degraded, forkedAt + " had changes that it has lost; see `lockstep control status`"}
+	default:
+		control.Health = Health{OK, fmt.Sprintf("revision %d; %s leads, and %d of 3 members vote", control.Revision, control.Leader, len(control.Voting))}
+	}
+	return control
+}
+
+// checkControl leaves a lack of any quorum to Control, which reports it once.
+func (n *Node) checkControl(said *controlnode.Status, control Control) {
+	switch {
+	case said == nil:
+	case said.IsMember() && said.Member.Trouble != "":
+		n.worsen(Degraded, "its control member takes no part: %s", said.Member.Trouble)
+	case control.Voting == nil:
+	case !said.Share.Current:
+		n.worsen(Degraded, "may have missed a change to the plan: %s", cmp.Or(said.Share.Trouble, "no control member has answered it"))
+	case said.IsMember() && !slices.Contains(control.Voting, n.Name):
+		n.worsen(Starting, "its control member is catching up")
+	}
+}
+
+// needs says why the log would lose its quorum without a site, or "" if it would not.
+func (c Control) needs(site config.Site) string {
+	others := slices.DeleteFunc(slices.Clone(c.Voting), func(name string) bool {
+		return slices.ContainsFunc(site.Stores, func(s config.Store) bool { return s.Name == name })
+	})
+	if len(others) < 2 && len(c.Voting) >= 2 {
+		return "the control log would lose its quorum"
+	}
+	return ""
+}
