@@ -2,6 +2,7 @@ package status
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func TestAnUnheardEncoderIsDownBeforeItsChannelStarts(t *testing.T) {
 			got.stores["a-1"].said.Version = "v2"
 			test.change(match, got.stores["a-1"])
 			report := sumUp(c, got, now)
-			if isDown := test.state == Down; isDown != (report.State == Degraded) || isDown != (report.Sites[1].Needed != "") || report.Sites[0].Needed != "" {
+			if isDown := test.state == Down; isDown != (report.Reason == "a-encoder is down") || isDown != strings.Contains(report.Sites[1].Needed, "a-encoder") || report.Sites[0].Needed != "" {
 				t.Errorf("the report is:\n%s", report.Text(false))
 			}
 			if encoder := report.Sites[0].Encoders[0]; encoder.State != test.state {
