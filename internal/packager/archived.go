@@ -12,7 +12,7 @@ func (ch *channel) configureArchived(cfg *config.Channel) {
 	ch.cfg, ch.view = cfg, ch.view.Under(cfg)
 	if ch.visit == nil {
 		ch.visit, ch.view.Role = newVisit(ch.p.now.Mono), Proxy
-		ch.lowWatermark, ch.whole, ch.archive.below = outcome.Bookmark{Below: cfg.End}, cfg.End, cfg.End
+		ch.lowWatermark, ch.whole, ch.archive.report.Below = outcome.Bookmark{Below: cfg.End}, cfg.End, cfg.End
 	}
 	ch.touch()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -82,7 +83,7 @@ func (ch *channel) wantRecent() {
 		return // catchUp has come so far
 	}
 	oldest = max(oldest, ch.whole)
-	to := ch.knownFrom(v.Rows[0].From)
+	to := knownFrom(ch.rows, v.Rows[0].From)
 	if to != w.recentTo {
 		w.recentGap = 0
 	}
@@ -97,8 +98,8 @@ func (ch *channel) wantRecent() {
 }
 
 // knownFrom returns the first slot from which every row is known up to slot n.
-func (ch *channel) knownFrom(n timeline.Slot) timeline.Slot {
-	for _, row := range slices.Backward(ch.rows.Within(ch.lowWatermark.Below, max(n, ch.lowWatermark.Below))) {
+func knownFrom(rows span.Map[[]outcome.Choice], n timeline.Slot) timeline.Slot {
+	for _, row := range slices.Backward(rows.Within(config.Always, n)) {
 		if row.To < n {
 			break
 		}
@@ -166,7 +167,7 @@ func (ch *channel) hearWant(s *peer, m *wire.Want) {
 		return
 	}
 	lowWatermark := ch.lowWatermark
-	if below := ch.archive.below; below > ch.whole {
+	if below := ch.archive.report.Below; below > ch.whole {
 		lowWatermark = outcome.Bookmark{Below: below, PeriodStart: below} // only the archive knows these now
 	}
 	ch.tell(s, &wire.LowWatermark{Bookmark: lowWatermark})

@@ -34,6 +34,7 @@ type channel struct {
 	proxies []*proxy
 
 	lowWatermarks lowWatermarks
+	stored        stored
 	wants         wants
 	archive       archive
 	freshness     freshness
@@ -113,6 +114,9 @@ func (ch *channel) hearRow(row outcome.Row) {
 	from, to := max(row.From, ch.lowWatermark.Below), min(row.To, ch.cfg.End)
 	if row = row.Trimmed().Padded(len(ch.cfg.Tracks)); len(row.Tracks) != len(ch.cfg.Tracks) {
 		return // it has a track that this packager's cluster file lacks
+	}
+	if row.From < ch.lowWatermark.Below {
+		ch.keepOlderRow(row, ch.unverified())
 	}
 	for _, known := range ch.rows.Within(from, to) {
 		if !slices.EqualFunc(known.Val, row.Tracks, func(a, b outcome.Choice) bool { return a.Value == b.Value }) {

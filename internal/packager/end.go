@@ -30,6 +30,7 @@ func (ch *channel) adopt(cfg *config.Channel) {
 }
 
 func (ch *channel) resizeRows(tracks int) {
+	ch.stored.rows = nil // they are asked for again
 	for i := range ch.rows {
 		ch.rows[i].Val = outcome.Row{Tracks: ch.rows[i].Val}.Trimmed().Padded(tracks).Tracks
 	}

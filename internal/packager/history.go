@@ -1,6 +1,8 @@
 package packager
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -11,16 +13,11 @@ import (
 
 // archive is how far this packager's region has archived a channel.
 type archive struct {
-	id     uint64 // the archive's; 0 while this packager does not speak for the channel
-	below  timeline.Slot
-	keeps  time.Duration
-	holds  uint64
+	report wire.Archived    // as the host gave it; its Archive is 0 while this packager does not speak for the channel
 	mark   outcome.Bookmark // the last that the stores were told
 	toldAt time.Duration
 
-	alsoFrom, alsoTo timeline.Slot
-
-	unreadable bool // id is 0 since the channel's recordings cannot be read
+	unreadable bool // there is no report since the channel's recordings cannot be read
 }
 
 // Claimed says which archive this packager finds in its region's place, or with id 0 that it can vouch for none.
@@ -35,18 +32,27 @@ func (p *Packager) Claimed(id uint64) {
 	}
 }
 
-// ArchivedIn says that this region's archive, which has that id, holds all that the stores have below a
-// slot, but for what is older than keeps and outside cfg's holds; zero is for ever. What was said of another id, under other
-// terms or of later slots no longer holds. With id 0 the packager stops reporting.
-func (p *Packager) ArchivedIn(cfg *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
+// ArchivedIn takes the report of this region's archive, in place of the last. Of its Bookmark it needs only Below, and it fills in Holds.
+// With the zero report the packager stops reporting.
+func (p *Packager) ArchivedIn(cfg *config.Channel, report wire.Archived) {
 	ch := p.channels[cfg.ID()]
 	if ch == nil {
 		return
 	}
-	if holds := cfg.HoldsID(); id != ch.archive.id || keeps != ch.archive.keeps || holds != ch.archive.holds || below < ch.archive.mark.Below {
-		ch.archive = archive{id: id, keeps: keeps, holds: holds, mark: outcome.Outset(cfg.First), toldAt: p.now.Mono - wire.ReportEvery}
+	report.Holds = cfg.HoldsID()
+	report.Verified = report.Verified[max(len(report.Verified)-2*wire.MaxRanges, 0):] // the newest, so that the stores do not fill
+	a, last := &ch.archive, ch.archive.report
+	sameBasis := report.Archive == last.Archive && report.Keeps == last.Keeps && report.Holds == last.Holds
+	if !sameBasis || report.Below < a.mark.Below {
+		a.mark, a.toldAt = outcome.Outset(cfg.First), never
 	}
-	ch.archive.below, ch.archive.unreadable = below, false
+	// The sets lose their start whenever the stores free it, which is no news to those.
+	gained := !report.Verified.Within(last.Verified)
+	lost := !last.Verified.Intersect(p.Stored(cfg)).Within(report.Verified)
+	if gained || lost || report.Terms.Serial != last.Terms.Serial {
+		a.toldAt = never
+	}
+	a.report, a.unreadable = report, false
 }
 
 // Unreadable says that this packager cannot read a channel's recordings, whatever archive it finds. That holds until the next ArchivedIn.
@@ -56,17 +62,17 @@ func (p *Packager) Unreadable(cfg *config.Channel) {
 	}
 }
 
-// AlsoArchived adds to ArchivedIn that the archive holds [from, to), beyond its holes. It replaces what was said before.
+// AlsoArchived adds to ArchivedIn that the archive holds [from, to), beyond its holes.
 func (p *Packager) AlsoArchived(cfg *config.Channel, from, to timeline.Slot) {
-	if ch := p.channels[cfg.ID()]; ch != nil && (from != ch.archive.alsoFrom || to != ch.archive.alsoTo) {
-		ch.archive.alsoFrom, ch.archive.alsoTo, ch.archive.toldAt = from, to, p.now.Mono-wire.ReportEvery
+	if ch := p.channels[cfg.ID()]; ch != nil {
+		ch.archive.report.AlsoFrom, ch.archive.report.AlsoTo = from, to
 	}
 }
 
 // IsArchived reports whether ArchivedIn has covered a slot.
 func (p *Packager) IsArchived(cfg *config.Channel, n timeline.Slot) bool {
 	ch := p.channels[cfg.ID()]
-	return ch != nil && n < ch.archive.below
+	return ch != nil && n < ch.archive.report.Below && ch.stored.rows.At(n) == nil
 }
 
 // reportArchived tells the stores what they may free. They answer with their low watermarks.
@@ -75,22 +81,24 @@ func (ch *channel) reportArchived() {
 	if ch.visit != nil {
 		return
 	}
-	if a.id == 0 {
+	if a.report.Archive == 0 {
 		ch.reportClaim()
 		return
 	}
-	if a.mark.Below < ch.lowWatermark.Below && ch.lowWatermark.Below <= a.below {
+	if a.mark.Below < ch.lowWatermark.Below && ch.lowWatermark.Below <= a.report.Below {
 		a.mark = ch.lowWatermark
 	}
-	if a.below > max(a.mark.Below, ch.lowWatermark.Below) && a.below <= ch.whole {
-		a.mark, _ = ch.markAt(a.mark, a.below)
+	if a.report.Below > max(a.mark.Below, ch.lowWatermark.Below) && a.report.Below <= ch.whole {
+		a.mark, _ = ch.markAt(a.mark, a.report.Below)
 		a.mark.Unfed = ch.unfedBelow(a.mark.Below)
 	} else if ch.p.since(a.toldAt) < wire.ReportEvery {
 		return
 	}
 	a.toldAt = ch.p.now.Mono
+	told := a.report
+	told.Bookmark = a.mark
 	for _, s := range ch.voters(config.Always) {
-		ch.tell(s, &wire.Archived{Bookmark: a.mark, Archive: a.id, AlsoFrom: a.alsoFrom, AlsoTo: a.alsoTo, Keeps: a.keeps, Holds: a.holds})
+		ch.tell(s, &told)
 	}
 }
 
@@ -109,7 +117,7 @@ func (ch *channel) reportClaim() {
 	}
 }
 
-// LowWatermark returns the slot below which only archives know the outcomes.
+// LowWatermark returns the slot from which the packager follows every outcome. Stored says what the stores have below it.
 func (p *Packager) LowWatermark(cfg *config.Channel) timeline.Slot {
 	if ch := p.channels[cfg.ID()]; ch != nil {
 		return ch.lowWatermark.Below
@@ -132,7 +140,7 @@ func (p *Packager) Init(cfg *config.Channel, name outcome.InitName) []byte {
 // Choice returns the outcome of one track's slot, if it is known.
 func (p *Packager) Choice(cfg *config.Channel, track int, n timeline.Slot) (outcome.Choice, bool) {
 	if ch := p.channels[cfg.ID()]; ch != nil && !ch.view.Halted {
-		if row := ch.rows.At(n); row != nil && track < len(row.Val) {
+		if row := cmp.Or(ch.rows.At(n), ch.stored.rows.At(n)); row != nil && track < len(row.Val) {
 			return row.Val[track], true
 		}
 	}
@@ -142,7 +150,7 @@ func (p *Packager) Choice(cfg *config.Channel, track int, n timeline.Slot) (outc
 // KnownFrom returns the first slot from which Rows can give all up to slot n; n if it lacks the one before.
 func (p *Packager) KnownFrom(cfg *config.Channel, n timeline.Slot) timeline.Slot {
 	if ch := p.channels[cfg.ID()]; ch != nil && !ch.view.Halted {
-		return ch.knownFrom(n)
+		return knownFrom(ch.stored.rows, knownFrom(ch.rows, n))
 	}
 	return n
 }
@@ -150,13 +158,20 @@ func (p *Packager) KnownFrom(cfg *config.Channel, n timeline.Slot) timeline.Slot
 // Rows returns the outcomes of exactly [from, to), if all are known. Their Tracks must not be changed.
 func (p *Packager) Rows(cfg *config.Channel, from, to timeline.Slot) ([]outcome.Row, bool) {
 	ch := p.channels[cfg.ID()]
-	if ch == nil || ch.view.Halted || from < ch.lowWatermark.Below {
+	if ch == nil || ch.view.Halted {
 		return nil, false
 	}
 	if start, end := ch.rows.Hole(max(from, ch.whole), to); start < end {
 		return nil, false
 	}
 	known := ch.rows.Within(from, to)
+	if from < ch.lowWatermark.Below {
+		start, end := ch.stored.rows.Hole(from, min(to, ch.lowWatermark.Below))
+		if start < end {
+			return nil, false
+		}
+		known = slices.Concat(ch.stored.rows.Within(from, to), known)
+	}
 	rows := make([]outcome.Row, len(known))
 	for i, row := range known {
 		rows[i] = outcome.Row{From: max(from, row.From), To: min(to, row.To), Tracks: row.Val}

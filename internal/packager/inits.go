@@ -55,7 +55,11 @@ func (ch *channel) wantInits() {
 }
 
 func (ch *channel) askForInit(name outcome.InitName) {
-	for _, s := range ch.informants(ch.lowWatermark.Below) {
+	from := ch.lowWatermark.Below
+	if len(ch.stored.rows) > 0 {
+		from = ch.stored.rows[0].From
+	}
+	for _, s := range ch.informants(from) {
 		if ch.p.live(s) {
 			ch.tell(s, &wire.WantInit{Track: uint8(name.Track), Digest: name.Digest})
 		}
@@ -69,7 +73,7 @@ func (ch *channel) hearWantInit(s *peer, m *wire.WantInit) {
 	}
 }
 
-// pruneInits forgets the init segments that only rows below the low watermark named.
+// pruneInits forgets the init segments that no row names any more.
 func (ch *channel) pruneInits() {
 	if len(ch.wants.inits) == 0 && len(ch.view.Inits) <= spareInits*len(ch.cfg.Tracks) {
 		return
@@ -82,7 +86,7 @@ func (ch *channel) pruneInits() {
 			}
 		}
 	}
-	for _, row := range ch.rows {
+	for _, row := range slices.Concat(ch.stored.rows, ch.rows) {
 		note(row.Val)
 	}
 	for _, row := range ch.view.Rows {

@@ -20,10 +20,10 @@ const (
 	idleLowWatermarkEvery   = 2 * wire.ReportEvery
 )
 
-// low watermarks is what the stores have said of theirs.
+// lowWatermarks is what the stores have said of theirs.
 //
-// Below a packager's low watermark nothing is read from the stores, and its archive's report passes over holes. One store may
-// have freed what the others keep for want of an archive, and one may be down or stale. So it is the second highest site's.
+// A packager follows every row from its own low watermark on. One store may have freed what the others keep, and one may be
+// down or stale. So it is the second highest site's. stored.go looks after what any store has below that.
 type lowWatermarks struct {
 	said [outcome.Sites]outcome.Bookmark // the highest of each site
 
@@ -39,11 +39,13 @@ func (f *lowWatermarks) ranked() (first, second outcome.Bookmark) {
 	return said[0], said[1]
 }
 
-func (ch *channel) hearLowWatermark(s *peer, mark outcome.Bookmark) {
+func (ch *channel) hearLowWatermark(s *peer, m *wire.LowWatermark) {
+	mark := m.Bookmark
 	if !s.isStore {
 		ch.raiseLowWatermark(mark) // an owner has weighed the stores' words
 		return
 	}
+	ch.hearHolding(s, m)
 	f := &ch.lowWatermarks
 	if mark.Below > f.said[s.site].Below {
 		f.said[s.site] = mark
@@ -96,6 +98,10 @@ func (ch *channel) checkLoneLowWatermark() {
 func (ch *channel) raiseLowWatermark(mark outcome.Bookmark) {
 	if mark.Below > ch.lowWatermark.Below {
 		ch.lowWatermark = mark
+		unverified := ch.unverified()
+		for _, row := range ch.rows.Within(config.Always, mark.Below) {
+			ch.keepOlderRow(outcome.Row{From: row.From, To: row.To, Tracks: row.Val}, unverified)
+		}
 		ch.rows.Delete(config.Always, mark.Below)
 		ch.whole, _ = ch.rows.Hole(max(ch.whole, mark.Below), config.Forever)
 		ch.pruneInits()

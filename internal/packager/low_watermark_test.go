@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/protocol/witness"
-	"lockstep/test/openbug"
 )
 
 // keeper is a store that has the rows from its low watermark to its top. One with no top is silent.
@@ -20,6 +20,8 @@ type lowWatermarkRig struct {
 	stores map[string]keeper
 	clock  timeline.Instant
 	asked  []askedOf
+
+	raisedTo timeline.Slot // every store has taken this low watermark, and keeps what it had below it
 }
 
 type askedOf struct {
@@ -53,7 +55,7 @@ func (r *lowWatermarkRig) reply(store string, want *wire.Want) {
 	}
 	var body []byte
 	if want != nil {
-		body = r.body(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: k.lowWatermark, PeriodStart: 100}})
+		body = r.body(&wire.LowWatermark{Bookmark: outcome.Bookmark{Below: max(k.lowWatermark, r.raisedTo), PeriodStart: 100}, Kept: span.Range(k.lowWatermark, r.raisedTo)})
 		if from, to := max(want.From, k.lowWatermark), min(want.To, k.top); from < to {
 			body = append(body, r.body(gaps(from, to))...)
 		}
@@ -128,9 +130,21 @@ func TestALiveWindowsPeriodNeedsNoSecondLowWatermark(t *testing.T) {
 }
 
 func TestWhatOneStoreAloneKeepsIsRead(t *testing.T) {
-	r := newLowWatermarkRig(keeper{140, 200}, keeper{140, 200}, keeper{100, 200})
-	r.run(time.Minute)
-	if _, ok := r.Rows(r.cfg, 100, 140); !ok {
-		openbug.Expect(t, "copies-below-two-floors-unread", "are left to the archives").Errorf("slots that c keeps are left to the archives, below %d", r.LowWatermark(r.cfg))
+	for _, tookTheirs := range []bool{false, true} {
+		r := newLowWatermarkRig(keeper{140, 200}, keeper{140, 200}, keeper{100, 200})
+		if tookTheirs {
+			r.raisedTo = 140
+		}
+		r.run(time.Minute)
+		_, ok := r.Rows(r.cfg, 100, 200)
+		_, known := r.Choice(r.cfg, 0, 100)
+		if !ok || !known || !r.Stored(r.cfg).Has(100) || r.KnownFrom(r.cfg, 150) != 100 || r.LowWatermark(r.cfg) != 140 {
+			t.Errorf("slots that c keeps are left to the archives; the stores have %v", r.Stored(r.cfg))
+		}
+		r.ArchivedIn(r.cfg, wire.Archived{Archive: 1, Verifies: true, Verified: []int64{100, 140}})
+		r.run(2 * time.Second)
+		if r.KnownFrom(r.cfg, 150) != 140 {
+			t.Error("their rows stay once they are archived")
+		}
 	}
 }

@@ -147,6 +147,7 @@ func (p *Packager) Tick(now timeline.Instant) {
 			ch.checkLoneLowWatermark()
 			ch.catchUp()
 			ch.wantRecent()
+			ch.wantOlderRows()
 			ch.wantInits()
 			ch.reportArchived()
 			ch.renewLeases()
@@ -212,7 +213,7 @@ func (ch *channel) hear(s *peer, message wire.Message) {
 	case *wire.Init:
 		ch.hearInit(m)
 	case *wire.LowWatermark:
-		ch.hearLowWatermark(s, m.Bookmark)
+		ch.hearLowWatermark(s, m)
 	case *wire.Waypoint:
 		ch.hearWaypoint(m.Bookmark)
 	case *wire.End:

@@ -263,9 +263,9 @@ func TestAHaltOutlastsARestart(t *testing.T) {
 func TestWhatAnArchiveHasLostIsNoLongerReported(t *testing.T) {
 	r := newRig(nil)
 	a := &r.channels[r.cfg.ID()].archive
-	r.ArchivedIn(r.cfg, 1, 130, 0)
+	r.ArchivedIn(r.cfg, wire.Archived{Bookmark: outcome.Bookmark{Below: 130}, Archive: 1})
 	a.mark.Below = 130
-	if r.ArchivedIn(r.cfg, 1, 110, 0); a.mark.Below > 110 || r.IsArchived(r.cfg, 110) {
+	if r.ArchivedIn(r.cfg, wire.Archived{Bookmark: outcome.Bookmark{Below: 110}, Archive: 1}); a.mark.Below > 110 || r.IsArchived(r.cfg, 110) {
 		t.Errorf("the packager goes on saying %+v", *a)
 	}
 }
@@ -281,13 +281,13 @@ func TestAnOwnerWithNoReportRepeatsWhichArchiveItFinds(t *testing.T) {
 	expect("before its first look", wire.ReportEvery)
 	r.Claimed(1)
 	expect("with no report yet", choresEvery, 1)
-	r.ArchivedIn(r.cfg, 1, 100, 0)
+	r.ArchivedIn(r.cfg, wire.Archived{Bookmark: outcome.Bookmark{Below: 100}, Archive: 1})
 	expect("while it reports", wire.ReportEvery)
-	r.ArchivedIn(r.cfg, 0, 0, 0)
+	r.ArchivedIn(r.cfg, wire.Archived{Bookmark: outcome.Bookmark{Below: 0}, Archive: 0})
 	expect("once its duty has ended", choresEvery, 1)
 	r.Unreadable(r.cfg)
 	expect("when the channel cannot be read", choresEvery, 0)
-	r.ArchivedIn(r.cfg, 0, 0, 0)
+	r.ArchivedIn(r.cfg, wire.Archived{Bookmark: outcome.Bookmark{Below: 0}, Archive: 0})
 	expect("when that is taken back", wire.ReportEvery, 1)
 	r.Claimed(0)
 	expect("when the archive is lost", choresEvery, 0)

@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 )
 
@@ -24,6 +25,7 @@ type region struct {
 }
 
 // history puts three stores and their regions through random events, and judges each copy that the stores free.
+// Its reports have no terms, as during an upgrade. Package archivesim does the same under the catalog.
 type history struct {
 	*trio
 	rand    *rand.Rand
@@ -44,6 +46,9 @@ func newHistory(t *testing.T, seed uint64, kinds int) *history {
 		g := &region{name: fmt.Sprint(i), id: h.lastID, keeps: h.anyRetention(), has: map[timeline.Slot]bool{}, down: h.rand.IntN(2) == 0}
 		h.regions = append(h.regions, g)
 		h.cluster.Regions = append(h.cluster.Regions, config.Region{Name: g.name, Archive: config.Archive{Retention: g.keeps}})
+	}
+	for _, store := range h.hosts {
+		store.followRetentions()
 	}
 	return h
 }
@@ -99,6 +104,9 @@ func (h *history) disturb() {
 	case 11:
 		event, h.ch.Holds = "is to hold nothing", nil
 	}
+	for _, store := range h.hosts {
+		store.followRetentions()
+	}
 	h.events = append(h.events, fmt.Sprint(h.now.Mono, ": region ", g.name, " ", event))
 }
 
@@ -131,7 +139,7 @@ func (h *history) report(g *region) {
 		m.AlsoTo++
 	}
 	for _, store := range h.hosts {
-		store.news().hearPackagerArchived(&health.Peer{Name: g.name, Place: g.name}, m)
+		store.news().hearArchived(&health.Peer{Name: g.name, Place: g.name}, m)
 	}
 }
 
@@ -154,7 +162,7 @@ func (h *history) judge() {
 			}
 		}
 		// Nothing else happens: how many places still have it just before each retention ends?
-		for _, age := range append([]time.Duration{lasting}, retentions...) {
+		for _, age := range append([]time.Duration{wire.Lasting}, retentions...) {
 			if age == 0 || h.outlived(n, age) {
 				continue
 			}

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/retention"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
 )
@@ -68,7 +69,7 @@ type channel struct {
 	leases      []lease
 	met         timeline.Slot // the first edge of a short window that it last aimed for
 
-	archives archives
+	archives *retention.Channel
 	namedAt  time.Duration    // when the cluster file last had the channel
 	recalled outcome.Bookmark // the highest low watermark that a packager gave in a recovery
 
@@ -83,7 +84,7 @@ type channel struct {
 func (s *Store) channel(id uint64) *channel {
 	ch := s.channels[id]
 	if ch == nil {
-		ch = &channel{Channel: s.book.Add(id), s: s, askedAt: health.Never, lowWatermarkAskedAt: health.Never, namedAt: s.clock.Now.Mono}
+		ch = &channel{Channel: s.book.Add(id), s: s, archives: s.disk.archives.Add(id), askedAt: health.Never, lowWatermarkAskedAt: health.Never, namedAt: s.clock.Now.Mono}
 		ch.supply = supply.New(ch.Channel, &s.supply)
 		s.channels[id], s.channelList = ch, append(s.channelList, ch)
 	}
@@ -172,7 +173,8 @@ func (ch *channel) wipe() bool {
 	}
 	ch.Wipe()
 	ch.supply.Reset()
-	*ch = channel{Channel: ch.Channel, s: ch.s, renounced: ch.renounced, supply: ch.supply, askedAt: health.Never, lowWatermarkAskedAt: health.Never}
+	ch.archives.Reset()
+	*ch = channel{Channel: ch.Channel, s: ch.s, archives: ch.archives, renounced: ch.renounced, supply: ch.supply, askedAt: health.Never, lowWatermarkAskedAt: health.Never}
 	ch.s.commits.CheckpointDue = true
 	return true
 }
@@ -189,10 +191,8 @@ func (ch *channel) chores() {
 	ch.reviewHold()
 	ch.pursueFounding()
 	ch.askForLegacy()
-	if !ch.IsMember() || ch.archives.awaitsTerms {
-		ch.askForLowWatermark()
-	}
 	if !ch.IsMember() {
+		ch.askForLowWatermark()
 		return
 	}
 	ch.aim()

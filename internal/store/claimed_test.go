@@ -33,8 +33,8 @@ func TestAnArchiveCountsUntilAnOwnerMissesItAndNoOtherSpeaksForIt(t *testing.T) 
 		{"the second has died, and the first starts and finds none", 20 * time.Second, first, &wire.Claimed{}, 100},
 	} {
 		r.run(step.after)
-		if ch.hearPackager(step.from, step.message); max(ch.recordedBelow(), 100) != step.want {
-			t.Errorf("%s: two archives count below %d; want %d", step.what, ch.recordedBelow(), step.want)
+		if ch.hearPackager(step.from, step.message); max(ch.archives.RecordedBelow(), 100) != step.want {
+			t.Errorf("%s: two archives count below %d; want %d", step.what, ch.archives.RecordedBelow(), step.want)
 		}
 	}
 }
@@ -43,12 +43,12 @@ func TestALostArchiveDoesNotCountForARemovedChannel(t *testing.T) {
 	r := filled(t, 3)
 	a, owner := r.hosts[0], &health.Peer{Name: "first", Place: "north"}
 	removed := a.channel(99)
-	removed.hearArchived("north", archivedTo(120, 1))
-	removed.hearArchived("south", archivedTo(120, 2))
+	removed.hearRegion("north", archivedTo(120, 1))
+	removed.hearRegion("south", archivedTo(120, 2))
 	for i, message := range []wire.Message{archivedTo(120, 1), &wire.Claimed{}, archivedTo(120, 1)} {
 		a.news().hearPackager(owner, message)
-		if removed.countArchives(); (removed.recordedBelow() == 120) != (i != 1) {
-			t.Errorf("after message %d, two archives count below %d", i, removed.recordedBelow())
+		if (removed.archives.RecordedBelow() == 120) != (i != 1) {
+			t.Errorf("after message %d, two archives count below %d", i, removed.archives.RecordedBelow())
 		}
 	}
 }
@@ -95,13 +95,13 @@ func TestADoubtOnOneChannelLeavesTheOthersCounted(t *testing.T) {
 	for _, ch := range []*channel{sick, well} {
 		ch.hearPackager(owner, archivedTo(101, 1))
 	}
-	removed.hearArchived("north", archivedTo(101, 1))
+	removed.hearRegion("north", archivedTo(101, 1))
 	sick.hearPackager(owner, &wire.Claimed{})
-	if removed.countArchives(); sick.recordedBelow() != 0 || well.recordedBelow() != 101 || removed.recordedBelow() != 101 {
-		t.Errorf("the archive counts below %d, %d and %d; want 0, 101 and 101", sick.recordedBelow(), well.recordedBelow(), removed.recordedBelow())
+	if sick.archives.RecordedBelow() != 0 || well.archives.RecordedBelow() != 101 || removed.archives.RecordedBelow() != 101 {
+		t.Errorf("the archive counts below %d, %d and %d; want 0, 101 and 101", sick.archives.RecordedBelow(), well.archives.RecordedBelow(), removed.archives.RecordedBelow())
 	}
 	well.hearPackager(owner, &wire.Claimed{})
-	if removed.countArchives(); removed.recordedBelow() != 0 {
+	if removed.archives.RecordedBelow() != 0 {
 		t.Error("with every channel in doubt, the archive counts for a removed one")
 	}
 }

@@ -73,10 +73,18 @@ func (s *Store) Salvage(records []byte, now timeline.Instant) {
 	old.book.EachCopy(func(was slots.Place, c Copy) {
 		found := slots.Suspect{Place: slots.Place{Track: s.sameTrack(was.Track), Slot: was.Slot}, Copy: c}
 		kept := s.book.Room.Has(c.At.File) && c.At.File <= s.book.Media.KeptThrough
-		if kept && found.Track != nil && !s.needless(found) {
+		if !kept || found.Track == nil {
+			return
+		}
+		ch := s.channels[found.Track.Channel.ID]
+		if found.Stray() && !ch.inTwoArchives(found.Slot) {
+			ch.archives.Keep(ch.spanAround(found.Slot), ch.LowWatermark.Below)
+		}
+		if !s.needless(found) {
 			found.Track.Suspect(found.Slot, c)
 		}
 	})
+	s.saveArchives()
 	s.scrub.alarm(s.clock.Now.Mono)
 }
 

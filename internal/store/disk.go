@@ -9,26 +9,18 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/retention"
 	"lockstep/internal/store/space"
 )
-
-// What a store keeps and frees. A decided copy leaves the disk in only three ways:
-//
-//   - it expires, once enough archives hold it and the retention is over (floor.go, archives.go);
-//   - it is replaced by another copy of the same bytes, already durable (suspects.go, emptying.go);
-//   - the disk is under pressure, and it is proved to be held elsewhere (shed.go, departure.go).
-//
-// Only the first drops the slot's outcome too. A peer's low watermark is no proof of any of them.
 
 // Room is how full the disk is.
 type Room = space.Room
 
 // keeping is the state of all this.
 type keeping struct {
-	releasedAt time.Duration     // when the host was last told which media files are needed
-	refusedAt  time.Duration     // when the disk last refused uploads; 0 if it has not
-	archiveIDs map[string]uint64 // by region
-	doubted    map[string]bool   // regions that have reported on no channel since their last standing report was put in doubt
+	releasedAt time.Duration // when the host was last told which media files are needed
+	refusedAt  time.Duration // when the disk last refused uploads; 0 if it has not
+	archives   retention.Archives
 	shedding   shedding
 	refillDue  bool // some copies that it should hold are neither held nor queued for repair
 
@@ -37,7 +29,7 @@ type keeping struct {
 
 func newKeeping() keeping {
 	return keeping{
-		salvaged: map[uint64]uint64{}, archiveIDs: map[string]uint64{}, doubted: map[string]bool{},
+		salvaged: map[uint64]uint64{},
 	}
 }
 
@@ -109,8 +101,11 @@ func (s *Store) DiskStatus() DiskStatus {
 		if ch.Cfg == nil || s.book.Room.Spare >= 0 || !ch.IsMember() {
 			continue
 		}
-		if regions, late := ch.lateRegions(); late {
-			status.Unarchived, status.LateRegions = append(status.Unarchived, ch.Cfg.Name), append(status.LateRegions, regions...)
+		// A region is late once it lacks a span that another has followed.
+		due := ch.Top() - 2*ch.Cfg.Slots(s.cluster.ArchiveSpan)
+		if ch.archivedBelow() < due {
+			status.Unarchived = append(status.Unarchived, ch.Cfg.Name)
+			status.LateRegions = append(status.LateRegions, ch.archives.RegionsBehind(due)...)
 		}
 	}
 	slices.Sort(status.LateRegions)
@@ -142,9 +137,7 @@ func (ch *channel) hearOfDisk(p *health.Peer, message wire.Message) {
 		}
 	case *wire.Archived:
 		if !ch.IsMember() {
-			ch.archives.relayed = m.Below
-		} else {
-			ch.hearLetGo(p, m.Below)
+			ch.archives.HearRelayed(m.Below, ch.Clock.Now.Mono)
 		}
 	}
 }

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"strings"
 	"testing"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -41,9 +43,24 @@ func filled(t *testing.T, sites int) *trio {
 
 func (h *host) news() *channel { return h.channels[h.ch.ID()] }
 
+// hearRegion makes a report exact, and gives it the terms of a catalog that has the plan's retentions in force.
+func (ch *channel) hearRegion(region string, m *wire.Archived) {
+	all := span.Range(0, config.Forever)
+	m.Verifies, m.Verified, m.Terms = true, span.Range(0, m.Below).Union(span.Range(m.AlsoFrom, m.AlsoTo)), wire.Terms{Serial: 1}
+	for _, r := range ch.s.cluster.Regions {
+		m.Terms.Duties = append(m.Terms.Duties, wire.Duty{Region: r.Name, Keeps: upToLasting(r.Archive.Retention), Wanted: all, Owed: all})
+	}
+	ch.s.followRetentions() // tests edit the plan in place
+	ch.hearArchived(&health.Peer{Name: region, Place: region}, m)
+}
+
+func upToLasting(retention time.Duration) time.Duration {
+	return min(cmp.Or(retention, wire.Lasting), wire.Lasting)
+}
+
 func (r *trio) archive(region string, below timeline.Slot, id uint64) {
 	for _, h := range r.hosts {
-		h.news().hearArchived(region, archivedTo(below, id))
+		h.news().hearRegion(region, archivedTo(below, id))
 	}
 }
 
@@ -175,6 +192,7 @@ func TestFullStoresGoOnWithOneArchiveOnlyOnceTheOtherRegionLeavesTheFile(t *test
 	r.expectLowWatermark(100)
 
 	r.cluster.Regions = r.cluster.Regions[:1]
+	r.archive("north", 120, 1)
 	r.run(time.Second)
 	r.expectCopies(100, 120, 0)
 	r.expectLowWatermark(120)
@@ -229,7 +247,7 @@ func TestAnArchiveIsVoidOnEveryChannelAndAfterARestart(t *testing.T) {
 	}
 	r.archive("north", 120, 1)
 	r.archive("south", 120, 2)
-	if a.channel(99).hearArchived("south", archivedTo(0, 3)); a.news().archivedBelow() != 100 {
+	if a.channel(99).hearRegion("south", archivedTo(0, 3)); a.news().archivedBelow() != 100 {
 		t.Fatal("news on another channel left the old archive counted")
 	}
 }
@@ -310,11 +328,11 @@ func TestAnArchiveThatIsRestoredCountsOnlyForWhatItHas(t *testing.T) {
 		r := filled(t, 3)
 		a := r.hosts[0]
 		say := func(packager string, below timeline.Slot) {
-			a.news().hearPackagerArchived(&health.Peer{Name: packager, Place: "north"}, archivedTo(below, 1))
+			a.news().hearArchived(&health.Peer{Name: packager, Place: "north"}, archivedTo(below, 1))
 		}
 		expect := func(when string, want timeline.Slot) {
-			if r.archive("south", 140, 2); a.news().recordedBelow() != want {
-				t.Errorf("%s (the store restarted: %t): two archives count below %d; want %d", when, restarts, a.news().recordedBelow(), want)
+			if r.archive("south", 140, 2); a.news().archives.RecordedBelow() != want {
+				t.Errorf("%s (the store restarted: %t): two archives count below %d; want %d", when, restarts, a.news().archives.RecordedBelow(), want)
 			}
 		}
 		say("second", 120)

@@ -23,13 +23,13 @@
 //	Who is in reach, and who is well? peers, unsent, suspicions, routes, slowest_input, incomplete, failing_fetches
 //	How do bytes cross between sites? streams, fetch, catchup, flow, headroom, repair
 //	What may a packager rely on?      freshness, subscribers
-//	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy, holdings
+//	What does the cluster file add?   plans, ladder, absent, distrust, end, legacy
 //	What else is decided with slots?  cues, cues_trailing, cues_late
 //	Which store votes for a site?     memberships, voter_sets, reconfiguration, founding, hindsight, outgoing
 //	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup, removed
 //	What becomes of a gap's media?    late_copies
 //	What is in the votes log?         records, disk_records, load, upgrade
-//	When may a copy go?               disk, files, archives, low_watermark, shed, departure, emptying, takedowns
+//	When may a copy go?               disk, files, archives, shed, departure, emptying, takedowns
 //	What if the disk is damaged?      scrub, suspects, damage
 //	What does an operator see?        status, report, timing
 //

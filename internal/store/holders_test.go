@@ -38,7 +38,7 @@ func TestAStoreThatLostStateTakesNoPeersWordForTheOtherHolder(t *testing.T) {
 				b.stalled = false
 				b.mustOpen()
 			case "archived":
-				b.channels[r.ch.ID()].hearArchived("north", archivedTo(102, 1))
+				b.channels[r.ch.ID()].hearRegion("north", archivedTo(102, 1))
 			}
 			if r.run(policy.MaxLease + time.Second); !entryAt(b).Held() {
 				t.Fatalf("only site a holds the segment; b has %+v", entryAt(b))
@@ -103,7 +103,7 @@ func TestAStoreThatForgetsRestoresArchivedSegmentsWhileTheirHolderIsAway(t *test
 	r.supply(100, 101, 1, r.hosts[:2]...)
 	r.run(time.Second)
 	ch := c.channels[r.ch.ID()]
-	ch.hearArchived("north", archivedTo(101, 1))
+	ch.hearRegion("north", archivedTo(101, 1))
 	r.hosts = r.hosts[1:]
 	r.run(policy.PresumedDown + time.Second)
 	c.forget(c.history.Now, "a test")

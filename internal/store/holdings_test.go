@@ -15,7 +15,7 @@ func TestAStoreHoldsOnToAChannelUntilTwoRegionsHaveIt(t *testing.T) {
 	r.replan(func(c *config.Cluster) { c.Regions = append(slices.Clone(c.Regions), config.Region{Name: "south"}) })
 	a := r.hosts[0]
 	for i, region := range r.cluster.Regions {
-		a.channels[r.ch.ID()].hearArchived(region.Name, &wire.Archived{Bookmark: outcome.Bookmark{Below: 101}, Archive: uint64(i + 1)})
+		a.channels[r.ch.ID()].hearRegion(region.Name, &wire.Archived{Bookmark: outcome.Bookmark{Below: 101}, Archive: uint64(i + 1)})
 		if want := []config.Holding{{Channel: r.ch.Name, Archived: int64(100 + i), Decided: 101}}; !slices.Equal(a.Holdings(), want) {
 			t.Errorf("with %d archives it holds %+v", i+1, a.Holdings())
 		}

@@ -234,9 +234,9 @@ func (s *Store) LateCopies(cfg *config.Channel, region string, r wire.LateReport
 	if ch == nil || !ch.Active() || ch.Fingerprint != r.Fingerprint || r.Archive == 0 {
 		return nil
 	}
-	archive, keeps := late.Archive{Region: region, ID: r.Archive}, min(upToLasting(r.Keeps), ch.keepsIn(region))
-	need := late.Need{Archives: min(len(s.cluster.Regions), archivesNeeded)}
-	need.Longest, need.Second = ch.longestRetentions(byFile)
+	archive, retentions := late.Archive{Region: region, ID: r.Archive}, ch.archives.LongestRetentions()
+	keeps := ch.archives.KeepsLate(region, r.Keeps)
+	need := late.Need{Archives: len(retentions), Longest: retentions[0], Second: retentions[len(retentions)-1]}
 	for _, c := range r.Has {
 		if t := ch.track(c.Track); t != nil {
 			p := place{t, c.Slot}

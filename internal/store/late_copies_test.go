@@ -16,6 +16,7 @@ import (
 func withGaps(t *testing.T) *trio {
 	r := afterOneSlot(t)
 	r.cluster.Regions = append(r.cluster.Regions, config.Region{Name: "south"})
+	r.replan(func(*config.Cluster) {})
 	r.feed(30 * time.Second)
 	if state := r.stateOf(110); state != "gap" {
 		t.Fatalf("slot 110 is %s", state)

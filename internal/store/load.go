@@ -38,7 +38,7 @@ func (s *Store) load(saved Saved) error {
 	}
 	s.history.Now.Position = position + uint64(len(later))
 	for _, ch := range s.channelList {
-		ch.EndReplay(ch.ledgerFrom())
+		ch.EndReplay(ch.archives.Loaded(ch.LowWatermark.Below, ch.spansSuspected(0, ch.LowWatermark.Below)))
 	}
 	s.book.EachCopy(func(p slots.Place, c Copy) { p.Track.Retain(p.Slot, c) })
 	if len(s.book.Suspects.All()) > 0 {
@@ -76,9 +76,9 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).CodeFingerprint(c)
 		case slots.OnlyInitRecord, slots.InitRecord, slots.RunInitsRecord, slots.RangeRecord, slots.EntryRecord, slots.SuspectRecord:
 			t := s.readTrack(c)
-			t.Replay(kind%commit.Framed, c, file, t.ch.ledgerFrom())
+			t.Replay(kind%commit.Framed, c, file, t.ch.archives.LedgerFrom(t.ch.LowWatermark.Below))
 		case archivesRecord:
-			s.readChannel(c).archives.code(c)
+			s.readChannel(c).archives.Read(c)
 		case signalsRecord:
 			s.readChannel(c).board().Code(c)
 		case anchorsRecord:

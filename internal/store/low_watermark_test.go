@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 )
 
@@ -50,29 +51,30 @@ func TestAnUndecidedCopyBelowAPeersLowWatermarkStaysUntilItIsArchived(t *testing
 	}
 }
 
-func TestAnArchiveThatSoonDeletesDoesNotStandInForOneThatKeeps(t *testing.T) {
-	const none, forever = 100, 0
-	for name, c := range map[string]struct {
-		keeps       [3]time.Duration // the first region is silent
-		once, twice timeline.Slot
-	}{
-		"alike":                  {[...]time.Duration{time.Hour, time.Hour, time.Hour}, 120, 120},
-		"a short one is away":    {[...]time.Duration{time.Hour, forever, forever}, 120, 120},
-		"one of two long ones":   {[...]time.Duration{forever, forever, time.Hour}, 120, none},
-		"the only long one":      {[...]time.Duration{forever, time.Hour, time.Hour}, none, none},
-		"one of two short ones":  {[...]time.Duration{time.Hour, forever, time.Hour}, 120, 120},
-		"time enough to be back": {[...]time.Duration{forever, lasting, lasting}, 120, 120},
-	} {
-		r := newTrio(t)
-		r.cluster.Regions = append(r.cluster.Regions, config.Region{Name: "south"}, config.Region{Name: "east"})
-		for i, keeps := range c.keeps {
-			r.cluster.Regions[i].Archive.Retention = keeps
+func TestCopiesThatNoReportCoversOutlastThoseAroundThem(t *testing.T) {
+	r := filled(t, 3)
+	a := r.hosts[0]
+	r.cluster.Retention = time.Second
+	report := func(verified ...timeline.Slot) {
+		a.followRetentions()
+		for i, region := range r.cluster.Regions {
+			m := archivedTo(130, uint64(i+1))
+			m.Verifies, m.Verified, m.Holds = true, verified, r.ch.HoldsID()
+			a.news().hearArchived(&health.Peer{Place: region.Name}, m)
 		}
-		r.archive("south", 120, 2)
-		r.archive("east", 120, 3)
-		if a := r.hosts[0].news().archives; max(a.once, none) != c.once || max(a.twice, none) != c.twice {
-			t.Errorf("%s: it counts on one archive below %d, and on two below %d", name, a.once, a.twice)
+		for range 2 { // the second start reads a checkpoint
+			r.run(time.Second)
+			a.mustOpen()
 		}
+	}
+	report(100, 110, 120, 130)
+	_, hasRow := a.news().RowFrom(110, 111)
+	if a.holds(109) || !a.holds(110) || !a.holds(119) || a.holds(120) || a.uses(125/slotsPerFile) || !hasRow {
+		t.Fatalf("it keeps %v, and has the row: %t", a.news().archives.Kept(), hasRow)
+	}
+	report(110, 120)
+	if a.holds(110) || a.uses(110/slotsPerFile) {
+		t.Fatal("the copies outlast their proof")
 	}
 }
 

@@ -124,8 +124,8 @@ func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
 	case *wire.WantInit:
 		ch.hearWantInit(p, m)
 	case *wire.Archived:
-		ch.hearPackagerArchived(p, m)
-		ch.Tell(p, &wire.LowWatermark{Bookmark: ch.LowWatermark})
+		ch.hearArchived(p, m)
+		ch.tellLowWatermark(p)
 	case *wire.Claimed:
 		ch.hearClaimed(p, m)
 	default:

@@ -82,7 +82,7 @@ func (ch *channel) code(c *codec.Coder) {
 	codec.Int(c, &ch.Source.Offset)
 	ch.savedOffset = ch.Source.Offset
 	fields.Bookmark(c, &ch.LowWatermark)
-	codec.Slice(c, &ch.archives.marks, commit.MaxList, fields.Bookmark)
+	ch.archives.CodeMarks(c)
 	if c.Version == 1 {
 		ch.admissions = new(admissions)
 		ch.admissions.code(c)

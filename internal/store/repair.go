@@ -43,7 +43,7 @@ func (ch *channel) missed(n timeline.Slot) outcome.SiteSet {
 // wants is needs, less what the archives have made needless since the repair was queued.
 func (t *track) wants(n timeline.Slot, e *slots.Entry) bool {
 	ch := t.ch
-	if n < ch.LowWatermark.Below || ch.expired(n) || ch.Cfg != nil && n < ch.ExpiredBelow() && ch.inTwoArchives(n) {
+	if n < ch.LowWatermark.Below || ch.expired(n) {
 		return false
 	}
 	coversForAnother := !e.Holders.Has(ch.s.site)

@@ -62,7 +62,7 @@ func TestTheScrubStartsWithTheCopiesAtTwoSitesAndKeepsToItsRate(t *testing.T) {
 	r := unevenTrio(t, size)
 	a := r.hosts[0]
 	ch := a.channels[r.ch.ID()]
-	ch.hearArchived("north", archivedTo(101, 1))
+	ch.hearRegion("north", archivedTo(101, 1))
 
 	var slots []timeline.Slot
 	const calls = 16

@@ -57,7 +57,7 @@ func newTrio(tb testing.TB) *trio {
 	}
 	r.cluster = &config.Cluster{
 		Channels: []*config.Channel{r.ch}, Regions: []config.Region{{Name: "north", Packagers: []config.Packager{{Name: "p", Region: "north"}}}},
-		Window: 6, MaxSourceSkew: config.DefaultMaxSourceSkew, RepairAfter: config.DefaultRepairAfter,
+		Window: 6, ArchiveSpan: 30, MaxSourceSkew: config.DefaultMaxSourceSkew, RepairAfter: config.DefaultRepairAfter,
 		WaitForSite: config.DefaultWaitForSite, Retention: config.DefaultRetention,
 	}
 	for i, name := range []string{"a", "b", "c"} {

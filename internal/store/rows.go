@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
@@ -44,9 +42,9 @@ func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 		return
 	}
 	if p.IsStore && from == slots.BeforeAll && ch.IsMember() {
-		ch.Tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.recordedBelow())}) // see askForLowWatermark
+		ch.Tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.archives.Relay(ch.LowWatermark.Below))}) // see askForLowWatermark
 	}
-	ch.Tell(p, &wire.LowWatermark{Bookmark: ch.LowWatermark})
+	ch.tellLowWatermark(p)
 	ch.remindOfEnd(p)
 	ch.tellWaypoint(p)
 	for range wire.MaxRows {
@@ -66,11 +64,8 @@ func (ch *channel) tellWaypoint(p *health.Peer) {
 	if p.IsStore {
 		return
 	}
-	overloaded := ch.Top() - 2*ch.Window()
-	for _, mark := range slices.Backward(ch.archives.marks) {
-		if mark.Below <= overloaded {
-			ch.Tell(p, &wire.Waypoint{Bookmark: mark})
-			return
-		}
+	mark, found := ch.archives.LastMark(ch.Top() - 2*ch.Window())
+	if found {
+		ch.Tell(p, &wire.Waypoint{Bookmark: mark})
 	}
 }

@@ -13,7 +13,7 @@ func (r *trio) refilling(region string, id uint64, from, to timeline.Slot) {
 	m := archivedTo(100, id)
 	m.AlsoFrom, m.AlsoTo = from, to
 	for _, h := range r.hosts {
-		h.news().hearArchived(region, m)
+		h.news().hearRegion(region, m)
 	}
 }
 
@@ -27,9 +27,9 @@ func (r *trio) pressAll() {
 func TestFullStoresCountARefillingArchiveForWhatItHasAndNoMore(t *testing.T) {
 	r := filled(t, 3)
 	r.refilling("north", 1, 110, 125)
-	r.refilling("south", 2, 100, 130)
 	r.pressAll()
-	r.expectCopies(100, 130, 2)
+	r.expectCopies(100, 110, 2)
+	r.expectCopies(110, 125, 1)
 	r.archive("south", 130, 2)
 	r.pressAll()
 	r.expectCopies(100, 110, 1)

@@ -504,7 +504,7 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 		r.run(5 * time.Second)
 		for _, h := range r.hosts {
 			ch := h.news()
-			if ch.lead().Expire(forgotten); len(ch.lead().Ledger()) == 0 {
+			if ch.lead().Expire(0, forgotten); len(ch.lead().Ledger()) == 0 {
 				t.Fatal("no gap is decided")
 			}
 			ch.presenting, ch.lead().formats, h.outdated = presenting{}, trackFormats{}, false

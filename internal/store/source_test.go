@@ -16,7 +16,7 @@ func TestTheLowWatermarkLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
 	r.supply(100, 140, 1, r.hosts...)
 	a, ch := r.hosts[0], r.hosts[0].channels[r.ch.ID()]
 	decided := slices.Clone(ch.lead().Ledger())
-	ch.lead().Expire(140)
+	ch.lead().Expire(0, 140)
 	for _, e := range decided {
 		if e.From != 115 { // as after a jump forward and back
 			ch.lead().Enter(e.From, e.To, e.Val.Choice, false)
@@ -24,7 +24,7 @@ func TestTheLowWatermarkLeavesAWindowBelowTheFirstUndecidedSlot(t *testing.T) {
 	}
 	a.Store.cluster.Retention = 0
 	for n := timeline.Slot(101); n <= 115; n++ {
-		ch.hearArchived("north", archivedTo(n, 1))
+		ch.hearRegion("north", archivedTo(n, 1))
 	}
 	if ch.moveLowWatermark(); ch.LowWatermark.Below != 115-r.cluster.Window {
 		t.Fatalf("the floor is %d", ch.LowWatermark.Below)

@@ -63,10 +63,10 @@ func (s *Store) Status(now timeline.Instant) Status {
 
 func (ch *channel) status() ChannelStatus {
 	status := ChannelStatus{
-		Name: ch.Cfg.Name, Now: ch.Slot(), Top: ch.Top(), LowWatermark: ch.LowWatermark.Below, Archived: ch.lastArchived(),
+		Name: ch.Cfg.Name, Now: ch.Slot(), Top: ch.Top(), LowWatermark: ch.LowWatermark.Below, Archived: max(ch.LowWatermark.Below, ch.archives.Furthest()),
 		Unrepaired: ch.unrepaired, SourceOffset: ch.Source.Offset, Halted: ch.Halted,
 	}
-	status.ArchiveLead = max(0, status.Archived-ch.archivedBelow())
+	status.ArchiveLead = max(0, status.Archived-ch.dispensableBelow())
 	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
 	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.awaitsMembership(status.Now)
 	status.Outgoing = slices.ContainsFunc(ch.Memberships, func(s slots.Membership) bool {

@@ -113,6 +113,7 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	for _, cfg := range share.Channels {
 		s.channel(cfg.ID()).configure(cfg)
 	}
+	s.followRetentions()
 }
 
 // Tick runs the timers.

@@ -62,7 +62,7 @@ func (s *Store) needless(c slots.Suspect) bool {
 	if r := c.Track.Open().At(c.Slot); r != nil {
 		return r.Val.Holds(c.Value)
 	}
-	return c.Slot < min(ch.LowWatermark.Below, ch.recordedBelow())
+	return c.Slot < ch.LowWatermark.Below && (ch.inTwoArchives(c.Slot) || !ch.archives.Kept().Has(c.Slot))
 }
 
 // suspectsToTry frees the suspects that are needless, and returns the next of the rest, within limits.

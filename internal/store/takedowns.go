@@ -31,9 +31,8 @@ func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left in
 	}
 	from, to := takedown.Slots(ch.Cfg)
 	ch.takeDownLate(from, to)
-	expired := min(ch.ExpiredBelow(), ch.recordedBelow())
+	ch.LetExpire(ch.expiredOf(from, to))
 	for _, t := range ch.tracks {
-		t.LetExpire(from, max(from, min(to, expired)))
 		for _, e := range t.Ledger().Within(from, to) {
 			if e.Val.Held() {
 				left++

@@ -26,7 +26,7 @@ func (t *track) hearPart(p *health.Peer, m *wire.Part) {
 		ch.Tell(p, &wire.Part{Track: t.Index, From: max(m.From, to), To: m.To, VoterSet: m.VoterSet})
 	}
 	if m.From < ch.LowWatermark.Below {
-		ch.Tell(p, &wire.LowWatermark{Bookmark: ch.LowWatermark})
+		ch.tellLowWatermark(p)
 	}
 	// Outcomes alone would never tell a store that it has been replaced.
 	if m.To > ch.LowWatermark.Below && ch.MembershipAt(m.To-1).VoterSet != m.VoterSet {

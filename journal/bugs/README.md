@@ -10,7 +10,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [busy-stores-late-after-site-loss](busy-stores-late-after-site-loss.md) | With encoders that differ, stores that have little to spare pass three segments when a site is lost |
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
-| [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' floors are not read, and can be freed unarchived |
 | [early-backup-excuses-loss](early-backup-excuses-loss.md) | After a restore from a backup that is older than a channel, what is lost passes for expired |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
@@ -30,7 +29,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [slow-clock-fills-gaps-in-clips](slow-clock-fills-gaps-in-clips.md) | An outside encoder whose clock is behind fills gaps in clips with later pictures |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
-| [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region is down, a store that is new or has missed a cluster file frees only after both its peers |
 
 ## Limits
 
@@ -81,6 +79,7 @@ Each entry argues that no design avoids it.
 | [confirm-ignores-channel](confirm-ignores-channel.md) | `archive confirm --retention --channel X` ended every channel's notice, and held recordings were deleted |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [confirmed-subtitles-and-passed-slots-lost](confirmed-subtitles-and-passed-slots-lost.md) | Confirmed subtitles, and frames of a slot that was being passed on, were lost in a restart |
+| [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [cue-across-offset-step](cue-across-offset-step.md) | A cue that came before a new offset, and was due after it, missed its picture by the size of the step |
 | [cue-in-later-chunk-misplaced](cue-in-later-chunk-misplaced.md) | An ad break was listed late if its `emsg` of version 0 came in a later chunk's own request |
 | [cue-in-trailing-pictures](cue-in-trailing-pictures.md) | A short ad break was not listed if its cue came only with pictures that trailed the sound |
@@ -398,6 +397,7 @@ Each entry argues that no design avoids it.
 | [unread-terms-skip-notice](unread-terms-skip-notice.md) | A packager that could not read its archive's terms told the stores that a notice was over |
 | [unreadable-file-not-read-again](unreadable-file-not-read-again.md) | A cluster file that was unreadable for a moment was never read again |
 | [unreadable-recordings-still-counted](unreadable-recordings-still-counted.md) | An archive still counted when its claim could be read and a channel's recordings could not |
+| [unsure-store-frees-nothing](unsure-store-frees-nothing.md) | While a region was down, a store that was new or had missed a cluster file freed only after both its peers |
 | [untimed-statement-speaks-for-ever](untimed-statement-speaks-for-ever.md) | A channel that started while its encoders were cut off lost every slot until they were heard again |
 | [up-on-a-renamed-folder](up-on-a-renamed-folder.md) | `up` on a renamed folder started a new cluster in the old place, and listed the history as gaps |
 | [upgrade-changes-slate-bytes](upgrade-changes-slate-bytes.md) | After the upgrade from the first release, slates that it listed had other bytes under the same URLs |

@@ -1,4 +1,4 @@
-# Copies below two sites' floors are not read, and can be freed unarchived (open)
+# Copies below two sites' low watermarks were not read, and could be freed unarchived
 
 **Found by** reading the fix of [one-stores-floor-taken-for-all](one-stores-floor-taken-for-all.md). It has been shown in a test of the packager alone.
 
@@ -9,10 +9,7 @@ By reading, one store's floor is enough in two cases. A peer that asks it about 
 
 **Cause.** A packager has one floor, the second highest site's. Below it, it reads no store, and its report passes over holes.
 
-**Not chosen.** This was reasoned, and not built: going by the lowest floor lets one stale or absent store stop every report. A whole fix needs stores to say which slots they still have copies of, and to give rows below their floors.
+**Fix.** A report lists the ranges that its archive has verified, and a store frees nothing outside them. It tells the packagers which spans it keeps below its low watermark,
+and they serve and record those. See [freeing by reports](../freeing-by-reports.md).
 
-**What to do.** When `status` says that an archive does not count, bring it back or replace it before anything else.
-
-**Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
-
-**Test.** `TestWhatOneStoreAloneKeepsIsRead` is marked.
+**Tests.** `TestWhatOneStoreAloneKeepsIsRead` and `TestCopiesThatNoReportCoversOutlastThoseAroundThem`.

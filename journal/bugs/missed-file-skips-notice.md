@@ -12,4 +12,4 @@ When the region returned, its archive had a hole of 4 to 32 s that no other arch
 **Cost.** One more field in a store's record of archives. If a region is down, and fewer than two others keep a day or more, such a store frees nothing until the region returns or leaves the file.
 A number that was given to a file that never came into force looks like a missed file. A store that is upgraded while it misses a file has no number to compare.
 
-**Test.** `TestAStoreThatHasNotSeenTheEarlierFilesWaitsForARegionsWord`.
+**Test.** `TestANewStoreWaitsForARegionThatIsDownOnlyWhileItsNoticeRuns`.

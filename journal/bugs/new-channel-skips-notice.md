@@ -14,4 +14,4 @@ A store with no other such channel was [mended later](new-store-skips-notice.md)
 
 **Cost.** During a notice, the stores keep a new channel until that region has reported on it.
 
-**Test.** `TestAChannelThatStartsWhileARegionIsAwayGetsItsNotice`.
+**Test.** `TestANewStoreWaitsForARegionThatIsDownOnlyWhileItsNoticeRuns`.

@@ -16,4 +16,4 @@ A removed channel keeps its term until the region's word on the other channels l
 **Cost.** One more field in a store's record of archives. If a region is down, and fewer than two others keep a day or more, a store that is new or emptied or is handed a channel frees nothing of it
 until the region returns or leaves the file.
 
-**Test.** `TestAStoreThatHasNotSeenTheEarlierFilesWaitsForARegionsWord`, `TestANewChannelWaitsForARegionOnlyIfThatMayKeepItLonger`, `TestARegionsNoticeOutlastsItsName`, `TestAChannelThatLeavesTheFileKeepsItsRegionsNotice`.
+**Test.** `TestANewStoreWaitsForARegionThatIsDownOnlyWhileItsNoticeRuns`, `TestOneReportUnderNewerTermsOverrulesTheRest`, `TestARemovedChannelGoesByItsLastReports`.

@@ -30,4 +30,4 @@ A packager that remembers nothing asks the other regions before it claims a plac
 **Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
 
 **Test.** `TestANoticeOutlastsASnapshotWithOlderNotesThoughNobodyRemembersIt` shows what is left. `TestANoticeOutlastsItsArchive`, `TestABlindClaimSparesABackupForADayAndNotUnderTheFirstFile` and
-`TestAStoresLastChannelKeepsItsRegionsNoticeWhenItLeavesTheFile` show what is fixed.
+`TestARemovedChannelGoesByItsLastReports` show what is fixed.

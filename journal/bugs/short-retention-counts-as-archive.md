@@ -9,4 +9,4 @@ Otherwise one region that keeps a year, among three that keep a month, would sto
 
 **Cost.** While a long-keeping region is down, short ones let the stores free nothing, [even when full](full-disk-trusts-short-archive.md).
 
-**Test.** `TestAnArchiveThatSoonDeletesDoesNotStandInForOneThatKeeps`.
+**Test.** `TestAStoreFreesOnceTheTwoLongestRetentionsAreCovered`.

@@ -19,4 +19,4 @@ Three small reads of a region every few seconds while its notice runs.
 A packager of an older release still goes by the file alone. [An emptied store and a removed channel](new-store-skips-notice.md), and
 [a packager that starts while the region is down](gone-while-kept-abroad.md), were mended later.
 
-**Tests.** `TestAShorterRetentionFreesNothingUntilItsRegionHasPutItInForce`, `TestARegionVouchesForItsOldRetentionWhileAShorterOneWaits`, `TestNoRegionCallsGoneWhatAnotherKeepsUnderNotice`.
+**Tests.** `TestWithNoCatalogAShorterRetentionCountsOnceItsRegionHasSaidSo`, `TestARegionVouchesForItsOldRetentionWhileAShorterOneWaits`, `TestNoRegionCallsGoneWhatAnotherKeepsUnderNotice`.

@@ -83,7 +83,7 @@ func (j *judge) checkReport(r *region, c *channel, report reconcile.Report) {
 func (j *judge) checkFreeing(s *store, c *channel, n int) {
 	revision := 0
 	for _, report := range s.reports[c.n] {
-		revision = max(revision, j.revisionOf(report.Terms))
+		revision = max(revision, j.revisionOf(catalog.Terms{Mark: catalog.Time(report.Terms.Mark), Serial: report.Terms.Serial}))
 	}
 	var asked, held []time.Duration
 	for _, r := range j.regions {

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // packagerNode hosts the production packager, with a viewer and a recorder for each channel.
@@ -158,7 +160,7 @@ func (p *packagerNode) record(ch *channel) {
 		return
 	}
 	if r.unfilled > 0 {
-		p.core.ArchivedIn(cfg, r.id, cfg.First, 0)
+		p.report(cfg, cfg.First)
 		return
 	}
 	for range 20 {
@@ -176,7 +178,18 @@ func (p *packagerNode) record(ch *channel) {
 			}
 		}
 	}
-	p.core.ArchivedIn(cfg, r.id, r.below(ch), 0)
+	p.report(cfg, r.below(ch))
+}
+
+// report says that the archive has verified every slot below n. As a real one does, its mark passes over what it lacks below the low watermark.
+func (p *packagerNode) report(cfg *config.Channel, n timeline.Slot) {
+	report := wire.Archived{Archive: p.region.id, Verifies: true, Terms: wire.Terms{Serial: 1}}
+	report.Below, report.Verified = max(n, p.core.LowWatermark(cfg)), span.Range(cfg.First, n).Intersect(p.core.Stored(cfg))
+	all := span.Range(cfg.First, p.core.End(cfg))
+	for _, region := range p.file.Regions {
+		report.Terms.Duties = append(report.Terms.Duties, wire.Duty{Region: region.Name, Keeps: wire.Lasting, Wanted: all, Owed: all})
+	}
+	p.core.ArchivedIn(cfg, report)
 }
 
 // nextSpan returns the end of the next span, or of a run of spans with no media, if it can be written.

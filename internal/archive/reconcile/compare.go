@@ -1,8 +1,7 @@
-// Package reconcile compares what the catalog says of a channel with what is there. It has three pure functions, which
+// Package reconcile compares what the catalog says of a channel with what is there. It has two pure functions, which
 // between them make every decision about a recording:
 //
 //	Compare   what an archive is to record, copy, erase, delete and report
-//	Freeable  which copies a store may free, given those reports
 //	Explain   what a viewer is told of a span that no archive has given
 //
 // Their cost depends on the number of ranges in their sets, and not on the age of the channel.

@@ -48,32 +48,6 @@ func TestSpansSurviveRoundingToMilliseconds(t *testing.T) {
 	}
 }
 
-func TestAStoreFreesOnceTheTwoLongestRetentionsAreCovered(t *testing.T) {
-	const now = 920_000_010
-	span := testGrid.Over(now-1, now)
-	for _, c := range []struct {
-		retentions []time.Duration
-		holders    []int
-		frees      bool
-	}{
-		{[]time.Duration{time.Hour}, []int{0}, true},
-		{[]time.Duration{0, 0}, []int{0}, false},
-		{[]time.Duration{time.Hour, time.Hour, 30 * day}, []int{0, 1}, false},
-		{[]time.Duration{time.Hour, time.Hour, 30 * day}, []int{1, 2}, true},
-		{[]time.Duration{time.Hour, 2 * time.Hour, 30 * day}, []int{0, 2}, false},
-		{[]time.Duration{7 * day, 7 * day, 30 * day}, []int{0, 1}, true},
-		{[]time.Duration{7 * day, 7 * day}, nil, false},
-	} {
-		var reports []Report
-		for _, i := range c.holders {
-			reports = append(reports, Report{string(rune('a' + i)), uint64(i + 1), span, termsOf(t, now, c.retentions...)})
-		}
-		if frees := span.Within(Freeable(testGrid, reports)); frees != c.frees {
-			t.Errorf("with retentions of %v and copies in %v, it frees: %t", c.retentions, c.holders, frees)
-		}
-	}
-}
-
 // BenchmarkCompare is one look at a channel that has run for over a year, and is kept for a month in four regions.
 func BenchmarkCompare(b *testing.B) {
 	const now = 920_000_010

@@ -38,6 +38,19 @@ func (s Set[T]) Overlaps(from, to T) bool {
 	return from < to && (passed%2 == 1 || passed < len(s) && s[passed] < to)
 }
 
+// Has reports whether n is in the set.
+func (s Set[T]) Has(n T) bool { return s.Overlaps(n, n+1) }
+
+// FirstMissing returns the lowest number from n on that is not in the set.
+func (s Set[T]) FirstMissing(n T) T {
+	for from, to := range s.Ranges() {
+		if from <= n && n < to {
+			return to
+		}
+	}
+	return n
+}
+
 // Union returns what is in either set.
 func (s Set[T]) Union(other Set[T]) Set[T] {
 	return s.combine(other, func(a, b bool) bool { return a || b })

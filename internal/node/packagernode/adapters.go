@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/packager/origin"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 // forCore is the packager.Env. Its methods run under the core's lock.
@@ -215,5 +216,6 @@ func (n forArchive) Claimed(id uint64) {
 }
 
 func (n forArchive) Archived(ch *config.Channel, id uint64, below timeline.Slot, keeps time.Duration) {
-	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.ArchivedIn(ch, id, below, keeps) })
+	report := wire.Archived{Bookmark: outcome.Bookmark{Below: below}, Archive: id, Keeps: keeps}
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.ArchivedIn(ch, report) })
 }

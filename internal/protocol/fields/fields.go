@@ -4,6 +4,7 @@ package fields
 
 import (
 	"lockstep/internal/base/codec"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
@@ -17,6 +18,18 @@ func Range(c *codec.Coder, from, to *timeline.Slot) {
 	if c.Reading() {
 		*to = *from + int64(length)
 		c.Check(*from < *to, "range of slots is empty")
+	}
+}
+
+// maxEdges bounds a set of slots that is read. Its input's length does too.
+const maxEdges = 1 << 20
+
+// Slots codes a set of slots.
+func Slots(c *codec.Coder, s *span.Set[timeline.Slot]) {
+	codec.Slice(c, s, maxEdges, codec.Int)
+	c.Check(s.IsValid(), "a set of slots is out of order")
+	if c.Reading() && (len(*s) == 0 || c.Err() != nil) {
+		*s = nil
 	}
 }
 

@@ -157,12 +157,6 @@ func (m *WantInit) code(c *codec.Coder) {
 	fields.Digest(c, &m.Digest)
 }
 
-// LowWatermark says that every slot below the mark is decided, and left to the archives.
-type LowWatermark struct{ outcome.Bookmark }
-
-func (*LowWatermark) kind() kind            { return 4 }
-func (m *LowWatermark) code(c *codec.Coder) { fields.Bookmark(c, &m.Bookmark) }
-
 // Waypoint is a recent mark, no later than the live window. It spares a packager that has just come the rows before it.
 type Waypoint struct{ outcome.Bookmark }
 
@@ -193,49 +187,6 @@ func (m *Want) code(c *codec.Coder) {
 		fields.Range(c, &m.From, &m.To)
 	}
 }
-
-// Lasting is a retention that stores count as long as any: a region that was away has that long to copy what it missed.
-const Lasting = 24 * time.Hour
-
-// Archived says which archive the sender's region has, and that it holds every slot below the mark.
-// What the region has said of any other archive is void, on every channel.
-// From a store it has no id, and says that the reports which that store has itself allow those slots to expire.
-type Archived struct {
-	outcome.Bookmark
-	Archive uint64 // its id; 0 if the region has none that it can vouch for on this channel
-
-	AlsoFrom, AlsoTo timeline.Slot // later slots that it holds whole, while it has holes before them
-
-	// Keeps is the retention under which all this was found: slots that are older may be gone. Zero is for ever.
-	Keeps time.Duration
-	Holds uint64 // the channel's HoldsID at the time: what those keep is there, however old
-}
-
-func (*Archived) kind() kind { return 10 }
-func (m *Archived) code(c *codec.Coder) {
-	fields.Bookmark(c, &m.Bookmark)
-	codec.Fixed(c, &m.Archive)
-	codec.Int(c, &m.AlsoFrom)
-	codec.Int(c, &m.AlsoTo)
-	if c.Later() {
-		codec.Int(c, &m.Keeps)
-	}
-	if c.Later() {
-		codec.Fixed(c, &m.Holds)
-	}
-}
-
-// ReportEvery is how often an owner repeats its Archived or its Claimed.
-const ReportEvery = 5 * time.Second
-
-// Claimed takes the place of Archived from an owner that has no report to make on the channel. What its region has
-// reported of any other archive does not count, unless another packager there goes on reporting it.
-type Claimed struct {
-	Archive uint64 // the id of the one that the sender finds; 0 if it finds none that it can vouch for
-}
-
-func (*Claimed) kind() kind            { return 17 }
-func (m *Claimed) code(c *codec.Coder) { codec.Fixed(c, &m.Archive) }
 
 // Question asks how far a store has voted. Its Answer repeats it.
 type Question struct {

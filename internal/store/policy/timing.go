@@ -122,7 +122,7 @@ const (
 
 	// ReportStands is how long a packager's report outweighs its fellow owner's word that the archive is not there. It allows for a lost repeat.
 	ReportStands = 12 * time.Second
-	// AskLowWatermarkEvery is how often a store with no membership, or that waits for a region's notice, asks what it no longer needs.
+	// AskLowWatermarkEvery is how often a store with no membership asks what it no longer needs.
 	AskLowWatermarkEvery = 10 * time.Second
 	// Lull is a pause in writes that suggests the burst at a slot's end is over, and a checkpoint may begin.
 	Lull = 100 * time.Millisecond

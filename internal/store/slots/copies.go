@@ -3,6 +3,7 @@ package slots
 import (
 	"slices"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -168,25 +169,22 @@ func (t *Track) DropBytes(n timeline.Slot, keepers outcome.SiteSet, forGood bool
 	t.put(n, n+1, e)
 }
 
-// LetExpire frees the copies of [from, to), which are archived and past the retention, and keeps their outcomes.
-func (t *Track) LetExpire(from, to timeline.Slot) {
-	for _, e := range slices.Clone(t.ledger.Within(from, to)) {
-		if e.Val.held {
-			t.DropBytes(e.From, 0, true)
+// LetExpire frees the copies of some slots, which are archived and past the retention, and keeps their outcomes.
+func (ch *Channel) LetExpire(expired span.Set[timeline.Slot]) {
+	for from, to := range expired.Ranges() {
+		for _, t := range ch.Tracks {
+			for _, e := range slices.Clone(t.ledger.Within(from, to)) {
+				if e.Val.held {
+					t.DropBytes(e.From, 0, true)
+				}
+			}
 		}
 	}
+	ch.emptied = expired.FirstMissing(ch.EmptyBelow())
 }
 
-// EmptyBelow is LetExpire for all that lies below a slot on every track. It does not look twice at what it has emptied.
-func (ch *Channel) EmptyBelow(below timeline.Slot) {
-	if below <= ch.emptied {
-		return
-	}
-	for _, t := range ch.Tracks {
-		t.LetExpire(ch.emptied, below)
-	}
-	ch.emptied = below
-}
+// EmptyBelow returns the slot up to which, from the low watermark on, LetExpire has left no copy.
+func (ch *Channel) EmptyBelow() timeline.Slot { return max(ch.emptied, ch.LowWatermark.Below) }
 
 // EachCopy visits every copy that the records name.
 func (b *Book) EachCopy(visit func(Place, Copy)) {

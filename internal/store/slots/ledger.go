@@ -104,15 +104,15 @@ func (t *Track) AnswerFor(n timeline.Slot) {
 	t.put(n, n+1, t.ledger.At(n).Val)
 }
 
-// Expire drops the outcomes below a slot, and frees their copies. The caller saves the low watermark, which is the record of it.
-func (t *Track) Expire(below timeline.Slot) {
-	for _, e := range t.ledger.Within(0, below) {
-		t.Channel.ledgers.count(e.Val.File, e.From-min(e.To, below))
+// Expire drops the outcomes of [from, to), and frees their copies. The caller saves the low watermark, or what is kept below that.
+func (t *Track) Expire(from, to timeline.Slot) {
+	for _, e := range t.ledger.Within(from, to) {
+		t.Channel.ledgers.count(e.Val.File, max(e.From, from)-min(e.To, to))
 		if e.Val.held {
 			t.Channel.Free(e.Val.Copy())
 		}
 	}
-	t.ledger.Delete(0, below)
+	t.ledger.Delete(from, to)
 }
 
 func (t *Track) TellOutcome(from, to timeline.Slot, choice outcome.Choice) {

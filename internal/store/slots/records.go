@@ -2,6 +2,7 @@ package slots
 
 import (
 	"lockstep/internal/base/codec"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/fields"
@@ -106,10 +107,12 @@ func (t *Track) replayEntry(c *codec.Coder, file uint32, ledgerFrom timeline.Slo
 }
 
 // EndReplay drops what later records have made void, and counts what is left against the ledger files.
-func (ch *Channel) EndReplay(ledgerFrom timeline.Slot) {
+func (ch *Channel) EndReplay(expired span.Set[timeline.Slot]) {
 	for _, t := range ch.Tracks {
 		t.open.Delete(BeforeAll, ch.LowWatermark.Below) // version 1 decided the init segment as slot -1
-		t.ledger.Delete(0, ledgerFrom)
+		for from, to := range expired.Ranges() {
+			t.ledger.Delete(from, to)
+		}
 		for _, e := range t.ledger {
 			ch.ledgers.count(e.Val.File, e.To-e.From)
 		}

@@ -1,0 +1,376 @@
+package retention
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lockstep/internal/base/span"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/policy"
+)
+
+// Archives is what a store has been told of every channel's recordings. The zero Archives has been told nothing.
+//
+// Invariant: a store frees a copy only on proof that the slot is in two other places, and stays there with nobody's
+// help for as long as two regions want it. Another store keeps its copy until it has such proof itself. A full disk changes none of this.
+type Archives struct {
+	channels []*Channel
+	unsaved  []*Channel
+	ids      map[string]uint64 // the archive that each region has now
+	doubted  map[string]bool   // regions that have reported on no channel since their last standing report was put in doubt
+}
+
+// Channel is one channel's part of Archives.
+type Channel struct {
+	ID  uint64
+	all *Archives
+
+	plan    Plan
+	reports []*report     // at most one for a region
+	relayed timeline.Slot // a peer's word, for a store that no packager reports to
+
+	proof    Proof
+	recorded counts
+
+	marks []outcome.Bookmark // every point above the low watermark that was reported, in order: where the low watermark may rest
+	kept  Slots              // the spans below the low watermark that have a copy here
+
+	// unproven is how far below the low watermark the ledger begins. It stands in for kept in a record that has none.
+	unproven timeline.Slot
+	hasKept  bool
+}
+
+// counts has the slots below which one archive, and enough of them, have all that can still be had.
+type counts struct{ once, twice timeline.Slot }
+
+// Plan is what the store's plan says of a channel.
+type Plan struct {
+	Regions []config.Region
+	Channel *config.Channel // nil if the plan lacks it, or has it otherwise than the disk
+	Removed bool            // the plan lacks it, so nobody will report on it again
+}
+
+// report is a Report, and how far it is believed.
+type report struct {
+	Report
+	below timeline.Slot // the archive has every earlier slot that can still be had
+	heard bool          // since this store started, and since it was last put in doubt; meanwhile the archive may have been replaced
+	basis basis
+
+	speakers map[string]word // the packagers that have reported since then, by name
+}
+
+// word is one packager's last report.
+type word struct {
+	below     timeline.Slot
+	at        time.Duration
+	withdrawn bool
+}
+
+// Packager is the sender of a message.
+type Packager struct{ Name, Region string }
+
+// Add begins a channel, of which nothing is known.
+func (a *Archives) Add(id uint64) *Channel {
+	if a.ids == nil {
+		a.ids, a.doubted = map[string]uint64{}, map[string]bool{}
+	}
+	ch := &Channel{ID: id, all: a}
+	a.channels = append(a.channels, ch)
+	return ch
+}
+
+// Reset forgets all that is known of a channel whose slots have come to mean other times.
+func (ch *Channel) Reset() { *ch = Channel{ID: ch.ID, all: ch.all} }
+
+// Follow takes a new plan.
+func (ch *Channel) Follow(plan Plan) {
+	ch.plan = plan
+	for _, r := range ch.reports {
+		was := r.basis.inForce
+		r.basis.follow(plan, r.Region)
+		if r.basis.inForce != was {
+			ch.save()
+		}
+	}
+	ch.count()
+}
+
+// Hear takes a packager's report for its region. It returns how many channels had a report of another archive
+// of that region, which is now void.
+func (ch *Channel) Hear(from Packager, m *wire.Archived, now time.Duration) (voided int) {
+	voided = ch.all.meet(from.Region, m.Archive)
+	if m.Archive == 0 {
+		return voided
+	}
+	ch.all.doubt(from.Region, false)
+	r := ch.reportOf(from.Region)
+	before := *r
+	r.take(from.Name, m, now)
+	r.basis.take(m, ch.plan, r.Region)
+	sameTerms := r.Terms.Serial == before.Terms.Serial && r.basis.inForce == before.basis.inForce
+	if r.Archive != before.Archive || r.below != before.below || !sameTerms || !r.Verified.Within(before.Verified) {
+		ch.save()
+	}
+	ch.count()
+	return voided
+}
+
+// take puts a message in the report's place. A channel's two owners differ by a little, so one that trails leaves what the other
+// has said of later slots. It does not if its word is new or goes back: the archive may be a restored backup.
+func (r *report) take(packager string, m *wire.Archived, now time.Duration) {
+	last, known := r.speakers[packager]
+	verified := verifiedBy(m)
+	trails := known && last.below <= m.Below && m.Below < r.below
+	if trails && r.Terms.Serial == m.Terms.Serial && r.basis.isOf(m) {
+		verified = verified.Union(r.Verified.Minus(below(m.Below)))
+	} else {
+		r.below = m.Below
+	}
+	r.Archive, r.Verified, r.Terms, r.heard = m.Archive, verified, m.Terms, true
+	if r.speakers == nil {
+		r.speakers = map[string]word{}
+	}
+	r.speakers[packager] = word{below: m.Below, at: now}
+}
+
+// HearClaimed stops counting a region's report, until the next, if an owner does not find that archive and no other
+// speaks for it. One that does shows the fault to be the sender's own. Silence alone puts nothing in doubt.
+func (ch *Channel) HearClaimed(from Packager, m *wire.Claimed, now time.Duration) {
+	r := ch.find(from.Region)
+	if r == nil || r.Archive == 0 {
+		return
+	}
+	last, known := r.speakers[from.Name]
+	if known {
+		r.speakers[from.Name] = word{below: last.below, withdrawn: true}
+	}
+	if r.Archive == m.Archive || r.isSpokenFor(now) {
+		return
+	}
+	r.heard, r.speakers = false, nil
+	ch.count()
+	// While a packager of the region goes on reporting any channel, the doubt is about this one alone.
+	isReported := func(other *Channel) bool {
+		return other.plan.Channel != nil && other.find(from.Region).isSpokenFor(now)
+	}
+	if !ch.all.doubted[from.Region] && !slices.ContainsFunc(ch.all.channels, isReported) {
+		ch.all.doubt(from.Region, true)
+	}
+}
+
+func (r *report) isSpokenFor(now time.Duration) bool {
+	if r == nil {
+		return false
+	}
+	for w := range maps.Values(r.speakers) {
+		if !w.withdrawn && now-w.at <= policy.ReportStands {
+			return true
+		}
+	}
+	return false
+}
+
+// HearRelayed takes what a peer has said with Relay. It counts only at a store that the packagers do not know of,
+// since they would read and report whatever it has.
+func (ch *Channel) HearRelayed(n timeline.Slot, now time.Duration) {
+	ch.relayed = n
+	if slices.ContainsFunc(ch.reports, func(r *report) bool { return r.isSpokenFor(now) }) {
+		ch.relayed = 0
+	}
+	ch.count()
+}
+
+// DropRelayed is for a store that has become a voter.
+func (ch *Channel) DropRelayed() {
+	if ch.relayed != 0 {
+		ch.relayed = 0
+		ch.count()
+	}
+}
+
+// Relay returns the slot below which this store's own reports leave it no need of a copy.
+func (ch *Channel) Relay(lowWatermark timeline.Slot) timeline.Slot {
+	unproven := ch.kept.Union(span.Range(lowWatermark, config.Forever)).Minus(ch.proof.Twice)
+	return below(ch.recorded.twice).Minus(unproven).FirstMissing(0)
+}
+
+// meet notes which archive a region has now. What any other one reported is void, on every channel.
+func (a *Archives) meet(region string, id uint64) (voided int) {
+	known, ok := a.ids[region]
+	if ok && known == id {
+		return 0
+	}
+	a.ids[region] = id
+	for _, ch := range a.channels {
+		r := ch.find(region)
+		if r != nil && r.Archive != id && r.Archive != 0 {
+			*r = report{Report: Report{Region: region, Terms: r.Terms}, basis: r.basis}
+			ch.save()
+			ch.count()
+			voided++
+		}
+	}
+	return voided
+}
+
+func (a *Archives) doubt(region string, doubted bool) {
+	if a.doubted[region] == doubted {
+		return
+	}
+	a.doubted[region] = doubted
+	for _, ch := range a.channels {
+		if ch.plan.Removed {
+			ch.count()
+		}
+	}
+}
+
+// find returns nil if the region has made no report.
+func (ch *Channel) find(region string) *report {
+	for _, r := range ch.reports {
+		if r.Region == region {
+			return r
+		}
+	}
+	return nil
+}
+
+func (ch *Channel) reportOf(region string) *report {
+	r := ch.find(region)
+	if r == nil {
+		r = &report{Report: Report{Region: region}}
+		ch.reports = append(ch.reports, r)
+	}
+	return r
+}
+
+// believes reports whether a report counts. One from before the start does only for a channel that has left the
+// plan, since nobody will repeat it. Nor will anybody withdraw it, so it goes by the region's other channels.
+func (ch *Channel) believes(r *report) bool {
+	if ch.plan.Removed {
+		return !ch.all.doubted[r.Region]
+	}
+	return r.heard
+}
+
+// terms returns those to go by. Nobody will tell a removed channel that a region has left, so the plan does.
+func (ch *Channel) terms() wire.Terms {
+	terms := ch.reportedTerms()
+	if terms.Serial == 0 {
+		return ch.plannedTerms()
+	}
+	if ch.plan.Removed {
+		terms.Duties = slices.DeleteFunc(slices.Clone(terms.Duties), func(d wire.Duty) bool { return ch.plan.keeps(d.Region) == 0 })
+	}
+	return terms
+}
+
+func (ch *Channel) reportedTerms() wire.Terms {
+	var reports []Report
+	for _, r := range ch.reports {
+		if ch.plan.keeps(r.Region) > 0 {
+			reports = append(reports, r.Report)
+		}
+	}
+	return NewestTerms(reports)
+}
+
+// count follows every change of what the proof rests on.
+func (ch *Channel) count() {
+	ch.proof, ch.recorded = ch.weigh(ch.believes)
+	if ch.relayed > 0 {
+		ch.proof = Proof{Once: ch.proof.Once.Union(below(ch.relayed)), Twice: ch.proof.Twice.Union(below(ch.relayed))}
+		ch.recorded.twice = max(ch.recorded.twice, ch.relayed)
+	}
+}
+
+// weigh returns what some of the reports prove, and how far they have come if their holes are passed over.
+func (ch *Channel) weigh(believes func(*report) bool) (Proof, counts) {
+	var (
+		terms            = ch.terms()
+		verified, passed []Report
+		furthest         timeline.Slot
+	)
+	for _, r := range ch.reports {
+		counted, valid := r.under(terms, ch.plan)
+		if !valid || !believes(r) || ch.plan.keeps(r.Region) == 0 {
+			continue
+		}
+		verified = append(verified, counted)
+		counted.Verified = below(r.below)
+		passed, furthest = append(passed, counted), max(furthest, r.below)
+	}
+	reached := ch.prove(terms, passed)
+	return ch.prove(terms, verified), counts{min(reached.Once.FirstMissing(0), furthest), min(reached.Twice.FirstMissing(0), furthest)}
+}
+
+func (ch *Channel) prove(terms wire.Terms, reports []Report) Proof {
+	proof := Freeable(terms, reports)
+	if terms.Serial != 0 {
+		return proof
+	}
+	underNotice := Freeable(ch.underNotice(terms), reports)
+	return Proof{Once: proof.Once.Intersect(underNotice.Once), Twice: proof.Twice.Intersect(underNotice.Twice)}
+}
+
+// Proof returns what the reports that count show.
+func (ch *Channel) Proof() Proof { return ch.proof }
+
+// RecordedBelow returns the slot below which enough archives have all that can still be had. It is no ground for freeing a copy.
+func (ch *Channel) RecordedBelow() timeline.Slot { return ch.recorded.twice }
+
+// OnceRecordedBelow is the same for one archive.
+func (ch *Channel) OnceRecordedBelow() timeline.Slot { return ch.recorded.once }
+
+// ReportedBelow is RecordedBelow, whether or not the archives can be reached now.
+func (ch *Channel) ReportedBelow() timeline.Slot {
+	_, reported := ch.weigh(func(*report) bool { return true })
+	return reported.twice
+}
+
+// Furthest returns the slot that some archive was last heard to have reached, in this run or an earlier one.
+func (ch *Channel) Furthest() (n timeline.Slot) {
+	for _, r := range ch.reports {
+		n = max(n, r.below)
+	}
+	return n
+}
+
+// RegionsBehind returns the regions that are not known to have reached slot n.
+func (ch *Channel) RegionsBehind(n timeline.Slot) (names []string) {
+	terms := ch.terms()
+	for _, region := range ch.plan.Regions {
+		r, reached := ch.find(region.Name), false
+		if r != nil && r.below >= n && ch.believes(r) {
+			_, reached = r.under(terms, ch.plan)
+		}
+		if !reached {
+			names = append(names, region.Name)
+		}
+	}
+	return names
+}
+
+// LongestRetentions returns how long the channel is wanted in one archive and, if there are two regions, in two.
+func (ch *Channel) LongestRetentions() []time.Duration {
+	var all []time.Duration
+	for _, duty := range ch.terms().Duties {
+		all = append(all, duty.Keeps)
+	}
+	if len(all) == 0 {
+		return []time.Duration{wire.Lasting, wire.Lasting}
+	}
+	slices.Sort(all)
+	slices.Reverse(all)
+	return all[:min(len(all), 2)]
+}
+
+// KeepsLate returns how long a region can be relied on for a late copy that it has reported under a retention.
+func (ch *Channel) KeepsLate(region string, reported time.Duration) time.Duration {
+	return min(upToLasting(reported), dutyOf(ch.terms(), region).Keeps)
+}
