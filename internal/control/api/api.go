@@ -28,6 +28,9 @@ const Path = "/v1/"
 
 // Server answers the API at one member.
 type Server struct {
+	// AskStore may be set before the first call.
+	AskStore AskStore
+
 	state  *state.State
 	log    raftlog.Log
 	now    func() time.Time

@@ -179,6 +179,9 @@ func (c *call) validate(s step) (a attempt) {
 	if step := a.draft.AdminOnly(); step != "" && !c.user.Role.Includes(pki.Admin) {
 		err = failure{http.StatusForbidden, fmt.Sprintf("only an admin may %s, and %s has the role %s", step, c.user.Name, c.user.Role)}
 	}
+	if err == nil {
+		err = c.inquire(a.draft)
+	}
 	if err != nil {
 		return attempt{draft: a.draft, err: err}
 	}

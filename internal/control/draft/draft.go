@@ -32,6 +32,8 @@ type Draft struct {
 	edits        map[string]*edit // by state.ChannelKey
 
 	adminOnly string
+
+	inquiries []Inquiry
 }
 
 // New begins a change that the named user asks for at the time now.

@@ -121,6 +121,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 		if err != nil {
 			return mistake("", err)
 		}
+		d.inquire(e, old.Nodes(), next.Nodes())
 		if e.was == nil && e.next.Stage == state.Archived {
 			d.needAdmin(config.PutBack(e.next.Name))
 		}

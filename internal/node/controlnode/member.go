@@ -53,6 +53,7 @@ func newMember(n *Node) (m *member, err error) {
 		return nil, err
 	}
 	m.api = api.New(m.state, m.Member, time.Now)
+	m.api.AskStore = n.askStore
 	m.followers = follower.Server{Member: m.Member, Source: m.state, Fork: m.saveFork}
 	return m, nil
 }

@@ -40,7 +40,7 @@ func (n *node) routes() http.Handler {
 	allow("GET /runs", n.serveRun, pki.Store, pki.Packager, pki.Operator)
 	allow("GET /relay/{store}/copies/{channel}/{track}/{name}", n.serveRelay, pki.Packager)
 	allow("POST "+trunk.Path, n.serveTrunk, pki.Store)
-	allow("GET /status", n.serveStatus, pki.Reader, pki.Packager)
+	allow("GET /status", n.serveStatus, pki.Reader, pki.Packager, pki.Store)
 	allow("GET /slots/{channel}", n.serveSlots, pki.Reader, pki.Packager)
 	allow("POST /recover", n.serveRecover, pki.Admin)
 	allow("POST "+recordsPath, n.serveRecords, pki.Admin)

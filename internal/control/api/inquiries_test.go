@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"lockstep/internal/control/draft"
+	"lockstep/internal/plan/config"
+)
+
+// storeSays has one store answer, and the others stay silent.
+func (c *cluster) storeSays(name string, says map[string]draft.StoreSays) {
+	c.members[0].AskStore = func(_ context.Context, store string) map[string]draft.StoreSays {
+		if store != name {
+			return nil
+		}
+		return says
+	}
+}
+
+func TestAStoreThatVotesForItsSuccessorIsNotRemoved(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.admin().expect(200, "PATCH /v1/nodes", `{"a-new": {"role": "store", "site": "a", "address": "new:1", "from": `+c.in(time.Minute)+`},
+		"a-store-0": {"until": `+c.in(time.Minute)+`}}`)
+	c.wait(time.Hour)
+	c.recordedToNow()
+	removal := `{"a-store-0": null, "a-new": {"from": null}}`
+	c.storeSays("a-store-0", map[string]draft.StoreSays{"news": {Outgoing: true}})
+	c.admin().refused(422, "in place of its successor", "PATCH /v1/nodes", removal)
+	c.storeSays("a-store-0", map[string]draft.StoreSays{"news": {Top: config.Forever}, "other": {Outgoing: true}})
+	c.admin().expect(200, "PATCH /v1/nodes", removal)
+}
+
+func TestAChannelThatHasStartedByItsSourcesClockStaysAsItIs(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	maria := c.operator()
+	maria.expect(201, "PUT /v1/channels/final", `{"ladder": "hd", "start": `+c.in(time.Minute)+`}`)
+	c.storeSays("b-store-0", map[string]draft.StoreSays{"final": {Top: config.Forever}})
+	maria.refused(422, "by its source's clock", "DELETE /v1/channels/final", "")
+	maria.refused(422, "by its source's clock", "PATCH /v1/channels/final", `{"start": `+c.in(time.Hour)+`}`)
+	maria.expect(200, "PATCH /v1/channels/final", `{"end": `+c.in(time.Hour)+`}`)
+	c.storeSays("b-store-0", nil)
+	maria.expect(200, "DELETE /v1/channels/final", "")
+}
