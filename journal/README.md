@@ -126,6 +126,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [links-and-credentials](links-and-credentials.md) | Links are frames on mutual TLS that never block a sender. Certificates are checked again while a connection lasts. | |
 | [users](users.md) | A certificate has one of three roles, and the plan revokes a name for good. | |
 | [plan-in-the-log](plan-in-the-log.md) | A change is validated once, on the channels that it touches, and commits if all that it read still holds. The entry lists the steps that replace the editions. | |
+| [looking-channels-up](looking-channels-up.md) | How a packager serves the channels that are not in its share |
 | [monitoring](monitoring.md) | Whoever asks gathers the status from every node, and one pure function judges it. | |
 | [running-locally](running-locally.md) | Local clusters are real processes, and `up` formats only when everything is empty. | |
 | [naming-channels](naming-channels.md) | A series names a channel only while it is in trouble, ten at most. The entry also has `check`'s unfed channels and the access log. | |

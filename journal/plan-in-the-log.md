@@ -84,7 +84,8 @@ Applying a file that adds 10,000 channels took 2.2 s, and one edit to it 1.7 s. 
   into the live window of a channel whose publishing has paused. Stores refused both.
 - A member whose clock is wrong judges notices wrongly. Holding it to the entry's time was passed over, since that never goes back, and one leader's jump would stop all changes.
 - A channel that has started can be deleted only once it is archived, and has no hold. While a region is down, none is archived.
-- A store can go only when the catalog shows two archives past its slots, which is recorded every ten minutes. Nothing checks that it is no outgoing voter, as `apply` does.
+- A store can go only when the catalog shows two archives past its slots, which is recorded every ten minutes. The member also asks it whether it is an outgoing voter,
+  and asks a channel's stores before it deletes or replaces one that may have started by its source's clock.
 - An ended channel stays in its group's load until it is archived, and placement goes by bitrates and not by measured load.
 - Members of two releases would apply an entry with new fields differently. A new field of `state.Change` must wait for a version gate.
 
