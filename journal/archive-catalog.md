@@ -57,7 +57,7 @@ Two more were found by reading while the judge was written: an owner, or a store
 The judge was wrong several times too, each time about what a wrong clock or a span on its way excuses, and was corrected. Then seeds 3,000,001 to 3,100,000 passed, none of which had been played before.
 At first four planted bugs went unseen. One did not compile, and the others led to `checkCatchUp` and two scenes. The judge now finds all 33.
 
-On real folders, `TestTheCatalogDecidesAsThePackagersDo` runs a dry worker beside the old code through six changes of retention and holds. The old code deleted nothing that the catalog says is owed,
+On real folders, a test ran a dry worker beside the old code through six changes of retention and holds. The old code deleted nothing that the catalog says is owed,
 and left nothing that it would delete but the newest four spans. A worker alone writes the same files as the old recorder, but for `end.txt`.
 
 ## What differs from the old code

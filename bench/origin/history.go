@@ -76,15 +76,13 @@ func (s *stage) rebuild(ctx context.Context) error {
 	return s.AwaitLive(ctx)
 }
 
-// vouchFor confirms the made-up history, which no store could bear out and which has no media to copy.
+// vouchFor confirms the made-up history, which no store could bear out.
 func (s *stage) vouchFor(ctx context.Context, recorded *config.Channel) error {
 	creds, err := pki.Load(s.view.Credentials, pki.OperatorName)
 	if err != nil {
 		return err
 	}
-	if _, err = audit.ConfirmOwner(ctx, s.view, s.view.Regions[0], creds); err == nil {
-		_, err = audit.ConfirmHistory(ctx, s.view, s.view.Regions[0], creds, recorded)
-	}
+	_, err = audit.ConfirmOwner(ctx, s.view, s.view.Regions[0], creds)
 	return err
 }
 

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/audit"
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/client"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -38,6 +40,7 @@ type archiveCmd struct {
 type archiveScope struct {
 	cluster  *config.Cluster
 	creds    audit.Credentials
+	api      *client.Client
 	regions  []config.Region
 	channels []*config.Channel
 }
@@ -57,7 +60,7 @@ func (c *archiveCmd) pick() (archiveScope, error) {
 	}
 	regions, badRegion := named("region", c.Region, cluster.Regions, func(r config.Region) string { return r.Name })
 	channels, badChannel := named("channel", c.Channels, cluster.Channels, func(ch *config.Channel) string { return ch.Name })
-	return archiveScope{cluster, creds, regions, channels}, errors.Join(badRegion, badChannel)
+	return archiveScope{cluster, creds, client.Of(cluster, creds), regions, channels}, errors.Join(badRegion, badChannel)
 }
 
 func named[T any](kind string, names []string, all []T, nameOf func(T) string) ([]T, error) {
@@ -149,6 +152,9 @@ func printAudit(ch *config.Channel, r audit.Report) {
 	if r.Uncompared != "" {
 		fmt.Printf("  not compared with every region: %s\n", r.Uncompared)
 	}
+	if r.NoCatalog != "" {
+		fmt.Println("  no packager gave the catalog, so the plan and this host's clock say what has expired")
+	}
 	if r.HeldSlots > 0 {
 		fmt.Printf("  slots that holds keep before that: %d\n", r.HeldSlots)
 	}
@@ -230,11 +236,14 @@ func (c *archiveAbandonCmd) Run(ctx context.Context, of *archiveCmd) error {
 	}
 	for _, region := range on.regions {
 		for _, ch := range on.channels {
-			below, err := audit.Abandon(ctx, on.cluster, region, on.creds, ch, c.Before)
+			abandon, err := audit.Abandon(ctx, on.cluster, region, on.creds, ch, c.Before)
+			if err == nil {
+				err = on.api.ChangeCatalog(ctx, api.CatalogCommand{Abandon: abandon})
+			}
 			if err != nil {
 				return fmt.Errorf("%s %s: %w", region.Name, ch.Name, err)
 			}
-			fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, ch.Start(below).UTC().Format(time.RFC3339))
+			fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, slices.Max(abandon.Missing).UTC().Format(time.RFC3339))
 		}
 	}
 	return nil

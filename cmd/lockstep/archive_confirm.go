@@ -4,16 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/archive/audit"
+	"lockstep/internal/archive/reconcile"
+	"lockstep/internal/control/api"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 )
 
 type archiveConfirmCmd struct {
-	Retention bool `help:"Put the cluster file's shorter retentions in force now, and end the holds that it has dropped. Older recordings are deleted."`
-	History   bool `help:"Count the archive as a copy although older recordings are missing and no region has them."`
+	Retention bool `help:"Put the plan's shorter retentions in force now, and end the holds that it has dropped. Older recordings are deleted."`
+	History   bool `help:"Give up all the recordings that the archive lacks and the stores have freed, so that they are no longer reported."`
 	Owner     bool `help:"Claim an archive that has no claim, or another cluster's, which must have stopped for good."`
 }
 
@@ -44,30 +48,65 @@ func (c *archiveConfirmCmd) confirm(ctx context.Context, on archiveScope, region
 		}
 		fmt.Printf("%s: archive %s belongs to it\n", region.Name, claim.ID)
 	}
-	if c.Retention && channelsNamed {
-		if _, err := audit.ConfirmRetention(ctx, on.cluster, region, on.creds, on.channels...); err != nil {
-			return err
-		}
-		for _, ch := range on.channels {
-			fmt.Printf("%s %s: recordings are now kept %s, with the holds that the file has\n", region.Name, ch.Name, keptFor(ch.RetentionIn(region)))
-		}
-	} else if c.Retention {
-		before, err := audit.ConfirmRetention(ctx, on.cluster, region, on.creds)
+	if c.Retention {
+		err := confirmRetention(ctx, on, region, channelsNamed)
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%s: recordings were kept %s, and are now kept %s; channels' own retentions and holds are as the file says\n", region.Name, keptFor(before), keptFor(region.Archive.Retention))
 	}
 	for i := 0; c.History && i < len(on.channels); i++ {
-		if held, err := audit.ConfirmHistory(ctx, on.cluster, region, on.creds, on.channels[i]); err != nil {
+		err := confirmHistory(ctx, on, region, on.channels[i])
+		if err != nil {
 			return fmt.Errorf("%s: %w", on.channels[i].Name, err)
-		} else if held {
-			fmt.Printf("%s %s: counts as archived once it has all that the stores still have\n", region.Name, on.channels[i].Name)
-		} else {
-			fmt.Printf("%s %s: no missing past holds it back; nothing was changed\n", region.Name, on.channels[i].Name)
 		}
 	}
 	return nil
+}
+
+// confirmRetention ends the notices that are running now. One that starts while it works goes on.
+func confirmRetention(ctx context.Context, on archiveScope, region config.Region, channelsNamed bool) error {
+	rules, err := on.api.Catalog(ctx, "")
+	if err != nil {
+		return err
+	}
+	confirm := func(channel string) error {
+		return on.api.ChangeCatalog(ctx, api.CatalogCommand{Confirm: &catalog.Confirm{Region: region.Name, Channel: channel, Serial: rules.Serial}})
+	}
+	if !channelsNamed {
+		err = confirm("")
+		if err == nil {
+			fmt.Printf("%s: recordings were kept %s, and are now kept %s; channels' own retentions and holds are as the plan says\n",
+				region.Name, keptFor(rules.InForce(region.Name, "").Keeps), keptFor(region.Archive.Retention))
+		}
+	}
+	for i := 0; channelsNamed && err == nil && i < len(on.channels); i++ {
+		ch := on.channels[i]
+		err = confirm(ch.Name)
+		if err == nil {
+			fmt.Printf("%s %s: recordings are now kept %s, with the holds that the plan has\n", region.Name, ch.Name, keptFor(ch.RetentionIn(region)))
+		}
+	}
+	if err == nil && rules.Suspended {
+		fmt.Println("Deleting is suspended, so nothing is deleted until you run `lockstep control confirm`.")
+	}
+	return err
+}
+
+func confirmHistory(ctx context.Context, on archiveScope, region config.Region, ch *config.Channel) error {
+	missed, _, err := audit.Missed(ctx, on.cluster, region, on.creds, ch)
+	if err != nil {
+		return err
+	}
+	if len(missed) == 0 {
+		fmt.Printf("%s %s: none of its past is missing; nothing was changed\n", region.Name, ch.Name)
+		return nil
+	}
+	times := reconcile.Grid{Channel: ch, Span: on.cluster.ArchiveSpan}.Times(missed)
+	err = on.api.ChangeCatalog(ctx, api.CatalogCommand{Abandon: &catalog.Abandon{Region: region.Name, Channel: ch.Name, Missing: times}})
+	if err == nil {
+		fmt.Printf("%s %s: what is missing before %s is given up\n", region.Name, ch.Name, slices.Max(times).UTC().Format(time.RFC3339))
+	}
+	return err
 }
 
 func keptFor(retention time.Duration) string {

@@ -58,7 +58,7 @@ func (c *archiveListCmd) list(ctx context.Context, on archiveScope, region confi
 }
 
 func printCatalogue(c audit.Catalogue) {
-	fmt.Printf("%s %s: kept %s", c.Region, c.Channel, keptFor(c.Retention.InForce))
+	fmt.Printf("%s %s: kept %s", c.Region, c.Channel, keptFor(c.Retention.Keeps))
 	if c.Retention.Pending != 0 {
 		fmt.Printf(", and %s from %s", keptFor(c.Retention.Pending), c.Retention.Due.Format(time.RFC3339))
 	}

@@ -3,11 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/http"
 
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/catalog"
-	"lockstep/internal/control/client"
 )
 
 // controlCmd is the upkeep of the control log.
@@ -29,7 +27,7 @@ func (c *controlConfirmCmd) Run(ctx context.Context) error {
 		return err
 	}
 	resume := api.CatalogCommand{Suspend: &catalog.Suspend{On: false}}
-	_, err = control.Do(ctx, client.Request{Method: http.MethodPost, Path: "catalog", Body: resume}, &resume)
+	err = control.ChangeCatalog(ctx, resume)
 	if err != nil {
 		return err
 	}

@@ -177,6 +177,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: 'The archive of {{ $labels.place }} will start deleting more within a day.'
+      - alert: LockstepExpiryWaits
+        expr: lockstep_archive_expiry_waits > 0 or lockstep_archive_deleting_suspended > 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: 'The archive of {{ $labels.place }} deletes nothing until the control log lets it.'
       - alert: LockstepDiskAwaitsArchives
         expr: max_over_time(lockstep_store_channels_unarchived[2m]) > 0
         labels: {severity: page}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,10 +9,10 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/upgrade"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -29,7 +30,9 @@ func (a *Archive) Run(ctx context.Context) {
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	keeping.Go(func() { a.keepReach(ctx) })
-	defer a.viewable.Store(nil)
+	if a.control != nil {
+		keeping.Go(func() { a.tell(ctx) })
+	}
 	var lost *session
 	for retry := minClaimRetry; ctx.Err() == nil; retry = min(2*retry, maxClaimRetry) {
 		t, err := a.acquire(ctx, lost)
@@ -41,7 +44,6 @@ func (a *Archive) Run(ctx context.Context) {
 			a.session.Store(t)
 			err = t.run(ctx)
 			a.session.Store(nil)
-			a.viewable.Store(nil)
 			if a.Forget(); ctx.Err() == nil {
 				a.log.Warn("archive: starting afresh", "id", t.writer.Claim.ID, "cause", err)
 			}
@@ -73,13 +75,8 @@ func (a *Archive) acquire(ctx context.Context, lost *session) (*session, error) 
 	}
 	owner := ownership.Owner{Cluster: a.creds.ClusterID(), Region: region.Name}
 	c, err := ownership.Read(ctx, store)
-	found, asked := c.ID, false
 	if errors.Is(err, blob.ErrNotFound) {
-		ours := ownership.New(owner)
-		if asked = !a.remembered.isOf(region.Name, cluster); asked {
-			ours.Blind = !a.askWitnesses(ctx, cluster, region.Name, found)
-		}
-		c, err = a.stake(ctx, store, ours, region.Archive.Retention, lost != nil && lost.isAt(region))
+		c, err = a.stake(ctx, store, ownership.New(owner), region.Archive.Retention, lost != nil && lost.isAt(region))
 	}
 	if err != nil {
 		return nil, err
@@ -92,29 +89,35 @@ func (a *Archive) acquire(ctx context.Context, lost *session) (*session, error) 
 		return nil, err
 	}
 	a.config.TakeDown(marked...)
-	a.viewable.Store(&store)
-	if !asked {
-		a.askWitnesses(ctx, cluster, region.Name, found)
-	}
 	return a.newSession(region, store, c), nil
 }
 
-// stake claims a place that has no ownership record, and returns the ownership record that won. The cluster file's retention
-// is in force from the start unless it would at once delete recordings that no retention has touched so far.
+// stake claims a place that has no ownership record, and returns the ownership record that won.
 // What lies in a place that was wiped under this packager is only what it has written since.
 func (a *Archive) stake(ctx context.Context, store blob.Store, ours ownership.Claim, retention time.Duration, wiped bool) (ownership.Claim, error) {
-	found, err := ownership.Inspect(ctx, &reader.Reader{Reader: store}, a.config.Current().Channels, a.decided)
+	place := &reader.Reader{Reader: store}
+	recorded, err := ownership.Inspect(ctx, place, a.config.Current().Channels, a.decided)
 	if err != nil {
 		return ownership.Claim{}, err
 	}
-	passed := func(ch *config.Channel) bool { return expire.Reach(ch, a.span, retention, time.Now()) > ch.First }
-	if wiped || found.Expired || !slices.ContainsFunc(found.Recorded, passed) {
+	ours.Used = !wiped && slices.ContainsFunc(recorded, func(ch *config.Channel) bool { return hasOutlived(ctx, place, ch, retention) })
+	if !ours.Used {
 		ours.FirstRetention = retention
 	}
 	if err := ours.Stake(ctx, store); err != nil {
 		return ours, err
 	}
 	return ownership.Read(ctx, store)
+}
+
+// hasOutlived reports whether a retention would at once delete recordings that none has touched so far.
+func hasOutlived(ctx context.Context, place *reader.Reader, ch *config.Channel, retention time.Duration) bool {
+	retention = cmp.Or(ch.ArchiveRetention, retention)
+	if retention == 0 || time.Since(ch.Start(ch.First)) <= retention {
+		return false
+	}
+	expiredBelow, err := upgrade.ExpiredBelow(ctx, place, ch)
+	return err != nil || expiredBelow == ch.First
 }
 
 // decided returns the outcomes of as much of [from, to) as the stores, or else another region, can tell.

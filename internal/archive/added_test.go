@@ -10,7 +10,6 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // withHistory runs regions a and b until they have deleted a good deal.
@@ -18,10 +17,11 @@ func (w *world) withHistory() {
 	w.gap = func(int, timeline.Slot) bool { return false }
 	w.region("a").Archive.Retention, w.region("b").Archive.Retention = 8*spanTime, 8*spanTime
 	w.start("a1", "b1")
+	w.confirmRetention("a", "b") // the plan is older if c has been started
 	w.run(30 * spanTime)
 }
 
-// addTooSlowly starts region c, which marks its start and cannot copy until the others have deleted the span there.
+// addTooSlowly starts region c, which cannot copy until the others have deleted their oldest spans.
 func (w *world) addTooSlowly() {
 	recent := object.TrackKey(w.ch, 0, w.now()-4*testSpan, w.now())
 	w.inject(func(region, op, key string) error {
@@ -32,18 +32,18 @@ func (w *world) addTooSlowly() {
 	})
 	w.start("c1")
 	w.run(2 * spanTime)
-	start := w.verify("c", false).From
+	start := w.verify("a", false).From
 	if w.run(3 * spanTime); start == w.ch.First || start >= w.verify("a", false).From {
 		w.t.Fatalf("its start at %d has not been overtaken", start)
 	}
 	w.inject(nil)
 }
 
-func (w *world) expectHoled(judge testing.TB, region string, holed bool) {
+func (w *world) expectHoled(region string, holed bool) {
 	w.t.Helper()
 	s, r := w.packagers[region+"1"].Status(), w.verify(region, false)
 	if s.Holed > 0 != holed || r.Broken() > 0 != holed {
-		judge.Errorf("region %s has the wrong holes: %+v and %+v", region, s, r)
+		w.t.Errorf("region %s has the wrong holes: %+v and %+v", region, s, r)
 	}
 	if s.Filling > 0 {
 		w.t.Errorf("region %s is still filling: %+v", region, s)
@@ -77,16 +77,17 @@ func TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt(t *testing.T) {
 			w.inject(nil)
 		},
 		"on a channel older than its retention": func(w *world) {
-			w.region("c").Archive.Retention = 26 * spanTime
 			w.start("c1")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
+				addC := w.leaveOutC()
 				w.withHistory()
+				addC(map[bool]time.Duration{true: 26 * spanTime}[strings.Contains(name, "its retention")])
 				add(w)
 				w.run(10 * spanTime)
-				w.expectHoled(openbug.Expect(w.t, "added-region-keeps-a-hole-at-its-start", "wrong holes"), "c", false)
+				w.expectHoled("c", false)
 				if ours, theirs := w.verify("c", false).From, w.verify("a", false).From; ours >= theirs {
 					w.t.Errorf("it starts at %d, and the others at %d", ours, theirs)
 				}
@@ -112,10 +113,9 @@ func TestARegionMissesAFirstSpanThatItOnceHad(t *testing.T) {
 				}
 				p := w.start("c1")
 				w.run(12 * spanTime)
-				judge := openbug.Expect(w.t, "early-backup-excuses-loss", "wrong holes")
-				w.expectHoled(judge, "c", true)
+				w.expectHoled("c", true)
 				if _, err := p.Segment(w.t.Context(), w.ch, 0, first); err == nil || errors.Is(err, reader.ErrExpired) {
-					judge.Errorf("it has the wrong holes: the lost span gives %v", err)
+					w.t.Errorf("it has the wrong holes: the lost span gives %v", err)
 				}
 			})
 		})
@@ -133,7 +133,7 @@ func TestWhatOnlyOneRegionKeptOfAnOldChannelIsMissedWhenItIsWiped(t *testing.T) 
 				w.must(os.RemoveAll(w.path("c", folder)))
 				w.start("c1")
 				w.run(8 * spanTime)
-				w.expectHoled(w.t, "c", true)
+				w.expectHoled("c", true)
 			})
 		})
 	}
@@ -152,11 +152,7 @@ func TestWhatABackupFromBeforeAChannelsFirstSpanLacksIsMissed(t *testing.T) {
 				w.rollBack("c", backup)
 				w.start("c1")
 				w.run(8 * spanTime)
-				var judge testing.TB = w.t
-				if retention == 0 {
-					judge = openbug.Expect(w.t, "early-backup-excuses-loss", "wrong holes")
-				}
-				w.expectHoled(judge, "c", true)
+				w.expectHoled("c", true)
 			})
 		})
 	}

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
@@ -132,7 +130,7 @@ func TestWhatALostArchiveHadExpiredUnderAShorterRetentionIsNotMissing(t *testing
 	})
 }
 
-func TestWhatALostArchiveHadBelowItsMarkIsMissingAndNotExpired(t *testing.T) {
+func TestWhatALostArchiveHadRegainedOrKeptIsMissingAndNotExpired(t *testing.T) {
 	for name, keepBelowMark := range map[string]func(*world){
 		"regained": func(w *world) {
 			w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, 24*spanTime
@@ -143,10 +141,13 @@ func TestWhatALostArchiveHadBelowItsMarkIsMissingAndNotExpired(t *testing.T) {
 			w.run(22 * spanTime)
 		},
 		"before an abandoned hole": func(w *world) {
+			w.addStores(1)
 			w.region("b").Archive.Retention = testRetention
 			w.start("a1", "b1")
 			w.run(20 * spanTime)
-			w.must(expire.Mark(w.t.Context(), blob.NewFolder(w.path("a", "")), w.ch, w.spanAt(5)))
+			w.removeSpan("a", 4)
+			_, err := w.abandon("a", w.spanAt(5))
+			w.must(err)
 			w.stop("b1")
 			w.start("b1")
 			w.run(4 * spanTime)

@@ -2,13 +2,14 @@
 // channels this packager records, and gives each job its turns. The jobs are packages of their own:
 //
 //	record    extends each channel's chain as slots are decided
-//	repair      fills holes, and keeps checking the rest
-//	expire    deletes what has passed the retention
+//	worker    copies, checks and deletes the rest, as reconcile says by the catalog
+//	schedule  says which archived channels need a worker
+//	repair    finds damage, and erases takedowns
 //	late      keeps the late copies of gaps
 //	playback  reads for viewers
 //	audit     is the operator's tools
 //
-// They stand on claim (whose an archive is), reader (checked reads), object (the format) and blob.
+// They stand on ownership (whose an archive is), reader (checked reads), object (the format) and blob.
 package archive
 
 import (
@@ -31,9 +32,12 @@ import (
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/repair"
 	"lockstep/internal/archive/spread"
+	"lockstep/internal/archive/upgrade"
 	"lockstep/internal/base/monitor"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 )
 
 // harmQueue bounds what viewers' reads may ask to have repaired. The scrub or a later read finds the rest.
@@ -68,7 +72,11 @@ type Credentials interface {
 type Archive struct {
 	*playback.Reader
 
+	// CatalogOf may be set before Run. It returns a catalog with the rules of a channel outside the packager's share, or nil.
+	CatalogOf func(channel string) *catalog.State
+
 	config     *config.Live
+	control    Log // nil if the plan is fixed; there is then no catalog
 	packager   string
 	span       int64 // fixed for the life of the process
 	live       Live
@@ -79,24 +87,14 @@ type Archive struct {
 	confirmed  func() bool // two sites follow this node's cluster file
 
 	others  atomic.Pointer[reader.Set]
-	session atomic.Pointer[session]              // nil while the archive is not claimed
-	trouble atomic.Pointer[trouble]              // with the ownership record; nil if there is none
-	newest  atomic.Int64                         // Unix seconds at the end of the newest slot decided on any channel
-	abroad  atomic.Pointer[map[string]*recorded] // by other regions, when each last answered
+	session atomic.Pointer[session] // nil while the archive is not claimed
+	trouble atomic.Pointer[trouble] // with the ownership record; nil if there is none
+	newest  atomic.Int64            // the catalog.Time at the end of the newest slot decided on any channel
 	changed chan struct{}
 	harms   chan repair.Harm
 
-	viewable atomic.Pointer[blob.Store] // nil until the ownership record is checked and the archive's takedowns are known
-
-	configured atomic.Pointer[config.Cluster] // by the last call of reconfigure
-
 	reach     atomic.Pointer[ownership.Reach]
 	reachPath string // empty for a packager with no data folder
-
-	remembered     remembered // only the current session's keeping of the retention touches it
-	saved          remembered // what the data folder has of it
-	askedWitnesses bool       // whether the data folder's word has been compared with the other regions'
-	rememberedPath string     // empty for a packager with no data folder
 
 	era atomic.Uint64
 
@@ -109,11 +107,11 @@ type Archive struct {
 }
 
 // New returns a packager's archive. It does not touch the archive, so a packager starts while that is down.
-func New(cfg *config.Live, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
-	return newOn(spread.Open, cfg, packager, live, creds, log)
+func New(cfg *config.Live, control Log, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
+	return newOn(spread.Open, cfg, control, packager, live, creds, log)
 }
 
-func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
+func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, control Log, packager string, live Live, creds Credentials, log *slog.Logger) (*Archive, error) {
 	cluster := cfg.Current()
 	region, ok := regionOf(cluster, packager)
 	if !ok {
@@ -123,19 +121,18 @@ func newOn(open func(config.Archive) (blob.Store, error), cfg *config.Live, pack
 		return nil, err
 	}
 	a := &Archive{
-		config: cfg, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, log: log,
+		config: cfg, control: control, packager: packager, span: cluster.ArchiveSpan, live: live, creds: creds, log: log,
 		complaints: monitor.NewComplaints(log), open: open, confirmed: cfg.Confirmed, canary: ownership.Canary{Packager: packager},
 		changed: make(chan struct{}, 1), harms: make(chan repair.Harm, harmQueue),
 		recording: semaphore.NewWeighted(turnBudget), repairing: semaphore.NewWeighted(repairBudget), pace: record.NewPace(),
 	}
-	a.Reader = playback.NewReader(&reader.Reader{Reader: viewed{a}, Region: thisRegion}, a.otherRegions, a.span, func(h repair.Harm) {
+	a.Reader = playback.NewReader(&reader.Reader{Reader: claimed{a}, Region: thisRegion}, a.otherRegions, a.viewersCatalog, a.span, func(h repair.Harm) {
 		select {
 		case a.harms <- h:
 		default:
 		}
 	})
 	a.loadReach(cluster.Packager(packager).Data)
-	a.loadRemembered(cluster.Packager(packager).Data)
 	cfg.OnChange(a.reconfigure)
 	a.reconfigure(cfg.Current())
 	return a, nil
@@ -148,19 +145,17 @@ func (a *Archive) reconfigure(cluster *config.Cluster) {
 	region, _ := regionOf(cluster, a.packager)
 	others := reader.Others(cluster, region.Name, a.packager, a.creds)
 	a.others.Store(&others)
-	// Viewers are kept from expired indexes in memory only by the retention and holds, which may now reach back to them.
-	if was := a.configured.Swap(cluster); was != nil && !config.KeepsAlike(was, cluster) {
-		a.Forget()
-	}
 	select {
 	case a.changed <- struct{}{}:
 	default:
 	}
 }
 
-// Era rises whenever the packager drops what it knew of the archives. Rows read in an earlier era must not be listed:
-// they may have been deleted since, under a shorter retention than an archive records now. It never waits.
-func (a *Archive) Era() uint64 { return a.era.Load() }
+// Era rises whenever the packager drops what it knew of the archives, or a region comes to want more of a channel. Rows read in an
+// earlier era must not be listed, since they may have been deleted meanwhile. It never waits.
+func (a *Archive) Era(channel string) uint64 {
+	return a.era.Load() + a.viewersCatalog(channel).Widened(channel)
+}
 
 func (a *Archive) beginEra() {
 	a.Forget() // first, so that the new era starts with no index of the old
@@ -178,39 +173,21 @@ func regionOf(cluster *config.Cluster, packager string) (config.Region, bool) {
 	return config.Region{}, false
 }
 
-// viewed reads the region's archive only while it is claimed, so that no viewer is given what another cluster wrote there.
-// Viewers do not wait for the witnesses, whose word bears only on what may be deleted.
-type viewed struct{ *Archive }
-
-func (v viewed) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	if store := v.viewable.Load(); store != nil {
-		return (*store).Get(ctx, key, offset, length)
-	}
-	return nil, errUnclaimed
-}
-
-func (v viewed) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
-	if store := v.viewable.Load(); store != nil {
-		return (*store).List(ctx, dir, after, limit)
-	}
-	return nil, errUnclaimed
-}
-
-// claimed is viewed for other regions. They wait for the session, since they note whatever retention they find.
+// claimed reads the region's archive only while it is claimed, so that nobody is given what another cluster wrote there.
 type claimed struct{ *Archive }
 
 func (c claimed) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	if c.session.Load() == nil {
-		return nil, errUnclaimed
+	if t := c.session.Load(); t != nil {
+		return t.writer.Store.Get(ctx, key, offset, length)
 	}
-	return viewed(c).Get(ctx, key, offset, length)
+	return nil, errUnclaimed
 }
 
 func (c claimed) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
-	if c.session.Load() == nil {
-		return nil, errUnclaimed
+	if t := c.session.Load(); t != nil {
+		return t.writer.Store.List(ctx, dir, after, limit)
 	}
-	return viewed(c).List(ctx, dir, after, limit)
+	return nil, errUnclaimed
 }
 
 // Handler serves this region's objects to other packagers, under /archive/. It checks no credential.
@@ -219,7 +196,27 @@ func (a *Archive) Handler() http.Handler {
 	mux.Handle("/", blob.Handler(claimed{a}))
 	mux.HandleFunc("GET "+stuckPath, a.answerStuck)
 	mux.HandleFunc("GET "+ownership.ReachPath, a.answerReach)
+	mux.HandleFunc("GET "+ownership.CatalogPath+"{channel}", a.answerCatalog)
+	mux.HandleFunc("GET "+upgrade.RememberedPath, a.answerRemembered)
 	return mux
+}
+
+// answerCatalog gives the operator's tools a channel's rules. Without a quorum it answers from the share, so they go on working.
+func (a *Archive) answerCatalog(w http.ResponseWriter, r *http.Request) {
+	name, rules := r.PathValue("channel"), a.catalog()
+	if rules.Known() {
+		_ = a.control.Sync(r.Context()) // nothing is deleted while that fails
+		rules = a.control.CatalogOf(name)
+	}
+	var err error
+	if rules == nil {
+		_, rules, err = a.control.Find(r.Context(), name)
+	}
+	if rules == nil {
+		http.Error(w, fmt.Sprint("the catalog has no word on that channel: ", err), http.StatusServiceUnavailable)
+		return
+	}
+	mtls.Reply(w, rules.Share([]string{name}))
 }
 
 func (a *Archive) complain(message string, err error) {

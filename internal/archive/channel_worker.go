@@ -10,9 +10,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/repair"
+	"lockstep/internal/archive/spans"
+	"lockstep/internal/archive/worker"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
@@ -32,8 +33,8 @@ const (
 	maxBackoff   = 5 * time.Second
 )
 
-// channel worker is this packager's care of one channel: one goroutine records and expires, one fills, one follows
-// the recording while there are holes, one scrubs, and one finds out whether the recordings can be read.
+// channelWorker is this packager's care of one channel: one goroutine records, one keeps the rest as the catalog says,
+// and one finds out whether the recordings can be read.
 type channelWorker struct {
 	*session
 	channel  atomic.Pointer[config.Channel] // as the cluster file has it
@@ -41,40 +42,37 @@ type channelWorker struct {
 	recorder *record.Recorder
 	stop     context.CancelFunc
 
-	// vouchesFor is the retention; see stint.owes. All that the channel worker knows of the chain leaves out what is older and not held,
-	// so another retention or other holds take a new channel worker, which checks the chain afresh and gets back what the stores still have.
-	vouchesFor time.Duration
+	worker *worker.Worker
 
-	expiredAt    time.Duration // when retention last finished
-	expiredBelow timeline.Slot // how far it came
-	expiredPast  object.Held   // and what it passed over; these three are the recording goroutine's own
-	stalledSince atomic.Int64  // timeline.Mono since which it has tried to write and not succeeded; else 0
-	unreadable   atomic.Bool   // see watchReadable
+	oldMark      atomic.Pointer[timeline.Slot] // see readOldMark
+	stalledSince atomic.Int64                  // timeline.Mono since which it has tried to write and not succeeded; else 0
+	unreadable   atomic.Bool                   // see watchReadable
 
-	mu       sync.Mutex
-	due      time.Duration // as Recorder.Due
-	failure  error         // of the last turn at recording
-	obstacle error         // to checking or filling
-	setback  error         // of the scrub's last step
-	findings repair.Findings
-	recent   repair.Run
+	mu                 sync.Mutex
+	due                time.Duration // as Recorder.Due
+	failure            error         // of the last turn at recording
+	obstacle           error         // to checking, copying or deleting
+	setback            error         // of the scrub's last step
+	hole, disagreement error
+	written            reconcile.Slots // by the recorder, and not yet in the worker's status
+	lostLate           reconcile.Slots // whose late copies no region has
 }
 
 // startChannelWorker starts a channel worker. A first owner waits for the channel's own share of a span before it writes,
 // which spreads a region's writes evenly over time. A second waits half a span more.
-func (t *session) startChannelWorker(ctx context.Context, running *sync.WaitGroup, ch *config.Channel, first bool, retention time.Duration) *channelWorker {
-	d := &channelWorker{session: t, first: first, vouchesFor: retention}
+func (t *session) startChannelWorker(ctx context.Context, running *sync.WaitGroup, ch *config.Channel, first bool) *channelWorker {
+	d := &channelWorker{session: t, first: first}
 	d.channel.Store(ch)
 	wait := time.Duration(config.NameID(t.region.Name+"\x00"+ch.Name) % uint64(d.spanTime()*3/4+1))
 	if !first {
 		wait += d.spanTime() / 2
 	}
-	d.recorder = t.writer.NewRecorder(wait)
+	d.recorder = t.writer.NewRecorder(wait, d.wrote)
+	archive := &spans.Archive{Repairer: t.repairer}
+	d.worker = t.newWorker(budgeted{archive, t, d.recorder}, d)
 	ctx, d.stop = context.WithCancel(ctx)
 	running.Go(func() { d.record(ctx) })
-	running.Go(func() { d.fill(ctx) })
-	running.Go(func() { d.follow(ctx) })
-	running.Go(func() { d.scrub(ctx) })
+	running.Go(func() { d.keepUp(ctx, archive) })
 	running.Go(func() { d.watchReadable(ctx) })
 	return d
 }
@@ -101,13 +99,19 @@ func (d *channelWorker) stalledFor() time.Duration {
 
 // turn calls work with the channel as it was decided, within a budget of memory.
 func (d *channelWorker) turn(ctx context.Context, budget *semaphore.Weighted, work func(*config.Channel)) {
-	ch, weight := d.asDecided(d.channel.Load()), int64(minTurnWeight)
+	ch := d.asDecided(d.channel.Load())
+	withinBudget(ctx, budget, ch, func() { work(ch) })
+}
+
+// withinBudget calls work once there is memory for a channel's largest segment, unless ctx ends first.
+func withinBudget(ctx context.Context, budget *semaphore.Weighted, ch *config.Channel, work func()) {
+	weight := int64(minTurnWeight)
 	for track := range ch.Tracks {
 		weight = max(weight, int64(float64(ch.HighestBitrate(track, ch.First, config.Forever))/8*ch.Duration().Seconds()))
 	}
 	if weight = min(weight, repairBudget); budget.Acquire(ctx, weight) == nil {
 		defer budget.Release(weight)
-		work(ch)
+		work()
 	}
 }
 
@@ -125,7 +129,6 @@ func (d *channelWorker) record(ctx context.Context) {
 			if head := d.recorder.Head(); head != nil {
 				ended = head.To >= ch.End
 				d.Witness(ch.Start(head.To))
-				d.expire(ctx, ch, head) // also after a failure: deleting may be what makes room
 			}
 		})
 		if ctx.Err() != nil {

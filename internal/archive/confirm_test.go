@@ -5,15 +5,13 @@ import (
 	"os"
 	"testing"
 
-	"lockstep/internal/archive/audit"
 	"lockstep/internal/plan/config"
 )
 
 func TestConfirmingOneChannelsRetentionEndsNoOthersNotice(t *testing.T) {
 	inWorld(t, func(w *world) {
 		confirm := func(ch *config.Channel) {
-			_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w, ch)
-			w.must(err)
+			w.confirm("a", ch.Name)
 			w.run(4 * spanTime)
 		}
 		w.region("a").Archive.Retention = 100 * spanTime
@@ -46,8 +44,7 @@ func TestConfirmingOneChannelOfARestoredArchiveEndsThatNoticeAlone(t *testing.T)
 						ch := *w.cluster.Channels[0]
 						ch.Name = name
 						for range times {
-							_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w, &ch)
-							w.must(err)
+							w.confirm("a", ch.Name)
 						}
 						w.start("a1")
 						w.runBesideAnotherChannel(10)
@@ -69,8 +66,7 @@ func TestAChannelsConfirmationThatComesBackWithABackupEndsNoLaterNotice(t *testi
 				w.recordUnder("a hold")
 				w.stop("a1")
 				w.safeguard("a hold", false)
-				_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w, w.cluster.Channels[0])
-				w.must(err)
+				w.confirm("a", w.cluster.Channels[0].Name)
 				backup := w.backUp("a")
 				w.safeguard("a hold", true)
 				w.start("a1")

@@ -71,7 +71,6 @@ func TestSalvageWaitsForAnArchiveThatMayBeUnmounted(t *testing.T) {
 		w.run(9 * spanTime)
 		w.stop("b1")
 		w.must(os.RemoveAll(w.path("b", w.ch.Name)))
-		w.must(os.Remove(w.path("b", "_archive/filled/news.json")))
 		w.inject(func(region, op, key string) error {
 			return map[bool]error{true: errInjected}[region == "b" && op == "put" || op == "find" && key == fmt.Sprint(w.span(4))]
 		})
@@ -128,7 +127,7 @@ func TestAbandonRefusesWhatTheStoresStillHave(t *testing.T) {
 		w.stop("a1")
 		w.run(6 * spanTime)
 		before := w.files("a")
-		done, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("a"), w, w.ch, w.ch.Start(w.now()))
+		done, err := w.abandon("a", w.now())
 		if err == nil || !strings.Contains(err.Error(), "salvage") || !maps.Equal(before, w.files("a")) {
 			w.t.Errorf("abandoned: %v, %v", done, err)
 		}
@@ -143,7 +142,7 @@ func TestAbandonStopsAtTheStoresLowWatermark(t *testing.T) {
 		w.lost = w.span(3)
 		w.start("a1")
 		w.run(4 * spanTime)
-		below, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("a"), w, w.ch, w.ch.Start(w.now()))
+		below, err := w.abandon("a", w.now())
 		if w.run(6 * spanTime); err != nil || below != w.lost || w.below("a") != w.ch.End {
 			w.t.Errorf("abandoned below %d, with %v; it counts below %d", below, err, w.below("a"))
 		}
@@ -162,7 +161,7 @@ func TestAnObjectThatNoRegionHasCanBeAbandoned(t *testing.T) {
 		if w.run(6 * spanTime); p.Status().Holed != 1 {
 			w.t.Fatalf("%+v", p.Status())
 		}
-		done, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("a"), w, w.ch, w.ch.Start(w.span(3)))
+		done, err := w.abandon("a", w.span(3))
 		if w.run(10 * spanTime); done != w.span(3) || err != nil || p.Status().Holed != 0 || w.verify("a", false).Broken() != 0 {
 			w.t.Errorf("abandoned: %v, %v, %+v", done, err, p.Status())
 		}

@@ -3,7 +3,6 @@ package archive
 import (
 	"errors"
 	"os"
-	"strings"
 	"testing"
 
 	"lockstep/internal/archive/object"
@@ -51,7 +50,7 @@ func TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken(t *testing.T) {
 	})
 }
 
-func TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItIfItIsLost(t *testing.T) {
+func TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItUnlessItHadExpired(t *testing.T) {
 	for name, c := range map[string]struct {
 		stuck        func(*world) string
 		retentionOfB bool
@@ -71,8 +70,8 @@ func TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItIfItIsLost(t *
 					w.must(os.Remove(w.path(region, object.TrackKey(w.ch, 0, w.spanAt(2), w.spanAt(3)))))
 					w.must(os.Remove(w.path(region, object.Indexes(w.ch).Key(w.spanAt(2)))))
 				}
-				if w.run(4 * spanTime); !strings.Contains(w.packagers["a1"].Status().Channels[0].Hole, "held") {
-					w.t.Errorf("a later loss is excused: %+v", w.packagers["a1"].Status())
+				if w.run(4 * spanTime); w.packagers["a1"].Status().Holed == 0 != c.retentionOfB { // what had expired everywhere stays expired
+					w.t.Errorf("after a later loss: %+v", w.packagers["a1"].Status())
 				}
 			})
 		})

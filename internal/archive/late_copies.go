@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,9 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/late"
-	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
+	"lockstep/internal/archive/worker"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
@@ -68,13 +71,20 @@ func (t *session) storesWithLate(ctx context.Context) map[string][]late.Store {
 
 func (d *channelWorker) collectLate(ctx context.Context, stores []late.Store) (err error) {
 	d.turn(ctx, d.repairing, func(ch *config.Channel) {
-		report := wire.LateReport{Archive: uint64(d.writer.Claim.ID), Fingerprint: ch.Fingerprint(), Keeps: d.vouchesFor}
-		err = d.lateRecorder(ch).Collect(ctx, stores, report)
+		duty, known := d.Terms(ch.Name).Of(d.region.Name)
+		if !known {
+			return
+		}
+		report := wire.LateReport{Archive: uint64(d.writer.Claim.ID), Fingerprint: ch.Fingerprint()}
+		if duty.Keeps != catalog.Forever {
+			report.Keeps = duty.Keeps
+		}
+		err = d.lateRecorder(ch, duty).Collect(ctx, stores, report)
 	})
 	return err
 }
 
-// compareLate copies the late copies that only other regions have, one channel at a time.
+// compareLate reconciles the late copies, one channel at a time.
 func (t *session) compareLate(ctx context.Context) {
 	next := map[*channelWorker]time.Duration{}
 	for sleep(ctx, late.AskEvery) {
@@ -82,11 +92,13 @@ func (t *session) compareLate(ctx context.Context) {
 		maps.DeleteFunc(next, func(d *channelWorker, _ time.Duration) bool { return workers[d.channel.Load().Name] != d })
 		for _, name := range slices.Sorted(maps.Keys(workers)) {
 			d := workers[name]
-			if timeline.Mono() < next[d] || t.retention.Load() == nil {
+			if timeline.Mono() < next[d] || len(d.Terms(name).Duties) == 0 {
 				continue
 			}
-			var err error
-			d.turn(ctx, d.repairing, func(ch *config.Channel) { err = d.lateRecorder(ch).CopyMissing(ctx) })
+			lost, err := t.reconcileLate(ctx, d.asDecided(d.channel.Load()), d)
+			d.mu.Lock()
+			d.lostLate = lost
+			d.mu.Unlock()
 			next[d] = timeline.Mono() + spansPerLateComparison*d.spanTime()
 			if err != nil && ctx.Err() == nil {
 				next[d] = timeline.Mono() + d.spanTime()
@@ -96,45 +108,63 @@ func (t *session) compareLate(ctx context.Context) {
 	}
 }
 
-func (d *channelWorker) lateRecorder(ch *config.Channel) late.Recorder {
-	cutoff, held := d.cutoff(ch)
-	cutoff = min(cutoff, d.before(ch, d.vouchesFor))
+// reconcileLate does what the catalog says about each late copy that any region has or indexes. It returns the slots of those that
+// are wanted and nowhere. One that fails does not stop the rest.
+func (t *session) reconcileLate(ctx context.Context, ch *config.Channel, log worker.Log) (nowhere reconcile.Slots, failed error) {
+	compare := func(e late.Entry) (reconcile.LateWork, late.Recorder) {
+		s := reconcile.Situation{Grid: t.grid(ch), Terms: log.Terms(ch.Name), Region: t.region.Name, Archive: uint64(t.writer.Claim.ID), Takedowns: t.config.Takedowns()}
+		duty, _ := s.Terms.Of(s.Region)
+		return reconcile.CompareLate(s, e.Slot, e.Present, e.Indexed), t.lateRecorder(ch, duty)
+	}
+	err := late.Survey(ctx, t.writer.Store, t.otherRegions(), ch, func(e late.Entry) (err error) {
+		work, recorder := compare(e)
+		if work == reconcile.DeleteLate {
+			if t.trouble.Load() != nil || log.Sync(ctx) != nil {
+				return ctx.Err() // it is left for the next comparison
+			}
+			work, recorder = compare(e)
+		}
+		switch work {
+		case reconcile.CopyLate:
+			withinBudget(ctx, t.repairing, ch, func() { err = recorder.Copy(ctx, e.Name) })
+		case reconcile.IndexLate:
+			err = recorder.Index(ctx, e.Name)
+		case reconcile.EraseLate, reconcile.DeleteLate:
+			err = late.Remove(ctx, t.writer.Store, ch, e.Name)
+		}
+		if reader.Lacking(err) {
+			nowhere = nowhere.Union(reconcile.Range(e.Slot, e.Slot+1))
+		} else {
+			failed = cmp.Or(failed, err)
+		}
+		return ctx.Err()
+	})
+	return nowhere, cmp.Or(err, failed)
+}
+
+func describeLateLoss(lost reconcile.Slots) error {
+	if len(lost) == 0 {
+		return nil
+	}
+	return fmt.Errorf("late copies of slots %d to %d are in no region; restore them, or run lockstep archive abandon", lost[0], lost[1])
+}
+
+func (t *session) lateRecorder(ch *config.Channel, duty catalog.Duty) late.Recorder {
+	wanted := t.grid(ch).Touching(duty.Wanted)
 	return late.Recorder{
-		Archive: d.writer.Store, Others: d.otherRegions(), Channel: ch,
-		Wants: func(n timeline.Slot) bool {
-			return (n >= cutoff || held.At(n) != nil) && !d.config.Takedowns().Touch(ch, n, n+1)
-		},
+		Archive: t.writer.Store, Others: t.otherRegions(), Channel: ch,
+		Wants: func(n timeline.Slot) bool { return wanted.Overlaps(n, n+1) && !t.config.Takedowns().Touch(ch, n, n+1) },
 		Vouch: func(ctx context.Context) error {
-			lost, err := d.checkClaim(ctx, d.config.Current())
+			lost, err := t.checkClaim(ctx, t.config.Current())
 			return errors.Join(lost, err)
 		},
 	}
 }
 
-// expireLate deletes the late copies below a cutoff that are not held. It needs the same leave as expire.Below.
-func (d *channelWorker) expireLate(ctx context.Context, ch *config.Channel, cutoff timeline.Slot, held object.Held, file *config.Cluster) error {
-	leave := func() error {
-		if !d.config.Reconfirm(ctx, file) {
-			return expire.ErrNoLeave
-		}
-		return nil
-	}
-	for from, to := held.Hole(ch.First, cutoff); from < to; from, to = held.Hole(to, cutoff) {
-		deleted, err := late.Delete(ctx, d.writer.Store, ch, from, to, leave)
-		if deleted > 0 {
-			d.log.Info("archive: deleted late copies", "channel", ch.Name, "before", ch.Start(to).UTC(), "objects", deleted)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // eraseLate deletes the late copies of a takedown.
 func (t *session) eraseLate(ctx context.Context, ch *config.Channel, takedown config.Takedown) error {
 	from, to := takedown.Slots(ch)
-	deleted, err := late.Delete(ctx, t.writer.Store, ch, from, to, nil)
+	deleted, err := late.Delete(ctx, t.writer.Store, ch, from, to)
 	if deleted > 0 {
 		t.log.Info("archive: erased late copies that were taken down", "channel", ch.Name, "from", ch.Start(from).UTC(), "to", ch.Start(to).UTC(), "objects", deleted)
 	}

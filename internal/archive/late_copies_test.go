@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/late"
+	"lockstep/internal/archive/object"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -223,5 +224,24 @@ func TestATakedownErasesLateCopiesAndNothingBringsThemBack(t *testing.T) {
 			t.Errorf("verify finds %+v", r.Findings)
 		}
 		w.expectLate("b", slots[0], slots[3])
+	})
+}
+
+func TestALateCopyThatEveryRegionHasLostIsReportedUntilItIsGivenUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cluster.Regions = w.cluster.Regions[:2]
+		slots := w.withLateCopies("a1", "b1")
+		w.chooseLate(slots[:2]...)
+		w.run(spanTime)
+		w.must(os.RemoveAll(w.path("a", object.LateCopies.Dir(w.ch))))
+		w.must(os.Remove(w.path("b", late.Name{Slot: slots[0]}.Key(w.ch))))
+		w.run((spansPerLateComparison + 1) * spanTime)
+		w.expectAlarm("a", true)
+
+		_, err := w.abandon("a", slots[1])
+		w.must(err)
+		w.run(spanTime)
+		w.expectAlarm("a", false)
+		w.expectLate("a", slots[1])
 	})
 }

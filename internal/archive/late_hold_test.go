@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
+	"slices"
 	"testing"
 	"time"
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/plan/config"
 )
 
@@ -32,8 +33,8 @@ func (w *world) expectGoneWithNoAlarm() {
 	for _, region := range []string{"a", "b"} {
 		w.expectAlarm(region, false)
 		p := w.packagers[region+"1"]
-		if deleted, _, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || !object.AllHeld(deleted, w.ch.First, w.ch.End) {
-			w.t.Errorf("%s tells viewers that only %v is deleted: %v", region, deleted, err)
+		if deleted, _ := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); !reconcile.Range(w.ch.First, w.ch.End).Within(deleted) {
+			w.t.Errorf("%s tells viewers that only %v is deleted", region, deleted)
 		}
 		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, reader.ErrExpired) {
 			w.t.Errorf("%s would list it: %v", region, err)
@@ -89,7 +90,7 @@ func TestALateHoldListsNothingWhileAnotherRegionIsSilent(t *testing.T) {
 	})
 }
 
-func TestALateHoldKeepsASpanThatComesBackWholeAndMissesItIfItIsLost(t *testing.T) {
+func TestALateHoldKeepsASpanThatComesBackWholeAndListsItOnlyWhileItIsWhole(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.holdTooLate(0, 1)
 		for _, region := range []string{"a", "b"} {
@@ -103,8 +104,12 @@ func TestALateHoldKeepsASpanThatComesBackWholeAndMissesItIfItIsLost(t *testing.T
 				w.must(os.Remove(w.path(region, object.Indexes(w.ch).Key(w.spanAt(1)))))
 			}
 		})
-		if w.run(4 * spanTime); w.packagers["a1"].Status().Holed == 0 {
-			w.t.Errorf("a later loss is excused: %+v", w.packagers["a1"].Status())
+		w.removeSpan("a", 2)
+		w.run(4 * spanTime)
+		w.expectKept("a", w.spanAt(2), w.ch.End, true)
+		deleted, _ := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
+		if !slices.Equal(deleted, reconcile.Range(w.spanAt(1), w.spanAt(2))) {
+			w.t.Errorf("viewers are told that %v is deleted", deleted)
 		}
 	})
 }
@@ -124,24 +129,24 @@ func TestViewersAreNotToldThatAnExpiredSpanIsKeptWhileArchivesAreSlowOrSilent(t 
 				w.inject(func(region, _, _ string) error { return c.fault(region) })
 				ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
 				defer cancel()
-				deleted, doubted, err := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End)
-				if err != nil || object.AllHeld(deleted, w.ch.First, w.ch.End) != c.known || object.AllHeld(doubted, w.ch.First, w.ch.End) == c.known {
-					w.t.Errorf("%v is deleted and %v doubted: %v", deleted, doubted, err)
+				deleted, doubted := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End)
+				if reconcile.Range(w.ch.First, w.ch.End).Within(deleted) != c.known || reconcile.Range(w.ch.First, w.ch.End).Within(doubted) == c.known {
+					w.t.Errorf("%v is deleted and %v doubted", deleted, doubted)
 				}
 			})
 		})
 	}
 }
 
-func TestAHeldSpanIsNotDoubtedInArchivesThatGiveTheirMarkInTime(t *testing.T) {
+func TestAHeldSpanIsNotDoubtedInSlowArchives(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.expireThenHold(0)
 		w.run(2 * spanTime)
 		w.inject(func(_, _, _ string) error { time.Sleep(900 * time.Millisecond); return nil })
 		ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
 		defer cancel()
-		if deleted, doubted, err := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End); err != nil || len(deleted)+len(doubted) > 0 {
-			w.t.Errorf("%v is deleted and %v doubted: %v", deleted, doubted, err)
+		if deleted, doubted := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End); len(deleted)+len(doubted) > 0 {
+			w.t.Errorf("%v is deleted and %v doubted", deleted, doubted)
 		}
 	})
 }
@@ -159,8 +164,8 @@ func TestAnEmptiedArchiveDoesNotTakeDeletedSpansForKeptWhileARegionIsDown(t *tes
 		w.region("a").Archive.Retention = 0
 		p := w.start("a1")
 		w.run(2 * spanTime)
-		deleted, doubted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
-		if w.must(err); len(deleted)+len(doubted) == 0 {
+		deleted, doubted := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
+		if len(deleted)+len(doubted) == 0 {
 			w.t.Errorf("every span is taken for kept")
 		}
 	})
@@ -174,10 +179,9 @@ func TestANewArchiveTakesNoSpanForKeptThatTheOtherRegionHasDeleted(t *testing.T)
 		p := w.start("a1")
 		for range 60 {
 			w.run(time.Second / 2)
-			deleted, doubted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
-			w.must(err)
+			deleted, doubted := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
 			for n := w.ch.First; n < w.ch.End; n++ {
-				if deleted.At(n) == nil && doubted.At(n) == nil {
+				if !deleted.Union(doubted).Overlaps(n, n+1) {
 					w.t.Fatalf("slot %d is taken for kept", n)
 				}
 			}
@@ -196,9 +200,9 @@ func TestAnotherRegionsExpiryHidesNothingThatThisOneKeeps(t *testing.T) {
 		for _, delay := range []time.Duration{0, 300 * time.Millisecond} {
 			w.inject(func(_, _, _ string) error { time.Sleep(delay); return nil })
 			ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
-			deleted, doubted, err := p.Deleted(ctx, w.ch, w.ch.First, w.ch.End)
-			if cancel(); err != nil || len(deleted)+len(doubted) > 0 {
-				w.t.Errorf("at %v a read, %v is deleted and %v doubted: %v", delay, deleted, doubted, err)
+			deleted, doubted := p.Deleted(ctx, w.ch, w.ch.First, w.ch.End)
+			if cancel(); len(deleted)+len(doubted) > 0 {
+				w.t.Errorf("at %v a read, %v is deleted and %v doubted", delay, deleted, doubted)
 			}
 		}
 	})
@@ -211,30 +215,33 @@ func TestAnEndedChannelThatThisRegionHasDoesNotWaitForOneThatHangs(t *testing.T)
 		w.runBesideAnotherChannel(6)
 		w.packagers["b1"].silent.Store(true)
 		began := time.Now()
-		deleted, doubted, err := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
-		if took := time.Since(began); err != nil || len(deleted)+len(doubted) > 0 || took > 200*time.Millisecond {
-			w.t.Errorf("after %v, %v is deleted and %v doubted: %v", took, deleted, doubted, err)
+		deleted, doubted := p.Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End)
+		if took := time.Since(began); len(deleted)+len(doubted) > 0 || took > 200*time.Millisecond {
+			w.t.Errorf("after %v, %v is deleted and %v doubted", took, deleted, doubted)
 		}
 	})
 }
 
-func TestEverySpanIsDoubtedOnlyIfNoArchiveAnswersAtAll(t *testing.T) {
-	for name, c := range map[string]struct {
-		delay   time.Duration
-		err     error
-		doubted bool
-	}{"down": {0, errInjected, true}, "hung": {time.Minute, nil, true}, "slow": {2 * time.Second, nil, false}} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				w.expireThenHold(0)
-				w.inject(func(_, _, _ string) error { time.Sleep(c.delay); return c.err })
-				ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
-				defer cancel()
-				if _, doubted, err := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End); object.AllHeld(doubted, w.ch.First, w.ch.End) != c.doubted {
-					w.t.Errorf("%v is doubted: %v", doubted, err)
-				}
+func TestOnlyAnExpiredSpanIsDoubtedWhileNoArchiveAnswers(t *testing.T) {
+	for name, fault := range map[string]func() error{
+		"down": func() error { return errInjected },
+		"hung": func() error { time.Sleep(time.Minute); return nil },
+		"slow": func() error { time.Sleep(4 * time.Second); return nil },
+	} {
+		for retentionOfB, isDoubted := range map[time.Duration]bool{0: false, testRetention: true} {
+			t.Run(fmt.Sprint(name, ", ", retentionOfB), func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					w.expireThenHold(retentionOfB)
+					w.inject(func(_, _, _ string) error { return fault() })
+					ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
+					defer cancel()
+					deleted, doubted := w.packagers["a1"].Deleted(ctx, w.ch, w.ch.First, w.ch.End)
+					if len(deleted) > 0 || len(doubted) > 0 != isDoubted || reconcile.Range(w.ch.First, w.ch.End).Within(doubted) != isDoubted {
+						w.t.Errorf("%v is deleted and %v doubted", deleted, doubted)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -247,38 +254,8 @@ func TestASlowArchiveThatHasDeletedNothingIsNotDoubtedForAnothersExpiry(t *testi
 		w.inject(func(_, _, _ string) error { time.Sleep(600 * time.Millisecond); return nil })
 		ctx, cancel := context.WithTimeout(w.t.Context(), 2*time.Second)
 		defer cancel()
-		if deleted, doubted, err := p.Deleted(ctx, w.ch, w.ch.First, w.ch.End); err != nil || len(deleted)+len(doubted) > 0 {
-			w.t.Errorf("%v is deleted and %v doubted: %v", deleted, doubted, err)
+		if deleted, doubted := p.Deleted(ctx, w.ch, w.ch.First, w.ch.End); len(deleted)+len(doubted) > 0 {
+			w.t.Errorf("%v is deleted and %v doubted", deleted, doubted)
 		}
 	})
-}
-
-// Only an error lets the doubt end while the archives are slow, and only a doubt keeps what was deleted from being listed.
-func TestAnArchiveThatShowsNoSpanAndDeniesNoneIsDoubtedWithAnError(t *testing.T) {
-	for name, fault := range map[string]func() error{
-		"its reads fail":     func() error { return errInjected },
-		"its reads are slow": func() error { time.Sleep(4 * time.Second); return nil },
-	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				w.region("b").Archive.Retention = testRetention
-				w.endAfter(3)
-				p := w.start("b1", "a1")
-				w.runBesideAnotherChannel(20)
-				index := object.Indexes(w.ch).Key(w.spanAt(1))
-				w.inject(func(region, _, key string) error {
-					if region == "a" && path.Dir(key) == path.Dir(index) {
-						return fault()
-					}
-					time.Sleep(map[string]time.Duration{"b": 10 * time.Millisecond}[region])
-					return nil
-				})
-				ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
-				defer cancel()
-				if _, doubted, err := p.Deleted(ctx, w.ch, w.ch.First, w.ch.End); err == nil || !object.AllHeld(doubted, w.ch.First, w.ch.End) {
-					w.t.Errorf("%v is doubted: %v", doubted, err)
-				}
-			})
-		})
-	}
 }

@@ -142,7 +142,7 @@ func newLoaded(t testing.TB, channels int, bitrate int64, trip time.Duration) (*
 		cluster.Channels = append(cluster.Channels, ch)
 	}
 	d := &distant{trip: trip, indexes: map[string][]byte{}, keys: map[string][]string{}, perSecond: map[int64]int{}}
-	a, err := newOn(func(config.Archive) (blob.Store, error) { return d, nil }, config.Fixed(cluster), "a1", d, d, slog.New(slog.DiscardHandler))
+	a, err := newOn(func(config.Archive) (blob.Store, error) { return d, nil }, config.Fixed(cluster), nil, "a1", d, d, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,14 +2,11 @@ package archive
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
-	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/plan/config"
 )
 
@@ -68,7 +65,7 @@ func TestNoRegionCallsGoneWhatAnotherKeepsUnderNotice(t *testing.T) {
 		w.run(2 * spanTime)
 		w.stop("b1") // its last word stands
 		if w.run(2 * spanTime); w.packagers["a1"].KeptFrom(w.ch) < w.spanAt(20) {
-			w.t.Errorf("after the notice of %s was cut short, viewers are still served", ownership.Notice)
+			w.t.Errorf("after the notice of %s was cut short, viewers are still served", catalog.Notice)
 		}
 	})
 }
@@ -95,14 +92,9 @@ func TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep(t *t
 		before func(*world)
 		gone   bool
 	}{
-		"under notice": {func(*world) {}, false},
-		"confirmed":    {func(w *world) { w.confirmRetention("b") }, true},
-		"with no note of it": {func(w *world) {
-			w.confirmRetention("b")
-			w.run(2 * spanTime)
-			w.stop("a1")
-			w.must(os.RemoveAll(w.path("a", ownership.Dir+"/abroad")))
-		}, false},
+		"under notice":            {func(*world) {}, false},
+		"confirmed":               {func(w *world) { w.confirmRetention("b") }, true},
+		"with no word of the log": {func(w *world) { w.log.down.Store(true) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -111,7 +103,6 @@ func TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep(t *t
 				c.before(w)
 				w.run(2 * spanTime)
 				w.stop("a1", "b1")
-				w.file = 2
 				p := w.start("a2")
 				if w.run(2 * spanTime); p.KeptFrom(w.ch) > w.ch.First != c.gone {
 					w.t.Errorf("viewers are refused what is below %d, of a channel from %d", p.KeptFrom(w.ch), w.ch.First)
@@ -121,72 +112,61 @@ func TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep(t *t
 	}
 }
 
-func TestARegionThatHasNeverAnsweredIsTakenToObeyTheFirstFileAlone(t *testing.T) {
+func TestARegionThatHasNeverAnsweredKeepsItsNotice(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.cluster.Regions, w.file = w.cluster.Regions[:2], 1
+		w.cluster.Regions = w.cluster.Regions[:2]
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, 2*testRetention
 		p := w.start("a1")
 		w.run(20 * spanTime)
 		w.change(func() { w.region("b").Archive.Retention = testRetention })
-		if w.run(spanTime); p.KeptFrom(w.ch) != p.before(w.ch, 2*testRetention) {
-			w.t.Errorf("viewers are refused what is below %d, and not %d", p.KeptFrom(w.ch), p.before(w.ch, 2*testRetention))
+		w.run(spanTime)
+		want, _ := w.grid().SpanAt(w.ch.SlotAt(w.log.Catalog().Mark.Add(-2 * testRetention).UTC()))
+		if p.KeptFrom(w.ch) != want || want == w.ch.First {
+			w.t.Errorf("viewers are refused what is below %d, and not %d", p.KeptFrom(w.ch), want)
 		}
 	})
 }
 
-func TestOtherRegionsLearnOfALongerRetentionThatARestoreBringsBack(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.shortenB()
-		w.run(2 * spanTime)
-		backup, p := w.backUp("b"), w.packagers["a1"]
-		_, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2))
-		w.must(err)
-		w.confirmRetention("b")
-		w.run(4 * spanTime)
-		era := p.Era()
-		w.must(os.RemoveAll(filepath.Join(backup, w.ch.Name))) // so that it brings back the notes alone
-		w.copyIn("b", backup)
-		if w.run(3 * time.Minute); p.KeptFrom(w.ch) != w.ch.First {
-			w.t.Error("viewers are refused what b has")
-		}
-		if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, reader.ErrExpired) || p.Era() == era {
-			w.t.Errorf("what was deleted is listed from memory: %v, in era %d", err, era)
-		}
-	})
+func TestALongerRetentionOrAHoldElsewhereListsNothingFromMemory(t *testing.T) {
+	for name, widen := range map[string]func(*world){
+		"a region's retention":  func(w *world) { w.change(func() { w.region("b").Archive.Retention = 0 }) },
+		"a channel's retention": func(w *world) { w.safeguard("the channel's retention", true) },
+		"a hold":                func(w *world) { w.safeguard("a hold", true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.shortenB()
+				w.run(2 * spanTime)
+				p := w.packagers["a1"]
+				_, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2))
+				w.must(err)
+				w.confirmRetention("b")
+				w.run(4 * spanTime)
+
+				era := p.Era(w.ch.Name)
+				if widen(w); p.KeptFrom(w.ch) != w.ch.First {
+					w.t.Error("viewers are refused what a backup may bring")
+				}
+				if _, err := p.Rows(w.t.Context(), w.ch, w.spanAt(1), w.spanAt(2)); !errors.Is(err, reader.ErrExpired) || p.Era(w.ch.Name) == era {
+					w.t.Errorf("what was deleted is listed from memory: %v, in era %d", err, era)
+				}
+			})
+		})
+	}
 }
 
 func TestNoRegionCallsGoneWhatAnotherHoldsUnderNotice(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.ch.Holds = w.cluster.Regions[:2], []config.Hold{w.holdOver(w.ch.First, w.spanAt(2))}
+		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
 		p := w.start("b1", "a1")
-		w.run(4 * spanTime)
+		w.run(10 * spanTime)
 		w.safeguard("a hold", false)
 		for _, region := range []string{"a", "b"} {
 			w.confirmRetention(region)
 			if w.run(2 * spanTime); p.Held(w.ch, w.ch.First, w.spanAt(2)) != (region == "a") {
 				w.t.Errorf("once %s has let the hold go, viewers are told otherwise than b would", region)
 			}
-		}
-	})
-}
-
-func TestARegionThatCannotReadItsTermsDoesNotVouchForAShorterRetention(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.shortenB()
-		w.run(2 * spanTime)
-		w.stop("b1")
-		w.must(os.WriteFile(w.path("b", ownership.Dir+"/terms.json"), nil, 0o600))
-		p := w.start("b1")
-		said := func() (keeps time.Duration) {
-			w.run(4 * spanTime)
-			w.locked(func() { keeps = w.archived["b"].keeps })
-			return keeps
-		}
-		if keeps := said(); keeps != 0 || !strings.Contains(p.Status().Problem, "confirm --retention") {
-			w.t.Errorf("the stores are told of %s, and the operator %q", keeps, p.Status().Problem)
-		}
-		if w.confirmRetention("b"); said() != testRetention || p.Status().Problem != "" {
-			w.t.Errorf("it does not count again: %+v", p.Status())
 		}
 	})
 }

@@ -55,18 +55,22 @@ type colleague struct {
 }
 
 func (t *session) ask(ctx context.Context, c *colleague, every time.Duration) {
-	client := t.creds.Client(c.Name)
 	for again := true; again; again = sleep(ctx, every) {
-		var answer stuck
-		asking, cancel := context.WithTimeout(ctx, every)
-		err := mtls.Call(asking, client, http.MethodGet, "https://"+c.Address+stuckPath, nil, &answer)
-		if cancel(); err != nil {
+		answer, err := t.askStuck(ctx, c.Packager, every)
+		if err != nil {
 			c.misses.Add(1)
 		} else {
 			c.misses.Store(0)
 			c.said.Store(&answer)
 		}
 	}
+}
+
+func (t *session) askStuck(ctx context.Context, p config.Packager, within time.Duration) (answer stuck, err error) {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	err = mtls.Call(ctx, t.creds.Client(p.Name), http.MethodGet, "https://"+p.Address+stuckPath, nil, &answer)
+	return answer, err
 }
 
 // assign keeps a channel worker running for each channel that this packager should record now. It returns when
@@ -84,8 +88,11 @@ func (t *session) assign(ctx context.Context, running *sync.WaitGroup) error {
 		for _, c := range colleagues {
 			running.Go(func() { t.ask(asking, c, every) })
 		}
+		var serial uint64 // as it was a tick ago, since the catalog changes just before the plan does
 		for again := true; again; again = sleep(ctx, tickEvery) && t.config.Current() == cluster {
-			t.keepChannelWorkers(ctx, running, cluster, own, t.covered(colleagues))
+			t.keepChannelWorkers(ctx, running, own, t.covered(colleagues))
+			t.assignedUnder.Store(serial)
+			serial = t.catalog().Serial
 		}
 		if stopAsking(); ctx.Err() != nil {
 			return nil
@@ -141,12 +148,12 @@ func (t *session) struggling() bool {
 }
 
 // keepChannelWorkers starts and stops channel workers until there is one for each of the channels.
-func (t *session) keepChannelWorkers(ctx context.Context, running *sync.WaitGroup, cluster *config.Cluster, own, covered []*config.Channel) {
+func (t *session) keepChannelWorkers(ctx context.Context, running *sync.WaitGroup, own, covered []*config.Channel) {
 	old, next := *t.channelWorkers.Load(), make(map[string]*channelWorker, len(own)+len(covered))
 	for i, ch := range slices.Concat(own, covered) {
-		d, first, retention := old[ch.Name], i < len(own), t.owes(cluster, ch)
-		if d == nil || d.first != first || d.channel.Load().First != ch.First || d.vouchesFor != retention || d.channel.Load().HoldsID() != ch.HoldsID() {
-			d = t.startChannelWorker(ctx, running, ch, first, retention)
+		d, first := old[ch.Name], i < len(own)
+		if d == nil || d.first != first || d.channel.Load().First != ch.First {
+			d = t.startChannelWorker(ctx, running, ch, first)
 		}
 		d.channel.Store(ch)
 		next[ch.Name] = d

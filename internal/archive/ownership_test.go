@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"lockstep/internal/archive/audit"
-	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
-	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -25,6 +23,7 @@ func (w *world) change(edit func()) {
 	next.Regions = slices.Clone(next.Regions)
 	w.cluster = &next
 	edit()
+	w.log.follow()
 	for _, p := range w.packagers {
 		p.config.Set(w.cluster)
 	}
@@ -125,8 +124,7 @@ func TestARecoveryDoubtsARegionThatIsBackOnItsOlderArchive(t *testing.T) {
 		w.start("b1").cutOff.Store(true)
 		w.run(time.Second)
 
-		known, err := ownership.ReadKnown(w.t.Context(), &reader.Reader{Reader: blob.NewFolder(w.path("a", ""))}, "b")
-		w.must(err)
+		known := w.log.Catalog().Regions["b"].Archives
 		recorded, silent, err := audit.Recorded(w.t.Context(), w.cluster, w, w.ch)
 		w.must(err)
 		if len(known) != 2 || len(silent) > 0 || recorded.Below >= hidden {
@@ -345,7 +343,7 @@ func TestAnEndedChannelIsCopiedIntoAWipedArchive(t *testing.T) {
 	})
 }
 
-func TestEmptyArchivesRecordOnButCountOnlyOnceConfirmed(t *testing.T) {
+func TestEmptyArchivesRecordOnAndReportTheirLossUntilItIsGivenUp(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.cluster.Regions = w.cluster.Regions[:2]
@@ -356,25 +354,26 @@ func TestEmptyArchivesRecordOnButCountOnlyOnceConfirmed(t *testing.T) {
 		w.must(os.RemoveAll(w.path("b", "")))
 		freed := w.lowWatermark()
 		w.lostStateFirst = true
+
 		p := w.start("a1", "b1")
 		w.run(8 * spanTime)
-		if ch := p.Status().Channels[0]; w.lowWatermark() != freed || w.now()-ch.Below > 3*testSpan || !ch.Filling || !strings.Contains(ch.Error, "confirm --history") {
-			w.t.Fatalf("the stores freed %d slots more, with %+v", w.lowWatermark()-freed, ch)
+		if s := p.Status(); w.now()-w.lowWatermark() > 4*testSpan || s.Holed != 1 || !strings.Contains(s.Channels[0].Hole, "archive abandon") {
+			w.t.Fatalf("the stores keep %d slots, with %+v", w.now()-w.lowWatermark(), s)
 		}
-		held, err := audit.ConfirmHistory(w.t.Context(), w.cluster, *w.region("a"), w, w.ch)
-		w.must(err)
-		if w.run(5 * spanTime); !held || w.now()-w.lowWatermark() > 4*testSpan {
-			w.t.Errorf("after confirming, the stores keep %d slots: %+v", w.now()-w.lowWatermark(), p.Status())
+		if h, _ := p.worker().holdings(); h.Held.Overlaps(w.ch.First, freed) {
+			w.t.Errorf("a store that still has the past is told that %v is held", h.Held)
 		}
-		if p.Status().Holed != 1 {
-			w.t.Errorf("the loss is not reported: %+v", p.Status())
-		}
-		_, err = audit.Abandon(w.t.Context(), w.cluster, *w.region("b"), w, w.ch, w.ch.Start(freed))
+
+		_, err := w.abandon("b", freed)
 		w.must(err)
 		if w.run(10 * spanTime); p.Status().Holed != 0 || w.verify("b", false).Broken() != 0 {
 			w.t.Errorf("what was given up is still missed: %+v, %+v", p.Status(), w.verify("b", false))
 		}
 	})
+}
+
+func (p *packager) worker() *channelWorker {
+	return (*p.session.Load().channelWorkers.Load())[p.w.ch.Name]
 }
 
 func TestMovingAnArchiveWhileRunningLeavesTheOldOneAlone(t *testing.T) {
@@ -436,21 +435,4 @@ func TestAnArchiveTellsARecoveryHowFarItCameAndKeepsItsFirstInit(t *testing.T) {
 			w.t.Error(err)
 		}
 	})
-}
-
-func TestAnArchiveFromBeforeClaimsWaitsOnlyForARetentionThatWouldDeleteSomething(t *testing.T) {
-	for retention, waits := range map[time.Duration]bool{720 * time.Hour: false, testRetention: true} {
-		inWorld(t, func(w *world) {
-			w.endAfter(12)
-			w.start("a1")
-			w.run(15 * spanTime)
-			w.stop("a1")
-			w.must(os.RemoveAll(w.path("a", ownership.Dir)))
-			w.change(func() { w.region("a").Archive.Retention = retention })
-			p := w.start("a1")
-			if w.run(3 * spanTime); (p.Status().Retention.Pending != 0) != waits {
-				w.t.Errorf("with %v: %+v", retention, p.Status().Retention)
-			}
-		})
-	}
 }

@@ -68,9 +68,9 @@ func (a *Archive) raisedReach() ownership.Reach {
 	if t := a.session.Load(); t != nil {
 		for _, d := range *t.channelWorkers.Load() {
 			ch := d.channel.Load()
-			if extent, ok := d.recorder.Extent(); ok && extent.End > ch.First {
+			if end, ok := d.recorder.End(); ok && end > ch.First {
 				key := ownership.ReachKey(ch)
-				reach[key] = max(reach[key], extent.End)
+				reach[key] = max(reach[key], end)
 			}
 		}
 	}
@@ -85,4 +85,8 @@ func (a *Archive) raisedReach() ownership.Reach {
 	return was
 }
 
-func (a *Archive) answerReach(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, a.raisedReach()) }
+func (a *Archive) answerReach(w http.ResponseWriter, _ *http.Request) {
+	reach := a.raisedReach()
+	reach.Regions = a.catalog().Regions
+	mtls.Reply(w, reach)
+}

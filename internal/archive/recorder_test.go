@@ -12,13 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/playback"
 	"lockstep/internal/archive/reader"
-	"lockstep/internal/archive/record"
-	"lockstep/internal/archive/repair"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -137,24 +134,23 @@ func TestALongSilenceTakesFewObjectsAndTheSameInEveryRegion(t *testing.T) {
 	})
 }
 
-func TestCheckingAChainFromItsEndCutsNoRunOfGapsAnew(t *testing.T) {
+func TestARegionThatHasLostARunOfGapsCutsItAsTheOthersDid(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.keep = true
 		w.endAfter(12)
 		w.gap = func(_ int, n timeline.Slot) bool { return n > w.ch.First && n < w.ch.End-2*testSpan }
-		p := w.start("a1", "b1")
+		w.start("a1", "b1")
 		w.run(16 * spanTime)
-		follower := repair.Follower{Repairer: p.session.Load().repairer}
-		w.stop("b1")
+		w.stop("a1", "b1")
 		for key, b := range w.files("b") {
 			if x, _, err := object.Decode([]byte(b)); err == nil && x.Blank() {
 				w.must(os.Remove(w.path("b", key)))
 			}
 		}
-		for follower.Step(w.t.Context(), w.ch, record.Extent{End: w.ch.End, Filled: w.ch.First, Unchecked: config.Forever}) {
-		}
-		if run := follower.Run; run.To != w.ch.End || run.From > w.ch.End-2*testSpan {
-			w.t.Errorf("it vouches for %+v, and not for all the media before %d", run, w.ch.End)
+		w.forgetReports()
+		w.start("b1")
+		if w.run(4 * spanTime); w.below("b") != w.ch.End {
+			w.t.Errorf("it vouches only for what is below %d", w.below("b"))
 		}
 		theirs := w.files("a")
 		for key, b := range w.files("b") {
@@ -180,8 +176,8 @@ func TestStartingCostsTheSameHoweverOldTheChannelIs(t *testing.T) {
 			calls = append(calls, p.gets.Load()+p.lists.Load())
 			w.stop(w.owner("a"))
 		}
-		if !slices.Equal(calls, []int64{5, 5}) {
-			w.t.Errorf("starting took %v calls, not the claim, the takedowns, a listing, an index and a note", calls)
+		if !slices.Equal(calls, []int64{4, 4}) {
+			w.t.Errorf("starting took %v calls, not the claim, the takedowns, a listing and an index", calls)
 		}
 	})
 }
@@ -226,7 +222,7 @@ func TestAnArchiveOfAnotherConfigurationIsLeftAlone(t *testing.T) {
 	}
 }
 
-func TestSlotsThatNobodyHasAreWaitedForUntilAbandoned(t *testing.T) {
+func TestSlotsThatNobodyHasAreMissedUntilAbandoned(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.endAfter(12)
@@ -234,10 +230,10 @@ func TestSlotsThatNobodyHasAreWaitedForUntilAbandoned(t *testing.T) {
 		w.lost = object.SpanStart(w.ch, testSpan, w.now())
 		p := w.start("a1", "b1", "c1")
 		w.run(4 * spanTime)
-		if w.below("c") > w.ch.First || p.Status().Failing != 1 {
-			w.t.Fatalf("it went on by itself: %+v", p.Status())
+		if h, _ := p.worker().holdings(); h.Held.Overlaps(w.ch.First, w.lost) || p.Status().Holed != 1 {
+			w.t.Fatalf("it has passed over them: %+v", p.Status())
 		}
-		abandoned, err := audit.Abandon(w.t.Context(), w.cluster, *w.region("c"), w, w.ch, w.ch.Start(w.lost))
+		abandoned, err := w.abandon("c", w.lost)
 		w.must(err)
 		w.run(8 * spanTime)
 		if r := w.verify("c", false); abandoned != w.lost || r.From != w.lost || r.To != w.ch.End || len(r.Findings) > 0 {

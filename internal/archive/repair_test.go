@@ -206,8 +206,8 @@ func TestARefillingArchiveReportsWhatItHasRecordedMeanwhile(t *testing.T) {
 		})
 		p := w.start("b1")
 		w.run(6 * spanTime)
-		if from, to := p.alsoFrom.Load(), p.alsoTo.Load(); w.below("b") > w.span(1) || from != lowWatermark || to < w.now()-3*testSpan {
-			w.t.Fatalf("with the floor at %d, it reports below %d, and %d to %d", lowWatermark, w.below("b"), from, to)
+		if h, _ := p.worker().holdings(); p.Status().Filling != 1 || h.Held.Overlaps(w.ch.First, lowWatermark) || w.below("b") < w.now()-3*testSpan {
+			w.t.Fatalf("with the low watermark at %d, it reports %+v", lowWatermark, h)
 		}
 		if w.run(12 * spanTime); p.alsoFrom.Load() != w.span(19) || p.alsoTo.Load() < w.now()-3*testSpan {
 			w.t.Fatalf("with a hole before %d, it reports %d to %d", w.span(19), p.alsoFrom.Load(), p.alsoTo.Load())

@@ -13,9 +13,9 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 )
@@ -79,15 +79,14 @@ func TestWhatABrokenRestoreLeavesIsRewrittenBeforeItCounts(t *testing.T) {
 	}
 }
 
-func TestConfirmingALostHistoryDoesNotCoverWhatTheStoresStillHave(t *testing.T) {
+func TestGivingUpALostHistoryDoesNotCoverWhatTheStoresStillHave(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.endAfter(6)
 		w.gap = func(int, timeline.Slot) bool { return false }
 		w.withhold(w.span(2))
 		w.start("a1")
 		w.run(9 * spanTime)
-		_, err := audit.ConfirmHistory(w.t.Context(), w.cluster, *w.region("a"), w, w.ch)
-		w.must(err)
+		w.log.commit(catalog.Command{Abandon: &catalog.Abandon{Region: "a", Before: catalog.At(time.Now())}})
 		if w.run(4 * spanTime); w.below("a") != w.span(2) {
 			w.t.Errorf("it counts below %d, with a hole at %d", w.below("a"), w.span(2))
 		}
@@ -95,7 +94,7 @@ func TestConfirmingALostHistoryDoesNotCoverWhatTheStoresStillHave(t *testing.T) 
 }
 
 func TestABackupThatComesLateIsVerifiedRepairedAndCopied(t *testing.T) {
-	t.Run("of an archive that nobody remembers", func(t *testing.T) { restoreLate(t, false) })
+	t.Run("of an archive that was given up", func(t *testing.T) { restoreLate(t, false) })
 	t.Run("of one that is missed", func(t *testing.T) { restoreLate(t, true) })
 }
 
@@ -109,7 +108,7 @@ func restoreLate(t *testing.T, missed bool) {
 		backup := w.files("a")
 		w.must(os.RemoveAll(w.path("a", "")))
 		if !missed {
-			w.must(os.Remove(w.path("b", "_archive/regions/a.json")))
+			w.log.commit(catalog.Command{Abandon: &catalog.Abandon{Region: "a", Before: catalog.StartOf(w.ch, w.verify("b", false).From)}})
 		}
 		w.start("a1", "c1")
 		w.run(5 * spanTime)
@@ -327,7 +326,7 @@ func TestTheListGoesByTheObjectsThatAreThere(t *testing.T) {
 		w.start("a1")
 		w.run(8 * spanTime)
 		w.inject(func(_, op, _ string) error { return map[string]error{"put": errInjected}[op] })
-		w.must(expire.Mark(w.t.Context(), blob.NewFolder(w.path("a", "")), w.ch, w.span(2)))
+		w.log.commit(catalog.Command{Abandon: &catalog.Abandon{Region: "a", Before: catalog.StartOf(w.ch, w.span(2))}})
 		harms["removed"](w, w.trackKey(1, 1))
 		harms["removed"](w, w.trackKey(1, 3))
 		list, err := audit.List(w.t.Context(), w.cluster, "a", w, w.ch, w.ch.First, w.ch.End)

@@ -9,8 +9,8 @@ import (
 
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 )
 
@@ -23,8 +23,8 @@ func (w *world) expectRetained(region string) audit.Report {
 	if age := time.Since(w.ch.Start(r.From)); age < testRetention || age > testRetention+6*spanTime || len(r.Findings) > 0 {
 		w.t.Fatalf("%s goes back %s: %+v", region, age, r)
 	}
-	// Besides what was verified there are two digests of init segments and one mark.
-	if files := w.files(region); int64(len(files)) != r.Objects+3 {
+	// Besides what was verified there are two digests of init segments.
+	if files := w.files(region); int64(len(files)) != r.Objects+2 {
 		w.t.Fatalf("%s has %d files for %d objects", region, len(files), r.Objects)
 	}
 	return r
@@ -61,10 +61,12 @@ func TestRetentionDeletesOldSpansAndRetriesAcrossARestart(t *testing.T) {
 
 func TestWhatEveryRegionHasDeletedIsExpiredAndANewRegionStartsAfterIt(t *testing.T) {
 	inWorld(t, func(w *world) {
+		addC := w.leaveOutC()
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
 		w.start("a1", "b1")
 		w.run(20 * spanTime)
 		oldest := w.expectRetained("a").From
+		addC(0)
 		p := w.start("c1")
 		w.run(3 * spanTime)
 		if r := w.verify("c", false); r.From > oldest+3*testSpan || w.now()-r.To > 3*testSpan || len(r.Findings) > 0 {
@@ -142,10 +144,9 @@ func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
 				w.t.Fatalf("%+v", p.Status())
 			}
 			if w.stop("a1"); confirms {
-				_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w)
-				w.must(err)
+				w.confirm("a", "")
 			} else {
-				w.run(ownership.Notice)
+				w.run(catalog.Notice)
 			}
 			p = w.start("a1")
 			p.Witness(time.Now())
@@ -156,15 +157,15 @@ func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
 	}
 }
 
-func TestANodeWhoseFileIsNotConfirmedDeletesNothing(t *testing.T) {
+func TestWithoutTheLogNothingIsDeleted(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.region("a").Archive.Retention = testRetention
-		w.stale.Store(true)
+		w.log.down.Store(true)
 		w.start("a1")
 		if w.run(20 * spanTime); w.verify("a", false).From != w.ch.First {
 			w.t.Fatal("it has deleted")
 		}
-		w.stale.Store(false)
+		w.log.down.Store(false)
 		w.run(2 * spanTime)
 		w.expectRetained("a")
 	})
@@ -230,19 +231,16 @@ func TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt(t *testing.T) 
 	})
 }
 
-func TestAPackagerWithNothingOnAirTakesTheTimeFromItsRegionsRecordings(t *testing.T) {
+func TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.keep, w.region("a").Archive.Retention = true, testRetention
 		w.endAfter(2)
-		elsewhere := testChannel("elsewhere", time.Now())
-		w.cluster.Channels = append(w.cluster.Channels, elsewhere)
 		w.start("a1")
 		w.run(16 * spanTime)
 		if r := w.verify("a", false); r.From != w.ch.First {
 			w.t.Fatalf("with only its clock to go by: %+v", r)
 		}
-		// Its stores tell this packager nothing of that channel now, but its owners record it.
-		w.restore("a", map[string]string{object.Indexes(elsewhere).Key(elsewhere.SlotAt(time.Now())): ""})
+		w.start("b1").Witness(time.Now()) // of a channel that a1 does not follow
 		w.run(3 * spanTime)
 		w.expectKept("a", w.ch.First, w.span(1), false)
 	})
@@ -250,6 +248,7 @@ func TestAPackagerWithNothingOnAirTakesTheTimeFromItsRegionsRecordings(t *testin
 
 func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
 	inWorld(t, func(w *world) {
+		addC := w.leaveOutC()
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
 		w.endAfter(4)
 		w.start("a1", "b1")
@@ -257,6 +256,7 @@ func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
 		w.packagers["a1"].Witness(time.Now())
 		w.packagers["b1"].Witness(time.Now())
 		w.run(3 * spanTime)
+		addC(0)
 		p := w.start("c1")
 		w.run(12 * spanTime)
 		if s := p.Status(); s.Failing+s.Filling+s.Holed > 0 || w.below("c") != w.ch.End || w.verify("c", false).Broken() > 0 {
@@ -268,26 +268,27 @@ func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
 	})
 }
 
-func TestDeletingStopsAtTheNextSpanOnceTheStoresNoLongerConfirmTheFile(t *testing.T) {
+func TestDeletingStopsAtTheNextSpanOnceThePackagerHearsOfASuspension(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.gap = func(int, timeline.Slot) bool { return false }
 		w.region("a").Archive.Retention = testRetention
 		w.endAfter(3)
-		w.overtaken.Store(true)
+		w.log.noBarriers.Store(true)
 		p := w.start("b1", "a1")
 		w.run(20 * spanTime)
 		p.Witness(time.Now()) // another channel is on air
 		w.run(2 * spanTime)
-		w.expectWhole("a")
+		w.expectKept("a", w.ch.First, w.ch.End, true)
 
 		for span := range int64(4) {
 			w.inject(func(_, op, key string) error {
 				if op == "delete" && strings.Contains(key, "/tracks/") {
-					w.overtaken.Store(true)
+					w.log.commit(catalog.Command{Suspend: &catalog.Suspend{On: true}})
 				}
 				return nil
 			})
-			w.overtaken.Store(false)
+			w.log.noBarriers.Store(false)
+			w.log.commit(catalog.Command{Suspend: &catalog.Suspend{}})
 			w.run(2 * spanTime)
 			w.expectKept("a", w.ch.First, w.spanAt(span+1), false)
 			w.expectKept("a", w.spanAt(span+1), w.ch.End, true)

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -39,7 +40,7 @@ func (w *world) expectKept(region string, from, to timeline.Slot, kept bool) {
 	w.t.Helper()
 	own := &reader.Reader{Reader: blob.NewFolder(w.region(region).Archive.Dir)}
 	for n := from; n < to; n++ {
-		if err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n)); kept && err != nil || !kept && !errors.Is(err, reader.ErrExpired) {
+		if err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n)); kept && err != nil || !kept && !errors.Is(err, blob.ErrNotFound) {
 			w.t.Fatalf("%s, slot %d of %d to %d: kept should be %v: %v", region, n, from, to, kept, err)
 		}
 	}
@@ -47,16 +48,18 @@ func (w *world) expectKept(region string, from, to timeline.Slot, kept bool) {
 
 func (w *world) confirmRetention(regions ...string) {
 	for _, region := range regions {
-		_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region(region), w)
-		w.must(err)
+		w.confirm(region, "")
 	}
 }
 
 func TestAChannelsOwnRetentionWaitsForItsNoticeBothWays(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.ch.ArchiveRetention, w.region("b").Archive.Retention = 30*spanTime, testRetention
-		a := w.start("b1", "a1")
-		w.run(40 * spanTime)
+		w.cluster.Regions, w.region("b").Archive.Retention = w.cluster.Regions[:2], testRetention
+		w.start("b1", "a1")
+		w.run(spanTime)
+		w.restartWith(func(ch *config.Channel) { ch.ArchiveRetention = 30 * spanTime })
+		a := w.packagers["a1"]
+		w.run(39 * spanTime)
 		w.expectKept("a", w.ch.First, w.spanAt(38), true) // shorter than for ever, so it waits
 		w.expectKept("b", w.ch.First, w.spanAt(5), false) // longer than the region's, so it does not
 		w.expectKept("b", w.spanAt(12), w.spanAt(38), true)
@@ -139,48 +142,20 @@ func TestADroppedHoldLapsesOnlyAfterItsNotice(t *testing.T) {
 	})
 }
 
-func TestTermsChangeOnlyOnAConfirmedFileAndShrinkOnlyADayLater(t *testing.T) {
-	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	ch := testChannel("news", now)
-	cluster, region, own := &config.Cluster{Channels: []*config.Channel{ch}}, config.Region{Archive: config.Archive{Retention: time.Hour}}, ownership.Retention{InForce: time.Hour}
-	next := func(all ownership.AllTerms, later time.Duration, confirmed bool) ownership.AllTerms {
-		return all.Next(own, cluster, region, ownership.Outlook{Wanted: time.Hour, Confirmed: confirmed, Host: now.Add(later), Newest: now.Add(later)})
-	}
-	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
-	wanted := next(nil, 0, true)
-	if !wanted.Equal(ownership.AllTerms{}.Wanted(cluster, region)) {
-		t.Fatalf("keeping more should take effect at once: %+v", wanted)
-	}
-	ch.ArchiveRetention, ch.Holds = 0, nil
-	if !next(wanted, 0, false).Equal(wanted) {
-		t.Error("an unconfirmed file changed them")
-	}
-	waiting := next(next(wanted, 0, true), ownership.Notice-time.Second, true)
-	if terms := waiting["news"]; terms.InForce != 9*time.Hour || len(terms.HoldsOn(ch)) != 1 || !terms.Waiting() {
-		t.Errorf("just before the day is over: %+v", terms)
-	}
-	if after := next(waiting, ownership.Notice, true); len(after) != 0 {
-		t.Errorf("after it: %+v", after)
-	}
-	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
-	if undone := next(waiting, ownership.Notice, true); !undone.Equal(wanted) {
-		t.Errorf("changing the file back gave %+v", undone)
-	}
-}
-
 func TestAChannelThatIsPutBackWithoutItsTermsGetsTheSameNotice(t *testing.T) {
-	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	ch := testChannel("match", now)
-	with, without := &config.Cluster{Channels: []*config.Channel{ch}}, &config.Cluster{}
-	region, own := config.Region{Archive: config.Archive{Retention: time.Hour}}, ownership.Retention{InForce: time.Hour}
-	outlook := ownership.Outlook{Wanted: time.Hour, Confirmed: true, Host: now, Newest: now}
-	ch.ArchiveRetention, ch.Holds = 9*time.Hour, []config.Hold{{From: now}}
-	recorded := ownership.AllTerms{}.Wanted(with, region)
-	ch.ArchiveRetention, ch.Holds = 0, nil
-	for how, removed := range map[string]ownership.AllTerms{"by a packager": recorded.Next(own, without, region, outlook), "at once": recorded.Wanted(without, region)} {
-		if terms := removed.Next(own, with, region, outlook).Of(ch.Name, own); terms.InForce != 9*time.Hour || len(terms.HoldsOn(ch)) != 1 || !terms.Waiting() {
-			t.Errorf("its removal was recorded %s, and it came back with %+v", how, terms)
-		}
+	for _, safeguard := range []string{"a hold", "the channel's retention"} {
+		inWorld(t, func(w *world) {
+			w.recordUnder(safeguard)
+			w.change(func() { w.cluster.Channels = nil })
+			w.confirmRetention("a")
+			w.runBesideAnotherChannel(2)
+			w.safeguard(safeguard, false)
+			w.runBesideAnotherChannel(6)
+			w.expectKept("a", w.ch.First, w.ch.End, true)
+			if waiting := w.packagers["a1"].Status().Releasing; len(waiting) != 1 {
+				w.t.Errorf("without %s, the status has %v waiting", safeguard, waiting)
+			}
+		})
 	}
 }
 
@@ -293,8 +268,8 @@ func TestTheListShowsGapsHoldsAndTakedownsWithoutReadingMedia(t *testing.T) {
 			}
 			return nil
 		})
-		oldest, err := a.session.Load().writer.Own.Oldest(w.t.Context(), w.ch)
-		w.must(err)
+		duty, _ := w.log.Catalog().Terms(w.ch.Name).Of("a")
+		oldest := w.grid().Touching(duty.Owed)[2]
 		list, err := audit.List(w.t.Context(), w.cluster, "a", w, w.ch, 0, w.spanAt(28))
 		w.must(err)
 		w.inject(nil)
@@ -314,7 +289,7 @@ func TestTheListShowsGapsHoldsAndTakedownsWithoutReadingMedia(t *testing.T) {
 		} {
 			want = append(want, fmt.Sprint(s.to, " ", s.what))
 		}
-		if !slices.Equal(got, want) || len(list.Holds) != 1 || list.Retention.InForce != 12*spanTime {
+		if !slices.Equal(got, want) || len(list.Holds) != 1 || list.Retention.Keeps != 12*spanTime {
 			w.t.Errorf("got  %q\nwant %q\n%+v", got, want, list.Holds)
 		}
 	})
@@ -402,9 +377,9 @@ func TestAHoldOverAnEndedChannelThatHasExpiredFindsNothingBroken(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.expireThenHold(testRetention)
 		w.expectAlarm("a", false)
-		deleted, _, err := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.spanAt(2), w.ch.End)
-		if err != nil || !object.AllHeld(deleted, w.spanAt(2), w.ch.End) {
-			w.t.Errorf("viewers are told that only %v is deleted: %v", deleted, err)
+		deleted, _ := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.spanAt(2), w.ch.End)
+		if !reconcile.Range(w.spanAt(2), w.ch.End).Within(deleted) {
+			w.t.Errorf("viewers are told that only %v is deleted", deleted)
 		}
 
 		for _, wiped := range []string{"a", "b"} {
@@ -423,8 +398,8 @@ func TestTheLossOfAHeldLastSpanIsNotExcusedByAnEarlierExpiry(t *testing.T) {
 		w.expireThenHold(0)
 		w.run(2 * spanTime)
 		w.expectKept("a", w.ch.First, w.ch.End, true)
-		if deleted, _, err := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); err != nil || len(deleted) > 0 {
-			w.t.Errorf("viewers are told that %v is deleted: %v", deleted, err)
+		if deleted, _ := w.packagers["a1"].Deleted(w.t.Context(), w.ch, w.ch.First, w.ch.End); len(deleted) > 0 {
+			w.t.Errorf("viewers are told that %v is deleted", deleted)
 		}
 		lost := object.TrackKey(w.ch, 0, w.spanAt(3), w.ch.End)
 		w.must(errors.Join(os.Remove(w.path("a", lost)), os.Remove(w.path("b", lost))))

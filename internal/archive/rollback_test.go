@@ -107,12 +107,12 @@ func TestARestoreBeginsANewEra(t *testing.T) {
 			inWorld(t, func(w *world) {
 				p := w.start("a1")
 				w.run(7 * spanTime)
-				backup, era := w.backUp("a"), p.Era()
-				if w.run(5 * time.Minute); p.Era() != era {
+				backup, era := w.backUp("a"), p.Era(w.ch.Name)
+				if w.run(5 * time.Minute); p.Era(w.ch.Name) != era {
 					w.t.Error("the era has changed with no restore")
 				}
 				restore(w, "a", backup)
-				if w.run(time.Minute + 2*spanTime); p.Era() == era {
+				if w.run(time.Minute + 2*spanTime); p.Era(w.ch.Name) == era {
 					w.t.Error("rows from before the restore still serve")
 				}
 			})

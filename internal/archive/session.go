@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -14,8 +13,13 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/repair"
+	"lockstep/internal/archive/schedule"
+	"lockstep/internal/archive/spans"
+	"lockstep/internal/archive/upgrade"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -26,6 +30,8 @@ const (
 
 	// spansPerCheck is how many spans a packager records for each reading of the ownership record, at most.
 	spansPerCheck = 4
+	// claimedWithin is ample time for the catalog to hear of a new archive.
+	claimedWithin = time.Hour
 )
 
 var errMoved = errors.New("the cluster file has moved the archive, or renamed its region")
@@ -38,26 +44,37 @@ type session struct {
 	writer   *record.Writer
 	repairer repair.Repairer
 
-	retention      atomic.Pointer[recorded] // nil until it has been read
+	// used says that the archive may have a past of which the catalog knows nothing.
+	used bool
+
 	channelWorkers atomic.Pointer[map[string]*channelWorker]
-	described      *config.Cluster // the cluster file of which the archive has a copy
-	retentionOf    *uint64         // the number of the cluster file at which retention was last kept, if it has been
+	assignedUnder  atomic.Uint64 // the catalog's Serial when those were chosen
+	archived       schedule.Schedule
+	progress       atomic.Pointer[catalog.Progress] // as of the last check of the ownership record
+	erased         atomic.Pointer[config.Takedowns] // those that are done; workers look for bytes that a backup brings back
+	oldRecord      atomic.Pointer[upgrade.Record]   // see readOldRecord
 
-	confirmations atomic.Pointer[ownership.Confirmations] // as last read; it is set before retention
-
-	canaryAt time.Duration // when the canary was last renewed; it is vouch's own
+	described *config.Cluster // the cluster file of which the archive has a copy
+	canaryAt  time.Duration   // when the canary was last renewed; it is vouch's own
 
 	freesNothing atomic.Bool  // there is a retention, and the bucket keeps what it deletes
 	troubledAt   atomic.Int64 // timeline.Mono when a turn on a channel of its own last failed or was slow
 }
 
-func (a *Archive) newSession(region config.Region, store blob.Store, c ownership.Claim) *session {
-	t := &session{Archive: a, region: region, writer: &record.Writer{
+func (a *Archive) newWriter(store blob.Store, c ownership.Claim, live record.Live) *record.Writer {
+	return &record.Writer{
 		Store: store, Own: &reader.Reader{Reader: store, Region: thisRegion}, Claim: c, Others: a.otherRegions,
-		Span: a.span, Live: a.live, Pace: a.pace, Stats: &a.counts.written, Takedowns: a.config.Takedowns,
-	}}
+		Span: a.span, Live: live, Pace: a.pace, Stats: &a.counts.written, Takedowns: a.config.Takedowns,
+	}
+}
+
+func (a *Archive) newSession(region config.Region, store blob.Store, c ownership.Claim) *session {
+	t := &session{Archive: a, region: region, writer: a.newWriter(store, c, a.live)}
 	t.repairer = repair.Repairer{Writer: t.writer, Repaired: &a.counts.repaired}
+	t.used = c.Used || time.Since(time.Unix(c.Staked, 0)) > claimedWithin
 	a.canary.Restart()
+	t.progress.Store(new(catalog.Progress))
+	t.erased.Store(new(config.Takedowns))
 	t.channelWorkers.Store(&map[string]*channelWorker{})
 	return t
 }
@@ -81,12 +98,14 @@ func (t *session) run(ctx context.Context) error {
 	running.Go(func() { end(t.vouch(ctx)) })
 	running.Go(func() { t.heal(ctx) })
 	running.Go(func() { t.sweep(ctx) })
-	running.Go(func() { t.meet(ctx) })
-	running.Go(func() { t.watchNotices(ctx) })
 	running.Go(func() { t.erase(ctx) })
-	running.Go(func() { t.keepTime(ctx) })
 	running.Go(func() { t.collectLate(ctx) })
 	running.Go(func() { t.compareLate(ctx) })
+	if t.control != nil {
+		running.Go(func() { t.keepImage(ctx) })
+		running.Go(func() { t.followArchived(ctx) })
+		running.Go(func() { t.visitArchived(ctx) })
+	}
 	end(t.assign(ctx, &running))
 	running.Wait()
 	t.beginEra()
@@ -103,7 +122,7 @@ func (t *session) vouch(ctx context.Context) error {
 		told       = map[*channelWorker]bool{} // and whether all of its chain had been checked by then
 		unreadable = map[*channelWorker]bool{} // those of which that was told instead
 	)
-	withdrawAllBut := func(held map[*channelWorker]record.Extent) {
+	withdrawAllBut := func(held map[*channelWorker]holdings) {
 		for d := range told {
 			if _, still := held[d]; !still {
 				t.live.Archived(d.channel.Load(), 0, 0, 0)
@@ -114,16 +133,14 @@ func (t *session) vouch(ctx context.Context) error {
 	defer withdrawAllBut(nil)
 	defer t.tellUnreadable(unreadable, nil)
 	for sleep(ctx, tickEvery) {
-		cluster, held, untold := t.config.Current(), map[*channelWorker]record.Extent{}, false
-		recent := map[*channelWorker]repair.Run{}
+		cluster, held, untold := t.config.Current(), map[*channelWorker]holdings{}, false
 		var lacking []*channelWorker
 		for _, d := range *t.channelWorkers.Load() {
 			if d.unreadable.Load() {
 				lacking = append(lacking, d)
-			} else if extent, ok := d.recorder.Extent(); ok {
-				recent[d] = d.recentRun()
+			} else if h, ok := d.holdings(); ok {
 				whole, before := told[d]
-				held[d], untold = extent, untold || !before || !whole && extent.Unchecked == config.Forever
+				held[d], untold = h, untold || !before || !whole && h.upToDate
 			}
 		}
 		withdrawAllBut(held)
@@ -132,6 +149,7 @@ func (t *session) vouch(ctx context.Context) error {
 			continue
 		}
 		checkedAt, checked = timeline.Mono(), cluster
+		progress := t.sumProgress()
 		lost, err := t.checkClaim(ctx, cluster)
 		if lost == nil && err == nil {
 			lost, err = t.checkCanary(ctx, cluster, len(held), checkedAt)
@@ -140,23 +158,21 @@ func (t *session) vouch(ctx context.Context) error {
 			return lost
 		}
 		if err == nil {
-			err = t.loadRetention(ctx, cluster)
+			err = t.readOldRecord(ctx)
 		}
 		t.noteTrouble(err)
 		id := uint64(t.writer.Claim.ID)
 		if err != nil {
-			id = 0
+			id, progress = 0, new(catalog.Progress)
 		}
-		// A channel worker that is about to give way to one for a longer retention would tell the stores that the shorter is in force.
-		maps.DeleteFunc(held, func(d *channelWorker, _ record.Extent) bool {
-			return ownership.Longer(d.vouchesFor, t.owes(cluster, d.channel.Load())) != d.vouchesFor
-		})
-		withdrawAllBut(held)
+		t.progress.Store(progress)
 		t.live.Claimed(id)
-		for d, extent := range held {
-			t.live.Archived(d.channel.Load(), id, extent.Held(), d.vouchesFor)
-			t.live.AlsoArchived(d.channel.Load(), recent[d].From, recent[d].To)
-			told[d] = extent.Unchecked == config.Forever
+		for d, h := range held {
+			ch := d.channel.Load()
+			from, to := h.beyondHoles()
+			t.live.Archived(ch, id, h.below, h.keeps)
+			t.live.AlsoArchived(ch, from, to)
+			told[d] = h.upToDate
 		}
 		if err == nil {
 			t.keepNotes(ctx, cluster)
@@ -225,9 +241,6 @@ func (t *session) keepNotes(ctx context.Context, cluster *config.Cluster) {
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	region, _ := regionOf(cluster, t.packager)
-	if err := t.keepRetention(ctx); err != nil {
-		t.complain("its retention cannot be recorded", err)
-	}
 	if t.described == cluster || !t.confirmed() || describer(region) != t.packager {
 		return
 	}
@@ -249,14 +262,38 @@ func (t *session) heal(ctx context.Context) {
 			if harm == last && len(t.harms) > 0 {
 				continue // viewers of one span report it many times
 			}
-			last, harm.Channel = harm, t.asDecided(harm.Channel)
-			if err := t.repairer.Heal(ctx, harm); err != nil && ctx.Err() == nil {
+			last = harm
+			if err := t.healOne(ctx, harm); err != nil && ctx.Err() == nil {
 				t.complain("an object is missing or damaged, and cannot be mended", fmt.Errorf("%s: %w", harm.Channel.Name, err))
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// healOne passes over what only other regions are to keep.
+func (t *session) healOne(ctx context.Context, harm repair.Harm) error {
+	repairer := t.repairer
+	if t.config.Current().Channel(harm.Channel.Name) == nil {
+		repairer = t.withoutStores()
+	} else {
+		harm.Channel = t.asDecided(harm.Channel)
+	}
+	name, grid := harm.Channel.Name, t.grid(harm.Channel)
+	terms := t.viewersCatalog(name).Terms(name)
+	if d := (*t.channelWorkers.Load())[name]; d != nil {
+		terms = d.Terms(name)
+	}
+	duty, _ := terms.Of(t.region.Name)
+	if harm.Init == nil && !grid.Touching(duty.Wanted).Overlaps(harm.Slot, harm.Slot+1) {
+		return nil
+	}
+	err := repairer.Heal(ctx, harm)
+	if errors.Is(err, repair.ErrNoIndex) {
+		_, err = (&spans.Archive{Repairer: repairer}).Ensure(ctx, grid, harm.Slot)
+	}
+	return err
 }
 
 func (t *session) sweep(ctx context.Context) {
@@ -271,6 +308,10 @@ func (t *session) sweep(ctx context.Context) {
 			t.complain("space is not being freed", err)
 		}
 	}
+}
+
+func (a *Archive) grid(ch *config.Channel) reconcile.Grid {
+	return reconcile.Grid{Channel: ch, Span: a.span}
 }
 
 // asDecided returns a channel with the end that was decided, whatever this node's file says.

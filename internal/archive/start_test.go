@@ -3,11 +3,10 @@ package archive
 import (
 	"context"
 	"testing"
-
-	"lockstep/internal/archive/ownership"
+	"time"
 )
 
-func TestAPackagerReadsItsRecordingsWhileItWaitsForASilentRegion(t *testing.T) {
+func TestAPackagerReadsItsRecordingsAtOnceThoughARegionIsSilent(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.gap = func(int, int64) bool { return false }
 		w.start("a1")
@@ -16,14 +15,11 @@ func TestAPackagerReadsItsRecordingsWhileItWaitsForASilentRegion(t *testing.T) {
 		other.silent.Store(true)
 		w.stop("a1")
 		p := w.start("a1")
-		w.run(witnessesWithin / 10)
-		ctx, cancel := context.WithTimeout(w.t.Context(), witnessesWithin/2)
+		w.run(200 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
 		defer cancel()
 		if _, err := p.Segment(ctx, w.ch, 0, w.ch.First); err != nil {
 			w.t.Errorf("a viewer is refused: %v", err)
-		}
-		if _, err := ownership.Read(ctx, claimed{p.Archive}); err == nil {
-			w.t.Error("other regions are served before they have been asked")
 		}
 	})
 }

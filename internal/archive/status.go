@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,20 +14,27 @@ import (
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/record"
 	"lockstep/internal/archive/repair"
+	"lockstep/internal/archive/schedule"
 	"lockstep/internal/base/monitor"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/plan/config"
 )
 
 // Status is how a packager sees its region's archive.
 type Status struct {
-	Region    string              `json:"region"`
-	ID        ownership.ID        `json:"id,omitzero"`
-	Problem   string              `json:"problem,omitempty"` // why the stores are told nothing of this archive
-	Refused   bool                `json:"refused,omitempty"` // it is not this region's
-	Retention ownership.Retention `json:"retention"`
-	Releasing []string            `json:"releasing,omitempty"` // channels on which a shorter retention, or the lapse of a hold, is waiting
-	Unfreed   string              `json:"unfreed,omitempty"`   // why deleting frees no space
+	Region    string          `json:"region"`
+	ID        ownership.ID    `json:"id,omitzero"`
+	Problem   string          `json:"problem,omitempty"` // why the stores are told nothing of this archive
+	Refused   bool            `json:"refused,omitempty"` // it is not this region's
+	Retention catalog.InForce `json:"retention"`
+	Releasing []string        `json:"releasing,omitempty"` // channels on which a shorter retention, or the lapse of a hold, is waiting
+	Unfreed   string          `json:"unfreed,omitempty"`   // why deleting frees no space
+
+	// Suspended says that nothing is deleted until an admin resumes that, and ExpiryWaits that more is kept than should be for want of the control log.
+	Suspended   bool `json:"suspended,omitempty"`
+	ExpiryWaits bool `json:"expiry_waits,omitempty"`
+	// SparedUntil is when deleting begins in an archive that was found with recordings.
+	SparedUntil time.Time `json:"spared_until,omitzero"`
 
 	Waiting     float64 `json:"waiting_seconds"` // the longest that a span is overdue
 	Failing     int     `json:"failing"`         // channels with an Error
@@ -34,19 +42,21 @@ type Status struct {
 	Holed       int     `json:"holed"`           // channels with a Hole
 	Disagreeing int     `json:"disagreeing"`     // channels with a Disagreement
 
-	Channels []ChannelStatus `json:"channels"` // those that this packager records now
+	Channels []ChannelStatus `json:"channels"`          // those that this packager records now, and the archived ones that are in trouble
+	Archived int             `json:"archived_channels"` // that it looks after
 }
 
 // ChannelStatus is how far one channel is archived.
 type ChannelStatus struct {
-	Channel string        `json:"channel"`
-	Owner   bool          `json:"owner"`   // this packager is its first owner
-	Resumed bool          `json:"resumed"` // Below has been read from the archive
-	Below   timeline.Slot `json:"below"`
-	Until   time.Time     `json:"until,omitzero"` // when slot Below starts
+	Channel  string        `json:"channel"`
+	Owner    bool          `json:"owner"`              // this packager is its first owner
+	Archived bool          `json:"archived,omitempty"` // it has ended, and only the archives have it
+	Resumed  bool          `json:"resumed"`            // Below has been read from the archive
+	Below    timeline.Slot `json:"below"`
+	Until    time.Time     `json:"until,omitzero"` // when slot Below starts
 
 	Error        string `json:"error,omitempty"`        // why recording or repairing last failed
-	Filling      bool   `json:"filling,omitempty"`      // some slots are yet to be copied, and until then it does not count
+	Filling      bool   `json:"filling,omitempty"`      // some slots are yet to be copied
 	Hole         string `json:"hole,omitempty"`         // recordings that no region could supply
 	Disagreement string `json:"disagreement,omitempty"` // with the stores or another region
 }
@@ -69,15 +79,24 @@ func (a *Archive) Status() Status {
 	if t == nil {
 		return status
 	}
-	if status.ID = t.writer.Claim.ID; t.retention.Load() != nil {
-		status.Retention, status.Releasing = t.retention.Load().own, t.retention.Load().releasing(a.config.Current())
-	}
+	status.ID = t.writer.Claim.ID
+	t.describeRules(&status)
 	if t.freesNothing.Load() {
 		status.Unfreed = blob.ErrKeepsVersions.Error()
 	}
 	for _, d := range *t.channelWorkers.Load() {
 		ch, overdue := d.status()
 		status.Channels, status.Waiting = append(status.Channels, ch), max(status.Waiting, overdue.Seconds())
+		status.ExpiryWaits = status.ExpiryWaits || d.worker.Status().ExpiryWaits
+	}
+	var troubled map[string]schedule.Visit
+	status.Archived, troubled = t.archived.Status()
+	for name, visit := range troubled {
+		status.Channels = append(status.Channels, ChannelStatus{Channel: name, Archived: true, Error: text(visit.Obstacle), Filling: visit.Filling, Hole: text(visit.Hole)})
+		status.ExpiryWaits = status.ExpiryWaits || visit.ExpiryWaits
+	}
+	status.ExpiryWaits = status.ExpiryWaits && !status.Suspended // the mark stands still then too
+	for _, ch := range status.Channels {
 		status.Failing += int(monitor.One(ch.Error != ""))
 		status.Filling += int(monitor.One(ch.Filling))
 		status.Holed += int(monitor.One(ch.Hole != ""))
@@ -87,18 +106,39 @@ func (a *Archive) Status() Status {
 	return status
 }
 
+// describeRules adds what the catalog says of the region.
+func (t *session) describeRules(status *Status) {
+	rules, region := t.catalog(), t.region.Name
+	if !rules.Known() {
+		if record := t.oldRecord.Load(); record != nil {
+			status.Retention.Keeps = record.Own.Keeps
+		}
+		return
+	}
+	status.Retention, status.Suspended = rules.InForce(region, ""), rules.Suspended
+	if until := rules.SparedUntil(region); until != 0 {
+		status.SparedUntil = until.UTC()
+	}
+	for _, name := range slices.Sorted(maps.Keys(rules.Channels)) {
+		if rules.Releasing(region, name) && t.config.Current().Channel(name) != nil {
+			status.Releasing = append(status.Releasing, name)
+		}
+	}
+	status.Releasing = append(status.Releasing, t.archived.Releasing()...)
+}
+
 func (d *channelWorker) status() (status ChannelStatus, overdue time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	ch := d.channel.Load()
 	status = ChannelStatus{
 		Channel: ch.Name, Owner: d.first, Error: text(cmp.Or(d.failure, d.obstacle, d.setback)),
-		Hole: text(d.findings.Hole), Disagreement: text(d.findings.Disagreement),
+		Hole: text(d.hole), Disagreement: text(d.disagreement),
 	}
-	if extent, ok := d.recorder.Extent(); ok {
-		status.Resumed, status.Below, status.Filling = true, extent.End, extent.Filled != config.Forever
-		if extent.End > ch.First {
-			status.Until = ch.Start(extent.End).UTC()
+	if end, ok := d.recorder.End(); ok {
+		status.Resumed, status.Below, status.Filling = true, end, len(d.worker.Status().Missing) > 0
+		if end > ch.First {
+			status.Until = ch.Start(end).UTC()
 		}
 	}
 	if d.due != 0 {
@@ -121,10 +161,13 @@ func (a *Archive) Collect(out chan<- prometheus.Metric) {
 	status, s := a.Status(), monitor.SamplesOf("archive", out)
 	s.Gauge("unclaimed", "1 if the archive is refused, or its claim cannot be checked.", monitor.One(status.Problem != ""))
 	s.Gauge("retention_pending", "1 while a shorter retention, or the lapse of a hold, waits to take effect.", monitor.One(status.Retention.Pending != 0 || len(status.Releasing) > 0))
+	s.Gauge("expiry_waits", "1 while recordings that have passed their retention are kept for want of the control log.", monitor.One(status.ExpiryWaits))
+	s.Gauge("deleting_suspended", "1 while nothing is deleted until an admin resumes that.", monitor.One(status.Suspended))
+	s.Gauge("archived_channels", "Archived channels that this packager looks after.", float64(status.Archived))
 	s.Gauge("frees_nothing", "1 if the bucket keeps versions of all that retention deletes.", monitor.One(status.Unfreed != ""))
 	s.Gauge("waiting_seconds", "The longest that a span is overdue.", status.Waiting)
 	s.Gauge("failing_channels", "Channels whose last try to record or mend failed.", float64(status.Failing))
-	s.Gauge("filling_channels", "Channels that do not count as archived here until more is copied.", float64(status.Filling))
+	s.Gauge("filling_channels", "Channels of which more is yet to be copied.", float64(status.Filling))
 	s.Gauge("holed_channels", "Channels that lack recordings which no region could supply.", float64(status.Holed))
 	s.Gauge("disagreeing_channels", "Channels on which this archive differs from the stores or another region.", float64(status.Disagreeing))
 
@@ -138,5 +181,5 @@ func (a *Archive) Collect(out chan<- prometheus.Metric) {
 	count("remote_reads", "Reads that another region answered.", &a.Stats.Remote)
 	count("damaged_reads", "Reads that met a damaged object in this region.", &a.Stats.Damaged)
 	count("expired_indexes", "Indexes that retention deleted, with their objects.", &a.counts.expiredIndexes)
-	count("failed_deletes", "Passes of retention that failed.", &a.counts.failedDeletes)
+	count("failed_deletes", "Tries to delete or erase that failed.", &a.counts.failedDeletes)
 }

@@ -24,22 +24,27 @@ type erasure struct {
 	done        bool
 }
 
-// erase carries out the takedowns of the channels that this packager records. Each is marked, erased at once, and
+// erase carries out the takedowns of the channels that this packager looks after. Each is marked, erased at once, and
 // gone over again after settleTime. Only a pass that then finds nothing is noted in the archive as the last.
 func (t *session) erase(ctx context.Context) {
 	erasures := map[config.Takedown]*erasure{}
 	for sleep(ctx, eraseEvery) {
 		for _, takedown := range t.config.Takedowns() {
 			d, e := (*t.channelWorkers.Load())[takedown.Channel], erasures[takedown]
-			if d == nil || e != nil && (e.done || timeline.Mono() < e.next) {
+			if e != nil && (e.done || timeline.Mono() < e.next) || d == nil && !t.archived.Has(takedown.Channel) {
 				continue
 			}
 			if e == nil {
 				e = &erasure{began: timeline.Mono()}
 				erasures[takedown] = e
 			}
-			var err error
-			d.turn(ctx, t.repairing, func(ch *config.Channel) { err = t.erasePass(ctx, ch, takedown, e) })
+			ch, err := t.channelOf(ctx, takedown.Channel, d)
+			if err == nil {
+				withinBudget(ctx, t.repairing, ch, func() { err = t.erasePass(ctx, ch, takedown, e) })
+			}
+			if e.done {
+				t.erased.Store(new(t.erased.Load().With(takedown)))
+			}
 			if err != nil && ctx.Err() == nil {
 				e.next = timeline.Mono() + maxBackoff
 				t.counts.failedDeletes.Add(1)
@@ -47,6 +52,15 @@ func (t *session) erase(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// channelOf returns a worker's channel, or with no worker an archived one.
+func (t *session) channelOf(ctx context.Context, name string, d *channelWorker) (*config.Channel, error) {
+	if d != nil {
+		return d.asDecided(d.channel.Load()), nil
+	}
+	ch, _, err := t.findArchived(ctx, name)
+	return ch, err
 }
 
 func (t *session) erasePass(ctx context.Context, ch *config.Channel, takedown config.Takedown, e *erasure) (err error) {

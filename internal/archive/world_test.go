@@ -26,6 +26,7 @@ import (
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/spread"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
@@ -53,10 +54,8 @@ type world struct {
 	packagers      map[string]*packager
 	archived       map[string]report // by region
 	freed          timeline.Slot
-	file           uint64                   // the number of the cluster file, for packagers that start
+	log            *book
 	id             string                   // the cluster's
-	stale          atomic.Bool              // no two sites confirm the cluster file
-	overtaken      atomic.Bool              // they would no longer, if they were asked again
 	lost           timeline.Slot            // the stores have nothing below, whatever is archived
 	decided        config.Takedowns         // in the stores' books
 	lostStateFirst bool                     // the stores no longer know the first init segments
@@ -76,6 +75,7 @@ func inWorld(t *testing.T, test func(*world)) {
 		time.Sleep(time.Until(time.Date(2200, 1, 1, 0, 0, 4, 0, time.UTC)))
 		w := &world{t: t, packagers: map[string]*packager{}, archived: map[string]report{}, id: "ours"}
 		w.gap = func(track int, n timeline.Slot) bool { return n%11 == 0 || track == 1 && n%7 == 0 }
+		w.log = &book{w: w}
 		w.ch = testChannel("news", time.Now())
 		w.cluster = &config.Cluster{ArchiveSpan: testSpan, Channels: []*config.Channel{w.ch}}
 		dir := t.TempDir()
@@ -214,6 +214,7 @@ type lateWrite struct {
 }
 
 func (w *world) start(names ...string) (last *packager) {
+	w.log.follow()
 	for _, name := range names {
 		p := &packager{w: w, name: name, region: name[:1]}
 		last = p
@@ -222,11 +223,9 @@ func (w *world) start(names ...string) (last *packager) {
 			return blob.Abandoning(faulty{blob.NewFolder(at.Dir), p}), nil
 		}
 		openAll := func(at config.Archive) (blob.Store, error) { return spread.OpenWith(open, at) }
-		p.Archive, err = newOn(openAll, config.Fixed(w.cluster), name, stores{p}, w, slog.New(slog.DiscardHandler))
+		p.Archive, err = newOn(openAll, config.Fixed(w.cluster), share{w.log, p}, name, stores{p}, w, slog.New(slog.DiscardHandler))
 		w.must(err)
-		p.config.SetStanding(config.Standing{Number: w.file, Confirmed: true}, nil)
-		p.confirmed = func() bool { return !w.stale.Load() }
-		p.config.Reconfirm = func(context.Context, *config.Cluster) bool { return !w.overtaken.Load() }
+		p.confirmed = func() bool { return !w.log.down.Load() }
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		p.end = func() { cancel(); running.Wait() }
@@ -338,7 +337,7 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 		return
 	}
 	own := w.reader(s.region)
-	held := object.HeldBy(ch, testSpan, ch.Holds)
+	held := w.grid().Touching(catalog.Held(ch, testSpan, ch.Holds))
 	var before report
 	if w.locked(func() { before = w.archived[s.region] }); before.id != id || before.keeps != keeps || before.holds != ch.HoldsID() {
 		before.below = ch.First
@@ -347,7 +346,7 @@ func (s stores) Archived(ch *config.Channel, id uint64, below timeline.Slot, kee
 		for track := range ch.Tracks {
 			err := w.holds(own, track, n)
 			erased := errors.Is(err, object.ErrTakenDown) && s.config.Takedowns().Touch(ch, n, n+1)
-			expired := errors.Is(err, reader.ErrExpired) && (w.emptied.Load() || keeps != 0 && time.Since(ch.Start(n)) > keeps && held.At(n) == nil)
+			expired := errors.Is(err, blob.ErrNotFound) && (w.emptied.Load() || keeps != 0 && time.Since(ch.Start(n)) > keeps && !held.Overlaps(n, n+1))
 			if err != nil && !expired && !erased {
 				w.t.Errorf("%s claims slot %d: %v", s.region, n, err)
 			}
@@ -375,7 +374,7 @@ func (s stores) AlsoArchived(ch *config.Channel, from, to timeline.Slot) {
 	own := w.reader(s.region)
 	for n := max(from, s.alsoTo.Load()); n < to; n++ {
 		err := errors.Join(w.holds(own, 0, n), w.holds(own, 1, n))
-		if err != nil && !errors.Is(err, reader.ErrExpired) && !errors.Is(err, object.ErrTakenDown) {
+		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, object.ErrTakenDown) {
 			w.t.Errorf("%s claims slot %d, beyond its holes: %v", s.region, n, err)
 		}
 	}

@@ -1,4 +1,4 @@
-# An added region that keeps longer can be left with a lasting hole at its start (open)
+# An added region that keeps longer can be left with a lasting hole at its start
 
 **Found by** a model-run test of the archive, in three runs of four with no fault. `57fe28e` does the same.
 
@@ -13,10 +13,6 @@ But a backup from before a channel's first span looks the same, so after a resto
 
 **Not chosen.** "No earlier index" would excuse any archive's loss of its oldest span. The note on holes goes back when indexes are lost. A fact in memory does not outlast a restart.
 
-**Left to try.** The note, together with the other regions' word on how far this archive once reached. [The loss that is excused already](early-backup-excuses-loss.md) needs that word too.
+**Fix.** In [the catalog](../archive-catalog.md), an added region owes none of the past until it has copied it, and then only what another region still owes.
 
-**What to do.** Make the other regions' retention longer until the new one has copied the past.
-
-**Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
-
-**Test.** `TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt` is marked.
+**Test.** `TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt`. Its third region is now added to the plan when it starts. One that was in the plan all along, and never ran, does report what it missed.

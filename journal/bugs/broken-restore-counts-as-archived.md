@@ -16,5 +16,7 @@ test of takeovers caught.
 **Cost.** After a start or takeover, about one segment is read for each object that the stores still have, within the recording's pace. Meanwhile the archive
 counts only for what has been checked. Not measured.
 
-**Test.** `TestWhatABrokenRestoreLeavesIsRewrittenBeforeItCounts`, `TestConfirmingALostHistoryDoesNotCoverWhatTheStoresStillHave`,
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestWhatABrokenRestoreLeavesIsRewrittenBeforeItCounts`, `TestGivingUpALostHistoryDoesNotCoverWhatTheStoresStillHave`,
 `TestAnIndexThatDiffersFromTheStoresDoesNotCount`.

@@ -8,5 +8,7 @@
 
 **Cost.** Shortening a retention takes a day, or a confirmation.
 
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
 **Test.** `TestAShorterRetentionWaitsADayOrForAnOperator`, `TestMovingAnArchiveWhileRunningLeavesTheOldOneAlone`,
-`TestANodeWhoseFileIsNotConfirmedDeletesNothing`.
+`TestWithoutTheLogNothingIsDeleted`.

@@ -14,4 +14,6 @@ any other change in it late.
 
 **Cost.** A round trip to the stores for each deleted span, shared by the channels that ask together. When the stores fall silent, a channel's recording may wait 3 s for them, until their last word lapses.
 
-**Test.** `TestDeletingStopsAtTheNextSpanOnceTheStoresNoLongerConfirmTheFile`, `TestAFileIsReconfirmedOnlyByStoresThatAreAskedAgain`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestDeletingStopsAtTheNextSpanOnceThePackagerHearsOfASuspension`, `TestAFileIsReconfirmedOnlyByStoresThatAreAskedAgain`.

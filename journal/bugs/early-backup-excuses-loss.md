@@ -1,4 +1,4 @@
-# After a restore from a backup that is older than a channel, what is lost passes for expired (open)
+# After a restore from a backup that is older than a channel, what is lost passes for expired
 
 **Found by** a model-run test of the archive, in one run on each of two builds. `57fe28e` does the same.
 
@@ -7,8 +7,6 @@ What only that region kept answers 410, `verify` passes and `status` is content.
 
 **Cause.** By reading: the backup has the archive's id and nothing of the channel, so it passes for an archive that has yet to start it. It starts where the others' history does.
 
-**Not fixed.** No fix has been tried. The missing fact is how far this archive once reached, which the other regions do not note.
+**Fix.** [The catalog](../archive-catalog.md) says what a region owes, whatever its archive looks like. A span that is owed and nowhere is reported, and answers 503.
 
-**Next.** [The catalog](../archive-catalog.md) records the missing fact, and passes a scene of this bug in `test/archivesim`. Nodes do not use it yet.
-
-**Test.** `TestWhatABackupFromBeforeAChannelsFirstSpanLacksIsMissed` is marked for the younger channel, and `TestARegionMissesAFirstSpanThatItOnceHad` for both removals.
+**Test.** `TestWhatABackupFromBeforeAChannelsFirstSpanLacksIsMissed` and `TestARegionMissesAFirstSpanThatItOnceHad`.

@@ -17,4 +17,6 @@ Two of the four reads now go at once, so an archive that takes under a second fo
 **Cost.** While the doubt lasts and the channel is asked for, a packager reads a slot's smallest segment from the stores once a second, or a few if they have only some. A request may wait 1 s more.
 A span that a late hold has partly brought back takes more reads, and is still doubted in so slow a bucket.
 
-**Test.** `TestAnEndedChannelListsWhatItsStoresStillHaveWhileArchivesAreSilent`, `TestAHeldSpanIsNotDoubtedInArchivesThatGiveTheirMarkInTime`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestOnlyAnExpiredSpanIsDoubtedWhileNoArchiveAnswers`, `TestAHeldSpanIsNotDoubtedInSlowArchives`.

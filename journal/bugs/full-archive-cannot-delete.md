@@ -9,4 +9,6 @@ stays in force.
 
 **Cost.** For a moment, deleted spans can look missing.
 
-**Test.** `TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark`, `TestARetentionCanBeConfirmedOnAFullDisk`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark`, `TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes`.

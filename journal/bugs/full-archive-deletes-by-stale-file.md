@@ -9,4 +9,6 @@ That copy may lack a hold or a longer retention, and nothing asked for the proof
 
 **Cost.** A full archive cannot be cleared this way while two sites are down.
 
-**Test.** `TestARetentionCanBeConfirmedOnAFullDisk`, `TestACommandsFileIsConfirmedOnlyByTwoSitesThatFollowIt`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes`, `TestACommandsFileIsConfirmedOnlyByTwoSitesThatFollowIt`.

@@ -11,4 +11,6 @@ Nothing was lost or misread, but regions must hold the same files.
 
 **Cost.** Full stores cannot count what lies before such a silence until the filler has passed it.
 
-**Test.** `TestCheckingAChainFromItsEndCutsNoRunOfGapsAnew`. The random test is unchanged.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestARegionThatHasLostARunOfGapsCutsItAsTheOthersDid`. The random test is unchanged.

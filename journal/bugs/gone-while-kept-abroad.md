@@ -17,5 +17,7 @@ Rows in memory are dropped when a region turns out to keep more than the file as
 **Cost.** Three small reads of each region a minute, and one more note for each. While a region that this one has no note of is down, what has expired answers 503.
 A restored notice reaches the other regions up to a minute after its own.
 
-**Test.** `TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep`, `TestARegionThatHasNeverAnsweredIsTakenToObeyTheFirstFileAlone`,
-`TestOtherRegionsLearnOfALongerRetentionThatARestoreBringsBack`, `TestNoRegionCallsGoneWhatAnotherHoldsUnderNotice`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep`, `TestARegionThatHasNeverAnsweredKeepsItsNotice`,
+`TestALongerRetentionOrAHoldElsewhereListsNothingFromMemory`, `TestNoRegionCallsGoneWhatAnotherHoldsUnderNotice`.

@@ -15,4 +15,6 @@ Under a hold, the region tries to make the span whole from its own objects or an
 **Cost.** One more PUT and DELETE for each span that is deleted, and one more listing for each pass of retention and each look at a hold.
 A span that an earlier release left half deleted has no mark: shorten the hold to leave it out, and run `archive confirm --retention`.
 
-**Test.** `TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken`, `TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItIfItIsLost`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken`, `TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItUnlessItHadExpired`.

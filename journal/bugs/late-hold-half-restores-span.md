@@ -19,5 +19,7 @@ Deleting the odd tracks again would not survive a crash, and another region may 
 **Cost.** The odd tracks stay on disk, unlisted, until the hold goes. One more listing a second for each kept span of an expired channel's last windows, while its manifests are asked for.
 An archive that is already in this state has no mark: take the hold out, run `archive confirm --retention` and put it back.
 
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
 **Test.** `TestALateHoldListsNoSpanOfWhichOnlySomeTracksComeBack`, `TestALateHoldListsNothingWhileTheStoresAreSilent`, `TestALateHoldListsNothingWhileAnotherRegionIsSilent`,
-`TestALateHoldKeepsASpanThatComesBackWholeAndMissesItIfItIsLost`.
+`TestALateHoldKeepsASpanThatComesBackWholeAndListsItOnlyWhileItIsWhole`.

@@ -13,4 +13,6 @@ The stores also keep an ended channel's outcomes for two windows, and the archiv
 
 **Cost.** After such a file, rewinds are read from the archive once more. A few more reads a second while an ended, expired channel's manifests are asked for. Not measured.
 
-**Tests.** `TestWhatExpiredIsNotListedFromMemoryOnceTheFileWouldKeepIt`, `TestALongerRetentionBringsBackNoIndexFromMemory`, `TestAnEndedChannelsOutcomesAtTheStoresListNothingDeleted`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Tests.** `TestALongerRetentionOrAHoldElsewhereListsNothingFromMemory`, `TestALongerRetentionBringsBackNoIndexFromMemory`, `TestAnEndedChannelsOutcomesAtTheStoresListNothingDeleted`.

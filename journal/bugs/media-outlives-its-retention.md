@@ -11,5 +11,7 @@ region.
 
 **Cost.** A listing for each track and pass, a pass every hour for ended channels, and a listing each span on an idle packager.
 
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
 **Test.** `TestRetentionDeletesObjectsThatHaveNoIndex`, `TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt`,
-`TestAPackagerWithNothingOnAirTakesTheTimeFromItsRegionsRecordings`.
+`TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog`.

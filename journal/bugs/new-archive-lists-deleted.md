@@ -23,5 +23,7 @@ It stands as well at a packager that hears neither an archive nor a store, which
 **Cost.** For an ended channel that is asked for, one listing a second in each region. While it is in doubt, one question to the stores for each slot every 5 s.
 While a region hangs, a request may wait 0.1 s more, or 1 s if this region has yet to record the end. If every archive hangs it may wait 3 s, where it waited 1 s.
 
-**Test.** `TestAnEmptiedArchiveDoesNotTakeDeletedSpansForKeptWhileARegionIsDown`, `TestANewArchiveTakesNoSpanForKeptThatTheOtherRegionHasDeleted`, `TestEverySpanIsDoubtedOnlyIfNoArchiveAnswersAtAll`,
-`TestAStoreThatMissedSomeSlotsDoesNotVouchForThem`, `TestWhatTheStoresHaveShownIsNotListedOnceTheyLackIt`, `TestAPackagerThatReachesNoArchiveListsOnlyWhatTheStoresHave`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestAnEmptiedArchiveDoesNotTakeDeletedSpansForKeptWhileARegionIsDown`, `TestANewArchiveTakesNoSpanForKeptThatTheOtherRegionHasDeleted`, `TestOnlyAnExpiredSpanIsDoubtedWhileNoArchiveAnswers`,
+`TestOneDeletedSlotOfAnEndedChannelIsListedInNoRange`, `TestAnEndedChannelsOutcomesAtTheStoresListNothingDeleted`, `TestAnEndedChannelListsNothingDeletedWhileArchivesAreSlowOrSilent`.

@@ -11,4 +11,6 @@ within a second, though another region was up and had a note of the notice. With
 
 **Cost.** While another region is silent, a packager that starts waits up to 2 s before it records or serves its archive. If none answers, [the notice is still lost](notice-lost-with-every-record.md).
 
-**Test.** `TestAPackagerThatComesBackWithAnOldDataFolderAsksTheOtherRegions`, `TestARegionThatHasMissedAConfirmationDoesNotUndoIt`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestAPackagerThatComesBackWithAnOldDataFolderAndArchiveGoesByTheCatalog`, `TestARegionThatHasMissedAConfirmationDoesNotUndoIt`.

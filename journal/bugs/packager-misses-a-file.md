@@ -9,4 +9,6 @@ A model-run fault test of the first release found it.
 
 **Cost.** Not measured.
 
-**Test.** `TestAMissedFileIsFetchedAndKept`, `TestANodeWhoseFileIsNotConfirmedDeletesNothing`, `TestAPackagerThatMayHaveMissedAFileDeniesNoName`
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestAMissedFileIsFetchedAndKept`, `TestWithoutTheLogNothingIsDeleted`, `TestAPackagerThatMayHaveMissedAFileDeniesNoName`

@@ -13,4 +13,6 @@ Of several regions' notes the lowest counts, since a region that was away has an
 **Cost.** Two listings and two reads a span for each channel and such a region, until the packager restarts. What an archive regains within a span of being lost, or while
 every other region is down, still passes as expired. If a lost archive had a hold, what it had expired after that under a shorter retention is reported as missing.
 
-**Test.** `TestWhatALostArchiveHadBelowItsMarkIsMissingAndNotExpired`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestWhatALostArchiveHadRegainedOrKeptIsMissingAndNotExpired`.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `TestAPackagerReadsItsRecordingsWhileItWaitsForASilentRegion`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestAPackagerReadsItsRecordingsAtOnceThoughARegionIsSilent`.

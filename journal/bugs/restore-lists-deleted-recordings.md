@@ -11,4 +11,6 @@ It came with [the canary](archive-rolled-back-under-packager.md).
 
 **Cost.** After a packager starts afresh, the ranges that viewers ask for are read and rendered again.
 
-**Test.** `TestWhatExpiredIsNotListedFromMemoryOnceARestoredArchiveWouldKeepIt`, `TestARestoreBeginsANewEra`. The case on real processes answered 410 in one run with the fix.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestWhatExpiredIsNotListedFromMemoryOnceTheCatalogWouldKeepIt`, `TestARestoreBeginsANewEra`. The case on real processes answered 410 in one run with the fix.

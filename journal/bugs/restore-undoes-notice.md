@@ -14,4 +14,6 @@ is written again with what it lacked. `confirm --retention` takes its revision f
 
 **Cost.** A field in two notes, and a small file that is written when they change. A new packager undoes a `confirm --retention` of an earlier release. A longer retention that comes back with a backup gets its notice again, as before.
 
-**Test.** `TestARestoreDoesNotTakeAwayANotice`, `TestAnOperatorsConfirmationOverrulesWhatAPackagerRemembers`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestARestoreDoesNotTakeAwayANotice`, `TestAConfirmationCountsThoughThePackagerWasDown`.

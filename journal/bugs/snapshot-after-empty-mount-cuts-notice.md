@@ -15,4 +15,6 @@ Unit tests showed two more ways: a notice that had run out in the snapshot stood
 **Cost.** One more field in `_archive/terms.json` and in what is remembered of it. A dropped hold, like a shorter retention, waits a whole day again after a new claim.
 A confirmation by an older program has no stamp, so a packager that had not yet seen that archive keeps the notice.
 
-**Test.** `TestASnapshotThatFollowsAnEmptyMountDoesNotTakeAwayANotice`, `TestANoticeThatRanOutInASnapshotEndsNoLaterOne`, `TestALaterBackupOfAnArchiveThatHasComeBackTakesNothingAway`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestASnapshotThatFollowsAnEmptyMountDoesNotTakeAwayANotice`, `TestANoticeThatRanOutBeforeASnapshotEndsNoLaterOne`, `TestARestoreDoesNotTakeAwayANotice`.

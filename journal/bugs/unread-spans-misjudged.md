@@ -12,4 +12,6 @@ Both scripts pass on real processes.
 
 **Cost.** While the archive shows nothing and another region has expired the channel, its playlists answer 503, where `57fe28e` listed segments that could not be read.
 
-**Test.** `TestAnArchiveThatShowsNoSpanAndDeniesNoneIsDoubtedWithAnError`
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestOnlyAnExpiredSpanIsDoubtedWhileNoArchiveAnswers`

@@ -12,4 +12,6 @@
 
 **Cost.** With a retention under a day, a region with damaged terms does not count after a restart, until `archive confirm --retention`.
 
-**Test.** `TestARegionThatCannotReadItsTermsDoesNotVouchForAShorterRetention`.
+**Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
+
+**Test.** `TestARegionThatCannotReadItsOldTermsDoesNotVouchForAShorterRetention`.

@@ -24,7 +24,9 @@ import (
 	"lockstep/internal/archive/audit"
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
+	"lockstep/internal/archive/spans"
 	"lockstep/internal/archive/spread"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
@@ -120,13 +122,17 @@ func (r *recording) archived(t *testing.T, region int, ch *config.Channel, below
 	if err != nil {
 		return err
 	}
-	claimed, err := ownership.Read(t.Context(), r.backend(t, region))
-	if err != nil {
-		return err
+	if x.To < below {
+		return fmt.Errorf("region %d has %s up to slot %d, not %d", region, ch.Name, x.To, below)
 	}
-	filled, err := claimed.Filled(t.Context(), r.backend(t, region), ch)
-	if err == nil && min(x.To, filled) < below {
-		return fmt.Errorf("region %d has %s up to slot %d, not %d", region, ch.Name, min(x.To, filled), below)
+	// What lies before its oldest whole span may have expired.
+	page, err := spans.List(t.Context(), &reader.Reader{Reader: r.backend(t, region)}, reconcile.Grid{Channel: ch, Span: r.Config.ArchiveSpan}, ch.First)
+	from := ch.First
+	if ch.RetentionIn(r.Config.Regions[region]) != 0 {
+		from = append(page.Whole, below)[0]
+	}
+	if lacking := reconcile.Range(from, below).Minus(page.Whole); err == nil && len(lacking) > 0 {
+		return fmt.Errorf("region %d lacks the slots %v of %s", region, lacking, ch.Name)
 	}
 	if err == nil && below == ch.End {
 		_, err = blob.Read(t.Context(), r.backend(t, region), object.EndKey(ch), 0, 1)

@@ -159,7 +159,7 @@ func TestGapsThatTimeWonAreWholeInClips(t *testing.T) {
 	// Each region has the same object, and it plays by itself.
 	var objects [][]byte
 	for _, region := range c.Config.Regions {
-		path := filepath.Join(region.Archive.Dir, object.LateKey(plain, 0, lost))
+		path := filepath.Join(region.Archive.Dir, object.LateCopies.Key(plain, 0, lost))
 		var b []byte
 		rig.Eventually(t, 20*time.Second, func() (err error) {
 			b, err = os.ReadFile(path)

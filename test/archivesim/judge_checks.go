@@ -34,7 +34,6 @@ func (j *judge) strayed(r *region, c *channel) { j.rot(r, c, allSpans) }
 func (j *judge) checkDeletion(p *packager, c *channel, n int) {
 	r := p.region
 	wanted, owed, _ := j.wanted(j.log.newest(), r, c)
-	j.require(!p.dryRun, "%s deleted span %d in a dry run", p.name, n)
 	j.require(!j.promised[r.n][c.n].has(n), "%s deleted span %d of channel %d early", p.name, n, c.n)
 	j.require(!p.keptSinceSync[c.n].has(n), "%s deleted span %d of channel %d, which a rule has kept since it last asked the log", p.name, n, c.n)
 	j.require(!owed.has(n), "%s deleted span %d of channel %d, which the catalog says that it owes", p.name, n, c.n)
@@ -173,7 +172,7 @@ func (j *judge) checkSettled(keptLately [maxRegions][maxChannels]spans) {
 func (j *judge) checkArchive(r *region, c *channel, old, anywhere, keptLately spans) {
 	o, record := r.mounted.channels[c.n], j.log.state().Regions[r.name]
 	surplus, uncopied := o.present()&^keptLately, old&j.kept[r.n][c.n]&anywhere&^o.whole()
-	j.require(surplus == 0 || r.packagers[0].dryRun, "%s still has spans %v of channel %d, which nothing keeps", r.name, surplus, c.n)
+	j.require(surplus == 0, "%s still has spans %v of channel %d, which nothing keeps", r.name, surplus, c.n)
 	j.require(uncopied == 0, "%s has not copied spans %v of channel %d", r.name, uncopied, c.n)
 	j.require(o.banned&c.takenDown == 0, "%s still has the bytes of spans %v of channel %d", r.name, o.banned&c.takenDown, c.n)
 	j.require(record.CaughtUp >= record.Behind, "%s has not caught up", r.name)

@@ -27,19 +27,19 @@ type packager struct {
 	cutOff       int // from the stores
 	deaf         int // to the log
 
-	revision        int                      // of its copy of the catalog, which is on its disk
-	synced          int                      // the revision at its last Sync
-	caughtUp        [maxChannels][]milestone // the judge's
-	decided         timeline.Slot
-	stored          [maxChannels]timeline.Slot
-	keptSinceSync   [maxChannels]spans // the judge's
-	archive         uint64             // that its workers are of
-	canary          int
-	workers         []*worker.Worker
-	resume          func() (idle, alive bool)
-	stop            func()
-	yield           func(idle bool) bool
-	stopped, dryRun bool
+	revision      int                      // of its copy of the catalog, which is on its disk
+	synced        int                      // the revision at its last Sync
+	caughtUp      [maxChannels][]milestone // the judge's
+	decided       timeline.Slot
+	stored        [maxChannels]timeline.Slot
+	keptSinceSync [maxChannels]spans // the judge's
+	archive       uint64             // that its workers are of
+	canary        int
+	workers       []*worker.Worker
+	resume        func() (idle, alive bool)
+	stop          func()
+	yield         func(idle bool) bool
+	stopped       bool
 }
 
 // wake starts a slot, and reports whether the packager has anything to do in it.
@@ -137,7 +137,7 @@ func (p *packager) claim() {
 func (p *packager) work() {
 	for _, c := range p.channels[len(p.workers):] {
 		p.workers = append(p.workers, &worker.Worker{
-			Region: p.region.name, ArchiveID: p.archive, Archive: shelf{p, c}, Log: p, Logger: discard, DryRun: p.dryRun,
+			Region: p.region.name, ArchiveID: p.archive, Archive: shelf{p, c}, Log: p, Logger: discard,
 		})
 	}
 	workers, serial := p.workers, p.log.revisions[p.revision].state.Serial

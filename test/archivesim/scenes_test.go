@@ -340,15 +340,6 @@ var scenes = map[string]scene{
 			s.require(len(status.Lost)+len(status.Missing) == 0, "the new archive misses %v and %v", status.Lost, status.Missing)
 			s.require(len(reconcile.Offered(match.Grid, s.log.terms(s.log.newest(), match))) == 0, "the channel is still offered")
 		}},
-	"a dry run deletes nothing": {
-		"", []time.Duration{short, short}, func(s stage) {
-			for _, p := range s.a.packagers {
-				p.dryRun = true
-			}
-			s.run(8)
-			s.expectHas(s.a, between(0, 7))
-			s.expectDeleted(s.b, between(0, 5))
-		}},
 }
 
 func TestScenes(t *testing.T) {

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/spread"
-	"lockstep/internal/control/edition"
 	"lockstep/internal/plan/config"
 )
 
@@ -58,34 +56,6 @@ func ConfirmOwner(ctx context.Context, cluster *config.Cluster, region config.Re
 		return c, err
 	}
 	c = ownership.New(ownership.Owner{Cluster: creds.ClusterID(), Region: region.Name})
+	c.Used = true
 	return c, c.Impose(ctx, store)
-}
-
-// ConfirmRetention puts the cluster file's retention in force at once, with each channel's own and its holds.
-// If channels are given, it changes nothing for the others. It returns the archive's own retention before that.
-// On a full disk it starts the deleting itself.
-func ConfirmRetention(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, only ...*config.Channel) (time.Duration, error) {
-	store, c, err := openClaimed(ctx, cluster, region, creds)
-	if err != nil {
-		return 0, err
-	}
-	before, err := c.Retention(ctx, store)
-	if err != nil {
-		return 0, err
-	}
-	confirmed := func(ctx context.Context) bool { return edition.Confirms(ctx, creds, cluster) }
-	return before.InForce, putInForce(ctx, store, c, cluster, region, confirmed, only...)
-}
-
-// ConfirmHistory lets an archive count as a copy of a channel although it has holes, as when it was
-// found empty and nothing can refill it. Holes in what the stores still have go on holding it back. It reports whether the channel was being held back.
-func ConfirmHistory(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, ch *config.Channel) (bool, error) {
-	store, c, err := openClaimed(ctx, cluster, region, creds)
-	if err != nil {
-		return false, err
-	}
-	if filled, err := c.Filled(ctx, store, ch); err != nil || filled == config.Forever {
-		return false, err
-	}
-	return true, c.SetFilled(ctx, store, ch, config.Forever)
 }

@@ -14,28 +14,15 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// readEnd returns what a region's note says of a channel's end, unchecked.
-func readEnd(ctx context.Context, s *reader.Reader, ch *config.Channel) (timeline.Slot, error) {
-	text, err := blob.Read(ctx, s, object.EndKey(ch), 0, object.MaxEndBytes)
-	if err != nil {
-		return 0, err
-	}
-	end, ok := object.ParseEndNote(text)
-	if !ok {
-		return 0, fmt.Errorf("%s: %w: it is not a slot's number", object.EndKey(ch), object.ErrDamaged)
-	}
-	return end, nil
-}
-
 // verifyEnd checks the note of the channel's end against the last index, once the chain has been followed to a.To.
 // The note must be there if the plan or another region's note ends the channel at that slot.
 func (a *audit) verifyEnd(ctx context.Context) error {
-	noted, problem := readEnd(ctx, a.own, a.ch)
+	noted, problem := a.own.End(ctx, a.ch)
 	if problem == nil && (noted == a.To || noted == a.ch.End && noted > a.To) {
 		return nil
 	}
 	theirs, _ := reader.Each(ctx, a.peers, func(ctx context.Context, s *reader.Reader) (timeline.Slot, error) {
-		end, err := readEnd(ctx, s, a.ch)
+		end, err := s.End(ctx, a.ch)
 		if reader.NeedsRewrite(err) {
 			return config.Forever, nil
 		}

@@ -3,71 +3,48 @@ package audit
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/media/timeline"
 )
 
-// verifyHeld checks what holds keep below the oldest slot of the chain: each span that any region has.
-func (a *audit) verifyHeld(ctx context.Context, oldest timeline.Slot) error {
-	for _, held := range object.HeldBy(a.ch, a.cluster.ArchiveSpan, a.ch.Holds).Within(a.ch.First, oldest) {
-		starts, silent := a.peers.After(a.own).IndexesIn(ctx, a.ch, held.From, min(held.To, oldest))
-		if silent != nil {
-			a.Uncompared = silent.Error()
-		}
-		for i, from := range starts {
-			if from < held.From {
-				continue // at most a run of gaps reaches in from there
-			}
-			if err := a.heldSpan(ctx, from, i == len(starts)-1 && a.emptied(ctx, from)); err != nil {
+// verifyHeld checks what the region owes before a.From.
+func (a *audit) verifyHeld(ctx context.Context) error {
+	for from, to := range a.rules.owed.Intersect(reconcile.Range(0, a.From)).Ranges() {
+		a.HeldSlots += to - from
+		for from < to {
+			next, err := a.next(ctx, from, to)
+			if err != nil {
 				return err
 			}
+			from = next
 		}
 	}
 	return nil
 }
 
-// emptied reports whether the index at from had lost its objects to retention before any hold came.
-func (a *audit) emptied(ctx context.Context, from timeline.Slot) bool {
-	emptied, silent := a.peers.After(a.own).Emptied(ctx, a.ch, from)
-	if silent != nil {
-		a.Uncompared = silent.Error()
-	}
-	return emptied
-}
-
-func (a *audit) heldSpan(ctx context.Context, from timeline.Slot, emptied bool) error {
-	a.inHold, a.belowMark = !emptied, emptied
-	defer func() { a.inHold, a.belowMark = false, false }()
-	return a.loneSpan(ctx, from, &a.HeldSlots)
-}
-
-// verifyEarlier checks whatever else the archive has below the oldest slot of the chain. It serves that too,
-// as after a backup has been copied in.
-func (a *audit) verifyEarlier(ctx context.Context, oldest timeline.Slot) error {
-	if oldest <= a.ch.First {
+// verifyEarlier checks whatever else the archive has before a.From, as after a backup has been copied in. There, only damage is a fault.
+func (a *audit) verifyEarlier(ctx context.Context) error {
+	if a.From <= a.ch.First {
 		return nil
 	}
-	a.belowMark = true
-	defer func() { a.belowMark = false }()
-	held := object.HeldBy(a.ch, a.cluster.ArchiveSpan, a.ch.Holds)
-	starts, err := a.own.IndexesIn(ctx, a.ch, a.ch.First, oldest)
+	starts, err := a.own.IndexesIn(ctx, a.ch, a.ch.First, a.From)
 	for i := 0; err == nil && i < len(starts); i++ {
-		if held.At(starts[i]) == nil {
-			err = a.loneSpan(ctx, starts[i], &a.Earlier)
+		if !a.rules.owed.Overlaps(starts[i], starts[i]+1) {
+			err = a.loneSpan(ctx, starts[i])
 		}
 	}
 	return err
 }
 
-// loneSpan checks an index that is not reached through the chain, and counts its slots.
-func (a *audit) loneSpan(ctx context.Context, from timeline.Slot, slots *int64) error {
+// loneSpan checks an index that is not owed, and counts its slots.
+func (a *audit) loneSpan(ctx context.Context, from timeline.Slot) error {
 	x, problem := a.own.IndexAt(ctx, a.ch, from)
 	switch {
-	case a.belowMark && errors.Is(problem, blob.ErrNotFound):
+	case errors.Is(problem, blob.ErrNotFound):
 		return nil // retention has just deleted it
 	case reader.NeedsRewrite(problem):
 		var obstacle error
@@ -79,16 +56,8 @@ func (a *audit) loneSpan(ctx context.Context, from timeline.Slot, slots *int64) 
 	}
 	before := a.Bytes
 	err := a.index(ctx, x, problem)
-	if !a.belowMark || a.Bytes > before {
-		*slots += x.To - x.From
+	if a.Bytes > before {
+		a.Earlier += x.To - x.From
 	}
 	return err
-}
-
-// explain tells an object that retention has deleted from one that is missing.
-func (a *audit) explain(ctx context.Context, slot timeline.Slot, err error) error {
-	if a.inHold && errors.Is(err, blob.ErrNotFound) {
-		return fmt.Errorf("it is held: %w", err)
-	}
-	return a.own.Explain(ctx, a.ch, slot, err)
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/late"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
@@ -17,15 +16,16 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// verifyLate reads every late copy, and compares them with the other regions'. No index lists them, so only those can show that one is missing.
+// verifyLate reads every late copy, and compares them with the other regions'. One is missing if any region has or indexes it.
 func (a *audit) verifyLate(ctx context.Context) error {
 	err := late.Each(ctx, a.store, a.ch, 0, config.Forever, func(name late.Name) error { return a.lateCopy(ctx, name) })
 	if err != nil {
 		return err
 	}
 	waited := false
-	return late.EachMissing(ctx, a.store, a.peers, a.ch, func(name late.Name) error {
-		if !a.keepsLate(name) {
+	return late.Survey(ctx, a.store, a.peers, a.ch, func(e late.Entry) error {
+		name := e.Name
+		if e.Present || !a.owesLate(ctx, name) {
 			return nil
 		}
 		if !waited { // it may be on its way
@@ -37,20 +37,15 @@ func (a *audit) verifyLate(ctx context.Context) error {
 			}
 		}
 		_, problem := late.Read(ctx, a.store, a.ch, name)
-		if !a.keepsLate(name) {
+		if !a.owesLate(ctx, name) {
 			return nil
 		}
 		return a.judge(name.Key(a.ch), problem, func() error { return a.repairLate(ctx, name) })
 	})
 }
 
-// keepsLate reports whether the cluster file wants a late copy in this region.
-func (a *audit) keepsLate(name late.Name) bool {
-	region := a.cluster.Regions[slices.IndexFunc(a.cluster.Regions, func(r config.Region) bool { return r.Name == a.Region })]
-	span := a.cluster.ArchiveSpan
-	kept := name.Slot >= expire.Reach(a.ch, span, a.ch.RetentionIn(region), time.Now())
-	held := object.HeldBy(a.ch, span, a.ch.Holds)
-	return (kept || held.At(name.Slot) != nil) && !a.takedowns.Touch(a.ch, name.Slot, name.Slot+1)
+func (a *audit) owesLate(ctx context.Context, name late.Name) bool {
+	return !a.takedowns.Touch(a.ch, name.Slot, name.Slot+1) && a.stillOwes(ctx, name.Slot)
 }
 
 func (a *audit) lateCopy(ctx context.Context, name late.Name) error {

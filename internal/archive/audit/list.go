@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/base/span"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -44,11 +45,18 @@ type Stretch struct {
 
 // Catalogue is what one region has of one channel, in order.
 type Catalogue struct {
-	Region    string               `json:"region"`
-	Channel   string               `json:"channel"`
-	Retention ownership.Retention  `json:"retention"`
-	Stretches []Stretch            `json:"stretches"`
-	Holds     []ownership.KeptHold `json:"holds,omitempty"`
+	Region    string          `json:"region"`
+	Channel   string          `json:"channel"`
+	Retention catalog.InForce `json:"retention"`
+	Stretches []Stretch       `json:"stretches"`
+	Holds     []Hold          `json:"holds,omitempty"`
+}
+
+// Hold is a time that is kept whatever the retention.
+type Hold struct {
+	config.Hold
+
+	Lapses time.Time `json:"lapses,omitzero"` // if it has left the plan
 }
 
 // kind is a Stretch less its times.
@@ -65,14 +73,21 @@ func List(ctx context.Context, cluster *config.Cluster, region string, creds rea
 	if err != nil {
 		return Catalogue{}, err
 	}
-	from, to = max(from, ch.First), min(to, ch.End)
-	recorded := min(to, notes.end)
-	l.set(from, recorded, kind{state: Missing})
-	l.set(from, min(to, notes.oldest), kind{state: Expired})
-	if err := l.readEarlier(ctx, from, min(recorded, notes.oldest)); err != nil {
+	rules, err := readRules(ctx, cluster, creds, region, l.readers, ch)
+	if err != nil {
 		return Catalogue{}, err
 	}
-	if err := l.readIndexes(ctx, max(from, notes.oldest), recorded); err != nil {
+
+	from, to = max(from, ch.First), min(to, ch.End)
+	recorded := min(to, max(notes.end, rules.from))
+	l.set(from, recorded, kind{state: Expired})
+	for first, end := range rules.owed.Ranges() {
+		l.set(max(from, first), min(recorded, end), kind{state: Missing})
+	}
+	if err := l.readEarlier(ctx, from, min(recorded, rules.from)); err != nil {
+		return Catalogue{}, err
+	}
+	if err := l.readIndexes(ctx, max(from, rules.from), recorded); err != nil {
 		return Catalogue{}, err
 	}
 	for _, state := range []State{TakenDown, Erasing} {
@@ -81,7 +96,27 @@ func List(ctx context.Context, cluster *config.Cluster, region string, creds rea
 			l.set(max(from, first), min(to, end), kind{state: state})
 		}
 	}
-	return Catalogue{Region: region, Channel: ch.Name, Retention: notes.terms.Retention, Stretches: l.stretches(), Holds: notes.terms.Holds}, nil
+	listed := Catalogue{Region: region, Channel: ch.Name, Stretches: l.stretches()}
+	listed.describeRules(rules, ch)
+	return listed, nil
+}
+
+func (c *Catalogue) describeRules(r rules, ch *config.Channel) {
+	for _, planned := range ch.Holds {
+		c.Holds = append(c.Holds, Hold{Hold: planned})
+	}
+	if !r.catalog.Known() {
+		c.Retention.Keeps = r.planned
+		return
+	}
+	c.Retention = r.catalog.InForce(c.Region, ch.Name)
+	for _, h := range r.catalog.Lapsing(c.Region, ch.Name) {
+		lapsing := Hold{config.Hold{From: h.From.UTC()}, h.Lapses.Due.UTC()}
+		if h.Until != catalog.Never {
+			lapsing.Until = h.Until.UTC()
+		}
+		c.Holds = append(c.Holds, lapsing)
+	}
 }
 
 type lister struct {
@@ -98,9 +133,8 @@ func (l *lister) set(from, to timeline.Slot, k kind) {
 
 // notes is what an archive says of a channel, besides its indexes.
 type notes struct {
-	oldest, end timeline.Slot
-	terms       ownership.Terms
-	takedowns   map[State][]config.Takedown
+	end       timeline.Slot
+	takedowns map[State][]config.Takedown
 }
 
 func (l *lister) readNotes(ctx context.Context, s *reader.Reader) (n notes, err error) {
@@ -108,14 +142,11 @@ func (l *lister) readNotes(ctx context.Context, s *reader.Reader) (n notes, err 
 	if err != nil {
 		return n, err
 	}
-	own, badRetention := c.Retention(ctx, s)
-	terms, badTerms := ownership.ReadTerms(ctx, s)
 	marked, badMarks := ownership.Takedowns(ctx, s)
-	oldest, badOldest := s.Oldest(ctx, l.ch)
-	n = notes{oldest: oldest, end: oldest, terms: terms.Of(l.ch.Name, own), takedowns: map[State][]config.Takedown{}}
+	n.takedowns = map[State][]config.Takedown{}
 	newest, badNewest := s.Newest(ctx, l.ch)
 	if newest != nil {
-		n.end = max(oldest, newest.To)
+		n.end = newest.To
 	}
 	for _, t := range marked.Of(l.ch.Name) {
 		state := Erasing
@@ -126,7 +157,7 @@ func (l *lister) readNotes(ctx context.Context, s *reader.Reader) (n notes, err 
 		}
 		n.takedowns[state] = append(n.takedowns[state], t)
 	}
-	return n, errors.Join(badRetention, badTerms, badMarks, badOldest, badNewest)
+	return n, errors.Join(badMarks, badNewest)
 }
 
 // listStep is few enough slots for their listings to have the time of one read.

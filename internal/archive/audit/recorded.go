@@ -28,7 +28,7 @@ func Recorded(ctx context.Context, cluster *config.Cluster, creds reader.Credent
 			return none, err
 		}
 		r := Recording{Below: x.To, End: config.Forever}
-		end, err := readEnd(ctx, s, ch)
+		end, err := s.End(ctx, ch)
 		if err == nil {
 			r.End = end
 		} else if reader.NeedsRewrite(err) {

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
@@ -35,13 +36,9 @@ type past struct {
 	reach   ownership.Reach // by the word of its packagers
 }
 
-// FindReplaced asks what the other regions and its own packagers remember of each region. Call it before Recorded,
+// FindReplaced asks what the catalog and its own packagers remember of each region. Call it before Recorded,
 // so that what is recorded between the two raises no doubt.
 func FindReplaced(ctx context.Context, cluster *config.Cluster, creds reader.Credentials) Replaced {
-	type notes struct {
-		own  ownership.Claim
-		seen map[string]ownership.Sighting
-	}
 	r := Replaced{cluster.ArchiveSpan, cluster.MaxSourceSkew, map[string]*past{}}
 	var asking sync.WaitGroup
 	for _, region := range cluster.Regions {
@@ -50,37 +47,55 @@ func FindReplaced(ctx context.Context, cluster *config.Cluster, creds reader.Cre
 		asking.Go(func() { its.reach = reachOf(ctx, region, creds) })
 	}
 	// A region that fails here is taken as replaced, so the error adds nothing.
-	answers, _ := reader.Each(ctx, reader.Others(cluster, "", "", creds), func(ctx context.Context, s *reader.Reader) (n notes, err error) {
-		if n.own, err = ownership.Read(ctx, s); err != nil && !errors.Is(err, blob.ErrNotFound) {
-			return n, err
+	claims, _ := reader.Each(ctx, reader.Others(cluster, "", "", creds), func(ctx context.Context, s *reader.Reader) (ownership.Claim, error) {
+		c, err := ownership.Read(ctx, s)
+		if errors.Is(err, blob.ErrNotFound) {
+			return c, nil
 		}
-		n.seen = map[string]ownership.Sighting{}
-		for _, region := range cluster.Regions {
-			if n.seen[region.Name], err = ownership.ReadSighting(ctx, s, region.Name); err != nil {
-				return n, err
-			}
-		}
-		return n, nil
+		return c, err
 	})
 	asking.Wait()
+
 	now := time.Now()
 	for _, region := range cluster.Regions {
-		its, answered := answers[region.Name]
+		claim, answered := claims[region.Name]
 		var since int64
-		if !answered && len(region.Packagers) > 0 {
+		if answered {
+			since = r.replacedAt(region.Name, claim, now)
+		} else if len(region.Packagers) > 0 {
 			since = now.Unix()
 		}
-		for _, other := range answers {
-			if answered {
-				since = max(since, other.seen[region.Name].Then(its.own, now).Since)
-			}
-		}
-		r.regions[region.Name].claimed = answered && its.own.ID != 0
-		if r.regions[region.Name].staked = time.Unix(its.own.Staked, 0); since != 0 {
+		r.regions[region.Name].claimed = answered && claim.ID != 0
+		if r.regions[region.Name].staked = time.Unix(claim.Staked, 0); since != 0 {
 			r.regions[region.Name].until = time.Unix(since, 0).Add(cluster.MaxSourceSkew)
 		}
 	}
 	return r
+}
+
+// replacedAt returns when a region's archive took another's place, at the latest, in POSIX seconds. It is 0 if the region has had no other.
+func (r Replaced) replacedAt(region string, found ownership.Claim, now time.Time) int64 {
+	var newest catalog.Region
+	for _, p := range r.regions {
+		newest = later(newest, p.reach.Regions[region])
+	}
+	replaced := newest.Replaced.UTC().Unix()
+	at := slices.IndexFunc(newest.Archives, func(a catalog.Archive) bool { return a.ID == uint64(found.ID) })
+	switch {
+	case at >= 0 && at == len(newest.Archives)-1:
+		return replaced
+	case at < 0 && found.Staked > replaced: // the catalog has yet to hear of it
+		return found.Staked
+	}
+	return now.Unix() // it has come back, and hides one that may have been in use until now
+}
+
+// later returns that record of a region which knows more of its archives.
+func later(a, b catalog.Region) catalog.Region {
+	if b.Replaced > a.Replaced || len(a.Archives) == 0 {
+		return b
+	}
+	return a
 }
 
 // reachOf returns the furthest that any of a region's packagers has seen. One that does not answer adds nothing, but that
@@ -89,7 +104,7 @@ func reachOf(ctx context.Context, region config.Region, creds reader.Credentials
 	ctx, cancel := context.WithTimeout(ctx, reader.ReadTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
-	answers, furthest := make([]ownership.Reach, len(region.Packagers)), ownership.Reach{Below: map[string]timeline.Slot{}}
+	answers, furthest := make([]ownership.Reach, len(region.Packagers)), ownership.Reach{Below: map[string]timeline.Slot{}, Regions: map[string]catalog.Region{}}
 	for i, p := range region.Packagers {
 		asking.Go(func() {
 			_ = mtls.Call(ctx, creds.Client(p.Name), http.MethodGet, "https://"+p.Address+ownership.ReachPath, nil, &answers[i])
@@ -98,6 +113,9 @@ func reachOf(ctx context.Context, region config.Region, creds reader.Credentials
 	asking.Wait()
 	for _, reach := range answers {
 		furthest.Since = max(furthest.Since, cmp.Or(reach.Since, time.Now().Unix()))
+		for name, record := range reach.Regions {
+			furthest.Regions[name] = later(furthest.Regions[name], record)
+		}
 		for key, n := range reach.Below {
 			furthest.Below[key] = max(furthest.Below[key], n)
 		}

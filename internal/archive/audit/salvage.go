@@ -9,9 +9,10 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
-	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/spans"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -35,7 +36,7 @@ func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID
 	if err != nil {
 		return nil, err
 	}
-	from, err := v.end(ctx, ch)
+	from, err := v.end(ctx, ch, lowWatermark)
 	if from = max(from, lowWatermark); from < ch.End {
 		from = object.SpanStart(ch, v.cluster.ArchiveSpan, from)
 	}
@@ -57,14 +58,18 @@ func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID
 	return losses, err
 }
 
-// end returns the slot from which the channel's recording is not known to be whole.
-func (v *Verifier) end(ctx context.Context, ch *config.Channel) (timeline.Slot, error) {
-	x, err := v.own.Newest(ctx, ch)
-	if x == nil {
-		return ch.First, err
+// end returns the first slot, from the low watermark on, that the region owes and has not recorded whole.
+func (v *Verifier) end(ctx context.Context, ch *config.Channel, lowWatermark timeline.Slot) (timeline.Slot, error) {
+	rules, err := v.rulesOf(ctx, ch)
+	if err != nil {
+		return 0, err
 	}
-	filled, err := v.claim.Filled(ctx, v.store, ch)
-	return min(x.To, filled), err
+	grid := reconcile.Grid{Channel: ch, Span: v.cluster.ArchiveSpan}
+	lacking, err := spans.Lacking(ctx, v.own, grid, rules.owed.Intersect(grid.Over(lowWatermark, ch.End)))
+	if len(lacking) == 0 {
+		return ch.End, err
+	}
+	return lacking[0], nil
 }
 
 // salvage sees to a span whose rows are decided.
@@ -124,17 +129,27 @@ func (a *audit) isLost(ctx context.Context, x *object.Index, track int, seg obje
 	return true, a.requirePasts(ctx, lowWatermark)
 }
 
-// requirePasts fails if an archive lacks what the stores have freed. It may be unmounted, and have what is missing.
+// requirePasts fails if an archive lacks the last span that the stores have freed. It may be unmounted, and have what is missing.
 func (a *audit) requirePasts(ctx context.Context, lowWatermark timeline.Slot) error {
-	filled, err := reader.Each(ctx, a.others.After(a.own), func(ctx context.Context, s *reader.Reader) (timeline.Slot, error) {
-		theirs, err := ownership.Read(ctx, s)
-		if err != nil {
-			return 0, err
+	if lowWatermark <= a.ch.First {
+		return nil
+	}
+	rules, err := a.rulesOf(ctx, a.ch)
+	if err != nil {
+		return err
+	}
+	grid, terms := reconcile.Grid{Channel: a.ch, Span: a.cluster.ArchiveSpan}, rules.catalog.Terms(a.ch.Name)
+	from, to := grid.SpanAt(lowWatermark - 1)
+	lacks, err := reader.Each(ctx, a.others.After(a.own), func(ctx context.Context, s *reader.Reader) (bool, error) {
+		_, err := s.IndexFrom(ctx, a.ch, from)
+		if reader.IsHarm(err) {
+			return errors.Is(err, blob.ErrNotFound), nil
 		}
-		return theirs.Filled(ctx, s, a.ch)
+		return false, err
 	})
-	for region, below := range filled {
-		if below < lowWatermark {
+	for region, lacksIt := range lacks {
+		duty, known := terms.Of(region)
+		if lacksIt && (!known || grid.Touching(duty.Owed).Overlaps(from, to)) {
 			return fmt.Errorf("the archive of %s lacks its past, so it may be unmounted and hold what is missing; see lockstep status", region)
 		}
 	}

@@ -55,6 +55,9 @@ func (f *lowWatermarks) ranked(ctx context.Context, ch *config.Channel) (sites [
 		asking sync.WaitGroup
 		mu     sync.Mutex
 	)
+	if ch.Archived {
+		return slices.Repeat([]timeline.Slot{ch.End}, outcome.Sites), nil
+	}
 	sites = slices.Repeat([]timeline.Slot{ch.First}, outcome.Sites)
 	for _, node := range storesOf(f.cluster, ch) {
 		asking.Go(func() {

@@ -46,6 +46,8 @@ type Report struct {
 	Findings  []Finding     `json:"findings"`
 
 	Uncompared string `json:"uncompared,omitempty"` // why some region's archive could not be compared with this one
+	// NoCatalog is why no packager gave the catalog. What is missing may then have expired.
+	NoCatalog string `json:"no_catalog,omitempty"`
 }
 
 // Broken counts the findings that were not repaired.
@@ -89,7 +91,6 @@ type Verifier struct {
 	cluster       *config.Cluster
 	creds         Credentials
 	store         blob.Store
-	claim         ownership.Claim // zero if nobody has claimed the archive
 	own           *reader.Reader
 	others        reader.Set
 	lowWatermarks *lowWatermarks
@@ -99,7 +100,7 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier, unless the archive is somebody else's. Without repair it writes nothing.
 func NewVerifier(ctx context.Context, cluster *config.Cluster, region config.Region, creds Credentials, repair bool) (*Verifier, error) {
-	store, c, err := openClaimed(ctx, cluster, region, creds)
+	store, _, err := openClaimed(ctx, cluster, region, creds)
 	if err != nil && (repair || !errors.Is(err, errUnclaimed)) {
 		return nil, err
 	}
@@ -117,7 +118,7 @@ func NewVerifier(ctx context.Context, cluster *config.Cluster, region config.Reg
 	others := reader.Others(cluster, region.Name, "", creds)
 	takedowns = takedowns.With(takedownsElsewhere(ctx, cluster, others, creds)...)
 	return &Verifier{
-		takedowns: takedowns, cluster: cluster, creds: creds, store: store, claim: c, repair: repair,
+		takedowns: takedowns, cluster: cluster, creds: creds, store: store, repair: repair,
 		own: own, others: others, lowWatermarks: &lowWatermarks{cluster: cluster, creds: creds},
 	}, nil
 }
@@ -130,32 +131,38 @@ type audit struct {
 	peers      reader.Set // the other regions that answer
 	checked    map[outcome.InitName]bool
 	oldestInit map[int]outcome.Digest // by track
-	inHold     bool                   // the span in hand is held, behind the retention
-	belowMark  bool                   // it is marked as expired, so its missing objects are no loss
+	rules      rules
 }
 
-// Verify follows a channel's chain from its oldest index to its newest, and compares it with the other
+// Verify reads all that the region owes of a channel, and whatever else it has, and compares that with the other
 // regions'. An error means that the archive could not be read, which says nothing about what is in it.
 func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, error) {
-	oldest, err := v.own.Oldest(ctx, ch)
+	rules, err := v.rulesOf(ctx, ch)
 	if err != nil {
 		return Report{}, err
 	}
 	a := &audit{
-		Verifier: v, ch: ch, checked: map[outcome.InitName]bool{}, oldestInit: map[int]outcome.Digest{},
-		Report: Report{Region: v.own.Region, Channel: ch.Name, From: oldest, To: oldest},
+		Verifier: v, ch: ch, rules: rules, checked: map[outcome.InitName]bool{}, oldestInit: map[int]outcome.Digest{},
+		Report: Report{Region: v.own.Region, Channel: ch.Name},
+	}
+	if rules.guessed != nil {
+		a.NoCatalog = rules.guessed.Error()
 	}
 	due := a.dueEnd(ctx) // first, so that recording has all the time that verifying takes
 	newest, found, err := v.own.Last(ctx, object.Indexes(ch), object.MaxSlot)
-	for found && err == nil && a.To <= newest {
-		if err = a.next(ctx, newest); errors.Is(err, reader.ErrExpired) { // retention has overtaken the check
-			if oldest, err = v.own.Oldest(ctx, ch); err == nil {
-				a.From, a.To = oldest, oldest
-			}
+	for a.To = rules.from; found && err == nil && a.To <= newest; {
+		a.To, err = a.next(ctx, a.To, newest)
+		a.To = max(a.To, a.rules.from)
+	}
+	if found && err == nil && newest < a.rules.from { // a run of gaps may reach in from there
+		last, _ := v.own.IndexAt(ctx, ch, newest) // verifyEarlier reports damage
+		if last != nil {
+			a.To = max(a.To, last.To)
 		}
 	}
+	a.From = max(rules.from, a.rules.from)
 	if err == nil {
-		err = errors.Join(a.verifyHeld(ctx, a.From), a.verifyEarlier(ctx, a.From), a.verifyLate(ctx))
+		err = errors.Join(a.verifyHeld(ctx), a.verifyEarlier(ctx), a.verifyLate(ctx))
 	}
 	if err == nil {
 		err = a.verifyEnd(ctx)
@@ -169,29 +176,27 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 	return a.Report, err
 }
 
-// next checks the index at a.To and all that it refers to, and moves past it.
-func (a *audit) next(ctx context.Context, newest timeline.Slot) error {
-	from := a.To
+// next checks the index over a slot that is owed, and all that it refers to. It returns where to go on.
+func (a *audit) next(ctx context.Context, from, newest timeline.Slot) (timeline.Slot, error) {
 	x, problem := a.own.IndexFrom(ctx, a.ch, from)
 	var obstacle error
-	if reader.NeedsRewrite(problem) {
+	switch {
+	case errors.Is(problem, blob.ErrNotFound) && !a.stillOwes(ctx, from):
+		return object.SpanEnd(a.ch, a.cluster.ArchiveSpan, from, 1), nil
+	case reader.NeedsRewrite(problem):
 		x, obstacle = a.recoverIndex(ctx, from)
-	} else if problem != nil {
-		return problem
+	case problem != nil:
+		return from, problem
 	}
-	if x == nil {
-		next, err := a.following(ctx, from, newest)
-		if err != nil {
-			return err
-		}
-		a.To = next
-		return a.judge(object.Indexes(a.ch).Key(from), fmt.Errorf("slots %d to %d: %w", from, next, problem), func() error { return obstacle })
+	if x != nil {
+		return x.To, a.index(ctx, x, problem)
 	}
-	if err := a.index(ctx, x, problem); err != nil {
-		return err
+
+	next, err := a.following(ctx, from, newest)
+	if err != nil {
+		return from, err
 	}
-	a.To = x.To
-	return nil
+	return next, a.judge(object.Indexes(a.ch).Key(from), fmt.Errorf("slots %d to %d: %w", from, next, problem), func() error { return obstacle })
 }
 
 // following returns the first span after a hole of which any region has something.
@@ -241,7 +246,11 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 		}
 		a.checked[name] = true
 		_, problem := a.own.Init(ctx, a.ch, track, digest)
-		if errors.Is(problem, blob.ErrNotFound) && !t.Names(digest) && a.From > a.ch.First {
+		if errors.Is(problem, blob.ErrNotFound) && !a.rules.owed.Overlaps(x.From, x.To) {
+			delete(a.checked, name)
+			continue
+		}
+		if errors.Is(problem, blob.ErrNotFound) && !t.Names(digest) && a.rules.from > a.ch.First {
 			if _, elsewhere := a.peers.Init(ctx, a.ch, track, digest); reader.Lacking(elsewhere) {
 				continue // the track's first went with history that has been let go
 			}
@@ -263,7 +272,7 @@ func (a *audit) track(ctx context.Context, x *object.Index, track int) error {
 			a.Lost++
 		}
 	}
-	if problem = a.explain(ctx, x.From, problem); a.belowMark && errors.Is(problem, reader.ErrExpired) {
+	if errors.Is(problem, blob.ErrNotFound) && !a.stillOwes(ctx, x.From) {
 		return nil
 	}
 	a.Bytes += t.Size

@@ -1,6 +1,6 @@
 // Package late keeps the late copies of gaps in an archive. The stores choose them (package store/late), and only clips read them.
 //
-// Each is an object of its own, which no index refers to. It holds an index of its one slot, then its init segment, and then
+// Each is an object of its own, which no span's index refers to; object.LateIndex lists them. It holds an index of its one slot, then its init segment, and then
 // its segment. So it can be checked, copied and played with nothing else at hand, and every region writes the same bytes.
 package late
 
@@ -28,7 +28,7 @@ type Name struct {
 }
 
 // Key returns the name of its object.
-func (n Name) Key(ch *config.Channel) string { return object.LateKey(ch, n.Track, n.Slot) }
+func (n Name) Key(ch *config.Channel) string { return object.LateCopies.Key(ch, n.Track, n.Slot) }
 
 // Copy is a late copy and its init segment.
 type Copy struct {

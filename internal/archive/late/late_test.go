@@ -65,10 +65,10 @@ func TestARangeIsFoundWholeAcrossPages(t *testing.T) {
 		}
 	}
 	for i := range blob.MaxList + 1 {
-		touch(fmt.Sprint(object.LateFrom(channel, first+10), ".stray", i))
+		touch(fmt.Sprint(object.LateCopies.From(channel, first+10), ".stray", i))
 	}
 	archive := blob.NewFolder(dir)
-	deleted, err := Delete(t.Context(), archive, channel, first+10, end-10, nil)
+	deleted, err := Delete(t.Context(), archive, channel, first+10, end-10)
 	var left []Name
 	err = errors.Join(err, Each(t.Context(), archive, channel, 0, config.Forever, func(name Name) error { left = append(left, name); return nil }))
 	if err != nil || deleted != 3*(end-first-20) || len(left) != 3*20 || left[29] != (Name{2, first + 9}) || left[30] != (Name{0, end - 10}) {
@@ -80,7 +80,7 @@ func FuzzDecode(f *testing.F) {
 	c := sample()
 	f.Add(c.Encode(channel), c.Key(channel))
 	f.Fuzz(func(t *testing.T, b []byte, key string) {
-		track, slot, ok := object.LateSlot(channel, key)
+		track, slot, ok := object.LateCopies.Slot(channel, key)
 		if ok && track >= 0 && (Name{track, slot}).Key(channel) != key {
 			t.Errorf("%q is read as slot %d of track %d", key, slot, track)
 		}

@@ -35,15 +35,21 @@ func (p Page) before(to timeline.Slot) Page {
 
 // List returns the first page of an archive's late copies of [from, to). Its To is above from.
 func List(ctx context.Context, archive blob.Reader, ch *config.Channel, from, to timeline.Slot) (Page, error) {
+	return list(ctx, archive, object.LateCopies, ch, from, to)
+}
+
+func list(ctx context.Context, archive blob.Reader, folder object.LateFolder, ch *config.Channel, from, to timeline.Slot) (Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, blob.WriteTimeout)
+	defer cancel()
 	page := Page{To: to}
-	for after := object.LateFrom(ch, min(max(from, 0), object.MaxSlot)); after != ""; {
-		keys, err := archive.List(ctx, object.LateDir(ch), after, blob.MaxList)
+	for after := folder.From(ch, min(max(from, 0), object.MaxSlot)); after != ""; {
+		keys, err := archive.List(ctx, folder.Dir(ch), after, blob.MaxList)
 		if err != nil {
 			return Page{}, err
 		}
 		last := from
 		for _, key := range keys {
-			track, slot, ok := object.LateSlot(ch, key)
+			track, slot, ok := folder.Slot(ch, key)
 			if ok {
 				last = slot
 			}
@@ -65,7 +71,11 @@ func List(ctx context.Context, archive blob.Reader, ch *config.Channel, from, to
 
 // ListAny is List for all that any region has. If some region gives no answer, it returns what the others have, and why.
 func ListAny(ctx context.Context, regions reader.Set, ch *config.Channel, from, to timeline.Slot) (all Page, silent error) {
-	pages, silent := reader.Each(ctx, regions, func(ctx context.Context, r *reader.Reader) (Page, error) { return List(ctx, r, ch, from, to) })
+	return listAny(ctx, regions, object.LateCopies, ch, from, to)
+}
+
+func listAny(ctx context.Context, regions reader.Set, folder object.LateFolder, ch *config.Channel, from, to timeline.Slot) (all Page, silent error) {
+	pages, silent := reader.Each(ctx, regions, func(ctx context.Context, r *reader.Reader) (Page, error) { return list(ctx, r, folder, ch, from, to) })
 	all.To = to
 	for _, page := range pages {
 		all.Names, all.To = append(all.Names, page.Names...), min(all.To, page.To)
@@ -78,7 +88,7 @@ func ListAny(ctx context.Context, regions reader.Set, ch *config.Channel, from, 
 // Each visits an archive's late copies of [from, to) until visit fails.
 func Each(ctx context.Context, archive blob.Reader, ch *config.Channel, from, to timeline.Slot, visit func(Name) error) error {
 	for from < to {
-		page, err := listInTime(ctx, archive, ch, from, to)
+		page, err := List(ctx, archive, ch, from, to)
 		if err != nil {
 			return err
 		}
@@ -92,50 +102,60 @@ func Each(ctx context.Context, archive blob.Reader, ch *config.Channel, from, to
 	return nil
 }
 
-func listInTime(ctx context.Context, archive blob.Reader, ch *config.Channel, from, to timeline.Slot) (Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, blob.WriteTimeout)
-	defer cancel()
-	return List(ctx, archive, ch, from, to)
+// Entry is a late copy that some archive has or indexes, and what one archive has of it.
+type Entry struct {
+	Name
+
+	Present, Indexed bool
 }
 
-// EachMissing visits the late copies that other regions have and this archive lacks, until visit fails. It passes over
-// a region that gives no answer.
-func EachMissing(ctx context.Context, archive blob.Reader, others reader.Set, ch *config.Channel, visit func(Name) error) error {
+// Survey visits every late copy that any region has or indexes, until visit fails. It passes over a region that gives no answer.
+func Survey(ctx context.Context, archive blob.Reader, others reader.Set, ch *config.Channel, visit func(Entry) error) error {
 	for from := ch.First; from < ch.End; {
-		theirs, _ := ListAny(ctx, others, ch, from, ch.End)
-		if len(theirs.Names) > 0 {
-			own, err := listInTime(ctx, archive, ch, theirs.Names[0].Slot, theirs.To)
+		// Each listing goes no further than the one before, so the last ends the page.
+		present, err := List(ctx, archive, ch, from, ch.End)
+		if err != nil {
+			return err
+		}
+		indexed, err := list(ctx, archive, object.LateIndex, ch, from, present.To)
+		if err != nil {
+			return err
+		}
+		theirs, _ := ListAny(ctx, others, ch, from, indexed.To)
+		all, _ := listAny(ctx, others, object.LateIndex, ch, from, theirs.To)
+		all.Names = slices.Concat(all.Names, theirs.Names, indexed.Names, present.Names)
+		slices.SortFunc(all.Names, compare)
+
+		for _, name := range slices.Compact(all.before(all.To).Names) {
+			err := visit(Entry{name, present.Has(name), indexed.Has(name)})
 			if err != nil {
 				return err
 			}
-			theirs = theirs.before(own.To)
-			theirs.Names = slices.DeleteFunc(theirs.Names, own.Has)
 		}
-		for _, name := range theirs.Names {
-			if err := visit(name); err != nil {
-				return err
-			}
-		}
-		from = theirs.To
+		from = all.To
 	}
 	return ctx.Err()
 }
 
-// Delete removes an archive's late copies of [from, to), and returns how many. It asks leave before the first, and stops if that fails.
-func Delete(ctx context.Context, archive blob.Store, ch *config.Channel, from, to timeline.Slot, leave func() error) (deleted int, err error) {
+// Delete removes an archive's late copies of [from, to), and returns how many.
+func Delete(ctx context.Context, archive blob.Store, ch *config.Channel, from, to timeline.Slot) (deleted int, err error) {
 	err = Each(ctx, archive, ch, from, to, func(name Name) error {
-		if deleted == 0 && leave != nil {
-			if err := leave(); err != nil {
-				return err
-			}
+		err := Remove(ctx, archive, ch, name)
+		if err == nil {
+			deleted++
 		}
-		deleting, cancel := context.WithTimeout(ctx, blob.WriteTimeout)
-		defer cancel()
-		if err := archive.Delete(deleting, name.Key(ch)); err != nil {
-			return err
-		}
-		deleted++
-		return nil
+		return err
 	})
 	return deleted, err
+}
+
+// Remove deletes one late copy. It leaves the index first, so that it is never taken for lost.
+func Remove(ctx context.Context, archive blob.Store, ch *config.Channel, name Name) error {
+	ctx, cancel := context.WithTimeout(ctx, blob.WriteTimeout)
+	defer cancel()
+	err := archive.Delete(ctx, object.LateIndex.Key(ch, name.Track, name.Slot))
+	if err != nil {
+		return err
+	}
+	return archive.Delete(ctx, name.Key(ch))
 }

@@ -79,7 +79,7 @@ func (r Recorder) settle(ctx context.Context, store Store, c wire.LateCopy) erro
 	case err == nil && had.Value != c.Value:
 		return fmt.Errorf("%s: %w", name.Key(r.Channel), ErrOtherCopy)
 	case err == nil:
-		return r.Archive.Settle(ctx, name.Key(r.Channel))
+		return errors.Join(r.Archive.Settle(ctx, name.Key(r.Channel)), r.Index(ctx, name))
 	case !reader.NeedsRewrite(err):
 		return err
 	}
@@ -119,23 +119,26 @@ func (r Recorder) write(ctx context.Context, put blob.PutFunc, c Copy) error {
 	if !r.Wants(c.Slot) {
 		return nil
 	}
-	return blob.Write(ctx, put, c.Key(r.Channel), c.Encode(r.Channel))
+	err := blob.Write(ctx, put, c.Key(r.Channel), c.Encode(r.Channel))
+	if err != nil {
+		return err
+	}
+	return r.Index(ctx, c.Name)
 }
 
-// CopyMissing copies what other regions have and this archive lacks, as after an outage or on a new disk. A copy that fails does not stop the rest.
-func (r Recorder) CopyMissing(ctx context.Context) (failed error) {
-	err := EachMissing(ctx, r.Archive, r.Others, r.Channel, func(name Name) error {
-		if !r.Wants(name.Slot) {
-			return nil
-		}
-		c, err := ReadAny(ctx, r.Others, r.Channel, name)
-		if err == nil {
-			err = r.write(ctx, r.Archive.Put, c)
-		}
-		if err != nil && !errors.Is(err, blob.ErrExists) {
-			failed = cmp.Or(failed, fmt.Errorf("%s: %w", name.Key(r.Channel), err))
-		}
-		return ctx.Err()
-	})
-	return cmp.Or(err, failed)
+// Index notes that the archive has had a late copy.
+func (r Recorder) Index(ctx context.Context, name Name) error {
+	return blob.Write(ctx, r.Archive.Replace, object.LateIndex.Key(r.Channel, name.Track, name.Slot), nil)
+}
+
+// Copy gets a late copy from another region. Its error is reader.Lacking if none has it.
+func (r Recorder) Copy(ctx context.Context, name Name) error {
+	c, err := ReadAny(ctx, r.Others.After(&reader.Reader{Reader: r.Archive}), r.Channel, name) // it may have come since the listing
+	if err == nil {
+		err = r.write(ctx, r.Archive.Put, c)
+	}
+	if err != nil && !errors.Is(err, blob.ErrExists) {
+		return fmt.Errorf("%s: %w", name.Key(r.Channel), err)
+	}
+	return nil
 }

@@ -64,12 +64,8 @@ type Series struct{ Dir, suffix string }
 // Indexes is a channel's indexes, each named for its first slot.
 func Indexes(ch *config.Channel) Series { return Series{ch.Name + "/index", ".idx"} }
 
-// Expiries is a channel's marks that say "retention has deleted the slots below this one".
+// Expiries is the marks with which releases up to 01d3ce3 said "retention has deleted the slots below this one".
 func Expiries(ch *config.Channel) Series { return Series{ch.Name + "/expired", ".mark"} }
-
-// Emptied is a channel's marks that say "retention has begun to delete the objects of the span at this slot". It stays
-// while anything of the span does, and an ended channel's last index does for good.
-func Emptied(ch *config.Channel) Series { return Series{ch.Name + "/emptied", ".mark"} }
 
 // Key names the object for a slot.
 func (s Series) Key(slot timeline.Slot) string { return numbered(s.Dir, MaxSlot-slot) + s.suffix }

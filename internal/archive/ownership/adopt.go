@@ -19,18 +19,11 @@ const inspectAtOnce = 16
 // Outcomes returns what this cluster decided for as much of [from, to) as it can tell.
 type Outcomes func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) []outcome.Row
 
-// Contents is what lies in a place that nobody has claimed.
-type Contents struct {
-	Recorded []*config.Channel // those that have any index
-	Expired  bool              // retention has deleted something
-}
-
 // Inspect returns an error unless a place with no ownership record may be claimed: it has no media, or its
-// newest indexes agree with this cluster's outcomes.
-func Inspect(ctx context.Context, place *reader.Reader, channels []*config.Channel, decided Outcomes) (Contents, error) {
+// newest indexes agree with this cluster's outcomes. It returns the channels that have any index.
+func Inspect(ctx context.Context, place *reader.Reader, channels []*config.Channel, decided Outcomes) (recorded []*config.Channel, err error) {
 	var (
 		mu            sync.Mutex
-		found         Contents
 		media, proved bool
 	)
 	reads, ctx := errgroup.WithContext(ctx)
@@ -41,7 +34,7 @@ func Inspect(ctx context.Context, place *reader.Reader, channels []*config.Chann
 			if reader.NeedsRewrite(err) {
 				mu.Lock()
 				defer mu.Unlock()
-				found.Recorded = append(found.Recorded, ch)
+				recorded = append(recorded, ch)
 				return nil // it shows nothing either way, and is repaired later
 			} else if errors.Is(err, reader.ErrForeign) {
 				return fmt.Errorf("%w: %w", ErrRefused, err)
@@ -52,20 +45,18 @@ func Inspect(ctx context.Context, place *reader.Reader, channels []*config.Chann
 			if differ {
 				return fmt.Errorf("%w: its slot %d of %s is not what this cluster decided, so another cluster wrote it", ErrRefused, slot, ch.Name)
 			}
-			oldest, err := place.Oldest(ctx, ch)
 			mu.Lock()
 			defer mu.Unlock()
-			found = Contents{Recorded: append(found.Recorded, ch), Expired: found.Expired || oldest > ch.First}
-			media, proved = media || !x.Blank(), proved || agreed > 0
-			return err
+			recorded, media, proved = append(recorded, ch), media || !x.Blank(), proved || agreed > 0
+			return nil
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return found, err
+		return recorded, err
 	}
 	if media && !proved {
-		return found, errors.New("the archive has no claim, and no store or region can yet show that its recordings are this cluster's; " +
+		return recorded, errors.New("the archive has no claim, and no store or region can yet show that its recordings are this cluster's; " +
 			"if they are, run lockstep archive confirm --owner")
 	}
-	return found, nil
+	return recorded, nil
 }

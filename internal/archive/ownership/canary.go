@@ -74,7 +74,7 @@ func (c *Canary) Renew(ctx context.Context, store blob.Store) (lost bool, err er
 // read returns a note's word, which is empty if it is missing or damaged, and whether that was a stray until now.
 func (c *Canary) read(ctx context.Context, store blob.Store, turn int) (word string, stray bool, err error) {
 	var note canaryNote
-	if err := readNote(ctx, store, c.key(turn), &note); err != nil && !reader.NeedsRewrite(err) {
+	if err := ReadNote(ctx, store, c.key(turn), &note); err != nil && !reader.NeedsRewrite(err) {
 		return "", false, err
 	}
 	i := slices.Index(c.strays[turn], note.Word)

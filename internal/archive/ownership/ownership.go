@@ -1,5 +1,5 @@
-// Package ownership is what an archive says about itself: whose it is, which retention is in force, and
-// from where each channel may have holes. These few notes are all that differs between regions.
+// Package ownership is what an archive says about itself: whose it is, whether it has been rolled back, and which takedowns
+// it has erased. These few notes are all that differs between regions. What it should have is in package catalog.
 //
 // Every note on itself but the ownership record names the archive's id. One that was on its way while the place was wiped
 // or unmounted so says nothing about what is there now.
@@ -32,7 +32,7 @@ const (
 	// CanaryDir holds each packager's Canary.
 	CanaryDir = Dir + "/canaries"
 
-	maxNoteBytes = 4 * config.MaxFileBytes // terms may list every hold of the cluster file
+	maxNoteBytes = 4 * config.MaxFileBytes // one of 01d3ce3 may list every hold of the cluster file
 )
 
 // ErrRefused marks an archive that is not this region's to use.
@@ -63,14 +63,13 @@ type Owner struct {
 type Claim struct {
 	ID ID `json:"id"`
 	Owner
-	// FirstRetention is in force until another is recorded. It is part of the ownership record so that no packager
-	// can find one without the other.
+	// FirstRetention is the region's when an empty place was claimed. It counts only while there is no catalog.
 	FirstRetention time.Duration `json:"first_retention_ns,omitzero"`
 	// Staked is when the ownership record was made, in POSIX seconds, or 0 if it does not say. The region's
 	// earlier archives hold nothing newer.
 	Staked int64 `json:"staked,omitzero"`
-	// Blind says that nobody could tell, when the ownership record was made, whether the region had had an archive before.
-	Blind bool `json:"blind,omitzero"`
+	// Used says that the place had recordings older than the retention when it was claimed. Its key is the one with which 01d3ce3 marked an unknown past.
+	Used bool `json:"blind,omitzero"`
 }
 
 // New returns an ownership record with a fresh id.
@@ -82,7 +81,7 @@ func New(owner Owner) Claim {
 
 // Read returns an archive's ownership record, or blob.ErrNotFound if nobody has claimed it.
 func Read(ctx context.Context, r blob.Reader) (c Claim, err error) {
-	if err = readNote(ctx, r, ClaimKey, &c); err == nil && c.ID == 0 {
+	if err = ReadNote(ctx, r, ClaimKey, &c); err == nil && c.ID == 0 {
 		err = fmt.Errorf("%s: %w: it has no id", ClaimKey, object.ErrDamaged)
 	}
 	if errors.Is(err, object.ErrDamaged) {
@@ -118,7 +117,8 @@ func (c Claim) Check(owner Owner, cluster *config.Cluster) error {
 	return nil
 }
 
-func readNote(ctx context.Context, r blob.Reader, key string, note any) error {
+// ReadNote decodes one of the notes in Dir.
+func ReadNote(ctx context.Context, r blob.Reader, key string, note any) error {
 	b, err := blob.Read(ctx, r, key, 0, maxNoteBytes)
 	if err != nil {
 		return err

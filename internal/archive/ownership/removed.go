@@ -17,7 +17,7 @@ const removedKey = Dir + "/removed.json"
 
 // ReadRemoved takes a missing or damaged note for one that says nothing.
 func ReadRemoved(ctx context.Context, r blob.Reader) (removed []config.Removal, err error) {
-	if err = readNote(ctx, r, removedKey, &removed); errors.Is(err, blob.ErrNotFound) || errors.Is(err, object.ErrDamaged) {
+	if err = ReadNote(ctx, r, removedKey, &removed); errors.Is(err, blob.ErrNotFound) || errors.Is(err, object.ErrDamaged) {
 		return nil, nil
 	}
 	return removed, err

@@ -56,7 +56,7 @@ func erasedKey(t config.Takedown) string { return takedownKey(Dir+"/erased", t) 
 // Erased reports whether this archive has been found to hold none of a takedown's bytes.
 func (c Claim) Erased(ctx context.Context, r blob.Reader, t config.Takedown) (bool, error) {
 	var note erasedNote
-	if err := readNote(ctx, r, erasedKey(t), &note); err != nil && !reader.IsHarm(err) {
+	if err := ReadNote(ctx, r, erasedKey(t), &note); err != nil && !reader.IsHarm(err) {
 		return false, err
 	}
 	return note.ID == c.ID, nil

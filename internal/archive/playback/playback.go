@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/repair"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -42,24 +43,28 @@ type cacheKey struct {
 
 type cachedIndex struct {
 	*object.Index
-	until time.Duration
+	until   time.Duration
+	widened uint64 // the catalog's, when it was read
+	whole   bool   // an archive was seen to have all its objects, after it had expired
 }
 
 // Reader is safe for concurrent use.
 type Reader struct {
 	Stats struct{ Remote, Damaged atomic.Uint64 } // reads
 
-	own     *reader.Reader
-	others  func() reader.Set
-	harmed  func(repair.Harm)
-	span    int64
-	indexes *lru.Cache[cacheKey, cachedIndex]
+	own       *reader.Reader
+	others    func() reader.Set
+	catalogOf func(channel string) *catalog.State
+	harmed    func(repair.Harm)
+	span      int64
+	indexes   *lru.Cache[cacheKey, cachedIndex]
 }
 
 // NewReader returns a Reader that tells harmed of what another region delivered and its own lacks.
-func NewReader(own *reader.Reader, others func() reader.Set, span int64, harmed func(repair.Harm)) *Reader {
+// catalogOf returns an empty catalog while there is none.
+func NewReader(own *reader.Reader, others func() reader.Set, catalogOf func(channel string) *catalog.State, span int64, harmed func(repair.Harm)) *Reader {
 	indexes, _ := lru.New[cacheKey, cachedIndex](int(max(cachedSlots/span, 2*readAhead))) // fails only for a size below 1
-	return &Reader{own: own, others: others, harmed: harmed, span: span, indexes: indexes}
+	return &Reader{own: own, others: others, catalogOf: catalogOf, harmed: harmed, span: span, indexes: indexes}
 }
 
 type nearby struct{}
@@ -74,8 +79,9 @@ func (r *Reader) Forget() { r.indexes.Purge() }
 // Rows returns the outcomes of exactly the slots [from, to), with neighbouring gaps merged.
 func (r *Reader) Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
 	rows := make([]outcome.Row, 0, max(0, min(to-from, readAhead*r.span)))
+	o := r.offerOf(ch.EndingAt(config.Forever)) // the stores may have ended it later than the plan
 	for next, ahead := from, from; next < to; {
-		x, err := r.index(ctx, ch, next)
+		x, err := r.index(ctx, ch, o, next, true)
 		if err != nil {
 			return nil, err
 		}
@@ -84,7 +90,7 @@ func (r *Reader) Rows(ctx context.Context, ch *config.Channel, from, to timeline
 		}
 		if next = x.To; next >= ahead && !x.Blank() {
 			ahead = min(to, next+readAhead*x.Span)
-			r.prefetch(ctx, ch, next, ahead, x.Span)
+			r.prefetch(ctx, ch, o, next, ahead, x.Span)
 		}
 	}
 	for i, row := range rows {
@@ -94,12 +100,12 @@ func (r *Reader) Rows(ctx context.Context, ch *config.Channel, from, to timeline
 }
 
 // prefetch caches the indexes of the spans in [from, to) at once, to hide the round trips.
-func (r *Reader) prefetch(ctx context.Context, ch *config.Channel, from, to timeline.Slot, span int64) {
+func (r *Reader) prefetch(ctx context.Context, ch *config.Channel, o offer, from, to timeline.Slot, span int64) {
 	var reads errgroup.Group
 	for slot := from; slot < to; slot += span {
-		if r.cached(ch, slot) == nil {
+		if r.cached(ch, o, slot, true) == nil {
 			reads.Go(func() error {
-				_, err := r.index(ctx, ch, slot)
+				_, err := r.index(ctx, ch, o, slot, true)
 				return err
 			})
 		}
@@ -109,7 +115,8 @@ func (r *Reader) prefetch(ctx context.Context, ch *config.Channel, from, to time
 
 // Segment returns a slot's bytes, checked against their checksum.
 func (r *Reader) Segment(ctx context.Context, ch *config.Channel, track int, slot timeline.Slot) ([]byte, error) {
-	x, err := r.index(ctx, ch, slot)
+	o := r.offerOf(ch.EndingAt(config.Forever))
+	x, err := r.index(ctx, ch, o, slot, false)
 	if err != nil {
 		return nil, err
 	}
@@ -120,9 +127,10 @@ func (r *Reader) Segment(ctx context.Context, ch *config.Channel, track int, slo
 	if !ok {
 		return nil, ErrGap
 	}
-	return readAnywhere(ctx, r, repair.Harm{Channel: ch, Slot: x.From, Track: track}, func(ctx context.Context, s *reader.Reader) ([]byte, error) {
+	body, err := readAnywhere(ctx, r, repair.Harm{Channel: ch, Slot: x.From, Track: track}, func(ctx context.Context, s *reader.Reader) ([]byte, error) {
 		return s.Segment(ctx, ch, x, track, seg)
 	})
+	return body, r.explain(ctx, ch, o, slot, err)
 }
 
 // Init returns an init segment, checked against its digest.
@@ -136,29 +144,40 @@ func (r *Reader) keyOf(ch *config.Channel, slot timeline.Slot) cacheKey {
 	return cacheKey{ch.Name, object.SpanStart(ch, r.span, slot)}
 }
 
-func (r *Reader) cached(ch *config.Channel, slot timeline.Slot) *object.Index {
-	if c, ok := r.indexes.Get(r.keyOf(ch, slot)); ok && c.From <= slot && slot < c.To && timeline.Mono() < c.until {
-		return c.Index
+func (r *Reader) cached(ch *config.Channel, o offer, slot timeline.Slot, toList bool) *object.Index {
+	c, ok := r.indexes.Get(r.keyOf(ch, slot))
+	if !ok || slot < c.From || slot >= c.To || timeline.Mono() >= c.until || c.widened != o.widened {
+		return nil
 	}
-	return nil
+	if toList && !c.whole && !o.unexpired.Overlaps(slot, slot+1) {
+		return nil
+	}
+	return c.Index
 }
 
-// index returns the index that covers a slot.
-func (r *Reader) index(ctx context.Context, ch *config.Channel, slot timeline.Slot) (*object.Index, error) {
+// index returns the index that covers a slot. A span that has expired and is wanted again may have come back in part, so toList
+// needs an archive to have all of it.
+func (r *Reader) index(ctx context.Context, ch *config.Channel, o offer, slot timeline.Slot, toList bool) (*object.Index, error) {
 	if slot < ch.First || slot >= object.MaxSlot {
 		return nil, reader.ErrNotArchived
 	}
-	if x := r.cached(ch, slot); x != nil {
+	if !o.offered.Overlaps(slot, slot+1) {
+		return nil, reader.ErrExpired
+	}
+	if x := r.cached(ch, o, slot, toList); x != nil {
 		return x, nil
 	}
-	key := r.keyOf(ch, slot)
+	key, whole := r.keyOf(ch, slot), toList && !o.unexpired.Overlaps(slot, slot+1)
 	x, err := readAnywhere(ctx, r, repair.Harm{Channel: ch, Slot: key.span, Track: -1}, func(ctx context.Context, s *reader.Reader) (*object.Index, error) {
+		if whole {
+			return wholeIndex(ctx, s, ch, slot, key.span)
+		}
 		return s.IndexOver(ctx, ch, slot, key.span)
 	})
 	if err != nil {
-		return nil, err
+		return nil, r.explain(ctx, ch, o, slot, err)
 	}
-	r.indexes.Add(key, cachedIndex{x, timeline.Mono() + cachedFor})
+	r.indexes.Add(key, cachedIndex{x, timeline.Mono() + cachedFor, o.widened, whole})
 	return x, nil
 }
 

@@ -22,3 +22,23 @@ func (s *Reader) End(ctx context.Context, ch *config.Channel) (timeline.Slot, er
 	}
 	return end, nil
 }
+
+// DecidedEnd returns the slot at which the stores ended a channel. That differs from the plan's end only if they had missed a
+// change to it, so the plan's stands if no archive can tell. A note counts only if the plan or its archive's last index bears it out.
+func (set Set) DecidedEnd(ctx context.Context, ch *config.Channel) (end timeline.Slot, noted bool) {
+	end, err := First(ctx, set, func(ctx context.Context, s *Reader) (timeline.Slot, error) {
+		end, err := s.End(ctx, ch)
+		if err != nil || end == ch.End {
+			return end, err
+		}
+		last, err := s.Newest(ctx, ch)
+		if err == nil && (last == nil || last.To != end) {
+			err = object.ErrDamaged
+		}
+		return end, err
+	})
+	if err != nil {
+		return ch.End, false
+	}
+	return end, true
+}

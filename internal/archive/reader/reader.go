@@ -74,12 +74,6 @@ func (s *Reader) Last(ctx context.Context, series object.Series, atMost timeline
 	return slots[0], true, nil
 }
 
-// Oldest returns the first slot that retention has not deleted.
-func (s *Reader) Oldest(ctx context.Context, ch *config.Channel) (timeline.Slot, error) {
-	mark, _, err := s.Last(ctx, object.Expiries(ch), object.MaxSlot)
-	return max(mark, ch.First), err
-}
-
 // IndexAt reads the index whose first slot is from.
 func (s *Reader) IndexAt(ctx context.Context, ch *config.Channel, from timeline.Slot) (*object.Index, error) {
 	key := object.Indexes(ch).Key(from)
@@ -116,7 +110,7 @@ func (s *Reader) IndexOver(ctx context.Context, ch *config.Channel, slot, guess 
 	if err == nil && x.To <= slot {
 		err = blob.ErrNotFound
 	}
-	return x, s.Explain(ctx, ch, slot, err)
+	return x, err
 }
 
 // IndexFrom reads the index that covers a slot, less any gaps before it. Regions that began their
@@ -169,27 +163,12 @@ func (s *Reader) MediaFrom(ctx context.Context, ch *config.Channel, slot timelin
 	return config.Forever, err
 }
 
-// Explain turns "not found" into ErrExpired where retention is the cause.
-func (s *Reader) Explain(ctx context.Context, ch *config.Channel, slot timeline.Slot, err error) error {
-	if !errors.Is(err, blob.ErrNotFound) {
-		return err
-	}
-	oldest, listErr := s.Oldest(ctx, ch)
-	switch {
-	case listErr != nil:
-		return listErr
-	case slot < oldest:
-		return ErrExpired
-	}
-	return err
-}
-
 // Segment reads one segment of a span.
 func (s *Reader) Segment(ctx context.Context, ch *config.Channel, x *object.Index, track int, seg object.Segment) ([]byte, error) {
 	key := object.TrackKey(ch, track, x.From, x.To)
 	body, err := s.Get(ctx, key, seg.Offset, int64(seg.Size))
 	if err != nil {
-		return nil, s.Explain(ctx, ch, seg.Slot, err)
+		return nil, err
 	}
 	defer func() { _ = body.Close() }()
 	hedge.Answering(ctx)

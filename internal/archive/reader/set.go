@@ -63,6 +63,9 @@ func Others(cluster *config.Cluster, region, reader string, creds Credentials) S
 	return set
 }
 
+// Alone returns a set of one reader.
+func Alone(s *Reader) Set { return Set{[]*Reader{s}, new(hedge.Suspects[*Reader])} }
+
 // After returns the set with one more reader at its front.
 func (set Set) After(first *Reader) Set {
 	return Set{slices.Concat([]*Reader{first}, set.readers), set.suspects}
@@ -83,7 +86,7 @@ func (set Set) Only(keep func(region string) bool) Set {
 
 // isVerdict reports whether an error is a region's word on what it holds, not a failure to deliver.
 func isVerdict(err error) bool {
-	return IsHarm(err) || errors.Is(err, ErrExpired) || errors.Is(err, object.ErrLost)
+	return IsHarm(err) || errors.Is(err, object.ErrLost)
 }
 
 // Lacking reports whether First's error says that asking again will not help.
@@ -152,8 +155,6 @@ func summarise(said map[string]error) error {
 		return fmt.Errorf("%w (%s)", ErrNoWholeCopy, strings.Join(causes, "; "))
 	case errors.Is(joined, object.ErrLost):
 		return object.ErrLost
-	case errors.Is(joined, ErrExpired) && !errors.Is(joined, blob.ErrNotFound): // one that only lacks it may be unmounted
-		return ErrExpired
 	}
 	return ErrNotArchived
 }

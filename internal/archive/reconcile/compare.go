@@ -48,6 +48,8 @@ type Plan struct {
 	Report Report // to the stores
 	Lost   Slots  // owed, and nowhere to be had
 
+	// Awaited is what the stores' low watermark may not pass on this archive's word, with all that is yet to be decided.
+	Awaited Slots
 	// Reached is the time up to which the archive has all that it owes and can get. It is Never for an ended channel that lacks nothing.
 	Reached catalog.Time
 	// CaughtUp says that it has all that it wants and another region owes, as far as that can be had.
@@ -78,6 +80,7 @@ func Compare(s Situation) Plan {
 		plan.Delete = s.Present.Minus(wanted)
 	}
 	plan.Report.Held = s.Checked.Intersect(stored)
+	plan.Awaited = wanted.Minus(s.Checked).Minus(s.Nowhere.Minus(owed)).Union(Range(s.Decided, s.Channel.End))
 	plan.Lost = s.Nowhere.Intersect(owed)
 
 	settled := s.Whole.Union(s.Nowhere)

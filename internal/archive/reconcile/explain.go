@@ -39,12 +39,21 @@ func Explain(g Grid, terms catalog.Terms, slot timeline.Slot) Absence {
 // Offered returns the spans that a playlist may list: those that some region wants. One of them that has Expired
 // may be there, after a late hold or a longer retention, and is listed only if an archive shows it whole.
 func Offered(g Grid, terms catalog.Terms) Slots {
-	var wanted catalog.Set
-	for _, duty := range terms.Duties {
-		wanted = wanted.Union(duty.Wanted)
-	}
+	return inAnyRegion(g, terms, func(d catalog.Duty) catalog.Set { return d.Wanted })
+}
+
+// Unexpired returns the spans that some region owes. With no catalog that is all of them.
+func Unexpired(g Grid, terms catalog.Terms) Slots {
+	return inAnyRegion(g, terms, func(d catalog.Duty) catalog.Set { return d.Owed })
+}
+
+func inAnyRegion(g Grid, terms catalog.Terms, times func(catalog.Duty) catalog.Set) Slots {
 	if len(terms.Duties) == 0 {
-		wanted = catalog.Range(0, catalog.Never)
+		return Range(g.Channel.First, g.Channel.End)
 	}
-	return g.Touching(wanted)
+	var all catalog.Set
+	for _, duty := range terms.Duties {
+		all = all.Union(times(duty))
+	}
+	return g.Touching(all)
 }

@@ -48,7 +48,7 @@ func (c *regionCopy) open(ctx, attempt context.Context, s *reader.Reader, seg ob
 	body, err := s.Get(streaming, key, seg.Offset, c.index.Track(c.track).Size-seg.Offset)
 	if err != nil {
 		stop()
-		return nil, s.Explain(attempt, c.ch, seg.Slot, err)
+		return nil, err
 	}
 	hedge.Answering(attempt)
 	context.AfterFunc(streaming, func() { _ = body.Close() }) // only read

@@ -18,9 +18,9 @@ func (w *Writer) FindIndex(ctx context.Context, ch *config.Channel, slot timelin
 	if x, err := w.Own.Rebuild(ctx, ch, w.Span, slot); err == nil && w.Contradiction(ch, x) == nil {
 		return x, nil
 	}
-	x, elsewhere := w.borrow(ctx, ch, slot, slot)
+	x, elsewhere := w.borrow(ctx, ch, ch.First, slot)
 	if elsewhere == nil {
-		return x, nil
+		return w.fit(ctx, ch, x, slot)
 	}
 	// Without the index before it, a run of gaps might be cut otherwise than in a region that is silent.
 	var last *object.Index
@@ -36,6 +36,22 @@ func (w *Writer) FindIndex(ctx context.Context, ch *config.Channel, slot timelin
 		return nil, elsewhere
 	}
 	return x, nil
+}
+
+// fit returns another region's index as it is, or from a slot on if this archive has cut that run of gaps otherwise.
+func (w *Writer) fit(ctx context.Context, ch *config.Channel, x *object.Index, slot timeline.Slot) (*object.Index, error) {
+	if x.From >= slot {
+		return x, nil
+	}
+	_, err := w.Own.IndexOver(ctx, ch, slot-1, object.SpanStart(ch, w.Span, slot-1))
+	if err == nil {
+		return x.Rest(slot), nil
+	}
+	before, found, err := w.Own.Last(ctx, object.Indexes(ch), slot)
+	if found && before > x.From {
+		return x.Rest(slot), nil
+	}
+	return x, err
 }
 
 // Contradiction returns an error if the stores still know an index's slots, and decided otherwise.

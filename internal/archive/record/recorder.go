@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"lockstep/internal/archive/blob"
@@ -24,8 +25,10 @@ const (
 // Recorder extends one channel's chain as its slots are decided. It keeps to the present: what the
 // stores have freed, or nobody delivers, it leaves to a repairer. One goroutine takes its turns.
 type Recorder struct {
-	Chain
-	wait time.Duration // from a span being settled to writing it
+	writer *Writer
+	wrote  func(*object.Index)
+	end    atomic.Pointer[timeline.Slot] // nil until it has been read from the archive
+	wait   time.Duration                 // from a span being settled to writing it
 
 	head       *object.Index // the newest index; nil if there is none
 	current    bool          // nobody else is known to have written since head was read
@@ -37,10 +40,21 @@ type Recorder struct {
 	paced      float64       // its part of the load that sets the pace
 }
 
-// NewRecorder returns a Recorder that writes each span a while after it is settled.
-func (w *Writer) NewRecorder(wait time.Duration) *Recorder {
-	return &Recorder{Chain: Chain{writer: w}, wait: wait}
+// NewRecorder returns a Recorder that writes each span a while after it is settled, and tells wrote of those that are whole.
+func (w *Writer) NewRecorder(wait time.Duration, wrote func(*object.Index)) *Recorder {
+	return &Recorder{writer: w, wrote: wrote, wait: wait}
 }
+
+// End returns where recording goes on, or false until that has been read from the archive. Any goroutine may call it.
+func (r *Recorder) End() (timeline.Slot, bool) {
+	end := r.end.Load()
+	if end == nil {
+		return 0, false
+	}
+	return *end, true
+}
+
+func (r *Recorder) extend(end timeline.Slot) { r.end.Store(&end) }
 
 // Close gives up the Recorder's part of the pace.
 func (r *Recorder) Close() { r.writer.Pace.claim(&r.paced, 0) }
@@ -73,7 +87,7 @@ func (r *Recorder) Turn(ctx context.Context, ch *config.Channel) (more bool, err
 }
 
 func (r *Recorder) step(ctx context.Context, ch *config.Channel) (more bool, err error) {
-	w, from := r.writer, r.known.Load().End
+	w, from := r.writer, *r.end.Load()
 	if from >= ch.End {
 		return false, r.noteEnd(ctx, ch)
 	}
@@ -130,13 +144,7 @@ func (r *Recorder) hasWaited(ch *config.Channel, x *object.Index) bool {
 func (r *Recorder) leap(ctx context.Context, ch *config.Channel, from, lowWatermark timeline.Slot) error {
 	w := r.writer
 	x, lacking := w.borrow(ctx, ch, from, lowWatermark-1)
-	if lacking == nil && x.From == from {
-		return r.write(ctx, ch, x, true)
-	}
-	if err := r.Skip(ctx, ch, from); err != nil {
-		return err
-	}
-	if lacking == nil && x.From > from {
+	if lacking == nil && x.From >= from {
 		return r.write(ctx, ch, x, true)
 	}
 	if silent := lacking != nil && !reader.Lacking(lacking); silent {
@@ -172,13 +180,13 @@ func (r *Recorder) followOthers(ctx context.Context, ch *config.Channel, from ti
 // Unobtainable becomes a hole.
 func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Index, mayPass bool) error {
 	w := r.writer
-	var expired bool // the stores keep an ended channel's last outcomes after every region has deleted the media
+	whole := true
 	pass := func(cause error) error {
 		if !mayPass || r.tries < triesBeforeHole {
 			return cause
 		}
-		expired = expired || ch.End != config.Forever && errors.Is(cause, reader.ErrExpired)
-		return r.Skip(ctx, ch, x.From)
+		whole = false
+		return nil
 	}
 	prior := Absent
 	if r.tries > 0 {
@@ -187,19 +195,12 @@ func (r *Recorder) write(ctx context.Context, ch *config.Channel, x *object.Inde
 	if err := w.Objects(ctx, ch, x, prior, pass); err != nil {
 		return err
 	}
-	if expired {
-		if err := w.MarkEmptied(ctx, ch, x.From); err != nil {
-			return err
-		}
-		// Inside a hold, any index but the last is proof that its objects were kept. A repairer writes it if they turn up.
-		if x.To < ch.End && object.HeldBy(ch, w.Span, ch.Holds).At(x.From) != nil {
-			r.extend(x.To) // the tries still count, since a failure would resume from before this span
-			return nil
-		}
-	}
 	wrote, err := w.ensureSmall(ctx, object.Indexes(ch).Key(x.From), x.Encode())
 	if err != nil {
 		return err
+	}
+	if whole {
+		r.wrote(x)
 	}
 	r.head, r.readySince, r.tries, r.hurrying, r.current = x, 0, 0, wrote, wrote
 	if wrote {
@@ -232,11 +233,9 @@ func (r *Recorder) resume(ctx context.Context, ch *config.Channel) error {
 			return err
 		}
 	}
-	before, _ := r.Extent()
-	if err := r.load(ctx, ch, end); err != nil {
-		return err
-	}
-	if end > before.End {
+	before, _ := r.End()
+	r.extend(end)
+	if end > before {
 		r.readySince, r.tries = 0, 0
 	}
 	r.head, r.current = head, true
@@ -249,9 +248,5 @@ func (r *Recorder) restore(ctx context.Context, ch *config.Channel, from timelin
 	if x, err := w.FindIndex(ctx, ch, from); err == nil && x.From == from {
 		return x, blob.Write(ctx, w.Store.Replace, object.Indexes(ch).Key(from), x.Encode())
 	}
-	filled, err := w.Claim.Filled(ctx, w.Store, ch)
-	if err != nil {
-		return nil, err
-	}
-	return nil, w.Claim.SetFilled(ctx, w.Store, ch, min(filled, from))
+	return nil, nil
 }

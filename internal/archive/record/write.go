@@ -2,10 +2,8 @@
 //
 // A channel's archive is a chain of indexes, each starting where the one before ends. An index is
 // written only after the objects that it refers to are durable, so the newest alone is all that a
-// packager needs in order to resume. The one exception is noted in the archive beforehand: where
-// recording must go on past something that it cannot get, the chain is marked as having holes from
-// there (see Chain), and package repair fills them. A restore keeps no such order, so the stores are
-// told of nothing that a packager has not written or checked itself.
+// packager needs in order to resume. Where recording must go on past something that it cannot get, it leaves a hole, which
+// package worker fills. The stores are told of nothing that a packager has not written or checked itself.
 package record
 
 import (
@@ -19,7 +17,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/expire"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
@@ -146,13 +143,6 @@ func (w *Writer) ensureTrack(ctx context.Context, from *supply, track int, prior
 		w.whole().Add(key, struct{}{})
 	}
 	return err
-}
-
-// MarkEmptied notes that retention had deleted the span at from, so that what little comes back is no sign of a loss.
-func (w *Writer) MarkEmptied(ctx context.Context, ch *config.Channel, from timeline.Slot) error {
-	ctx, cancel := context.WithTimeout(ctx, StallTimeout)
-	defer cancel()
-	return expire.MarkEmptied(ctx, w.Store, ch, from)
 }
 
 // Rewrite replaces a track object, taking each segment from wherever it is whole, the damaged object

@@ -15,19 +15,22 @@ import (
 	"lockstep/internal/plan/config"
 )
 
+// windowSpans is how many spans one listing covers, with room to spare.
+const windowSpans = blob.MaxList - 100
+
 // Erase rewrites each track object that has bytes of a takedown, with fillers in their place. It goes by listings
 // and by the objects' own indexes, so it also finds those that no index refers to. An object that fails does not
 // stop the others. It returns how many it has rewritten.
 func (m Repairer) Erase(ctx context.Context, ch *config.Channel, t config.Takedown) (erased int, failed error) {
 	first, end := t.Slots(ch)
 	for from := object.SpanStart(ch, m.Span, first); from < min(end, ch.End); {
-		w := m.windowAt(ch, from, object.SpanEnd(ch, m.Span, end-1, 1))
+		to := min(object.SpanEnd(ch, m.Span, from, windowSpans), object.SpanEnd(ch, m.Span, end-1, 1))
 		for track := range ch.Tracks {
-			_, keys, err := m.survey(ctx, ch, track, w)
+			keys, err := m.listTrack(ctx, ch, track, from)
 			if err != nil {
 				return erased, errors.Join(failed, err)
 			}
-			for at := w.from; at < w.to; at = object.SpanEnd(ch, m.Span, at, 1) {
+			for at := from; at < to; at = object.SpanEnd(ch, m.Span, at, 1) {
 				key, listed := objectAt(keys, ch, track, at)
 				if !listed {
 					continue
@@ -40,9 +43,15 @@ func (m Repairer) Erase(ctx context.Context, ch *config.Channel, t config.Takedo
 				}
 			}
 		}
-		from = w.to
+		from = to
 	}
 	return erased, failed
+}
+
+func (m Repairer) listTrack(ctx context.Context, ch *config.Channel, track int, from timeline.Slot) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	return m.Store.List(ctx, object.TrackDir(ch, track), object.TracksFrom(ch, track, from), blob.MaxList)
 }
 
 // objectAt finds a span's object in a track's listing by its first slot alone. The rest of the name depends on

@@ -4,177 +4,111 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
-	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/record"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
 const (
-	// Every step makes one listing. So many steps apart it also reads an index, and compares that with
-	// another region's. With the checks of the ownership record that stays under one GET a step.
+	// So many steps apart a Scrub reads an index, and compares that with another region's. With the checks of the
+	// ownership record that stays under one GET a step.
 	readEvery    = 2
 	compareEvery = 6
 
-	maxRemembered = 4096 // runs of gaps, and init segments
+	maxRemembered = 4096 // init segments
 )
 
-// Scrub keeps checking one channel, a step at a time, and starts again when it reaches the end. A
-// step costs the same whatever the channel's age. Listings find missing objects, a window at a time.
-// Indexes are read one by one, and the bytes of segments only by viewers and lockstep archive verify.
+// Scrub keeps reading one channel's indexes, one by one, and starts again when it reaches the end. A step costs the same whatever
+// the channel's age. The bytes of segments are read only by viewers and lockstep archive verify.
 type Scrub struct {
 	Repairer
 
-	steps  int
-	oldest timeline.Slot // all below is known to have expired
-	at     timeline.Slot // where the window starts
-	folder int           // which of the window's folders is next: the indexes, then each track
-	reads  timeline.Slot // where the next index to read lies
+	steps int
+	reads timeline.Slot // where the next index to read lies
 
-	gaps  map[timeline.Slot]timeline.Slot // runs of gaps, from and to, which need no second look
-	inits map[outcome.InitName]bool       // that should be there, and whether an index has named each
+	inits     map[outcome.InitName]neededInit
+	lostInits map[outcome.InitName]error
 
-	holes        map[timeline.Slot]hole
-	laps         int
 	disputed     timeline.Slot
 	disagreement error
 }
 
-type hole struct {
-	cause error
-	lap   int // in which it was last seen
+// neededInit is an init segment that should be there.
+type neededInit struct {
+	// by is the newest span that is known to name it. A track's first is needed by the channel's first span at least.
+	by timeline.Slot
 }
 
 // Findings is what a Scrub could not repair.
-type Findings struct {
-	Holes        int
-	Hole         error // the oldest
-	Disagreement error
-}
+type Findings struct{ LostInit, Disagreement error }
 
-// Findings returns what is known to be wrong now.
-func (p *Scrub) Findings() Findings {
-	f := Findings{Holes: len(p.holes), Disagreement: p.disagreement}
-	if f.Holes > 0 {
-		f.Hole = p.holes[slices.Min(slices.Collect(maps.Keys(p.holes)))].cause
+// Findings returns what is known to be wrong with the slots that the archive owes.
+func (p *Scrub) Findings(owed span.Set[timeline.Slot]) Findings {
+	f := Findings{Disagreement: p.disagreement}
+	for name, cause := range p.lostInits {
+		if by := p.inits[name].by; owed.Overlaps(by, by+1) {
+			f.LostInit = cause
+		}
 	}
 	return f
 }
 
-// Oldest returns the slot below which the Scrub has met a mark of expiry, and does not look.
-func (p *Scrub) Oldest() timeline.Slot { return p.oldest }
-
-// Step checks a little more of the slots below end.
-func (p *Scrub) Step(ctx context.Context, ch *config.Channel, end timeline.Slot) error {
-	if p.oldest = max(p.oldest, ch.First); p.oldest >= end {
-		clear(p.holes)
-		return nil
+// Step checks a little more of the slots that seem whole. It returns those whose index turns out to be missing or damaged.
+func (p *Scrub) Step(ctx context.Context, ch *config.Channel, whole span.Set[timeline.Slot]) (harmed span.Set[timeline.Slot], err error) {
+	if !whole.Overlaps(p.disputed, p.disputed+1) {
+		p.disagreement = nil
 	}
-	if p.holes == nil {
-		p.holes, p.reads = map[timeline.Slot]hole{}, p.oldest+rand.N(end-p.oldest)
+	if len(whole) == 0 {
+		return nil, nil
 	}
-	if p.gaps == nil || len(p.gaps)+len(p.inits) > maxRemembered {
-		p.gaps, p.inits = map[timeline.Slot]timeline.Slot{}, map[outcome.InitName]bool{}
+	if p.inits == nil {
+		p.reads = whole[0] + rand.N(whole[len(whole)-1]-whole[0])
+	}
+	if p.inits == nil || len(p.inits) > maxRemembered {
+		p.inits, p.lostInits = map[outcome.InitName]neededInit{}, map[outcome.InitName]error{}
 	}
 	defer func() { p.steps++ }()
-	err := p.list(ctx, ch, end)
-	if p.steps%readEvery == 0 && p.oldest < end {
-		err = errors.Join(err, p.read(ctx, ch, end))
+	if p.steps%readEvery != 0 {
+		return nil, nil
 	}
-	return err
+	ahead := whole.Minus(span.Range(0, p.reads))
+	if len(ahead) == 0 {
+		ahead = whole
+	}
+	p.reads = ahead[0]
+	return p.read(ctx, ch)
 }
 
-func (p *Scrub) list(ctx context.Context, ch *config.Channel, end timeline.Slot) error {
-	if p.at = max(p.at, p.oldest); p.at >= end {
-		p.at = p.oldest
-	}
-	w, track := p.windowAt(ch, p.at, end), indexes+p.folder
-	lacking, keys, err := p.survey(ctx, ch, track, w)
-	if err != nil {
-		return err
-	}
-	lacking = slices.DeleteFunc(lacking, func(slot timeline.Slot) bool { return p.knownGap(slot, track) })
-	next, err := p.walk(ctx, ch, lacking, end, p.note)
-	if err != nil {
-		return err
-	}
-	if track != indexes && len(keys) < blob.MaxList {
-		err = p.checkInits(ctx, ch, track, keys)
-	}
-	if p.folder++; p.folder > len(ch.Tracks) || p.oldest >= w.to {
-		p.moveOn(max(w.to, next), end)
-	}
-	return err
-}
-
-// moveOn starts the next window, or the next lap. That is settled here and not at the next step, by
-// when a channel that is on air has a new end.
-func (p *Scrub) moveOn(next, end timeline.Slot) {
-	p.at, p.folder = next, 0
-	for from, to := range p.gaps {
-		if from < p.at {
-			p.at = max(p.at, to)
-		}
-	}
-	if p.at >= end {
-		maps.DeleteFunc(p.holes, func(_ timeline.Slot, h hole) bool { return h.lap < p.laps })
-		p.at, p.laps = 0, p.laps+1
-	}
-}
-
-// knownGap reports whether a folder has no reason to hold an object for a slot.
-func (p *Scrub) knownGap(slot timeline.Slot, track int) bool {
-	for from, to := range p.gaps {
-		if from < slot && slot < to || from == slot && track != indexes {
-			return true
-		}
-	}
-	return false
-}
-
-func (p *Scrub) note(from timeline.Slot, passed passage) {
-	delete(p.holes, from)
-	switch {
-	case passed.expired:
-		p.oldest = max(p.oldest, passed.next)
-	case passed.hole != nil:
-		p.holes[from] = hole{passed.hole, p.laps}
-	case passed.gaps:
-		p.gaps[from] = passed.next
-	}
-}
-
-// checkInits takes a listing that reached the end of a track's folder, where its init segments lie.
-func (p *Scrub) checkInits(ctx context.Context, ch *config.Channel, track int, keys []string) (err error) {
-	for name, named := range p.inits {
+// CheckInits takes a listing that reached the end of a track's folder, where its init segments lie.
+func (p *Scrub) CheckInits(ctx context.Context, ch *config.Channel, track int, keys []string) (err error) {
+	for name := range p.inits {
 		if name.Track != track {
 			continue
 		}
-		listed := slices.Contains(keys, object.InitKey(ch, track, name.Digest))
-		if !listed || name.Digest.IsZero() && !slices.Contains(keys, object.InitChecksumKey(ch, track)) {
-			switch failed := p.init(ctx, ch, name); {
-			case !reader.Lacking(failed):
-				err = errors.Join(err, failed)
-			case named || p.oldest == ch.First: // or else it went with history that has been let go
-				p.holes[ch.First-1] = hole{failed, p.laps} // no slot is below the first
-			}
+		delete(p.lostInits, name)
+		hasChecksum := !name.Digest.IsZero() || slices.Contains(keys, object.InitChecksumKey(ch, track))
+		if hasChecksum && slices.Contains(keys, object.InitKey(ch, track, name.Digest)) {
+			continue
+		}
+		failed := p.init(ctx, ch, name)
+		if reader.Lacking(failed) {
+			p.lostInits[name] = failed
+		} else {
+			err = errors.Join(err, failed)
 		}
 	}
 	return err
 }
 
 // read checks the next index: that it is whole, and that it says what the stores and others do.
-func (p *Scrub) read(ctx context.Context, ch *config.Channel, end timeline.Slot) error {
-	if p.reads < p.oldest || p.reads >= end {
-		p.reads = p.oldest
-	}
+func (p *Scrub) read(ctx context.Context, ch *config.Channel) (harmed span.Set[timeline.Slot], err error) {
 	slot, compares := object.SpanStart(ch, p.Span, p.reads), p.steps%compareEvery == 0
 	if compares && p.disagreement != nil {
 		slot = p.disputed
@@ -182,28 +116,36 @@ func (p *Scrub) read(ctx context.Context, ch *config.Channel, end timeline.Slot)
 	reading, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	x, err := p.Own.IndexFrom(reading, ch, slot)
-	if reader.NeedsRewrite(err) || errors.Is(err, reader.ErrExpired) {
+	if reader.NeedsRewrite(err) {
 		if slot == p.disputed {
 			p.disagreement = nil
 		}
-		next, err := p.walk(ctx, ch, []timeline.Slot{slot}, end, p.note)
-		p.reads = max(p.reads, next)
-		return err
+		end := object.SpanEnd(ch, p.Span, slot, 1)
+		p.reads = max(p.reads, end)
+		return span.Range(slot, end), nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
+
 	if slot <= p.reads && p.reads < x.To {
 		p.reads = x.To
 	}
+	p.noteInits(ch, x)
+	p.compare(ctx, ch, x, compares)
+	return nil, nil
+}
+
+func (p *Scrub) noteInits(ch *config.Channel, x *object.Index) {
 	for track := range x.Tracks() {
 		t := x.Track(track)
 		for _, digest := range t.Inits() {
-			name := outcome.InitName{Track: track, Digest: digest}
-			p.inits[name] = p.inits[name] || t.Names(digest)
+			name, by := outcome.InitName{Track: track, Digest: digest}, ch.First
+			if t.Names(digest) {
+				by = x.From
+			}
+			p.inits[name] = neededInit{max(p.inits[name].by, by)}
 		}
 	}
-	p.compare(ctx, ch, x, compares)
-	return nil
 }
 
 // compare raises the alarm if the stores, or another region, hold other outcomes than x. Neither side

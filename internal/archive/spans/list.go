@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lockstep/internal/archive/blob"
-	"lockstep/internal/archive/late"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/reader"
 	"lockstep/internal/archive/reconcile"
@@ -17,16 +16,18 @@ import (
 // List returns what an archive has from a span on, as far as one page of each track's names goes. It reads an index
 // only where the names do not show a span to be whole, as in a run of gaps.
 func List(ctx context.Context, own *reader.Reader, g reconcile.Grid, from timeline.Slot) (worker.Page, error) {
+	l, err := list(ctx, own, g, from)
+	return l.page, err
+}
+
+func list(ctx context.Context, own *reader.Reader, g reconcile.Grid, from timeline.Slot) (listing, error) {
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
-	l := listing{Grid: g, page: worker.Page{To: g.Channel.End}, keys: map[string]bool{}}
+	l := listing{Grid: g, page: worker.Page{To: g.Channel.End}, keys: map[string]bool{}, inits: map[int][]string{}}
 	for track := range g.Channel.Tracks {
 		if err := l.addTrack(ctx, own, track, from); err != nil {
-			return worker.Page{}, err
+			return listing{}, err
 		}
-	}
-	if err := l.addLateCopies(ctx, own, from); err != nil {
-		return worker.Page{}, err
 	}
 	starts, err := own.IndexesIn(ctx, g.Channel, from, l.page.To)
 	for i := 0; err == nil && i < len(starts); i++ {
@@ -34,14 +35,15 @@ func List(ctx context.Context, own *reader.Reader, g reconcile.Grid, from timeli
 	}
 	covered := reconcile.Range(from, l.page.To)
 	l.page.Present, l.page.Whole = l.page.Present.Intersect(covered), l.page.Whole.Intersect(covered)
-	return l.page, err
+	return l, err
 }
 
 // listing is a page in the making.
 type listing struct {
 	reconcile.Grid
-	page worker.Page
-	keys map[string]bool // of track objects
+	page  worker.Page
+	keys  map[string]bool  // of track objects
+	inits map[int][]string // the keys of init segments, for the tracks whose listings came so far
 }
 
 func (l *listing) addTrack(ctx context.Context, own *reader.Reader, track int, from timeline.Slot) error {
@@ -58,18 +60,14 @@ func (l *listing) addTrack(ctx context.Context, own *reader.Reader, track int, f
 		}
 	}
 	// Init segments sort after every number, so a page that has come to them has all the objects.
-	if len(keys) == blob.MaxList && keys[len(keys)-1] < object.TracksFrom(ch, track, object.MaxSlot) {
+	objects, _ := slices.BinarySearch(keys, object.TracksFrom(ch, track, object.MaxSlot))
+	if objects == blob.MaxList {
 		l.page.To = min(l.page.To, listedTo)
 	}
+	if len(keys) < blob.MaxList {
+		l.inits[track] = slices.Clone(keys[objects:])
+	}
 	return nil
-}
-
-// addLateCopies counts those as present, so that they are deleted and erased with their spans. No span needs one to be whole.
-func (l *listing) addLateCopies(ctx context.Context, own *reader.Reader, from timeline.Slot) error {
-	return late.Each(ctx, own, l.Channel, from, l.page.To, func(name late.Name) error {
-		l.page.Present = l.page.Present.Union(l.Over(name.Slot, name.Slot+1))
-		return nil
-	})
 }
 
 func (l *listing) addIndex(ctx context.Context, own *reader.Reader, start timeline.Slot) error {
@@ -86,7 +84,9 @@ func (l *listing) addIndex(ctx context.Context, own *reader.Reader, start timeli
 			return err
 		}
 	}
-	l.page.Present = l.page.Present.Union(slots)
+	if whole || slots[1] < l.Channel.End { // an ended channel's last index is never deleted, so by itself it is no work
+		l.page.Present = l.page.Present.Union(slots)
+	}
 	if whole {
 		l.page.Whole = l.page.Whole.Union(slots)
 	}
@@ -125,4 +125,16 @@ func following(ctx context.Context, s *reader.Reader, g reconcile.Grid, from tim
 		return starts[later], err
 	}
 	return media, err
+}
+
+// Lacking returns those of some spans that an archive does not have whole, by its listings.
+func Lacking(ctx context.Context, s *reader.Reader, g reconcile.Grid, slots reconcile.Slots) (reconcile.Slots, error) {
+	for unlisted := slots; len(unlisted) > 0; {
+		page, err := List(ctx, s, g, unlisted[0])
+		if err != nil {
+			return nil, err
+		}
+		slots, unlisted = slots.Minus(page.Whole), unlisted.Minus(reconcile.Range(0, page.To))
+	}
+	return slots, nil
 }

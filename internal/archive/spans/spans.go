@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/archive/repair"
 	"lockstep/internal/archive/worker"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/plan/config"
 )
@@ -27,6 +28,9 @@ const maxErasePause = 24 * time.Hour
 // Archive is the worker.Archive of one Worker.
 type Archive struct {
 	repair.Repairer
+	// Inits has, by track, the keys of the init segments that listings have come upon. Whoever checks them clears it.
+	Inits map[int][]string
+
 	erasures map[config.Takedown]erasure
 }
 
@@ -35,7 +39,9 @@ type erasure struct{ first, next time.Duration }
 
 // List implements worker.Archive.
 func (a *Archive) List(ctx context.Context, g reconcile.Grid, from timeline.Slot) (worker.Page, error) {
-	return List(ctx, a.Own, g, from)
+	l, err := list(ctx, a.Own, g, from)
+	a.Inits = l.inits
+	return l.page, err
 }
 
 // Ensure implements worker.Archive.
@@ -67,8 +73,14 @@ func (a *Archive) Ensure(ctx context.Context, g reconcile.Grid, from timeline.Sl
 	if err == nil && unavailable != nil {
 		return x.To, fmt.Errorf("%w: %w", worker.ErrUnavailable, unavailable)
 	}
+	if err == nil && x.Blank() && x.To <= a.Live.LowWatermark(ch) {
+		err = a.copyFirstInits(ctx, ch)
+	}
 	if err == nil && prior == record.Unindexed { // also without a lost track, so that the others can be served
 		err = blob.Write(ctx, a.Store.Replace, object.Indexes(ch).Key(x.From), x.Encode())
+		if err == nil {
+			a.Repaired.Indexes.Add(1)
+		}
 	}
 	if err == nil && lacking != nil {
 		return x.To, fmt.Errorf("%w: %w", worker.ErrNowhere, lacking)
@@ -76,12 +88,23 @@ func (a *Archive) Ensure(ctx context.Context, g reconcile.Grid, from timeline.Sl
 	return x.To, err
 }
 
+// copyFirstInits gets those that can be had. A playlist of gaps names them, though no index does, and a hold may keep nothing else.
+func (a *Archive) copyFirstInits(ctx context.Context, ch *config.Channel) error {
+	for track := range ch.Tracks {
+		_, err := a.CheckInit(ctx, ch, track, outcome.Digest{})
+		if err != nil && !errors.As(err, new(record.Unobtainable)) {
+			return err
+		}
+	}
+	return nil
+}
+
 // ownIndex returns the index over a slot, less any gaps before it. It is nil if the archive has none that is whole.
 func (a *Archive) ownIndex(ctx context.Context, ch *config.Channel, from timeline.Slot) (*object.Index, error) {
 	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
 	defer cancel()
 	x, err := a.Own.IndexFrom(ctx, ch, from)
-	if reader.NeedsRewrite(err) || errors.Is(err, reader.ErrExpired) {
+	if reader.NeedsRewrite(err) {
 		return nil, nil
 	}
 	return x, err
@@ -123,7 +146,7 @@ func (a *Archive) Erase(ctx context.Context, g reconcile.Grid, from, to timeline
 			continue
 		}
 		first, end := takedown.Slots(g.Channel)
-		_, lateErr := late.Delete(ctx, a.Store, g.Channel, first, end, nil)
+		_, lateErr := late.Delete(ctx, a.Store, g.Channel, first, end)
 		_, err := a.Repairer.Erase(ctx, g.Channel, takedown)
 		if err = errors.Join(lateErr, err); err != nil {
 			return err
@@ -146,13 +169,13 @@ func (a *Archive) Delete(ctx context.Context, g reconcile.Grid, from timeline.Sl
 	x, err := a.Own.IndexOver(ctx, ch, from, from)
 	if err == nil {
 		first, end = x.From, x.To
-	} else if reader.NeedsRewrite(err) || errors.Is(err, reader.ErrExpired) {
+	} else if reader.NeedsRewrite(err) {
 		x = nil
 	} else {
 		return from, err
 	}
 	for lateFrom, lateTo := range reconcile.Range(first, end).Intersect(unwanted).Ranges() {
-		if _, err := late.Delete(ctx, a.Store, ch, lateFrom, lateTo, nil); err != nil {
+		if _, err := late.Delete(ctx, a.Store, ch, lateFrom, lateTo); err != nil {
 			return from, err
 		}
 	}

@@ -24,7 +24,7 @@ import (
 type Region struct {
 	Archive blob.Reader
 	// Remembered is what its packagers have in their data folders, as far as that could be had.
-	Remembered []ownership.Record
+	Remembered []Record
 }
 
 // Import returns the commands that take a new catalog to what is in force under a plan: the longest retention and every
@@ -87,17 +87,17 @@ func (i *importer) importRules(ctx context.Context, region string) error {
 	records, own := slices.Clone(i.regions[region].Remembered), i.regions[region].Archive
 	claim, err := ownership.Read(ctx, own)
 	if err == nil {
-		var record ownership.Record
-		record, err = claim.Record(ctx, own)
+		var record Record
+		record, err = ReadRecord(ctx, own, claim)
 		records = append(records, record)
-		i.add(catalog.Command{Claim: &catalog.Claim{Region: region, Archive: uint64(claim.ID), Used: claim.Blind}})
+		i.add(catalog.Command{Claim: &catalog.Claim{Region: region, Archive: uint64(claim.ID), Used: claim.Used}})
 	}
 	// The first release made no claim, and went by the plan alone. Its archive is claimed when a packager takes it up.
 	if err != nil && !errors.Is(err, blob.ErrNotFound) {
 		return err
 	}
 	for _, other := range i.plan.Regions {
-		account, err := ownership.ReadAccount(ctx, i.regions[other.Name].Archive, region)
+		account, err := readAccount(ctx, i.regions[other.Name].Archive, region)
 		if err == nil {
 			records = append(records, account.Record)
 		} else if !reader.IsHarm(err) {
@@ -110,12 +110,12 @@ func (i *importer) importRules(ctx context.Context, region string) error {
 	return nil
 }
 
-func (i *importer) importRecord(region string, record ownership.Record) {
-	i.add(catalog.Command{Import: &catalog.Import{Region: region, Retention: cmp.Or(record.Own.InForce, catalog.Forever)}})
+func (i *importer) importRecord(region string, record Record) {
+	i.add(catalog.Command{Import: &catalog.Import{Region: region, Retention: cmp.Or(record.Own.Keeps, catalog.Forever)}})
 	for _, ch := range i.plan.Channels {
 		_, hasTerms := record.Channels[ch.Name]
 		if !hasTerms && ch.ArchiveRetention != 0 { // its own had yet to be recorded
-			i.importTerms(region, ch.Name, ownership.Terms{Retention: record.Own})
+			i.importTerms(region, ch.Name, Terms{InForce: record.Own})
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(record.Channels)) {
@@ -123,12 +123,12 @@ func (i *importer) importRecord(region string, record ownership.Record) {
 	}
 }
 
-func (i *importer) importTerms(region, channel string, terms ownership.Terms) {
+func (i *importer) importTerms(region, channel string, terms Terms) {
 	c, ch := catalog.Import{Region: region, Channel: channel}, i.plan.Channel(channel)
 	for _, h := range terms.Holds {
-		c.Held = c.Held.Union(i.heldBy(ch, h.Hold))
+		c.Held = c.Held.Union(i.heldBy(ch, h))
 	}
-	keeps := cmp.Or(terms.InForce, catalog.Forever)
+	keeps := cmp.Or(terms.Keeps, catalog.Forever)
 	if ch == nil { // it has left the plan, so its terms stand with no notice until it is put back
 		known := i.state.Channels[channel]
 		for _, h := range known.Holds {
@@ -177,19 +177,15 @@ func (i *importer) findNewest(ctx context.Context, region string) error {
 func (i *importer) importMarks(ctx context.Context, region string) error {
 	own := i.reader(region)
 	for _, ch := range i.plan.Channels {
-		mark, err := own.Oldest(ctx, ch)
+		mark, err := ExpiredBelow(ctx, own, ch)
 		if err != nil {
 			return err
 		}
 		g := reconcile.Grid{Channel: ch, Span: i.plan.ArchiveSpan}
 		duty, _ := i.state.Terms(ch.Name).Of(region)
-		gone := g.Touching(duty.Owed).Intersect(g.Below(mark))
-		for unlisted := gone; len(unlisted) > 0; {
-			page, err := spans.List(ctx, own, g, unlisted[0])
-			if err != nil {
-				return err
-			}
-			gone, unlisted = gone.Minus(page.Whole), unlisted.Minus(reconcile.Range(0, page.To))
+		gone, err := spans.Lacking(ctx, own, g, g.Touching(duty.Owed).Intersect(g.Below(mark)))
+		if err != nil {
+			return err
 		}
 		if len(gone) > 0 {
 			i.add(catalog.Command{Import: &catalog.Import{Region: region, Channel: ch.Name, Expired: g.Times(gone)}})

@@ -20,7 +20,13 @@ type Status struct {
 	// MayHaveExpired says that Lost goes by a copy of the catalog that the log has not confirmed.
 	MayHaveExpired bool
 
-	Missing reconcile.Slots // wanted, and still to be got
+	Missing reconcile.Slots // wanted, not expired, and still to be got
+	// Obstacle is why some spans that are still to be got or checked failed at their last try.
+	Obstacle error
+
+	Present, Whole reconcile.Slots // as in reconcile.Listing
+	Awaited        reconcile.Slots // as in reconcile.Plan
+
 	// ExpiryWaits says that the archive keeps more than it should for want of the log, and so is growing.
 	ExpiryWaits bool
 
@@ -39,8 +45,14 @@ func (w *Worker) Status() Status {
 func (t *turn) publish(mayHaveExpired bool) {
 	plan, terms := t.plan, t.plan.Report.Terms
 	s := Status{
-		Report: plan.Report, Lost: plan.Lost, Missing: plan.Record.Union(plan.Copy).Minus(t.listing.Nowhere),
+		Report: plan.Report, Lost: plan.Lost, Present: t.listing.Present, Whole: t.listing.Whole, Awaited: plan.Awaited,
 		MayHaveExpired: mayHaveExpired, Reached: plan.Reached, CaughtUp: t.Status().CaughtUp,
+	}
+	open := plan.Record.Union(plan.Copy).Intersect(t.live.Below(t.live.Decided))
+	s.Missing = open.Intersect(t.listing.Listed).Minus(t.listing.Whole).Minus(t.listing.Nowhere).Intersect(reconcile.Unexpired(t.live.Grid, terms))
+	t.failed = t.failed.Intersect(open)
+	if len(t.failed) > 0 {
+		s.Obstacle = t.failure
 	}
 	if plan.CaughtUp {
 		s.CaughtUp = terms.Serial

@@ -75,13 +75,13 @@ type Worker struct {
 	Archive   Archive
 	Log       Log
 	Logger    *slog.Logger
-	// DryRun logs each deletion and does not make it, so that the catalog can be tried beside another way of deleting.
-	DryRun bool
 
 	listing   reconcile.Listing
 	tried     reconcile.Slots // in vain; Rescan lets them be tried again
+	doubted   reconcile.Slots // not whole, whatever a listing says
 	postponed reconcile.Slots // failed; they are tried again when nothing else is left
-	logged    reconcile.Slots // by a dry run
+	failed    reconcile.Slots // when they were last tried
+	failure   error           // of the last of those
 	takedowns int             // how many listing.Erased speaks of
 	widened   uint64          // the Duty's, when the listing was last used
 
@@ -92,8 +92,21 @@ type Worker struct {
 }
 
 // Rescan makes the next turn list one more page, round and round the channel. That finds what has been lost or
-// restored behind the worker's back. Call it about once a span, between turns.
+// restored behind the worker's back. Call it between turns.
 func (w *Worker) Rescan() { w.rescanDue = true }
+
+// Wrote says, between turns, that the packager's recorder has written some spans whole. They need not be read back.
+func (w *Worker) Wrote(slots reconcile.Slots) {
+	l := &w.listing
+	l.Listed, l.Present, l.Whole, l.Checked = l.Listed.Union(slots), l.Present.Union(slots), l.Whole.Union(slots), l.Checked.Union(slots)
+	l.Nowhere, w.failed, w.doubted = l.Nowhere.Minus(slots), w.failed.Minus(slots), w.doubted.Minus(slots)
+}
+
+// Doubt says, between turns, that some spans are not as whole as their names make them seem.
+func (w *Worker) Doubt(slots reconcile.Slots) {
+	w.listing.Whole, w.listing.Checked = w.listing.Whole.Minus(slots), w.listing.Checked.Minus(slots)
+	w.doubted = w.doubted.Union(slots).Intersect(w.listing.Present)
+}
 
 // turn is one call of Turn.
 type turn struct {
@@ -168,6 +181,7 @@ func (t *turn) list(ctx context.Context) error {
 			t.rescanFrom = 0
 		}
 	}
+	page.Whole = page.Whole.Minus(t.doubted)
 	l, covered := &t.listing, reconcile.Range(from, page.To)
 	l.Listed = l.Listed.Union(covered)
 	l.Present = l.Present.Minus(covered).Union(page.Present)
@@ -181,7 +195,7 @@ func (t *turn) list(ctx context.Context) error {
 }
 
 func (t *turn) delete(ctx context.Context) error {
-	if len(t.plan.Delete.Minus(t.logged)) == 0 {
+	if len(t.plan.Delete) == 0 {
 		return nil
 	}
 	// The mark alone makes this safe. Asking first spares what a late hold or a longer retention can still save.
@@ -194,7 +208,7 @@ func (t *turn) delete(ctx context.Context) error {
 		errs            error
 	)
 	for range deleteBatch {
-		left := t.plan.Delete.Minus(t.logged).Minus(failed)
+		left := t.plan.Delete.Minus(failed)
 		if len(left) == 0 {
 			break
 		}
@@ -209,22 +223,15 @@ func (t *turn) delete(ctx context.Context) error {
 		}
 		t.compare() // the node may have heard of a hold meanwhile
 	}
-	message, ch := "archive: deleted recordings", t.live.Channel
-	if t.DryRun {
-		message = "archive: the catalog would delete recordings"
-	}
+	ch := t.live.Channel
 	for from, to := range deleted.Ranges() {
-		t.Logger.Info(message, "channel", ch.Name, "from", ch.Start(from).UTC(), "to", ch.Start(to).UTC())
+		t.Logger.Info("archive: deleted recordings", "channel", ch.Name, "from", ch.Start(from).UTC(), "to", ch.Start(to).UTC())
 	}
 	return errs
 }
 
 // deleteFirst deletes the first span of a set, and returns the slots that it has dealt with.
 func (t *turn) deleteFirst(ctx context.Context, slots reconcile.Slots) (reconcile.Slots, error) {
-	if t.DryRun {
-		t.logged = t.logged.Union(slots[:2])
-		return slots[:2], nil
-	}
 	from, to := t.live.SpanAt(slots[0])
 	duty, _ := t.plan.Report.Terms.Of(t.Region)
 	unwanted := reconcile.Range(0, config.Forever).Minus(t.live.Touching(duty.Wanted))
@@ -267,18 +274,24 @@ func (t *turn) ensure(ctx context.Context, slots reconcile.Slots, batch int) err
 		slots, t.worked = slots.Minus(done), true
 		l.Listed, l.Erased = l.Listed.Union(done), l.Erased.Minus(done)
 		if err == nil {
-			l.Present, l.Whole, l.Checked = l.Present.Union(done), l.Whole.Union(done), l.Checked.Union(done)
-			l.Nowhere = l.Nowhere.Minus(done)
+			t.Wrote(done)
 			continue
 		}
 		l.Whole = l.Whole.Minus(done) // what it has left behind is found by the next Rescan
 		if errors.Is(err, ErrNowhere) {
-			l.Nowhere, t.tried = l.Nowhere.Union(done), t.tried.Union(done)
+			l.Nowhere, t.tried, t.failed = l.Nowhere.Union(done), t.tried.Union(done), t.failed.Minus(done)
 			continue
 		}
 		t.postponed = t.postponed.Union(done)
-		if !errors.Is(err, ErrUnsettled) {
-			return fmt.Errorf("archiving slot %d: %w", from, err)
+		// What has expired is looked for in case it turns up. A region that is silent about it harms nothing.
+		isExpired := len(done.Intersect(reconcile.Unexpired(t.live.Grid, t.plan.Report.Terms))) == 0
+		switch {
+		case errors.Is(err, ErrUnsettled):
+		case errors.Is(err, ErrUnavailable) && isExpired:
+			t.tried = t.tried.Union(done)
+		default:
+			t.failed, t.failure = t.failed.Union(done), fmt.Errorf("archiving slot %d: %w", from, err)
+			return t.failure
 		}
 	}
 	return nil

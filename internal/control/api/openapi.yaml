@@ -268,7 +268,7 @@ paths:
     post:
       summary: >
         Give the catalog one command. confirm {region, channel, serial} ends the notices up to that serial.
-        abandon {region, channel, before} gives up what is missing before a time in POSIX milliseconds.
+        abandon {region, channel, before} gives up what is missing before a time in POSIX milliseconds, or with {missing: [from, until, ...]} only those ranges.
         suspend {on} stops or resumes all deleting, which stops by itself after an import or a recovery.
       x-role: admin
       parameters: *plain

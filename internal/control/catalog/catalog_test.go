@@ -209,7 +209,7 @@ func drawCommand(t *rapid.T, s *State, now Time) Command {
 		{RemoveRegion: &RemoveRegion{rapid.SampledFrom([]string{"south", "east"}).Draw(t, "leaver")}},
 		{SetChannel: &SetChannel{channel, 0, retention, drawSet(t, now)}},
 		{Confirm: &Confirm{region, channel, serial}},
-		{Abandon: &Abandon{region, channel, now.Add(-retention)}},
+		{Abandon: &Abandon{region, channel, now.Add(-retention), nil}},
 		{Import: &Import{region, channel, retention, drawSet(t, now), nil}},
 		{Advance: &Advance{now, now}},
 		{Claim: &Claim{region, rapid.Uint64Range(0, 3).Draw(t, "archive"), true}},

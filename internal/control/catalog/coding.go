@@ -48,7 +48,7 @@ func (s *State) Validate() error {
 			valid = valid && Set{h.From, h.Until}.IsValid()
 		}
 		for _, standing := range ch.In {
-			valid = valid && standing.Excused.IsValid()
+			valid = valid && standing.Excused.IsValid() && standing.GivenUp.IsValid()
 		}
 		if !valid {
 			return fmt.Errorf("the catalog's record of channel %q is damaged", name)

@@ -57,7 +57,9 @@ type Confirm struct {
 type Abandon struct {
 	Region  string `json:"region"`
 	Channel string `json:"channel,omitzero"`
-	Before  Time   `json:"before"`
+	Before  Time   `json:"before,omitzero"`
+	// Missing gives up just these times of the Channel, so that a later loss of what lies between them is still reported.
+	Missing Set `json:"missing,omitempty"`
 }
 
 // Suspend sets State.Suspended.

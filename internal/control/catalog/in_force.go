@@ -7,7 +7,7 @@ import (
 
 // InForce is a retention as operators are shown it, and as releases up to 01d3ce3 noted it in their archives.
 type InForce struct {
-	InForce time.Duration `json:"in_force_ns"`         // 0 is for ever
+	Keeps   time.Duration `json:"in_force_ns"`         // 0 is for ever
 	Pending time.Duration `json:"pending_ns,omitzero"` // a shorter one that the plan asks for
 	Due     time.Time     `json:"due,omitzero"`        // when that takes effect
 }
@@ -16,7 +16,7 @@ type InForce struct {
 func (s *State) InForce(region, channel string) (r InForce) {
 	p := s.pair(region, s.channel(channel))
 	if p.keeps() != Forever {
-		r.InForce = p.keeps()
+		r.Keeps = p.keeps()
 	}
 	planned := cmp.Or(p.channel.Retention.Planned, p.region.Retention.Planned)
 	if planned < p.keeps() {
@@ -26,11 +26,11 @@ func (s *State) InForce(region, channel string) (r InForce) {
 	return r
 }
 
-// Holds returns a channel's holds that stand in a region, with those that are waiting to lapse.
-func (s *State) Holds(region, channel string) (standing []Hold) {
+// Lapsing returns those of a channel's holds that have left the plan, and still stand in a region.
+func (s *State) Lapsing(region, channel string) (standing []Hold) {
 	p := s.pair(region, s.channel(channel))
 	for _, h := range p.channel.Holds {
-		if p.stands(h) {
+		if p.runs(h.Lapses) {
 			standing = append(standing, h)
 		}
 	}

@@ -4,6 +4,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -243,11 +244,27 @@ func (c Abandon) check(s *State, now Time) error {
 	if c.Before > now {
 		return fmt.Errorf("%s has yet to come, so nothing before it can be given up", c.Before.UTC().Format(time.RFC3339))
 	}
-	return cmp.Or(s.checkKnown(c.Region), unless(c.Before >= 0, errNegative))
+	if !c.Missing.IsValid() {
+		return errBadRanges
+	}
+	if len(c.Missing) > 0 && len(c.givenUp(s))/2 > maxGivenUp {
+		return fmt.Errorf("over %d ranges of channel %s would be given up; give up all before a time", maxGivenUp, c.Channel)
+	}
+	return cmp.Or(s.checkKnown(c.Region), unless(c.Before >= 0, errNegative), unless(c.Channel != "" || len(c.Missing) == 0, errNoName),
+		unless(c.Missing.Within(Range(0, now)), errors.New("what has yet to come cannot be given up")))
+}
+
+// givenUp returns the Standing's after the command. What is no longer wanted has expired anyway.
+func (c Abandon) givenUp(s *State) Set {
+	p := s.pair(c.Region, s.channel(c.Channel))
+	return p.standing.GivenUp.Union(c.Missing).Intersect(p.wanted()).Minus(Range(0, c.Before))
 }
 
 func (c Abandon) apply(s *State, _ Time) {
-	s.changeStanding(c.Region, c.Channel, func(standing *Standing) { standing.Abandoned = max(standing.Abandoned, c.Before) })
+	givenUp := c.givenUp(s)
+	s.changeStanding(c.Region, c.Channel, func(standing *Standing) {
+		standing.Abandoned, standing.GivenUp = max(standing.Abandoned, c.Before), givenUp
+	})
 }
 
 // changeStanding changes a channel's standing in a region, or with no channel the region's own.

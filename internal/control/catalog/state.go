@@ -32,6 +32,8 @@ const (
 	// MaxHolds bounds a channel's holds, with those that are waiting to lapse.
 	MaxHolds = 1024
 
+	// maxGivenUp bounds the separate ranges that a region has given up of a channel.
+	maxGivenUp = 1024
 	// maxArchives is how many of a region's archives are remembered.
 	maxArchives = 8
 )
@@ -88,6 +90,8 @@ type Standing struct {
 	Excused Set `json:"excused,omitempty"`
 	// Abandoned is the time before which an operator has given up whatever is missing.
 	Abandoned Time `json:"abandoned,omitzero"`
+	// GivenUp is what else an operator has given up of a channel.
+	GivenUp Set `json:"given_up,omitempty"`
 	// Confirmed ends every notice with a Serial up to this.
 	Confirmed uint64 `json:"confirmed,omitzero"`
 }
@@ -161,7 +165,7 @@ func (ch Channel) with(region string, standing Standing) Channel {
 	in := make(map[string]Standing, len(ch.In)+1)
 	maps.Copy(in, ch.In)
 	in[region] = standing
-	if len(standing.Excused) == 0 && standing.Abandoned == 0 && standing.Confirmed == 0 {
+	if len(standing.Excused)+len(standing.GivenUp) == 0 && standing.Abandoned == 0 && standing.Confirmed == 0 {
 		delete(in, region)
 	}
 	ch.In = nil

@@ -157,7 +157,7 @@ func (p pair) excused() Set { return p.implied().Union(p.standing.Excused) }
 
 func (p pair) owed() Set {
 	abandoned := Range(0, max(p.region.Abandoned, p.standing.Abandoned))
-	return complement(p.excused().Union(abandoned))
+	return complement(p.excused().Union(abandoned).Union(p.standing.GivenUp))
 }
 
 // due returns when the last notice ends that keeps more than the plan asks for.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"lockstep/internal/control/api"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
 )
@@ -55,4 +56,16 @@ func (c *Client) Export(ctx context.Context, archived bool) (exported api.Export
 func (c *Client) Apply(ctx context.Context, a draft.Application, dryRun bool) (applied api.Applied, err error) {
 	_, err = c.Do(ctx, Request{Method: http.MethodPost, Path: "apply", Body: a, DryRun: dryRun, Whole: true}, &applied)
 	return applied, err
+}
+
+// Catalog returns the archives' catalog, with one channel's rules if one is named.
+func (c *Client) Catalog(ctx context.Context, channel string) (rules catalog.State, err error) {
+	_, err = c.Do(ctx, Request{Method: http.MethodGet, Path: "catalog", Query: url.Values{"channel": {channel}}}, &rules)
+	return rules, err
+}
+
+// ChangeCatalog gives the catalog an admin's command.
+func (c *Client) ChangeCatalog(ctx context.Context, command api.CatalogCommand) error {
+	_, err := c.Do(ctx, Request{Method: http.MethodPost, Path: "catalog", Body: command}, new(api.CatalogCommand))
+	return err
 }

@@ -17,9 +17,6 @@ import (
 const (
 	// ImagesDir is where an archive keeps a copy of the whole state, one for each generation. No channel has such a name.
 	ImagesDir = "_control"
-	// ImageEvery is how often a region's archive should get a new copy. Nodes' shares have what is newer, but for the
-	// history and the channels that have ended.
-	ImageEvery = 10 * time.Minute
 	// imageTimeout is for fetching one.
 	imageTimeout = time.Minute
 )

@@ -170,8 +170,12 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	n.holders = &holders{creds: n.creds, config: n.config, known: map[string]segments.Holder{}}
 	n.spool = spool.New(n.self.Data)
 	n.reader = segments.NewCache(ctx, forReader{n}, cmp.Or[segments.Keeper](n.options.Keeper, n.spool), n.self.Cache)
+	var control archive.Log
+	if n.options.Control != nil {
+		control = n.options.Control
+	}
 	var err error
-	if n.archive, err = archive.New(n.config, n.self.Name, forArchive{n}, n.creds, n.log); err != nil {
+	if n.archive, err = archive.New(n.config, control, n.self.Name, forArchive{n}, n.creds, n.log); err != nil {
 		return err
 	}
 	n.metrics = newMetrics(n)
@@ -181,7 +185,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 	n.restoreNow = make(chan struct{}, 1)
 	if n.options.Control != nil {
 		n.lookups = n.newLookups()
-		options.Seek = n.lookups.Seek
+		options.Seek, n.archive.CatalogOf = n.lookups.Seek, n.lookups.Catalog
 	}
 	if publicMetrics {
 		options.Metrics = n.metrics.page

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
 	"time"
 
 	"lockstep/internal/archive/blob"
@@ -11,6 +14,7 @@ import (
 	"lockstep/internal/archive/upgrade"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 )
 
 // addArchives adds what the archives know: the notices that are running, and the takedowns and removed channels, which outlast
@@ -26,7 +30,7 @@ func (s Survey) addArchives(ctx context.Context, c *config.Cluster, now time.Tim
 		if err != nil {
 			return fmt.Errorf("the archive of %s may keep more than the plan says, and cannot be read: %w", region.Name, err)
 		}
-		regions[region.Name] = upgrade.Region{Archive: archive}
+		regions[region.Name] = upgrade.Region{Archive: archive, Remembered: s.remembered(ctx, region)}
 		in.Takedowns, in.Removals = in.Takedowns.With(takedowns...), config.JoinRemovals(c, now, removed, in.Removals)
 	}
 	var err error
@@ -50,4 +54,22 @@ func (s Survey) reach(ctx context.Context, region config.Region) (blob.Reader, c
 		}
 	}
 	return nil, nil, errors.Join(failures...)
+}
+
+// remembered returns what a region's packagers have kept of its retentions and holds, which outlasts a restore of the archive.
+// One that does not answer is passed over, since the other regions have noted the same.
+func (s Survey) remembered(ctx context.Context, region config.Region) (records []upgrade.Record) {
+	for _, p := range region.Packagers {
+		client := *s.Client(p.Name)
+		client.Timeout = askWithin
+		for _, address := range s.addresses(p.Name, p.Address) {
+			var account upgrade.Account
+			err := mtls.Call(ctx, &client, http.MethodGet, "https://"+address+upgrade.RememberedPath, nil, &account)
+			isNew := !slices.ContainsFunc(records, func(r upgrade.Record) bool { return reflect.DeepEqual(r, account.Record) })
+			if err == nil && account.ID != 0 && isNew {
+				records = append(records, account.Record)
+			}
+		}
+	}
+	return records
 }

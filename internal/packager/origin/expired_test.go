@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"errors"
 	"math"
 	"testing"
 	"time"
@@ -85,29 +84,7 @@ func TestPartsAndSegmentsExpireTogetherWhicheverIsAskedForFirst(t *testing.T) {
 	}
 }
 
-func TestWhatExpiredIsNotListedFromMemoryOnceTheFileWouldKeepIt(t *testing.T) {
-	for name, edit := range map[string]func(*config.Cluster){
-		"a region's retention":  func(c *config.Cluster) { c.Regions = []config.Region{{Name: "north"}} },
-		"a channel's retention": func(c *config.Cluster) { c.Channels[0].ArchiveRetention = 720 * time.Hour },
-		"a hold":                func(c *config.Cluster) { c.Channels[0].Holds = []config.Hold{{From: time.Unix(0, 0)}} },
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(r *rig) {
-				r.publish(0, time.Hour)
-				old := playlist + "?start=" + r.timeOf(r.edge-100) + "&end=" + r.timeOf(r.edge-90)
-				r.get(old).is(200)
-				r.expired, r.keepsAll = r.edge-50, true
-				ch := *r.ch
-				next := &config.Cluster{Channels: []*config.Channel{&ch}}
-				edit(next)
-				r.origin.Reconfigure(next)
-				r.get(old).is(410)
-			})
-		})
-	}
-}
-
-func TestWhatExpiredIsNotListedFromMemoryOnceARestoredArchiveWouldKeepIt(t *testing.T) {
+func TestWhatExpiredIsNotListedFromMemoryOnceTheCatalogWouldKeepIt(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.publish(0, time.Hour)
 		old := playlist + "?start=" + r.timeOf(r.edge-100) + "&end=" + r.timeOf(r.edge-90)
@@ -148,104 +125,17 @@ func TestAnEndedChannelListsNothingDeletedWhileArchivesAreSlowOrSilent(t *testin
 	})
 }
 
-func TestAnEndedChannelListsWhatItsStoresStillHaveWhileArchivesAreSilent(t *testing.T) {
-	for _, freed := range []int64{0, 3} {
-		simulate(t, func(r *rig) {
-			r.ch = r.ch.EndingAt(r.edge + 1)
-			r.publish(0, time.Hour)
-			kept := r.edge - window + 1 + freed
-			r.deleted.Set(r.ch.First, kept, struct{}{})
-			r.probing = time.Hour
-			r.pass(25 * time.Second)
-			plain := r.get(playlist)
-			served, lacking := r.get(playlist+"?start="+r.timeOf(kept)), r.get(playlist+"?start="+r.timeOf(kept-1))
-			r.pass(10 * time.Second)
-			served.is(200)
-			if freed == 0 {
-				plain.is(200)
-			} else {
-				lacking.is(503)
-				plain.is(503)
-			}
-		})
-	}
-}
-
-// endInDoubt ends the channel while the archives are silent.
-func (r *rig) endInDoubt() {
-	r.ch = r.ch.EndingAt(r.edge + 1)
-	r.publish(0, time.Hour)
-	r.probing = time.Hour
-	r.pass(25 * time.Second)
-}
-
-func (r *rig) getSlowly(target string) *call {
-	c := r.get(target)
-	r.pass(5 * time.Second)
-	return c
-}
-
-func TestAStoreThatMissedSomeSlotsDoesNotVouchForThem(t *testing.T) {
+func TestOneDeletedSlotOfAnEndedChannelIsListedInNoRange(t *testing.T) {
 	for name, c := range map[string]struct{ from, to int64 }{"the last": {-2, 1}, "one in the middle": {-2, -1}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(r *rig) {
+				r.ch = r.ch.EndingAt(r.edge + 1)
+				r.publish(0, time.Hour)
 				r.deleted.Set(r.edge+c.from, r.edge+c.to, struct{}{})
-				r.endInDoubt()
-				r.getSlowly(playlist).is(503)
-				r.getSlowly(playlist + "?start=" + r.timeOf(r.edge-5)).is(503)
-				r.getSlowly(playlist + "?start=" + r.timeOf(r.edge-5) + "&end=" + r.timeOf(r.edge+c.from)).is(200)
-			})
-		})
-	}
-}
-
-func TestWhatTheStoresHaveShownIsNotListedOnceTheyLackIt(t *testing.T) {
-	for name, from := range map[string]int64{"all of it": -window, "the last slot": 0} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(r *rig) {
-				r.endInDoubt()
-				r.getSlowly(playlist).is(200)
-				r.deleted.Set(r.edge+from, r.edge+1, struct{}{})
-				r.pass(2 * time.Second)
-				r.getSlowly(playlist).is(503)
-			})
-		})
-	}
-}
-
-func TestAPackagerThatReachesNoArchiveListsOnlyWhatTheStoresHave(t *testing.T) {
-	for name, c := range map[string]struct {
-		freed, cutOff bool
-		status        int
-	}{"they have it": {false, false, 200}, "they do not": {true, false, 503}, "it hears none of them": {true, true, 200}} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(r *rig) {
-				if r.unreached = errors.New("no archive can be read"); c.freed {
-					r.deleted.Set(r.ch.First, r.edge+1, struct{}{})
-				}
-				r.cutOff.Store(c.cutOff)
-				r.endInDoubt()
-				r.getSlowly(playlist).is(c.status)
-			})
-		})
-	}
-}
-
-func TestADoubtThatCameOfSilenceEndsWhenAnArchiveAnswersHoweverSlowly(t *testing.T) {
-	for name, c := range map[string]struct {
-		unreached error
-		status    int
-	}{"all were silent": {errors.New("no archive can be read"), 200}, "one had expired it": {nil, 503}} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(r *rig) {
-				r.unreached = c.unreached
-				r.deleted.Set(r.ch.First, r.edge+1, struct{}{})
-				r.endInDoubt()
-				r.getSlowly(playlist).is(503)
-				r.getSlowly(playlist).is(503)
-				r.slowMark = true
-				r.pass(5 * time.Second)
-				r.getSlowly(playlist).is(c.status)
+				r.pass(25 * time.Second)
+				r.get(playlist).is(410)
+				r.get(playlist + "?start=" + r.timeOf(r.edge-5)).is(410)
+				r.get(playlist + "?start=" + r.timeOf(r.edge-5) + "&end=" + r.timeOf(r.edge+c.from)).is(200)
 			})
 		})
 	}

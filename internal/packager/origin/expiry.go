@@ -31,25 +31,18 @@ type expiry struct {
 	// ending is what is gone of an ended channel's last window, and of the slots just before. Their outcomes outlast their media,
 	// so that no read of them tells.
 	ending atomic.Pointer[deletions]
-	// answered is ending as it was when an archive last answered.
-	answered atomic.Pointer[deletions]
-	// sightings is when the stores last showed each slot that is in doubt, by timeline.Mono.
-	sightings atomic.Pointer[map[timeline.Slot]time.Duration]
-	// era counts the changes to the channel's retentions and holds. Rows and manifests in memory serve only in their own,
-	// since a change may reach back to slots that have been deleted since they were read.
-	era atomic.Uint64
 }
 
 // deletions is an answer of Options.Deleted.
-type deletions struct{ deleted, doubted span.Map[struct{}] }
+type deletions struct{ deleted, doubted span.Set[timeline.Slot] }
 
-// era adds the archive's eras to the channel's own, since a restored archive may record a longer retention too.
+// era is the archives'. Rows and manifests in memory serve only in their own, since a longer retention or a new hold may reach back
+// to slots that have been deleted since they were read.
 func (c *channel) era() uint64 {
-	era := c.expiry.era.Load()
-	if archiveEra := c.origin.options.ArchiveEra; archiveEra != nil {
-		era += archiveEra()
+	if c.origin.options.ArchiveEra == nil {
+		return 0
 	}
-	return era
+	return c.origin.options.ArchiveEra(c.name)
 }
 
 // unlessExpired responds with answer, or with 410 if any of the slots [from, to) has passed out of retention, or 503 if one may have.
@@ -64,9 +57,9 @@ func (c *channel) unlessExpired(s *state, from, to timeline.Slot, later web.Repl
 		}
 		switch ending := e.ending.Load(); {
 		case ending == nil:
-		case len(ending.deleted.Within(from, to)) > 0:
+		case ending.deleted.Overlaps(from, to):
 			return expired
-		case len(ending.doubted.Within(from, to)) > 0:
+		case ending.doubted.Overlaps(from, to):
 			return unreadable
 		}
 		return answer()
@@ -110,27 +103,11 @@ func (c *channel) askDeleted(ctx context.Context, s *state) {
 	// The stores keep the outcomes of two windows for good, from the start of a span.
 	cluster := o.roster.cluster.Load()
 	from := max(o.options.Core.LowWatermark(ch), ch.End-ch.Slots(2*cluster.Window+cluster.ArchiveSpan))
-	deleted, doubted, err := o.options.Deleted(ctx, ch, min(from, window), ch.End)
-	if err != nil && len(doubted) == 0 {
-		c.expiry.ending.Store(c.expiry.answered.Load()) // they are only slow, so what their silence put in doubt no longer is
-		return
-	} else if err != nil && !o.options.Core.HearsStores() {
-		return // a packager that is cut off from everything may still have the last window in memory
-	}
+	deleted, doubted := o.options.Deleted(ctx, ch, min(from, window), ch.End)
 	if last := c.expiry.ending.Load(); last != nil {
-		for _, doubt := range doubted {
-			for _, gone := range last.deleted.Within(doubt.From, doubt.To) {
-				deleted.Set(max(gone.From, doubt.From), min(gone.To, doubt.To), struct{}{})
-			}
-		}
+		deleted = deleted.Union(last.deleted.Intersect(doubted))
 	}
-	for _, stored := range c.stillStored(ctx, ch, doubted) {
-		doubted.Delete(stored.From, stored.To)
-	}
-	ending := &deletions{deleted, doubted}
-	if c.expiry.ending.Store(ending); err == nil {
-		c.expiry.answered.Store(ending)
-	}
+	c.expiry.ending.Store(&deletions{deleted, doubted})
 }
 
 // reply sends a response, unless whoever made it has undertaken to.

@@ -59,10 +59,10 @@ type Options struct {
 	Takedowns func() config.Takedowns
 	Held      func(ch *config.Channel, from, to timeline.Slot) bool
 	// ArchiveEra rises when rows that were read from the archives must be read again. Nil stands for never.
-	ArchiveEra func() uint64
+	ArchiveEra func(channel string) uint64
 	// Deleted returns those of a few slots that every archive has deleted, whatever the cluster file keeps now. Of those that are
-	// doubted, no archive that answered has a copy; they come with an error if only silence or failures caused them. Nil stands for none.
-	Deleted func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error)
+	// doubted, no archive that answered has a copy. Nil stands for none.
+	Deleted func(ctx context.Context, ch *config.Channel, from, to timeline.Slot) (deleted, doubted span.Set[timeline.Slot])
 	Now     func() timeline.Instant // timeline.Now, outside tests
 }
 

@@ -57,9 +57,7 @@ type rig struct {
 
 	named        outcome.Inits // in the archive, beside each track's first
 	unfedArchive bool
-	unreached    error         // comes with the archives' doubts
 	elsewhere    timeline.Slot // the rows below it are only in a region that answers nothing
-	slowMark     bool          // the archives answer, but too slowly to tell what is deleted
 
 	mu           sync.Mutex
 	gaps         map[timeline.Slot]bool
@@ -95,20 +93,19 @@ func newRig(t *testing.T, ch *config.Channel) *rig {
 	r.inits = [][]byte{picture.Init(ch, 0), picture.Init(ch, 1)}
 	r.origin = origin.New(t.Context(), origin.Options{
 		Cluster: &config.Cluster{Channels: []*config.Channel{ch}}, Core: r, Reader: segments.NewCache(t.Context(), r, segments.NoKeeper{}, 1<<20), Now: r.now,
-		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: r.era.Load,
-		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Map[struct{}], err error) {
-			if r.slowMark {
-				return nil, nil, errors.New("the archives are too slow to show a span")
-			}
+		Confirmed: func() bool { return !r.cutOff.Load() }, ArchiveEra: func(string) uint64 { return r.era.Load() },
+		Deleted: func(ctx context.Context, _ *config.Channel, from, to timeline.Slot) (deleted, doubted span.Set[timeline.Slot]) {
 			if r.probing > 0 {
 				select {
 				case <-time.After(r.probing):
 				case <-ctx.Done():
-					doubted.Set(from, to, struct{}{})
-					return nil, doubted, r.unreached
+					return nil, span.Range(from, to)
 				}
 			}
-			return slices.Clone(r.deleted.Within(from, to)), nil, nil
+			for _, gone := range r.deleted.Within(from, to) {
+				deleted = deleted.Union(span.Range(gone.From, gone.To))
+			}
+			return deleted, nil
 		},
 	})
 	r.origin.Publish(packager.View{Channel: ch, FreshUntil: -1}) // as an owner does when it starts

@@ -60,14 +60,11 @@ func (o *Origin) carryOver(cluster *config.Cluster) {
 	r := &o.roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	was := r.cluster.Swap(cluster)
+	r.cluster.Store(cluster)
 	for i := range r.parts {
 		before, after := contents(&r.parts[i]), map[string]*channel{}
 		for name, c := range before {
 			if ch := cluster.Channel(name); ch != nil && c.continuesAs(ch) {
-				if !config.KeepsChannelAlike(was, cluster, name) {
-					c.expiry.era.Add(1)
-				}
 				view := packager.NoView(ch)
 				if last := c.state.Load().given(); last.Role != packager.Unfollowed {
 					view = last.Under(ch.EndingAt(last.Channel.End))

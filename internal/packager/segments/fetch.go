@@ -76,13 +76,6 @@ func (s *Cache) fetch(ctx context.Context, d Decided, how terms) (body []byte, f
 	}
 }
 
-// AtStores reports whether a store would deliver a segment now. It asks each once, and none sends the bytes.
-func (s *Cache) AtStores(ctx context.Context, d Decided) bool {
-	r := race{cache: s, path: d.copyPath(), terms: terms{priority: wire.Rewind}}
-	_, err := r.run(ctx, nil, s.sources.Holders(d.Ref, d.Choice))
-	return err == nil
-}
-
 // copyPath is where a store serves the segment.
 func (d Decided) copyPath() string {
 	track := &d.Channel.Tracks[d.Track]
@@ -94,7 +87,7 @@ type race struct {
 	cache     *Cache
 	path      string // at a store
 	ownerPath string
-	want      []outcome.Choice // what the answer holds, in order; with none, only its status is asked for
+	want      []outcome.Choice // what the answer holds, in order
 	terms
 	routes   []route  // not yet tried
 	lacking  []string // stores that have said ErrNotHeld
@@ -174,9 +167,6 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	var conn net.Conn
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
 	method := http.MethodGet
-	if len(r.want) == 0 {
-		method = http.MethodHead
-	}
 	request, err := http.NewRequestWithContext(traced, method, a.url(path), nil)
 	if err != nil {
 		return nil, err

@@ -70,13 +70,3 @@ func TestReadsThatLeaveACutOffRegionTakeNoTurnOfItsOwnArchive(t *testing.T) {
 		})
 	}
 }
-
-func TestAStoreShowsThatItHasASegmentWithoutSendingIt(t *testing.T) {
-	for status, want := range map[int]bool{200: true, 404: false, 503: false} {
-		simulate(t, []*store{{status: status, body: media}}, func(r *rig) {
-			if got := r.AtStores(r.Context(), segments.Decided{Ref: r.ref(1), Choice: choice}); got != want || r.Stats.Bytes.Load() != 0 {
-				r.Errorf("at status %d it says %v, and read %d bytes", status, got, r.Stats.Bytes.Load())
-			}
-		})
-	}
-}

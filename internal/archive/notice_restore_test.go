@@ -1,16 +1,13 @@
 package archive
 
 import (
-	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"lockstep/internal/archive/audit"
-	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/plan/config"
 )
 
@@ -45,21 +42,12 @@ func (w *world) recordUnder(safeguard string) (backup string) {
 	w.endAfter(3)
 	w.start("a1")
 	w.run(spanTime / 2)
-	w.confirmRetention("a") // so that the backup has both notes
+	w.confirmRetention("a") // which ends no later notice
 	w.run(spanTime)
 	backup = w.backUp("a")
 	w.safeguard(safeguard, true)
 	w.runBesideAnotherChannel(14)
 	return backup
-}
-
-func (w *world) record(region string) ownership.Record {
-	folder := blob.NewFolder(w.path(region, ""))
-	c, err := ownership.Read(w.t.Context(), folder)
-	w.must(err)
-	r, err := c.Record(w.t.Context(), folder)
-	w.must(err)
-	return r
 }
 
 func TestARestoreDoesNotTakeAwayANotice(t *testing.T) {
@@ -81,18 +69,15 @@ func TestARestoreDoesNotTakeAwayANotice(t *testing.T) {
 					w.runBesideAnotherChannel(10)
 					w.expectKept("a", w.ch.First, w.ch.End, true)
 
-					written := fmt.Sprint(w.record("a"))
 					w.stop("a1")
-					w.start("a2") // which has only the archive's word
+					w.start("a2") // which never saw the safeguard
 					w.runBesideAnotherChannel(5)
 					w.start("a1")
 					w.runBesideAnotherChannel(5)
-					if w.expectKept("a", w.ch.First, w.ch.End, true); fmt.Sprint(w.record("a")) != written {
-						w.t.Errorf("the notes went from %v to %v", written, w.record("a"))
-					}
+					w.expectKept("a", w.ch.First, w.ch.End, true)
 
 					w.stop("a1", "a2")
-					w.run(ownership.Notice)
+					w.run(catalog.Notice)
 					w.start("a1")
 					w.runBesideAnotherChannel(4)
 					w.expectKept("a", w.ch.First, w.ch.End, false)
@@ -102,15 +87,14 @@ func TestARestoreDoesNotTakeAwayANotice(t *testing.T) {
 	}
 }
 
-func TestAnOperatorsConfirmationOverrulesWhatAPackagerRemembers(t *testing.T) {
+func TestAConfirmationCountsThoughThePackagerWasDown(t *testing.T) {
 	for safeguard := range safeguards {
 		for name, confirm := range map[string]func(w *world, backup string){
 			"of one channel": func(w *world, _ string) {
-				_, err := audit.ConfirmRetention(w.t.Context(), w.cluster, *w.region("a"), w, w.cluster.Channels[0])
-				w.must(err)
+				w.confirm("a", w.cluster.Channels[0].Name)
 			},
 			"after a restore": func(w *world, backup string) { w.copyIn("a", backup); w.confirmRetention("a") },
-			"of damaged notes": func(w *world, _ string) {
+			"beside an earlier release's damaged notes": func(w *world, _ string) {
 				w.must(os.WriteFile(w.path("a", ownership.Dir+"/terms.json"), nil, 0o600))
 				w.must(os.WriteFile(w.path("a", ownership.Dir+"/retention.json"), nil, 0o600))
 				w.confirmRetention("a")
@@ -158,8 +142,7 @@ func TestARestoreIntoAPlaceClaimedAnewDoesNotTakeAwayANotice(t *testing.T) {
 
 // Each mishap comes during a notice, after the archive was lost and before a backup with no notes is copied in.
 func TestANoticeOutlastsItsArchive(t *testing.T) {
-	memory := func(w *world) string { return filepath.Join(w.region("a").Packagers[0].Data, "terms.json") }
-	forget := func(w *world) { w.must(os.Remove(memory(w))) }
+	forget := func(w *world) { w.region("a").Packagers[0].Data = w.t.TempDir() }
 	for safeguard := range safeguards {
 		for name, c := range map[string]struct {
 			witness bool // another region runs
@@ -167,16 +150,10 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 		}{
 			"in another place":                {mishap: func(w *world) { w.region("a").Archive.Dir += "-new" }},
 			"with its data folder":            {witness: true, mishap: forget},
-			"with a damaged data folder":      {witness: true, mishap: func(w *world) { w.must(os.WriteFile(memory(w), nil, 0o600)) }},
 			"with its data folder, and alone": {mishap: forget},
 			"and a new packager is first": {mishap: func(w *world) {
 				w.start("a2")
 				w.runBesideAnotherChannel(2)
-				folder := blob.NewFolder(w.path("a", ""))
-				c, err := ownership.Read(w.t.Context(), folder)
-				w.must(err)
-				w.must(ownership.SetTerms(w.t.Context(), folder, ownership.Record{TermsRevision: 1}))
-				w.must(c.SetRetention(w.t.Context(), folder, ownership.Retention{InForce: testRetention}, 1))
 				w.stop("a2")
 			}},
 		} {
@@ -243,33 +220,7 @@ func TestASnapshotThatFollowsAnEmptyMountDoesNotTakeAwayANotice(t *testing.T) {
 	}
 }
 
-func TestANoticeThatRanOutInASnapshotEndsNoLaterOne(t *testing.T) {
-	past, hold := time.Unix(1, 0), config.Hold{From: time.Unix(2, 0)}
-	under := func(due time.Time) ownership.Record {
-		own := ownership.Retention{InForce: time.Hour, Pending: time.Minute, Due: due}
-		return ownership.Record{Own: own, Channels: ownership.AllTerms{"news": {Retention: own, Holds: []ownership.KeptHold{{Hold: hold, Lapses: due}}}}}
-	}
-	early, late := under(past), under(past.Add(ownership.Notice))
-	for _, r := range []ownership.Record{early.Inherited(late), late.Inherited(early)} {
-		if terms := r.Channels["news"]; r.Own.Due.Equal(past) || terms.Due.Equal(past) || terms.Holds[0].Lapses.Equal(past) {
-			t.Errorf("the earlier notice stands: %+v", r)
-		}
-	}
-}
-
-func TestALaterBackupOfAnArchiveThatHasComeBackTakesNothingAway(t *testing.T) {
-	short := ownership.Retention{InForce: time.Minute}
-	at := func(revision ownership.Revision) ownership.Record {
-		return ownership.Record{Own: short, OwnRevision: revision, TermsRevision: revision}
-	}
-	known := at(9)
-	known.Own.InForce, known.Channels = time.Hour, ownership.AllTerms{"news": {Retention: short, Holds: make([]ownership.KeptHold, 1)}}
-	if r := known.Inherited(at(0)).Inherited(at(1)).Then(at(8)); r.Own != known.Own || len(r.Channels["news"].Holds) != 1 {
-		t.Errorf("in force: %+v", r)
-	}
-}
-
-func TestAPackagerThatComesBackWithAnOldDataFolderAsksTheOtherRegions(t *testing.T) {
+func TestAPackagerThatComesBackWithAnOldDataFolderAndArchiveGoesByTheCatalog(t *testing.T) {
 	for safeguard := range safeguards {
 		for name, c := range map[string]struct {
 			before func(*world)
@@ -287,7 +238,6 @@ func TestAPackagerThatComesBackWithAnOldDataFolderAsksTheOtherRegions(t *testing
 				inWorld(t, func(w *world) {
 					w.start("b1")
 					snapshot := w.recordUnder(safeguard)
-					old := remembered{Region: "a"}
 					whole := w.backUp("a")
 					w.must(os.RemoveAll(filepath.Join(whole, ownership.Dir)))
 					w.safeguard(safeguard, false)
@@ -297,12 +247,7 @@ func TestAPackagerThatComesBackWithAnOldDataFolderAsksTheOtherRegions(t *testing
 
 					w.rollBack("a", snapshot)
 					w.copyIn("a", whole)
-					claimed, err := ownership.Read(w.t.Context(), blob.NewFolder(w.path("a", "")))
-					w.must(err)
-					old.ID, old.Record = claimed.ID, w.record("a")
-					text, err := json.Marshal(old)
-					w.must(err)
-					w.must(os.WriteFile(filepath.Join(w.region("a").Packagers[0].Data, "terms.json"), text, 0o600))
+					w.region("a").Packagers[0].Data = w.t.TempDir()
 					w.start("a1")
 					w.runBesideAnotherChannel(10)
 					w.expectKept("a", w.ch.First, w.ch.End, c.kept)
@@ -323,15 +268,36 @@ func TestARegionThatHasMissedAConfirmationDoesNotUndoIt(t *testing.T) {
 				w.stop("b1")
 				w.confirmRetention("a")
 				w.runBesideAnotherChannel(2)
-				confirmed := fmt.Sprint(w.record("a"))
 				w.stop("a1")
 				w.start("b1")
 				w.run(spanTime)
 				w.start("a1")
-				if w.runBesideAnotherChannel(2); fmt.Sprint(w.record("a")) != confirmed {
-					w.t.Errorf("the notes went from %v to %v", confirmed, w.record("a"))
-				}
+				w.runBesideAnotherChannel(2)
+				w.expectKept("a", w.ch.First, w.ch.End, false)
 			})
 		})
 	}
+}
+
+func TestANoticeThatRanOutBeforeASnapshotEndsNoLaterOne(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.recordUnder("a hold")
+		whole := w.backUp("a")
+		w.safeguard("a hold", false)
+		w.stop("a1")
+		w.run(catalog.Notice)
+		w.start("a1")
+		w.runBesideAnotherChannel(4)
+		w.expectKept("a", w.ch.First, w.ch.End, false)
+		snapshot := w.backUp("a")
+
+		w.safeguard("a hold", true)
+		w.safeguard("a hold", false)
+		w.stop("a1")
+		w.rollBack("a", whole)
+		w.copyIn("a", snapshot)
+		w.start("a1")
+		w.runBesideAnotherChannel(10)
+		w.expectKept("a", w.ch.First, w.ch.End, true)
+	})
 }

@@ -1,0 +1,81 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/ownership"
+	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/reconcile"
+	"lockstep/internal/archive/upgrade"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
+)
+
+// rules is what one region should have of one channel.
+type rules struct {
+	catalog *catalog.State // empty if there is none to be had
+	// guessed is why the rest goes by the plan and the clock, and not by the catalog.
+	guessed error
+
+	planned time.Duration // the plan's retention, if there is no catalog
+	owed    reconcile.Slots
+	from    timeline.Slot // where that part of owed starts which the retention keeps; the rest is held
+}
+
+// readRules asks any packager for the catalog. An archive can be verified while the cluster is down, so failing that it takes the plan's
+// word, less what an earlier release has marked as expired.
+func readRules(ctx context.Context, cluster *config.Cluster, creds reader.Credentials, region string, own reader.Set, ch *config.Channel) (rules, error) {
+	var r rules
+	r.catalog, r.guessed = reader.First(ctx, reader.Others(cluster, "", "", creds), func(ctx context.Context, s *reader.Reader) (*catalog.State, error) {
+		packager, said := s.Reader.(blob.Remote), new(catalog.State)
+		err := mtls.Call(ctx, packager.Client, http.MethodGet, packager.URL+ownership.CatalogPath+ch.Name, nil, said)
+		return said, cmp.Or(err, said.Validate())
+	})
+	if r.guessed != nil {
+		r.catalog = new(catalog.State)
+	}
+	grid, terms := reconcile.Grid{Channel: ch, Span: cluster.ArchiveSpan}, r.catalog.Terms(ch.Name)
+	if _, known := terms.Of(region); !known {
+		marked, err := reader.First(ctx, own, func(ctx context.Context, s *reader.Reader) (timeline.Slot, error) {
+			return upgrade.ExpiredBelow(ctx, s, ch)
+		})
+		if err != nil {
+			return r, err
+		}
+		planned := cluster.Regions[slices.IndexFunc(cluster.Regions, func(r config.Region) bool { return r.Name == region })]
+		r.planned = ch.RetentionIn(planned)
+		now, record := catalog.At(time.Now()), upgrade.Record{Own: catalog.InForce{Keeps: r.planned}}
+		terms = record.Interim(grid, planned, now, marked)
+		terms.Mark = now
+	}
+
+	duty, _ := terms.Of(region)
+	r.owed, r.from = grid.Touching(duty.Owed), ch.End
+	retained := r.owed.Intersect(grid.Touching(catalog.Range(terms.Mark.Add(-duty.Keeps), catalog.Never)))
+	if len(retained) > 0 {
+		r.from = retained[0]
+	}
+	return r, nil
+}
+
+func (v *Verifier) rulesOf(ctx context.Context, ch *config.Channel) (rules, error) {
+	return readRules(ctx, v.cluster, v.creds, v.own.Region, reader.Alone(v.own), ch)
+}
+
+// stillOwes is asked when something is missing, since retention may have overtaken the check.
+func (a *audit) stillOwes(ctx context.Context, slot timeline.Slot) bool {
+	if a.rules.owed.Overlaps(slot, slot+1) && a.rules.guessed == nil {
+		fresh, err := a.rulesOf(ctx, a.ch)
+		if err == nil && fresh.guessed == nil {
+			a.rules = fresh
+		}
+	}
+	return a.rules.owed.Overlaps(slot, slot+1)
+}

@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"context"
+	"time"
+
+	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/worker"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+const (
+	// tellEvery is the longest between two reports of progress to the log's leader.
+	tellEvery = 10 * time.Second
+	// imageEvery is how often a region's archive gets a new copy of the log's state. Nodes' shares have what is newer,
+	// but for the history and the channels that have ended.
+	imageEvery = 10 * time.Minute
+)
+
+// Log is the control log, as a packager's archive uses it. controlnode.Node describes the methods.
+type Log interface {
+	Catalog() *catalog.State
+	CatalogOf(channel string) *catalog.State
+	Sync(ctx context.Context) error
+	Tell(ctx context.Context, p catalog.Progress)
+	ArchivedChannels(ctx context.Context, since catalog.Cursor) (catalog.ArchivedChannels, error)
+	Find(ctx context.Context, channel string) (*config.Channel, *catalog.State, error)
+	KeepImage(ctx context.Context, archive blob.Store, last chain.Position) (chain.Position, error)
+}
+
+// Witness says that a slot which ends at this time has been decided, on any channel.
+func (a *Archive) Witness(end time.Time) {
+	for known := a.newest.Load(); end.UnixMilli() > known && !a.newest.CompareAndSwap(known, end.UnixMilli()); {
+		known = a.newest.Load()
+	}
+}
+
+// catalog returns the one in the packager's share, which is empty if there is none.
+func (a *Archive) catalog() *catalog.State {
+	if a.control == nil {
+		return new(catalog.State)
+	}
+	return a.control.Catalog()
+}
+
+// viewersCatalog returns one with a channel's rules, or else an empty one. It may be too old to delete by.
+func (a *Archive) viewersCatalog(channel string) *catalog.State {
+	own := a.catalog()
+	if !own.Known() {
+		return own
+	}
+	rules := a.control.CatalogOf(channel)
+	if rules == nil && a.CatalogOf != nil {
+		rules = a.CatalogOf(channel)
+	}
+	if rules == nil {
+		return new(catalog.State)
+	}
+	if rules.Serial == own.Serial && rules.Mark < own.Mark { // no rule has changed since it was looked up, and time has passed
+		rules = new(*rules)
+		rules.Mark = own.Mark
+	}
+	return rules
+}
+
+// tell gives the log's leader this packager's progress. It does so with no archive too, since the time moves every region's expiry.
+func (a *Archive) tell(ctx context.Context) {
+	var (
+		told   catalog.Progress
+		toldAt time.Duration
+	)
+	for sleep(ctx, tickEvery) {
+		var p catalog.Progress
+		if t := a.session.Load(); t != nil {
+			p = *t.progress.Load()
+		}
+		region, _ := regionOf(a.config.Current(), a.packager)
+		p.Region, p.Packager, p.Newest = region.Name, a.packager, catalog.Time(a.newest.Load())
+		isNews := p.Archive != told.Archive || p.CaughtUp != told.CaughtUp
+		if isNews || timeline.Mono()-toldAt >= min(tellEvery, a.catalog().AdvanceEvery()) {
+			told, toldAt = p, timeline.Mono()
+			a.control.Tell(ctx, p)
+		}
+	}
+}
+
+// sumProgress returns what the session can say of all its channels. It holds only if the archive is then found to be the same.
+func (t *session) sumProgress() *catalog.Progress {
+	serial := min(t.assignedUnder.Load(), t.archived.CaughtUp()) // first, so that it speaks for no channel that is added meanwhile
+	var workers []*worker.Worker
+	unfinished := catalog.Never
+	for _, d := range *t.channelWorkers.Load() {
+		workers = append(workers, d.worker)
+		// A channel is archived once the reach has passed its planned end, and the stores may end it later than that.
+		if planned := d.channel.Load(); d.worker.Status().Reached != catalog.Never {
+			unfinished = min(unfinished, catalog.StartOf(planned, planned.End)-1)
+		}
+	}
+	p := worker.Sum(catalog.Progress{Archive: uint64(t.writer.Claim.ID), Used: t.used}, serial, workers)
+	p.Reached = min(p.Reached, unfinished)
+	return &p
+}
+
+// keepImage has one packager of the region keep a copy of the log's state in the archive, for a recovery.
+func (t *session) keepImage(ctx context.Context) {
+	var kept chain.Position
+	for pause := tickEvery; sleep(ctx, pause); {
+		pause = maxBackoff
+		region, _ := regionOf(t.config.Current(), t.packager)
+		if describer(region) != t.packager || t.trouble.Load() != nil {
+			continue
+		}
+		position, err := t.control.KeepImage(ctx, t.writer.Store, kept)
+		if err != nil && ctx.Err() == nil {
+			pause = imageEvery / 10
+			t.complain("the plan cannot be copied to it", err)
+		} else if position != kept {
+			kept, pause = position, imageEvery
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"time"
+
+	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reconcile"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/media/timeline"
+)
+
+// holdings is what a packager can tell the stores of one channel, provided that its archive is then found to be the same.
+type holdings struct {
+	// Report has Serial 0 while there is no catalog.
+	reconcile.Report
+
+	below    timeline.Slot // as for Live.Archived
+	keeps    time.Duration // likewise
+	upToDate bool          // all that is recorded has been checked
+}
+
+// wrote takes the recorder's word that it has written a span whole.
+func (d *channelWorker) wrote(x *object.Index) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.written = d.written.Union(reconcile.Range(x.From, x.To))
+}
+
+func (d *channelWorker) newlyWritten() reconcile.Slots {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.written
+}
+
+// holdings returns false until the worker has had a turn. It adds what has been recorded since the last, so that the stores do
+// not wait for a turn that is busy with the past.
+func (d *channelWorker) holdings() (holdings, bool) {
+	ch, written := d.asDecided(d.channel.Load()), d.newlyWritten() // before the status, into which a turn moves it
+	status := d.worker.Status()
+	duty, known := status.Report.Terms.Of(d.region.Name)
+	now, _ := d.Terms(ch.Name).Of(d.region.Name)
+	if !known || now.Keeps > duty.Keeps || now.Widened != duty.Widened { // the last turn passed over what is wanted now
+		return holdings{}, false
+	}
+	written = written.Intersect(d.grid(ch).Touching(duty.Owed))
+
+	h := holdings{Report: status.Report, below: ch.End}
+	h.Held = h.Held.Union(written)
+	if duty.Keeps != catalog.Forever {
+		h.keeps = duty.Keeps
+	}
+	end, _ := d.recorder.End()
+	awaited := status.Awaited.Minus(written).Minus(reconcile.Range(0, min(d.live.LowWatermark(ch), end)))
+	if h.Terms.Serial == 0 { // the stores then take the one slot to speak for the history too
+		awaited = awaited.Union(status.Missing)
+	}
+	if len(awaited) > 0 {
+		h.below = awaited[0]
+	}
+	h.upToDate = h.below >= end
+	return h, true
+}
+
+// beyondHoles returns the newest run of slots that is held above a hole. It is empty if there is none.
+func (h holdings) beyondHoles() (from, to timeline.Slot) {
+	beyond := h.Held.Minus(reconcile.Range(0, h.below))
+	if len(beyond) == 0 {
+		return 0, 0
+	}
+	return beyond[len(beyond)-2], beyond[len(beyond)-1]
+}

@@ -1,0 +1,204 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"lockstep/internal/archive/reconcile"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/archive/repair"
+	"lockstep/internal/archive/spans"
+	"lockstep/internal/archive/worker"
+	"lockstep/internal/control/catalog"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// This file gives a channel's worker.Worker its turns, its log and its archive.
+
+const heldUp = "repairing or deleting is held up and is retried"
+
+func (t *session) newWorker(archive worker.Archive, log worker.Log) *worker.Worker {
+	return &worker.Worker{Region: t.region.Name, ArchiveID: uint64(t.writer.Claim.ID), Archive: archive, Log: log, Logger: t.log}
+}
+
+// Terms implements worker.Log. A channel that has just left the share has none, so nothing more is done to it.
+func (d *channelWorker) Terms(channel string) catalog.Terms {
+	if !d.catalog().Known() {
+		return d.interimTerms()
+	}
+	rules := d.control.CatalogOf(channel)
+	if rules == nil {
+		return catalog.Terms{}
+	}
+	return rules.Terms(channel)
+}
+
+// Sync implements worker.Log.
+func (d *channelWorker) Sync(ctx context.Context) error {
+	if !d.catalog().Known() {
+		return nil // nothing is deleted by the interim terms, so they cannot be out of date
+	}
+	return d.control.Sync(ctx)
+}
+
+// budgeted is a worker.Archive that keeps within the packager's memory, and counts what it deletes.
+type budgeted struct {
+	*spans.Archive
+
+	session *session
+	// recorder has the spans from its End on to itself. It is nil for an archived channel.
+	recorder *record.Recorder
+}
+
+func (b budgeted) Ensure(ctx context.Context, g reconcile.Grid, from timeline.Slot) (next timeline.Slot, err error) {
+	budget := b.session.repairing
+	if b.recorder != nil {
+		if end, _ := b.recorder.End(); from >= end {
+			return g.Channel.End, worker.ErrUnsettled
+		}
+		if from >= b.Live.LowWatermark(g.Channel) { // the stores wait for it, so it does not queue behind repairs
+			budget = b.session.recording
+		}
+	}
+	withinBudget(ctx, budget, g.Channel, func() { next, err = b.Archive.Ensure(ctx, g, from) })
+	return next, cmp.Or(ctx.Err(), err)
+}
+
+func (b budgeted) Erase(ctx context.Context, g reconcile.Grid, from, to timeline.Slot) (err error) {
+	withinBudget(ctx, b.session.repairing, g.Channel, func() { err = b.Archive.Erase(ctx, g, from, to) })
+	return cmp.Or(ctx.Err(), err)
+}
+
+func (b budgeted) Delete(ctx context.Context, g reconcile.Grid, from timeline.Slot, unwanted reconcile.Slots) (timeline.Slot, error) {
+	if trouble := b.session.trouble.Load(); trouble != nil { // another archive may be mounted there
+		return from, trouble.cause
+	}
+	next, err := b.Archive.Delete(ctx, g, from, unwanted)
+	if err == nil {
+		b.session.counts.expiredIndexes.Add(1)
+	} else if !errors.Is(err, worker.ErrStillNeeded) {
+		b.session.counts.failedDeletes.Add(1)
+	}
+	return next, err
+}
+
+// keepUp copies, checks and deletes by the catalog, and takes a step of the scrub each span.
+func (d *channelWorker) keepUp(ctx context.Context, archive *spans.Archive) {
+	scrub := &repair.Scrub{Repairer: d.repairer}
+	stepAt, steps := timeline.Mono()+rand.N(d.spanTime()), 0
+	for pause, failures := timeline.OnBeat(1, d.beat()), 0; sleep(ctx, pause); {
+		end, resumed := d.recorder.End()
+		if pause = d.untilNextLook(); !resumed {
+			continue
+		}
+		ch := d.asDecided(d.channel.Load())
+		if now := timeline.Mono(); now >= stepAt {
+			if steps%(len(ch.Tracks)+1) == 0 { // a page takes a listing of each track and of the indexes, so that makes one a span
+				d.worker.Rescan()
+			}
+			stepAt, steps = max(stepAt, now-d.spanTime())+d.spanTime(), steps+1
+			d.stepScrub(ctx, ch, scrub)
+		}
+
+		more, err := d.workerTurn(ctx, ch, end)
+		for track, keys := range archive.Inits {
+			err = errors.Join(err, scrub.CheckInits(ctx, ch, track, keys))
+		}
+		archive.Inits = nil
+		if ctx.Err() != nil {
+			return
+		}
+		d.noteUpkeep(ch, scrub, err)
+		switch {
+		case err != nil:
+			pause, failures = backoff(failures, d.spanTime()), failures+1
+		case more:
+			pause = 0
+		case d.worker.Status().Obstacle == nil:
+			failures = 0
+		}
+	}
+}
+
+func (d *channelWorker) workerTurn(ctx context.Context, ch *config.Channel, end timeline.Slot) (more bool, err error) {
+	err = d.readOldMark(ctx, ch)
+	if err != nil {
+		return false, err
+	}
+	written := d.newlyWritten()
+	d.worker.Wrote(written)
+	more, err = d.worker.Turn(ctx, worker.Live{Grid: d.grid(ch), Decided: end, Stored: d.stored(ch, end), Takedowns: *d.erased.Load()})
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.written = d.written.Minus(written)
+	return more, err
+}
+
+// stored returns the slot from which the stores may have copies. Until one has been heard, their low watermark is not known, and
+// there are no outcomes to compare an index with. Nothing that is recorded below end is then checked for them.
+func (d *channelWorker) stored(ch *config.Channel, end timeline.Slot) timeline.Slot {
+	lowWatermark := d.live.LowWatermark(ch)
+	if lowWatermark >= end {
+		return lowWatermark
+	}
+	if _, told := d.live.Rows(ch, lowWatermark, lowWatermark+1); !told {
+		return end
+	}
+	return lowWatermark
+}
+
+func (d *channelWorker) stepScrub(ctx context.Context, ch *config.Channel, scrub *repair.Scrub) {
+	harmed, err := scrub.Step(ctx, ch, d.worker.Status().Whole)
+	d.worker.Doubt(harmed)
+	if ctx.Err() == nil {
+		d.grumble(heldUp, err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.setback = err
+}
+
+func (d *channelWorker) noteUpkeep(ch *config.Channel, scrub *repair.Scrub, err error) {
+	status := d.worker.Status()
+	duty, _ := status.Report.Terms.Of(d.region.Name)
+	owed := d.grid(ch).Touching(duty.Owed)
+	findings, lost := scrub.Findings(owed), d.describeLoss(ch, status)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	hole := cmp.Or(lost, findings.LostInit, describeLateLoss(d.lostLate.Intersect(owed)))
+	d.grumble(heldUp, err)
+	if text(hole) != text(d.hole) {
+		d.grumble("recordings are missing", hole)
+	}
+	if text(findings.Disagreement) != text(d.disagreement) {
+		d.grumble("archives disagree", findings.Disagreement)
+	}
+	d.obstacle, d.hole, d.disagreement = cmp.Or(err, status.Obstacle), hole, findings.Disagreement
+}
+
+// describeLoss names the oldest slots that the archive owes and nobody has, if there are any.
+func (t *session) describeLoss(ch *config.Channel, s worker.Status) error {
+	if len(s.Lost) == 0 {
+		return nil
+	}
+	advice := "mount or restore the archive that had them, or run lockstep archive abandon"
+	if s.MayHaveExpired {
+		advice = "they may have expired, which only the control log can tell"
+	} else if t.config.Current().Channel(ch.Name) != nil && s.Lost[0] >= t.live.LowWatermark(ch) {
+		advice = "if the stores' disks are lost, see lockstep archive salvage"
+	}
+	return fmt.Errorf("slots %d to %d, up to %s, are in no store or region; %s", s.Lost[0], s.Lost[1], ch.Start(s.Lost[1]).Add(time.Second-1).UTC().Format(time.RFC3339), advice)
+}
+
+func (d *channelWorker) grumble(message string, err error) {
+	if err != nil {
+		d.complain(message, fmt.Errorf("%s: %w", d.channel.Load().Name, err))
+	}
+}
