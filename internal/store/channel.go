@@ -11,9 +11,13 @@ import (
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/catchup"
+	"lockstep/internal/store/formats"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/lease"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/retention"
+	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
 )
@@ -25,15 +29,17 @@ type channel struct {
 	*slots.Channel
 	s *Store
 
-	supply *supply.Channel
+	supply  *supply.Channel
+	routes  *routes.Channel
+	catchup *catchup.Channel
+	formats *formats.Channel
+	leases  *lease.Channel
 
 	misfit      bool // the cluster file has it differently from the disk
 	agreed      bool // a peer has it with the same fingerprint; see wipe
 	tracks      []*track
 	mismatched  wire.Mismatches
 	oldUploadAt time.Duration // when its encoder last began a gap that is older than max_source_skew; 0 if never
-
-	subscribers []subscriber
 
 	voterSets  voterset.Chain // empty until the cluster file has had the channel
 	founding   founding
@@ -56,18 +62,13 @@ type channel struct {
 	ending          ending
 	legacy          legacy
 	ladder          ladderTurns
-	presenting      presenting
 	anchors         anchor.Voter
 	cues            *cue.Board      // nil while it knows of no ad break
 	lateCues        []time.Duration // when they are due; see cues_late.go
 
-	ejecting    ejecting
 	pairRoom    pairRoom
-	lagging     lagging
 	savedOffset time.Duration
 	opened      timeline.Slot // every slot of its memberships below this is open or decided
-	leases      []lease
-	met         timeline.Slot // the first edge of a short window that it last aimed for
 
 	archives *retention.Channel
 	namedAt  time.Duration    // when the cluster file last had the channel
@@ -86,9 +87,18 @@ func (s *Store) channel(id uint64) *channel {
 	if ch == nil {
 		ch = &channel{Channel: s.book.Add(id), s: s, archives: s.disk.archives.Add(id), askedAt: health.Never, lowWatermarkAskedAt: health.Never, namedAt: s.clock.Now.Mono}
 		ch.supply = supply.New(ch.Channel, &s.supply)
+		ch.joinParts()
 		s.channels[id], s.channelList = ch, append(s.channelList, ch)
 	}
 	return ch
+}
+
+// joinParts makes the parts that keep nothing when a channel is wiped. It must have no tracks yet.
+func (ch *channel) joinParts() {
+	s := ch.s
+	ch.formats, ch.leases = formats.New(ch.Channel, &s.gate), lease.New(ch.Channel)
+	ch.routes = routes.New(ch.supply)
+	ch.catchup = catchup.New(ch.supply, ch.routes, &s.catchup)
 }
 
 func (ch *channel) track(i uint8) *track {
@@ -101,7 +111,7 @@ func (ch *channel) track(i uint8) *track {
 func (ch *channel) grow(tracks int) {
 	for len(ch.tracks) < tracks {
 		t := ch.AddTrack()
-		ch.tracks = append(ch.tracks, &track{Track: t, ch: ch, supply: ch.supply.Follow(t)})
+		ch.tracks = append(ch.tracks, &track{Track: t, ch: ch, supply: ch.supply.Follow(t), formats: ch.formats.Follow(t)})
 	}
 }
 
@@ -127,7 +137,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 		ch.Tenures[site] = s.cluster.Tenures(outcome.Site(site), cfg)
 	}
 	ch.drawLines()
-	ch.recallRecord()
+	ch.formats.RecallRecord(ch.voterSets)
 	if len(ch.voterSets) == 0 {
 		// Only a store that has forgotten something since a channel began can have voted on it if its disk lacks it.
 		// A channel that is changed before it starts, as when its start is put off, begins afresh.
@@ -135,7 +145,7 @@ func (ch *channel) configure(cfg *config.Channel) {
 		ch.found(isNew && (s.history.Now.Incarnation == 0 || s.hindsight.predates(cfg)) || afresh)
 	}
 	ch.drawMemberships()
-	ch.meetOwners()
+	ch.MeetOwners()
 	ch.MarkAbsent(ch.LowWatermark.Below, config.Forever)
 	if e := &ch.ending; e.planned != cfg.End { // a file that changes something else must not put the end off
 		e.planned, e.voteFrom = cfg.End, s.clock.Now.Mono+policy.MaxLease
@@ -175,6 +185,7 @@ func (ch *channel) wipe() bool {
 	ch.supply.Reset()
 	ch.archives.Reset()
 	*ch = channel{Channel: ch.Channel, s: ch.s, archives: ch.archives, renounced: ch.renounced, supply: ch.supply, askedAt: health.Never, lowWatermarkAskedAt: health.Never}
+	ch.joinParts()
 	ch.s.commits.CheckpointDue = true
 	return true
 }
@@ -199,14 +210,14 @@ func (ch *channel) chores() {
 	ch.choresAt = ch.Clock.Running() + policy.Chores
 	ch.watchRoom()
 	ch.openExpired()
-	ch.judgeOwnUploads()
-	ch.compareInputs()
-	ch.supply.TendStatuses(ch.hints())
+	ch.routes.JudgeOwnUploads()
+	ch.routes.CompareInputs()
+	ch.supply.TendStatuses(ch.routes.Hints())
 	ch.supply.WatchRelief()
 	ch.subscribe()
 	for _, t := range ch.tracks {
 		t.noteOldest()
-		t.shareInit()
+		t.formats.ShareInit()
 	}
 	ch.watchHolders()
 	if ch.Clock.Since(ch.askedAt) >= policy.Repeat {

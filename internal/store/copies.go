@@ -112,7 +112,7 @@ func (s *Store) Complete(ref Ref, c Copy, init []byte, now timeline.Instant) err
 	if ref.Slot >= t.ch.Horizon() && ref.Slot < t.ch.Cfg.End {
 		return fmt.Errorf("%w: it is slot %d, and this site is at slot %d until its feeder says otherwise", ErrOutOfTime, ref.Slot, t.ch.Slot())
 	}
-	c.Init = t.keepInit(init)
+	c.Init = t.formats.KeepInit(init)
 	if t.IsGap(ref.Slot) && !t.supply.Watches(ref.Slot) { // nothing has waited for it
 		place{t, ref.Slot}.keepLate(c, true)
 		return nil

@@ -107,7 +107,7 @@ func (ch *channel) learnEnd(end timeline.Slot) {
 		t.Close(end, config.Forever)
 	}
 	ch.save()
-	ch.tellPackagers(&wire.End{Slot: end, Stage: wire.EndDecided})
+	ch.TellPackagers(&wire.End{Slot: end, Stage: wire.EndDecided})
 	if end < e.planned {
 		ch.s.log.Warn("a channel has ended before the cluster file says, and stays ended: the file came too late", "channel", ch.Cfg.Name)
 	}

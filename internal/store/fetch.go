@@ -72,7 +72,7 @@ func (t *track) fetch(r *slots.Span, wanted policy.Fetch, scene *policy.Scene) {
 	ch, s := t.ch, t.ch.s
 	from, class := ch.MembershipAt(r.From).Peers[wanted.From], policy.LiveFetch
 	scene.Due = min(scene.Due, scene.Now+2*scene.RepairAfter) // to judge the attempt
-	if t.mayBeLeftOut(r.From) {
+	if t.ch.catchup.MayBeLeftOut(t.Track, r.From) {
 		return
 	}
 	if lender := r.Val.Lenders[wanted.From]; lender.Live() && r.Val.Lent[wanted.From] == wanted.Value {
@@ -95,7 +95,7 @@ func (t *track) startFetch(n timeline.Slot, v outcome.Value, from *health.Peer, 
 	s.fetches.flows[class][from.Site].begin(int64(v.Size))
 	s.fetches.share(class, from.Site, int64(v.Size))
 	s.counters.Fetches++
-	t.wantInit(n, v)
+	t.formats.WantInit(n, v)
 	if lender := from != t.ch.MembershipAt(n).Peers[from.Site]; lender && t.Init(v.Init) == nil {
 		t.ch.Tell(from, &wire.WantInit{Track: t.Index, Digest: v.Init}) // no voter may ever have seen it
 	}
@@ -147,4 +147,13 @@ func (s *Store) endFetch(f Fetch, peersFault bool, now timeline.Instant) *track 
 		return nil
 	}
 	return t
+}
+
+// Arrived says that so many more bytes of media have come from a store, whether or not they end a fetch.
+func (s *Store) Arrived(from string, bytes int64, now timeline.Instant) {
+	s.clock.Advance(now)
+	p := s.peers.Named(from)
+	if p != nil {
+		p.NoteBytes(bytes)
+	}
 }

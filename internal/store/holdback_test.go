@@ -103,7 +103,7 @@ func TestHeldSlotsCountAsVotedOn(t *testing.T) {
 	a.loseDisk()
 	lostAt := r.ch.SlotAt(r.now.Wall)
 	r.recoverAll()
-	if answer := a.channels[r.ch.ID()].testify(wire.Answer{Question: wire.Question{Next: 101}}); answer.Clear[0] <= lostAt || answer.Holes != 0 {
+	if answer := a.channels[r.ch.ID()].leases.Testify(wire.Answer{Question: wire.Question{Next: 101}}, a.news().heldUntil()); answer.Clear[0] <= lostAt || answer.Holes != 0 {
 		t.Fatalf("its answer is %+v", answer)
 	}
 }

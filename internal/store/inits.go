@@ -1,38 +1,12 @@
 package store
 
 import (
-	"slices"
-	"time"
-
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/wire"
-	"lockstep/internal/store/health"
-	"lockstep/internal/store/policy"
+	"lockstep/internal/store/formats"
 	"lockstep/internal/store/slots"
 )
-
-// inits is what sites have told and asked each other of a track's init segments.
-type inits struct {
-	asked   outcome.Digest        // what the other sites were last asked for
-	askedAt time.Duration         // running time
-	told    outcome.Digest        // what was last announced
-	toldAt  time.Duration         // running time
-	shared  [outcome.Sites]uint64 // the boot of each peer that was live when it was given that
-
-	sites  [outcome.Sites]announcedInit // not kept on disk
-	delays announcedDelays
-
-	lastNames  outcome.Names // of the last outcome whose Names were sent ahead to the packagers
-	askedNames [outcome.Sites]askedNames
-}
-
-// announcedInit is what another site has said that its encoder sends.
-type announcedInit struct {
-	bytes   []byte
-	heardAt time.Duration
-}
 
 // MaxRuns is how many named runs of encoders a track remembers.
 const MaxRuns = slots.MaxRuns
@@ -57,43 +31,11 @@ func (s *Store) AnnounceInit(cfg *config.Channel, track int, segment []byte, now
 	if err != nil {
 		return
 	}
-	m, in := &wire.Init{Track: t.Index, Digest: t.keepInit(segment), Bytes: segment, Own: true}, &t.inits
-	if m.Digest == in.told && s.clock.RanSince(in.toldAt) < t.ch.Segment {
-		return // encoders probe a store that has stalled with their init segments, which then arrive all at once
-	}
-	if m.Digest != in.told {
-		clear(in.shared[:])
-	}
-	in.told, in.toldAt = m.Digest, s.clock.Running()
-	t.noteAgreement()
-	for _, p := range t.ch.MembershipAt(t.ch.Slot()).Peers {
-		t.ch.Tell(p, m)
-	}
-	t.ch.tellPackagers(m)
-}
-
-// shareInit makes up for an announcement that a peer missed. It would otherwise learn of this site's init segment
-// only when a route turns here, and a stream that was through before the answer would be fetched all over again.
-func (t *track) shareInit() {
-	in := &t.inits
-	if !t.Differs || in.told.IsZero() {
-		return
-	}
-	for _, p := range t.ch.MembershipAt(t.ch.Slot()).Peers {
-		if p.Live() && in.shared[p.Site] != p.Stamp.Boot {
-			in.shared[p.Site] = p.Stamp.Boot
-			t.ch.hearWantInit(p, &wire.WantInit{Track: t.Index, Digest: in.told})
-		}
-	}
+	t.formats.AnnounceInit(segment)
 }
 
 // RivalInits is the init segments that players would have to cross to reach this site's.
-type RivalInits struct {
-	OnAir []byte   // that of the newest media in the live window; nil if it has none
-	Sites [][]byte // what other sites have lately said that their encoders send
-
-	Delays []int64 // and how late, in ticks, if they differ in that
-}
+type RivalInits = formats.RivalInits
 
 // RivalInits returns a track's.
 func (s *Store) RivalInits(cfg *config.Channel, track int) (rivals RivalInits) {
@@ -101,19 +43,7 @@ func (s *Store) RivalInits(cfg *config.Channel, track int) (rivals RivalInits) {
 	if err != nil {
 		return rivals
 	}
-	for _, sp := range slices.Backward(t.Ledger().Within(t.ch.LiveFrom(), config.Forever)) {
-		if !sp.Val.IsGap() {
-			rivals.OnAir = t.Init(sp.Val.Init)
-			break
-		}
-	}
-	for _, other := range t.inits.sites {
-		if other.bytes != nil && s.clock.Since(other.heardAt) < time.Duration(s.cluster.Window)*t.ch.Segment {
-			rivals.Sites = append(rivals.Sites, other.bytes)
-		}
-	}
-	rivals.Delays = t.rivalDelays()
-	return rivals
+	return t.formats.RivalInits()
 }
 
 // SegmentInits returns the init segments of the other parts of a part's segment. If any of those is decided with media,
@@ -123,43 +53,7 @@ func (s *Store) SegmentInits(ref Ref) (inits [][]byte, decided bool) {
 	if err != nil {
 		return nil, false
 	}
-	var seen []outcome.Digest
-	add := func(from timeline.Slot, v outcome.Value) {
-		if from == ref.Slot || v.IsGap() || slices.Contains(seen, v.Init) {
-			return
-		}
-		if seen = append(seen, v.Init); t.Init(v.Init) != nil {
-			inits = append(inits, t.Init(v.Init))
-		}
-	}
-	from := t.ch.Cfg.SegmentStart(ref.Slot)
-	to := from + t.ch.Cfg.Slots(1)
-	for _, e := range t.Ledger().Within(from, to) {
-		add(e.From, e.Val.Value)
-	}
-	if len(inits) > 0 {
-		return inits, true
-	}
-	ranges := t.Open().Within(from, to)
-	for i := range ranges {
-		r := &ranges[i]
-		add(r.From, r.Val.OwnValue())
-		for site := range r.Val.Records {
-			add(r.From, r.Val.Records[site].Offer.Value)
-		}
-	}
-	return inits, false
-}
-
-func (ch *channel) hearSitesInit(p *health.Peer, m *wire.Init) {
-	t := ch.track(m.Track)
-	if t == nil {
-		return
-	}
-	if t.hearInit(m); m.Own {
-		t.inits.sites[p.Site] = announcedInit{m.Bytes, ch.Clock.Now.Mono}
-		t.noteAgreement()
-	}
+	return t.formats.SegmentInits(ref.Slot)
 }
 
 // OwnInit returns the init segment for uploads that name no run: the last that came with no name, or else the
@@ -194,39 +88,6 @@ func (s *Store) OldestInit(cfg *config.Channel, track int) outcome.Digest {
 	return outcome.Digest{}
 }
 
-// keepInit makes sure that the track has an init segment, and returns its digest.
-func (t *track) keepInit(segment []byte) outcome.Digest {
-	d := t.DigestOfInit(segment)
-	t.hearInit(&wire.Init{Digest: d, Bytes: segment})
-	return d
-}
-
-func (t *track) hearInit(m *wire.Init) {
-	if t.KeepNamed(m.Digest, m.Bytes) {
-		t.ch.mergeRecord(m.Bytes)
-	}
-}
-
-// wantInit asks the other sites for the init segment that v names, unless it is here.
-func (t *track) wantInit(n timeline.Slot, v outcome.Value) {
-	in, s := &t.inits, t.ch.s
-	justAsked := in.asked == v.Init && s.clock.RanSince(in.askedAt) < policy.Repeat // for another slot
-	if !v.IsGap() && !justAsked && t.Init(v.Init) == nil {
-		in.asked, in.askedAt = v.Init, s.clock.Running()
-		for _, p := range t.ch.MembershipAt(n).Peers {
-			t.ch.Tell(p, &wire.WantInit{Track: t.Index, Digest: v.Init})
-		}
-	}
-}
-
-func (ch *channel) hearWantInit(p *health.Peer, m *wire.WantInit) {
-	if t := ch.track(m.Track); t != nil {
-		if segment := t.Init(m.Digest); segment != nil {
-			ch.Tell(p, &wire.Init{Track: m.Track, Digest: m.Digest, Bytes: segment})
-		}
-	}
-}
-
 // PutRunInit is PutInit for a run that has a name. It leaves every other run's init segment as it was.
 func (s *Store) PutRunInit(ref Ref, run string, segment []byte, now timeline.Instant) error {
 	s.clock.Advance(now)
@@ -235,7 +96,7 @@ func (s *Store) PutRunInit(ref Ref, run string, segment []byte, now timeline.Ins
 		return err
 	}
 	if t.PutRunInit(run, segment) {
-		t.ch.mergeRecord(segment)
+		t.ch.formats.MergeRecord(segment)
 	}
 	return nil
 }
@@ -248,4 +109,14 @@ func (s *Store) RunInit(ref Ref, run string) (segment []byte, sure bool) {
 	}
 	segment, fresh, known := t.RunInit(run)
 	return segment, known && (fresh || s.self.WitnessesHeard())
+}
+
+// AnnounceDelay tells the other sites by how many ticks this site's encoder presents a part late.
+func (s *Store) AnnounceDelay(ref Ref, ticks int64, now timeline.Instant) {
+	s.clock.Advance(now)
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	if err != nil {
+		return
+	}
+	t.formats.AnnounceDelay(ticks)
 }

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/late"
@@ -74,7 +75,7 @@ func (t *track) listGaps(reply *wire.Reply) {
 			if reply.Gaps == nil {
 				reply.Gaps = make([][]wire.Pending, len(reply.Done))
 			}
-			reply.Gaps[t.Index] = appendSlot(reply.Gaps[t.Index], n)
+			reply.Gaps[t.Index] = catchup.AppendSlot(reply.Gaps[t.Index], n)
 		}
 	}
 }

@@ -66,9 +66,12 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 		t.keepLosers(from, to)
 	}
 	e := t.Enter(from, to, choice, t.ch.mayHaveForgotten(from))
-	t.wantInit(from, choice.Value)
-	t.noteMedia(from, choice.Value)
-	t.learnNames(from, choice.Names)
+	t.formats.WantInit(from, choice.Value)
+	t.formats.NoteMedia(from, choice.Value)
+	news := t.formats.LearnNames(from, choice.Names)
+	if news {
+		s.OpenGate(outcome.Presented) // it was open when that was decided, though every store may have lost its disk since
+	}
 	t.ch.learnCues(choice.Cues)
 	if !choice.IsGap() {
 		s.counters.Media++

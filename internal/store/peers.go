@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
@@ -80,6 +81,35 @@ func (s *Store) send(p *health.Peer, body []byte) {
 		Mine: synced, Yours: p.Stamp, Checked: p.Checked,
 		Sent: s.clock.Running(), Echo: p.Echo, Edition: s.cluster.Edition, Testimony: s.testimony(), GivenUp: p.GivingUp.Ours,
 		Starting: s.self.Starting() || s.lostState, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
-		Fullness: s.book.Room.Fullness, Versions: s.versions(), Paused: s.clock.Uptime() - s.clock.Running(),
+		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(),
 	}, body))
+}
+
+// stalled reports whether a write of votes or of media has been under way for as long as a peer may be silent.
+func (s *Store) stalled() bool {
+	votesStalled := s.commits.BusyFor(s.clock.Now.Mono) > policy.Suspect
+	return (votesStalled || s.book.Room.Writing > policy.Suspect) && !s.clock.Overloaded()
+}
+
+// Writes reports whether the store may put the fields of a version into outcomes. Once true, it stays so.
+func (s *Store) Writes(v outcome.Version) bool { return s.gate.Writes(v) }
+
+// OpenGate lets the fields of a version into outcomes, and shuts out for good every node that does not read it.
+// The caller must know that no node which is still needed is that old.
+func (s *Store) OpenGate(v outcome.Version) {
+	opened := s.gate.OpenTo(v)
+	if opened {
+		s.saveSelf()
+		s.log.Info("the version gate is open: older releases can no longer take part", "version", v)
+	}
+}
+
+func (s *Store) hearVersions(p *health.Peer) {
+	if p.IsStore {
+		s.OpenGate(p.Versions.Writes)
+	}
+	changed := s.gate.HearReads(p.Versions.Reads)
+	if changed {
+		s.saveSelf()
+	}
 }

@@ -50,7 +50,7 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	}
 	switch m := message.(type) {
 	case *wire.Part:
-		if t := ch.track(m.Track); t != nil && t.admitsPart(p, m) {
+		if t := ch.track(m.Track); t != nil && t.formats.AdmitsPart(p, m) {
 			t.hearPart(p, m)
 		}
 		if m.To > ch.Cfg.End {
@@ -67,14 +67,16 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	case *wire.Status:
 		whole := ch.supply.HearStatus(p, m)
 		if whole {
-			ch.lagging.adopt(m.SlowestInput)
+			ch.routes.HearHints(&m.Hints)
 		}
 	case *wire.StatusHeard:
 		ch.supply.HearStatusHeard(p, m)
 	case *wire.Flawed:
 		ch.hearFlawed(p, m)
 	case *wire.Delay:
-		ch.hearDelay(p, m)
+		if t := ch.track(m.Track); t != nil {
+			t.formats.HearDelay(p, m)
+		}
 	case *wire.Lack:
 		if t := ch.track(m.Track); t != nil {
 			t.supply.HearLack(p, m)
@@ -102,9 +104,13 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	case *wire.Want:
 		ch.hearWant(p, m)
 	case *wire.WantInit:
-		ch.hearWantInit(p, m)
+		if t := ch.track(m.Track); t != nil {
+			t.formats.SendInit(p, m.Digest)
+		}
 	case *wire.Init:
-		ch.hearSitesInit(p, m)
+		if t := ch.track(m.Track); t != nil {
+			t.formats.HearSitesInit(p, m)
+		}
 	case *wire.Row:
 		ch.hearRow(m.Row)
 		ch.noteCompared(m.Row)
@@ -114,7 +120,7 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 }
 
 func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
-	ch.subscriber(p)
+	ch.Subscribe(p)
 	switch m := message.(type) {
 	case *wire.Subscribe:
 	case *wire.Question:
@@ -122,7 +128,9 @@ func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
 	case *wire.Want:
 		ch.hearWant(p, m)
 	case *wire.WantInit:
-		ch.hearWantInit(p, m)
+		if t := ch.track(m.Track); t != nil {
+			t.formats.SendInit(p, m.Digest)
+		}
 	case *wire.Archived:
 		ch.hearArchived(p, m)
 		ch.tellLowWatermark(p)
@@ -143,7 +151,7 @@ func (ch *channel) hearFact(message wire.Message) {
 		ch.raiseLowWatermark(m.Bookmark)
 	case *wire.Init:
 		if t := ch.track(m.Track); t != nil {
-			t.hearInit(m)
+			t.formats.HearInit(m)
 		}
 	case *wire.End:
 		if m.Stage == wire.EndDecided {

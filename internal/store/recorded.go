@@ -51,7 +51,7 @@ func (s *Store) RecallRecords(all []ArchivedRecord, now timeline.Instant) {
 		if ch == nil || !ch.Active() || !presentation.Is(r.Record) {
 			continue
 		}
-		ch.lead().keepInit(r.Record)
+		ch.lead().formats.KeepInit(r.Record)
 		if ch.IsMember() {
 			s.OpenGate(outcome.Presented) // it was open when an outcome named the record
 		}

@@ -5,10 +5,10 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/base/span"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/fields"
 	"lockstep/internal/store/commit"
+	"lockstep/internal/store/gate"
 )
 
 // A record is a kind and its fields, and replaces what earlier records said of the same thing. The
@@ -20,7 +20,7 @@ const (
 
 // Format returns the first write for a store of a new cluster.
 func Format() Write {
-	s := Store{gate: gate{presumed: outcome.Newest}}
+	s := Store{gate: gate.Formatted()}
 	return Write{Records: s.appendSelf(nil), Checkpoint: &Checkpoint{}}
 }
 
@@ -51,7 +51,7 @@ func (s *Store) snapshot() []byte {
 
 // appendSelf adds the first record of every snapshot. A release that does not read its version refuses the disk.
 func (s *Store) appendSelf(b []byte) []byte {
-	version, name := s.gate.version(), s.name
+	version, name := s.gate.Version(), s.name
 	return commit.Append(b, selfRecord, func(c *codec.Coder) {
 		codec.Uint(c, &version)
 		s.codeSelf(c, &name)
@@ -70,7 +70,7 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 		s.hindsight = hindsight{through: now, outdated: s.lostState, currentSince: now} // version 1 went by its file
 	}
 	if c.Version != 1 && c.Later() {
-		s.gate.code(c)
+		s.gate.Code(c)
 	}
 }
 

@@ -1,136 +1,21 @@
 package store
 
 import (
-	"time"
-
-	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
-	"lockstep/internal/store/policy"
-	"lockstep/internal/store/slots"
 )
 
 // Reply answers the progress report that State has just taken. It states the site's voters, and sorts any backlog.
-//
-// When encoders differ only one copy of a slot is of use, and taking in the other two is half of a store's
-// work. So a store that is short of time puts them off, and then has them dropped: catching up costs less than living.
-//
-// Invariant: a slot that is put off stays pending, so it cannot become a gap for that.
 func (s *Store) Reply(cfg *config.Channel) (reply wire.Reply, some bool) {
 	t, err := s.trackOf(cfg, 0)
 	if err != nil {
 		return reply, false
 	}
 	ch := t.ch
-	reply = wire.Reply{Channel: ch.ID, Voters: ch.statedVoters(), Published: ch.publishedFormats(), Anchors: ch.answerFeeds()}
-	var sends sending
-	var resume resumption
-	lateBelow := ch.SlotAt(ch.Now() - ch.Segment)
-	for i, pending := range ch.supply.Report().Pending[:min(len(ch.supply.Report().Pending), len(ch.tracks))] {
-		if len(pending) == 0 || pending[0].From >= lateBelow {
-			continue
-		}
-		if reply.Done == nil {
-			sends, resume = ch.sending(), ch.resumption()
-			lists := func() [][]wire.Pending { return make([][]wire.Pending, len(ch.tracks)) }
-			reply.Done, reply.Later, reply.Urgent = lists(), lists(), lists()
-		}
-		reply.Done[i], reply.Later[i], reply.Urgent[i] = ch.tracks[i].sortPending(pending, &sends, resume)
+	reply = wire.Reply{Channel: ch.ID, Voters: ch.statedVoters(), Published: ch.formats.PublishedFormats(), Anchors: ch.answerFeeds()}
+	ch.catchup.SortBacklog(&reply)
+	for i := range reply.Done {
 		ch.tracks[i].listGaps(&reply)
 	}
 	return reply, true
-}
-
-// sortPending returns which of a backlog's slots are of no use, which of none just now, and which are at risk.
-// It looks only at those that the encoder could send next, the oldest and the live, so a long backlog costs no more.
-func (t *track) sortPending(pending []Slots, sends *sending, resume resumption) (done, later, urgent []wire.Pending) {
-	ch, oldLeft := t.ch, policy.OldRanges
-	current, live, horizon := ch.Slot(), ch.LiveFrom(), ch.Horizon()
-	for i, run := range pending {
-		if i == len(pending)-1 {
-			run.To++ // which it may begin before the next reply
-		}
-		for n := max(run.From, ch.LowWatermark.Below); n < min(run.To, horizon); n++ {
-			if oldLeft--; oldLeft < 0 && n < live {
-				n = live - 1
-				continue
-			}
-			if e := t.Ledger().At(n); e != nil {
-				if n < current && (e.Val.IsGap() || e.Val.Held() || t.Differs) {
-					done = appendSlot(done, n)
-				}
-				continue
-			}
-			if pause := ch.Cfg.Slots(outcome.PauseSlots); live+pause <= n && n < current-pause {
-				ch.s.offAirAt = ch.Clock.Now.Mono
-			}
-			if r := t.Open().At(n); r != nil && n >= live && r.Val.PeersEmpty() {
-				urgent = appendSlot(urgent, n) // they will give it up if it is long in coming
-			} else if t.Differs && t.comesFromPeer(r, sends) || !t.IsLead() && resume.leavesOut(n) {
-				later = appendSlot(later, n)
-				t.supply.NotePutOff(min(n, current))
-			} else if t.IsLead() && resume.skips(n) {
-				urgent = appendSlot(urgent, n)
-			}
-		}
-	}
-	return done, later, urgent
-}
-
-// resumption is a short window that a store which is short of time is trying for or has, or else zero. A try lapses
-// unless the lead track's whole window is decided within three segments, and the other tracks would then need theirs too.
-// So the lead's goes first, and theirs wait.
-type resumption struct{ whole, short, edge timeline.Slot }
-
-func (ch *channel) resumption() resumption {
-	edge, ok := ch.resuming()
-	switch s := ch.s; {
-	case !s.clock.Overloaded():
-	case ok:
-		return resumption{s.cluster.WindowFrom(ch.Cfg, edge), ch.Cfg.ShortWindowFrom(edge), edge}
-	case s.clock.Since(s.offAirAt) < policy.Recheck:
-		return resumption{short: ch.ResumedFrom()} // it has its window, and another channel has none yet
-	}
-	return resumption{}
-}
-
-func (r resumption) leavesOut(n timeline.Slot) bool { return n < r.short }
-func (r resumption) skips(n timeline.Slot) bool     { return r.whole <= n && n < r.edge }
-
-// sending says whether this site is to send a slot, for each set of sites that lack it.
-type sending [1 << outcome.Sites]bool
-
-// sending goes by two routes. Sites may disagree about whom to eject, but the first in the plain order always sends, so one does.
-func (ch *channel) sending() (sends sending) {
-	ejecting := policy.Scene{Sites: ch.sites(ch.Slot())}
-	ch.markFetchFailing(&ejecting.Sites, ch.Slot())
-	plain := ejecting
-	plain.OverloadedAfter()
-	for empty := range outcome.SiteSet(len(sends)) {
-		route, ok := ejecting.Route(empty)
-		plainRoute, _ := plain.Route(empty)
-		sends[empty] = !ok || route.Sender == ch.s.site || plainRoute.Sender == ch.s.site
-	}
-	return sends
-}
-
-// comesFromPeer reports whether another site is to send an undecided slot, and has not kept it waiting. r may be nil.
-func (t *track) comesFromPeer(r *slots.Span, sends *sending) bool {
-	var empty outcome.SiteSet
-	var offeredFor time.Duration
-	if r != nil {
-		empty, offeredFor = r.Val.Empty(), r.Val.OfferedFor(t.ch.Clock.Running())
-	}
-	// A store with time to spare does not wait for an offer from one that may have none.
-	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || t.ch.Clock.Overloaded())
-}
-
-func appendSlot(ranges []wire.Pending, n timeline.Slot) []wire.Pending {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].To == n {
-		ranges[last].To++
-	} else if len(ranges) < wire.MaxPending {
-		ranges = append(ranges, wire.Pending{From: n, To: n + 1})
-	}
-	return ranges
 }

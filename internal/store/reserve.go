@@ -28,7 +28,7 @@ func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
 	if err != nil || !t.Differs {
 		return false
 	}
-	sites := t.sites(ref.Slot)
+	sites := t.ch.routes.SitesOf(t.Track, ref.Slot)
 	route, ok := sites.Route(0)
 	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
 }
@@ -64,7 +64,7 @@ func (t *track) goesOnWithout(n timeline.Slot) bool {
 			patience *= 2
 		}
 	}
-	sites := t.sites(n)
+	sites := t.ch.routes.SitesOf(t.Track, n)
 	route, ok := sites.Route(empty)
 	return ok && route.Sender != ch.s.site && -ch.Segment/2 < ch.Late(n) && ch.Late(n) < patience
 }

@@ -22,7 +22,7 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 			return
 		}
 		if ch.mayTellPackagers(row) {
-			ch.tellPackagers(&wire.Row{Row: row})
+			ch.TellPackagers(&wire.Row{Row: row})
 		}
 		from = row.To
 	}

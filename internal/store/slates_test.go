@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/formats"
 )
 
 // The tests give formats by their numbers, which are short.
@@ -507,11 +508,14 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 			if ch.lead().Expire(0, forgotten); len(ch.lead().Ledger()) == 0 {
 				t.Fatal("no gap is decided")
 			}
-			ch.presenting, ch.lead().formats, h.outdated = presenting{}, trackFormats{}, false
+			ch.formats, h.outdated = formats.New(ch.Channel, &h.gate), false
+			for _, tr := range ch.tracks {
+				tr.formats = ch.formats.Follow(tr.Track)
+			}
 			if slices.ContainsFunc(slices.Collect(ch.lead().AllInits), presentation.Is) {
 				t.Fatal("the disk has a record already")
 			}
-			ch.recallRecord()
+			ch.formats.RecallRecord(ch.voterSets)
 		}
 		r.packagerSays(upToDate)
 		r.expectGate(outcome.Newest, "after the upgrade")

@@ -26,7 +26,7 @@ func (s *Store) Status(now timeline.Instant) Status {
 		LostState:   s.lostState || slices.ContainsFunc(s.channelList, (*channel).needsRecovery),
 		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.heldBelow > 0 }),
 		Incarnation: s.history.Now.Incarnation, Counters: s.counters,
-		Writes: s.gate.version(), Outdated: s.outdatedPeers(),
+		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(),
 	}
 	for _, p := range s.peers.All() {
 		role := "packager"

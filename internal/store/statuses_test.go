@@ -123,11 +123,11 @@ func TestAPeerOfTheLastReleaseIsUnknownButForWhatItRepeats(t *testing.T) {
 		t.Errorf("with no word from it, its status is %+v", got)
 	}
 	ch.supply.HearStatus(p, &wire.Status{Encoder: wire.EncoderOnTime, Hints: wire.Hints{Ejects: 2}})
-	if got := stated(); got.Encoder != wire.EncoderOnTime || ch.sites(103).Peers[b.site].Ejects != 2 {
+	if got := stated(); got.Encoder != wire.EncoderOnTime || ch.routes.Sites(103).Peers[b.site].Ejects != 2 {
 		t.Errorf("after its word, its status is %+v", got)
 	}
 	r.hosts = slices.Delete(r.hosts, 1, 2)
-	if r.run(3 * policy.StatusRepeat); stated().Encoder != wire.EncoderUnknown || ch.sites(103).Peers[b.site].Ejects != 0 {
+	if r.run(3 * policy.StatusRepeat); stated().Encoder != wire.EncoderUnknown || ch.routes.Sites(103).Peers[b.site].Ejects != 0 {
 		t.Errorf("when it is not repeated, its status is %+v", stated())
 	}
 }

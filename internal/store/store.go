@@ -10,7 +10,9 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/witness"
+	"lockstep/internal/store/catchup"
 	"lockstep/internal/store/commit"
+	"lockstep/internal/store/gate"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -31,9 +33,8 @@ type Store struct {
 	cluster *config.Cluster
 
 	lostStateAt time.Duration // or when it started, if that is later
-	offAirAt    time.Duration // when an encoder last pending a slot for want of which its channel has no live window
 
-	gate      gate
+	gate      gate.Gate
 	history   witness.History
 	hindsight hindsight
 	lostState bool // no peers have admitted this incarnation yet
@@ -45,6 +46,7 @@ type Store struct {
 	commits commit.Group
 	book    slots.Book
 	supply  supply.Shared
+	catchup catchup.Shared
 
 	// The map has a list beside it, so that every walk is in a repeatable order.
 	channels    map[uint64]*channel
@@ -62,10 +64,11 @@ type Store struct {
 // newStore returns a store that has nothing, with its parts joined up.
 func newStore(name string, site outcome.Site, now timeline.Instant) *Store {
 	s := &Store{
-		name: name, id: config.NameID(name), site: site, clock: health.NewClock(now), lostStateAt: now.Mono, offAirAt: health.Never,
+		name: name, id: config.NameID(name), site: site, clock: health.NewClock(now), lostStateAt: now.Mono,
 		channels: map[uint64]*channel{}, disk: newKeeping(),
 	}
 	s.self, s.peers = health.NewSelf(&s.clock), health.NewRoster(&s.clock)
+	s.gate = gate.New(&s.self, &s.peers)
 	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
 	return s
 }
@@ -121,7 +124,7 @@ func (s *Store) Tick(now timeline.Instant) {
 	s.clock.Advance(now)
 	s.clock.Tick()
 	s.peers.DropVisitors()
-	s.tickGate()
+	s.OpenGate(s.gate.Due())
 	s.watchStandings()
 	s.supply.WatchLines(&s.commits, s.clock.Running())
 	s.book.Agenda.VisitDue(s.clock.Running(), s.visit)

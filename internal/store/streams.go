@@ -4,6 +4,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots"
 )
 
@@ -34,8 +35,8 @@ func (ch *channel) subscribe() {
 }
 
 func (t *track) subscribe(n timeline.Slot) {
-	s, sites := t.ch.s, t.sites(n)
-	if !t.unmatched(&sites) {
+	s, sites := t.ch.s, t.ch.routes.SitesOf(t.Track, n)
+	if !routes.Unmatched(t.Track, &sites) {
 		return
 	}
 	if left := -t.ch.Late(n); left > policy.Chores {

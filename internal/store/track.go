@@ -5,6 +5,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/formats"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
 )
@@ -14,12 +15,11 @@ import (
 // Invariant: every overdue slot of the store's memberships is open or decided.
 type track struct {
 	*slots.Track
-	ch     *channel
-	supply *supply.Track
+	ch      *channel
+	supply  *supply.Track
+	formats *formats.Track
 
-	inits   inits
-	formats trackFormats
-	oldest  oldest
+	oldest oldest
 
 	subscribed [2]subscriptions           // by slot number, modulo their count
 	flawed     [outcome.Sites]wire.Flawed // the last from each peer, and for this site that of a late copy

@@ -73,7 +73,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 		t.TellTrust(r, p.Site, &part)
 		t.tellFlaws(p, r, &part)
 		t.tellPlan(&part)
-		t.tellRecord(p, &part)
+		t.formats.TellRecord(p, &part)
 		t.ch.Tell(p, &part)
 		from = part.To
 	}

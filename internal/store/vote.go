@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots"
 )
 
@@ -81,7 +82,7 @@ func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part)
 		t.Compare(r.Val.OwnValue(), record.Offer.Value, r.Val.Mine().Offered())
 	}
 	if record.Offered() && !before.Offered() {
-		t.wantInit(n, record.Offer.Value) // so that it is here before the bytes are
+		t.formats.WantInit(n, record.Offer.Value) // so that it is here before the bytes are
 	}
 	r.Val.Hear(p.Site, record)
 	t.noteOfferedFlaws(p.Site, r)
@@ -119,7 +120,7 @@ func (t *track) step(sp *slots.Span) {
 	r.CuesDue = role == slots.Voter && t.awaitsCues(sp)
 	switch role {
 	case slots.Voter:
-		if t.awaitsSkips(sp) {
+		if t.ch.catchup.AwaitsSkips(t.Track, sp) {
 			scene.Due = scene.Now + policy.Tick
 			break
 		}
@@ -131,7 +132,7 @@ func (t *track) step(sp *slots.Span) {
 		}
 		wanted, fetches = r.Step(&scene)
 		if !t.IsText() { // late subtitles say nothing of a site's pictures
-			ch.eject(r.Tardy, &scene.Sites)
+			s.counters.Ejects += ch.routes.Eject(r.Tardy, &scene.Sites)
 		}
 	case slots.Abstainer:
 		r.Hear(r.Me, paxos.Record{Stage: paxos.Abstains})
@@ -149,7 +150,7 @@ func (t *track) step(sp *slots.Span) {
 	}
 	if mine.Voted {
 		t.NoteVoted(sp.To)
-		t.holdNamed(nil, mine.Vote.Names) // if it is this store's own proposal, from the record
+		t.formats.HoldNamed(nil, mine.Vote.Names) // if it is this store's own proposal, from the record
 	}
 	if choice, ok := r.Decided(); ok {
 		t.decide(sp.From, sp.To, choice)
@@ -188,7 +189,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	scene := policy.Scene{
 		Now: now, Due: now + policy.Recheck,
 		Segment: ch.Segment, RepairAfter: s.cluster.RepairAfter, WaitForSite: s.cluster.WaitForSite,
-		Sites: t.sites(sp.From), Own: t.supply.Supply(sp), Marks: t.marksAt(&sp.Val, last) | t.resumeMarks(sp), Cues: t.cuesOf(sp),
+		Sites: t.ch.routes.SitesOf(t.Track, sp.From), Own: t.supply.Supply(sp), Marks: t.marksAt(&sp.Val, last) | t.ch.catchup.ResumeMarks(t.Track, sp), Cues: t.cuesOf(sp),
 		Slot: gaprule.Slot{Number: sp.From, Late: ch.Late(sp.From), Overdue: late >= ch.Deadline()}, Old: last < ch.LiveFrom(),
 		Paused: t.Awaits(last - ch.Cfg.Slots(outcome.PauseSlots)),
 	}
@@ -196,24 +197,24 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 		scene.OverloadedAfter()
 	}
 	if late >= ch.Segment {
-		ch.markFetchFailing(&scene.Sites, sp.From)
+		ch.routes.MarkFetchFailing(&scene.Sites, sp.From)
 	}
-	t.present(sp, &scene)
+	t.formats.Present(sp, &scene)
 	scene.Rank()
-	ch.noteFlows(&scene, sp.From)
+	ch.routes.NoteFlows(&scene, sp.From)
 	t.noteRoom(sp, &scene)
 	for site, p := range sp.Val.Lenders {
 		scene.Peers[site].Lends = p.Live()
 	}
 	scene.Held, scene.InLine = t.Usable(sp), sp.Val.Queued[policy.CatchUpFetch]
-	scene.Unmatched = t.unmatched(&scene.Sites)
+	scene.Unmatched = routes.Unmatched(t.Track, &scene.Sites)
 	scene.OnStandby = s.cluster.Standby
 	scene.Aged = last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
 	scene.Witnessed = scene.Aged && t.InDropOut(sp.From, sp.To)
 	scene.Passed = scene.Late <= -ch.Cfg.Duration() && t.MediaEnd(sp.To) > sp.To
 	ahead := min(-scene.Late, ch.Cfg.Segment.Times(sp.From+1)-ch.HostNow())
 	scene.Early = ahead > ch.Segment && !scene.Passed && !t.IsText() // subtitles may be made in advance
-	leasedFor := ch.leasedFor(last)
+	leasedFor := ch.leases.LeasedFor(last)
 	scene.Leased = leasedFor > 0
 	for _, in := range [...]time.Duration{leasedFor, ch.supply.ShortFrom() - late, ch.Deadline() - late} {
 		if in > 0 {
@@ -237,7 +238,7 @@ func (t *track) awaitsCues(sp *slots.Span) bool {
 	if !slices.ContainsFunc(ch.tracks, func(other *track) bool { return other != t && other.supply.MayBringCues(sp.From) }) {
 		return false
 	}
-	first, _ := ch.resuming() // a short window needs the lead's marks, and spares viewers the wait for the rest
+	first, _ := ch.catchup.Resuming() // a short window needs the lead's marks, and spares viewers the wait for the rest
 	return sp.From > first
 }
 

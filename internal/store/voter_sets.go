@@ -81,7 +81,7 @@ func (ch *channel) addVoterSet(b voterset.Set) {
 	// The leases of a site bind the store that takes its membership, which does not know them.
 	if stays := ch.sitsOn(last) && b.Number == last.Number+1; ch.sitsOn(b) && !stays {
 		ch.ending.voteFrom = ch.Clock.Now.Mono + policy.MaxLease
-		ch.leases = append(ch.leases, lease{b.From, ch.ending.voteFrom})
+		ch.leases.Assume(b.From, ch.ending.voteFrom)
 	}
 	ch.voterSets = append(ch.voterSets, b)
 	ch.reconfiguration, ch.joiners, ch.ending.joining = voterset.Record{}, [outcome.Sites]joiner{}, 0

@@ -32,8 +32,9 @@ type Channel struct {
 	// RecordDigest names the presentation record in use, which is never pruned. It is zero from a change until the record is next needed.
 	RecordDigest outcome.Digest
 
-	resumed shortWindow
-	emptied timeline.Slot // an ended channel has no copy below this
+	Subscribers []subscriber
+	resumed     shortWindow
+	emptied     timeline.Slot // an ended channel has no copy below this
 }
 
 // Active reports whether the channel steps slots and hears messages.

@@ -1,6 +1,9 @@
 package slots
 
 import (
+	"slices"
+
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -56,4 +59,11 @@ func (ch *Channel) VotedBelow() timeline.Slot {
 // DecidedBelow returns the slot from which this store knows no outcome.
 func (ch *Channel) DecidedBelow() timeline.Slot {
 	return ch.Reach(func(*Range) bool { return false })
+}
+
+// MayResumeFrom reports whether this store has voted for a short window at or above slot n, or learned of one.
+func (ch *Channel) MayResumeFrom(n timeline.Slot) bool {
+	t := ch.Lead()
+	return slices.ContainsFunc(t.Ledger().Within(n, config.Forever), func(e span.Span[Entry]) bool { return e.Val.Marks.Has(outcome.Resumes) }) ||
+		slices.ContainsFunc(t.Open().Within(n, config.Forever), func(r Span) bool { return r.Val.Mine().Vote.Marks.Has(outcome.Resumes) })
 }

@@ -76,8 +76,8 @@ type Inputs struct {
 	Behind time.Duration // how far this site is behind the later of them
 }
 
-// CompareInputs reads the source's time from the peers' statuses. A site with no input sets its own by them.
-func (ch *Channel) CompareInputs() Inputs {
+// ReadInputs reads the source's time from the peers' statuses. A site with no input sets its own by them.
+func (ch *Channel) ReadInputs() Inputs {
 	ch.smoothShift()
 	inputs := Inputs{Behind: agenda.NotDue}
 	for _, p := range ch.MembershipAt(ch.Slot()).Peers {

@@ -1,4 +1,4 @@
-package store
+package formats
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ import (
 
 // afterBacklog returns the format of a slate in slot n, given the one that the record has for it. They differ if the last
 // media before n is undecided, is later than any declaration, and has all its known copies in one other format.
-func (t *track) afterBacklog(n timeline.Slot, recorded presentation.Format) presentation.Format {
+func (t *Track) afterBacklog(n timeline.Slot, recorded presentation.Format) presentation.Format {
 	if !t.slateFollowsMedia() {
 		return recorded
 	}
@@ -35,10 +35,10 @@ func (t *track) afterBacklog(n timeline.Slot, recorded presentation.Format) pres
 	return first
 }
 
-func (t *track) slateFollowsMedia() bool { return t.ch.Cfg.External && t.ch.Cfg.EverSlate() }
+func (t *Track) slateFollowsMedia() bool { return t.ch.Cfg.External && t.ch.Cfg.EverSlate() }
 
 // lastUndecidedMedia returns the last undecided slot of [from, to) that is known to have copies, and their init segments.
-func (t *track) lastUndecidedMedia(from, to timeline.Slot) (last timeline.Slot, inits []outcome.Digest) {
+func (t *Track) lastUndecidedMedia(from, to timeline.Slot) (last timeline.Slot, inits []outcome.Digest) {
 	note := func(n timeline.Slot, init outcome.Digest) {
 		if len(inits) == 0 || n > last {
 			last, inits = n, inits[:0]
@@ -66,7 +66,7 @@ func (t *track) lastUndecidedMedia(from, to timeline.Slot) (last timeline.Slot, 
 }
 
 // lastCopyBefore returns what this store tells its peers of its own copies when slot n may become a slate.
-func (t *track) lastCopyBefore(n timeline.Slot) wire.LastCopy {
+func (t *Track) lastCopyBefore(n timeline.Slot) wire.LastCopy {
 	if !t.slateFollowsMedia() {
 		return wire.LastCopy{}
 	}
@@ -80,18 +80,18 @@ func (t *track) lastCopyBefore(n timeline.Slot) wire.LastCopy {
 }
 
 // hearLastCopy notes a peer's, and reports whether this store has its init segment.
-func (t *track) hearLastCopy(p *health.Peer, named wire.LastCopy) bool {
+func (t *Track) hearLastCopy(p *health.Peer, named wire.LastCopy) bool {
 	if named.Init.IsZero() {
 		return true
 	}
 	if known := &t.formats.peers[p.Site]; named.Slot >= known.Slot {
 		*known = named
 	}
-	return t.holdNamed(p, outcome.NamesOf(named.Init, outcome.Digest{}))
+	return t.HoldNamed(p, outcome.NamesOf(named.Init, outcome.Digest{}))
 }
 
 // formatOfCopy returns a copy's format, if a gap can name it: this store must have that very init segment to give its peers.
-func (t *track) formatOfCopy(d outcome.Digest) (presentation.Format, bool) {
+func (t *Track) formatOfCopy(d outcome.Digest) (presentation.Format, bool) {
 	init := t.Init(d)
 	if init == nil {
 		return presentation.Format{}, false
@@ -111,7 +111,7 @@ func (t *track) formatOfCopy(d outcome.Digest) (presentation.Format, bool) {
 	return f, f.Digest == d
 }
 
-func (t *track) hasDecidedMedia(from, to timeline.Slot) bool {
+func (t *Track) hasDecidedMedia(from, to timeline.Slot) bool {
 	for _, decided := range slices.Backward(t.Ledger().Within(from, to)) {
 		if !decided.Val.IsGap() {
 			return true

@@ -1,4 +1,4 @@
-package store
+package formats
 
 import (
 	"lockstep/internal/media/cmaf"
@@ -26,7 +26,7 @@ type trackFormats struct {
 }
 
 // noteDeclared records what the cluster file declares for slot n, where the record does not meet it.
-func (ch *channel) noteDeclared(n timeline.Slot) {
+func (ch *Channel) noteDeclared(n timeline.Slot) {
 	cfg, done := ch.Cfg, &ch.presenting.declared
 	if done.from <= n && n < done.to {
 		return
@@ -52,7 +52,7 @@ func (ch *channel) noteDeclared(n timeline.Slot) {
 
 // noteAgreement records a format that two sites' encoders announce, for a track that is yet to have media. One site's word
 // is not enough, since its encoder may be a stray one.
-func (t *track) noteAgreement() {
+func (t *Track) noteAgreement() {
 	ch, index := t.ch, int(t.Index)
 	if !ch.Cfg.External || t.IsText() || t.isFedBy(config.Forever) {
 		return
@@ -62,7 +62,7 @@ func (t *track) noteAgreement() {
 	declared := ch.Cfg.FormatAt(index, from)
 	var heard []presentation.Format
 	for site, announced := range t.inits.sites {
-		if outcome.Site(site) == ch.s.site {
+		if outcome.Site(site) == ch.Site {
 			announced.bytes = t.Init(t.inits.told)
 		}
 		f, err := presentation.NewFormat(ch.Cfg, index, from, presentation.Agreed, announced.bytes)
@@ -79,8 +79,8 @@ func (t *track) noteAgreement() {
 	}
 }
 
-// noteMedia records the format of slot n's media. If its init segment is not here yet, a peer's record has it.
-func (t *track) noteMedia(n timeline.Slot, v outcome.Value) {
+// NoteMedia records the format of slot n's media. If its init segment is not here yet, a peer's record has it.
+func (t *Track) NoteMedia(n timeline.Slot, v outcome.Value) {
 	if v.IsGap() || t.IsText() {
 		return
 	}
@@ -97,9 +97,9 @@ func (t *track) noteMedia(n timeline.Slot, v outcome.Value) {
 }
 
 // recallFormats notes the formats that the ledger shows. It may be from a release that kept no record.
-func (t *track) recallFormats() {
+func (t *Track) recallFormats() {
 	for i := range t.Ledger() {
-		t.noteMedia(t.Ledger()[i].From, t.Ledger()[i].Val.Value)
+		t.NoteMedia(t.Ledger()[i].From, t.Ledger()[i].Val.Value)
 	}
 	if len(t.Ledger()) == 0 || t.IsText() || t.ch.presenting.record.FedBy(int(t.Index), config.Forever) {
 		return
@@ -121,18 +121,18 @@ func (t *track) recallFormats() {
 }
 
 // isFedBy reports whether the track is known to have had media in slot n or before.
-func (t *track) isFedBy(n timeline.Slot) bool {
+func (t *Track) isFedBy(n timeline.Slot) bool {
 	return !t.ch.LowWatermark.Unfed.Has(int(t.Index)) || t.ch.presenting.record.FedBy(int(t.Index), n)
 }
 
 // gapIn returns the marks and the init segment that this store proposes with a gap in slot n.
 // Until the version gate opens, a gap has only the marks, which give most formats a number.
-func (t *track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
+func (t *Track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
 	ch := t.ch
 	if t.IsText() {
 		return 0, outcome.Digest{}
 	}
-	gated := ch.s.Writes(outcome.Presented)
+	gated := ch.gate.Writes(outcome.Presented)
 	// Peers of an older release have given a new store no record, so it cannot tell what came before its membership.
 	unfed := !t.isFedBy(n) && (gated || ch.MembershipAt(n).VoterSet == 0)
 	marks := outcome.Unfed.If(unfed)
@@ -151,7 +151,7 @@ func (t *track) gapIn(n timeline.Slot) (outcome.Marks, outcome.Digest) {
 	return marks, outcome.Digest{}
 }
 
-func (t *track) numberOf(f presentation.Format) slate.Format {
+func (t *Track) numberOf(f presentation.Format) slate.Format {
 	last := &t.formats.numbered
 	if last.of != f.Digest {
 		last.of, last.format = f.Digest, presentation.Slate(&t.ch.Cfg.Tracks[t.Index], f.Parsed).Format()

@@ -1,4 +1,4 @@
-package store
+package formats
 
 import (
 	"time"
@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
@@ -33,14 +34,14 @@ type givenRecord struct {
 	voterSet uint64
 }
 
-func (ch *channel) addFormat(f presentation.Format) {
+func (ch *Channel) addFormat(f presentation.Format) {
 	if ch.presenting.record.Add(f) {
 		ch.RecordDigest = outcome.Digest{}
 	}
 }
 
-// mergeRecord takes bytes that have come among a track's init segments.
-func (ch *channel) mergeRecord(coded []byte) {
+// MergeRecord takes bytes that have come among a track's init segments.
+func (ch *Channel) MergeRecord(coded []byte) {
 	if !presentation.Is(coded) {
 		return
 	}
@@ -50,15 +51,15 @@ func (ch *channel) mergeRecord(coded []byte) {
 	}
 }
 
-// recallRecord rebuilds the record from the disk at the start, and has a new cluster file's declarations noted.
-func (ch *channel) recallRecord() {
+// RecallRecord rebuilds the record from the disk at the start, and has a new cluster file's declarations noted.
+func (ch *Channel) RecallRecord(voterSets voterset.Chain) {
 	ch.presenting.declared.from, ch.presenting.declared.to = slots.BeforeAll, slots.BeforeAll
 	if ch.presenting.recalled {
 		return
 	}
 	ch.presenting.recalled = true
 	for known := range ch.lead().AllInits {
-		ch.mergeRecord(known)
+		ch.MergeRecord(known)
 	}
 	for _, t := range ch.tracks {
 		t.recallFormats()
@@ -68,14 +69,14 @@ func (ch *channel) recallRecord() {
 	}
 	// Other nodes have the last record already. Sending every channel's again would take the links just when they are needed.
 	for site := range ch.presenting.given {
-		if len(ch.voterSets) > 0 {
-			ch.presenting.given[site] = givenRecord{ch.lead().inits.lastNames.Record(), ch.voterSets.Last().Number}
+		if len(voterSets) > 0 {
+			ch.presenting.given[site] = givenRecord{ch.lead().inits.lastNames.Record(), voterSets.Last().Number}
 		}
 	}
 }
 
 // saveRecord makes sure that the record is among the init segments, and returns its digest.
-func (ch *channel) saveRecord() outcome.Digest {
+func (ch *Channel) saveRecord() outcome.Digest {
 	if ch.RecordDigest.IsZero() {
 		coded := ch.presenting.record.Encode()
 		ch.RecordDigest = outcome.DigestOf(coded)
@@ -84,13 +85,13 @@ func (ch *channel) saveRecord() outcome.Digest {
 	return ch.RecordDigest
 }
 
-// present adds to a scene what a decree that starts here says of its presentation.
-func (t *track) present(sp *slots.Span, scene *policy.Scene) {
+// Present adds to a scene what a decree that starts here says of its presentation.
+func (t *Track) Present(sp *slots.Span, scene *policy.Scene) {
 	ch := t.ch
 	ch.noteDeclared(sp.From)
 	marks, gapInit := t.gapIn(sp.From)
 	scene.Marks, scene.GapInit = scene.Marks|marks, gapInit
-	if t.IsLead() && ch.s.Writes(outcome.Presented) {
+	if t.IsLead() && ch.gate.Writes(outcome.Presented) {
 		scene.Record = ch.saveRecord()
 	}
 }
@@ -101,9 +102,9 @@ type askedNames struct {
 	at    time.Duration
 }
 
-// holdNamed reports whether the track has what a decree names. It takes a gap's init segment from the record if need be.
+// HoldNamed reports whether the track has what a decree names. It takes a gap's init segment from the record if need be.
 // Otherwise it asks p, if that is not nil. A backlog names the same things many times over, and is one question.
-func (t *track) holdNamed(p *health.Peer, names outcome.Names) bool {
+func (t *Track) HoldNamed(p *health.Peer, names outcome.Names) bool {
 	var lacked []outcome.Digest
 	for d := range names.Each {
 		if t.Init(d) != nil {
@@ -127,21 +128,21 @@ func (t *track) holdNamed(p *health.Peer, names outcome.Names) bool {
 	return false
 }
 
-// admitsPart reports whether the store has all that a peer's part names. If not, the part counts as lost, and the peer repeats it.
-func (t *track) admitsPart(p *health.Peer, m *wire.Part) bool {
+// AdmitsPart reports whether the store has all that a peer's part names. If not, the part counts as lost, and the peer repeats it.
+func (t *Track) AdmitsPart(p *health.Peer, m *wire.Part) bool {
 	if e := t.Ledger().At(m.From); e != nil && e.To >= m.To {
 		return true // it is only answered
 	}
-	hasRecord := t.ch.lead().holdNamed(p, outcome.NamesOf(outcome.Digest{}, m.Presentation))
-	hasOffer, hasVote := t.holdNamed(p, m.Record.Offer.Names), t.holdNamed(p, m.Record.Vote.Names)
+	hasRecord := t.ch.lead().HoldNamed(p, outcome.NamesOf(outcome.Digest{}, m.Presentation))
+	hasOffer, hasVote := t.HoldNamed(p, m.Record.Offer.Names), t.HoldNamed(p, m.Record.Vote.Names)
 	hasLastCopy := t.hearLastCopy(p, m.LastCopy)
 	return hasRecord && hasOffer && hasVote && hasLastCopy
 }
 
-// tellRecord adds this store's record to a part that may lead to a gap. It sends ahead any record that the part names, once.
-func (t *track) tellRecord(p *health.Peer, part *wire.Part) {
+// TellRecord adds this store's record to a part that may lead to a gap. It sends ahead any record that the part names, once.
+func (t *Track) TellRecord(p *health.Peer, part *wire.Part) {
 	ch := t.ch
-	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.IsText() && ch.s.readBy(p) >= outcome.Presented {
+	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.IsText() && ch.gate.ReadBy(p) >= outcome.Presented {
 		ch.noteDeclared(part.From)
 		part.Presentation, part.LastCopy = ch.saveRecord(), t.lastCopyBefore(part.From)
 	}
@@ -149,27 +150,28 @@ func (t *track) tellRecord(p *health.Peer, part *wire.Part) {
 		given := givenRecord{d, part.VoterSet}
 		if !d.IsZero() && ch.presenting.given[p.Site] != given {
 			ch.presenting.given[p.Site] = given
-			ch.hearWantInit(p, &wire.WantInit{Track: ch.lead().Index, Digest: d})
+			ch.lead().SendInit(p, d)
 		}
 	}
 }
 
-// learnNames follows a new outcome. It asks for what that names, or sends it ahead to the packagers, who would have to ask.
-func (t *track) learnNames(n timeline.Slot, names outcome.Names) {
+// LearnNames follows a new outcome. It asks for what that names, or sends it ahead to the packagers, who would have to ask.
+// It reports whether the names are news.
+func (t *Track) LearnNames(n timeline.Slot, names outcome.Names) bool {
 	if names.IsZero() || names == t.inits.lastNames {
-		return
+		return false
 	}
-	t.ch.s.OpenGate(outcome.Presented) // it was open when that was decided, though every store may have lost its disk since
-	if !t.holdNamed(nil, names) {
+	if !t.HoldNamed(nil, names) {
 		for _, p := range t.ch.MembershipAt(n).Peers {
-			t.holdNamed(p, names)
+			t.HoldNamed(p, names)
 		}
-		return
+		return true
 	}
 	for d := range names.Each {
 		if last := t.inits.lastNames; d != last.GapInit() && d != last.Record() {
-			t.ch.tellPackagers(&wire.Init{Track: t.Index, Digest: d, Bytes: t.Init(d)})
+			t.ch.TellPackagers(&wire.Init{Track: t.Index, Digest: d, Bytes: t.Init(d)})
 		}
 	}
 	t.inits.lastNames = names
+	return true
 }

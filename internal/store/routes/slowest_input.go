@@ -1,4 +1,4 @@
-package store
+package routes
 
 import (
 	"time"
@@ -37,15 +37,15 @@ func (l *lagging) adopt(next wire.SlowestInput) {
 	}
 }
 
-// compareInputs compares the source's time at the sites that have input, away from a slot's end, when queues are shortest.
+// CompareInputs compares the source's time at the sites that have input, away from a slot's end, when queues are shortest.
 // A heartbeat that queued makes its sender look later, which never makes this site the slowest.
-func (ch *channel) compareInputs() {
-	s, l := ch.s, &ch.lagging
-	if s.clock.Since(l.comparedAt) < policy.CompareEvery || !ch.mayPardon() || s.clock.Overloaded() {
+func (ch *Channel) CompareInputs() {
+	l := &ch.lagging
+	if ch.Clock.Since(l.comparedAt) < policy.CompareEvery || !ch.mayPardon() || ch.Clock.Overloaded() {
 		return
 	}
-	l.comparedAt = s.clock.Now.Mono
-	inputs := ch.supply.CompareInputs()
+	l.comparedAt = ch.Clock.Now.Mono
+	inputs := ch.supply.ReadInputs()
 	ch.learnDiffering(inputs.Differ)
 	if inputs.Peers == outcome.Sites-1 && ch.Differing() != 0 && ch.supply.Fed() { // nothing changes while a site is away
 		ch.judgeInput(inputs.Behind)
@@ -54,21 +54,21 @@ func (ch *channel) compareInputs() {
 
 // learnDiffering takes the tracks whose copies a peer has found to differ. A sender is offered nothing but its own bytes,
 // so it has to be told, or it would take no stream when the route turns.
-func (ch *channel) learnDiffering(tracks uint32) {
+func (ch *Channel) learnDiffering(tracks uint32) {
 	if tracks&^ch.Differing() == 0 {
 		return
 	}
-	sites := ch.sites(ch.Slot())
-	if route, ok := sites.Route(0); ok && route.Sender == ch.s.site {
-		for i, t := range ch.tracks {
+	sites := ch.Sites(ch.Slot())
+	if route, ok := sites.Route(0); ok && route.Sender == ch.Site {
+		for i, t := range ch.Tracks {
 			t.Differs = t.Differs || tracks&(1<<i) != 0
 		}
 	}
 }
 
 // judgeInput takes how far this site's input is behind the later of the other two.
-func (ch *channel) judgeInput(behind time.Duration) {
-	l, me := &ch.lagging, ch.s.site
+func (ch *Channel) judgeInput(behind time.Duration) {
+	l, me := &ch.lagging, ch.Site
 	named := l.Site.Has(me)
 	fallen, recovered := !named && behind >= policy.Lagging, named && behind < policy.Lagging/4
 	if l.streak++; !fallen && !recovered {
@@ -85,10 +85,10 @@ func (ch *channel) judgeInput(behind time.Duration) {
 }
 
 // order returns the order of sites for slot n, with the slowest-input site no earlier than at that place, unless a drained site would pass it.
-func (ch *channel) order(n timeline.Slot, place int) [outcome.Sites]outcome.Site {
-	order, slowestInput := ch.s.cluster.Preference(ch.Cfg, n), ch.lagging.at(n)
+func (ch *Channel) order(n timeline.Slot, place int) [outcome.Sites]outcome.Site {
+	order, slowestInput := ch.Cluster.Preference(ch.Cfg, n), ch.lagging.at(n)
 	for i := range place {
-		if ch.Cfg.Spread() && slowestInput.Has(order[i]) && !ch.s.cluster.Drained(order[i+1], ch.Cfg, n) {
+		if ch.Cfg.Spread() && slowestInput.Has(order[i]) && !ch.Cluster.Drained(order[i+1], ch.Cfg, n) {
 			order[i], order[i+1] = order[i+1], order[i]
 		}
 	}

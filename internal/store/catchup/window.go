@@ -1,4 +1,4 @@
-package store
+package catchup
 
 import (
 	"slices"
@@ -17,10 +17,10 @@ import (
 // the first edge proposed with Resumes. So the short window leaves out nothing that any viewer was shown,
 // whatever the clocks say and in whatever order regions learn. journal/short-window.md has the options.
 
-// resuming returns the last slot that ended before this store met a peer, while that may yet become the first
+// Resuming returns the last slot that ended before this store met a peer, while that may yet become the first
 // edge of a short window. It only steers: stores that differ about it lose time and nothing else. If that slot
 // only lacks a copy so far, it is returned with false.
-func (ch *channel) resuming() (first timeline.Slot, ok bool) {
+func (ch *Channel) Resuming() (first timeline.Slot, ok bool) {
 	// The first meeting stands, since the bytes that follow it may fill the link so that the peer seems to come and go.
 	if !ch.mayOpenWindow(ch.met, ch.LiveFrom()) {
 		together, ok := ch.Together()
@@ -35,45 +35,44 @@ func (ch *channel) resuming() (first timeline.Slot, ok bool) {
 
 // mayOpenWindow reports whether slot first has ended, and its whole window starts at oldest or later, is this store's,
 // and has nothing that a viewer may have seen.
-func (ch *channel) mayOpenWindow(first, oldest timeline.Slot) bool {
-	from := ch.s.cluster.WindowFrom(ch.Cfg, first)
+func (ch *Channel) mayOpenWindow(first, oldest timeline.Slot) bool {
+	from := ch.Cluster.WindowFrom(ch.Cfg, first)
 	if from < max(oldest, ch.LowWatermark.Below) || first >= min(ch.Slot(), ch.Cfg.End) || from >= ch.Cfg.ShortWindowFrom(first) {
 		return false
 	}
 	membership := ch.MembershipAt(first)
-	return membership.Mine && from >= membership.From && !slices.ContainsFunc(ch.lead().Ledger().Within(from, config.Forever), mayBeEdge)
+	return membership.Mine && from >= membership.From && !slices.ContainsFunc(ch.Lead().Ledger().Within(from, config.Forever), mayBeEdge)
 }
 
 func mayBeEdge(e span.Span[slots.Entry]) bool { return !e.Val.Marks.Has(outcome.Skipped) }
 
 // comesInTime reports whether the slots up to first will be decided soon. Once those before it are Skipped, no earlier
 // edge can stand in for it. So the lead must have a copy there, as must every track of a slot whose deadline is far off.
-func (ch *channel) comesInTime(first timeline.Slot) bool {
+func (ch *Channel) comesInTime(first timeline.Slot) bool {
 	for n := ch.SlotAt(ch.Now() + policy.ResumeWait - ch.Deadline()); n <= first; n++ {
-		if slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.mayBeGap(n) }) {
+		if slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return ch.mayBeGap(t, n) }) {
 			return false
 		}
 	}
-	return !ch.lead().mayBeGap(first) || !ch.lead().mayBeGap(first-1) // first may have ended too lately to be heard of
+	return !ch.mayBeGap(ch.Lead(), first) || !ch.mayBeGap(ch.Lead(), first-1) // first may have ended too lately to be heard of
 }
 
 // mayBeGap reports whether slot n is undecided, and no copy of it is known or on its way in.
-func (t *track) mayBeGap(n timeline.Slot) bool {
+func (ch *Channel) mayBeGap(t *slots.Track, n timeline.Slot) bool {
 	r := t.Open().At(n)
-	return t.Awaits(n) && (r == nil || !r.Val.HasMedia()) && !t.supply.Uploading(n, n+1)
+	return t.Awaits(n) && (r == nil || !r.Val.HasMedia()) && !ch.supply.Of(t).Uploading(n, n+1)
 }
 
-// resumeMarks returns what this store proposes with a range, as to the short window.
-func (t *track) resumeMarks(sp *slots.Span) outcome.Marks {
-	ch := t.ch
+// ResumeMarks returns what this store proposes with a range, as to the short window.
+func (ch *Channel) ResumeMarks(t *slots.Track, sp *slots.Span) outcome.Marks {
 	if !t.IsLead() {
 		return 0
 	}
-	if first, ok := ch.resuming(); ok && sp.To <= first {
+	if first, ok := ch.Resuming(); ok && sp.To <= first {
 		// The peer may place the meeting a little earlier, and one slot without the mark would spoil its window.
-		return outcome.Skipped.If(sp.To > ch.s.cluster.WindowFrom(ch.Cfg, first)-ch.Cfg.Slots(1))
+		return outcome.Skipped.If(sp.To > ch.Cluster.WindowFrom(ch.Cfg, first)-ch.Cfg.Slots(1))
 	}
-	from := ch.s.cluster.WindowFrom(ch.Cfg, sp.From)
+	from := ch.Cluster.WindowFrom(ch.Cfg, sp.From)
 	if before := t.Ledger().At(sp.From - 1); before == nil || mayBeEdge(*before) || sp.To > sp.From+1 {
 		return 0
 	}
@@ -81,37 +80,29 @@ func (t *track) resumeMarks(sp *slots.Span) outcome.Marks {
 	return outcome.Resumes.If(start >= end && !slices.ContainsFunc(t.Ledger().Within(from, sp.From), mayBeEdge))
 }
 
-// awaitsSkips reports whether a range would lose its chance of Resumes by being decided now. It waits only for
+// AwaitsSkips reports whether a range would lose its chance of Resumes by being decided now. It waits only for
 // slots that the whole window of a recent edge would wait for too.
-func (t *track) awaitsSkips(sp *slots.Span) bool {
+func (ch *Channel) AwaitsSkips(t *slots.Track, sp *slots.Span) bool {
 	if !t.IsLead() {
 		return false
 	}
-	first, ok := t.ch.resuming()
+	first, ok := ch.Resuming()
 	if !ok || sp.From < first {
 		// A starved store reads old uploads before the one at first, and one slot decided meanwhile would spoil the window.
-		together, _ := t.ch.Together()
-		return !ok && first != 0 && sp.To < first && together < t.ch.Clock.BacklogTime()
+		together, _ := ch.Together()
+		return !ok && first != 0 && sp.To < first && together < ch.Clock.BacklogTime()
 	}
-	recent := max(sp.From, t.ch.Slot()-t.ch.Cfg.Slots(2))
-	start, end := t.Ledger().Hole(t.ch.s.cluster.WindowFrom(t.ch.Cfg, recent), sp.From)
+	recent := max(sp.From, ch.Slot()-ch.Cfg.Slots(2))
+	start, end := t.Ledger().Hole(ch.Cluster.WindowFrom(ch.Cfg, recent), sp.From)
 	return start < end
 }
 
-// mayBeLeftOut reports whether the short window that is being agreed would not have slot n, whose bytes can then wait.
-func (t *track) mayBeLeftOut(n timeline.Slot) bool {
-	ch := t.ch
-	first, ok := ch.resuming()
+// MayBeLeftOut reports whether the short window that is being agreed would not have slot n, whose bytes can then wait.
+func (ch *Channel) MayBeLeftOut(t *slots.Track, n timeline.Slot) bool {
+	first, ok := ch.Resuming()
 	if first == 0 || t.IsLead() || n >= ch.Cfg.ShortWindowFrom(first) {
 		return false
 	}
 	together, _ := ch.Together()
 	return ok || together < policy.RejoinSpread // the peer's offers of the first edge may be on their way
-}
-
-// mayResumeFrom reports whether this store has voted for a short window at or above slot n, or learned of one.
-func (ch *channel) mayResumeFrom(n timeline.Slot) bool {
-	t := ch.lead()
-	return slices.ContainsFunc(t.Ledger().Within(n, config.Forever), func(e span.Span[slots.Entry]) bool { return e.Val.Marks.Has(outcome.Resumes) }) ||
-		slices.ContainsFunc(t.Open().Within(n, config.Forever), func(r slots.Span) bool { return r.Val.Mine().Vote.Marks.Has(outcome.Resumes) })
 }

@@ -1,4 +1,4 @@
-package store
+package formats
 
 import (
 	"slices"
@@ -7,9 +7,9 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// publishedFormats tells a feed's encoder the colour and shape of each video track's newest media, which it keeps where the ladder declares none.
+// PublishedFormats tells a feed's encoder the colour and shape of each video track's newest media, which it keeps where the ladder declares none.
 // The encoder saves nothing, and may start while the feed has others: during an SDR advertisement in an HLG channel, say.
-func (ch *channel) publishedFormats() []config.Format {
+func (ch *Channel) PublishedFormats() []config.Format {
 	if ch.Cfg.Feed == nil {
 		return nil
 	}
@@ -27,7 +27,7 @@ func (ch *channel) publishedFormats() []config.Format {
 	return formats
 }
 
-func (t *track) newestPublishedInit() []byte {
+func (t *Track) newestPublishedInit() []byte {
 	for _, decided := range slices.Backward(t.Ledger()) {
 		if !decided.Val.IsGap() {
 			return t.Init(decided.Val.Init)

@@ -1,0 +1,112 @@
+package routes
+
+import (
+	"cmp"
+	"slices"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
+)
+
+// ejecting is one channel's judgement of the sites. A site is judged by what it delivers, whatever
+// the cause: a slow link, disk, processor or input all show as a slot that had to wait for it. Each
+// store's status says whom it ejects, so that all three choose the same policy.Route.
+type ejecting struct {
+	late [outcome.Sites]health.Penalty
+
+	lateSlot timeline.Slot // the last whose own upload began later than a route waits
+}
+
+// Eject passes over sites that were late, and returns how many. One that has just died is passed over anyway, until it is back.
+// A store that is behind blames nobody.
+func (ch *Channel) Eject(tardy outcome.SiteSet, sites *policy.Sites) (count int64) {
+	now := ch.Clock.Now.Mono
+	for site := range outcome.Site(outcome.Sites) {
+		p := &ch.ejecting.late[site]
+		if !tardy.Has(site) || ch.Clock.Overloaded() || !sites.Peers[site].Prompt || p.Holds(now) {
+			continue
+		}
+		p.Impose(now, policy.FirstEjection)
+		count++
+		ch.Reconsider()
+	}
+	return count
+}
+
+// ejectionsToState returns whom this store says that it ejects.
+func (ch *Channel) ejectionsToState() outcome.SiteSet {
+	ejections, stated := ch.ejections(), ch.supply.OwnHints().Ejects
+	// An ejection that is lifted as another is imposed is lifted at once, since the route is moving anyway.
+	if graver := ejections&^stated != 0; !graver && !ch.mayPardon() {
+		ejections |= stated
+	}
+	return ejections
+}
+
+// ejections returns the sites that this store has reason to eject.
+func (ch *Channel) ejections() outcome.SiteSet {
+	ejections := ch.suspected()
+	if ch.supply.Refusing() {
+		return 1<<outcome.Sites - 1
+	}
+	if !ch.supply.Fed() || ch.ejecting.late[ch.Site].Holds(ch.Clock.Now.Mono) {
+		ejections = ejections.With(ch.Site)
+	}
+	return ejections
+}
+
+// unreached returns the sites whose voters have not been live here for longer than a quick restart. A site that hears both ends of a cut link could not tell otherwise.
+func (ch *Channel) unreached() (sites outcome.SiteSet) {
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		if p != nil && !p.Live() && ch.Clock.RanSince(p.PromptAt) >= policy.RejoinSpread {
+			sites = sites.With(p.Site)
+		}
+	}
+	return sites
+}
+
+// JudgeOwnUploads has the site eject itself as a sender while its uploads queue. Only it can tell that from a
+// slow link, so this works with no third site to turn to, and no slot has to wait to show when it is over.
+// One late slot may be a drop-out, so it takes two in a row.
+func (ch *Channel) JudgeOwnUploads() {
+	sh, n := &ch.ejecting, ch.Slot()-1
+	awaited := func(t *slots.Track) bool {
+		return t.Differs && ch.supply.Of(t).Begun() < n && ch.Cfg.Carries(int(t.Index), n)
+	}
+	if n == sh.lateSlot || ch.Late(n) < 2*ch.Cluster.RepairAfter || !slices.ContainsFunc(ch.Tracks, awaited) {
+		return
+	}
+	if n == sh.lateSlot+1 {
+		sh.late[ch.Site].Impose(ch.Clock.Now.Mono, max(policy.FirstSuspicion, 2*ch.Segment))
+		ch.supply.NoteQueued(n)
+	}
+	sh.lateSlot = n
+}
+
+// mayPardon reports whether a route could move back now at no cost in lag: the last slot has had time
+// to be decided, and the new stream has time to catch up with this one.
+func (ch *Channel) mayPardon() bool {
+	left, slot := -ch.Late(ch.Slot()), ch.Cfg.Duration()
+	return slot <= 4*policy.Chores || slot/2 <= left && left <= slot*3/4
+}
+
+// suspected returns the sites that the channel ejects for a suspicion, or because they were late. While one is
+// gravely at fault the other is forgiven a queue or a late slot: it is carrying both shares, and to
+// eject it too would make the sick site look no worse.
+func (ch *Channel) suspected() outcome.SiteSet {
+	var grave, slight outcome.SiteSet
+	now := ch.Clock.Now.Mono
+	for i, p := range ch.MembershipAt(ch.Slot()).Peers {
+		switch site := outcome.Site(i); {
+		case p == nil:
+		case p.UnderGraveSuspicion() || ch.Self.Disk.Holds(now):
+			grave = grave.With(site)
+		case p.UnderSuspicion() || ch.ejecting.late[site].Holds(now):
+			slight = slight.With(site)
+		}
+	}
+	return cmp.Or(grave, slight)
+}
