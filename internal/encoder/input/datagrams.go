@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"time"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/circular"
@@ -44,6 +45,11 @@ type udpDatagrams struct {
 	source          netip.Addr // if it is valid, other senders are ignored
 	buffer, control []byte
 	dropped         uint32
+
+	sender  oneSender
+	onRival func(netip.AddrPort) // may be nil
+	ready   [][]byte
+	one     [1][]byte // the usual room for those
 }
 
 func newUDPDatagrams(socket *net.UDPConn) *udpDatagrams {
@@ -51,7 +57,7 @@ func newUDPDatagrams(socket *net.UDPConn) *udpDatagrams {
 }
 
 func (d *udpDatagrams) next() (p []byte, missing uint32, err error) {
-	for {
+	for len(d.ready) == 0 {
 		size, controlSize, _, from, err := d.ReadMsgUDPAddrPort(d.buffer, d.control)
 		if err != nil {
 			return nil, 0, err
@@ -60,9 +66,15 @@ func (d *udpDatagrams) next() (p []byte, missing uint32, err error) {
 			continue
 		}
 		dropped := dropsIn(d.control[:controlSize])
-		missing, d.dropped = dropped-d.dropped, dropped
-		return d.buffer[:size], missing, nil
+		missing, d.dropped = missing+dropped-d.dropped, dropped
+		var rival netip.AddrPort
+		d.ready, rival = d.sender.offer(d.one[:0], d.buffer[:size], from, time.Now())
+		if rival.IsValid() && d.onRival != nil {
+			d.onRival(rival)
+		}
 	}
+	p, d.ready = d.ready[0], d.ready[1:]
+	return p, missing, nil
 }
 
 // srtDatagrams knows of all, by their sequence numbers. SRT gives up those that it cannot have sent again in time.

@@ -28,6 +28,7 @@ type socket struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	feeds   list[*feed]
+	rival   atomic.Pointer[rival]
 }
 
 // feed is what arrives at one address.
