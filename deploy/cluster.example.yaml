@@ -95,7 +95,7 @@ channels:
     segment: 2                           # seconds, as an exact number such as 1.92 or 2002/1000
     offset: 0                            # seconds added to the source's timestamps
     external: false                      # true if real encoders feed it by CMAF ingest
-    # feed: {input: "udp://239.1.1.1:5000", offset: 0}   # the sites' encoders make it from MPEG-TS: see docs/feeds.md
+    # feed: {input: "udp://239.1.1.1:5000"}   # the sites' encoders make it from MPEG-TS: see docs/feeds.md
     slate: false                         # true fills a lost slot with a slate in place of a gap
     order: [ashford, brennan-point, coralline]   # whose pictures to prefer; without it, channels are spread over the sites
     # distrust:                          # never publish this site's own pictures in these slots

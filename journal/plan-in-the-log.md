@@ -102,7 +102,7 @@ These are the steps for the plan. [The log's](control-log.md#what-the-switch-has
    one that is active. An archived channel is served from the archive alone. Without a member they cannot learn of it, so write its record into the archive before it is archived. Answer 503, and not 404, while no member answers.
    Owners must also expire, repair and erase archived channels, which are in no share: page through `State.Channels`.
 6. **Cues.** A store hears `Cue.Signals` for each of a record's `Cues` when the record changes, as it would an encoder's.
-7. **A feed with no offset** has `Feed.FindOffset`, which no encoder obeys yet: it would take 0. Until encoders find offsets, set `needsOffsets` in config's `newReader`, so that the API refuses it. Afterwards delete that field and `ParseForLog`.
+7. **A feed with no offset** has `Feed.FindOffset`, and its voters [find one](following-anchors.md).
 8. **Commands.** In `cmd/lockstep/main.go`, unhide `channel`, `history` and `export`, and put the commands of `control.go` in the places of `apply`, `takedown` and `cue`. `control place` makes its moves itself, where `place FILE`
    writes a file; keep both or say so in the changelog. `apply` and `takedown` no longer say which nodes have heard. `clusterFlags.operator` and the console take the cluster from `client.Export`, parsed with the host's settings, and fall back on the file. `archive confirm` and `abandon` post to `/v1/catalog`.
    `status` names a node whose own file's plan has been edited.

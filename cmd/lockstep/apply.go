@@ -37,7 +37,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next, err := config.ParseForLog(content, filepath.Dir(c.path()))
+	next, err := config.Parse(content, filepath.Dir(c.path()))
 	if err != nil {
 		return err
 	}

@@ -134,7 +134,7 @@ func (f *keyFlags) keys() (document.Keys, error) {
 	return keys, nil
 }
 
-// setPair sets a key from text such as feed.offset=0. A value is YAML only if it is a list, a mapping, a number or a flag.
+// setPair sets a key from text such as feed.use=backup. A value is YAML only if it is a list, a mapping, a number or a flag.
 func setPair(keys document.Keys, pair string) error {
 	path, text, isPair := strings.Cut(pair, "=")
 	if !isPair {

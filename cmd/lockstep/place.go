@@ -69,7 +69,7 @@ func (c *placeCmd) move(ctx context.Context) error {
 		return err
 	}
 	dir := filepath.Dir(c.path())
-	proposal, text, err := c.propose(config.ParseForLog, exported.File.Join(nil), dir)
+	proposal, text, err := c.propose(config.Parse, exported.File.Join(nil), dir)
 	if err != nil {
 		return client.Mistake(err)
 	}

@@ -184,7 +184,7 @@ func (u *upCmd) settle(ctx context.Context, folder *local.Folder) (_ *config.Clu
 			return nil, err
 		}
 	}
-	return folder.RefitFeed(ctx, cfg)
+	return cfg, nil
 }
 
 func (u *upCmd) generate(ctx context.Context, folder *local.Folder) (_ *config.Cluster, err error) {

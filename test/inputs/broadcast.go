@@ -4,8 +4,11 @@ package inputs
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,13 +20,18 @@ import (
 	"lockstep/test/rig"
 )
 
+const backupDelay = 130 * time.Millisecond
+
 // Channel describes one of a Broadcast.
 type Channel struct {
-	Name    string
-	Primary Programme
-	Others  []Programme           // that the test will send, so that they are encoded beforehand
-	Unfed   bool                  // its primary starts stopped
-	Edit    func(*config.Channel) // may be nil
+	Name          string
+	Primary       Programme
+	Backup        *Programme            // its timestamps are unrelated, and it comes a little later
+	Offset        bool                  // the plan gives the one that fits the primary
+	Others        []Programme           // that the test will send, so that they are encoded beforehand
+	Unfed         bool                  // its primary starts stopped
+	Edit          func(*config.Channel) // may be nil
+	MaxSourceSkew time.Duration         // unless 0, the whole cluster's
 }
 
 // Broadcast is a running cluster whose channels have feeds. Its methods count slots from the first that began after Start.
@@ -31,14 +39,15 @@ type Broadcast struct {
 	*rig.Cluster
 	Feeds map[string]*Feed
 
-	first timeline.Slot
+	first    timeline.Slot
+	changing sync.Mutex
 }
 
 // Feed is a running Channel.
 type Feed struct {
 	*Broadcast
-	Channel *config.Channel
-	Primary *Sender
+	Channel         *config.Channel
+	Primary, Backup *Sender
 }
 
 // Start returns once every channel that is fed is on air.
@@ -49,6 +58,7 @@ func Start(t *testing.T, channels ...Channel) *Broadcast {
 	b.Cluster = rig.New(t, rig.Options{Channels: len(channels), Edit: func(c *config.Cluster) {
 		c.Source = nil
 		for i, described := range channels {
+			c.MaxSourceSkew = cmp.Or(described.MaxSourceSkew, c.MaxSourceSkew)
 			b.Feeds[described.Name] = b.newFeed(t, described, c.Channels[i], port+2*outcome.Sites*i)
 		}
 	}})
@@ -61,14 +71,17 @@ func Start(t *testing.T, channels ...Channel) *Broadcast {
 			rig.Eventually(t, 30*time.Second, f.isOnAir(t))
 		}
 	}
-	b.first = b.Config.Channels[0].SlotAt(time.Now()) + 1
+	b.CountFromNow()
 	return b
 }
+
+// CountFromNow makes the next slot the one that is counted as 0.
+func (b *Broadcast) CountFromNow() { b.first = b.Config.Channels[0].SlotAt(time.Now()) + 1 }
 
 func encodeAll(channels []Channel) error {
 	var group errgroup.Group
 	for _, ch := range channels {
-		for _, p := range append([]Programme{ch.Primary}, ch.Others...) {
+		for _, p := range append([]Programme{ch.Primary, *cmp.Or(ch.Backup, &ch.Primary)}, ch.Others...) {
 			group.Go(func() error {
 				_, err := p.encoded()
 				return err
@@ -94,7 +107,12 @@ func (b *Broadcast) newFeed(t *testing.T, described Channel, ch *config.Channel,
 	zero := ch.Start(ch.First).Add(-lead)
 	f := &Feed{Broadcast: b, Primary: newSender(t, described.Primary, zero, zeroPTS, port)}
 	offset := (timeline.PTSOf(zero.Sub(ch.Epoch)) - zeroPTS) & (timeline.PTSWrap - 1)
-	ch.Feed = &config.Feed{Inputs: f.Primary.Inputs(), Offsets: []config.FeedOffset{{Ticks: offset}}}
+	ch.Feed = &config.Feed{Inputs: f.Primary.Inputs(), Offsets: []config.FeedOffset{{Ticks: offset}}, FindOffset: !described.Offset}
+	if described.Backup != nil {
+		f.Backup = newSender(t, *described.Backup, zero.Add(backupDelay), 1_234_567_891, port+outcome.Sites)
+		ch.Feed.Backups = f.Backup.Inputs()
+		f.Backup.play()
+	}
 	if described.Unfed {
 		f.Primary.Stop()
 	}
@@ -105,8 +123,30 @@ func (b *Broadcast) newFeed(t *testing.T, described Channel, ch *config.Channel,
 	return f
 }
 
+// ChangeFeed edits the channel's feed in the plan.
+func (f *Feed) ChangeFeed(edit func(*config.Feed)) {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	f.Change(func(c *config.Cluster) { edit(c.Channel(f.Channel.Name).Feed) })
+}
+
+// ExpectStatus waits for `lockstep status` to say something of the channel.
+func (f *Feed) ExpectStatus(t testing.TB, words string) {
+	t.Helper()
+	rig.Eventually(t, 15*time.Second, func() error {
+		report, _ := rig.Lockstep(t, "status", "--dir", f.Dir, "--channel", f.Channel.Name) // trouble gives it an exit code
+		if !strings.Contains(report, words) {
+			return fmt.Errorf("status does not say %q:\n%s", words, report)
+		}
+		return nil
+	})
+}
+
 // Slot returns a slot's number on the channels' timeline.
 func (b *Broadcast) Slot(slot int) timeline.Slot { return b.first + timeline.Slot(slot) }
+
+// Now returns the present slot.
+func (b *Broadcast) Now() int { return int(time.Now().UnixNano()/int64(PerSlot*frame) - b.first) }
 
 // At returns the time that lies so far into a slot.
 func (b *Broadcast) At(slot int, into time.Duration) time.Time {

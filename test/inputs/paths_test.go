@@ -16,7 +16,7 @@ func TestFaultsOfOneHeadEndsPaths(t *testing.T) {
 		f.Copies(t, 2, 1, 4).Expect(t, Want{})
 	}}, Story{Channel{Name: "mpeg2", Primary: Programme{Name: 3, MPEG2: true}}, func(t *testing.T, f *Feed) {
 		f.Published(t, 0, 4).Expect(t, Want{})
-	}}, Story{Channel{Name: "spliced", Others: []Programme{{Name: 1}}}, func(t *testing.T, f *Feed) {
+	}}, Story{Channel{Name: "spliced", Offset: true, Others: []Programme{{Name: 1}}}, func(t *testing.T, f *Feed) {
 		f.SleepUntil(1, 300*time.Millisecond)
 		f.Primary.Splice(Programme{Name: 1})
 		slots := f.Published(t, 0, 4)

@@ -24,7 +24,8 @@ type Sender struct {
 
 	position time.Duration // in the programme
 	at       time.Time     // when it was there
-	speed    float64
+	toGain   time.Duration
+	gainRate float64
 	paths    [outcome.Sites]path
 }
 
@@ -45,7 +46,7 @@ type path struct {
 
 // newSender returns one that shows picture 0 at a time, with a timestamp, and sends to three ports in a row.
 func newSender(t testing.TB, p Programme, zero time.Time, pts timeline.PTS, port int) *Sender {
-	s := &Sender{t: t, at: zero, speed: 1}
+	s := &Sender{t: t, at: zero}
 	s.Replace(p)
 	for i := range s.paths {
 		to := &s.paths[i]
@@ -98,8 +99,10 @@ func (s *Sender) Damage(alter func(u mpegts.Unit, packets []byte) []byte, sites 
 	s.change(sites, func(p *path) { p.alter = alter })
 }
 
-// SetSpeed makes the head end's clock run so many times as fast as the hosts'.
-func (s *Sender) SetSpeed(speed float64) { s.change(nil, func(*path) { s.speed = speed }) }
+// Gain makes the head end's clock run fast, until it has gained so much on the hosts' in a time.
+func (s *Sender) Gain(by, over time.Duration) {
+	s.change(nil, func(*path) { s.toGain, s.gainRate = by, by.Seconds()/over.Seconds() })
+}
 
 func (s *Sender) change(sites []int, edit func(*path)) {
 	s.mu.Lock()
@@ -127,7 +130,8 @@ func (s *Sender) sendDue(conn *net.UDPConn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	s.position, s.at = s.position+time.Duration(float64(now.Sub(s.at))*s.speed), now
+	gained := max(min(time.Duration(float64(now.Sub(s.at))*s.gainRate), s.toGain), 0)
+	s.position, s.toGain, s.at = s.position+now.Sub(s.at)+gained, s.toGain-gained, now
 	for i := range s.paths {
 		p := &s.paths[i]
 		for datagram := range slices.Chunk(p.packetsTo(s.position-p.delay), mpegts.Datagram) {

@@ -15,11 +15,19 @@ type Story struct {
 // count against -parallel, since they mostly sleep.
 func Tell(t *testing.T, stories ...Story) {
 	t.Helper()
-	var channels []Channel
+	Start(t, ChannelsOf(stories)...).Tell(t, stories...)
+}
+
+// ChannelsOf returns those that the stories need.
+func ChannelsOf(stories []Story) (channels []Channel) {
 	for _, story := range stories {
 		channels = append(channels, story.Channel)
 	}
-	b := Start(t, channels...)
+	return channels
+}
+
+// Tell tells stories of channels that are running.
+func (b *Broadcast) Tell(t *testing.T, stories ...Story) {
 	var telling sync.WaitGroup
 	for _, story := range stories {
 		telling.Go(func() { t.Run(story.Name, func(t *testing.T) { story.Tell(t, b.Feeds[story.Name]) }) })

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"lockstep/internal/encoder/input"
-	"lockstep/internal/encoder/survey"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -89,7 +88,7 @@ func (rs *Relays) run(ctx context.Context, r *relay, ch *config.Channel, log *sl
 		return nil
 	}
 	for ctx.Err() == nil {
-		if err := play(ctx, ch, survey.GridOf(ch), send); ctx.Err() == nil {
+		if err := play(ctx, ch, ch.FinestGrid(), send); ctx.Err() == nil {
 			log.Warn("the file stopped playing, and starts again", "cause", err)
 			time.Sleep(time.Second)
 		}

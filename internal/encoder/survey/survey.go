@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/encoder/input"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/plan/config"
 )
 
 // length is how long a feed is watched, from its first picture.
@@ -127,28 +126,9 @@ func UsualRate(frames float64) timeline.Ratio {
 	return slices.MinFunc(rates, func(a, b timeline.Ratio) int { return cmp.Compare(miss(a), miss(b)) })
 }
 
-// Offset returns the offset that fits the feed to a grid that counts from epoch.
-func (f Feed) Offset(epoch time.Time, grid timeline.Grid) timeline.PTS {
-	return Offset(f.prompt, f.promptAt.Sub(epoch), grid)
-}
-
-// Ahead returns how far ahead of this host's clock the feed is, by some offset.
-func (f Feed) Ahead(epoch time.Time, offset timeline.PTS) time.Duration {
-	return mpegts.Between(timeline.PTSOf(f.promptAt.Sub(epoch)), f.prompt.DTS+offset)
-}
-
-// Offset returns the one by which a picture is decoded about when it arrived, and shown on a frame of the grid.
-func Offset(picture mpegts.Unit, arrived time.Duration, grid timeline.Grid) timeline.PTS {
+// Offset returns the one by which a picture is decoded about when it arrived, and shown on a frame of a grid that counts from 1970.
+func (f Feed) Offset(grid timeline.Grid) timeline.PTS {
+	picture, arrived := f.prompt, f.promptAt.Sub(time.Unix(0, 0))
 	shown := grid.FrameTime(grid.NearestFrame(arrived + mpegts.Between(picture.DTS, picture.PTS)))
 	return (timeline.PTSOf(shown) - picture.PTS) & (timeline.PTSWrap - 1)
-}
-
-// GridOf returns the grid of a channel's video track with the most frames.
-func GridOf(ch *config.Channel) (finest timeline.Grid) {
-	for _, t := range ch.Tracks {
-		if rate := t.Grid.Rate; t.Kind == config.Video && rate.Num*finest.Rate.Den >= finest.Rate.Num*rate.Den {
-			finest = t.Grid
-		}
-	}
-	return finest
 }

@@ -25,7 +25,7 @@ func TestTheRateIsFoundThroughRoundingAndAHole(t *testing.T) {
 func TestTheOffsetPutsAPictureOnTheGridAndOnTime(t *testing.T) {
 	grid, _ := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(30000, 1001), timeline.Ratio{}, 0)
 	picture, arrived := mpegts.Unit{DTS: timeline.PTSWrap - 1000, PTS: 5006}, 500_000*time.Hour+12*time.Millisecond
-	offset := Offset(picture, arrived, grid)
+	offset := Feed{prompt: picture, promptAt: time.Unix(0, 0).Add(arrived)}.Offset(grid)
 	shown, decoded := (picture.PTS + offset).Unwrap(arrived), (picture.DTS + offset).Unwrap(arrived)
 	if shown != grid.FrameTime(grid.NearestFrame(shown)) || (decoded-arrived).Abs() > 17*time.Millisecond {
 		t.Errorf("a picture that came at %s is decoded at %s and shown at %s", arrived, decoded, shown)

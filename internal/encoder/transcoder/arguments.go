@@ -84,9 +84,11 @@ func (o *output) zero() int64 {
 	return keyTicks + (o.cutter.track.Grid.FrameTime(o.anchor)-o.run.keyAt).Microseconds()*timeline.PTSRate/1e6
 }
 
-// bias is added to the pictures' times for the fps filter, which shows the last picture that rounds to each frame. Three tenths of
+// biasOf is added to the pictures' times for the fps filter, which shows the last picture that rounds to each frame. Three tenths of
 // a frame keep that from being a tie, which sites might break differently, when the feed has two, three or four times the rate.
-func (c *cutter) bias() time.Duration { return frameOf(c.track.Grid.Rate) * 3 / 10 }
+func biasOf(rate timeline.Ratio) time.Duration { return frameOf(rate) * 3 / 10 }
+
+func (c *cutter) bias() time.Duration { return biasOf(c.track.Grid.Rate) }
 
 // pictureOptions returns those of a video track's encoder.
 func (o *output) pictureOptions() string {

@@ -1,25 +1,15 @@
-// Package transcoder turns a channel's MPEG-TS feed into its tracks at one site. The feed's own timestamps
-// and the cluster file's offset place every frame, so sites agree with no word between them.
-//
-// ffmpeg decodes and encodes, and hides whatever it can. So it is never shown a loss: each ffmpeg is one
-// Run, which gets an unbroken piece of one stream from a keyframe on, and ends where that piece does. A slot
-// is complete only if it lies wholly within one run. See journal/contribution-feed.md.
-//
-// A Channel is a state machine. It starts no goroutine, reads no clock, does no I/O and saves nothing:
-// its host calls it under the uploader's lock.
 package transcoder
 
 import (
 	"cmp"
 	"log/slog"
-	"reflect"
 	"slices"
 	"time"
 
-	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 )
 
 const (
@@ -35,15 +25,23 @@ const (
 	makesNothing = "no pictures are being encoded"
 )
 
-// Channel is one feed at one site.
+// Channel is one input of a channel, at one site.
 type Channel struct {
-	out    *uploader.Channel
-	launch func(*Run) Process
+	*common
+	which  anchor.Input
+	source config.FeedSource
 	log    *slog.Logger
 
-	cfg     *config.Channel
-	maxSkew time.Duration
-	now     timeline.Instant // of the call under way
+	reading  bool // a store has answered
+	unread   []arrival
+	recorded anchor.Selection
+	anchors  []anchor.Anchor // of the present time base
+	kept     kept
+
+	// Where the plan has changed the input's source, each feed has the slots [from, until).
+	from, until          timeline.Slot
+	replaces, replacedBy *Channel
+	replacedAt           time.Duration
 
 	demuxer    mpegts.Demuxer
 	streams    []*mpegts.Stream // of the programme
@@ -57,7 +55,6 @@ type Channel struct {
 	heardOf    map[*mpegts.Stream]*sound
 	played     map[*mpegts.Stream]bool // it has brought something
 	form       mpegts.Form
-	opening    opening
 	preferred  int // the transfer function that SEI gives for the present sequence, or 0
 	pace       pace
 	reorder    reorder
@@ -69,51 +66,63 @@ type Channel struct {
 	failures   map[lane]string // why ffmpeg last ended, unless it has made a slot since
 	early      []early
 	launchAt   time.Duration // the earliest that a run may replace one
-	encodingAt time.Duration // when there last was a run of pictures
+	encodingAt time.Duration // when there last was a run of pictures, or no need of one
 	saidAt     map[string]time.Duration
 }
 
-// New returns a Channel that hands its segments to out. Call Configure next.
-func New(out *uploader.Channel, launch func(*Run) Process, log *slog.Logger, now timeline.Instant) *Channel {
-	ch := &Channel{out: out, launch: launch, log: log, now: now, encodingAt: now.Mono, saidAt: map[string]time.Duration{}}
+func newChannel(c *common, which anchor.Input, log *slog.Logger) *Channel {
+	ch := &Channel{common: c, which: which, log: log.With("input", which), until: config.Forever, encodingAt: c.now.Mono, saidAt: map[string]time.Duration{}}
 	ch.heardOf, ch.played, ch.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
-	ch.demuxer = mpegts.Demuxer{Provisional: true, OnProgramme: ch.programme, OnUnit: ch.unit, OnLoss: ch.loss, OnCue: ch.cue}
+	ch.demuxer = mpegts.Demuxer{
+		Provisional: true, OnProgramme: ch.programme, OnUnit: ch.arrive,
+		OnLoss: func(s *mpegts.Stream) { ch.admit(event{unit: mpegts.Unit{Stream: s}, lost: true}) },
+		OnCue:  func(section []byte) { ch.admit(event{cue: slices.Clone(section)}) },
+	}
 	return ch
 }
 
-// Configure follows a change of the cluster file that leaves the channel's fingerprint as it was.
-func (ch *Channel) Configure(cfg *config.Channel, maxSkew time.Duration, tenures config.Tenures) {
-	changed := !reflect.DeepEqual(cfg, ch.cfg)
-	ch.cfg, ch.maxSkew = cfg, maxSkew
-	ch.demuxer.Choose(cfg.Feed.Program)
+// followPlan takes a change of the channel.
+func (ch *Channel) followPlan() {
+	ch.demuxer.Choose(ch.source.Program)
 	ch.choosePictures()
 	ch.chooseSounds()
+	current := ch.current()
 	for _, r := range ch.runs {
-		if current := ch.current(); changed && r.from > current && !r.fitsPlan(current) {
+		if r.from > current && !r.fitsPlan(current) {
 			r.abort() // it has not begun
-		} else if changed {
+		} else {
 			r.until = min(r.until, ch.planEnd(max(r.from, current)))
 		}
 	}
-	ch.discardEarly(func(o config.FeedOffset) bool { return !slices.Contains(cfg.Feed.Offsets, o) })
-	ch.out.Route(cfg, tenures)
 }
 
-// Close ends the runs and the uploads.
-func (ch *Channel) Close() {
+func (ch *Channel) cutRuns() {
+	for _, r := range ch.runs {
+		r.cut()
+	}
+}
+
+func (ch *Channel) abortRuns() {
 	for _, r := range ch.runs {
 		r.abort()
 	}
-	ch.out.Close()
 }
 
-// Receive takes the feed's next bytes.
-func (ch *Channel) Receive(p []byte, now timeline.Instant) {
-	ch.now, ch.receivedAt = now, now.Mono
+func (ch *Channel) isEncoding() bool {
+	return slices.ContainsFunc(ch.runs, func(r *Run) bool { return !r.ending })
+}
+
+// receive takes the feed's next bytes.
+func (ch *Channel) receive(p []byte) {
+	ch.receivedAt = ch.now.Mono
+	if !ch.reading {
+		ch.setAside(p)
+		return
+	}
 	tables := ch.demuxer.Tables()
 	_, _ = ch.demuxer.Write(p) // it never fails
 	if ch.demuxer.Tables() != tables {
-		ch.tabledAt = now.Mono
+		ch.tabledAt = ch.now.Mono
 	}
 }
 
@@ -153,18 +162,42 @@ func (ch *Channel) loss(s *mpegts.Stream) {
 	}
 }
 
-func (ch *Channel) unit(u mpegts.Unit) {
-	if u.Stream.Kind == mpegts.Sound && u.Timed && ch.pace.begun && mpegts.Between(ch.pace.last, u.DTS).Abs() > soundSkew {
-		ch.loss(u.Stream)
+// arrive takes each unit as it comes.
+func (ch *Channel) arrive(u mpegts.Unit) {
+	if u.Stream.Kind == mpegts.Sound && u.Timed && ch.clock.begun && mpegts.Between(ch.clock.lastDTS, u.DTS).Abs() > soundSkew {
+		ch.admit(event{unit: mpegts.Unit{Stream: u.Stream}, lost: true})
 		return
 	}
 	ch.heardAt[u.Stream], ch.played[u.Stream] = ch.now.Mono, true
+	if u.Stream == ch.video && u.Timed {
+		ch.observe(u)
+	}
+	ch.admit(event{unit: u})
+}
+
+// handle takes each event in order, either as it comes or as it leaves the delay line.
+func (ch *Channel) handle(e event, mayStartRuns bool) {
+	switch {
+	case e.unit.Stream == nil:
+		ch.cue(e.cue)
+	case !slices.Contains(ch.streams, e.unit.Stream): // it has left the programme since
+	case e.lost:
+		ch.loss(e.unit.Stream)
+	default:
+		ch.unit(e.unit, mayStartRuns)
+	}
+}
+
+func (ch *Channel) unit(u mpegts.Unit, mayStartRuns bool) {
 	switch {
 	case u.Stream.Kind == mpegts.Sound:
 		u = ch.hearSound(u)
 	case u.Stream != ch.video:
 	case u.Timed:
 		ch.picture(u)
+		if u.Key && mayStartRuns {
+			ch.keyframe(u)
+		}
 	default:
 		ch.pace.fields += ch.form.CountFields(u)
 	}
@@ -194,33 +227,43 @@ func (ch *Channel) picture(u mpegts.Unit) {
 		ch.form.Transfer = cmp.Or(ch.preferred, ch.form.Transfer)
 	}
 	ch.pace.fields = ch.form.CountFields(u)
-	ch.follow(u)
-	if u.Key {
-		ch.opening.note(ch.form.VideoFormat, ch.current() >= ch.cfg.First)
-		ch.followFormat(u)
+}
+
+// keyframe starts the runs that are lacking, and those that its format needs.
+func (ch *Channel) keyframe(u mpegts.Unit) {
+	ch.opening.note(ch.form.VideoFormat, ch.current() >= ch.cfg.First)
+	ch.followFormat(u)
+	if ch.replacedBy == nil {
 		ch.cover(u)
 	}
 }
 
+// cue passes on an SCTE-35 section, if its picture is one that airs.
 func (ch *Channel) cue(section []byte) {
-	ch.out.SetTime(ch.sourceNow(), ch.clock.timed)
+	placing, n := ch.cueAnchor(section)
+	if !ch.clock.timed || !ch.hasTurn(n) {
+		return
+	}
+	ch.out.SetTime(ch.sourceNow(), true)
 	// The cue's own time is rounded down, so this is rounded up. A splice on a slot's boundary then stays there.
-	offset := -(-ch.cueOffset(section)).Unwrap(0)
+	offset := -(-placing.Offset).Unwrap(0)
 	if err := ch.out.Cue(section, offset); err != nil {
 		ch.say("an SCTE-35 section of the feed cannot be read, and is passed over", "cause", err)
 	}
 }
 
-// Tick ends runs that are over or stuck, and tells the uploader the time and what is pending. Call it before the uploader's.
-func (ch *Channel) Tick(now timeline.Instant) {
+func (ch *Channel) tick() {
+	now := ch.now
 	// An encoder that was not running has heard no silence: the feed may be waiting in its socket.
 	if missed := now.Mono - ch.tickedAt; missed > missedTicks {
 		for s, at := range ch.heardAt {
 			ch.heardAt[s] = min(at+missed, now.Mono)
 		}
 	}
-	ch.now, ch.tickedAt = now, now.Mono
-	ch.out.SetTime(ch.sourceNow(), ch.clock.timed)
+	ch.tickedAt = now.Mono
+	if !ch.hasTurn(ch.current()) {
+		ch.encodingAt = now.Mono
+	}
 	ch.runs = slices.DeleteFunc(ch.runs, func(r *Run) bool { return r.over })
 	for _, r := range ch.runs {
 		if r.lane == picturesLane {
@@ -232,7 +275,7 @@ func (ch *Channel) Tick(now timeline.Instant) {
 		ch.choosePictures()
 	}
 	if ch.onAir() && now.Mono-ch.encodingAt >= sayEvery && now.Mono >= ch.saidAt[makesNothing] {
-		status := ch.Status()
+		status := ch.status()
 		ch.say(makesNothing, "cause", status.Condition, "detail", status.Detail)
 	}
 }
@@ -241,6 +284,7 @@ func (ch *Channel) Tick(now timeline.Instant) {
 func (ch *Channel) madeSlot(l lane) {
 	delete(ch.failures, l)
 	ch.demuxer.Provisional = false
+	ch.reportSelection()
 }
 
 func (ch *Channel) onAir() bool { return ch.cfg.First <= ch.current() && ch.current() < ch.cfg.End }

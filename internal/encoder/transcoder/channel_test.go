@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -115,13 +116,15 @@ func (h *headEnd) wrongPicture() error {
 
 // concealer gives a frame for every place on the grid, and repeats a picture across a hole, as ffmpeg does.
 type concealer struct {
-	run      *transcoder.Run
-	demuxer  mpegts.Demuxer
-	input    bytes.Buffer
-	shown    *mpegts.Unit
-	sounded  timeline.PTS // frames of sound
-	finished bool
-	paused   bool
+	run        *transcoder.Run
+	demuxer    mpegts.Demuxer
+	input      bytes.Buffer
+	shown      *mpegts.Unit
+	sounded    timeline.PTS // frames of sound
+	finished   bool
+	paused     bool
+	countsFrom timeline.PTS
+	isSound    func() bool
 }
 
 func (c *concealer) Write(p []byte)   { c.input.Write(p) }
@@ -130,23 +133,28 @@ func (c *concealer) Finish()          { c.finished = true }
 func (c *concealer) Kill()            { c.finished = true }
 
 // zero returns the timestamp from which a filter counts.
-func (c *concealer) zero(filter string) (zero timeline.PTS) {
+func (c *concealer) zero(filter string) timeline.PTS {
+	if c.countsFrom != 0 {
+		return c.countsFrom
+	}
 	_, rest, _ := strings.Cut(strings.Join(slices.Concat(c.run.Arguments(), c.run.SoundArguments(c.run.Outputs()-1)), " "), "]"+filter+"=PTS-")
-	_, _ = fmt.Sscanf(rest, "%d", &zero)
-	return zero
+	_, _ = fmt.Sscanf(rest, "%d", &c.countsFrom)
+	return c.countsFrom
 }
 
 func (c *concealer) work(now timeline.Instant) {
 	if c.paused {
 		return
 	}
-	isSound := c.run.SoundArguments(0) != nil
+	if c.isSound == nil {
+		c.isSound = sync.OnceValue(func() bool { return c.run.SoundArguments(0) != nil })
+	}
+	isSound := c.isSound()
 	if !isSound {
 		c.run.Init(0, []byte("init"), cmaf.Init{Timescale: 25000})
 	}
-	zero := c.zero("setpts")
 	show := func() {
-		if c.shown.PTS >= zero {
+		if c.shown.PTS >= c.zero("setpts") {
 			c.run.Samples(0, []cmaf.Sample{{Data: c.shown.Data[6:10]}}, now)
 		}
 	}
@@ -229,7 +237,7 @@ func TestAStoreThatWasAwayGetsEverySlot(t *testing.T) {
 
 func (h *headEnd) newOffset(from timeline.Slot) {
 	next := *h.cfg
-	next.Feed = &config.Feed{Offsets: append(slices.Clone(h.cfg.Feed.Offsets), config.FeedOffset{From: first + from, Ticks: fittingOffset(h.jump)})}
+	next.Feed = &config.Feed{Inputs: h.cfg.Feed.Inputs, Offsets: append(slices.Clone(h.cfg.Feed.Offsets), config.FeedOffset{From: first + from, Ticks: fittingOffset(h.jump)})}
 	h.Configure(&next, time.Minute, tenures)
 }
 
@@ -241,7 +249,7 @@ func TestAJumpIsSaidAndANewOffsetEndsIt(t *testing.T) {
 		h.send(2*perSlot, nil)
 		h.newOffset(6)
 		h.send(8*perSlot+2, nil)
-		if want := fmt.Sprintf("by=%s offset_that_fits=%d", by, fittingOffset(h.jump)); !strings.Contains(h.log.String(), want) {
+		if want := fmt.Sprint("by=", by); !strings.Contains(h.log.String(), want) {
 			t.Errorf("the log lacks %q:\n%s", want, &h.log)
 		}
 		for n := range h.copies[0] {

@@ -13,8 +13,10 @@ import (
 
 // choice is the stream that a track takes. A track would rather have gaps than carry another.
 type choice struct {
-	stream *mpegts.Stream // nil if it is not there
-	pid    uint16         // that the track named
+	stream    *mpegts.Stream // nil if it is not there
+	pid       uint16         // that the track named
+	taken     uint16         // of the stream that it last had
+	hasPlayed bool           // since this encoder started
 	// others were listed beside that stream while it played, so none of them is that stream, though it may be labelled alike.
 	others map[*mpegts.Stream]label
 }
@@ -53,7 +55,8 @@ func (ch *Channel) choosePictures() {
 			candidates = append(candidates, candidate{stream: s})
 		}
 	}
-	ch.settle(&ch.pictures, pid, candidates)
+	firstVideo := slices.IndexFunc(ch.cfg.Tracks, func(t config.Track) bool { return t.Kind == config.Video })
+	ch.settle(&ch.pictures, firstVideo, pid, candidates)
 	if ch.pictures.stream != ch.video {
 		for _, r := range ch.runs {
 			r.stop(ch.video)
@@ -90,7 +93,7 @@ func (ch *Channel) chooseSounds() {
 			}
 		}
 		slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-		ch.settle(&ch.sounds[i], tracks[i].PID, candidates)
+		ch.settle(&ch.sounds[i], i, tracks[i].PID, candidates)
 	}
 }
 
@@ -156,27 +159,32 @@ func (ch *Channel) isEmpty(s *mpegts.Stream) bool { return !ch.played[s] && !ch.
 
 // settle picks one of the candidates, which are in order. A stream that has played stays for as long as none fits better, even
 // through silence. One that is empty gives way to the next, unless that is in another language.
-func (ch *Channel) settle(c *choice, pid uint16, candidates []candidate) {
+func (ch *Channel) settle(c *choice, track int, pid uint16, candidates []candidate) {
 	if c.pid != pid || c.others == nil {
-		*c = choice{pid: pid, others: map[*mpegts.Stream]label{}}
+		*c = choice{pid: pid, hasPlayed: c.hasPlayed, others: map[*mpegts.Stream]label{}}
 	}
 	maps.DeleteFunc(c.others, func(s *mpegts.Stream, was label) bool { return labelOf(s) != was || !slices.Contains(ch.streams, s) })
+	recalled := ch.recall(c, track)
 	candidates = slices.DeleteFunc(candidates, func(o candidate) bool {
 		_, isOther := c.others[o.stream]
 		return isOther && pid == 0
 	})
-	was := c.stream
+	was := cmp.Or(recalled, c.stream)
 	c.stream = nil
 	for _, o := range candidates {
 		best := candidates[0]
 		standsIn := baseOf(best.stream.Language) == "" || best.stream.Language == o.stream.Language
-		stays := o.stream == was && ch.played[was] && (o.rank == best.rank || ch.isEmpty(best.stream))
-		if c.stream == nil || stays || ch.isEmpty(c.stream) && !ch.isEmpty(o.stream) && standsIn {
+		stays := o.stream == was && (ch.played[was] || was == recalled) && (o.rank == best.rank || ch.isEmpty(best.stream))
+		if c.stream == nil || stays || c.stream != recalled && ch.isEmpty(c.stream) && !ch.isEmpty(o.stream) && standsIn {
 			c.stream = o.stream
 		}
 	}
+	if !ch.played[c.stream] {
+		return
+	}
+	c.taken, c.hasPlayed = c.stream.PID, true
 	for _, s := range ch.streams {
-		if s != c.stream && ch.played[c.stream] {
+		if s != c.stream {
 			c.others[s] = labelOf(s)
 		}
 	}

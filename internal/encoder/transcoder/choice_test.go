@@ -188,7 +188,7 @@ func TestTheStatusSaysWhyNothingIsMade(t *testing.T) {
 			h.withTracks("en", "en commentary 257")
 			return nil
 		}},
-		{transcoder.WrongOffset, fmt.Sprint(fittingOffset(timeline.PTSOf(time.Hour))), func(h *headEnd) func(int, []byte) []byte {
+		{transcoder.NoAnchor, "no anchor for these timestamps", func(h *headEnd) func(int, []byte) []byte {
 			h.jump = timeline.PTSOf(time.Hour)
 			return nil
 		}},

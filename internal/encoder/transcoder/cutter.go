@@ -74,7 +74,8 @@ func (c *cutter) giveUpBroken() { c.giveUp(func(n timeline.Slot) bool { return !
 // owe tells the uploader of the slots up to n, so that the store waits for them.
 func (c *cutter) owe(n timeline.Slot) {
 	for ; c.unowed <= n && c.unowed < c.run.until; c.unowed++ {
-		if c.whole(c.unowed) {
+		// A run of the time base before may still be finishing that slot.
+		if c.whole(c.unowed) && !c.out.IsGrowing(c.unowed) {
 			c.pending = append(c.pending, c.unowed)
 			c.send(c.unowed, uploader.Segment{})
 		}

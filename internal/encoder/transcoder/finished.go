@@ -10,7 +10,7 @@ import (
 // are not multiplexed in step, and a decoder needs later pictures to give out earlier ones.
 const lastFramesWithin = 3 * time.Second
 
-// Finished reports whether the feed has passed the channel's end. With no feed, it goes by the host's clock.
-func (ch *Channel) Finished() bool {
-	return ch.cfg.End != config.Forever && ch.sourceNow() > ch.cfg.Segment.Times(ch.cfg.End)+lastFramesWithin
+// Finished reports whether the feed has passed the channel's end. With no feed, it goes by the channel's time.
+func (t *Transcoder) Finished() bool {
+	return t.cfg.End != config.Forever && t.timeTeller().sourceNow() > t.cfg.Segment.Times(t.cfg.End)+lastFramesWithin
 }

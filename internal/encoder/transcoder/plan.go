@@ -62,12 +62,11 @@ func (ch *Channel) cover(key mpegts.Unit) {
 	}
 	ch.choosePictures()
 	ch.chooseSounds()
-	for _, offset := range ch.offsets(key.PTS) {
-		at, _ := ch.place(key.PTS, offset)
-		_, until := ch.cfg.Feed.OffsetAt(offset.From)
-		horizon := min(ch.cfg.Segment.Into(at+lead)+1, until, ch.cfg.End)
+	for _, a := range ch.anchorsFor(key.PTS) {
+		at := ch.place(key.PTS, a)
+		horizon := min(ch.cfg.Segment.Into(at+lead)+1, a.Until, ch.cfg.End)
 		for l := picturesLane; int(l) < len(ch.cfg.Tracks); l++ {
-			for n := max(ch.cfg.Segment.Into(at), offset.From, ch.cfg.First); n < horizon; {
+			for n := max(ch.cfg.Segment.Into(at), a.From, ch.cfg.First); n < horizon; {
 				n = ch.coverSlot(l, n, key, at)
 			}
 		}
@@ -89,11 +88,11 @@ func (ch *Channel) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.D
 			return r.until
 		}
 	}
-	if len(tracks) == 0 {
+	if len(tracks) == 0 || !ch.hasTurn(n) {
 		return ch.planEnd(n)
 	}
 	if source == nil {
-		ch.say("the feed has no sound for a track, which has gaps until it does", "track", ch.cfg.Tracks[l].Name, "detail", ch.Status().Detail)
+		ch.say("the feed has no sound for a track, which has gaps until it does", "track", ch.cfg.Tracks[l].Name, "detail", ch.status().Detail)
 		return ch.planEnd(n)
 	}
 	r := newRun(ch, source, tracks, key, at, n, min(ch.planEnd(n), n+ch.cfg.Segment.Into(longestRun)))
@@ -103,20 +102,17 @@ func (ch *Channel) coverSlot(l lane, n timeline.Slot, key mpegts.Unit, at time.D
 	return r.until
 }
 
-// planEnd returns the first slot after n that needs another ffmpeg, since its ladder or offset differs.
+// planEnd returns the first slot after n that needs another ffmpeg, since its ladder, input or anchor differs.
 func (ch *Channel) planEnd(n timeline.Slot) timeline.Slot {
-	_, until := ch.cfg.Feed.OffsetAt(n)
-	return min(until, ch.cfg.NextChange(n), ch.cfg.End)
+	return min(ch.decisionEnd(n), ch.cfg.NextChange(n), ch.cfg.End)
 }
 
 // fitsPlan reports whether a run that has not begun is the one that the channel's present file would start. It is then
 // kept, since there may be no keyframe left to start another from.
 func (r *Run) fitsPlan(current timeline.Slot) bool {
 	ch, was, is, n := r.channel, r.cfg, r.channel.cfg, r.from
-	before, _ := was.Feed.OffsetAt(n)
-	after, _ := is.Feed.OffsetAt(n)
 	overlapped := ch.planEnd(current) < n && ch.planEnd(n-1) > n // by the run of a change that comes sooner
-	if before != after || overlapped || n < is.First || n >= is.End {
+	if overlapped || n < is.First || n >= is.End {
 		return false
 	}
 	// making is what ffmpeg is told of a track.

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 )
 
 const (
@@ -40,8 +41,8 @@ type Run struct {
 	cfg         *config.Channel
 	process     Process
 	from, until timeline.Slot
-	offset      config.FeedOffset // that places them
-	key         timeline.PTS      // of its first picture
+	anchor      anchor.Anchor // that places them
+	key         timeline.PTS  // of its first picture
 	keyAt       time.Duration
 	videoFormat mpegts.VideoFormat // of that picture, and all that it converts
 	lane        lane
@@ -78,15 +79,14 @@ type hole struct{ from, to time.Duration }
 
 func newRun(ch *Channel, source *mpegts.Stream, tracks []int, key mpegts.Unit, at time.Duration, from, until timeline.Slot) *Run {
 	r := &Run{channel: ch, cfg: ch.cfg, lane: ch.laneOf(tracks[0]), input: &input{stream: source}, from: from, until: until}
-	for _, offset := range ch.cfg.Feed.Offsets {
-		if offset.From <= from {
-			r.offset = offset
-		}
+	r.anchor, _ = ch.anchorOf(from)
+	if r.lane != picturesLane {
+		at += ch.delayOfSound(at)
 	}
 	r.startAt(key, at)
 	for _, i := range tracks {
-		c, anchor := newCutter(r, i)
-		r.cutters, r.outputs = append(r.cutters, c), append(r.outputs, newOutput(r, c, anchor))
+		c, first := newCutter(r, i)
+		r.cutters, r.outputs = append(r.cutters, c), append(r.outputs, newOutput(r, c, first))
 	}
 	return r
 }
@@ -214,6 +214,11 @@ func (r *Run) handOver(n timeline.Slot) {
 	for _, c := range r.cutters {
 		n = max(n, c.track.Grid.SlotOf(c.next-1)+1)
 	}
+	r.endBefore(n)
+}
+
+// endBefore gives up the slots from n on.
+func (r *Run) endBefore(n timeline.Slot) {
 	r.until = min(r.until, n)
 	for _, c := range r.cutters {
 		c.giveUpBroken()
@@ -249,7 +254,7 @@ func (r *Run) tick() {
 	ch := r.channel
 	reached := ch.clock.reading
 	if own := r.timeOf(ch.clock.lastDTS); r.cfg.Segment.Into(own) >= r.until {
-		reached = own // the clock may have leapt to the next offset, while sound and late pictures are still to come
+		reached = own // the clock may have leapt to the next anchor, while sound and late pictures are still to come
 	}
 	if r.until <= r.cfg.Segment.Into(reached-silence) {
 		r.cut()

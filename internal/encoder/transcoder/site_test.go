@@ -15,19 +15,24 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 )
 
-// site is a transcoder with a store that takes everything.
+// site is a transcoder with a store that takes everything. Unless the site is given a voter, that store is of
+// a release that has no anchors, so the plan's offsets are the anchors.
 type site struct {
 	sync.Mutex
-	*transcoder.Channel
+	*transcoder.Transcoder
 	cfg      *config.Channel
 	uploader uploader.Uploader
 	log      bytes.Buffer
 	away     bool
+	hasVoter bool
 	ended    []uploader.Part
 	copies   [4]map[timeline.Slot]uploader.Chunks // by track: the init segment, and then chunks
 }
+
+const primary = "udp://:5000"
 
 var tenures = config.Tenures{{Store: "store", To: config.Forever}}
 
@@ -35,7 +40,7 @@ func newSite(t *testing.T, rate timeline.Ratio, offset timeline.PTS, now timelin
 	s := &site{copies: [4]map[timeline.Slot]uploader.Chunks{{}, {}, {}, {}}}
 	s.cfg = &config.Channel{
 		Name: "feed", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever,
-		Feed: &config.Feed{Offsets: []config.FeedOffset{{Ticks: offset}}},
+		Feed: &config.Feed{Inputs: [3]string{primary, primary, primary}, Offsets: []config.FeedOffset{{Ticks: offset}}},
 	}
 	video, err := timeline.NewGrid(s.cfg.Segment, rate, timeline.Ratio{}, 0)
 	audio, _ := timeline.NewGrid(s.cfg.Segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)
@@ -54,11 +59,21 @@ func newSite(t *testing.T, rate timeline.Ratio, offset timeline.PTS, now timelin
 		},
 		Failed: func(*uploader.Upload, int, string) {}, Abandoned: func(*config.Channel, int, timeline.Slot) {},
 	}
-	s.Channel = transcoder.New(s.uploader.Open(s.cfg), func(r *transcoder.Run) transcoder.Process { return launch(s, r) },
-		slog.New(slog.NewTextHandler(&s.log, nil)), now)
+	s.Transcoder = transcoder.New(transcoder.Options{
+		Out: s.uploader.Open(s.cfg), Log: slog.New(slog.NewTextHandler(&s.log, nil)), Seed: uint32(now.Mono / time.Millisecond),
+		Launch: func(r *transcoder.Run) transcoder.Process { return launch(s, r) }, IsOld: func(string) bool { return !s.hasVoter },
+	}, now)
 	s.Configure(s.cfg, time.Minute, tenures)
 	return s
 }
+
+// Receive takes bytes of the primary input.
+func (s *site) Receive(p []byte, now timeline.Instant) {
+	s.Transcoder.Receive(s.Addresses()[0], p, now)
+	s.uploader.Replied("store", nil)
+}
+
+func (s *site) Status() transcoder.Status { return s.Transcoder.Status(anchor.Primary) }
 
 // deliver answers the uploads that have ended.
 func (s *site) deliver(now timeline.Instant) {

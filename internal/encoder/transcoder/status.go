@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"lockstep/internal/media/mpegts"
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 )
 
 // Condition is what a channel is getting, or why it makes nothing of some tracks.
@@ -22,16 +22,17 @@ const (
 	NotMPEGTS               // what arrives is no transport stream, or has no tables
 	NoProgramme             // the channel's programme is not there, or there are several and it names none
 	NoStream                // a track's stream is not listed, or brings nothing
-	WrongOffset             // no offset puts the feed near this host's clock
+	NoAnchor                // the voters have not said where the feed's timestamps belong
 	NoKeyframe              // pictures arrive, and none to start from
 	FFmpegFailing           // it has ended or fallen behind, and has made no slot since
 	PortInUse               // the input cannot be opened; only the host knows that
+	TwoSenders              // one is ignored, and it may be the right one; only the host knows that too
 
 	Conditions // how many there are
 )
 
 func (c Condition) String() string {
-	names := []string{"working", "no packets", "not MPEG-TS", "no such programme", "no such stream", "wrong offset", "no keyframe", "ffmpeg failing", "port in use"}
+	names := []string{"working", "no packets", "not MPEG-TS", "no such programme", "no such stream", "no anchor", "no keyframe", "ffmpeg failing", "port in use", "two senders"}
 	if int(c) >= len(names) {
 		return fmt.Sprint("condition ", uint8(c))
 	}
@@ -46,13 +47,12 @@ type Status struct {
 	Condition Condition
 	// Detail is one line for an operator. It may quote the feed or ffmpeg, so it is text from outside.
 	Detail string
-	Tracks []int        // those that are not being made, by their position in the channel; none if it is Working
-	Offset timeline.PTS // with WrongOffset, the one that would fit
+	Tracks []int // those that are not being made, by their position in the channel; none if it is Working
 }
 
-// Status says how the channel stood at its last call. It changes nothing.
-func (ch *Channel) Status() Status {
-	s := ch.status()
+// Status says how an input stood at the last call. It changes nothing.
+func (t *Transcoder) Status(input anchor.Input) Status {
+	s := t.feeds[input].status()
 	s.Detail = strings.Join(strings.Fields(s.Detail), " ")
 	s.Detail = strings.ToValidUTF8(s.Detail[:min(len(s.Detail), MaxDetail)], "")
 	return s
@@ -64,15 +64,16 @@ func (ch *Channel) status() Status {
 	switch {
 	case !lately(ch.receivedAt):
 		return Status{Condition: NoPackets, Detail: "nothing arrives at the feed's address", Tracks: all}
+	case !ch.reading:
+		return Status{Condition: NoAnchor, Detail: "packets arrive, and the site's store has not answered", Tracks: all}
 	case !lately(ch.tabledAt) && !slices.ContainsFunc(ch.streams, ch.heard):
 		return Status{Condition: NotMPEGTS, Detail: "what arrives has no MPEG-TS tables", Tracks: all}
 	case len(ch.streams) == 0:
 		return Status{Condition: NoProgramme, Detail: ch.demuxer.Programmes().WhyNone(), Tracks: all}
 	case ch.video == nil || !ch.heard(ch.video):
 		return Status{Condition: NoStream, Detail: ch.whyNoStream("H.264, HEVC or MPEG-2 pictures", ch.pictures, mpegts.Pictures), Tracks: all}
-	case ch.clock.lastHost != 0 && !ch.clock.timed:
-		detail := fmt.Sprintf("the feed is further from this host's clock than max_source_skew; the offset %d would fit", ch.clock.fitting)
-		return Status{Condition: WrongOffset, Detail: detail, Tracks: all, Offset: ch.clock.fitting}
+	case ch.clock.begun && !ch.clock.timed:
+		return Status{Condition: NoAnchor, Detail: "the stores have no anchor for these timestamps; see whether the other sites get the same feed", Tracks: all}
 	}
 	failing := ch.tracksWhere(func(i int) bool { return ch.failures[ch.laneOf(i)] != "" && ch.sourceOf(ch.laneOf(i)) != nil })
 	unfed := ch.tracksWhere(func(i int) bool { return ch.sourceOf(ch.laneOf(i)) == nil })

@@ -17,7 +17,7 @@ import (
 // step configures an offset that puts the feed forward from a slot on.
 func (h *headEnd) step(from timeline.Slot, by time.Duration) *config.Channel {
 	next := *h.cfg
-	next.Feed = &config.Feed{Offsets: append(slices.Clone(h.cfg.Feed.Offsets), config.FeedOffset{From: first + from, Ticks: fittingOffset(-timeline.PTSOf(by))})}
+	next.Feed = &config.Feed{Inputs: h.cfg.Feed.Inputs, Offsets: append(slices.Clone(h.cfg.Feed.Offsets), config.FeedOffset{From: first + from, Ticks: fittingOffset(-timeline.PTSOf(by))})}
 	h.Configure(&next, time.Minute, tenures)
 	return &next
 }

@@ -54,7 +54,7 @@ func (ch *Channel) followFormat(key mpegts.Unit) {
 func (r *Run) successor(key mpegts.Unit) *Run {
 	r.finishBefore()
 	next := &Run{
-		channel: r.channel, cfg: r.cfg, from: r.from, until: r.until, offset: r.offset, lane: r.lane, input: r.input, cutters: r.cutters,
+		channel: r.channel, cfg: r.cfg, from: r.from, until: r.until, anchor: r.anchor, lane: r.lane, input: r.input, cutters: r.cutters,
 		before: r, tookOver: true,
 	}
 	next.startAt(key, r.timeOf(key.PTS))

@@ -45,7 +45,7 @@ func TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt(t *testing.T) {
 	padded := append(bytes.Clone(whole), 0xff, 0xff)
 	for name, c := range map[string]struct{ paddedEvery, want int }{"never": {1000, 0}, "seldom": {20, 10}, "often": {3, 1}, "always": {1, 0}} {
 		process := &checks{}
-		r := &Run{channel: &Channel{}, process: process}
+		r := &Run{channel: &Channel{common: &common{}}, process: process}
 		r.channel.now.Mono = -1 // before anything is said
 		for group := 1; group <= 201; group++ {
 			picture := whole
@@ -64,7 +64,7 @@ func TestOnlyAFeedThatUsuallyReadsWholeIsHeldToIt(t *testing.T) {
 
 func TestAPictureWithAPieceMissingIsRefusedInAFeedsFirstGroup(t *testing.T) {
 	whole, stream, process := greyHEVC(t), &mpegts.Stream{Type: 0x24}, &checks{}
-	r := &Run{channel: &Channel{}, process: process}
+	r := &Run{channel: &Channel{common: &common{}}, process: process}
 	for _, picture := range [][]byte{slices.Concat(whole[:len(whole)-8], whole[len(whole)-4:]), whole} {
 		r.vet(mpegts.Unit{Stream: stream, Timed: true, Key: true, Data: picture})
 	}

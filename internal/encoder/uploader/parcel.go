@@ -54,6 +54,11 @@ func (t *Track) Put(n timeline.Slot, s Segment, now time.Duration) {
 	}
 }
 
+// IsGrowing reports whether a slot's segment has been begun, and is neither short nor complete.
+func (t *Track) IsGrowing(n timeline.Slot) bool {
+	return slices.ContainsFunc(t.parcels, func(p *parcel) bool { return p.slot == n && p.State == Growing })
+}
+
 // abandon gives up parcels, and ends their uploads with what has been made.
 func (t *Track) abandon(which func(*parcel) bool) {
 	t.abandonLate(which)

@@ -32,6 +32,9 @@ func (c *Uploader) Report(now time.Duration) {
 		for i, t := range ch.tracks {
 			s.Pending[i] = t.pending()
 		}
+		if ch.Observe != nil {
+			s.Feeds = ch.Observe(now)
+		}
 		for _, to := range ch.reportsTo() {
 			s.OnlyHereFrom = ch.onlyTo(to)
 			progressReports[to] = append(progressReports[to], s)
@@ -74,8 +77,14 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 				t.parcels = slices.DeleteFunc(t.parcels, func(p *parcel) bool { return p.State != Growing && p.upload == nil && within(done, p.slot) })
 			}
 		}
+		if ch.Hear != nil {
+			ch.Hear(store, reply)
+		}
 	}
 }
+
+// ReportSoon makes the next Report due at once.
+func (ch *Channel) ReportSoon() { ch.uploader.stateAt = 0 }
 
 // Published returns the colour and shape of a video track's newest media, or nothing if no store has stated them.
 func (ch *Channel) Published(track int) config.Format { return ch.published[track] }

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/wire"
 )
@@ -57,6 +58,10 @@ type Uploader struct {
 
 // Channel is one channel's part of an Uploader.
 type Channel struct {
+	// For a channel with a feed, Observe gives each progress report what is seen of the inputs, and Hear takes each reply.
+	Observe func(now time.Duration) *anchor.Report
+	Hear    func(store string, reply wire.Reply)
+
 	uploader  *Uploader
 	cfg       *config.Channel
 	topic     wire.Topic

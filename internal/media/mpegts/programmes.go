@@ -82,6 +82,14 @@ func (d *Demuxer) Choose(number uint16) {
 	}
 }
 
+// Resume takes a programme for the one that was being read, as another Demuxer of this stream had chosen it.
+func (d *Demuxer) Resume(number uint16) {
+	d.Provisional = false
+	if number != d.chosen {
+		d.choose(number)
+	}
+}
+
 // choose starts on a programme. None of its streams goes on from another programme's.
 func (d *Demuxer) choose(number uint16) {
 	d.programme(nil)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/test/openbug"
 )
 
 // spell is two seconds of a multiplex. Programme n has its pictures on the identifier 0x100+n, unless samePID is set.
@@ -19,13 +18,18 @@ func carrying(numbers ...uint16) spell { return spell{listed: numbers, mapped: n
 
 // programmesRead returns whose pictures a demuxer gives in each spell.
 func programmesRead(asked uint16, provisional bool, spells ...spell) (read [][]uint16) {
+	d := &Demuxer{Provisional: provisional}
+	d.Choose(asked)
+	return readBy(d, spells...)
+}
+
+func readBy(d *Demuxer, spells ...spell) (read [][]uint16) {
 	m := Muxer{counters: map[uint16]byte{}}
-	d := Demuxer{Provisional: provisional, OnUnit: func(u Unit) {
+	d.OnUnit = func(u Unit) {
 		if now := &read[len(read)-1]; !slices.Contains(*now, uint16(u.Data[0])) {
 			*now = append(*now, uint16(u.Data[0]))
 		}
-	}}
-	d.Choose(asked)
+	}
 	var pts timeline.PTS
 	for _, s := range spells {
 		read = append(read, nil)
@@ -87,10 +91,12 @@ func TestOnlyTheChannelsOwnProgrammeIsRead(t *testing.T) {
 }
 
 func TestAReaderThatRestartsTakesNoOtherProgramme(t *testing.T) {
-	running := programmesRead(0, false, carrying(5), carrying(2))[1]
-	restarted := programmesRead(0, false, carrying(2))[0]
-	if !slices.Equal(restarted, running) {
-		openbug.Expect(t, "restarted-encoder-takes-a-lookalike", "after a restart").Errorf("after a restart it reads %v, and otherwise %v", restarted, running)
+	running := programmesRead(0, false, carrying(5), carrying(2), carrying(2, 5))[1:]
+	d := &Demuxer{Provisional: true}
+	d.Resume(5)
+	restarted := readBy(d, carrying(2), carrying(2, 5))
+	if !slices.EqualFunc(restarted, running, slices.Equal) {
+		t.Errorf("after a restart it reads %v, and otherwise %v", restarted, running)
 	}
 }
 

@@ -77,7 +77,7 @@ func RunWith(ctx context.Context, live *config.Live, o synthetic.Options) error 
 	n.mu.Lock()
 	o.Cluster, o.Send, o.State, o.Life = cluster, n.stores.Send, n.stores.State, rand.Uint64()
 	n.core = synthetic.New(o)
-	n.feeds = transcodernode.Feeds{Site: site, Encoder: o.Name, Lock: &n.mu, Uploader: n.core.Uploader(), Log: o.Log}
+	n.feeds = transcodernode.Feeds{Site: site, Encoder: o.Name, Lock: &n.mu, Uploader: n.core.Uploader(), Log: o.Log, IsOld: n.stores.IsOld}
 	n.feeds.Reconfigure(ctx, cluster)
 	n.mu.Unlock()
 	live.OnChange(func(*config.Cluster) { n.reconfigure(ctx) })

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
@@ -50,6 +51,7 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(policy.ReplyTimeout))
+	w.Header().Set(wire.VersionHeader, monitor.Version())
 	_, _ = w.Write(wire.AppendReplies(nil, replies))
 }
 

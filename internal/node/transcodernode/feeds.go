@@ -3,8 +3,9 @@ package transcodernode
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,31 +29,38 @@ type Feeds struct {
 	Lock     sync.Locker
 	Uploader *uploader.Uploader
 	Log      *slog.Logger
+	IsOld    func(store string) bool // see transcoder.Options
 
-	running    map[string]*feed // by what may not change without a new start
+	running    map[uint64]*feed // by the channel's fingerprint
 	inputs     input.Inputs
 	maxSkew    time.Duration
 	assignedAt time.Duration
 }
 
 type feed struct {
-	*transcoder.Channel
+	*transcoder.Transcoder
+	cfg       *config.Channel
+	out       *uploader.Channel
+	log       *slog.Logger
+	stop      context.CancelFunc
+	receivers map[config.FeedAddress]*receiver
+}
+
+// receiver is a feed's use of one address.
+type receiver struct {
 	booking
-	out          *uploader.Channel
-	log          *slog.Logger
-	stop         context.CancelFunc
-	subscription *input.Subscription // nil unless it holds its input
+	subscription *input.Subscription // nil unless it holds the address
 }
 
 // Reconfigure starts and stops feeds to match the cluster file. Their ffmpegs run until ctx ends.
 func (f *Feeds) Reconfigure(ctx context.Context, c *config.Cluster) {
 	before := f.running
-	f.running, f.maxSkew = map[string]*feed{}, c.MaxSourceSkew
+	f.running, f.maxSkew = map[uint64]*feed{}, c.MaxSourceSkew
 	for _, cfg := range c.Channels {
 		if cfg.Feed == nil || c.EncoderOf(f.Site, cfg) != f.Encoder {
 			continue
 		}
-		key := fmt.Sprintln(cfg.Fingerprint(), cfg.Feed.Inputs[f.Site])
+		key := cfg.Fingerprint()
 		if f.running[key] = before[key]; before[key] == nil {
 			f.running[key] = f.start(ctx, cfg)
 		}
@@ -72,8 +80,11 @@ func (f *Feeds) start(ctx context.Context, cfg *config.Channel) *feed {
 	ctx, stop := context.WithCancel(ctx)
 	log, now := f.Log.With("channel", cfg.Name), timeline.Now()
 	out := f.Uploader.Open(cfg)
-	ch := transcoder.New(out, func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) }, log, now)
-	return &feed{Channel: ch, booking: booking{address: cfg.Feed.Sources(f.Site)[0].Address, began: now.Wall}, out: out, log: log, stop: stop}
+	t := transcoder.New(transcoder.Options{
+		Site: f.Site, Out: out, Log: log, Seed: rand.Uint32(), IsOld: f.IsOld,
+		Launch: func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) },
+	}, now)
+	return &feed{Transcoder: t, out: out, log: log, stop: stop, receivers: map[config.FeedAddress]*receiver{}}
 }
 
 // Tick is called before each of the uploader's.
@@ -96,38 +107,68 @@ func (f *Feeds) Close() {
 
 func (f *Feeds) assign(now timeline.Instant) {
 	f.assignedAt = now.Mono
-	bookings := make([]*booking, 0, len(f.running))
+	var bookings []*booking
 	for _, running := range f.running {
-		running.finished = running.Finished()
-		bookings = append(bookings, &running.booking)
+		bookings = append(bookings, running.book(now.Wall)...)
 	}
 	assignInputs(bookings, now.Wall, f.maxSkew)
 	for _, running := range f.running {
-		if running.holds && running.subscription == nil {
-			f.subscribe(running)
+		for _, r := range running.receivers {
+			if r.holds && r.subscription == nil {
+				f.subscribe(running, r)
+			}
 		}
 	}
 	for _, running := range f.running {
-		if !running.holds {
-			running.release()
+		wanted := running.Addresses()
+		for address, r := range running.receivers {
+			if !r.holds {
+				r.release()
+			}
+			if !slices.Contains(wanted, address) {
+				delete(running.receivers, address)
+			}
 		}
 		running.out.SetInput(running.state())
 	}
 }
 
-func (f *Feeds) subscribe(to *feed) {
-	to.subscription = f.inputs.Subscribe(to.address, to.log, func(p []byte) {
+// book returns a booking for each address that the transcoder reads. Any other loses its hold.
+func (f *feed) book(now time.Time) (bookings []*booking) {
+	wanted := f.Addresses()
+	for _, address := range wanted {
+		if f.receivers[address] == nil {
+			f.receivers[address] = &receiver{booking: booking{address: address, began: now}}
+		}
+	}
+	for address, r := range f.receivers {
+		r.cfg, r.finished, r.holds = f.cfg, f.Finished(), false
+		if slices.Contains(wanted, address) {
+			bookings = append(bookings, &r.booking)
+		}
+	}
+	return bookings
+}
+
+func (f *Feeds) subscribe(to *feed, r *receiver) {
+	r.subscription = f.inputs.Subscribe(r.address, to.log, func(p []byte) {
 		f.Lock.Lock()
 		defer f.Lock.Unlock()
-		if to.subscription != nil {
-			to.Receive(p, timeline.Now())
+		if r.subscription != nil {
+			to.Receive(r.address, p, timeline.Now())
 		}
 	})
 }
 
 func (f *feed) release() {
-	if f.subscription != nil {
-		f.subscription.Close()
-		f.subscription = nil
+	for _, r := range f.receivers {
+		r.release()
+	}
+}
+
+func (r *receiver) release() {
+	if r.subscription != nil {
+		r.subscription.Close()
+		r.subscription = nil
 	}
 }

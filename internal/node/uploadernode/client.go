@@ -38,9 +38,10 @@ func (c *Client) poolOf(store string) *pool {
 	if c.pools[store] == nil {
 		p := newPool(store, c.live, c.creds)
 		c.pools[store] = p
-		go p.keepStating(c.ctx, func(all []wire.Reply) {
+		go p.keepStating(c.ctx, func(version string, all []wire.Reply) {
 			c.lock.Lock()
 			defer c.lock.Unlock()
+			p.isOld = version == ""
 			if c.Replied != nil {
 				c.Replied(store, all)
 			}
@@ -49,12 +50,15 @@ func (c *Client) poolOf(store string) *pool {
 	return c.pools[store]
 }
 
-// State is courier.Options.State.
+// IsOld reports whether the last replies of a store came from a release that does not state its version.
+func (c *Client) IsOld(store string) bool { return c.pools[store] != nil && c.pools[store].isOld }
+
+// State is uploader.Options.State.
 func (c *Client) State(store string, all []wire.ProgressReport) {
 	replace(c.poolOf(store).progressReports, all)
 }
 
-// Send is courier.Options.Send.
+// Send is uploader.Options.Send.
 func (c *Client) Send(p uploader.Part) {
 	if parts := c.streams[p.Upload]; parts != nil {
 		replace(parts, p) // each part holds the whole body so far

@@ -34,6 +34,7 @@ type pool struct {
 	idle  chan *conn
 	dials chan struct{}
 	whole queue // guarded by the host's lock
+	isOld bool  // likewise
 
 	progressReports chan []wire.ProgressReport // the newest that have not gone out
 	closed          chan struct{}

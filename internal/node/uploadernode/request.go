@@ -32,7 +32,8 @@ type request struct {
 type answer struct {
 	status   int
 	body     []byte
-	reusable bool // the connection is
+	version  string // of the store
+	reusable bool   // the connection is
 }
 
 // patience bounds each step: getting a connection, a write, and the wait for the answer.
@@ -125,7 +126,7 @@ func readAnswer(c *conn, limit int) (answer, error) {
 	if err != nil {
 		return answer{}, err
 	}
-	a := answer{status: response.StatusCode, reusable: !response.Close}
+	a := answer{status: response.StatusCode, version: response.Header.Get(wire.VersionHeader), reusable: !response.Close}
 	if response.ContentLength != 0 {
 		a.body, err = io.ReadAll(io.LimitReader(response.Body, int64(limit)))
 		a.reusable = a.reusable && err == nil && len(a.body) < limit

@@ -51,10 +51,8 @@ func AddFeed(c *config.Cluster, p Plan, relay string, seen survey.Feed) (err err
 			return err
 		}
 	}
-	ch.Feed = &config.Feed{Relay: relay, Offsets: []config.FeedOffset{{}}}
-	if config.IsURL(relay) {
-		ch.Feed.Offsets[0].Ticks = seen.Offset(ch.Epoch, survey.GridOf(ch))
-	}
+	// A file is played with timestamps that the offset 0 fits.
+	ch.Feed = &config.Feed{Relay: relay, Offsets: []config.FeedOffset{{}}, FindOffset: config.IsURL(relay)}
 	for site := range ch.Feed.Inputs {
 		ch.Feed.Inputs[site] = fmt.Sprintf("udp://%s:%d", loopback, p.Port+Ports-outcome.Sites+site)
 	}
@@ -63,20 +61,4 @@ func AddFeed(c *config.Cluster, p Plan, relay string, seen survey.Feed) (err err
 	}
 	c.Channels = append(c.Channels, ch)
 	return err
-}
-
-// RefitFeed gives a resumed cluster's feed a new offset, if its sender has started again meanwhile.
-func (f *Folder) RefitFeed(ctx context.Context, c *config.Cluster) (*config.Cluster, error) {
-	ch := c.Channel(FeedName)
-	if f.Linked() || ch == nil || ch.Feed == nil || ch.Feed.Relay == "" {
-		return c, nil
-	}
-	seen, err := SurveyFeed(ctx, ch.Feed.Relay)
-	newest := ch.Feed.Offsets[len(ch.Feed.Offsets)-1]
-	if err != nil || !config.IsURL(ch.Feed.Relay) || seen.Ahead(ch.Epoch, newest.Ticks).Abs() < time.Second {
-		return c, err
-	}
-	from := ch.Slots(ch.SegmentFrom(max(ch.SlotFrom(time.Now().Add(config.MinNotice+StartLead)), newest.From+1)))
-	ch.Feed.Offsets = append(ch.Feed.Offsets, config.FeedOffset{From: from, Ticks: seen.Offset(ch.Epoch, survey.GridOf(ch))})
-	return Save(FileIn(f.Dir), c)
 }

@@ -140,10 +140,10 @@ func TestEachTroubleIsNamed(t *testing.T) {
 			blank(g)
 			unfed(g)
 			getting(g, "a-1", "port in use")
-			getting(g, "b-1", "wrong offset")
-			getting(g, "c-1", "wrong offset")
+			getting(g, "b-1", "no anchor")
+			getting(g, "c-1", "no anchor")
 		},
-			OffAir, "port in use at a (why); wrong offset at b and c (why)"},
+			OffAir, "port in use at a (why); no anchor at b and c (why)"},
 		{func(g answers) { getting(g, "b-1", "no such stream") }, Degraded, "no such stream at b (why)"},
 		{func(g answers) {
 			getting(g, "b-1", "no packets")

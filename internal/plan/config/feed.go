@@ -27,7 +27,7 @@ type Feed struct {
 	// BackupProgram is Program for the backup. With 0 it is the same.
 	BackupProgram uint16
 	Use           FeedUse
-	// FindOffset says that the plan gives no first offset, and leaves it to the sites. Only the control log's plan may.
+	// FindOffset says that the plan gives no first offset, and leaves it to the voters.
 	FindOffset bool
 }
 
@@ -59,9 +59,11 @@ func readFeed(c *Cluster, ch *Channel, v value) {
 		return
 	}
 	field := v.fields("input", "backup", "offset", "new_offsets", "relay", "program", "backup_program", "use")
-	f := &Feed{Offsets: []FeedOffset{{}}, FindOffset: !field("offset").present() && !v.r.needsOffsets}
+	f := &Feed{Offsets: []FeedOffset{{}}, FindOffset: !field("offset").present()}
 	if !f.FindOffset {
 		f.Offsets[0].Ticks = field("offset").ticks()
+	} else if field("new_offsets").present() {
+		field("new_offsets").failf("needs an offset before it")
 	}
 	f.Program = uint16(field("program").integer(0, 1, math.MaxUint16))
 	ch.Feed, ch.External = f, true
@@ -200,10 +202,13 @@ func (f *Feed) OffsetAt(n timeline.Slot) (ticks timeline.PTS, until timeline.Slo
 // sameOffsets reports whether two feeds place the slots [from, to) alike. Sites take a file at different
 // moments, and would otherwise show different pictures in one slot.
 func sameOffsets(was, is *Feed, from, to timeline.Slot) bool {
-	for n := from; n < to && was != nil && is != nil; {
+	if was == nil || is == nil || is.FindOffset {
+		return true // the voters keep the anchors that they have
+	}
+	for n := from; n < to; {
 		before, until := was.OffsetAt(n)
 		after, next := is.OffsetAt(n)
-		if n = min(until, next); before != after {
+		if n = min(until, next); before != after || was.FindOffset {
 			return false
 		}
 	}

@@ -37,11 +37,12 @@ func TestAMistakeInAFeedIsNamed(t *testing.T) {
 		"{input: 'udp://:5000', offset: 0, backup: 'srt://:5000?mode=listener'}": "cannot be told from the input",
 		"{input: 'udp://:5000', offset: 0, backup: {ashford: 'udp://:5001'}}":    "brennan-point",
 		"{input: 'udp://:5000', offset: 0, backup_program: 2}":                   "needs a backup",
-		"{offset: 0}":            "input",
-		"{input: 'udp://:5000'}": "offset",
-		"{input: 'rtmp://127.0.0.1:5000', offset: 0}":                  FeedURLForm,
-		"{input: {ashford: 'udp://:5000'}, offset: 0}":                 "brennan-point",
-		"{input: 'srt://127.0.0.1:5000', offset: 0, relay: video.mp4}": "unicast",
+		"{offset: 0}":                        "input",
+		"{input: 'udp://:5000', offset: -1}": "offset",
+		"{input: 'udp://:5000', new_offsets: [{from: '2026-02-01T00:00:00Z', offset: 1}]}": "needs an offset",
+		"{input: 'rtmp://127.0.0.1:5000', offset: 0}":                                      FeedURLForm,
+		"{input: {ashford: 'udp://:5000'}, offset: 0}":                                     "brennan-point",
+		"{input: 'srt://127.0.0.1:5000', offset: 0, relay: video.mp4}":                     "unicast",
 	} {
 		if _, err := parseFeed(t, feed); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want a word of %q", feed, err, want)
@@ -52,6 +53,7 @@ func TestAMistakeInAFeedIsNamed(t *testing.T) {
 func TestANewOffsetNeedsNotice(t *testing.T) {
 	old, _ := parseFeed(t, "{input: 'udp://:5000', offset: 1}")
 	for feed, allowed := range map[string]bool{
+		"{input: 'udp://:5000'}":            true,
 		"{input: 'udp://:5001', offset: 1}": true,
 		"{input: 'udp://:5000', offset: 2}": false,
 		"{input: 'udp://:5000', offset: 1, new_offsets: [{from: '2030-06-01T18:00:02Z', offset: 2}]}": false,

@@ -67,7 +67,6 @@ func ParseNodes(text []byte, dir string) (*Cluster, error) {
 // ParseTree is Parse for a cluster file that is put together from parts of other YAML files.
 func ParseTree(root *yaml.Node, dir string) (*Cluster, error) {
 	r := newReader(dir)
-	r.needsOffsets = true
 	c := readCluster(r.value("cluster", root))
 	if r.failed() {
 		return nil, r.err()

@@ -9,29 +9,13 @@ import (
 
 var jsonNumber = regexp.MustCompile(`^-?(0|[1-9][0-9]*)(\.[0-9]+)?$`)
 
-// ParseForLog is Parse for a file that is meant for the control log, in which a feed needs no offset.
-func ParseForLog(text []byte, dir string) (*Cluster, error) {
-	_, c, err := parseForLog(text, dir)
-	return c, err
-}
-
-func parseForLog(text []byte, dir string) (*yaml.Node, *Cluster, error) {
+// PlainFile is Plain for a cluster file, which it checks as Parse does.
+func PlainFile(text []byte, dir string) (any, error) {
 	root, err := onlyDocument(text)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	r := newReader(dir)
-	c := readCluster(r.value("cluster", root))
-	if r.failed() {
-		return nil, nil, r.err()
-	}
-	return root, c, nil
-}
-
-// PlainFile is Plain for a cluster file, which it checks as ParseForLog does.
-func PlainFile(text []byte, dir string) (any, error) {
-	root, _, err := parseForLog(text, dir)
-	if err != nil {
+	if _, err := ParseTree(root, dir); err != nil {
 		return nil, err
 	}
 	return plainTree(root)

@@ -36,7 +36,6 @@ type reader struct {
 	groups       map[string]value         // where each was first named
 	storeChanges map[string][]storeChange // by group
 	dir          string                   // what relative paths start from
-	needsOffsets bool                     // see Feed.FindOffset
 	mistakes     Mistakes
 	claims       map[claim]int // the line that took something unique
 }

@@ -80,6 +80,7 @@ func (all Switches) At(n timeline.Slot) Input {
 // Selection is what a channel takes from an input. The voters record it, so that an encoder
 // which restarts while its programme or a sound is away does not take another for it.
 type Selection struct {
+	Source  uint32   // a digest of the input's addresses in the plan; a record of others says nothing of this feed
 	Program uint16   // 0 if nothing has been taken yet
 	PIDs    []uint16 // by track; 0 for one that has had no stream
 	Listed  []Stream // the programme's streams while those played, in order of PID
@@ -93,7 +94,7 @@ type Stream struct {
 
 // Equal reports whether two selections are the same.
 func (s Selection) Equal(o Selection) bool {
-	return s.Program == o.Program && slices.Equal(s.PIDs, o.PIDs) && slices.Equal(s.Listed, o.Listed)
+	return s.Source == o.Source && s.Program == o.Program && slices.Equal(s.PIDs, o.PIDs) && slices.Equal(s.Listed, o.Listed)
 }
 
 // between returns how far the timestamp b is after a, the short way round.

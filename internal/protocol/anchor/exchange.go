@@ -106,6 +106,7 @@ func (all *Switches) code(c *codec.Coder) {
 }
 
 func (s *Selection) code(c *codec.Coder) {
+	codec.Uint(c, &s.Source)
 	codeUint16(c, &s.Program)
 	codeList(c, &s.PIDs, config.MaxTracks, codeUint16)
 	codeList(c, &s.Listed, MaxListed, func(c *codec.Coder, listed *Stream) {

@@ -1,0 +1,188 @@
+package transcoder_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockstep/internal/encoder/transcoder"
+	"lockstep/internal/media/scte35"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+func asItIs(*config.Feed) {}
+
+func headEnds() (a, b *sender) {
+	return &sender{address: primary, programme: 1, sounds: []byte{1}}, &sender{address: second, programme: 1, sounds: []byte{2}, shift: 987_654_321}
+}
+
+func TestAJumpCostsOnlyTheSlotsUpToItsNextKeyframe(t *testing.T) {
+	for _, by := range []time.Duration{3 * time.Second, -3 * time.Second, -30 * time.Second, time.Hour, -9 * time.Hour} {
+		for frame, resumes := range map[int]int{10: 5, 39: 5, 45: 6} { // keyframes are at 20, 40 and 60
+			t.Run(fmt.Sprint(by, " at frame ", frame), func(t *testing.T) {
+				a, _ := headEnds()
+				all := newSites(t, asItIs, a)
+				all.run(4, frame)
+				a.shift += timeline.PTSOf(by) + 7
+				all.run(9, 10)
+				all.expect(1, 1, 4)
+				all.expect(0, 4, resumes)
+				all.expect(1, resumes, 9)
+			})
+		}
+	}
+}
+
+func TestFramesAreKeptWhileTheVotersCannotDecide(t *testing.T) {
+	a, _ := headEnds()
+	all := newSites(t, asItIs, a)
+	all.run(4, 10)
+	a.shift, all.cutOff = timeline.PTSOf(time.Hour), true
+	all.run(8, 10)
+	if s := all.at[0].Status(); s.Condition != transcoder.NoAnchor {
+		t.Errorf("the status is %+v", s)
+	}
+	all.cutOff = false
+	all.run(11, 10)
+	all.expect(1, 5, 11)
+}
+
+func TestAHostWhoseClockIsAMinuteOffPlacesFramesAsTheOthersDo(t *testing.T) {
+	for _, skew := range []time.Duration{time.Minute, -time.Minute} {
+		a, _ := headEnds()
+		all := newSites(t, asItIs, a)
+		all.at[0].skew = skew
+		all.run(4, 10)
+		a.shift = timeline.PTSOf(time.Hour)
+		all.run(8, 10)
+		all.expect(1, 1, 4)
+		all.expect(1, 5, 8)
+		if got := all.at[0].shown(t, 7).shift; max(got, -got) > 2 {
+			t.Errorf("with a clock %v off, the channel moved by %d pictures", skew, got)
+		}
+	}
+}
+
+// The sites run for 40 s in every eight hours, and the clocks leap over the rest.
+func TestAChannelStaysOnAirThroughTwoWeeksOfDrift(t *testing.T) {
+	t.Parallel()
+	const every, watched = 8 * 1800, 20 // slots
+	for _, ppm := range []time.Duration{30, -30} {
+		a, _ := headEnds()
+		all := newSites(t, asItIs, a)
+		for slot := 0; slot <= 14*3*every; slot += every {
+			all.frame = slot * perSlot
+			a.shift = timeline.PTSOf(time.Duration(all.frame) * frameTime / 1e6 * ppm)
+			all.run(slot+watched, 0)
+			all.expect(1, slot+3, slot+watched-3)
+		}
+		if ahead := all.at[0].report.Now - all.scene(0).Host; ahead.Abs() > 3*time.Second {
+			t.Errorf("at %d ppm the channel ends %v ahead of the clock", ppm, ahead)
+		}
+	}
+}
+
+func TestTheBackupAirsFromTheSlotAfterThePrimaryDiesUntilThatHasRecovered(t *testing.T) {
+	for _, frame := range []int{5, 25, 48} {
+		a, b := headEnds()
+		all := newSites(t, withBackup, a, b)
+		all.run(10, frame)
+		if got := len(all.at[0].ffmpegs); got != 2 {
+			t.Errorf("%d ffmpegs run, want only the primary's two", got)
+		}
+		a.stop(true)
+		all.run(13, 0)
+		a.stop(false)
+		all.run(27, 10)
+		all.expect(1, 1, 10)
+		all.expect(0, 10, 11)
+		all.expect(2, 11, 23)
+		all.expect(1, 23, 27)
+		if got := len(all.at[0].ffmpegs); got != 2 {
+			t.Errorf("%d ffmpegs run after the primary's return", got)
+		}
+	}
+}
+
+func TestOnlyTheActiveInputsCuesAreStated(t *testing.T) {
+	a, b := headEnds()
+	all := newSites(t, withBackup, a, b)
+	all.run(4, 0)
+	// Each of the backup's cues comes while the primary is on air.
+	for i, slot := range []timeline.PTS{5, 9} {
+		due := (firstPTS + b.shift + (slot*perSlot+25)*frameTicks) % timeline.PTSWrap
+		b.extra = append(b.extra, packetOf(0x300, i, scte35.Insert(scte35.Action{Verb: scte35.Out}, due))...)
+	}
+	all.run(6, 25)
+	a.stop(true)
+	all.run(8, 0)
+	if got := all.at[0].report.Signals; len(got) != 1 || all.cfg.Segment.Into(got[0].At) != first+9 {
+		t.Errorf("the cues stated are %+v", got)
+	}
+}
+
+func TestAChangeOfSourceInThePlanCostsNoSlot(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after func(*config.Feed)
+		multiplex     bool
+		from, to      int // senders
+	}{
+		"another input":     {asItIs, func(f *config.Feed) { f.Inputs = [3]string{second, second, second} }, false, 1, 2},
+		"another programme": {func(f *config.Feed) { f.Program = 1 }, func(f *config.Feed) { f.Program = 2 }, true, 1, 2},
+		"the backup is removed while it is on air": {
+			func(f *config.Feed) { withBackup(f); f.Use = config.UseBackup }, func(f *config.Feed) { f.Backups, f.Use = [3]string{}, "" }, false, 2, 1,
+		},
+	} {
+		for _, frame := range []int{1, 20, 45} {
+			t.Run(fmt.Sprint(name, " at frame ", frame), func(t *testing.T) {
+				a, b := headEnds()
+				b.programme = 2
+				if c.multiplex {
+					b.address, a.beside, b.beside = primary, []byte{2}, []byte{1}
+				}
+				all := newSites(t, c.before, a, b)
+				all.run(6, frame)
+				all.change(c.after)
+				all.run(16, 10)
+				changed := 7
+				for changed < 11 && all.at[0].shown(t, changed).sender == c.from {
+					changed++
+				}
+				all.expect(c.from, 4, changed)
+				all.expect(c.to, changed, 16)
+				if got := all.at[0].Addresses(); len(got) != 1 {
+					t.Errorf("it still reads %v", got)
+				}
+			})
+		}
+	}
+}
+
+func TestARestartedEncoderTakesNoOtherProgrammeOrSound(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*sender)
+		want      shown
+	}{
+		"another programme is the only one": {func(s *sender) { s.programme = 2 }, shown{}},
+		"its sound has left":                {func(s *sender) { s.sounds = []byte{3} }, shown{sender: 1}},
+		"the sounds have changed places":    {func(s *sender) { s.sounds = []byte{3, 1} }, shown{sender: 1, sound: 1}},
+	} {
+		a, _ := headEnds()
+		a.sounds = []byte{1, 3}
+		all := newSites(t, asItIs, a)
+		all.run(4, 10)
+		c.meanwhile(a)
+		all.run(6, 10)
+		all.restart(0)
+		all.run(9, 10)
+		for i, p := range all.at {
+			if got := p.shown(t, 8); got.sender != c.want.sender || got.sound != c.want.sound {
+				t.Errorf("%s: site %d has %+v, want %+v", name, i, got, c.want)
+			}
+		}
+		a.programme, a.sounds = 1, []byte{1, 3}
+		all.run(13, 10)
+		all.expect(1, 11, 13)
+	}
+}

@@ -1,0 +1,95 @@
+package transcoder
+
+import (
+	"time"
+
+	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
+)
+
+// The voters' decisions come after the frames that they are about: an anchor some tenths of a second after a jump, and a
+// switch over a second after the primary's last picture. So a feed that has nothing to make runs through a delay line.
+// When it is given slots, it goes through what the line holds at once, and starts its runs at a keyframe in the past.
+
+const (
+	// keepFor covers a slow decision and a long group of pictures. It is less than MaxBehind, which a run must start within.
+	keepFor = 12 * time.Second
+	// mostKept is keepFor of 80 Mbit/s, and eventBytes what an event takes beside its data.
+	mostKept, eventBytes = 120 << 20, 128
+)
+
+// event is a unit, a loss in that unit's stream, or an SCTE-35 section.
+type event struct {
+	at   time.Duration // when it came
+	unit mpegts.Unit
+	lost bool
+	cue  []byte
+}
+
+func (e event) size() int { return eventBytes + len(e.unit.Data) + len(e.cue) }
+
+// kept is the delay line.
+type kept struct {
+	events []event
+	bytes  int
+}
+
+// admit takes each event as it comes.
+func (ch *Channel) admit(e event) {
+	if len(ch.kept.events) == 0 && (ch.isEncoding() || ch.isWanted()) {
+		ch.handle(e, true)
+		return
+	}
+	e.at = ch.now.Mono
+	ch.kept.events, ch.kept.bytes = append(ch.kept.events, e), ch.kept.bytes+e.size()
+	for ch.kept.bytes > mostKept || e.at-ch.kept.events[0].at > keepFor {
+		ch.handle(ch.kept.pop(), false)
+	}
+}
+
+func (k *kept) pop() event {
+	oldest := k.events[0]
+	k.events[0] = event{}
+	k.events, k.bytes = k.events[1:], k.bytes-oldest.size()
+	return oldest
+}
+
+// catchUp empties the delay line if the feed has slots to make. Runs start at the last keyframe that is early enough for the first of those.
+func (ch *Channel) catchUp() {
+	if len(ch.kept.events) == 0 || !ch.isWanted() {
+		return
+	}
+	for len(ch.kept.events) > 0 && ch.now.Mono-ch.kept.events[0].at > keepFor {
+		ch.handle(ch.kept.pop(), false)
+	}
+	start, first := 0, config.Forever
+	for i, e := range ch.kept.events {
+		if !e.unit.Key || e.unit.Stream != ch.video {
+			continue
+		}
+		at := ch.place(e.unit.PTS, ch.clock.anchor)
+		first = min(first, ch.firstToMake(ch.cfg.Segment.Into(at)))
+		if ch.cfg.Segment.Into(at+soundAhead) < first {
+			start = i
+		}
+	}
+	for i := range len(ch.kept.events) {
+		ch.handle(ch.kept.pop(), i >= start)
+	}
+}
+
+// isWanted reports whether the feed has slots to make, now or within the lead.
+func (ch *Channel) isWanted() bool {
+	return ch.clock.timed && ch.firstToMake(ch.current()) <= ch.cfg.Segment.Into(ch.sourceNow()+lead)
+}
+
+// firstToMake returns the first slot from n on that is the feed's to make, or config.Forever.
+func (ch *Channel) firstToMake(n timeline.Slot) timeline.Slot {
+	for ; n < config.Forever; n = ch.decisionEnd(n) {
+		if _, placed := ch.anchorOf(n); placed && ch.hasTurn(n) {
+			break
+		}
+	}
+	return n
+}

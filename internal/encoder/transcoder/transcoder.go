@@ -1,0 +1,189 @@
+// Package transcoder turns a channel's MPEG-TS feeds into its tracks at one site. A feed's own timestamps and the
+// anchors that the channel's voters decide place every frame, so sites agree although no encoder talks to another.
+//
+// ffmpeg decodes and encodes, and hides whatever it can. So it is never shown a loss: each ffmpeg is one
+// Run, which gets an unbroken piece of one stream from a keyframe on, and ends where that piece does. A slot
+// is complete only if it lies wholly within one run. See journal/contribution-feed.md and journal/following-anchors.md.
+//
+// A Transcoder is a state machine. It starts no goroutine, reads no clock, does no I/O and saves nothing:
+// its host calls it under the uploader's lock.
+package transcoder
+
+import (
+	"log/slog"
+	"reflect"
+	"slices"
+	"time"
+
+	"lockstep/internal/encoder/uploader"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/wire"
+)
+
+// Options is how a Transcoder acts.
+type Options struct {
+	Site   outcome.Site
+	Out    *uploader.Channel
+	Launch func(*Run) Process
+	Log    *slog.Logger
+	Seed   uint32 // drawn anew at each start
+	// IsOld reports whether a store is of a release that has no anchors, as during an upgrade.
+	IsOld func(store string) bool
+}
+
+// Transcoder is one channel at one site. It reads all the channel's inputs, and encodes the active one.
+type Transcoder struct {
+	common
+	site     outcome.Site
+	log      *slog.Logger
+	feeds    []*Channel // by input
+	replaced []*Channel // those that the plan no longer names, while they finish their slots
+	isOld    func(store string) bool
+	maxSkew  time.Duration
+}
+
+// common is what a channel's feeds share.
+type common struct {
+	out      *uploader.Channel
+	launch   func(*Run) Process
+	cfg      *config.Channel
+	now      timeline.Instant // of the call under way
+	follower *anchor.Follower
+	switches anchor.Switches // that the runs go by
+	opening  opening
+}
+
+// New returns a Transcoder. Call Configure next.
+func New(o Options, now timeline.Instant) *Transcoder {
+	t := &Transcoder{common: common{out: o.Out, launch: o.Launch, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
+	o.Out.Observe, o.Out.Hear = t.follower.Report, t.hear
+	return t
+}
+
+// Configure follows a change of the plan that leaves the channel's fingerprint as it was.
+func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenures config.Tenures) {
+	t.maxSkew = maxSkew
+	t.out.Route(cfg, tenures)
+	if reflect.DeepEqual(cfg, t.cfg) {
+		return
+	}
+	t.cfg = cfg
+	t.takeSwitches()
+	t.followSources()
+	for _, ch := range t.all() {
+		ch.followPlan()
+	}
+}
+
+func (t *Transcoder) all() []*Channel {
+	if len(t.replaced) == 0 {
+		return t.feeds
+	}
+	return slices.Concat(t.feeds, t.replaced)
+}
+
+// Addresses returns those whose bytes are wanted, starting with each input's.
+func (t *Transcoder) Addresses() (addresses []config.FeedAddress) {
+	for _, ch := range t.all() {
+		if ch.source != (config.FeedSource{}) {
+			addresses = append(addresses, ch.source.Address)
+		}
+	}
+	return addresses
+}
+
+// Receive takes the next bytes that have arrived at an address.
+func (t *Transcoder) Receive(at config.FeedAddress, p []byte, now timeline.Instant) {
+	t.now = now
+	for _, ch := range t.all() {
+		if ch.source.Address == at {
+			ch.receive(p)
+		}
+	}
+}
+
+// hear takes a store's reply to a progress report.
+func (t *Transcoder) hear(store string, reply wire.Reply) {
+	if t.isOld(store) {
+		t.follower.Assume(t.cfg, t.maxSkew, t.now)
+	}
+	t.follower.Hear(reply.Anchors, t.now.Mono)
+	t.followVoters()
+}
+
+// followVoters brings the runs into line with what the voters have decided.
+func (t *Transcoder) followVoters() {
+	if !t.follower.Answered() {
+		return
+	}
+	for _, ch := range t.feeds {
+		ch.startReading()
+	}
+	switched := t.takeSwitches()
+	for _, ch := range t.all() {
+		anchored := ch.takeAnchors()
+		if anchored || switched {
+			ch.trimRuns()
+		}
+	}
+	t.handOver()
+	// Only now has every feed given up the slots that another is to make.
+	for _, ch := range t.feeds {
+		ch.catchUp()
+	}
+}
+
+// takeSwitches reports whether they are new. A site may lose its backup from the plan before the voters do.
+func (t *Transcoder) takeSwitches() (changed bool) {
+	before := t.switches
+	t.switches = nil
+	if t.cfg.Feed.HasBackup() {
+		t.switches = t.follower.Switches()
+	}
+	return !slices.Equal(before, t.switches)
+}
+
+// Tick ends runs that are over or stuck, and tells the uploader the time and what is pending. Call it before the uploader's.
+func (t *Transcoder) Tick(now timeline.Instant) {
+	t.now = now
+	t.followVoters()
+	teller := t.timeTeller()
+	t.out.SetTime(teller.sourceNow(), teller.clock.timed)
+	for _, ch := range t.all() {
+		ch.tick()
+	}
+	t.replaced = slices.DeleteFunc(t.replaced, func(ch *Channel) bool { return len(ch.runs) == 0 })
+}
+
+// Active returns the input that is on air.
+func (t *Transcoder) Active() anchor.Input { return t.switches.At(t.cfg.Segment.Into(t.channelNow())) }
+
+// timeTeller returns the feed whose time is the source's.
+func (t *Transcoder) timeTeller() *Channel {
+	active := t.feeds[t.Active()]
+	if active.replaces != nil {
+		return active.replaces
+	}
+	return active
+}
+
+// Close ends the runs and the uploads.
+func (t *Transcoder) Close() {
+	for _, ch := range t.all() {
+		ch.abortRuns()
+	}
+	t.out.Close()
+}
+
+func (c *common) hostNow() time.Duration { return c.now.Wall.Sub(c.cfg.Epoch) }
+
+// channelNow returns the time since the epoch as the voters have it. The host's clock serves only until one has answered.
+func (c *common) channelNow() time.Duration {
+	if !c.follower.Answered() {
+		return c.hostNow()
+	}
+	return c.follower.Now(c.now.Mono)
+}
