@@ -38,12 +38,21 @@ func (f *apiFlags) print(answer any, plain func() error) error {
 }
 
 // splitFile reads a cluster file, with relative paths that start from the folder of the operator's own.
-func (f *clusterFlags) splitFile(path string) (text []byte, file *document.File, host document.Host, err error) {
+func (f *clusterFlags) splitFile(path string) ([]byte, *document.File, document.Host, error) {
+	return f.splitBy(document.Split, path)
+}
+
+// splitOwnFile is splitFile for the operator's own, which may be one from before an upgrade.
+func (f *clusterFlags) splitOwnFile() ([]byte, *document.File, document.Host, error) {
+	return f.splitBy(document.SplitInherited, f.path())
+}
+
+func (f *clusterFlags) splitBy(split func([]byte, string) (*document.File, document.Host, error), path string) (text []byte, file *document.File, host document.Host, err error) {
 	text, err = config.ReadFile(path)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	file, host, err = document.Split(text, filepath.Dir(f.path()))
+	file, host, err = split(text, filepath.Dir(f.path()))
 	if err != nil {
 		return nil, nil, nil, client.Mistake(&os.PathError{Op: "reading", Path: path, Err: err})
 	}

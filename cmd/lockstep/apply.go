@@ -45,7 +45,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	warnOfDisks(next)
 	application := draft.Application{File: file, Force: c.Force}
 	if c.path() != c.File {
-		text, base, _, err := c.splitFile(c.path())
+		text, base, _, err := c.splitOwnFile()
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/operator/local"
@@ -27,12 +28,20 @@ func (f *clusterFlags) path() string {
 	return local.FileIn(f.Dir)
 }
 
+// load reads the operator's own file, which may be one from before an upgrade.
 func (f *clusterFlags) load() (*config.Cluster, error) {
-	cluster, err := config.Load(f.path())
+	text, err := config.ReadFile(f.path())
 	if errors.Is(err, fs.ErrNotExist) && f.Config == "" {
 		return nil, fmt.Errorf("there is no cluster in %s; give --dir or --config", f.Dir)
 	}
-	return cluster, err
+	if err != nil {
+		return nil, err
+	}
+	cluster, _, err := config.ParseInherited(text, filepath.Dir(f.path()))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path(), err)
+	}
+	return cluster, nil
 }
 
 // operator returns the operator's credential, and the cluster as it runs: its nodes, its active channels, and the named

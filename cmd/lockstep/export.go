@@ -19,7 +19,7 @@ func (c *exportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, _, host, err := c.splitFile(c.path())
+	_, _, host, err := c.splitOwnFile()
 	if err != nil {
 		return err
 	}

@@ -73,9 +73,11 @@ func (c *recoverCmd) recoverStores(ctx context.Context, cluster *config.Cluster,
 	}
 	if !slices.ContainsFunc(survey.Stores, recovery.Store.Needs) {
 		if c.Yes && slices.ContainsFunc(survey.Stores, func(s recovery.Store) bool { return s.Err != nil }) {
-			return errors.New("nothing was recovered, and a store that is out of reach may need it; start that store and run this again")
+			return errors.New("nothing was recovered at the stores, and a store that is out of reach may need it; start that store and run this again")
 		}
-		fmt.Println("No store within reach needs recovery.")
+		if !slices.ContainsFunc(survey.Stores, recovery.Store.LacksPlan) {
+			fmt.Println("No store within reach needs recovery.")
+		}
 		return nil
 	}
 	if survey.ArchiveErr != nil {
@@ -111,6 +113,8 @@ func (c *recoverCmd) recoverStores(ctx context.Context, cluster *config.Cluster,
 
 func recoveryState(s recovery.Store) string {
 	switch {
+	case s.LacksPlan():
+		return "forgot, and is waiting: it has no plan"
 	case s.Err != nil:
 		return fmt.Sprint("out of reach: ", s.Err)
 	case s.Said.HoldsBack:

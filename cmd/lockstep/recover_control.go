@@ -27,7 +27,7 @@ func (c *recoverCmd) recoverControl(ctx context.Context, cluster *config.Cluster
 	}
 	fmt.Println("control log: it has no quorum, and is to be rebuilt")
 	order := controlnode.Recovery{DryRun: !c.Yes}
-	_, order.File, _, err = c.splitFile(c.path())
+	_, order.File, _, err = c.splitOwnFile()
 	if err != nil {
 		return true, err
 	}

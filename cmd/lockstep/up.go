@@ -116,7 +116,12 @@ func applyEdits(ctx context.Context, cluster *local.Cluster, observer controlnod
 	if applied || api.IsExport(text, file) {
 		return nil
 	}
-	_, err = control.Apply(ctx, draft.Application{File: file}, false)
+	// Every node reads this file, and so has its addresses. Were they in the plan, --port could not go back to earlier ones.
+	planned, err := control.Export(ctx, false)
+	if err != nil {
+		return err
+	}
+	_, err = control.Apply(ctx, draft.Application{File: file.WithAddressesOf(planned.File.Topology)}, false)
 	return err
 }
 

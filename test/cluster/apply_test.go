@@ -224,7 +224,7 @@ func TestAnEndedChannelComesBackAfterEveryStoreLostItsDisk(t *testing.T) {
 	}
 	rig.Must(t, lost.Start())
 	rig.Eventually(t, 20*time.Second, func() error {
-		if output, _ := rig.Lockstep(t, "recover", "--dir", c.Dir); strings.Count(output, "forgot, and is waiting") != 3 || !strings.Contains(output, "every region has said") {
+		if output, _ := rig.Lockstep(t, "recover", "--dir", c.Dir); strings.Count(output, "forgot, and is waiting") != 3 || !strings.Contains(output, "control log: it has no quorum") {
 			return fmt.Errorf("not every node is back:\n%s", output)
 		}
 		return nil

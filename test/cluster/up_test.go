@@ -83,6 +83,12 @@ func TestUpDescribesItsClusterAndLeavesEndedNodesAlone(t *testing.T) {
 		t.Error(got)
 	}
 	mustFetch(t, client, d.Console)
+	if len(d.API) != 3 {
+		t.Errorf("the API is at %v", d.API)
+	}
+	for _, member := range d.API {
+		mustFetch(t, client, member+"/v1/channels/ch001")
+	}
 	if printed, _ := up.LogTail(); !strings.Contains(printed, d.Console) || !strings.Contains(printed, "/live/ch001/master.m3u8") {
 		t.Errorf("it does not say where to watch:\n%s", printed)
 	}

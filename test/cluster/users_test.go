@@ -28,7 +28,9 @@ func TestOnlyAnAdminKeepsLessAndARevokedUserIsShutOut(t *testing.T) {
 	}
 	// The operators' copy lies apart, so that no node reads it.
 	own, file := filepath.Join(t.TempDir(), "cluster.yaml"), filepath.Join(t.TempDir(), "new.yaml")
-	rig.Must(t, os.WriteFile(own, edited(func(*config.Cluster) {}), 0o600))
+	first, err := os.ReadFile(c.File)
+	rig.Must(t, err)
+	rig.Must(t, os.WriteFile(own, first, 0o600))
 	apply := func(user string, text []byte) (string, error) {
 		rig.Must(t, os.WriteFile(file, text, 0o600))
 		return rig.Lockstep(t, "apply", file, "--config", own, "--user", user)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ const (
 	// idleAdvanceEvery is for a cluster that deletes nothing. Its notices still have to end.
 	idleAdvanceEvery = time.Hour
 
-	// ReachEvery is how far an archive comes before that is recorded.
+	// ReachEvery is how far an archive comes, at most, before that is recorded.
 	ReachEvery = 10 * time.Minute
 )
 
@@ -40,8 +41,12 @@ type Progress struct {
 }
 
 // Tally turns the progress of every packager into a few commands: an Advance a minute, and a Reach for each region
-// every ten minutes, however many channels and packagers there are. It runs at the log's leader, and a new leader starts an empty one.
+// every few minutes, however many channels and packagers there are. It runs at the log's leader, and a new leader starts an empty one.
 type Tally struct {
+	// Retention, if it is set, is the stores'. A channel or a store can leave the plan once that has passed and the archives
+	// have its slots, so a Reach is recorded at least four times in it.
+	Retention time.Duration
+
 	heard map[string]Progress // by packager
 
 	every       time.Duration // AdvanceEvery
@@ -69,7 +74,7 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 		for i, name := range packagers[region] {
 			words[i] = t.heard[name]
 		}
-		commands = append(commands, dueIn(s, region, words, newest)...)
+		commands = append(commands, t.dueIn(s, region, words, newest)...)
 	}
 	if t.every == 0 || t.everySerial != s.Serial {
 		t.every, t.everySerial = s.AdvanceEvery(), s.Serial
@@ -87,7 +92,7 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 }
 
 // dueIn returns one region's commands. A packager that has not been heard has an empty word, and holds back all but claims.
-func dueIn(s *State, region string, words []Progress, newest Time) (commands []Command) {
+func (t *Tally) dueIn(s *State, region string, words []Progress, newest Time) (commands []Command) {
 	if len(words) == 0 {
 		return nil
 	}
@@ -111,7 +116,7 @@ func dueIn(s *State, region string, words []Progress, newest Time) (commands []C
 	// With nothing on air it comes no further, and the channels that have ended wait for this to be archived.
 	isAtRest := all.Reached > newest && newest > r.Archives[i].Reached
 	all.Reached = min(all.Reached, newest)
-	if isAtRest || all.Reached >= r.Archives[i].Reached.Add(ReachEvery) {
+	if isAtRest || all.Reached >= r.Archives[i].Reached.Add(min(ReachEvery, cmp.Or(t.Retention/4, ReachEvery))) {
 		commands = append(commands, Command{Reach: &Reach{region, all.Archive, all.Reached}})
 	}
 	if r.CaughtUp < r.Behind && r.CaughtUp < all.CaughtUp {

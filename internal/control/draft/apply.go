@@ -1,6 +1,7 @@
 package draft
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -34,7 +35,7 @@ func (d *Draft) Apply(a Application) error {
 	m := merger{force: a.Force}
 	wanted, based := partsOfFile(file), map[string]document.Document{}
 	if base != nil {
-		m.hasBase, m.baseIsKnown = true, a.BaseIsExport || slices.Contains(applied.Digests, Digest(document.Of(base)))
+		m.hasBase, m.baseIsKnown = true, a.BaseIsExport || slices.Contains(applied.Digests, PlanDigest(base))
 		based = partsOfFile(base)
 	}
 	topology, recorded := partsByKey(d.topology.Document), map[string]document.Document{}
@@ -61,8 +62,8 @@ func (d *Draft) Apply(a Application) error {
 			return err
 		}
 	}
-	if digest := Digest(document.Of(file)); len(recorded) > 0 || !slices.Contains(applied.Digests, digest) {
-		d.change.Applied = &state.Applied{Parts: recorded, Digests: []string{digest, PlanDigest(file)}}
+	if digest := PlanDigest(file); len(recorded) > 0 || !slices.Contains(applied.Digests, digest) {
+		d.change.Applied = &state.Applied{Parts: recorded, Digests: []string{digest}}
 	}
 	return d.SetParts(inOrder(topology, file.Topology, d.topology.Document))
 }
@@ -74,8 +75,7 @@ func PlanDigest(file *document.File) string {
 		kind, _ := document.SplitKey(key)
 		if kind == document.Node {
 			keys := part.Keys()
-			delete(keys, "address")
-			delete(keys, "viewers")
+			maps.DeleteFunc(keys, func(key string, _ any) bool { return slices.Contains(document.AddressKeys, key) })
 			parts[key] = document.Of(keys)
 		}
 	}

@@ -34,6 +34,8 @@ type Draft struct {
 	adminOnly string
 
 	inquiries []Inquiry
+
+	mayArchive []string // see archivable
 }
 
 // New begins a change that the named user asks for at the time now.

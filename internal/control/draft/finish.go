@@ -150,12 +150,20 @@ func (d *Draft) checkDeletion(e *edit) error {
 	switch {
 	case e.was == nil || e.is != nil || !d.hasStarted(e.was):
 		return nil
-	case e.record.Stage == state.Active:
+	case e.record.Stage == state.Active && !slices.Contains(d.archivable(), e.was.Name):
 		return refuse(Mistake, "channel %s: stores still hold it: give it an `end`, and delete it once its stage is %s", e.was.Name, state.Archived)
 	case len(e.was.Holds) > 0:
 		return refuse(Mistake, "channel %s has a hold; take that out first", e.was.Name)
 	}
 	return nil
+}
+
+// archivable is Archivable, worked out once. The leader archives those only at its next round, and a deletion need not wait for that.
+func (d *Draft) archivable() []string {
+	if d.mayArchive == nil {
+		d.mayArchive = Archivable(d.state, d.now)
+	}
+	return d.mayArchive
 }
 
 func (d *Draft) hasStarted(ch *config.Channel) bool {

@@ -55,7 +55,7 @@ func first(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	}
 	d.change.Topology = &state.Topology{Document: in.File.Topology, LastEdition: in.Edition}
 	d.change.Catalog = in.Catalog
-	d.change.Applied = &state.Applied{Parts: partsOfFile(in.File), Digests: []string{Digest(document.Of(in.File)), PlanDigest(in.File)}}
+	d.change.Applied = &state.Applied{Parts: partsOfFile(in.File), Digests: []string{PlanDigest(in.File)}}
 	for _, p := range document.Parts(in.File.Topology) {
 		d.noteChange(p.Kind, p.Name, "", document.Of(p.Keys))
 	}

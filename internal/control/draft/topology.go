@@ -143,7 +143,7 @@ func formerAddresses(former map[string][]string, before, after map[string]docume
 			continue
 		}
 		addresses, was, is := slices.Clone(former[name]), before[key].Keys(), node.Keys()
-		for _, field := range []string{"address", "viewers"} {
+		for _, field := range document.AddressKeys {
 			if was[field] != nil && was[field] != is[field] {
 				addresses = append(addresses, document.Text(was[field]))
 			}

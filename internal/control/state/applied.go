@@ -7,8 +7,8 @@ import (
 	"lockstep/internal/plan/document"
 )
 
-// maxDigests lets a thousand applied files be known again. Each has two digests.
-const maxDigests = 2000
+// maxDigests is how many applied files are known again.
+const maxDigests = 1000
 
 // Applied is the cluster file that was last applied. The next is compared with it, so that it leaves alone what the API made.
 type Applied struct {

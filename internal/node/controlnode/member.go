@@ -167,6 +167,7 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 		m.tally = catalog.Tally{}
 		return nil
 	}
+	m.tally.Retention = m.node.known().Retention
 	packagers := map[string][]string{}
 	for _, p := range m.node.known().Packagers() {
 		packagers[p.Region] = append(packagers[p.Region], p.Name)

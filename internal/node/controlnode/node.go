@@ -31,6 +31,8 @@ import (
 const (
 	// Folder is the name of Control's files in a node's data folder.
 	Folder = "control"
+	// WaitsForPlan is what a store answers to all but Control until it has a plan.
+	WaitsForPlan = "this store is waiting for the plan"
 	// choresEvery is how often a node looks at what needs no event: its standing, a seed, a fork's image, the catalog.
 	choresEvery = 250 * time.Millisecond
 	// complainEvery is how often a node that cannot start says what it waits for.
@@ -179,7 +181,7 @@ func (n *Node) awaitPlan(ctx context.Context) error {
 		mux.Handle(Prefix, n.handler)
 		mux.Handle(api.Path, n.handler)
 		mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { // an encoder takes a 404 for a refusal
-			http.Error(w, "this store is waiting for the plan", http.StatusServiceUnavailable)
+			http.Error(w, WaitsForPlan, http.StatusServiceUnavailable)
 		})
 		server.Go(func() { _ = mtls.Server{Credentials: n.creds, Handler: mux, Log: n.Log}.Serve(serving, listener) }) // if it fails, the node says that it waits
 	}

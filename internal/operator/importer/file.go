@@ -95,8 +95,11 @@ func (p *packedFile) parse(dir string) (*inForce, error) {
 	}
 	file := &inForce{edition: p.edition, removed: p.Removed}
 	file.text, err = s2.Decode(nil, p.Packed)
+	if err == nil && digest(file.text) != p.Text {
+		err = errors.New("it is damaged")
+	}
 	if err == nil {
-		file.cluster, err = config.Parse(file.text, dir)
+		file.cluster, _, err = config.ParseInherited(file.text, dir)
 	}
 	if err != nil {
 		return nil, err

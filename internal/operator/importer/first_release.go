@@ -19,7 +19,7 @@ import (
 // adoptFirstRelease keeps the host's file for a store that last ran 87e0ef2, as 01d3ce3 would. Nodes of that release
 // obeyed their own files, so that is what was in force, and the import goes ahead only if the stores' files agree.
 //
-// It refuses while a store of that release still runs, since the two releases are not made to vote together.
+// It refuses while a store of that release still runs, since the two releases cannot talk to each other.
 func (k *Kept) adoptFirstRelease(ctx context.Context) error {
 	has := func(name string) bool {
 		_, err := os.Stat(filepath.Join(k.self.Data, name))
@@ -65,7 +65,7 @@ func (s Survey) refuseFirstRelease(ctx context.Context) error {
 			}
 			defer answer.Body.Close()
 			if answer.StatusCode == http.StatusNotFound {
-				return fmt.Errorf("%s runs the release 87e0ef2; upgrade every node to 01d3ce3 first, or stop them all before you start this release; nothing was changed", store.Name)
+				return fmt.Errorf("%s runs the release 87e0ef2, which no later one can talk to; stop every node, and then start this release; nothing was changed", store.Name)
 			}
 			if answer.StatusCode != http.StatusOK {
 				cancel() // the cluster has a control log, so no silent store need hold up the start

@@ -51,7 +51,7 @@ func (s Survey) Run(ctx context.Context, now time.Time) (draft.Inheritance, erro
 		return draft.Inheritance{}, err
 	}
 	in := draft.Inheritance{Edition: file.edition.Number, Removals: file.removed}
-	in.File, _, err = document.Split(file.text, s.dir())
+	in.File, _, err = document.SplitInherited(file.text, s.dir())
 	if err != nil {
 		return in, fmt.Errorf("the cluster file in force: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -78,6 +79,9 @@ func Open(ctx context.Context, s Survey, self config.Node, clusterID string, log
 		return k, k.adoptFirstRelease(ctx)
 	}
 	file, err := state.InUse.parse(s.dir())
+	if _, refused := errors.AsType[config.Mistakes](err); refused {
+		return nil, fmt.Errorf("this release refuses the cluster file in force, and has changed nothing; start the release before, and apply a corrected file with it: %w", err)
+	}
 	if err != nil {
 		log.Warn("the cluster file that the release before kept cannot be read; the stores have it too", "cause", err)
 		return k, nil

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -28,7 +27,7 @@ const (
 	askedAtOnce = 64
 )
 
-// AwaitLive returns once every store and packager listens, and every packager lists a new segment of
+// AwaitLive returns once every store and packager has started, and every packager lists a new segment of
 // each of its owner channels that the source is feeding. It fails if a process ends first, or ctx does.
 func (c *Cluster) AwaitLive(ctx context.Context) error {
 	// Viewers' certificates are for public names, and these are our own children.
@@ -37,11 +36,16 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 	}}
 	defer client.CloseIdleConnections()
 
+	creds, err := pki.Load(c.Config.Credentials, pki.OperatorName)
+	if err != nil {
+		return err
+	}
+
 	began := time.Now() // a resumed cluster first lists its earlier life
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range c.Processes.Of("packager") {
 		group.Go(func() error {
-			if err := c.retry(ctx, func() error { return listens(p.Address) }); err != nil {
+			if err := c.retry(ctx, func() error { return hasStarted(ctx, creds, p) }); err != nil {
 				return err
 			}
 			// A packager keeps renewing leases for a channel that it was asked for. To ask for thousands
@@ -51,7 +55,7 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 			if err := c.awaitPlaylists(ctx, client, p, own[:first], began); err != nil {
 				return err
 			}
-			doubtful, err := c.awaitEdges(ctx, p, own[first:], began)
+			doubtful, err := c.awaitEdges(ctx, creds, p, own[first:], began)
 			if err != nil {
 				return err
 			}
@@ -59,7 +63,7 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 		})
 	}
 	for _, p := range c.Processes.Of("store") {
-		group.Go(func() error { return c.retry(ctx, func() error { return listens(p.Address) }) })
+		group.Go(func() error { return c.retry(ctx, func() error { return hasStarted(ctx, creds, p) }) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -81,13 +85,9 @@ func (c *Cluster) awaitPlaylists(ctx context.Context, client *http.Client, p *Pr
 
 // awaitEdges waits until a packager's status has a new edge for each channel. It returns those with a
 // gap in their window, since the new slot may be that gap.
-func (c *Cluster) awaitEdges(ctx context.Context, p *Process, channels []*config.Channel, since time.Time) (doubtful []*config.Channel, err error) {
+func (c *Cluster) awaitEdges(ctx context.Context, creds *pki.Credentials, p *Process, channels []*config.Channel, since time.Time) (doubtful []*config.Channel, err error) {
 	if len(channels) == 0 {
 		return nil, nil
-	}
-	creds, err := pki.Load(c.Config.Credentials, pki.OperatorName)
-	if err != nil {
-		return nil, err
 	}
 	client := creds.Client(p.Name)
 	defer client.CloseIdleConnections()
@@ -144,12 +144,13 @@ func (c *Cluster) retry(ctx context.Context, try func() error) error {
 	}
 }
 
-func listens(address string) error {
-	conn, err := net.DialTimeout("tcp", address, time.Second)
-	if err != nil {
-		return err
-	}
-	return conn.Close()
+// hasStarted asks for the status, since a store listens while it still waits for the plan.
+func hasStarted(ctx context.Context, creds *pki.Credentials, p *Process) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	client := creds.Client(p.Name)
+	defer client.CloseIdleConnections()
+	return mtls.Call(ctx, client, http.MethodGet, "https://"+p.Address+"/status", nil, &struct{}{})
 }
 
 func listsMedia(ctx context.Context, client *http.Client, url string, ch *config.Channel, since time.Time) error {

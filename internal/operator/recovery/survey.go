@@ -6,12 +6,14 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/archive/audit"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
@@ -31,6 +33,11 @@ type Store struct {
 
 // Needs reports whether the store waits for a recovery.
 func (s Store) Needs() bool { return s.Err == nil && (s.Said.LostState || s.Said.HoldsBack) }
+
+// LacksPlan reports whether the store has yet to start, because it has kept no plan and can get none.
+func (s Store) LacksPlan() bool {
+	return s.Err != nil && strings.Contains(s.Err.Error(), controlnode.WaitsForPlan)
+}
 
 // Survey is what the nodes in reach have said. Only the stores are asked if none of them needs a recovery.
 type Survey struct {

@@ -43,6 +43,10 @@ func IsURL(relay string) bool { return strings.Contains(relay, "://") }
 // feedURL does not repeat the address in an error, since it may hold a passphrase.
 func (v value) feedURL() string {
 	text := scalar(v.required(), "", FeedURLForm, func(s string) (string, bool) { return s, true })
+	if v.r.inherited && text != "" {
+		text = mendFeedAddress(text)
+		v.node.Value = text // for plainTree
+	}
 	if _, err := ParseFeedAddress(text); err != nil && v.present() {
 		v.failf("%v", err)
 	}

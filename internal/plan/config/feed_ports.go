@@ -112,7 +112,7 @@ func onAirWithin(margin time.Duration, a, b *Channel) bool {
 type feedPorts map[FeedPort][]*Channel
 
 func (taken feedPorts) add(c *Cluster, ch *Channel, feed value) {
-	if feed.r.failed() {
+	if feed.r.failed() || feed.r.inherited {
 		return
 	}
 	for _, port := range c.FeedPorts(ch) {

@@ -38,6 +38,19 @@ func Split(text []byte, dir string) (*File, Host, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	return split(plain, dir)
+}
+
+// SplitInherited is Split by the rules of config.ParseInherited.
+func SplitInherited(text []byte, dir string) (*File, Host, error) {
+	_, plain, err := config.ParseInherited(text, dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	return split(plain, dir)
+}
+
+func split(plain any, dir string) (_ *File, _ Host, err error) {
 	root := object(WithoutNulls(plain))
 	f := &File{Ladders: map[string]Document{}, Channels: map[string]Document{}}
 	for name, tracks := range object(root["ladders"]) {
@@ -61,6 +74,26 @@ func Split(text []byte, dir string) (*File, Host, error) {
 	}
 	f.Topology, err = Assemble(parts)
 	return f, host, err
+}
+
+// WithAddressesOf returns the file with the nodes' addresses of another topology. A node that is not in that keeps its own.
+func (f *File) WithAddressesOf(topology Document) *File {
+	theirs := map[string]Keys{}
+	for _, p := range Parts(topology) {
+		theirs[Key(p.Kind, p.Name)] = p.Keys
+	}
+	parts := Parts(f.Topology)
+	for _, p := range parts {
+		for _, key := range AddressKeys {
+			address := theirs[Key(p.Kind, p.Name)][key]
+			if address != nil {
+				p.Keys[key] = address
+			}
+		}
+	}
+	other := *f
+	other.Topology, _ = Assemble(parts) // it has just been taken apart
+	return &other
 }
 
 // Join is the inverse of Split. Nodes and archives of which host says nothing get folders beside the file.

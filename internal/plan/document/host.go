@@ -14,6 +14,9 @@ var hostKeys = map[Kind][]string{
 	Node:     {"listen", "data", "max_disk", "cache", "viewer_cert", "viewer_key"},
 }
 
+// AddressKeys are those of a node that the plan has, and for which a host's file may have its own values.
+var AddressKeys = []string{"address", "viewers"}
+
 // takeHostKeys moves a host's own settings out of a part, and returns them.
 func (p Part) takeHostKeys() Keys {
 	taken := Keys{}
