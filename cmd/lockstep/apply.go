@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/control/draft"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 	"lockstep/internal/transport/pki"
 )
 
@@ -29,7 +30,7 @@ func (applyCmd) Help() string {
 
 func (c *applyCmd) Run(ctx context.Context) error {
 	c.findCluster()
-	content, file, _, err := c.splitFile(c.File)
+	content, file, hosts, err := c.splitFile(c.File)
 	if err != nil {
 		return err
 	}
@@ -45,9 +46,12 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	warnOfDisks(next)
 	application := draft.Application{File: file, Force: c.Force}
 	if c.path() != c.File {
-		text, base, _, err := c.splitOwnFile()
+		text, base, hostsBefore, err := c.splitOwnFile()
 		if err != nil {
 			return err
+		}
+		if document.Of(hosts) != document.Of(hostsBefore) {
+			fmt.Fprintln(os.Stderr, "Folders, `listen`, `max_disk`, `cache` and certificates' files are no part of the plan. Copy the file to the hosts whose settings it changes.")
 		}
 		application.Base, application.BaseIsExport = base, api.IsExport(text, base)
 	}

@@ -196,13 +196,13 @@ groups:
         for: 1m
         labels: {severity: warn}
         annotations:
-          summary: '{{ $labels.instance }} refused the cluster file, and runs on an earlier one.'
+          summary: '{{ $labels.instance }} has a cluster file that was edited and not applied, or cannot be read.'
       - alert: LockstepConfigBehind
-        expr: lockstep_config_behind == 1 or lockstep_config_pending == 1
+        expr: lockstep_config_confirmed == 0 and on () max(lockstep_control_quorum) == 1
         for: 1m
         labels: {severity: warn}
         annotations:
-          summary: '{{ $labels.instance }} has another cluster file than the one in force.'
+          summary: '{{ $labels.instance }} hears no control member, and may have missed a change to the plan.'
       - alert: LockstepConfigMismatch
         expr: lockstep_store_channels_mismatched > 0 or lockstep_packager_mismatched_channels > 0
         for: 1m

@@ -27,8 +27,8 @@ func (w *world) serveStore(answer http.ResponseWriter, req *http.Request) {
 	switch url := req.URL.Path; {
 	case url == "/status":
 		mtls.Reply(answer, store.Status{Channels: []store.ChannelStatus{{Name: w.ch.Name, LowWatermark: max(w.lowWatermark(), w.ahead[req.URL.Host])}}})
-	case url == takedown.BookPath:
-		mtls.Reply(answer, takedown.Book{Decided: w.decided})
+	case url == takedown.Path:
+		mtls.Reply(answer, w.decided)
 	case strings.HasPrefix(url, "/slots/"):
 		from, _ := strconv.ParseInt(req.FormValue("from"), 10, 64)
 		to, _ := strconv.ParseInt(req.FormValue("to"), 10, 64)

@@ -51,6 +51,7 @@ type ChannelStatus struct {
 	Delivered    timeline.Slot `json:"delivered"`           // one past the newest slot that its encoder has completed on every track since the start
 	Ended        bool          `json:"ended,omitempty"`     // its end is decided, and so is its last slot
 	Outgoing     bool          `json:"stands_in,omitempty"` // inside the retention, it has voted on slots that the cluster file gives to another store
+	Left         bool          `json:"left,omitempty"`      // another store of its site votes from Top on
 	Halted       string        `json:"halted,omitempty"`
 	Mismatched   []string      `json:"mismatched,omitempty"` // nodes that configure it differently
 

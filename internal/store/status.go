@@ -68,6 +68,7 @@ func (ch *channel) status() ChannelStatus {
 	}
 	status.ArchiveLead = max(0, status.Archived-ch.dispensableBelow())
 	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
+	status.Left = !ch.MembershipAt(status.Top).Mine && !ch.MembershipAt(status.Now).Mine
 	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.awaitsMembership(status.Now)
 	status.Outgoing = slices.ContainsFunc(ch.Memberships, func(s slots.Membership) bool {
 		kept := max(s.From, ch.ExpiredBelow()) < min(s.To, status.Now+1, ch.Cfg.End)

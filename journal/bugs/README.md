@@ -11,12 +11,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [clip-across-layout-change](clip-across-layout-change.md) | Chromium stops in a clip where AAC changes from stereo to 5.1 |
 | [feed-burst-inside-a-picture](feed-burst-inside-a-picture.md) | In a feed of varying rate, a burst of loss inside one picture can go unseen, and the ruined pictures are published |
 | [feed-evenly-thinned](feed-evenly-thinned.md) | A fast feed that loses every second picture can pass for half the rate |
-| [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lose their disks, nodes can end up on an old cluster file |
 | [full-stores-agree-on-gaps](full-stores-agree-on-gaps.md) | Stores on the last of their room can agree on a gap that the third site's encoder keeps whole |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
-| [late-copy-drops-hosts-own-file](late-copy-drops-hosts-own-file.md) | A cluster file copied late to one store makes another host drop its own version |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
@@ -151,6 +149,7 @@ Each entry argues that no design avoids it.
 | [first-subtitles-after-restart-lost](first-subtitles-after-restart-lost.md) | The first subtitles after a slow site's restart were lost |
 | [fold-changes-every-encoder](fold-changes-every-encoder.md) | Folding a move, or adding encoders, made gaps at all three sites at once |
 | [folder-ownership-stops-recording](folder-ownership-stops-recording.md) | Recording stopped after `repair` as root, or under a folder that cannot be listed |
+| [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lost their disks, nodes could end up on an old cluster file |
 | [format-changes-in-mid-segment](format-changes-in-mid-segment.md) | With parts, a rolling change of format listed a segment of which half decoded |
 | [full-archive-cannot-delete](full-archive-cannot-delete.md) | An archive that had run out of inodes could never delete again |
 | [full-archive-deletes-by-stale-file](full-archive-deletes-by-stale-file.md) | On a full disk, `archive confirm --retention` deleted by a stale cluster file |
@@ -183,6 +182,7 @@ Each entry argues that no design avoids it.
 | [kept-filler-drops-programme](kept-filler-drops-programme.md) | Filler that was kept across a restart dropped the programme after it |
 | [last-block-of-votes-log](last-block-of-votes-log.md) | A bad last block of the votes log silently lost a vote, so a slot could get two outcomes |
 | [late-backup-is-not-verified](late-backup-is-not-verified.md) | A backup that was copied in after the packager had started was served, but never verified or copied |
+| [late-copy-drops-hosts-own-file](late-copy-drops-hosts-own-file.md) | A cluster file copied late to one store made another host drop its own version |
 | [late-file-refused-for-good](late-file-refused-for-good.md) | Where hosts' files differ, a store that was down during a change refused it for good |
 | [late-gap-casts-doubt-on-region](late-gap-casts-doubt-on-region.md) | While a gap was late, healthy regions answered live manifests with "cannot confirm" |
 | [late-groups-backlog-given-up](late-groups-backlog-given-up.md) | When every site's new store came late, a slot was given up just as its encoders sent it |
@@ -239,6 +239,7 @@ Each entry argues that no design avoids it.
 | [old-file-outranks-recovery](old-file-outranks-recovery.md) | An old file with a higher number outranked the one that stores were recovered on, and recordings were deleted |
 | [old-store-drops-confirmed-slot](old-store-drops-confirmed-slot.md) | An old store that missed its move confirms a slot and then drops it |
 | [old-store-not-made-up-for](old-store-not-made-up-for.md) | A store that died just after handing on its seat was not made up for, and `status` called it retired |
+| [one-apply-undoes-the-next](one-apply-undoes-the-next.md) | One `apply` undid the next, and a file that was "taken back" came into force |
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
 | [one-init-segment-for-ever](one-init-segment-for-ever.md) | A track's first init segment was final, so a restarted encoder or a wrong first one made gaps for good |
 | [one-refusal-moves-all-channels](one-refusal-moves-all-channels.md) | One channel's 503s made the shipped nginx leave a healthy packager for every channel |
@@ -373,6 +374,7 @@ Each entry argues that no design avoids it.
 | [store-removed-on-one-archive](store-removed-on-one-archive.md) | `lockstep apply` removed a store whose slots only one archive had |
 | [store-restart-forgets-lateness](store-restart-forgets-lateness.md) | A store's restart in mid-slot lost a confirmed slot whose pictures are presented late |
 | [store-runs-on-two-folders](store-runs-on-two-folders.md) | A store whose `data` was changed with `apply` ran on the old folder and the new in turn |
+| [store-unhealthy-after-a-move](store-unhealthy-after-a-move.md) | A store that a channel had left failed `/healthz` |
 | [stores-never-show-on-a-narrow-link](stores-never-show-on-a-narrow-link.md) | On a narrow link the stores never got to show an ended channel, and its playlists answered 503 |
 | [stray-init-outvotes-two-sites](stray-init-outvotes-two-sites.md) | One site's stray init segment set the format of opening slates, against both other sites |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |

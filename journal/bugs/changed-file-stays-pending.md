@@ -8,4 +8,4 @@ The simulator found it, in 1 of 15,000 seeds of cluster files.
 
 **Cost.** None.
 
-**Test.** `TestAPendingFileComesIntoForceThoughTheOneInUseIsRenumbered`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAppliesInARowStandAndARefusedOneNeverComesIntoForce`.

@@ -8,4 +8,4 @@
 
 **Cost.** A command whose copy has a host's own addresses fetches the file each time. An edited copy of a replaced file still passes for a host's own.
 
-**Test.** `TestCommandsDropACopyThatWasReplacedAndKeepAHostsOwn` fails without the fix. The tester's script passes on real processes.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestCommandsGoByThePlanWithOrWithoutAQuorum`.

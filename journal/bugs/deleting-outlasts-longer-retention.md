@@ -16,4 +16,4 @@ any other change in it late.
 
 **Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
 
-**Test.** `TestDeletingStopsAtTheNextSpanOnceThePackagerHearsOfASuspension`, `TestAFileIsReconfirmedOnlyByStoresThatAreAskedAgain`.
+**Test.** `TestDeletingStopsAtTheNextSpanOnceThePackagerHearsOfASuspension`.

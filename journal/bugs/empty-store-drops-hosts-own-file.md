@@ -16,4 +16,4 @@ Comparing with the time of the file in force: copies of one change reach the hos
 **Cost.** One more field in `cluster-file.json`, which older builds ignore. If a store remembers, and the last change kept the plan or was made by an older build, a host's own address for a peer cannot be told from an outdated one.
 The file in force is then taken, as before. The store's own folder is kept either way.
 
-**Test.** `TestARebuiltStoreKeepsItsHostsVersionWhenAPeerRecallsTheFile` and `TestAnEmptyStoreKeepsItsOwnAddressForAPeerUnlessItMayBeOutOfDate` fail without the fix. The tester's scripts pass on real processes.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAHostKeepsItsOwnSettingsWhateverOthersAreGiven`.

@@ -8,4 +8,4 @@ A model's reading of the code found it, and its kin: a channel whose source is a
 
 **Cost.** While fewer than two regions archive, such changes wait. `validate` and `--dry-run` cannot tell, and nor can a store that reads the file as it starts.
 
-**Test.** `TestAStoreKeepsInTheFileWhatItHasDecidedAndNoArchiveHas`, `TestAStoreRefusesAFileThatDropsWhatOnlyStoresHold`
+**Test.** `TestAStoreKeepsInTheFileWhatItHasDecidedAndNoArchiveHas`. [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAStoreStaysUntilItsSlotsAreArchived`.

@@ -1,8 +1,8 @@
-# After stores lose their disks, nodes can end up on an old cluster file (open)
+# After stores lose their disks, nodes could end up on an old cluster file
 
 **Found by** model-run tests of the fixes of [recover-goes-by-first-file](recover-goes-by-first-file.md), and a model's reading of them.
 
-**How it shows.** All but the last case need two or more lost disks. An old file takes added channels off air. If it is also confirmed, recordings are deleted by its retention.
+**How it showed.** All but the last case need two or more lost disks. An old file takes added channels off air. If it is also confirmed, recordings are deleted by its retention.
 
 | Case | Result | Evidence |
 |---|---|---|
@@ -27,6 +27,10 @@ In the rebuild, `apply` raises no number for a file that the stores have already
 **Not chosen.** Letting the recovered file outrank every other. After a `recover` on a stale copy, recordings would be deleted that the newest file keeps.
 Built and taken back: giving way to a listed file that keeps more, and to another group's. [Both undid applied files](node-gives-way-too-readily.md).
 
-**What to do.** Give every host the newest file before it starts on an empty folder, empty the folder of a store that missed an `apply`, and use the `recover` of the stores' build.
+**Fix.** The plan is in [one log](../control-log.md), and no node obeys the plan in a host's file. Every copy has its position in that log, so an undo is simply later than what it undid.
+`recover` takes the newest copy that any member, node or archive has, and the operator's file only if there is none.
 
-**Test.** `TestRecoveredStoresKeepTheirFileAgainstAStoreThatMissedALaterEnd` is marked, and shows the first case. The undo cases of `TestAThirdStoreThatStartedAloneConfirmsNoOldFile` and `TestANodeThatMissedARecoveryGivesWayUnlessItsFileMayBeTheLater` are marked, and show the second. The others have no marked test.
+**What remains.** A change that only absent nodes have is not recovered. `recover` names those nodes, and archives delete nothing until an admin has confirmed the plan.
+When such a node returns it raises the alarm for a fork, and its takedowns and holds are kept.
+
+**Test.** `TestStoresThatLostTheirDisksTakeNoOldPlan`, `TestTheOperatorsFileIsTakenOnlyByARecoveryThatFindsNoPlan`, `TestAForkIsAnAlarmAndOnlyItsTakedownsAndHoldsAreKept`

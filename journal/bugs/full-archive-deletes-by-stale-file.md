@@ -11,4 +11,4 @@ That copy may lack a hold or a longer retention, and nothing asked for the proof
 
 **Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
 
-**Test.** `TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes`, `TestACommandsFileIsConfirmedOnlyByTwoSitesThatFollowIt`.
+**Test.** `TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes`.

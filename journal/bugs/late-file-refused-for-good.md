@@ -8,4 +8,4 @@ A model-run test of the operator's tools found it. The added channel had only tw
 
 **Cost.** None.
 
-**Test.** `TestAHostWithItsOwnFoldersTakesALateFileOnceItsPlanIsInForce`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAHostKeepsItsOwnSettingsWhateverOthersAreGiven`.

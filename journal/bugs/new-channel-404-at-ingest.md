@@ -8,4 +8,4 @@
 
 **Cost.** A mistyped address gets 503 too while a file is pending. The message still names it.
 
-**Test.** `TestAnUnknownAddressIsAskedForAgainOnlyWhileAFileIsPending`.
+**Test.** `TestAnUnknownAddressIsAskedForAgainOnlyWhileAChangeMayHaveBeenMissed`.

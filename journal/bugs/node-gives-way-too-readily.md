@@ -24,5 +24,4 @@ By reading, a store that once took its file from a packager also counted as forg
 **Cost.** One more field in reports. A missed undo, and a whole group that missed an `apply`, are again ranked by number, and [can bring back an old file](forgetful-stores-take-wrong-file.md).
 A returning store that reaches only one recovered peer stays on its file, unconfirmed, until the other answers or its host is given the recovered file.
 
-**Test.** `TestANodeKeepsAFileThatListsTheRecoveredOne`, `TestAStoreThatRemembersGivesWayOnlyToTwoSitesOfItsGroup`, `TestANodeThatGivesWayKeepsItsHostsFolder` and `TestAStoreRemembersAPackagersFileOnceAPeerDoes` fail without the fix.
-The tester's scripts pass on real processes, as do those for the three cases that eras were built for.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan`.

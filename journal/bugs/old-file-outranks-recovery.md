@@ -34,6 +34,4 @@ File times are still needed, since they decide before `recover` has run.
 If `recover` is run on a stale, edited copy that keeps all that the newest does, a returning node may now give way to it, and the later changes must be applied again. A node's edition can fall.
 [Some cases remain](forgetful-stores-take-wrong-file.md).
 
-**Test.** `TestAThirdStoreThatStartedAloneConfirmsNoOldFile`, `TestRecoveredStoresKeepTheirFileAgainstAThirdThatStartedAlone`, `TestANodeThatMissedARecoveryGivesWayUnlessItsFileMayBeTheLater` and
-`TestEachRecoveryOutranksTheLastWhateverTheClock` fail without the fix. `TestAPackagerOfAnEraThatTheStoresHaveLostStillFollowsThem` fails unless stores join an asker's era.
-On real processes, a second total loss ends on the newest file, and six cases of a stale `recover` end on the same files as with `57fe28e`, and the returning packager deletes nothing.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan`.

@@ -11,4 +11,4 @@
 **Cost.** A file that changes only addresses, folders or tuning, and is itself replaced before the stores have next asked each other, is not listed. Entries that are already listed stay.
 A stale copy that has been edited still passes for a host's own: nothing in a file says which one it was made from.
 
-**Test.** `TestAHostThatIsPutBackOnItsOwnEarlierFileKeepsItsFolder`.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAHostKeepsItsOwnSettingsWhateverOthersAreGiven`.

@@ -11,4 +11,4 @@ A model-run fault test of the first release found it.
 
 **Since then.** [The catalog](../archive-catalog.md) has replaced the notes and marks named here, and the tests show the same fault under it.
 
-**Test.** `TestAMissedFileIsFetchedAndKept`, `TestWithoutTheLogNothingIsDeleted`, `TestAPackagerThatMayHaveMissedAFileDeniesNoName`
+**Test.** `TestASiteThatMissedALaterEndFetchesIt`, `TestWithoutTheLogNothingIsDeleted`, `TestAPackagerThatMayHaveMissedAFileDeniesNoName`

@@ -11,4 +11,4 @@ never fetched the file in force.
 
 **Cost.** A stale file that has itself been edited still passes for the host's own.
 
-**Test.** `TestAnEmptyStoreDropsAFileThatTheClusterHasReplaced`, `TestAHostsOwnFolderStandsThoughItsFileIsTheOlder`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan`.

@@ -18,5 +18,4 @@ is the one in force, and the operator's file or a store that remembers has it to
 If an earlier file was applied again byte for byte, and every packager in reach missed that, rebuilt stores tell it from a stale copy only by [when it was written](recovered-stores-go-back-to-undone-file.md). If the operator's copy is as old as the stores', and no packager in reach lists either as replaced,
 `recover` cannot tell that from a rebuild, and goes ahead.
 
-**Test.** `TestAnEmptyStoreStartsOnThePackagersFileIfThatReplacedItsOwn`, `TestStoresThatConfirmAnOldFileFetchTheLaterFromAPackagerThatReturns`, `TestCommandsGoByAPackagerThatRemembersMoreThanTheStores`,
-`TestNoStoreIsRecoveredOnAFileThatMayBeOld` and a case of `TestEachTroubleIsNamed` each fail without their part of the fix. The tester's script passes on real processes.
+**Test.** `TestEachTroubleIsNamed`. [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan` and `TestCommandsGoByThePlanWithOrWithoutAQuorum`.

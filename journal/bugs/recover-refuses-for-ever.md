@@ -14,5 +14,4 @@ The survivor fetches it from that store. A refusal names every store in reach wh
 
 **Cost.** One more field in `cluster-file.json`.
 
-**Test.** `TestAnEmptyStoreStartsAheadOfAStoreThatMissedTheLastFile`, `TestAnEmptyStoreGoesOnFromTheFileOfAStoreThatMissedTheLast` and
-`TestARefusedRecoveryNamesAStoreThatRemembersAnOldFile` fail without the fix. The tester's script passes on real processes.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan`.

@@ -10,4 +10,4 @@
 
 **Cost.** If the packager is right and the operator's copy is old, the operator must replace that first.
 
-**Test.** `TestASurvivorThatRepeatsAPackagerDoesNotOutweighTheOperatorsFile` fails without the fix. On real processes `recover` refuses, and nothing is deleted.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan`.

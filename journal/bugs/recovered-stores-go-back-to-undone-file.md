@@ -13,5 +13,4 @@ A plan that stores have only from a packager confirms nothing to other nodes, un
 **Cost.** One more request, and two more fields in reports and in `cluster-file.json`. If stores and operator all have the same stale file, and it is newly written or no packager is in reach, `recover` goes ahead and the stores stay on it.
 `status` names them. If the stores' copies of an undone file are old and the packager is back first, `recover` refuses until they are copied anew, as it advises.
 
-**Test.** `TestARebuildOnAnEarlierFileOutranksAPackagerThatMissedTheUndo`, `TestARecoveredStoreStaysOnItsFile` and `TestAFileThatStoresHaveOnlyFromAPackagerConfirmsNothing` fail without their part of the fix.
-The tester's script passes on real processes, also with old copies.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan`.

@@ -8,4 +8,4 @@ A model-run fault test of the first release found it.
 
 **Cost.** A file in each data folder.
 
-**Test.** `TestAWrongFileChangesNothingEvenAfterARestart`, `TestAStoreWithNoFromDoesNotStartAndARestartDoesNotAcceptIt`
+**Test.** `TestAStoreWithNoFromDoesNotStartAndARestartDoesNotAcceptIt`. [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestANodeNamesAnEditOfItsOwnFileAndNeverObeysIt`.

@@ -8,4 +8,4 @@ A model-run test of the operator's tools found it. A channel that had been added
 
 **Cost.** None.
 
-**Test.** `TestRestoredStoresTakeAFileFromAfterTheirBackup`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAnOldDiskDoesNotVoteDownAChangeWhenEverybodyRestarts`.

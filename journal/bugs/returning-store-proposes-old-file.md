@@ -12,4 +12,4 @@
 
 **Cost.** None. If no store in reach remembers the file, it still has no time.
 
-**Test.** `TestAMissedFileStaysInForceWhenFetchedFromAStoreThatStartedOnIt` fails without the fix. The tester's script passes on real processes.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestASiteThatMissedALaterEndFetchesIt`.

@@ -10,4 +10,4 @@ cannot be bound. A store that keeps its own file gives it the number in force, s
 
 **Cost.** A spare whose file also has another plan does not start until that is applied. It caused [rebuilt-store-keeps-stale-file](rebuilt-store-keeps-stale-file.md).
 
-**Test.** `TestAnEmptyStoreKeepsTheAddressAndFolderOfItsOwnFile`, `TestASpareWithAnotherPlanWaitsForItsFileToBeApplied`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAHostKeepsItsOwnSettingsWhateverOthersAreGiven`.

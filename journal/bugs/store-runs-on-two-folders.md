@@ -8,4 +8,4 @@ A model-run test of the operator's tools found it. After a second restart all th
 
 **Cost.** A store on an empty folder starts up to 3 s later if its peers hang.
 
-**Test.** `TestAStoreWhoseFolderWasMovedFindsItByTheFileInForce`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestAHostKeepsItsOwnSettingsWhateverOthersAreGiven`.

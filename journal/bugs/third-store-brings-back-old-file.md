@@ -14,4 +14,4 @@ If no other store reports, a file that replaces its own is only the packager's w
 **Cost.** A store asks the other stores once more before it takes a packager's file. Stores that all start empty on stale copies stay unconfirmed until `recover` or `apply`, even if only tuning has changed.
 A third store that starts while the others are out of reach [needed another fix](old-file-outranks-recovery.md).
 
-**Test.** `TestAThirdEmptyStoreJoinsTheOthersPastAPackagerThatMissedTheirFile` and `TestAStaleCopyIsNoWitnessForAPackagersPlanAtAStoreThatIsAlone` fail without the fix. The tester's script passes on real processes.
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestStoresThatLostTheirDisksTakeNoOldPlan`.

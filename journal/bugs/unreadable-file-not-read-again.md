@@ -9,4 +9,4 @@ would have undone later changes.
 
 **Cost.** None.
 
-**Test.** `TestAFileThatCouldNotBeReadIsReadAgainThoughItHasNotChanged`, `TestAnOldFileThatComesBackUnchangedUndoesNothing`
+**Test.** [The control log](../plan-in-the-log.md) has since replaced this mechanism. The same fault is tried there by `TestANodeNamesAnEditOfItsOwnFileAndNeverObeysIt`.

@@ -1,10 +1,10 @@
 // Command idle measures what the rest of a cluster costs one store and one packager, which are real
 // processes with 50 channels for each store and each of a region's packagers. Every other node is
-// simulated: it keeps its links up and answers polls, and says nothing. No channel has started. It needs Linux.
+// simulated: it keeps its links up, and says nothing. The control members are real. No channel has started. It needs Linux.
 //
 //	go build -o /tmp/lockstep ./cmd/lockstep && go run ./bench/scale/idle -binary /tmp/lockstep
 //
-// With -groups=false the file names no groups, which also suits a release that has none.
+// With -groups=false the file names no groups.
 package main
 
 import (
@@ -49,7 +49,7 @@ func main() {
 }
 
 func generate(dir string, channels int) (*config.Cluster, error) {
-	stores, taken := max(channels/channelsEach, 1), 0
+	stores, taken := max(channels/channelsEach, 3), 0
 	hosts := func(n int) (list []string) {
 		for range n {
 			taken++
@@ -89,10 +89,10 @@ func run(channels int) error {
 		return err
 	}
 	c.Place()
-	store, packager := c.Sites[0].Stores[0], c.Regions[0].Packagers[0]
+	store, packager := c.Sites[0].Stores[1], c.Regions[0].Packagers[2] // neither a member nor a witness
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	others, err := simulate(ctx, c, store, packager.Name)
+	others, err := simulate(ctx, file, c, store, packager.Name)
 	if err != nil {
 		return err
 	}
@@ -105,5 +105,5 @@ func run(channels int) error {
 		}
 		defer n.stop()
 	}
-	return measure(c, file, nodes, others)
+	return measure(c, nodes, others)
 }

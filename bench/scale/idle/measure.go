@@ -2,9 +2,11 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -13,8 +15,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"lockstep/internal/base/disk"
+	"lockstep/internal/control/client"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
 
@@ -68,6 +71,15 @@ func (n *node) series(creds *pki.Credentials) (count int, err error) {
 	return bytes.Count(text, []byte("\nlockstep_")), err
 }
 
+// edition returns 0 if the node does not answer.
+func (n *node) edition(creds *pki.Credentials) uint64 {
+	var status struct{ File config.Standing }
+	asker := creds.Client(n.name)
+	defer asker.CloseIdleConnections()
+	_ = mtls.Call(context.Background(), asker, http.MethodGet, "https://"+n.address+"/status", nil, &status)
+	return status.File.Number
+}
+
 // await returns how long a condition took to hold.
 func (n *node) await(done func() bool) (time.Duration, error) {
 	began := time.Now()
@@ -80,7 +92,7 @@ func (n *node) await(done func() bool) (time.Duration, error) {
 	return time.Since(began).Round(time.Millisecond), nil
 }
 
-func measure(c *config.Cluster, file string, nodes []*node, others *peers) error {
+func measure(c *config.Cluster, nodes []*node, others *peers) error {
 	creds, err := pki.Load(c.Credentials, pki.OperatorName)
 	if err != nil {
 		return err
@@ -91,7 +103,7 @@ func measure(c *config.Cluster, file string, nodes []*node, others *peers) error
 		}
 	}
 	time.Sleep(8 * time.Second) // for the rest of the links, and for the file to be confirmed
-	if err := errors.Join(idle(nodes, others, creds), reload(c, file, nodes, others), relink(nodes[0], others)); err != nil {
+	if err := errors.Join(idle(nodes, others, creds), reload(c, creds, nodes, others), relink(nodes[0], others)); err != nil {
 		return err
 	}
 	for _, n := range nodes {
@@ -123,18 +135,20 @@ func idle(nodes []*node, others *peers, creds *pki.Credentials) error {
 
 // reload changes a setting. Heartbeats leave under the lock that votes wait for, so a reload that holds
 // it shows as a longer silence.
-func reload(c *config.Cluster, file string, nodes []*node, others *peers) error {
-	next := *c
-	next.RepairAfter += time.Millisecond
-	if err := disk.WriteFile(file, config.Marshal(&next), 0o644); err != nil {
-		return err
-	}
-	began := time.Now()
+func reload(c *config.Cluster, creds *pki.Credentials, nodes []*node, others *peers) error {
+	before := map[*node]uint64{}
 	for _, n := range nodes {
+		before[n] = n.edition(creds)
 		others.longestSilence(n.name)
 	}
+	began := time.Now()
+	change := client.Request{Method: http.MethodPatch, Path: "settings", Body: map[string]string{"repair_after": (c.RepairAfter + time.Millisecond).String()}}
+	_, err := client.Of(c, creds).Do(context.Background(), change, new(any))
+	if err != nil {
+		return err
+	}
 	for _, n := range nodes {
-		if _, err := n.await(func() bool { log, _ := os.ReadFile(n.log); return bytes.Contains(log, []byte("cluster file reloaded")) }); err != nil {
+		if _, err := n.await(func() bool { return n.edition(creds) > before[n] }); err != nil {
 			return err
 		}
 		n.note("reloaded in %s", time.Since(began).Round(10*time.Millisecond))

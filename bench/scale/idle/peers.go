@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -10,8 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/control/edition"
-	"lockstep/internal/media/timeline"
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/link"
 	"lockstep/internal/transport/mtls"
@@ -31,8 +31,9 @@ type peers struct {
 }
 
 // simulate runs every store but the real one, and each packager that would link to that.
-func simulate(ctx context.Context, c *config.Cluster, measured config.Store, realPackager string) (*peers, error) {
+func simulate(ctx context.Context, file string, c *config.Cluster, measured config.Store, realPackager string) (*peers, error) {
 	p := &peers{heard: map[string]map[string]time.Time{measured.Name: {}, realPackager: {}}, silence: map[string]time.Duration{}, first: map[string]string{}}
+	var starting errgroup.Group
 	for _, n := range c.Nodes() {
 		dials := n.Role == "packager" && (!*grouped || slices.Contains(c.ShareOf(n.Name).Stores, measured))
 		if n.Name == measured.Name || n.Name == realPackager || n.Role != "store" && !dials {
@@ -47,40 +48,38 @@ func simulate(ctx context.Context, c *config.Cluster, measured config.Store, rea
 			mesh.Dial(map[string]string{measured.Name: measured.Address})
 			continue
 		}
-		listener, err := net.Listen("tcp", n.Address)
-		if err != nil {
-			return nil, err
-		}
 		mux := http.NewServeMux()
 		mux.Handle(link.Path, mesh)
-		mux.Handle(config.ServicePath, echo(ctx, creds, measured))
-		go func() { _ = mtls.Server{Credentials: creds, Handler: mux, Log: quiet}.Serve(ctx, listener) }()
+		starting.Go(func() error {
+			if slices.Contains(controlnode.MembersOf(c), n.Name) {
+				return serveMember(ctx, file, n, creds, mux)
+			}
+			return serve(ctx, n, creds, mux)
+		})
 	}
-	return p, nil
+	return p, starting.Wait()
 }
 
-// echo answers polls with the real store's own report. Once that store has polled, it polls back each
-// second, since as many stores ask a store as it asks.
-func echo(ctx context.Context, creds *pki.Credentials, measured config.Store) http.Handler {
-	client := edition.NewClient(creds, measured.Name, measured.Address)
-	var mu sync.Mutex
-	var report edition.Report
-	var once sync.Once
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		once.Do(func() {
-			go timeline.Every(ctx, time.Second, func() {
-				if got, err := client.Report(ctx); err == nil {
-					mu.Lock()
-					defer mu.Unlock()
-					report = got
-				}
-			})
-		})
-		_, _ = io.Copy(io.Discard, r.Body)
-		mu.Lock()
-		defer mu.Unlock()
-		mtls.Reply(w, report)
-	})
+// serveMember runs a real control member in a simulated store.
+func serveMember(ctx context.Context, file string, n config.Node, creds *pki.Credentials, mux *http.ServeMux) error {
+	err := controlnode.Format(file, n.Name)
+	if err != nil {
+		return err
+	}
+	member, err := controlnode.Start(ctx, controlnode.Options{File: file, Role: n.Role, Name: n.Name, Log: quiet})
+	if err != nil {
+		return err
+	}
+	mux.Handle("/", member.Live().Service)
+	return serve(ctx, n, creds, mux)
+}
+
+func serve(ctx context.Context, n config.Node, creds *pki.Credentials, mux *http.ServeMux) error {
+	listener, err := net.Listen("tcp", n.Address)
+	if err == nil {
+		go func() { _ = mtls.Server{Credentials: creds, Handler: mux, Log: quiet}.Serve(ctx, listener) }()
+	}
+	return err
 }
 
 func (p *peers) hear(from, at string, isStore bool) {

@@ -24,8 +24,9 @@ func takedownsElsewhere(ctx context.Context, cluster *config.Cluster, others rea
 	}
 	for _, node := range cluster.Groups()[0].AllStores() { // every store hears of every takedown
 		asking.Go(func() {
-			if book, err := (takedown.Client{Name: node.Name, Address: node.Address, HTTP: creds.Client(node.Name)}).Book(ctx); err == nil {
-				add(book.Decided)
+			decided, err := takedown.Ask(ctx, creds.Client(node.Name), node.Address)
+			if err == nil {
+				add(decided)
 			}
 		})
 	}

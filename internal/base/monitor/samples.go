@@ -36,12 +36,10 @@ func (s Samples) Node(configRefused bool, certificateExpires time.Time) {
 }
 
 // File reports how a node's cluster file stands with the rest of the cluster.
-func (s Samples) File(edition uint64, confirmed, behind, pending bool) {
+func (s Samples) File(edition uint64, confirmed bool) {
 	s.prefix = "lockstep_config_"
-	s.Gauge("edition", "The number of the cluster file in use, which grows with each change.", float64(edition))
-	s.Gauge("confirmed", "1 while stores at two sites follow the same plan. Without that, no recording is deleted.", One(confirmed))
-	s.Gauge("behind", "1 while a later cluster file is in force, and this node has yet to get it.", One(behind))
-	s.Gauge("pending", "1 while this node has accepted a cluster file that stores at two sites have not.", One(pending))
+	s.Gauge("edition", "A number that grows with each change to the node's share of the plan.", float64(edition))
+	s.Gauge("confirmed", "1 while a control member with a quorum has nothing newer. Without that, no recording is deleted.", One(confirmed))
 }
 
 func (s Samples) send(kind prometheus.ValueType, name, help string, value float64, labels []string) {

@@ -147,7 +147,8 @@ func TestAppliesBuildWhatTheParserReads(t *testing.T) {
 // isStricter reports whether a refusal is by one of the rules that the log adds.
 func isStricter(a answer) bool {
 	cause := document.Text(a.keys["error"])
-	return strings.Contains(cause, "delete it once its stage is archived") || strings.Contains(cause, "needs two of the stores")
+	return strings.Contains(cause, "delete it once its stage is archived") || strings.Contains(cause, "needs two of the stores") ||
+		strings.Contains(cause, "has a hold; take that out first")
 }
 
 func (c *cluster) expectPlan(want *config.Cluster, followers map[string]*following, random *rand.Rand) {

@@ -5,7 +5,6 @@ package controlnode
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -114,6 +113,9 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 	}
 	err = n.awaitPlan(ctx)
 	if err != nil {
+		if ctx.Err() != nil {
+			n.Wait()
+		}
 		return nil, err
 	}
 	for deadline := time.Now().Add(catchUpWithin); o.Role == "packager" && !n.follower.Status().Current && time.Now().Before(deadline); {
@@ -254,7 +256,7 @@ func changesCluster(item follower.Item) bool { return item.Key != state.CatalogK
 
 func (n *Node) noteStanding() {
 	s := n.follower.Status()
-	n.live.SetStanding(config.Standing{Number: n.known().Edition, Digest: fmt.Sprintf("%016x", s.Position.Hash), Confirmed: s.Current}, cmp.Or(n.plan.Load().trouble, n.ownFile.complaint()))
+	n.live.SetStanding(config.Standing{Number: n.known().Edition, Confirmed: s.Current}, cmp.Or(n.plan.Load().trouble, n.ownFile.complaint()))
 }
 
 // Live returns the plan as the node follows it.

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/control/follower"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/control/takedown"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
@@ -77,6 +78,7 @@ func (n *Node) routes() http.Handler {
 	allow("GET "+StatusPath, func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, n.Status()) }, pki.Reader)
 	allow("GET "+sharePath, func(w http.ResponseWriter, r *http.Request) { replyWithPlan(w, r, n.follower.Copy()) }, append(anyNode, pki.Reader)...)
 	allow("GET "+PredecessorPrefix, n.servePredecessor, append(anyNode, pki.Operator)...)
+	allow("GET "+takedown.Path, n.serveTakedowns, pki.Reader)
 	m := n.member
 	if m == nil {
 		return mux
@@ -109,6 +111,14 @@ func (n *Node) unlessRevoked(handler http.Handler) http.Handler {
 		}
 		handler.ServeHTTP(w, r)
 	})
+}
+
+func (n *Node) serveTakedowns(w http.ResponseWriter, _ *http.Request) {
+	if !n.started() {
+		http.Error(w, WaitsForPlan, http.StatusServiceUnavailable)
+		return
+	}
+	mtls.Reply(w, n.live.Takedowns())
 }
 
 // onlyAtMember has a store with no member's folder say so at once, where the API would wait for a quorum.

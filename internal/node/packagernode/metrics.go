@@ -65,7 +65,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	s := monitor.SamplesOf("packager", out)
 	s.Node(m.node.config.Refusal() != nil, m.node.creds.Expires())
 	file := m.node.config.Standing()
-	s.File(file.Number, file.Confirmed, file.Behind, file.Pending)
+	s.File(file.Number, file.Confirmed)
 	m.collectChannels(s)
 	m.collectViewers(s)
 }

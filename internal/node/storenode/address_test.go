@@ -41,13 +41,13 @@ func TestAStoreThatIsNotYetInForceAsksForUploadsAgainAndStaysHealthy(t *testing.
 	}
 }
 
-func TestAnUnknownAddressIsAskedForAgainOnlyWhileAFileIsPending(t *testing.T) {
+func TestAnUnknownAddressIsAskedForAgainOnlyWhileAChangeMayHaveBeenMissed(t *testing.T) {
 	one := channel{Channel: &config.Channel{Name: "one", Tracks: []config.Track{{Name: "video"}}}}
 	l := &lineup{live: config.Fixed(&config.Cluster{}), channels: map[string]channel{"one": one}, stores: map[string]config.Store{"": {}}}
-	for pending, want := range map[bool]int{true: http.StatusServiceUnavailable, false: http.StatusNotFound} {
-		l.live.SetStanding(config.Standing{Pending: pending}, nil)
+	for unsure, want := range map[bool]int{true: http.StatusServiceUnavailable, false: http.StatusNotFound} {
+		l.live.SetStanding(config.Standing{Confirmed: !unsure}, nil)
 		for _, path := range []string{"/ingest/two/video", "/ingest/one/audio"} {
-			if _, err := l.addressOf(path); causeOf(err).Status != want || errors.Is(err, errNotInForce) != pending {
+			if _, err := l.addressOf(path); causeOf(err).Status != want || errors.Is(err, errNotInForce) != unsure {
 				t.Errorf("%s gets %d, want %d: %v", path, causeOf(err).Status, want, err)
 			}
 		}

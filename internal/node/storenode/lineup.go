@@ -169,10 +169,10 @@ func segmentSize(ch *config.Channel, track int) int64 {
 	return ch.Tracks[track].Bitrate / 8 * ch.Duration().Milliseconds() / 1000
 }
 
-// unknownName returns the status for a name that the cluster file lacks. While this store is known to
-// be short of a file, the name may be in that, and the sender should try again.
+// unknownName returns the status for a name that the plan lacks. While this store may have missed a change,
+// the name may be in that, and the sender should try again.
 func (l *lineup) unknownName() int {
-	if standing := l.live.Standing(); standing.Behind || standing.Pending {
+	if !l.live.Confirmed() {
 		return http.StatusServiceUnavailable
 	}
 	return http.StatusNotFound

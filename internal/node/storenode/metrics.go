@@ -5,13 +5,13 @@ import (
 	"strconv"
 	"time"
 
-	"lockstep/internal/base/monitor"
-	"lockstep/internal/protocol/wire"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"lockstep/internal/base/monitor"
+	"lockstep/internal/protocol/wire"
 )
 
 // metrics has no label that a channel or a request can add a value to.
@@ -123,7 +123,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.Gauge("disk_refusing", "1 if new copies are refused.", monitor.One(s.Disk.Refusal != ""))
 	m.Gauge("connections", "Open connections from other nodes.", float64(c.listener.Open()))
 	m.Node(s.ConfigRefusal != "", s.CertificateExpires)
-	m.File(s.File.Number, s.File.Confirmed, s.File.Behind, s.File.Pending)
+	m.File(s.File.Number, s.File.Confirmed)
 	m.Gauge("source_offset_max_seconds", "Largest distance between a source and this host's clock.", offset.Seconds())
 	for _, p := range s.Peers {
 		m.Gauge("peer_up", "1 if the peer is heard.", monitor.One(p.Live), "peer", p.Name, "role", p.Role)

@@ -148,10 +148,6 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 	if err := n.voter.open(); err != nil {
 		return err
 	}
-	cfg.SetHolder(func() (all []config.Holding) {
-		n.voter.current().read(func(core *store.Store, _ timeline.Instant) { all = core.Holdings() })
-		return all
-	})
 	return n.run(ctx, changed)
 }
 

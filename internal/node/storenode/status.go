@@ -103,7 +103,7 @@ func (n *node) status() Status {
 
 // stalled reports whether a channel that is on air has gone undecided for as long as makes a pause.
 func stalled(c store.ChannelStatus, ch *config.Channel) bool {
-	onAir := !c.Ended && c.Top < ch.End
+	onAir := !c.Ended && !c.Left && c.Top < ch.End
 	return onAir && c.Now-max(c.Top, ch.First) > ch.Slots(outcome.PauseSlots)
 }
 

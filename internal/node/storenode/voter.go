@@ -106,7 +106,6 @@ func (v *voter) keepTime(ctx context.Context) {
 			room := roomOf(v.node.media)
 			_ = v.current().do(func(core *store.Store, now timeline.Instant) error {
 				core.SetRoom(room)
-				core.SetPending(v.node.config.Standing().Pending)
 				core.Tick(now)
 				v.overworked.Store(core.Overworked(now))
 				return nil

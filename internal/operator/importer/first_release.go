@@ -38,12 +38,24 @@ func (k *Kept) adoptFirstRelease(ctx context.Context) error {
 		return err
 	}
 	packed := &packedFile{edition: edition{Number: 1, Text: digest(text)}, Packed: s2.Encode(nil, text)}
-	file, err := packed.parse(k.survey.dir())
+	file, _, err := config.ParseInherited(text, k.survey.dir())
 	if err != nil {
 		return fmt.Errorf("%s: %w", k.survey.File, err)
 	}
-	packed.Plan = digest(file.cluster.Plan())
+	packed.Plan = digest(agreedPart(file))
 	return k.use(keptState{Cluster: k.state.Cluster, InUse: packed, OnDisk: packed.Text}, k.survey.Known)
+}
+
+// agreedPart returns, to compare, what the stores' files had to agree on. Addresses, folders and tuning could differ.
+func agreedPart(c *config.Cluster) []byte {
+	plan := config.Cluster{Channels: c.Channels, Window: c.Window, Retention: c.Retention, ArchiveSpan: c.ArchiveSpan}
+	for i, site := range c.Sites {
+		plan.Sites[i] = config.Site{Name: site.Name, DrainFrom: site.DrainFrom}
+		for _, s := range site.Stores {
+			plan.Sites[i].Stores = append(plan.Sites[i].Stores, config.Store{Name: s.Name, From: s.From, Until: s.Until})
+		}
+	}
+	return config.Marshal(&plan)
 }
 
 func digest(text []byte) string { return draft.Digest(document.Document(text)) }

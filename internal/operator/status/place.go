@@ -35,7 +35,6 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 		}
 	}
 	var nodes []Node
-	newest := got.newestFile()
 	for _, s := range site.Stores {
 		a, node := got.stores[s.Name], Node{Name: s.Name, Health: Health{State: OK}}
 		node.Version = a.said.Version
@@ -60,8 +59,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 		for _, r := range a.said.Refusals {
 			node.worsen(Degraded, "refused uploads in the last minute: %s", refusal(r))
 		}
-		node.checkUpkeep(a.said.File, a.said.ConfigRefusal, a.said.CertificateExpires, at)
-		node.checkPlan(a.said.File, newest)
+		node.checkUpkeep(a.said.ConfigRefusal, a.said.CertificateExpires, at)
 		// A peer that is down for everyone is reported once, as itself.
 		for _, peer := range a.said.Peers {
 			if other := got.stores[peer.Name]; !peer.Live && other != nil && other.err == nil {
@@ -101,7 +99,7 @@ func regionPlace(region config.Region, got answers, channels []Channel, control 
 		if a.err != nil {
 			node.worsen(Down, "%v", a.err)
 		}
-		node.checkUpkeep(a.said.File, a.said.ConfigRefused, a.said.CertificateExpires, at)
+		node.checkUpkeep(a.said.ConfigRefused, a.said.CertificateExpires, at)
 		for _, s := range a.said.Stores {
 			if other := got.stores[s.Name]; !s.Live && other != nil && other.err == nil {
 				node.worsen(Degraded, "does not hear %s", s.Name)

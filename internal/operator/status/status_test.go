@@ -125,13 +125,6 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		{func(g answers) { g.packagers["south-1"].said.Archive.Problem = "it is north's" }, Degraded, "does not count: it is north's"},
 		{func(g answers) { g.packagers["south-1"].said.Archive.Retention.Pending = time.Minute }, Degraded, "will delete recordings older than 1m"},
 		{func(g answers) {
-			g.stores["a-1"].said.File, g.packagers["south-1"].said.File = config.Standing{Number: 1, Plan: "first"}, config.Standing{Number: 2, Plan: "second"}
-		}, Degraded, "follows another cluster file than south-1"},
-		{func(g answers) {
-			g.stores["a-1"].said.File, g.packagers["south-1"].said.File = config.Standing{Number: 1, Plan: "first"}, config.Standing{Number: 2, Plan: "first"}
-		}, OK, "on time"},
-		{func(g answers) { g.packagers["south-1"].said.File.Behind = true }, Degraded, "missed a change to the cluster file"},
-		{func(g answers) {
 			g.stores["a-1"].said.Refusals = []storenode.Refusal{{Channel: "ch001", Track: "audio", Message: "it is Opus"}}
 		}, Degraded, "ch001/audio: it is Opus"},
 		{func(g answers) { g.packagers["south-1"].said.Channels[0].Gaps = 2 }, Gap, "2 gaps in the live window"},

@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/archive"
 	"lockstep/internal/node/storenode"
-	"lockstep/internal/plan/config"
 )
 
 const certificateNotice = 30 * 24 * time.Hour
@@ -67,47 +66,12 @@ func (n *Node) checkArchive(region string, a archive.Status) {
 	}
 }
 
-func (n *Node) checkUpkeep(file config.Standing, configRefusal string, certificateEnds, at time.Time) {
-	switch {
-	case configRefusal != "":
+func (n *Node) checkUpkeep(configRefusal string, certificateEnds, at time.Time) {
+	if configRefusal != "" {
 		n.worsen(Degraded, "refused the cluster file: %s", configRefusal)
-	case file.Behind:
-		n.worsen(Degraded, "has missed a change to the cluster file, and deletes nothing until it has fetched it")
-	case file.Pending:
-		n.worsen(Degraded, "has a changed cluster file that two sites have not accepted")
 	}
 	if !certificateEnds.IsZero() && certificateEnds.Sub(at) < certificateNotice {
 		n.worsen(Degraded, "its certificate ends on %s", certificateEnds.UTC().Format(time.DateOnly))
-	}
-}
-
-// nodeFile is the cluster file that a node follows.
-type nodeFile struct {
-	config.Standing
-
-	node string
-}
-
-// newestFile returns the highest edition that a store or packager follows.
-func (got answers) newestFile() (newest nodeFile) {
-	weigh := func(node string, file config.Standing) {
-		if file.Plan != "" && (file.Number > newest.Number || file.Number == newest.Number && node < newest.node) {
-			newest = nodeFile{file, node}
-		}
-	}
-	for name, a := range got.stores {
-		weigh(name, a.said.File)
-	}
-	for name, a := range got.packagers {
-		weigh(name, a.said.File)
-	}
-	return newest
-}
-
-// checkPlan finds a store that is behind and does not know it, as when two that lost their disks confirm each other's file.
-func (n *Node) checkPlan(file config.Standing, newest nodeFile) {
-	if file.Plan != "" && file.Plan != newest.Plan && file.Number < newest.Number {
-		n.worsen(Degraded, "follows another cluster file than %s, whose edition is higher", newest.node)
 	}
 }
 

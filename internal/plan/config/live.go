@@ -2,7 +2,6 @@ package config
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -10,17 +9,14 @@ import (
 
 // Live is the configuration that a running node follows. It is safe for concurrent use.
 type Live struct {
-	// Service lets other nodes and operators read and change the cluster file. It is set before any use.
+	// Service answers for the node's part in the control log. It is set before any use.
 	Service http.Handler
-	// Seal syncs a store's consent to a takedown. It too is set before any use.
-	Seal func(Takedown) error
 	// Reconfirm is Confirmed for what cannot be undone. It reports whether a configuration is the current one, and is
 	// confirmed by stores that were asked after the call began. It too is set before any use.
 	Reconfirm func(context.Context, *Cluster) bool
 
 	current   atomic.Pointer[Cluster]
 	verdict   atomic.Pointer[verdict]
-	holdings  atomic.Pointer[func() []Holding]
 	takedowns atomic.Pointer[Takedowns]
 	removed   atomic.Pointer[[]Removal]
 
@@ -30,7 +26,7 @@ type Live struct {
 
 // Fixed returns a Live that changes only through Set.
 func Fixed(c *Cluster) *Live {
-	l := &Live{Service: http.NotFoundHandler(), Seal: func(Takedown) error { return errors.ErrUnsupported }}
+	l := &Live{Service: http.NotFoundHandler()}
 	l.Reconfirm = func(_ context.Context, c *Cluster) bool { return l.Confirmed() && l.Current() == c }
 	l.SetStanding(Standing{Confirmed: true}, nil)
 	l.current.Store(c)
@@ -68,30 +64,11 @@ func (l *Live) Removed() []Removal {
 	return nil
 }
 
-// SetHolder lets a store have a say in the files that its node accepts.
-func (l *Live) SetHolder(holdings func() []Holding) { l.holdings.Store(&holdings) }
-
-// Holdings returns the store's, once it has started.
-func (l *Live) Holdings() []Holding {
-	if holdings := l.holdings.Load(); holdings != nil {
-		return (*holdings)()
-	}
-	return nil
-}
-
-// ServicePath is where stores and packagers serve Live.Service.
-const ServicePath = "/edition/"
-
-// Standing is how the configuration in use stands with the rest of the cluster.
+// Standing is how the plan in use stands with the control log.
 type Standing struct {
-	Number uint64 `json:"number"` // of the file in use; it grows with each change
-	Digest string `json:"digest"`
-	Plan   string `json:"plan,omitempty"` // a digest of what nodes must agree on
-	// Confirmed says that stores at two sites, and two voters of each of the node's channels, have lately
-	// followed the same plan, and that none is ahead.
+	Number uint64 `json:"number"` // the cluster's Edition
+	// Confirmed says that a member with a quorum has lately had nothing newer.
 	Confirmed bool `json:"confirmed"`
-	Behind    bool `json:"behind"`  // a later file is in force, and this node has yet to get it
-	Pending   bool `json:"pending"` // this node has accepted a later file, and two sites have not
 }
 
 type verdict struct {
@@ -99,15 +76,15 @@ type verdict struct {
 	refusal error
 }
 
-// SetStanding records the Standing, and why the file on disk was refused, if it was.
+// SetStanding records the Standing, and why the node's own file is not in use as it stands, if it is not.
 func (l *Live) SetStanding(s Standing, refusal error) { l.verdict.Store(&verdict{s, refusal}) }
 
 // Standing returns what was last set. A Live that nobody keeps counts as confirmed.
 func (l *Live) Standing() Standing { return l.verdict.Load().Standing }
 
-// Refusal returns why the file on disk was refused, or nil.
+// Refusal returns why the node's own file is not in use as it stands, or nil.
 func (l *Live) Refusal() error { return l.verdict.Load().refusal }
 
-// Confirmed is Standing's. Without it the node may have missed a file, so it deletes no recording,
+// Confirmed is Standing's. Without it the node may have missed a change, so it deletes no recording,
 // and does not deny that a name exists.
 func (l *Live) Confirmed() bool { return l.Standing().Confirmed }

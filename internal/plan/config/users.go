@@ -2,11 +2,14 @@ package config
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"go.yaml.in/yaml/v3"
 )
 
 // MaxRevoked is the most users that a cluster can revoke.
@@ -116,4 +119,14 @@ func (c *Cluster) AdminOnlyFor(was, is *Channel, now time.Time) string {
 		return "shorten the retention or a hold of channel " + was.Name
 	}
 	return ""
+}
+
+// appendTree spells a tree unambiguously, at a fraction of the cost of writing it as YAML.
+func appendTree(b []byte, node *yaml.Node) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(len(node.Value))), uint64(len(node.Content)))
+	b = append(b, node.Value...)
+	for _, child := range node.Content {
+		b = appendTree(b, child)
+	}
+	return b
 }

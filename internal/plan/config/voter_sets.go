@@ -30,27 +30,6 @@ func voterSetsBy(voters func(outcome.Site, *Channel) Tenures, channels []*Channe
 	return voterSets
 }
 
-// Concerned returns the voter sets, at a time, of the channels whose plan differs between two files. A
-// new channel counts only if the old file has its stores, since no others can be asked. It also
-// concerns the stores that would have it already, whose word later shows their successors that it had not been added.
-func Concerned(old, next *Cluster, at time.Time) []VoterSet {
-	old, next = old.placedCopy(), next.placedCopy()
-	sameRetention := old.Retention == next.Retention && sameArchiveRetentions(old, next)
-	var changed, added []*Channel
-	for _, was := range old.Channels {
-		if is := next.Channel(was.Name); !sameRetention || is == nil || !reflect.DeepEqual(was, is) || !sameVoters(old, next, was, is) {
-			changed = append(changed, was)
-		}
-	}
-	for _, is := range next.Channels {
-		if old.Channel(is.Name) == nil && !slices.ContainsFunc(next.Voters(is), func(name string) bool { return old.Store(name) == nil }) {
-			added = append(added, is)
-		}
-	}
-	serving := slices.DeleteFunc(voterSetsBy(next.Lineage, added, at), func(b VoterSet) bool { return slices.Contains(b[:], "") })
-	return slices.Compact(slices.Concat(old.VoterSets(changed, at), next.VoterSets(added, at), serving))
-}
-
 func sameArchiveRetentions(old, next *Cluster) bool {
 	return slices.EqualFunc(old.Regions, next.Regions, func(a, b Region) bool { return a.Archive.Retention == b.Archive.Retention })
 }
@@ -72,13 +51,4 @@ func KeepsChannelAlike(old, next *Cluster, name string) bool {
 
 func sameRights(was, is *Channel) bool {
 	return is.ArchiveRetention == was.ArchiveRetention && reflect.DeepEqual(is.Holds, was.Holds)
-}
-
-func sameVoters(old, next *Cluster, was, is *Channel) bool {
-	for site := range outcome.Site(outcome.Sites) {
-		if !slices.Equal(old.tenures(site, was), next.tenures(site, is)) {
-			return false
-		}
-	}
-	return true
 }

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package config
-
-func hasWriter(string) bool { return false }
