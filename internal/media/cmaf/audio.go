@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
+
+	"lockstep/internal/media/bitstream"
 )
 
 // readAudioEntry reads an AudioSampleEntry (ISO/IEC 14496-12, 12.2.3). Its own channel count is 2
@@ -88,27 +90,27 @@ func (in *Init) readMPEG4Audio(esds reader) error {
 // type, or by extensions after the configuration of its AAC-LC core, which older decoders ignore.
 func (in *Init) readAudioSpecificConfig(specific []byte) error {
 	const sbrExtension, psExtension = 0x2b7, 0x548
-	config := bitReader{r: &reader{box: typeOf("esds"), rest: specific}}
-	objectType := config.objectType()
-	rate, layout := config.sampleRate(), config.read(4)
+	config := bitstream.New(specific)
+	objectType := readObjectType(&config)
+	rate, layout := readSampleRate(&config), config.Int(4)
 	channels := aacChannels[layout]
 	switch objectType {
 	case bandReplication, parametricStereo:
-		rate = config.sampleRate()
+		rate = readSampleRate(&config)
 	case lowComplexity:
 		const dependsOnCore = 0b010
-		if config.read(3)&dependsOnCore != 0 {
+		if config.Int(3)&dependsOnCore != 0 {
 			break
 		}
-		if layout == 0 && config.remaining() > 0 {
-			channels = config.programChannels()
+		if layout == 0 && config.Left() > 0 {
+			channels = readProgramChannels(&config)
 			break
 		}
-		if config.remaining() < 16 || config.read(11) != sbrExtension || config.objectType() != bandReplication || config.read(1) == 0 {
+		if config.Left() < 16 || config.Int(11) != sbrExtension || readObjectType(&config) != bandReplication || config.Int(1) == 0 {
 			break
 		}
-		objectType, rate = bandReplication, config.sampleRate()
-		if config.remaining() >= 12 && config.read(11) == psExtension && config.read(1) == 1 {
+		objectType, rate = bandReplication, readSampleRate(&config)
+		if config.Left() >= 12 && config.Int(11) == psExtension && config.Int(1) == 1 {
 			objectType = parametricStereo
 		}
 	}
@@ -117,61 +119,64 @@ func (in *Init) readAudioSpecificConfig(specific []byte) error {
 	if in.Channels = cmp.Or(channels, in.Channels); objectType == parametricStereo {
 		in.Channels = 2
 	}
-	return config.r.err
+	if config.Failed() {
+		return cutShort(typeOf("esds"))
+	}
+	return nil
 }
 
-// programChannels counts the channels of a program_config_element, which spells out a layout that has no number.
-func (b *bitReader) programChannels() int {
-	b.read(10)
-	placed, channels := b.read(4)+b.read(4)+b.read(4), b.read(2) // front, side and back; low-frequency
-	b.read(7)
+// readProgramChannels counts the channels of a program_config_element, which spells out a layout that has no number.
+func readProgramChannels(b *bitstream.Reader) int {
+	b.Int(10)
+	placed, channels := b.Int(4)+b.Int(4)+b.Int(4), b.Int(2) // front, side and back; low-frequency
+	b.Int(7)
 	for _, mixdownBits := range []int{4, 4, 3} {
-		b.read(mixdownBits * b.read(1))
+		b.Int(mixdownBits * b.Int(1))
 	}
 	for range placed {
-		channels += 1 + b.read(5)>>4 // one, or a pair
+		channels += 1 + b.Int(5)>>4 // one, or a pair
 	}
 	return channels
 }
 
-func (b *bitReader) objectType() int {
+func readObjectType(b *bitstream.Reader) int {
 	const escape = 31
-	if objectType := b.read(5); objectType != escape {
+	if objectType := b.Int(5); objectType != escape {
 		return objectType
 	}
-	return 32 + b.read(6)
+	return 32 + b.Int(6)
 }
 
-func (b *bitReader) sampleRate() int {
+func readSampleRate(b *bitstream.Reader) int {
 	const escape = 15
-	if index := b.read(4); index != escape {
+	if index := b.Int(4); index != escape {
 		return aacRates[index]
 	}
-	return b.read(24)
+	return b.Int(24)
 }
 
 // readAC3 follows ETSI TS 102 366, F.4.
 func (in *Init) readAC3(dac3 reader) error {
 	in.Config = string(dac3.rest)
-	config := bitReader{r: &dac3}
-	config.read(10)
-	in.Codec, in.Channels = "ac-3", ac3Channels[config.read(3)]+config.read(1)
-	return dac3.err
+	config := bitstream.New(dac3.rest)
+	config.Int(10)
+	in.Codec, in.Channels = "ac-3", ac3Channels[config.Int(3)]+config.Int(1)
+	return dac3.checkBits(&config)
 }
 
 // readEAC3 follows ETSI TS 102 366, F.6, for the first programme.
 func (in *Init) readEAC3(dec3 reader) error {
 	const pairs = 0b001110011 // the places of a dependent substream that have two channels
 	in.Config = string(dec3.rest)
-	config := bitReader{r: &dec3}
-	config.read(28)
-	in.Codec, in.Channels = "ec-3", ac3Channels[config.read(3)]+config.read(1)
-	config.read(3)
-	if dependents := config.read(4); dependents > 0 {
-		places := uint(config.read(9))
+	config := bitstream.New(dec3.rest)
+	config.Int(28)
+	in.Codec, in.Channels = "ec-3", ac3Channels[config.Int(3)]+config.Int(1)
+	config.Int(3)
+	if dependents := config.Int(4); dependents > 0 {
+		places := uint(config.Int(9))
 		in.Channels += bits.OnesCount(places) + bits.OnesCount(places&pairs)
 	}
-	return dec3.err
+	return dec3.checkBits(&config)
 }
 
 // enterDescriptor steps over a descriptor's tag and its length of one to four bytes, which it returns.

@@ -3,6 +3,8 @@ package cmaf
 import (
 	"encoding/binary"
 	"fmt"
+
+	"lockstep/internal/media/bitstream"
 )
 
 // reader takes big-endian fields from a box's body. It remembers its first error and reads zeros
@@ -24,7 +26,7 @@ func open(b []byte, path ...string) reader {
 // take returns the next n bytes, or eight zeros after an error.
 func (r *reader) take(n int) []byte {
 	if r.err == nil && n > len(r.rest) {
-		r.err = fmt.Errorf("box %s is cut short", r.box)
+		r.err = cutShort(r.box)
 	}
 	if r.err != nil {
 		r.rest = nil
@@ -73,20 +75,12 @@ func (r *reader) afterDates() uint32 {
 	return r.u32()
 }
 
-// bitReader takes fields that are not whole bytes.
-type bitReader struct {
-	r    *reader
-	held uint64
-	left int // unread bits at the low end of held
-}
-
-// read returns the next n bits, for n up to 31.
-func (b *bitReader) read(n int) int {
-	for ; b.left < n; b.left += 8 {
-		b.held = b.held<<8 | uint64(b.r.u8())
+// checkBits returns the box's error, given a reader of its bits.
+func (r *reader) checkBits(fields *bitstream.Reader) error {
+	if r.err == nil && fields.Failed() {
+		return cutShort(r.box)
 	}
-	b.left -= n
-	return int(b.held >> b.left & (1<<n - 1))
+	return r.err
 }
 
-func (b *bitReader) remaining() int { return b.left + 8*len(b.r.rest) }
+func cutShort(box Type) error { return fmt.Errorf("box %s is cut short", box) }

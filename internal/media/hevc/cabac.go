@@ -1,6 +1,10 @@
 package hevc
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"lockstep/internal/media/bitstream"
+)
 
 // RangeLPS is the share of the less likely value, by state and by quarter of the range (table 9-46).
 var RangeLPS = [63][4]uint8{
@@ -113,9 +117,10 @@ func (d *decoder) ends() (next int, ended bool) {
 		d.widen(d.span - 2)
 		return 0, false
 	}
-	r := reader{data: d.data, at: 8*d.next - d.ahead - 1} // the last bit that was read is the one that stops it
-	d.broken = !r.align() || d.broken
-	return min(r.at/8, len(d.data)), true
+	r := bitstream.New(d.data)
+	r.Skip(8*d.next - d.ahead - 1) // the last bit that was read is the one that stops it
+	d.broken = !r.Align() || d.broken
+	return len(d.data) - len(r.Rest()), true
 }
 
 // failed reports whether the data has turned out not to be a slice's.

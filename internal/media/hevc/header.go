@@ -1,6 +1,10 @@
 package hevc
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"lockstep/internal/media/bitstream"
+)
 
 // The types of slice.
 const sliceB, sliceP, sliceI = 0, 1, 2
@@ -20,42 +24,42 @@ type header struct {
 func indexBits(count int) int { return bits.Len(uint(max(count, 1) - 1)) }
 
 // readHeader reads what a dependent segment takes from the one before.
-func readHeader(r *reader, s *sequence, t *tools, isIDR bool) (h header) {
-	r.skip(t.extraBits)
-	if h.kind = r.upTo(sliceI); t.outputFlag {
-		r.skip(1)
+func readHeader(r *bitstream.Reader, s *sequence, t *tools, isIDR bool) (h header) {
+	r.Skip(t.extraBits)
+	if h.kind = r.UpTo(sliceI); t.outputFlag {
+		r.Skip(1)
 	}
 	used, temporal := 0, false
 	if !isIDR {
-		r.skip(s.orderBits)
+		r.Skip(s.orderBits)
 		used = readShortTerm(r, s) + readLongTerm(r, s)
-		temporal = s.temporalVectors && r.flag()
+		temporal = s.temporalVectors && r.Flag()
 	}
-	h.sampleOffsets = [2]bool{s.offsets && r.flag(), s.offsets && s.chroma != 0 && r.flag()}
+	h.sampleOffsets = [2]bool{s.offsets && r.Flag(), s.offsets && s.chroma != 0 && r.Flag()}
 	if h.kind != sliceI {
 		h.readPrediction(r, s, t, used, temporal)
 	}
-	if h.sliceQP = t.qp + r.signed(); t.chromaOffsets {
-		r.skipCodes(2)
+	if h.sliceQP = t.qp + r.Signed(); t.chromaOffsets {
+		r.SkipCodes(2)
 	}
 	deblockIsOff := t.deblockIsOff
-	if t.deblockOverride && r.flag() {
-		if deblockIsOff = r.flag(); !deblockIsOff {
-			r.skipCodes(2)
+	if t.deblockOverride && r.Flag() {
+		if deblockIsOff = r.Flag(); !deblockIsOff {
+			r.SkipCodes(2)
 		}
 	}
 	if t.filtersAcross && (h.sampleOffsets[0] || h.sampleOffsets[1] || !deblockIsOff) {
-		r.skip(1)
+		r.Skip(1)
 	}
 	return h
 }
 
 // readShortTerm and readLongTerm return how many pictures the slice may be predicted from.
-func readShortTerm(r *reader, s *sequence) (used int) {
+func readShortTerm(r *bitstream.Reader, s *sequence) (used int) {
 	var set []reference
-	if !r.flag() {
+	if !r.Flag() {
 		set = readReferences(r, s.shortTerm, true)
-	} else if i := r.bits(indexBits(len(s.shortTerm))); i < len(s.shortTerm) {
+	} else if i := r.Int(indexBits(len(s.shortTerm))); i < len(s.shortTerm) {
 		set = s.shortTerm[i]
 	}
 	for _, picture := range set {
@@ -64,73 +68,73 @@ func readShortTerm(r *reader, s *sequence) (used int) {
 	return used
 }
 
-func readLongTerm(r *reader, s *sequence) (used int) {
+func readLongTerm(r *bitstream.Reader, s *sequence) (used int) {
 	if !s.hasLongTerm {
 		return 0
 	}
 	listed := 0
 	if len(s.longTermUsed) > 0 {
-		listed = r.upTo(len(s.longTermUsed))
+		listed = r.UpTo(len(s.longTermUsed))
 	}
-	for i := range listed + r.upTo(maxReferences) {
+	for i := range listed + r.UpTo(maxReferences) {
 		if i >= listed {
-			r.skip(s.orderBits)
-			used += r.bits(1)
-		} else if which := r.bits(indexBits(len(s.longTermUsed))); which < len(s.longTermUsed) {
+			r.Skip(s.orderBits)
+			used += r.Int(1)
+		} else if which := r.Int(indexBits(len(s.longTermUsed))); which < len(s.longTermUsed) {
 			used += count(s.longTermUsed[which])
 		}
-		r.skipCodes(r.bits(1))
+		r.SkipCodes(r.Int(1))
 	}
 	return used
 }
 
-func (h *header) readPrediction(r *reader, s *sequence, t *tools, used int, temporal bool) {
+func (h *header) readPrediction(r *bitstream.Reader, s *sequence, t *tools, used int, temporal bool) {
 	lists := h.lists[:2-h.kind]
-	if copy(lists, t.references[:]); r.flag() {
+	if copy(lists, t.references[:]); r.Flag() {
 		for i := range lists {
-			lists[i] = 1 + r.upTo(14)
+			lists[i] = 1 + r.UpTo(14)
 		}
 	}
 	for _, length := range lists {
-		if t.reordersLists && used > 1 && r.flag() {
-			r.skip(length * indexBits(used))
+		if t.reordersLists && used > 1 && r.Flag() {
+			r.Skip(length * indexBits(used))
 		}
 	}
-	h.noSecond = h.kind == sliceB && r.flag()
-	swapped := t.otherContexts && r.flag()
+	h.noSecond = h.kind == sliceB && r.Flag()
+	swapped := t.otherContexts && r.Flag()
 	h.table = 1 + count((h.kind == sliceB) != swapped)
-	if temporal && lists[count(h.kind == sliceB && !r.flag())] > 1 {
-		r.skipCodes(1)
+	if temporal && lists[count(h.kind == sliceB && !r.Flag())] > 1 {
+		r.SkipCodes(1)
 	}
 	if t.weighted[h.kind] {
 		skipWeights(r, lists, s.chroma != 0)
 	}
-	h.candidates = 5 - r.upTo(4)
+	h.candidates = 5 - r.UpTo(4)
 }
 
 // skipWeights follows 7.3.6.3.
-func skipWeights(r *reader, lists []int, chroma bool) {
-	r.skipCodes(1 + count(chroma))
+func skipWeights(r *bitstream.Reader, lists []int, chroma bool) {
+	r.SkipCodes(1 + count(chroma))
 	for _, length := range lists {
-		codes := 2 * bits.OnesCount(uint(r.bits(length)))
+		codes := 2 * bits.OnesCount(uint(r.Int(length)))
 		if chroma {
-			codes += 4 * bits.OnesCount(uint(r.bits(length)))
+			codes += 4 * bits.OnesCount(uint(r.Int(length)))
 		}
-		r.skipCodes(codes)
+		r.SkipCodes(codes)
 	}
 }
 
 // endHeader passes over the rest of any segment's header, and reports whether it ends as one must.
-func endHeader(r *reader, t *tools) bool {
+func endHeader(r *bitstream.Reader, t *tools) bool {
 	if t.tiled || t.wavefronts {
-		if entries := r.upTo(maxSide * 2); entries > 0 {
-			r.skip(entries * (1 + r.upTo(31)))
+		if entries := r.UpTo(maxSide * 2); entries > 0 {
+			r.Skip(entries * (1 + r.UpTo(31)))
 		}
 	}
 	if t.longerHeaders {
-		r.skip(8 * r.upTo(256))
+		r.Skip(8 * r.UpTo(256))
 	}
-	return r.align()
+	return r.Align()
 }
 
 func count(is bool) int {

@@ -5,7 +5,11 @@
 // Numbers of clauses and tables are those of ITU-T H.265.
 package hevc
 
-import "bytes"
+import (
+	"bytes"
+
+	"lockstep/internal/media/bitstream"
+)
 
 // Verdict is what is known of some pictures.
 type Verdict uint8
@@ -61,7 +65,7 @@ func (c *Checker) Check(units []byte) Verdict {
 }
 
 // open returns a reader of a unit's payload, without the bytes that keep it from looking like a start code.
-func (c *Checker) open(unit []byte) *reader {
+func (c *Checker) open(unit []byte) *bitstream.Reader {
 	c.unescaped = c.unescaped[:0]
 	for rest, found := unit[2:], true; found; {
 		var before []byte
@@ -70,14 +74,14 @@ func (c *Checker) open(unit []byte) *reader {
 			c.unescaped = append(c.unescaped, 0, 0)
 		}
 	}
-	return &reader{data: c.unescaped}
+	return new(bitstream.New(c.unescaped))
 }
 
 // segment reads a slice segment, which must go on just where the one before ended.
-func (c *Checker) segment(kind int, r *reader) Verdict {
-	p, opens := &c.picture, r.flag()
-	r.skip(count(kind >= firstEntry))
-	t := c.tools[r.upTo(63)]
+func (c *Checker) segment(kind int, r *bitstream.Reader) Verdict {
+	p, opens := &c.picture, r.Flag()
+	r.Skip(count(kind >= firstEntry))
+	t := c.tools[r.UpTo(63)]
 	if t == nil || c.sequences[t.sequenceID] == nil {
 		return Unknown
 	}
@@ -85,14 +89,14 @@ func (c *Checker) segment(kind int, r *reader) Verdict {
 		return Damaged
 	}
 	p.tools = t
-	dependent := !opens && t.dependentSlices && r.flag()
-	if b := p.order[p.done]; !opens && r.bits(indexBits(len(p.order))) != b.y*p.columns()+b.x {
+	dependent := !opens && t.dependentSlices && r.Flag()
+	if b := p.order[p.done]; !opens && r.Int(indexBits(len(p.order))) != b.y*p.columns()+b.x {
 		return Damaged
 	}
 	if !dependent {
 		p.header = readHeader(r, p.sequence, t, firstIDR <= kind && kind <= lastIDR)
 	}
-	if !endHeader(r, t) || !p.readSegment(r.data[r.at/8:], dependent) {
+	if !endHeader(r, t) || !p.readSegment(r.Rest(), dependent) {
 		return Damaged
 	}
 	return Whole

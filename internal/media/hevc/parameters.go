@@ -1,6 +1,10 @@
 package hevc
 
-import "slices"
+import (
+	"slices"
+
+	"lockstep/internal/media/bitstream"
+)
 
 const (
 	maxSide       = 8192
@@ -32,74 +36,74 @@ func (s *sequence) columns() int { return (s.width-1)>>s.treeBlock + 1 }
 func (s *sequence) rows() int    { return (s.height-1)>>s.treeBlock + 1 }
 
 // readSequence returns nil for one that is damaged, or that may have tools that change the syntax of slices.
-func readSequence(r *reader) (id int, s *sequence) {
+func readSequence(r *bitstream.Reader) (id int, s *sequence) {
 	const rangeExtensions = 4 // the last of the plain profiles; it has such tools only in 4:4:4
-	r.skip(4)
-	subLayers := r.bits(3)
-	r.skip(4)
-	profile := r.bits(5)
+	r.Skip(4)
+	subLayers := r.Int(3)
+	r.Skip(4)
+	profile := r.Int(5)
 	skipLevels(r, subLayers)
-	id, s = r.upTo(15), &sequence{}
-	if s.chroma = r.upTo(fullChroma); s.chroma == fullChroma && r.flag() {
+	id, s = r.UpTo(15), &sequence{}
+	if s.chroma = r.UpTo(fullChroma); s.chroma == fullChroma && r.Flag() {
 		return id, nil // its planes are coded apart
 	}
-	s.width, s.height = r.upTo(maxSide), r.upTo(maxSide)
-	r.skipCodes(4 * r.bits(1))
-	s.depths, s.orderBits = [2]int{8 + r.upTo(4), 8 + r.upTo(4)}, 4+r.upTo(12)
-	r.skipCodes(3 * (1 + subLayers*r.bits(1)))
-	s.minBlock = 3 + r.upTo(3)
-	s.treeBlock = s.minBlock + r.upTo(6-s.minBlock)
-	s.minTransform = 2 + r.upTo(s.minBlock-3)
-	s.maxTransform = s.minTransform + r.upTo(5-s.minTransform)
-	s.interDepth, s.intraDepth = r.upTo(4), r.upTo(4)
-	if scaled := r.flag(); scaled && r.flag() {
+	s.width, s.height = r.UpTo(maxSide), r.UpTo(maxSide)
+	r.SkipCodes(4 * r.Int(1))
+	s.depths, s.orderBits = [2]int{8 + r.UpTo(4), 8 + r.UpTo(4)}, 4+r.UpTo(12)
+	r.SkipCodes(3 * (1 + subLayers*r.Int(1)))
+	s.minBlock = 3 + r.UpTo(3)
+	s.treeBlock = s.minBlock + r.UpTo(6-s.minBlock)
+	s.minTransform = 2 + r.UpTo(s.minBlock-3)
+	s.maxTransform = s.minTransform + r.UpTo(5-s.minTransform)
+	s.interDepth, s.intraDepth = r.UpTo(4), r.UpTo(4)
+	if scaled := r.Flag(); scaled && r.Flag() {
 		skipScalingLists(r)
 	}
-	s.asymmetric, s.offsets = r.flag(), r.flag()
-	if s.pcm = r.flag(); s.pcm {
-		s.pcmDepths, s.minPCM = [2]int{1 + r.bits(4), 1 + r.bits(4)}, 3+r.upTo(2)
-		s.maxPCM = s.minPCM + r.upTo(2)
-		r.skip(1)
+	s.asymmetric, s.offsets = r.Flag(), r.Flag()
+	if s.pcm = r.Flag(); s.pcm {
+		s.pcmDepths, s.minPCM = [2]int{1 + r.Int(4), 1 + r.Int(4)}, 3+r.UpTo(2)
+		s.maxPCM = s.minPCM + r.UpTo(2)
+		r.Skip(1)
 	}
-	for range r.upTo(64) {
+	for range r.UpTo(64) {
 		s.shortTerm = append(s.shortTerm, readReferences(r, s.shortTerm, false))
 	}
-	if s.hasLongTerm = r.flag(); s.hasLongTerm {
-		for range r.upTo(32) {
-			r.skip(s.orderBits)
-			s.longTermUsed = append(s.longTermUsed, r.flag())
+	if s.hasLongTerm = r.Flag(); s.hasLongTerm {
+		for range r.UpTo(32) {
+			r.Skip(s.orderBits)
+			s.longTermUsed = append(s.longTermUsed, r.Flag())
 		}
 	}
-	if s.temporalVectors = r.flag(); s.chroma == fullChroma && !endsPlainly(r, subLayers) {
+	if s.temporalVectors = r.Flag(); s.chroma == fullChroma && !endsPlainly(r, subLayers) {
 		return id, nil
 	}
-	if r.spoiled || profile > rangeExtensions || s.width == 0 || s.height == 0 || (s.width|s.height)&(1<<s.minBlock-1) != 0 {
+	if r.Failed() || profile > rangeExtensions || s.width == 0 || s.height == 0 || (s.width|s.height)&(1<<s.minBlock-1) != 0 {
 		return id, nil
 	}
 	return id, s
 }
 
 // skipLevels passes over what follows the profile's number (7.3.3).
-func skipLevels(r *reader, subLayers int) {
+func skipLevels(r *bitstream.Reader, subLayers int) {
 	const profileBits, levelBits = 88, 8
-	r.skip(profileBits - 8 + levelBits)
+	r.Skip(profileBits - 8 + levelBits)
 	more := 0
 	for range subLayers {
-		more += profileBits*r.bits(1) + levelBits*r.bits(1)
+		more += profileBits*r.Int(1) + levelBits*r.Int(1)
 	}
 	if subLayers > 0 {
-		r.skip(2*(8-subLayers) + more)
+		r.Skip(2*(8-subLayers) + more)
 	}
 }
 
 // skipScalingLists follows 7.3.4.
-func skipScalingLists(r *reader) {
+func skipScalingLists(r *bitstream.Reader) {
 	for _, size := range []struct{ lists, codes int }{{6, 16}, {6, 64}, {6, 65}, {2, 65}} {
 		for range size.lists {
-			if r.flag() {
-				r.skipCodes(size.codes)
+			if r.Flag() {
+				r.SkipCodes(size.codes)
 			} else {
-				r.skipCodes(1)
+				r.SkipCodes(1)
 			}
 		}
 	}
@@ -112,25 +116,25 @@ type reference struct {
 }
 
 // readReferences reads a short-term set (7.3.7). Earlier pictures come first, and the nearest first on each side.
-func readReferences(r *reader, earlier [][]reference, inSlice bool) (set []reference) {
-	if len(earlier) == 0 || !r.flag() {
-		counts := [2]int{r.upTo(maxReferences), r.upTo(maxReferences)}
+func readReferences(r *bitstream.Reader, earlier [][]reference, inSlice bool) (set []reference) {
+	if len(earlier) == 0 || !r.Flag() {
+		counts := [2]int{r.UpTo(maxReferences), r.UpTo(maxReferences)}
 		for side, sign := range []int{-1, 1} {
 			distance := 0
 			for range counts[side] {
-				distance += sign * (1 + r.upTo(1<<15))
-				set = append(set, reference{distance, r.flag()})
+				distance += sign * (1 + r.UpTo(1<<15))
+				set = append(set, reference{distance, r.Flag()})
 			}
 		}
 		return set
 	}
 	like := len(earlier) - 1
 	if inSlice {
-		like -= r.upTo(like)
+		like -= r.UpTo(like)
 	}
-	shift := (1 - 2*r.bits(1)) * (1 + r.upTo(1<<15))
+	shift := (1 - 2*r.Int(1)) * (1 + r.UpTo(1<<15))
 	for _, old := range append(slices.Clone(earlier[like]), reference{}) {
-		if used := r.flag(); (used || r.flag()) && old.distance+shift != 0 {
+		if used := r.Flag(); (used || r.Flag()) && old.distance+shift != 0 {
 			set = append(set, reference{old.distance + shift, used})
 		}
 	}
@@ -164,39 +168,39 @@ type tools struct {
 }
 
 // readTools returns nil for one that is damaged or has an extension.
-func readTools(r *reader) (id int, t *tools) {
-	id, t = r.upTo(63), &tools{sequenceID: r.upTo(15), tiles: [2]int{1, 1}}
-	t.dependentSlices, t.outputFlag, t.extraBits, t.signHiding, t.otherContexts = r.flag(), r.flag(), r.bits(3), r.flag(), r.flag()
-	t.references, t.qp = [2]int{1 + r.upTo(14), 1 + r.upTo(14)}, 26+r.signed()
-	r.skip(1)
-	if t.transformSkip, t.qpDeltas = r.flag(), r.flag(); t.qpDeltas {
-		t.qpDepth = r.upTo(3)
+func readTools(r *bitstream.Reader) (id int, t *tools) {
+	id, t = r.UpTo(63), &tools{sequenceID: r.UpTo(15), tiles: [2]int{1, 1}}
+	t.dependentSlices, t.outputFlag, t.extraBits, t.signHiding, t.otherContexts = r.Flag(), r.Flag(), r.Int(3), r.Flag(), r.Flag()
+	t.references, t.qp = [2]int{1 + r.UpTo(14), 1 + r.UpTo(14)}, 26+r.Signed()
+	r.Skip(1)
+	if t.transformSkip, t.qpDeltas = r.Flag(), r.Flag(); t.qpDeltas {
+		t.qpDepth = r.UpTo(3)
 	}
-	r.skipCodes(2)
-	t.chromaOffsets, t.weighted[sliceP], t.weighted[sliceB] = r.flag(), r.flag(), r.flag()
-	if t.lossless, t.tiled, t.wavefronts = r.flag(), r.flag(), r.flag(); t.tiled {
-		t.tiles = [2]int{1 + r.upTo(19), 1 + r.upTo(21)}
-		if even := r.flag(); !even {
+	r.SkipCodes(2)
+	t.chromaOffsets, t.weighted[sliceP], t.weighted[sliceB] = r.Flag(), r.Flag(), r.Flag()
+	if t.lossless, t.tiled, t.wavefronts = r.Flag(), r.Flag(), r.Flag(); t.tiled {
+		t.tiles = [2]int{1 + r.UpTo(19), 1 + r.UpTo(21)}
+		if even := r.Flag(); !even {
 			for axis, count := range t.tiles {
 				for range count - 1 {
-					t.tileSizes[axis] = append(t.tileSizes[axis], 1+r.upTo(maxSide))
+					t.tileSizes[axis] = append(t.tileSizes[axis], 1+r.UpTo(maxSide))
 				}
 			}
 		}
-		r.skip(1)
+		r.Skip(1)
 	}
-	if t.filtersAcross = r.flag(); r.flag() {
-		if t.deblockOverride, t.deblockIsOff = r.flag(), r.flag(); !t.deblockIsOff {
-			r.skipCodes(2)
+	if t.filtersAcross = r.Flag(); r.Flag() {
+		if t.deblockOverride, t.deblockIsOff = r.Flag(), r.Flag(); !t.deblockIsOff {
+			r.SkipCodes(2)
 		}
 	}
-	if r.flag() {
+	if r.Flag() {
 		skipScalingLists(r)
 	}
-	t.reordersLists = r.flag()
-	r.skipCodes(1)
-	t.longerHeaders = r.flag()
-	if extended := r.flag() && r.bits(8) != 0; extended || r.spoiled {
+	t.reordersLists = r.Flag()
+	r.SkipCodes(1)
+	t.longerHeaders = r.Flag()
+	if extended := r.Flag() && r.Int(8) != 0; extended || r.Failed() {
 		return id, nil
 	}
 	return id, t

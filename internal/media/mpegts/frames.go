@@ -38,10 +38,11 @@ func (f Form) h264Fields(nal []byte) int {
 		return 2
 	}
 	h := h264Header(nal)
-	if h.short {
+	if h.Failed() {
 		return 0
 	}
-	if h.at += f.fieldFlagAfter; h.read(1) == 1 || h.short {
+	h.Skip(f.fieldFlagAfter)
+	if h.Int(1) == 1 || h.Failed() {
 		return 1
 	}
 	return 2

@@ -5,6 +5,8 @@ import (
 	"cmp"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"lockstep/internal/media/bitstream"
 )
 
 // Order is a picture's own number, which unlike its timestamp may show that others were coded between it and the last.
@@ -52,7 +54,7 @@ func (f Form) Order(u Unit) Order {
 	single := !n.structure
 	_, data, _ := bytes.Cut(u.Data, startCode)
 	for piece := range bytes.SplitSeq(data, startCode) {
-		var h header
+		var h bitstream.Reader
 		switch avc, hevc := u.Stream.IsH264(), u.Stream.IsHEVC(); {
 		case len(piece) < 4:
 			continue
@@ -67,16 +69,16 @@ func (f Form) Order(u Unit) Order {
 		case hevc && piece[0]>>1 <= lastHEVCSlice:
 			// A parameter set that adds bits here spoils the count, which then bears nothing out.
 			h = headerOf(piece[2:min(len(piece), headerBytes)])
-			h.read(1)
-			h.skipCodes(2) // its parameter set and its type
+			h.Int(1)
+			h.SkipCodes(2) // its parameter set and its type
 		case !avc && !hevc && piece[0] == 0:
-			h = header{data: piece[1:]}
+			h = bitstream.New(piece[1:])
 			single = f.CountFields(u)%2 == 0 // a frame's two fields have one number, and may have two timestamps
 		default:
 			continue
 		}
-		h.at += n.after
-		if n.order.Count = h.read(n.order.Bits); single && !h.short {
+		h.Skip(n.after)
+		if n.order.Count = h.Int(n.order.Bits); single && !h.Failed() {
 			return n.order
 		}
 		break
@@ -88,6 +90,6 @@ func (f Form) Order(u Unit) Order {
 func (n numbering) saysOneFrame(messages []byte) bool {
 	const timing = 1
 	h, found := seiMessage(messages, timing)
-	h.at += n.structureAt
-	return found && h.read(4) == 0 && !h.short
+	h.Skip(n.structureAt)
+	return found && h.Int(4) == 0 && !h.Failed()
 }

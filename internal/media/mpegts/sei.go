@@ -4,22 +4,24 @@ import (
 	"bytes"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"lockstep/internal/media/bitstream"
 )
 
 // seiMessage returns a reader at the start of the first message of a kind, if some SEI messages have one.
-func seiMessage(messages []byte, wanted int) (h header, found bool) {
+func seiMessage(messages []byte, wanted int) (h bitstream.Reader, found bool) {
 	const more = 255
-	for h = headerOf(messages); !h.short; {
+	for h = headerOf(messages); !h.Failed(); {
 		var kind, size int
 		for _, field := range []*int{&kind, &size} {
 			for b := more; b == more; *field += b {
-				b = h.read(8)
+				b = h.Int(8)
 			}
 		}
 		if kind == wanted {
-			return h, !h.short
+			return h, !h.Failed()
 		}
-		h.at += 8 * size
+		h.Skip(8 * size)
 	}
 	return h, false
 }
@@ -44,7 +46,7 @@ func (u Unit) PreferredTransfer() (transfer int, starts bool) {
 			}
 		}
 		if h, found := seiMessage(messages, alternativeTransfer); found {
-			transfer = h.read(8)
+			transfer = h.Int(8)
 		}
 	}
 	if transfer == unstated {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lockstep/internal/media/bitstream"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 )
@@ -79,17 +80,17 @@ func Parse(b []byte) (s Section, err error) {
 	case mpegts.CRC(b) != 0:
 		return s, errors.New("an SCTE-35 section does not match its CRC")
 	}
-	r := &bits{rest: b[head : len(b)-crcBytes]}
-	version, encrypted := r.read(8), r.flag()
+	r := new(bitstream.New(b[head : len(b)-crcBytes]))
+	version, encrypted := r.Uint(8), r.Flag()
 	if version != 0 || encrypted {
 		return s, errors.New("an SCTE-35 section is encrypted, or of a protocol version other than 0")
 	}
-	r.read(6)
-	adjustment := timeline.PTS(r.read(33))
-	r.read(8 + 12) // the control word and the tier
-	length, kind, command := int(r.read(12)), r.read(8), r
+	r.Uint(6)
+	adjustment := timeline.PTS(r.Uint(33))
+	r.Uint(8 + 12) // the control word and the tier
+	length, kind, command := r.Int(12), r.Uint(8), r
 	if length != unknownLength {
-		command = r.sub(length)
+		command = r.Sub(length)
 	}
 	switch kind {
 	case spliceInsert:
@@ -98,45 +99,45 @@ func Parse(b []byte) (s Section, err error) {
 		s.readTime(command)
 		s.readDescriptors(r)
 	}
-	if r.short || command.short {
+	if r.Failed() || command.Failed() {
 		return Section{}, errors.New("an SCTE-35 section ends inside a field")
 	}
 	s.Time = (s.Time + adjustment) % timeline.PTSWrap
 	return s, nil
 }
 
-func (s *Section) readTime(r *bits) {
-	if !r.flag() {
-		r.read(7)
+func (s *Section) readTime(r *bitstream.Reader) {
+	if !r.Flag() {
+		r.Uint(7)
 		return
 	}
-	r.read(6)
-	s.Timed, s.Time = true, timeline.PTS(r.read(33))
+	r.Uint(6)
+	s.Timed, s.Time = true, timeline.PTS(r.Uint(33))
 }
 
-func (s *Section) readInsert(r *bits) {
-	a := Action{Verb: Cancel, Event: uint32(r.read(32))}
-	if cancels := r.read(8)&0x80 != 0; cancels {
+func (s *Section) readInsert(r *bitstream.Reader) {
+	a := Action{Verb: Cancel, Event: uint32(r.Uint(32))}
+	if cancels := r.Uint(8)&0x80 != 0; cancels {
 		s.Actions = append(s.Actions, a)
 		return
 	}
-	out, wholeProgramme, lasts, immediate := r.flag(), r.flag(), r.flag(), r.flag()
-	r.read(4)
+	out, wholeProgramme, lasts, immediate := r.Flag(), r.Flag(), r.Flag(), r.Flag()
+	r.Uint(4)
 	times := uint64(1)
 	if !wholeProgramme {
-		times = r.read(8)
+		times = r.Uint(8)
 	}
 	for range times { // all tracks are cut at the last component's time
 		if !wholeProgramme {
-			r.read(8)
+			r.Uint(8)
 		}
 		if !immediate {
 			s.readTime(r)
 		}
 	}
 	if lasts {
-		r.read(7)
-		a.Duration = int64(r.read(33))
+		r.Uint(7)
+		a.Duration = int64(r.Uint(33))
 	}
 	if a.Verb = In; out {
 		a.Verb = Out
@@ -144,36 +145,36 @@ func (s *Section) readInsert(r *bits) {
 	s.Actions = append(s.Actions, a)
 }
 
-func (s *Section) readDescriptors(r *bits) {
-	loop := r.sub(int(r.read(16)))
-	for len(loop.rest) > 0 && !loop.short {
-		tag := loop.read(8)
-		body := loop.sub(int(loop.read(8)))
-		if tag == segmentationTag && body.read(32) == identifier {
+func (s *Section) readDescriptors(r *bitstream.Reader) {
+	loop := r.Sub(r.Int(16))
+	for loop.Left() > 0 {
+		tag := loop.Uint(8)
+		body := loop.Sub(loop.Int(8))
+		if tag == segmentationTag && body.Uint(32) == identifier {
 			s.readSegmentation(body)
 		}
-		r.short = r.short || loop.short || body.short
+		r.FailIf(loop.Failed() || body.Failed())
 	}
 }
 
-func (s *Section) readSegmentation(r *bits) {
-	a := Action{Verb: Cancel, Event: uint32(r.read(32)), Type: Segmentation}
-	if cancels := r.read(8)&0x80 != 0; cancels {
+func (s *Section) readSegmentation(r *bitstream.Reader) {
+	a := Action{Verb: Cancel, Event: uint32(r.Uint(32)), Type: Segmentation}
+	if cancels := r.Uint(8)&0x80 != 0; cancels {
 		s.Actions = append(s.Actions, a)
 		return
 	}
-	wholeProgramme, lasts := r.flag(), r.flag()
-	r.read(6)
+	wholeProgramme, lasts := r.Flag(), r.Flag()
+	r.Uint(6)
 	if !wholeProgramme {
 		const componentBytes = 6
-		r.sub(componentBytes * int(r.read(8)))
+		r.Sub(componentBytes * r.Int(8))
 	}
 	if lasts {
-		a.Duration = int64(r.read(40))
+		a.Duration = int64(r.Uint(40))
 	}
-	r.read(8) // the content's id: its type, its length and itself
-	r.sub(int(r.read(8)))
-	kind := uint8(r.read(8))
+	r.Uint(8) // the content's id: its type, its length and itself
+	r.Sub(r.Int(8))
+	kind := uint8(r.Uint(8))
 	if a.Verb, a.Type = Out, kind&^1; kind != a.Type {
 		a.Verb = In
 	}
