@@ -3,6 +3,7 @@
 package outcome
 
 import (
+	"math/bits"
 	"slices"
 
 	"lockstep/internal/media/timeline"
@@ -22,6 +23,9 @@ func (s SiteSet) Has(site Site) bool { return s&(1<<site) != 0 }
 
 // With returns the set with site added.
 func (s SiteSet) With(site Site) SiteSet { return s | 1<<site }
+
+// Count returns how many sites the set has.
+func (s SiteSet) Count() int { return bits.OnesCount8(uint8(s)) }
 
 // PauseSlots is how far a track's outcomes must trail for publishing to count as paused.
 const PauseSlots = 3

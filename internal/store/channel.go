@@ -66,26 +66,24 @@ type channel struct {
 	cues            *cue.Board      // nil while it knows of no ad break
 	lateCues        []time.Duration // when they are due; see cues_late.go
 
-	pairRoom    pairRoom
 	savedOffset time.Duration
 	opened      timeline.Slot // every slot of its memberships below this is open or decided
 
-	archives *retention.Channel
-	namedAt  time.Duration    // when the cluster file last had the channel
-	recalled outcome.Bookmark // the highest low watermark that a packager gave in a recovery
+	retention *retention.Channel
+	recalled  outcome.Bookmark // the highest low watermark that a packager gave in a recovery
 
 	wantedAt time.Duration // running time; when a Want was last answered
 	choresAt time.Duration // running time
 	askedAt  time.Duration
 
-	lowWatermarkAskedAt time.Duration
-	unrepaired          int
+	unrepaired int
 }
 
 func (s *Store) channel(id uint64) *channel {
 	ch := s.channels[id]
 	if ch == nil {
-		ch = &channel{Channel: s.book.Add(id), s: s, archives: s.disk.archives.Add(id), askedAt: health.Never, lowWatermarkAskedAt: health.Never, namedAt: s.clock.Now.Mono}
+		ch = &channel{Channel: s.book.Add(id), s: s, askedAt: health.Never}
+		ch.retention = s.disk.Add(ch.Channel)
 		ch.supply = supply.New(ch.Channel, &s.supply)
 		ch.joinParts()
 		s.channels[id], s.channelList = ch, append(s.channelList, ch)
@@ -183,8 +181,8 @@ func (ch *channel) wipe() bool {
 	}
 	ch.Wipe()
 	ch.supply.Reset()
-	ch.archives.Reset()
-	*ch = channel{Channel: ch.Channel, s: ch.s, archives: ch.archives, renounced: ch.renounced, supply: ch.supply, askedAt: health.Never, lowWatermarkAskedAt: health.Never}
+	ch.retention.Reset()
+	*ch = channel{Channel: ch.Channel, s: ch.s, retention: ch.retention, renounced: ch.renounced, supply: ch.supply, askedAt: health.Never}
 	ch.joinParts()
 	ch.s.commits.CheckpointDue = true
 	return true
@@ -203,12 +201,12 @@ func (ch *channel) chores() {
 	ch.pursueFounding()
 	ch.askForLegacy()
 	if !ch.IsMember() {
-		ch.askForLowWatermark()
+		ch.retention.AskPeers()
 		return
 	}
 	ch.aim()
 	ch.choresAt = ch.Clock.Running() + policy.Chores
-	ch.watchRoom()
+	ch.retention.WatchRoom()
 	ch.openExpired()
 	ch.routes.JudgeOwnUploads()
 	ch.routes.CompareInputs()

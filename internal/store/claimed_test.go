@@ -33,8 +33,8 @@ func TestAnArchiveCountsUntilAnOwnerMissesItAndNoOtherSpeaksForIt(t *testing.T) 
 		{"the second has died, and the first starts and finds none", 20 * time.Second, first, &wire.Claimed{}, 100},
 	} {
 		r.run(step.after)
-		if ch.hearPackager(step.from, step.message); max(ch.archives.RecordedBelow(), 100) != step.want {
-			t.Errorf("%s: two archives count below %d; want %d", step.what, ch.archives.RecordedBelow(), step.want)
+		if ch.hearPackager(step.from, step.message); max(ch.retention.Archives.RecordedBelow(), 100) != step.want {
+			t.Errorf("%s: two archives count below %d; want %d", step.what, ch.retention.Archives.RecordedBelow(), step.want)
 		}
 	}
 }
@@ -47,8 +47,8 @@ func TestALostArchiveDoesNotCountForARemovedChannel(t *testing.T) {
 	removed.hearRegion("south", archivedTo(120, 2))
 	for i, message := range []wire.Message{archivedTo(120, 1), &wire.Claimed{}, archivedTo(120, 1)} {
 		a.news().hearPackager(owner, message)
-		if (removed.archives.RecordedBelow() == 120) != (i != 1) {
-			t.Errorf("after message %d, two archives count below %d", i, removed.archives.RecordedBelow())
+		if (removed.retention.Archives.RecordedBelow() == 120) != (i != 1) {
+			t.Errorf("after message %d, two archives count below %d", i, removed.retention.Archives.RecordedBelow())
 		}
 	}
 }
@@ -97,11 +97,11 @@ func TestADoubtOnOneChannelLeavesTheOthersCounted(t *testing.T) {
 	}
 	removed.hearRegion("north", archivedTo(101, 1))
 	sick.hearPackager(owner, &wire.Claimed{})
-	if sick.archives.RecordedBelow() != 0 || well.archives.RecordedBelow() != 101 || removed.archives.RecordedBelow() != 101 {
-		t.Errorf("the archive counts below %d, %d and %d; want 0, 101 and 101", sick.archives.RecordedBelow(), well.archives.RecordedBelow(), removed.archives.RecordedBelow())
+	if sick.retention.Archives.RecordedBelow() != 0 || well.retention.Archives.RecordedBelow() != 101 || removed.retention.Archives.RecordedBelow() != 101 {
+		t.Errorf("the archive counts below %d, %d and %d; want 0, 101 and 101", sick.retention.Archives.RecordedBelow(), well.retention.Archives.RecordedBelow(), removed.retention.Archives.RecordedBelow())
 	}
 	well.hearPackager(owner, &wire.Claimed{})
-	if removed.archives.RecordedBelow() != 0 {
+	if removed.retention.Archives.RecordedBelow() != 0 {
 		t.Error("with every channel in doubt, the archive counts for a removed one")
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
@@ -62,7 +63,7 @@ func (s *Store) Salvage(records []byte, now timeline.Instant) {
 	}
 	for _, was := range old.channelList {
 		if was.Fingerprint != 0 {
-			s.disk.salvaged[was.ID] = was.Fingerprint
+			s.salvaged[was.ID] = was.Fingerprint
 		}
 	}
 	old.eachTrack(func(was *track) {
@@ -73,26 +74,25 @@ func (s *Store) Salvage(records []byte, now timeline.Instant) {
 	old.book.EachCopy(func(was slots.Place, c Copy) {
 		found := slots.Suspect{Place: slots.Place{Track: s.sameTrack(was.Track), Slot: was.Slot}, Copy: c}
 		kept := s.book.Room.Has(c.At.File) && c.At.File <= s.book.Media.KeptThrough
-		if !kept || found.Track == nil {
-			return
-		}
-		ch := s.channels[found.Track.Channel.ID]
-		if found.Stray() && !ch.inTwoArchives(found.Slot) {
-			ch.archives.Keep(ch.spanAround(found.Slot), ch.LowWatermark.Below)
-		}
-		if !s.needless(found) {
-			found.Track.Suspect(found.Slot, c)
+		if kept && found.Track != nil {
+			s.channels[found.Track.Channel.ID].retention.Salvaged(found)
 		}
 	})
-	s.saveArchives()
 	s.scrub.alarm(s.clock.Now.Mono)
 }
 
 // sameTrack returns the track that one of a damaged file is now. There is none if that had another timeline.
 func (s *Store) sameTrack(t *slots.Track) *slots.Track {
-	was, ch := s.disk.salvaged[t.Channel.ID], s.channels[t.Channel.ID]
+	was, ch := s.salvaged[t.Channel.ID], s.channels[t.Channel.ID]
 	if ch == nil || was != 0 && was != ch.Fingerprint || int(t.Index) >= len(ch.tracks) {
 		return nil
 	}
 	return ch.Tracks[t.Index]
 }
+
+// damageRecord says which media files are kept. The number is a released format.
+const damageRecord uint8 = 22
+
+func (s *Store) saveDamage() { s.commits.Save(damageRecord, s.codeDamage) }
+
+func (s *Store) codeDamage(c *codec.Coder) { codec.Uint(c, &s.book.Media.KeptThrough) }

@@ -1,143 +1,153 @@
 package store
 
 import (
-	"fmt"
-	"slices"
-	"strings"
-	"time"
-
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
-	"lockstep/internal/store/policy"
 	"lockstep/internal/store/retention"
+	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
 )
+
+// Package retention decides what the disk keeps. This file is the host's way to it, and carries out what it asks of the other parts.
 
 // Room is how full the disk is.
 type Room = space.Room
 
-// keeping is the state of all this.
-type keeping struct {
-	releasedAt time.Duration // when the host was last told which media files are needed
-	refusedAt  time.Duration // when the disk last refused uploads; 0 if it has not
-	archives   retention.Archives
-	shedding   shedding
-	refillDue  bool // some copies that it should hold are neither held nor queued for repair
-
-	salvaged map[uint64]uint64 // each channel's fingerprint, as the damaged files last gave it
-}
-
-func newKeeping() keeping {
-	return keeping{
-		salvaged: map[uint64]uint64{},
-	}
-}
-
 // DiskStatus says what the disk's troubles have cost.
 type DiskStatus struct {
-	Suspects int    `json:"suspects,omitempty"`  // copies that could not be read, and are not replaced yet
-	Damaged  bool   `json:"damaged,omitempty"`   // the votes log was, or is missing or old, and older media is kept until all is repaired
-	GivingUp string `json:"giving_up,omitempty"` // which copies it is giving up for room
+	retention.Status
+	Suspects int  `json:"suspects,omitempty"` // copies that could not be read, and are not replaced yet
+	Damaged  bool `json:"damaged,omitempty"`  // the votes log was, or is missing or old, and older media is kept until all is repaired
 	// Missing names the stores out of reach with which this one decided slots that are not archived yet.
 	Missing []string `json:"missing,omitempty"`
-	// While the disk is under pressure, Unarchived names the channels whose older slots it must keep for want of
-	// archives, and LateRegions the regions that have not recorded them.
-	Unarchived  []string `json:"unarchived,omitempty"`
-	LateRegions []string `json:"late_regions,omitempty"`
-	Moved       int64    `json:"moved"` // copies moved out of files that were mostly unused
 	// Late is the late copies of gaps that the archives do not have yet.
 	Late LateCounts `json:"late,omitzero"`
-	// GivenUp counts the copies given up since the start, by where else they were.
-	GivenUp map[string]int64 `json:"given_up,omitempty"`
-}
-
-// SetRoom says how full the disk is. The host calls it before each Tick.
-func (s *Store) SetRoom(room Room) {
-	if s.book.Room = room; room.Refusing {
-		s.disk.refusedAt = s.clock.Now.Mono
-	}
-	s.boundDamage()
-}
-
-func (s *Store) roomy() bool { return s.book.Room.Ample(0) }
-
-// roomIsSpokenFor reports whether the repairs under way may use up the room that makes the disk roomy.
-func (s *Store) roomIsSpokenFor() bool {
-	var coming int64
-	for _, flow := range s.fetches.flows[policy.RepairFetch] {
-		coming += flow.bytes
-	}
-	return !s.book.Room.Ample(coming)
-}
-
-func (s *Store) tickDisk() {
-	if s.self.Started() {
-		s.shed()
-	}
-	if s.disk.refillDue && s.roomy() {
-		s.disk.refillDue = false
-		s.eachTrack((*track).takeStock)
-	}
-	s.endDamage()
-	s.releaseFiles()
 }
 
 // DiskStatus describes the store's side of its disk.
 func (s *Store) DiskStatus() DiskStatus {
-	d := &s.disk
-	status := DiskStatus{
-		Missing: s.missingPartners(), Damaged: s.Damaged(), GivingUp: d.shedding.step.String(),
-		Moved: d.shedding.moved, GivenUp: map[string]int64{}, Late: s.book.LateCopies.Counts(),
-	}
+	status := DiskStatus{Status: s.disk.Status(), Missing: s.missingPartners(), Damaged: s.Damaged(), Late: s.book.LateCopies.Counts()}
 	for _, c := range s.book.Suspects.All() {
 		if !c.Stray() {
 			status.Suspects++
 		}
 	}
-	for step := atTwoSites; step < steps; step++ {
-		status.GivenUp[step.String()] = d.shedding.givenUp[step]
-	}
-	for _, ch := range s.channelList {
-		if ch.Cfg == nil || s.book.Room.Spare >= 0 || !ch.IsMember() {
-			continue
-		}
-		// A region is late once it lacks a span that another has followed.
-		due := ch.Top() - 2*ch.Cfg.Slots(s.cluster.ArchiveSpan)
-		if ch.archivedBelow() < due {
-			status.Unarchived = append(status.Unarchived, ch.Cfg.Name)
-			status.LateRegions = append(status.LateRegions, ch.archives.RegionsBehind(due)...)
-		}
-	}
-	slices.Sort(status.LateRegions)
-	status.LateRegions = slices.Compact(status.LateRegions)
 	return status
 }
 
-// Shortage says why a disk under pressure cannot free its older media, and what ends that. It is empty if the archives keep up.
-func (d DiskStatus) Shortage() string {
-	if len(d.Unarchived) == 0 {
-		return ""
+// Holdings says how far each channel has come that the store has a membership on.
+func (s *Store) Holdings() (all []config.Holding) {
+	for _, ch := range s.channelList {
+		if ch.Active() && ch.IsMember() {
+			all = append(all, config.Holding{Channel: ch.Cfg.Name, Archived: ch.retention.DispensableBelow(), Decided: ch.Top()})
+		}
 	}
-	cause := "see that no two regions share an archive"
-	if len(d.LateRegions) > 0 {
-		cause = "get " + strings.Join(d.LateRegions, " and ") + " archiving, or take a lost region out of the cluster file"
-	}
-	return fmt.Sprintf("it keeps older media of %d channels, such as %s, that too few archives hold; %s", len(d.Unarchived), d.Unarchived[0], cause)
+	return all
 }
 
+// SetRoom says how full the disk is. The host calls it before each Tick.
+func (s *Store) SetRoom(room Room) {
+	s.disk.SetRoom(room)
+	s.boundDamage()
+}
+
+// Closes reports whether an upload may use the last of the disk.
+func (s *Store) Closes(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	return err == nil && t.ch.retention.Closes(ref.Slot)
+}
+
+// CanWait reports whether an upload should leave a disk under pressure to earlier slots.
+func (s *Store) CanWait(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	return err == nil && t.ch.retention.CanWait(ref.Slot)
+}
+
+// ToMove returns copies that the host should read and append to the media log again. It reports each
+// with Moved or Unreadable, or drops it, before it asks again.
+func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
+	s.clock.Advance(now)
+	for _, c := range s.disk.ToMove() {
+		batch = append(batch, held(c.Track, c.Slot, c.Copy))
+	}
+	return batch
+}
+
+// Moved says that the bytes of a copy from ToMove are durable at another place too.
+func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
+	s.clock.Advance(now)
+	t, n := h.track, h.Slot
+	if !t.HasCopy(n, h.Copy) {
+		return
+	}
+	_, isLate := t.LateCopy(n)
+	if isLate {
+		place{s.trackFor(t), n}.carryOut(s.book.LateCopies.Moved(t.LateKey(n), to))
+	} else {
+		t.Relocate(n, h.Copy, to)
+	}
+	s.disk.Moved(retention.Placed{Place: slots.Place{Track: t, Slot: n}, Copy: h.Copy}, to)
+}
+
+func (s *Store) tickDisk() {
+	if s.self.Started() {
+		s.disk.Shed(s.history.Now.Boot)
+	}
+	if s.disk.TakeRefill() {
+		s.eachTrack((*track).takeStock)
+	}
+	s.endDamage()
+	inUse, due := s.disk.ToRelease()
+	if due {
+		s.env.Release(inUse)
+	}
+}
+
+func (s *Store) followRetentions() {
+	for _, ch := range s.channelList {
+		ch.retention.Follow(ch.misfit)
+	}
+}
+
+func (ch *channel) moveLowWatermark() {
+	if ch.retention.Tend(ch.ending.decided) {
+		ch.save()
+	}
+}
+
+func (ch *channel) raiseLowWatermark(mark outcome.Bookmark) {
+	if ch.retention.RaiseLowWatermark(mark) {
+		ch.save()
+	}
+}
+
+func (ch *channel) hearArchived(p *health.Peer, m *wire.Archived) {
+	heard := ch.retention.HearArchived(p, m)
+	if heard.Voided > 0 {
+		ch.s.log.Warn("a region no longer has the archive that it had; what that one held does not count", "region", p.Place, "channels", heard.Voided)
+	}
+	if heard.Save {
+		ch.save()
+	}
+}
+
+// hearOfDisk takes another store's word on what it keeps.
 func (ch *channel) hearOfDisk(p *health.Peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Leaving:
-		if t := ch.track(m.Track); t != nil {
-			t.hearLeaving(p, m)
+		t := ch.track(m.Track)
+		if t != nil && ch.retention.HearLeaving(t.Track, p, m, ch.s.lostState) {
+			t.queueRepair(m.Slot)
 		}
 	case *wire.Staying:
-		if t := ch.track(m.Track); t != nil {
-			t.hearStaying(p, m)
+		t := ch.track(m.Track)
+		if t != nil {
+			ch.retention.HearStaying(t.Track, p, m)
 		}
 	case *wire.Archived:
-		if !ch.IsMember() {
-			ch.archives.HearRelayed(m.Below, ch.Clock.Now.Mono)
-		}
+		ch.retention.HearPeer(m)
 	}
 }

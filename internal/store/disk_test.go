@@ -242,12 +242,12 @@ func TestAnArchiveIsVoidOnEveryChannelAndAfterARestart(t *testing.T) {
 	r.archive("north", 120, 1)
 	r.archive("south", 120, 2)
 	r.run(time.Second)
-	if a.mustOpen(); a.news().archivedBelow() != 100 {
+	if a.mustOpen(); a.news().retention.ArchivedBelow() != 100 {
 		t.Fatal("it believes what it heard before it was down")
 	}
 	r.archive("north", 120, 1)
 	r.archive("south", 120, 2)
-	if a.channel(99).hearRegion("south", archivedTo(0, 3)); a.news().archivedBelow() != 100 {
+	if a.channel(99).hearRegion("south", archivedTo(0, 3)); a.news().retention.ArchivedBelow() != 100 {
 		t.Fatal("news on another channel left the old archive counted")
 	}
 }
@@ -312,7 +312,7 @@ func TestADepartureDoesNotRelyOnAnArchiveThatWasWipedMeanwhile(t *testing.T) {
 	b.losing = true
 	a.press(1)
 	r.run(100 * time.Millisecond)
-	if d := a.disk.shedding.departures; len(d) == 0 || d[0].kind != inArchiveAndStore {
+	if a.DiskStatus().GivingUp != "archive_and_store" {
 		t.Fatal("it has not asked b to keep its copies")
 	}
 	r.archive("north", 0, 0)
@@ -331,8 +331,8 @@ func TestAnArchiveThatIsRestoredCountsOnlyForWhatItHas(t *testing.T) {
 			a.news().hearArchived(&health.Peer{Name: packager, Place: "north"}, archivedTo(below, 1))
 		}
 		expect := func(when string, want timeline.Slot) {
-			if r.archive("south", 140, 2); a.news().archives.RecordedBelow() != want {
-				t.Errorf("%s (the store restarted: %t): two archives count below %d; want %d", when, restarts, a.news().archives.RecordedBelow(), want)
+			if r.archive("south", 140, 2); a.news().retention.Archives.RecordedBelow() != want {
+				t.Errorf("%s (the store restarted: %t): two archives count below %d; want %d", when, restarts, a.news().retention.Archives.RecordedBelow(), want)
 			}
 		}
 		say("second", 120)

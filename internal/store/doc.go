@@ -19,7 +19,7 @@
 //
 //	What does the encoder send?       progress_source, stated, reply, rewind, inits, reserve
 //	When is a slot looked at?         agenda, deadline, clock_offsets, running, resume, text
-//	When is it given up?              gaps, statuses, own_status, cutoff, fullness
+//	When is it given up?              gaps, statuses, own_status, cutoff
 //	Who is in reach, and who is well? peers, unsent, suspicions, routes, slowest_input, incomplete, failing_fetches
 //	How do bytes cross between sites? streams, fetch, catchup, flow, headroom, repair
 //	What may a packager rely on?      freshness, subscribers
@@ -29,7 +29,7 @@
 //	What if too much was forgotten?   standoff, recover, recorded, holdback, givenup, removed
 //	What becomes of a gap's media?    late_copies
 //	What is in the votes log?         records, disk_records, load, upgrade
-//	When may a copy go?               disk, files, archives, shed, departure, emptying, takedowns
+//	When may a copy go?               disk, takedowns
 //	What if the disk is damaged?      scrub, suspects, damage
 //	What does an operator see?        status, report, timing
 //
@@ -38,6 +38,7 @@
 //	paxos     the rules that keep a slot's outcome single; no clock
 //	voter set     the rules by which three voters decide the next three; no clock
 //	policy    when to use them; every duration and amount
+//	retention when a copy may leave the disk
 //	late      which late copy of a gap is kept, and until when
 //	gaprule   when a site stops waiting for a slot, and why; no clock
 //	space     what each media file is needed for

@@ -140,7 +140,7 @@ func (s *Store) isSettled(change int64) bool {
 			silent = silent.With(store.Site)
 		}
 	}
-	return countSites(silent) <= 1
+	return silent.Count() <= 1
 }
 
 func servesUpTo(store config.Store, at time.Time) bool {
@@ -158,5 +158,5 @@ func (s *Store) hasNewestFile() bool {
 			heard = heard.With(p.Site)
 		}
 	}
-	return countSites(heard) == outcome.Sites
+	return heard.Count() == outcome.Sites
 }

@@ -116,7 +116,7 @@ func (p place) lateScene() late.Scene {
 	ch, s, n := p.t.ch, p.t.ch.s, p.slot
 	scene := late.Scene{Now: s.clock.Running(), Me: s.site, Patience: s.cluster.WaitForSite}
 	if !ch.Active() {
-		scene.Expired = s.clock.Since(ch.namedAt) > s.cluster.Retention
+		scene.Expired = ch.retention.LongGone()
 		return scene
 	}
 	membership := ch.MembershipAt(n)
@@ -235,8 +235,8 @@ func (s *Store) LateCopies(cfg *config.Channel, region string, r wire.LateReport
 	if ch == nil || !ch.Active() || ch.Fingerprint != r.Fingerprint || r.Archive == 0 {
 		return nil
 	}
-	archive, retentions := late.Archive{Region: region, ID: r.Archive}, ch.archives.LongestRetentions()
-	keeps := ch.archives.KeepsLate(region, r.Keeps)
+	archive, retentions := late.Archive{Region: region, ID: r.Archive}, ch.retention.Archives.LongestRetentions()
+	keeps := ch.retention.Archives.KeepsLate(region, r.Keeps)
 	need := late.Need{Archives: len(retentions), Longest: retentions[0], Second: retentions[len(retentions)-1]}
 	for _, c := range r.Has {
 		if t := ch.track(c.Track); t != nil {

@@ -107,7 +107,7 @@ func moveLate(t *testing.T, random *rand.Rand) {
 			}
 		}
 	}
-	if r.cut = nil; countSites(lost) < 2 {
+	if r.cut = nil; lost.Count() < 2 {
 		r.join(late...)
 		r.run(config.MoveTakes + 20*time.Second)
 		r.expectVoters(r.ch.SlotAt(r.now.Wall), "a2", "b2", "c2")

@@ -80,7 +80,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	} else if !choice.IsAbsent() {
 		s.counters.NoText += to - from
 	}
-	if t.needs(from, &e) {
+	if t.Needs(from, &e) {
 		t.queueRepair(from)
 	}
 	if s.recovery.running && t.ch.Late(from) > s.clock.Since(s.recovery.beganAt) {

@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/health"
+	"lockstep/internal/store/retention"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
 )
@@ -38,7 +39,7 @@ func (s *Store) load(saved Saved) error {
 	}
 	s.history.Now.Position = position + uint64(len(later))
 	for _, ch := range s.channelList {
-		ch.EndReplay(ch.archives.Loaded(ch.LowWatermark.Below, ch.spansSuspected(0, ch.LowWatermark.Below)))
+		ch.retention.Loaded()
 	}
 	s.book.EachCopy(func(p slots.Place, c Copy) { p.Track.Retain(p.Slot, c) })
 	if len(s.book.Suspects.All()) > 0 {
@@ -76,9 +77,9 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.readChannel(c).CodeFingerprint(c)
 		case slots.OnlyInitRecord, slots.InitRecord, slots.RunInitsRecord, slots.RangeRecord, slots.EntryRecord, slots.SuspectRecord:
 			t := s.readTrack(c)
-			t.Replay(kind%commit.Framed, c, file, t.ch.archives.LedgerFrom(t.ch.LowWatermark.Below))
-		case archivesRecord:
-			s.readChannel(c).archives.Read(c)
+			t.Replay(kind%commit.Framed, c, file, t.ch.retention.Archives.LedgerFrom(t.ch.LowWatermark.Below))
+		case retention.Record:
+			s.readChannel(c).retention.Archives.Read(c)
 		case signalsRecord:
 			s.readChannel(c).board().Code(c)
 		case anchorsRecord:

@@ -70,7 +70,7 @@ func TestCopiesThatNoReportCoversOutlastThoseAroundThem(t *testing.T) {
 	report(100, 110, 120, 130)
 	_, hasRow := a.news().RowFrom(110, 111)
 	if a.holds(109) || !a.holds(110) || !a.holds(119) || a.holds(120) || a.uses(125/slotsPerFile) || !hasRow {
-		t.Fatalf("it keeps %v, and has the row: %t", a.news().archives.Kept(), hasRow)
+		t.Fatalf("it keeps %v, and has the row: %t", a.news().retention.Archives.Kept(), hasRow)
 	}
 	report(110, 120)
 	if a.holds(110) || a.uses(110/slotsPerFile) {

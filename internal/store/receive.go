@@ -133,9 +133,9 @@ func (ch *channel) hearPackager(p *health.Peer, message wire.Message) {
 		}
 	case *wire.Archived:
 		ch.hearArchived(p, m)
-		ch.tellLowWatermark(p)
+		ch.retention.TellLowWatermark(p)
 	case *wire.Claimed:
-		ch.hearClaimed(p, m)
+		ch.retention.HearClaimed(p, m)
 	default:
 		// A packager's word on outcomes counts only when an operator has asked for it.
 		if ch.s.recovery.running {

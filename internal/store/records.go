@@ -82,7 +82,7 @@ func (ch *channel) code(c *codec.Coder) {
 	codec.Int(c, &ch.Source.Offset)
 	ch.savedOffset = ch.Source.Offset
 	fields.Bookmark(c, &ch.LowWatermark)
-	ch.archives.CodeMarks(c)
+	ch.retention.Archives.CodeMarks(c)
 	if c.Version == 1 {
 		ch.admissions = new(admissions)
 		ch.admissions.code(c)
@@ -121,4 +121,17 @@ func codeSpans[T any](c *codec.Coder, m *span.Map[T], value func(*codec.Coder, *
 		c.Check(s.From >= end, "ranges of slots are out of order")
 		end = s.To
 	})
+}
+
+// appendKeeping adds the records of what the disk keeps to a snapshot.
+func (s *Store) appendKeeping(b []byte) []byte {
+	for _, ch := range s.channelList {
+		b = ch.appendSignals(ch.retention.AppendSnapshot(b))
+	}
+	b = s.book.Suspects.AppendSnapshot(b)
+	b = s.appendLate(b)
+	if s.Damaged() {
+		b = commit.Append(b, damageRecord, s.codeDamage)
+	}
+	return b
 }

@@ -29,7 +29,7 @@ func (s *Store) tellRemoved() {
 // wasArchivedBelow is archivedBelow, whether or not the archives can be reached now. The telling frees nothing, and
 // cannot wait for a doubt to end: by then every store that knew the end may have lost its disk.
 func (ch *channel) wasArchivedBelow() timeline.Slot {
-	return max(ch.archivedBelow(), ch.archives.ReportedBelow())
+	return max(ch.retention.ArchivedBelow(), ch.retention.Archives.ReportedBelow())
 }
 
 func (ch *channel) isRemoved() bool { return ch.Cfg == nil && !ch.misfit && ch.Halted == "" }

@@ -26,28 +26,14 @@ type stalledRepair struct {
 	from *health.Peer
 }
 
-// needs reports whether a segment would be at fewer than two sites without this store: its site was
-// counted as a holder, or another holder is presumed down.
-func (t *track) needs(n timeline.Slot, e *slots.Entry) bool {
-	return !e.IsGap() && !e.Held() && e.Holders&t.ch.missed(n).With(t.ch.s.site) != 0
-}
-
-// missed returns the sites whose store for slot n is presumed down.
-func (ch *channel) missed(n timeline.Slot) outcome.SiteSet {
-	if len(ch.Memberships) == 0 {
-		return 0
-	}
-	return ch.MembershipAt(n).Missed
-}
-
 // wants is needs, less what the archives have made needless since the repair was queued.
 func (t *track) wants(n timeline.Slot, e *slots.Entry) bool {
 	ch := t.ch
-	if n < ch.LowWatermark.Below || ch.expired(n) {
+	if n < ch.LowWatermark.Below || ch.retention.Expired(n) {
 		return false
 	}
 	coversForAnother := !e.Holders.Has(ch.s.site)
-	return t.needs(n, e) && (!coversForAnother || n >= ch.archivedBelow())
+	return t.Needs(n, e) && (!coversForAnother || n >= ch.retention.ArchivedBelow())
 }
 
 func (t *track) queueRepair(n timeline.Slot) {
@@ -58,7 +44,7 @@ func (t *track) queueRepair(n timeline.Slot) {
 // takeStock queues, after a start or when there is room again, the repairs that the ledger calls for.
 func (t *track) takeStock() {
 	for i := range t.Ledger() {
-		if t.needs(t.Ledger()[i].From, &t.Ledger()[i].Val) {
+		if t.Needs(t.Ledger()[i].From, &t.Ledger()[i].Val) {
 			t.queueRepair(t.Ledger()[i].From)
 		}
 	}
@@ -74,7 +60,7 @@ func (ch *channel) mayHaveForgotten(n timeline.Slot) bool {
 func (t *track) answerForAll() {
 	for _, sp := range t.Ledger() {
 		if e := sp.Val; !e.IsGap() && !e.Holders.Has(t.ch.s.site) {
-			if !t.needs(sp.From, &e) || sp.From < t.ch.archivedBelow() { // otherwise it is queued already
+			if !t.Needs(sp.From, &e) || sp.From < t.ch.retention.ArchivedBelow() { // otherwise it is queued already
 				t.queueRepair(sp.From)
 			}
 			t.AnswerFor(sp.From)
@@ -85,8 +71,8 @@ func (t *track) answerForAll() {
 // watchHolders makes up for a store once it is presumed down, also for one that has handed its membership on.
 func (ch *channel) watchHolders() {
 	for i := range ch.Memberships {
-		if membership := &ch.Memberships[i]; membership.Mine && membership.To > ch.archivedBelow() && membership.NoteMissed(ch.Looks(membership.From)) {
-			ch.makeUpFor(max(membership.From, ch.archivedBelow()), membership.To)
+		if membership := &ch.Memberships[i]; membership.Mine && membership.To > ch.retention.ArchivedBelow() && membership.NoteMissed(ch.Looks(membership.From)) {
+			ch.makeUpFor(max(membership.From, ch.retention.ArchivedBelow()), membership.To)
 		}
 	}
 }
@@ -97,7 +83,7 @@ func (ch *channel) makeUpFor(from, to timeline.Slot) {
 	}
 	for _, t := range ch.tracks {
 		for _, e := range t.Ledger().Within(from, to) {
-			if t.needs(e.From, &e.Val) && !e.Val.Holders.Has(ch.s.site) {
+			if t.Needs(e.From, &e.Val) && !e.Val.Holders.Has(ch.s.site) {
 				t.queueRepair(e.From)
 			}
 		}
@@ -108,7 +94,7 @@ func (ch *channel) makeUpFor(from, to timeline.Slot) {
 func (s *Store) missingPartners() (names []string) {
 	for _, ch := range s.channelList {
 		for _, membership := range ch.Memberships {
-			if !membership.Mine || max(membership.From, ch.archivedBelow()) >= min(membership.To, ch.Top()) {
+			if !membership.Mine || max(membership.From, ch.retention.ArchivedBelow()) >= min(membership.To, ch.Top()) {
 				continue
 			}
 			for _, p := range membership.Peers {
@@ -146,12 +132,12 @@ func (s *Store) startRepairs() {
 		}
 		next := (*queue)[len(*queue)-1]
 		t, e := next.t, next.t.Ledger().At(next.slot)
-		optional := queue == &f.spares || t.ch.inOneArchive(next.slot) // a full disk would give it up again
+		optional := queue == &f.spares || t.ch.retention.InOneArchive(next.slot) // a full disk would give it up again
 		if e == nil || !t.wants(next.slot, &e.Val) {
 			t.ch.unrepaired--
-		} else if optional && !s.roomy() {
+		} else if optional && !s.disk.Roomy() {
 			t.ch.unrepaired--
-			s.disk.refillDue = true
+			s.disk.WantRefill()
 		} else if optional && s.roomIsSpokenFor() {
 			return
 		} else if queue == &f.repairs && t.spare(next.slot) {
@@ -192,14 +178,9 @@ func (s *Store) takeBack() bool {
 	return false
 }
 
-// safeElsewhere reports whether both other sites are known to hold a segment, and neither is presumed down.
-func (t *track) safeElsewhere(n timeline.Slot, e *slots.Entry) bool {
-	return (e.Sites() &^ t.ch.missed(n)).With(t.ch.s.site) == 1<<outcome.Sites-1
-}
-
 // spare reports whether a decided segment is in two places already, so that its repair can wait.
 func (t *track) spare(n timeline.Slot) bool {
-	return n < t.ch.archivedBelow() || t.safeElsewhere(n, &t.Ledger().At(n).Val)
+	return n < t.ch.retention.ArchivedBelow() || t.SafeElsewhere(n, &t.Ledger().At(n).Val)
 }
 
 // askWhoHolds reports whether there was a live peer to ask that is not known to hold a segment.
@@ -235,11 +216,20 @@ func (r repair) supplier(e *slots.Entry) *health.Peer {
 			live = append(live, p)
 		}
 	}
-	switch either := len(live) > 1 && r.failures == 0 && r.t.safeElsewhere(r.slot, e); {
+	switch either := len(live) > 1 && r.failures == 0 && r.t.SafeElsewhere(r.slot, e); {
 	case len(live) == 0:
 		return nil
 	case either && !s.hasRoom(policy.RepairFetch, live[0]):
 		return live[1]
 	}
 	return live[r.failures%len(live)]
+}
+
+// roomIsSpokenFor reports whether the repairs under way may use up the room that makes the disk roomy.
+func (s *Store) roomIsSpokenFor() bool {
+	var coming int64
+	for _, flow := range s.fetches.flows[policy.RepairFetch] {
+		coming += flow.bytes
+	}
+	return !s.book.Room.Ample(coming)
 }

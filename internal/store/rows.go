@@ -2,7 +2,6 @@ package store
 
 import (
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
@@ -41,10 +40,10 @@ func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 	} else if to < ch.LiveFrom() && p.Next.Crowded() {
 		return
 	}
-	if p.IsStore && from == slots.BeforeAll && ch.IsMember() {
-		ch.Tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.archives.Relay(ch.LowWatermark.Below))}) // see askForLowWatermark
+	if p.IsStore && from == slots.BeforeAll {
+		ch.retention.AnswerPeer(p)
 	}
-	ch.tellLowWatermark(p)
+	ch.retention.TellLowWatermark(p)
 	ch.remindOfEnd(p)
 	ch.tellWaypoint(p)
 	for range wire.MaxRows {
@@ -64,7 +63,7 @@ func (ch *channel) tellWaypoint(p *health.Peer) {
 	if p.IsStore {
 		return
 	}
-	mark, found := ch.archives.LastMark(ch.Top() - 2*ch.Window())
+	mark, found := ch.retention.Archives.LastMark(ch.Top() - 2*ch.Window())
 	if found {
 		ch.Tell(p, &wire.Waypoint{Bookmark: mark})
 	}

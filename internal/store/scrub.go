@@ -89,7 +89,7 @@ func (s *Store) walk(p *pass, every time.Duration, speed int, credit *int64, bat
 		t := ch.tracks[p.track]
 		from := p.slot
 		if p == &c.scarce || speed == 1 {
-			from = max(from, ch.archivedBelow()) // only a suspect disk is worth reading all through
+			from = max(from, ch.retention.ArchivedBelow()) // only a suspect disk is worth reading all through
 		}
 		i := t.Ledger().Search(from)
 		if i == len(t.Ledger()) {
@@ -97,7 +97,7 @@ func (s *Store) walk(p *pass, every time.Duration, speed int, credit *int64, bat
 			continue
 		}
 		e := &t.Ledger()[i]
-		ample := e.From < ch.archivedBelow() || t.safeElsewhere(e.From, &e.Val)
+		ample := e.From < ch.retention.ArchivedBelow() || t.SafeElsewhere(e.From, &e.Val)
 		if p.slot = e.To; e.Val.Held() && ample == (p == &c.ample) {
 			batch = append(batch, held(t.Track, e.From, e.Val.Copy()))
 			*credit -= int64(e.Val.Size)

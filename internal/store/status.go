@@ -63,10 +63,10 @@ func (s *Store) Status(now timeline.Instant) Status {
 
 func (ch *channel) status() ChannelStatus {
 	status := ChannelStatus{
-		Name: ch.Cfg.Name, Now: ch.Slot(), Top: ch.Top(), LowWatermark: ch.LowWatermark.Below, Archived: max(ch.LowWatermark.Below, ch.archives.Furthest()),
+		Name: ch.Cfg.Name, Now: ch.Slot(), Top: ch.Top(), LowWatermark: ch.LowWatermark.Below, Archived: max(ch.LowWatermark.Below, ch.retention.Archives.Furthest()),
 		Unrepaired: ch.unrepaired, SourceOffset: ch.Source.Offset, Halted: ch.Halted,
 	}
-	status.ArchiveLead = max(0, status.Archived-ch.dispensableBelow())
+	status.ArchiveLead = max(0, status.Archived-ch.retention.DispensableBelow())
 	status.Ended = ch.ending.decided != 0 && status.Top >= ch.ending.decided
 	status.Left = !ch.MembershipAt(status.Top).Mine && !ch.MembershipAt(status.Now).Mine
 	status.Voting = ch.Active() && !ch.Self.Starting() && !ch.awaitsMembership(status.Now)

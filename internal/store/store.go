@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/store/gate"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/retention"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
 	"lockstep/internal/store/supply"
@@ -57,7 +58,8 @@ type Store struct {
 	fetches  fetches
 	scrub    scrub
 	recovery recovery
-	disk     keeping
+	disk     *retention.Disk
+	salvaged map[uint64]uint64 // each channel's fingerprint, as the damaged files last gave it
 	counters Counters
 }
 
@@ -65,11 +67,12 @@ type Store struct {
 func newStore(name string, site outcome.Site, now timeline.Instant) *Store {
 	s := &Store{
 		name: name, id: config.NameID(name), site: site, clock: health.NewClock(now), lostStateAt: now.Mono,
-		channels: map[uint64]*channel{}, disk: newKeeping(),
+		channels: map[uint64]*channel{}, salvaged: map[uint64]uint64{},
 	}
 	s.self, s.peers = health.NewSelf(&s.clock), health.NewRoster(&s.clock)
 	s.gate = gate.New(&s.self, &s.peers)
 	s.book = slots.Book{Store: name, Site: site, Clock: &s.clock, Self: &s.self, Peers: &s.peers, Commits: &s.commits}
+	s.disk = retention.NewDisk(&s.book)
 	return s
 }
 

@@ -3,7 +3,6 @@ package store
 import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
-	"lockstep/internal/store/slots"
 )
 
 // Corrupt says that a copy from Lookup failed its check, or could not be read.
@@ -49,29 +48,13 @@ func (s *Store) Garbled(h Held, now timeline.Instant) {
 	s.book.Suspects.NoteGarbled(h.suspect())
 }
 
-// needless reports whether there is proof that the copy may go.
-func (s *Store) needless(c slots.Suspect) bool {
-	ch := s.channels[c.Track.Channel.ID]
-	if key := c.Track.LateKey(c.Slot); ch.LateCopies.Knows(key) {
-		return !ch.LateCopies.Misses(key, c.Value)
-	}
-	if sp := c.Track.Ledger().At(c.Slot); sp != nil {
-		spare := ch.s.disk.shedding.step >= inTwoArchives && ch.inTwoArchives(c.Slot)
-		return sp.Val.Held() || sp.Val.Value != c.Value || spare || ch.expired(c.Slot)
-	}
-	if r := c.Track.Open().At(c.Slot); r != nil {
-		return r.Val.Holds(c.Value)
-	}
-	return c.Slot < ch.LowWatermark.Below && (ch.inTwoArchives(c.Slot) || !ch.archives.Kept().Has(c.Slot))
-}
-
 // suspectsToTry frees the suspects that are needless, and returns the next of the rest, within limits.
 func (s *Store) suspectsToTry(copies int, bytes int64) (batch []Held) {
 	for range min(len(s.book.Suspects.All()), policy.ScrubEffort) {
 		if len(batch) >= copies || bytes <= 0 {
 			break
 		}
-		c, kept := s.book.NextSuspect(s.needless)
+		c, kept := s.book.NextSuspect(s.disk.Needless)
 		if kept && c.Track.Channel.Active() && !c.Stray() {
 			h := held(c.Track, c.Slot, c.Copy)
 			h.Suspect = true

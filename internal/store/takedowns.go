@@ -31,7 +31,7 @@ func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left in
 	}
 	from, to := takedown.Slots(ch.Cfg)
 	ch.takeDownLate(from, to)
-	ch.LetExpire(ch.expiredOf(from, to))
+	ch.retention.FreeExpired(from, to)
 	for _, t := range ch.tracks {
 		for _, e := range t.Ledger().Within(from, to) {
 			if e.Val.Held() {

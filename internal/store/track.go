@@ -59,3 +59,18 @@ func (t *track) openHoles(from, to timeline.Slot) {
 		from = end
 	}
 }
+
+// place is one track's slot.
+type place struct {
+	t    *track
+	slot timeline.Slot
+}
+
+// trackFor returns the track that has those slots, or nil if its channel has been wiped since.
+func (s *Store) trackFor(of *slots.Track) *track {
+	t := s.channels[of.Channel.ID].track(of.Index)
+	if t == nil || t.Track != of {
+		return nil
+	}
+	return t
+}

@@ -27,7 +27,7 @@ func (t *track) hearPart(p *health.Peer, m *wire.Part) {
 		ch.Tell(p, &wire.Part{Track: t.Index, From: max(m.From, to), To: m.To, VoterSet: m.VoterSet})
 	}
 	if m.From < ch.LowWatermark.Below {
-		ch.tellLowWatermark(p)
+		ch.retention.TellLowWatermark(p)
 	}
 	// Outcomes alone would never tell a store that it has been replaced.
 	if m.To > ch.LowWatermark.Below && ch.MembershipAt(m.To-1).VoterSet != m.VoterSet {
@@ -202,7 +202,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	t.formats.Present(sp, &scene)
 	scene.Rank()
 	ch.routes.NoteFlows(&scene, sp.From)
-	t.noteRoom(sp, &scene)
+	ch.retention.NoteRoom(sp, ch.opened, &scene)
 	for site, p := range sp.Val.Lenders {
 		scene.Peers[site].Lends = p.Live()
 	}

@@ -9,11 +9,15 @@
 //	freeable.go   which slots some reports show to be in enough archives; a pure function
 //	reports.go    which of a channel's reports count
 //	no_catalog.go what stands in for the catalog's terms during an upgrade
-//	watermark.go  where the low watermark may rest, and what is kept below it
+//	kept.go       where the low watermark may rest, and what is kept below it
 //	records.go    what the votes log holds of all that
+//	watermark.go  expiry
+//	shed.go       what a disk under pressure gives up, and departure.go how it asks its peers first
+//	emptying.go   which copies are moved, so that whole files come free
+//	closing.go    who gets the last of the room
+//	fullness.go   whether any two sites have room to save a slot
 //
-// Its types are state machines. They own their state, read no clock and do no I/O: each call takes values, and returns
-// what the store must do.
+// A [Disk] has a [Channel] for each of the store's. They change the ledger only through package slots, and return whatever else the store must do.
 package retention
 
 import (

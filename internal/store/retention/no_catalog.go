@@ -84,7 +84,7 @@ func (r *report) under(terms wire.Terms, plan Plan) (counted Report, valid bool)
 	return counted, outlastsTerms && min(r.basis.keeps, r.basis.planned) >= wanted && r.basis.holds == plan.Channel.HoldsID()
 }
 
-func (ch *Channel) plannedTerms() (terms wire.Terms) {
+func (ch *Recordings) plannedTerms() (terms wire.Terms) {
 	everything := below(config.Forever)
 	for _, region := range ch.plan.Regions {
 		terms.Duties = append(terms.Duties, wire.Duty{Region: region.Name, Keeps: ch.plan.keeps(region.Name), Wanted: everything, Owed: everything})
@@ -93,7 +93,7 @@ func (ch *Channel) plannedTerms() (terms wire.Terms) {
 }
 
 // underNotice returns the planned terms with the retentions that may still be in force.
-func (ch *Channel) underNotice(planned wire.Terms) (terms wire.Terms) {
+func (ch *Recordings) underNotice(planned wire.Terms) (terms wire.Terms) {
 	for _, duty := range planned.Duties {
 		r := ch.find(duty.Region)
 		if r != nil && r.basis.inForce > 0 {

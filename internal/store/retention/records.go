@@ -15,26 +15,28 @@ import (
 // maxListed bounds the lists in a record.
 const maxListed = 1 << 20
 
-func (ch *Channel) save() {
+func (ch *Recordings) save() {
 	if !slices.Contains(ch.all.unsaved, ch) {
 		ch.all.unsaved = append(ch.all.unsaved, ch)
 	}
 }
 
-// Unsaved returns the channels whose records must be written before anything more is said or freed.
-func (a *Archives) Unsaved() []*Channel {
-	unsaved := a.unsaved
-	a.unsaved = nil
+// takeUnsaved returns the channels whose records must be written before anything more is said or freed.
+func (all *archives) takeUnsaved() []*Recordings {
+	unsaved := all.unsaved
+	all.unsaved = nil
 	return unsaved
 }
 
-// HasRecord reports whether a snapshot needs the channel's record.
-func (ch *Channel) HasRecord() bool { return len(ch.reports)+len(ch.kept) > 0 }
+// hasRecord reports whether a snapshot needs the channel's record.
+func (ch *Recordings) hasRecord() bool { return len(ch.reports)+len(ch.kept) > 0 }
 
 // CodeMarks writes or reads the part that lies in the store's own record of the channel.
-func (ch *Channel) CodeMarks(c *codec.Coder) { codec.Slice(c, &ch.marks, maxListed, fields.Bookmark) }
+func (ch *Recordings) CodeMarks(c *codec.Coder) {
+	codec.Slice(c, &ch.marks, maxListed, fields.Bookmark)
+}
 
-// record is a Channel as it is saved. Its reports all go by its terms.
+// record is Recordings as it is saved. Its reports all go by its terms.
 type record struct {
 	unproven   timeline.Slot
 	reports    []report
@@ -75,8 +77,8 @@ func (r *record) code(c *codec.Coder) {
 	}
 }
 
-// Write adds the channel's record.
-func (ch *Channel) Write(c *codec.Coder, lowWatermark timeline.Slot) {
+// write adds the channel's record.
+func (ch *Recordings) write(c *codec.Coder, lowWatermark timeline.Slot) {
 	saved := record{kept: ch.kept, terms: ch.reportedTerms()}
 	if len(ch.kept) > 0 {
 		saved.unproven = max(lowWatermark-ch.kept[0], 0)
@@ -97,7 +99,7 @@ func (ch *Channel) Write(c *codec.Coder, lowWatermark timeline.Slot) {
 }
 
 // Read takes the channel's record in place of any earlier one.
-func (ch *Channel) Read(c *codec.Coder) {
+func (ch *Recordings) Read(c *codec.Coder) {
 	var saved record
 	saved.code(c)
 	ch.reports, ch.kept, ch.unproven, ch.hasKept = nil, saved.kept, saved.unproven, saved.hasKept
@@ -114,13 +116,13 @@ func (ch *Channel) Read(c *codec.Coder) {
 }
 
 // LedgerFrom returns the slot below which a disk that is being read has no outcome worth keeping.
-func (ch *Channel) LedgerFrom(lowWatermark timeline.Slot) timeline.Slot {
+func (ch *Recordings) LedgerFrom(lowWatermark timeline.Slot) timeline.Slot {
 	return lowWatermark - ch.unproven
 }
 
-// Loaded ends the reading of a disk, and returns the slots whose outcomes had gone. undecided is the spans
+// loaded ends the reading of a disk, and returns the slots whose outcomes had gone. undecided is the spans
 // below the low watermark that have a copy and no outcome, which an older release did not list.
-func (ch *Channel) Loaded(lowWatermark timeline.Slot, undecided Slots) (expired Slots) {
+func (ch *Recordings) loaded(lowWatermark timeline.Slot, undecided Slots) (expired Slots) {
 	if !ch.hasKept {
 		ch.kept = undecided.Union(span.Range(max(ch.LedgerFrom(lowWatermark), 0), lowWatermark))
 	}

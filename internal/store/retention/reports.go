@@ -13,21 +13,21 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-// Archives is what a store has been told of every channel's recordings. The zero Archives has been told nothing.
+// archives is what a store has been told of every channel's recordings. The zero value has been told nothing.
 //
 // Invariant: a store frees a copy only on proof that the slot is in two other places, and stays there with nobody's
 // help for as long as two regions want it. Another store keeps its copy until it has such proof itself. A full disk changes none of this.
-type Archives struct {
-	channels []*Channel
-	unsaved  []*Channel
+type archives struct {
+	channels []*Recordings
+	unsaved  []*Recordings
 	ids      map[string]uint64 // the archive that each region has now
 	doubted  map[string]bool   // regions that have reported on no channel since their last standing report was put in doubt
 }
 
-// Channel is one channel's part of Archives.
-type Channel struct {
+// Recordings is what a store has been told of one channel's.
+type Recordings struct {
 	ID  uint64
-	all *Archives
+	all *archives
 
 	plan    Plan
 	reports []*report     // at most one for a region
@@ -74,21 +74,21 @@ type word struct {
 // Packager is the sender of a message.
 type Packager struct{ Name, Region string }
 
-// Add begins a channel, of which nothing is known.
-func (a *Archives) Add(id uint64) *Channel {
-	if a.ids == nil {
-		a.ids, a.doubted = map[string]uint64{}, map[string]bool{}
+// add begins a channel, of which nothing is known.
+func (all *archives) add(id uint64) *Recordings {
+	if all.ids == nil {
+		all.ids, all.doubted = map[string]uint64{}, map[string]bool{}
 	}
-	ch := &Channel{ID: id, all: a}
-	a.channels = append(a.channels, ch)
+	ch := &Recordings{ID: id, all: all}
+	all.channels = append(all.channels, ch)
 	return ch
 }
 
-// Reset forgets all that is known of a channel whose slots have come to mean other times.
-func (ch *Channel) Reset() { *ch = Channel{ID: ch.ID, all: ch.all} }
+// reset forgets all that is known of a channel whose slots have come to mean other times.
+func (ch *Recordings) reset() { *ch = Recordings{ID: ch.ID, all: ch.all} }
 
-// Follow takes a new plan.
-func (ch *Channel) Follow(plan Plan) {
+// follow takes a new plan.
+func (ch *Recordings) follow(plan Plan) {
 	ch.plan = plan
 	for _, r := range ch.reports {
 		was := r.basis.inForce
@@ -100,9 +100,9 @@ func (ch *Channel) Follow(plan Plan) {
 	ch.count()
 }
 
-// Hear takes a packager's report for its region. It returns how many channels had a report of another archive
+// hear takes a packager's report for its region. It returns how many channels had a report of another archive
 // of that region, which is now void.
-func (ch *Channel) Hear(from Packager, m *wire.Archived, now time.Duration) (voided int) {
+func (ch *Recordings) hear(from Packager, m *wire.Archived, now time.Duration) (voided int) {
 	voided = ch.all.meet(from.Region, m.Archive)
 	if m.Archive == 0 {
 		return voided
@@ -138,9 +138,9 @@ func (r *report) take(packager string, m *wire.Archived, now time.Duration) {
 	r.speakers[packager] = word{below: m.Below, at: now}
 }
 
-// HearClaimed stops counting a region's report, until the next, if an owner does not find that archive and no other
+// hearClaimed stops counting a region's report, until the next, if an owner does not find that archive and no other
 // speaks for it. One that does shows the fault to be the sender's own. Silence alone puts nothing in doubt.
-func (ch *Channel) HearClaimed(from Packager, m *wire.Claimed, now time.Duration) {
+func (ch *Recordings) hearClaimed(from Packager, m *wire.Claimed, now time.Duration) {
 	r := ch.find(from.Region)
 	if r == nil || r.Archive == 0 {
 		return
@@ -155,7 +155,7 @@ func (ch *Channel) HearClaimed(from Packager, m *wire.Claimed, now time.Duration
 	r.heard, r.speakers = false, nil
 	ch.count()
 	// While a packager of the region goes on reporting any channel, the doubt is about this one alone.
-	isReported := func(other *Channel) bool {
+	isReported := func(other *Recordings) bool {
 		return other.plan.Channel != nil && other.find(from.Region).isSpokenFor(now)
 	}
 	if !ch.all.doubted[from.Region] && !slices.ContainsFunc(ch.all.channels, isReported) {
@@ -175,9 +175,9 @@ func (r *report) isSpokenFor(now time.Duration) bool {
 	return false
 }
 
-// HearRelayed takes what a peer has said with Relay. It counts only at a store that the packagers do not know of,
+// hearRelayed takes what a peer has said with relay. It counts only at a store that the packagers do not know of,
 // since they would read and report whatever it has.
-func (ch *Channel) HearRelayed(n timeline.Slot, now time.Duration) {
+func (ch *Recordings) hearRelayed(n timeline.Slot, now time.Duration) {
 	ch.relayed = n
 	if slices.ContainsFunc(ch.reports, func(r *report) bool { return r.isSpokenFor(now) }) {
 		ch.relayed = 0
@@ -185,28 +185,28 @@ func (ch *Channel) HearRelayed(n timeline.Slot, now time.Duration) {
 	ch.count()
 }
 
-// DropRelayed is for a store that has become a voter.
-func (ch *Channel) DropRelayed() {
+// dropRelayed is for a store that has become a voter.
+func (ch *Recordings) dropRelayed() {
 	if ch.relayed != 0 {
 		ch.relayed = 0
 		ch.count()
 	}
 }
 
-// Relay returns the slot below which this store's own reports leave it no need of a copy.
-func (ch *Channel) Relay(lowWatermark timeline.Slot) timeline.Slot {
+// relay returns the slot below which this store's own reports leave it no need of a copy.
+func (ch *Recordings) relay(lowWatermark timeline.Slot) timeline.Slot {
 	unproven := ch.kept.Union(span.Range(lowWatermark, config.Forever)).Minus(ch.proof.Twice)
 	return below(ch.recorded.twice).Minus(unproven).FirstMissing(0)
 }
 
 // meet notes which archive a region has now. What any other one reported is void, on every channel.
-func (a *Archives) meet(region string, id uint64) (voided int) {
-	known, ok := a.ids[region]
+func (all *archives) meet(region string, id uint64) (voided int) {
+	known, ok := all.ids[region]
 	if ok && known == id {
 		return 0
 	}
-	a.ids[region] = id
-	for _, ch := range a.channels {
+	all.ids[region] = id
+	for _, ch := range all.channels {
 		r := ch.find(region)
 		if r != nil && r.Archive != id && r.Archive != 0 {
 			*r = report{Report: Report{Region: region, Terms: r.Terms}, basis: r.basis}
@@ -218,12 +218,12 @@ func (a *Archives) meet(region string, id uint64) (voided int) {
 	return voided
 }
 
-func (a *Archives) doubt(region string, doubted bool) {
-	if a.doubted[region] == doubted {
+func (all *archives) doubt(region string, doubted bool) {
+	if all.doubted[region] == doubted {
 		return
 	}
-	a.doubted[region] = doubted
-	for _, ch := range a.channels {
+	all.doubted[region] = doubted
+	for _, ch := range all.channels {
 		if ch.plan.Removed {
 			ch.count()
 		}
@@ -231,7 +231,7 @@ func (a *Archives) doubt(region string, doubted bool) {
 }
 
 // find returns nil if the region has made no report.
-func (ch *Channel) find(region string) *report {
+func (ch *Recordings) find(region string) *report {
 	for _, r := range ch.reports {
 		if r.Region == region {
 			return r
@@ -240,7 +240,7 @@ func (ch *Channel) find(region string) *report {
 	return nil
 }
 
-func (ch *Channel) reportOf(region string) *report {
+func (ch *Recordings) reportOf(region string) *report {
 	r := ch.find(region)
 	if r == nil {
 		r = &report{Report: Report{Region: region}}
@@ -251,7 +251,7 @@ func (ch *Channel) reportOf(region string) *report {
 
 // believes reports whether a report counts. One from before the start does only for a channel that has left the
 // plan, since nobody will repeat it. Nor will anybody withdraw it, so it goes by the region's other channels.
-func (ch *Channel) believes(r *report) bool {
+func (ch *Recordings) believes(r *report) bool {
 	if ch.plan.Removed {
 		return !ch.all.doubted[r.Region]
 	}
@@ -259,7 +259,7 @@ func (ch *Channel) believes(r *report) bool {
 }
 
 // terms returns those to go by. Nobody will tell a removed channel that a region has left, so the plan does.
-func (ch *Channel) terms() wire.Terms {
+func (ch *Recordings) terms() wire.Terms {
 	terms := ch.reportedTerms()
 	if terms.Serial == 0 {
 		return ch.plannedTerms()
@@ -270,7 +270,7 @@ func (ch *Channel) terms() wire.Terms {
 	return terms
 }
 
-func (ch *Channel) reportedTerms() wire.Terms {
+func (ch *Recordings) reportedTerms() wire.Terms {
 	var reports []Report
 	for _, r := range ch.reports {
 		if ch.plan.keeps(r.Region) > 0 {
@@ -281,7 +281,7 @@ func (ch *Channel) reportedTerms() wire.Terms {
 }
 
 // count follows every change of what the proof rests on.
-func (ch *Channel) count() {
+func (ch *Recordings) count() {
 	ch.proof, ch.recorded = ch.weigh(ch.believes)
 	if ch.relayed > 0 {
 		ch.proof = Proof{Once: ch.proof.Once.Union(below(ch.relayed)), Twice: ch.proof.Twice.Union(below(ch.relayed))}
@@ -290,7 +290,7 @@ func (ch *Channel) count() {
 }
 
 // weigh returns what some of the reports prove, and how far they have come if their holes are passed over.
-func (ch *Channel) weigh(believes func(*report) bool) (Proof, counts) {
+func (ch *Recordings) weigh(believes func(*report) bool) (Proof, counts) {
 	var (
 		terms            = ch.terms()
 		verified, passed []Report
@@ -309,7 +309,7 @@ func (ch *Channel) weigh(believes func(*report) bool) (Proof, counts) {
 	return ch.prove(terms, verified), counts{min(reached.Once.FirstMissing(0), furthest), min(reached.Twice.FirstMissing(0), furthest)}
 }
 
-func (ch *Channel) prove(terms wire.Terms, reports []Report) Proof {
+func (ch *Recordings) prove(terms wire.Terms, reports []Report) Proof {
 	proof := Freeable(terms, reports)
 	if terms.Serial != 0 {
 		return proof
@@ -319,30 +319,30 @@ func (ch *Channel) prove(terms wire.Terms, reports []Report) Proof {
 }
 
 // Proof returns what the reports that count show.
-func (ch *Channel) Proof() Proof { return ch.proof }
+func (ch *Recordings) Proof() Proof { return ch.proof }
 
 // RecordedBelow returns the slot below which enough archives have all that can still be had. It is no ground for freeing a copy.
-func (ch *Channel) RecordedBelow() timeline.Slot { return ch.recorded.twice }
+func (ch *Recordings) RecordedBelow() timeline.Slot { return ch.recorded.twice }
 
-// OnceRecordedBelow is the same for one archive.
-func (ch *Channel) OnceRecordedBelow() timeline.Slot { return ch.recorded.once }
+// onceRecordedBelow is the same for one archive.
+func (ch *Recordings) onceRecordedBelow() timeline.Slot { return ch.recorded.once }
 
 // ReportedBelow is RecordedBelow, whether or not the archives can be reached now.
-func (ch *Channel) ReportedBelow() timeline.Slot {
+func (ch *Recordings) ReportedBelow() timeline.Slot {
 	_, reported := ch.weigh(func(*report) bool { return true })
 	return reported.twice
 }
 
 // Furthest returns the slot that some archive was last heard to have reached, in this run or an earlier one.
-func (ch *Channel) Furthest() (n timeline.Slot) {
+func (ch *Recordings) Furthest() (n timeline.Slot) {
 	for _, r := range ch.reports {
 		n = max(n, r.below)
 	}
 	return n
 }
 
-// RegionsBehind returns the regions that are not known to have reached slot n.
-func (ch *Channel) RegionsBehind(n timeline.Slot) (names []string) {
+// regionsBehind returns the regions that are not known to have reached slot n.
+func (ch *Recordings) regionsBehind(n timeline.Slot) (names []string) {
 	terms := ch.terms()
 	for _, region := range ch.plan.Regions {
 		r, reached := ch.find(region.Name), false
@@ -357,7 +357,7 @@ func (ch *Channel) RegionsBehind(n timeline.Slot) (names []string) {
 }
 
 // LongestRetentions returns how long the channel is wanted in one archive and, if there are two regions, in two.
-func (ch *Channel) LongestRetentions() []time.Duration {
+func (ch *Recordings) LongestRetentions() []time.Duration {
 	var all []time.Duration
 	for _, duty := range ch.terms().Duties {
 		all = append(all, duty.Keeps)
@@ -371,6 +371,6 @@ func (ch *Channel) LongestRetentions() []time.Duration {
 }
 
 // KeepsLate returns how long a region can be relied on for a late copy that it has reported under a retention.
-func (ch *Channel) KeepsLate(region string, reported time.Duration) time.Duration {
+func (ch *Recordings) KeepsLate(region string, reported time.Duration) time.Duration {
 	return min(upToLasting(reported), dutyOf(ch.terms(), region).Keeps)
 }

@@ -22,14 +22,14 @@ var everything = below(config.Forever)
 
 // rig is one channel at one store. Its regions are named a, b and so on, and their archives are numbered from 1.
 type rig struct {
-	*Channel
+	*Recordings
 	terms wire.Terms
 }
 
 func regionName(i int) string { return string(rune('a' + i)) }
 
 func newRig(retentions ...time.Duration) *rig {
-	r := &rig{Channel: new(Archives).Add(1)}
+	r := &rig{Recordings: new(archives).add(1)}
 	r.replan(retentions...)
 	r.putInForce(retentions...)
 	return r
@@ -40,7 +40,7 @@ func (r *rig) replan(retentions ...time.Duration) {
 	for i, keeps := range retentions {
 		plan.Regions = append(plan.Regions, config.Region{Name: regionName(i), Archive: config.Archive{Retention: keeps}})
 	}
-	r.Follow(plan)
+	r.follow(plan)
 }
 
 func (r *rig) putInForce(retentions ...time.Duration) {
@@ -66,17 +66,17 @@ func (r *rig) reportUnder(keeps time.Duration, n timeline.Slot, regions ...int) 
 
 func (r *rig) say(region int, m wire.Archived) {
 	m.Archive = uint64(region + 1)
-	r.Hear(Packager{"p", regionName(region)}, &m, 0)
+	r.hear(Packager{"p", regionName(region)}, &m, 0)
 }
 
 func (r *rig) restart(lowWatermark timeline.Slot) {
 	var c codec.Coder
-	r.Write(&c, lowWatermark)
+	r.write(&c, lowWatermark)
 	plan := r.plan
-	r.Channel = new(Archives).Add(1)
+	r.Recordings = new(archives).add(1)
 	r.Read(codec.Reader(c.Buf))
-	r.Loaded(lowWatermark, nil)
-	r.Follow(plan)
+	r.loaded(lowWatermark, nil)
+	r.follow(plan)
 }
 
 func (r *rig) frees() bool { return r.Proof().Twice.Has(110) }
@@ -134,28 +134,28 @@ func TestAHoleHoldsBackItsOwnCopiesAndNoOthers(t *testing.T) {
 	if r.RecordedBelow() != 150 {
 		t.Fatalf("the low watermark stops at %d", r.RecordedBelow())
 	}
-	expired := r.Raise(100, 150, Slots{100, 150})
+	expired := r.raise(100, 150, Slots{100, 150})
 	r.restart(150)
 	if !slices.Equal(expired, Slots{0, 110, 120, 150}) || !slices.Equal(r.Kept(), Slots{110, 120}) {
 		t.Fatalf("%v expire, and %v are kept", expired, r.Kept())
 	}
 	r.report(Slots{110, 160}, 0)
 	r.report(Slots{150, 160}, 1)
-	if r.Expire() != nil || r.Relay(150) != 110 {
-		t.Fatalf("with one archive it keeps %v, and tells a peer to free below %d", r.Kept(), r.Relay(150))
+	if r.expire() != nil || r.relay(150) != 110 {
+		t.Fatalf("with one archive it keeps %v, and tells a peer to free below %d", r.Kept(), r.relay(150))
 	}
 	r.report(Slots{110, 160}, 1)
-	if !slices.Equal(r.Expire(), Slots{110, 120}) || r.Relay(150) != 160 {
-		t.Fatalf("with two it keeps %v, and tells a peer to free below %d", r.Kept(), r.Relay(150))
+	if !slices.Equal(r.expire(), Slots{110, 120}) || r.relay(150) != 160 {
+		t.Fatalf("with two it keeps %v, and tells a peer to free below %d", r.Kept(), r.relay(150))
 	}
 }
 
 func TestTheKeptRangesThatAreAnnouncedAreFewAndLeaveNothingOut(t *testing.T) {
 	r := newRig(lasting)
 	for n := range timeline.Slot(1000) {
-		r.Keep(span.Range(20*n, 20*n+10), 1<<20)
+		r.keep(span.Range(20*n, 20*n+10), 1<<20)
 	}
-	told := r.Announce(outcome.Bookmark{}).Kept
+	told := r.announce(outcome.Bookmark{}).Kept
 	if len(told) != 2*wire.MaxRanges || !r.Kept().Within(told) {
 		t.Errorf("it announces %v", told)
 	}
@@ -164,12 +164,12 @@ func TestTheKeptRangesThatAreAnnouncedAreFewAndLeaveNothingOut(t *testing.T) {
 func TestARemovedChannelGoesByItsLastReports(t *testing.T) {
 	r := newRig(short, short, lasting)
 	r.report(below(130), 0, 1)
-	r.Follow(Plan{Regions: r.plan.Regions, Removed: true})
+	r.follow(Plan{Regions: r.plan.Regions, Removed: true})
 	r.restart(0)
 	if r.frees() {
 		t.Error("it does not wait for the region that keeps the longest")
 	}
-	r.Follow(Plan{Regions: r.plan.Regions[:2], Removed: true})
+	r.follow(Plan{Regions: r.plan.Regions[:2], Removed: true})
 	if !r.frees() {
 		t.Error("it still waits once that region has left")
 	}
@@ -213,9 +213,9 @@ func TestReportsOfBothReleasesCountTogether(t *testing.T) {
 func FuzzRecord(f *testing.F) {
 	r := newRig(short, lasting)
 	r.report(Slots{100, 110, 120, 150}, 0, 1)
-	r.Raise(100, 150, Slots{100, 150})
+	r.raise(100, 150, Slots{100, 150})
 	var c codec.Coder
-	r.Write(&c, 150)
+	r.write(&c, 150)
 	f.Add(c.Buf)
 	f.Fuzz(func(t *testing.T, record []byte) {
 		r, c := newRig(short, lasting), codec.Reader(record)
@@ -223,7 +223,7 @@ func FuzzRecord(f *testing.F) {
 		if c.Err() != nil {
 			return
 		}
-		r.Loaded(150, nil)
+		r.loaded(150, nil)
 		kept := r.Kept()
 		r.restart(150)
 		if !slices.Equal(kept, r.Kept()) {

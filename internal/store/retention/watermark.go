@@ -1,82 +1,173 @@
 package retention
 
 import (
-	"cmp"
 	"slices"
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
+	"lockstep/internal/store/health"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
-// A low watermark ends the voting below it, and may be another node's word. Outcomes and copies go as it passes them if the
-// reports prove their spans archived. The other spans are kept, and told to the packagers, who record them from here.
-
-// NoteMark adds a point that an archive has reported, and reports whether it is new. The channel's record must then be saved.
-func (ch *Channel) NoteMark(mark outcome.Bookmark, lowWatermark timeline.Slot) bool {
-	at, known := ch.searchMarks(mark.Below)
-	if known || mark.Below <= lowWatermark {
+// Tend drops what is archived and older than the retention. end is the channel's decided end, or 0.
+// It reports whether the low watermark has risen, so that the store's record of the channel has changed.
+func (ch *Channel) Tend(end timeline.Slot) (save bool) {
+	if !ch.Archives.plan.Removed {
+		ch.namedAt = ch.Clock.Now.Mono
+	}
+	if ch.IsMember() {
+		ch.Archives.dropRelayed()
+	}
+	ch.expire(ch.Archives.expire())
+	if ch.Active() && ch.EmptyBelow() < end {
+		ch.FreeExpired(ch.EmptyBelow(), end) // the low watermark never passes an ended channel's last windows
+	}
+	if ch.Cfg == nil && !ch.LongGone() {
 		return false
 	}
-	ch.marks = slices.Insert(ch.marks, at, mark)
+	mark, passed := ch.Archives.LastMark(ch.Archives.RecordedBelow())
+	if passed && ch.Cfg != nil {
+		mark, passed = ch.Archives.LastMark(min(mark.Below, ch.ExpiredBelow()))
+	}
+	if passed && ch.Cfg != nil { // this is the dearest limit to work out
+		mark, passed = ch.Archives.LastMark(min(mark.Below, ch.keptFrom()))
+	}
+	return passed && ch.RaiseLowWatermark(mark)
+}
+
+// TellLowWatermark also tells p what is kept below it.
+func (ch *Channel) TellLowWatermark(p *health.Peer) {
+	ch.Tell(p, ch.Archives.announce(ch.LowWatermark))
+}
+
+// Loaded follows the reading of a disk.
+func (ch *Channel) Loaded() {
+	ch.EndReplay(ch.Archives.loaded(ch.LowWatermark.Below, ch.spansSuspected(0, ch.LowWatermark.Below)))
+}
+
+// Salvaged takes a copy that a damaged record names, and makes it a suspect unless it is needless.
+func (ch *Channel) Salvaged(c slots.Suspect) {
+	if c.Stray() && !ch.inTwoArchives(c.Slot) {
+		ch.Archives.keep(ch.spanAround(c.Slot), ch.LowWatermark.Below)
+		ch.disk.saveArchives()
+	}
+	if !ch.disk.Needless(c) {
+		c.Track.Suspect(c.Slot, c.Copy)
+	}
+}
+
+// keptFrom returns the start of the last two live windows. Their outcomes always stay, so that a packager can
+// start from the stores alone.
+func (ch *Channel) keptFrom() timeline.Slot {
+	window, recorded := ch.Window(), max(ch.Archives.onceRecordedBelow(), ch.LowWatermark.Below)
+	from := max(recorded, ch.Top()) - 2*window
+	for _, t := range ch.Tracks {
+		// After the source jumps back, the live edge is at a hole, far below the top.
+		hole, _ := t.Ledger().Hole(recorded, config.Forever)
+		from = min(from, ch.Cfg.SegmentStart(hole)-window)
+	}
+	return from
+}
+
+// AskPeers lets a store free what it took under an earlier plan. Packagers report their
+// archives only to the stores that their plan names, so those pass on what the reports come to.
+func (ch *Channel) AskPeers() {
+	hasSlots := func(t *slots.Track) bool { return len(t.Ledger())+len(t.Open().Within(0, config.Forever)) > 0 }
+	if ch.Clock.Since(ch.askedAt) < policy.AskLowWatermarkEvery || len(ch.Suspects.All()) == 0 && !slices.ContainsFunc(ch.Tracks, hasSlots) {
+		return
+	}
+	ch.askedAt = ch.Clock.Now.Mono
+	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
+		ch.Tell(p, &wire.Want{From: slots.BeforeAll, To: slots.BeforeAll + 1})
+	}
+}
+
+// AnswerPeer answers AskPeers.
+func (ch *Channel) AnswerPeer(p *health.Peer) {
+	if ch.IsMember() {
+		ch.Tell(p, &wire.Archived{Bookmark: outcome.Outset(ch.Archives.relay(ch.LowWatermark.Below))})
+	}
+}
+
+// HearPeer takes that answer.
+func (ch *Channel) HearPeer(m *wire.Archived) {
+	if !ch.IsMember() {
+		ch.Archives.hearRelayed(m.Below, ch.Clock.Now.Mono)
+	}
+}
+
+// RaiseLowWatermark ends the voting on every slot below the mark, which may be another node's word. It reports what Tend does.
+func (ch *Channel) RaiseLowWatermark(mark outcome.Bookmark) (save bool) {
+	from := ch.LowWatermark.Below
+	if mark.Below <= from {
+		return false
+	}
+	ch.LowWatermark = mark
+	var stored Slots
+	for first, end := range span.Range(from, mark.Below).Minus(ch.Archives.Proof().Twice).Ranges() {
+		for _, t := range ch.Tracks {
+			setAsideUndecided(t, first, end)
+			stored = stored.Union(ch.spansHeld(t, first, end))
+		}
+		stored = stored.Union(ch.spansSuspected(first, end))
+	}
+	for _, t := range ch.Tracks {
+		t.Close(0, mark.Below)
+	}
+	ch.expire(ch.Archives.raise(from, mark.Below, stored))
 	return true
 }
 
-func (ch *Channel) searchMarks(n timeline.Slot) (int, bool) {
-	return slices.BinarySearchFunc(ch.marks, n, func(b outcome.Bookmark, n timeline.Slot) int { return cmp.Compare(b.Below, n) })
-}
-
-// LastMark returns the highest reported point that is above the low watermark and at or below limit.
-func (ch *Channel) LastMark(limit timeline.Slot) (outcome.Bookmark, bool) {
-	at, exact := ch.searchMarks(limit)
-	if !exact {
-		at--
-	}
-	if at < 0 {
-		return outcome.Bookmark{}, false
-	}
-	return ch.marks[at], true
-}
-
-// Raise moves the low watermark between two slots. stored is the spans there of which the store has copies; it may leave out
-// those that are proved. Raise returns the slots whose outcomes and copies go.
-func (ch *Channel) Raise(from, to timeline.Slot, stored Slots) (expired Slots) {
-	ch.marks = slices.DeleteFunc(ch.marks, func(m outcome.Bookmark) bool { return m.Below <= to })
-	ch.kept = ch.kept.Union(stored.Intersect(span.Range(from, to)).Minus(ch.proof.Twice))
-	if len(ch.kept) > 0 {
-		ch.save() // its record counts from the low watermark
-	}
-	return below(to).Minus(ch.kept)
-}
-
-// Expire returns the kept slots that have been proved since. Their outcomes and copies go.
-func (ch *Channel) Expire() Slots {
-	expired := ch.kept.Intersect(ch.proof.Twice)
-	if len(expired) > 0 {
-		ch.kept = ch.kept.Minus(expired)
-		ch.save()
-	}
-	return expired
-}
-
-// Keep adds spans below the low watermark of which a copy has turned up.
-func (ch *Channel) Keep(spans Slots, lowWatermark timeline.Slot) {
-	spans = spans.Intersect(below(lowWatermark))
-	if !spans.Within(ch.kept) {
-		ch.kept = ch.kept.Union(spans)
-		ch.save()
+// setAsideUndecided keeps the undecided copies of [from, to). Any may be the chosen one, and this store will never learn which.
+func setAsideUndecided(t *slots.Track, from, to timeline.Slot) {
+	for _, r := range t.Open().Within(from, to) {
+		for _, c := range r.Val.Copies() {
+			if !c.IsGap() {
+				t.Suspect(r.From, c)
+			}
+		}
 	}
 }
 
-// Kept returns the slots below the low watermark that still have their outcomes and copies.
-func (ch *Channel) Kept() Slots { return ch.kept }
-
-// Announce returns the message of a low watermark. If too many ranges are kept, it joins the oldest.
-func (ch *Channel) Announce(lowWatermark outcome.Bookmark) *wire.LowWatermark {
-	kept := ch.kept
-	if excess := len(kept) - 2*wire.MaxRanges; excess > 0 {
-		kept = slices.Concat(kept[:1], kept[excess+1:])
+// spansHeld returns the spans of the decided copies in [from, to).
+func (ch *Channel) spansHeld(t *slots.Track, from, to timeline.Slot) (spans Slots) {
+	for _, e := range t.Ledger().Within(from, to) {
+		if e.Val.Held() && !spans.Has(e.From) {
+			spans = spans.Union(ch.spanAround(e.From))
+		}
 	}
-	return &wire.LowWatermark{Bookmark: lowWatermark, Kept: kept}
+	return spans
+}
+
+// spansSuspected returns the spans of the suspects in [from, to).
+func (ch *Channel) spansSuspected(from, to timeline.Slot) (spans Slots) {
+	for _, c := range ch.Suspects.All() {
+		if c.Track.Channel == ch.Channel && from <= c.Slot && c.Slot < to && !c.Track.IsGap(c.Slot) && !spans.Has(c.Slot) {
+			spans = spans.Union(ch.spanAround(c.Slot))
+		}
+	}
+	return spans
+}
+
+// spanAround returns the slots whose outcomes an archive needs to record slot n. No archive records a channel that the plan lacks.
+func (ch *Channel) spanAround(n timeline.Slot) Slots {
+	if ch.Cfg == nil {
+		return span.Range(n, n+1)
+	}
+	length := ch.Cfg.Slots(ch.Cluster.ArchiveSpan)
+	return span.Range(n-n%length, n-n%length+length)
+}
+
+// expire drops some slots' outcomes and copies. Their files go only once that is durable.
+func (ch *Channel) expire(expired Slots) {
+	for from, to := range expired.Ranges() {
+		for _, t := range ch.Tracks {
+			t.Expire(from, to)
+		}
+	}
+	ch.disk.saveArchives()
 }

@@ -151,3 +151,22 @@ func (t *Track) set(from, to timeline.Slot, e Entry) {
 	}
 	t.ledger.Set(from, to, e)
 }
+
+// Needs reports whether a segment would be at fewer than two sites without this store: its site was
+// counted as a holder, or another holder is presumed down.
+func (t *Track) Needs(n timeline.Slot, e *Entry) bool {
+	return !e.IsGap() && !e.Held() && e.Holders&t.Channel.missed(n).With(t.Channel.Site) != 0
+}
+
+// SafeElsewhere reports whether both other sites are known to hold a segment, and neither is presumed down.
+func (t *Track) SafeElsewhere(n timeline.Slot, e *Entry) bool {
+	return (e.Sites() &^ t.Channel.missed(n)).With(t.Channel.Site) == 1<<outcome.Sites-1
+}
+
+// missed returns the sites whose store for slot n is presumed down.
+func (ch *Channel) missed(n timeline.Slot) outcome.SiteSet {
+	if len(ch.Memberships) == 0 {
+		return 0
+	}
+	return ch.MembershipAt(n).Missed
+}

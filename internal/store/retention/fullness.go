@@ -1,4 +1,4 @@
-package store
+package retention
 
 import (
 	"slices"
@@ -23,11 +23,11 @@ type pairRoom struct {
 	until time.Duration // the same; when encoders will have had time to send what was refused
 }
 
-// watchRoom keeps pairRoom current. An encoder backs off for about as long as it has been refused, so the wait
+// WatchRoom keeps pairRoom current. An encoder backs off for about as long as it has been refused, so the wait
 // outlasts a shortage by no more than its length.
-func (ch *channel) watchRoom() {
-	s, room, now := ch.s, &ch.pairRoom, ch.Clock.Running()
-	disks := append(make([]wire.Fullness, 0, outcome.Sites), s.book.Room.Fullness)
+func (ch *Channel) WatchRoom() {
+	room, now := &ch.pairRoom, ch.Clock.Running()
+	disks := append(make([]wire.Fullness, 0, outcome.Sites), ch.Room.Fullness)
 	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
 		if p.Live() {
 			disks = append(disks, p.Fullness)
@@ -43,26 +43,27 @@ func (ch *channel) watchRoom() {
 	}
 }
 
-// noteRoom tells a range's scene of it. Under pressure, the slots of later spans wait for the first that is undecided.
-func (t *track) noteRoom(sp *slots.Span, scene *policy.Scene) {
-	ch, room := t.ch, &t.ch.pairRoom
+// NoteRoom tells a range's scene of it. Under pressure, the slots of later spans wait for the first that is undecided.
+// Every slot below opened is open or decided.
+func (ch *Channel) NoteRoom(sp *slots.Span, opened timeline.Slot, scene *policy.Scene) {
+	room := &ch.pairRoom
 	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0)}
 	if sp.Val.Spared == 0 {
 		return
 	}
 	scene.Room.SpanOver = ch.SpanOf(sp.From) < ch.SpanOf(ch.Slot())
-	if room.out && ch.lacksOnlySpared(sp.From) {
+	if room.out && ch.lacksOnlySpared(sp.From, opened) {
 		scene.Room.Wait = 0 // the room may come only from archiving this span
 	}
 }
 
 // lacksOnlySpared reports whether slot n's span is over and the first undecided, and all that it lacks waits only for room.
-func (ch *channel) lacksOnlySpared(n timeline.Slot) bool {
-	first, end := ch.firstUndecided(n), (ch.SpanOf(n)+1)*ch.Cfg.Slots(ch.s.cluster.ArchiveSpan)
-	if ch.SpanOf(first) != ch.SpanOf(n) || end > ch.opened {
+func (ch *Channel) lacksOnlySpared(n, opened timeline.Slot) bool {
+	first, end := ch.firstUndecided(n), (ch.SpanOf(n)+1)*ch.Cfg.Slots(ch.Cluster.ArchiveSpan)
+	if ch.SpanOf(first) != ch.SpanOf(n) || end > opened {
 		return false
 	}
-	return !slices.ContainsFunc(ch.tracks, func(t *track) bool {
+	return !slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool {
 		return slices.ContainsFunc(t.Open().Within(first, end), func(sp slots.Span) bool { return sp.Val.Spared == 0 })
 	})
 }

@@ -1,4 +1,4 @@
-package store
+package retention
 
 import (
 	"maps"
@@ -37,23 +37,40 @@ type shedding struct {
 	files   []uint32      // still to walk
 	next    int           // in the places of the first of them
 
-	departures []*departure
-	serial     uint64
-	passedOver map[*health.Peer]bool // they did not deliver in this step
+	departures   []*departure
+	boot, serial uint64                // they make the nonces
+	passedOver   map[*health.Peer]bool // they did not deliver in this step
 
 	givenUp [steps]int64
 	moved   int64
 }
 
-// shed gives up copies until what is free, or about to be, is a file more than the disk must keep.
-func (s *Store) shed() {
-	sh, room := &s.disk.shedding, s.book.Room
-	s.tendDepartures()
+// place is one track's slot.
+type place struct {
+	ch   *Channel
+	t    *slots.Track
+	slot timeline.Slot
+}
+
+// in returns the slot's entry if its decided copy lies in that file, and otherwise nil.
+func (p place) in(file uint32) *slots.Entry {
+	e := p.t.Ledger().At(p.slot)
+	if e == nil || !e.Val.Held() || file < e.Val.Copy().At.First || file > e.Val.Copy().At.File {
+		return nil
+	}
+	return &e.Val
+}
+
+// Shed gives up copies until what is free, or about to be, is a file more than the disk must keep. boot is random for each start.
+func (d *Disk) Shed(boot uint64) {
+	sh, room := &d.shedding, d.book.Room
+	sh.boot = boot
+	d.tendDepartures()
 	if room.Spare >= 0 {
 		sh.step = notShedding
 		return
 	}
-	unused, movable := s.book.Media.Garbage(room)
+	unused, movable := d.book.Media.Garbage(room)
 	short := -room.Spare - unused - movable
 	if sh.step != notShedding {
 		short += room.FileSize
@@ -62,45 +79,44 @@ func (s *Store) shed() {
 		sh.step = notShedding
 		return
 	}
-	if sh.step == handedOver && room.Urgent && s.clock.RanSince(sh.beganAt) > policy.HandOver {
+	if sh.step == handedOver && room.Urgent && d.book.Clock.RanSince(sh.beganAt) > policy.HandOver {
 		sh.files, sh.departures = nil, nil // live media cannot wait for the wide area
 	}
 	if sh.step == notShedding || len(sh.files) == 0 && len(sh.departures) == 0 {
-		if sh.step == inArchiveAndStore && s.clock.RanSince(sh.beganAt) < policy.Repeat {
+		if sh.step == inArchiveAndStore && d.book.Clock.RanSince(sh.beganAt) < policy.Repeat {
 			return // there was too little to give up, and the next round would ask the same questions
 		}
 		sh.step = sh.step%inArchiveAndStore + 1
-		sh.beganAt, sh.files, sh.next, sh.passedOver = s.clock.Running(), slices.Sorted(maps.Keys(room.Files)), 0, map[*health.Peer]bool{}
+		sh.beganAt, sh.files, sh.next, sh.passedOver = d.book.Clock.Running(), slices.Sorted(maps.Keys(room.Files)), 0, map[*health.Peer]bool{}
 	}
 	for _, h := range sh.departures {
 		short -= h.size
 	}
-	s.shedFiles(short)
+	d.shedFiles(short)
 }
 
 // shedFiles takes the walk on until so many bytes are given up or asked about.
-func (s *Store) shedFiles(bytes int64) {
-	sh, liveFrom := &s.disk.shedding, map[*channel]timeline.Slot{}
+func (d *Disk) shedFiles(bytes int64) {
+	sh, liveFrom := &d.shedding, map[*Channel]timeline.Slot{}
 	for effort := 0; effort < policy.ShedEffort && bytes > 0 && len(sh.files) > 0 && len(sh.departures) < policy.MaxDepartures; effort++ {
-		places := s.book.Media.Slots(sh.files[0])
+		places := d.book.Media.Slots(sh.files[0])
 		if sh.next >= len(places) {
 			sh.files, sh.next = sh.files[1:], 0
 			continue
 		}
-		p := place{s.trackFor(places[sh.next].Track), places[sh.next].Slot}
+		at := places[sh.next]
 		sh.next++
-		if p.t == nil {
-			continue
-		}
-		ch, e := p.t.ch, p.in(sh.files[0])
-		if e == nil || ch.Cfg == nil {
+		ch := d.channels[at.Track.Channel.ID]
+		p := place{ch, at.Track, at.Slot}
+		e := p.in(sh.files[0])
+		if e == nil || ch == nil || ch.Cfg == nil {
 			continue
 		}
 		if _, known := liveFrom[ch]; !known {
 			liveFrom[ch] = ch.keptFrom()
 		}
 		// A spare copy of what is archived is worth less than the live media that is about to be refused.
-		mayGo := p.slot < liveFrom[ch] || sh.step >= inTwoArchives && s.book.Room.Urgent
+		mayGo := p.slot < liveFrom[ch] || sh.step >= inTwoArchives && d.book.Room.Urgent
 		if size := int64(e.Size); mayGo && p.shed(e, sh.step) {
 			bytes -= size
 		}
@@ -110,23 +126,23 @@ func (s *Store) shedFiles(bytes int64) {
 // shed gives up a copy, or starts to, if it is of the step's kind. Who else holds it is only a hint
 // here, and a departure asks for their word.
 func (p place) shed(e *slots.Entry, kind step) bool {
-	others := e.Sites() &^ outcome.SiteSet(0).With(p.t.ch.s.site)
+	others := e.Sites() &^ outcome.SiteSet(0).With(p.ch.Site)
 	switch kind {
 	case atTwoSites:
-		return p.t.safeElsewhere(p.slot, e) && p.depart(e, kind)
+		return p.t.SafeElsewhere(p.slot, e) && p.depart(e, kind)
 	case handedOver:
 		return p.depart(e, kind)
 	case inTwoArchives:
-		return p.t.ch.inTwoArchives(p.slot) && p.giveUp(kind, 0)
+		return p.ch.inTwoArchives(p.slot) && p.giveUp(kind, 0)
 	default:
-		return others != 0 && p.t.ch.inOneArchive(p.slot) && p.depart(e, kind)
+		return others != 0 && p.ch.InOneArchive(p.slot) && p.depart(e, kind)
 	}
 }
 
 // giveUp drops a copy's bytes, unless they are gone already, and keeps its outcome. keepers are the
 // sites that have promised to keep theirs.
 func (p place) giveUp(kind step, keepers outcome.SiteSet) bool {
-	ch, s := p.t.ch, p.t.ch.s
+	ch, d := p.ch, p.ch.disk
 	sp := p.t.Ledger().At(p.slot)
 	if sp == nil || !sp.Val.Held() {
 		return false
@@ -134,7 +150,7 @@ func (p place) giveUp(kind step, keepers outcome.SiteSet) bool {
 	// A site that stays among the holders fetches the copy again when it has room.
 	forGood := kind <= handedOver || kind == inTwoArchives && p.slot < ch.ExpiredBelow()
 	p.t.DropBytes(p.slot, keepers, forGood)
-	s.disk.refillDue = s.disk.refillDue || !forGood
-	s.disk.shedding.givenUp[kind]++
+	d.refillDue = d.refillDue || !forGood
+	d.shedding.givenUp[kind]++
 	return true
 }

@@ -1,7 +1,6 @@
-package store
+package retention
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -34,37 +33,35 @@ func (h *departure) keepersNeeded() int {
 	return outcome.Sites - 1
 }
 
-func countSites(sites outcome.SiteSet) int { return bits.OnesCount8(uint8(sites)) }
-
 func (sh *shedding) departureOf(p place) int {
 	return slices.IndexFunc(sh.departures, func(h *departure) bool { return h.place == p })
 }
 
 // depart starts a departure, if enough peers can be asked.
 func (p place) depart(e *slots.Entry, kind step) bool {
-	ch, s := p.t.ch, p.t.ch.s
-	sh := &s.disk.shedding
+	ch, d := p.ch, p.ch.disk
+	sh := &d.shedding
 	if !ch.Active() {
 		return false
 	}
-	h := departure{place: p, kind: kind, size: int64(e.Size), beganAt: s.clock.Running()}
+	h := departure{place: p, kind: kind, size: int64(e.Size), beganAt: d.book.Clock.Running()}
 	for _, peer := range ch.MembershipAt(p.slot).Peers {
 		if peer.Live() && !sh.passedOver[peer] {
 			h.asked = h.asked.With(peer.Site)
 		}
 	}
-	if countSites(h.asked) < h.keepersNeeded() || sh.departureOf(p) >= 0 {
+	if h.asked.Count() < h.keepersNeeded() || sh.departureOf(p) >= 0 {
 		return false
 	}
 	sh.serial++
-	h.nonce = s.history.Now.Boot + sh.serial
+	h.nonce = sh.boot + sh.serial
 	sh.departures = append(sh.departures, new(h))
 	sh.departures[len(sh.departures)-1].ask()
 	return true
 }
 
 func (h *departure) ask() {
-	ch := h.t.ch
+	ch := h.ch
 	h.askedAt = ch.Clock.Now.Mono
 	for _, peer := range h.awaited() {
 		ch.Tell(peer, &wire.Leaving{Track: h.t.Index, Slot: h.slot, Nonce: h.nonce, Take: h.kind == handedOver})
@@ -72,7 +69,7 @@ func (h *departure) ask() {
 }
 
 func (h *departure) awaited() (peers []*health.Peer) {
-	for _, peer := range h.t.ch.MembershipAt(h.slot).Peers {
+	for _, peer := range h.ch.MembershipAt(h.slot).Peers {
 		if peer != nil && (h.asked &^ h.keepers).Has(peer.Site) {
 			peers = append(peers, peer)
 		}
@@ -81,58 +78,60 @@ func (h *departure) awaited() (peers []*health.Peer) {
 }
 
 // tendDepartures repeats questions, and does without a peer that is too slow for the rest of the step.
-func (s *Store) tendDepartures() {
-	sh := &s.disk.shedding
+func (d *Disk) tendDepartures() {
+	sh := &d.shedding
 	sh.departures = slices.DeleteFunc(sh.departures, func(h *departure) bool {
 		switch {
-		case !h.t.ch.Active():
+		case !h.ch.Active():
 			return true
-		case s.clock.RanSince(h.beganAt) > policy.HandOver:
+		case d.book.Clock.RanSince(h.beganAt) > policy.HandOver:
 			for _, peer := range h.awaited() {
 				sh.passedOver[peer] = true
 			}
 			return true
-		case s.clock.Since(h.askedAt) >= policy.Repeat:
+		case d.book.Clock.Since(h.askedAt) >= policy.Repeat:
 			h.ask()
 		}
 		return false
 	})
 }
 
-// hearLeaving tells a peer whether it can rely on this store's copy.
-func (t *track) hearLeaving(p *health.Peer, m *wire.Leaving) {
-	s, answer := t.ch.s, &wire.Staying{Leaving: *m}
-	defer t.ch.Tell(p, answer)
+// HearLeaving tells a peer whether it can rely on this store's copy, which it cannot if the store has lost state.
+// It reports whether the store must now fetch the copy.
+func (ch *Channel) HearLeaving(t *slots.Track, p *health.Peer, m *wire.Leaving, lostState bool) (repair bool) {
+	d, answer := ch.disk, &wire.Staying{Leaving: *m}
+	defer ch.Tell(p, answer)
 	sp := t.Ledger().At(m.Slot)
 	if sp == nil || sp.Val.IsGap() {
-		return
+		return false
 	}
-	sh, e := &s.disk.shedding, &sp.Val
-	if i := sh.departureOf(place{t, m.Slot}); i >= 0 {
-		if p.Site > s.site {
-			return
+	sh, e := &d.shedding, &sp.Val
+	if i := sh.departureOf(place{ch, t, m.Slot}); i >= 0 {
+		if p.Site > ch.Site {
+			return false
 		}
 		sh.departures = slices.Delete(sh.departures, i, i+1) // of two that would leave, the earlier site may
 	}
 	switch {
-	case !s.self.Started() || s.lostState: // its records may name copies that are gone
+	case !d.book.Self.Started() || lostState: // its records may name copies that are gone
 		answer.Full = true
 	case e.Held():
 		answer.Keeps = true
-	case m.Take && s.roomy():
-		if answer.Taking = true; !t.needs(m.Slot, e) {
+	case m.Take && d.Roomy():
+		answer.Taking, repair = true, !t.Needs(m.Slot, e)
+		if repair {
 			t.Volunteer(m.Slot)
-			t.queueRepair(m.Slot)
 		}
 	default:
 		answer.Full = m.Take
 	}
+	return repair
 }
 
-// hearStaying takes a peer's answer.
-func (t *track) hearStaying(p *health.Peer, m *wire.Staying) {
-	sh := &t.ch.s.disk.shedding
-	i := sh.departureOf(place{t, m.Slot})
+// HearStaying takes a peer's answer.
+func (ch *Channel) HearStaying(t *slots.Track, p *health.Peer, m *wire.Staying) {
+	sh := &ch.disk.shedding
+	i := sh.departureOf(place{ch, t, m.Slot})
 	if i < 0 || sh.departures[i].nonce != m.Nonce || m.Taking {
 		return
 	}
@@ -143,12 +142,12 @@ func (t *track) hearStaying(p *health.Peer, m *wire.Staying) {
 		h.asked, h.keepers = h.asked&^site, h.keepers&^site
 		sh.passedOver[p] = sh.passedOver[p] || m.Full
 	}
-	if archiveIsGone := h.kind == inArchiveAndStore && !t.ch.inOneArchive(h.slot); archiveIsGone {
+	if archiveIsGone := h.kind == inArchiveAndStore && !ch.InOneArchive(h.slot); archiveIsGone {
 		h.asked, h.keepers = 0, 0
 	}
-	if countSites(h.keepers) >= h.keepersNeeded() {
+	if h.keepers.Count() >= h.keepersNeeded() {
 		h.giveUp(h.kind, h.keepers)
-	} else if countSites(h.asked) >= h.keepersNeeded() {
+	} else if h.asked.Count() >= h.keepersNeeded() {
 		return
 	}
 	sh.departures = slices.Delete(sh.departures, i, i+1)

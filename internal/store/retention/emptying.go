@@ -1,0 +1,51 @@
+package retention
+
+import (
+	"slices"
+
+	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
+)
+
+// Media files are deleted whole, and every channel writes to the same ones. So that a few copies
+// which must stay do not hold a file of other channels' bytes, they are moved to the head of the log.
+
+// Placed is a copy, and its slot.
+type Placed struct {
+	slots.Place
+	slots.Copy
+}
+
+// ToMove returns the copies to move next.
+func (d *Disk) ToMove() (batch []Placed) {
+	if !d.book.Self.Started() {
+		return nil
+	}
+	number, found := d.book.Media.ToEmpty(d.book.Room, d.book.Clock.Now.Mono-policy.Outstay(d.book.Cluster.Retention))
+	if !found {
+		return nil
+	}
+	bytes := 0
+	for _, p := range d.book.Media.Slots(number) {
+		for _, c := range p.Track.CopiesOf(p.Slot) {
+			placed := Placed{Place: p, Copy: c}
+			isHere := !c.IsGap() && c.At.First <= number && number <= c.At.File
+			if isHere && bytes < policy.MoveBytes && len(batch) < policy.MoveCopies && !slices.Contains(batch, placed) {
+				batch, bytes = append(batch, placed), bytes+int(c.Size)
+			}
+		}
+	}
+	if len(batch) == 0 {
+		d.book.Media.Fix(number) // all that is left is suspect
+	}
+	return batch
+}
+
+// Moved accounts for a copy whose record now names another place.
+func (d *Disk) Moved(from Placed, to medialog.Location) {
+	from.Track.Retain(from.Slot, slots.Copy{Value: from.Value, At: to})
+	d.book.Media.Pack(to, from.Size)
+	d.book.Free(from.Copy)
+	d.shedding.moved++
+}
