@@ -10,7 +10,7 @@ import (
 type ownInput struct {
 	Observation               // the encoder's last
 	reading     reading       // its Now, less any time that reports spent on their way
-	beganAt     time.Duration // when the time base was first reported
+	beganAt     time.Duration // when the time base was first reported with no hold-up
 
 	series   uint64 // that places the time base, or 0
 	standing Standing
@@ -43,6 +43,9 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 			// No report comes early, so one that is behind was held up, unless drift can account for it.
 			expected := in.reading.by(s.Now)
 			timestamp = advanced(expected, max(between(expected, o.Now), -(s.Now-in.reading.at)/slewRate))
+			if between(expected, o.Now) > leastJump/2 {
+				in.beganAt = s.Now // so those before were
+			}
 		}
 		in.Observation, in.reading = o, reading{timestamp, s.Now}
 		if o.Series != 0 && !v.clock.remembered { // every store may have lost its disk
@@ -55,7 +58,11 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 func (v *Voter) judge(i Input, s *Scene) {
 	in := &v.inputs[i]
 	fed := in.TimeBase != 0 && in.Silent < silence && s.Now-in.reading.at < silence
-	if fed && !v.isPlaced(i, s) {
+	if fed && v.isFarFromPeers(i, s) {
+		in.series, in.placedSeries, v.delays[i] = 0, 0, 0
+	}
+	confirmed := in.reading.at-in.beganAt >= confirmAfter
+	if fed && confirmed && !v.isPlaced(i, s) && !v.mayBeBehind(s) {
 		v.seekSeries(i, s)
 	}
 	switch {
@@ -80,6 +87,15 @@ func (v *Voter) isPlaced(i Input, s *Scene) bool {
 	return ok
 }
 
+// isFarFromPeers reports whether the time base was given a series that it turns out not to belong to. The plan's
+// offset takes in any feed within max_source_skew, and a store that is cut off judges by the anchors that it has.
+func (v *Voter) isFarFromPeers(i Input, s *Scene) bool {
+	in := &v.inputs[i]
+	now, known := v.feedTime(i, s)
+	decided := len(v.decision.Anchors[i]) > 0
+	return decided && known && in.series == in.placedSeries && (now-v.channelTime(s)).Abs() > maxDelay+leastSlip && v.isContradicted(i, s)
+}
+
 func (in *ownInput) lastPicture() timeline.PTS { return advanced(in.reading.timestamp, -in.Silent) }
 
 // anchorsOf returns a series of an input's anchors. The plan's offsets stand in until the voters have decided some.
@@ -99,7 +115,10 @@ func (v *Voter) hasUnknownSeries(i Input) bool {
 func (v *Voter) seekSeries(i Input, s *Scene) {
 	in, last := &v.inputs[i], v.decision.lastAnchor(i)
 	if last.Series == 0 {
-		in.series = max(in.Series, plannedSeries)
+		in.series = 0
+		if len(v.anchorsOf(i, plannedSeries, s)) > 0 && !v.hasUnknownSeries(i) {
+			in.series = plannedSeries
+		}
 		return
 	}
 	series := v.decision.series(i, last.Series)

@@ -13,7 +13,7 @@ type timeBase struct {
 	id                 uint64
 	first, last, shown timeline.PTS
 	beganAt, lastAt    time.Duration
-	lead               time.Duration // of the last picture
+	step, lead         time.Duration // of the last picture
 
 	windowAt time.Duration
 	best     [2]time.Duration // the greatest lead in this window, and in the one before
@@ -26,8 +26,12 @@ func newTimeBase(id uint64, dts timeline.PTS, now time.Duration) timeBase {
 
 // jumps reports whether a picture's timestamp is neither the next, nor where a silence would have brought it.
 func (b *timeBase) jumps(dts timeline.PTS, now time.Duration) bool {
-	step := between(b.last, dts)
-	return step.Abs() > leastJump && (step-(now-b.lastAt)).Abs() > leastJump
+	step, silent := between(b.last, dts), now-b.lastAt
+	isNext := step.Abs() <= leastJump
+	if silent > leastSlip { // a jump back by about as much would pass for a stall
+		isNext = 0 < step && step <= 2*b.step
+	}
+	return !isNext && (step-silent).Abs() > leastJump
 }
 
 // slipped reports whether the feed has settled at another delay. One that is catching up after a stall has not settled.
@@ -37,7 +41,8 @@ func (b *timeBase) slipped(now time.Duration) bool {
 }
 
 func (b *timeBase) take(dts, pts timeline.PTS, now time.Duration) {
-	b.lead += between(b.last, dts) - (now - b.lastAt)
+	b.step = between(b.last, dts)
+	b.lead += b.step - (now - b.lastAt)
 	b.last, b.shown, b.lastAt = dts, pts, now
 	if now-b.windowAt >= window {
 		b.usual = slewed(b.usual, b.best[0], window)

@@ -17,6 +17,9 @@ const (
 
 	// silence is how long an input brings no picture before it counts as dead. MPEG-TS may leave 0.7 s between timestamps.
 	silence = time.Second
+	// confirmAfter is how long reports must agree before a time base is judged. One that waited for as long as the
+	// timestamps jumped would fit the old anchor.
+	confirmAfter = 100 * time.Millisecond
 	// settleAfter is how long a time base is watched before it is proposed, since its first pictures may come in a burst.
 	settleAfter = 300 * time.Millisecond
 	// aloneAfter takes its place for the only site that is fed. The others' feeds may be about to start too.
