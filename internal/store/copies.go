@@ -43,11 +43,14 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return false, nil
 	}
 	isOld := n < min(earliest, ch.LiveFrom())
+	isSlow := t.notePace(n, isOld)
 	if p := (place{t, n}); p.takesLate() {
 		if isOld {
 			ch.oldUploadAt = s.clock.Running()
 		}
-		return p.beginLate()
+		if !isSlow {
+			return p.beginLate()
+		}
 	}
 	if e := t.Ledger().At(n); e != nil {
 		if e.Val.IsGap() && !t.IsText() && isOld {

@@ -64,6 +64,17 @@ func (p place) beginLate() (keep bool, err error) {
 	return false, ErrNoRoomForLate
 }
 
+// notePace follows an outside encoder's uploads, and reports whether they show that its clock is slow. Lockstep's encoders state their time.
+func (t *track) notePace(n timeline.Slot, isOld bool) (isSlow bool) {
+	ch, now := t.ch, t.ch.Clock.Running()
+	if ch.Cfg.Feed != nil || ch.supply.EncoderReports() {
+		t.pace = late.Pace{}
+		return false
+	}
+	t.pace.Note(late.Upload{Slot: n, Behind: ch.HostNow() - ch.Cfg.Segment.Times(n), IsOld: isOld, At: now, Segment: ch.Segment, Parts: ch.Cfg.Slots(1)})
+	return t.pace.Verdict(n, now, ch.Segment) == late.SlowClock
+}
+
 // listGaps adds to a reply those of the track's slots in Done that are worth sending as late copies.
 func (t *track) listGaps(reply *wire.Reply) {
 	for _, done := range reply.Done[t.Index] {
@@ -87,7 +98,7 @@ func (s *Store) hasRoomForLate() bool {
 
 // keepLate takes a durable copy of a gap, if its init segment is here.
 func (p place) keepLate(c Copy, isOwn bool) {
-	origin, s := late.Origin{Own: isOwn}, p.t.ch.s
+	origin, s := late.Origin{Own: isOwn, Doubted: isOwn && p.t.pace.Doubts(p.slot)}, p.t.ch.s
 	if isOwn {
 		r, noted := p.t.Open().At(p.slot), p.t.flawed[s.site]
 		origin.Flawed = r != nil && r.Val.Flaws[s.site] != 0 || noted.Slot == p.slot && noted.Flaws != 0
@@ -135,6 +146,7 @@ func (p place) lateScene() late.Scene {
 	order := s.cluster.Preference(ch.Cfg, n)
 	// Nothing is chosen while a release without late copies may run: its store would drop a vote, and its packager would not erase them.
 	scene.VoterSet, scene.Votes = membership.VoterSet, knowsVoters && role == slots.Voter && s.Writes(outcome.Presented)
+	scene.Verdict = p.t.pace.Verdict(n, scene.Now, ch.Segment)
 	scene.Rank, scene.Expired = slices.Index(order[:], s.site), n < ch.ExpiredBelow()
 	return scene
 }

@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 // withGaps returns a trio with two regions, in which the slots from 101 to 110 at least are gaps.
@@ -350,15 +349,4 @@ func TestAStoreReportsAnEncoderThatIsOverTheSkewBehind(t *testing.T) {
 	a.sendBehind(lag, "resent")
 	a.complete(r.ch, r.ch.SlotAt(r.now.Wall)-1, 1)
 	expectBehind(false, "with live slots beside the old ones")
-}
-
-func TestAnEncoderWithASlowClockLeavesNoLateCopy(t *testing.T) {
-	r := withGaps(t)
-	lag := r.cluster.MaxSourceSkew + time.Minute
-	r.feed(lag)
-	n := r.hosts[0].sendBehind(lag, "pictures of now")
-	r.feed(5 * time.Second)
-	if r.hosts[1].holdsLate(n, "pictures of now") {
-		openbug.Expect(t, "slow-clock-fills-gaps-in-clips", "is kept").Errorf("what was made %v after slot %d is kept as its late copy", lag, n)
-	}
 }

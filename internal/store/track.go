@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/formats"
+	"lockstep/internal/store/late"
 	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
 )
@@ -20,6 +21,7 @@ type track struct {
 	formats *formats.Track
 
 	oldest oldest
+	pace   late.Pace
 
 	subscribed [2]subscriptions           // by slot number, modulo their count
 	flawed     [outcome.Sites]wire.Flawed // the last from each peer, and for this site that of a late copy

@@ -1,4 +1,4 @@
-# An outside encoder whose clock is behind fills gaps in clips with later pictures (open)
+# An outside encoder whose clock is behind fills gaps in clips with later pictures
 
 **Found by** a model-run test on real processes, with `max_source_skew: 5s` and an encoder whose timestamps were 22 s old. All 20 such uploads got 200, and `clip` used them.
 `01d3ce3` answered each with 400.
@@ -9,9 +9,15 @@ By reading, a source that jumps back over a gap does the same.
 
 **Cause.** A timestamp is all that says when a picture was made. An encoder that works off a backlog in order sends the same requests as one with a slow clock.
 
-**Narrowed.** At first nothing named the cause: every node was `ok`, and `status` said that no encoder delivered the channel. If the channel is off air, `status` now names a site whose encoder is over `max_source_skew` behind.
+**Fix.** One request cannot tell the two apart, but their sequence can, and the store now records it for each track (`late.Pace`). A backlog gains on the present or ends. A slow clock stays equally far behind.
+A copy that is over `max_source_skew` old is saved as *doubted*, which is on disk, and no other store hears of it. It is kept once its sequence comes within the skew, or ends while gaining.
+It is freed if the sequence ends after three segments at one distance, or goes on so for fifteen. From then on the encoder gets 400, as from `01d3ce3`. The start of a long backlog is not lost, since it waits on disk.
+If the channel is off air, `status` names the site.
 
-**Not fixed.** A store could take an old gap only from an encoder that has since been on time. That would lose the start of a long backlog that is sent in order, so it was not built.
-A [takedown](../../docs/rights.md#takedowns) of the range deletes the wrong copies.
+**What is left.**
 
-**Tests.** `TestAnEncoderWithASlowClockLeavesNoLateCopy` is marked. `TestAStoreReportsAnEncoderThatIsOverTheSkewBehind` has the report.
+- Within `max_source_skew` a timestamp is believed, for late copies as for live ones. An encoder whose clock is 20 s slow sends the same bytes at the same moments as one whose input takes 20 s longer.
+- A slow clock that sends fewer than four segments, or whose uploads vary by over half a segment just before it stops, passes for a backlog.
+- A backlog that begins beyond the skew, does not follow on from what the store last saw, and gains less than one part in thirty, is refused.
+
+**Tests.** `TestAnEncoderWithASlowClockLeavesNoLateCopy`, `TestAnEncoderWhoseClockStaysSlowIsRefused`, `TestAnOldBacklogIsKeptFromItsStart` and `TestAStoreReportsAnEncoderThatIsOverTheSkewBehind`.

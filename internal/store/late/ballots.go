@@ -26,7 +26,9 @@ func (e *entry) holds(v outcome.Value) bool { return e.held && e.copy.Value == v
 
 func trusts(scene Scene, evidence wire.LateEvidence) bool { return evidence.Maker&^scene.Trusted == 0 }
 
-func (e *entry) holdsTrusted(scene Scene) bool { return e.held && trusts(scene, e.evidence) }
+func (e *entry) holdsTrusted(scene Scene) bool {
+	return e.held && !e.doubted && trusts(scene, e.evidence)
+}
 
 // contest takes this site's next steps in an open entry, and notes the decision if there is one.
 func (e *entry) contest(scene Scene) {

@@ -47,8 +47,9 @@ type Copy struct {
 
 // Origin is where a copy has come from. The zero Origin is another store.
 type Origin struct {
-	Own    bool // this site's encoder made it
-	Flawed bool // and it ranks last
+	Own     bool // this site's encoder made it
+	Flawed  bool // and it ranks last
+	Doubted bool // it may be of a later time than its slot's; see Pace
 }
 
 // Scene is what the store knows of a slot just now.
@@ -61,6 +62,7 @@ type Scene struct {
 	Rank     int                   // of this site in the channel's order, from 0
 	Trusted  outcome.SiteSet       // the sites whose pictures the cluster file allows in the slot
 	Expired  bool                  // the slot is past the store's retention
+	Verdict  Verdict               // on its copy, if that is doubted
 	Patience time.Duration         // how much longer an expired slot waits for a second site, or for its chosen bytes
 }
 
@@ -117,6 +119,7 @@ type state struct {
 	mine     paxos.Record
 	copy     Copy
 	held     bool // the copy is retained; otherwise there is none, or it could not be read
+	doubted  bool // it is retained, and waits for a Verdict
 	evidence wire.LateEvidence
 	chosen   outcome.Value
 	done     bool
@@ -223,7 +226,7 @@ func (b *Book) EachHeld(id uint64, visit func(Key, Copy)) {
 // Lacks reports whether a copy of a gap could be of use.
 func (b *Book) Lacks(key Key) bool {
 	e := b.find(key)
-	return e == nil || !e.done && !e.held || e.isOpen() && e.evidence.Flawed
+	return e == nil || !e.done && !e.held || e.isOpen() && (e.evidence.Flawed || e.doubted)
 }
 
 // HasRoom reports whether a copy of a slot could be taken.
@@ -246,9 +249,10 @@ func (b *Book) Take(key Key, c Copy, origin Origin, scene Scene) (do Actions) {
 	e.restore(scene)
 	mayBeChosen := !e.done && (e.chosen.IsGap() || e.chosen == c.Value)
 	evidence := e.evidenceOn(c.Value, origin, scene)
-	isBetter := e.isOpen() && !e.mine.Voted && e.evidence.Flawed && !evidence.Flawed
+	isBetter := e.isOpen() && !e.mine.Voted && !origin.Doubted && (e.doubted || e.evidence.Flawed && !evidence.Flawed)
 	if mayBeChosen && (!e.held || isBetter || e.needs(scene) == c.Value) {
 		e.hold(c, evidence, &do)
+		e.doubted = origin.Doubted
 	}
 	b.step(e, before, scene, &do)
 	return do
@@ -277,7 +281,7 @@ func (e *entry) release(do *Actions) {
 	if e.held {
 		do.Free = append(do.Free, e.copy)
 	}
-	e.held, e.copy.At = false, medialog.Location{}
+	e.held, e.doubted, e.copy.At = false, false, medialog.Location{}
 }
 
 // Moved says that a slot's copy now lies at another place. The caller accounts for the two places itself.
@@ -398,6 +402,7 @@ func (b *Book) changed(e *entry, before state) {
 
 // step does all that an entry can do now, and saves and tells whatever has changed since before.
 func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
+	e.settleDoubt(scene, do)
 	if e.isOpen() {
 		e.contest(scene)
 	}
@@ -420,7 +425,7 @@ func (b *Book) step(e *entry, before state, scene Scene, do *Actions) {
 
 func (e *entry) word(scene Scene) wire.Late {
 	m := wire.Late{Track: e.Track, Slot: e.Slot, VoterSet: scene.VoterSet, Record: e.mine, Chosen: e.chosen, Done: e.done}
-	if e.held {
+	if e.held && !e.doubted {
 		m.Held, m.Evidence = e.copy.Value, e.evidence
 	}
 	return m
