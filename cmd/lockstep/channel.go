@@ -25,6 +25,7 @@ type channelCmd struct {
 	Get    channelGetCmd    `cmd:"" help:"Print a channel's keys."`
 	Create channelCreateCmd `cmd:"" help:"Create a channel. With no start it starts as soon as it can, and with no group it is placed."`
 	Set    channelSetCmd    `cmd:"" help:"Change some of a channel's keys."`
+	Use    channelUseCmd    `cmd:"" help:"Pin the primary or the backup input of a channel, or leave the choice to the sites."`
 	End    channelEndCmd    `cmd:"" help:"End a channel as soon as it can. Its recording stays."`
 	Delete channelDeleteCmd `cmd:"" help:"Delete a channel that has not started, or one that is archived, whose recording is then no longer served."`
 }
@@ -189,6 +190,20 @@ func (c *channelSetCmd) Run(ctx context.Context, of *channelCmd) error {
 		return err
 	}
 	return of.call(ctx, http.MethodPatch, c.Name, "", keys, c.changeFlags)
+}
+
+type channelUseCmd struct {
+	channelName
+	Input string `arg:"" enum:"primary,backup,auto" help:"primary, backup or auto."`
+	changeFlags
+}
+
+func (c *channelUseCmd) Run(ctx context.Context, of *channelCmd) error {
+	var use any = c.Input
+	if c.Input == "auto" {
+		use = nil // which takes the key out
+	}
+	return of.call(ctx, http.MethodPatch, c.Name, "", document.Keys{"feed": document.Keys{"use": use}}, c.changeFlags)
 }
 
 type channelEndCmd struct {

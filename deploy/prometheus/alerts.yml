@@ -88,6 +88,26 @@ groups:
         annotations:
           summary: 'The encoders at {{ $labels.place }} cannot make all of {{ $value }} channels: {{ $labels.condition }}.'
           channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "input" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepFeedDiffers
+        expr: sum by (job, place) (lockstep_store_channels_feed_differs) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: 'On {{ $value }} channels, {{ $labels.place }} gets another feed than the other sites.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q,place=%q})" "feed_differs" $labels.place | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepOnBackup
+        expr: max by (job) (sum by (job, place) (lockstep_store_channels_on_backup)) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} channels are on their backup input.'
+          channels: '{{ range printf "group by (channel) (lockstep_troubled_channel{trouble=%q})" "on_backup" | query | sortByLabel "channel" }}{{ .Labels.channel }} {{ end }}'
+      - alert: LockstepClockDiffers
+        expr: lockstep_store_clock_off_seconds > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: 'A clock at {{ $labels.place }} is {{ $value | humanizeDuration }} from those of the other sites.'
       - alert: LockstepLinkDown
         expr: |
           (

@@ -28,6 +28,7 @@ type Channel struct {
 	Voting []string       `json:"voting"`           // sites
 	Unfed  []string       `json:"unfed,omitempty"`  // sites whose encoders deliver no complete copies of it
 	Inputs []Input        `json:"inputs,omitempty"` // of a channel with a feed
+	Feeds  *Feeds         `json:"feeds,omitempty"`
 
 	sites standings
 }
@@ -67,6 +68,8 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		all[i].checkInput(ch, votes[ch.Name], listings[ch.Name])
 		all[i].Inputs = inputs[ch.Name]
 		all[i].explainInputs()
+		all[i].Feeds = feedsOf(votes[ch.Name])
+		all[i].explainFeeds()
 	}
 	return all
 }
@@ -79,13 +82,13 @@ func (c *Channel) checkInput(ch *config.Channel, votes []vote, listings []listin
 	}
 }
 
-// whyOffAir names an encoder whose clock seems wrong. Its uploads are taken as late copies, so no refusal shows it.
+// whyOffAir names an encoder whose clock seems wrong. Its first uploads might be a backlog, so no refusal shows it yet.
 func whyOffAir(votes []vote) string {
 	i := slices.IndexFunc(votes, func(v vote) bool { return v.Behind })
 	if i < 0 {
 		return "no site's encoder delivers it"
 	}
-	return "the encoder at " + votes[i].site + " is over max_source_skew behind; check its clock, since clips will use what it sends"
+	return "the encoder at " + votes[i].site + " is over max_source_skew behind; check its clock"
 }
 
 func judgeChannel(ch *config.Channel, votes []vote, listings []listing, at time.Time) Channel {

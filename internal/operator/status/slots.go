@@ -47,6 +47,7 @@ type History struct {
 	// Refusals is why the stores have refused the channel's uploads in the last minute.
 	Refusals []string `json:"refusals,omitempty"`
 	Inputs   []Input  `json:"inputs,omitempty"` // as they are now
+	Feeds    *Feeds   `json:"feeds,omitempty"`
 }
 
 // Slot is one slot on every track.
@@ -101,13 +102,15 @@ func (c Client) History(ctx context.Context, ch *config.Channel, from, to timeli
 	}
 	h := merge(c.Cluster, ch, from, to, reports)
 	feeds := inputs{}
+	var votes []vote
 	for site, a := range statuses {
 		if a != nil {
 			feeds.add(h.Sites[site], a.said.Encoders)
+			votes = append(votes, votesOn(ch.Name, h.Sites[site], a.said.Status)...)
 			h.noteRefusals(ch, site, a.said.Refusals)
 		}
 	}
-	h.Inputs = feeds[ch.Name]
+	h.Inputs, h.Feeds = feeds[ch.Name], feedsOf(votes)
 	h.noteListings(c.Cluster, listings)
 	h.explainAll()
 	return h

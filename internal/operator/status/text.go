@@ -119,6 +119,7 @@ func (h History) Text() string {
 	for _, in := range h.Inputs {
 		reasons.WriteString(table([][]any{{"  " + in.String()}}))
 	}
+	reasons.WriteString(h.Feeds.text())
 	for _, refusal := range h.Refusals {
 		reasons.WriteString(table([][]any{{""}, {refusal}}))
 	}

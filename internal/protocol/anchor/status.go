@@ -11,43 +11,60 @@ import (
 
 // Status is how a channel's feeds stand at one voter. It is for operators.
 type Status struct {
-	Decisions uint64        `json:"decisions"` // how many there have been
-	Active    string        `json:"active"`    // the input that is on air
-	Since     timeline.Slot `json:"active_since,omitempty"`
-	Pinned    bool          `json:"pinned,omitempty"`
-	Inputs    []InputStatus `json:"inputs"` // the primary, and the backup once it has been seen
+	Decided
+	Local
+}
 
-	// ClockOff is how far this host's clock is ahead of the other two, if it differs from both and they agree.
+// Decided is the part of a Status that all voters come to share.
+type Decided struct {
+	Decisions uint64         `json:"decisions"` // how many there have been
+	Active    string         `json:"active"`    // the input that is on air
+	Since     timeline.Slot  `json:"active_since,omitempty"`
+	Pinned    string         `json:"pinned,omitempty"` // the input that the plan names
+	Inputs    []DecidedInput `json:"inputs,omitempty"` // those that have anchors
+}
+
+// DecidedInput is what the voters have recorded of one input.
+type DecidedInput struct {
+	Input   string   `json:"input"`
+	Program uint16   `json:"program,omitempty"`
+	Anchors []Anchor `json:"anchors"`
+}
+
+// HasFailedOver reports whether the backup is on air with no operator's say.
+func (d *Decided) HasFailedOver() bool { return d.Active == Backup.String() && d.Pinned == "" }
+
+// Local is the part of a Status that is about the voter's own site.
+type Local struct {
+	Standings []LocalInput `json:"standings"`
+	// ClockOff is how far this host's clock is ahead of two others, if it differs from both and they agree.
 	ClockOff time.Duration `json:"clock_off_ns,omitempty"`
 }
 
-// InputStatus is how one input stands at the voter's own site.
-type InputStatus struct {
+// LocalInput is how one input stands there.
+type LocalInput struct {
 	Input    string        `json:"input"`
 	Standing string        `json:"standing"`           // see Standing
 	Differs  bool          `json:"differs,omitempty"`  // its timestamps are not those that another site gets
 	Delay    time.Duration `json:"delay_ns,omitempty"` // behind the channel's time
-	Program  uint16        `json:"program,omitempty"`  // as recorded
-	Anchors  []Anchor      `json:"anchors,omitempty"`
 }
 
 // Status returns how things stood at the last Step.
 func (v *Voter) Status(s *Scene) *Status {
 	d, n := &v.decision, s.slotAt(v.channelTime(s))
-	status := &Status{Decisions: d.Number, Active: d.Switches.At(n).String(), ClockOff: v.clockOff(s)}
-	_, status.Pinned = pin(s.Channel)
+	status := &Status{Decided{Decisions: d.Number, Active: d.Switches.At(n).String(), Pinned: string(s.Channel.Feed.Use)}, Local{ClockOff: v.clockOff(s)}}
 	for _, past := range d.Switches {
 		if past.From <= n {
 			status.Since = past.From
 		}
 	}
 	for i := range Inputs {
-		in := &v.inputs[i]
-		if i == Primary || in.TimeBase != 0 || len(d.Anchors[i]) > 0 {
-			status.Inputs = append(status.Inputs, InputStatus{
-				Input: i.String(), Standing: in.standing.String(), Differs: in.standing == Stray,
-				Delay: v.delays[i], Program: d.Selections[i].Program, Anchors: d.Anchors[i],
-			})
+		if len(d.Anchors[i]) > 0 {
+			status.Inputs = append(status.Inputs, DecidedInput{i.String(), d.Selections[i].Program, d.Anchors[i]})
+		}
+		standing := v.inputs[i].standing
+		if i == Primary || s.Channel.Feed.HasBackup() {
+			status.Standings = append(status.Standings, LocalInput{i.String(), standing.String(), standing == Stray, v.delays[i]})
 		}
 	}
 	return status

@@ -1,0 +1,123 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/store"
+)
+
+// shownAnchors is how many of an input's newest anchors a terminal gets. The JSON has all that the voters keep.
+const shownAnchors = 3
+
+// Feeds is what a channel's voters have decided of its inputs, and how those stand at each site.
+type Feeds struct {
+	anchor.Decided
+	Sites []FeedSite `json:"sites"`
+}
+
+// FeedSite is one site's word on them.
+type FeedSite struct {
+	Site string `json:"site"`
+	anchor.Local
+}
+
+// feedsOf returns nil for a channel whose stores say nothing of feeds.
+func feedsOf(votes []vote) (f *Feeds) {
+	for _, v := range votes {
+		if v.Feeds == nil {
+			continue
+		}
+		f = cmp.Or(f, &Feeds{})
+		if v.Feeds.Decisions >= f.Decisions {
+			f.Decided = v.Feeds.Decided
+		}
+		f.Sites = append(f.Sites, FeedSite{v.site, v.Feeds.Local})
+	}
+	return f
+}
+
+// votesOn picks a channel from what a site's store has said.
+func votesOn(channel, site string, said store.Status) []vote {
+	i := slices.IndexFunc(said.Channels, func(ch store.ChannelStatus) bool { return ch.Name == channel })
+	if i < 0 {
+		return nil
+	}
+	return []vote{{site, said.Name, said.Channels[i]}}
+}
+
+// troubles words what an operator should put right.
+func (f *Feeds) troubles() (all []string) {
+	if f.HasFailedOver() {
+		all = append(all, "the backup input is on air")
+	}
+	for _, s := range f.Sites {
+		for _, in := range s.Standings {
+			if in.Differs {
+				all = append(all, fmt.Sprintf("the %s input at %s differs from the other sites'", in.Input, s.Site))
+			}
+		}
+		switch off := s.ClockOff.Round(time.Second); {
+		case off > 0:
+			all = append(all, fmt.Sprintf("the clock at %s is %v ahead of the others'", s.Site, off))
+		case off < 0:
+			all = append(all, fmt.Sprintf("the clock at %s is %v behind the others'", s.Site, -off))
+		}
+	}
+	return all
+}
+
+func (c *Channel) explainFeeds() {
+	if c.Feeds == nil {
+		return
+	}
+	for _, why := range c.Feeds.troubles() {
+		switch c.State {
+		case OK, Starting:
+			c.worsen(Degraded, "%s", why)
+		case Degraded, Gap, OffAir:
+			c.Reason += "; " + why
+		}
+	}
+}
+
+// text is the part of a channel's history that is about its anchors.
+func (f *Feeds) text() string {
+	if f == nil {
+		return ""
+	}
+	heading := fmt.Sprintf("The %s input is on air", f.Active)
+	if f.Since != 0 {
+		heading += fmt.Sprint(", since slot ", f.Since)
+	}
+	if f.Pinned != "" {
+		heading += fmt.Sprintf(". The %s is pinned", f.Pinned)
+	}
+	lines := [][]any{{""}, {heading}}
+	for _, in := range f.Inputs {
+		for _, a := range in.Anchors[max(len(in.Anchors)-shownAnchors, 0):] {
+			lines = append(lines, []any{fmt.Sprintf("  %s: offset %d from %s", in.Input, a.Offset, slotOrStart(a.From))})
+		}
+	}
+	for _, s := range f.Sites {
+		for _, in := range s.Standings {
+			line := fmt.Sprintf("  %s at %s: %s", in.Input, s.Site, in.Standing)
+			if in.Delay >= time.Second/2 {
+				line += fmt.Sprintf(", %v behind the others", in.Delay.Round(time.Second/10))
+			}
+			lines = append(lines, []any{line})
+		}
+	}
+	return table(lines)
+}
+
+func slotOrStart(n timeline.Slot) string {
+	if n == 0 {
+		return "the start"
+	}
+	return fmt.Sprint("slot ", n)
+}
