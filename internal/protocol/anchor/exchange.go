@@ -46,7 +46,7 @@ type Answer struct {
 
 // Placement is the part of an Answer about one input.
 type Placement struct {
-	TimeBase uint64 // from the report
+	TimeBase uint64 // from the report; 0 if the store has nothing to say of it yet
 	// Anchors place that time base, and no other. They are in order. While there are none, the encoder keeps its frames.
 	// A correction of drift is a further anchor, and is announced at least ten seconds before its first slot.
 	Anchors   []Anchor

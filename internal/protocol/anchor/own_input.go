@@ -93,7 +93,8 @@ func (v *Voter) isFarFromPeers(i Input, s *Scene) bool {
 	in := &v.inputs[i]
 	now, known := v.feedTime(i, s)
 	decided := len(v.decision.Anchors[i]) > 0
-	return decided && known && in.series == in.placedSeries && (now-v.channelTime(s)).Abs() > maxDelay+leastSlip && v.isContradicted(i, s)
+	isFar := known && in.series == in.placedSeries && (now-v.channelTime(s)).Abs() > maxDelay+leastSlip
+	return decided && isFar && (in.Series == 0 || v.isContradicted(i, s))
 }
 
 func (in *ownInput) lastPicture() timeline.PTS { return advanced(in.reading.timestamp, -in.Silent) }
@@ -172,6 +173,9 @@ func (v *Voter) feedTime(i Input, s *Scene) (now time.Duration, known bool) {
 // fit returns the offset by which the present time base would go on where the channel's time is at this site.
 func (v *Voter) fit(i Input, s *Scene) timeline.PTS {
 	in := &v.inputs[i]
+	if v.hasUnknownSeries(i) {
+		return in.Offset
+	}
 	due, known := v.feedTime(i, s)
 	if !known || s.Now-in.placed.at > maxDelay {
 		due = v.channelTime(s) - v.delays[i]

@@ -207,10 +207,18 @@ func (v *Voter) Answer(s *Scene) *Answer {
 		return nil
 	}
 	a := &Answer{Number: v.decision.Number, Now: v.channelTime(s), Switches: v.decision.Switches}
-	for i, in := range v.inputs {
-		a.Inputs[i] = Placement{TimeBase: in.TimeBase, Anchors: v.anchorsOf(Input(i), in.series, s), Selection: v.decision.Selections[i]}
+	for i := range Inputs {
+		a.Inputs[i].Selection = v.decision.Selections[i]
+		if !v.hasUnknownSeries(i) && !v.awaitsFirstDecision(i, s) {
+			a.Inputs[i].TimeBase, a.Inputs[i].Anchors = v.inputs[i].TimeBase, v.anchorsOf(i, v.inputs[i].series, s)
+		}
 	}
 	return a
+}
+
+// awaitsFirstDecision reports whether the plan's offset is held back for a moment, since the other sites may show that this one has another feed.
+func (v *Voter) awaitsFirstDecision(i Input, s *Scene) bool {
+	return len(v.decision.Anchors[i]) == 0 && s.MayVote && len(v.current(s)) > 0 && s.Now-v.inputs[i].beganAt < contradictedAfter
 }
 
 // mayBeBehind reports whether there is reason to think that decisions are missing here. A store that is alone
