@@ -16,9 +16,11 @@ type ownClock struct {
 
 func (v *Voter) channelTime(s *Scene) time.Duration { return s.Now + v.clock.shift }
 
+func (v *Voter) active(s *Scene) Input { return v.decision.Switches.At(s.slotAt(v.channelTime(s))) }
+
 // ownClock returns what this site has to say of the time.
 func (v *Voter) ownClock(s *Scene) Clock {
-	active := v.decision.Switches.At(s.slotAt(v.channelTime(s)))
+	active := v.active(s)
 	byFeed, known := v.feedTime(active, s)
 	switch {
 	case known && s.Now-v.inputs[active].placed.at < maxDelay+silence: // until a slower site has seen the same jump or silence
@@ -33,10 +35,10 @@ func (v *Voter) ownClock(s *Scene) Clock {
 
 func (v *Voter) keepTime(s *Scene) {
 	own := v.ownClock(s)
-	best, times := own.Basis, []time.Duration{own.Channel}
+	best, times, delay := own.Basis, []time.Duration{own.Channel}, v.delays[v.active(s)]
 	for _, p := range v.current(s) {
 		if p.Clock.Basis > best {
-			best, times = p.Clock.Basis, nil
+			best, times, delay = p.Clock.Basis, nil, p.Inputs[v.active(s)].Delay
 		}
 		if p.Clock.Basis == best {
 			times = append(times, p.Clock.Channel+s.Now-p.heardAt)
@@ -47,6 +49,9 @@ func (v *Voter) keepTime(s *Scene) {
 	now := times[(len(times)-1)/2]
 	if best >= ByMemory {
 		now = times[len(times)/2]
+	}
+	if best == ByFeed && len(times) == 1 {
+		now += delay // or the time would fall back whenever a slow site is left alone
 	}
 	// Memories are not compared, or each message's time on its way would set them all back.
 	if best != ByMemory || !v.clock.remembered {

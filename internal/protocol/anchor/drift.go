@@ -14,7 +14,7 @@ const patienceForSite = 3
 func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *Scene) bool {
 	now, last, placed := v.channelTime(s), next.lastAnchor(i), words.that(Placed)
 	drift, limit := borneOut(v.leads(s), next.Lead), maxDrift
-	if i != next.Switches.At(s.slotAt(now)) {
+	if i != v.active(s) {
 		var leads []time.Duration
 		for _, word := range placed {
 			leads = append(leads, -word.Delay)

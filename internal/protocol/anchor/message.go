@@ -56,7 +56,7 @@ func (s Standing) String() string {
 	return [...]string{"not fed", "arriving", "awaiting an anchor", "differs", "placed"}[s]
 }
 
-// Sighting is a site's word on an input. None of it changes while a message is on its way.
+// Sighting is a site's word on an input. Its offsets do not depend on how long a message takes.
 type Sighting struct {
 	Standing Standing
 	Reached  time.Duration // the channel's time of the last picture that the site placed, or 0

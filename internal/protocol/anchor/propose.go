@@ -15,6 +15,9 @@ func (v *Voter) sightings(i Input, s *Scene) sightings {
 	all := sightings{v.sighting(i, s)}
 	for _, p := range v.current(s) {
 		word := p.Inputs[i]
+		if word.Standing == Placed {
+			word.Reached += s.Now - p.heardAt
+		}
 		if p.Version != v.version && word.Standing != Unfed {
 			word.Standing = Arriving // it is fed, but has judged that by other anchors
 		}
@@ -82,7 +85,8 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	for _, word := range asking {
 		began = min(began, anchor.Place(word.First, now))
 	}
-	anchor.From = max(s.slotFrom(began), s.slotAt(words.reached()))
+	// No site may have made a slot of the new anchor's by the old one, nor be about to.
+	anchor.From = max(s.slotFrom(began), s.slotAt(words.reached()), s.slotFrom(words.that(Placed).reached()))
 	if i == Primary && len(next.Anchors[i]) == 0 {
 		next.Planned = plannedAt(s.Channel, anchor.From) // none of those has fitted
 	}
